@@ -21,7 +21,8 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// Version is the version of the rules that this package implements.
+// Version is the newest version of the rules. Validity is the same in all so far:
+// they differ only in how package verdict links a skipped change.
 const Version = 1
 
 // Act is a change at its place in the log, after its signatures were checked.

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -17,6 +18,8 @@ type Skip struct {
 	ID      entry.ID
 	Op      entry.Op
 	Outcome rules.Outcome
+	// Rules is the version of the rules to judge it by, or 0 for the newest.
+	Rules uint64
 }
 
 // Judge turns skips, given in log order, into verdicts.
@@ -50,7 +53,9 @@ const (
 
 type claim struct {
 	index uint64
-	need  int // of a threshold
+	need  uint8 // of a threshold
+	// shadowed is set once a skipped change would have overridden the claim.
+	shadowed bool
 }
 
 // Next judges s. earlier is the verdict of an earlier recovery on the same
@@ -86,7 +91,7 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 	case rules.NoAuthority:
 		explained = len(s.Outcome.Shortfalls) > 0
 		for _, short := range s.Outcome.Shortfalls {
-			explained = j.explainShortfall(short, s.Op, v) && explained
+			explained = j.explainShortfall(short, s, v) && explained
 		}
 	case rules.NoContact:
 		explained = j.rely(contactOf(s.Op), v)
@@ -112,13 +117,26 @@ func (j *Judge) rely(f fact, v *Verdict) bool {
 	return ok
 }
 
-func (j *Judge) explainShortfall(s rules.Shortfall, op entry.Op, v *Verdict) bool {
-	if s.Absent {
-		return j.rely(fact{kind: holderExists, holder: s.Holder}, v)
+// explainShortfall uses shadowed claims only where the others will not do. The
+// replicas usually applied the change that shadows one, and then it was not used.
+func (j *Judge) explainShortfall(short rules.Shortfall, s *Skip, v *Verdict) bool {
+	if short.Absent {
+		return j.rely(fact{kind: holderExists, holder: short.Holder}, v)
 	}
+	before := len(v.ReliedOn)
+	if cmp.Or(s.Rules, rules.Version) > 1 && j.makeUp(short, s.Op, v, false) {
+		return true
+	}
+	v.ReliedOn = v.ReliedOn[:before]
+	return j.makeUp(short, s.Op, v, true)
+}
+
+// makeUp links v to the claims on a party's roles and threshold, and reports
+// whether they make up for its shortfall.
+func (j *Judge) makeUp(s rules.Shortfall, op entry.Op, v *Verdict, shadowed bool) bool {
 	have := s.Have
 	for _, key := range s.Others {
-		if j.rely(fact{contactHasRole, s.Holder, key, s.Role}, v) {
+		if role := (fact{contactHasRole, s.Holder, key, s.Role}); (shadowed || !j.facts[role].shadowed) && j.rely(role, v) {
 			have++
 		}
 	}
@@ -126,7 +144,7 @@ func (j *Judge) explainShortfall(s rules.Shortfall, op entry.Op, v *Verdict) boo
 		return true
 	}
 	threshold := fact{kind: thresholdIs, holder: s.Holder, role: s.Role}
-	return op.Code() != entry.CodeWithdraw && j.rely(threshold, v) && have >= j.facts[threshold].need
+	return op.Code() != entry.CodeWithdraw && j.rely(threshold, v) && have >= int(j.facts[threshold].need)
 }
 
 // explainMisses sets v.Fault to that of the lowest address that was not merely
@@ -173,6 +191,12 @@ func (j *Judge) Claim(op entry.Op, v *Verdict) {
 	if j.facts == nil {
 		*j = Judge{map[fact]claim{}, map[entry.HolderID]*spans.Map[uint64]{}, map[entry.Name]*spans.Map[uint64]{}}
 	}
+	overrides(op, func(f fact) {
+		if c, ok := j.facts[f]; ok {
+			c.shadowed = true
+			j.facts[f] = c
+		}
+	})
 	c := claim{index: v.Index}
 	contact := func(holder entry.HolderID, key sig.PublicKey, roles entry.Roles) {
 		j.facts[fact{kind: contactExists, holder: holder, key: key}] = c
@@ -196,7 +220,7 @@ func (j *Judge) Claim(op entry.Op, v *Verdict) {
 			j.facts[fact{contactHasRole, op.Holder, op.Key, op.Role}] = c
 		}
 	case *entry.SetThreshold:
-		j.facts[fact{kind: thresholdIs, holder: op.Holder, role: op.Role}] = claim{v.Index, int(op.Need)}
+		j.facts[fact{kind: thresholdIs, holder: op.Holder, role: op.Role}] = claim{index: v.Index, need: op.Need}
 	case *entry.AddNumbers:
 		claimRanges(j.holdings, entry.Pool, op.Range, v)
 	case *entry.Transfer:
@@ -228,25 +252,30 @@ func (j *Judge) Lapse(op entry.Op) bool {
 	if before == 0 {
 		return false
 	}
-	forget := func(holder entry.HolderID, key sig.PublicKey) {
-		delete(j.facts, fact{kind: contactExists, holder: holder, key: key})
+	overrides(op, func(f fact) { delete(j.facts, f) })
+	return len(j.facts) < before
+}
+
+// overrides visits the facts that op settles anew, whatever they were before.
+func overrides(op entry.Op, visit func(fact)) {
+	contact := func(holder entry.HolderID, key sig.PublicKey) {
+		visit(fact{kind: contactExists, holder: holder, key: key})
 		for role := entry.RoleEdit; role <= entry.RoleManage; role <<= 1 {
-			delete(j.facts, fact{contactHasRole, holder, key, role})
+			visit(fact{contactHasRole, holder, key, role})
 		}
 	}
 	switch op := op.(type) {
 	case *entry.AddContact:
-		forget(op.Holder, op.Contact.Key)
+		contact(op.Holder, op.Contact.Key)
 	case *entry.RemoveContact:
-		forget(op.Holder, op.Key)
+		contact(op.Holder, op.Key)
 	case *entry.BindKeys:
 		for _, b := range op.Bindings {
-			forget(b.Holder, b.Key)
+			contact(b.Holder, b.Key)
 		}
 	case *entry.SetRole:
-		delete(j.facts, fact{contactHasRole, op.Holder, op.Key, op.Role})
+		visit(fact{contactHasRole, op.Holder, op.Key, op.Role})
 	case *entry.SetThreshold:
-		delete(j.facts, fact{kind: thresholdIs, holder: op.Holder, role: op.Role})
+		visit(fact{kind: thresholdIs, holder: op.Holder, role: op.Role})
 	}
-	return len(j.facts) < before
 }

@@ -185,7 +185,11 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	beside.Go(func() {
 		f.Unwitnessed, f.MoreUnwitnessed, found = s.Copies.unwitnessedSince(ctx, a.Chain, tree, agreed, earlier)
 	})
-	if err := a.replay(ctx, r, earlier, read, docs, before.quarantine); err != nil {
+	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Earlier: before.quarantine}
+	if drafted != nil {
+		job.Rules = uint64(drafted.Config.Rules)
+	}
+	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
 		return nil, err
 	}
 	docs.flush()
@@ -201,11 +205,8 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	return r, ctx.Err()
 }
 
-func (a *Auditor) replay(ctx context.Context, r *Result, earlier *saved, read *reading, docs *documentCheck, before verdict.List) (err error) {
-	job := replay.Job{
-		Size: read.tree.Size(), Epochs: a.Chain.Effects(), Pending: r.Findings.Ruling, Earlier: before,
-		NewReader: read.newReader, Documents: docs.chunk, Workers: a.Workers,
-	}
+func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *reading, docs *documentCheck) (err error) {
+	job.NewReader, job.Documents, job.Workers = read.newReader, docs.chunk, a.Workers
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
 		docs.resume(earlier.Documents, earlier.Tally)

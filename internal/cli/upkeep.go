@@ -78,7 +78,10 @@ func configEdit(chain *trust.Chain, logKey, rosterFile string) (func(*trust.Conf
 	if roster.Registry != chain.Name() {
 		return nil, fmt.Errorf("%s is for the registry %s, not %s", rosterFile, roster.Registry, chain.Name())
 	}
-	return func(c *trust.Config) { *c = roster.Config.Clone() }, nil
+	return func(c *trust.Config) {
+		roster.Config.Rules = c.Rules // a roster names no version
+		*c = roster.Config.Clone()
+	}, nil
 }
 
 // readSignatures reads the files behind --trustee-key and --signed.

@@ -26,7 +26,7 @@ func (r *recovery) choices(from *trust.Record) (trust.Config, entry.Setup) {
 	if r.Config != nil {
 		config = r.Config.Clone()
 	}
-	config.LogKey = r.LogKey.Public()
+	config.LogKey, config.Rules = r.LogKey.Public(), from.Config.Rules
 	if len(r.Replicas) > 0 {
 		config.Replicas = r.Replicas
 	}
@@ -39,6 +39,7 @@ func (r *recovery) choices(from *trust.Record) (trust.Config, entry.Setup) {
 // plan checks the new epoch's keys. ruled, if known, is the pool as audited.
 func (r *recovery) plan(ruled rules.Reader) (trust.Config, entry.Setup, error) {
 	config, _ := r.choices(r.Chain.Current().Record)
+	config.Rules = rules.Version
 	if len(r.Pool.Contacts) == 0 {
 		return config, r.Pool, errors.New("no new key for the registrar: make one with `cadastre key new` and give it with --pool-key")
 	}

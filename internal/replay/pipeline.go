@@ -72,7 +72,7 @@ func (r *run) play(ctx context.Context, start uint64, e engine) (*Result, error)
 	if err != nil {
 		return nil, err
 	}
-	s.result.judge(append(s.skips, more...), r.Earlier)
+	s.result.judge(append(s.skips, more...), r)
 	s.result.Size, s.result.State, s.result.WrongSeal = r.Size, final, e.base().WrongSeal
 	s.result.digest = r.digest(len(r.Epochs), r.Size)
 	s.result.Review = s.result.Review[max(0, len(s.result.Review)-MaxReview):]

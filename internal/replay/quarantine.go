@@ -46,7 +46,7 @@ func (r *Result) claims(holdersOnly bool) *claims {
 func onHolders(op entry.Op) bool { return op.Code() < entry.CodeAddNumbers }
 
 // judge adds the verdicts on skips, which lie beyond r.Size, to the quarantine.
-func (r *Result) judge(skips []skip, earlier verdict.List) {
+func (r *Result) judge(skips []skip, by *run) {
 	if len(skips) == 0 {
 		return
 	}
@@ -56,7 +56,7 @@ func (r *Result) judge(skips []skip, earlier verdict.List) {
 	for i := range skips {
 		k := &skips[i]
 		c.reach(k.Index)
-		v := c.Next(&verdict.Skip{Index: k.Index, ID: k.id, Op: k.op(), Outcome: k.outcome}, earlier.Find(k.Index))
+		v := c.Next(&verdict.Skip{Index: k.Index, ID: k.id, Op: k.op(), Outcome: k.outcome, Rules: by.version(k.Index)}, by.Earlier.Find(k.Index))
 		r.Quarantine, r.Skipped = append(r.Quarantine, v), append(r.Skipped, k.Action)
 	}
 }

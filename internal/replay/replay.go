@@ -46,6 +46,9 @@ type Job struct {
 	Epochs []rules.Epoch
 	// Pending is a draft ruling, applied like those of Epochs. It opens no epoch.
 	Pending rules.Ruling
+	// Rules is the version of the rules for entries that no recovery in Epochs
+	// has judged, or 0 for the newest.
+	Rules uint64
 	// Earlier, if not nil, is the quarantine of the latest recovery in Epochs.
 	// Without it, that is recomputed where it matters, which goes wrong if the
 	// log has gained a hole before that recovery's head.
@@ -148,7 +151,7 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 
 func newRun(job Job) (*run, error) {
 	job.Workers = cmp.Or(job.Workers, runtime.GOMAXPROCS(0))
-	ruled := append(slices.Clip(job.Epochs), rules.Epoch{Index: job.Size, Ruling: job.Pending})
+	ruled := append(slices.Clip(job.Epochs), rules.Epoch{Index: job.Size, Version: cmp.Or(job.Rules, rules.Version), Ruling: job.Pending})
 	return &run{Job: job, ruled: ruled, rulings: rules.NewRulings(ruled)}, job.check()
 }
 
@@ -157,8 +160,8 @@ func (job *Job) check() error {
 		return errors.New("replay needs the founding epoch")
 	}
 	for i, e := range job.Epochs {
-		if e.Version != rules.Version {
-			return fmt.Errorf("an epoch uses version %d of the rules, and this program knows version %d: upgrade it", e.Version, rules.Version)
+		if e.Version == 0 || e.Version > rules.Version {
+			return fmt.Errorf("an epoch uses version %d of the rules, and this program knows up to version %d: upgrade it", e.Version, rules.Version)
 		}
 		if e.Index > job.Size || i > 0 && e.Index < job.Epochs[i-1].Index {
 			return fmt.Errorf("an epoch begins at entry %d, out of order or beyond the %d to replay", e.Index, job.Size)
@@ -173,7 +176,7 @@ func (job *Job) check() error {
 // run is a job in progress.
 type run struct {
 	Job
-	// ruled is Epochs, and then one that only carries Pending.
+	// ruled is Epochs, and then one that only carries Pending and Rules.
 	ruled   []rules.Epoch
 	rulings *rules.Rulings
 	// shares is not 0 if the run is of one share, whose signatures were checked.
@@ -202,8 +205,22 @@ func (r *run) digest(opened int, size uint64) entry.Hash {
 			shape = append(shape, e.Ruling)
 		}
 	}
+	if first, last := r.version(r.ruled[max(opened, 1)-1].Index), r.version(max(size, 1)-1); first+last > 2 {
+		shape = append(shape, first, last) // results of version 1 were saved without
+	}
 	b, _ := json.Marshal(shape) // plain data, which cannot fail
 	return sha256.Sum256(b)
+}
+
+// version is that of the rules by which the entry at index is judged: those of
+// the first recovery to judge it, so that what it certified does not change.
+func (r *run) version(index uint64) uint64 {
+	for _, e := range r.Epochs {
+		if e.IsRecovery() && index < e.Index {
+			return e.Version
+		}
+	}
+	return r.ruled[len(r.Epochs)].Version
 }
 
 // overruled is the latest recovery that a later ruling reaches back before, or -1.

@@ -20,6 +20,7 @@ type Plan struct {
 	Size    uint64
 	Epochs  []rules.Epoch
 	Pending rules.Ruling
+	Rules   uint64
 	Earlier verdict.List
 	// Share is one of Shares, from 0.
 	Share, Shares int
@@ -27,7 +28,7 @@ type Plan struct {
 
 // Play replays the plan's share, from readers of the hands dealt to it.
 func (p Plan) Play(ctx context.Context, newReader func() Reader, progress func(done uint64)) (*Result, error) {
-	r, err := newRun(Job{Size: p.Size, Epochs: p.Epochs, Pending: p.Pending, Earlier: p.Earlier, NewReader: newReader, Progress: progress})
+	r, err := newRun(Job{Size: p.Size, Epochs: p.Epochs, Pending: p.Pending, Rules: p.Rules, Earlier: p.Earlier, NewReader: newReader, Progress: progress})
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +50,7 @@ type Table struct {
 
 // spread offers the run to other machines. It returns nil if none took it.
 func (r *run) spread(ctx context.Context) (*Result, error) {
-	t := &Table{Plan: Plan{Size: r.Size, Epochs: r.Epochs, Pending: r.Pending, Earlier: r.Earlier}, run: r}
+	t := &Table{Plan: Plan{Size: r.Size, Epochs: r.Epochs, Pending: r.Pending, Rules: r.Rules, Earlier: r.Earlier}, run: r}
 	t.surveys = make([]*Survey, (r.Size+ChunkSize-1)/ChunkSize)
 	result, err := r.Spread(ctx, t)
 	if documents := r.Documents; documents != nil {
