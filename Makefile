@@ -25,7 +25,7 @@ test:
 	@n=$$(ulimit -Hn); [ $$n = unlimited ] || [ $$n -ge 4096 ] || \
 		{ echo "The tests need a hard limit of 4096 open files, and ulimit -Hn is $$n." >&2; exit 1; }
 	go test -count=1 -p 2 -timeout 30m ./...
-	$(GO) test ./internal/batch/... ./internal/replay
+	$(GO) test ./internal/batch/... ./internal/multihash ./internal/merkle ./internal/replay
 	cd interop && go test -count=1 ./...
 
 # The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.

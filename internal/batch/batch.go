@@ -20,8 +20,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"meridian.example/cadastre/internal/batch/challenge"
 	"meridian.example/cadastre/internal/batch/curve"
+	"meridian.example/cadastre/internal/multihash"
 	"meridian.example/cadastre/sig"
 )
 
@@ -43,6 +43,7 @@ type Verifier struct {
 	random rand.Source
 	verify func(sig.PublicKey, [32]byte, sig.Signature) bool // sig.Verify; a test counts the calls
 	curve  curve.Workspace
+	hashes *multihash.Queue // owes some of the items their digests
 
 	// Working memory, kept between batches.
 	pending   []int32
@@ -64,19 +65,34 @@ type item struct {
 func New() *Verifier {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
-	return &Verifier{random: rand.NewChaCha8(seed), verify: sig.Verify}
+	return &Verifier{random: rand.NewChaCha8(seed), verify: sig.Verify, hashes: new(multihash.Queue)}
 }
 
 // Add queues one signature. It keeps none of the pointers.
 func (v *Verifier) Add(public *sig.PublicKey, digest *[32]byte, s *sig.Signature) {
+	v.add(public, s).digest = *digest
+}
+
+// AddMessage is Add for the digest that is the SHA-256 of prefix followed by data.
+// Hashing many messages together costs much less than hashing each.
+func (v *Verifier) AddMessage(public *sig.PublicKey, prefix string, data []byte, s *sig.Signature) {
+	v.hashes.Add(&v.add(public, s).digest, prefix, data)
+}
+
+func (v *Verifier) add(public *sig.PublicKey, s *sig.Signature) *item {
+	if len(v.items) == cap(v.items) {
+		v.hashes.Flush() // the items are about to move
+	}
 	v.items = resize(v.items, len(v.items)+1)
 	it := &v.items[len(v.items)-1]
-	it.signature, it.digest, it.key = *s, *digest, v.indexOf(public)
+	it.signature, it.key = *s, v.indexOf(public)
+	return it
 }
 
 // Verify returns the positions, in ascending order, of the queued signatures
 // that sig.Verify refuses, and empties the queue.
 func (v *Verifier) Verify() (bad []int) {
+	v.hashes.Flush()
 	if len(v.items) < fewest {
 		for id := range v.items {
 			v.checkAlone(int32(id))
@@ -109,7 +125,7 @@ func (v *Verifier) decodeItems() {
 	var (
 		encodings  [curve.Group][32]byte
 		nonces     [curve.Group]curve.Affine
-		messages   [curve.Group]challenge.Message
+		messages   [curve.Group]multihash.Message
 		challenges [curve.Group][64]byte
 	)
 	for first := 0; first < len(v.items); first += curve.Group {
@@ -122,7 +138,7 @@ func (v *Verifier) decodeItems() {
 			*(*[32]byte)(message[64:]) = it.digest
 		}
 		v.curve.Decode(nonces[:], encodings[:len(group)])
-		challenge.Hash(challenges[:], messages[:len(group)])
+		multihash.Sum512(challenges[:], messages[:len(group)])
 		for i := range group {
 			it, id := &group[i], int32(first+i)
 			it.nonce, it.challenge = nonces[i], challenges[i]

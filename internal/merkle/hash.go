@@ -98,6 +98,11 @@ func RootOf(entries [][]byte, first uint64, holes Holes) Hash {
 			holes = holes[1:]
 			continue
 		}
+		if rest := entries[e.size:]; e.size%runSize == 0 && len(rest) >= runSize &&
+			(len(holes) == 0 || holes[0].First() >= first+e.size+runSize) {
+			e.AppendSubtree(runLevel, rootOfRun((*[runSize][]byte)(rest)))
+			continue
+		}
 		e.Append(Leaf(entries[e.size]))
 	}
 	return e.Root()

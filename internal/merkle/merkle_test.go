@@ -132,3 +132,19 @@ func TestSubtreeProofIsTheStandardOne(t *testing.T) {
 		}
 	}
 }
+
+func TestLongRunsHashAsSingleEntriesDo(t *testing.T) {
+	entries := logtest.Mixed(2, 1300)
+	for _, holes := range []merkle.Holes{nil, {{Level: 0, N: 255}}, {{Level: 0, N: 256}}, {{Level: 3, N: 70}, {Level: 8, N: 3}}} {
+		holed := slices.Clone(entries)
+		for i, hole := range holes {
+			holes[i].Hash = logtest.Root(entries[hole.First():hole.End()])
+			clear(holed[hole.First():hole.End()])
+		}
+		for _, size := range []int{1024, 1279, 1300} {
+			if merkle.RootOf(holed[:size], 0, holes) != logtest.Root(entries[:size]) {
+				t.Errorf("wrong root of %d entries with holes %v", size, holes)
+			}
+		}
+	}
+}
