@@ -93,3 +93,30 @@ a round back assumed that someone still had it, and that mirrors would follow.
 Two changes, both needed by `TestRoundThatItsLastHolderDroppedIsTakenBack`: a replica keeps what it
 truncates until a later round is saved, and a leader in doubt asks the mirrors after the witnesses. Always
 asking them second would be simpler, and would add a round trip to every write.
+
+## Terms at the cosigners, after all
+
+The rules above narrowed the race between a held-up request and the next leader's first round, and did not close it.
+The drill met it once in 45 `lost-round` faults (seed 30, 08bb330): all 40 witnesses signed the held-up round just
+after the new leader had sealed its own. `TestHeldUpRequestsCannotSplitTheWitnesses` then provoked the even split,
+and writes were still stopped after 40 s.
+
+Fencing by term had been turned down for needing a new call and durable state. Both were wrong guesses. A new leader
+already has its inherited checkpoint cosigned before it seals, so a term on that request is the promise, at no extra
+round trip. And memory is nearly enough, since a restart also closes the connections that held the request up.
+
+| Option | Verdict |
+|---|---|
+| Excuse the losing round in the checker | The even split would still stop writes. Not done. |
+| Requests expire by the witness's own clock | Shuts out slow witnesses that a quorum may need. Not built. |
+| A ticket from each witness, which a new leader has it change | Needs no ordering, but adds a round trip to every election. Not built. |
+| The Raft term, signed for one cosigner | Chosen. Terms start again when every disk is lost, so a leader under its lease may outbid a 412. |
+
+Keeping dropped rounds and asking mirrors second stay, for stock witnesses.
+
+## "Unknown" from a leader that was there all along
+
+When a forwarded request broke, only a later term's leader could refuse the change, since the request might
+still arrive. In an outage that turned 19 refusals into "unknown" (seed 30, 08bb330). The next request now voids the
+earlier ones, by a count of lost requests for each sender. A list of void requests would do the same, but has to be
+pruned; the count only makes a few innocent requests go round again.

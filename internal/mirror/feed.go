@@ -7,19 +7,20 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
 // Feed returns a cosign.Options.Push that keeps a Pusher for each mirror. It
-// calls supply for each push, and fills in the Checkpoint itself. Dial is as
-// for cosign.NewClient.
-func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) func(context.Context, trust.Cosigner, *cosign.Round) ([]byte, error) {
+// calls supply for each push, and fills in Checkpoint and Term itself. Dial is
+// as for cosign.NewClient.
+func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) func(context.Context, trust.Cosigner, gate.Term, *cosign.Round) ([]byte, error) {
 	var pushers sync.Map
-	return func(ctx context.Context, to trust.Cosigner, round *cosign.Round) ([]byte, error) {
+	return func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
 		stored, _ := pushers.LoadOrStore(to, NewPusher(cmp.Or(dial[to.URL], to.URL), logKey, nil))
 		p, r := stored.(*Pusher), supply()
-		r.Checkpoint = round.Signed.Bytes()
+		r.Checkpoint, r.Term = round.Signed.Bytes(), term
 		lines, err := p.Push(ctx, r)
 		if !errors.Is(err, ErrNeedsPrevious) {
 			return lines, err

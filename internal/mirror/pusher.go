@@ -47,6 +47,7 @@ type Round struct {
 	Records [][]byte
 	// Checkpoint is the note, signed by the log.
 	Checkpoint []byte
+	Term       gate.Term
 	// Previous is the newest note that a quorum of witnesses cosigned, with the
 	// mirrors' cosignatures too if it has them, or nil.
 	Previous []byte
@@ -201,7 +202,7 @@ func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signe
 			p.pending = 0
 			return fmt.Errorf("proving consistency from the mirror's size, %d: %w", old, err)
 		}
-		_, err = p.post(ctx, addCheckpointPath, gate.Request{Old: old, Proof: proof, Signed: s}.Marshal())
+		_, err = p.post(ctx, addCheckpointPath+r.Term.Query(), gate.Request{Old: old, Proof: proof, Signed: s}.Marshal())
 		refused, _ := errors.AsType[*gate.Refusal](err)
 		switch status := gate.StatusOf(err); {
 		case err == nil:

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -53,15 +54,18 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	})
 	// Witnesses may yet sign a round that this leader lacks. A mirror that had
 	// signed its rival could never follow them, so in doubt the mirrors go second.
-	push := func(ctx context.Context, to trust.Cosigner, round *cosign.Round) ([]byte, error) {
+	push := func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
 		if l.raft.MayLack() && l.line.Load().base().size() < l.certain {
 			if _, err := round.Witnessed(ctx); err != nil {
 				return nil, err
 			}
 		}
-		return feed(ctx, to, round)
+		return feed(ctx, to, term, round)
 	}
-	options := cosign.Options{Prove: l.archive.Log.ProveConsistency, Push: push, Client: l.cosigners, Allowed: l.raft.Holds}
+	options := cosign.Options{
+		Prove: l.archive.Log.ProveConsistency, Push: push, Client: l.cosigners,
+		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key,
+	}
 	a := &asker{epoch.Number, signer, cosign.NewCollector(chain, options)}
 	l.asking.Swap(a).close()
 	return a, nil
@@ -73,7 +77,7 @@ func (l *leader) collect(tip *point) (*checkpoint.Signed, *upkeepRequest, error)
 	a, err := l.askerFor(tip.chain)
 	if err != nil {
 		l.refuse(err)
-		if l.reclaim() { // the key may be missing because its epoch is over
+		if moved, _ := l.reclaim(); moved { // the key may be missing because its epoch is over
 			return nil, nil, errLineMoved
 		}
 		l.raft.Resign()
@@ -96,7 +100,7 @@ func (l *leader) collect(tip *point) (*checkpoint.Signed, *upkeepRequest, error)
 		case errors.Is(err, cosign.ErrFenced) || a.Failing() || time.Since(began) > stallAfter:
 			l.refuse(stalled(err))
 			if time.Now().After(reclaim) {
-				if l.reclaim() {
+				if moved, _ := l.reclaim(); moved {
 					return nil, nil, errLineMoved
 				}
 				reclaim = time.Now().Add(resignAfter)

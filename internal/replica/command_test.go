@@ -23,9 +23,9 @@ func FuzzParseRound(f *testing.F) {
 func FuzzParseForward(f *testing.F) {
 	change := &entry.Change{Op: &entry.Withdraw{}}
 	change.Sign(registrarKey)
-	f.Add(appendForward(7, []server.Submission{{Change: change, Documents: [][]byte{{1}}}}))
+	f.Add(appendForward(attempt{7, 8, 9}, []server.Submission{{Change: change, Documents: [][]byte{{1}}}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if term, batch, err := parseForward(body); err == nil && !bytes.Equal(appendForward(term, batch), body) {
+		if a, batch, err := parseForward(body); err == nil && !bytes.Equal(appendForward(a, batch), body) {
 			t.Fatalf("%x is not the one encoding of its batch", body)
 		}
 	})
@@ -56,7 +56,8 @@ func TestChangeInDoubtIsRefusedOnlyByALeaderThatKnows(t *testing.T) {
 		stands  bool
 	}{
 		{nil, leapt, stall, true},
-		{[]uint64{5}, 5, fault, false},
+		{[]uint64{5}, 5, fault, true},
+		{[]uint64{6}, 5, fault, false},
 		{[]uint64{5}, 6, stall, true},
 		{[]uint64{5}, leapt, stall, false},
 		{[]uint64{5}, leapt, fault, true},

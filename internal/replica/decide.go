@@ -80,7 +80,7 @@ var errBadSignature = &rules.Refusal{Code: "bad-signature", Reason: "a signature
 const admitAtOnce = 256
 
 // decide takes submissions, in order, through to their outcomes.
-func (l *leader) decide(ctx context.Context, batch []server.Submission) []decision {
+func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submission) []decision {
 	changes, prepared := make([]logged, len(batch)), make([]submission, len(batch))
 	for i, s := range batch {
 		changes[i], prepared[i] = logged{Change: s.Change, id: s.Change.ID()}, prepare(s)
@@ -96,8 +96,11 @@ func (l *leader) decide(ctx context.Context, batch []server.Submission) []decisi
 	places, refusals := make([]place, len(batch)), make([]error, len(batch))
 	for first := 0; first < len(batch); first += admitAtOnce {
 		l.mu.Lock()
+		stands := l.senders.note(a) // under the lock, so that the attempt which voids it sees what it did
 		for i := first; i < min(first+admitAtOnce, len(batch)); i++ {
-			if !bad[i] {
+			if !stands {
+				refusals[i] = errNotLeading
+			} else if !bad[i] {
 				places[i], refusals[i] = l.admit(changes[i], prepared[i])
 			}
 		}

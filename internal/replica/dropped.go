@@ -83,7 +83,7 @@ func (r *Replica) serveDropped(w http.ResponseWriter, _ *http.Request) {
 
 // findDropped returns the entries that take the log from a saved size to tree,
 // and any documents, if a replica has dropped them.
-func (r *Replica) findDropped(ctx context.Context, saved uint64, tree checkpoint.Tree) *round {
+func (r *Replica) findDropped(ctx context.Context, saved uint64, tree checkpoint.Tree) *stray {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	others := r.group.Others()
@@ -104,10 +104,9 @@ func (r *Replica) findDropped(ctx context.Context, saved uint64, tree checkpoint
 			if err != nil || rd.from.Size > saved || rd.to.Size < tree.Size {
 				continue
 			}
-			rd.entries = rd.entries[saved-rd.from.Size : tree.Size-rd.from.Size]
-			if got, err := grow(r.archive.Log, saved, rd.entries); err == nil && got == tree {
-				rd.documents = slices.DeleteFunc(rd.documents, func(d document.Document) bool { return !d.Matches(d.Data) })
-				return rd
+			entries := rd.entries[saved-rd.from.Size : tree.Size-rd.from.Size]
+			if got, err := grow(r.archive.Log, saved, entries); err == nil && got == tree {
+				return &stray{entries, slices.DeleteFunc(rd.documents, func(d document.Document) bool { return !d.Matches(d.Data) })}
 			}
 		}
 	}

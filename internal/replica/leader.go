@@ -36,11 +36,13 @@ type leader struct {
 	*Replica
 	ctx      context.Context // ends with the leadership
 	raft     *consensus.Leadership
+	senders  *senders
 	pace     *rate.Limiter
 	wake     chan struct{} // a change was admitted
 	upkeeps  chan upkeepRequest
 	asking   atomic.Pointer[asker]
 	stopping atomic.Bool
+	began    time.Time
 	// certain is the size that must be saved before this leader knows that no
 	// earlier leader's round can still come to light.
 	certain uint64
@@ -57,18 +59,18 @@ type leader struct {
 }
 
 // lead runs rounds until the leadership ends, or until the line moves under it.
-func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership) error {
+func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders *senders) error {
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{
-		Replica: r, ctx: ctx, raft: raft, pace: rate.NewLimiter(rate.Every(roundInterval), roundBurst),
-		wake: make(chan struct{}, 1), upkeeps: make(chan upkeepRequest), run: newRun(),
+		Replica: r, ctx: ctx, raft: raft, senders: senders, pace: rate.NewLimiter(rate.Every(roundInterval), roundBurst),
+		wake: make(chan struct{}, 1), upkeeps: make(chan upkeepRequest), run: newRun(), began: time.Now(),
 	}
 	l.restart(r.line.Load().tip(), nil)
 	if raft.MayLack() {
 		l.certain = l.sealed.size() + 1
 		l.awaken()
 	}
-	if at := r.published.Load().at; !at.IsZero() && time.Since(at) > resignAfter {
+	if at := r.published.Load().at; !at.IsZero() && time.Since(at) > refreshAfter+stallAfter {
 		l.problem = stalled(cosign.ErrNoQuorum) // as the leaders before it must have found
 	}
 	r.leader.Store(l)
@@ -84,7 +86,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership) error {
 		if err := l.saveTip(); err != nil {
 			return err
 		}
-		if l.line.Load().base().size() < l.certain && l.reclaim() {
+		if l.line.Load().base().size() < l.certain && l.settleDoubt() {
 			return errLineMoved
 		}
 		if err := l.nextRound(); err != nil {

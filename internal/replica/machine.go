@@ -195,8 +195,9 @@ func (m machine) Restore(ctx context.Context, snapshot []byte) error {
 }
 
 func (m machine) Lead(ctx context.Context, raft *consensus.Leadership) {
+	heard := &senders{lost: map[uint64]uint64{}}
 	for ctx.Err() == nil {
-		if err := m.lead(ctx, raft); ctx.Err() == nil {
+		if err := m.lead(ctx, raft, heard); ctx.Err() == nil {
 			m.log.Warn("leading interrupted", "cause", err)
 			sleep.For(ctx, retryPause)
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/trust"
 )
 
 // A cosigner never goes back. So if replicas have lost a round that cosigners
@@ -24,13 +27,33 @@ func (l *leader) reclaimAfter() time.Duration {
 	return time.Second
 }
 
-// reclaim brings the line up to what the cosigners were shown, as far as it
-// can, and reports whether the line moved. The leader must then start afresh.
-func (l *leader) reclaim() (moved bool) {
+// strayPatience is how long a leader that could go on waits for a lost round.
+const strayPatience = 5 * time.Second
+
+// settleDoubt runs between a leader's first quorum and its first round, if it
+// may lack a round. Each cosigner that has answered it now refuses earlier
+// leaders, so whoever has not signed such a round by now never will. A few that
+// have would be stranded by a rival round, so theirs is worth a wait.
+func (l *leader) settleDoubt() (moved bool) {
+	ctx, cancel := context.WithTimeout(l.ctx, newestTimeout)
+	defer cancel()
+	ahead := l.asking.Load().Ahead(ctx)
+	for {
+		moved, err := l.reclaim(ahead...)
+		if moved || err == nil || time.Since(l.began) > strayPatience || !sleep.For(l.ctx, retryPause) {
+			return moved
+		}
+	}
+}
+
+// reclaim brings the line up to what the cosigners were shown, and says why
+// any of that is still missing. If the line moved, the leader must start afresh. The
+// witnesses in ahead are heard even if a quorum is quicker.
+func (l *leader) reclaim(ahead ...trust.Cosigner) (moved bool, err error) {
 	before := l.line.Load().tip().tree
-	s, err := l.surveyCosigners(l.ctx)
+	s, err := l.surveyCosigners(l.ctx, ahead...)
 	if err != nil {
-		return false // the stalled round reports this
+		return false, nil // the stalled round reports this
 	}
 	if s.chain.Current().Number != l.line.Load().tip().epoch().Number || len(l.strays(s)) > 0 {
 		err = l.take(l.ctx, l.newestAtMirrors(l.ctx, s.chain))
@@ -47,7 +70,7 @@ func (l *leader) reclaim() (moved bool) {
 	if err != nil && l.ctx.Err() == nil {
 		l.log.Warn("cannot take back what cosigners were shown", "cause", err)
 	}
-	return l.line.Load().tip().tree != before
+	return l.line.Load().tip().tree != before, err
 }
 
 // strays returns the shown trees that the line lacks.
@@ -86,11 +109,11 @@ func (l *leader) nextStray(s *shown) (*point, error) {
 // one can never be saved.
 func (l *leader) roundTowards(s *shown, tree checkpoint.Tree, prevailed bool) (*point, error) {
 	now := *l.line.Load()
-	stray, err := l.fetchStray(l.ctx, s.chain, now.base().size(), tree)
+	found, err := l.fetchStray(l.ctx, s.chain, now.base().size(), tree)
 	if err != nil {
 		return nil, err
 	}
-	for from, rest := now.base(), stray.entries; ; {
+	for from, rest := now.base(), found.entries; ; {
 		n := 0
 		for n < len(rest)-1 && entry.TypeOf(rest[n]) != entry.TypeSeal {
 			n++
@@ -106,7 +129,7 @@ func (l *leader) roundTowards(s *shown, tree checkpoint.Tree, prevailed bool) (*
 		if from != now.tip() && (!prevailed || from.epoch().Number != now.tip().epoch().Number) {
 			return nil, fmt.Errorf("cosigners are on two branches after size %d: if writes stay stopped, run cadastre recover", from.size())
 		}
-		if err := l.gatherDocuments(rd, stray.documents); err != nil {
+		if err := l.gatherDocuments(rd, found.documents); err != nil {
 			return nil, err
 		}
 		return follow(from, from.chain, rd)

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -98,6 +99,9 @@ type Replica struct {
 	leader atomic.Pointer[leader]
 	// proposed is the point that this replica last proposed, so that it need not compute it twice.
 	proposed atomic.Pointer[point]
+	// sender and lostRequests go into each [attempt].
+	sender       uint64
+	lostRequests atomic.Uint64
 
 	persisting sync.Mutex
 	persisted  checkpoint.Number // of the archive's checkpoint, once this process has written it
@@ -157,7 +161,7 @@ func openReplica(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		cfg: cfg, log: cfg.Logger.With("replica", group.Self()), group: group, started: time.Now(),
+		cfg: cfg, log: cfg.Logger.With("replica", group.Self()), group: group, started: time.Now(), sender: rand.Uint64(),
 		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(),
 	}
 	r.web = &http.Client{Transport: group.Transport(newTransport()), Timeout: time.Minute}

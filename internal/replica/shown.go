@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -45,9 +46,9 @@ func (s *shown) beyond(size uint64) []checkpoint.Tree {
 	return slices.DeleteFunc(trees, func(t checkpoint.Tree) bool { return t.Size <= size })
 }
 
-// surveyCosigners asks a quorum of witnesses, and the mirrors that are quick.
-// No liar can add a tree, since each must bear the log's signature.
-func (r *Replica) surveyCosigners(ctx context.Context) (*shown, error) {
+// surveyCosigners asks a quorum of witnesses, then those of the mirrors and of
+// also that are quick. No liar can add a tree, since each must bear the log's signature.
+func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (*shown, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	own, heard := r.line.Load().tip().chain, gate.Survey{}
@@ -70,29 +71,41 @@ func (r *Replica) surveyCosigners(ctx context.Context) (*shown, error) {
 	if epoch.Number != own.Current().Number {
 		r.meetPeers(s.chain)
 	}
+	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard)
+	s.count(heard)
+	return s, nil
+}
+
+// poll adds to heard the statuses of the cosigners that answer quickly.
+func (r *Replica) poll(ctx context.Context, chain *trust.Chain, cosigners []trust.Cosigner, heard gate.Survey) {
+	ctx, cancel := context.WithTimeout(ctx, newestTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, c := range cosigners {
+		wg.Go(func() {
+			if status, err := r.cosigners.Status(ctx, c, chain); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				heard[c.Key] = status
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// count notes where each cosigner that was heard is.
+func (s *shown) count(heard gate.Survey) {
+	epoch := s.chain.Current()
 	for _, w := range epoch.Config.Witnesses.Members {
 		if tree, ok := lastTree(epoch, heard[w.Key]); ok {
 			s.witnesses[tree]++
 		}
 	}
-	r.surveyMirrors(ctx, s)
-	return s, nil
-}
-
-func (r *Replica) surveyMirrors(ctx context.Context, s *shown) {
-	ctx, cancel := context.WithTimeout(ctx, newestTimeout)
-	defer cancel()
-	epoch := s.chain.Current()
 	mirrors := epoch.Config.Mirrors
-	statuses := make([]gate.Status, len(mirrors.Members))
-	var wg sync.WaitGroup
-	for i, m := range mirrors.Members {
-		wg.Go(func() { statuses[i], _ = r.cosigners.Status(ctx, m, s.chain) }) // a failure shows no tree
-	}
-	wg.Wait()
 	var sizes []uint64
-	for _, status := range statuses {
-		if tree, ok := lastTree(epoch, status); ok {
+	for _, m := range mirrors.Members {
+		if tree, ok := lastTree(epoch, heard[m.Key]); ok {
 			s.witnesses[tree] += 0
 			sizes = append(sizes, tree.Size)
 		}
@@ -134,10 +147,15 @@ func (r *Replica) beginServing() {
 	r.log.Info("serving", "checkpoint", r.line.Load().base().number(), "after", time.Since(r.started))
 }
 
+// A stray is entries that cosigners were shown, with any documents that came along.
+type stray struct {
+	entries   [][]byte
+	documents []document.Document
+}
+
 // fetchStray returns the entries that take the log from a saved size to tree,
-// from the first peer or mirror whose copy hashes to it, or who has dropped
-// them. Only in that case do documents come with them.
-func (r *Replica) fetchStray(ctx context.Context, chain *trust.Chain, saved uint64, tree checkpoint.Tree) (*round, error) {
+// from the first peer or mirror whose copy hashes to it, or who has dropped them.
+func (r *Replica) fetchStray(ctx context.Context, chain *trust.Chain, saved uint64, tree checkpoint.Tree) (*stray, error) {
 	if tree.Size <= saved || tree.Size-saved > maxStray {
 		return nil, fmt.Errorf("cosigners are at size %d, and no copy proves more than %d saved", tree.Size, saved)
 	}
@@ -162,12 +180,12 @@ func (r *Replica) fetchStray(ctx context.Context, chain *trust.Chain, saved uint
 		})
 	}
 	if wg.Wait(); len(found) == 0 {
-		if rd := r.findDropped(outer, saved, tree); rd != nil {
-			return rd, nil
+		if dropped := r.findDropped(outer, saved, tree); dropped != nil {
+			return dropped, nil
 		}
 		return nil, fmt.Errorf("cosigners are at size %d, and no replica or mirror that answers has those entries", tree.Size)
 	}
-	return &round{entries: <-found}, nil
+	return &stray{entries: <-found}, nil
 }
 
 // Witnessed returns the largest size that cosigners have seen and that no copy

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,6 +25,7 @@ import (
 type delay struct {
 	release chan struct{}
 	held    atomic.Int32
+	only    string // if set, loseRound's calls to other witnesses never arrive
 }
 
 func shows(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/add-checkpoint") }
@@ -32,6 +35,14 @@ func (d *delay) hold(r *http.Request) {
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	d.held.Add(1)
 	<-d.release
+}
+
+// sealed reports whether any of these replicas has an open round.
+func (g *registry) sealed(places ...int) bool {
+	return slices.ContainsFunc(places, func(i int) bool {
+		r := g.at(i)
+		return r != nil && r.line.Load() != nil && len(*r.line.Load()) > 1
+	})
 }
 
 // loseRound commits s on two replicas of three, while the calls that would show
@@ -50,7 +61,7 @@ func loseRound(g *registry, s server.Submission, d *delay) (leader int) {
 		if name != "mirror" {
 			d.hold(r)
 		}
-		return name != "mirror"
+		return name != "mirror" && (d.only == "" || d.only == name)
 	}))
 	ctx, cancel := context.WithCancel(g.t.Context())
 	var wg sync.WaitGroup
@@ -102,13 +113,13 @@ func TestRoundThatItsLastHolderDroppedIsTakenBack(t *testing.T) {
 	details := entry.NewDocument([]byte("details"))
 	lost, next := g.enrol("ACME", details), g.fresh()
 	leader := loseRound(g, lost, d)
-	sealed := func(i int) bool {
-		r := g.at(i)
-		return r != nil && r.line.Load() != nil && len(*r.line.Load()) > 1
-	}
-	// The mirror hears of the next leader's round at once, and the witnesses too late.
+	// The mirror hears of the next leader's round at once, and the witnesses too
+	// late. They know of no terms, like stock ones or those that have just restarted.
 	g.intercept.Store(new(func(name string, r *http.Request) bool {
-		if shows(r) && name != "mirror" && (sealed((leader+1)%3) || sealed((leader+2)%3)) {
+		if shows(r) {
+			r.URL.RawQuery = ""
+		}
+		if shows(r) && name != "mirror" && g.sealed((leader+1)%3, (leader+2)%3) {
 			rival.hold(r)
 		}
 		return true
@@ -128,6 +139,66 @@ func TestRoundThatItsLastHolderDroppedIsTakenBack(t *testing.T) {
 	}
 	if got, err := g.at((leader+2)%3).Document(g.save(0, lost).index, details.Hash()); !bytes.Equal(got, details) {
 		t.Fatalf("its document is %q: %v", got, err)
+	}
+	for i := range 3 {
+		g.eventually("the dropped rounds are deleted", func() bool {
+			kept, _ := os.ReadDir(filepath.Join(g.data(i), droppedDir))
+			return len(kept) == 0
+		})
+	}
+}
+
+func TestHeldUpRequestsCannotSplitTheWitnesses(t *testing.T) {
+	g := newRegistry(t, 3)
+	d, rival := &delay{release: make(chan struct{})}, &delay{release: make(chan struct{})}
+	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond); close(rival.release) })
+	defer arrive()
+	lost, next := g.fresh(), g.fresh()
+	leader := loseRound(g, lost, d)
+	others := []int{(leader + 1) % 3, (leader + 2) % 3}
+	// The next leader's round reaches two witnesses before the lost one does, and two after.
+	g.intercept.Store(new(func(name string, r *http.Request) bool {
+		if shows(r) && (name == "w3" || name == "w4") && g.sealed(others...) {
+			rival.hold(r)
+		}
+		return true
+	}))
+	g.start(others[0])
+	g.start(others[1])
+	g.eventually("the next leader asks the witnesses", func() bool { return rival.held.Load() >= 2 })
+	time.Sleep(200 * time.Millisecond)
+	arrive()
+	g.hold(g.save(others[0], next))
+	if n := g.copies(lost); n != 0 {
+		t.Fatalf("the lost change is logged %d times", n)
+	}
+}
+
+func TestOneWitnessThatSignedALostRoundIsNotLeftBehind(t *testing.T) {
+	g := newRegistry(t, 3)
+	d := &delay{release: make(chan struct{}), only: "w1"}
+	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
+	defer arrive()
+	lost, next := g.fresh(), g.fresh()
+	leader := loseRound(g, lost, d)
+	asked := make(chan struct{})
+	late := sync.OnceFunc(func() { arrive(); close(asked) })
+	// The others give the next leader its quorum first.
+	g.intercept.Store(new(func(name string, r *http.Request) bool {
+		if shows(r) && name == "w1" {
+			late()
+		}
+		return true
+	}))
+	g.start((leader + 1) % 3)
+	g.start((leader + 2) % 3)
+	<-asked
+	g.start(leader)
+	g.hold(g.save(leader, next))
+	g.silence("w2")
+	g.hold(g.save(leader, g.fresh()))
+	if n := g.copies(lost); n != 1 {
+		t.Fatalf("the witnessed change is logged %d times", n)
 	}
 }
 

@@ -3,26 +3,18 @@ package replica
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"slices"
 	"time"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/sleep"
 )
 
 const (
-	submitPath = "/replica/submit"
 	// submitTimeout is the longest that a submission waits for its outcome.
 	submitTimeout = 8 * time.Second
 	// electionPatience is how long the replicas may lack a leader before writes are refused.
@@ -31,8 +23,9 @@ const (
 )
 
 var (
-	errNoLeader = errors.New("this replica cannot reach a leader: try another, or start more replicas")
-	errTooSlow  = fmt.Errorf("no outcome within %v", submitTimeout)
+	errNoLeader   = errors.New("this replica cannot reach a leader: try another, or start more replicas")
+	errLeaderLost = errors.New("the leader was lost while it had the change")
+	errTooSlow    = fmt.Errorf("no outcome within %v", submitTimeout)
 )
 
 // Submit implements server.Backend. It follows the lead from replica to
@@ -63,10 +56,10 @@ type doubt struct{ first, last uint64 }
 func (t *doubt) weigh(d decision, term uint64) decision {
 	switch {
 	case d.Outcome == api.Unknown:
-		t.first, t.last = cmp.Or(t.first, term), term
+		t.first, t.last = cmp.Or(t.first, term), max(t.last, term)
 	case d.Outcome != api.Refused || d.Again || t.last == 0:
-	case t.last >= term: // only a later leader knows all that this one can ever commit
-		return inDoubt(errors.New("the connection to the leader broke"))
+	case t.last > term: // an earlier leader cannot know what a later one will commit
+		return inDoubt(errLeaderLost)
 	case d.Retry && consensus.Leapt(t.first, term): // a stalled one may yet reclaim the change
 		return inDoubt(errors.New(d.Reason))
 	}
@@ -106,7 +99,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 	for _, i := range waiting {
 		refusal := undone(errNoLeader)
 		if doubts[i].last != 0 {
-			refusal = inDoubt(errors.New("the leader was lost while it had the change"))
+			refusal = inDoubt(errLeaderLost)
 		}
 		decisions[i] = r.unlessSaved(ctx, logged{Change: batch[i].Change, id: batch[i].Change.ID()}, refusal)
 	}
@@ -118,69 +111,4 @@ func (r *Replica) raftStatus() consensus.Status {
 		return node.Status()
 	}
 	return consensus.Status{Role: "joining", Reign: context.Background()}
-}
-
-// ask puts a batch to the leader of one term.
-func (r *Replica) ask(ctx context.Context, status consensus.Status, batch []server.Submission) []decision {
-	if status.Leader == r.group.Self() {
-		return r.decideIn(ctx, status.Term, batch)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(status.Reign, cancel)()
-	reply, err := r.group.Client(status.Leader).Call(ctx, submitPath, appendForward(status.Term, batch))
-	var decisions []decision
-	if err == nil && json.Unmarshal(reply, &decisions) == nil && len(decisions) == len(batch) {
-		return decisions
-	}
-	if errors.Is(err, peer.ErrUnreached) {
-		return slices.Repeat([]decision{undone(errNotLeading)}, len(batch))
-	}
-	return slices.Repeat([]decision{{Outcome: api.Unknown, Again: true}}, len(batch))
-}
-
-// decideIn decides only if this replica leads in term, so that a request that
-// lingers in the network cannot take effect after a later leader refused it.
-func (r *Replica) decideIn(ctx context.Context, term uint64, batch []server.Submission) []decision {
-	if l := r.leader.Load(); l != nil && l.raft.Term() == term {
-		return l.decide(ctx, batch)
-	}
-	return slices.Repeat([]decision{undone(errNotLeading)}, len(batch))
-}
-
-func (r *Replica) serveForward(w http.ResponseWriter, req *http.Request) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, api.MaxRequest))
-	term, batch, malformed := parseForward(body)
-	if err = errors.Join(err, malformed); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	// The forwarder should hear the reason before its own time runs out.
-	ctx, cancel := context.WithTimeoutCause(req.Context(), submitTimeout-time.Second, errTooSlow)
-	defer cancel()
-	writeJSON(w, r.decideIn(ctx, term, batch))
-}
-
-func appendForward(term uint64, batch []server.Submission) []byte {
-	b := binary.AppendUvarint(binary.AppendUvarint(nil, term), uint64(len(batch)))
-	for _, s := range batch {
-		b = appendList(codec.AppendBytes(b, s.Change.Bytes()), s.Documents)
-	}
-	return b
-}
-
-func parseForward(body []byte) (term uint64, batch []server.Submission, err error) {
-	in := codec.NewReader(body)
-	term = in.Uint()
-	for range in.Count(2) {
-		change, err := entry.ParseChange(in.Bytes())
-		in.Fail(err)
-		batch = append(batch, server.Submission{Change: change, Documents: readList(&in)})
-	}
-	return term, batch, in.Finish()
-}
-
-func writeJSON(w http.ResponseWriter, v any) {
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(v) // the caller sees a broken reply
 }

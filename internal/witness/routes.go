@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -45,6 +46,8 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = w.Write(body)
 	case !refused:
 		http.Error(w, err.Error(), http.StatusInternalServerError)
+	case refusal.Status == http.StatusPreconditionFailed:
+		http.Error(w, strconv.FormatUint(refusal.At, 10), refusal.Status)
 	case refusal.Status == http.StatusConflict:
 		w.Header().Set("Content-Type", "text/x.tlog.size")
 		w.WriteHeader(refusal.Status)
@@ -78,7 +81,11 @@ func ReadRequest(w http.ResponseWriter, r *http.Request) (gate.Request, error) {
 	if err != nil {
 		return gate.Request{}, err
 	}
-	return gate.ParseRequest(body)
+	req, err := gate.ParseRequest(body)
+	if err == nil {
+		req.Term, err = gate.ParseTerm(r.URL.Query())
+	}
+	return req, err
 }
 
 type routes struct {

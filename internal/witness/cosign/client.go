@@ -108,25 +108,16 @@ func (c *Client) do(ctx context.Context, to trust.Cosigner, k call) ([]byte, err
 
 func refusal(status int, text string) error {
 	r := &gate.Refusal{Status: status, Reason: fmt.Sprintf("it refused with status %d: %.300q", status, text)}
-	if status == http.StatusConflict {
-		var err error
-		if r.At, err = checkpoint.ParseSize(text); err != nil {
-			r.Status = http.StatusUnprocessableEntity // older witnesses say 409, with no size, for another root
-		}
+	var err error
+	if r.At, err = checkpoint.ParseSize(text); err != nil && status == http.StatusConflict {
+		r.Status = http.StatusUnprocessableEntity // older witnesses say 409, with no size, for another root
 	}
 	return r
 }
 
-func conflictAt(err error) (uint64, bool) {
-	if r, ok := errors.AsType[*gate.Refusal](err); ok && r.Status == http.StatusConflict {
-		return r.At, true
-	}
-	return 0, false
-}
-
 // AddCheckpoint makes one add-checkpoint call, and returns the verified cosignature.
 func (c *Client) AddCheckpoint(ctx context.Context, to trust.Cosigner, req gate.Request) (checkpoint.Signature, error) {
-	reply, err := c.do(ctx, to, call{path: "/add-checkpoint", body: req.Marshal()})
+	reply, err := c.do(ctx, to, call{path: "/add-checkpoint" + req.Term.Query(), body: req.Marshal()})
 	if err != nil {
 		return checkpoint.Signature{}, err
 	}
@@ -185,7 +176,7 @@ func (c *Client) send(ctx context.Context, to trust.Cosigner, path string, chain
 		return c.do(ctx, to, k)
 	}
 	reply, err := post(after)
-	if at, ok := conflictAt(err); ok {
+	if at, ok := gate.AtOf(err, http.StatusConflict); ok {
 		return post(at)
 	}
 	return reply, err

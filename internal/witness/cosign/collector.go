@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -30,12 +33,16 @@ type Options struct {
 	// signature lines. It is called again after a failure, never twice at once
 	// for one mirror, and must limit its own time. If it is nil, Collect waits
 	// for witnesses only.
-	Push func(ctx context.Context, mirror trust.Cosigner, round *Round) ([]byte, error)
+	Push func(ctx context.Context, mirror trust.Cosigner, term gate.Term, round *Round) ([]byte, error)
 	// Client makes the calls to witnesses. It may be nil.
 	Client *Client
 	// Allowed, if set, is asked just before each request is written, and may
 	// block. If it says no, the request is not sent.
 	Allowed func() bool
+	// Term, unless it is 0, is signed with LogKey and sent with each request. A
+	// cosigner that has had one refuses those of earlier terms.
+	Term   uint64
+	LogKey *sig.PrivateKey
 }
 
 // A Collector gets the checkpoints of one epoch cosigned. Each cosigner has its
@@ -149,7 +156,7 @@ func (c *Collector) begin(s *checkpoint.Signed) *Round {
 	if c.options.Push != nil {
 		mirrors = c.epoch.Config.Mirrors.Quorum
 	}
-	c.round = newRound(s, c.epoch.Config.Witnesses.Quorum, mirrors)
+	c.round = newRound(s, c.epoch.Config.Witnesses.Quorum, mirrors, len(c.signers))
 	close(last.superseded)
 	return c.round
 }
@@ -174,6 +181,19 @@ func (c *Collector) hurry(r *Round) {
 			s.abandon()
 		}
 	}
+}
+
+// Ahead waits until every cosigner has been tried on the present round, or ctx
+// ends. It returns the witnesses that claimed to be beyond it.
+func (c *Collector) Ahead(ctx context.Context) []trust.Cosigner {
+	r := c.current()
+	select {
+	case <-r.allTried:
+	case <-ctx.Done():
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.ahead)
 }
 
 func (c *Collector) current() *Round {

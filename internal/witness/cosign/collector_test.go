@@ -14,6 +14,7 @@ import (
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 	wt "meridian.example/cadastre/internal/witness/witnesstest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -110,7 +111,7 @@ func TestMirrorsCountOnlyWithGoodSignatures(t *testing.T) {
 	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(1, 1, 3)))
 	wt.Start(nodes...)
 	var failures atomic.Int32
-	c := collector(t, chain, cosign.Options{Push: func(ctx context.Context, m trust.Cosigner, r *cosign.Round) ([]byte, error) {
+	c := collector(t, chain, cosign.Options{Push: func(ctx context.Context, m trust.Cosigner, _ gate.Term, r *cosign.Round) ([]byte, error) {
 		witnessed, err := r.Witnessed(ctx)
 		if err != nil || m.Name == "mirror-2" && failures.Add(1) < 3 {
 			return nil, errors.New("not yet")
@@ -204,4 +205,13 @@ func TestNothingIsSentUnlessAllowed(t *testing.T) {
 	c.Close()
 	// A witness that had seen size 30 would refuse this.
 	collect(t, collector(t, chain, cosign.Options{}), chain, log.Tree(20))
+}
+
+func TestLeaderWhoseTermsStartedAgainIsNotShutOut(t *testing.T) {
+	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 3, 0)))
+	wt.Start(nodes...)
+	before := collector(t, chain, cosign.Options{Term: 1000, LogKey: tt.Key("log-1")})
+	collect(t, before, chain, log.Tree(10))
+	before.Close()
+	collect(t, collector(t, chain, cosign.Options{Term: 2, LogKey: tt.Key("log-1")}), chain, log.Tree(20))
 }

@@ -6,25 +6,28 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/trust"
 )
 
 // A Round is the gathering of one checkpoint's cosignatures.
 type Round struct {
 	Signed *checkpoint.Signed // with the log's signature only
 
-	needWitnesses, needMirrors  int
-	witnessed, full, superseded chan struct{}
-	proofs                      sync.Map // by old size; most witnesses want the same one
+	needWitnesses, needMirrors            int
+	witnessed, full, allTried, superseded chan struct{}
+	proofs                                sync.Map // by old size; most witnesses want the same one
 
 	mu                 sync.Mutex
 	witnesses, mirrors []checkpoint.Signature
 	returned           bool
+	untried            int
+	ahead              []trust.Cosigner
 }
 
-func newRound(s *checkpoint.Signed, witnesses, mirrors int) *Round {
+func newRound(s *checkpoint.Signed, witnesses, mirrors, cosigners int) *Round {
 	return &Round{
-		Signed: s, needWitnesses: witnesses, needMirrors: mirrors,
-		witnessed: make(chan struct{}), full: make(chan struct{}), superseded: make(chan struct{}),
+		Signed: s, needWitnesses: witnesses, needMirrors: mirrors, untried: cosigners,
+		witnessed: make(chan struct{}), full: make(chan struct{}), allTried: make(chan struct{}), superseded: make(chan struct{}),
 	}
 }
 
@@ -61,6 +64,23 @@ func (r *Round) add(line checkpoint.Signature, mirror bool) {
 	}
 	if r.isFull() {
 		close(r.full)
+	}
+}
+
+// noteTried counts a cosigner whose first try has ended, well or not.
+func (r *Round) noteTried() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.untried--; r.untried == 0 {
+		close(r.allTried)
+	}
+}
+
+func (r *Round) noteAhead(witness trust.Cosigner) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.ahead, witness) {
+		r.ahead = append(r.ahead, witness)
 	}
 }
 

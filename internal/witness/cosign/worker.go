@@ -22,6 +22,8 @@ const (
 	fenceCheckEvery = 5 * time.Second
 )
 
+var errAhead = errors.New("it claims a checkpoint beyond ours")
+
 // A worker keeps one cosigner up to date.
 type worker struct {
 	collector *Collector
@@ -30,11 +32,14 @@ type worker struct {
 	mirror    bool
 
 	size         uint64 // where the witness last said it was
+	term         gate.Term
+	tried        *Round
 	fenceChecked time.Time
 }
 
 func (w *worker) run(ctx context.Context) {
 	pause := firstRetry
+	w.enter(w.collector.options.Term)
 	for ctx.Err() == nil {
 		r := w.collector.current()
 		var retry <-chan time.Time
@@ -52,6 +57,13 @@ func (w *worker) run(ctx context.Context) {
 		case <-retry:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// enter signs the term that requests name from now on. Stock witnesses know of none.
+func (w *worker) enter(term uint64) {
+	if c := w.collector; c.options.Term != 0 && !w.to.Stock {
+		w.term = gate.NewTerm(term, c.epoch.Origin, w.to.Key, c.options.LogKey)
 	}
 }
 
@@ -77,12 +89,23 @@ func (w *worker) try(ctx context.Context, r *Round) bool {
 		r.add(line, w.mirror)
 	} else if gate.StatusOf(err) == http.StatusGone {
 		w.checkFence(ctx)
+	} else if latest, ok := gate.AtOf(err, http.StatusPreconditionFailed); ok {
+		// Terms start again if every replica loses its disk. A leader that has
+		// really been replaced gains nothing, since it is no longer Allowed.
+		w.enter(latest + 1)
+	}
+	if errors.Is(err, errAhead) {
+		r.noteAhead(w.to)
+	}
+	if w.tried != r {
+		w.tried = r
+		r.noteTried()
 	}
 	return err == nil
 }
 
 func (w *worker) askMirror(ctx context.Context, r *Round) (checkpoint.Signature, error) {
-	reply, err := w.collector.options.Push(ctx, w.to, r)
+	reply, err := w.collector.options.Push(ctx, w.to, w.term, r)
 	if err != nil {
 		return checkpoint.Signature{}, err
 	}
@@ -102,8 +125,8 @@ func (w *worker) askWitness(ctx context.Context, r *Round) (checkpoint.Signature
 			w.size = 0
 			return none, fmt.Errorf("cannot prove consistency from its size, %d: %w", old, err)
 		}
-		line, err := c.options.Client.AddCheckpoint(ctx, w.to, gate.Request{Old: w.size, Proof: proof, Signed: r.Signed})
-		at, conflict := conflictAt(err)
+		line, err := c.options.Client.AddCheckpoint(ctx, w.to, gate.Request{Old: w.size, Proof: proof, Signed: r.Signed, Term: w.term})
+		at, conflict := gate.AtOf(err, http.StatusConflict)
 		switch {
 		case err == nil:
 			w.size = r.Signed.Size
@@ -112,7 +135,7 @@ func (w *worker) askWitness(ctx context.Context, r *Round) (checkpoint.Signature
 			w.size = r.Signed.Size // it has most likely stored it; a wrong guess costs one 409
 			return none, errors.New("it is slow")
 		case conflict && at > r.Signed.Size:
-			return none, fmt.Errorf("it claims a checkpoint of size %d, beyond ours: it lies, or someone else has the log key", at)
+			return none, fmt.Errorf("%w, of size %d: it lies, the replicas have lost a round, or someone else has the log key", errAhead, at)
 		case conflict:
 			w.size = at
 		case gate.StatusOf(err) == http.StatusNotFound && !opened && !w.to.Stock:

@@ -32,6 +32,7 @@ type Gate struct {
 	LogSignature sig.Signature
 
 	ready   bool
+	term    uint64          // the latest heard in this epoch, since the start
 	floor   checkpoint.Tree // must be extended too, if its size is not 0
 	halfway checkpoint.Tree // proven to extend Last, but not yet the floor
 }
@@ -65,11 +66,7 @@ func (g *Gate) Learn(b trust.Bundle) (changed bool, err error) {
 	if err != nil {
 		return false, refuse(http.StatusForbidden, "%v", err)
 	}
-	next := *g
-	if chain != g.Chain {
-		next = New(g.Key, chain)
-		next.ready = g.ready
-	}
+	var fence *trust.Fence
 	if f := b.Fence; f != nil {
 		e := chain.Epoch(f.Epoch)
 		if e == nil {
@@ -78,13 +75,25 @@ func (g *Gate) Learn(b trust.Bundle) (changed bool, err error) {
 		if err := e.CheckFence(f); err != nil {
 			return false, refuse(http.StatusForbidden, "%v", err)
 		}
-		if e == chain.Current() && next.Fence == nil {
-			next.Fence = f
+		if e == chain.Current() {
+			fence = f
 		}
 	}
-	changed = next.Chain != g.Chain || next.Fence != g.Fence
-	*g = next
-	return changed, nil
+	return g.Adopt(chain, fence), nil
+}
+
+// Adopt is the second half of Learn, for what a copy of g has already verified:
+// a chain that is or extends g's, and the order that closes it, or nil.
+func (g *Gate) Adopt(chain *trust.Chain, fence *trust.Fence) (changed bool) {
+	if changed = chain != g.Chain; changed {
+		ready := g.ready
+		*g = New(g.Key, chain)
+		g.ready = ready
+	}
+	if g.Fence == nil && fence != nil {
+		g.Fence, changed = fence, true
+	}
+	return changed
 }
 
 // Answer returns the unsigned answer to an order that Learn has accepted.
@@ -116,6 +125,7 @@ type Approval struct {
 	LogSignature sig.Signature
 
 	extends []checkpoint.Tree // what it was proven to extend, oldest first
+	term    uint64
 }
 
 // Check judges an add-checkpoint request, by the rules of tlog-witness. A witness
@@ -123,6 +133,9 @@ type Approval struct {
 // so it passes its previous approval, which the request must then extend.
 func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 	e, err := g.cosigningEpoch(req.Signed.Origin)
+	if err == nil {
+		err = g.heed(req.Term)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -133,8 +146,8 @@ func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 		return nil, refuse(http.StatusUnprocessableEntity, "%v", err)
 	}
 	tree := req.Signed.Tree
-	a := &Approval{Signed: e.Signed(tree, logSignature), LogSignature: logSignature}
-	if pending != nil && pending.Signed.Origin == e.Origin && slices.Contains(pending.extends, g.Last) {
+	a := &Approval{Signed: e.Signed(tree, logSignature), LogSignature: logSignature, term: req.Term.Number}
+	if pending != nil && pending.Signed.Origin == e.Origin && g.checkTerm(pending.term) == nil && slices.Contains(pending.extends, g.Last) {
 		a.extends = slices.Clone(pending.extends[slices.Index(pending.extends, g.Last):])
 		err = req.Extends(pending.Signed.Tree)
 	} else {
@@ -169,12 +182,15 @@ func (g *Gate) checkLastAndFloor(req Request) error {
 }
 
 // Advance makes an approved checkpoint the last, and returns the name to cosign
-// it under. It refuses if a fence or another checkpoint came first.
+// it under. It refuses if a fence, another checkpoint or a later leader came first.
 func (g *Gate) Advance(a *Approval) (name string, err error) {
 	if _, err := g.cosigningEpoch(a.Signed.Origin); err != nil {
 		return "", err
 	}
 	self, err := g.self()
+	if err == nil {
+		err = g.checkTerm(a.term)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -16,11 +16,12 @@ const (
 	maxProofLines   = 63
 )
 
-// A Request is the body of tlog-witness's add-checkpoint call.
+// A Request is tlog-witness's add-checkpoint call.
 type Request struct {
 	Old    uint64            // the size that the sender believes was cosigned last
 	Proof  []checkpoint.Hash // from that size to the checkpoint
 	Signed *checkpoint.Signed
+	Term   Term // travels in the query, not the body
 }
 
 // Marshal returns the request's body.
@@ -78,16 +79,26 @@ func (r Request) Extends(last checkpoint.Tree) error {
 }
 
 // A Refusal is a decision not to sign or accept, with its HTTP status. To the
-// statuses of tlog-witness it adds 410 for a fence, and 503 for a shut gate.
+// statuses of tlog-witness it adds 410 for a fence, 412 for an earlier leader,
+// and 503 for a shut gate.
 type Refusal struct {
 	Status int
 	Reason string
-	// At goes with status 409. It is where the sender should start from: a tree
-	// size for a checkpoint, and an epoch for records and fence orders.
+	// With status 409, At is where the sender should start from: a tree size for
+	// a checkpoint, and an epoch for records and fence orders. With 412 it is the
+	// latest term.
 	At uint64
 }
 
 func (r *Refusal) Error() string { return r.Reason }
+
+// AtOf returns the number that goes with the Refusal in err, if it has that status.
+func AtOf(err error, status int) (at uint64, ok bool) {
+	if r, ok := errors.AsType[*Refusal](err); ok && r.Status == status {
+		return r.At, true
+	}
+	return 0, false
+}
 
 // StatusOf returns the status of the Refusal in err, or 0.
 func StatusOf(err error) int {

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/server"
+)
+
+const submitPath = "/replica/submit"
+
+// An attempt labels a request to the leader. One that lingers in the network
+// must not take effect after a later one was refused. So it is void in any other
+// term, and once the leader has heard that its sender gave up on a request since.
+type attempt struct {
+	term   uint64
+	sender uint64 // random for each start of a replica
+	lost   uint64 // how many of the sender's requests have had no answer
+}
+
+// senders holds the highest count of lost requests that each sender gave in one term.
+type senders struct {
+	mu   sync.Mutex
+	lost map[uint64]uint64
+}
+
+// note voids the attempts that a's sender made before its last loss, and reports whether a stands.
+func (s *senders) note(a attempt) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lost[a.sender] = max(s.lost[a.sender], a.lost)
+	return a.lost == s.lost[a.sender]
+}
+
+// ask puts a batch to the leader of one term.
+func (r *Replica) ask(caller context.Context, status consensus.Status, batch []server.Submission) []decision {
+	a := attempt{status.Term, r.sender, r.lostRequests.Load()}
+	if status.Leader == r.group.Self() {
+		return r.decideIn(caller, a, batch)
+	}
+	ctx, cancel := context.WithCancel(caller)
+	defer cancel()
+	defer context.AfterFunc(status.Reign, cancel)()
+	reply, err := r.group.Client(status.Leader).Call(ctx, submitPath, appendForward(a, batch))
+	var decisions []decision
+	if err == nil && json.Unmarshal(reply, &decisions) == nil && len(decisions) == len(batch) {
+		return decisions
+	}
+	if errors.Is(err, peer.ErrUnreached) {
+		return slices.Repeat([]decision{undone(errNotLeading)}, len(batch))
+	}
+	if caller.Err() == nil { // a client that hangs up asks nothing more, and must not void others' requests
+		r.lostRequests.Add(1)
+	}
+	return slices.Repeat([]decision{{Outcome: api.Unknown, Again: true}}, len(batch))
+}
+
+// decideIn decides only if this replica leads in the attempt's term.
+func (r *Replica) decideIn(ctx context.Context, a attempt, batch []server.Submission) []decision {
+	if l := r.leader.Load(); l != nil && l.raft.Term() == a.term && l.senders.note(a) {
+		return l.decide(ctx, a, batch)
+	}
+	return slices.Repeat([]decision{undone(errNotLeading)}, len(batch))
+}
+
+func (r *Replica) serveForward(w http.ResponseWriter, req *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, api.MaxRequest))
+	a, batch, malformed := parseForward(body)
+	if err = errors.Join(err, malformed); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	// The forwarder should hear the reason before its own time runs out.
+	ctx, cancel := context.WithTimeoutCause(req.Context(), submitTimeout-time.Second, errTooSlow)
+	defer cancel()
+	writeJSON(w, r.decideIn(ctx, a, batch))
+}
+
+func appendForward(a attempt, batch []server.Submission) (b []byte) {
+	for _, n := range []uint64{a.term, a.sender, a.lost, uint64(len(batch))} {
+		b = binary.AppendUvarint(b, n)
+	}
+	for _, s := range batch {
+		b = appendList(codec.AppendBytes(b, s.Change.Bytes()), s.Documents)
+	}
+	return b
+}
+
+func parseForward(body []byte) (a attempt, batch []server.Submission, err error) {
+	in := codec.NewReader(body)
+	a = attempt{term: in.Uint(), sender: in.Uint(), lost: in.Uint()}
+	for range in.Count(2) {
+		change, err := entry.ParseChange(in.Bytes())
+		in.Fail(err)
+		batch = append(batch, server.Submission{Change: change, Documents: readList(&in)})
+	}
+	return a, batch, in.Finish()
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(v) // the caller sees a broken reply
+}

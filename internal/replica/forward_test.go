@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/server"
+)
+
+func TestRequestThatLingersIsVoidOnceItsSenderHasTriedAgain(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	r, lingering := g.at(0), g.fresh()
+	decide := func(sender, lost uint64, s server.Submission) decision {
+		return r.decideIn(t.Context(), attempt{r.raftStatus().Term, sender, lost}, []server.Submission{s})[0]
+	}
+	if d := decide(7, 1, g.fresh()); d.Outcome != api.Saved {
+		t.Fatalf("%+v", d)
+	}
+	if d := decide(7, 0, lingering); d.Outcome != api.Refused || !d.Again {
+		t.Fatalf("the lingering request: %+v", d)
+	}
+	// It may also have been past the first check, and busy with its signatures.
+	if d := r.leader.Load().decide(t.Context(), attempt{sender: 7}, []server.Submission{lingering})[0]; d.Outcome != api.Refused {
+		t.Fatalf("the lingering request: %+v", d)
+	}
+	if d := decide(8, 0, g.fresh()); d.Outcome != api.Saved || g.copies(lingering) != 0 {
+		t.Fatalf("another sender's request: %+v, with %d copies of the void change", d, g.copies(lingering))
+	}
+}
+
+func TestFullRoundRefusesNewChangesAndStillKnowsSavedOnes(t *testing.T) {
+	g := newRegistry(t, 1)
+	saved, next := g.save(0, g.fresh()), g.fresh()
+	l := g.at(0).leader.Load()
+	fill := func(bytes int) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.next.bytes = bytes
+	}
+	fill(maxRoundBytes)
+	for _, batch := range [][]server.Submission{{next}, {next, saved.Submission}} {
+		results := g.at(0).Submit(t.Context(), batch)
+		if r := results[0]; r.Outcome != api.Refused || !r.Busy || !r.Retry {
+			t.Fatalf("the new change: %+v", r)
+		}
+		if slices.ContainsFunc(results[1:], func(r server.Result) bool { return r.Outcome != api.Saved || r.Index != saved.index }) {
+			t.Fatalf("the saved change: %+v", results[1])
+		}
+	}
+	fill(0)
+	g.save(0, next)
+}

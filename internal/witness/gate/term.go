@@ -1,0 +1,75 @@
+package gate
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/sig"
+)
+
+// A Term tells a cosigner which leader is asking. A request can be held up in
+// the network until its leader has been replaced, by replicas that lost its
+// round. If some cosigners then signed it, they could never sign again. So a
+// cosigner that has heard from a later leader refuses it.
+//
+// The zero Term names no leader, and is never refused.
+type Term struct {
+	Number uint64
+	// Signature is the log's. It names one cosigner, so that a liar who has
+	// talked the leader into a huge number cannot pass that on.
+	Signature sig.Signature
+}
+
+// NewTerm signs a term for the cosigner with key to.
+func NewTerm(number uint64, origin string, to sig.PublicKey, logKey *sig.PrivateKey) Term {
+	return Term{number, logKey.Sign(termDigest(number, origin, to))}
+}
+
+func termDigest(number uint64, origin string, to sig.PublicKey) entry.Hash {
+	return entry.Sum("cadastre term v1\n", fmt.Appendf(nil, "%s\n%x\n%d\n", origin, to[:], number))
+}
+
+// Query returns what to add to the path of an add-checkpoint call.
+func (t Term) Query() string {
+	if t.Number == 0 {
+		return ""
+	}
+	return fmt.Sprintf("?term=%d&signature=%x", t.Number, t.Signature[:])
+}
+
+// ParseTerm reads the query of an add-checkpoint call. Its errors are Refusals.
+func ParseTerm(query url.Values) (t Term, err error) {
+	if !query.Has("term") {
+		return t, nil
+	}
+	if t.Number, err = checkpoint.ParseSize(query.Get("term")); err == nil {
+		err = t.Signature.UnmarshalText([]byte(query.Get("signature")))
+	}
+	if err != nil {
+		return Term{}, refuse(http.StatusBadRequest, "malformed term: %v", err)
+	}
+	return t, nil
+}
+
+// heed notes a later term, even if its checkpoint is then refused, and refuses an earlier one.
+func (g *Gate) heed(t Term) error {
+	if t.Number <= g.term {
+		return g.checkTerm(t.Number)
+	}
+	e := g.Chain.Current()
+	if !sig.Verify(e.Config.LogKey, termDigest(t.Number, e.Origin, g.Key), t.Signature) {
+		return refuse(http.StatusForbidden, "term %d is not signed by the log for this cosigner", t.Number)
+	}
+	g.term = t.Number
+	return nil
+}
+
+func (g *Gate) checkTerm(number uint64) error {
+	if number == 0 || number >= g.term {
+		return nil
+	}
+	return &Refusal{Status: http.StatusPreconditionFailed, Reason: fmt.Sprintf("the leader of term %d has asked since", g.term), At: g.term}
+}
