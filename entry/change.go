@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	changeDomain = "cadastre/change/v1\n"
+	// ChangeDomain precedes a change's body in the hash that is its ID.
+	ChangeDomain = "cadastre/change/v1\n"
 
 	algorithmEd25519 = 1
 	signatureSize    = 1 + 32 + 64
@@ -94,7 +95,7 @@ func ZeroSignatures(b []byte, n int) {
 func (c *Change) Bytes() []byte { return AppendSignatures(c.AppendBody(nil), c.Signatures) }
 
 // BodyID is the ID of the change with this body.
-func BodyID(body []byte) ID { return Sum(changeDomain, body) }
+func BodyID(body []byte) ID { return Sum(ChangeDomain, body) }
 
 // ID is the change's identity. Signatures do not alter it.
 func (c *Change) ID() ID { return BodyID(c.AppendBody(nil)) }
@@ -137,8 +138,8 @@ func (d *Decoder) Decode(b []byte, c *Change) (body []byte, err error) {
 	if len(b) > MaxSize {
 		return nil, fmt.Errorf("malformed change: it has %d bytes, and the limit is %d", len(b), MaxSize)
 	}
-	d.reader = codec.NewReader(b)
 	r := &d.reader
+	r.Reset(b)
 	if Type(r.Byte()) != TypeChange {
 		return nil, errors.New("malformed change: its first byte is not 1")
 	}
@@ -148,7 +149,8 @@ func (d *Decoder) Decode(b []byte, c *Change) (body []byte, err error) {
 	} else if c.Op = newOp(code); c.Op == nil {
 		return nil, fmt.Errorf("malformed change: unknown operation %d", code)
 	}
-	c.Context, c.Stamp = r.Hash(), Stamp{r.Uint(), r.Uint()}
+	c.Context = r.Hash()
+	c.Stamp = Stamp{r.Uint(), r.Uint()}
 	c.Op.read(r)
 	body = b[:len(b)-r.Len()]
 	c.Signatures = readSignatures(r, c.Signatures[:0])

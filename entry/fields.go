@@ -2,6 +2,7 @@ package entry
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -44,12 +45,12 @@ func (f Fields) With(name, value string) Fields {
 
 // Cut returns the first field and the rest. The name is empty if there is none.
 func (f Fields) Cut() (name, value []byte, rest Fields) {
-	if len(f) == 0 {
+	nameAt, nameEnd := codec.BytesAt(f, 0)
+	valueAt, end := codec.BytesAt(f, nameEnd)
+	if end > len(f) {
 		return nil, nil, nil
 	}
-	r := codec.NewReader(f)
-	name, value = r.Bytes(), r.Bytes()
-	return name, value, r.Rest()
+	return f[nameAt:nameEnd:nameEnd], f[valueAt:end:end], f[end:]
 }
 
 // All yields each name and value in order.
@@ -75,28 +76,35 @@ func (f Fields) String() string {
 // Check reports the first field that breaks the rules above.
 func (f Fields) Check() error {
 	var previous []byte
-	for r := codec.NewReader(f); r.Len() > 0; {
-		name, value := r.Bytes(), r.Bytes()
+	for len(f) > 0 {
+		name, value, rest := f.Cut()
 		switch {
 		case value == nil:
 			return errors.New("a field is cut short")
 		case !validName(name):
 			return fmt.Errorf("field name %.40q must be 1 to %d of a-z, 0-9 and -", name, MaxFieldName)
-		case bytes.Compare(previous, name) >= 0:
+		case previous != nil && bytes.Compare(previous, name) >= 0:
 			return fmt.Errorf("field %q is repeated or out of order", name)
 		case len(value) > MaxFieldValue:
 			return fmt.Errorf("field %q has %d bytes, and the limit is %d", name, len(value), MaxFieldValue)
 		case !validText(value):
 			return fmt.Errorf("field %q must be UTF-8 with no control character but the newline", name)
 		}
-		previous = name
+		previous, f = name, rest
 	}
 	return nil
 }
 
+var nameBytes = func() (allowed [256]bool) {
+	for _, c := range "abcdefghijklmnopqrstuvwxyz0123456789-" {
+		allowed[c] = true
+	}
+	return allowed
+}()
+
 func validName(name []byte) bool {
 	for _, c := range name {
-		if (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' {
+		if !nameBytes[c] {
 			return false
 		}
 	}
@@ -104,13 +112,37 @@ func validName(name []byte) bool {
 }
 
 func validText(value []byte) bool {
-	var all byte
+	if len(value) < 8 {
+		return validBytes(value)
+	}
+	// Eight bytes at a time; the last eight may overlap those before.
+	all := binary.LittleEndian.Uint64(value[len(value)-8:])
+	control := controls(all)
+	for rest := value; len(rest) > 8; rest = rest[8:] {
+		w := binary.LittleEndian.Uint64(rest)
+		all, control = all|w, control|controls(w)
+	}
+	if control != 0 {
+		return validBytes(value)
+	}
+	return all&(0x80*everyByte) == 0 || utf8.Valid(value)
+}
+
+const everyByte = 0x0101010101010101
+
+// controls is not 0 if one of w's bytes is below 0x20 or is 0x7f.
+func controls(w uint64) uint64 {
+	low := w & (0x7f * everyByte)
+	return (^(low + 0x60*everyByte) | (low + everyByte)) &^ w & (0x80 * everyByte)
+}
+
+func validBytes(value []byte) bool {
 	for _, c := range value {
-		if all |= c; c < ' ' && c != '\n' || c == 0x7f {
+		if c < ' ' && c != '\n' || c == 0x7f {
 			return false
 		}
 	}
-	return all < utf8.RuneSelf || utf8.Valid(value)
+	return utf8.Valid(value)
 }
 
 func readFields(r *codec.Reader) Fields {

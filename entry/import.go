@@ -112,7 +112,8 @@ func readImported(r *codec.Reader) Imported {
 	case ImportHolding:
 		item.Holder, item.Name.Range = r.Hash(), r.Range()
 	case ImportRecord:
-		item.Name, item.Fields = readName(r), readFields(r)
+		item.Name.read(r)
+		item.Fields = readFields(r)
 	default:
 		r.Fail(fmt.Errorf("unknown kind of item %d", item.What))
 	}

@@ -56,12 +56,11 @@ func (n Name) Compare(m Name) int {
 	return cmp.Or(n.Range.Compare(m.Range), cmp.Compare(n.Kind, m.Kind))
 }
 
-func readName(r *codec.Reader) Name {
-	n := Name{Kind(r.Byte()), r.Range()}
-	if n.Kind > KindAssignment {
+func (n *Name) read(r *codec.Reader) {
+	n.Kind = Kind(r.Byte())
+	if r.RangeInto(&n.Range); n.Kind > KindAssignment {
 		r.Fail(fmt.Errorf("unknown kind of record %d", byte(n.Kind)))
 	}
-	return n
 }
 
 // RecordOp creates, edits or deletes a record at some of its addresses.
@@ -92,8 +91,10 @@ func (o *RecordOp) append(b []byte) []byte {
 }
 
 func (o *RecordOp) read(r *codec.Reader) {
-	o.Holder, o.Name = r.Hash(), readName(r)
-	if o.Addresses = o.Name.Range; r.Bool() {
+	o.Holder = r.Hash()
+	o.Name.read(r)
+	part := r.Bool()
+	if part {
 		if o.Addresses = r.Range(); o.Addresses == o.Name.Range || !o.Name.Range.Contains(o.Addresses) {
 			r.Fail(fmt.Errorf("addresses %s are not a smaller part of %s", o.Addresses, o.Name))
 		}
@@ -102,6 +103,9 @@ func (o *RecordOp) read(r *codec.Reader) {
 		o.Fields = readEdits(r)
 	} else if o.Fields = readFields(r); o.Action == CodeDeleteRecord && len(o.Fields) > 0 {
 		r.Fail(errors.New("a delete carries no fields"))
+	}
+	if !part {
+		o.Addresses = o.Name.Range // last, when the copy no longer stalls
 	}
 }
 

@@ -164,21 +164,25 @@ func (r Range) Append(b []byte) []byte {
 
 // Decode reads the wire form from the front of b. It returns the bytes used,
 // or 0 if b does not start with a valid range.
-func Decode(b []byte) (Range, int) {
-	if len(b) < 9 {
-		return Range{}, 0
-	}
-	r, n, be := Range{Family: Family(b[0])}, 9, binary.BigEndian
-	switch {
-	case r.Family == IPv4 || r.Family == ASN:
-		r.First.Lo, r.Last.Lo = uint64(be.Uint32(b[1:])), uint64(be.Uint32(b[5:]))
-	case r.Family == IPv6 && len(b) >= 33:
-		r.First, r.Last, n = Number{be.Uint64(b[1:]), be.Uint64(b[9:])}, Number{be.Uint64(b[17:]), be.Uint64(b[25:])}, 33
-	default:
-		return Range{}, 0
-	}
-	if r.Last.Less(r.First) {
-		return Range{}, 0
-	}
+func Decode(b []byte) (r Range, n int) {
+	n = DecodeInto(&r, b)
 	return r, n
+}
+
+// DecodeInto is Decode for a loop that cannot afford to copy the result: a
+// processor stalls when it copies a struct whose fields it has just written.
+func DecodeInto(r *Range, b []byte) (n int) {
+	var first, last Number
+	switch be := binary.BigEndian; {
+	case len(b) >= 9 && (Family(b[0]) == IPv4 || Family(b[0]) == ASN):
+		first.Lo, last.Lo, n = uint64(be.Uint32(b[1:])), uint64(be.Uint32(b[5:])), 9
+	case len(b) >= 33 && Family(b[0]) == IPv6:
+		first, last, n = Number{be.Uint64(b[1:]), be.Uint64(b[9:])}, Number{be.Uint64(b[17:]), be.Uint64(b[25:])}, 33
+	}
+	if n == 0 || last.Less(first) {
+		*r = Range{}
+		return 0
+	}
+	r.Family, r.First, r.Last = Family(b[0]), first, last
+	return n
 }

@@ -2,7 +2,9 @@ package rules
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
@@ -61,34 +63,40 @@ func (e *Editor) Write(up Upper, a *Act, op *entry.RecordOp, old Record) (Record
 // writeWhole is a shortcut through rewrite for nearly every change: one that
 // succeeds on all of a record that was never split.
 func (e *Editor) writeWhole(a *Act, op *entry.RecordOp, old Record, order bool) (Record, bool) {
-	r := codec.NewReader(old)
-	split, was := r.Bool(), r.Bytes()
-	if split || len(was) == 0 || op.Addresses != op.Name.Range || len(a.Barred) > 0 || len(e.held) != 1 || !e.held[0].Contains(op.Addresses) {
+	start, end := codec.BytesAt(old, 1)
+	if end > len(old) || start == end || old[0] != 0 || op.Addresses != op.Name.Range || len(a.Barred) > 0 || len(e.held) != 1 || !e.held[0].Contains(op.Addresses) {
 		return nil, false
 	}
-	e.cells = e.cells[:0]
-	cell, fresh := e.written(a, op, was, order)
-	e.out = codec.AppendBytes(codec.AppendBool(e.out[:0], false), cell)
-	return e.out, fresh && cell.Live()
+	// The head goes in front of the cell once its length is known, to save a copy.
+	var room [1 + binary.MaxVarintLen64]byte
+	e.cells = append(e.cells[:0], room[:]...)
+	cell, fresh := e.written(a, op, Cell(old[start:end]), order)
+	if !fresh || !cell.Live() {
+		return nil, false
+	}
+	rec := e.cells[len(room)-1-(bits.Len(uint(len(cell)))+6)/7:]
+	binary.PutUvarint(rec[1:], uint64(len(cell)))
+	return rec, true
 }
 
 // written is the cell that op makes of old, or nil if op edits what is not
 // there. fresh is false if op's stamp is too low.
 func (e *Editor) written(a *Act, op *entry.RecordOp, old Cell, order bool) (cell Cell, fresh bool) {
-	was, start := old.Open(), len(e.cells)
+	floor, _, fields := old.parts()
+	start := len(e.cells)
 	switch op.Action {
 	case entry.CodeEditRecord:
-		if fresh = was.Floor.Less(a.Stamp); !fresh || !was.Live {
+		if fresh = floor.Less(a.Stamp); !fresh || !old.Live() {
 			return nil, fresh
 		}
-		e.cells, fresh = was.Fields.appendEdited(appendLive(e.cells, was.Floor, was.Imported, a.write(order)), op.Fields, a.Stamp)
+		e.cells, fresh = fields.appendEdited(appendLive(e.cells, floor, old.imported(), a.write(order)), op.Fields, a.Stamp)
 		return e.cells[start:], fresh
 	case entry.CodeCreateRecord:
 		e.cells = appendTable(appendLive(e.cells, a.Stamp, false, a.write(order)), op.Fields)
 	default:
 		e.cells = appendTombstone(e.cells, a.Stamp)
 	}
-	return e.cells[start:], was.highest().Less(a.Stamp)
+	return e.cells[start:], fields.highest(floor).Less(a.Stamp)
 }
 
 // Drop removes a record from the addresses that the transfer at index moved.

@@ -85,19 +85,22 @@ func (c Cell) Live() bool { return len(c) > 0 && c[0]&cellLive != 0 }
 
 // Open decodes c. Fields aliases it.
 func (c Cell) Open() Content {
-	if len(c) == 0 {
-		return Content{}
-	}
-	r := codec.NewReader(c[1:])
-	content := Content{Live: c.Live(), Imported: c[0]&cellImported != 0, Floor: entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}}
-	if content.Live {
-		content.Last = Write{Index: r.Uint(), Order: c[0]&cellOrder != 0}
-		if signer := r.Take(4); signer != nil {
-			content.Last.Signer = binary.BigEndian.Uint32(signer)
+	floor, last, fields := c.parts()
+	return Content{Live: c.Live(), Imported: c.imported(), Floor: floor, Last: last, Fields: fields}
+}
+
+func (c Cell) imported() bool { return len(c) > 0 && c[0]&cellImported != 0 }
+
+// parts is Open with results that fit in registers.
+func (c Cell) parts() (floor entry.Stamp, last Write, fields Table) {
+	floor, at := readStamp(c, 1)
+	if c.Live() {
+		last.Order = c[0]&cellOrder != 0
+		if last.Index, at = codec.UintAt(c, at); at+4 <= len(c) {
+			last.Signer, fields = binary.BigEndian.Uint32(c[at:]), Table(c[at+4:])
 		}
-		content.Fields = r.Rest()
 	}
-	return content
+	return floor, last, fields
 }
 
 // expiry is the first period in which every valid stamp exceeds the tombstone's.

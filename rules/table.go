@@ -19,21 +19,13 @@ type Field struct {
 	Stamp       entry.Stamp
 }
 
-// cut returns the first row and the rest. The name is empty if there is none.
-func (t Table) cut() (Field, Table) {
-	if len(t) == 0 {
-		return Field{}, nil
-	}
-	r := codec.NewReader(t)
-	f := Field{r.Bytes(), r.Bytes(), entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}}
-	return f, r.Rest()
-}
-
 // Rows yields every row, removed fields included.
 func (t Table) Rows() iter.Seq[Field] {
 	return func(yield func(Field) bool) {
-		for f, rest := t.cut(); len(f.Name) > 0 && yield(f); {
-			f, rest = rest.cut()
+		for r := codec.NewReader(t); r.Len() > 0; {
+			if f := (Field{r.Bytes(), r.Bytes(), entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}}); len(f.Name) == 0 || !yield(f) {
+				return
+			}
 		}
 	}
 }
@@ -85,19 +77,41 @@ func appendTable(b []byte, fields entry.Fields) []byte {
 // does not exceed that of every field named.
 func (t Table) appendEdited(b []byte, edits entry.Fields, stamp entry.Stamp) ([]byte, bool) {
 	for name, value, more := edits.Cut(); len(name) > 0; name, value, more = more.Cut() {
-		before, at := t, t
-		f, rest := at.cut()
-		for len(f.Name) > 0 && bytes.Compare(f.Name, name) < 0 {
-			at = rest
-			f, rest = at.cut()
-		}
-		if t = at; bytes.Equal(f.Name, name) {
-			if !f.Stamp.Less(stamp) {
+		at, stampAt, end := t.find(name)
+		if end > at {
+			if was, _ := readStamp(t, stampAt); !was.Less(stamp) {
 				return b, false
 			}
-			t = rest
 		}
-		b = appendRow(append(b, before[:len(before)-len(at)]...), name, value, stamp)
+		b, t = appendRow(append(b, t[:at]...), name, value, stamp), t[end:]
 	}
 	return append(b, t...), true
+}
+
+// find returns where a field's row begins, has its stamp and ends. If there is
+// none, it begins and ends where it would go. Replay spends much of its time
+// here, so the rows before it are passed over and not decoded.
+func (t Table) find(name []byte) (at, stampAt, end int) {
+	for ; at < len(t); at = end {
+		nameAt, nameEnd := codec.BytesAt(t, at)
+		_, stampAt = codec.BytesAt(t, nameEnd)
+		if end = codec.SkipPairAt(t, stampAt); end > len(t) {
+			break
+		}
+		if t[nameAt] < name[0] {
+			continue
+		}
+		if order := bytes.Compare(t[nameAt:nameEnd], name); order == 0 {
+			return at, stampAt, end
+		} else if order > 0 {
+			break
+		}
+	}
+	return at, at, at
+}
+
+func readStamp(b []byte, at int) (s entry.Stamp, next int) {
+	s.Seen, at = codec.UintAt(b, at)
+	s.Seq, at = codec.UintAt(b, at)
+	return s, at
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"meridian.example/cadastre/number"
 )
@@ -13,56 +14,61 @@ import (
 // Reader consumes untrusted bytes. After the first failure every read returns
 // zero, so a parser checks once, with Finish.
 type Reader struct {
-	rest []byte
-	err  error
+	b   []byte
+	at  int
+	err error
 }
 
-var errShort = errors.New("it ends too early")
+var (
+	errShort  = errors.New("it ends too early")
+	errNumber = errors.New("a number is cut short, too large or not in its shortest form")
+)
 
 // NewReader reads b. Slices that it returns alias b.
-func NewReader(b []byte) Reader { return Reader{rest: b} }
+func NewReader(b []byte) Reader { return Reader{b: b} }
+
+// Reset makes r a new reader of b.
+func (r *Reader) Reset(b []byte) { r.b, r.at, r.err = b, 0, nil }
 
 // Len is the number of unread bytes, and 0 after a failure.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.b) - r.at }
 
 // Rest is the unread bytes. It does not consume them.
-func (r *Reader) Rest() []byte { return r.rest }
+func (r *Reader) Rest() []byte { return r.b[r.at:] }
 
 // Fail records err, unless it is nil or an earlier failure stands.
 func (r *Reader) Fail(err error) {
 	if r.err == nil && err != nil {
-		r.err, r.rest = err, nil
+		r.b, r.at, r.err = nil, 0, err
 	}
 }
 
 // Finish returns the first failure, or an error if bytes are left over.
 func (r *Reader) Finish() error {
-	if len(r.rest) > 0 {
-		return fmt.Errorf("%d bytes follow its end", len(r.rest))
+	if r.Len() > 0 {
+		return fmt.Errorf("%d bytes follow its end", r.Len())
 	}
 	return r.err
 }
 
 // Take consumes n bytes.
 func (r *Reader) Take(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
-		r.Fail(errShort)
-		return nil
+	if at := r.at; n <= uint64(len(r.b)-at) {
+		r.at += int(n)
+		return r.b[at:r.at:r.at]
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	r.Fail(errShort)
+	return nil
 }
 
 // Byte consumes one byte.
 func (r *Reader) Byte() byte {
-	if len(r.rest) == 0 {
-		r.Fail(errShort)
-		return 0
+	if at := r.at; uint(at) < uint(len(r.b)) {
+		r.at++
+		return r.b[at]
 	}
-	b := r.rest[0]
-	r.rest = r.rest[1:]
-	return b
+	r.Fail(errShort)
+	return 0
 }
 
 // Bool consumes a byte that must be 0 or 1.
@@ -76,22 +82,18 @@ func (r *Reader) Bool() bool {
 
 // Uint consumes an unsigned varint in its shortest form.
 func (r *Reader) Uint() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 {
-		return uint64(r.Byte())
+	v, next := UintAt(r.b, r.at)
+	if r.at = next; next > len(r.b) {
+		r.at = len(r.b)
+		r.Fail(errNumber)
 	}
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 || n > 1 && r.rest[n-1] == 0 {
-		r.Fail(errors.New("a number is cut short, too large or not in its shortest form"))
-		return 0
-	}
-	r.rest = r.rest[n:]
 	return v
 }
 
 // Count consumes the length of a list whose items take at least size bytes each.
 func (r *Reader) Count(size int) int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)/size) {
+	if high, bytes := bits.Mul64(n, uint64(size)); high != 0 || bytes > uint64(r.Len()) {
 		r.Fail(errShort)
 		return 0
 	}
@@ -110,13 +112,17 @@ func (r *Reader) Hash() (h [32]byte) {
 }
 
 // Range consumes a range's wire form.
-func (r *Reader) Range() number.Range {
-	rng, n := number.Decode(r.rest)
-	if n == 0 {
+func (r *Reader) Range() (rng number.Range) {
+	r.RangeInto(&rng)
+	return rng
+}
+
+// RangeInto is Range without a copy; see number.DecodeInto.
+func (r *Reader) RangeInto(rng *number.Range) {
+	n := number.DecodeInto(rng, r.Rest())
+	if r.at += n; n == 0 {
 		r.Fail(errors.New("a range is cut short, reversed or of an unknown family"))
 	}
-	r.rest = r.rest[n:]
-	return rng
 }
 
 // AppendBytes appends a varint length and s.
