@@ -43,8 +43,10 @@ type differ struct {
 	extra map[entry.ID]*stray
 	moved map[entry.ID]bool // in the head, where some source has something else
 	more  bool
-	// forgotten is set if moved was full, so that extra may hold changes of the head.
+	// forgotten is set if moved is incomplete, so that extra may hold changes of the head.
 	forgotten bool
+	// stamps, unless nil, are those in extra. No other change need be hashed.
+	stamps map[entry.Stamp]bool
 }
 
 func newDiffer(c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) *differ {
@@ -76,6 +78,11 @@ func (c *Copies) unwitnessed(ctx context.Context, chain *trust.Chain, tree *stit
 	}
 	d.each(ctx, first, end, d.chunk)
 	if d.forgotten && len(d.extra) > 0 {
+		d.stamps = map[entry.Stamp]bool{}
+		for _, s := range d.extra {
+			change, _ := entry.ParseChange(s.entry) // it parsed before
+			d.stamps[change.Stamp] = true
+		}
 		d.each(ctx, first, tree.Size(), d.strike)
 	}
 	for i, src := range c.open {
@@ -138,20 +145,25 @@ func (d *differ) versions(n uint64) [][]int {
 }
 
 func (d *differ) chunk(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
-	groups, first := d.versions(n), n*stitch.ChunkSize
+	all, first := d.versions(n), n*stitch.ChunkSize
+	// Beyond a source's end, all of the head would count as moved. It costs less
+	// to strike the few extra changes off afterwards.
+	groups := slices.DeleteFunc(all, func(sources []int) bool { return d.ends[sources[0]] <= first })
+	if len(groups) < len(all) {
+		d.mu.Lock()
+		d.forgotten = true
+		d.mu.Unlock()
+	}
 	var want stitch.Chunk
 	if len(groups) > 0 && n < d.tree.Chunks() {
 		want = truth.Chunk(n)
 	}
 	for _, sources := range groups {
 		i := sources[0]
-		var have [][]byte
-		if size := d.ends[i]; size > first {
-			if read[i] == nil {
-				read[i] = d.copies.open[i].NewReader()
-			}
-			have = read[i](first, int(min(size-first, stitch.ChunkSize)))
+		if read[i] == nil {
+			read[i] = d.copies.open[i].NewReader()
 		}
+		have := read[i](first, int(min(d.ends[i]-first, stitch.ChunkSize)))
 		extra, moved := d.differing(have, want.Entries), d.differing(want.Entries, have)
 		d.mu.Lock()
 		for id := range moved {
@@ -185,7 +197,7 @@ func (d *differ) differing(entries, others [][]byte) map[entry.ID]int {
 		if entry.TypeOf(b) != entry.TypeChange || i < len(others) && bytes.Equal(b, others[i]) {
 			continue
 		}
-		if body, err := decoder.Decode(b, &change); err == nil && d.contexts[change.Context] {
+		if body, err := decoder.Decode(b, &change); err == nil && (d.stamps == nil || d.stamps[change.Stamp]) && d.contexts[change.Context] {
 			found[entry.BodyID(body)] = i
 		}
 	}
