@@ -1,7 +1,7 @@
 package replay
 
 import (
-	"hash/maphash"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/entry"
@@ -20,7 +20,6 @@ type bulk struct {
 	*run
 	upper *upper
 	lanes []*lane
-	seed  maphash.Seed
 	wait  sync.WaitGroup
 	// lastChange is the index as of which tombstones are pruned in the end.
 	lastChange uint64
@@ -33,8 +32,13 @@ func newBulk(r *run) *bulk {
 	if r.Size >= 1<<20 {
 		growHeap()
 	}
-	b := &bulk{run: r, upper: newUpper(), seed: maphash.MakeSeed()}
-	for n := range min(maxLanes, (r.Workers+1)/2) {
+	b := &bulk{run: r, upper: newUpper()}
+	// Lanes have under a fifth of the work, or half where no signature is checked.
+	lanes := (r.Workers + 3) / 4
+	if r.shares > 0 || r.From != nil {
+		lanes = (r.Workers + 1) / 2
+	}
+	for n := range min(maxLanes, lanes) {
 		l := newLane(r, n)
 		b.lanes = append(b.lanes, l)
 		b.wait.Go(func() { l.serve(b) })
@@ -43,12 +47,6 @@ func newBulk(r *run) *bulk {
 }
 
 func (b *bulk) laneCount() int { return len(b.lanes) }
-
-// laneOf spreads names evenly whoever holds them. The seed is random, so that
-// no history can be shaped to crowd one lane with different records.
-func (b *bulk) laneOf(name *recordKey) int {
-	return int(maphash.Comparable(b.seed, *name) >> 32 * uint64(len(b.lanes)) >> 32)
-}
 
 func (*bulk) base() *Result { return new(Result) }
 
@@ -104,13 +102,20 @@ func (b *bulk) finish() (*state.State, []skip, error) {
 	var skips []skip
 	for _, l := range b.lanes {
 		skips = append(skips, l.skips...)
-		b.wait.Go(func() {
-			l.sweep(b.lastChange)
-			for key, r := range l.records {
-				builder.PutRecord(key.name(), r.value)
-				delete(l.records, key) // the trie takes its place in memory
-			}
-		})
+		// A lane's pages are shared out, since there are more cores than lanes.
+		pages := l.records.all()
+		for share := range slices.Chunk(pages, len(pages)*len(b.lanes)/(2*b.Workers)+1) {
+			b.wait.Go(func() {
+				u := updater{titles: l.titles}
+				for _, page := range share {
+					u.update(page, b.lastChange)
+					for i := range page {
+						builder.PutRecord(page[i].key.name(), page[i].value.value)
+					}
+					clear(page) // the trie takes its place in memory
+				}
+			})
+		}
 	}
 	if builder.PutMeta(*b.upper.meta); b.share == 0 { // every share has the same
 		b.putUpper(builder)

@@ -73,7 +73,7 @@ type checker struct {
 }
 
 // decode parses b into k.change, and queues its signatures if check is set. It
-// leaves out the ID of a record change that is neither to check nor to identify.
+// may leave out the ID of a record change, unless identify is set.
 func (k *checker) decode(index uint64, b []byte, check, identify bool) (id entry.ID, ok bool) {
 	if entry.TypeOf(b) != entry.TypeChange {
 		return id, false
@@ -82,7 +82,9 @@ func (k *checker) decode(index uint64, b []byte, check, identify bool) (id entry
 	if err != nil {
 		return id, false
 	}
-	if _, record := k.change.Op.(*entry.RecordOp); check || !record || identify {
+	// The verifier hashes many bodies at once, but once for each signature.
+	_, record := k.change.Op.(*entry.RecordOp)
+	if identify = identify || !record || check && len(k.change.Signatures) > 1; identify {
 		id = entry.BodyID(body)
 	}
 	if !check {
@@ -92,8 +94,11 @@ func (k *checker) decode(index uint64, b []byte, check, identify bool) (id entry
 		k.verifier = batch.New()
 	}
 	for n := range k.change.Signatures {
-		s := &k.change.Signatures[n]
-		k.verifier.Add(&s.Key, (*[32]byte)(&id), &s.Value)
+		if s := &k.change.Signatures[n]; identify {
+			k.verifier.Add(&s.Key, (*[32]byte)(&id), &s.Value)
+		} else {
+			k.verifier.AddMessage(&s.Key, entry.ChangeDomain, body, &s.Value)
+		}
 		k.queued = append(k.queued, BadSignature{index, n})
 	}
 	return id, true
@@ -173,8 +178,7 @@ func (w *worker) add(c *chunk, index uint64, b []byte, fresh bool) {
 	c.changes, c.lastChange = c.changes+1, index
 	change := &w.change
 	if op, ok := change.Op.(*entry.RecordOp); ok && len(c.lanes) > 0 {
-		name := keyOf(op.Name)
-		c.lanes[w.engine.laneOf(&name)].put(index, &name, change, op)
+		put(c.lanes, index, change, op)
 		return
 	}
 	c.ordered = append(c.ordered, item{index: index, id: id, change: detach(change)})

@@ -10,15 +10,11 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// sweepEvery is how many entries pass between a lane's sweeps for dead records,
-// which keep its memory in step with the state.
-const sweepEvery = 8 * rules.Window
+// groupSize is how many records a lane fetches from memory at once.
+const groupSize = 64
 
 // lane replays the records whose names fall to it. It follows the effects of
 // the upper layers itself, so it sees them as of each change without a lock.
-//
-// A transfer does not visit the records that it drops. It leaves its index on
-// the addresses, and a record catches up when it is next touched or swept.
 type lane struct {
 	*run
 	number int
@@ -26,22 +22,24 @@ type lane struct {
 
 	meta       *rules.Meta
 	lastResort map[entry.HolderID]bool
-	editors    map[contactKey]struct{}
-	titles     spans.Map[title]
-
-	records map[recordKey]*record
+	editors    shelf[contactKey, bool]
+	records    shelf[recordKey, record]
+	// sweepAt is how many records and editors call for a sweep of the dead ones.
+	sweepAt int
 	skips   []skip
 
-	fetched [32]*record
-	// fetchSum only keeps the compiler from dropping fetch's reads.
-	fetchSum uint64
-
-	editor rules.Editor
-	op     entry.RecordOp
-	// near is the titles over the addresses of the record in hand.
-	near    []*spans.Span[title]
+	updater
+	fetched [groupSize]fetched
+	// signer is the editor that the change in hand most likely needs, or nil.
+	signer  *cell[contactKey, bool]
+	op      entry.RecordOp
 	act     rules.Act
 	signers []sig.PublicKey
+}
+
+type fetched struct {
+	record *cell[recordKey, record]
+	signer *cell[contactKey, bool]
 }
 
 type delivery struct {
@@ -49,25 +47,10 @@ type delivery struct {
 	free  chan<- *chunk
 }
 
-// title is who holds an address, and the latest transfers that dropped each
-// kind of record from it.
-type title struct {
-	holder  entry.HolderID
-	dropped [2]uint64
-}
-
-type record struct {
-	value rules.Record
-	// title caches a span that held the addresses of the last change.
-	title *spans.Span[title]
-	// settled is an index up to which no transfer can still affect value.
-	settled uint64
-}
-
 func newLane(r *run, n int) *lane {
 	return &lane{
 		run: r, number: n, queue: make(chan delivery, r.depth()),
-		lastResort: map[entry.HolderID]bool{}, editors: map[contactKey]struct{}{}, records: map[recordKey]*record{},
+		lastResort: map[entry.HolderID]bool{}, updater: updater{titles: new(spans.Map[title])},
 	}
 }
 
@@ -75,20 +58,21 @@ func (l *lane) serve(b *bulk) {
 	for d := range l.queue {
 		c := d.chunk
 		effects, mine := c.effects, c.lanes[l.number]
-		for group := range slices.Chunk(mine.changes, len(l.fetched)) {
+		for group := range slices.Chunk(mine.changes, groupSize) {
 			l.fetch(group)
 			for i := range group {
 				change := &group[i]
 				for ; len(effects) > 0 && effects[0].index <= change.index; effects = effects[1:] {
 					l.follow(b, &effects[0])
 				}
-				l.apply(c, change, &mine, l.fetched[i])
+				l.signer = l.fetched[i].signer
+				l.apply(c, change, &mine, &l.fetched[i].record.value)
 			}
 		}
 		for i := range effects {
 			l.follow(b, &effects[i])
 		}
-		if c.end%sweepEvery == 0 && c.changes > 0 {
+		if l.records.count+l.editors.count > l.sweepAt && c.changes > 0 {
 			l.sweep(c.lastChange)
 		}
 		if c.users.Add(-1) == 0 {
@@ -97,19 +81,34 @@ func (l *lane) serve(b *bulk) {
 	}
 }
 
-// fetch finds the records of a group of changes and reads each of their cache
-// lines. In these short loops the processor waits for many misses at once.
+// fetch finds what a group of changes needs and reads each of its cache lines.
+// In these short loops the processor waits for many misses at once.
 func (l *lane) fetch(group []recordChange) {
-	for i := range group {
-		l.fetched[i] = l.record(&group[i].name)
-	}
 	var sum uint64
-	for _, r := range l.fetched[:len(group)] {
-		if n := len(r.value); n > 0 && r.title != nil {
-			sum += uint64(r.value[0]+r.value[n/4]+r.value[n/2]+r.value[n-n/4-1]+r.value[n-1]) + r.title.Range.Last.Lo + r.title.Value.dropped[1]
+	for i := range group {
+		sum += uint64(l.records.warm(group[i].nameHash) + l.editors.warm(group[i].signerHash))
+	}
+	fetched := l.fetched[:len(group)]
+	for i := range fetched {
+		fetched[i].record, fetched[i].signer = l.records.guess(group[i].nameHash), l.editors.guess(group[i].signerHash)
+	}
+	for _, f := range fetched {
+		if f.record != nil {
+			sum += f.record.key[0] + f.record.value.settled
+		}
+		if f.signer != nil && f.signer.value {
+			sum += uint64(f.signer.key.holder[0])
 		}
 	}
-	l.fetchSum += sum
+	for i := range fetched {
+		if f := &fetched[i]; f.record == nil || f.record.key != group[i].name {
+			f.record = l.records.get(group[i].nameHash, &group[i].name)
+		}
+	}
+	for _, f := range fetched {
+		sum += f.record.value.warm()
+	}
+	l.warmed += sum
 }
 
 func (l *lane) follow(b *bulk, e *effect) {
@@ -119,52 +118,18 @@ func (l *lane) follow(b *bulk, e *effect) {
 	case effectHolder:
 		l.lastResort[e.contact.holder] = e.flag
 	case effectEditor:
-		if e.flag {
-			l.editors[e.contact] = struct{}{}
-		} else {
-			delete(l.editors, e.contact)
-		}
+		l.editors.get(uint32(hashOf(&e.contact)), &e.contact).value = e.flag
 	case effectAdded:
 		l.titles.Insert(e.numbers, title{holder: e.contact.holder})
 	case effectMoved:
 		l.move(e)
 	case effectRecord:
-		if key := keyOf(e.record.Name); b.laneOf(&key) == l.number && l.owns(&key) {
-			r := l.record(&key)
+		key := keyOf(e.record.Name)
+		if hash := hashOf(&key); laneOf(hash, len(b.lanes)) == l.number && l.owns(&key) {
+			r := &l.records.get(uint32(hash), &key).value
 			r.set(l.editor.Import(*e.record, r.value, e.index))
 		}
 	}
-}
-
-func (l *lane) move(e *effect) {
-	l.near = l.titles.Carve(e.numbers, l.near[:0])
-	alike := true
-	for _, s := range l.near {
-		s.Value.holder, s.Value.dropped[entry.KindHolding] = e.contact.holder, e.index
-		if e.flag {
-			s.Value.dropped[entry.KindAssignment] = e.index
-		}
-		alike = alike && s.Value == l.near[0].Value
-	}
-	if alike && len(l.near) > 1 {
-		l.titles.Set(e.numbers, l.near[0].Value)
-	}
-}
-
-func (l *lane) record(key *recordKey) *record {
-	r := l.records[*key]
-	if r == nil {
-		r = new(record)
-		l.records[*key] = r
-	}
-	return r
-}
-
-func (r *record) set(value rules.Record) {
-	if len(value) > cap(r.value) || len(value) < cap(r.value)/2 {
-		r.value = slices.Grow(rules.Record(nil), len(value)+len(value)/8)
-	}
-	r.value = append(r.value[:0], value...)
 }
 
 func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *record) {
@@ -172,8 +137,12 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *reco
 	keys := batch.take(change, op, &a.Context)
 	l.signers = l.signers[:0]
 	for n := range int(change.keys) {
+		key := &change.signer.key
+		if n > 0 {
+			key = (*sig.PublicKey)(keys[(n-1)*len(key):])
+		}
 		if c.valid(change.index, n) {
-			l.signers = rules.AddSigner(l.signers, sig.PublicKey(keys[n*len(sig.PublicKey{}):]))
+			l.signers = rules.AddSigner(l.signers, *key)
 		}
 	}
 	a.Index, a.Stamp, a.Op, a.Signers, a.Voided, a.Discounted, a.Barred = change.index, change.stamp, op, l.signers, false, nil, nil
@@ -181,7 +150,7 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *reco
 		a.ID = identify(a)
 	}
 	held := l.settle(a)
-	l.catchUp(op.Name, r, op.Addresses)
+	l.catchUp(&op.Name, r, &op.Addresses)
 	value, out := l.editor.Write(l, a, op, r.value)
 	if out.Effect {
 		r.set(value)
@@ -199,40 +168,15 @@ func identify(a *rules.Act) entry.ID {
 	return entry.BodyID((&entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}).AppendBody(stack[:0]))
 }
 
-// catchUp drops r from those of addresses where a transfer dropped it, and
-// leaves their titles in l.near.
-func (l *lane) catchUp(name entry.Name, r *record, addresses number.Range) {
-	if l.near = l.near[:0]; r.title != nil && r.title.Range.Contains(addresses) {
-		l.near = append(l.near, r.title)
-	} else {
-		for s := range l.titles.Overlapping(addresses) {
-			l.near, r.title = append(l.near, s), s
-		}
-	}
-	latest := r.settled
-	for _, s := range l.near {
-		if dropped := s.Value.dropped[name.Kind]; dropped > r.settled {
-			r.set(l.editor.Drop(name, r.value, []number.Range{s.Range}, dropped))
-			latest = max(latest, dropped)
-		}
-	}
-	if addresses == name.Range {
-		r.settled = latest
-	}
-}
-
-// sweep brings every record up to date as of the change at index.
+// sweep drops the records and editors that are dead as of the change at index,
+// which keeps the lane's memory in step with the state.
 func (l *lane) sweep(index uint64) {
-	for key, r := range l.records {
-		name := key.name()
-		l.catchUp(name, r, name.Range)
-		if period, ok := r.value.Expiry(name); ok && period <= rules.Period(index) {
-			r.set(l.editor.Prune(name, r.value, index))
-		}
-		if len(r.value) == 0 {
-			delete(l.records, key)
-		}
+	for _, page := range l.records.all() {
+		l.update(page, index)
 	}
+	l.records.sweep(func(r *record) bool { return len(r.value) == 0 })
+	l.editors.sweep(func(edits *bool) bool { return !*edits })
+	l.sweepAt = (l.records.count + l.editors.count) * 3 / 2
 }
 
 // Meta implements rules.Upper.
@@ -246,7 +190,12 @@ func (l *lane) Holder(id entry.HolderID) (rules.Holder, bool) {
 
 // Roles implements rules.Upper for the edit role.
 func (l *lane) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
-	if _, ok := l.editors[contactKey{id, key}]; ok {
+	c := l.signer
+	if c == nil || c.key.holder != id || c.key.key != key {
+		k := contactKey{id, key}
+		c = l.editors.find(uint32(hashOf(&k)), &k)
+	}
+	if c != nil && c.value {
 		return entry.RoleEdit
 	}
 	return 0

@@ -13,11 +13,10 @@ import (
 )
 
 // engine applies entries to a state. One goroutine calls it, in log order,
-// except that workers call laneCount and laneOf.
+// except that workers call laneCount.
 type engine interface {
 	// laneCount is 0 if record changes are to be applied in order with the rest.
 	laneCount() int
-	laneOf(name *recordKey) int
 
 	// base is the result that the engine adds to.
 	base() *Result

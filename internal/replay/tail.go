@@ -16,7 +16,6 @@ type tail struct {
 func newTail(from *Result) *tail { return &tail{*from, from.State.Begin()} }
 
 func (*tail) laneCount() int                          { return 0 }
-func (*tail) laneOf(*recordKey) int                   { return 0 }
 func (t *tail) base() *Result                         { return &t.from }
 func (t *tail) openEpoch(e rules.Epoch)               { rules.OpenEpoch(t.txn, e) }
 func (t *tail) apply(a *rules.Act) rules.Outcome      { return rules.Apply(t.txn, a) }
