@@ -51,6 +51,7 @@ type Archive struct {
 	cancel     context.CancelFunc
 	wake       chan struct{}
 	incomplete atomic.Uint64
+	complete   atomic.Bool
 
 	storing     sync.Mutex // orders PutCheckpoint
 	mu          sync.Mutex

@@ -104,11 +104,22 @@ func TestSeededNodeFetchesAllButWhatWasErased(t *testing.T) {
 		_, err1 := a.Log.Entry(10)
 		_, err2 := a.Document(keys[0])
 		must(t, errors.Join(err1, err2))
-		maintain(t, a, func() bool { return holds(a, keys[0]) })
+		maintain(t, a, a.Complete) // the operator may now throw the sources away
 		must(t, a.SetCopies(nil))
-		if missing, err := a.Check(t.Context(), 0); err != nil || len(missing) > 0 || holds(a, keys[1]) {
+		if missing, err := a.Check(t.Context(), 0); err != nil || len(missing) > 0 || !holds(a, keys[0]) || holds(a, keys[1]) {
 			t.Fatalf("from %s: missing %v, %v", location, missing, err)
 		}
+	}
+}
+
+func TestArchiveWithALostSourceIsNotCalledComplete(t *testing.T) {
+	t.Parallel()
+	old, _ := history(t)
+	seed := t.TempDir()
+	must(t, WriteSeed(seed, Seed{Skeleton: skeleton(t, old, old.Log.Size()), Records: [][]byte{[]byte("first")}, Copies: []string{filepath.Join(seed, "gone")}}))
+	a := open(t, t.TempDir(), Options{Seed: seed})
+	if maintain(t, a, func() bool { return a.Incomplete() > 0 }); a.Complete() {
+		t.Fatal("it has no entries, and says that it is complete")
 	}
 }
 

@@ -31,6 +31,10 @@ func (a *Archive) Recheck() {
 // Incomplete returns how many segments Maintain has found lacking, and could not repair.
 func (a *Archive) Incomplete() uint64 { return a.incomplete.Load() }
 
+// Complete reports whether Maintain has checked every segment since the start,
+// and found or fetched all their entries and documents.
+func (a *Archive) Complete() bool { return a.complete.Load() }
+
 // Maintain fetches what the archive lacks, checks all of it at the start and
 // daily, and repairs it from other copies. It returns when ctx ends.
 func (a *Archive) Maintain(ctx context.Context) {
@@ -79,8 +83,13 @@ func (a *Archive) Maintain(ctx context.Context) {
 					retry = time.After(pause)
 				}
 			}
-			if a.incomplete.Store(uint64(len(failed))); len(failed) == 0 {
-				pause = firstRetry
+			if ctx.Err() != nil {
+				return // the check was cut short, and proves nothing
+			}
+			if a.incomplete.Store(uint64(len(failed))); len(failed) > 0 {
+				a.complete.Store(false)
+			} else if pause = firstRetry; len(due) == 0 && !a.complete.Swap(true) {
+				a.opts.Logger.Info("the archive is complete", "dir", a.Dir)
 			}
 			rest = time.After(min(restFactor*time.Since(start), 5*time.Second))
 		}

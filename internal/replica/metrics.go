@@ -32,6 +32,7 @@ func newMetrics(r *Replica) *metrics {
 	gauge("leader", "1 if this replica leads.", func(s api.Status) float64 { return count(s.Role == "leader") })
 	gauge("serving", "1 if this replica answers reads.", func(s api.Status) float64 { return count(s.Serving) })
 	gauge("writes_refused", "1 if this replica knows that writes cannot be saved.", func(s api.Status) float64 { return count(s.Problem != "") })
+	gauge("archive_complete", "1 once every entry and document has been checked and is on this disk.", func(api.Status) float64 { return count(r.archive.Complete()) })
 	gauge("raft_term", "The Raft term.", func(s api.Status) float64 { return float64(s.Term) })
 	gauge("pending_changes", "Changes admitted and not yet saved, at the leader.", func(s api.Status) float64 { return float64(s.Pending) })
 	gauge("checkpoint_epoch", "The saved checkpoint's epoch.", func(s api.Status) float64 { return float64(s.Checkpoint.Epoch) })
