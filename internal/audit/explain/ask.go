@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
@@ -34,14 +35,19 @@ func Open(dir string) (Case, error) {
 }
 
 // Ask answers a question: an entry's index, a change's ID, a resource or a
-// holder. dir is the case's, and sources are further copies of the log.
+// holder, after "holder:" if its handle is a number. dir is the case's, and
+// sources are further copies of the log.
 func (c Case) Ask(ctx context.Context, dir string, sources []string, question string) (*Answer, error) {
 	if index, err := strconv.ParseUint(question, 10, 64); err == nil && len(question) < 16 {
 		story, err := c.Entry(index)
-		return &Answer{Changes: []*Story{story}}, err
+		if err != nil {
+			return nil, fmt.Errorf("%w; if that is a handle, write holder:%s", err, question)
+		}
+		return &Answer{Changes: []*Story{story}}, nil
 	}
 	answer := new(Answer)
-	if len(question) >= shortestID {
+	name, onlyHolder := strings.CutPrefix(question, "holder:")
+	if !onlyHolder && len(question) >= shortestID {
 		answer.Changes = c.WithID(question)
 	}
 	s, err := c.state(dir)
@@ -49,7 +55,7 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 		return nil, err
 	}
 	// A holder's identity is the ID of its enrolment, so a question can be both.
-	for _, id := range c.Named(s, question) {
+	for _, id := range c.Named(s, name) {
 		answer.Holders = append(answer.Holders, c.Holder(s, id))
 	}
 	if answer.Changes != nil || answer.Holders != nil {

@@ -48,6 +48,9 @@ func TestTheStoryEndsWithEveryVerdictRightAndNoProcess(t *testing.T) {
 	if len(title.Chain) != 3 || title.Chain[0].Op != "import" || title.Chain[1].Stands != nil || title.Holders[0].Holder != forged.Parties[0] {
 		t.Errorf("the chain of title is %+v", title)
 	}
+	if a, b := ask("buyer"), ask("holder:buyer"); a.Holders[0].Holder != b.Holders[0].Holder {
+		t.Error("the prefix for a numeric handle changes the answer")
+	}
 	for _, undone := range ask("buyer").Holders[0].Undone {
 		if want := map[verdict.Class]explain.Remedy{verdict.Dependent: explain.NeedsTitle, verdict.Unwitnessed: explain.NoRemedy}[undone.Class]; undone.Remedy != want {
 			t.Errorf("the remedy for %s is %s", undone.Says, undone.Remedy)
