@@ -79,7 +79,11 @@ func (f *Findings) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "MISSING:     %s\n", s)
 	}
 	for _, d := range f.Dates {
-		fmt.Fprintf(w, "Ruling:      %s since %s is from entry %d (entries before %d may be older)\n", d.Key, d.Since.Format(time.RFC3339), d.From, d.Until)
+		fmt.Fprintf(w, "Ruling:      %s since %s is from entry %d", d.Key, d.Since.Format(time.RFC3339), d.From)
+		if d.Until > d.From {
+			fmt.Fprintf(w, " (entries %d to %d may be older than that time)", d.From, d.Until-1)
+		}
+		fmt.Fprintln(w)
 	}
 	if f.Replayed {
 		f.writeVerdicts(w)
@@ -115,7 +119,7 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	}
 	fmt.Fprintf(w, "Documents:   %d checked, %d restored, %d missing, %d erased\n", f.Documents.Checked, f.DocumentsRestored, f.DocumentsMissing, len(f.Documents.Erased))
 	for _, name := range slices.Sorted(maps.Keys(f.Documents.Unread)) {
-		fmt.Fprintf(w, "             those of %s could not be read (a URL needs --document-key): %s\n", name, f.Documents.Unread[name])
+		fmt.Fprintf(w, "             those of %s could not be read (a URL needs a --document-key that its node accepts): %s\n", name, f.Documents.Unread[name])
 	}
 	fmt.Fprintf(w, "To review:   %d changes stand on the registrar's word\n", f.Reviewable)
 }

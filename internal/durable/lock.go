@@ -16,7 +16,10 @@ func Lock(dir string) (io.Closer, error) {
 		return nil, err
 	}
 	if err := syscall.Flock(int(d.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("locking %s: %w; stop the other process that uses it", dir, err), d.Close())
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = errors.New("another process is using that directory; stop it first")
+		}
+		return nil, errors.Join(fmt.Errorf("locking %s: %w", dir, err), d.Close())
 	}
 	return d, nil
 }
