@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"sort"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -49,48 +48,28 @@ func (n *Neighbours) Find(root entry.Hash, index uint64) (*verdict.Verdict, erro
 }
 
 // A Quarantine is a recovery's verdicts, hashed for proving.
-type Quarantine struct {
-	list   verdict.List
-	hashes hashes
-}
-
-type hashes []tlog.Hash
-
-func (h hashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	found := make([]tlog.Hash, len(indexes))
-	for i, index := range indexes {
-		found[i] = h[index]
-	}
-	return found, nil
-}
+type Quarantine struct{ *verdict.Store }
 
 // NewQuarantine hashes list.
-func NewQuarantine(list verdict.List) *Quarantine {
-	q := &Quarantine{list: list}
-	for i := range list {
-		more, _ := tlog.StoredHashes(int64(i), list[i].Append(nil), q.hashes) // hashes never fails
-		q.hashes = append(q.hashes, more...)
-	}
-	return q
-}
+func NewQuarantine(list verdict.List) *Quarantine { return &Quarantine{list.Store()} }
 
 // Around proves the verdict on the entry at index, or that there is none.
 func (q *Quarantine) Around(index uint64) *Neighbours {
-	at := sort.Search(len(q.list), func(i int) bool { return q.list[i].Index >= index })
-	from, end := max(0, at-1), min(len(q.list), at+1)
-	if at < end && q.list[at].Index == index {
+	next, at := q.Finder().From(index)
+	from, end := max(0, at-1), min(q.Len(), at+1)
+	if next != nil && next.Index == index {
 		from = at
 	}
-	n := &Neighbours{Size: int64(len(q.list)), From: int64(from), Verdicts: q.list[from:end]}
-	for i := from; i < end; i++ {
-		proof, _ := tlog.ProveRecord(n.Size, int64(i), q.hashes)
-		n.Proofs = append(n.Proofs, proof)
+	n := &Neighbours{Size: int64(q.Len()), From: int64(from)}
+	for place := from; place < end; place++ {
+		v, proof := q.Prove(place)
+		n.Verdicts, n.Proofs = append(n.Verdicts, v), append(n.Proofs, proof)
 	}
 	return n
 }
 
-// Verdicts returns the list, which must not be changed.
-func (q *Quarantine) Verdicts() verdict.List { return q.list }
+// Verdicts returns a copy of them all.
+func (q *Quarantine) Verdicts() verdict.List { return q.List() }
 
 // SetAsideReason tells a change's sender of the verdict on it.
 func SetAsideReason(v *verdict.Verdict) string {

@@ -3,17 +3,16 @@
 package verdict
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"io"
 	"slices"
-
-	"github.com/transparency-dev/merkle/compact"
-	"github.com/transparency-dev/merkle/rfc6962"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -109,18 +108,13 @@ type List []Verdict
 
 // Root is the RFC 6962 tree hash of the verdicts' binary forms.
 func (l List) Root() entry.Hash {
-	hasher := rfc6962.DefaultHasher
-	if len(l) == 0 {
-		return entry.Hash(hasher.EmptyRoot())
-	}
-	tree := (&compact.RangeFactory{Hash: hasher.HashChildren}).NewEmptyRange(0)
+	var edge merkle.Edge
 	var b []byte
 	for i := range l {
 		b = l[i].Append(b[:0])
-		_ = tree.Append(hasher.HashLeaf(b), nil) // fails only for a range that is not whole
+		edge.Append(merkle.Leaf(b))
 	}
-	root, _ := tree.GetRootHash(nil)
-	return entry.Hash(root)
+	return entry.Hash(edge.Root())
 }
 
 // Append appends a count and each verdict.
@@ -132,27 +126,34 @@ func (l List) Append(b []byte) []byte {
 	return b
 }
 
+// WriteTo writes what Append would.
+func (l List) WriteTo(w io.Writer) (int64, error) {
+	n, err := w.Write(l.Append(nil))
+	return int64(n), err
+}
+
 // ParseList reads what List.Append writes.
 func ParseList(b []byte) (List, error) {
-	r := codec.NewReader(b)
-	l := make(List, r.Count(37))
-	for i := range l {
-		v := Verdict{Index: r.Uint(), ID: r.Hash(), Class: Class(r.Byte()), Fault: rules.Fault(r.Byte())}
-		for range r.Count(9) {
-			v.Skipped = append(v.Skipped, r.Range())
-		}
-		for range r.Count(1) {
-			v.ReliedOn = append(v.ReliedOn, r.Uint())
-		}
-		if v.Class < Unauthorized || v.Class > Dependent || !v.Fault.Known() || i > 0 && v.Index <= l[i-1].Index {
-			r.Fail(errors.New("a verdict is out of order or of an unknown class"))
-		}
-		l[i] = v
-	}
-	if err := r.Finish(); err != nil {
-		return nil, fmt.Errorf("malformed list of verdicts: %w", err)
+	l := List{}
+	err := scan(bytes.NewReader(b), func(v *Verdict) error {
+		l = append(l, *v)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return l, nil
+}
+
+func read(r *codec.Reader) Verdict {
+	v := Verdict{Index: r.Uint(), ID: r.Hash(), Class: Class(r.Byte()), Fault: rules.Fault(r.Byte())}
+	for range r.Count(9) {
+		v.Skipped = append(v.Skipped, r.Range())
+	}
+	for range r.Count(1) {
+		v.ReliedOn = append(v.ReliedOn, r.Uint())
+	}
+	return v
 }
 
 // Find is the verdict on the entry at index, or nil if it was applied in full.
@@ -170,21 +171,25 @@ func (l List) Find(index uint64) *Verdict {
 func (l List) Causes() map[uint64][]uint64 {
 	causes := make(map[uint64][]uint64)
 	for _, v := range l {
-		var all []uint64
-		for _, link := range v.ReliedOn {
-			roots, dependent := causes[link]
-			if !dependent {
-				roots = []uint64{link}
-			}
-			if all == nil {
-				all = roots
-			} else {
-				all = lowest(slices.Concat(all, roots))
-			}
-		}
-		if all != nil {
+		if all := v.Causes(func(link uint64) []uint64 { return causes[link] }); all != nil {
 			causes[v.Index] = all
 		}
 	}
 	return causes
+}
+
+// Causes returns the verdict's root causes, given those of each earlier verdict.
+func (v *Verdict) Causes(of func(index uint64) []uint64) (all []uint64) {
+	for _, link := range v.ReliedOn {
+		roots := of(link)
+		if roots == nil {
+			roots = []uint64{link}
+		}
+		if all == nil {
+			all = roots
+		} else {
+			all = lowest(slices.Concat(all, roots))
+		}
+	}
+	return all
 }

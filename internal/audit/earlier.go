@@ -39,7 +39,7 @@ func (s Sources) findEarlier(records []*trust.Record) earlier {
 	}
 	for _, location := range s.Locations {
 		if e.quarantine == nil && !archive.IsURL(location) {
-			take(archive.ReadQuarantine(location))
+			take(archive.ReadQuarantine(location).List())
 		}
 	}
 	return e

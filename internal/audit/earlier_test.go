@@ -21,7 +21,7 @@ func TestAnEarlierQuarantineIsNeverRecomputedAcrossANewHole(t *testing.T) {
 	}
 	hole := func(n uint64) merkle.Holes { return merkle.Holes{{Level: 8, N: n}} }
 	honest, doctored := t.TempDir(), t.TempDir()
-	if archive.PutQuarantine(honest, list) != nil || archive.PutQuarantine(doctored, nil) != nil {
+	if archive.PutQuarantine(honest, list) != nil || archive.PutQuarantine(doctored, verdict.List{}) != nil {
 		t.Fatal("cannot write the lists")
 	}
 

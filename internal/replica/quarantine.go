@@ -15,7 +15,10 @@ import (
 const quarantinePath = "/replica/quarantine"
 
 func (r *Replica) serveQuarantine(w http.ResponseWriter, _ *http.Request) {
-	_, _ = w.Write(archive.ReadQuarantine(r.cfg.Dir).Append(nil)) // the caller checks its root
+	if f, err := archive.OpenQuarantine(archive.QuarantinePath(r.cfg.Dir)); err == nil {
+		defer f.Close()
+		_, _ = io.Copy(w, f) // the caller checks its root
+	}
 }
 
 // repairQuarantine returns once the archive has the latest recovery's verdicts.
@@ -23,13 +26,13 @@ func (r *Replica) serveQuarantine(w http.ResponseWriter, _ *http.Request) {
 func (r *Replica) repairQuarantine(ctx context.Context) {
 	chain := r.line.Load().tip().chain
 	recovery := history.LatestRecovery(chain, chain.Current().Number)
-	if recovery == nil || archive.ReadQuarantine(r.cfg.Dir).Root() == recovery.QuarantineRoot {
+	if recovery == nil || r.index.Verdicts(recovery) != nil {
 		return
 	}
-	restores := func(list verdict.List) bool {
+	restores := func(list *verdict.Store) bool {
 		return list.Root() == recovery.QuarantineRoot && r.index.PutVerdicts(list) == nil
 	}
-	for pause := retryPause; r.cfg.Seed == "" || !restores(archive.ReadQuarantine(r.cfg.Seed)); pause = min(2*pause, time.Minute) {
+	for pause := retryPause; r.cfg.Seed == "" || !restores(archive.LoadQuarantine(archive.QuarantinePath(r.cfg.Seed), r.cfg.Dir)); pause = min(2*pause, time.Minute) {
 		for _, id := range r.group.Others() {
 			if list, err := r.fetchQuarantine(ctx, id); err == nil && restores(list) {
 				return
@@ -42,14 +45,27 @@ func (r *Replica) repairQuarantine(ctx context.Context) {
 	}
 }
 
-func (r *Replica) fetchQuarantine(ctx context.Context, id uint64) (verdict.List, error) {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+// fetchQuarantine waits for as long as the verdicts keep coming, since an intruder
+// chose their number.
+func (r *Replica) fetchQuarantine(ctx context.Context, id uint64) (*verdict.Store, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	stall := time.AfterFunc(quarantineStall, cancel)
+	defer stall.Stop()
 	body, err := r.group.Client(id).Open(ctx, quarantinePath, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	b, _ := io.ReadAll(io.LimitReader(body, 1<<30)) // a short list does not parse
-	return verdict.ParseList(b)
+	return verdict.ReadStore(io.TeeReader(body, postpone{stall}), r.cfg.Dir)
+}
+
+const quarantineStall = 30 * time.Second
+
+// postpone restarts a timer at every write.
+type postpone struct{ *time.Timer }
+
+func (p postpone) Write(b []byte) (int, error) {
+	p.Reset(quarantineStall)
+	return len(b), nil
 }

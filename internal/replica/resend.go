@@ -102,19 +102,25 @@ func (r *Replica) unlessSaved(ctx context.Context, c logged, refusal decision) d
 // set aside; or failing that, one that was. An intruder can log a change twice.
 func (r *Replica) findOld(ctx context.Context, chain *trust.Chain, c logged, end uint64) (index uint64, found bool, err error) {
 	first, last := span(chain, c.Change)
-	var aside verdict.List
+	aside := verdict.NewStore("")
 	if recovery := history.LatestRecovery(chain, chain.Current().Number); recovery != nil && first < recovery.Head.Size {
 		q := r.index.Verdicts(recovery)
 		if q == nil {
 			return 0, false, errors.New("this replica lacks the recovery's verdicts")
 		}
-		aside = q.Verdicts()
+		aside = q.Store
 	}
 	if index, found, err = r.searchLog(ctx, c, first, min(last, end), aside); found || err != nil {
 		return index, found, err
 	}
-	for i := range aside {
-		if v := &aside[i]; v.ID == c.id && (!found || v.Partly()) {
+	select { // the list may be as long as the log
+	case r.searches.slots <- struct{}{}:
+		defer func() { <-r.searches.slots }()
+	case <-ctx.Done():
+		return 0, false, context.Cause(ctx)
+	}
+	for v := range aside.All() {
+		if v.ID == c.id && (!found || v.Partly()) {
 			index, found = v.Index, true
 		}
 	}
@@ -167,7 +173,7 @@ func (s *searches) resume(id entry.ID, at uint64) uint64 {
 }
 
 // searchLog looks for c among the saved entries [first, end) that are not set aside.
-func (r *Replica) searchLog(ctx context.Context, c logged, first, end uint64, aside verdict.List) (index uint64, found bool, err error) {
+func (r *Replica) searchLog(ctx context.Context, c logged, first, end uint64, aside *verdict.Store) (index uint64, found bool, err error) {
 	if first >= end {
 		return 0, false, nil
 	}

@@ -81,7 +81,7 @@ func TestSenderOfAChangeThatARecoverySetAsideIsToldSo(t *testing.T) {
 	}
 	g.hold(kept)
 	g.leading()
-	g.eventually("every replica has the verdicts", func() bool { return len(archive.ReadQuarantine(g.data(2))) == 2 })
+	g.eventually("every replica has the verdicts", func() bool { return archive.ReadQuarantine(g.data(2)).Len() == 2 })
 	for _, address := range g.public {
 		if index, err := g.resend("http://"+address, kept); err != nil || index != uint64(kept.index) {
 			t.Errorf("the change that stands at %d is at %d: %v", kept.index, index, err)
@@ -147,7 +147,7 @@ func TestOldStampIsSettledWithoutReadingTheLog(t *testing.T) {
 	}
 	finds := func(want uint64, aside verdict.List) {
 		t.Helper()
-		if index, found, err := restarted().searchLog(t.Context(), saved, 0, size, aside); !found || index != want {
+		if index, found, err := restarted().searchLog(t.Context(), saved, 0, size, aside.Store()); !found || index != want {
 			t.Errorf("the change at %d is found at %d: %v", want, index, err)
 		}
 	}

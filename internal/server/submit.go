@@ -120,7 +120,7 @@ func (s *Server) proveStanding(v *Served, result *api.Result) error {
 		return nil
 	}
 	q := history.NewQuarantine(nil)
-	if q.Verdicts().Root() != recovery.QuarantineRoot {
+	if q.Root() != recovery.QuarantineRoot {
 		if s.index != nil {
 			q = s.index.Verdicts(recovery)
 		}
@@ -129,7 +129,7 @@ func (s *Server) proveStanding(v *Served, result *api.Result) error {
 		}
 	}
 	result.Quarantine = q.Around(result.Index)
-	if verdict := q.Verdicts().Find(result.Index); verdict != nil {
+	if verdict := q.Find(result.Index); verdict != nil {
 		result.SetAside, result.Reason = true, history.SetAsideReason(verdict)
 	}
 	return nil

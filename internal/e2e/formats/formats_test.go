@@ -93,7 +93,7 @@ func openArchive(t *testing.T, chain *trust.Chain) {
 	if !bytes.Equal(entry.Seal(snapshot.Root()), entries[saved.Size-1]) {
 		t.Error("the state is not the one sealed")
 	}
-	if list := archive.ReadQuarantine(a.Dir); len(list) != 2 || list.Root() != chain.Current().Record.QuarantineRoot {
+	if list := archive.ReadQuarantine(a.Dir); list.Len() != 2 || list.Root() != chain.Current().Record.QuarantineRoot {
 		t.Errorf("the quarantine is %v", list)
 	}
 	documentOf := func(index uint64) document.Key {

@@ -128,14 +128,14 @@ func (x *Index) Verdicts(recovery *trust.Record) *history.Quarantine {
 	if x.recovery == nil || x.recovery.Epoch != recovery.Epoch || x.quarantine == nil && time.Since(x.tried) > 10*time.Second {
 		x.recovery, x.quarantine, x.tried = recovery, nil, time.Now()
 		if list := archive.ReadQuarantine(x.archive); list.Root() == recovery.QuarantineRoot {
-			x.quarantine = history.NewQuarantine(list)
+			x.quarantine = &history.Quarantine{Store: list}
 		}
 	}
 	return x.quarantine
 }
 
 // PutVerdicts stores a quarantine that the archive lacked.
-func (x *Index) PutVerdicts(list verdict.List) error {
+func (x *Index) PutVerdicts(list *verdict.Store) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.recovery = nil

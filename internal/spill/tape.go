@@ -1,0 +1,236 @@
+// Package spill holds lists whose length an intruder chooses.
+//
+// Whoever has the log key can get any amount of junk witnessed, and every junk
+// entry needs a verdict. A Tape keeps such records in memory while they are few,
+// and then moves them to a file that has no name, so that no crash leaves one behind.
+package spill
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"sort"
+)
+
+const (
+	// blockSize is how many records are read at once.
+	blockSize = 64
+	// inMemory is how many bytes a tape holds before it writes them out.
+	inMemory = 16 << 20
+)
+
+// A Tape is a list of records in ascending order of a key, such as a log index.
+// Any number of goroutines may read it while none adds to it. A nil Tape is empty.
+type Tape struct {
+	dir    string
+	count  int
+	last   uint64
+	blocks []block
+
+	// The tape is the first written bytes of file, and then tail.
+	file    *os.File
+	written int64
+	tail    []byte
+	err     error
+}
+
+type block struct {
+	first  uint64
+	offset int64
+}
+
+// New returns an empty tape that overflows into dir, or the system's temporary
+// directory if that is "".
+func New(dir string) *Tape { return &Tape{dir: dir} }
+
+// Len is the number of records.
+func (t *Tape) Len() int {
+	if t == nil {
+		return 0
+	}
+	return t.count
+}
+
+// Err is why records have been dropped since some point. Check it after the last Add.
+func (t *Tape) Err() error {
+	if t == nil {
+		return nil
+	}
+	return t.err
+}
+
+// Add appends a record, whose key must exceed the last.
+func (t *Tape) Add(key uint64, record []byte) {
+	if t.err == nil && t.count > 0 && key <= t.last {
+		t.err = fmt.Errorf("entry %d is listed after entry %d", key, t.last)
+	}
+	if t.err == nil && t.count%blockSize == 0 && len(t.tail) >= inMemory {
+		if err := t.flush(); err != nil {
+			t.err = fmt.Errorf("keeping a list of over %d entries on disk: %w", t.count, err)
+		}
+	}
+	if t.err != nil {
+		return
+	}
+	if t.count%blockSize == 0 {
+		t.blocks = append(t.blocks, block{key, t.written + int64(len(t.tail))})
+	}
+	t.tail = append(binary.AppendUvarint(binary.AppendUvarint(t.tail, key), uint64(len(record))), record...)
+	t.count, t.last = t.count+1, key
+}
+
+func (t *Tape) flush() (err error) {
+	if t.file == nil {
+		if t.file, err = os.CreateTemp(t.dir, ".spill-*"); err != nil {
+			return err
+		}
+		if err := os.Remove(t.file.Name()); err != nil {
+			return err
+		}
+	}
+	if _, err := t.file.Write(t.tail); err != nil {
+		return err
+	}
+	// Cursors may still point into the old tail.
+	t.written, t.tail = t.written+int64(len(t.tail)), make([]byte, 0, inMemory+inMemory/8)
+	return nil
+}
+
+// Discard empties the tape and frees its disk now, as garbage collection would later.
+func (t *Tape) Discard() {
+	if t.file != nil {
+		_ = t.file.Close() // nothing in it is wanted
+	}
+	*t = Tape{dir: t.dir, err: errors.New("the list was discarded")}
+}
+
+// block returns the nth block, using buffer if it is on disk.
+func (t *Tape) block(n int, buffer *[]byte) []byte {
+	from, to := t.blocks[n].offset, t.written+int64(len(t.tail))
+	if n+1 < len(t.blocks) {
+		to = t.blocks[n+1].offset
+	}
+	if from >= t.written {
+		return t.tail[from-t.written : to-t.written]
+	}
+	if int64(cap(*buffer)) < to-from {
+		*buffer = make([]byte, 2*(to-from))
+	}
+	b := (*buffer)[:to-from]
+	if _, err := t.file.ReadAt(b, from); err != nil {
+		// The file stands in for memory, and no answer is right without it.
+		panic(fmt.Errorf("the disk does not return what was just written to it: %w", err))
+	}
+	return b
+}
+
+// A Cursor is a place on a tape, for one goroutine.
+type Cursor struct {
+	// Key and Record are those at Place, unless Done. Record lasts until the cursor moves.
+	Key    uint64
+	Record []byte
+	Place  int
+
+	tape *Tape
+	// floor is a key from which the tape has no record before Place.
+	floor        uint64
+	rest, buffer []byte
+}
+
+// At returns a cursor on the record at place, counting from 0.
+func (t *Tape) At(place int) *Cursor {
+	c := &Cursor{tape: t}
+	for c.load(place / blockSize); c.Place < place && !c.Done(); {
+		c.Next()
+	}
+	return c
+}
+
+// Done reports whether the cursor is past the last record.
+func (c *Cursor) Done() bool { return c.Place >= c.tape.Len() }
+
+func (c *Cursor) load(block int) {
+	if c.Place, c.floor = block*blockSize, ^uint64(0); !c.Done() {
+		c.rest = c.tape.block(block, &c.buffer)
+		c.read()
+		c.floor = c.Key
+	}
+	if block == 0 {
+		c.floor = 0
+	}
+}
+
+func (c *Cursor) read() {
+	key, n := binary.Uvarint(c.rest)
+	size, m := binary.Uvarint(c.rest[n:])
+	c.Key, c.Record, c.rest = key, c.rest[n+m:][:size:size], c.rest[n+m:][size:]
+}
+
+// Next moves to the next record.
+func (c *Cursor) Next() {
+	floor := c.Key + 1
+	if c.Place++; len(c.rest) > 0 {
+		c.read()
+	} else if !c.Done() {
+		c.load(c.Place / blockSize)
+	}
+	c.floor = floor
+}
+
+// Seek moves to the first record whose key is at least key, and reports whether
+// it is key. It is quickest for keys that rise. The tape must not have grown.
+func (c *Cursor) Seek(key uint64) bool {
+	if c.tape.Len() == 0 {
+		return false
+	}
+	if key >= c.floor && (c.Done() || key <= c.Key) {
+		return !c.Done() && key == c.Key
+	}
+	blocks := c.tape.blocks
+	if next := c.Place/blockSize + 1; key < c.floor || next < len(blocks) && blocks[next].first <= key {
+		c.load(c.tape.blockOf(key))
+	}
+	for !c.Done() && c.Key < key {
+		c.Next()
+	}
+	return !c.Done() && key == c.Key
+}
+
+func (t *Tape) blockOf(key uint64) int {
+	return max(0, sort.Search(len(t.blocks), func(n int) bool { return t.blocks[n].first > key })-1)
+}
+
+// Find returns the record with this key, if there is one.
+func (t *Tape) Find(key uint64) ([]byte, bool) {
+	if t.Len() == 0 {
+		return nil, false
+	}
+	c := t.At(t.blockOf(key) * blockSize)
+	found := c.Seek(key)
+	return c.Record, found
+}
+
+// Merge yields the records of all the tapes in order of key, with the position
+// of the tape that each is from. Equal keys come in the order of their tapes.
+func Merge(tapes ...*Tape) iter.Seq2[int, *Cursor] {
+	return func(yield func(int, *Cursor) bool) {
+		cursors := make([]*Cursor, len(tapes))
+		for i, t := range tapes {
+			cursors[i] = t.At(0)
+		}
+		for {
+			least := -1
+			for i, c := range cursors {
+				if !c.Done() && (least < 0 || c.Key < cursors[least].Key) {
+					least = i
+				}
+			}
+			if least < 0 || !yield(least, cursors[least]) {
+				return
+			}
+			cursors[least].Next()
+		}
+	}
+}
