@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"sync"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
@@ -64,6 +63,19 @@ func benchState(b testing.TB, records int) *State {
 	return s
 }
 
+// reloaded returns s as a replica holds it.
+func reloaded(b testing.TB, s *State) *State {
+	var buf bytes.Buffer
+	err := s.WriteSnapshot(&buf)
+	if err == nil {
+		s, err = ReadSnapshot(&buf)
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	return s
+}
+
 func benchQuery(rng *rand.Rand, records int) Query {
 	return Query{Kind: QueryNumbers, Range: number.Single(number.IPv4, number.From64(rng.Uint64N(uint64(records)<<8)))}
 }
@@ -73,7 +85,7 @@ func BenchmarkState(b *testing.B) {
 	n, rng := *benchRecords, rand.New(rand.NewPCG(1, 1))
 	state := func(b *testing.B) *State {
 		if s == nil {
-			s = benchState(b, n)
+			s = reloaded(b, benchState(b, n))
 		}
 		runtime.GC()
 		b.ReportAllocs()
@@ -81,13 +93,13 @@ func BenchmarkState(b *testing.B) {
 	}
 	b.Run("Build", func(b *testing.B) {
 		for b.Loop() {
-			s = nil
-			s = benchState(b, n)
+			benchState(b, n)
 		}
-		runtime.GC()
-		start := time.Now()
-		runtime.GC()
-		b.ReportMetric(float64(time.Since(start).Milliseconds()), "gc-ms")
+	})
+	b.Run("Collect", func(b *testing.B) {
+		for state(b); b.Loop(); {
+			runtime.GC()
+		}
 		var m runtime.MemStats
 		runtime.ReadMemStats(&m)
 		b.ReportMetric(float64(m.HeapInuse>>20), "heap-MiB")

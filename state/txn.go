@@ -29,6 +29,7 @@ func (x *Txn) Root() [32]byte { return x.txn.Root() }
 // Commit returns the state as it is now. The transaction can go on from there.
 func (x *Txn) Commit() *State {
 	tree := x.txn.Commit()
+	x.reader = tree.Reader()
 	return &State{view{tree.Reader(), x.meta}, tree}
 }
 

@@ -33,22 +33,27 @@ type Hash = [sha256.Size]byte
 
 // inlineKey is the room for a key that brings a node to 80 bytes. Most nodes
 // are forks with short keys, which then need no second allocation.
-const inlineKey = 13
+const inlineKey = 11
 
 // The flags of a node.
 const (
-	valued uint8 = 1 << iota
-	hashed       // hash is current
-	shared       // reachable from a Tree, so never written again
-	hidden       // in a proof: the value is given only by its hash
+	valued   uint8 = 1 << iota
+	hashed         // hash is current
+	shared         // reachable from a Tree, so never written again
+	hidden         // in a proof: the value is given only by its hash
+	borrowed       // data may lie in a pack
+	inner          // in a pack, below its top
 )
 
 type node struct {
 	child [2]*node
 	bits  uint16
-	flags uint8
-	short [inlineKey]byte
-	hash  Hash
+	// weight is the size in bytes of n and all below it, up to a limit. It is
+	// current when hash is.
+	weight uint16
+	flags  uint8
+	short  [inlineKey]byte
+	hash   Hash
 	// data is the key if it is too long for short, then the value's hash and
 	// the value. Keeping that hash means that a large value is not hashed again
 	// whenever something below it changes.
@@ -163,5 +168,6 @@ func (n *node) rehash() {
 		valueHash = n.valueHash()
 	}
 	n.hash = hashNode(n.key(), valueHash, sums[0], sums[1])
+	n.weigh()
 	n.flags |= hashed
 }

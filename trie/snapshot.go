@@ -126,15 +126,18 @@ func ReadSnapshot(r io.Reader) (Tree, error) {
 	if string(head[:len(snapshotMagic)]) != snapshotMagic {
 		return Tree{}, fmt.Errorf("%w: it does not start with %q", ErrSnapshot, snapshotMagic)
 	}
-	items, err := readItems(r)
+	runs, err := readRuns(r)
 	if err != nil {
 		return Tree{}, err
 	}
-	root, err := assemble(items, nil)
-	if err != nil {
-		return Tree{}, err
+	var x Txn
+	for i, run := range runs {
+		if i > 0 && runs[i-1].last.Compare(run.first) >= 0 {
+			return Tree{}, errOrder
+		}
+		x.root = join(x.root, run.root)
 	}
-	t := Tree{root}
+	t := x.Commit()
 	if want := Hash(head[len(snapshotMagic):]); t.Root() != want {
 		return Tree{}, fmt.Errorf("%w: it hashes to %x but claims %x", ErrSnapshot, t.Root(), want)
 	}
@@ -143,35 +146,28 @@ func ReadSnapshot(r io.Reader) (Tree, error) {
 
 var errOrder = fmt.Errorf("%w: its keys are out of order", ErrSnapshot)
 
-// readItems returns the pairs of all blocks, which it checks are in order.
-func readItems(r io.Reader) ([]item, error) {
+// A run is the trie of one block's pairs.
+type run struct {
+	root        *node
+	first, last Key
+}
+
+func readRuns(r io.Reader) ([]*run, error) {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	var runs []*[]item
+	var runs []*run
 	for {
 		b := blocks.Get().(*[]byte)
 		if err := readBlock(r, b); err != nil || len(*b) == 0 {
-			if err := errors.Join(err, g.Wait()); err != nil {
-				return nil, err
-			}
-			break
+			return runs, errors.Join(err, g.Wait())
 		}
-		run := new([]item)
-		runs = append(runs, run)
-		g.Go(func() (err error) {
+		next := new(run)
+		runs = append(runs, next)
+		g.Go(func() error {
 			defer blocks.Put(b)
-			*run, err = decodeBlock(*b)
-			return err
+			return next.decode(*b)
 		})
 	}
-	all := make([][]item, len(runs))
-	for i, run := range runs {
-		all[i] = *run
-		if i > 0 && compareItems(all[i-1][len(all[i-1])-1], all[i][0]) >= 0 {
-			return nil, errOrder
-		}
-	}
-	return slices.Concat(all...), nil
 }
 
 func readBlock(r io.Reader, b *[]byte) error {
@@ -203,27 +199,33 @@ func readFull(r io.Reader, b []byte) error {
 	return err
 }
 
-func decodeBlock(b []byte) ([]item, error) {
-	malformed := fmt.Errorf("%w: a block is malformed", ErrSnapshot)
-	var items []item
+var errBlock = fmt.Errorf("%w: a block is malformed", ErrSnapshot)
+
+func (r *run) decode(b []byte) error {
+	var x Txn
 	for len(b) > 0 {
 		if len(b) < 2 {
-			return nil, malformed
+			return errBlock
 		}
 		bits := int(binary.BigEndian.Uint16(b))
 		end := 2 + byteLen(bits)
 		if bits > MaxKeyBits || len(b) < end+4 {
-			return nil, malformed
+			return errBlock
 		}
 		k, size, rest := Key{b[2:end], bits}, binary.BigEndian.Uint32(b[end:]), b[end+4:]
 		if !k.clean() || uint64(size) > uint64(len(rest)) {
-			return nil, malformed
+			return errBlock
 		}
-		it := newItem(k, rest[:size])
-		if len(items) > 0 && compareItems(items[len(items)-1], it) >= 0 {
-			return nil, errOrder
+		if x.root == nil {
+			r.first = k
+		} else if r.last.Compare(k) >= 0 {
+			return errOrder
 		}
-		items, b = append(items, it), rest[size:]
+		x.Put(k, rest[:size])
+		r.last, b = k, rest[size:]
 	}
-	return items, nil
+	x.root.rehash() // on this core, since the others have blocks of their own
+	r.root = x.Commit().root
+	r.first.Bytes, r.last.Bytes = slices.Clone(r.first.Bytes), slices.Clone(r.last.Bytes)
+	return nil
 }

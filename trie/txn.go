@@ -1,6 +1,7 @@
 package trie
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -42,7 +43,7 @@ func own(slot **node) *node {
 		n = &c
 		*slot = n
 	}
-	n.flags &^= shared | hashed
+	n.flags &^= shared | hashed | inner
 	return n
 }
 
@@ -131,15 +132,31 @@ func staleSubtrees(root *node, want int) []*node {
 // Commit returns the trie as it is now. The transaction can go on from there.
 func (x *Txn) Commit() Tree {
 	x.Root()
-	share(x.root)
+	share(&x.root)
 	return Tree{x.root}
 }
 
-func share(n *node) {
-	for ; n != nil && n.flags&shared == 0; n = n.child[1] {
-		n.flags |= shared
-		share(n.child[0])
+// join returns the union of two subtrees, where all of a's keys come before b's.
+func join(a, b *node) *node {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
 	}
+	c := common(a.key(), b.key(), 0)
+	// below returns what n puts under the two's common prefix, on each side.
+	below := func(n *node) (sides [2]*node) {
+		if int(n.bits) == c {
+			return n.child
+		}
+		sides[n.key().bit(c)] = n
+		return sides
+	}
+	left, right := below(a), below(b)
+	top := a // b's keys come later, so only a can have a value at that prefix
+	if int(a.bits) != c {
+		top = newFork(Key{a.key().Bytes, c})
+	}
+	own(&top).child = [2]*node{join(left[0], right[0]), join(left[1], right[1])}
+	return top
 }
 
 // parallel calls f(0) to f(n-1) on all cores.

@@ -1,0 +1,94 @@
+package trie
+
+import (
+	"math"
+	"strings"
+	"unsafe"
+)
+
+// Committed nodes are stored in packs. A pack is one allocation that holds a
+// whole small subtree: its nodes in preorder, and then their data. A lookup
+// thus ends in one stretch of memory, and the collector, which would otherwise
+// trace three objects for each key, sees one for each dozen or so.
+//
+// The collector takes a pack for plain bytes. That is sound because every
+// pointer in a pack leads into the same pack, which any pointer to any part of
+// it keeps alive. So nothing may be written to a pack once it is made, and
+// nothing is: its nodes are shared.
+
+// maxPack is the most bytes in a pack. Changing a key copies its pack.
+const maxPack = 8 << 10
+
+const nodeSize = int(unsafe.Sizeof(node{}))
+
+// weigh sets n's weight from its children's.
+func (n *node) weigh() {
+	weight := nodeSize + len(n.data)
+	for _, c := range n.child {
+		if c != nil {
+			weight += int(c.weight)
+		}
+	}
+	n.weight = uint16(min(weight, math.MaxUint16))
+}
+
+// share makes the hashed subtree in *slot immutable, and packs what changed.
+// It leaves no pointer to the inside of an older pack, which would keep all of
+// that alive.
+func share(slot **node) {
+	switch n := *slot; {
+	case n == nil || n.flags&shared != 0 && n.flags&inner == 0:
+	case n.weight <= maxPack:
+		*slot = pack(n)
+	default:
+		if n.flags&borrowed != 0 {
+			n.data = strings.Clone(n.data)
+		}
+		n.flags = n.flags&^borrowed | shared
+		share(&n.child[0])
+		share(&n.child[1])
+	}
+}
+
+// pack returns a copy of the subtree at n.
+func pack(n *node) *node {
+	count := n.count()
+	words := make([]uint64, (int(n.weight)+7)/8) // words, for their alignment
+	start := unsafe.Pointer(unsafe.SliceData(words))
+	p := packer{
+		nodes: unsafe.Slice((*node)(start), count),
+		data:  unsafe.Slice((*byte)(start), n.weight)[count*nodeSize:],
+	}
+	top := p.copy(n)
+	top.flags &^= inner
+	return top
+}
+
+func (n *node) count() int {
+	if n == nil {
+		return 0
+	}
+	return 1 + n.child[0].count() + n.child[1].count()
+}
+
+// A packer holds the unused parts of a pack.
+type packer struct {
+	nodes []node
+	data  []byte
+}
+
+func (p *packer) copy(n *node) *node {
+	c := &p.nodes[0]
+	p.nodes = p.nodes[1:]
+	c.bits, c.weight, c.flags, c.short, c.hash = n.bits, n.weight, n.flags|shared|inner|borrowed, n.short, n.hash
+	if size := len(n.data); size > 0 {
+		copy(p.data, n.data)
+		c.data, p.data = freeze(p.data[:size]), p.data[size:]
+	}
+	for i, child := range n.child {
+		if child != nil {
+			c.child[i] = p.copy(child)
+		}
+	}
+	return c
+}
