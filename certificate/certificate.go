@@ -14,6 +14,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/codec"
@@ -61,21 +62,15 @@ func (c *Certificate) Marshal() ([]byte, error) {
 // Parse reads a certificate's file. It checks the form only.
 func Parse(file []byte) (*Certificate, error) {
 	c := new(Certificate)
-	err := codec.StrictJSON(file, c)
-	if c.Format != Format && (c.Format != "" || err == nil) {
-		return nil, fmt.Errorf("the file's format is %.60q, and this release reads %q", c.Format, Format)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("malformed certificate: %w", err)
+	if err := codec.VersionedJSON(file, Format, c); err != nil {
+		return nil, fmt.Errorf("reading the certificate: %w", err)
 	}
 	return c, c.checkForm()
 }
 
 func (c *Certificate) checkForm() error {
-	for _, r := range c.Records {
-		if r == nil {
-			return errors.New("malformed certificate: a record is null")
-		}
+	if slices.Contains(c.Records, nil) {
+		return errors.New("malformed certificate: a record is null")
 	}
 	if len(c.Records) == 0 || c.Checkpoint == nil {
 		return errors.New("malformed certificate: it needs a record and a checkpoint")

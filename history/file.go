@@ -1,11 +1,12 @@
 package history
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/codec"
@@ -74,24 +75,19 @@ func (h *History) Marshal() ([]byte, error) {
 }
 
 // Is reports whether b claims to be a saved history, of any version.
-func Is(b []byte) bool { return bytes.Contains(b, []byte(`"`+formatKind)) }
+func Is(b []byte) bool { return strings.HasPrefix(codec.FormatOf(b), formatKind) }
 
 // Verify checks a saved history against the chain from a trust file.
 func Verify(chain *trust.Chain, b []byte) (*History, error) {
 	var f file
-	err := codec.StrictJSON(b, &f)
-	if f.Format != format && (f.Format != "" || err == nil) {
-		return nil, fmt.Errorf("the file's format is %.60q, and this release reads %q", f.Format, format)
+	if err := codec.VersionedJSON(b, format, &f); err != nil {
+		return nil, fmt.Errorf("reading the history: %w", err)
 	}
+	if slices.Contains(f.Records, nil) {
+		return nil, errors.New("malformed history: a record is null")
+	}
+	chain, err := chain.Extend(f.Records...)
 	if err != nil {
-		return nil, fmt.Errorf("malformed history: %w", err)
-	}
-	for _, record := range f.Records {
-		if record == nil {
-			return nil, errors.New("malformed history: a record is null")
-		}
-	}
-	if chain, err = chain.Extend(f.Records...); err != nil {
 		return nil, fmt.Errorf("the history's epoch records do not follow from the trust file: %w", err)
 	}
 	if len(f.Pages) == 0 {

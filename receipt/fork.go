@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,10 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-const forkFormat = "cadastre fork 1"
+const (
+	forkKind   = "cadastre fork "
+	forkFormat = forkKind + "1"
+)
 
 // A Fork is a client's evidence that two fully cosigned checkpoints are
 // different histories.
@@ -48,20 +50,16 @@ func (f *Fork) Marshal() []byte {
 	return append(file, '\n')
 }
 
-// IsFork reports whether file starts as the evidence of a fork does, in any version.
-func IsFork(file []byte) bool {
-	return bytes.Contains(file[:min(len(file), 64)], []byte(`"cadastre fork `))
-}
+// IsFork reports whether file claims to be the evidence of a fork, of any version.
+func IsFork(file []byte) bool { return strings.HasPrefix(codec.FormatOf(file), forkKind) }
 
 // ParseFork reads what Fork.Marshal writes, and checks no proof.
 func ParseFork(file []byte) (*Fork, error) {
 	var f forkFile
-	switch err := codec.StrictJSON(file, &f); {
-	case f.Format != forkFormat && (f.Format != "" || err == nil):
-		return nil, fmt.Errorf("its format is %.40q, and this program reads only %q", f.Format, forkFormat)
-	case err != nil:
-		return nil, fmt.Errorf("malformed evidence of a fork: %w", err)
-	case f.Older == nil || f.Newer == nil || slices.Contains(f.Records, nil):
+	if err := codec.VersionedJSON(file, forkFormat, &f); err != nil {
+		return nil, fmt.Errorf("reading the evidence of a fork: %w", err)
+	}
+	if f.Older == nil || f.Newer == nil || slices.Contains(f.Records, nil) {
 		return nil, errors.New("malformed evidence of a fork: a checkpoint or a record is missing")
 	}
 	return &f.Fork, nil

@@ -28,10 +28,7 @@ func verifyCommand() *cobra.Command {
 				return err
 			}
 			_, err = readText(args[0], maxEvidence, func(file []byte) (none struct{}, err error) {
-				verify := answerVerifier(file)
-				if receipt.IsFork(file) {
-					verify = verifyFork
-				}
+				verify := verifierOf(file)
 				if verify == nil {
 					return none, verifyCertificate(cmd, chain, file, logs, earlier)
 				}

@@ -14,11 +14,13 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// answerVerifier returns what checks file, or nil if it can only be a certificate.
-func answerVerifier(file []byte) func(*cobra.Command, *trust.Chain, []byte) error {
+// verifierOf returns what checks file, or nil if it can only be a certificate.
+func verifierOf(file []byte) func(*cobra.Command, *trust.Chain, []byte) error {
 	switch {
 	case receipt.Is(file):
 		return verifyReceipt
+	case receipt.IsFork(file):
+		return verifyFork
 	case whois.Is(file):
 		return verifyReading("whois", whois.Verify)
 	case rdap.Is(file):

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 )
 
@@ -51,4 +52,34 @@ func distinctKeys(d *json.Decoder) error {
 	}
 	_, err = d.Token()
 	return err
+}
+
+// VersionedJSON is StrictJSON for an object whose "format" key gives its kind
+// and version. Any format but want is refused as such, whatever else is wrong.
+func VersionedJSON(file []byte, want string, v any) error {
+	got := FormatOf(file)
+	if got != want && got != "" {
+		return fmt.Errorf("its format is %.60q, and this release reads only %q", got, want)
+	}
+	if err := StrictJSON(file, v); err != nil {
+		return err
+	}
+	if got == "" {
+		return fmt.Errorf(`it lacks "format": %q`, want)
+	}
+	return nil
+}
+
+// Quotes inside a JSON string are escaped, so no text in a file can match this.
+var formatKey = regexp.MustCompile(`"format"\s*:\s*"([^"]*)"`)
+
+// FormatOf returns the "format" that a JSON object claims, or "". It reads no
+// further than that key, so a file that was cut short is still recognized.
+func FormatOf(file []byte) string {
+	if bytes.HasPrefix(bytes.TrimLeft(file, "\uFEFF \t\r\n"), []byte("{")) {
+		if found := formatKey.FindSubmatch(file); found != nil {
+			return string(found[1])
+		}
+	}
+	return ""
 }
