@@ -22,13 +22,13 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/trust"
 )
 
@@ -88,7 +88,7 @@ type Client struct {
 
 // Open returns a client for the registry of a trust file. It makes no request.
 func Open(trustFile string, options Options) (*Client, error) {
-	file, err := os.ReadFile(trustFile)
+	file, err := bounded.ReadFile(trustFile, trust.MaxFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("reading the trust file: %w", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/backup"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/sig"
 )
 
@@ -37,9 +38,7 @@ func backupCommand() *cobra.Command {
 	f.StringVar(&keyFile, "key", "", "the registrar's key `file` to sign with")
 	f.StringVar(&from, "from", "", "the node's data `directory`, or its URL if the key is one of its operators'")
 	f.StringVar(&to, "to", "", "a new `directory` for the backup")
-	for _, name := range []string{"key", "from", "to"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
+	command.Require(cmd, "key", "from", "to")
 	cmd.AddCommand(backupCheckCommand())
 	return cmd
 }
@@ -54,7 +53,7 @@ func backupCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			keys, err := parsePublicKeyFlags(signers)
+			keys, err := parsePublicKeys("signer", signers)
 			if err != nil {
 				return err
 			}
@@ -68,14 +67,6 @@ func backupCheckCommand() *cobra.Command {
 	trustFlag(cmd, &trustFile)
 	cmd.Flags().StringArrayVar(&signers, "signer", nil, "a public `key` that may have signed it (default: the registrar's keys in its records)")
 	return cmd
-}
-
-func parsePublicKeyFlags(texts []string) (keys []sig.PublicKey, err error) {
-	keys = make([]sig.PublicKey, len(texts))
-	for i := 0; i < len(texts) && err == nil; i++ {
-		keys[i], err = sig.ParsePublicKey(texts[i])
-	}
-	return keys, err
 }
 
 func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error {

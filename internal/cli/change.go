@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -20,7 +21,7 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		return memberGroup("change", "Show, sign, submit or withdraw a change drafted with --out",
+		return command.Group("change", "Show, sign, submit or withdraw a change drafted with --out",
 			changeShowCommand(), changeSignCommand(), changeSubmitCommand(), changeWithdrawCommand())
 	})
 }
@@ -113,7 +114,7 @@ func changeSignCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "sign with this key `file` (repeatable)")
-	_ = cmd.MarkFlagRequired("key")
+	command.Require(cmd, "key")
 	return cmd
 }
 

@@ -6,11 +6,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
 )
 
 func init() {
 	register(func() *cobra.Command {
-		return memberGroup("contact", "Manage the keys that act for a holder",
+		return command.Group("contact", "Manage the keys that act for a holder",
 			contactAddCommand(), contactRemoveCommand(),
 			contactRoleCommand("grant", "Give a contact one role"), contactRoleCommand("revoke", "Take one role from a contact"),
 			contactDetailsCommand(), contactEraseCommand())

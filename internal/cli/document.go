@@ -13,13 +13,14 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/sig"
 )
 
 func init() {
 	register(func() *cobra.Command {
-		return memberGroup("document", "Add, fetch and erase evidence and personal data",
+		return command.Group("document", "Add, fetch and erase evidence and personal data",
 			documentAddCommand(), documentGetCommand(), documentEraseCommand())
 	})
 }
@@ -98,8 +99,7 @@ func documentGetCommand() *cobra.Command {
 	flags.add(cmd)
 	cmd.Flags().StringVar(&keyFile, "key", "", "sign the request with this key `file`")
 	cmd.Flags().StringVar(&out, "out", "", "write the document to this `file`")
-	_ = cmd.MarkFlagRequired("key")
-	_ = cmd.MarkFlagRequired("out")
+	command.Require(cmd, "key", "out")
 	return cmd
 }
 

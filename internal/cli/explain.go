@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/audit/explain"
+	"meridian.example/cadastre/internal/command"
 )
 
 func init() { register(explainCommand) }
@@ -23,7 +24,7 @@ func explainCommand() *cobra.Command {
   a resource   such as 192.0.2.0/24 or AS64496: its chain of title
   a holder     by handle or identity: what was undone, why, and what can be signed again
 
-A bare number is an index, so write AS numbers with "AS".`,
+A bare number is an index, so write AS64496, or holder:21461 for a numeric handle.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, err := explain.Open(dir)
@@ -46,6 +47,6 @@ A bare number is an index, so write AS numbers with "AS".`,
 	cmd.Flags().StringVar(&dir, "dir", "", "the audit's or the recovery's `directory`")
 	cmd.Flags().StringArrayVar(&sources, "source", nil, "another copy of the log, if the audit's have moved (repeatable)")
 	cmd.Flags().BoolVar(&all, "all", false, "do not shorten long lists")
-	_ = cmd.MarkFlagRequired("dir")
+	command.Require(cmd, "dir")
 	return cmd
 }

@@ -3,12 +3,14 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"os"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -29,6 +31,46 @@ func readTrust(path string) (*trust.Chain, error) {
 	return readText(path, trust.MaxFileBytes, trust.Parse)
 }
 
+// readSigningKeys reads key files.
+func readSigningKeys(files []string) ([]*sig.PrivateKey, error) { return each(files, sig.ReadKeyFile) }
+
+// parsePublicKeys reads the values of a repeatable flag.
+func parsePublicKeys(flag string, texts []string) ([]sig.PublicKey, error) {
+	keys, err := each(texts, sig.ParsePublicKey)
+	if err != nil {
+		return nil, fmt.Errorf("--%s: %w", flag, err)
+	}
+	return keys, nil
+}
+
+// readPublicKey reads a public key, or the name of a key file.
+func readPublicKey(text string) (sig.PublicKey, error) {
+	public, err := sig.ParsePublicKey(text)
+	if err == nil {
+		return public, nil
+	}
+	key, fileErr := sig.ReadKeyFile(text)
+	if errors.Is(fileErr, fs.ErrNotExist) {
+		return public, fmt.Errorf("%w, or name a key file", err)
+	} else if fileErr != nil {
+		return public, fileErr
+	}
+	return key.Public(), nil
+}
+
+// each reads a list of arguments, and stops at the first that fails.
+func each[T any](texts []string, read func(string) (T, error)) ([]T, error) {
+	var values []T
+	for _, text := range texts {
+		value, err := read(text)
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
 // readStatement reads an epoch record or a fence order, signed or not.
 func readStatement(path string) (trust.Statement, error) {
 	return readText(path, trust.MaxFileBytes, trust.ParseStatement)
@@ -36,7 +78,7 @@ func readStatement(path string) (trust.Statement, error) {
 
 // readText parses a text file, and names it in any error.
 func readText[T any](path string, limit int, parse func([]byte) (T, error)) (value T, err error) {
-	file, err := readAtMost(path, limit)
+	file, err := bounded.ReadFile(path, limit)
 	if err != nil {
 		return value, err
 	}
@@ -50,21 +92,4 @@ func readText[T any](path string, limit int, parse func([]byte) (T, error)) (val
 		return value, fmt.Errorf("%s is not UTF-8 text: check that it is the right file, and save it in that encoding", path)
 	}
 	return value, fmt.Errorf("%s: %w", path, err)
-}
-
-func readAtMost(path string, limit int) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	tooLarge := fmt.Errorf("%s is larger than the limit of %d bytes", path, limit)
-	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() && info.Size() > int64(limit) {
-		return nil, tooLarge
-	}
-	content, err := io.ReadAll(io.LimitReader(f, int64(limit)+1))
-	if len(content) > limit {
-		return nil, tooLarge
-	}
-	return content, err
 }

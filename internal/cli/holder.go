@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
 )
 
 func init() {
 	register(func() *cobra.Command {
-		return memberGroup("holder", "Change a holder's public fields and thresholds",
+		return command.Group("holder", "Change a holder's public fields and thresholds",
 			holderSetCommand(), holderThresholdCommand(), holderBindCommand())
 	})
 }

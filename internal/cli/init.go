@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/importer"
@@ -47,7 +48,7 @@ replicas and mirrors start.`,
 	f.StringArrayVar(&flags.imports, "import", nil, "a delegated-extended, RPSL or manifest `file` to start from (repeatable)")
 	f.StringArrayVar(&flags.signed, "signed", nil, "a copy of the founding `file` that trustees have signed (repeatable)")
 	f.StringArrayVar(&flags.trusteeKeys, "trustee-key", nil, "sign here and now with this key `file` (repeatable)")
-	_ = cmd.MarkFlagRequired("dir")
+	command.Require(cmd, "dir")
 	return cmd
 }
 

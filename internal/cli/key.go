@@ -7,20 +7,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
 func init() {
 	register(func() *cobra.Command {
-		cmd := &cobra.Command{Use: "key", Short: "Make a key, or show its public half"}
-		cmd.AddCommand(
+		return command.Group("key", "Make a key, or show its public half",
 			keyCommand("new FILE", "Make a key for any role, and print its public half", func(path string) (*sig.PrivateKey, error) {
 				key := sig.GenerateKey()
 				return key, sig.WriteKeyFile(path, key)
 			}),
 			keyCommand("show FILE", "Print a key's public half", sig.ReadKeyFile))
-		return cmd
 	})
 }
 

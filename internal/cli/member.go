@@ -35,8 +35,12 @@ func (f *clientFlags) open(cmd *cobra.Command) (*client.Client, error) {
 	if f.trust == "" {
 		return nil, errors.New("name the registry's trust file with --trust, or in CADASTRE_TRUST")
 	}
+	chain, err := readTrust(f.trust)
+	if err != nil {
+		return nil, err
+	}
 	f.options.Notify = func(n client.Notice) { fmt.Fprintln(cmd.ErrOrStderr(), "Notice:", n) }
-	return client.Open(f.trust, f.options)
+	return client.New(chain, f.options)
 }
 
 // signerFlags are those of every command that signs or submits a change.
@@ -50,17 +54,6 @@ func (f *signerFlags) add(cmd *cobra.Command) {
 	f.clientFlags.add(cmd)
 	cmd.Flags().StringArrayVar(&f.keyFiles, "key", nil, "sign with this key `file` (repeatable)")
 	cmd.Flags().StringVar(&f.receipt, "receipt", "", "save the receipt in this `file`")
-}
-
-func readSigningKeys(files []string) ([]*sig.PrivateKey, error) {
-	keys := make([]*sig.PrivateKey, len(files))
-	for i, file := range files {
-		var err error
-		if keys[i], err = sig.ReadKeyFile(file); err != nil {
-			return nil, err
-		}
-	}
-	return keys, nil
 }
 
 // A drafting is what a command needs to build one operation. Its methods keep
@@ -182,11 +175,4 @@ func saveReceipt(r *receipt.Receipt, path string) error {
 		return nil
 	}
 	return durable.WriteFile(path, r.Marshal(), 0o644)
-}
-
-// memberGroup is a command that only holds others.
-func memberGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{Use: name, Short: short}
-	group.AddCommand(commands...)
-	return group
 }

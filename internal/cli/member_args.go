@@ -3,10 +3,10 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -64,18 +64,10 @@ func (d *drafting) roles(text string) entry.Roles {
 	return roles
 }
 
-// publicKey reads a public key, or the name of a key file.
 func (d *drafting) publicKey(text string) sig.PublicKey {
-	public, err := sig.ParsePublicKey(text)
-	if _, statErr := os.Stat(text); err == nil || statErr != nil {
-		d.fail(err)
-		return public
-	}
-	key, err := sig.ReadKeyFile(text)
-	if d.fail(err); err != nil {
-		return public
-	}
-	return key.Public()
+	key, err := readPublicKey(text)
+	d.fail(err)
+	return key
 }
 
 // fields reads NAME=VALUE pairs. A repeated name gives a value of several lines.
@@ -102,7 +94,7 @@ func (d *drafting) document(path string) entry.Hash {
 	if path == "" {
 		return entry.Hash{}
 	}
-	content, err := readAtMost(path, entry.MaxDocument-entry.SaltSize)
+	content, err := bounded.ReadFile(path, entry.MaxDocument-entry.SaltSize)
 	d.fail(err)
 	document := entry.NewDocument(content)
 	d.documents = append(d.documents, document)

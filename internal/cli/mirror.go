@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/sig"
 )
@@ -27,7 +28,7 @@ func mirrorCommand() *cobra.Command {
 			if config.Key, err = sig.ReadKeyFile(keyFile); err != nil {
 				return err
 			}
-			if config.Operators, err = parsePublicKeyFlags(operators); err != nil {
+			if config.Operators, err = parsePublicKeys("operator", operators); err != nil {
 				return err
 			}
 			config.Logger = nodeLogger()
@@ -55,8 +56,6 @@ func mirrorCommand() *cobra.Command {
 	f.StringVar(&tlsCert, "tls-cert", "", "PEM certificate `file`, to serve HTTPS")
 	f.StringVar(&tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	for _, name := range []string{"trust", "key", "dir", "listen"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
+	command.Require(cmd, "trust", "key", "dir", "listen")
 	return cmd
 }

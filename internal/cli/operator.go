@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/sig"
@@ -16,9 +17,8 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		cmd := &cobra.Command{Use: "operator", Short: "Inspect, replace and reconfigure running replicas"}
-		cmd.AddCommand(reportCommand(), metricsCommand(), profileCommand(), replaceCommand(), upkeepCommand())
-		return cmd
+		return command.Group("operator", "Inspect, replace and reconfigure running replicas",
+			reportCommand(), metricsCommand(), profileCommand(), replaceCommand(), upkeepCommand())
 	})
 }
 
@@ -29,8 +29,7 @@ func withOperator(cmd *cobra.Command, run func(ctx context.Context, c *operator.
 	var keyFile, replica string
 	cmd.Flags().StringVar(&keyFile, "key", "", "the operator's key `file`")
 	cmd.Flags().StringVar(&replica, "replica", "", "any replica's key and --peer-listen address, as `KEY@HOST:PORT`")
-	_ = cmd.MarkFlagRequired("key") // both exist
-	_ = cmd.MarkFlagRequired("replica")
+	command.Require(cmd, "key", "replica")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		key, err := sig.ReadKeyFile(keyFile)
 		if err != nil {

@@ -4,11 +4,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
 )
 
 func init() {
 	register(func() *cobra.Command {
-		return memberGroup("record", "Create, edit and delete assignments and holdings' public fields",
+		return command.Group("record", "Create, edit and delete assignments and holdings' public fields",
 			recordCommand(entry.CodeCreateRecord, "create RANGE [NAME=VALUE]...", "Create a record, or replace it whole", cobra.MinimumNArgs(1)),
 			recordCommand(entry.CodeEditRecord, "edit RANGE NAME=VALUE...", "Write some of a record's fields; NAME= removes one", cobra.MinimumNArgs(2)),
 			recordCommand(entry.CodeDeleteRecord, "delete RANGE", "Delete a record", cobra.ExactArgs(1)),

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/assign"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/bounded"
 )
 
 type recordSync struct {
@@ -61,7 +62,7 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if len(s.keyFiles) == 0 && !s.dryRun {
 		return errors.New("sign with --key FILE, or see the changes with --dry-run")
 	}
-	file, err := readAtMost(args[1], assign.MaxFileBytes)
+	file, err := bounded.ReadFile(args[1], assign.MaxFileBytes)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
@@ -60,7 +61,7 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	flags.StringArrayVar(&f.signed, "signed", nil, "a copy of DIR/fence or DIR/record that a trustee signed apart (repeatable)")
 	flags.StringVar(&f.reason, "reason", "", "why, for the fence order")
 	flags.DurationVar(&f.timeout, "timeout", recovery.DefaultPatience, "how long to wait for the new checkpoint's cosignatures")
-	_ = cmd.MarkFlagRequired("log-key")
+	command.Require(cmd, "log-key")
 	cmd.MarkFlagsMutuallyExclusive("roster", "pool-key")
 	return cmd
 }
@@ -97,13 +98,9 @@ func (f *recoverFlags) newKeys(o *recovery.Options) error {
 	}
 	o.Pool = entry.Setup{TransferThreshold: f.poolThreshold, ManageThreshold: f.poolThreshold}
 	for _, text := range f.poolKeys {
-		key, err := sig.ParsePublicKey(text)
+		key, err := readPublicKey(text)
 		if err != nil {
-			private, fileErr := sig.ReadKeyFile(text)
-			if fileErr != nil {
-				return fmt.Errorf("--pool-key is neither a public key (%w) nor a key file (%w)", err, fileErr)
-			}
-			key = private.Public()
+			return fmt.Errorf("--pool-key: %w", err)
 		}
 		o.Pool.Contacts = append(o.Pool.Contacts, entry.Contact{Key: key, Roles: entry.AllRoles})
 	}

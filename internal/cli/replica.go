@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica"
 	"meridian.example/cadastre/internal/server/rdap"
@@ -70,9 +71,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	flags.StringVar(&f.whois, "whois", "", "`address` of the WHOIS service")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "PEM certificate `file` for the public API and RDAP")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")
-	for _, name := range []string{"trust", "dir", "log-key", "key", "peer", "listen", "peer-listen"} {
-		_ = cmd.MarkFlagRequired(name) // the names are those above
-	}
+	command.Require(cmd, "trust", "dir", "log-key", "key", "peer", "listen", "peer-listen")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return cmd
 }
@@ -94,19 +93,11 @@ func (f *replicaFlags) config() (cfg replica.Config, err error) {
 	if keys, err := f.readLogKeys(); len(keys) == 0 {
 		return cfg, err
 	}
-	for _, text := range f.peers {
-		member, err := peer.ParseMember(text)
-		if err != nil {
-			return cfg, err
-		}
-		cfg.Peers = append(cfg.Peers, member)
+	if cfg.Peers, err = each(f.peers, peer.ParseMember); err != nil {
+		return cfg, err
 	}
-	for _, text := range f.operators {
-		key, err := sig.ParsePublicKey(text)
-		if err != nil {
-			return cfg, fmt.Errorf("--operator: %w", err)
-		}
-		cfg.Operators = append(cfg.Operators, key)
+	if cfg.Operators, err = parsePublicKeys("operator", f.operators); err != nil {
+		return cfg, err
 	}
 	cfg.TLS, err = publicTLS(f.tlsCert, f.tlsKey)
 	return cfg, err

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/receipt"
@@ -35,7 +36,7 @@ func (f *auditFlags) add(cmd *cobra.Command) {
 	flags.BoolVar(&f.scan, "scan", false, "check every byte of every source, and not only one good copy")
 	f.certificates.add(cmd)
 	f.workers.add(cmd)
-	_ = cmd.MarkFlagRequired("dir")
+	command.Require(cmd, "dir")
 }
 
 // auditor reads the files that the flags name. The ruling is nil if none is.
@@ -91,13 +92,8 @@ func (f *certificateFlag) add(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar((*[]string)(f), "certificate", nil, "the previous recovery's certificate `file`, needed only if entries before it are lost")
 }
 
-func (f certificateFlag) read() (certificates []*certificate.Certificate, err error) {
-	for _, path := range f {
-		c, err := readText(path, maxEvidence, certificate.Parse)
-		if err != nil {
-			return nil, err
-		}
-		certificates = append(certificates, c)
-	}
-	return certificates, nil
+func (f certificateFlag) read() ([]*certificate.Certificate, error) {
+	return each(f, func(path string) (*certificate.Certificate, error) {
+		return readText(path, maxEvidence, certificate.Parse)
+	})
 }

@@ -7,12 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
 )
 
 func init() {
 	register(transferCommand)
 	register(func() *cobra.Command {
-		return memberGroup("pool", "Act for the free pool, as the registrar", changeCommand(&cobra.Command{
+		return command.Group("pool", "Act for the free pool, as the registrar", changeCommand(&cobra.Command{
 			Use: "add RANGE", Short: "Add numbers that are new to the registry", Args: cobra.ExactArgs(1),
 		}, func(d *drafting) entry.Op { return &entry.AddNumbers{Range: d.numbers(d.args[0])} }))
 	})
@@ -37,7 +38,7 @@ Both parties and the registrar must sign, so write the change with --out and pas
 	cmd.Flags().StringArrayVar(&evidence, "evidence", nil, "attach this `file`, which only the parties and the operator can read (repeatable)")
 	cmd.Flags().BoolVar(&op.KeepAssignments, "keep-assignments", false, "the assignments in the range go along, instead of being dropped")
 	cmd.Flags().Uint16Var(&days, "days", 30, "the draft lapses after this many days; 0 is never")
-	_ = cmd.MarkFlagRequired("to")
+	command.Require(cmd, "to")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		op.Range = d.numbers(d.args[0])
 		op.From, op.To = d.holderOf(op.Range, from), d.holder(to)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/trust"
@@ -13,9 +14,8 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		cmd := &cobra.Command{Use: "trust", Short: "Inspect or update a trust file"}
-		cmd.AddCommand(trustShowCommand(), trustPolicyCommand(), trustRosterCommand(), trustAddCommand())
-		return cmd
+		return command.Group("trust", "Inspect or update a trust file",
+			trustShowCommand(), trustPolicyCommand(), trustRosterCommand(), trustAddCommand())
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -119,7 +120,7 @@ func trusteeSignCommand() *cobra.Command {
 	cmd.Flags().StringVar(&out, "out", "", "write the signed copy to this `file` (default: in place)")
 	cmd.Flags().StringVar(&ledger, "ledger", "", "the `file` that lists the records this key has signed (default: beside the key)")
 	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
-	_ = cmd.MarkFlagRequired("key")
+	command.Require(cmd, "key")
 	return cmd
 }
 

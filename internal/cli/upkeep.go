@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/replica/upkeep"
@@ -38,7 +39,7 @@ signatures are awaited.`,
 	flags.StringArrayVar(&trusteeKeys, "trustee-key", nil, "the key `file` of a trustee who is at hand (repeatable)")
 	flags.StringArrayVar(&signed, "signed", nil, "a copy of DIR/fence or DIR/record that a trustee signed apart (repeatable)")
 	flags.StringVar(&job.Reason, "reason", "", "why, for the fence order")
-	_ = cmd.MarkFlagRequired("dir") // it exists
+	command.Require(cmd, "dir")
 	cmd.MarkFlagsOneRequired("log-key", "roster")
 	cmd.MarkFlagsMutuallyExclusive("log-key", "roster")
 	return withOperator(cmd, func(ctx context.Context, c *operator.Client, _ []string) (err error) {

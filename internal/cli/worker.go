@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replay/worker"
@@ -25,7 +26,7 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 			if err != nil {
 				return err
 			}
-			allowed, err := parsePublicKeyFlags(auditors)
+			allowed, err := parsePublicKeys("auditor", auditors)
 			if err != nil {
 				return err
 			}
@@ -42,9 +43,7 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 	f.StringVar(&keyFile, "key", "", "this worker's key `file`")
 	f.StringVar(&listen, "listen", "", "the `host:port` to serve on")
 	f.StringArrayVar(&auditors, "auditor", nil, "a public `key` that may send it work (repeatable)")
-	for _, name := range []string{"key", "listen", "auditor"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
+	command.Require(cmd, "key", "listen", "auditor")
 	return cmd
 }
 
@@ -69,11 +68,9 @@ func (f *workerFlags) dial(cmd *cobra.Command, log *progress.Log) (*worker.Pool,
 	if err != nil {
 		return nil, err
 	}
-	members := make([]peer.Member, len(f.workers))
-	for i, text := range f.workers {
-		if members[i], err = peer.ParseMember(text); err != nil {
-			return nil, err
-		}
+	members, err := each(f.workers, peer.ParseMember)
+	if err != nil {
+		return nil, err
 	}
 	return worker.Dial(cmd.Context(), key, members, log)
 }

@@ -103,7 +103,7 @@ func (p *Program) Main() int {
 func graft(parent, child *cobra.Command) {
 	for _, twin := range parent.Commands() {
 		if twin.Name() == child.Name() && !child.Runnable() {
-			for _, sub := range append([]*cobra.Command(nil), child.Commands()...) {
+			for _, sub := range slices.Clone(child.Commands()) {
 				graft(twin, sub)
 			}
 			return
@@ -120,4 +120,18 @@ func graft(parent, child *cobra.Command) {
 		}
 	}
 	parent.AddCommand(child)
+}
+
+// Require marks flags that cmd already has as required.
+func Require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
+// Group returns a command that only holds others.
+func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: short}
+	group.AddCommand(commands...)
+	return group
 }

@@ -4,11 +4,11 @@ package wordfile
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"meridian.example/cadastre/internal/bounded"
 )
 
 const maxBytes = 4 << 20
@@ -17,18 +17,11 @@ const maxBytes = 4 << 20
 // line's number to any error. A byte order mark, carriage returns and extra
 // blanks make no difference.
 func Read(path string, line func(keyword string, words []string) error) error {
-	f, err := os.Open(path)
+	file, err := bounded.ReadFile(path, maxBytes)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = f.Close() }()
-	file, err := io.ReadAll(io.LimitReader(f, maxBytes+1))
-	switch {
-	case err != nil:
-		return err
-	case len(file) > maxBytes:
-		return fmt.Errorf("%s is over the limit of %d bytes", path, maxBytes)
-	case !utf8.Valid(file):
+	if !utf8.Valid(file) {
 		return fmt.Errorf("%s is not UTF-8 text: save it in that encoding", path)
 	}
 	for i, text := range strings.Split(strings.TrimPrefix(string(file), "\ufeff"), "\n") {
