@@ -59,25 +59,36 @@ func (b *Builder) Build(merge Merge) (Tree, error) {
 		runs[i], b.shards[i].items = b.shards[i].items, nil
 		slices.SortFunc(runs[i], compareItems)
 	})
-	for len(runs) > 1 {
-		next := make([][]item, len(runs)/2)
-		parallel(len(next), func(i int) { next[i] = interleave(runs[2*i], runs[2*i+1]) })
-		runs = next
-	}
-	root, err := assemble(runs[0], merge)
+	root, err := assemble(interleave(runs), merge)
 	return Tree{root}, err
 }
 
-func interleave(a, b []item) []item {
-	out := make([]item, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		if compareItems(a[0], b[0]) <= 0 {
-			out, a = append(out, a[0]), a[1:]
-		} else {
-			out, b = append(out, b[0]), b[1:]
+// interleave joins sorted runs on all cores. Each run is a random sample of the
+// keys, so evenly spaced keys of one cut them all into parts of about one size.
+func interleave(runs [][]item) []item {
+	parts := min(1024, len(runs[0])/16+1)
+	// cuts[p][i] is where part p begins in run i.
+	cuts, starts := make([][]int, parts+1), make([]int, parts+1)
+	parallel(parts+1, func(p int) {
+		cuts[p] = make([]int, len(runs))
+		for i, run := range runs {
+			if p == parts {
+				cuts[p][i] = len(run)
+			} else if p > 0 {
+				cuts[p][i], _ = slices.BinarySearchFunc(run, runs[0][p*len(runs[0])/parts], compareItems)
+			}
+			starts[p] += cuts[p][i]
 		}
-	}
-	return append(append(out, a...), b...)
+	})
+	all := make([]item, starts[parts])
+	parallel(parts, func(p int) {
+		part := all[starts[p]:starts[p]]
+		for i, run := range runs {
+			part = append(part, run[cuts[p][i]:cuts[p+1][i]]...)
+		}
+		slices.SortFunc(part, compareItems)
+	})
+	return all
 }
 
 // parallelItems is the size of a subtree that is worth its own goroutine.

@@ -126,20 +126,26 @@ func (b *bulk) finish() (*state.State, []skip, error) {
 }
 
 func (b *bulk) putUpper(builder *state.Builder) {
-	b.wait.Go(func() {
-		for k, c := range b.upper.contacts {
-			builder.PutContact(k.holder, k.key, *c)
+	for _, page := range b.upper.contacts.all() {
+		b.wait.Go(func() {
+			for _, c := range page {
+				builder.PutContact(c.key.holder, c.key.key, c.value)
+			}
+		})
+	}
+	for _, family := range number.Families {
+		for some := range slices.Chunk(slices.Collect(b.upper.holdings.Overlapping(family.All())), pageSize) {
+			b.wait.Go(func() {
+				for _, s := range some {
+					builder.PutHolding(s.Value)
+				}
+			})
 		}
-	})
+	}
 	for id, h := range b.upper.holders {
 		builder.PutHolder(id, h)
 	}
 	for m := range b.upper.marks {
 		builder.PutMark(m)
-	}
-	for _, family := range number.Families {
-		for s := range b.upper.holdings.Overlapping(family.All()) {
-			builder.PutHolding(s.Value)
-		}
 	}
 }

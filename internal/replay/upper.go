@@ -11,12 +11,12 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// upper is a rules.Store of holders and holdings in plain maps. It has no
+// upper is a rules.Store of holders and holdings in hash maps. It has no
 // records. It notes, as effects, each write that the record layer can see.
 type upper struct {
 	meta     *rules.Meta
 	holders  map[entry.HolderID]rules.Holder
-	contacts map[contactKey]*rules.Contact
+	contacts shelf[contactKey, rules.Contact]
 	marks    map[rules.Mark]struct{}
 	holdings spans.Map[rules.Holding]
 
@@ -58,7 +58,6 @@ func newUpper() *upper {
 	return &upper{
 		meta:     new(rules.Meta),
 		holders:  map[entry.HolderID]rules.Holder{},
-		contacts: map[contactKey]*rules.Contact{},
 		marks:    map[rules.Mark]struct{}{},
 	}
 }
@@ -90,8 +89,9 @@ func (u *upper) PutHolder(id entry.HolderID, h rules.Holder) {
 }
 
 func (u *upper) Contact(id entry.HolderID, key sig.PublicKey) rules.Contact {
-	if c := u.contacts[contactKey{id, key}]; c != nil {
-		return *c
+	k := contactKey{id, key}
+	if c := u.contacts.find(uint32(hashOf(&k)), &k); c != nil {
+		return c.value
 	}
 	return rules.Contact{}
 }
@@ -99,9 +99,11 @@ func (u *upper) Contact(id entry.HolderID, key sig.PublicKey) rules.Contact {
 // Contacts scans every contact. Only the opening of an epoch calls it.
 func (u *upper) Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, rules.Contact] {
 	return func(yield func(sig.PublicKey, rules.Contact) bool) {
-		for k, c := range u.contacts {
-			if k.holder == id && c.Live && !yield(k.key, *c) {
-				return
+		for _, page := range u.contacts.all() {
+			for i := range page {
+				if c := &page[i]; c.key.holder == id && c.value.Live && !yield(c.key.key, c.value) {
+					return
+				}
 			}
 		}
 	}
@@ -109,11 +111,7 @@ func (u *upper) Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, rules.Conta
 
 func (u *upper) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact) {
 	k := contactKey{id, key}
-	was := u.contacts[k]
-	if was == nil {
-		was = new(rules.Contact)
-		u.contacts[k] = was
-	}
+	was := &u.contacts.get(uint32(hashOf(&k)), &k).value
 	if (was.Roles^c.Roles)&entry.RoleEdit != 0 {
 		u.note(effect{kind: effectEditor, contact: k, flag: c.Roles&entry.RoleEdit != 0})
 	}
