@@ -127,7 +127,7 @@ type worker struct {
 // fill makes c the entries from start to the end of their chunk.
 func (w *worker) fill(ctx context.Context, c *chunk, start uint64) error {
 	first := start &^ (ChunkSize - 1)
-	c.reset(min(first+ChunkSize, w.Size), w.engine.laneCount())
+	c.reset(start, min(first+ChunkSize, w.Size), w.engine.laneCount())
 	entries, err := w.read(ctx, first, c.end-first)
 	if err != nil {
 		return err
@@ -156,13 +156,15 @@ func (w *worker) fill(ctx context.Context, c *chunk, start uint64) error {
 	return nil
 }
 
-func (c *chunk) reset(end uint64, lanes int) {
+func (c *chunk) reset(start, end uint64, lanes int) {
 	clear(c.ordered)
 	clear(c.effects)
 	c.end, c.ordered, c.effects, c.bad, c.changes = end, c.ordered[:0], c.effects[:0], c.bad[:0], 0
 	c.lanes = slices.Grow(c.lanes[:0], lanes)[:lanes]
 	for i, l := range c.lanes {
-		c.lanes[i] = recordBatch{changes: l.changes[:0], extras: l.extras[:0]}
+		// Growing by appends would touch five times the memory, on every core at once.
+		share := int(end-start) / lanes
+		c.lanes[i] = recordBatch{changes: slices.Grow(l.changes[:0], share), extras: slices.Grow(l.extras[:0], 48*share)}
 	}
 }
 

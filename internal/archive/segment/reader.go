@@ -24,6 +24,9 @@ type Buffer struct {
 	used    int
 	entries [][]byte
 	data    []byte
+	// Each read takes slabs in order, and data is the one that it is filling.
+	slabs   [][]byte
+	taken   int
 	stored  []byte
 	columns []byte
 	block   *blockDecoder
@@ -33,7 +36,7 @@ type Buffer struct {
 func (b *Buffer) Reset(count int) [][]byte {
 	b.entries = slices.Grow(b.entries[:0], count)[:count]
 	clear(b.entries)
-	b.data, b.used = b.data[:0], 0
+	b.data, b.taken, b.used = nil, 0, 0
 	return b.entries
 }
 
@@ -46,11 +49,20 @@ func (b *Buffer) Full() bool { return b.Limit > 0 && b.used > b.Limit }
 // Entries returns the room that Reset last returned.
 func (b *Buffer) Entries() [][]byte { return b.entries }
 
+// maxSlab bounds the memory that a Buffer takes and may not need.
+const maxSlab = 4 << 20
+
 // Alloc returns n bytes that stay valid until Reset. It never returns nil.
 func (b *Buffer) Alloc(n int) []byte {
 	if b.data == nil || cap(b.data)-len(b.data) < n {
-		// Earlier entries keep the old array alive, so nothing is copied.
-		b.data = make([]byte, 0, max(n, 2*cap(b.data)))
+		if b.taken == len(b.slabs) {
+			b.slabs = append(b.slabs, nil)
+		}
+		if slab := &b.slabs[b.taken]; *slab == nil || cap(*slab) < n {
+			*slab = make([]byte, 0, max(n+n/8, min(2*cap(b.data), maxSlab)))
+		}
+		b.data = b.slabs[b.taken]
+		b.taken++
 	}
 	at := len(b.data)
 	b.data, b.used = b.data[:at+n], b.used+n
