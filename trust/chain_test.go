@@ -118,6 +118,10 @@ func TestBadRecordsDoNotExtendAChain(t *testing.T) {
 		a.Sign(r.Fence, tt.Key(a.Cosigner))
 		return a
 	}
+	borrow := func(r *trust.Record) { // keeps the log's signature on the others' tree
+		r.Answers[24].Tree = log.Tree(3)
+		r.Answers[24].Sign(r.Fence, tt.Key(r.Answers[24].Cosigner))
+	}
 	for name, c := range map[string]struct {
 		spoil func(*trust.Record)
 		want  string
@@ -127,6 +131,8 @@ func TestBadRecordsDoNotExtendAChain(t *testing.T) {
 		"an answer twice":      {func(r *trust.Record) { r.Answers[0] = r.Answers[1] }, "twice"},
 		"an altered answer":    {func(r *trust.Record) { r.Answers[0].Tree = log.Tree(3) }, "not signed by it"},
 		"no log signature":     {func(r *trust.Record) { r.Answers[0].LogSignature = sig.Signature{} }, "log key"},
+		"the last has none":    {func(r *trust.Record) { r.Answers[24].LogSignature = sig.Signature{} }, "log key"},
+		"a borrowed signature": {borrow, "log key"},
 		"answers to another":   {func(r *trust.Record) { r.Fence = tt.Approve(e.Fence("another")) }, "not signed by it"},
 		"two trustees' fence":  {func(r *trust.Record) { r.Fence.Signatures = r.Fence.Signatures[1:] }, "not approved"},
 		"a head cut short":     {func(r *trust.Record) { r.Head = log.Tree(9) }, "0 witnesses answered"},

@@ -153,14 +153,14 @@ func (e *Epoch) CheckNext(r *Record) error {
 // contains their answers takes Merkle proofs, which are in the certificate;
 // here only sizes are compared.
 func (e *Epoch) checkAnswers(r *Record) error {
-	seen := make(map[string]bool)
+	seen, good := make(map[string]bool), make(map[logged]bool)
 	witnesses := 0
 	for _, a := range r.Answers {
 		if seen[a.Cosigner] {
 			return fmt.Errorf("%s answers twice", a.Cosigner)
 		}
 		seen[a.Cosigner] = true
-		if err := e.CheckAnswer(r.Fence, a); err != nil {
+		if err := e.checkAnswer(r.Fence, a, good); err != nil {
 			return err
 		}
 		if _, role := e.Cosigner(a.Cosigner); role == Witness && (a.Tree.Size < r.Head.Size || a.Tree == r.Head || r.GivesUp()) {

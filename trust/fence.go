@@ -147,7 +147,15 @@ func ParseAnswer(file []byte) (Answer, error) {
 
 // CheckAnswer checks that a is the answer of one of e's cosigners to f, and
 // that the log key signed the checkpoint in it. Epoch.Cosigner gives its role.
-func (e *Epoch) CheckAnswer(f *Fence, a Answer) error {
+func (e *Epoch) CheckAnswer(f *Fence, a Answer) error { return e.checkAnswer(f, a, map[logged]bool{}) }
+
+// logged is a tree with the log's signature. Most answers to a fence share one.
+type logged struct {
+	tree      checkpoint.Tree
+	signature sig.Signature
+}
+
+func (e *Epoch) checkAnswer(f *Fence, a Answer, good map[logged]bool) error {
 	m, role := e.Cosigner(a.Cosigner)
 	if role == NoRole {
 		return fmt.Errorf("%.200q is not a witness or mirror in epoch %d", a.Cosigner, e.Number)
@@ -155,11 +163,13 @@ func (e *Epoch) CheckAnswer(f *Fence, a Answer) error {
 	if f.Record != e.Digest || !sig.Verify(m.Key, a.digest(f.Digest()), a.Signature) {
 		return fmt.Errorf("the answer in the name of %s is not signed by it for this fence order", m.Name)
 	}
-	if a.Tree == e.Record.Head && a.LogSignature == (sig.Signature{}) {
+	last := logged{a.Tree, a.LogSignature}
+	if good[last] || last == (logged{tree: e.Record.Head}) {
 		return nil
 	}
 	if _, err := e.CheckLog(e.Signed(a.Tree, a.LogSignature)); err != nil {
 		return fmt.Errorf("answer of %s: %w", m.Name, err)
 	}
+	good[last] = true
 	return nil
 }

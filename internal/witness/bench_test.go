@@ -1,6 +1,7 @@
 package witness_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	wt "meridian.example/cadastre/internal/witness/witnesstest"
+	"meridian.example/cadastre/trust"
 )
 
 // BenchmarkLocate shows a witness, with real signatures and proofs, the
@@ -48,4 +50,22 @@ func BenchmarkLocate(b *testing.B) {
 	}
 	b.ReportMetric(float64(calls)/float64(b.N), "calls")
 	b.ReportMetric(float64(size), "checkpoints")
+}
+
+// BenchmarkOpenEpoch is one witness's share of a recovery among 1,000: it parses,
+// verifies and stores the record.
+func BenchmarkOpenEpoch(b *testing.B) {
+	chain := tt.Found(b, tt.Founding(1000, 625, 3))
+	record := tt.Approve(tt.Recovery(chain.Current(), tt.NewLog(10, 0).Tree(10))).Marshal()
+	for b.Loop() {
+		s, err := witness.OpenSimulated(b.TempDir(), tt.Key("witness-0"), chain)
+		if err != nil {
+			b.Fatal(err)
+		}
+		bundle, err := trust.ParseBundle(record)
+		if err := errors.Join(err, s.Learn(bundle), s.Close()); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(len(record)), "record-bytes")
 }

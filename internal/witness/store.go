@@ -150,14 +150,19 @@ func (s *Store) signer(name string) *checkpoint.Signer {
 func (s *Store) Learn(b trust.Bundle) error {
 	// Anyone can send a bundle, so junk and repeats are judged without the lock.
 	trial := s.State()
+	judged := trial.Chain
 	if changed, err := trial.Learn(b); err != nil || !changed {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := s.gate
-	if changed, err := next.Learn(b); err != nil || !changed {
-		return err
+	if next.Chain != judged { // another record came first
+		if changed, err := next.Learn(b); err != nil || !changed {
+			return err
+		}
+	} else if !next.Adopt(trial.Chain, trial.Fence) {
+		return nil
 	}
 	if s.closed { // a request that outlived the server; the directory may have a new owner
 		return fs.ErrClosed
