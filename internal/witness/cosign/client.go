@@ -205,9 +205,13 @@ func (c *Client) Epochs(ctx context.Context, from trust.Cosigner, after uint64) 
 
 // Status returns what a cosigner says it holds, signed just now.
 func (c *Client) Status(ctx context.Context, from trust.Cosigner, chain *trust.Chain) (gate.Status, error) {
+	return c.status(ctx, from, chain, callTimeout)
+}
+
+func (c *Client) status(ctx context.Context, from trust.Cosigner, chain *trust.Chain, timeout time.Duration) (gate.Status, error) {
 	var nonce trust.Hash
 	_, _ = rand.Read(nonce[:]) // never fails
-	reply, err := c.do(ctx, from, call{path: "/status?nonce=" + nonce.String(), once: true})
+	reply, err := c.do(ctx, from, call{path: "/status?nonce=" + nonce.String(), timeout: timeout, once: true})
 	if err != nil {
 		return gate.Status{}, err
 	}

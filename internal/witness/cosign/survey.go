@@ -1,28 +1,24 @@
 package cosign
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
-const (
-	// A survey starts this many calls at once. One that takes longer than the
-	// patience gives up its place, so hung witnesses delay nobody.
-	surveyWidth    = 48
-	surveyPatience = 250 * time.Millisecond
-	// Once a survey is complete, late replies get this long to firm up the floor.
-	surveyGrace = 100 * time.Millisecond
-)
+// surveyGrace is how long late replies get, once a survey is complete, to firm
+// up the floor.
+const surveyGrace = 100 * time.Millisecond
 
 // Findings are what a quorum of witnesses knows.
 type Findings struct {
@@ -36,11 +32,10 @@ type Findings struct {
 	Newest checkpoint.Tree
 }
 
-// Survey asks the witnesses what they hold, and keeps asking until a quorum has
-// answered or ctx ends. Statuses in heard, which may be nil, count as answers.
+// Survey asks all witnesses at once what they hold, and keeps asking until a quorum
+// has answered or ctx ends. Statuses in heard, which may be nil, count as answers.
 func (c *Client) Survey(ctx context.Context, chain *trust.Chain, heard gate.Survey) (Findings, error) {
-	s := c.newSurveyor(chain, heard)
-	return s.run(ctx)
+	return c.newSurveyor(chain, heard).run(ctx, max(relearnWidth, len(chain.Current().Config.Witnesses.Members)))
 }
 
 // A Learner is a node that takes in statements while its survey runs.
@@ -49,152 +44,188 @@ type Learner interface {
 	Learn(trust.Bundle) error
 }
 
-// Relearn is Survey for a witness or mirror that has just started. It passes on
-// each new statement at once, and follows the node into any epoch that the node
-// is told of meanwhile, whose witnesses may be different ones.
+// Relearn is Survey for a witness or mirror that has just started. All may have,
+// so it asks a few at a time. It passes on each new statement at once, and follows
+// the node into any epoch that the node is told of meanwhile, whose witnesses may
+// be different ones.
 func (c *Client) Relearn(ctx context.Context, node Learner, heard gate.Survey) (Findings, error) {
 	s := c.newSurveyor(node.Chain(), heard)
 	s.node = node
-	return s.run(ctx)
+	return s.run(ctx, relearnWidth)
 }
 
 type surveyor struct {
 	client *Client
 	node   Learner // or nil
-	places chan struct{}
-	news   chan struct{}
 
-	mu     sync.Mutex
-	known  gate.Gate
+	// These belong to run.
 	heard  gate.Survey
+	epoch  *trust.Epoch
+	queue  []trust.Cosigner // of that epoch, not heard and not being asked
 	asking map[sig.PublicKey]bool
+	short  int // at least this many more must answer
+
+	mu        sync.Mutex
+	known     gate.Gate
+	unchanged context.Context // ends when a witness hands over a new statement
+	changed   context.CancelFunc
+}
+
+// A reply is the end of one call.
+type reply struct {
+	from   trust.Cosigner
+	status gate.Status
+	err    error
 }
 
 func (c *Client) newSurveyor(chain *trust.Chain, heard gate.Survey) *surveyor {
 	if heard == nil {
 		heard = gate.Survey{}
 	}
-	return &surveyor{
-		client: c, known: gate.New(sig.PublicKey{}, chain), heard: heard, asking: map[sig.PublicKey]bool{},
-		places: make(chan struct{}, surveyWidth), news: make(chan struct{}, 1),
-	}
+	s := &surveyor{client: c, known: gate.New(sig.PublicKey{}, chain), heard: heard, asking: map[sig.PublicKey]bool{}}
+	s.unchanged, s.changed = context.WithCancel(context.Background())
+	return s
 }
 
-func (s *surveyor) run(ctx context.Context) (Findings, error) {
+// run does a fixed amount of work for each call. A thousand witnesses that start
+// together make 625,000 of them.
+func (s *surveyor) run(ctx context.Context, width int) (Findings, error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var queue []trust.Cosigner
-	var refill time.Time
-	for pause := 20 * time.Millisecond; ; {
-		if _, missing, complete := s.findings(); complete {
-			if missing > 0 {
-				sleep.For(ctx, surveyGrace)
-			}
-			if found, _, complete := s.findings(); complete {
-				return found, nil
-			}
+	pace, replies := newPacer(width, len(s.snapshot().Chain.Current().Config.Witnesses.Members)), make(chan reply)
+	pause := time.After(0) // also notices an epoch that the node is told of
+	var grace <-chan time.Time
+	for graceOver := false; ; {
+		switch known := s.review(); {
+		case s.short > 0:
+			grace, graceOver = nil, false
+		case graceOver || len(s.queue)+len(s.asking) == 0:
+			return Findings{known.Chain, known.Fence, s.heard.Floor(s.epoch), s.heard.Newest(s.epoch)}, nil
+		case grace == nil:
+			grace = time.After(surveyGrace)
 		}
-		if len(queue) == 0 && !time.Now().Before(refill) {
-			queue = s.unasked()
-			// The larger the set, the less often each is asked again.
-			refill, pause = time.Now().Add(pause), min(2*pause, max(250*time.Millisecond, time.Duration(len(queue))*5*time.Millisecond))
-		}
-		places, wake := s.places, (<-chan time.Time)(nil)
-		if len(queue) == 0 {
-			places, wake = nil, time.After(time.Until(refill))
+		places := pace.places
+		if len(s.queue) == 0 {
+			places = nil
 		}
 		select {
-		case places <- struct{}{}:
-			w := queue[0]
-			queue = queue[1:]
-			calls.Go(func() { s.ask(ctx, w) })
-		case <-s.news:
-		case <-wake:
+		case patience := <-places:
+			w := s.queue[0]
+			s.queue, s.asking[w.Key] = s.queue[1:], true
+			calls.Go(func() {
+				r := reply{from: w}
+				pace.use(patience, func() bool {
+					r.status, r.err = s.ask(ctx, w, pace.timeout())
+					return r.err == nil
+				})
+				select {
+				case replies <- r:
+				case <-ctx.Done():
+				}
+			})
+		case r := <-replies:
+			s.take(r)
+		case <-grace:
+			graceOver = true
+		case <-pause:
+			pace.unpark()
+			pause = time.After(pace.pause(s.short))
 		case <-ctx.Done():
-			_, missing, _ := s.findings()
-			return Findings{}, fmt.Errorf("no quorum of witnesses: %d have not answered: %w", missing, context.Cause(ctx))
+			return Findings{}, fmt.Errorf("no quorum of witnesses: %d have not answered: %w", len(s.heard.Missing(s.epoch)), context.Cause(ctx))
 		}
 	}
 }
 
-func (s *surveyor) findings() (f Findings, missing int, complete bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.node != nil {
-		if chain := s.node.Chain(); chain.Current().Number > s.known.Chain.Current().Number {
-			s.known = gate.New(sig.PublicKey{}, chain)
-		}
+// review returns the statements known, and turns to the witnesses of their
+// newest epoch.
+func (s *surveyor) review() gate.Gate {
+	known := s.snapshot()
+	if e := known.Chain.Current(); e != s.epoch {
+		s.epoch, s.short = e, s.heard.Short(e)
+		s.queue = slices.DeleteFunc(s.heard.Missing(e), func(w trust.Cosigner) bool { return s.asking[w.Key] })
+		// Or a thousand nodes would all start with the same one.
+		rand.Shuffle(len(s.queue), func(i, j int) { s.queue[i], s.queue[j] = s.queue[j], s.queue[i] })
 	}
-	e := s.known.Chain.Current()
-	if complete = s.heard.Complete(e); complete {
-		f = Findings{s.known.Chain, s.known.Fence, s.heard.Floor(e), s.heard.Newest(e)}
-	}
-	return f, len(s.heard.Missing(e)), complete
+	return known
 }
 
-// unasked returns the witnesses to ask next, shuffled so that a thousand nodes
-// do not all start with the same one.
-func (s *surveyor) unasked() []trust.Cosigner {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var next []trust.Cosigner
-	for _, w := range s.heard.Missing(s.known.Chain.Current()) {
-		if !s.asking[w.Key] {
-			s.asking[w.Key] = true
-			next = append(next, w)
+func (s *surveyor) take(r reply) {
+	delete(s.asking, r.from.Key)
+	if r.err == nil {
+		s.heard[r.from.Key] = r.status
+		// The count only says when to look: the answer may be from an earlier epoch's witness.
+		if s.short--; s.short == 0 {
+			s.short = s.heard.Short(s.epoch)
 		}
+	} else if w, role := s.epoch.CosignerByKey(r.from.Key); role == trust.Witness && !w.Stock {
+		s.queue = append(s.queue, w)
 	}
-	rand.Shuffle(len(next), func(i, j int) { next[i], next[j] = next[j], next[i] })
-	return next
 }
 
-func (s *surveyor) ask(ctx context.Context, w trust.Cosigner) {
-	leave := sync.OnceFunc(func() { <-s.places })
-	defer leave()
-	defer time.AfterFunc(surveyPatience, leave).Stop()
-
-	status, err := s.client.Status(ctx, w, s.snapshot().Chain)
-	if known := s.snapshot(); err == nil && !known.Covers(status) {
-		err = s.catchUp(ctx, w, known.Chain.Current().Number, status)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.asking, w.Key)
+func (s *surveyor) ask(ctx context.Context, w trust.Cosigner, timeout time.Duration) (gate.Status, error) {
+	status, err := s.client.status(ctx, w, s.snapshot().Chain, timeout)
 	if err == nil {
-		s.heard[w.Key] = status
-		select {
-		case s.news <- struct{}{}:
-		default:
-		}
+		err = s.catchUp(ctx, w, status)
 	}
+	return status, err
 }
 
 func (s *surveyor) snapshot() gate.Gate {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.follow()
 	return s.known
 }
 
-// catchUp fetches the statements that w claims to have.
-func (s *surveyor) catchUp(ctx context.Context, w trust.Cosigner, after uint64, claim gate.Status) error {
-	b, err := s.client.Epochs(ctx, w, after)
-	if err != nil {
-		return err
+// follow moves on to any later epoch that the node has accepted. It needs s.mu.
+func (s *surveyor) follow() (moved bool) {
+	if s.node == nil {
+		return false
 	}
+	chain := s.node.Chain()
+	if moved = chain.Current().Number > s.known.Chain.Current().Number; moved {
+		s.known = gate.New(sig.PublicKey{}, chain)
+	}
+	return moved
+}
+
+// catchUp fetches the statements that w claims to have. Hundreds may claim the
+// same large record, so it stops when another has handed over something new.
+func (s *surveyor) catchUp(ctx context.Context, w trust.Cosigner, claim gate.Status) error {
+	s.mu.Lock()
+	known, unchanged := s.known, s.unchanged
+	s.mu.Unlock()
+	if known.Covers(claim) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(unchanged, cancel)()
+	b, err := s.client.Epochs(ctx, w, known.Chain.Current().Number)
+	if err == nil {
+		err = s.learn(b)
+	}
+	if known = s.snapshot(); known.Covers(claim) {
+		return nil
+	}
+	return cmp.Or(err, errors.New("it claims statements that it does not hand over"))
+}
+
+func (s *surveyor) learn(b trust.Bundle) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := s.known
-	changed, err := next.Learn(b)
-	if err == nil && changed && s.node != nil {
-		err = s.node.Learn(b)
+	if s.node != nil {
+		if err := s.node.Learn(b); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	moved := s.follow() // so that the records are not verified again
+	changed, err := s.known.Learn(b)
+	if moved || changed {
+		s.changed()
+		s.unchanged, s.changed = context.WithCancel(context.Background())
 	}
-	if s.known = next; !next.Covers(claim) {
-		return errors.New("it claims statements that it does not hand over")
-	}
-	return nil
+	return err
 }

@@ -218,7 +218,7 @@ func TestNineLiarsCannotSetTheFloor(t *testing.T) {
 	e := tt.Found(t, tt.Founding(40, 25, 0)).Current()
 	survey := gate.Survey{}
 	for i, w := range e.Config.Witnesses.Members[:25] {
-		if survey.Complete(e) {
+		if survey.Short(e) == 0 {
 			t.Fatalf("complete after %d answers", i)
 		}
 		recent := []checkpoint.Tree{log.Tree(20), log.Tree(uint64(21 + i%2))}
@@ -227,7 +227,7 @@ func TestNineLiarsCannotSetTheFloor(t *testing.T) {
 		}
 		survey[w.Key] = gate.Status{Epoch: 1, Recent: recent}
 	}
-	if !survey.Complete(e) || survey.Floor(e) != log.Tree(20) || survey.Newest(e).Size != 0 {
+	if survey.Short(e) != 0 || survey.Floor(e) != log.Tree(20) || survey.Newest(e).Size != 0 {
 		t.Errorf("floor %v, newest %v", survey.Floor(e), survey.Newest(e))
 	}
 }

@@ -59,12 +59,12 @@ func (s Survey) Missing(e *trust.Epoch) []trust.Cosigner {
 	})
 }
 
-// Complete reports whether enough of e's witnesses have answered: no more are
-// missing than a quorum can do without. A quorum that accepted a fence then
-// shares an honest witness with those heard.
-func (s Survey) Complete(e *trust.Epoch) bool {
+// Short returns how many more of e's witnesses must answer. The survey is
+// complete at 0, when no more are missing than a quorum can do without. A quorum
+// that accepted a fence then shares an honest witness with those heard.
+func (s Survey) Short(e *trust.Epoch) int {
 	g := e.Config.Witnesses
-	return len(s.Missing(e)) <= len(g.Members)-g.Quorum
+	return max(0, len(s.Missing(e))-(len(g.Members)-g.Quorum))
 }
 
 // Floor returns the largest tree of e that more witnesses hold than may lie, or
