@@ -16,18 +16,26 @@ import (
 // stopPatience is how long a node may take over a clean shutdown.
 const stopPatience = 30 * time.Second
 
+// crowd is the most nodes that Start lets run as it goes. More are held until the
+// last has started, or they would take the processors from it as they look for each other.
+const crowd = 100
+
 // Start starts those of the nodes that are not running, and does not wait for them.
 func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
 	var err error
+	var held []*Node
 	for _, n := range nodes {
 		if err = ctx.Err(); err == nil && !c.Running(n) {
-			err = c.start(ctx, n)
+			if err = c.start(ctx, n); err == nil && len(nodes) > crowd {
+				held, err = append(held, n), c.Pause(n)
+			}
 		}
 		if err != nil {
 			err = fmt.Errorf("starting %s: %w", n.Name, err)
 			break
 		}
 	}
+	err = errors.Join(err, c.Resume(held...))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return errors.Join(err, c.save())
