@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -133,24 +134,8 @@ func describe(chain *trust.Chain, l Logged, s Subject) Item {
 		return item
 	}
 	item.Change, item.Op, item.ID, item.Says = change, change.Op.Code().String(), change.ID(), change.Op.String()
-	signed := map[sig.PublicKey]bool{}
-	for _, signature := range change.Signatures {
-		if !signed[signature.Key] && sig.Verify(signature.Key, item.ID, signature.Value) {
-			signed[signature.Key], item.Signers = true, append(item.Signers, signature.Key)
-		}
-	}
-	var trustees entry.Trustees
-	for _, e := range chain.Epochs() {
-		if e.Record.Head.Size <= l.Index {
-			trustees = e.Effect().Trustees
-		}
-	}
-	for _, key := range trustees.Keys {
-		if signed[key] {
-			trustees.Threshold--
-		}
-	}
-	item.Order = trustees.Threshold <= 0
+	item.Signers = signers.Of(change)
+	item.Order = signers.Order(signers.EpochAt(chain, l.Index), item.Signers)
 	return item
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -105,12 +106,7 @@ func (r *Receipt) proveChange(p *Proven) error {
 		return fmt.Errorf("entry %d is in the log, but changes nothing: %w", r.Index, err)
 	}
 	p.Kind, p.Change, p.ID, p.Says = KindChange, change, change.ID(), change.Op.String()
-	for _, s := range change.Signatures {
-		if sig.Verify(s.Key, p.ID, s.Value) {
-			p.Signers = append(p.Signers, s.Key)
-		}
-	}
-	if len(p.Signers) == 0 {
+	if p.Signers = signers.Of(change); len(p.Signers) == 0 {
 		return fmt.Errorf("entry %d is in the log, but no signature on it is good", r.Index)
 	}
 	return nil

@@ -7,12 +7,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/receipt"
@@ -119,4 +122,16 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("proved an entry that is not in the log")
 		}
 	})
+}
+
+func TestAKeyThatSignsTwiceIsShownOnce(t *testing.T) {
+	e := trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	change := &entry.Change{Op: &entry.AddNumbers{Range: servertest.Range("10.0.0.0/8")}}
+	change.Sign(trusttest.Key("registrar"))
+	change.Signatures = append(change.Signatures, change.Signatures[0])
+	tree := checkpoint.Tree{Size: 1, Root: merkle.Leaf(change.Bytes())}
+	signed := trusttest.Cosign(trusttest.Sign(e.Current(), tree), time.Unix(1e9, 0), e.Current().Config.Cosigners()...)
+	if proven := must((&receipt.Receipt{Entry: change.Bytes(), Checkpoint: signed}).Verify(e)); len(proven.Signers) != 1 {
+		t.Errorf("signed by %v", proven.Signers)
+	}
 }

@@ -4,10 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sort"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
@@ -68,23 +69,13 @@ func (s *subject) see(index uint64, logged []byte) (Event, bool) {
 		return Event{}, false
 	}
 	r, hasNumbers := entry.Addresses(change.Op)
-	if !slices.Contains(change.Parties(), s.id) && (!hasNumbers || !s.touches(r)) {
+	if !slices.Contains(change.Parties(), s.id) && (!hasNumbers || len(spans.Overlapping(s.numbers, r)) == 0) {
 		return Event{}, false
 	}
 	if change.Op.Code() == entry.CodeTransfer {
 		s.numbers = number.Union(append(slices.Clone(s.numbers), r)...)
 	}
-	event := Event{Index: index, ID: change.ID(), Says: change.Op.String(), Foreign: true}
-	for _, signature := range change.Signatures {
-		if sig.Verify(signature.Key, event.ID, signature.Value) {
-			event.Signers = append(event.Signers, signature.Key)
-			event.Foreign = event.Foreign && !s.contacts[signature.Key]
-		}
-	}
+	event := Event{Index: index, ID: change.ID(), Says: change.Op.String(), Signers: signers.Of(change)}
+	event.Foreign = !slices.ContainsFunc(event.Signers, func(key sig.PublicKey) bool { return s.contacts[key] })
 	return event, true
-}
-
-func (s *subject) touches(r number.Range) bool {
-	i := sort.Search(len(s.numbers), func(i int) bool { return s.numbers[i].Overlaps(r) || s.numbers[i].Compare(r) > 0 })
-	return i < len(s.numbers) && s.numbers[i].Overlaps(r)
 }

@@ -13,8 +13,8 @@ const module = "meridian.example/cadastre/"
 // may import its own layer and those below. Each name includes the folders in it.
 var layers = []struct{ name, packages string }{
 	{"plumbing", "internal/bounded internal/durable internal/merkle internal/multihash internal/progress internal/sleep internal/spill internal/wordfile"},
-	{"formats", "entry number rules sig state trie verdict internal/codec internal/spans"},
-	{"verifiers", "api certificate checkpoint history receipt trust"},
+	{"formats", "entry number rules sig state trie verdict internal/codec internal/rpsl internal/spans"},
+	{"verifiers", "api certificate checkpoint history receipt trust internal/signers"},
 	{"client", "client"},
 	{"storage", "internal/archive internal/backup"},
 	{"clients of storage", "client/watch"},

@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"strings"
 
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -103,7 +103,7 @@ func (r *Review) String() string {
 // Sign adds key's signature, once confirm agrees. The ledger is the file in
 // which this trustee's earlier records are noted.
 func (r *Review) Sign(key *sig.PrivateKey, ledger string, confirm func() error) error {
-	if !slices.ContainsFunc(r.Config.Trustees, func(t trust.Trustee) bool { return t.Key == key.Public() }) {
+	if signers.Trustees(r.Config, key.Public()) == 0 {
 		return fmt.Errorf("key %s is not that of a trustee who decides on this statement", key.Public())
 	}
 	notes, err := r.noted(ledger)

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/sig"
 )
 
@@ -58,12 +59,7 @@ func documentEraseCommand() *cobra.Command {
 }
 
 func (d *drafting) isTrustee(key *sig.PrivateKey) bool {
-	for _, trustee := range d.client.Chain().Current().Config.Trustees {
-		if trustee.Key == key.Public() {
-			return true
-		}
-	}
-	return false
+	return signers.Trustees(&d.client.Chain().Current().Config, key.Public()) > 0
 }
 
 func documentGetCommand() *cobra.Command {

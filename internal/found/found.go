@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -112,10 +113,10 @@ func (f *Founding) Finish(dir string) (*trust.Chain, error) {
 // keepQuorum drops signatures beyond the quorum, which would spill into one more entry.
 func (f *Founding) keepQuorum() {
 	c := &f.Record.Config
-	signers := c.Signers(f.Record)
-	signers = signers[:min(len(signers), c.TrusteeQuorum)]
+	kept := c.Signers(f.Record)
+	kept = kept[:min(len(kept), c.TrusteeQuorum)]
 	f.Record.Signatures = slices.DeleteFunc(f.Record.Signatures, func(a trust.Approval) bool {
-		return !slices.ContainsFunc(signers, func(t trust.Trustee) bool { return t.Key == a.Key })
+		return !slices.ContainsFunc(kept, func(t trust.Trustee) bool { return t.Key == a.Key })
 	})
 }
 
@@ -132,15 +133,7 @@ func (f *Founding) writeSeed(seed string) error {
 	if err := errors.Join(err, a.PutRecord(1, f.Record.Marshal()), a.Close()); err != nil {
 		return err
 	}
-	snapshot, err := durable.Create(archive.StatePath(draft), 0o644)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Abort()
-	if err := f.state.WriteSnapshot(snapshot); err != nil {
-		return err
-	}
-	if err := snapshot.Commit(); err != nil {
+	if err := durable.Stream(archive.StatePath(draft), 0o644, f.state.WriteSnapshot); err != nil {
 		return err
 	}
 	return durable.Rename(draft, seed)
@@ -153,7 +146,7 @@ func (f *Founding) SignWith(keyFiles []string) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(f.Record.Config.Trustees, func(t trust.Trustee) bool { return t.Key == key.Public() }) {
+		if signers.Trustees(&f.Record.Config, key.Public()) == 0 {
 			return fmt.Errorf("%s is not the key of a trustee in the roster", path)
 		}
 		f.Record.Sign(key)

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/trust"
 )
 
@@ -100,20 +100,6 @@ func (m *Mirror) eraseSaved() error {
 // erases reports whether the erasure at index is a saved order of the trustees.
 // A holder's word is not enough here: its key may be the one that was stolen.
 func (m *Mirror) erases(index uint64, c *entry.Change) bool {
-	var epoch *trust.Epoch
-	for _, e := range m.store.Chain().Epochs() {
-		if e.Record.Head.Size <= index {
-			epoch = e
-		}
-	}
-	if index >= m.saved.Load() || c.Context != epoch.Context {
-		return false
-	}
-	signed := 0
-	for _, t := range epoch.Config.Trustees {
-		if slices.ContainsFunc(c.Signatures, func(s entry.Signature) bool { return s.Key == t.Key && sig.Verify(s.Key, c.ID(), s.Value) }) {
-			signed++
-		}
-	}
-	return signed >= epoch.Config.TrusteeQuorum
+	epoch := signers.EpochAt(m.store.Chain(), index)
+	return index < m.saved.Load() && c.Context == epoch.Context && signers.Order(epoch, signers.Of(c))
 }

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
@@ -90,7 +91,7 @@ func (m *Mirror) mayRead(key sig.PublicKey) bool {
 	e := m.store.Chain().Current()
 	_, role := e.CosignerByKey(key)
 	return role == trust.Mirror || key == e.Config.LogKey || slices.Contains(m.config.Operators, key) ||
-		slices.ContainsFunc(e.Config.Trustees, func(t trust.Trustee) bool { return t.Key == key })
+		signers.Trustees(&e.Config, key) > 0
 }
 
 func (m *Mirror) serveHealth(http.ResponseWriter, *http.Request) ([]byte, error) {
