@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -26,8 +26,8 @@ func WriteDelegated(w io.Writer, v View) (int, error) {
 	var lines []string
 	counts, start, end := map[number.Family]int{}, "", v.Time.UTC().Format("20060102")
 	for _, r := range t.rows {
-		registry, day := column(r.fields, importer.FieldRegistry, plainWord, t.registry), column(r.fields, importer.FieldDate, date, "")
-		country := column(r.fields, importer.FieldCountry, countryCode, "ZZ")
+		registry, day := column(r.fields, rpsl.FieldRegistry, plainWord, t.registry), column(r.fields, rpsl.FieldDate, date, "")
+		country := column(r.fields, rpsl.FieldCountry, countryCode, "ZZ")
 		if !fromRow(r.fields) {
 			country = cmp.Or(column(r.fields, "country", countryCode, ""), "ZZ")
 		}
@@ -53,7 +53,7 @@ func WriteDelegated(w io.Writer, v View) (int, error) {
 }
 
 // fromRow reports whether an own record was imported from a delegated file.
-func fromRow(fields rules.Table) bool { return fields.Get(importer.FieldStatus) != "" }
+func fromRow(fields rules.Table) bool { return fields.Get(rpsl.FieldStatus) != "" }
 
 func column(fields rules.Table, name string, fit *regexp.Regexp, otherwise string) string {
 	if value := fields.Get(name); fit.MatchString(value) {
@@ -84,7 +84,7 @@ func status(r row) string {
 	if r.holder == entry.Pool {
 		usual, other = "available", "reserved"
 	}
-	if strings.EqualFold(cmp.Or(r.fields.Get(importer.FieldStatus), r.fields.Get("status")), other) {
+	if strings.EqualFold(cmp.Or(r.fields.Get(rpsl.FieldStatus), r.fields.Get("status")), other) {
 		return other
 	}
 	return usual
@@ -92,14 +92,14 @@ func status(r row) string {
 
 // tail is the columns after the status.
 func (t *table) tail(r row) string {
-	tail, _, _ := strings.Cut(r.fields.Get(importer.FieldTail), "\n")
+	tail, _, _ := strings.Cut(r.fields.Get(rpsl.FieldTail), "\n")
 	switch {
 	case r.holder != entry.Pool:
 		if _, extensions, ok := strings.Cut(strings.TrimPrefix(tail, "|"), "|"); ok {
 			return "|" + t.ids[r.holder] + "|" + extensions
 		}
 		return "|" + t.ids[r.holder]
-	case tail == importer.NoTail:
+	case tail == rpsl.NoTail:
 		return ""
 	}
 	return "|" + strings.TrimPrefix(tail, "|")

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -179,22 +180,12 @@ func (d *differ) diffHoldings(f number.Family) {
 		for ; len(changed) > 0 && changed[0].Overlaps(r); changed = changed[1:] {
 			r = number.Union(r, changed[0])[0]
 		}
-		line := Line{Type: "holdings", Range: r, Undone: d.undone(r)}
+		line := Line{Type: "holdings", Range: r, Undone: len(spans.Overlapping(d.numbers, r)) > 0}
 		for _, h := range d.now.Holdings(r, nil) {
 			line.Holdings = append(line.Holdings, d.now.ShowHolding(h))
 		}
 		d.emit(line)
 	}
-}
-
-func (t touched) undone(r number.Range) bool {
-	_, found := slices.BinarySearchFunc(t.numbers, r, func(a, b number.Range) int {
-		if a.Overlaps(b) {
-			return 0
-		}
-		return a.Compare(b)
-	})
-	return found
 }
 
 func (d *differ) diffRecords(f number.Family) {

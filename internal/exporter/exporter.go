@@ -13,13 +13,14 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -74,7 +75,7 @@ func rows(s *state.State, f number.Family) []row {
 		if n := len(described) - 1; n >= 0 {
 			r.Range, _ = r.Above(described[n].Range) // a recovery can leave own records that overlap
 		}
-		for _, run := range overlapping(runs, r.Range) {
+		for _, run := range spans.Overlapping(runs, r.Range) {
 			part, _ := r.Intersect(run.Range)
 			described = append(described, row{part, run.holder, r.fields, r.asImported})
 		}
@@ -82,7 +83,7 @@ func rows(s *state.State, f number.Family) []row {
 	all := slices.Clone(described)
 	for _, h := range holdings {
 		var holes []number.Range
-		for _, r := range overlapping(described, h.Range) {
+		for _, r := range spans.Overlapping(described, h.Range) {
 			holes = append(holes, r.Range)
 		}
 		for _, bare := range h.Range.Without(holes) {
@@ -91,16 +92,6 @@ func rows(s *state.State, f number.Family) []row {
 	}
 	slices.SortFunc(all, byRange)
 	return all
-}
-
-// overlapping returns the part of sorted, disjoint rows that overlaps r.
-func overlapping(list []row, r number.Range) []row {
-	from := sort.Search(len(list), func(i int) bool { return !list[i].Last.Less(r.First) })
-	to := from
-	for to < len(list) && list[to].Overlaps(r) {
-		to++
-	}
-	return list[from:to]
 }
 
 // A table is what both formats need to know of the whole state.
@@ -121,7 +112,7 @@ func newTable(v View) *table {
 	}
 	registries := map[string]int{}
 	for _, r := range t.rows {
-		if name := r.fields.Get(importer.FieldRegistry); plainWord.MatchString(name) {
+		if name := r.fields.Get(rpsl.FieldRegistry); plainWord.MatchString(name) {
 			registries[name]++
 		}
 	}
@@ -132,7 +123,7 @@ func newTable(v View) *table {
 
 	handles, labels := map[string]int{}, map[string]int{}
 	for _, h := range v.State.Holders() {
-		handle, org := rules.FoldHandle(h.Handle()), rules.FoldHandle(h.Fields.Get(importer.FieldOrganisation))
+		handle, org := rules.FoldHandle(h.Handle()), rules.FoldHandle(h.Fields.Get(rpsl.FieldOrganisation))
 		handles[handle]++
 		if labels[handle]++; org != handle {
 			labels[org]++
@@ -144,7 +135,7 @@ func newTable(v View) *table {
 			t.ids[id] = handle
 		}
 		t.orgs[id] = t.ids[id]
-		if org := h.Fields.Get(importer.FieldOrganisation); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
+		if org := h.Fields.Get(rpsl.FieldOrganisation); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
 			t.orgs[id] = org
 		}
 	}

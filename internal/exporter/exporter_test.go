@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/rules"
 )
 
@@ -75,11 +76,11 @@ func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
 	r := newRegistry(t, samples...)
 	const row, object = "example|PE|ipv4|203.0.113.0|256||allocated|F36B9F4B", "\n\ninetnum: 203.0.113.0/24"
 	r.do(write(entry.CodeEditRecord, bob, entry.KindHolding, "192.0.2.0/24", map[string]string{
-		importer.FieldCountry: "PE\n" + row, importer.FieldDate: "|", importer.FieldRegistry: "a|b", importer.FieldStatus: "reserved",
-		importer.FieldTail: "|310248|x\n" + row, "org": "ORG-AC1-EX", "descr": object, "inetnum": "203.0.113.0/24",
+		rpsl.FieldCountry: "PE\n" + row, rpsl.FieldDate: "|", rpsl.FieldRegistry: "a|b", rpsl.FieldStatus: "reserved",
+		rpsl.FieldTail: "|310248|x\n" + row, "org": "ORG-AC1-EX", "descr": object, "inetnum": "203.0.113.0/24",
 	}), "bob")
-	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "192.0.2.0/25", map[string]string{importer.FieldDuplicates: "x" + object}), "bob")
-	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{importer.FieldOrganisation: "310248"})}, "bob")
+	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "192.0.2.0/25", map[string]string{rpsl.FieldDuplicates: "x" + object}), "bob")
+	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{rpsl.FieldOrganisation: "310248"})}, "bob")
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
 	if strings.Contains(rows, "203.0.113") || !strings.Contains(rows, "example|ZZ|ipv4|192.0.2.0|256||allocated|F36B9F4B|x\n") {
 		t.Errorf("got rows\n%s", rows)

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -65,8 +64,8 @@ func (p *rpslWriter) organisations(v View) {
 		referred[r.holder] = referred[r.holder] || namesHolder(r) && p.org(r) == p.orgs[r.holder]
 	}
 	for id, h := range v.State.Holders() {
-		described := h.Fields.Get(importer.FieldOrganisation) != ""
-		if p.load(h.Fields, entry.FieldHandle, importer.FieldOrganisation); len(p.attrs) > 0 || described || referred[id] {
+		described := h.Fields.Get(rpsl.FieldOrganisation) != ""
+		if p.load(h.Fields, entry.FieldHandle, rpsl.FieldOrganisation); len(p.attrs) > 0 || described || referred[id] {
 			p.object("organisation", p.orgs[id])
 		}
 	}
@@ -98,7 +97,7 @@ func (p *rpslWriter) row(r row) {
 }
 
 func (p *rpslWriter) assignment(r number.Range, fields rules.Table) {
-	if duplicates := fields.Get(importer.FieldDuplicates); duplicates != "" {
+	if duplicates := fields.Get(rpsl.FieldDuplicates); duplicates != "" {
 		for text := range strings.SplitSeq(duplicates, "\n\n") {
 			p.attrs = p.attrs[:0]
 			for line := range strings.SplitSeq(text, "\n") {
@@ -111,7 +110,7 @@ func (p *rpslWriter) assignment(r number.Range, fields rules.Table) {
 			p.numbers(r)
 		}
 	}
-	p.load(fields, importer.FieldDuplicates)
+	p.load(fields, rpsl.FieldDuplicates)
 	p.numbers(r)
 }
 
@@ -119,7 +118,7 @@ func (p *rpslWriter) assignment(r number.Range, fields rules.Table) {
 func (p *rpslWriter) load(fields rules.Table, except ...string) {
 	p.attrs = p.attrs[:0]
 	for f := range fields.Rows() {
-		if len(f.Value) > 0 && !importer.RowField(string(f.Name)) && !slices.Contains(except, string(f.Name)) {
+		if len(f.Value) > 0 && !rpsl.RowField(string(f.Name)) && !slices.Contains(except, string(f.Name)) {
 			p.attrs = append(p.attrs, attribute{Name: f.Name, Value: f.Value})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 )
 
@@ -54,7 +55,7 @@ func (l *loader) readDelegated(in *lines) error {
 			continue
 		}
 		cols := columns(in.text)
-		if len(cols) == 6 && strings.EqualFold(cols[5], "summary") {
+		if len(cols) >= 6 && strings.EqualFold(cols[5], "summary") {
 			if n, err := strconv.Atoi(cols[colValue]); err == nil {
 				claims = append(claims, claim{in.at, strings.ToLower(cols[colType]), n})
 				continue
@@ -118,7 +119,7 @@ func (l *loader) addRow(cols []string, in *lines) error {
 		}
 	case "available", "reserved":
 		if len(cols) == colID {
-			tail = NoTail
+			tail = rpsl.NoTail
 		} else if rest := strings.Join(cols[colID:], "|"); rest != "" {
 			tail = "|" + rest
 		}
@@ -126,7 +127,7 @@ func (l *loader) addRow(cols []string, in *lines) error {
 		return fmt.Errorf("the status %.30q is not allocated, assigned, available or reserved", cols[colStatus])
 	}
 	for _, f := range [][2]string{ // in order of name
-		{FieldCountry, cols[colCountry]}, {FieldDate, cols[colDate]}, {FieldRegistry, cols[colRegistry]}, {FieldStatus, status}, {FieldTail, tail},
+		{rpsl.FieldCountry, cols[colCountry]}, {rpsl.FieldDate, cols[colDate]}, {rpsl.FieldRegistry, cols[colRegistry]}, {rpsl.FieldStatus, status}, {rpsl.FieldTail, tail},
 	} {
 		if f[1] != "" {
 			h.row = h.row.With(f[0], f[1])

@@ -1,11 +1,11 @@
 package importer
 
 import (
-	"cmp"
 	"slices"
-	"sort"
 	"strings"
 
+	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 )
 
@@ -34,22 +34,10 @@ func (l *loader) twoHolders(a, b *holding) {
 }
 
 func (h *holding) describe() string {
-	if status := get(h.row, FieldStatus); status != "" {
+	if status := get(h.row, rpsl.FieldStatus); status != "" {
 		return h.holder.String() + " (" + status + ")"
 	}
 	return h.holder.String()
-}
-
-// overlapping returns the part of sorted, disjoint holdings that overlaps r.
-func overlapping(holdings []holding, r number.Range) []holding {
-	from := sort.Search(len(holdings), func(i int) bool {
-		return cmp.Or(cmp.Compare(holdings[i].Family, r.Family), holdings[i].Last.Compare(r.First)) >= 0
-	})
-	to := from
-	for to < len(holdings) && holdings[to].Overlaps(r) {
-		to++
-	}
-	return holdings[from:to]
 }
 
 // direct reports whether a status says that the registry itself gave the
@@ -95,7 +83,7 @@ func (l *loader) holdingsOfObjects(holderOf func(org string, at Place) *holder) 
 	for i := range l.objects {
 		o := &l.objects[i]
 		org := get(o.fields, "org")
-		if org == "" || len(overlapping(l.rows, o.Range)) > 0 {
+		if org == "" || len(spans.Overlapping(l.rows, o.Range)) > 0 {
 			continue
 		}
 		if n := len(found); n > 0 && found[n-1].Contains(o.Range) {
@@ -127,7 +115,7 @@ func (l *loader) pairOrganisations() map[string]*holder {
 		if org == "" || i > 0 && l.objects[i-1].Range == o.Range {
 			continue
 		}
-		rows := overlapping(l.rows, o.Range)
+		rows := spans.Overlapping(l.rows, o.Range)
 		if len(rows) != 1 || rows[0].Range != o.Range || rows[0].holder == nil {
 			continue
 		}

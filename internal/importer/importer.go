@@ -23,25 +23,6 @@ import (
 	"meridian.example/cadastre/number"
 )
 
-// The fields in which a holding's own record keeps its row of a delegated file.
-const (
-	FieldRegistry = "delegated-registry"
-	FieldCountry  = "delegated-country"
-	FieldDate     = "delegated-date"
-	FieldStatus   = "delegated-status"
-	// FieldTail is the columns after the status, with that column's "|", if they
-	// are anything but the holder's id. NoTail stands for no column at all.
-	FieldTail = "delegated-tail"
-	NoTail    = "none"
-)
-
-const (
-	// FieldOrganisation is the id of the organisation object that describes a holder.
-	FieldOrganisation = "organisation"
-	// FieldDuplicates holds, as RPSL text, further objects with a record's range.
-	FieldDuplicates = "duplicate-objects"
-)
-
 // Result is an import, ready for the log.
 type Result struct {
 	// First is the hash of the first chunk, which the founding record signs.

@@ -130,6 +130,14 @@ func TestHowAFileWasSavedChangesNothing(t *testing.T) {
 	}
 }
 
+func TestSummaryLineMayEndWithASeparator(t *testing.T) {
+	rows := fixture(t, "delegated")
+	want, _ := contents(t, rows)
+	if got, _ := contents(t, strings.ReplaceAll(rows, "summary", "summary|")); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestBadFilesAreRefusedWithTheCause(t *testing.T) {
 	rows := fixture(t, "delegated")
 	edit := func(old, with string) string { return strings.Replace(rows, old, with, 1) }

@@ -9,19 +9,9 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 )
-
-// Class is the RPSL class of a family's objects.
-func Class(f number.Family) string {
-	switch f {
-	case number.IPv4:
-		return "inetnum"
-	case number.IPv6:
-		return "inet6num"
-	}
-	return "aut-num"
-}
 
 // An object is an inetnum, inet6num or aut-num.
 type object struct {
@@ -57,7 +47,7 @@ func (l *loader) addParagraph(p *paragraph) {
 	case "organisation":
 		err = CheckID(key)
 	case "inetnum", "inet6num", "aut-num":
-		if r, err = number.Parse(key); err == nil && Class(r.Family) != class {
+		if r, err = number.Parse(key); err == nil && rpsl.Class(r.Family) != class {
 			err = fmt.Errorf("%s is not the key of an %s", r, class)
 		}
 	default:
@@ -98,7 +88,7 @@ func (l *loader) fields(p *paragraph) (entry.Fields, error) {
 			value = append(value, '\n')
 			continue
 		}
-		if Reserved(string(name)) {
+		if rpsl.Reserved(string(name)) {
 			return nil, fmt.Errorf("the object has a second key, or a reserved name, in its attribute %q; is an empty line missing before it?", name)
 		}
 		if len(bytes.Trim(value, "\n")) > 0 {
@@ -110,20 +100,6 @@ func (l *loader) fields(p *paragraph) (entry.Fields, error) {
 		fields = l.trim(fields.Map(), p.at)
 	}
 	return fields, fields.Check()
-}
-
-// Reserved reports whether no attribute of an object may have this name.
-func Reserved(name string) bool {
-	switch name {
-	case "inetnum", "inet6num", "aut-num", FieldOrganisation, FieldDuplicates:
-		return true
-	}
-	return RowField(name)
-}
-
-// RowField reports whether a field keeps a column of a delegated file.
-func RowField(name string) bool {
-	return name == FieldRegistry || name == FieldCountry || name == FieldDate || name == FieldStatus || name == FieldTail
 }
 
 // trim cuts the longest values until the fields fit a record. The routing

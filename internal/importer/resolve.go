@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/spans"
 )
 
 // finish checks the files against each other and makes the manifest.
@@ -89,7 +91,7 @@ func (l *loader) describeHolders(holderOf func(string, Place) *holder) {
 		h := holderOf(org.id, org.at)
 		if first, ok := seen[h]; !ok {
 			fields := org.fields.Map()
-			fields[FieldOrganisation] = org.id
+			fields[rpsl.FieldOrganisation] = org.id
 			h.fields, seen[h] = entry.NewFields(fields), org
 			l.report.Objects.Organisations++
 		} else if bytes.Equal(first.fields, org.fields) {
@@ -108,8 +110,8 @@ func (h *holding) fields() entry.Fields {
 		maps.Insert(fields, h.own.fields.All())
 	} else if h.holder != nil {
 		// Give readers what an object would have told them.
-		fields["org"], fields["status"] = cmp.Or(get(h.holder.fields, FieldOrganisation), h.holder.id), fields[FieldStatus]
-		if country := fields[FieldCountry]; country != "" {
+		fields["org"], fields["status"] = cmp.Or(get(h.holder.fields, rpsl.FieldOrganisation), h.holder.id), fields[rpsl.FieldStatus]
+		if country := fields[rpsl.FieldCountry]; country != "" {
 			fields["country"] = country
 		}
 	}
@@ -128,7 +130,7 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 		group := rest[:n]
 		rest = rest[n:]
 
-		over := overlapping(holdings, group[0].Range)
+		over := spans.Overlapping(holdings, group[0].Range)
 		if why := homeless(&group[0], over); why != "" {
 			for _, o := range group {
 				l.report.add(o.at, Orphan, "%s %s, and is left out", o.Range, why)
@@ -147,7 +149,7 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 		}
 		o := l.fold(group)
 		if over[0].holder == nil {
-			l.report.add(o.at, Orphan, "%s lies in %s, which is %s at %s; it is kept as an assignment in the pool", o.Range, over[0].Range, get(over[0].row, FieldStatus), over[0].at)
+			l.report.add(o.at, Orphan, "%s lies in %s, which is %s at %s; it is kept as an assignment in the pool", o.Range, over[0].Range, get(over[0].row, rpsl.FieldStatus), over[0].at)
 		}
 		for len(open) > 0 && !open[len(open)-1].Overlaps(o.Range) {
 			open = open[:len(open)-1]
@@ -208,7 +210,7 @@ func (l *loader) fold(group []object) *object {
 	}
 	var texts []string
 	for _, o := range group[:len(group)-1] {
-		l.report.add(o.at, Duplicate, "%s is also at %s, and is kept in that record's %s field", o.Range, last.at, FieldDuplicates)
+		l.report.add(o.at, Duplicate, "%s is also at %s, and is kept in that record's %s field", o.Range, last.at, rpsl.FieldDuplicates)
 		l.report.Objects.Duplicates++
 		var text []string
 		for name, value := range o.fields.All() {
@@ -219,7 +221,7 @@ func (l *loader) fold(group []object) *object {
 		texts = append(texts, strings.Join(text, "\n"))
 	}
 	fields := last.fields.Map()
-	fields[FieldDuplicates] = strings.Join(texts, "\n\n")
+	fields[rpsl.FieldDuplicates] = strings.Join(texts, "\n\n")
 	last.fields = l.trim(fields, last.at)
 	return last
 }

@@ -1,6 +1,7 @@
-// Package rpsl writes RPSL objects, for dumps and for WHOIS. Every line of a
-// value is given its attribute's name, so no value can begin another attribute,
-// an object or a comment.
+// Package rpsl names the fields in which records keep what registries publish,
+// and writes RPSL objects, for dumps and for WHOIS. Every line of a value is
+// given its attribute's name, so no value can begin another attribute, an object
+// or a comment.
 package rpsl
 
 import (
@@ -8,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 
-	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/number"
 )
 
@@ -24,7 +24,7 @@ type Attribute[T Text] struct{ Name, Value T }
 
 // Key returns the class and key of the object for r.
 func Key(r number.Range) (class, key string) {
-	class, f := importer.Class(r.Family), r.Family
+	class, f := Class(r.Family), r.Family
 	switch {
 	case f == number.IPv6 && r.IsPrefix():
 		return class, f.Format(r.First) + "/" + strconv.Itoa(r.CommonBits())
@@ -62,7 +62,7 @@ func rank[T Text](name T) int {
 func AppendObject[T Text](b []byte, class, key string, attrs []Attribute[T]) []byte {
 	b = appendLine(b, class, key)
 	for _, a := range attrs {
-		reserved, start := importer.Reserved(string(a.Name)), 0
+		reserved, start := Reserved(string(a.Name)), 0
 		for end := 0; end <= len(a.Value); end++ {
 			if end < len(a.Value) && a.Value[end] != '\n' {
 				continue

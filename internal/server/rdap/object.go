@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
@@ -52,8 +52,8 @@ func (w *writer) object(o reading.Object, parents []reading.Object) {
 	r, fields := o.Range, o.Fields
 	w.extent(r)
 	w.member("name", firstLine(cmp.Or(fields["netname"], fields["as-name"], fields["name"])))
-	w.member("type", firstLine(cmp.Or(fields["status"], fields[importer.FieldStatus], o.Name.Kind.String())))
-	if country := firstLine(cmp.Or(fields["country"], fields[importer.FieldCountry])); len(country) == 2 {
+	w.member("type", firstLine(cmp.Or(fields["status"], fields[rpsl.FieldStatus], o.Name.Kind.String())))
+	if country := firstLine(cmp.Or(fields["country"], fields[rpsl.FieldCountry])); len(country) == 2 {
 		w.member("country", strings.ToUpper(country))
 	}
 	if o.Holder != nil && o.Holder.ID == entry.Pool {
@@ -124,7 +124,7 @@ func (w *writer) events(fields map[string]string) {
 		w.raw(`{"eventAction":"`, action, `","eventDate":"`)
 		w.b = append(date.AppendFormat(w.b, time.RFC3339), `"}`...)
 	}
-	event("registration", cmp.Or(fields["created"], fields[importer.FieldDate]))
+	event("registration", cmp.Or(fields["created"], fields[rpsl.FieldDate]))
 	event("last changed", cmp.Or(fields["last-modified"], fields["changed"]))
 	if opened {
 		w.raw("]")
@@ -138,7 +138,7 @@ func (w *writer) remarks(origin state.Origin, fields map[string]string) {
 	w.b = append(reading.AppendOrigin(w.b, origin), `"]}`...)
 	names := make([]string, 0, 32)
 	for name := range fields {
-		if !importer.RowField(name) {
+		if !rpsl.RowField(name) {
 			names = append(names, name)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/number"
@@ -57,7 +56,7 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 		attrs := make([]attribute, 0, 24)
 		if !p.brief {
 			attrs = p.attributes(attrs, o.Fields)
-			if status := o.Fields[importer.FieldStatus]; status != "" && o.Fields["status"] == "" {
+			if status := o.Fields[rpsl.FieldStatus]; status != "" && o.Fields["status"] == "" {
 				attrs = append(attrs, attribute{Name: "status", Value: fit(status)})
 			}
 		} else if mailbox := o.Fields[abuseField]; mailbox != "" || holder != nil && holder.Fields[abuseField] != "" {
@@ -93,7 +92,7 @@ func (p *printer) object(class, key string, origin state.Origin, attrs []attribu
 // attributes appends the fields that are shown, in order of name.
 func (p *printer) attributes(attrs []attribute, fields map[string]string) []attribute {
 	for name, value := range fields {
-		if !importer.RowField(name) && (p.unfiltered || !filtered(name, value)) {
+		if !rpsl.RowField(name) && (p.unfiltered || !filtered(name, value)) {
 			attrs = append(attrs, attribute{Name: name, Value: fit(value)})
 		}
 	}

@@ -1,0 +1,47 @@
+package rpsl
+
+import "meridian.example/cadastre/number"
+
+// The fields in which a holding's own record keeps its row of a delegated file.
+const (
+	FieldRegistry = "delegated-registry"
+	FieldCountry  = "delegated-country"
+	FieldDate     = "delegated-date"
+	FieldStatus   = "delegated-status"
+	// FieldTail is the columns after the status, with that column's "|", if they
+	// are anything but the holder's id. NoTail stands for no column at all.
+	FieldTail = "delegated-tail"
+	NoTail    = "none"
+)
+
+const (
+	// FieldOrganisation is the id of the organisation object that describes a holder.
+	FieldOrganisation = "organisation"
+	// FieldDuplicates holds, as RPSL text, further objects with a record's range.
+	FieldDuplicates = "duplicate-objects"
+)
+
+// Class is the RPSL class of a family's objects.
+func Class(f number.Family) string {
+	switch f {
+	case number.IPv4:
+		return "inetnum"
+	case number.IPv6:
+		return "inet6num"
+	}
+	return "aut-num"
+}
+
+// Reserved reports whether no attribute of an object may have this name.
+func Reserved(name string) bool {
+	switch name {
+	case "inetnum", "inet6num", "aut-num", FieldOrganisation, FieldDuplicates:
+		return true
+	}
+	return RowField(name)
+}
+
+// RowField reports whether a field keeps a column of a delegated file.
+func RowField(name string) bool {
+	return name == FieldRegistry || name == FieldCountry || name == FieldDate || name == FieldStatus || name == FieldTail
+}
