@@ -86,12 +86,17 @@ func (n *node) setKey(k Key, data []byte) []byte {
 }
 
 func (n *node) setValue(k Key, parts [][]byte) {
-	start := spill(k.Bits) + sha256.Size
-	size := start
+	size := spill(k.Bits) + sha256.Size
 	for _, p := range parts {
 		size += len(p)
 	}
-	data := n.setKey(k, make([]byte, 0, size))[:start]
+	n.setValueIn(make([]byte, 0, size), k, parts)
+}
+
+// setValueIn keeps n's data in room, which is empty and large enough.
+func (n *node) setValueIn(room []byte, k Key, parts [][]byte) {
+	start := spill(k.Bits) + sha256.Size
+	data := n.setKey(k, room)[:start]
 	for _, p := range parts {
 		data = append(data, p...)
 	}

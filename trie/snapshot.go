@@ -202,7 +202,9 @@ func readFull(r io.Reader, b []byte) error {
 var errBlock = fmt.Errorf("%w: a block is malformed", ErrSnapshot)
 
 func (r *run) decode(b []byte) error {
-	var x Txn
+	s := sketches.Get().(*sketch)
+	defer sketches.Put(s)
+	s.reset()
 	for len(b) > 0 {
 		if len(b) < 2 {
 			return errBlock
@@ -216,16 +218,15 @@ func (r *run) decode(b []byte) error {
 		if !k.clean() || uint64(size) > uint64(len(rest)) {
 			return errBlock
 		}
-		if x.root == nil {
+		if len(s.spine) == 0 {
 			r.first = k
 		} else if r.last.Compare(k) >= 0 {
 			return errOrder
 		}
-		x.Put(k, rest[:size])
+		s.add(k, rest[:size])
 		r.last, b = k, rest[size:]
 	}
-	x.root.rehash() // on this core, since the others have blocks of their own
-	r.root = x.Commit().root
+	r.root = s.finish()
 	r.first.Bytes, r.last.Bytes = slices.Clone(r.first.Bytes), slices.Clone(r.last.Bytes)
 	return nil
 }
