@@ -78,12 +78,31 @@ func (m *model) last(word uint32, family number.Family) *uint64 {
 
 var errBlock = errors.New("it does not decode")
 
-var (
-	compressors = sync.Pool{New: func() any {
-		z, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+func compressors(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		z, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(level),
 			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20)) // These options are valid.
 		return z
 	}}
+}
+
+// maxThorough bounds the text that gets the best compression, which is slow.
+const maxThorough = 128 * BlockSize
+
+// compressorsFor returns nil for a column that is stored plain.
+func compressorsFor(column, length int) *sync.Pool {
+	switch {
+	case column == colRandom || length <= 32:
+		return nil
+	case column == colText && length <= maxThorough:
+		return thorough // a byte less for each change, and quicker to decode
+	}
+	return quick
+}
+
+var (
+	quick, thorough = compressors(zstd.SpeedDefault), compressors(zstd.SpeedBestCompression)
+
 	decompressors = sync.Pool{New: func() any {
 		z, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
 			zstd.WithDecoderMaxWindow(1<<20)) // These options are valid.
@@ -93,9 +112,9 @@ var (
 
 // appendColumn appends a column's length, its stored length, and its bytes:
 // one Zstandard frame if the two lengths differ.
-func appendColumn(dst, column []byte, compress bool, scratch *[]byte) []byte {
+func appendColumn(dst, column []byte, compressors *sync.Pool, scratch *[]byte) []byte {
 	stored := column
-	if compress && len(column) > 32 {
+	if compressors != nil {
 		z := compressors.Get().(*zstd.Encoder)
 		defer compressors.Put(z)
 		if *scratch = z.EncodeAll(column, (*scratch)[:0]); len(*scratch) < len(column) {

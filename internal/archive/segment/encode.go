@@ -62,7 +62,11 @@ func (e *blockEncoder) encode(dst []byte, entries [][]byte) []byte {
 	for compress := true; ; compress = false {
 		out, unpacked := binary.AppendUvarint(dst, uint64(total)), 0
 		for i, column := range e.columns {
-			out = appendColumn(out, column, compress && i != colRandom, &e.scratch)
+			with := compressorsFor(i, len(column))
+			if !compress {
+				with = nil
+			}
+			out = appendColumn(out, column, with, &e.scratch)
 			unpacked += len(column)
 		}
 		if uint64(max(total, unpacked)) <= maxDecoded(len(out)-len(dst)) || !compress {
