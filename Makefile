@@ -1,8 +1,9 @@
 # GOEXPERIMENT=simd compiles the AVX-512 signature path, which about halves the
 # cost of a batch. The programs fall back at run time on other processors.
 GO      := GOEXPERIMENT=simd go
-VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo devel)
-LDFLAGS := -X meridian.example/cadastre/internal/command.release=$(VERSION)
+VERSION := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/command/version.go)
+COMMIT  := $(shell test -e .git && git describe --always --dirty --abbrev=12 --exclude '*' 2>/dev/null)
+LDFLAGS := -X meridian.example/cadastre/internal/command.commit=$(COMMIT)
 RELEASE  = cadastre-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
@@ -23,7 +24,7 @@ demo: build
 # Results are not cached, since the cache cannot see the programs that tests build.
 test:
 	@n=$$(ulimit -Hn); [ $$n = unlimited ] || [ $$n -ge 4096 ] || \
-		{ echo "The tests need a hard limit of 4096 open files, and ulimit -Hn is $$n." >&2; exit 1; }
+		{ echo "The tests run whole clusters, and need 4096 open files. Your hard limit (ulimit -Hn) is $$n: raise nofile in /etc/security/limits.conf, or with a container's --ulimit." >&2; exit 1; }
 	go test -count=1 -p 2 -timeout 30m ./...
 	$(GO) test ./internal/batch/... ./internal/multihash ./internal/merkle ./internal/replay
 	cd interop && go test -count=1 ./...

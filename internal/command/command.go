@@ -10,26 +10,11 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
-
-// release is set by the linker when a release archive is built.
-var release string
-
-// Version is the release's name, or what the go command recorded at build time.
-func Version() string {
-	if release != "" {
-		return release
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
 
 // Program collects commands and runs one.
 type Program struct {
@@ -64,7 +49,8 @@ func WantsJSON(cmd *cobra.Command) bool {
 // Main runs the command line and returns the exit status. The command's
 // context ends on an interrupt. An error with an ExitCode method picks the status.
 func (p *Program) Main() int {
-	root := &cobra.Command{Use: p.Name, Short: p.Short, Version: Version(), SilenceUsage: true, SilenceErrors: true}
+	version := thisVersion()
+	root := &cobra.Command{Use: p.Name, Short: p.Short, Version: version.String(), SilenceUsage: true, SilenceErrors: true}
 	root.PersistentFlags().Bool("json", false, "print the result as one JSON object")
 	for _, build := range p.builders {
 		graft(root, build())
@@ -72,9 +58,7 @@ func (p *Program) Main() int {
 	root.AddCommand(&cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return p.Print(cmd, map[string]string{"version": Version()}, func(w io.Writer) {
-				fmt.Fprintln(w, p.Name, "version", Version())
-			})
+			return p.Print(cmd, version, func(w io.Writer) { fmt.Fprintln(w, p.Name, "version", version) })
 		},
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
