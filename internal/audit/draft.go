@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -49,7 +50,9 @@ type GiveUp struct {
 func ParseDraft(file []byte) (Draft, error) {
 	var d Draft
 	err := codec.StrictJSON(file, &d)
-	if err == nil {
+	if e, ok := errors.AsType[*time.ParseError](err); ok {
+		err = fmt.Errorf("%.40q is not a time with its zone, such as 2026-03-01T00:00:00Z or 2026-03-01T02:00:00+02:00", e.Value)
+	} else if err == nil {
 		err = d.check()
 	}
 	if err != nil {

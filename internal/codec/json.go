@@ -18,7 +18,7 @@ func StrictJSON(file []byte, v any) error {
 	d := json.NewDecoder(bytes.NewReader(file))
 	d.DisallowUnknownFields()
 	if err := d.Decode(v); err != nil {
-		return err
+		return locate(file, err)
 	}
 	if _, err := d.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("there is more after the closing brace")
@@ -26,6 +26,20 @@ func StrictJSON(file []byte, v any) error {
 	d = json.NewDecoder(bytes.NewReader(file))
 	d.UseNumber()
 	return distinctKeys(d)
+}
+
+// locate gives a decoding error its line, and the file's terms in place of Go's.
+func locate(file []byte, err error) error {
+	line := func(offset int64) int {
+		return 1 + bytes.Count(file[:min(max(offset-1, 0), int64(len(file)))], []byte("\n"))
+	}
+	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", line(e.Offset), err)
+	}
+	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && e.Field != "" {
+		return fmt.Errorf("line %d: %q cannot take this %.60s", line(e.Offset), e.Field, e.Value)
+	}
+	return err
 }
 
 // distinctKeys consumes one value of well-formed JSON.

@@ -63,6 +63,7 @@ func TestRosterMistakesNameTheirLine(t *testing.T) {
 		"witness w\n" + good:                                         "roster:1: write: witness NAME KEY URL",
 		"registry other\n" + good:                                    "roster:2: registry is given twice",
 		"trustee t abc\n" + good:                                     "roster:1: \"abc\" is not a public key",
+		strings.ReplaceAll(good, "\n", "\r"):                         "CR alone",
 		"\xff\xfer\x00":                                              "not UTF-8",
 		good[:strings.Index(good, "mirror")]:                         "lists no mirror",
 		strings.Replace(good, "witness witness-0 ", "witness w ", 1): "signs as witness-0",

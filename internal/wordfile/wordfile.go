@@ -25,6 +25,9 @@ func Read(path string, line func(keyword string, words []string) error) error {
 		return fmt.Errorf("%s is not UTF-8 text: save it in that encoding", path)
 	}
 	for i, text := range strings.Split(strings.TrimPrefix(string(file), "\ufeff"), "\n") {
+		if strings.Contains(strings.TrimSpace(text), "\r") {
+			return fmt.Errorf("%s:%d: a line ends in CR alone; save the file with LF or CRLF", path, i+1)
+		}
 		words := strings.Fields(text)
 		if comment := slices.IndexFunc(words, func(w string) bool { return w[0] == '#' }); comment >= 0 {
 			words = words[:comment]
