@@ -1,0 +1,126 @@
+package manual
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const root = "../../.."
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func pages(t *testing.T) []string {
+	t.Helper()
+	docs, err := filepath.Glob(root + "/docs/*.md")
+	if err != nil || len(docs) == 0 {
+		t.Fatal("no pages:", err)
+	}
+	return append(docs, root+"/README.md", root+"/CHANGELOG.md")
+}
+
+var (
+	link        = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`) // no colon, so no URL
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
+	punctuation = regexp.MustCompile(`[^\w -]`)
+)
+
+func TestNoLinkIsBroken(t *testing.T) {
+	for _, page := range pages(t) {
+		for _, m := range link.FindAllStringSubmatch(read(t, page), -1) {
+			target, anchor := page, m[2]
+			if m[1] != "" {
+				target = filepath.Join(filepath.Dir(page), m[1])
+			}
+			isAnchor := func(h []string) bool {
+				return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-") == anchor
+			}
+			if _, err := os.Stat(target); err != nil {
+				t.Errorf("%s: %v", page, err)
+			} else if anchor != "" && !slices.ContainsFunc(heading.FindAllStringSubmatch(read(t, target), -1), isAnchor) {
+				t.Errorf("%s: %s has no heading #%s", page, target, anchor)
+			}
+		}
+	}
+}
+
+func TestEveryPageIsInTheReadme(t *testing.T) {
+	readme := read(t, root+"/README.md")
+	for _, page := range pages(t) {
+		if name, isDoc := strings.CutPrefix(page, root+"/docs/"); isDoc && !strings.Contains(readme, "(docs/"+name+")") {
+			t.Errorf("nothing leads a reader to %s", name)
+		}
+	}
+}
+
+var (
+	// A command is a line of a shell block, or is in backticks.
+	shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
+	inBlock    = regexp.MustCompile(`(?m)^\s*(?:bin/)?(cadastre(?:-drill)? [^#\n]*)`)
+	inText     = regexp.MustCompile("`(cadastre(?:-drill)? [^`]*)`")
+	// Many formats start with a line such as "cadastre archive 1".
+	formatStamp = regexp.MustCompile(`^cadastre [a-z ]+ v?\d+\b($|[^.])`)
+	flag        = regexp.MustCompile(`\s(--[a-z][a-z-]*)`)
+)
+
+func TestEveryCommandAndFlagShownExists(t *testing.T) {
+	bin := t.TempDir()
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", bin, root+"/cmd/...").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	helps := map[string]string{}
+	help := func(path []string) string {
+		key := strings.Join(path, " ")
+		if helps[key] == "" {
+			out, err := exec.CommandContext(t.Context(), filepath.Join(bin, path[0]), slices.Concat(path[1:], []string{"--help"})...).Output()
+			if err != nil {
+				t.Fatalf("%s --help: %v", key, err)
+			}
+			helps[key] = string(out)
+		}
+		return helps[key]
+	}
+	for _, page := range pages(t) {
+		text := strings.ReplaceAll(read(t, page), "\\\n", " ")
+		shown := inText.FindAllStringSubmatch(text, -1)
+		for _, block := range shellBlock.FindAllStringSubmatch(text, -1) {
+			shown = append(shown, inBlock.FindAllStringSubmatch(block[1], -1)...)
+		}
+		for _, m := range shown {
+			if formatStamp.MatchString(m[1]) {
+				continue
+			}
+			words, depth := strings.Fields(m[1]), 1
+			for ; depth < len(words) && !strings.HasPrefix(words[depth], "-"); depth++ {
+				_, subcommands, isGroup := strings.Cut(help(words[:depth]), "Available Commands:")
+				if !isGroup {
+					break
+				}
+				if !strings.Contains(subcommands, "\n  "+words[depth]+" ") {
+					t.Errorf("%s: %q has no command %s", page, m[1], words[depth])
+					break
+				}
+			}
+			own, _, _ := strings.Cut(m[1], " -- ") // the rest is passed on
+			for _, f := range flag.FindAllStringSubmatch(own, -1) {
+				if !strings.Contains(help(words[:depth]), " "+f[1]+" ") {
+					t.Errorf("%s: %q has no flag %s", page, m[1], f[1])
+				}
+			}
+		}
+	}
+	if len(helps) < 40 {
+		t.Errorf("only %d commands were found in the pages", len(helps))
+	}
+}
