@@ -9,7 +9,7 @@ import (
 // Committed nodes are stored in packs. A pack is one allocation that holds a
 // whole small subtree: its nodes in preorder, and then their data. A lookup
 // thus ends in one stretch of memory, and the collector, which would otherwise
-// trace three objects for each key, sees one for each dozen or so.
+// trace three objects for each key, sees one for every few dozen.
 //
 // The collector takes a pack for plain bytes. That is sound because every
 // pointer in a pack leads into the same pack, which any pointer to any part of
@@ -17,7 +17,7 @@ import (
 // nothing is: its nodes are shared.
 
 // maxPack is the most bytes in a pack. Changing a key copies its pack.
-const maxPack = 8 << 10
+const maxPack = 16 << 10
 
 const nodeSize = int(unsafe.Sizeof(node{}))
 
@@ -33,21 +33,34 @@ func (n *node) weigh() {
 }
 
 // share makes the hashed subtree in *slot immutable, and packs what changed.
-// It leaves no pointer to the inside of an older pack, which would keep all of
-// that alive.
 func share(slot **node) {
+	small := shareHeavy(slot, nil)
+	repack := func(i int) { *small[i] = pack(*small[i]) }
+	if len(small) >= parallelWrites {
+		parallel(len(small), repack)
+		return
+	}
+	for i := range small {
+		repack(i)
+	}
+}
+
+// shareHeavy shares the nodes that are too heavy for a pack, and appends the
+// subtrees below them that need one. Those include what is left of an older
+// pack, since a pointer to a part would keep all of it alive.
+func shareHeavy(slot **node, small []**node) []**node {
 	switch n := *slot; {
 	case n == nil || n.flags&shared != 0 && n.flags&inner == 0:
 	case n.weight <= maxPack:
-		*slot = pack(n)
+		return append(small, slot)
 	default:
 		if n.flags&borrowed != 0 {
 			n.data = strings.Clone(n.data)
 		}
 		n.flags = n.flags&^borrowed | shared
-		share(&n.child[0])
-		share(&n.child[1])
+		return shareHeavy(&n.child[1], shareHeavy(&n.child[0], small))
 	}
+	return small
 }
 
 // pack returns a copy of the subtree at n.
