@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"runtime/debug"
 	"strings"
 
@@ -37,17 +38,18 @@ type Config struct {
 
 // A Server answers the public API from a Backend.
 type Server struct {
-	backend Backend
-	index   *logindex.Index
-	limits  Limits
-	tls     *tls.Config
-	log     *slog.Logger
-	ledger  *ledger
-	heads   heads
-	metrics *metrics
-	routes  map[string]route
-	mounts  []mount
-	http    *fasthttp.Server
+	backend  Backend
+	index    *logindex.Index
+	limits   Limits
+	tls      *tls.Config
+	log      *slog.Logger
+	ledger   *ledger
+	heads    heads
+	receipts chan struct{} // turns at making them
+	metrics  *metrics
+	routes   map[string]route
+	mounts   []mount
+	http     *fasthttp.Server
 }
 
 type route struct {
@@ -64,12 +66,13 @@ type mount struct {
 func New(backend Backend, config Config) *Server {
 	limits := config.Limits.withDefaults()
 	s := &Server{
-		backend: backend,
-		index:   config.Index,
-		limits:  limits,
-		tls:     config.TLS,
-		log:     cmp.Or(config.Logger, slog.Default()),
-		ledger:  newLedger(limits),
+		backend:  backend,
+		index:    config.Index,
+		limits:   limits,
+		tls:      config.TLS,
+		log:      cmp.Or(config.Logger, slog.Default()),
+		ledger:   newLedger(limits),
+		receipts: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 	}
 	s.metrics = newMetrics(config.Metrics, s.ledger)
 	s.routes = map[string]route{

@@ -41,17 +41,13 @@ func (s *Server) submit(ctx *fasthttp.RequestCtx) error {
 			return failure(api.CodeBusy, "your address has too many changes waiting; let those finish first")
 		}
 		defer c.pending.Release(int64(count))
-		reply := s.save(request.Changes)
-		for _, result := range reply.Results {
-			s.metrics.writes.WithLabelValues(string(result.Outcome)).Inc()
-		}
-		return writeJSON(ctx, reply)
+		return s.save(ctx, request.Changes)
 	})
 }
 
-// save cannot fail: once a change may be on its way, only its own result may
-// say what became of it.
-func (s *Server) save(changes []api.Submission) api.SubmitReply {
+// save always replies with results: once a change may be on its way, only its
+// own result may say what became of it.
+func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error {
 	reply := api.SubmitReply{Results: make([]api.Result, len(changes))}
 	var batch []Submission
 	var positions []int
@@ -64,11 +60,11 @@ func (s *Server) save(changes []api.Submission) api.SubmitReply {
 		batch, positions = append(batch, Submission{change, sent.Documents}), append(positions, i)
 	}
 	if len(batch) == 0 {
-		return reply
+		return s.sendResults(ctx, reply)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), s.limits.Submit)
+	wait, cancel := context.WithTimeout(context.Background(), s.limits.Submit)
 	defer cancel()
-	results := s.backend.Submit(ctx, batch)
+	results := s.backend.Submit(wait, batch)
 
 	var last int64 = -1
 	for _, r := range results {
@@ -79,6 +75,13 @@ func (s *Server) save(changes []api.Submission) api.SubmitReply {
 	v, viewErr := s.await(func(n checkpoint.Number) bool { return int64(n.Size) > last })
 	if viewErr == nil {
 		reply.Checkpoint = v.Number
+	}
+	// A checkpoint wakes all of its round's requests at once, and Go reads no
+	// socket while it has goroutines to run. So new receipts, which need no disk,
+	// take turns on a few cores and leave the rest to lookups.
+	if len(results) == 1 && results[0].Entry != nil {
+		s.receipts <- struct{}{}
+		defer func() { <-s.receipts }()
 	}
 	for j, r := range results {
 		i := positions[j]
@@ -94,7 +97,14 @@ func (s *Server) save(changes []api.Submission) api.SubmitReply {
 		}
 		reply.Results[i] = result
 	}
-	return reply
+	return s.sendResults(ctx, reply)
+}
+
+func (s *Server) sendResults(ctx *fasthttp.RequestCtx, reply api.SubmitReply) error {
+	for _, result := range reply.Results {
+		s.metrics.writes.WithLabelValues(string(result.Outcome)).Inc()
+	}
+	return writeJSON(ctx, reply)
 }
 
 func (s *Server) proveSaved(v *Served, r Result, sent []byte) (result api.Result, err error) {
