@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/server/servertest"
 )
 
 func TestBusyLeaderIsNotAskedAgainUnlessTheChangeIsInDoubt(t *testing.T) {
@@ -25,6 +27,47 @@ func TestBusyLeaderIsNotAskedAgainUnlessTheChangeIsInDoubt(t *testing.T) {
 		_, err := c.Submit(t.Context(), change)
 		if refusal, refused := errors.AsType[*client.RefusedError](err); inDoubt && err != nil || !inDoubt && (!refused || !refusal.Temporary) {
 			t.Errorf("in doubt %v: got %v after %d requests", inDoubt, err, sent.Load())
+		}
+	}
+}
+
+// limited returns a client whose replica answers busy to the requests for path
+// that refuse picks, by their number.
+func limited(t *testing.T, r *servertest.Registry, path string, refuse func(n int32) bool) (*client.Client, *atomic.Int32) {
+	var sent atomic.Int32
+	return open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		if req.URL.Path == path && refuse(sent.Add(1)) {
+			return http.StatusTooManyRequests, must(json.Marshal(api.Error{Code: api.CodeBusy, Message: "slow down"}))
+		}
+		return forward()
+	})), &sent
+}
+
+func TestCrowdPastTheRateLimitDoesNotKeepAsking(t *testing.T) {
+	const callers = 100
+	r, change := aliceWrites(t)
+	c, sent := limited(t, r, api.PathSubmit, func(int32) bool { return true })
+	var wg sync.WaitGroup
+	for range callers {
+		wg.Go(func() {
+			_, err := c.Submit(t.Context(), change)
+			if refusal, refused := errors.AsType[*client.RefusedError](err); !refused || !refusal.Temporary {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+	// Waiting out the limit takes about ten requests.
+	if wg.Wait(); sent.Load() > 3*callers {
+		t.Errorf("%d calls made %d requests", callers, sent.Load())
+	}
+}
+
+func TestLoneCallerPastTheRateLimitIsOnlySlowed(t *testing.T) {
+	r, _ := aliceWrites(t)
+	c, _ := limited(t, r, api.PathLookup, func(n int32) bool { return n%3 != 0 })
+	for range 2 {
+		if holder := holderAt(t, c, "10.1.0.1"); holder != "ALICE" {
+			t.Errorf("got holder %q", holder)
 		}
 	}
 }

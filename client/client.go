@@ -79,6 +79,7 @@ type Client struct {
 	turn      atomic.Uint32
 	surveyed  atomic.Int64 // when, in Unix nanoseconds, others were last asked for news
 	confirmed atomic.Int64 // when a replica last offered a head
+	throttled atomic.Bool  // a call is waiting out the replicas' limits
 	sequence  atomic.Uint64
 	doubtful  sync.Map // the IDs of changes whose outcome was unknown
 

@@ -48,6 +48,8 @@ type tour struct {
 	// failed holds the replicas that have failed in this round, and why.
 	failed []failure
 	rounds int
+	// inDoubt is set while a write may have landed, so that its outcome is worth a wait.
+	inDoubt bool
 }
 
 type failure struct {
@@ -108,6 +110,14 @@ func (t *tour) succeed(e *endpoint) {
 // again starts another round after a pause, unless patience has run out.
 func (t *tour) again(ctx context.Context, patience time.Duration) bool {
 	t.rounds++
+	if !t.inDoubt && t.pastLimits() {
+		// One call at a time waits, so a program that asks in turn is only slowed.
+		// A crowd of retries would use up the allowance that they were waiting for.
+		if !t.client.throttled.CompareAndSwap(false, true) {
+			return false
+		}
+		defer t.client.throttled.Store(false)
+	}
 	if t.client.survey(ctx) {
 		t.failed = nil
 		return true
@@ -123,6 +133,17 @@ func (t *tour) again(ctx context.Context, patience time.Duration) bool {
 		t.failed = nil
 		return true
 	}
+}
+
+// pastLimits reports whether most replicas said that this address asks too much.
+func (t *tour) pastLimits() bool {
+	busy := 0
+	for _, f := range t.failed {
+		if hasCode(f.err, api.CodeBusy) {
+			busy++
+		}
+	}
+	return 2*busy > len(t.failed)
 }
 
 // over reports whether the call has had its time.

@@ -146,7 +146,7 @@ func (c *Client) send(ctx context.Context, open []*write) {
 		e := t.next()
 		if e == nil {
 			patience := refusalPatience
-			if slices.ContainsFunc(open, func(w *write) bool { return w.doubt }) {
+			if t.inDoubt = slices.ContainsFunc(open, func(w *write) bool { return w.doubt }); t.inDoubt {
 				patience = c.options.Timeout
 			}
 			if !t.again(ctx, patience) {
