@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica"
 	"meridian.example/cadastre/internal/server/rdap"
@@ -45,8 +46,9 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 				return err
 			}
 			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(40) // the state is most of the heap, and the default would double it
+				debug.SetGCPercent(30) // the state is most of the heap, and the default would double it
 			}
+			memory.Expect(8 << 30)
 			cfg.Logger = nodeLogger()
 			if err := f.listenAll(&cfg); err != nil {
 				return err
