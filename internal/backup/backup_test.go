@@ -15,8 +15,10 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 const saved = 2*segment.ChunkSize - 9
@@ -62,6 +64,24 @@ func TestBackupStandsWithoutItsOriginal(t *testing.T) {
 		if _, err := Make(t.Context(), from, dir, chain, registrar); err == nil {
 			t.Fatal("a backup was overwritten")
 		}
+	}
+}
+
+func TestABackupKeepsTheLatestRecoverysVerdicts(t *testing.T) {
+	t.Parallel()
+	a, chain := live(t)
+	verdicts := verdict.List{{Index: 5, Class: verdict.Unauthorized, Fault: rules.NoAuthority}}
+	must(t, archive.PutQuarantine(a.Dir, verdicts))
+	dir := t.TempDir()
+	_, err := Make(t.Context(), a.Dir, dir, chain, registrar)
+	must(t, err)
+	_, err = Check(t.Context(), dir, chain, nil)
+	must(t, err)
+	restored, err := archive.Open(t.TempDir(), archive.Options{Seed: dir})
+	must(t, err)
+	defer restored.Close()
+	if archive.ReadQuarantine(restored.Dir).Root() != verdicts.Root() {
+		t.Error("a node that starts from the backup lacks the verdicts")
 	}
 }
 

@@ -69,10 +69,8 @@ func prove(c *archive.Copy, chain *trust.Chain) (*contents, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: its checkpoint: %w", c.Name, err)
 	}
-	for chain.Current().Number > v.Number.Epoch { // Later epochs had not opened here.
-		if chain, err = shorter(chain); err != nil {
-			return nil, err
-		}
+	if chain, err = upTo(chain, v.Number.Epoch); err != nil { // Later epochs had not opened here.
+		return nil, err
 	}
 	holes, err := archive.HolesOf(chain)
 	if err != nil {
@@ -85,14 +83,14 @@ func prove(c *archive.Copy, chain *trust.Chain) (*contents, error) {
 	return &contents{chain, v, s}, nil
 }
 
-// shorter returns the chain without its newest epoch.
-func shorter(chain *trust.Chain) (*trust.Chain, error) {
+// upTo returns the chain as far as one of its epochs.
+func upTo(chain *trust.Chain, epoch uint64) (*trust.Chain, error) {
 	records := chain.Records(0)
 	founded, err := trust.NewChain(records[0])
 	if err != nil {
 		return nil, err
 	}
-	return founded.Extend(records[1 : len(records)-1]...)
+	return founded.Extend(records[1:epoch]...)
 }
 
 // Make copies the archive at from, a directory or a node's URL, into the new
@@ -139,6 +137,10 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	}
 	if !archive.IsURL(from) {
 		if seed.Erased, err = document.ReadErased(archive.DocumentDir(from)); err != nil {
+			return nil, err
+		}
+		// Replicas that start from the backup have no other way to prove what a recovery set aside.
+		if err := copyIfAny(archive.QuarantinePath(from), archive.QuarantinePath(to)); err != nil {
 			return nil, err
 		}
 	}
