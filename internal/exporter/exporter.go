@@ -110,27 +110,40 @@ func newTable(v View) *table {
 	for _, f := range number.Families {
 		t.rows = append(t.rows, rows(v.State, f)...)
 	}
-	registries := map[string]int{}
-	for _, r := range t.rows {
+	t.registry = registryName(t.rows, v.Registry)
+	t.nameHolders(v.State)
+	return t
+}
+
+// registryName is the name that most rows were imported with, if any was.
+func registryName(rows []row, otherwise string) string {
+	counts := map[string]int{}
+	for _, r := range rows {
 		if name := r.fields.Get(rpsl.FieldRegistry); plainWord.MatchString(name) {
-			registries[name]++
+			counts[name]++
 		}
 	}
-	t.registry = strings.NewReplacer("|", "-", ":", "-").Replace(v.Registry)
-	if names := slices.Sorted(maps.Keys(registries)); len(names) > 0 {
-		t.registry = slices.MaxFunc(names, func(a, b string) int { return cmp.Compare(registries[a], registries[b]) })
+	if len(counts) == 0 {
+		return strings.NewReplacer("|", "-", ":", "-").Replace(otherwise)
 	}
+	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
+}
 
+// nameHolders lets each holder have the names that it chose, if they fit both
+// formats and could stand for nobody else. Otherwise it goes by its id.
+func (t *table) nameHolders(s *state.State) {
 	handles, labels := map[string]int{}, map[string]int{}
-	for _, h := range v.State.Holders() {
-		handle, org := rules.FoldHandle(h.Handle()), rules.FoldHandle(h.Fields.Get(rpsl.FieldOrganisation))
-		handles[handle]++
-		if labels[handle]++; org != handle {
+	for id, h := range s.Holders() {
+		t.ids[id] = id.String()[:32]
+		for _, name := range []string{rules.FoldHandle(t.ids[id]), rules.FoldHandle(h.Handle())} {
+			handles[name]++
+			labels[name]++
+		}
+		if org := rules.FoldHandle(h.Fields.Get(rpsl.FieldOrganisation)); org != rules.FoldHandle(h.Handle()) {
 			labels[org]++
 		}
 	}
-	for id, h := range v.State.Holders() {
-		t.ids[id] = id.String()[:32]
+	for id, h := range s.Holders() {
 		if handle := h.Handle(); importer.CheckID(handle) == nil && handles[rules.FoldHandle(handle)] == 1 {
 			t.ids[id] = handle
 		}
@@ -139,5 +152,4 @@ func newTable(v View) *table {
 			t.orgs[id] = org
 		}
 	}
-	return t
 }

@@ -92,6 +92,18 @@ func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
 	must(importer.Load(saved(t, rows, dump)...))
 }
 
+func TestNoHolderCanTakeTheNameThatAnotherIsExportedUnder(t *testing.T) {
+	r := newRegistry(t, samples...)
+	byID := alice.String()[:32]
+	r.do(&entry.SetFields{Holder: alice, Fields: entry.NewFields(map[string]string{entry.FieldHandle: "unfit|for a column"})}, "alice")
+	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{entry.FieldHandle: byID})}, "bob")
+	for _, row := range dataRows(r.export("delegated", everything)) {
+		if strings.Contains(row, "|192.0.2.0|") && strings.Contains(row, byID) || strings.Contains(row, "|10.0.0.0|") && !strings.Contains(row, byID) {
+			t.Errorf("%s has the wrong holder", row)
+		}
+	}
+}
+
 func TestDifferencesBringACopyUpToDate(t *testing.T) {
 	r := newRegistry(t, samples...)
 	d, since := r.copyOf(), r.number()
