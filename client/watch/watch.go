@@ -12,7 +12,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"math/bits"
 	"net/http"
 	"strings"
@@ -71,7 +70,11 @@ func Run(ctx context.Context, c *client.Client, holder string, options Options, 
 	}
 	head := c.Head()
 	w := &watcher{
-		http:    &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: tiles.Parallel}},
+		http: &http.Client{
+			Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: tiles.Parallel},
+			// A mirror must not steer its reader to another address.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
 		subject: subject, chain: c.Chain(), target: head.Tree, cosigned: head.Time, next: head.Tree.Size,
 	}
 	defer w.http.CloseIdleConnections()
@@ -154,30 +157,19 @@ func (w *watcher) fetchCheckpoint(ctx context.Context, mirror string) (*trust.Ch
 	if err != nil {
 		return nil, nil, err
 	}
-	var bundle trust.Bundle
-	if known := w.chain.Current().Number; trust.NumberOf(signed.Checkpoint).Epoch > known {
-		if bundle, err = w.fetchRecords(ctx, fmt.Sprintf("%s/epochs?after=%d", mirror, known)); err != nil {
-			return nil, nil, err
-		}
+	known := w.chain.Current().Number
+	if trust.NumberOf(signed.Checkpoint).Epoch <= known {
+		return w.chain.Follow(signed)
+	}
+	records, err := tiles.NewClient(ctx, mirror, w.http).Get(fmt.Sprintf("epochs?after=%d", known), trust.MaxFileBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	bundle, err := trust.ParseBundle(records)
+	if err != nil {
+		return nil, nil, err
 	}
 	return w.chain.Follow(signed, bundle.Records...)
-}
-
-func (w *watcher) fetchRecords(ctx context.Context, url string) (trust.Bundle, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return trust.Bundle{}, err
-	}
-	response, err := w.http.Do(request)
-	if err != nil {
-		return trust.Bundle{}, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, trust.MaxFileBytes))
-	if err != nil {
-		return trust.Bundle{}, err
-	}
-	return trust.ParseBundle(body)
 }
 
 // follow moves to a later epoch, whose checkpoint is tree.

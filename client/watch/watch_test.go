@@ -119,3 +119,15 @@ func TestStolenNumbersAreFollowedThroughResaleAndRecovery(t *testing.T) {
 		t.Errorf("got %q, %v; want %q", got, err, want)
 	}
 }
+
+func TestAMirrorCannotSendTheWatchElsewhere(t *testing.T) {
+	r := servertest.New(t)
+	r.Member("ALICE", "10.1.0.0/16")
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("%s was fetched", r.URL) }))
+	defer elsewhere.Close()
+	steering := httptest.NewServer(http.RedirectHandler(elsewhere.URL, http.StatusFound))
+	defer steering.Close()
+	if _, err := Run(t.Context(), open(t, r), "ALICE", Options{Mirrors: []string{steering.URL}, Once: true}, func(Event) error { return nil }); err == nil {
+		t.Error("the watch reached the present without a mirror")
+	}
+}

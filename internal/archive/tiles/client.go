@@ -90,8 +90,11 @@ func (c *Client) Until(ctx context.Context) *Client {
 
 // Checkpoint fetches the signed checkpoint.
 func (c *Client) Checkpoint() ([]byte, error) {
-	return c.get(c.ctx, "checkpoint", checkpoint.MaxNoteBytes)
+	return c.Get("checkpoint", checkpoint.MaxNoteBytes)
 }
+
+// Get fetches another resource under the prefix, of at most limit bytes.
+func (c *Client) Get(path string, limit int64) ([]byte, error) { return c.get(c.ctx, path, limit) }
 
 func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
