@@ -2,9 +2,11 @@ package durable
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -95,5 +97,12 @@ func TestFlippedBitIsNotTakenForAnotherVersion(t *testing.T) {
 		if b[bit/8] ^= 1 << (bit % 8); OtherStamp(b, want) {
 			t.Fatalf("%q passed for another version", b)
 		}
+	}
+}
+
+func TestAFailedWriteNamesTheFileThatWasAskedFor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "absent", "receipt")
+	if err := WriteFile(path, nil, 0o600); !errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), path) {
+		t.Errorf("got %v", err)
 	}
 }

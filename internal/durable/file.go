@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -23,7 +24,8 @@ type File struct {
 func Create(path string, perm fs.FileMode) (*File, error) {
 	tmp, err := os.CreateTemp(filepath.Dir(path), tempPattern)
 	if err != nil {
-		return nil, err
+		// The temporary name would mean nothing to whoever chose path.
+		return nil, &fs.PathError{Op: "create", Path: path, Err: cmp.Or(errors.Unwrap(err), err)}
 	}
 	f := &File{File: tmp, path: path}
 	if err := tmp.Chmod(perm); err != nil {
