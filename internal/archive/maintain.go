@@ -128,7 +128,7 @@ func (a *Archive) Check(ctx context.Context, n uint64) (missing []document.Key, 
 
 // Erasure returns the change in e, and the document that it names, if it is an erasure.
 func Erasure(e []byte) (document.Key, *entry.Change) {
-	if len(e) > 1 && entry.Code(e[1]) == entry.CodeErase {
+	if entry.CodeOf(e) == entry.CodeErase {
 		if c := document.ParseUnlessRecord(e); c != nil {
 			op := c.Op.(*entry.Erase)
 			return document.Key{Index: op.Index, Hash: op.Document}, c

@@ -56,7 +56,7 @@ func Needed(keys []Key, index uint64, e []byte) []Key {
 // ParseUnlessRecord returns the change in e, or nil if e is none or is a
 // record change. Those are nearly all of the log, and never touch a document.
 func ParseUnlessRecord(e []byte) *entry.Change {
-	if len(e) < 2 || entry.TypeOf(e) != entry.TypeChange || entry.Code(e[1]) >= entry.CodeCreateRecord && entry.Code(e[1]) <= entry.CodeDeleteRecord {
+	if code := entry.CodeOf(e); code == 0 || code >= entry.CodeCreateRecord && code <= entry.CodeDeleteRecord {
 		return nil
 	}
 	c, _ := entry.ParseChange(e)
@@ -132,16 +132,10 @@ func writePack(dir string, segment uint64, fill func(Writer) error) error {
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	f, err := durable.Create(packPath(dir, segment), 0o600)
-	if err != nil {
-		return err
-	}
-	defer f.Abort()
-	w := NewWriter(f)
-	if err := errors.Join(fill(w), w.Flush()); err != nil {
-		return err
-	}
-	return f.Commit()
+	return durable.Stream(packPath(dir, segment), 0o600, func(file io.Writer) error {
+		w := NewWriter(file)
+		return errors.Join(fill(w), w.Flush())
+	})
 }
 
 // ReadPack visits the documents in r that match their keys, passing over any

@@ -74,23 +74,17 @@ func appendFrame(b []byte, index uint64, entry []byte) []byte {
 func headSum(chunk uint64, head []byte) uint32 { return crc32.Update(uint32(chunk), castagnoli, head) }
 
 func writeTail(dir string, chunk uint64, before merkle.Hash, entries [][]byte) error {
-	f, err := durable.Create(filepath.Join(dir, tailName(chunk)), 0o644)
-	if err != nil {
-		return err
-	}
-	defer f.Abort()
-	w := bufio.NewWriterSize(f, 1<<18)
-	b := append([]byte(tailMagic), before[:]...)
-	_, _ = w.Write(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))) // Flush reports it.
-	for i, e := range entries {
-		if e != nil {
-			_, _ = w.Write(appendFrame(w.AvailableBuffer(), chunk*segment.ChunkSize+uint64(i), e))
+	return durable.Stream(filepath.Join(dir, tailName(chunk)), 0o644, func(w io.Writer) error {
+		b := append([]byte(tailMagic), before[:]...)
+		_, err := w.Write(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)))
+		for i := 0; i < len(entries) && err == nil; i++ {
+			if entries[i] != nil {
+				b = appendFrame(b[:0], chunk*segment.ChunkSize+uint64(i), entries[i])
+				_, err = w.Write(b)
+			}
 		}
-	}
-	if err := w.Flush(); err != nil {
 		return err
-	}
-	return f.Commit()
+	})
 }
 
 // readTailHeader returns the root of the tree that the tail extends.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 )
@@ -27,13 +28,7 @@ func idStart(id entry.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
 // add notes an entry, if it is a change other than to a record.
 func (l idList) add(logged []byte) idList {
-	if len(logged) < 2 || entry.TypeOf(logged) != entry.TypeChange {
-		return l
-	}
-	if code := entry.Code(logged[1]); code >= entry.CodeCreateRecord && code <= entry.CodeDeleteRecord {
-		return l
-	}
-	if c, err := entry.ParseChange(logged); err == nil {
+	if c := document.ParseUnlessRecord(logged); c != nil {
 		return append(l, idStart(c.ID()))
 	}
 	return l
