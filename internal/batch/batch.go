@@ -82,8 +82,10 @@ func (v *Verifier) AddMessage(public *sig.PublicKey, prefix string, data []byte,
 func (v *Verifier) add(public *sig.PublicKey, s *sig.Signature) *item {
 	if len(v.items) == cap(v.items) {
 		v.hashes.Flush() // the items are about to move
+		// Doubling leaves far less garbage than append's small steps.
+		v.items = append(make([]item, 0, max(fewest, 2*len(v.items))), v.items...)
 	}
-	v.items = resize(v.items, len(v.items)+1)
+	v.items = v.items[:len(v.items)+1]
 	it := &v.items[len(v.items)-1]
 	it.signature, it.key = *s, v.indexOf(public)
 	return it

@@ -114,7 +114,7 @@ func (s *search) narrow(from, to int, plain, ranked curve.Point) {
 	} else if !rightPlain.IsIdentity() {
 		leftRanked = s.ranked(from, middle)
 	}
-	rightRanked, shift := ranked, times(rightPlain, middle-from)
+	rightRanked, shift := ranked, rightPlain.Times(middle-from)
 	rightRanked.Subtract(&leftRanked)
 	rightRanked.Subtract(&shift)
 	s.narrow(from, middle, leftPlain, leftRanked)
@@ -142,15 +142,4 @@ func quotient(product, p curve.Point, limit int) (i int, ok bool) {
 		multiple.Add(&p)
 	}
 	return 0, false
-}
-
-func times(p curve.Point, n int) curve.Point {
-	product := curve.Identity()
-	for bit := bits.Len(uint(n)) - 1; bit >= 0; bit-- {
-		product.Double(1)
-		if n>>bit&1 == 1 {
-			product.Add(&p)
-		}
-	}
-	return product
 }

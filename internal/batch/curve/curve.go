@@ -2,31 +2,50 @@
 // decoding many points, and summing many multiples of points. All its inputs are
 // public, so nothing here runs in constant time.
 //
-// Each step has a portable form, on CIRCL's field arithmetic. A build with
-// GOEXPERIMENT=simd adds a form that works on eight values at once, used when the
-// processor has AVX-512. CIRCL checks what that form gives: a square root is only
-// a hint until it has been squared, and a sum must lie on the curve.
+// Both steps are written once, for vectors of eight field elements (vector.go).
+// The portable vector uses CIRCL's field arithmetic. A build with GOEXPERIMENT=simd
+// adds one for AVX2 and one for AVX-512, and uses the best that the processor runs.
+// CIRCL checks that each sum lies on the curve.
 package curve
 
 import (
+	"slices"
+
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 // A Workspace holds the working memory of Decode and Sum, for one goroutine.
 // The zero value is ready to use.
 type Workspace struct {
-	addends []addend
-	buckets []Point
-	vector  vectorWorkspace
+	kind   engineKind
+	engine engine
+	tables []Point
+}
+
+func (w *Workspace) use(kind engineKind) { w.kind, w.engine = kind, kind.new() }
+
+func (w *Workspace) prepared() engine {
+	if w.engine == nil {
+		w.use(engines()[0])
+	}
+	return w.engine
 }
 
 // An Affine is a point on the curve, or the zero value, which is no point.
 type Affine struct {
-	x, y fp.Elt // below 2^255
+	x, y fp.Elt
 }
 
 // Valid reports whether p is a point. (0, 0) is not on the curve.
 func (p *Affine) Valid() bool { return *p != Affine{} }
+
+// setSign negates x if need be, so that its lowest bit is sign.
+func (p *Affine) setSign(sign byte) {
+	var negated fp.Elt
+	fp.Modp(&p.x)
+	fp.Neg(&negated, &p.x)
+	fp.Cmov(&p.x, &negated, uint(p.x[0]&1^sign))
+}
 
 // SmallOrder reports whether 8p is the identity.
 func (p *Affine) SmallOrder() bool {
@@ -48,10 +67,12 @@ var (
 )
 
 // Base is the generator of the group of prime order: y is 4/5, and x is even.
-var Base = func() Affine {
-	var p [1]Affine
-	new(Workspace).Decode(p[:], [][32]byte{reduced(times(small(4), inverse(small(5))))})
-	return p[0]
+var Base = func() (p Affine) {
+	p.y = times(small(4), inverse(small(5)))
+	u, v := minus(times(p.y, p.y), one), plus(times(d, times(p.y, p.y)), one)
+	fp.InvSqrt(&p.x, &u, &v)
+	p.setSign(0)
+	return p
 }()
 
 // These read better than CIRCL's pointer forms, and serve where copying is no cost.
@@ -63,3 +84,5 @@ func times(a, b fp.Elt) (z fp.Elt) { fp.Mul(&z, &a, &b); return z }
 func inverse(a fp.Elt) (z fp.Elt)  { fp.Inv(&z, &a); return z }
 func reduced(a fp.Elt) fp.Elt      { fp.Modp(&a); return a }
 func isZero(a fp.Elt) bool         { return fp.IsZero(&a) }
+
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -13,14 +14,12 @@ import (
 
 var workspace Workspace
 
-// eachPath runs f on the portable path, and on the vector path if there is one.
+// eachPath runs f with each engine that the processor has.
 func eachPath(f func(name string)) {
-	if vectorized {
-		f("vector")
-		vectorized = false
-		defer func() { vectorized = true }()
+	for _, kind := range engines() {
+		workspace.use(kind)
+		f(kind.name)
 	}
-	f("portable")
 }
 
 func randomEncodings(n int) [][32]byte {
@@ -113,7 +112,7 @@ func FuzzDecode(f *testing.F) {
 
 func TestSumAgreesWithDoubleAndAdd(t *testing.T) {
 	for _, c := range []struct{ n, bits int }{
-		{0, 127}, {1, 1}, {1, 255}, {2, 253}, {7, 31}, {9, 15}, {100, 255}, {300, 127}, {1500, 253}, {9000, 87}, {30000, 23},
+		{0, 127}, {1, 1}, {1, 255}, {2, 253}, {7, 31}, {9, 15}, {10, 1}, {49, 3}, {133, 11}, {100, 255}, {300, 127}, {1500, 253}, {9000, 87}, {30000, 23},
 	} {
 		terms := randomTerms(c.n, c.bits)
 		var points []*edwards25519.Point
@@ -163,7 +162,7 @@ func BenchmarkDecode(b *testing.B) {
 }
 
 func BenchmarkSum(b *testing.B) {
-	for _, c := range []struct{ n, bits int }{{2, 253}, {4, 253}, {5, 253}, {47, 253}, {48, 253}, {128, 253}, {128, 31}, {12000, 253}, {56000, 127}} {
+	for _, c := range []struct{ n, bits int }{{2, 253}, {9, 253}, {10, 253}, {19, 253}, {20, 253}, {47, 253}, {48, 253}, {128, 253}, {128, 31}, {12000, 253}, {56000, 127}} {
 		terms := randomTerms(c.n, c.bits)
 		eachPath(func(path string) {
 			b.Run(fmt.Sprintf("%s/%dx%d", path, c.n, c.bits), func(b *testing.B) {
@@ -174,4 +173,19 @@ func BenchmarkSum(b *testing.B) {
 			})
 		})
 	}
+}
+
+// Terms abreast then all want one bucket, and the points there double and cancel.
+func TestSumOfEqualTermsLosesNone(t *testing.T) {
+	const pairs, extra = 3000, 5
+	term := randomTerms(2, 127)[1]
+	opposite := term
+	opposite.Point.x = minus(fp.Elt{}, term.Point.x)
+	terms := append(slices.Repeat([]Term{term, opposite}, pairs), slices.Repeat([]Term{term}, extra)...)
+	eachPath(func(path string) {
+		once := workspace.Sum(terms[:1], 127)
+		if got, want := workspace.Sum(terms, 127), once.Times(extra); !got.Equal(&want) {
+			t.Errorf("%s: wrong sum", path)
+		}
+	})
 }

@@ -12,51 +12,51 @@ const Group = 32
 func (w *Workspace) Decode(points []Affine, encodings [][32]byte) {
 	for len(encodings) > 0 {
 		n := min(Group, len(encodings))
-		w.decodeGroup(points[:n], encodings[:n])
+		w.prepared().decode(points[:n], encodings[:n])
 		points, encodings = points[n:], encodings[n:]
 	}
 }
 
-// decodeGroup solves vx² = u, where u = y² - 1 and v = dy² + 1. If there is a
+// decode solves vx² = u, where u = y² - 1 and v = dy² + 1. If there is a
 // solution then u(uv)^((p-5)/8) is one, or is one divided by sqrt(-1).
-func (w *Workspace) decodeGroup(points []Affine, encodings [][32]byte) {
-	var us, vs, hints [Group]fp.Elt
-	for i := range points {
-		y, u, v := &points[i].y, &us[i], &vs[i]
-		*y = encodings[i]
-		y[31] &= 0x7f
-		fp.Sqr(u, y)
-		fp.Mul(v, u, &d)
-		fp.Sub(u, u, &one)
-		fp.Add(v, v, &one)
-		fp.Mul(&hints[i], u, v)
-	}
-	if vectorized {
-		w.vector.powers(&hints, len(points))
-	} else {
-		powers(hints[:len(points)])
-	}
-	// Separate loops let the processor overlap one point's work with the next's.
-	for i := range points {
-		x := &points[i].x
-		fp.Mul(x, &hints[i], &us[i])
-		fp.Sqr(&hints[i], x)
-		fp.Mul(&vs[i], &vs[i], &hints[i])
-		fp.AddSub(&vs[i], &us[i])
-	}
-	for i := range points {
-		x, sum, difference := &points[i].x, &vs[i], &us[i] // of vx² and u
-		switch {
-		case fp.IsZero(difference):
-		case fp.IsZero(sum):
-			fp.Mul(x, x, &sqrtMinusOne)
-		default:
-			points[i] = Affine{}
-			continue
+func (m *machine[V, P]) decode(points []Affine, encodings [][32]byte) {
+	r, vectors := m.registers, divideUp(len(points), lanes)
+	for i := range vectors {
+		ys := &r.bytes[0]
+		for lane := range min(lanes, len(points)-lanes*i) {
+			ys[lane] = encodings[lanes*i+lane]
+			ys[lane][31] &= 0x7f
+			points[lanes*i+lane].y = ys[lane]
 		}
-		if fp.Modp(x); x[0]&1 != encodings[i][31]>>7 {
-			fp.Neg(x, x)
-			fp.Modp(x)
+		P(&r.e).load(ys)
+		P(&r.f).square(&r.e)
+		P(&r.g).multiply(&r.f, &r.d)
+		P(&r.e).butterfly(&r.u[i], &r.f, &r.one)
+		P(&r.v[i]).add(&r.g, &r.one)
+		P(&r.chain[0][i]).multiply(&r.u[i], &r.v[i])
+	}
+	m.followChain(vectors)
+	roots, misses := r.bytes[:2], r.bytes[2:]
+	for i := range vectors {
+		P(&r.e).multiply(&r.chain[len(rootChain)][i], &r.u[i])
+		P(&r.f).multiply(&r.e, &r.sqrtMinusOne)
+		P(&r.g).square(&r.e)
+		P(&r.h).multiply(&r.g, &r.v[i])
+		P(&r.h).butterfly(&r.g, &r.h, &r.u[i])
+		P(&r.e).store(&roots[0])
+		P(&r.f).store(&roots[1])
+		P(&r.g).store(&misses[0])
+		P(&r.h).store(&misses[1])
+		for lane := range min(lanes, len(points)-lanes*i) {
+			p, which := &points[lanes*i+lane], 0
+			if !fp.IsZero(&misses[0][lane]) {
+				which = 1
+			}
+			p.x = roots[which][lane]
+			p.setSign(encodings[lanes*i+lane][31] >> 7)
+			if !fp.IsZero(&misses[which][lane]) {
+				*p = Affine{}
+			}
 		}
 	}
 }
@@ -69,19 +69,21 @@ type link struct{ squarings, times int }
 // k = 2, 3, 5, 10, 20, 25, 50, 100, 125 and 250.
 var rootChain = [...]link{{1, 0}, {1, 0}, {2, 1}, {5, 3}, {10, 4}, {5, 3}, {25, 6}, {50, 7}, {25, 6}, {125, 9}, {2, 0}}
 
-// powers raises up to Group values to (p-5)/8. Each squaring waits for the last,
-// so taking the values in turn keeps the multipliers busy.
-func powers(values []fp.Elt) {
-	var chain [len(rootChain)][Group]fp.Elt
+// followChain fills in m.chain for its first vectors. Each squaring waits for the
+// last, so taking the vectors in turn keeps the multipliers busy.
+func (m *machine[V, P]) followChain(vectors int) {
+	r := m.registers
 	for step, link := range rootChain {
-		copy(chain[step][:], values)
-		for range link.squarings {
-			for i := range values {
-				fp.Sqr(&values[i], &values[i])
+		from := &r.chain[step]
+		for turn := range link.squarings {
+			to := &r.squares[turn%2]
+			for i := range vectors {
+				P(&to[i]).square(&from[i])
 			}
+			from = to
 		}
-		for i := range values {
-			fp.Mul(&values[i], &values[i], &chain[link.times][i])
+		for i := range vectors {
+			P(&r.chain[step+1][i]).multiply(&from[i], &r.chain[link.times][i])
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package curve
 
 import (
+	"math/bits"
+
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
@@ -27,15 +29,6 @@ func (p *Point) onCurve() bool {
 	return !isZero(p.z) && isZero(minus(left, right)) && isZero(minus(times(p.x, p.y), times(p.z, p.t)))
 }
 
-// An addend is (Y+X, Y-X, 2dT), the form in which a point is cheapest to add.
-type addend struct{ sum, difference, product fp.Elt }
-
-func (a *addend) set(x, y, t *fp.Elt) {
-	a.sum, a.difference = *y, *x
-	fp.AddSub(&a.sum, &a.difference)
-	fp.Mul(&a.product, t, &twoD)
-}
-
 // Add adds q to p.
 func (p *Point) Add(q *Point) { p.add(q, false) }
 
@@ -43,21 +36,22 @@ func (p *Point) Add(q *Point) { p.add(q, false) }
 func (p *Point) Subtract(q *Point) { p.add(q, true) }
 
 func (p *Point) add(q *Point, negate bool) {
-	var a addend
-	a.set(&q.x, &q.y, &q.t)
+	x, y, product := q.x, q.y, times(q.t, twoD) // q may be p
 	fp.Mul(&p.z, &p.z, &q.z)
-	p.addAffine(&a, negate)
+	p.finishAdding(x, y, &product, negate)
 }
 
-// addAffine adds or subtracts a point whose Z is 1, in seven multiplications.
-func (p *Point) addAffine(q *addend, negate bool) {
+// finishAdding adds or subtracts the point with this X, Y and 2dT, in seven
+// multiplications. Its Z is 1, or has already been multiplied into p's.
+func (p *Point) finishAdding(x, y fp.Elt, product *fp.Elt, negate bool) {
 	var e, h, zz, c fp.Elt
-	sum, difference, f, g := &q.sum, &q.difference, &c, &zz
+	fp.AddSub(&y, &x)
+	sum, difference, f, g := &y, &x, &c, &zz
 	if negate {
 		sum, difference, f, g = difference, sum, g, f
 	}
 	fp.AddSub(&p.y, &p.x)
-	fp.Mul(&c, &p.t, &q.product)
+	fp.Mul(&c, &p.t, product)
 	fp.Mul(&e, &p.x, difference)
 	fp.Mul(&h, &p.y, sum)
 	fp.Add(&zz, &p.z, &p.z)
@@ -89,4 +83,19 @@ func (p *Point) Double(n int) {
 			fp.Mul(&p.t, &e, &h)
 		}
 	}
+}
+
+// Times returns n times p, for a small n.
+func (p *Point) Times(n int) Point {
+	if n == 0 {
+		return Identity()
+	}
+	product := *p
+	for bit := bits.Len(uint(n)) - 2; bit >= 0; bit-- {
+		product.Double(1)
+		if n>>bit&1 == 1 {
+			product.Add(p)
+		}
+	}
+	return product
 }

@@ -10,19 +10,14 @@ type Term struct {
 
 // Sum returns the sum of terms whose scalars are all below 2^bits, bits <= 255.
 //
-// Scalars are cut into windows of a few bits. For each window, every point is
-// added to the bucket that its digit names, and only the buckets are multiplied
-// by their digits (Pippenger's method). A few terms are summed more cheaply from
-// a small table of each point's multiples (Straus's).
+// Scalars are cut into windows of a few bits. A few terms are summed from a small
+// table of each point's multiples (Straus's method), and more as in buckets.go.
 func (w *Workspace) Sum(terms []Term, bits int) (sum Point) {
 	bits++ // the top window needs a clear sign bit
-	switch {
-	case vectorized && len(terms) >= fewestForVector && bits >= shortestForVector:
-		sum = w.vector.sum(terms, bits)
-	case len(terms) >= fewestForBuckets || bits < shortestForVector:
-		sum = w.sumByBuckets(terms, bits)
-	default:
+	if engine := w.prepared(); len(terms) < w.kind.fewestForBuckets {
 		sum = w.sumByTables(terms, bits)
+	} else {
+		sum = engine.sum(terms, bits)
 	}
 	// Only broken hardware or a bug here can leave the curve, whatever the input,
 	// and then no verdict is better than a wrong one.
@@ -32,28 +27,31 @@ func (w *Workspace) Sum(terms []Term, bits int) (sum Point) {
 	return sum
 }
 
-// Where the methods cross. Scalars too short to fill the lanes go to buckets.
-const (
-	fewestForVector   = 12
-	shortestForVector = 17 // bits
-	fewestForBuckets  = 48
-)
-
-// cheapestWidth returns the window width, up to widest, that needs the least
-// work when each pass over the terms takes perPass windows.
-func cheapestWidth(terms, bits, perPass, widest int) (width int) {
-	least := 0
-	for w := 1; w <= widest; w++ {
-		// Weighing a bucket takes two additions, each dearer than adding a term.
-		cost := passes(bits, w*perPass) * (2*terms + 5<<(w-1))
-		if w == 1 || cost < least {
-			width, least = w, cost
+func (w *Workspace) sumByTables(terms []Term, bits int) Point {
+	const width, size = 4, 8
+	w.tables = resize(w.tables, size*len(terms))
+	for i := range terms {
+		table := w.tables[size*i:][:size]
+		table[0] = terms[i].Point.extended()
+		for k := 1; k < size; k++ {
+			table[k] = table[k-1]
+			table[k].Add(&table[0])
 		}
 	}
-	return width
+	total := Identity()
+	for n := divideUp(bits, width) - 1; n >= 0; n-- {
+		total.Double(width)
+		window := newWindow(n*width, width)
+		for i := range terms {
+			if digit := window.digit(&terms[i].Scalar); digit != 0 {
+				total.add(&w.tables[size*i+max(digit, -digit)-1], digit < 0)
+			}
+		}
+	}
+	return total
 }
 
-func passes(bits, bitsPerPass int) int { return (bits + bitsPerPass - 1) / bitsPerPass }
+func divideUp(a, b int) int { return (a + b - 1) / b }
 
 // A window reads one signed digit of a scalar, between -2^(width-1) and
 // 2^(width-1), which halves the buckets. In Booth's recoding a window's top bit

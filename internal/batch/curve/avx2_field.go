@@ -7,27 +7,25 @@ import (
 	"simd/archsimd"
 )
 
-const lanes = 8
+type floats = archsimd.Float64x4
 
-type floats = archsimd.Float64x8
-
-// A vector is eight field elements, one in each lane. Go offers no wide integer
-// multiplication on vectors, but a fused multiply-add can split a product of
-// floats exactly into a high and a low part.
+// A quad is four field elements, one in each lane. AVX2 has no wide integer
+// multiplication, but a fused multiply-add can split a product of floats exactly
+// into a high and a low part.
 //
 // An element is the sum of six limbs. Limb k is a signed multiple of
 // 2^limbStart[k], and is tight if its size is at most 2^(limbStart[k+1]-1).
 // Products are tight. All is exact if a product's factors are sums of m and n
 // tight values with mn <= 12: a column of the product is then under 78*12 times
 // its largest term, which keeps it below 2^51 units of the next limb.
-type vector [6]floats
+type quad [6]floats
 
 var limbStart = [7]uint64{0, 43, 85, 128, 170, 213, 255}
 
 // Adding rounders[k] rounds a value to a multiple of 2^limbStart[k+1].
-var rounders = func() (r [6][lanes]float64) {
+var rounders = func() (r [6][4]float64) {
 	for k := range r {
-		for lane := range lanes {
+		for lane := range 4 {
 			r[k][lane] = math.Ldexp(3, int(limbStart[k+1])+51)
 		}
 	}
@@ -35,9 +33,9 @@ var rounders = func() (r [6][lanes]float64) {
 }()
 
 // wraps brings what lies past 2^255 back to the bottom, as 2^255 = 19.
-var wraps = [lanes]float64{0x13p-255, 0x13p-255, 0x13p-255, 0x13p-255, 0x13p-255, 0x13p-255, 0x13p-255, 0x13p-255}
+var wraps = [4]float64{0x13p-255, 0x13p-255, 0x13p-255, 0x13p-255}
 
-func rounder(k int) floats { return archsimd.LoadFloat64x8(&rounders[k]) }
+func rounder(k int) floats { return archsimd.LoadFloat64x4(&rounders[k]) }
 
 // open starts column k with the product ab. The column is high - rounder + low.
 func open(k int, a, b floats) (high, low floats) {
@@ -57,27 +55,26 @@ func split(k int, v floats) (carry, rest floats) {
 	return carry, v.Sub(carry)
 }
 
-func (z *vector) add(a, b *vector) {
+func (z *quad) add(a, b *quad) {
 	z[0], z[1], z[2] = a[0].Add(b[0]), a[1].Add(b[1]), a[2].Add(b[2])
 	z[3], z[4], z[5] = a[3].Add(b[3]), a[4].Add(b[4]), a[5].Add(b[5])
 }
 
-// butterfly sets sum to a+b and difference to a-b.
-func butterfly(sum, difference, a, b *vector) {
-	sum[0], difference[0] = a[0].Add(b[0]), a[0].Sub(b[0])
-	sum[1], difference[1] = a[1].Add(b[1]), a[1].Sub(b[1])
-	sum[2], difference[2] = a[2].Add(b[2]), a[2].Sub(b[2])
-	sum[3], difference[3] = a[3].Add(b[3]), a[3].Sub(b[3])
-	sum[4], difference[4] = a[4].Add(b[4]), a[4].Sub(b[4])
-	sum[5], difference[5] = a[5].Add(b[5]), a[5].Sub(b[5])
+func (z *quad) butterfly(difference, a, b *quad) {
+	z[0], difference[0] = a[0].Add(b[0]), a[0].Sub(b[0])
+	z[1], difference[1] = a[1].Add(b[1]), a[1].Sub(b[1])
+	z[2], difference[2] = a[2].Add(b[2]), a[2].Sub(b[2])
+	z[3], difference[3] = a[3].Add(b[3]), a[3].Sub(b[3])
+	z[4], difference[4] = a[4].Add(b[4]), a[4].Sub(b[4])
+	z[5], difference[5] = a[5].Add(b[5]), a[5].Sub(b[5])
 }
 
 // multiply sets z to ab. z must be neither of them: storing each column as it is
 // finished is what keeps the rest within the 15 registers that the compiler uses.
 // Each column's high part is owed to the next. One round of carries then leaves
 // every limb tight, give or take a part in 2^30.
-func (z *vector) multiply(a, b *vector) {
-	wrap := archsimd.LoadFloat64x8(&wraps)
+func (z *quad) multiply(a, b *quad) {
+	wrap := archsimd.LoadFloat64x4(&wraps)
 	w1, w2, w3, w4, w5 := b[1].Mul(wrap), b[2].Mul(wrap), b[3].Mul(wrap), b[4].Mul(wrap), b[5].Mul(wrap)
 
 	b0 := b[0]
@@ -140,14 +137,14 @@ func (z *vector) multiply(a, b *vector) {
 	c5, r5 := split(5, low.Add(owed))
 	z[5], owed = r5.Add(c4), high.Sub(rounder(5))
 
-	wrap = archsimd.LoadFloat64x8(&wraps)
+	wrap = archsimd.LoadFloat64x4(&wraps)
 	c0, r0 := split(0, owed.MulAdd(wrap, z[0]))
 	z[0], z[1] = c5.MulAdd(wrap, r0), z[1].Add(c0)
 }
 
 // square sets z, which must not be a, to a².
-func (z *vector) square(a *vector) {
-	wrap := archsimd.LoadFloat64x8(&wraps)
+func (z *quad) square(a *quad) {
+	wrap := archsimd.LoadFloat64x4(&wraps)
 	d0, d1, d2, d3, d4 := a[0].Add(a[0]), a[1].Add(a[1]), a[2].Add(a[2]), a[3].Add(a[3]), a[4].Add(a[4])
 	w3, w4, w5 := a[3].Mul(wrap), a[4].Mul(wrap), a[5].Mul(wrap)
 
@@ -190,7 +187,7 @@ func (z *vector) square(a *vector) {
 	c5, r5 := split(5, low.Add(owed))
 	z[5], owed = r5.Add(c4), high.Sub(rounder(5))
 
-	wrap = archsimd.LoadFloat64x8(&wraps)
+	wrap = archsimd.LoadFloat64x4(&wraps)
 	c0, r0 := split(0, owed.MulAdd(wrap, z[0]))
 	z[0], z[1] = c5.MulAdd(wrap, r0), z[1].Add(c0)
 }

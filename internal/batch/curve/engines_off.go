@@ -1,0 +1,5 @@
+//go:build !(goexperiment.simd && amd64)
+
+package curve
+
+func processorEngines() []engineKind { return nil }
