@@ -74,7 +74,7 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 		if resp.StatusCode != http.StatusUnauthorized || !asked || retried || r.key == nil {
 			return resp, nil
 		}
-		_, _ = ReadReply(resp, 0) // to keep the connection
+		_, _ = readReply(resp, 0) // to keep the connection
 		r.challenge.Store(&challenge)
 	}
 }
@@ -90,8 +90,8 @@ func (e *StatusError) Error() string {
 	return fmt.Sprintf("%s answered %d: %.300q", e.URL, e.Code, bytes.TrimSpace(e.Body))
 }
 
-// ReadReply closes a reply. It returns the body, or else a *StatusError.
-func ReadReply(resp *http.Response, limit int64) ([]byte, error) {
+// readReply closes a reply. It returns the body, or else a *StatusError.
+func readReply(resp *http.Response, limit int64) ([]byte, error) {
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
@@ -121,7 +121,7 @@ func (r *Remote) call(ctx context.Context, method, path string, body []byte, lim
 	if err != nil {
 		return nil, err
 	}
-	return ReadReply(resp, limit)
+	return readReply(resp, limit)
 }
 
 func (r *Remote) records(ctx context.Context) (records [][]byte) {
@@ -171,7 +171,7 @@ func (r remoteDocuments) scan(first, end uint64, visit func(document.Key, []byte
 		return err
 	}
 	if resp.StatusCode != http.StatusOK {
-		_, err := ReadReply(resp, 0)
+		_, err := readReply(resp, 0)
 		return err
 	}
 	defer resp.Body.Close()
