@@ -20,10 +20,10 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		cmd := &cobra.Command{Use: "trustee", Short: "Read and sign the trustees' statements, offline"}
-		for _, sub := range []*cobra.Command{trusteeShowCommand(), trusteeSignCommand(), trusteeMergeCommand(), trusteeFenceCommand()} {
+		cmd := command.Group("trustee", "Read and sign the trustees' statements, offline",
+			trusteeShowCommand(), trusteeSignCommand(), trusteeMergeCommand(), trusteeFenceCommand())
+		for _, sub := range cmd.Commands() {
 			sub.Flags().String("trust", "", "the registry's trust `file` (a founding record needs none)")
-			cmd.AddCommand(sub)
 		}
 		return cmd
 	})

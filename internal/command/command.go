@@ -24,8 +24,7 @@ type Program struct {
 	printed  bool
 }
 
-// Register adds a command. Commands of one name that only group others, such
-// as "bench", may be registered many times and are merged.
+// Register adds a command.
 func (p *Program) Register(build func() *cobra.Command) { p.builders = append(p.builders, build) }
 
 // Print writes a command's one result: value as a JSON object under --json,
@@ -53,7 +52,7 @@ func (p *Program) Main() int {
 	root := &cobra.Command{Use: p.Name, Short: p.Short, Version: version.String(), SilenceUsage: true, SilenceErrors: true}
 	root.PersistentFlags().Bool("json", false, "print the result as one JSON object")
 	for _, build := range p.builders {
-		graft(root, build())
+		root.AddCommand(build())
 	}
 	root.AddCommand(&cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
@@ -84,28 +83,6 @@ func (p *Program) Main() int {
 	return 1
 }
 
-func graft(parent, child *cobra.Command) {
-	for _, twin := range parent.Commands() {
-		if twin.Name() == child.Name() && !child.Runnable() {
-			for _, sub := range slices.Clone(child.Commands()) {
-				graft(twin, sub)
-			}
-			return
-		}
-	}
-	if !child.Runnable() {
-		// Without this, cobra answers a mistyped subcommand with help and success.
-		child.Args = cobra.NoArgs
-		child.RunE = func(cmd *cobra.Command, _ []string) error {
-			if WantsJSON(cmd) {
-				return fmt.Errorf("name a subcommand: %s --help lists them", cmd.CommandPath())
-			}
-			return cmd.Help()
-		}
-	}
-	parent.AddCommand(child)
-}
-
 // Require marks flags that cmd already has as required.
 func Require(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
@@ -115,7 +92,13 @@ func Require(cmd *cobra.Command, names ...string) {
 
 // Group returns a command that only holds others.
 func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{Use: name, Short: short}
+	// Unless it can run, cobra answers a mistyped subcommand with help and success.
+	group := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		if WantsJSON(cmd) {
+			return fmt.Errorf("name a subcommand: %s --help lists them", cmd.CommandPath())
+		}
+		return cmd.Help()
+	}}
 	group.AddCommand(commands...)
 	return group
 }

@@ -148,8 +148,8 @@ func stat(path string) fs.FileInfo {
 	return info
 }
 
-// Shared reports whether a file has other hard links.
-func Shared(info fs.FileInfo) bool {
+// shared reports whether a file has other hard links.
+func shared(info fs.FileInfo) bool {
 	st, ok := info.Sys().(*syscall.Stat_t)
 	return ok && st.Nlink > 1
 }
@@ -157,7 +157,7 @@ func Shared(info fs.FileInfo) bool {
 // Unshare gives path its own storage, so that it can be changed in place.
 func Unshare(path string) error {
 	info, err := os.Stat(path)
-	if err != nil || !Shared(info) {
+	if err != nil || !shared(info) {
 		return err
 	}
 	return Copy(path, path)

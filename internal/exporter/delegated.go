@@ -20,8 +20,8 @@ var (
 	date        = regexp.MustCompile(`^([0-9]{8})?$`)
 )
 
-// WriteDelegated writes a delegated-extended file, and returns its count of rows.
-func WriteDelegated(w io.Writer, v View) (int, error) {
+// writeDelegated writes a delegated-extended file, and returns its count of rows.
+func writeDelegated(w io.Writer, v View) (int, error) {
 	t := newTable(v)
 	var lines []string
 	counts, start, end := map[number.Family]int{}, "", v.Time.UTC().Format("20060102")

@@ -103,9 +103,9 @@ type differ struct {
 	lines int
 }
 
-// WriteDifferences writes, as JSON lines, what turns the past into v, and
+// writeDifferences writes, as JSON lines, what turns the past into v, and
 // returns how many differences there are. With the zero Past that is everything.
-func WriteDifferences(w io.Writer, past Past, v View) (int, error) {
+func writeDifferences(w io.Writer, past Past, v View) (int, error) {
 	buffered := bufio.NewWriterSize(w, 1<<16)
 	d := differ{was: past.State, now: v.State, touched: past.touched(v.State), out: json.NewEncoder(buffered)}
 	if d.was == nil {

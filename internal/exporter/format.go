@@ -23,13 +23,13 @@ type Format struct {
 func ParseFormat(name string, differences bool) (Format, error) {
 	switch name = strings.ToLower(name); {
 	case name == "jsonl" || name == "" && differences:
-		return Format{"jsonl", "differences", WriteDifferences}, nil
+		return Format{"jsonl", "differences", writeDifferences}, nil
 	case differences:
 		return Format{}, fmt.Errorf("the format %q cannot say that something was removed; differences come only as jsonl", name)
 	case name == "rpsl":
-		return Format{name, "objects", func(w io.Writer, _ Past, v View) (int, error) { return WriteRPSL(w, v) }}, nil
+		return Format{name, "objects", func(w io.Writer, _ Past, v View) (int, error) { return writeRPSL(w, v) }}, nil
 	case name == "delegated" || name == "delegated-extended" || name == "":
-		return Format{"delegated", "rows", func(w io.Writer, _ Past, v View) (int, error) { return WriteDelegated(w, v) }}, nil
+		return Format{"delegated", "rows", func(w io.Writer, _ Past, v View) (int, error) { return writeDelegated(w, v) }}, nil
 	}
 	return Format{}, fmt.Errorf("unknown format %.40q: use delegated, rpsl or jsonl", name)
 }

@@ -138,7 +138,7 @@ type downstream struct {
 // copyOf is a downstream system that copied what the replicas serve.
 func (r *registry) copyOf() *downstream {
 	var out bytes.Buffer
-	must(WriteDifferences(&out, Past{}, View{State: r.txn.Commit()}))
+	must(writeDifferences(&out, Past{}, View{State: r.txn.Commit()}))
 	d := &downstream{holders: map[entry.HolderID]*state.Holder{}, records: map[entry.Name][]state.Record{}}
 	d.apply(out.String())
 	return d

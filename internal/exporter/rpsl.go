@@ -26,8 +26,8 @@ type rpslWriter struct {
 	objects int
 }
 
-// WriteRPSL writes an RPSL dump in UTF-8, and returns its count of objects.
-func WriteRPSL(w io.Writer, v View) (int, error) {
+// writeRPSL writes an RPSL dump in UTF-8, and returns its count of objects.
+func writeRPSL(w io.Writer, v View) (int, error) {
 	t := newTable(v)
 	p := &rpslWriter{table: t, out: bufio.NewWriterSize(w, 1<<16), source: attr("source", strings.ToUpper(t.registry))}
 	fmt.Fprintf(p.out, "%% checkpoint %s\n\n", v.Checkpoint)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/rehearsal"
 	"meridian.example/cadastre/internal/progress"
@@ -14,9 +15,7 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		bench := &cobra.Command{Use: "bench", Short: "Measure recovery and serving"}
-		bench.AddCommand(benchRecoverCommand())
-		return bench
+		return command.Group("bench", "Measure recovery and serving", benchRecoverCommand(), benchServeCommand())
 	})
 }
 
@@ -43,7 +42,7 @@ func benchRecoverCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "a directory that generate wrote")
 	cmd.Flags().BoolVar(&options.AuditFirst, "audit-first", false, "audit before the clock starts, to time only how long writes stop")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	command.Require(cmd, "dir")
 	return cmd
 }
 

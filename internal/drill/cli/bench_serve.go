@@ -14,14 +14,6 @@ import (
 	"meridian.example/cadastre/internal/progress"
 )
 
-func init() {
-	register(func() *cobra.Command {
-		bench := &cobra.Command{Use: "bench", Short: "Measure recovery and serving"}
-		bench.AddCommand(benchServeCommand())
-		return bench
-	})
-}
-
 type serveFlags struct {
 	load.Options
 	dir, trust            string

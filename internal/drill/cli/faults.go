@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/faults"
 	"meridian.example/cadastre/internal/drill/promises"
 )
@@ -44,7 +45,7 @@ The kinds of fault are:
 	f.StringSliceVar(&o.Kinds, "only", nil, "the only `kinds` of fault, each of which then strikes at least once")
 	f.IntVar(&o.Rate, "rate", 100, "the load's actions a second")
 	f.IntVar(&o.Cluster.Witnesses, "witnesses", 0, "how many witnesses a new cluster has (default 40)")
-	_ = cmd.MarkFlagRequired("dir")
+	command.Require(cmd, "dir")
 	return cmd
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/progress"
@@ -55,7 +56,6 @@ func generateCommand() *cobra.Command {
 	flags.StringVar(&options.Attack, "attack", history.Standard, "what the intruder does")
 	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same history")
 	flags.IntVar(&options.RecordFactor, "record-factor", 1, "multiply the number of records, by up to 10")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
-	cobra.CheckErr(cmd.MarkFlagRequired("changes"))
+	command.Require(cmd, "dir", "changes")
 	return cmd
 }

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/liar"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/trust"
 )
 
 func init() { register(liarCommand) }
@@ -23,13 +22,7 @@ func liarCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "liar --mode MODE", Short: "Run a lying witness, in place of `cadastre witness` with the same flags", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := settings.Config(func(path string) (*trust.Chain, error) {
-				file, err := os.ReadFile(path)
-				if err != nil {
-					return nil, err
-				}
-				return trust.Parse(file)
-			})
+			config, err := settings.Config(parseTrustFile)
 			if err == nil && logKeyFile != "" {
 				lie.LogKey, err = sig.ReadKeyFile(logKeyFile)
 			}
@@ -61,6 +54,6 @@ func liarCommand() *cobra.Command {
 	f.StringVar(&settings.Key, "key", "", "the witness's key `file`")
 	f.StringVar(&settings.Dir, "dir", "", "its data `directory`")
 	f.StringVar(&settings.Listen, "listen", "", "the `host:port` to serve on")
-	_ = cmd.MarkFlagRequired("trust")
+	command.Require(cmd, "trust")
 	return cmd
 }

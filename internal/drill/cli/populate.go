@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/populate"
 )
 
@@ -35,6 +36,6 @@ func populateCommand() *cobra.Command {
 	f.IntVar(&records, "records", 4_000_000, "how many records")
 	f.IntVar(&holders, "holders", 30_000, "how many holders")
 	f.Uint64Var(&seed, "seed", 1, "the same seed gives the same file")
-	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	command.Require(cmd, "out")
 	return cmd
 }

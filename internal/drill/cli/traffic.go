@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/faults/traffic"
 	"meridian.example/cadastre/internal/drill/promises"
@@ -80,9 +81,7 @@ The holders and private IPv6 addresses that it adds stay, so use a trial registr
 	f.DurationVar(&duration, "duration", 30*time.Second, "how long the load runs")
 	f.Uint64Var(&o.Seed, "seed", 1, "picks the load")
 	f.IntVar(&o.Rate, "rate", 100, "actions a second")
-	for _, name := range []string{"trust", "registrar-key", "out"} {
-		_ = cmd.MarkFlagRequired(name)
-	}
+	command.Require(cmd, "trust", "registrar-key", "out")
 	return cmd
 }
 
@@ -111,7 +110,7 @@ func checkCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&trustFile, "trust", "", "the registry's trust `file`")
 	cmd.Flags().StringArrayVar(&outages, "no-quorum", nil, "a time, as `FROM/TO`, when too few witnesses were up and nothing else was wrong (repeatable)")
-	_ = cmd.MarkFlagRequired("trust")
+	command.Require(cmd, "trust")
 	return cmd
 }
 

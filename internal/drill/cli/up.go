@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/cluster"
 )
 
@@ -41,10 +42,10 @@ func upCommand() *cobra.Command {
 	f.StringVar(&options.Dir, "dir", "", "the cluster's `directory`")
 	f.IntVar(&options.Replicas, "replicas", 0, "how many replicas (default 5)")
 	f.IntVar(&options.Witnesses, "witnesses", 0, "how many witnesses (default 40)")
-	f.IntVar(&options.Quorum, "quorum", 0, "how many of them must cosign (default five eighths: 25 of 40)")
+	f.IntVar(&options.Quorum, "quorum", 0, "how many witnesses must cosign (default five eighths: 25 of 40)")
 	f.IntVar(&options.Mirrors, "mirrors", 0, "how many mirrors (default 3)")
 	f.StringArrayVar(&options.Imports, "import", nil, "found the registry from this delegated-extended or RPSL `file` (repeatable)")
-	_ = cmd.MarkFlagRequired("dir")
+	command.Require(cmd, "dir")
 	return cmd
 }
 
@@ -70,6 +71,6 @@ func downCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "the cluster's `directory`")
-	_ = cmd.MarkFlagRequired("dir")
+	command.Require(cmd, "dir")
 	return cmd
 }

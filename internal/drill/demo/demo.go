@@ -134,10 +134,10 @@ func (s *story) key(name string) *sig.PrivateKey {
 }
 
 // cadastre runs the real program. With a result, it decodes the JSON output there.
-func (s *story) cadastre(result any, args ...string) (stdout, stderr string, err error) {
+func (s *story) cadastre(result any, args ...string) (stdout string, err error) {
 	binary, err := s.cluster.Binary(s.ctx)
 	if err != nil {
-		return "", "", err
+		return "", err
 	}
 	if result != nil {
 		args = append(args, "--json")
@@ -146,12 +146,12 @@ func (s *story) cadastre(result any, args ...string) (stdout, stderr string, err
 	cmd := exec.CommandContext(s.ctx, binary, args...)
 	cmd.Stdout, cmd.Stderr = &out, &progress
 	if err := cmd.Run(); err != nil {
-		return "", "", fmt.Errorf("cadastre %s: %w:\n%s", args[0], err, &progress)
+		return "", fmt.Errorf("cadastre %s: %w:\n%s", args[0], err, &progress)
 	}
 	if result != nil {
 		err = json.Unmarshal(out.Bytes(), result)
 	}
-	return out.String(), progress.String(), err
+	return out.String(), err
 }
 
 // show makes a verified lookup, and requires it to name the holder.

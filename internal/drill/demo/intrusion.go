@@ -24,7 +24,7 @@ func (s *story) intrude() error {
 	if err != nil {
 		return err
 	}
-	_, _, err = s.cadastre(nil, "backup", "--trust", c.Trust, "--key", c.Keys.Registrars[0], "--from", leader.Dir, "--to", s.path("backup"))
+	_, err = s.cadastre(nil, "backup", "--trust", c.Trust, "--key", c.Keys.Registrars[0], "--from", leader.Dir, "--to", s.path("backup"))
 	if err := errors.Join(err, c.Stop(c.Replicas...)); err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func (s *story) recover() error {
 	for _, key := range c.Keys.Trustees[:len(s.trustees)] {
 		args = append(args, "--trustee-key", key)
 	}
-	summary, _, err := s.cadastre(nil, args...)
+	summary, err := s.cadastre(nil, args...)
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (s *story) confirmOffline() error {
 		return err
 	}
 	s.say("With every node stopped, cadastre verify on the certificate:")
-	proof, _, err := s.cadastre(nil, "verify", "--trust", s.cluster.Trust, s.result.Certificate)
+	proof, err := s.cadastre(nil, "verify", "--trust", s.cluster.Trust, s.result.Certificate)
 	if err != nil {
 		return err
 	}
@@ -113,8 +113,8 @@ func (s *story) confirmOffline() error {
 	index := strconv.FormatUint(s.forgedContact+1+rand.New(rand.NewPCG(s.Seed, 2)).Uint64N(forgedTransfers), 10)
 	s.say("cadastre explain on entry %s, one of the %d transfers:", index, forgedTransfers)
 	var answer struct{ Changes []explain.Story }
-	text, _, errText := s.cadastre(nil, "explain", "--dir", s.recoveryDir(), index)
-	_, _, errJSON := s.cadastre(&answer, "explain", "--dir", s.recoveryDir(), index)
+	text, errText := s.cadastre(nil, "explain", "--dir", s.recoveryDir(), index)
+	_, errJSON := s.cadastre(&answer, "explain", "--dir", s.recoveryDir(), index)
 	if err := errors.Join(errText, errJSON); err != nil {
 		return err
 	}
