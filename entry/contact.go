@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -85,6 +86,24 @@ func (s Setup) Check() error {
 		seen[c.Key] = true
 	}
 	return errors.Join(checkThreshold(s.TransferThreshold), checkThreshold(s.ManageThreshold))
+}
+
+// CheckStaffed refuses a threshold that the contacts cannot reach. Such a setup
+// is valid, but nobody who means to use a holder wants one.
+func (s Setup) CheckStaffed() error {
+	check := func(role Roles, need uint8) error {
+		have := 0
+		for _, c := range s.Contacts {
+			if c.Roles&role != 0 {
+				have++
+			}
+		}
+		if have < int(need) {
+			return fmt.Errorf("%d must sign, and %d key(s) have the %s role", need, have, role)
+		}
+		return nil
+	}
+	return cmp.Or(check(RoleTransfer, s.TransferThreshold), check(RoleManage, s.ManageThreshold))
 }
 
 // Trustees are the offline keys, of which Threshold must sign.

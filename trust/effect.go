@@ -38,3 +38,13 @@ func (r *Record) Effect() rules.Epoch {
 	}
 	return effect
 }
+
+// Registrars returns the pool's contacts and thresholds as the trustees last set
+// them, at the founding or a recovery. Changes in the log may have altered them since.
+func (c *Chain) Registrars() entry.Setup {
+	last := len(c.epochs) - 1
+	for c.epochs[last].Record.Kind == Upkeep {
+		last--
+	}
+	return c.epochs[last].Record.Pool
+}

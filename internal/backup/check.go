@@ -63,12 +63,7 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 }
 
 func isRegistrar(chain *trust.Chain, key sig.PublicKey) bool {
-	for _, r := range slices.Backward(chain.Records(0)) {
-		if r.Kind != trust.Upkeep {
-			return slices.ContainsFunc(r.Pool.Contacts, func(c entry.Contact) bool { return c.Key == key })
-		}
-	}
-	return false
+	return slices.ContainsFunc(chain.Registrars().Contacts, func(c entry.Contact) bool { return c.Key == key })
 }
 
 // checkSegment hashes the entries in the range of segment n, and returns the

@@ -142,6 +142,17 @@ func TestSpareSignaturesDoNotShiftTheImport(t *testing.T) {
 	checkSeed(t, dir, chain)
 }
 
+func TestPoolThatNobodyCanSignForIsNeverDrafted(t *testing.T) {
+	good := rosterText(4)
+	for _, text := range []string{good + "registrar-quorum 2\n", strings.Replace(good, "registrar ", "# ", 1), strings.Replace(good, "\nreplica", " edit,transfer\nreplica", 1)} {
+		roster, err := readRoster(t, text)
+		must(t, err)
+		if _, err := found.Draft(roster, nil); err == nil || !strings.Contains(err.Error(), "too few registrars") {
+			t.Errorf("with the pool %+v: %v", roster.Pool, err)
+		}
+	}
+}
+
 func TestBrokenImportIsNeverDrafted(t *testing.T) {
 	roster, err := readRoster(t, rosterText(4))
 	must(t, err)

@@ -8,8 +8,8 @@ import (
 )
 
 // PresentRoster returns the roster of a chain's newest epoch, as a file to edit
-// for the next. It leaves out the registrars: upkeep keeps them, and a recovery
-// needs new ones.
+// for the next. It leaves out the registrars' keys: upkeep keeps them, and a
+// recovery needs new ones.
 func PresentRoster(chain *trust.Chain) string {
 	var b strings.Builder
 	line := func(words ...any) { fmt.Fprintln(&b, words...) }
@@ -19,6 +19,8 @@ func PresentRoster(chain *trust.Chain) string {
 	for _, url := range c.Replicas {
 		line("replica", url)
 	}
+	line("\nregistrar-quorum", chain.Registrars().TransferThreshold)
+	line("# For a recovery, add a line for each new key: registrar KEY")
 	line("\ntrustee-quorum", c.TrusteeQuorum)
 	for _, t := range c.Trustees {
 		line("trustee", t.Name, t.Key)
