@@ -43,6 +43,7 @@ const (
 	hidden         // in a proof: the value is given only by its hash
 	borrowed       // data may lie in a pack
 	inner          // in a pack, below its top
+	packTop        // the first node of a pack
 )
 
 type node struct {
@@ -125,9 +126,9 @@ func (n *node) key() Key {
 func (n *node) valueHash() []byte { return view(n.data[spill(int(n.bits)):][:sha256.Size]) }
 func (n *node) value() []byte     { return view(n.data[spill(int(n.bits))+sha256.Size:]) }
 
-// warm reads the hashes of n's children, so that the processor fetches those of
-// a whole path at once and not one by one as they are needed. The caller stores
-// the result only so that the reads are not optimized away.
+// warm reads the hashes of n's children, so that the processor fetches both while
+// a walk goes on, and not one by one as they are needed. The caller stores the
+// result only so that the reads are not optimized away.
 func (n *node) warm() (b byte) {
 	for _, c := range n.child {
 		if c != nil {

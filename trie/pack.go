@@ -73,8 +73,21 @@ func pack(n *node) *node {
 		data:  unsafe.Slice((*byte)(start), n.weight)[count*nodeSize:],
 	}
 	top := p.copy(n)
-	top.flags &^= inner
+	top.flags = top.flags&^inner | packTop
 	return top
+}
+
+// warmPack is warm for the pack that starts at n, if one does. It reads the
+// first third, where most of the nodes are.
+func (n *node) warmPack() (b byte) {
+	if n.flags&packTop != 0 {
+		const cacheLine = 64
+		start := unsafe.Slice((*byte)(unsafe.Pointer(n)), n.weight/3)
+		for i := cacheLine; i < len(start); i += cacheLine {
+			b ^= start[i]
+		}
+	}
+	return b
 }
 
 func (n *node) count() int {
@@ -93,7 +106,7 @@ type packer struct {
 func (p *packer) copy(n *node) *node {
 	c := &p.nodes[0]
 	p.nodes = p.nodes[1:]
-	c.bits, c.weight, c.flags, c.short, c.hash = n.bits, n.weight, n.flags|shared|inner|borrowed, n.short, n.hash
+	c.bits, c.weight, c.flags, c.short, c.hash = n.bits, n.weight, n.flags&^packTop|shared|inner|borrowed, n.short, n.hash
 	if size := len(n.data); size > 0 {
 		copy(p.data, n.data)
 		c.data, p.data = freeze(p.data[:size]), p.data[size:]

@@ -46,7 +46,7 @@ func TestPacksLiveExactlyAsLongAsTheyAreUsed(t *testing.T) {
 		}
 		tree = x.Commit()
 		for _, p := range packs(tree.root) {
-			if made[weak.Make(p)] = true; p.flags&inner != 0 {
+			if made[weak.Make(p)] = true; p.flags&packTop == 0 {
 				t.Fatalf("round %d: the tree points into the middle of a pack", round)
 			}
 		}

@@ -28,9 +28,6 @@ func (r *Reader) AppendProof(dst []byte) []byte {
 	if len(r.trace) == 0 {
 		return dst
 	}
-	for i := range r.trace {
-		r.warmth ^= r.trace[i].n.warm()
-	}
 	return r.appendNode(dst, 0, 0)
 }
 

@@ -58,6 +58,7 @@ func (r *Reader) Child(n Node, bit int) Node {
 	}
 	at := r.trace[n.at].child[bit]
 	if at == 0 {
+		r.warmth ^= n.n.warm() ^ c.warmPack()
 		at = int32(len(r.trace))
 		r.trace[n.at].child[bit] = at
 		r.trace = append(r.trace, visit{n: c})

@@ -43,7 +43,7 @@ func own(slot **node) *node {
 		n = &c
 		*slot = n
 	}
-	n.flags &^= shared | hashed | inner
+	n.flags &^= shared | hashed | inner | packTop
 	return n
 }
 
