@@ -3,7 +3,7 @@
 // Anyone with the trust file can check one offline. It shows that the recovered
 // history is the one that the witnesses stood behind when they were fenced, that
 // the trustees approved the result, and that its witnesses will cosign no
-// rival. It lists every verdict. That those verdicts, and the state, follow
+// rival. It lists every verdict, or comes with a file of them. That those verdicts, and the state, follow
 // from the log is the one thing that needs the log itself: `cadastre verify
 // --log` replays it. docs/certificate.md gives the format and each check.
 //
@@ -25,6 +25,9 @@ import (
 // Format is the value of a certificate's "format" key.
 const Format = "cadastre certificate 1"
 
+// VerdictsSuffix makes, from a certificate's file name, that of its unlisted verdicts.
+const VerdictsSuffix = ".verdicts"
+
 // A Certificate is unverified until Verify accepts it.
 type Certificate struct {
 	Format string `json:"format"`
@@ -38,6 +41,9 @@ type Certificate struct {
 	Cosigned *checkpoint.Signed `json:"cosigned,omitempty"`
 	// Checkpoint opens the new epoch: the head, the record, and a seal.
 	Checkpoint *checkpoint.Signed `json:"checkpoint"`
+	// Unlisted is the number of verdicts if they are too many to list. They are
+	// then in a file of their own, and Quarantine is empty.
+	Unlisted int `json:"unlisted,omitempty"`
 	// Quarantine is every verdict so far, those of earlier recoveries included.
 	Quarantine verdict.List `json:"quarantine"`
 }
@@ -71,6 +77,9 @@ func Parse(file []byte) (*Certificate, error) {
 func (c *Certificate) checkForm() error {
 	if slices.Contains(c.Records, nil) {
 		return errors.New("malformed certificate: a record is null")
+	}
+	if c.Unlisted < 0 || c.Unlisted > 0 && len(c.Quarantine) > 0 {
+		return errors.New("malformed certificate: it must list all of its verdicts or none")
 	}
 	if len(c.Records) == 0 || c.Checkpoint == nil {
 		return errors.New("malformed certificate: it needs a record and a checkpoint")

@@ -30,11 +30,15 @@ func (v *Verified) Proven() []string {
 	if v.HeadHoldsEverySavedUpdate() {
 		witnessed += " So every update saved in that epoch is in the head."
 	}
+	quarantine := fmt.Sprintf("Quarantine: the %d verdicts listed are exactly those that the trustees signed.", v.Quarantined)
+	if !v.Listed {
+		quarantine = fmt.Sprintf("Quarantine: the trustees signed verdicts with root %s.", r.QuarantineRoot)
+	}
 	return []string{
 		witnessed,
 		fmt.Sprintf("Approved: %d trustees (%s) signed this head, state root %s, and a ruling that names %d stolen keys and voids %d changes.",
 			len(trustees), strings.Join(trustees, ", "), r.StateRoot, len(r.Ruling.Stolen), len(r.Ruling.Void)),
-		fmt.Sprintf("Quarantine: the %d verdicts listed are exactly those that the trustees signed.", v.Quarantined),
+		quarantine,
 		fmt.Sprintf("The only successor: %d witnesses and %d mirrors cosigned checkpoint %s, which appends that record to the head, by %s. No other record can open epoch %d with these witnesses.",
 			len(v.Opening.Witnesses), len(v.Opening.Mirrors), v.Opening.Number, v.Opening.Time.UTC().Format(time.RFC3339), r.Epoch),
 	}
@@ -43,6 +47,9 @@ func (v *Verified) Proven() []string {
 // NotProven says in plain words what neither the certificate nor the log can prove.
 func (v *Verified) NotProven() []string {
 	var lines []string
+	if !v.Listed {
+		lines = append(lines, fmt.Sprintf("What the verdicts are, or that there are %d. They are in a file of their own: put it beside the certificate, under the same name with %q added.", v.Quarantined, VerdictsSuffix))
+	}
 	for _, e := range v.Chain.Epochs() {
 		for _, h := range e.Record.Lost {
 			lines = append(lines, fmt.Sprintf("What entries %d to %d held. They were witnessed, no copy had them, and epoch %d GAVE THEM UP.", h.First, h.End-1, e.Number))

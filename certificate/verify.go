@@ -3,6 +3,7 @@ package certificate
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/bits"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // Verified is what an accepted certificate proves.
@@ -24,11 +26,27 @@ type Verified struct {
 	Vouched     bool
 	Opening     *trust.Verified
 	Quarantined int
+	// Listed says that the verdicts were checked. Otherwise not even their number was.
+	Listed bool
 }
 
-// Verify checks c against a trust file's chain.
+// Verify checks c against a trust file's chain. It refuses one with Unlisted
+// verdicts, lest its empty Quarantine be believed: see VerifyApart.
 func (c *Certificate) Verify(trusted *trust.Chain) (*Verified, error) {
+	if c.Unlisted > 0 {
+		return nil, fmt.Errorf("the certificate's %d verdicts are in a file of their own, so check it with VerifyApart", c.Unlisted)
+	}
+	return c.VerifyApart(trusted, nil)
+}
+
+// VerifyApart is Verify for any certificate. If its verdicts are Unlisted, they
+// are read from verdicts, in the form of verdict.List.Append and in constant
+// memory. If that is nil they go unchecked, and the result says so.
+func (c *Certificate) VerifyApart(trusted *trust.Chain, verdicts io.Reader) (*Verified, error) {
 	v, err := c.verify(trusted)
+	if err == nil {
+		err = c.checkVerdicts(v, verdicts)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the certificate is not valid: %w", err)
 	}
@@ -58,7 +76,7 @@ func (c *Certificate) verify(trusted *trust.Chain) (*Verified, error) {
 		return nil, errors.New("its records are out of order")
 	}
 	fenced := chain.Epoch(record.Epoch - 1)
-	v := &Verified{Chain: chain, Record: record, Trustees: fenced.Config.Signers(record), Quarantined: len(c.Quarantine)}
+	v := &Verified{Chain: chain, Record: record, Trustees: fenced.Config.Signers(record)}
 	if err := c.checkHead(fenced, v); err != nil {
 		return nil, err
 	}
@@ -68,10 +86,28 @@ func (c *Certificate) verify(trusted *trust.Chain) (*Verified, error) {
 	if v.Opening, err = chain.Current().Verify(c.Checkpoint); err != nil {
 		return nil, err
 	}
-	if c.Quarantine.Root() != record.QuarantineRoot {
-		return nil, errors.New("its verdicts are not the ones that the trustees signed: the quarantine root differs")
-	}
 	return v, nil
+}
+
+func (c *Certificate) checkVerdicts(v *Verified, apart io.Reader) (err error) {
+	root := c.Quarantine.Root()
+	switch v.Quarantined = len(c.Quarantine); {
+	case c.Unlisted > 0 && apart == nil:
+		v.Quarantined = c.Unlisted
+		return nil
+	case c.Unlisted > 0:
+		if root, v.Quarantined, err = verdict.ReadRoot(apart); err != nil {
+			return fmt.Errorf("its file of verdicts: %w", err)
+		}
+	}
+	if root != v.Record.QuarantineRoot {
+		return errors.New("its verdicts are not the ones that the trustees signed: the quarantine root differs")
+	}
+	if c.Unlisted > 0 && c.Unlisted != v.Quarantined {
+		return fmt.Errorf("it counts %d verdicts, and there are %d", c.Unlisted, v.Quarantined)
+	}
+	v.Listed = true
+	return nil
 }
 
 // checkHead checks that the head extends the one before, and that a quorum of

@@ -22,8 +22,8 @@ import (
 )
 
 // Version is the newest version of the rules. Validity is the same in all so far:
-// they differ only in how package verdict links a skipped change.
-const Version = 1
+// they differ only in how a skipped change is explained.
+const Version = 2
 
 // Act is a change at its place in the log, after its signatures were checked.
 type Act struct {

@@ -5,10 +5,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
 )
 
 // Skip is an entry that did not apply cleanly. An entry that is not a change
@@ -29,33 +27,9 @@ type Skip struct {
 // relies on the latest claim on each. Merely touching what a forger touched
 // fails no condition, so it is never a ground. The zero Judge is ready.
 type Judge struct {
-	facts    map[fact]claim
-	holdings map[entry.HolderID]*spans.Map[uint64]
-	records  map[entry.Name]*spans.Map[uint64]
-}
-
-// fact is something about a holder that a change may need.
-type fact struct {
-	kind   factKind
-	holder entry.HolderID
-	key    sig.PublicKey
-	role   entry.Roles
-}
-
-type factKind uint8
-
-const (
-	holderExists factKind = iota
-	contactExists
-	contactHasRole
-	thresholdIs
-)
-
-type claim struct {
-	index uint64
-	need  uint8 // of a threshold
-	// shadowed is set once a skipped change would have overridden the claim.
-	shadowed bool
+	seats    map[seat][4]claim
+	holdings map[entry.HolderID]stretches
+	records  map[entry.Name]stretches
 }
 
 // Next judges s. earlier is the verdict of an earlier recovery on the same
@@ -94,7 +68,7 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 			explained = j.explainShortfall(short, s, v) && explained
 		}
 	case rules.NoContact:
-		explained = j.rely(contactOf(s.Op), v)
+		explained = j.on(contactOf(s.Op), exists).link(v)
 	case rules.None:
 		if explained = j.explainMisses(s, v); v.Fault == rules.Superseded {
 			v.Class = Superseded
@@ -108,20 +82,14 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 	v.Class, v.ReliedOn = Dependent, lowest(v.ReliedOn)
 }
 
-// rely links v to the claim on f, if there is one.
-func (j *Judge) rely(f fact, v *Verdict) bool {
-	c, ok := j.facts[f]
-	if ok {
-		v.ReliedOn = append(v.ReliedOn, c.index)
-	}
-	return ok
-}
-
 // explainShortfall uses shadowed claims only where the others will not do. The
 // replicas usually applied the change that shadows one, and then it was not used.
 func (j *Judge) explainShortfall(short rules.Shortfall, s *Skip, v *Verdict) bool {
 	if short.Absent {
-		return j.rely(fact{kind: holderExists, holder: short.Holder}, v)
+		return j.on(seat{holder: short.Holder}, exists).link(v)
+	}
+	if short.Role == 0 { // only an order will do, and nothing claims that
+		return false
 	}
 	before := len(v.ReliedOn)
 	if cmp.Or(s.Rules, rules.Version) > 1 && j.makeUp(short, s.Op, v, false) {
@@ -136,15 +104,15 @@ func (j *Judge) explainShortfall(short rules.Shortfall, s *Skip, v *Verdict) boo
 func (j *Judge) makeUp(s rules.Shortfall, op entry.Op, v *Verdict, shadowed bool) bool {
 	have := s.Have
 	for _, key := range s.Others {
-		if role := (fact{contactHasRole, s.Holder, key, s.Role}); (shadowed || !j.facts[role].shadowed) && j.rely(role, v) {
+		if c := j.on(contact(s.Holder, key), s.Role); (shadowed || c&isShadowed == 0) && c.link(v) {
 			have++
 		}
 	}
 	if have >= s.Need {
 		return true
 	}
-	threshold := fact{kind: thresholdIs, holder: s.Holder, role: s.Role}
-	return op.Code() != entry.CodeWithdraw && j.rely(threshold, v) && have >= int(j.facts[threshold].need)
+	threshold := j.on(seat{holder: s.Holder}, s.Role)
+	return op.Code() != entry.CodeWithdraw && threshold.link(v) && have >= threshold.need()
 }
 
 // explainMisses sets v.Fault to that of the lowest address that was not merely
@@ -153,7 +121,7 @@ func (j *Judge) explainMisses(s *Skip, v *Verdict) bool {
 	v.Fault = rules.Superseded
 	explained := true
 	for _, m := range s.Outcome.Misses {
-		var claims *spans.Map[uint64]
+		var claims stretches
 		switch m.Fault {
 		case rules.NotHeld:
 			claims = j.holdings[s.Op.Parties()[0]]
@@ -166,116 +134,18 @@ func (j *Judge) explainMisses(s *Skip, v *Verdict) bool {
 			v.Fault = m.Fault
 		}
 		var claimed []number.Range
-		if claims != nil {
-			for span := range claims.Overlapping(m.Range) {
-				claimed = append(claimed, span.Range)
-				v.ReliedOn = append(v.ReliedOn, span.Value)
-			}
-		}
+		claims.overlapping(m.Range, func(r number.Range, index uint64) {
+			claimed, v.ReliedOn = append(claimed, r), append(v.ReliedOn, index)
+		})
 		explained = explained && len(m.Range.Without(claimed)) == 0
 	}
 	return explained
 }
 
-func contactOf(op entry.Op) fact {
+func contactOf(op entry.Op) seat {
 	if op, ok := op.(*entry.SetRole); ok {
-		return fact{kind: contactExists, holder: op.Holder, key: op.Key}
+		return contact(op.Holder, op.Key)
 	}
 	details := op.(*entry.SetDetails)
-	return fact{kind: contactExists, holder: details.Holder, key: details.Key}
-}
-
-// Claim records what op, which got the verdict v, would have provided. Next
-// calls it. Call it yourself only to restore a Judge from saved verdicts.
-func (j *Judge) Claim(op entry.Op, v *Verdict) {
-	if j.facts == nil {
-		*j = Judge{map[fact]claim{}, map[entry.HolderID]*spans.Map[uint64]{}, map[entry.Name]*spans.Map[uint64]{}}
-	}
-	overrides(op, func(f fact) {
-		if c, ok := j.facts[f]; ok {
-			c.shadowed = true
-			j.facts[f] = c
-		}
-	})
-	c := claim{index: v.Index}
-	contact := func(holder entry.HolderID, key sig.PublicKey, roles entry.Roles) {
-		j.facts[fact{kind: contactExists, holder: holder, key: key}] = c
-		for role := entry.RoleEdit; role <= entry.RoleManage; role <<= 1 {
-			if roles&role != 0 {
-				j.facts[fact{contactHasRole, holder, key, role}] = c
-			}
-		}
-	}
-	switch op := op.(type) {
-	case *entry.Enrol:
-		j.facts[fact{kind: holderExists, holder: v.ID}] = c
-	case *entry.AddContact:
-		contact(op.Holder, op.Contact.Key, op.Contact.Roles)
-	case *entry.BindKeys:
-		for _, b := range op.Bindings {
-			contact(b.Holder, b.Key, entry.AllRoles)
-		}
-	case *entry.SetRole:
-		if op.Grant {
-			j.facts[fact{contactHasRole, op.Holder, op.Key, op.Role}] = c
-		}
-	case *entry.SetThreshold:
-		j.facts[fact{kind: thresholdIs, holder: op.Holder, role: op.Role}] = claim{index: v.Index, need: op.Need}
-	case *entry.AddNumbers:
-		claimRanges(j.holdings, entry.Pool, op.Range, v)
-	case *entry.Transfer:
-		claimRanges(j.holdings, op.To, op.Range, v)
-	case *entry.RecordOp:
-		if op.Action == entry.CodeCreateRecord {
-			claimRanges(j.records, op.Name, op.Addresses, v)
-		}
-	}
-}
-
-func claimRanges[K comparable](claims map[K]*spans.Map[uint64], key K, whole number.Range, v *Verdict) {
-	if claims[key] == nil {
-		claims[key] = new(spans.Map[uint64])
-	}
-	if !v.Partly() {
-		claims[key].Set(whole, v.Index)
-	}
-	for _, r := range v.Skipped {
-		claims[key].Set(r, v.Index)
-	}
-}
-
-// Lapse removes the claims that op, which was applied, overrode on any replica:
-// a contact that its holder has since removed explains nothing. It reports
-// whether there were any.
-func (j *Judge) Lapse(op entry.Op) bool {
-	before := len(j.facts)
-	if before == 0 {
-		return false
-	}
-	overrides(op, func(f fact) { delete(j.facts, f) })
-	return len(j.facts) < before
-}
-
-// overrides visits the facts that op settles anew, whatever they were before.
-func overrides(op entry.Op, visit func(fact)) {
-	contact := func(holder entry.HolderID, key sig.PublicKey) {
-		visit(fact{kind: contactExists, holder: holder, key: key})
-		for role := entry.RoleEdit; role <= entry.RoleManage; role <<= 1 {
-			visit(fact{contactHasRole, holder, key, role})
-		}
-	}
-	switch op := op.(type) {
-	case *entry.AddContact:
-		contact(op.Holder, op.Contact.Key)
-	case *entry.RemoveContact:
-		contact(op.Holder, op.Key)
-	case *entry.BindKeys:
-		for _, b := range op.Bindings {
-			contact(b.Holder, b.Key)
-		}
-	case *entry.SetRole:
-		visit(fact{contactHasRole, op.Holder, op.Key, op.Role})
-	case *entry.SetThreshold:
-		visit(fact{kind: thresholdIs, holder: op.Holder, role: op.Role})
-	}
+	return contact(details.Holder, details.Key)
 }

@@ -101,8 +101,8 @@ func (h hashes) Hash(level int, n uint64) (merkle.Hash, error) {
 }
 
 func stored(b []byte) Verdict {
-	r := codec.NewReader(b)
-	return read(&r)
+	v, _ := Cut(b)
+	return v
 }
 
 // All yields the verdicts in order.

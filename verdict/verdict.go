@@ -145,6 +145,14 @@ func ParseList(b []byte) (List, error) {
 	return l, nil
 }
 
+// Cut returns the verdict that Append wrote at the start of b, and what follows
+// it. It is for one's own bytes, and checks nothing.
+func Cut(b []byte) (Verdict, []byte) {
+	r := codec.NewReader(b)
+	v := read(&r)
+	return v, r.Rest()
+}
+
 func read(r *codec.Reader) Verdict {
 	v := Verdict{Index: r.Uint(), ID: r.Hash(), Class: Class(r.Byte()), Fault: rules.Fault(r.Byte())}
 	for range r.Count(9) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/trust"
 )
 
@@ -42,15 +43,18 @@ func wrongSeal(index uint64) *Alarm {
 	return &Alarm{AlarmWrongSeal, index, reason, time.Now().UTC(), nil}
 }
 
+// recovered is the size of the latest recovery's head, or 0.
+func recovered(chain *trust.Chain) uint64 {
+	if r := history.LatestRecovery(chain, chain.Current().Number); r != nil {
+		return r.Head.Size
+	}
+	return 0
+}
+
 // alarm returns the first thing wrong that no recovery has dealt with, or nil.
 func (f *Findings) alarm(chain *trust.Chain) *Alarm {
-	var recovered uint64
-	for _, r := range chain.Records(0) {
-		if r.Kind == trust.Recovery {
-			recovered = r.Head.Size
-		}
-	}
-	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= recovered }); i >= 0 {
+	dealtWith := recovered(chain)
+	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith }); i >= 0 {
 		return forgery(f.Quarantine[i])
 	}
 	if f.WrongSeal {

@@ -180,12 +180,12 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if a.Scan {
 		read.scanTo = agreed
 	}
-	before, earlier := a.Sources.findEarlier(a.Chain.Records(0)), a.resume(read)
+	before, earlier := a.Sources.findEarlier(a.Chain.Records(0), a.Dir), a.resume(read)
 	var found strays
 	beside.Go(func() {
 		f.Unwitnessed, f.MoreUnwitnessed, found = s.Copies.unwitnessedSince(ctx, a.Chain, tree, agreed, earlier)
 	})
-	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Earlier: before.quarantine}
+	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: before.quarantine, Scratch: a.Dir}
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}
@@ -221,7 +221,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	if r.Replay, err = replay.Run(ctx, job); err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
 	}
-	a.Log.Printf("replayed %d changes: %d quarantined", r.Replay.Changes, len(r.Replay.Quarantine))
+	a.Log.Printf("replayed %d changes: %d quarantined", r.Replay.Changes, r.Replay.Ledger.Len())
 	return nil
 }
 
@@ -249,13 +249,13 @@ func (r *Result) conclude(chain *trust.Chain, read *reading, docs *documentCheck
 	f := r.Findings
 	r.Holes, r.Repaired = read.newHoles(), slices.Sorted(maps.Keys(read.repaired))
 	f.Missing = SpansOf(r.Holes)
-	f.addReplay(r.Replay)
+	f.addReplay(r.Replay, recovered(chain))
 	sealed, isSeal := entry.ParseSeal(read.tree.NewReader().Entry(f.Head.Size - 1))
 	// An epoch that has yet to log anything has sealed nothing.
 	f.WrongSeal = isSeal && f.Head != chain.Current().Record.Head && sealed != f.HeadStateRoot
 	var tally documentTally
 	f.Documents, tally = docs.settle(erased)
-	f.DocumentsRestored, f.DocumentsMissing = tally.Restored, len(f.Documents.Missing)
+	f.DocumentsRestored, f.DocumentsMissing = tally.Restored, len(f.Documents.Missing)+tally.MoreMissing
 	for i := range f.Sources {
 		src := &f.Sources[i]
 		src.Used, src.BadDocuments = read.used[i], tally.Bad[src.Name]

@@ -28,6 +28,8 @@ type Sources struct {
 	Receipts  []*receipt.Receipt
 	// Certificates are earlier recoveries', for what those quarantined.
 	Certificates []*certificate.Certificate
+	// Verdicts are the paths of the lists that such certificates leave out.
+	Verdicts []string
 	// SkipMirrors names mirrors whose answers count, but whose copies are not read.
 	SkipMirrors []string
 	// Key, a trustee's or the log's, lets a URL serve documents. It may be nil.

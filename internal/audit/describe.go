@@ -22,30 +22,34 @@ func describe(index uint64, change *entry.Change, signers []sig.PublicKey) Chang
 	}
 	body := change.AppendBody(nil)
 	c.ID, c.Unsigned = entry.BodyID(body), entry.AppendSignatures(body, nil)
-	c.Op, c.Says, c.Parties = change.Op.Code().String(), change.Op.String(), change.Parties()
-	if r, ok := entry.Addresses(change.Op); ok {
-		c.Range = &r
-	}
+	c.Op, c.Says = change.Op.Code().String(), change.Op.String()
+	c.place(change)
 	return c
 }
 
-func describeVerdict(v verdict.Verdict, a replay.Action) Change {
+func (c *Change) place(change *entry.Change) {
+	c.Parties = change.Parties()
+	if r, ok := entry.Addresses(change.Op); ok {
+		c.Range = &r
+	}
+}
+
+func describeLine(line *replay.Line) Change {
+	a := line.Action()
 	c := describe(a.Index, a.Change, a.Signers)
-	c.ID, c.Class, c.Fault, c.Skipped, c.ReliedOn = v.ID, v.Class, v.Fault, v.Skipped, v.ReliedOn
+	c.ID, c.Class, c.Fault, c.Skipped, c.ReliedOn, c.Causes = line.ID, line.Class, line.Fault, line.Skipped, line.ReliedOn, line.Causes
 	return c
 }
 
 // addReplay fills in what the replay found. Unwitnessed must be set already.
-func (f *Findings) addReplay(r *replay.Result) {
+// recovered is the size of the latest recovery's head.
+func (f *Findings) addReplay(r *replay.Result, recovered uint64) {
 	f.Replayed, f.Changes, f.Reviewable = true, r.Changes, r.Reviewable
-	f.HeadStateRoot, f.QuarantineRoot, f.Quarantined = r.State.Root(), r.Quarantine.Root(), len(r.Quarantine)
-	f.Quarantine, f.Review = make([]Change, len(r.Quarantine)), make([]Change, len(r.Review))
+	f.HeadStateRoot, f.QuarantineRoot, f.Quarantined = r.State.Root(), r.Ledger.Root(), r.Ledger.Len()
+	f.Review = make([]Change, len(r.Review))
 	var wait sync.WaitGroup
 	for core, cores := 0, runtime.GOMAXPROCS(0); core < cores; core++ {
 		wait.Go(func() {
-			for i := core * len(f.Quarantine) / cores; i < (core+1)*len(f.Quarantine)/cores; i++ {
-				f.Quarantine[i] = describeVerdict(r.Quarantine[i], r.Skipped[i])
-			}
 			for i := core * len(f.Review) / cores; i < (core+1)*len(f.Review)/cores; i++ {
 				a := r.Review[i]
 				f.Review[i] = describe(a.Index, a.Change, a.Signers)
@@ -53,12 +57,8 @@ func (f *Findings) addReplay(r *replay.Result) {
 			}
 		})
 	}
-	causes := r.Quarantine.Causes()
+	f.list(r.Ledger, recovered)
 	wait.Wait()
-	for i, v := range r.Quarantine {
-		f.Quarantine[i].Causes = causes[v.Index]
-		f.Classes[v.Class]++
-	}
 	if len(f.Unwitnessed) > 0 {
 		f.Classes[verdict.Unwitnessed] = len(f.Unwitnessed)
 	}

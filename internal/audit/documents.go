@@ -15,9 +15,9 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// maxRestored bounds the list of restored documents. A copy with no documents at
-// all would otherwise put every one of them in it.
-const maxRestored = 100_000
+// maxDocuments bounds the lists of restored and of missing documents. A copy may
+// have none at all, and a flood of forgeries may name any number.
+const maxDocuments = 100_000
 
 // A documentCheck looks for each document that the log names, a pack at a time,
 // as replay's workers come upon them. It keeps only the exceptions.
@@ -40,6 +40,8 @@ type wanted struct {
 type documentTally struct {
 	Restored uint64            `json:"restored"`
 	Bad      map[string]uint64 `json:"bad"` // by source
+	// MoreMissing counts those that the list had no room for. No later run looks for them.
+	MoreMissing int `json:"more_missing,omitempty"`
 }
 
 func newDocumentCheck(c *Copies, agreed []uint64) *documentCheck {
@@ -52,7 +54,7 @@ func newDocumentCheck(c *Copies, agreed []uint64) *documentCheck {
 // resume takes over an earlier run's results, and looks again for what it missed.
 func (d *documentCheck) resume(earlier Documents, tally documentTally) {
 	d.found.Checked, d.found.Restored = earlier.Checked-uint64(len(earlier.Missing)), earlier.Restored
-	d.tally.Restored = tally.Restored
+	d.tally.Restored, d.tally.MoreMissing = tally.Restored, tally.MoreMissing
 	maps.Copy(d.tally.Bad, tally.Bad)
 	for _, doc := range earlier.Missing {
 		d.want(doc.Index).add(doc.Key())
@@ -148,10 +150,12 @@ func (d *documentCheck) note(keys []document.Key, found []bool, badIn map[int][]
 		for _, name := range doc.BadIn {
 			d.tally.Bad[name]++
 		}
-		if !found[i] {
+		if !found[i] && len(d.found.Missing) >= maxDocuments {
+			d.tally.MoreMissing++
+		} else if !found[i] {
 			d.found.Missing = append(d.found.Missing, doc)
 		} else if len(doc.BadIn) > 0 {
-			if d.tally.Restored++; len(d.found.Restored) < maxRestored {
+			if d.tally.Restored++; len(d.found.Restored) < maxDocuments {
 				d.found.Restored = append(d.found.Restored, doc)
 			}
 		}
@@ -161,7 +165,7 @@ func (d *documentCheck) note(keys []document.Key, found []bool, badIn map[int][]
 // settle returns the results less what was validly erased, which nobody should
 // hold. The check's own lists keep those, since a later ruling may void an erasure.
 func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
-	docs, tally := d.found, documentTally{d.tally.Restored, maps.Clone(d.tally.Bad)}
+	docs, tally := d.found, documentTally{d.tally.Restored, maps.Clone(d.tally.Bad), d.tally.MoreMissing}
 	gone := map[document.Key]bool{}
 	for _, doc := range erased {
 		gone[doc.Key()] = true

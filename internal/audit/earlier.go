@@ -17,10 +17,11 @@ type earlier struct {
 	// records end with that recovery's, and are empty if there was none.
 	records []*trust.Record
 	// quarantine is nil if no source holds the list that the record commits to.
-	quarantine verdict.List
+	quarantine *verdict.Store
 }
 
-func (s Sources) findEarlier(records []*trust.Record) earlier {
+// findEarlier looks for that recovery's verdicts. scratch is as in replay.Job.
+func (s Sources) findEarlier(records []*trust.Record, scratch string) earlier {
 	for len(records) > 0 && records[len(records)-1].Kind != trust.Recovery {
 		records = records[:len(records)-1]
 	}
@@ -28,18 +29,24 @@ func (s Sources) findEarlier(records []*trust.Record) earlier {
 	if len(records) == 0 {
 		return e
 	}
-	take := func(list verdict.List) {
+	take := func(list *verdict.Store) {
 		if list.Root() == records[len(records)-1].QuarantineRoot {
-			e.quarantine = append(verdict.List{}, list...)
+			e.quarantine = list
 		}
 	}
-	take(nil)
+	take(verdict.NewStore(scratch))
 	for _, c := range s.Certificates {
-		take(c.Quarantine)
+		take(c.Quarantine.Store())
 	}
+	paths := slices.Clone(s.Verdicts)
 	for _, location := range s.Locations {
-		if e.quarantine == nil && !archive.IsURL(location) {
-			take(archive.ReadQuarantine(location).List())
+		if !archive.IsURL(location) {
+			paths = append(paths, archive.QuarantinePath(location))
+		}
+	}
+	for _, path := range paths {
+		if e.quarantine == nil {
+			take(archive.LoadQuarantine(path, scratch))
 		}
 	}
 	return e

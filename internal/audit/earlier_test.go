@@ -25,15 +25,15 @@ func TestAnEarlierQuarantineIsNeverRecomputedAcrossANewHole(t *testing.T) {
 		t.Fatal("cannot write the lists")
 	}
 
-	without := Sources{Locations: []string{doctored}}.findEarlier(records)
+	without := Sources{Locations: []string{doctored}}.findEarlier(records, "")
 	if refusal := without.check(hole(0), hole(4)); refusal != nil || without.quarantine != nil {
 		t.Errorf("holes that it had, or that came after it: %v", refusal)
 	}
 	if refusal := without.check(hole(1)); refusal == nil || !strings.Contains(refusal.WayOn, "--certificate") {
 		t.Errorf("a new hole before its head: %v", refusal)
 	}
-	for _, s := range []Sources{{Locations: []string{doctored, honest}}, {Certificates: []*certificate.Certificate{{Quarantine: list}}}} {
-		if with := s.findEarlier(records); len(with.quarantine) != 1 || with.check(hole(1)) != nil {
+	for _, s := range []Sources{{Locations: []string{doctored, honest}}, {Verdicts: []string{archive.QuarantinePath(honest)}}, {Certificates: []*certificate.Certificate{{Quarantine: list}}}} {
+		if with := s.findEarlier(records, ""); with.quarantine == nil || with.quarantine.Len() != 1 || with.check(hole(1)) != nil {
 			t.Errorf("%+v gives %v", s, with.quarantine)
 		}
 	}

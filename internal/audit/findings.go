@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -33,7 +34,7 @@ type Findings struct {
 	// Ruling is the draft ruling that was applied, with Dates resolved.
 	Ruling rules.Ruling `json:"ruling"`
 
-	// Quarantine is every verdict, in order of index.
+	// Quarantine is the verdicts in order of index, but for any Unlisted.
 	Quarantine []Change `json:"quarantine"`
 	// Unwitnessed is the changes that some source holds and the head does not.
 	// Each has the index that it has in the first of its Sources.
@@ -48,6 +49,9 @@ type Findings struct {
 	// earlier recoveries gave up. OpenLog needs both.
 	Locations []string     `json:"locations"`
 	Lost      []trust.Hole `json:"lost,omitempty"`
+
+	// ledger is every verdict. It is set only if some are Unlisted.
+	ledger *replay.Ledger
 }
 
 // Summary is the part of the findings that a command prints.
@@ -81,6 +85,8 @@ type Summary struct {
 	WrongSeal      bool       `json:"wrong_seal"`
 	QuarantineRoot entry.Hash `json:"quarantine_root"`
 	Quarantined    int        `json:"quarantined"`
+	// Unlisted counts those that are only in VerdictsFile.
+	Unlisted int `json:"unlisted,omitempty"`
 	// Classes counts the verdicts of each class, and the unwitnessed changes.
 	Classes map[verdict.Class]int `json:"classes"`
 	// Reviewable counts all that Review would list if it had no limit.
@@ -217,17 +223,11 @@ type Document struct {
 	BadIn []string `json:"bad_in,omitempty"`
 }
 
-// Verdicts returns the quarantine in the form that its root commits to.
-func (f *Findings) Verdicts() verdict.List {
-	list := make(verdict.List, len(f.Quarantine))
-	for i, c := range f.Quarantine {
-		list[i] = verdict.Verdict{Index: c.Index, ID: c.ID, Class: c.Class, Fault: c.Fault, Skipped: c.Skipped, ReliedOn: c.ReliedOn}
-	}
-	return list
-}
-
 // Write saves the findings in an audit's directory.
 func (f *Findings) Write(dir string) error {
+	if err := f.writeLedger(dir); err != nil {
+		return err
+	}
 	rest := struct {
 		*Findings
 		Quarantine any `json:"quarantine,omitempty"`
@@ -251,5 +251,5 @@ func ReadFindings(dir string) (*Findings, error) {
 	if f.Version != findingsVersion {
 		return nil, fmt.Errorf("%s is of version %d, and this release reads %d: run the audit again", path, f.Version, findingsVersion)
 	}
-	return f, nil
+	return f, f.readLedger(dir)
 }

@@ -183,7 +183,7 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 		copy(chunk[max(first, start)-first:], entries[max(first, start)-start:])
 		return chunk, nil
 	}
-	known := len(f.replayed.Quarantine)
+	known := f.replayed.Ledger.Len()
 	next, err := replay.Run(ctx, replay.Job{
 		Size: target.Size, Epochs: f.Chain.Effects(), From: f.replayed, CheckSeals: true,
 		NewReader: func() replay.Reader { return read },
@@ -191,8 +191,10 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	switch {
 	case err != nil:
 		return err
-	case len(next.Quarantine) > known:
-		return forgery(describeVerdict(next.Quarantine[known], next.Skipped[known]))
+	case next.Ledger.Len() > known:
+		for line := range next.Ledger.Lines(known) {
+			return forgery(describeLine(line))
+		}
 	case next.WrongSeal != 0:
 		return wrongSeal(next.WrongSeal)
 	}

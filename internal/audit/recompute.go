@@ -26,20 +26,20 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 	meter := log.Meter("replay", tree.Size())
 	defer meter.Stop()
 	records := v.Chain.Records(0)
-	before := sources.findEarlier(records[:len(records)-1])
+	before := sources.findEarlier(records[:len(records)-1], "")
 	if refusal := before.check(read.lost); refusal != nil {
 		return 0, refusal
 	}
-	result, err := replay.Run(ctx, replay.Job{Size: tree.Size(), Epochs: v.Chain.Effects(), Earlier: before.quarantine, NewReader: read.newReader, Progress: meter.Set})
+	result, err := replay.Run(ctx, replay.Job{Size: tree.Size(), Epochs: v.Chain.Effects(), Certified: before.quarantine, NewReader: read.newReader, Progress: meter.Set})
 	if err != nil {
 		return 0, err
 	}
 	if missing := SpansOf(read.newHoles()); len(missing) > 0 {
 		return 0, fmt.Errorf("these copies lack %s: add another with --log", missing[0])
 	}
-	if root := result.Quarantine.Root(); root != record.QuarantineRoot {
+	if root := result.Ledger.Root(); root != record.QuarantineRoot {
 		return 0, fmt.Errorf("the certificate is WRONG: the log gives %d verdicts with root %s, and it has %d with root %s",
-			len(result.Quarantine), root, v.Quarantined, record.QuarantineRoot)
+			result.Ledger.Len(), root, v.Quarantined, record.QuarantineRoot)
 	}
 	if root := result.State.Root(); root != record.StateRoot {
 		return 0, fmt.Errorf("the certificate is WRONG: the log gives state root %x, and it has %s", root, record.StateRoot)

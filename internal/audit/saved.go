@@ -79,7 +79,7 @@ func readSaved(dir string) (*saved, error) {
 	if err := json.Unmarshal(line, s); err != nil {
 		return nil, err
 	}
-	if s.replay, err = replay.Load(r); err != nil {
+	if s.replay, err = replay.LoadInto(r, dir); err != nil {
 		return nil, err
 	}
 	if s.replay.Size != s.Tree.Size || !s.Skipped.Valid(s.Tree.Size) || s.Documents.Checked < uint64(len(s.Documents.Missing)) {

@@ -97,6 +97,9 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	fmt.Fprintf(w, "Quarantine:  root %s\n", f.QuarantineRoot)
+	if f.Unlisted > 0 {
+		fmt.Fprintf(w, "Flood:       only %d verdicts, some of every kind, are listed and counted below; cadastre explain knows the other %d too\n", len(f.Quarantine), f.Unlisted)
+	}
 	if f.WrongSeal {
 		fmt.Fprintln(w, "State:       the replicas' last seal is NOT of the legitimate state")
 	}

@@ -67,7 +67,7 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 		}
 		a.Sources.Receipts = append(a.Sources.Receipts, r)
 	}
-	if a.Sources.Certificates, err = f.certificates.read(); err != nil {
+	if err := f.certificates.read(&a.Sources); err != nil {
 		return nil, nil, err
 	}
 	if f.documentKey != "" {
@@ -92,8 +92,10 @@ func (f *certificateFlag) add(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar((*[]string)(f), "certificate", nil, "the previous recovery's certificate `file`, needed only if entries before it are lost")
 }
 
-func (f certificateFlag) read() ([]*certificate.Certificate, error) {
-	return each(f, func(path string) (*certificate.Certificate, error) {
+func (f certificateFlag) read(into *audit.Sources) (err error) {
+	into.Certificates, err = each(f, func(path string) (*certificate.Certificate, error) {
+		into.Verdicts = append(into.Verdicts, path+certificate.VerdictsSuffix)
 		return readText(path, maxEvidence, certificate.Parse)
 	})
+	return err
 }

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/receipt"
@@ -30,7 +32,7 @@ func verifyCommand() *cobra.Command {
 			_, err = readText(args[0], maxEvidence, func(file []byte) (none struct{}, err error) {
 				verify := verifierOf(file)
 				if verify == nil {
-					return none, verifyCertificate(cmd, chain, file, logs, earlier)
+					return none, verifyCertificate(cmd, chain, args[0], file, logs, earlier)
 				}
 				if len(logs) > 0 {
 					return none, errors.New("--log is only for certificates, and this is not one")
@@ -76,12 +78,21 @@ func verifyFork(cmd *cobra.Command, chain *trust.Chain, file []byte) error {
 	}{true, proven}, func(w io.Writer) { fmt.Fprint(w, proven.Describe()) })
 }
 
-func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, file []byte, logs []string, earlier certificateFlag) error {
+func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file []byte, logs []string, earlier certificateFlag) error {
 	c, err := certificate.Parse(file)
 	if err != nil {
 		return fmt.Errorf("not a receipt, an answer with a proof, or a certificate that this release reads: %w", err)
 	}
-	v, err := c.Verify(chain)
+	var verdicts io.Reader
+	if c.Unlisted > 0 {
+		if f, err := archive.OpenQuarantine(path + certificate.VerdictsSuffix); err == nil {
+			defer f.Close()
+			verdicts = f
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	v, err := c.VerifyApart(chain, verdicts)
 	if err != nil {
 		return err
 	}
@@ -89,11 +100,11 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, file []byte, logs
 	if len(logs) == 0 {
 		notProven = append([]string{"That the verdicts and the state root follow from the log. To replay a copy of it, add --log."}, notProven...)
 	} else {
-		certificates, err := earlier.read()
-		if err != nil {
+		sources := audit.Sources{Locations: logs}
+		if err := earlier.read(&sources); err != nil {
 			return err
 		}
-		changes, err := audit.Recompute(cmd.Context(), v, audit.Sources{Locations: logs, Certificates: certificates}, progress.New(cmd.ErrOrStderr()))
+		changes, err := audit.Recompute(cmd.Context(), v, sources, progress.New(cmd.ErrOrStderr()))
 		if err != nil {
 			return err
 		}
@@ -103,7 +114,7 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, file []byte, logs
 	return output(cmd, map[string]any{
 		"valid": true, "kind": "certificate", "registry": chain.Name(), "epoch": r.Epoch, "head": r.Head, "checkpoint": v.Opening.Number,
 		"state_root": r.StateRoot, "quarantine_root": r.QuarantineRoot, "quarantined": v.Quarantined, "gives_up": r.GivesUp(),
-		"recomputed": len(logs) > 0, "proven": proven, "not_proven": notProven,
+		"verdicts_checked": v.Listed, "recomputed": len(logs) > 0, "proven": proven, "not_proven": notProven,
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "A valid certificate of the recovery that opened epoch %d of %s.\n\nProven:\n", r.Epoch, chain.Name())
 		for _, line := range proven {

@@ -157,12 +157,13 @@ func (l *Log) undone(past Past, then, now *replay.Result) (undone []replay.Actio
 			certified = e.Index
 		}
 	}
-	for i, v := range now.Quarantine {
+	before := then.Ledger.Finder()
+	for v := range now.Ledger.Lines(0) {
 		if v.Index >= then.Size {
 			break
 		}
-		if old := then.Quarantine.Find(v.Index); old == nil || !slices.Equal(old.Skipped, v.Skipped) || past.Forged && v.Index >= certified {
-			undone = append(undone, now.Skipped[i])
+		if old := before.Find(v.Index); v.Code() != 0 && (old == nil || !slices.Equal(old.Skipped, v.Skipped) || past.Forged && v.Index >= certified) {
+			undone = append(undone, v.Action())
 		}
 	}
 	return undone

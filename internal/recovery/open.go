@@ -41,8 +41,14 @@ func (r *recovery) open(ctx context.Context, c *certificate.Certificate) error {
 	if err := archive.PutCheckpoint(r.path(partialSeed), c.Checkpoint.Bytes()); err != nil {
 		return err
 	}
-	if _, err := c.Verify(r.Chain); err != nil {
+	if _, err := c.VerifyApart(r.Chain, nil); err != nil {
 		return err
+	}
+	if c.Unlisted > 0 {
+		verdicts := r.path(CertificateFile + certificate.VerdictsSuffix)
+		if err := cmp.Or(durable.Remove(verdicts), durable.Link(archive.QuarantinePath(r.path(partialSeed)), verdicts)); err != nil {
+			return err
+		}
 	}
 	if err := r.writeCertificate(CertificateFile, c); err != nil {
 		return err
@@ -103,7 +109,7 @@ func failures(signers []cosign.Signer) string {
 // finish gives the seed its name. It comes last, since replicas that ran ahead
 // would leave the witnesses unable to cosign the certificate's checkpoint.
 func (r *recovery) finish(c *certificate.Certificate) (err error) {
-	if r.Verified, err = c.Verify(r.Chain); err != nil {
+	if r.Verified, err = c.VerifyApart(r.Chain, nil); err != nil {
 		return err
 	}
 	if _, err := os.Stat(r.path(partialSeed)); !errors.Is(err, fs.ErrNotExist) {

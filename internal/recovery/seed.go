@@ -34,7 +34,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 	}
 	var group errgroup.Group
 	group.Go(func() error { return durable.Stream(archive.StatePath(dir), 0o644, recovered.WriteSnapshot) })
-	group.Go(func() error { return archive.PutQuarantine(dir, result.Replay.Quarantine) })
+	group.Go(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
 	group.Go(func() error {
 		seed, err := seedLog(chain, result)
 		if err = errors.Join(err, ctx.Err()); err != nil {

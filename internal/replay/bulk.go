@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -97,11 +98,11 @@ func (b *bulk) stop() {
 	b.wait.Wait()
 }
 
-func (b *bulk) finish() (*state.State, []skip, error) {
+func (b *bulk) finish() (*state.State, []*spill.Tape, error) {
 	builder := state.NewBuilder()
-	var skips []skip
+	var skips []*spill.Tape
 	for _, l := range b.lanes {
-		skips = append(skips, l.skips...)
+		skips = append(skips, l.skips.Tape)
 		// A lane's pages are shared out, since there are more cores than lanes.
 		pages := l.records.all()
 		for share := range slices.Chunk(pages, len(pages)*len(b.lanes)/(2*b.Workers)+1) {

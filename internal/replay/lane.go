@@ -5,9 +5,11 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
 )
 
 // groupSize is how many records a lane fetches from memory at once.
@@ -26,7 +28,8 @@ type lane struct {
 	records    shelf[recordKey, record]
 	// sweepAt is how many records and editors call for a sweep of the dead ones.
 	sweepAt int
-	skips   []skip
+	skips   skips
+	earlier verdict.Finder
 
 	updater
 	fetched [groupSize]fetched
@@ -50,6 +53,7 @@ type delivery struct {
 func newLane(r *run, n int) *lane {
 	return &lane{
 		run: r, number: n, queue: make(chan delivery, r.depth()),
+		skips: skips{Tape: spill.New(r.Scratch)}, earlier: r.earlier.Finder(),
 		lastResort: map[entry.HolderID]bool{}, updater: updater{titles: new(spans.Map[title])},
 	}
 }
@@ -149,7 +153,7 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *reco
 	if l.rulings.MayVoid(a.Index) {
 		a.ID = identify(a)
 	}
-	held := l.settle(a)
+	held := l.settle(a, l.earlier)
 	l.catchUp(&op.Name, r, &op.Addresses)
 	value, out := l.editor.Write(l, a, op, r.value)
 	if out.Effect {
@@ -157,7 +161,7 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *reco
 	}
 	if held || !out.Clean() {
 		a.Signers = l.signers // with any that a ruling took away
-		l.skips = append(l.skips, skip{newAction(a), identify(a), out})
+		l.skips.add(a, identify(a), &out)
 	}
 }
 

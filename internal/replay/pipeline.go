@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
@@ -29,14 +30,7 @@ type engine interface {
 	// stop ends the engine's goroutines. It is called once, before finish.
 	stop()
 	// finish returns the state, and the skips that apply did not report.
-	finish() (*state.State, []skip, error)
-}
-
-// skip is an entry that did not apply cleanly, before it is judged.
-type skip struct {
-	Action
-	id      entry.ID
-	outcome rules.Outcome
+	finish() (*state.State, []*spill.Tape, error)
 }
 
 func newAction(a *rules.Act) Action {
@@ -49,17 +43,19 @@ type sequencer struct {
 	*run
 	engine engine
 	result Result
-	skips  []skip
-	// claimed follows the claims on holders, to tell which changes are repairs.
-	claimed *claims
+	skips  skips
+	// earlier looks in the earlier quarantine.
+	earlier verdict.Finder
 }
 
 // play replays from start, where the engine's base ends.
 func (r *run) play(ctx context.Context, start uint64, e engine) (*Result, error) {
-	s := &sequencer{run: r, engine: e, result: *e.base()}
+	s := &sequencer{run: r, engine: e, result: *e.base(), skips: skips{Tape: spill.New(r.Scratch)}, earlier: r.earlier.Finder()}
 	s.result.Review, s.result.Erasures = slices.Clip(s.result.Review), slices.Clip(s.result.Erasures)
-	s.result.bad, s.result.repairs = slices.Clip(s.result.bad), slices.Clip(s.result.repairs)
-	s.claimed = s.result.claims(true)
+	s.result.bad, s.result.disputes = slices.Clip(s.result.bad), slices.Clone(s.result.disputes)
+	if s.result.Ledger == nil {
+		s.result.Ledger = newLedger(r.Scratch)
+	}
 	err := s.pump(ctx, start)
 	if err == nil {
 		s.openEpochs(r.Size)
@@ -71,13 +67,12 @@ func (r *run) play(ctx context.Context, start uint64, e engine) (*Result, error)
 	if err != nil {
 		return nil, err
 	}
-	s.result.judge(append(s.skips, more...), r)
+	if err := s.result.judge(r, append(more, s.skips.Tape)); err != nil {
+		return nil, err
+	}
 	s.result.Size, s.result.State, s.result.WrongSeal = r.Size, final, e.base().WrongSeal
 	s.result.digest = r.digest(len(r.Epochs), r.Size)
 	s.result.Review = s.result.Review[max(0, len(s.result.Review)-MaxReview):]
-	if r.shares == 0 { // to a share, the others' changes are holes too
-		s.result.keep(r.Earlier)
-	}
 	return &s.result, nil
 }
 
@@ -157,13 +152,13 @@ func (s *sequencer) consume(c *chunk, free chan<- *chunk) {
 		if it.change != nil {
 			s.change(c.act(it))
 		} else if fault := s.engine.other(it.index, it.raw); fault != rules.None {
-			s.skips = append(s.skips, skip{Action{Index: it.index}, it.id, rules.Outcome{Fault: fault}})
+			s.skips.add(&rules.Act{Index: it.index}, it.id, &rules.Outcome{Fault: fault})
 		}
 	}
 	end := c.end
 	s.openEpochs(end)
 	s.result.Changes += c.changes
-	s.result.bad = append(s.result.bad, c.bad...)
+	s.result.noteBad(c.bad)
 	s.engine.flush(c, free)
 	if s.Progress != nil {
 		s.Progress(end)
@@ -179,20 +174,18 @@ func (s *sequencer) openEpochs(index uint64) {
 
 func (s *sequencer) change(a *rules.Act) {
 	signers := a.Signers
-	held := s.settle(a)
+	held := s.settle(a, s.earlier)
 	out := s.engine.apply(a)
 	a.Signers = signers
 	if held || !out.Clean() {
-		s.skips = append(s.skips, skip{newAction(a), a.ID, out})
-		if onHolders(a.Op) {
-			s.claimed.Claim(a.Op, &verdict.Verdict{Index: a.Index, ID: a.ID})
-		}
+		s.skips.add(a, a.ID, &out)
+		s.result.disputes.add(a.Op)
 	}
 	if !out.Effect {
 		return
 	}
-	if s.claimed.Lapse(a.Op) {
-		s.result.repairs = append(s.result.repairs, newAction(a))
+	if s.result.disputes.has(a.Op) {
+		s.repair(newAction(a))
 	}
 	if op, ok := a.Op.(*entry.Erase); ok {
 		s.result.Erasures = append(s.result.Erasures, rules.Erasure(op, out.Order))

@@ -2,81 +2,212 @@ package replay
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
 
-func byIndex(a, b Action) int { return cmp.Compare(a.Index, b.Index) }
-
-func (a Action) op() entry.Op {
-	if a.Change == nil {
-		return nil
+// judge adds the verdicts on skips, which lie beyond r.Size, to the quarantine.
+func (r *Result) judge(by *run, skipped []*spill.Tape) error {
+	count := 0
+	for _, tape := range skipped {
+		defer tape.Discard()
+		if count += tape.Len(); tape.Err() != nil {
+			return tape.Err()
+		}
 	}
-	return a.Change.Op
+	if count == 0 && !by.lostFrom(r.Ledger) {
+		return r.repairs.Err()
+	}
+	w := by.newScribe()
+	for line := range r.Ledger.Lines(0) {
+		w.write(&line.Verdict, line.action)
+	}
+	var c *claims
+	earlier := by.earlier.Finder()
+	for _, skip := range spill.Merge(skipped...) {
+		index := skip.Key
+		if epoch := by.rebuilt(index); c == nil || c.epoch != epoch {
+			c = by.claimsOf(w.Ledger, r.repairs, epoch)
+		}
+		c.reach(index)
+		id, outcome, action := readSkip(skip.Record)
+		v := c.Next(&verdict.Skip{Index: index, ID: id, Op: parseAction(index, action).op(), Outcome: outcome, Rules: by.version(index)}, earlier.Find(index))
+		if w.write(&v, action); w.Err() != nil {
+			break
+		}
+	}
+	return cmp.Or(w.finish(r), r.repairs.Err())
+}
+
+// lostFrom reports whether the earlier quarantine has a verdict that l lacks.
+func (r *run) lostFrom(l *Ledger) bool {
+	if r.earlier == nil || r.shares > 0 {
+		return false
+	}
+	judged := l.Finder()
+	for v := range r.earlier.All() {
+		if v.Index < r.Size && judged.Find(v.Index) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// scribe writes a ledger. Between the verdicts that it is given, it keeps the
+// earlier ones whose entries have become holes.
+type scribe struct {
+	*Ledger
+	earlier verdict.Finder
+	next    *verdict.Verdict
+	size    uint64
+}
+
+func (r *run) newScribe() *scribe {
+	w := &scribe{Ledger: newLedger(r.Scratch), size: r.Size}
+	if r.shares == 0 { // to a share, the others' changes are holes too
+		w.earlier = r.earlier.Finder()
+		w.next, _ = w.earlier.From(0)
+	}
+	return w
+}
+
+var noAction = Action{}.append(nil)
+
+func (w *scribe) write(v *verdict.Verdict, action []byte) {
+	if w.keep(v.Index); w.next != nil && w.next.Index == v.Index {
+		w.next, _ = w.earlier.From(v.Index + 1)
+	}
+	w.add(v, action)
+}
+
+func (w *scribe) keep(end uint64) {
+	for ; w.next != nil && w.next.Index < end; w.next, _ = w.earlier.From(w.next.Index + 1) {
+		w.add(w.next, noAction)
+	}
+}
+
+func (w *scribe) finish(into *Result) error {
+	w.keep(w.size)
+	return into.setLedger(w.Ledger)
+}
+
+func (r *Result) setLedger(l *Ledger) error {
+	if r.Ledger, r.Quarantine = l, nil; l.Len() <= verdict.MaxListed {
+		r.Quarantine = l.List()
+	}
+	return l.Err()
 }
 
 // claims keeps a Judge in step with the repairs, as it is led through the log.
 type claims struct {
 	verdict.Judge
-	repairs []Action
+	repairs *spill.Cursor
+	// epoch is as from run.rebuilt.
+	epoch int
 }
 
 // reach lets the claims lapse that were overridden before index.
 func (c *claims) reach(index uint64) {
-	for ; len(c.repairs) > 0 && c.repairs[0].Index < index; c.repairs = c.repairs[1:] {
-		c.Lapse(c.repairs[0].op())
+	for ; !c.repairs.Done() && c.repairs.Key < index; c.repairs.Next() {
+		c.Lapse(parseAction(c.repairs.Key, c.repairs.Record).op())
 	}
 }
 
-// claims restores those that the result's quarantine has left, or only those on holders.
-func (r *Result) claims(holdersOnly bool) *claims {
-	c := &claims{repairs: r.repairs}
-	for i, action := range r.Skipped {
-		if op := action.op(); op != nil && (!holdersOnly || onHolders(op)) {
-			c.reach(action.Index)
-			c.Claim(op, &r.Quarantine[i])
+// rebuilt is the position in Epochs of the latest recovery before the entry at
+// index. It is the founding's if the rules for that entry take account of none.
+func (r *run) rebuilt(index uint64) int {
+	for i, e := range slices.Backward(r.Epochs) {
+		if e.IsRecovery() && e.Index <= index && r.version(index) > 1 {
+			return i
 		}
 	}
-	c.reach(r.Size)
+	return 0
+}
+
+// claimsOf restores the claims that a ledger has left, less those that were
+// undone by the recovery at that position in Epochs.
+func (r *run) claimsOf(l *Ledger, repairs *spill.Tape, epoch int) *claims {
+	c, earlier := &claims{repairs: repairs.At(0), epoch: epoch}, r.earlier.Finder()
+	since, place := r.Epochs[epoch].Index, 0
+	if r.earlier == nil || epoch >= r.earlierFor { // that recovery skipped all that is skipped now
+		_, place = l.Finder().From(since)
+	}
+	for line := range l.Lines(place) {
+		var undone *verdict.Verdict
+		if line.Index < since {
+			undone = earlier.Find(line.Index)
+		}
+		if line.Code() == 0 || undone != nil && !undone.Partly() {
+			continue
+		}
+		op := parseAction(line.Index, line.action).op()
+		if undone != nil {
+			if line.Skipped = beyond(op, &line.Verdict, undone.Skipped); !line.Partly() {
+				continue
+			}
+		}
+		c.reach(line.Index)
+		c.Claim(op, &line.Verdict)
+	}
 	return c
 }
 
-func onHolders(op entry.Op) bool { return op.Code() < entry.CodeAddNumbers }
-
-// judge adds the verdicts on skips, which lie beyond r.Size, to the quarantine.
-func (r *Result) judge(skips []skip, by *run) {
-	if len(skips) == 0 {
-		return
+// beyond is the numbers at which v skips op, other than some.
+func beyond(op entry.Op, v *verdict.Verdict, some []number.Range) (rest []number.Range) {
+	skipped := v.Skipped
+	if whole, _ := entry.Addresses(op); !v.Partly() {
+		skipped = []number.Range{whole}
 	}
-	r.Quarantine, r.Skipped = slices.Clip(r.Quarantine), slices.Clip(r.Skipped)
-	c := r.claims(false)
-	slices.SortFunc(skips, func(a, b skip) int { return byIndex(a.Action, b.Action) })
-	for i := range skips {
-		k := &skips[i]
-		c.reach(k.Index)
-		v := c.Next(&verdict.Skip{Index: k.Index, ID: k.id, Op: k.op(), Outcome: k.outcome, Rules: by.version(k.Index)}, by.Earlier.Find(k.Index))
-		r.Quarantine, r.Skipped = append(r.Quarantine, v), append(r.Skipped, k.Action)
+	for _, r := range skipped {
+		rest = append(rest, r.Without(some)...)
 	}
+	return rest
 }
 
-// keep adds the earlier verdicts that the quarantine lacks, because their
-// entries have become holes.
-func (r *Result) keep(earlier verdict.List) {
-	judged := slices.Clip(r.Quarantine)
-	r.Quarantine, r.Skipped = judged, slices.Clip(r.Skipped)
-	for _, v := range earlier {
-		if v.Index < r.Size && judged.Find(v.Index) == nil {
-			r.Quarantine, r.Skipped = append(r.Quarantine, v), append(r.Skipped, Action{Index: v.Index})
+// disputes is a filter of the contacts and thresholds that skipped changes have
+// named. An applied change that names none of them ends no claim, and the rest
+// are kept as repairs.
+type disputes []uint64
+
+const disputeBits = 1 << 23
+
+var disputeSeed = maphash.MakeSeed()
+
+func (d *disputes) add(op entry.Op) {
+	eachSeat(op, func(bit uint64) {
+		if *d == nil {
+			*d = make(disputes, disputeBits/64)
+		}
+		(*d)[bit/64] |= 1 << (bit % 64)
+	})
+}
+
+func (d disputes) has(op entry.Op) (found bool) {
+	if d != nil {
+		eachSeat(op, func(bit uint64) { found = found || d[bit/64]>>(bit%64)&1 != 0 })
+	}
+	return found
+}
+
+func eachSeat(op entry.Op, visit func(bit uint64)) {
+	verdict.Seats(op, func(holder entry.HolderID, key sig.PublicKey) {
+		visit(maphash.Comparable(disputeSeed, contactKey{holder, key}) % disputeBits)
+	})
+}
+
+// repair notes an applied change that may have ended a claim.
+func (s *sequencer) repair(a Action) {
+	if base := s.engine.base().repairs; s.result.repairs == base { // which must not change
+		s.result.repairs = spill.New(s.Scratch)
+		for _, c := range spill.Merge(base) {
+			s.result.repairs.Add(c.Key, c.Record)
 		}
 	}
-	if len(r.Quarantine) > len(judged) {
-		r.sort()
-	}
-}
-
-func (r *Result) sort() {
-	slices.SortFunc(r.Quarantine, func(a, b verdict.Verdict) int { return cmp.Compare(a.Index, b.Index) })
-	slices.SortFunc(r.Skipped, byIndex)
+	s.result.repairs.Add(a.Index, a.append(nil))
 }

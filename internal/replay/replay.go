@@ -21,6 +21,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -53,6 +54,10 @@ type Job struct {
 	// Without it, that is recomputed where it matters, which goes wrong if the
 	// log has gained a hole before that recovery's head.
 	Earlier verdict.List
+	// Certified is the same as a store, which may be of any length. Set at most one.
+	Certified *verdict.Store
+	// Scratch is the directory for long lists, or "" for the system's.
+	Scratch string
 	// NewReader is called once for each worker.
 	NewReader func() Reader
 	// Workers is the number of cores to use, or 0 for all.
@@ -102,9 +107,10 @@ type Action struct {
 type Result struct {
 	Size  uint64
 	State *state.State
-	// Quarantine is the verdicts, and Skipped the entry behind each.
+	// Ledger is the verdicts. Quarantine is a copy of them, or nil if there are
+	// more than verdict.MaxListed.
+	Ledger     *Ledger
 	Quarantine verdict.List
-	Skipped    []Action
 	// Changes counts the well-formed changes, applied or not.
 	Changes uint64
 	// Review is the newest MaxReview of the Reviewable changes that were
@@ -118,12 +124,26 @@ type Result struct {
 	// 0. Once a forgery was applied by the replicas, every seal is wrong.
 	WrongSeal uint64
 
-	bad []BadSignature
-	// repairs are the applied changes that made a claim lapse.
-	repairs []Action
+	// bad is every bad signature, unless forgot is set.
+	bad    []BadSignature
+	forgot bool
+	// repairs has the action of each applied change that may have made a claim lapse.
+	repairs  *spill.Tape
+	disputes disputes
 	// epochs counts the epochs that were opened; see run.digest.
 	epochs int
 	digest entry.Hash
+}
+
+// maxBad is the most bad signatures that a result remembers.
+const maxBad = 1 << 22
+
+func (r *Result) noteBad(bad []BadSignature) {
+	if r.forgot = r.forgot || len(r.bad)+len(bad) > maxBad; r.forgot {
+		r.bad = nil
+	} else {
+		r.bad = append(r.bad, bad...)
+	}
 }
 
 // Run replays the job's log.
@@ -134,6 +154,9 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	}
 	if r.extends() {
 		return r.play(ctx, job.From.Size, newTail(job.From))
+	}
+	if r.From != nil && r.From.forgot {
+		r.startOver()
 	}
 	if err := r.recallQuarantine(ctx); err != nil {
 		return nil, err
@@ -149,10 +172,26 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	return r.play(ctx, 0, newBulk(r))
 }
 
+// startOver goes on without From, but for leaving out the documents that it knew of.
+func (r *run) startOver() {
+	known, documents := r.From.Size, r.Documents
+	if r.From = nil; documents != nil {
+		r.Documents = func(first uint64, needed []Document) {
+			if min(first+ChunkSize, r.Size) > known {
+				documents(first, slices.DeleteFunc(needed, func(d Document) bool { return d.Index < known }))
+			}
+		}
+	}
+}
+
 func newRun(job Job) (*run, error) {
 	job.Workers = cmp.Or(job.Workers, runtime.GOMAXPROCS(0))
 	ruled := append(slices.Clip(job.Epochs), rules.Epoch{Index: job.Size, Version: cmp.Or(job.Rules, rules.Version), Ruling: job.Pending})
-	return &run{Job: job, ruled: ruled, rulings: rules.NewRulings(ruled)}, job.check()
+	r := &run{Job: job, ruled: ruled, rulings: rules.NewRulings(ruled), earlier: job.Certified, earlierFor: len(job.Epochs)}
+	if job.Earlier != nil {
+		r.earlier = job.Earlier.Store()
+	}
+	return r, job.check()
 }
 
 func (job *Job) check() error {
@@ -179,6 +218,10 @@ type run struct {
 	// ruled is Epochs, and then one that only carries Pending and Rules.
 	ruled   []rules.Epoch
 	rulings *rules.Rulings
+	// earlier is the quarantine that the run keeps, or nil. It stands for that of
+	// each recovery among the first earlierFor epochs.
+	earlier    *verdict.Store
+	earlierFor int
 	// shares is not 0 if the run is of one share, whose signatures were checked.
 	share, shares int
 }
@@ -189,8 +232,8 @@ func (r *run) extends() bool {
 	if from == nil || from.epochs > len(r.Epochs) || r.digest(from.epochs, from.Size) != from.digest {
 		return false
 	}
-	if i := r.overruled(); i >= 0 && r.ruled[i].Index > from.Size && r.Earlier == nil {
-		return false
+	if i := r.overruled(); i >= 0 && r.earlier == nil && r.Size > from.Size && r.rebuilt(from.Size) <= i {
+		return false // the new entries need to know what that recovery quarantined
 	}
 	// One core on the trie does an entry in the time that one core in bulk does two.
 	return r.CheckSeals || r.Size-from.Size <= max(4*ChunkSize, from.Size/uint64(2*r.Workers))
@@ -240,28 +283,25 @@ func (r *run) overruled() int {
 // then is the recovery's own replay repeated.
 func (r *run) recallQuarantine(ctx context.Context) error {
 	i := r.overruled()
-	if i < 0 || r.Earlier != nil {
+	if i < 0 || r.earlier != nil {
 		return nil
 	}
-	job := Job{Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Spread: r.Spread}
+	job := Job{Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Spread: r.Spread, Scratch: r.Scratch}
 	if r.From != nil {
 		job.From = &Result{Size: min(job.Size, r.From.Size), bad: r.From.bad} // only its signatures
 	}
 	result, err := Run(ctx, job)
 	if err == nil {
-		r.Earlier = result.Quarantine
+		r.earlier, r.earlierFor = result.Ledger.Store, len(job.Epochs)
 	}
 	return err
 }
 
 // settle applies to a the rulings and the verdict of an earlier recovery. It
 // reports whether there is such a verdict, so that a is skipped in any case.
-func (r *run) settle(a *rules.Act) (held bool) {
+func (r *run) settle(a *rules.Act, earlier verdict.Finder) (held bool) {
 	r.rulings.Discount(a)
-	if len(r.Earlier) == 0 {
-		return false
-	}
-	v := r.Earlier.Find(a.Index)
+	v := earlier.Find(a.Index)
 	if v == nil {
 		return false
 	}

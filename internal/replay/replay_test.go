@@ -148,7 +148,7 @@ func inShares(n int) func(context.Context, *Table) (*Result, error) {
 				}
 			}, nil))
 		}
-		return t.Gather(shares), nil
+		return t.Gather(shares)
 	}
 }
 
@@ -167,5 +167,20 @@ func TestALaterHoleDoesNotReleaseAnEarlierQuarantine(t *testing.T) {
 		for _, job.Spread = range []func(context.Context, *Table) (*Result, error){nil, inShares(2)} {
 			s.check(s.run(job))
 		}
+	}
+}
+
+func TestWhatVersionOneCertifiedKeepsItsLinks(t *testing.T) {
+	s := scenario(t, "shadows.txt")
+	first, second, anew := s.labels["first"], s.labels["second"], s.labels["anew"]
+	s.epochs[0].Version, s.epochs[1].Version = 1, 1
+	job := s.job(s.size())
+	now := s.run(job)
+	if v := now.Quarantine.Find(second + 2); !slices.Equal(v.ReliedOn, []uint64{first, second}) || now.Quarantine.Find(anew).ReliedOn != nil {
+		t.Errorf("after a recovery of version 1: %v", now.Quarantine)
+	}
+	job.Rules, job.From = 1, now
+	if v := s.run(job).Quarantine.Find(anew); !slices.Equal(v.ReliedOn, []uint64{first, second}) {
+		t.Errorf("for a second recovery of version 1: %v", v)
 	}
 }

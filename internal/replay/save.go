@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -9,14 +11,19 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )
 
 // A saved result is this line, the 8-byte length and the SHA-256 of a summary,
-// the summary, and a state snapshot.
-const savedHeader = "cadastre replay 1\n"
+// the summary, the tapes of the ledger and the repairs, and a state snapshot.
+// Version 1 had no tapes, and held those lists in its summary.
+const (
+	savedHeader   = "cadastre replay 2\n"
+	savedHeaderV1 = "cadastre replay 1\n"
+)
 
 // Save writes r for Load.
 func (r *Result) Save(w io.Writer) error {
@@ -33,31 +40,40 @@ func (r *Result) Save(w io.Writer) error {
 		b = append(append(append(b, byte(m.Kind)), m.Holder[:]...), m.Hash[:]...)
 		b = binary.AppendUvarint(b, m.Index)
 	}
-	b = appendActions(appendActions(codec.AppendBytes(b, r.Quarantine.Append(nil)), r.Skipped), r.Review)
-	b = appendActions(b, r.repairs)
+	b = binary.AppendUvarint(codec.AppendBool(b, r.forgot), uint64(len(r.Review)))
+	for _, a := range r.Review {
+		b = a.append(binary.AppendUvarint(b, a.Index))
+	}
 	sum := sha256.Sum256(b)
 	head := append(binary.BigEndian.AppendUint64([]byte(savedHeader), uint64(len(b))), sum[:]...)
 	if _, err := w.Write(append(head, b...)); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.Ledger.Save(w), r.repairs.Save(w)); err != nil {
 		return err
 	}
 	return r.State.WriteSnapshot(w)
 }
 
 // Load reads what Save wrote. It notices damage, but trusts the writer.
-func Load(in io.Reader) (*Result, error) {
-	result, err := load(in)
+func Load(in io.Reader) (*Result, error) { return LoadInto(in, "") }
+
+// LoadInto is Load, with a directory like Job.Scratch.
+func LoadInto(in io.Reader, scratch string) (*Result, error) {
+	result, err := load(bufio.NewReaderSize(in, 1<<20), scratch)
 	if err != nil {
 		return nil, fmt.Errorf("reading a saved replay: %w", err)
 	}
 	return result, nil
 }
 
-func load(in io.Reader) (*Result, error) {
+func load(in *bufio.Reader, scratch string) (*Result, error) {
 	head := make([]byte, len(savedHeader)+8+sha256.Size)
 	if _, err := io.ReadFull(in, head); err != nil {
 		return nil, err
 	}
-	if string(head[:len(savedHeader)]) != savedHeader {
+	header := string(head[:len(savedHeader)])
+	if header != savedHeader && header != savedHeaderV1 {
 		return nil, fmt.Errorf("it does not begin with %q", savedHeader)
 	}
 	head = head[len(savedHeader):]
@@ -77,11 +93,18 @@ func load(in io.Reader) (*Result, error) {
 	for range r.Count(66) {
 		result.Erasures = append(result.Erasures, rules.Mark{Kind: rules.MarkKind(r.Byte()), Holder: r.Hash(), Hash: r.Hash(), Index: r.Uint()})
 	}
-	result.Quarantine, err = verdict.ParseList(r.Bytes())
-	r.Fail(err)
-	result.Skipped, result.Review, result.repairs = readActions(&r), readActions(&r), readActions(&r)
-	if err := r.Finish(); err != nil {
+	if header == savedHeaderV1 {
+		err = result.loadListsV1(&r, scratch)
+	} else {
+		err = result.loadLists(&r, in, scratch)
+	}
+	if err = cmp.Or(r.Finish(), err); err != nil {
 		return nil, err
+	}
+	for line := range result.Ledger.Lines(0) {
+		if code := line.Code(); code != 0 && code < entry.CodeAddNumbers {
+			result.disputes.add(parseAction(line.Index, line.action).op())
+		}
 	}
 	if result.State, err = state.ReadSnapshot(in); err != nil {
 		return nil, err
@@ -92,35 +115,33 @@ func load(in io.Reader) (*Result, error) {
 	return result, nil
 }
 
-func appendActions(b []byte, actions []Action) []byte {
-	b = binary.AppendUvarint(b, uint64(len(actions)))
-	for _, a := range actions {
-		var change []byte
-		if a.Change != nil {
-			change = a.Change.Bytes()
-		}
-		b = codec.AppendBytes(binary.AppendUvarint(b, a.Index), change)
-		b = binary.AppendUvarint(b, uint64(len(a.Signers)))
-		for _, key := range a.Signers {
-			b = append(b, key[:]...)
-		}
+func (r *Result) loadLists(summary *codec.Reader, in *bufio.Reader, scratch string) error {
+	r.forgot, r.Review = summary.Bool(), readActions(summary)
+	ledger, err := LoadLedger(in, scratch)
+	if err != nil {
+		return err
 	}
-	return b
+	r.repairs, err = spill.Load(in, scratch)
+	return cmp.Or(err, r.setLedger(ledger))
+}
+
+func (r *Result) loadListsV1(summary *codec.Reader, scratch string) error {
+	verdicts, err := verdict.ParseList(summary.Bytes())
+	skipped, ledger := readActions(summary), newLedger(scratch)
+	for i := range min(len(verdicts), len(skipped)) {
+		ledger.add(&verdicts[i], skipped[i].append(nil))
+	}
+	r.Review, r.repairs = readActions(summary), spill.New(scratch)
+	for _, a := range readActions(summary) {
+		r.repairs.Add(a.Index, a.append(nil))
+	}
+	return cmp.Or(err, r.repairs.Err(), r.setLedger(ledger))
 }
 
 func readActions(r *codec.Reader) []Action {
 	actions := make([]Action, r.Count(3))
 	for i := range actions {
-		a := &actions[i]
-		a.Index = r.Uint()
-		if b := r.Bytes(); len(b) > 0 {
-			var err error
-			a.Change, err = entry.ParseChange(b)
-			r.Fail(err)
-		}
-		for range r.Count(32) {
-			a.Signers = append(a.Signers, r.Hash())
-		}
+		actions[i] = readAction(r, r.Uint())
 	}
 	return actions
 }

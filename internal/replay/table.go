@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -21,18 +22,22 @@ type Plan struct {
 	Epochs  []rules.Epoch
 	Pending rules.Ruling
 	Rules   uint64
-	Earlier verdict.List
+	// Earlier and EarlierFor are as in run. EarlierFor is 0 if there is no list.
+	Earlier    verdict.List
+	EarlierFor int
 	// Share is one of Shares, from 0.
 	Share, Shares int
 }
 
 // Play replays the plan's share, from readers of the hands dealt to it.
 func (p Plan) Play(ctx context.Context, newReader func() Reader, progress func(done uint64)) (*Result, error) {
-	r, err := newRun(Job{Size: p.Size, Epochs: p.Epochs, Pending: p.Pending, Rules: p.Rules, Earlier: p.Earlier, NewReader: newReader, Progress: progress})
+	r, err := newRun(Job{Size: p.Size, Epochs: p.Epochs, Pending: p.Pending, Rules: p.Rules, NewReader: newReader, Progress: progress})
 	if err != nil {
 		return nil, err
 	}
-	r.share, r.shares = p.Share, p.Shares
+	if r.share, r.shares = p.Share, p.Shares; p.EarlierFor > 0 {
+		r.earlier, r.earlierFor = p.Earlier.Store(), p.EarlierFor
+	}
 	return r.play(ctx, 0, newBulk(r))
 }
 
@@ -48,9 +53,19 @@ type Table struct {
 	noted   atomic.Uint64
 }
 
+// maxSent is the most earlier verdicts that a plan carries.
+const maxSent = 1 << 21
+
 // spread offers the run to other machines. It returns nil if none took it.
 func (r *run) spread(ctx context.Context) (*Result, error) {
-	t := &Table{Plan: Plan{Size: r.Size, Epochs: r.Epochs, Pending: r.Pending, Rules: r.Rules, Earlier: r.Earlier}, run: r}
+	t := &Table{Plan: Plan{Size: r.Size, Epochs: r.Epochs, Pending: r.Pending, Rules: r.Rules, EarlierFor: r.earlierFor}, run: r}
+	if r.earlier == nil {
+		t.EarlierFor = 0
+	} else if r.earlier.Len() > maxSent {
+		return nil, nil
+	} else {
+		t.Earlier = r.earlier.List()
+	}
 	t.surveys = make([]*Survey, (r.Size+ChunkSize-1)/ChunkSize)
 	result, err := r.Spread(ctx, t)
 	if documents := r.Documents; documents != nil {
@@ -68,6 +83,9 @@ func (t *Table) Chunks() uint64 { return uint64(len(t.surveys)) }
 
 // NewReader is the job's.
 func (t *Table) NewReader() Reader { return t.run.NewReader() }
+
+// Scratch is the job's.
+func (t *Table) Scratch() string { return t.run.Scratch }
 
 // Checked returns a chunk's bad signatures, if they are known.
 func (t *Table) Checked(chunk uint64) ([]BadSignature, bool) {
@@ -102,12 +120,13 @@ func (t *Table) Note(chunk uint64, s Survey) bool {
 }
 
 // Gather joins the results of all the shares, in order, once every chunk is noted.
-func (t *Table) Gather(shares []*Result) *Result {
+func (t *Table) Gather(shares []*Result) (*Result, error) {
 	result := *shares[0]
 	result.Changes, result.bad = 0, nil
 	var lastChange uint64
 	for _, s := range t.surveys {
-		result.Changes, result.bad, lastChange = result.Changes+s.Changes, append(result.bad, s.Bad...), max(lastChange, s.LastChange)
+		result.Changes, lastChange = result.Changes+s.Changes, max(lastChange, s.LastChange)
+		result.noteBad(s.Bad)
 	}
 	txn := result.State.Begin()
 	for _, share := range shares[1:] {
@@ -116,16 +135,19 @@ func (t *Table) Gather(shares []*Result) *Result {
 				txn.PutRecord(name, rec)
 			}
 		}
-		// Every share judged the other entries alike.
-		for i, action := range share.Skipped {
-			if _, record := action.op().(*entry.RecordOp); record {
-				result.Quarantine, result.Skipped = append(result.Quarantine, share.Quarantine[i]), append(result.Skipped, action)
-			}
-		}
 	}
 	rules.Prune(txn, lastChange)
 	result.State = txn.Commit()
-	result.sort()
-	result.keep(t.Earlier)
-	return &result
+	lines := make([]*spill.Tape, len(shares))
+	for i, share := range shares {
+		lines[i] = share.Ledger.lines
+	}
+	w := t.run.newScribe()
+	for share, c := range spill.Merge(lines...) {
+		// Every share judged the other entries alike.
+		if line := readLine(c.Record); share == 0 || line.Code() >= entry.CodeCreateRecord {
+			w.write(&line.Verdict, line.action)
+		}
+	}
+	return &result, w.finish(&result)
 }

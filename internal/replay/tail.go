@@ -2,6 +2,7 @@ package replay
 
 import (
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -15,13 +16,13 @@ type tail struct {
 
 func newTail(from *Result) *tail { return &tail{*from, from.State.Begin()} }
 
-func (*tail) laneCount() int                          { return 0 }
-func (t *tail) base() *Result                         { return &t.from }
-func (t *tail) openEpoch(e rules.Epoch)               { rules.OpenEpoch(t.txn, e) }
-func (t *tail) apply(a *rules.Act) rules.Outcome      { return rules.Apply(t.txn, a) }
-func (*tail) flush(c *chunk, free chan<- *chunk)      { free <- c }
-func (*tail) stop()                                   {}
-func (t *tail) finish() (*state.State, []skip, error) { return t.txn.Commit(), nil, nil }
+func (*tail) laneCount() int                                 { return 0 }
+func (t *tail) base() *Result                                { return &t.from }
+func (t *tail) openEpoch(e rules.Epoch)                      { rules.OpenEpoch(t.txn, e) }
+func (t *tail) apply(a *rules.Act) rules.Outcome             { return rules.Apply(t.txn, a) }
+func (*tail) flush(c *chunk, free chan<- *chunk)             { free <- c }
+func (*tail) stop()                                          {}
+func (t *tail) finish() (*state.State, []*spill.Tape, error) { return t.txn.Commit(), nil, nil }
 
 func (t *tail) other(index uint64, b []byte) rules.Fault {
 	root, seal := entry.ParseSeal(b)

@@ -56,9 +56,9 @@ const (
 
 func newUpper() *upper {
 	return &upper{
-		meta:     new(rules.Meta),
-		holders:  map[entry.HolderID]rules.Holder{},
-		marks:    map[rules.Mark]struct{}{},
+		meta:    new(rules.Meta),
+		holders: map[entry.HolderID]rules.Holder{},
+		marks:   map[rules.Mark]struct{}{},
 	}
 }
 

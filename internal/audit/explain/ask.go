@@ -20,7 +20,9 @@ const shortestID = 8
 
 // Answer holds whichever kind of answer a question called for.
 type Answer struct {
-	Changes []*Story   `json:"changes,omitempty"`
+	Changes []*Story `json:"changes,omitempty"`
+	// More is set if Changes was cut short.
+	More    bool       `json:"more,omitempty"`
 	Title   *Title     `json:"resource,omitempty"`
 	Holders []*Account `json:"holders,omitempty"`
 }
@@ -48,7 +50,7 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 	answer := new(Answer)
 	name, onlyHolder := strings.CutPrefix(question, "holder:")
 	if !onlyHolder && len(question) >= shortestID {
-		answer.Changes = c.WithID(question)
+		answer.Changes, answer.More = c.WithID(question)
 	}
 	s, err := c.state(dir)
 	if err != nil {

@@ -4,6 +4,7 @@ package explain
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strconv"
@@ -16,15 +17,6 @@ import (
 
 // Case is an audit's findings, arranged for questions.
 type Case struct{ *audit.Findings }
-
-// Skipped is the quarantined change at index, or nil.
-func (c Case) Skipped(index uint64) *audit.Change {
-	i, ok := slices.BinarySearchFunc(c.Quarantine, index, func(q audit.Change, index uint64) int { return cmp.Compare(q.Index, index) })
-	if !ok {
-		return nil
-	}
-	return &c.Quarantine[i]
-}
 
 // Name is how a holder is shown: its handle, where it has one.
 func (c Case) Name(id entry.HolderID) string {
@@ -79,6 +71,8 @@ type Story struct {
 	Change *audit.Change `json:"change,omitempty"`
 	// Path is every skipped change that it relied on, however indirectly, newest first.
 	Path []*audit.Change `json:"path,omitempty"`
+	// More is set if Path was cut short.
+	More bool `json:"more,omitempty"`
 	// Causes are the root causes in Path.
 	Causes []uint64 `json:"causes,omitempty"`
 	// Dependents counts the changes that relied on it, however indirectly.
@@ -103,18 +97,40 @@ func (c Case) Entry(index uint64) (*Story, error) {
 	return &Story{Index: index}, nil
 }
 
-// WithID explains each finding whose ID begins with prefix. A change that was
-// logged again has one for each copy that was skipped.
-func (c Case) WithID(prefix string) []*Story {
-	var stories []*Story
-	for _, list := range [][]audit.Change{c.Quarantine, c.Unwitnessed, c.Review} {
+// matching returns the findings that match: the quarantined, and then those in
+// the other lists. It stops after most, and reports whether there are more.
+func (c Case) matching(most int, match func(*audit.Change) bool, others ...[]audit.Change) (found []*audit.Change, more bool) {
+	for change := range c.Where(match) {
+		if more = len(found) == most; more {
+			break
+		}
+		found = append(found, change)
+	}
+	for _, list := range others {
 		for i := range list {
-			if strings.HasPrefix(list[i].ID.String(), strings.ToLower(prefix)) {
-				stories = append(stories, c.story(&list[i]))
+			if match(&list[i]) {
+				found = append(found, &list[i])
 			}
 		}
 	}
-	return stories
+	return found, more
+}
+
+// mostCopies bounds the stories of one ID, since each takes a pass over the verdicts.
+const mostCopies = 16
+
+// WithID explains each finding whose ID begins with prefix. A change that was
+// logged again has one for each copy that was skipped, up to mostCopies.
+func (c Case) WithID(prefix string) (stories []*Story, more bool) {
+	if _, err := hex.DecodeString(prefix[:len(prefix)&^1]); err != nil {
+		return nil, false
+	}
+	prefix = strings.ToLower(prefix)
+	found, more := c.matching(mostCopies, func(change *audit.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) }, c.Unwitnessed, c.Review)
+	for _, change := range found {
+		stories = append(stories, c.story(change))
+	}
+	return stories, more
 }
 
 func (c Case) story(change *audit.Change) *Story {
@@ -122,21 +138,30 @@ func (c Case) story(change *audit.Change) *Story {
 	if change.Class == verdict.Unwitnessed {
 		return s
 	}
-	// Links only point back, so one pass in each direction follows them all.
-	relied, relying := map[uint64]bool{change.Index: true}, map[uint64]bool{change.Index: true}
-	for i := len(c.Quarantine) - 1; i >= 0; i-- {
-		if q := &c.Quarantine[i]; relied[q.Index] {
-			for _, link := range q.ReliedOn {
-				relied[link] = true
-			}
-			if q.Index != change.Index {
-				s.Path = append(s.Path, q)
+	// Links only point back, so the newest is always the one to follow next.
+	for links := slices.Clone(change.ReliedOn); len(links) > 0; {
+		if s.More = len(s.Path) == verdict.MaxListed; s.More {
+			break
+		}
+		earlier := c.Skipped(links[len(links)-1])
+		if links = links[:len(links)-1]; earlier == nil {
+			continue
+		}
+		s.Path = append(s.Path, earlier)
+		for _, link := range earlier.ReliedOn {
+			if i, known := slices.BinarySearch(links, link); !known {
+				links = slices.Insert(links, i, link)
 			}
 		}
 	}
-	for i := range c.Quarantine {
-		if q := &c.Quarantine[i]; slices.ContainsFunc(q.ReliedOn, func(link uint64) bool { return relying[link] }) {
-			relying[q.Index] = true
+	relying := make([]uint64, (c.Head.Size-min(change.Index, c.Head.Size))/64+1) // a bit for each entry from this one
+	relying[0] = 1
+	relies := func(link uint64) bool {
+		return link >= change.Index && relying[(link-change.Index)/64]>>((link-change.Index)%64)&1 != 0
+	}
+	for v := range c.All() {
+		if slices.ContainsFunc(v.ReliedOn, relies) {
+			relying[(v.Index-change.Index)/64] |= 1 << ((v.Index - change.Index) % 64)
 			s.Dependents++
 		}
 	}

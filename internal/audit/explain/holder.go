@@ -15,6 +15,8 @@ type Account struct {
 	Holder entry.HolderID `json:"holder"`
 	Exists bool           `json:"exists"`
 	Undone []Undone       `json:"undone"`
+	// More is set if Undone was cut short.
+	More bool `json:"more,omitempty"`
 }
 
 // Undone is a change, to which the holder was a party, that did not stand.
@@ -59,12 +61,10 @@ func (c Case) Named(s *state.State, text string) []entry.HolderID {
 func (c Case) Holder(s *state.State, id entry.HolderID) *Account {
 	a := &Account{Holder: id}
 	_, a.Exists = s.Holder(id)
-	for _, list := range [][]audit.Change{c.Quarantine, c.Unwitnessed} {
-		for i := range list {
-			if change := &list[i]; slices.Contains(change.Parties, id) {
-				a.Undone = append(a.Undone, Undone{change, c.remedy(s, change)})
-			}
-		}
+	var undone []*audit.Change
+	undone, a.More = c.matching(verdict.MaxListed, func(change *audit.Change) bool { return slices.Contains(change.Parties, id) }, c.Unwitnessed)
+	for _, change := range undone {
+		a.Undone = append(a.Undone, Undone{change, c.remedy(s, change)})
 	}
 	return a
 }

@@ -39,6 +39,12 @@ func list[T any](p Printer, items []T, show func(T)) {
 	}
 }
 
+func (p Printer) more(cut bool) {
+	if cut {
+		p.printf("There are more, too many to list. Ask about any entry by its index.\n")
+	}
+}
+
 // Story prints the answer about a change.
 func (p Printer) Story(s *Story) {
 	if s.Change == nil {
@@ -53,6 +59,7 @@ func (p Printer) Story(s *Story) {
 	if len(s.Path) > 0 {
 		p.printf("It leads back through:\n")
 		list(p, s.Path, p.change)
+		p.more(s.More)
 		p.printf("Root cause: %s.\n", entries(s.Causes))
 	}
 	if s.Change.Class != verdict.Dependent {
@@ -90,6 +97,7 @@ func (p Printer) Account(a *Account) {
 			list(p, changes, p.change)
 		}
 	}
+	p.more(a.More)
 }
 
 func (p Printer) party(party Party) string {
@@ -121,11 +129,13 @@ func (p Printer) Title(t *Title) {
 		p.printf("Other changes there that did not stand (%d):\n", len(t.Undone))
 		list(p, t.Undone, p.change)
 	}
+	p.more(t.More)
 }
 
 // Answer prints whatever an answer holds.
 func (p Printer) Answer(a *Answer) {
 	list(p, a.Changes, p.Story)
+	p.more(a.More)
 	list(p, a.Holders, p.Account)
 	if a.Title != nil {
 		p.Title(a.Title)

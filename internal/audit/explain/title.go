@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/verdict"
 )
 
 // Title is the answer about a resource.
@@ -25,6 +27,8 @@ type Title struct {
 	Holders []Party `json:"holders"`
 	// Undone is the other changes at these numbers that did not stand.
 	Undone []*audit.Change `json:"undone"`
+	// More is set if Undone was cut short.
+	More bool `json:"more,omitempty"`
 }
 
 // Link is one step in a chain of title.
@@ -90,15 +94,11 @@ func (c Case) Title(ctx context.Context, s *state.State, newReader func() replay
 	for _, h := range s.Holdings(r, nil) {
 		t.Holders = append(t.Holders, party(h.Holder, h.Range))
 	}
-	for _, list := range [][]audit.Change{c.Quarantine, c.Unwitnessed} {
-		for i := range list {
-			change := &list[i]
-			inChain := slices.ContainsFunc(t.Chain, func(link Link) bool { return link.Verdict == change })
-			if change.Range != nil && change.Range.Overlaps(r) && !inChain {
-				t.Undone = append(t.Undone, change)
-			}
-		}
-	}
+	t.Undone, t.More = c.matching(verdict.MaxListed, func(change *audit.Change) bool { return change.Range != nil && change.Range.Overlaps(r) }, c.Unwitnessed)
+	t.Undone = slices.DeleteFunc(t.Undone, func(change *audit.Change) bool {
+		_, inChain := slices.BinarySearchFunc(t.Chain, change.Index, func(link Link, index uint64) int { return cmp.Compare(link.Index, index) })
+		return inChain && change.Class != verdict.Unwitnessed
+	})
 	return t, nil
 }
 

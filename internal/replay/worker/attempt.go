@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -79,7 +78,7 @@ func (a *attempt) run(ctx context.Context) (*replay.Result, error) {
 				if waiting.Add(-1) == 0 {
 					close(ready)
 				}
-				shares[share], err = replay.Load(bufio.NewReaderSize(reply, 1<<20))
+				shares[share], err = replay.LoadInto(reply, a.table.Scratch())
 				a.stall.Reset(stallPatience)
 				return err
 			}, encode(given))
@@ -91,7 +90,7 @@ func (a *attempt) run(ctx context.Context) (*replay.Result, error) {
 	if group.Wait() != nil {
 		return nil, context.Cause(ctx)
 	}
-	return a.table.Gather(shares), nil
+	return a.table.Gather(shares)
 }
 
 func heartbeat(ctx context.Context, r *remote, abort context.CancelCauseFunc) {

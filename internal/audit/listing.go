@@ -1,0 +1,178 @@
+package audit
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
+)
+
+// VerdictsFile, in an audit's directory, has every verdict if the findings do not.
+const (
+	VerdictsFile   = "verdicts"
+	verdictsHeader = "cadastre audit verdicts 1\n"
+)
+
+// A verdict weighs one for each weightBytes or part of it, so that a list of
+// weight verdict.MaxListed is of bounded size too.
+const weightBytes = 1 << 10
+
+func weight(line *replay.Line) int { return 1 + line.Size()/weightBytes }
+
+// A kind is verdicts that are alike. A list that cannot hold all gives each kind
+// an equal share, so that a flood of junk does not crowd out the forgeries.
+type kind struct {
+	recent bool // since the latest recovery
+	class  verdict.Class
+	fault  rules.Fault
+	code   entry.Code
+}
+
+// list counts the ledger's verdicts, and describes as many as the findings hold.
+func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
+	kindOf := func(line *replay.Line) kind {
+		return kind{line.Index >= recovered, line.Class, line.Fault, line.Code()}
+	}
+	weights := map[kind]int{}
+	for line := range ledger.Lines(0) {
+		weights[kindOf(line)] += weight(line)
+		f.Classes[line.Class]++
+	}
+	share := shareOf(slices.Collect(maps.Values(weights)), verdict.MaxListed)
+	clear(weights)
+	var listed []uint64
+	for line := range ledger.Lines(0) {
+		if k := kindOf(line); weights[k] < share {
+			weights[k] += weight(line)
+			listed = append(listed, line.Index)
+		}
+	}
+	if f.Unlisted = ledger.Len() - len(listed); f.Unlisted > 0 {
+		f.ledger = ledger
+	}
+	f.Quarantine = make([]Change, len(listed))
+	var wait sync.WaitGroup
+	for core, cores := 0, runtime.GOMAXPROCS(0); core < cores; core++ {
+		wait.Go(func() {
+			find := ledger.LineFinder()
+			for i := core * len(listed) / cores; i < (core+1)*len(listed)/cores; i++ {
+				f.Quarantine[i] = describeLine(find(listed[i]))
+			}
+		})
+	}
+	wait.Wait()
+}
+
+// shareOf is the most that each of some demands may take, if they are to fit in room.
+func shareOf(demands []int, room int) int {
+	slices.Sort(demands)
+	for i, demand := range demands {
+		if share := room / (len(demands) - i); demand > share {
+			return share
+		}
+		room -= demand
+	}
+	return verdict.MaxListed
+}
+
+// Skipped is the quarantined change at index, listed or not, or nil.
+func (f *Findings) Skipped(index uint64) *Change {
+	if i := sort.Search(len(f.Quarantine), func(i int) bool { return f.Quarantine[i].Index >= index }); i < len(f.Quarantine) && f.Quarantine[i].Index == index {
+		return &f.Quarantine[i]
+	}
+	if f.ledger != nil {
+		if line := f.ledger.LineFinder()(index); line != nil {
+			return new(describeLine(line))
+		}
+	}
+	return nil
+}
+
+// Where yields the quarantined changes that match, listed or not, in order. Of a
+// change, match may read only its ID, Parties and Range.
+func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] {
+	return func(yield func(*Change) bool) {
+		if f.ledger == nil {
+			for i := range f.Quarantine {
+				if c := &f.Quarantine[i]; match(c) && !yield(c) {
+					return
+				}
+			}
+			return
+		}
+		var c Change
+		for line := range f.ledger.Lines(0) {
+			if c = (Change{ID: line.ID}); line.Code() != 0 {
+				c.place(line.Action().Change)
+			}
+			if match(&c) && !yield(new(describeLine(line))) {
+				return
+			}
+		}
+	}
+}
+
+// All yields every verdict, in the form that the quarantine root commits to.
+func (f *Findings) All() iter.Seq[verdict.Verdict] {
+	if f.ledger != nil {
+		return f.ledger.All()
+	}
+	return func(yield func(verdict.Verdict) bool) {
+		for i := range f.Quarantine {
+			c := &f.Quarantine[i]
+			if !yield(verdict.Verdict{Index: c.Index, ID: c.ID, Class: c.Class, Fault: c.Fault, Skipped: c.Skipped, ReliedOn: c.ReliedOn}) {
+				return
+			}
+		}
+	}
+}
+
+// Verdicts returns them all at once.
+func (f *Findings) Verdicts() verdict.List { return slices.Collect(f.All()) }
+
+func (f *Findings) writeLedger(dir string) error {
+	path := filepath.Join(dir, VerdictsFile)
+	if f.ledger == nil {
+		return durable.Remove(path)
+	}
+	return durable.Stream(path, 0o644, func(w io.Writer) error {
+		if _, err := io.WriteString(w, verdictsHeader); err != nil {
+			return err
+		}
+		return f.ledger.Save(w)
+	})
+}
+
+func (f *Findings) readLedger(dir string) error {
+	if f.Unlisted == 0 {
+		return nil
+	}
+	file, err := os.Open(filepath.Join(dir, VerdictsFile))
+	if err == nil {
+		defer file.Close()
+		in := bufio.NewReaderSize(file, 1<<20)
+		if header, _ := in.ReadSlice('\n'); string(header) != verdictsHeader {
+			err = fmt.Errorf("it does not begin with %q", verdictsHeader)
+		} else if f.ledger, err = replay.LoadLedger(in, dir); err == nil && f.ledger.Root() != f.QuarantineRoot {
+			err = errors.New("it is of other findings")
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the findings in %s need its file %q, so run the audit again: %w", dir, VerdictsFile, err)
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package replay
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+	"iter"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/verdict"
+)
+
+// A Ledger is a quarantine with what a report needs besides: each verdict's root
+// causes, and the entry behind it. A long one is kept on disk.
+type Ledger struct {
+	*verdict.Store
+	// lines has, for each verdict, its causes, itself and its action.
+	lines *spill.Tape
+	b     []byte
+}
+
+// A Line is one verdict in a Ledger. One from Lines lasts until the next.
+type Line struct {
+	verdict.Verdict
+	Causes []uint64
+	action []byte
+}
+
+// Action is the entry behind the verdict. It outlasts the line.
+func (l *Line) Action() Action { return parseAction(l.Index, bytes.Clone(l.action)) }
+
+// Code is the entry's operation, or 0 if it is not a change, or is lost.
+func (l *Line) Code() entry.Code { return codeOf(l.action) }
+
+// Size is about how many bytes the line takes.
+func (l *Line) Size() int {
+	return len(l.action) + 8*(len(l.Causes)+len(l.ReliedOn)) + 40*len(l.Skipped)
+}
+
+func newLedger(dir string) *Ledger {
+	return &Ledger{Store: verdict.NewStore(dir), lines: spill.New(dir)}
+}
+
+func (l *Ledger) add(v *verdict.Verdict, action []byte) {
+	causes := v.Causes(func(link uint64) []uint64 {
+		b, _ := l.lines.Find(link)
+		r := codec.NewReader(b)
+		return readCauses(&r)
+	})
+	l.b = binary.AppendUvarint(l.b[:0], uint64(len(causes)))
+	for _, index := range causes {
+		l.b = binary.AppendUvarint(l.b, index)
+	}
+	l.b = append(v.Append(l.b), action...)
+	l.lines.Add(v.Index, l.b)
+	l.Store.Add(v)
+}
+
+// Err is why the ledger is incomplete.
+func (l *Ledger) Err() error {
+	if err := l.lines.Err(); err != nil {
+		return err
+	}
+	return l.Store.Err()
+}
+
+func readCauses(r *codec.Reader) (causes []uint64) {
+	for range r.Count(1) {
+		causes = append(causes, r.Uint())
+	}
+	return causes
+}
+
+func readLine(b []byte) Line {
+	r := codec.NewReader(b)
+	line := Line{Causes: readCauses(&r)}
+	line.Verdict, line.action = verdict.Cut(r.Rest())
+	return line
+}
+
+// Lines yields the verdicts in order, from the one at place, counting from 0.
+func (l *Ledger) Lines(place int) iter.Seq[*Line] {
+	return func(yield func(*Line) bool) {
+		var line Line
+		for c := l.lines.At(place); !c.Done(); c.Next() {
+			if line = readLine(c.Record); !yield(&line) {
+				return
+			}
+		}
+	}
+}
+
+// LineFinder returns a function, for one goroutine, that gives the verdict on
+// the entry at an index, or nil. The line lasts until the next call.
+func (l *Ledger) LineFinder() func(index uint64) *Line {
+	c := l.lines.At(0)
+	return func(index uint64) *Line {
+		if !c.Seek(index) {
+			return nil
+		}
+		return new(readLine(c.Record))
+	}
+}
+
+// Save writes the ledger for LoadLedger.
+func (l *Ledger) Save(w io.Writer) error { return l.lines.Save(w) }
+
+// LoadLedger reads what Save wrote, and no further. A long one is copied into
+// the directory scratch.
+func LoadLedger(in *bufio.Reader, scratch string) (*Ledger, error) {
+	lines, err := spill.Load(in, scratch)
+	if err != nil {
+		return nil, err
+	}
+	l := &Ledger{Store: verdict.NewStore(scratch), lines: lines}
+	for line := range l.Lines(0) {
+		l.Store.Add(&line.Verdict)
+	}
+	return l, l.Err()
+}

@@ -1,0 +1,185 @@
+package verdict
+
+import (
+	"math/bits"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/sig"
+)
+
+// Claims are the one thing that a flood of forgeries leaves in memory, so they
+// are packed tightly.
+
+// seat is a contact or a holder. Its claims are that it exists and, for each
+// role, that the contact has it, or what the holder's threshold is.
+type seat struct {
+	holder    entry.HolderID
+	key       sig.PublicKey
+	isContact bool
+}
+
+func contact(holder entry.HolderID, key sig.PublicKey) seat { return seat{holder, key, true} }
+
+// exists stands in for a role, to name the claim that a seat exists.
+const exists entry.Roles = 0
+
+// claim is the index of a skipped change above a threshold's value and two
+// flags, or 0 for none.
+type claim uint64
+
+const (
+	stands claim = 1 << (8 + iota)
+	// isShadowed is set once a skipped change would have overridden the claim.
+	isShadowed
+	indexShift = 10
+)
+
+func (c claim) need() int { return int(uint8(c)) }
+
+// link links v to the claim, and reports whether there is one.
+func (c claim) link(v *Verdict) bool {
+	if c != 0 {
+		v.ReliedOn = append(v.ReliedOn, uint64(c>>indexShift))
+	}
+	return c != 0
+}
+
+func (j *Judge) on(s seat, role entry.Roles) claim { return j.seats[s][bits.Len8(uint8(role))] }
+
+// An edit says what a change does to a seat's claims, as bits by their position.
+type edit struct {
+	seat
+	overrides, provides uint8
+	need                uint8
+}
+
+// editsOf visits what op, whose ID is id, does to each seat.
+func editsOf(op entry.Op, id entry.ID, visit func(edit)) {
+	const existence, all = 1, 15
+	bitsOf := func(roles entry.Roles) uint8 { return uint8(roles) << 1 }
+	switch op := op.(type) {
+	case *entry.Enrol:
+		visit(edit{seat: seat{holder: id}, provides: existence})
+	case *entry.AddContact:
+		visit(edit{seat: contact(op.Holder, op.Contact.Key), overrides: all, provides: existence | bitsOf(op.Contact.Roles)})
+	case *entry.RemoveContact:
+		visit(edit{seat: contact(op.Holder, op.Key), overrides: all})
+	case *entry.BindKeys:
+		for _, b := range op.Bindings {
+			visit(edit{seat: contact(b.Holder, b.Key), overrides: all, provides: all})
+		}
+	case *entry.SetRole:
+		e := edit{seat: contact(op.Holder, op.Key), overrides: bitsOf(op.Role)}
+		if op.Grant {
+			e.provides = e.overrides
+		}
+		visit(e)
+	case *entry.SetThreshold:
+		visit(edit{seat{holder: op.Holder}, bitsOf(op.Role), bitsOf(op.Role), op.Need})
+	}
+}
+
+// Seats visits each contact whose claims op can end, and with the zero key each
+// holder whose threshold it sets. Other changes need not be shown to Lapse.
+func Seats(op entry.Op, visit func(entry.HolderID, sig.PublicKey)) {
+	editsOf(op, entry.ID{}, func(e edit) {
+		if e.overrides != 0 {
+			visit(e.holder, e.key)
+		}
+	})
+}
+
+func (j *Judge) put(s seat, claims [4]claim) {
+	if claims == [4]claim{} {
+		delete(j.seats, s)
+	} else {
+		j.seats[s] = claims
+	}
+}
+
+// Claim records what op, which got the verdict v, would have provided. Next
+// calls it. Call it yourself only to restore a Judge from saved verdicts.
+func (j *Judge) Claim(op entry.Op, v *Verdict) {
+	if j.seats == nil {
+		*j = Judge{map[seat][4]claim{}, map[entry.HolderID]stretches{}, map[entry.Name]stretches{}}
+	}
+	editsOf(op, v.ID, func(e edit) {
+		claims := j.seats[e.seat]
+		for i, c := range claims {
+			if e.provides>>i&1 != 0 {
+				claims[i] = claim(v.Index)<<indexShift | stands | claim(e.need)
+			} else if e.overrides>>i&1 != 0 && c != 0 {
+				claims[i] |= isShadowed
+			}
+		}
+		j.put(e.seat, claims)
+	})
+	switch op := op.(type) {
+	case *entry.AddNumbers:
+		j.holdings[entry.Pool] = j.holdings[entry.Pool].with(op.Range, v)
+	case *entry.Transfer:
+		j.holdings[op.To] = j.holdings[op.To].with(op.Range, v)
+	case *entry.RecordOp:
+		if op.Action == entry.CodeCreateRecord {
+			j.records[op.Name] = j.records[op.Name].with(op.Addresses, v)
+		}
+	}
+}
+
+// Lapse removes the claims that op, which was applied, overrode on any replica:
+// a contact that its holder has since removed explains nothing. It reports
+// whether there were any.
+func (j *Judge) Lapse(op entry.Op) (lapsed bool) {
+	editsOf(op, entry.ID{}, func(e edit) {
+		claims := j.seats[e.seat]
+		for i, c := range claims {
+			if e.overrides>>i&1 != 0 && c != 0 {
+				claims[i], lapsed = 0, true
+			}
+		}
+		j.put(e.seat, claims)
+	})
+	return lapsed
+}
+
+// stretches maps numbers to the index of the latest claim on each. Nearly all
+// have one range, which needs no tree.
+type stretches struct {
+	only spans.Span[uint64]
+	many *spans.Map[uint64]
+}
+
+// with adds the claims of a change that names whole and got the verdict v.
+func (s stretches) with(whole number.Range, v *Verdict) stretches {
+	if !v.Partly() {
+		s.set(whole, v.Index)
+	}
+	for _, r := range v.Skipped {
+		s.set(r, v.Index)
+	}
+	return s
+}
+
+func (s *stretches) set(r number.Range, index uint64) {
+	if s.many == nil && (s.only.Range == number.Range{} || r.Contains(s.only.Range)) {
+		s.only = spans.Span[uint64]{Range: r, Value: index}
+		return
+	}
+	if s.many == nil {
+		s.many = new(spans.Map[uint64])
+		s.many.Set(s.only.Range, s.only.Value)
+	}
+	s.many.Set(r, index)
+}
+
+func (s stretches) overlapping(r number.Range, visit func(number.Range, uint64)) {
+	if s.many != nil {
+		for span := range s.many.Overlapping(r) {
+			visit(span.Range, span.Value)
+		}
+	} else if s.only.Range.Overlaps(r) {
+		visit(s.only.Range, s.only.Value)
+	}
+}
