@@ -30,6 +30,7 @@ type act struct {
 	discounted []Key
 	void       bool
 	barred     Atoms // skipped by an earlier recovery
+	version    int   // of the rules that its verdict follows
 }
 
 // An outcome is a fault of the whole change, or else the faults by atom.

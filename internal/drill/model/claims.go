@@ -60,11 +60,8 @@ func (c *change) provides(atoms Atoms) (things []thing) {
 	return things
 }
 
-// claims holds the latest skipped change that would have provided each thing.
-type claims map[thing]act
-
-// lapse ends the claims that c, which was applied, overrides.
-func (all claims) lapse(c *change) {
+// overrides lists the things whose claims c ends, if it is applied.
+func (c *change) overrides() (things []thing) {
 	var seats []Seat
 	switch c.op {
 	case addContact, removeContact:
@@ -72,16 +69,68 @@ func (all claims) lapse(c *change) {
 	case bindKeys:
 		seats = c.seats
 	case setRole:
-		delete(all, hasRole(c.seat(), c.role))
+		things = append(things, hasRole(c.seat(), c.role))
 	case setThreshold:
-		delete(all, thresholdOf(c.holder, c.role))
+		things = append(things, thresholdOf(c.holder, c.role))
 	}
 	for _, seat := range seats {
-		delete(all, contactExists(seat))
+		things = append(things, contactExists(seat))
 		for _, role := range roles {
-			delete(all, hasRole(seat, role))
+			things = append(things, hasRole(seat, role))
 		}
 	}
+	return things
+}
+
+// A claim is a skipped change. Being shadowed matters only for a role.
+type claim struct {
+	act
+	shadowed bool
+}
+
+// claims holds the latest skipped change that would have provided each thing.
+type claims map[thing]claim
+
+// lapse ends the claims that c, which was applied, overrides.
+func (all claims) lapse(c *change) {
+	for _, t := range c.overrides() {
+		delete(all, t)
+	}
+}
+
+// leave shadows the claims that a, which was skipped at these atoms, would have
+// ended, and then adds its own.
+func (all claims) leave(a act, skipped Atoms) {
+	for _, t := range a.overrides() {
+		if c, claimed := all[t]; claimed {
+			all[t] = claim{c.act, true}
+		}
+	}
+	for _, t := range a.provides(skipped) {
+		all[t] = claim{a, false}
+	}
+}
+
+// makeUp returns the claimed things that make up for a party that exists and falls short, or nil.
+func (all claims) makeUp(s *State, a act, d demand, withShadowed bool) (things []thing) {
+	have := 0
+	for _, k := range slices.Concat(a.keys, a.discounted) {
+		role := hasRole(Seat{d.holder, k}, d.role)
+		if s.has(d.holder, k, d.role) {
+			have++
+		} else if c, claimed := all[role]; claimed && (withShadowed || !c.shadowed) {
+			have++
+			things = append(things, role)
+		}
+	}
+	if have >= d.need {
+		return things
+	}
+	threshold := thresholdOf(d.holder, d.role)
+	if c, claimed := all[threshold]; !claimed || a.op == withdraw || have < c.need {
+		return nil
+	}
+	return append(things, threshold)
 }
 
 // account returns the claims that account for all that a lacked, or nil.
@@ -114,23 +163,14 @@ func (all claims) account(s *State, a act, o outcome) (links []uint64) {
 			lacked = append(lacked, holderExists(d.holder))
 			continue
 		}
-		have := 0
-		for _, k := range slices.Concat(a.keys, a.discounted) {
-			role := hasRole(Seat{d.holder, k}, d.role)
-			if s.has(d.holder, k, d.role) {
-				have++
-			} else if _, claimed := all[role]; claimed {
-				have++
-				lacked = append(lacked, role)
-			}
+		things := all.makeUp(s, a, d, a.version == 1)
+		if things == nil {
+			things = all.makeUp(s, a, d, true)
 		}
-		if have < d.need {
-			threshold := thresholdOf(d.holder, d.role)
-			if c, claimed := all[threshold]; !claimed || a.op == withdraw || have < c.need {
-				return nil
-			}
-			lacked = append(lacked, threshold)
+		if things == nil {
+			return nil
 		}
+		lacked = append(lacked, things...)
 	}
 	for _, t := range lacked {
 		c, claimed := all[t]

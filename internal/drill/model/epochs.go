@@ -11,6 +11,24 @@ type Epoch struct {
 	Ruling Ruling
 }
 
+func recoveries(epochs []Epoch) []Epoch {
+	return slices.DeleteFunc(slices.Clone(epochs[1:]), func(e Epoch) bool { return e.Pool == nil })
+}
+
+// newest is the newest version of the rules.
+const newest = 2
+
+// versionAt returns the version of the first recovery whose head holds this
+// entry, or the newest if there is none.
+func versionAt(epochs []Epoch, index uint64) int {
+	for _, e := range recoveries(epochs) {
+		if index < e.Index {
+			return e.Version
+		}
+	}
+	return newest
+}
+
 // A Ruling is one recovery's own.
 type Ruling struct {
 	Thefts []Theft

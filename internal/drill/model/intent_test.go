@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 // This test judges the rules themselves, against a ground truth that they cannot see.
 func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 	var seen tally
-	seeds(t, 40, func(t *testing.T, seed uint64) {
+	judge := func(t *testing.T, seed uint64) {
 		w := corrupted(seed)
 		l, job := Read(w.entries), w.job(w.size, len(w.epochs))
 		agreed(t, "a corrupted registry", l, job)
@@ -51,7 +52,12 @@ func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 				w.checkReliance(t, q, v)
 			}
 		}
-	})
+	}
+	seeds(t, 40, judge)
+	// In each, a key signs a transfer for one party after a skipped change took its role at the other.
+	for _, seed := range []uint64{463, 1066, 1233} {
+		t.Run(fmt.Sprint("shadowed/", seed), func(t *testing.T) { judge(t, seed) })
+	}
 	seen.require(t, "forged, class 1", "forged, class 2", "forged, class 3", "forged, class 4", "honest, applied", "honest, partly applied",
 		"honest, dependent, no-authority", "honest, dependent, no-contact", "honest, dependent, not-held", "honest, dependent, no-record")
 }

@@ -174,6 +174,7 @@ const (
 
 // Meta is what the state holds of the registry itself.
 type Meta struct {
+	Version    int
 	Context    Hash
 	Trustees   []Key
 	Threshold  int

@@ -38,8 +38,8 @@ func theirName(n Name) entry.Name {
 
 func nameOf(n entry.Name) Name { return Name{n.Kind == entry.KindAssignment, rangeOf(n.Range)} }
 
-func metaOf(context, next entry.Hash, t entry.Trustees) Meta {
-	m := Meta{Context: Hash(context), NextImport: Hash(next), Threshold: t.Threshold}
+func metaOf(version int, context, next entry.Hash, t entry.Trustees) Meta {
+	m := Meta{Version: version, Context: Hash(context), NextImport: Hash(next), Threshold: t.Threshold}
 	for _, k := range t.Keys {
 		m.Trustees = append(m.Trustees, Key(k))
 	}
@@ -57,7 +57,7 @@ func rulingOf(theirs rules.Ruling) (r Ruling) {
 }
 
 func epochOf(theirs rules.Epoch) Epoch {
-	e := Epoch{Meta: metaOf(theirs.Context, theirs.Import, theirs.Trustees), Index: theirs.Index, Ruling: rulingOf(theirs.Ruling)}
+	e := Epoch{Meta: metaOf(int(theirs.Version), theirs.Context, theirs.Import, theirs.Trustees), Index: theirs.Index, Ruling: rulingOf(theirs.Ruling)}
 	if p := theirs.Pool; p != nil {
 		e.Pool = &Setup{Transfer: int(p.TransferThreshold), Manage: int(p.ManageThreshold)}
 		for _, c := range p.Contacts {
@@ -134,7 +134,7 @@ func stateFacts(s *state.State, atoms Atoms) facts {
 		}
 		return atoms.in(r)
 	}
-	f.put(metaOf(s.Meta().Context, s.Meta().NextImport, s.Meta().Trustees), "meta")
+	f.put(metaOf(int(s.Meta().Version), s.Meta().Context, s.Meta().NextImport, s.Meta().Trustees), "meta")
 	for id, h := range s.Holders() {
 		f.put(Holder{objectOf(h.Floor, h.Fields), [...]Threshold{
 			edit:     {Need: 1},

@@ -59,7 +59,7 @@ func (l *Log) Replay(size uint64, epochs []Epoch, draft Ruling, certified Quaran
 }
 
 func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine) (*State, Quarantine) {
-	s, all, unopened := newState(l.atoms), claims{}, epochs
+	s, all, unopened := newState(l.atoms), newViews(epochs), epochs
 	reach := func(index uint64) {
 		for ; len(unopened) > 0 && unopened[0].Index <= index; unopened = unopened[1:] {
 			s.open(unopened[0])
@@ -83,7 +83,7 @@ func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine
 			}
 			continue
 		}
-		a := act{change: p.change, at: p.index, keys: p.signers}
+		a := act{change: p.change, at: p.index, keys: p.signers, version: versionAt(epochs, p.index)}
 		for _, e := range epochs {
 			e.Ruling.judge(&a)
 		}
@@ -97,26 +97,56 @@ func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine
 	return s, q
 }
 
-// step applies one change, on which an earlier recovery may have passed the verdict v.
-func (s *State) step(all claims, a act, v *Verdict) *Verdict {
-	if v == nil || v.Skipped != nil {
-		if v != nil {
-			a.barred = s.Atoms.in(v.Skipped...)
+// views holds, for the size of each recovery's head and for 0, the claims that
+// there would be if what the earlier quarantine skipped in that head had left none.
+type views map[uint64]claims
+
+func newViews(epochs []Epoch) views {
+	all := views{0: {}}
+	for _, e := range recoveries(epochs) {
+		all[e.Index] = claims{}
+	}
+	return all
+}
+
+// of returns the claims by which a is judged.
+func (all views) of(a act) claims {
+	var latest uint64
+	for head := range all {
+		if a.version > 1 && head <= a.at {
+			latest = max(latest, head)
 		}
-		if fresh := all.verdict(s, a, s.apply(a)); fresh != nil {
+	}
+	return all[latest]
+}
+
+// step applies one change, on which an earlier recovery may have passed the verdict old.
+func (s *State) step(all views, a act, old *Verdict) *Verdict {
+	v := old
+	if old == nil || old.Skipped != nil {
+		if old != nil {
+			a.barred = s.Atoms.in(old.Skipped...)
+		}
+		if fresh := all.of(a).verdict(s, a, s.apply(a)); fresh != nil {
 			v = fresh
 		}
 	}
-	if v == nil {
-		all.lapse(a.change)
-		return nil
-	}
-	skipped := v.Skipped
-	if skipped == nil {
-		skipped = []Range{a.numbers}
-	}
-	for _, t := range a.provides(s.Atoms.in(skipped...)) {
-		all[t] = a
+	for head, view := range all {
+		switch {
+		case v == nil:
+			view.lapse(a.change)
+		case old == nil || a.at >= head:
+			view.leave(a, s.skipped(a, v))
+		case old.Skipped != nil:
+			view.leave(a, slices.DeleteFunc(s.skipped(a, v), func(atom Range) bool { return slices.Contains(a.barred, atom) }))
+		}
 	}
 	return v
+}
+
+func (s *State) skipped(a act, v *Verdict) Atoms {
+	if v.Skipped == nil {
+		return s.Atoms.in(a.numbers)
+	}
+	return s.Atoms.in(v.Skipped...)
 }

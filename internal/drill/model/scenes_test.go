@@ -32,7 +32,7 @@ func newScene(registrar Key) *scene {
 
 func (s *scene) recover(registrar Key, r rules.Ruling) {
 	s.epochs = append(s.epochs, rules.Epoch{
-		Index: s.size, Version: 1, Context: entry.Hash{1, byte(len(s.epochs))}, Pool: new(everyRole(registrar)), Ruling: r,
+		Index: s.size, Version: 2, Context: entry.Hash{1, byte(len(s.epochs))}, Pool: new(everyRole(registrar)), Ruling: r,
 		Trustees: entry.Trustees{Keys: []sig.PublicKey{sig.PublicKey(trusteeKeys[0])}, Threshold: 1},
 	})
 	s.size++

@@ -68,6 +68,7 @@ type tangle struct {
 	believed *State
 	forgery  int // percent
 	seq      uint64
+	versions dice // apart, so that the versions do not change a seed's entries
 
 	holders  []Hash
 	names    []Name
@@ -79,7 +80,7 @@ type tangle struct {
 
 func newTangle(seed uint64) *tangle {
 	g := &tangle{history: history{entries: map[uint64][]byte{}}, dice: dice{rand.New(rand.NewPCG(seed, 1))}, holders: []Hash{pool}}
-	g.forgery = oneOf(g.dice, 2, 6, 15)
+	g.forgery, g.versions = oneOf(g.dice, 2, 6, 15), dice{rand.New(rand.NewPCG(seed, 7))}
 	// Single numbers at each end and around the middle of a space, and the vast gaps between.
 	var singles []Range
 	for _, family := range oneOf(g.dice, []byte{1}, []byte{4}, []byte{6}, []byte{1, 4, 6}) {
@@ -136,7 +137,8 @@ func (g *tangle) firstChunk() entry.Hash {
 
 // epoch drafts the founding or a recovery, or else upkeep.
 func (g *tangle) epoch(pool bool) rules.Epoch {
-	e := rules.Epoch{Index: g.size, Version: 1, Context: entry.Hash(g.believed.Context), Trustees: entry.Trustees{Threshold: 2 + g.IntN(2)}}
+	e := rules.Epoch{Index: g.size, Context: entry.Hash(g.believed.Context), Trustees: entry.Trustees{Threshold: 2 + g.IntN(2)}}
+	e.Version = 1 + g.versions.Uint64N(newest)
 	for _, i := range g.Perm(len(trusteeKeys))[:4] {
 		e.Trustees.Keys = append(e.Trustees.Keys, sig.PublicKey(trusteeKeys[i]))
 	}
