@@ -38,6 +38,8 @@ func printAnswer(w io.Writer, a *state.Answer) {
 	}
 	if a.Next != nil {
 		fmt.Fprintf(w, "There is more: add --all, or look up %q\n", a.Next)
+	} else if a.Query.Kind == state.QueryInside && len(a.Records) == 0 {
+		fmt.Fprintf(w, "No record lies inside %s.\n", a.Query.Range) // which may well be registered
 	} else if a.Holder == nil && a.Meta == nil && len(a.Holdings)+len(a.Records)+len(a.Ambiguous) == 0 {
 		fmt.Fprintf(w, "Nothing is registered for %s.\n", shown(a.Query.String()))
 	}
