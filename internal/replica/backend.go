@@ -30,7 +30,12 @@ func (r *Replica) keepIndex(ctx context.Context) {
 		}
 		return 0
 	}
-	r.index.Maintain(ctx, indexPeriod, saved, func(err error) { r.log.Warn("history will be slow for now", "cause", err) })
+	r.index.Maintain(ctx, indexPeriod, saved, func(err error) {
+		// Until then entries are still arriving, and the archive reports any that never do.
+		if r.archive.Complete() {
+			r.log.Warn("history will be slow for now", "cause", err)
+		}
+	})
 }
 
 func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
