@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
@@ -54,7 +55,7 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	flags := cmd.Flags()
 	flags.StringVar(&f.logKey, "log-key", "", "the new log key's `file`")
 	flags.StringArrayVar(&f.poolKeys, "pool-key", nil, "a new registrar's public `key`, or its key file (repeatable)")
-	flags.Uint8Var(&f.poolThreshold, "pool-threshold", 1, "how many registrar's keys must sign for the pool")
+	flags.Uint8Var(&f.poolThreshold, "pool-threshold", 0, "how many registrar's keys must sign for the pool (default: as the trustees last set it)")
 	flags.StringArrayVar(&f.replicas, "replica", nil, "a new replica's `URL` (repeatable; default: the old ones)")
 	flags.StringVar(&f.roster, "roster", "", "a roster `file`, as for init, to change witnesses, mirrors or trustees too")
 	flags.StringArrayVar(&f.trusteeKeys, "trustee-key", nil, "the key `file` of a trustee who is at hand (repeatable)")
@@ -63,6 +64,7 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	flags.DurationVar(&f.timeout, "timeout", recovery.DefaultPatience, "how long to wait for the new checkpoint's cosignatures")
 	command.Require(cmd, "log-key")
 	cmd.MarkFlagsMutuallyExclusive("roster", "pool-key")
+	cmd.MarkFlagsMutuallyExclusive("roster", "pool-threshold")
 	return cmd
 }
 
@@ -157,6 +159,10 @@ func printRecovery(cmd *cobra.Command, dir string, o *recovery.Outcome, failure 
 		default:
 			fmt.Fprintf(w, "\nEpoch %d is open, with state root %s.\n", result.Epoch, result.StateRoot)
 		}
-		fmt.Fprintf(w, "Publish %s, and start fresh replicas with the new log key and --seed %s\n", result.Certificate, result.Seed)
+		publish := result.Certificate
+		if !o.Verified.Listed {
+			publish += " with " + result.Certificate + certificate.VerdictsSuffix
+		}
+		fmt.Fprintf(w, "Publish %s, and start fresh replicas with the new log key and --seed %s\n", publish, result.Seed)
 	}))
 }

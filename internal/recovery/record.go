@@ -33,18 +33,28 @@ func (r *recovery) choices(from *trust.Record) (trust.Config, entry.Setup) {
 	if len(r.Pool.Contacts) > 0 {
 		pool = r.Pool
 	}
+	if pool.TransferThreshold == 0 {
+		before := from.Pool
+		if from.Kind == trust.Upkeep {
+			before = r.Chain.Registrars()
+		}
+		pool.TransferThreshold, pool.ManageThreshold = before.TransferThreshold, before.ManageThreshold
+	}
 	return config, pool
 }
 
 // plan checks the new epoch's keys. ruled, if known, is the pool as audited.
 func (r *recovery) plan(ruled rules.Reader) (trust.Config, entry.Setup, error) {
-	config, _ := r.choices(r.Chain.Current().Record)
+	config, pool := r.choices(r.Chain.Current().Record)
 	config.Rules = rules.Version
 	if len(r.Pool.Contacts) == 0 {
-		return config, r.Pool, errors.New("no new key for the registrar: make one with `cadastre key new` and give it with --pool-key")
+		return config, pool, errors.New("no new key for the registrar: make one with `cadastre key new` and give it with --pool-key, or on a registrar line of the roster")
 	}
-	if err := errors.Join(config.Check(), r.Pool.Check()); err != nil {
-		return config, r.Pool, fmt.Errorf("the new epoch's keys: %w", err)
+	if err := errors.Join(config.Check(), pool.Check()); err != nil {
+		return config, pool, fmt.Errorf("the new epoch's keys: %w", err)
+	}
+	if err := pool.CheckStaffed(); err != nil {
+		return config, pool, fmt.Errorf("too few new keys for the registrar: %w; give more, or lower --pool-threshold or the roster's registrar-quorum", err)
 	}
 	suspect := map[sig.PublicKey]bool{}
 	for _, e := range r.Chain.Epochs() {
@@ -62,15 +72,15 @@ func (r *recovery) plan(ruled rules.Reader) (trust.Config, entry.Setup, error) {
 		}
 	}
 	keys := []sig.PublicKey{config.LogKey}
-	for _, c := range r.Pool.Contacts {
+	for _, c := range pool.Contacts {
 		keys = append(keys, c.Key)
 	}
 	for _, key := range keys {
 		if suspect[key] || ruled != nil && ruled.Contact(entry.Pool, key).Live {
-			return config, r.Pool, fmt.Errorf("the key %s was the log's or the registrar's before, or is ruled stolen: make a new one with `cadastre key new`", key)
+			return config, pool, fmt.Errorf("the key %s was the log's or the registrar's before, or is ruled stolen: make a new one with `cadastre key new`", key)
 		}
 	}
-	return config, r.Pool, nil
+	return config, pool, nil
 }
 
 // differs names the first option that asks for something else than a record has.
@@ -168,6 +178,9 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 	c, err := certificate.New(chain, result.Head.Tree, result.Replay.Quarantine)
 	if err != nil {
 		return nil, err
+	}
+	if result.Findings.Unlisted > 0 {
+		c.Quarantine, c.Unlisted = nil, result.Findings.Quarantined
 	}
 	opening, err := certificate.Opening(r.Record, c.Edge)
 	if err != nil {

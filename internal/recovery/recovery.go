@@ -55,7 +55,8 @@ type Options struct {
 	// Reason goes in the fence order.
 	Reason string
 
-	// LogKey is the new epoch's, and Pool the registrar's new contacts.
+	// LogKey is the new epoch's, and Pool the registrar's new contacts. Without
+	// thresholds, it takes those that the trustees last set.
 	LogKey *sig.PrivateKey
 	Pool   entry.Setup
 	// Config, if set, replaces the old epoch's. Replicas, if set, replaces its URLs.

@@ -174,6 +174,7 @@ func TestMistakesInTheOptionsAreCaughtBeforeTheFence(t *testing.T) {
 		"was the log's":         func(o *recovery.Options) { o.LogKey = s.Key("log") },
 		"or the registrar's":    func(o *recovery.Options) { o.Pool = founding.Pool },
 		"--pool-key":            func(o *recovery.Options) { o.Pool = entry.Setup{} },
+		"too few new keys":      func(o *recovery.Options) { o.Pool.TransferThreshold = 2 },
 		"is not a base URL":     func(o *recovery.Options) { o.Replicas = []string{"replica0"} },
 		"is not a directory":    func(o *recovery.Options) { o.Sources.Locations = []string{filepath.Join(o.Dir, "typo")} },
 		"not that of a trustee": func(o *recovery.Options) { o.Signatures.AtHand = []ceremony.Trustee{{Key: s.Key("log")}} },
