@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,9 @@ The exit status is non-zero unless the registry answers reads and takes writes.`
 	return cmd
 }
 
+// signedQuery is in the URL that a failed call names, and would push the cause off the screen.
+var signedQuery = regexp.MustCompile(`\?term=\d+&signature=[0-9a-f]+`)
+
 func printStatus(w io.Writer, s *client.Status, all bool) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "registry\t%s\n", s.Registry)
@@ -60,7 +64,7 @@ func printStatus(w io.Writer, s *client.Status, all bool) {
 		if node.Lag != nil {
 			lag = fmt.Sprint(*node.Lag)
 		}
-		fmt.Fprintf(table, "%s %s\t%s\t%s\t%s\t%s\n", node.Kind, shown(node.Name), node.URL, shown(node.State), lag, shown(node.Note))
+		fmt.Fprintf(table, "%s %s\t%s\t%s\t%s\t%s\n", node.Kind, shown(node.Name), node.URL, shown(node.State), lag, shown(signedQuery.ReplaceAllString(node.Note, "")))
 	}
 	_ = table.Flush()
 }
