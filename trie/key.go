@@ -3,6 +3,7 @@ package trie
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math/bits"
 )
 
@@ -44,7 +45,13 @@ func common(a, b Key, from int) int {
 	if from >= end {
 		return end
 	}
-	for i := from >> 3; i<<3 < end; i++ {
+	i := from >> 3
+	for ; i<<3+64 <= end; i += 8 {
+		if x := binary.BigEndian.Uint64(a.Bytes[i:]) ^ binary.BigEndian.Uint64(b.Bytes[i:]); x != 0 {
+			return i<<3 + bits.LeadingZeros64(x)
+		}
+	}
+	for ; i<<3 < end; i++ {
 		if x := a.Bytes[i] ^ b.Bytes[i]; x != 0 {
 			return min(end, i<<3+bits.LeadingZeros8(x))
 		}

@@ -51,6 +51,8 @@ func (b *bulk) laneCount() int { return len(b.lanes) }
 
 func (*bulk) base() *Result { return new(Result) }
 
+func (b *bulk) expect(contacts []uint32) { b.upper.warm(contacts) }
+
 func (b *bulk) openEpoch(e rules.Epoch) {
 	b.upper.index = e.Index
 	rules.OpenEpoch(b.upper, e)
@@ -130,7 +132,7 @@ func (b *bulk) putUpper(builder *state.Builder) {
 	for _, page := range b.upper.contacts.all() {
 		b.wait.Go(func() {
 			for _, c := range page {
-				builder.PutContact(c.key.holder, c.key.key, c.value)
+				builder.PutContact(c.key.holder, c.key.key, c.value.get())
 			}
 		})
 	}

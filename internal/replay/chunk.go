@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -22,6 +23,10 @@ type chunk struct {
 	ordered []item
 	lanes   []recordBatch
 	bad     []BadSignature
+	// keys backs the Signers of ordered.
+	keys []sig.PublicKey
+	// contacts are the hashes of the contacts that ordered will probably look up.
+	contacts []uint32
 
 	changes    uint64
 	lastChange uint64
@@ -31,12 +36,15 @@ type chunk struct {
 	users   atomic.Int32
 }
 
-// item is an entry for in-order handling: a change, or else raw bytes.
+// item is an entry for in-order handling: a change, or else raw bytes and no Op.
+// Workers do all that they can for it, since one core applies them all.
 type item struct {
-	index  uint64
-	id     entry.ID
-	change *entry.Change
-	raw    []byte
+	rules.Act
+	raw []byte
+	// forPool is set if the change acts for the pool, and not on a record.
+	forPool bool
+	// contacts is how many of the chunk's contacts belong to it and those before.
+	contacts int
 }
 
 func compareBad(a, b BadSignature) int {
@@ -59,9 +67,49 @@ func (c *chunk) valid(index uint64, n int) bool {
 	return !bad
 }
 
-// act places an ordered change.
-func (c *chunk) act(it *item) *rules.Act {
-	return rules.NewAct(it.index, it.id, it.change, func(n int) bool { return c.valid(it.index, n) })
+// addOrdered adds a change. Its Signers are all of its keys, until sift.
+func (c *chunk) addOrdered(index uint64, id entry.ID, change *entry.Change) {
+	start := len(c.keys)
+	for i := range change.Signatures {
+		c.keys = append(c.keys, change.Signatures[i].Key)
+	}
+	keys := c.keys[start:len(c.keys):len(c.keys)]
+	expect := func(holder entry.HolderID, key sig.PublicKey) {
+		c.contacts = append(c.contacts, uint32(hashOf(&contactKey{holder, key})))
+	}
+	parties := change.Op.Parties()
+	for _, holder := range parties {
+		for _, key := range keys[:min(4, len(keys))] {
+			expect(holder, key)
+		}
+	}
+	forPool := len(parties) > 0 && parties[0] == entry.Pool
+	switch op := change.Op.(type) {
+	case *entry.RecordOp:
+		forPool = false
+	case *entry.SetRole:
+		expect(op.Holder, op.Key)
+	case *entry.AddContact:
+		expect(op.Holder, op.Contact.Key)
+	case *entry.RemoveContact:
+		expect(op.Holder, op.Key)
+	}
+	a := rules.Act{Index: index, ID: id, Context: change.Context, Stamp: change.Stamp, Op: detach(change.Op), Signers: keys}
+	c.ordered = append(c.ordered, item{Act: a, forPool: forPool, contacts: len(c.contacts)})
+}
+
+// sift leaves as Signers the distinct keys whose signatures hold.
+func (c *chunk) sift() {
+	for i := range c.ordered {
+		a := &c.ordered[i].Act
+		keys := a.Signers
+		a.Signers = keys[:0]
+		for n, key := range keys {
+			if c.valid(a.Index, n) {
+				a.Signers = rules.AddSigner(a.Signers, key)
+			}
+		}
+	}
 }
 
 // checker parses changes and finds their bad signatures.
@@ -146,13 +194,12 @@ func (w *worker) fill(ctx context.Context, c *chunk, start uint64) error {
 			w.add(c, index, b, index >= unchecked)
 		}
 	}
-	if unchecked == c.end {
-		return nil
-	}
-	if w.Documents != nil {
+	if unchecked < c.end && w.Documents != nil {
 		w.Documents(first, slices.Clone(w.needed))
 	}
 	c.bad = w.finish(c.bad)
+	c.sift()
+	c.effects = slices.Grow(c.effects, len(c.ordered))
 	return nil
 }
 
@@ -160,6 +207,7 @@ func (c *chunk) reset(start, end uint64, lanes int) {
 	clear(c.ordered)
 	clear(c.effects)
 	c.end, c.ordered, c.effects, c.bad, c.changes = end, c.ordered[:0], c.effects[:0], c.bad[:0], 0
+	c.keys, c.contacts = c.keys[:0], c.contacts[:0]
 	c.lanes = slices.Grow(c.lanes[:0], lanes)[:lanes]
 	for i, l := range c.lanes {
 		// Growing by appends would touch five times the memory, on every core at once.
@@ -173,7 +221,7 @@ func (w *worker) add(c *chunk, index uint64, b []byte, fresh bool) {
 	if !ok {
 		_, _, part := entry.ParseEpochPart(b)
 		if _, seal := entry.ParseSeal(b); !part && (!seal || w.CheckSeals) {
-			c.ordered = append(c.ordered, item{index: index, id: verdict.MalformedID(b), raw: bytes.Clone(b)})
+			c.ordered = append(c.ordered, item{Act: rules.Act{Index: index, ID: verdict.MalformedID(b)}, raw: bytes.Clone(b)})
 		}
 		return
 	}
@@ -183,7 +231,7 @@ func (w *worker) add(c *chunk, index uint64, b []byte, fresh bool) {
 		put(c.lanes, index, change, op)
 		return
 	}
-	c.ordered = append(c.ordered, item{index: index, id: id, change: detach(change)})
+	c.addOrdered(index, id, change)
 	if fresh {
 		w.needed = appendNeeded(w.needed, index, change)
 	}
@@ -196,17 +244,17 @@ func appendNeeded(needed []Document, index uint64, c *entry.Change) []Document {
 	return needed
 }
 
-// detach copies a change out of the decoder's and the reader's memory.
-func detach(c *entry.Change) *entry.Change {
-	own := &entry.Change{Context: c.Context, Stamp: c.Stamp, Op: c.Op, Signatures: slices.Clone(c.Signatures)}
-	switch op := c.Op.(type) {
+// detach copies an operation out of the decoder's and the reader's memory.
+func detach(op entry.Op) entry.Op {
+	switch op := op.(type) {
 	case *entry.RecordOp:
 		record := *op
-		record.Fields, own.Op = slices.Clone(op.Fields), &record
+		record.Fields = slices.Clone(op.Fields)
+		return &record
 	case *entry.Enrol:
 		op.Fields = slices.Clone(op.Fields)
 	case *entry.SetFields:
 		op.Fields = slices.Clone(op.Fields)
 	}
-	return own
+	return op
 }

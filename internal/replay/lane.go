@@ -22,7 +22,7 @@ type lane struct {
 	number int
 	queue  chan delivery
 
-	meta       *rules.Meta
+	meta       rules.Meta
 	lastResort map[entry.HolderID]bool
 	editors    shelf[contactKey, bool]
 	records    shelf[recordKey, record]
@@ -59,6 +59,8 @@ func newLane(r *run, n int) *lane {
 }
 
 func (l *lane) serve(b *bulk) {
+	// Small arrays would share their cache lines with those of other lanes.
+	l.near, l.signers = make([]*spans.Span[title], 0, 32), make([]sig.PublicKey, 0, 8)
 	for d := range l.queue {
 		c := d.chunk
 		effects, mine := c.effects, c.lanes[l.number]
@@ -118,7 +120,7 @@ func (l *lane) fetch(group []recordChange) {
 func (l *lane) follow(b *bulk, e *effect) {
 	switch e.kind {
 	case effectMeta:
-		l.meta = e.meta
+		l.meta = *e.meta
 	case effectHolder:
 		l.lastResort[e.contact.holder] = e.flag
 	case effectEditor:
@@ -184,7 +186,7 @@ func (l *lane) sweep(index uint64) {
 }
 
 // Meta implements rules.Upper.
-func (l *lane) Meta() *rules.Meta { return l.meta }
+func (l *lane) Meta() *rules.Meta { return &l.meta }
 
 // Holder implements rules.Upper, as far as the edit role reads a holder.
 func (l *lane) Holder(id entry.HolderID) (rules.Holder, bool) {
@@ -207,6 +209,9 @@ func (l *lane) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
 
 // Held implements rules.Upper for the addresses that catchUp was last given.
 func (l *lane) Held(id entry.HolderID, _ number.Range, dst []number.Range) []number.Range {
+	if dst == nil {
+		dst = make([]number.Range, 0, 8) // whole cache lines, as in serve
+	}
 	for _, s := range l.near {
 		if s.Value.holder == id {
 			dst = number.Extend(dst, s.Range)

@@ -21,6 +21,8 @@ type engine interface {
 
 	// base is the result that the engine adds to.
 	base() *Result
+	// expect gives the hashes of contacts that apply will soon look up.
+	expect(contacts []uint32)
 	openEpoch(e rules.Epoch)
 	apply(a *rules.Act) rules.Outcome
 	// other handles an entry that is not a change.
@@ -34,7 +36,7 @@ type engine interface {
 }
 
 func newAction(a *rules.Act) Action {
-	change := detach(&entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op})
+	change := &entry.Change{Context: a.Context, Stamp: a.Stamp, Op: detach(a.Op)}
 	return Action{a.Index, change, slices.Clone(a.Signers)}
 }
 
@@ -119,6 +121,7 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 	for range s.Workers {
 		group.Go(func() error {
 			w := worker{run: s.run, engine: s.engine}
+			w.change.Signatures = make([]entry.Signature, 0, 4) // whole cache lines, shared with no other core
 			for t := range tasks {
 				if w.read == nil {
 					w.read = s.NewReader()
@@ -146,13 +149,19 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 }
 
 func (s *sequencer) consume(c *chunk, free chan<- *chunk) {
+	expected := 0
 	for i := range c.ordered {
 		it := &c.ordered[i]
-		s.openEpochs(it.index)
-		if it.change != nil {
-			s.change(c.act(it))
-		} else if fault := s.engine.other(it.index, it.raw); fault != rules.None {
-			s.skips.add(&rules.Act{Index: it.index}, it.id, &rules.Outcome{Fault: fault})
+		if it.contacts > expected {
+			from := expected
+			expected = min(max(it.contacts, from+groupSize), len(c.contacts))
+			s.engine.expect(c.contacts[from:expected])
+		}
+		s.openEpochs(it.Index)
+		if it.Op != nil {
+			s.change(it)
+		} else if fault := s.engine.other(it.Index, it.raw); fault != rules.None {
+			s.skips.add(&rules.Act{Index: it.Index}, it.ID, &rules.Outcome{Fault: fault})
 		}
 	}
 	end := c.end
@@ -172,8 +181,8 @@ func (s *sequencer) openEpochs(index uint64) {
 	}
 }
 
-func (s *sequencer) change(a *rules.Act) {
-	signers := a.Signers
+func (s *sequencer) change(it *item) {
+	a, signers := &it.Act, it.Signers
 	held := s.settle(a, s.earlier)
 	out := s.engine.apply(a)
 	a.Signers = signers
@@ -190,7 +199,7 @@ func (s *sequencer) change(a *rules.Act) {
 	if op, ok := a.Op.(*entry.Erase); ok {
 		s.result.Erasures = append(s.result.Erasures, rules.Erasure(op, out.Order))
 	}
-	if _, record := a.Op.(*entry.RecordOp); !record && !out.Order && actsForPool(a.Op) {
+	if it.forPool && !out.Order {
 		review := &s.result.Review
 		if len(*review) >= 2*MaxReview {
 			*review = slices.Clone((*review)[MaxReview:])
@@ -198,9 +207,4 @@ func (s *sequencer) change(a *rules.Act) {
 		*review = append(*review, newAction(a))
 		s.result.Reviewable++
 	}
-}
-
-func actsForPool(op entry.Op) bool {
-	parties := op.Parties()
-	return len(parties) > 0 && parties[0] == entry.Pool
 }

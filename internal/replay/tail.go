@@ -24,6 +24,8 @@ func (*tail) flush(c *chunk, free chan<- *chunk)             { free <- c }
 func (*tail) stop()                                          {}
 func (t *tail) finish() (*state.State, []*spill.Tape, error) { return t.txn.Commit(), nil, nil }
 
+func (*tail) expect([]uint32) {}
+
 func (t *tail) other(index uint64, b []byte) rules.Fault {
 	root, seal := entry.ParseSeal(b)
 	if !seal {

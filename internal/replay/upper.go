@@ -3,6 +3,7 @@ package replay
 import (
 	"iter"
 	"maps"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spans"
@@ -16,7 +17,7 @@ import (
 type upper struct {
 	meta     *rules.Meta
 	holders  map[entry.HolderID]rules.Holder
-	contacts shelf[contactKey, rules.Contact]
+	contacts shelf[contactKey, contact]
 	marks    map[rules.Mark]struct{}
 	holdings spans.Map[rules.Holding]
 
@@ -24,11 +25,28 @@ type upper struct {
 	index     uint64
 	importing bool
 	effects   []effect
+	// spare are contacts to reuse.
+	spare []*rules.Contact
+	// warmed only keeps the compiler from dropping warm's reads.
+	warmed uint64
 }
 
 type contactKey struct {
 	holder entry.HolderID
 	key    sig.PublicKey
+}
+
+// A contact is small if it is a tombstone, as most are in the end.
+type contact struct {
+	floor entry.Stamp
+	live  *rules.Contact
+}
+
+func (c contact) get() rules.Contact {
+	if c.live != nil {
+		return *c.live
+	}
+	return rules.Contact{Floor: c.floor}
 }
 
 // effect is a write to the upper layers, or an imported record, as lanes hear of it.
@@ -91,7 +109,7 @@ func (u *upper) PutHolder(id entry.HolderID, h rules.Holder) {
 func (u *upper) Contact(id entry.HolderID, key sig.PublicKey) rules.Contact {
 	k := contactKey{id, key}
 	if c := u.contacts.find(uint32(hashOf(&k)), &k); c != nil {
-		return c.value
+		return c.value.get()
 	}
 	return rules.Contact{}
 }
@@ -101,7 +119,7 @@ func (u *upper) Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, rules.Conta
 	return func(yield func(sig.PublicKey, rules.Contact) bool) {
 		for _, page := range u.contacts.all() {
 			for i := range page {
-				if c := &page[i]; c.key.holder == id && c.value.Live && !yield(c.key.key, c.value) {
+				if c := &page[i]; c.key.holder == id && c.value.live != nil && !yield(c.key.key, *c.value.live) {
 					return
 				}
 			}
@@ -112,10 +130,37 @@ func (u *upper) Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, rules.Conta
 func (u *upper) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact) {
 	k := contactKey{id, key}
 	was := &u.contacts.get(uint32(hashOf(&k)), &k).value
-	if (was.Roles^c.Roles)&entry.RoleEdit != 0 {
-		u.note(effect{kind: effectEditor, contact: k, flag: c.Roles&entry.RoleEdit != 0})
+	if edits := c.Roles&entry.RoleEdit != 0; edits != (was.live != nil && was.live.Roles&entry.RoleEdit != 0) {
+		u.note(effect{kind: effectEditor, contact: k, flag: edits})
 	}
-	*was = c
+	if was.live != nil {
+		u.spare = append(u.spare, was.live)
+	}
+	if *was = (contact{floor: c.Floor}); c.Live {
+		if len(u.spare) == 0 {
+			u.spare = append(u.spare, new(rules.Contact))
+		}
+		was.live, u.spare = u.spare[len(u.spare)-1], u.spare[:len(u.spare)-1]
+		*was.live = c
+	}
+}
+
+// warm fetches the contacts with these hashes from memory, many at once.
+func (u *upper) warm(hashes []uint32) {
+	var cells [groupSize]*cell[contactKey, contact]
+	for group := range slices.Chunk(hashes, groupSize) {
+		for _, hash := range group {
+			u.warmed += uint64(u.contacts.warm(hash))
+		}
+		for i, hash := range group {
+			cells[i] = u.contacts.guess(hash)
+		}
+		for _, c := range cells[:len(group)] {
+			if c != nil && c.value.live != nil {
+				u.warmed += uint64(c.key.holder[0]) + c.value.live.Floor.Seen + c.value.live.DetailsStamp.Seen
+			}
+		}
+	}
 }
 
 func (u *upper) Marked(m rules.Mark) bool {
