@@ -19,7 +19,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-func init() { register(recoverCommand) }
+func init() { register(func() *cobra.Command { return withProfile(recoverCommand()) }) }
 
 type recoverFlags struct {
 	auditFlags
