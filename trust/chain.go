@@ -70,6 +70,22 @@ func (c *Chain) Records(after uint64) []*Record {
 	return records
 }
 
+// Files returns the file of every record, from the founding on.
+func (c *Chain) Files() (files [][]byte) {
+	for _, e := range c.epochs {
+		files = append(files, e.Record.Marshal())
+	}
+	return files
+}
+
+// UpTo returns the chain that ends with epoch n, which is at least 1.
+func (c *Chain) UpTo(n uint64) *Chain {
+	if n >= c.Current().Number {
+		return c
+	}
+	return &Chain{c.epochs[:n:n], c.addresses}
+}
+
 // GaveUpBetween reports whether a recovery gave entries up after one epoch and
 // by another. Only then may a checkpoint of the first be missing from the second.
 func (c *Chain) GaveUpBetween(older, newer uint64) bool {

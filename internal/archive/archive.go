@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -114,6 +115,19 @@ func (a *Archive) Records() [][]byte { return ReadRecords(a.Dir) }
 // PutRecord durably stores the record of an epoch, numbered from 1.
 func (a *Archive) PutRecord(number uint64, record []byte) error {
 	return PutRecord(a.Dir, number, record)
+}
+
+// PutRecords stores those of the records, from the founding on, that are missing or differ.
+func (a *Archive) PutRecords(records [][]byte) error {
+	stored := a.Records()
+	for i, record := range records {
+		if i >= len(stored) || !bytes.Equal(stored[i], record) {
+			if err := a.PutRecord(uint64(i+1), record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Checkpoint returns the newest fully cosigned checkpoint, or nil. One read

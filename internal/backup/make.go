@@ -69,9 +69,7 @@ func prove(c *archive.Copy, chain *trust.Chain) (*contents, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: its checkpoint: %w", c.Name, err)
 	}
-	if chain, err = upTo(chain, v.Number.Epoch); err != nil { // Later epochs had not opened here.
-		return nil, err
-	}
+	chain = chain.UpTo(v.Number.Epoch) // Later epochs had not opened here.
 	holes, err := archive.HolesOf(chain)
 	if err != nil {
 		return nil, err
@@ -81,16 +79,6 @@ func prove(c *archive.Copy, chain *trust.Chain) (*contents, error) {
 		return nil, errors.Join(fmt.Errorf("%s does not hold the log that its checkpoint %v names; run an audit", c.Name, v.Number), err)
 	}
 	return &contents{chain, v, s}, nil
-}
-
-// upTo returns the chain as far as one of its epochs.
-func upTo(chain *trust.Chain, epoch uint64) (*trust.Chain, error) {
-	records := chain.Records(0)
-	founded, err := trust.NewChain(records[0])
-	if err != nil {
-		return nil, err
-	}
-	return founded.Extend(records[1:epoch]...)
 }
 
 // Make copies the archive at from, a directory or a node's URL, into the new
@@ -131,10 +119,7 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err := c.ScanDocuments(0, 1, func(document.Key, []byte) {}); err != nil && archive.IsURL(from) {
 		return nil, fmt.Errorf("the backup would lack every document; the node must list %s with --operator: %w", key.Public(), err)
 	}
-	seed := archive.Seed{Skeleton: held.skeleton, Checkpoint: held.verified.Signed.Bytes(), Copies: []string{from}}
-	for _, r := range held.chain.Records(0) {
-		seed.Records = append(seed.Records, r.Marshal())
-	}
+	seed := archive.Seed{Skeleton: held.skeleton, Records: held.chain.Files(), Checkpoint: held.verified.Signed.Bytes(), Copies: []string{from}}
 	if !archive.IsURL(from) {
 		if seed.Erased, err = document.ReadErased(archive.DocumentDir(from)); err != nil {
 			return nil, err

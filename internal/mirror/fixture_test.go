@@ -81,11 +81,7 @@ func (f *fixture) signed() *checkpoint.Signed {
 }
 
 func (f *fixture) round() Round {
-	r := Round{Log: f.leader.Log, Documents: f.leader.Document, Checkpoint: f.signed().Bytes(), Previous: f.previous}
-	for _, record := range f.chain.Records(0) {
-		r.Records = append(r.Records, record.Marshal())
-	}
-	return r
+	return Round{Log: f.leader.Log, Documents: f.leader.Document, Records: f.chain.Files(), Checkpoint: f.signed().Bytes(), Previous: f.previous}
 }
 
 // try appends entries at the leader, and pushes them.

@@ -22,7 +22,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,13 +137,8 @@ func (m *Mirror) follow() error {
 	if err != nil {
 		return err
 	}
-	stored := m.archive.Records()
-	for i, r := range chain.Records(0) {
-		if file := r.Marshal(); i >= len(stored) || !slices.Equal(file, stored[i]) {
-			if err := m.archive.PutRecord(r.Epoch, file); err != nil {
-				return err
-			}
-		}
+	if err := m.archive.PutRecords(chain.Files()); err != nil {
+		return err
 	}
 	m.epoch, m.holes, m.pending = e, holes, nil
 	m.full, m.witnessed = e.Record.Head, e.Record.Head.Size

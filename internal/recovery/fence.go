@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/trust"
 )
 
@@ -18,11 +19,11 @@ import (
 // that is signed the chain is fixed, or a resumed run would learn of its own
 // record and fence the epoch that it is opening.
 func (r *recovery) order(ctx context.Context) (*trust.Fence, error) {
-	order, err := read(r, FenceFile, trust.ParseFence)
+	order, err := durable.Load(r.path(FenceFile), trust.ParseFence)
 	if err != nil {
 		return nil, err
 	}
-	fenced, err := read(r, TrustFile, trust.Parse)
+	fenced, err := durable.Load(r.path(TrustFile), trust.Parse)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +96,7 @@ func parseAnswers(file []byte) ([]trust.Answer, error) {
 
 // fence sends the order to every witness and mirror.
 func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, error) {
-	earlier, err := read(r, answersFile, parseAnswers)
+	earlier, err := durable.Load(r.path(answersFile), parseAnswers)
 	if err != nil {
 		return nil, err
 	}

@@ -94,7 +94,7 @@ func (r *recovery) differs(record *trust.Record) (string, error) {
 	case r.Ruling == nil:
 		return "", nil
 	}
-	drafted, err := read(r, rulingFile, audit.ParseDraft)
+	drafted, err := durable.Load(r.path(rulingFile), audit.ParseDraft)
 	if err != nil {
 		return "", err
 	}
@@ -119,7 +119,7 @@ func (r *recovery) checkUnchanged(record *trust.Record) error {
 // readDraft sets Record to the one drafted before, unless nobody has signed it
 // and the options now ask for another.
 func (r *recovery) readDraft() error {
-	record, err := read(r, RecordFile, trust.ParseRecord)
+	record, err := durable.Load(r.path(RecordFile), trust.ParseRecord)
 	if err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func (r *recovery) readDraft() error {
 		config, pool := r.choices(record)
 		r.Config, r.Pool = &config, pool
 		if r.Ruling == nil {
-			drafted, err := read(r, rulingFile, audit.ParseDraft)
+			drafted, err := durable.Load(r.path(rulingFile), audit.ParseDraft)
 			if err != nil {
 				return err
 			}

@@ -17,9 +17,6 @@ package recovery
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -109,7 +106,7 @@ func (r *recovery) run(ctx context.Context) error {
 		return errors.New("no new log key: make one with `cadastre key new` and give it with --log-key")
 	}
 	for _, name := range []string{CertificateFile, unsignedFile} {
-		c, err := read(r, name, certificate.Parse)
+		c, err := durable.Load(r.path(name), certificate.Parse)
 		if err != nil {
 			return err
 		}
@@ -220,19 +217,4 @@ func (r *recovery) path(name string) string { return filepath.Join(r.Dir, name) 
 
 func (r *recovery) write(name string, data []byte) error {
 	return durable.WriteFile(r.path(name), data, 0o644)
-}
-
-// read parses one of the recovery's files. It returns the zero T if there is none.
-func read[T any](r *recovery, name string, parse func([]byte) (T, error)) (value T, err error) {
-	b, err := os.ReadFile(r.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return value, nil
-	}
-	if err == nil {
-		value, err = parse(b)
-	}
-	if err != nil {
-		return value, fmt.Errorf("%s: %w", r.path(name), err)
-	}
-	return value, nil
 }

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -61,7 +62,7 @@ func (r *Replica) mayReadDocuments(key sig.PublicKey) bool {
 	config := &r.known.Load().chain.Current().Config
 	return key == config.LogKey || slices.Contains(r.cfg.Operators, key) ||
 		slices.ContainsFunc(config.Mirrors.Members, func(m trust.Cosigner) bool { return m.Key == key }) ||
-		slices.ContainsFunc(config.Trustees, func(t trust.Trustee) bool { return t.Key == key })
+		signers.Trustees(config, key) > 0
 }
 
 // View implements server.Backend.
@@ -136,6 +137,10 @@ func (l *leader) describe(s *api.Status) {
 	}
 	l.mu.Unlock()
 	if a := l.asking.Load(); a != nil {
+		// Until a new leader has tried its cosigners, none would seem to be signing.
+		ctx, cancel := context.WithDeadline(l.ctx, l.began.Add(newestTimeout))
+		defer cancel()
+		a.AwaitTries(ctx)
 		for _, signer := range a.Signers() {
 			list := &s.Witnesses
 			if signer.Mirror {

@@ -41,7 +41,7 @@ func (r *Replica) openArchive() (err error) {
 // StoredChain returns the chain of an archive's sound records. The trust file
 // stands in for the founding record, and gives the nodes' addresses.
 func StoredChain(trusted *trust.Chain, a *archive.Archive) (*trust.Chain, error) {
-	chain := upTo(trusted, 1)
+	chain := trusted.UpTo(1)
 	for i, b := range a.Records() {
 		record, err := trust.ParseRecord(b)
 		if err != nil {
@@ -58,23 +58,12 @@ func StoredChain(trusted *trust.Chain, a *archive.Archive) (*trust.Chain, error)
 	return chain, nil
 }
 
-// upTo returns the chain that ends with epoch n.
-func upTo(chain *trust.Chain, n uint64) *trust.Chain {
-	if n >= chain.Current().Number {
-		return chain
-	}
-	records := chain.Records(0)
-	first, _ := trust.NewChain(records[0]) // these were verified once already
-	shorter, _ := first.WithAddresses(chain.Addresses()).Extend(records[:n]...)
-	return shorter
-}
-
 // storedCheckpoint returns the archive's checkpoint, if it is sound and from
 // after the latest founding or recovery. Otherwise the note is nil.
 func storedCheckpoint(chain *trust.Chain, a *archive.Archive) *cosigned {
 	if note, err := checkpoint.Parse(a.Checkpoint()); err == nil {
 		if v, err := chain.Verify(note); err == nil && chain.Epoch(v.Number.Epoch).Context == chain.Current().Context {
-			return &cosigned{note, upTo(chain, v.Number.Epoch)}
+			return &cosigned{note, chain.UpTo(v.Number.Epoch)}
 		}
 	}
 	return &cosigned{chain: chain}

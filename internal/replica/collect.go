@@ -44,7 +44,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	if err != nil {
 		return nil, err
 	}
-	records := marshalRecords(chain)
+	records := chain.Files()
 	feed := mirror.Feed(key, l.cfg.Dial, func() mirror.Round {
 		round := mirror.Round{Log: l.archive.Log, Documents: l.archive.Document, Records: records}
 		if saved := l.known.Load().note; saved != nil {

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"time"
 
 	"meridian.example/cadastre/internal/sleep"
-	"meridian.example/cadastre/trust"
 )
 
 // keepPersisting follows each publication with a write to the archive. Rounds
@@ -35,7 +33,7 @@ func (r *Replica) persist(p *point) error {
 		return nil
 	}
 	if p.epoch().Number != r.persisted.Epoch {
-		if err := r.persistRecords(p.chain); err != nil {
+		if err := r.archive.PutRecords(p.chain.Files()); err != nil {
 			return err
 		}
 	}
@@ -44,24 +42,4 @@ func (r *Replica) persist(p *point) error {
 	}
 	r.persisted = p.number()
 	return nil
-}
-
-// persistRecords writes the records that the archive lacks, or has in damaged form.
-func (r *Replica) persistRecords(chain *trust.Chain) error {
-	stored := r.archive.Records()
-	for i, record := range marshalRecords(chain) {
-		if i >= len(stored) || !bytes.Equal(stored[i], record) {
-			if err := r.archive.PutRecord(uint64(i+1), record); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func marshalRecords(chain *trust.Chain) (records [][]byte) {
-	for _, record := range chain.Records(0) {
-		records = append(records, record.Marshal())
-	}
-	return records
 }

@@ -37,7 +37,7 @@ const strayPatience = 5 * time.Second
 func (l *leader) settleDoubt() (moved bool) {
 	ctx, cancel := context.WithTimeout(l.ctx, newestTimeout)
 	defer cancel()
-	ahead := l.asking.Load().Ahead(ctx)
+	ahead := l.asking.Load().AwaitTries(ctx)
 	for {
 		moved, err := l.reclaim(ahead...)
 		if moved || err == nil || time.Since(l.began) > strayPatience || !sleep.For(l.ctx, retryPause) {

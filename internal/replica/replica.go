@@ -164,7 +164,11 @@ func openReplica(cfg Config) (*Replica, error) {
 		cfg: cfg, log: cfg.Logger.With("replica", group.Self()), group: group, started: time.Now(), sender: rand.Uint64(),
 		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(),
 	}
-	r.web = &http.Client{Transport: group.Transport(newTransport()), Timeout: time.Minute}
+	r.web = &http.Client{
+		Transport: group.Transport(newTransport()), Timeout: time.Minute,
+		// A mirror must not steer a replica to another address, least of all a peer's private one.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 	r.metrics = newMetrics(r)
 	r.published.Store(&publication{next: make(chan struct{})})
 	return r, r.openArchive()

@@ -63,7 +63,7 @@ func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (
 	s := &shown{chain: found.Chain, witnesses: map[checkpoint.Tree]int{}}
 	for _, record := range slices.Backward(found.Chain.Records(own.Current().Number)) {
 		if record.Kind != trust.Upkeep { // only a seed takes a replica across a recovery
-			s.chain = upTo(s.chain, record.Epoch-1)
+			s.chain = s.chain.UpTo(record.Epoch - 1)
 		}
 	}
 	epoch := s.chain.Current()

@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -264,5 +267,17 @@ func TestWriteAfterALullIsRefusedNotLeftInDoubtWhenTheQuorumIsGone(t *testing.T)
 				t.Fatal("a refused change was applied")
 			}
 		})
+	}
+}
+
+func TestMirrorCannotSteerAReplicaToAnotherAddress(t *testing.T) {
+	g := newRegistry(t, 1)
+	var reached atomic.Bool
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Store(true) }))
+	defer elsewhere.Close()
+	hostile := httptest.NewServer(http.RedirectHandler(elsewhere.URL, http.StatusFound))
+	defer hostile.Close()
+	if _, err := archive.NewRemote(hostile.URL, nil, g.at(0).web).Get(t.Context(), "/log/checkpoint", 100); err == nil || reached.Load() {
+		t.Fatalf("the redirect was followed: %v", err)
 	}
 }

@@ -76,7 +76,12 @@ func (s *session) streamBroke(id uint64) {
 	}
 	_ = s.raft.ForgetLeader()
 	size := uint64(len(s.names))
-	turn := (s.Group.Self() + size - id) % size // take turns, so as not to split the vote
+	s.campaignIn((s.Group.Self() + size - id) % size)
+}
+
+// campaignIn stands for election if there is still no leader when this node's
+// turn comes. Nodes take turns, so as not to split the vote.
+func (s *session) campaignIn(turn uint64) {
 	s.wg.Go(func() {
 		if sleep.For(s.ctx, time.Duration(turn)*tick*2-tick) {
 			s.do(func() {

@@ -127,9 +127,13 @@ func (s *session) run() error {
 		}
 	})
 
-	if s.Group.Size() == 1 {
-		s.do(func() { _ = s.raft.Campaign() })
-	}
+	s.do(func() {
+		if s.Group.Size() == 1 {
+			_ = s.raft.Campaign()
+		} else { // nodes that start together need not wait out an election timeout
+			s.campaignIn(s.Group.Self() + 1)
+		}
+	})
 	for sleep.For(s.ctx, tick) {
 		s.do(s.tick)
 	}

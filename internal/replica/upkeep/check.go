@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -36,11 +37,9 @@ func (j *Job) rollCall(ctx context.Context, next *trust.Config) error {
 	client, moved := cosign.NewClient(nil), j.Chain.Addresses().Cosigners
 	defer client.Close()
 	for _, group := range []trust.Group{next.Witnesses, next.Mirrors} {
-		poll := audit.Ask(ctx, group.Members, func(ctx context.Context, c trust.Cosigner) (_ struct{}, err error) {
-			if c.URL = cmp.Or(moved[c.Name], c.URL); !c.Stock { // a stock witness has no such call
-				_, err = client.Status(ctx, c, j.Chain)
-			}
-			return struct{}{}, err
+		poll := audit.Ask(ctx, group.Members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
+			c.URL = cmp.Or(moved[c.Name], c.URL)
+			return client.Status(ctx, c, j.Chain)
 		})
 		if poll.Wait(func() bool { return len(poll.Replies) >= group.Quorum }, 0); len(poll.Replies) < group.Quorum {
 			var faults []string

@@ -13,10 +13,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,7 +55,12 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 	if err := durable.MkdirAll(j.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	record, err := read(j.path(recordFile), trust.ParseRecord)
+	lock, err := durable.Lock(j.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	record, err := durable.Load(j.path(recordFile), trust.ParseRecord)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +102,7 @@ func (j *Job) resume(record *trust.Record) error {
 	if j.Edit(&config); record.Kind != trust.Upkeep || len(record.Config.Changes(&config)) > 0 {
 		return fmt.Errorf("%s holds another change than this one: finish that, then give a new --dir", j.Dir)
 	}
-	saved, err := read(j.path(TrustFile), trust.Parse)
+	saved, err := durable.Load(j.path(TrustFile), trust.Parse)
 	if err != nil || saved == nil {
 		return err
 	}
@@ -127,7 +129,7 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 	if err := j.rollCall(ctx, &config); err != nil {
 		return nil, err
 	}
-	order, err := read(j.path(fenceFile), trust.ParseFence)
+	order, err := durable.Load(j.path(fenceFile), trust.ParseFence)
 	if err != nil {
 		return nil, err
 	}
@@ -203,19 +205,4 @@ func (j *Job) continueFrom(ctx context.Context, order *trust.Fence, answers []tr
 // beyond reports whether t is neither one of a line's trees nor older than its saved one.
 func beyond(t checkpoint.Tree, line []checkpoint.Tree) bool {
 	return t.Size >= line[0].Size && !slices.Contains(line, t)
-}
-
-// read returns the zero T if there is no such file.
-func read[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
-	b, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return value, nil
-	}
-	if err == nil {
-		value, err = parse(b)
-	}
-	if err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
-	}
-	return value, nil
 }

@@ -183,9 +183,9 @@ func (c *Collector) hurry(r *Round) {
 	}
 }
 
-// Ahead waits until every cosigner has been tried on the present round, or ctx
-// ends. It returns the witnesses that claimed to be beyond it.
-func (c *Collector) Ahead(ctx context.Context) []trust.Cosigner {
+// AwaitTries waits until every cosigner has been tried on the present round, or
+// ctx ends. It returns the witnesses that claimed to be beyond it.
+func (c *Collector) AwaitTries(ctx context.Context) (ahead []trust.Cosigner) {
 	r := c.current()
 	select {
 	case <-r.allTried:
