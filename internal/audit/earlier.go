@@ -59,7 +59,7 @@ func (e earlier) check(holes ...merkle.Holes) *Refusal {
 		return nil
 	}
 	record, lostThen := e.records[len(e.records)-1], Lost(e.records...)
-	all := Outermost(holes...)
+	all := merkle.Outermost(holes...)
 	i := slices.IndexFunc(all, func(h merkle.Subtree) bool { return h.First() < record.Head.Size && !slices.Contains(lostThen, h) })
 	if i < 0 {
 		return nil

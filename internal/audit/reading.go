@@ -1,9 +1,7 @@
 package audit
 
 import (
-	"cmp"
 	"context"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -50,7 +48,7 @@ func (r *reading) newReader() replay.Reader {
 			return nil, err // a search that was cut short must not pass for a hole
 		}
 		r.note(n, c, failed)
-		c.Leave(r.lost)
+		r.lost.Clear(c.Entries, c.First)
 		return c.Entries[:count], nil
 	}
 }
@@ -71,25 +69,10 @@ func (r *reading) note(n uint64, c stitch.Chunk, failed []int) {
 
 // newHoles returns the holes met so far that were not given up before.
 func (r *reading) newHoles() merkle.Holes {
-	return slices.DeleteFunc(Outermost(r.holes), func(h merkle.Subtree) bool {
+	return slices.DeleteFunc(merkle.Outermost(r.holes), func(h merkle.Subtree) bool {
 		old, ok := r.lost.Covering(h.First())
 		return ok && old.Level >= h.Level
 	})
-}
-
-// Outermost sorts subtrees and drops those that lie within another.
-func Outermost(lists ...merkle.Holes) merkle.Holes {
-	all := slices.Concat(lists...)
-	slices.SortFunc(all, func(a, b merkle.Subtree) int {
-		return cmp.Or(cmp.Compare(a.First(), b.First()), cmp.Compare(b.Level, a.Level))
-	})
-	var kept merkle.Holes
-	for _, h := range all {
-		if len(kept) == 0 || h.First() >= kept[len(kept)-1].End() {
-			kept = append(kept, h)
-		}
-	}
-	return kept
 }
 
 // Lost returns the subtrees that these records give up.
@@ -97,11 +80,11 @@ func Lost(records ...*trust.Record) merkle.Holes {
 	var holes merkle.Holes
 	for _, r := range records {
 		for _, h := range r.Lost {
-			level := bits.Len64(h.End-h.First) - 1
-			holes = append(holes, merkle.Subtree{Level: level, N: h.First >> level, Hash: h.Hash})
+			hole, _ := merkle.SubtreeOf(h.First, h.End, h.Hash)
+			holes = append(holes, hole)
 		}
 	}
-	return Outermost(holes)
+	return merkle.Outermost(holes)
 }
 
 // SpansOf returns the entries in holes as the fewest spans.

@@ -103,7 +103,7 @@ func (s *saved) fits(registry entry.Hash, r *reading) error {
 			again.note(n, reader.Chunk(n), nil)
 		}
 	}
-	if !slices.Equal(Outermost(again.holes, r.lost).Within(0, s.Tree.Size), s.Skipped) {
+	if !slices.Equal(merkle.Outermost(again.holes, r.lost).Within(0, s.Tree.Size), s.Skipped) {
 		return errors.New("other entries were missing then")
 	}
 	r.holes = again.holes

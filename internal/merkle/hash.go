@@ -7,9 +7,11 @@
 package merkle
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -47,8 +49,31 @@ func (s Subtree) First() uint64 { return s.N << s.Level }
 // End returns the index after the subtree's last entry.
 func (s Subtree) End() uint64 { return (s.N + 1) << s.Level }
 
+// SubtreeOf returns the subtree of the entries [first, end), and whether they
+// are exactly one complete subtree.
+func SubtreeOf(first, end uint64, hash Hash) (Subtree, bool) {
+	level := max(0, bits.Len64(end-first)-1)
+	s := Subtree{Level: level, N: first >> level, Hash: hash}
+	return s, s.First() == first && s.End() == end
+}
+
 // Holes lists disjoint subtrees, in order, whose entries are lost.
 type Holes []Subtree
+
+// Outermost sorts subtrees and drops those that lie within another.
+func Outermost(lists ...Holes) Holes {
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, func(a, b Subtree) int {
+		return cmp.Or(cmp.Compare(a.First(), b.First()), cmp.Compare(b.Level, a.Level))
+	})
+	var kept Holes
+	for _, h := range all {
+		if len(kept) == 0 || h.First() >= kept[len(kept)-1].End() {
+			kept = append(kept, h)
+		}
+	}
+	return kept
+}
 
 // Valid reports whether h is ordered, disjoint and within a tree of that size.
 func (h Holes) Valid(size uint64) bool {
@@ -75,6 +100,15 @@ func (h Holes) Covering(index uint64) (Subtree, bool) {
 		return in[0], true
 	}
 	return Subtree{}, false
+}
+
+// Clear sets to nil the entries that lie in holes, where no proof checks what a
+// copy offers. The entries start at index first.
+func (h Holes) Clear(entries [][]byte, first uint64) {
+	end := first + uint64(len(entries))
+	for _, s := range h.Within(first, end) {
+		clear(entries[max(s.First(), first)-first : min(s.End(), end)-first])
+	}
 }
 
 // Hides reports whether a node lies strictly inside a hole.

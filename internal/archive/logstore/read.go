@@ -206,7 +206,7 @@ func (l *Log) readTail(first uint64, out [][]byte, buf *segment.Buffer) bool {
 // group that fails with a true one from another copy, or else with nils.
 func (v view) prove(level int, first uint64, entries [][]byte) (borrowed int, err error) {
 	width, holes := 1<<level, v.Holes().Within(first, first+uint64(len(entries)))
-	defer clearHoles(entries, first, holes)
+	defer holes.Clear(entries, first)
 	want, err := v.Hashes(level, first>>level, len(entries)/width)
 	if err != nil {
 		clear(entries)
@@ -249,13 +249,6 @@ func (v view) prove(level int, first uint64, entries [][]byte) (borrowed int, er
 		}
 	}
 	return borrowed, fmt.Errorf("entry %d: %w", first+uint64(bad[0]*width), ErrUnavailable)
-}
-
-// clearHoles drops whatever a copy offered inside holes, where nothing checks it.
-func clearHoles(entries [][]byte, first uint64, holes merkle.Holes) {
-	for _, h := range holes {
-		clear(entries[max(h.First(), first)-first : min(h.End()-first, uint64(len(entries)))])
-	}
 }
 
 // Entry returns one entry.

@@ -136,7 +136,7 @@ func (l *Log) intact(chunk uint64, buf *segment.Buffer, visit func(first uint64,
 		if l.segments.Read(first, entries, buf) != nil {
 			return false
 		}
-		clearHoles(entries, first, holes.Within(first, first+segment.BlockSize))
+		holes.Clear(entries, first)
 		if _, missing := firstMissing(entries, first, holes); missing || !slices.Equal(segment.HashTiles(entries, first, holes), want) {
 			return false
 		}

@@ -92,7 +92,7 @@ func (s Skeleton) Write(dir string) error {
 		return err
 	}
 	before, entries := s.edge(), slices.Clone(s.Tail)
-	clearHoles(entries, s.tailStart(), s.Holes.Within(s.tailStart(), s.Size()))
+	s.Holes.Clear(entries, s.tailStart())
 	if err := writeTail(dir, chunk, before.Root(), entries); err != nil {
 		return err
 	}
