@@ -2,7 +2,8 @@
 //
 // One hash is a chain of steps that each wait for the last, but separate hashes
 // can share the lanes of a vector. A build with GOEXPERIMENT=simd does that on a
-// processor with AVX-512. Any other uses the standard library, with the same results.
+// processor with AVX-512, and on one with only the SHA instructions it takes two
+// SHA-256 hashes in turn. Otherwise the standard library gives the same results.
 package multihash
 
 import (
@@ -31,8 +32,8 @@ const (
 	fewestForVector = 4
 )
 
-// A Queue computes SHA-256 hashes, sixteen at a time. The zero value is ready to
-// use, by one goroutine. It is 43 KiB, so keep it for reuse.
+// A Queue computes SHA-256 hashes in groups of sixteen. The zero value is ready to
+// use, by one goroutine. It is 50 KiB, so keep it for reuse.
 type Queue struct {
 	// On the heap, a Queue starts on a cache line, and so then does all of this.
 	work   vectorWorkspace

@@ -24,8 +24,10 @@ func TestSum512AgreesWithTheStandardLibrary(t *testing.T) {
 	}
 }
 
+func TestQueueAgreesWithTheStandardLibraryAtEveryLength(t *testing.T) { checkQueue(t) }
+
 // One Queue serves every round, so that a row's earlier message could show through.
-func TestQueueAgreesWithTheStandardLibraryAtEveryLength(t *testing.T) {
+func checkQueue(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random, q := rand.New(source), new(Queue)
 	buffer := make([]byte, (mostBlocks+2)*block)

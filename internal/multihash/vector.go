@@ -9,12 +9,26 @@ import (
 	"sync"
 )
 
-var vectorized = archsimd.X86.AVX512()
+var (
+	wide       = archsimd.X86.AVX512()
+	vectorized = wide || archsimd.X86.SHA() && archsimd.X86.AVX2()
+)
 
-// constants are those of SHA-512. Those of SHA-256 are their upper halves.
+// sum256 hashes a group. Lanes that are not in use hash whatever is in their rows.
+func (w *vectorWorkspace) sum256(g *group, blocks int) {
+	if wide {
+		w.sumAbreast(g, blocks)
+	} else {
+		sumInPairs(g, blocks)
+	}
+}
+
 type constants struct {
 	initial [8]uint64
 	round   [rounds512]uint64
+	// Those of SHA-256 are the upper halves of those of SHA-512.
+	initial256 [8]uint32
+	round256   [rounds512]uint32
 }
 
 // FIPS 180-4 takes its constants from the square and cube roots of the first primes.
@@ -26,8 +40,10 @@ var derive = sync.OnceValue(func() *constants {
 		}
 		if i < len(c.initial) {
 			c.initial[i] = rootFraction(n, 2)
+			c.initial256[i] = uint32(c.initial[i] >> 32)
 		}
 		c.round[i] = rootFraction(n, 3)
+		c.round256[i] = uint32(c.round[i] >> 32)
 		i++
 	}
 	return c

@@ -26,11 +26,10 @@ var (
 	}()
 )
 
-// sum256 hashes a group. Lanes that are not in use hash whatever is in their rows.
-func (w *vectorWorkspace) sum256(g *group, blocks int) {
+func (w *vectorWorkspace) sumAbreast(g *group, blocks int) {
 	k := derive()
-	for i, v := range k.initial {
-		w.state[i] = archsimd.BroadcastInt32x16(int32(v >> 32))
+	for i, v := range k.initial256 {
+		w.state[i] = archsimd.BroadcastInt32x16(int32(v))
 	}
 	first := (*[lanes]words)(w.schedule[:])
 	for b := range blocks {
@@ -79,7 +78,7 @@ func (w *vectorWorkspace) compress(k *constants) {
 			m[t+16] = s0.Add(m[t]).Add(m[t+9]).Add(s1)
 		}
 		choice, majority := f.Xor(g).And(e).Xor(g), a.Xor(b).And(a.Xor(c)).Xor(a)
-		t1 := archsimd.BroadcastInt32x16(int32(k.round[t] >> 32)).Add(m[t]).Add(h).Add(choice).
+		t1 := archsimd.BroadcastInt32x16(int32(k.round256[t])).Add(m[t]).Add(h).Add(choice).
 			Add(e.RotateAllRight(6).Xor(e.RotateAllRight(11)).Xor(e.RotateAllRight(25)))
 		t2 := a.RotateAllRight(2).Xor(a.RotateAllRight(13)).Xor(a.RotateAllRight(22)).Add(majority)
 		a, b, c, d, e, f, g, h = t1.Add(t2), a, b, c, d.Add(t1), e, f, g

@@ -14,7 +14,7 @@ const (
 
 // sum512Vectors hashes the messages that make whole groups of eight.
 func sum512Vectors(sums [][64]byte, messages []Message) (done int) {
-	if !vectorized {
+	if !wide {
 		return 0
 	}
 	var schedule [rounds512][lanes512]int64

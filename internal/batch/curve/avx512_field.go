@@ -14,7 +14,7 @@ type (
 //
 // Go offers only the low 64 bits of a product of integers. But the same product in
 // floats gives the top 50 or so, and together they determine it. A column of a
-// product is below 77*12*2^102 < 2^112, and six roundings leave its estimate within
+// product is below 77*12*2^102 < 2^112, and rounding leaves its estimate within
 // 2^62. So the estimate gives most of the carry, and what remains fits in a word.
 type avx512 [5]ints
 
