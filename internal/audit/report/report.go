@@ -32,17 +32,19 @@ const (
 //go:embed report.html
 var source string
 
-var page = template.Must(template.New("report").Funcs(template.FuncMap{
-	"n":       commas,
-	"why":     explain.Why,
-	"when":    when,
-	"percent": func(part, whole uint64) float64 { return 100 * float64(part) / float64(max(whole, 1)) },
-}).Parse(source))
+func page() *template.Template {
+	return template.Must(template.New("report").Funcs(template.FuncMap{
+		"n":       commas,
+		"why":     explain.Why,
+		"when":    when,
+		"percent": func(part, whole uint64) float64 { return 100 * float64(part) / float64(max(whole, 1)) },
+	}).Parse(source))
+}
 
 // Write saves the report in dir.
 func Write(dir string, f *audit.Findings) error {
 	var b bytes.Buffer
-	if err := page.Execute(&b, newView(f)); err != nil {
+	if err := page().Execute(&b, newView(f)); err != nil {
 		return fmt.Errorf("rendering the report: %w", err)
 	}
 	return durable.WriteFile(filepath.Join(dir, File), b.Bytes(), 0o644)

@@ -21,8 +21,9 @@ type Service struct {
 var (
 	serviceQuery = state.Query{Kind: state.QueryHolder, Holder: entry.Pool, Limit: 1}
 
-	uriText  = regexp.MustCompile(`^[\w.~:/?#\[\]@!$&'()*+,;=%-]{1,512}$`) // RFC 3986, 2
-	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.-]{0,253}$`)
+	// Lengths are checked apart: counted repeats would cost every process half a megabyte.
+	uriText  = regexp.MustCompile(`^[\w.~:/?#\[\]@!$&'()*+,;=%-]+$`) // RFC 3986, 2
+	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.-]*$`)
 )
 
 func serviceOf(pool *state.Answer) Service {
@@ -35,7 +36,7 @@ func serviceOf(pool *state.Answer) Service {
 
 func link(text string) string {
 	u, err := url.Parse(text)
-	if err != nil || !uriText.MatchString(text) {
+	if err != nil || len(text) > 512 || !uriText.MatchString(text) {
 		return ""
 	}
 	if (u.Scheme == "https" || u.Scheme == "http") && u.Host != "" || u.Scheme == "mailto" {
@@ -45,7 +46,7 @@ func link(text string) string {
 }
 
 func host(text string) string {
-	if address, err := netip.ParseAddr(text); err == nil && address.Zone() == "" || hostName.MatchString(text) {
+	if address, err := netip.ParseAddr(text); err == nil && address.Zone() == "" || len(text) <= 254 && hostName.MatchString(text) {
 		return text
 	}
 	return ""
