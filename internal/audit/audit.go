@@ -135,7 +135,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}
-	t := a.timeline(s.heard)
+	t := &timeline{client: a.Client, chain: a.Chain, witnesses: s.heard.up(e.Config.Witnesses)}
 	return &Result{Standing: s, Findings: f, timeline: t}, t
 }
 
@@ -200,7 +200,7 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		return nil, refusal
 	}
 	if f.Refusal == nil && !covers(a.Draft.GiveUp.Entries, f.Missing) {
-		f.Refusal = a.refuseHoles(r)
+		f.Refusal = refuseMissing(f.Missing, a.Draft.GiveUp.Branches)
 	}
 	return r, ctx.Err()
 }
