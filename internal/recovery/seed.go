@@ -59,10 +59,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 func seedLog(chain *trust.Chain, result *audit.Result) (*archive.Seed, error) {
 	tree := result.Head.Tree
 	seed := &archive.Seed{Copies: result.Copies.Locations(), Repaired: map[uint64][][]byte{}}
-	seed.Holes = audit.Lost(chain.Records(0)...)
-	for _, record := range chain.Records(0) {
-		seed.Records = append(seed.Records, record.Marshal())
-	}
+	seed.Holes, seed.Records = audit.Lost(chain.Records(0)...), chain.Files()
 	whole := tree.Size() / stitch.ChunkSize
 	for n := range whole {
 		h, _ := tree.Hash(stitch.ChunkLevel, n) // there is none inside a hole
@@ -75,7 +72,7 @@ func seedLog(chain *trust.Chain, result *audit.Result) (*archive.Seed, error) {
 				return nil, fmt.Errorf("the audit read %s, but no source holds them now: restore the sources and run again", stitch.SpanOf(h))
 			}
 		}
-		c.Leave(seed.Holes)
+		seed.Holes.Clear(c.Entries, c.First)
 		return c.Entries, nil
 	}
 	var err error

@@ -19,13 +19,6 @@ type Chunk struct {
 	Failed []int
 }
 
-// Leave leaves out the entries in holes, whether or not a source held them.
-func (c *Chunk) Leave(holes merkle.Holes) {
-	for _, h := range holes.Within(c.First, c.End) {
-		clear(c.Entries[max(h.First(), c.First)-c.First : min(h.End(), c.End)-c.First])
-	}
-}
-
 // A Reader reads proven chunks. Each goroutine needs its own.
 type Reader struct {
 	tree *Tree
