@@ -73,6 +73,10 @@ func (v *vocabulary) value(b []byte, n uint64) []byte {
 	return b
 }
 
+// Values returns the text that histories put in fields: the nth value, which
+// depends on nothing but the seed and n.
+func Values(seed uint64) func(n uint64) string { return newVocabulary(seed).text }
+
 // text returns the nth value.
 func (v *vocabulary) text(n uint64) string {
 	var buf [128]byte
