@@ -44,7 +44,13 @@ nothing: a withdrawal that falls short has no signer with the role, so no thresh
 | 4 | Earlier quarantines were recomputed. Losing a contact's removal then applied a forgery that the recovery before had skipped. | The replay takes the certified quarantine. |
 | 5 | Claims never lapse. After a holder removes a forged contact, the old claim still accounts for that key. An honest change can be linked to it rather than to the forgery that it used, and a new forgery by that key is called dependent. | There were 22 wrong links among 45,760 skipped honest changes. An applied change now ends the claims that it overrides, which leaves finding 7. |
 | 6 | If a quarantined entry is later lost, its verdict leaves the quarantine and links to it lead nowhere. | A hole now keeps its verdict. |
-| 7 | A claim outlives a *skipped* removal, revocation or replacement, which the corrupted registry did apply. If that key signs a transfer for the other party, the transfer gains a link to a change that it did not use. | Open: 3 links among the same 45,760. The class and the state are right. The last test fails on them at `-model.seed` 463, 1066 and 1233. Ending claims on skipped changes too would let a forgery that was logged and never applied turn an honest change into a root cause. |
+| 7 | A claim outlives a *skipped* removal, revocation or replacement, which the corrupted registry did apply. If that key signs a transfer for the other party, the transfer gains a link to a change that it did not use. | There were 3 such links among the same 45,760, at `-model.seed` 463, 1066 and 1233. Ending claims on skipped changes too would let a forgery that was logged and never applied turn an honest change into a root cause. So version 2 of the rules shadows such a claim, and links to it only as a last resort. The three seeds now always run. |
+| 8 | Claims outlived a recovery. A key whose forged addition one recovery undid could forge again and be called dependent, and honest changes could be linked to that addition. Found by reading the rule, then shown in a scene. | In version 2, what a recovery undid leaves no claim for later entries. |
+| 9 | While the product took on version 2, it linked a bind-keys to the replayed enrolment of a holder that exists (seeds 47, 80, 81, 247 and 285), and a resumed replay kept an undone claim when two recoveries shared a head (seed 269). | Both fixed before they were committed. The first is a scene. |
+
+The model took on version 2 from `docs/rules.md` alone. It keeps one whole set of claims for each
+recovery's head, as the page words it. Tangled histories draw each epoch's version from dice of their
+own, so a seed's entries stayed the same. The scenes caught all six one-line mutations of the new rules.
 
 The first draft of the comparison printed hashes cut to eight bytes, and mistook a mutated key for
 its original. That was the only false alarm.
@@ -64,8 +70,19 @@ All on a shared machine, with `go test ./internal/drill/model -run NAME -model.s
 | `NoEntry` | 20 | 2,580,003 mutated entries, 992,128 of them well formed | 0 |
 | `NoForgery` | 50 | 2,000 histories, 68,043 forgeries, 471,051 honest changes | 0; no forgery applied, no honest root cause; finding 7 |
 
+With version 2:
+
+| Name | N | Size | Differences |
+|---|---|---|---|
+| `ReplayNever` | 20 | 960 histories, 325,456 entries besides seals | 0 |
+| `LaterHoles`, `OnWorkers`, `RecoveriesNever`, `GivingUp` | 4 | 96 and 32 histories, 16 and 24 registries | 0 |
+| `NoForgery` | 50 | the same 2,000 histories | 0; no forgery applied, no honest root cause, no false link |
+
 ## Not covered
 
+- Ground truth across recoveries. The corrupted live registry has one, so finding 8 rests on scenes and
+  on agreement with the model.
+- An entry in a version 1 recovery's head keeps that version's links, even if only a later ruling makes it fail.
 - The state root's bytes, and who last wrote each thing. Only the roots of the product's engines are compared with each other.
 - Mirrors, workers that fail, and a recovery that gives up a branch.
 - An intruder who alters the live state without logging it, or logs what it does not apply. Nothing in

@@ -83,7 +83,7 @@ func TestAClaimedThresholdComesBeforeAShadowedClaim(t *testing.T) {
 
 func TestOnePartysLastResortDoesNotLinkTheOthersShadowedClaims(t *testing.T) {
 	s, own := newScene(registrar), memberKeys[4]
-	buyer := entry.Hash(s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID)
+	buyer := s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID
 	s.forge(addition(stale, entry.AllRoles))
 	sellers := s.forge(addition(current, entry.AllRoles))
 	buyers := s.forge(&entry.AddContact{Holder: buyer, Contact: entry.Contact{Key: sig.PublicKey(stale), Roles: entry.AllRoles}})
@@ -134,7 +134,7 @@ func TestWhatARecoveryUndidExcusesNoLaterChange(t *testing.T) {
 func TestWhatARecoveryUndidHidesNoClaimThatALaterRulingMakes(t *testing.T) {
 	for _, removed := range []bool{false, true} {
 		s, own := newScene(registrar), memberKeys[4]
-		holder := entry.Hash(s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID)
+		holder := s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID
 		add := func(k Key) entry.Op {
 			return &entry.AddContact{Holder: holder, Contact: entry.Contact{Key: sig.PublicKey(k), Roles: entry.AllRoles}}
 		}
@@ -154,7 +154,7 @@ func TestWhatARecoveryUndidHidesNoClaimThatALaterRulingMakes(t *testing.T) {
 func TestAPartlyUndoneChangeExcusesOnlyAtItsOtherNumbers(t *testing.T) {
 	s, own := newScene(registrar), memberKeys[4]
 	span := func(first, last byte) number.Range { return theirRange(Range{1, Number{15: first}, Number{15: last}}) }
-	buyer := entry.Hash(s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID)
+	buyer := s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID
 	s.do(&entry.AddNumbers{Range: span(1, 1)}, registrar)
 	sale := s.do(&entry.Transfer{From: entry.Pool, To: buyer, Range: span(1, 2)}, registrar, own)
 	s.recover(registrar, rules.Ruling{})
@@ -171,6 +171,6 @@ func TestAReplayedEnrolmentExcusesNoOrderOverAHolderThatExists(t *testing.T) {
 	s, own := newScene(registrar), memberKeys[4]
 	enrolment := s.do(&entry.Enrol{Setup: everyRole(own)}, own)
 	s.log(s.entries[enrolment.Index])
-	order := s.do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: entry.Hash(enrolment.ID), Key: sig.PublicKey(current)}}}, trusteeKeys[0])
+	order := s.do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: enrolment.ID, Key: sig.PublicKey(current)}}}, trusteeKeys[0])
 	s.links(t, order.Index)
 }
