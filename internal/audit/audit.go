@@ -135,7 +135,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}
-	t := &timeline{client: a.Client, chain: a.Chain, witnesses: s.heard.up(e.Config.Witnesses)}
+	t := a.timeline(s.heard)
 	return &Result{Standing: s, Findings: f, timeline: t}, t
 }
 
@@ -200,7 +200,7 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		return nil, refusal
 	}
 	if f.Refusal == nil && !covers(a.Draft.GiveUp.Entries, f.Missing) {
-		f.Refusal = refuseMissing(f.Missing, a.Draft.GiveUp.Branches)
+		f.Refusal = a.refuseHoles(r)
 	}
 	return r, ctx.Err()
 }

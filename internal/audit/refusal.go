@@ -3,9 +3,9 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/audit/stitch"
 )
@@ -17,6 +17,7 @@ type Cause string
 const (
 	NoQuorum       Cause = "no-quorum"
 	MissingEntries Cause = "missing-entries"
+	Undecided      Cause = "undecided-copies"
 	Scattered      Cause = "scattered-witnesses"
 	TooManyLiars   Cause = "conflicting-histories"
 )
@@ -38,12 +39,14 @@ func (r *Refusal) Error() string { return fmt.Sprintf("refused: %s. %s", r.Reaso
 func (*Refusal) ExitCode() int { return 2 }
 
 const (
-	findCopies = "Look for more copies (mirrors, backups, members' receipts) and run again with --source or --receipt. "
-	orRule     = `Failing that, the trustees may give them up: put the "give_up" object from the findings in a ruling, and run again with --ruling.`
+	findCopies  = "Look for more copies (mirrors, backups, members' receipts) and run again with --source or --receipt. "
+	fewerCopies = "The true entries may well be in these sources, so give nothing up yet. Run again with one copy that the intruder never reached, " +
+		"or with --receipt for entries there, or without the sources that are most damaged (--skip-mirror leaves a mirror out). "
+	orRule = `As a last resort, the trustees may give them up: put the "give_up" object from ` + FindingsFile + ` in their ruling, and run again with --ruling.`
 )
 
 // refuse explains an error of head.Find.
-func refuse(err error) *Refusal {
+func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 	r := &Refusal{Reason: err.Error()}
 	if few, ok := errors.AsType[*head.TooFew](err); ok {
 		r.Cause = NoQuorum
@@ -58,43 +61,101 @@ func refuse(err error) *Refusal {
 			"The findings hold both signed checkpoints as evidence against those witnesses. The members must agree on a history and found the registry anew from it."
 	}
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
-		r.Cause, r.WayOn = Scattered, findCopies
-		if stuck.Missing != nil {
-			r.Cause = MissingEntries
-		}
-		if len(stuck.Options) > 0 {
-			describeBranches(r, stuck)
-		}
+		a.explainStuck(r, stuck, s)
 	}
 	return r
 }
 
-func describeBranches(r *Refusal, stuck *head.Stuck) {
-	r.GiveUp, r.WayOn = new(GiveUp), findCopies+orRule
+func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
+	r.Cause, r.WayOn = Scattered, findCopies
+	epoch, wanted := a.Chain.Current(), stuck.Missing
+	if len(stuck.Options) == 0 {
+		wanted = &epoch.Record.Head
+	}
+	if wanted != nil {
+		r.Cause = MissingEntries
+		if crowded, undecided := s.Copies.Pool.Undecided(wanted.Root); undecided {
+			r.Cause, r.WayOn = Undecided, fewerCopies
+			r.Reason = fmt.Sprintf("the history of %d entries that was witnessed could not be pieced together: %s", wanted.Size, tooMany(crowded))
+		}
+	}
+	if len(stuck.Options) == 0 {
+		r.WayOn += "No ruling helps without those hashes."
+		return
+	}
+	r.GiveUp = new(GiveUp)
 	var branches []string
 	for _, b := range stuck.Branches {
-		r.GiveUp.Branches = append(r.GiveUp.Branches, b.Tree)
-		branches = append(branches, fmt.Sprintf("size %d with root %s (%d answers)", b.Size, b.Root, len(b.ReportedBy)))
+		r.GiveUp.Branches, branches = append(r.GiveUp.Branches, b.Tree), append(branches, describeBranch(b))
 	}
-	if base := stuck.Options[0].Tree.Size(); stuck.Missing != nil && stuck.Missing.Size > base {
-		r.Reason += fmt.Sprintf(", so %s are in no source", stitch.Span{First: base, End: stuck.Missing.Size})
+	r.Reason += fmt.Sprintf("; a ruling would keep %d entries, and give up: %s", stuck.Options[0].Tree.Size(), some(branches))
+	if n := len(stuck.Turncoats); n > 0 {
+		r.Reason += fmt.Sprintf("; %d witnesses (the trust file tolerates %d) cosigned one branch and answered with another: %s", n, epoch.Config.Witnesses.Liars(), some(stuck.Turncoats))
 	}
-	r.Reason += "; the branches: " + some(branches)
+	if r.Cause == Scattered && !slices.ContainsFunc(stuck.Branches, func(b head.Branch) bool { return !b.Held }) {
+		r.WayOn = "The sources hold every branch, so more copies will not help. "
+	}
+	var silent []string
+	for _, w := range epoch.Config.Witnesses.Members {
+		if _, answered := s.heard.Last[w.Name]; !answered {
+			silent = append(silent, w.Name)
+		}
+	}
+	if r.Cause == Scattered && stuck.Most < stuck.Quorum && stuck.Most+len(silent) >= stuck.Quorum {
+		r.WayOn = fmt.Sprintf("Bring online the witnesses that did not answer, who may settle it: %s. ", some(silent)) + r.WayOn
+	}
+	if r.WayOn += orRule; len(a.Draft.GiveUp.Branches) > 0 {
+		r.WayOn += " The ruling that was given does not name enough of them, or names the history that would be kept."
+	}
 	if len(stuck.Options) > 1 {
 		r.WayOn += " The mirrors disagree about the last round. That object keeps the longest; to keep another, name the longest in its place."
 	}
 }
 
-// refuseMissing explains holes in a head that is otherwise proven.
-func refuseMissing(missing []stitch.Span, branches []checkpoint.Tree) *Refusal {
-	var ranges []string
-	for _, s := range missing {
-		ranges = append(ranges, s.String())
+func describeBranch(b head.Branch) string {
+	facts := fmt.Sprintf("%d answers", len(b.ReportedBy))
+	if b.Cosigned {
+		facts += ", cosigned by a quorum"
 	}
-	return &Refusal{
-		Cause: MissingEntries, Reason: "these were witnessed, but are in no source: " + some(ranges),
-		WayOn: findCopies + orRule, GiveUp: &GiveUp{missing, branches},
+	if b.Held {
+		facts += ", in the sources"
 	}
+	return fmt.Sprintf("size %d with root %s (%s)", b.Size, b.Root, facts)
+}
+
+func tooMany(crowded ...stitch.Span) string {
+	return fmt.Sprintf("the sources differ at so many of %s that not every mixture of them could be tried", someSpans(crowded))
+}
+
+// refuseHoles explains holes in a head that is otherwise proven.
+func (a *Auditor) refuseHoles(r *Result) *Refusal {
+	missing := r.Findings.Missing
+	refusal := &Refusal{
+		Cause: MissingEntries, Reason: "these were witnessed, but are in no source: " + someSpans(missing),
+		WayOn: findCopies + orRule, GiveUp: &GiveUp{missing, a.Draft.GiveUp.Branches},
+	}
+	var crowded []stitch.Span
+	for _, h := range r.Holes {
+		if s, undecided := r.Copies.Pool.Undecided(h.Hash); undecided {
+			crowded = append(crowded, s)
+		}
+	}
+	if len(crowded) > 0 {
+		refusal.Cause, refusal.WayOn = Undecided, fewerCopies+orRule
+		refusal.Reason = fmt.Sprintf("these were witnessed, but could not be pieced together: %s; %s", someSpans(missing), tooMany(stitch.Join(crowded)...))
+	}
+	if len(a.Draft.GiveUp.Entries) > 0 {
+		refusal.WayOn += " The ruling that was given does not name them all."
+	}
+	return refusal
+}
+
+func someSpans(spans []stitch.Span) string {
+	var all []string
+	for _, s := range spans {
+		all = append(all, s.String())
+	}
+	return some(all)
 }
 
 // some lists the first few of many things.

@@ -54,7 +54,16 @@ func (a *Auditor) open(ctx context.Context, heard Heard) *Copies {
 			sources.Locations = append(sources.Locations, m.URL)
 		}
 	}
-	return sources.Open(ctx, a.Chain)
+	copies := sources.Open(ctx, a.Chain)
+	copies.Pool.Guide(func() []stitch.Landmark {
+		a.Log.Printf("the sources differ in many places: settling them between the checkpoints that the witnesses retain")
+		return a.timeline(heard).landmarks(ctx)
+	})
+	return copies
+}
+
+func (a *Auditor) timeline(heard Heard) *timeline {
+	return &timeline{client: a.Client, chain: a.Chain, witnesses: heard.up(a.Chain.Current().Config.Witnesses)}
 }
 
 func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
@@ -109,7 +118,7 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 			return s, ctx.Err()
 		}
 	}
-	s.Refusal, s.Basis, s.Head = refuse(err), Checkpoint, head.Fallback(ev, s.Copies.Pool)
+	s.Refusal, s.Basis, s.Head = a.refuse(err, s), Checkpoint, head.Fallback(ev, s.Copies.Pool)
 	return s, ctx.Err()
 }
 

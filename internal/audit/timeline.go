@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
@@ -158,4 +159,42 @@ func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (f
 		until = min(next.Tree.Size, size)
 	}
 	return from, until, nil
+}
+
+// maxQuestions is room for all that a witness retains after decades.
+const maxQuestions = 400
+
+// landmarks returns the checkpoints that most of the witnesses retain, so that
+// all are of one branch.
+func (t *timeline) landmarks(ctx context.Context) []stitch.Landmark {
+	poll := Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (map[checkpoint.Tree]bool, error) {
+		trees, ranges := map[checkpoint.Tree]bool{}, [][2]uint64{{1, checkpoint.MaxSize}}
+		for asked := 0; asked < min(len(ranges), maxQuestions); asked++ {
+			low, high := ranges[asked][0], ranges[asked][1]
+			points, err := t.client.Retained(ctx, w, t.chain, low, high, cosign.MaxRetained)
+			if err != nil {
+				return nil, err
+			}
+			for _, p := range points {
+				trees[p.Tree] = true
+			}
+			if len(points) == cosign.MaxRetained { // there may be more between them
+				middle := points[len(points)/2].Tree.Size
+				ranges = append(ranges, [2]uint64{low, middle - 1}, [2]uint64{middle + 1, high})
+			}
+		}
+		return trees, nil
+	})
+	poll.Wait(func() bool { return len(poll.Replies) >= t.chain.Current().Config.Witnesses.Quorum }, Grace)
+	votes := map[checkpoint.Tree]int{}
+	var all []stitch.Landmark
+	for _, trees := range poll.Replies {
+		for tree := range trees {
+			if votes[tree]++; votes[tree] == len(poll.Replies)/2+1 {
+				all = append(all, stitch.Landmark(tree))
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b stitch.Landmark) int { return cmp.Compare(a.Size, b.Size) })
+	return all
 }

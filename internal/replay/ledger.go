@@ -56,7 +56,7 @@ func (l *Ledger) add(v *verdict.Verdict, action []byte) {
 	}
 	l.b = append(v.Append(l.b), action...)
 	l.lines.Add(v.Index, l.b)
-	l.Store.Add(v)
+	l.Add(v)
 }
 
 // Err is why the ledger is incomplete.
@@ -117,7 +117,7 @@ func LoadLedger(in *bufio.Reader, scratch string) (*Ledger, error) {
 	}
 	l := &Ledger{Store: verdict.NewStore(scratch), lines: lines}
 	for line := range l.Lines(0) {
-		l.Store.Add(&line.Verdict)
+		l.Add(&line.Verdict)
 	}
 	return l, l.Err()
 }

@@ -45,8 +45,11 @@ func TestATapeGivesBackWhatItWasGivenInMemoryAndOnDisk(t *testing.T) {
 			}
 			place, want := slices.BinarySearch(keys, key)
 			record, found := tape.Find(key)
-			if c.Seek(key) != want || c.Place != place || found != want || want && !(bytes.Equal(c.Record, recordOf(key)) && bytes.Equal(record, c.Record)) {
+			if c.Seek(key) != want || c.Place != place || found != want {
 				t.Fatalf("%d records: key %d is at place %d (%v), not %d", n, key, place, want, c.Place)
+			}
+			if want && (!bytes.Equal(c.Record, recordOf(key)) || !bytes.Equal(record, c.Record)) {
+				t.Fatalf("%d records: key %d has the wrong record", n, key)
 			}
 		}
 	}

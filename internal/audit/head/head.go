@@ -67,6 +67,8 @@ type Branch struct {
 	ReportedBy []string `json:"reported_by,omitempty"`
 	// Cosigned says that a quorum of witnesses cosigned it.
 	Cosigned bool `json:"cosigned,omitempty"`
+	// Held says that the sources prove it. It is worked out only for a refusal.
+	Held bool `json:"held,omitempty"`
 }
 
 // Find returns the head, or a *TooFew, *Conflict or *Stuck. A Quick search that

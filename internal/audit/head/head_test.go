@@ -178,3 +178,41 @@ func TestOnlyARulingThatNamesTheBranchesGetsPastScatteredWitnesses(t *testing.T)
 		t.Fatalf("got %+v", h)
 	}
 }
+
+func TestARefusalNamesItsTrueCause(t *testing.T) {
+	saved := founding.grow("true", 10)
+	short, long := saved.grow("x", 3), saved.grow("y", 9)
+	partly := func(ev *Evidence) *Evidence {
+		ev.Cosigned[len(ev.Cosigned)-1].Full = false
+		return ev
+	}
+	start := func() *Evidence { return evidence().cosign(saved, names(0, 25)) }
+	for name, test := range map[string]struct {
+		ev        *Evidence
+		held      []history
+		want      string
+		turncoats int
+	}{
+		"a lost tail": {
+			start().answer(30, long), []history{saved},
+			"a quorum witnessed a history of 22 entries that the sources do not hold: some or all of entries 13 to 21 are in no source", 0,
+		},
+		"the mirrors hold a longer branch than the quorum's": {
+			start().answer(25, short).answer(15, long).mirrors(long, long), []history{long},
+			"a quorum witnessed a history of 16 entries that the sources do not hold (theirs, of 22 entries, is another branch): some or all of entries 13 to 15 are in no source", 0,
+		},
+		"the quorum's branch is held, and some of its witnesses are silent": {
+			partly(start().cosign(short, append(names(0, 20), names(35, 40)...))).answer(20, short).answer(15, long).mirrors(long, long), []history{short, long},
+			"the witnesses are split: no one history in the sources contains more than 20 of their answers, and it takes 25", 0,
+		},
+		"witnesses went back on what they cosigned": {
+			start().cosign(long, names(15, 40)).answer(25, short).answer(15, long), []history{short, long},
+			"a quorum of witnesses answered with one history, and a quorum cosigned another", 10,
+		},
+	} {
+		_, err := Find(*test.ev, poolOf(t, test.held...), stitch.Exhaustive)
+		if stuck, ok := errors.AsType[*Stuck](err); !ok || stuck.Error() != test.want || len(stuck.Turncoats) != test.turncoats {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -12,9 +12,16 @@ import (
 // every cosigned checkpoint. It describes what a ruling could settle for.
 type Stuck struct {
 	Quorum int
-	// Missing says that a quorum vouches for one tree that no source holds.
+	// Missing says that a quorum vouches for one tree that the sources do not prove.
 	// Otherwise the witnesses are scattered over several.
 	Missing *checkpoint.Tree
+	// Witnessed is the size of the longest cosigned tree before Missing that they do prove.
+	Witnessed uint64
+	// Most is the most answers that any one history in the sources contains.
+	Most int
+	// Turncoats cosigned a tree that a quorum did, and answered with one that
+	// provably is on another branch.
+	Turncoats []string
 	// Options are the heads that a ruling may choose: one, unless the mirrors
 	// disagree about the last round, or none if even the latest record is lost.
 	Options []*Head
@@ -23,34 +30,80 @@ type Stuck struct {
 }
 
 func (e *Stuck) Error() string {
-	held := "no source holds even the trustees' latest record and the hashes before it"
-	if len(e.Options) > 0 {
-		held = fmt.Sprintf("the sources prove only the first %d", e.Options[0].Tree.Size())
+	switch {
+	case len(e.Options) == 0:
+		return "no source holds even the trustees' latest record and the hashes before it"
+	case e.Missing == nil && e.Most >= e.Quorum:
+		return "a quorum of witnesses answered with one history, and a quorum cosigned another"
+	case e.Missing == nil:
+		return fmt.Sprintf("the witnesses are split: no one history in the sources contains more than %d of their answers, and it takes %d", e.Most, e.Quorum)
 	}
-	if e.Missing != nil {
-		return fmt.Sprintf("a quorum witnessed %d entries, but %s", e.Missing.Size, held)
+	text := fmt.Sprintf("a quorum witnessed a history of %d entries that the sources do not hold", e.Missing.Size)
+	if other := e.Options[0].Tree.Size(); other >= e.Missing.Size {
+		text += fmt.Sprintf(" (theirs, of %d entries, is another branch)", other)
 	}
-	return fmt.Sprintf("no history contains %d witnesses' answers: they are scattered over %d branches, and of their entries %s",
-		e.Quorum, len(e.Branches), held)
+	return text + fmt.Sprintf(": some or all of %s are in no source", stitch.Span{First: e.Witnessed, End: e.Missing.Size})
 }
 
 func (ev *Evidence) stuck(pool *stitch.Pool, effort stitch.Effort) *Stuck {
 	e := &Stuck{Quorum: ev.Quorum, Branches: ev.describe(nil).Outside}
+	var held []*stitch.Tree
 	for _, tree := range ev.fallbacks(pool, effort) {
 		h := ev.describe(tree)
 		h.Abandoned = true
-		e.Options = append(e.Options, h)
+		e.Options, held = append(e.Options, h), append(held, tree)
 	}
 	if len(e.Options) > 0 {
 		e.Branches = e.Options[0].Outside
 	}
-	for _, b := range e.Branches {
+	for i := range e.Branches {
+		b := &e.Branches[i]
 		witnesses := slices.DeleteFunc(slices.Clone(ev.Witnesses), func(a Answer) bool { return a.Tree != b.Tree })
-		if b.Cosigned || len(witnesses) >= ev.Quorum {
+		if tree := pool.Prove(b.Size, b.Root, effort); tree != nil {
+			b.Held, held = true, append(held, tree)
+		} else if b.Cosigned || len(witnesses) >= ev.Quorum {
 			e.Missing = &b.Tree
 		}
 	}
+	for _, tree := range held {
+		e.Most = max(e.Most, len(ev.describe(tree).Within))
+	}
+	e.examine(ev, held)
 	return e
+}
+
+// examine sets Witnessed and Turncoats from the trees that the sources prove.
+func (e *Stuck) examine(ev *Evidence, held []*stitch.Tree) {
+	holder := func(t checkpoint.Tree) *stitch.Tree {
+		if i := slices.IndexFunc(held, func(tree *stitch.Tree) bool { return tree.Contains(t.Size, t.Root) }); i >= 0 {
+			return held[i]
+		}
+		return nil
+	}
+	apart := func(a, b checkpoint.Tree) bool {
+		if a.Size > b.Size {
+			a, b = b, a
+		}
+		if longer := holder(b); longer != nil {
+			root, known := longer.RootAt(a.Size)
+			return known && root != a.Root
+		}
+		return a.Size == b.Size && a.Root != b.Root
+	}
+	if e.Missing != nil && ev.Floor.Size < e.Missing.Size {
+		e.Witnessed = ev.Floor.Size
+	}
+	for _, c := range ev.Cosigned {
+		if e.Missing != nil && c.Note.Size < e.Missing.Size && holder(c.Note.Tree) != nil {
+			e.Witnessed = max(e.Witnessed, c.Note.Size)
+		}
+		for _, a := range ev.Witnesses {
+			if slices.Contains(c.Witnesses, a.Name) && !slices.Contains(e.Turncoats, a.Name) && apart(a.Tree, c.Note.Tree) {
+				e.Turncoats = append(e.Turncoats, a.Name)
+			}
+		}
+	}
+	slices.Sort(e.Turncoats)
 }
 
 // fallbacks returns the newest fully cosigned tree that the sources hold, or in

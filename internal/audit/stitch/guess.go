@@ -61,7 +61,7 @@ func addGuess(found []guess, h Hash, source int) []guess {
 }
 
 // fromChildren guesses a node's hash by pairing the guesses for its children.
-func fromChildren(s Span, effort Effort, guesses func(Span, Effort) []guess) []guess {
+func (p *Pool) fromChildren(s Span, effort Effort, guesses func(Span, Effort) []guess) []guess {
 	leftSpan, rightSpan := s.children()
 	left := guesses(leftSpan, effort)
 	if len(left) == 0 {
@@ -69,6 +69,9 @@ func fromChildren(s Span, effort Effort, guesses func(Span, Effort) []guess) []g
 	}
 	right := guesses(rightSpan, effort)
 	crowded := len(left)*len(right) > maxGuesses
+	if crowded && effort > Quick {
+		p.cuts.add(s)
+	}
 	var found []guess
 	for i, l := range left {
 		for j, r := range right {

@@ -19,9 +19,15 @@ type Pool struct {
 
 	patience patience
 
+	guide guide
+	// pins is set only in a guide's pool and its pairs. It maps a Span to its Hash.
+	pins      *sync.Map
+	cuts      cuts
+	undecided sync.Map // Hash to Span
+
 	pairing sync.Once
 	paired  []*Pool
-	// A pool of a pair has a parent, in which its sources are these members.
+	// The pool of a pair or a guide has a parent, in which its sources are these members.
 	parent  *Pool
 	members []int
 	wins    atomic.Int64
@@ -57,6 +63,9 @@ func (p *Pool) copyOf(source int, chunk uint64) *chunkCopy {
 
 // guesses returns the hashes that the sources suggest for a tree node.
 func (p *Pool) guesses(s Span, effort Effort) []guess {
+	if pinned := p.pinned(s); pinned != nil {
+		return pinned
+	}
 	if s.Len() < ChunkSize {
 		if s.First >= p.size {
 			return nil
@@ -70,7 +79,7 @@ func (p *Pool) guesses(s Span, effort Effort) []guess {
 		if s.Len() == ChunkSize {
 			return p.chunkGuesses(s, effort)
 		}
-		return settle(append(p.storedGuesses(s), fromChildren(s, effort, p.guesses)...))
+		return settle(append(p.storedGuesses(s), p.fromChildren(s, effort, p.guesses)...))
 	})
 }
 
@@ -98,7 +107,7 @@ func (p *Pool) chunkGuesses(s Span, effort Effort) []guess {
 	next := s
 	for range runtime.GOMAXPROCS(0) / 4 {
 		next = Span{next.End, next.End + ChunkSize}
-		if ahead := next; p.mustRead(ahead, effort) {
+		if ahead := next; p.pins == nil && p.mustRead(ahead, effort) { // pins ahead are yet to come
 			wg.Go(func() { p.memo.get(ahead, effort, func() []guess { return p.readGuesses(ahead, effort) }) })
 		}
 	}
@@ -106,10 +115,17 @@ func (p *Pool) chunkGuesses(s Span, effort Effort) []guess {
 	return p.readGuesses(s, effort)
 }
 
-// readGuesses does not mix in copies that differ all over. That is slow, and
-// hopeless without a proven hash to aim at, and a rewrite has thousands of them.
+// readGuesses mixes in copies that differ all over only where there are landmarks.
+// That is slow, and hopeless without a hash to aim at, and a rewrite has thousands.
 func (p *Pool) readGuesses(s Span, effort Effort) []guess {
-	return p.sheet(s.First/ChunkSize).guesses(s, min(effort, mix))
+	sh := p.sheet(s.First / ChunkSize)
+	if p.pins != nil && effort >= readDisputed {
+		return sh.guesses(s, effort)
+	}
+	if effort == Exhaustive && sh.odd() != 0 {
+		p.cuts.add(s)
+	}
+	return sh.guesses(s, min(effort, mix))
 }
 
 // A memo remembers guesses. Two goroutines may compute the same ones.

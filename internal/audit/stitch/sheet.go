@@ -59,6 +59,9 @@ func (sh *sheet) findOdd(chunk uint64) (odd uint64) {
 
 // guesses is Pool.guesses for a node within this chunk.
 func (sh *sheet) guesses(s Span, effort Effort) []guess {
+	if pinned := sh.pool.pinned(s); pinned != nil {
+		return pinned
+	}
 	effort = min(effort, mixAll) // the entries have been read already
 	return sh.memo.get(s, effort, func() []guess {
 		var found []guess
@@ -70,7 +73,7 @@ func (sh *sheet) guesses(s Span, effort Effort) []guess {
 			found = addGuess(found, stored(src, s), i)
 		}
 		if deeper {
-			found = append(found, fromChildren(s, effort, sh.guesses)...)
+			found = append(found, sh.pool.fromChildren(s, effort, sh.guesses)...)
 		}
 		return settle(found)
 	})

@@ -8,10 +8,29 @@ import (
 )
 
 // split searches for the two children of a node whose hash is proven.
-func (p *Pool) split(s Span, want Hash, limit Effort) ([2]Hash, bool) {
-	children, ok := p.search(s, want, limit)
-	if patient := p.patient(); !ok && limit == Exhaustive && patient != nil {
-		return patient.search(s, want, limit)
+func (p *Pool) split(s Span, want Hash, limit Effort) (children [2]Hash, ok bool) {
+	if p.guide.engaged.Load() { // it helped before, and failing without it is slow
+		if children, _, ok = p.searchGuided(s, want); ok {
+			return children, true
+		}
+	}
+	if children, ok = p.search(s, want, limit); ok || limit < Exhaustive || p.pins != nil {
+		return children, ok
+	}
+	searched := p
+	if patient := p.patient(); patient != nil {
+		if children, ok = patient.search(s, want, limit); ok {
+			return children, true
+		}
+		searched = patient
+	}
+	left, right := s.children()
+	if !searched.cuts.overlap(s, s) || len(searched.guesses(right, limit)) == 0 || len(searched.guesses(left, limit)) == 0 {
+		return children, false // every mixture was tried, or there is none
+	}
+	children, crowded, ok := p.searchGuided(s, want)
+	if !ok && crowded != (Span{}) {
+		p.undecided.Store(want, crowded)
 	}
 	return children, ok
 }
@@ -81,7 +100,7 @@ func (p *Pool) pairs() []*Pool {
 		for n, i := range whole {
 			for _, j := range whole[:n] {
 				pair := NewPool(p.ctx, p.sources[j], p.sources[i])
-				pair.parent, pair.members, pair.sheets.limit = p, []int{j, i}, 1
+				pair.parent, pair.members, pair.pins, pair.sheets.limit = p, []int{j, i}, p.pins, 1
 				p.paired = append(p.paired, pair)
 			}
 		}

@@ -37,6 +37,9 @@ func (p *Pool) Prove(size uint64, root Hash, effort Effort) *Tree {
 	for node.Len() > 1 {
 		children, ok := p.split(node, want, effort)
 		if !ok {
+			if crowded, undecided := p.Undecided(want); undecided {
+				p.undecided.Store(root, crowded)
+			}
 			return nil
 		}
 		t.splits[node] = func() [2]Hash { return children }

@@ -101,6 +101,13 @@ func (in *Intruder) Log(op entry.Op, keys []*sig.PrivateKey, documents ...entry.
 	return Planted{index, act.ID}, nil
 }
 
+// Raw logs entries as they are, with no effect on the state.
+func (in *Intruder) Raw(entries ...[]byte) error {
+	all := append(in.entries, entries...)
+	in.entries = nil
+	return in.archive.Log.Append(all)
+}
+
 // Seal ends the batch with the corrupted state's root, stores it all, and
 // returns the checkpoint signed with the stolen log key.
 func (in *Intruder) Seal() (*checkpoint.Signed, error) {

@@ -1,0 +1,112 @@
+package incidents
+
+import (
+	"bytes"
+	bin "encoding/binary"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+var (
+	floodSize = flag.Uint64("flood", verdict.MaxListed+10_000, "how many entries to flood the log with")
+	floodKind = flag.String("flood.kind", "junk", "junk, or forged edits, contacts or records")
+)
+
+// flotsam is the nth entry of a flood.
+func flotsam(n uint64) []byte {
+	address := number.Number{Hi: 0x20010db8 << 32, Lo: n}
+	name := entry.Name{Kind: entry.KindAssignment, Range: number.Range{Family: number.IPv6, First: address, Last: address}}
+	record := &entry.RecordOp{Action: entry.CodeEditRecord, Holder: entry.Pool, Name: name, Addresses: name.Range, Fields: entry.Fields{}.With("descr", "forged")}
+	change := &entry.Change{Stamp: entry.Stamp{Seq: n}, Op: record}
+	switch *floodKind {
+	case "edits":
+	case "records":
+		record.Action = entry.CodeCreateRecord
+	case "contacts":
+		var key sig.PublicKey
+		bin.BigEndian.PutUint64(key[:], n)
+		change.Op = &entry.AddContact{Holder: entry.Pool, Contact: entry.Contact{Key: key, Roles: entry.AllRoles}}
+	default:
+		return bin.AppendUvarint([]byte("junk"), n)
+	}
+	return change.Bytes()
+}
+
+// To measure, run it with -v, -flood and -flood.kind.
+func TestAFloodNeitherBlocksARecoveryNorHidesAForgery(t *testing.T) {
+	s := breakIn(t)
+	mole, block := sig.KeyFromSeed([32]byte{1}), must(number.Parse("203.0.113.0/24"))
+	var contact, added intruder.Planted
+	s.forge(s.disk, true, func(in *intruder.Intruder) {
+		for first := uint64(0); first < *floodSize; first += 1 << 16 {
+			var entries [][]byte
+			for n := first; n < min(first+1<<16, *floodSize); n++ {
+				entries = append(entries, flotsam(n))
+			}
+			s.check(in.Raw(entries...))
+		}
+		contact = must(in.Log(&entry.AddContact{Holder: entry.Pool, Contact: entry.Contact{Key: mole.Public(), Roles: entry.AllRoles}}, []*sig.PrivateKey{mole}))
+		added = must(in.Log(&entry.AddNumbers{Range: block}, []*sig.PrivateKey{mole}))
+	})
+	total := int(*floodSize) + 2
+	if r := s.recover(0, "--source", s.disk); r.Quarantined != total || r.Unlisted != total-verdict.MaxListed {
+		t.Fatalf("%d verdicts, %d of them unlisted", r.Quarantined, r.Unlisted)
+	}
+	for _, name := range []string{"certificate", "certificate.verdicts", audit.FindingsFile, audit.VerdictsFile} {
+		t.Logf("%s: %d bytes", name, must(os.Stat(filepath.Join(s.dir, name))).Size())
+	}
+	if report := must(os.ReadFile(filepath.Join(s.dir, "report.html"))); !bytes.Contains(report, []byte("flooded")) || !bytes.Contains(report, []byte(block.String())) {
+		t.Error("the report does not show both the flood and the forgery")
+	}
+	if r := s.run(0, "explain", "--dir", s.dir, fmt.Sprint(contact.Index-1)); !bytes.Contains(r.Changes, []byte(`"unauthorized"`)) {
+		t.Errorf("the last of the flood: %s", r.Changes)
+	}
+	if r := s.run(0, "explain", "--dir", s.dir, added.ID.String()); !bytes.Contains(r.Changes, []byte(contact.ID.String())) {
+		t.Errorf("what relied on the forged contact: %s", r.Changes)
+	}
+	if v := s.verify(0); !v.VerdictsChecked || v.Quarantined != total {
+		t.Errorf("verify: %+v", v)
+	}
+	if !s.verify(0, "--log", s.disk).Recomputed {
+		t.Error("nothing was recomputed")
+	}
+	s.serve()
+	if out := s.run(0, "history", block.String(), "--trust", s.Trust); !bytes.Contains(out.all, []byte(`"dependent"`)) {
+		t.Errorf("the replica does not prove what was set aside: %s", out.all)
+	}
+
+	// The seed's list is the same file, so it is replaced and not edited.
+	list := filepath.Join(s.dir, "certificate.verdicts")
+	file := must(os.ReadFile(list))
+	s.check(os.Remove(list))
+	if v := s.verify(0); v.VerdictsChecked || !slices.ContainsFunc(v.NotProven, func(line string) bool { return strings.Contains(line, ".verdicts") }) {
+		t.Errorf("without the verdicts: %+v", v)
+	}
+	file[len(file)-20] ^= 1
+	s.check(os.WriteFile(list, file, 0o644))
+	s.verify(1)
+
+	// The next recovery keeps the flood, and lists what is new.
+	s.check(s.Stop(s.Replicas...))
+	s.chain = must(s.chain.Extend(must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.dir, "record")))))))
+	s.logKey, s.disk = must(sig.ReadKeyFile(s.newLogKey)), s.Replicas[0].Dir
+	s.forge(s.disk, true, func(in *intruder.Intruder) { s.check(in.Raw(flotsam(0))) })
+	first := s.Mirrors[0].Dir
+	s.newAttempt("second")
+	if r := s.recover(0, "--source", s.disk, "--source", first); r.Quarantined != total+1 || !s.verify(0).VerdictsChecked {
+		t.Errorf("the second recovery has %d verdicts", r.Quarantined)
+	}
+}
