@@ -114,31 +114,48 @@ func (d *documentCheck) check(n uint64, keys []document.Key) {
 		}
 		return again
 	})
+	if len(keys) == 0 {
+		return
+	}
+	// A worker of the replay waits for this, so the directories are scanned at once.
+	optional := func(source int) bool { return d.copies.open[source].remote || d.agreed[source] <= n*segment.Size }
+	scans := make([]func() ([]bool, error), len(d.copies.open))
+	for source, src := range d.copies.open {
+		scans[source] = sync.OnceValues(func() ([]bool, error) { return src.holds(n, at) })
+		if !optional(source) {
+			go scans[source]() //nolint:errcheck // the loop below gets the error
+		}
+	}
 	found, badIn := make([]bool, len(keys)), map[int][]string{}
 	for source, src := range d.copies.open {
-		if len(keys) == 0 || (src.remote || d.agreed[source] <= n*segment.Size) && !slices.Contains(found, false) {
+		if optional(source) && !slices.Contains(found, false) {
 			continue
 		}
-		here := make([]bool, len(keys))
-		err := src.try(func() error {
-			return src.ScanDocuments(n*segment.Size, (n+1)*segment.Size, func(k document.Key, _ []byte) {
-				if i, ok := at[k]; ok {
-					here[i], found[i] = true, true
-				}
-			})
-		})
+		here, err := scans[source]()
 		if err != nil {
 			d.mu.Lock()
 			d.found.Unread[src.Name()] = err.Error()
 			d.mu.Unlock()
 		}
 		for i, k := range keys {
-			if !here[i] && k.Index < d.agreed[source] && (err == nil || !src.remote) {
+			if found[i] = found[i] || here[i]; !here[i] && k.Index < d.agreed[source] && (err == nil || !src.remote) {
 				badIn[i] = append(badIn[i], src.Name())
 			}
 		}
 	}
 	d.note(keys, found, badIn)
+}
+
+// holds reports which of segment n's documents s has, given the position of each.
+func (s *source) holds(n uint64, at map[document.Key]int) ([]bool, error) {
+	here := make([]bool, len(at))
+	return here, s.try(func() error {
+		return s.ScanDocuments(n*segment.Size, (n+1)*segment.Size, func(k document.Key, _ []byte) {
+			if i, ok := at[k]; ok {
+				here[i] = true
+			}
+		})
+	})
 }
 
 func (d *documentCheck) note(keys []document.Key, found []bool, badIn map[int][]string) {

@@ -1,9 +1,11 @@
 package replay
 
 import (
+	"bytes"
 	"cmp"
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spill"
@@ -28,20 +30,41 @@ func (r *Result) judge(by *run, skipped []*spill.Tape) error {
 	for line := range r.Ledger.Lines(0) {
 		w.write(&line.Verdict, line.action)
 	}
+	// A skip is parsed, judged and written on three cores, since there can be millions.
+	type hearing struct {
+		skip    verdict.Skip
+		action  []byte
+		verdict verdict.Verdict
+	}
+	var failed atomic.Bool
+	writing := stage[*hearing]{do: func(h *hearing) {
+		if w.write(&h.verdict, h.action); w.Err() != nil {
+			failed.Store(true)
+		}
+	}}
 	var c *claims
 	earlier := by.earlier.Finder()
-	for _, skip := range spill.Merge(skipped...) {
-		index := skip.Key
+	judging := stage[*hearing]{do: func(h *hearing) {
+		index := h.skip.Index
 		if epoch := by.rebuilt(index); c == nil || c.epoch != epoch {
+			writing.drain()
 			c = by.claimsOf(w.Ledger, r.repairs, epoch)
 		}
 		c.reach(index)
-		id, outcome, action := readSkip(skip.Record)
-		v := c.Next(&verdict.Skip{Index: index, ID: id, Op: parseAction(index, action).op(), Outcome: outcome, Rules: by.version(index)}, earlier.Find(index))
-		if w.write(&v, action); w.Err() != nil {
+		h.verdict = c.Next(&h.skip, earlier.Find(index))
+		writing.put(h)
+	}}
+	for _, skip := range spill.Merge(skipped...) {
+		index := skip.Key
+		id, outcome, action := readSkip(bytes.Clone(skip.Record))
+		h := &hearing{action: action}
+		h.skip = verdict.Skip{Index: index, ID: id, Op: parseAction(index, action).op(), Outcome: outcome, Rules: by.version(index)}
+		if judging.put(h); failed.Load() {
 			break
 		}
 	}
+	judging.drain()
+	writing.drain()
 	return cmp.Or(w.finish(r), r.repairs.Err())
 }
 

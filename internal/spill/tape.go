@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
 	"sort"
 )
 
@@ -73,6 +74,9 @@ func (t *Tape) Add(key uint64, record []byte) {
 	}
 	if t.err != nil {
 		return
+	}
+	if len(t.tail) > inMemory/16 && cap(t.tail) < inMemory { // at once, not by many copies
+		t.tail = slices.Grow(t.tail, inMemory)
 	}
 	if t.count%blockSize == 0 {
 		t.blocks = append(t.blocks, block{key, t.written + int64(len(t.tail))})
