@@ -12,8 +12,8 @@ import "unsafe"
 type plan struct{ bits, windows, abreast int }
 
 const (
-	widest    = 12 // bits: 384 KiB of buckets
-	readAhead = 32 // steps
+	mostBuckets = 2048 // in a pass: 384 KiB
+	readAhead   = 32   // steps
 )
 
 func (p plan) perPass() int { return lanes / p.abreast }
@@ -30,7 +30,7 @@ func (p plan) size() int { return max(p.abreast, 1<<(divideUp(p.bits, p.windows)
 func cheapestPlan(terms, bits int) (best plan) {
 	least := 0
 	for abreast := 1; abreast <= lanes; abreast *= 2 {
-		for width := 1; width <= widest; width++ {
+		for width := 1; lanes/abreast<<(width-1) <= mostBuckets; width++ {
 			p := plan{abreast: abreast}
 			passes := divideUp(bits, width*p.perPass())
 			p.windows = passes * p.perPass()
