@@ -17,14 +17,14 @@ const (
 // succeed, which they do once a quorum is up. A call that hangs frees its place
 // when the place's patience runs out, and that doubles, in case all are just slow.
 type pacer struct {
-	witnesses      time.Duration
+	witnesses      int
 	places, parked chan time.Duration // each with its patience
 	mostPatience   time.Duration
 }
 
 func newPacer(width, witnesses int) *pacer {
-	p := &pacer{witnesses: time.Duration(witnesses), places: make(chan time.Duration, width), parked: make(chan time.Duration, width)}
-	p.mostPatience = max(leastPatience, p.witnesses*10*time.Millisecond)
+	p := &pacer{witnesses: witnesses, places: make(chan time.Duration, width), parked: make(chan time.Duration, width)}
+	p.mostPatience = max(leastPatience, time.Duration(witnesses)*10*time.Millisecond)
 	for range min(width, witnesses) {
 		p.places <- leastPatience
 	}
@@ -59,7 +59,7 @@ func (p *pacer) unpark() {
 // pause returns how often to unpark a place, while short answers are still needed.
 // Far from a quorum there is no hurry. Near one, a small set is asked four times a second.
 func (p *pacer) pause(short int) time.Duration {
-	return max(time.Duration(short)*400*time.Microsecond, 250*time.Millisecond/p.witnesses, 5*time.Millisecond)
+	return max(time.Duration(short)*400*time.Microsecond, 250*time.Millisecond/time.Duration(p.witnesses), 5*time.Millisecond)
 }
 
 // timeout is how long a call may take. In a crowd, a call that is dropped and made
