@@ -17,7 +17,9 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"meridian.example/cadastre/certificate"
@@ -83,7 +85,12 @@ type recovery struct {
 
 // Run takes a recovery as far as it can go. If that is not to the end, the error
 // may be a *ceremony.Waiting or an *audit.Refusal. The outcome is never nil.
-func Run(ctx context.Context, options Options) (*Outcome, error) {
+func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
+	defer func() {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			err = fmt.Errorf("%w\nThe disk is full. Nothing is lost: make room for %s, or move it whole to a larger disk, and run the same command again", err, options.Dir)
+		}
+	}()
 	r := &recovery{Options: options}
 	if err := durable.MkdirAll(r.Dir, 0o755); err != nil {
 		return &r.Outcome, err

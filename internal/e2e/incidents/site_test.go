@@ -164,13 +164,17 @@ func (s *site) run(status int, args ...string) (r reply) {
 	return r
 }
 
-func (s *site) recover(status int, more ...string) reply {
-	s.Helper()
+func (s *site) recoverArgs(more ...string) []string {
 	args := []string{"recover", "--trust", s.Trust, "--dir", s.dir, "--log-key", s.newLogKey, "--pool-key", s.newPoolKey}
 	for _, key := range s.Keys.Trustees[:3] {
 		args = append(args, "--trustee-key", key)
 	}
-	return s.run(status, append(args, more...)...)
+	return append(args, more...)
+}
+
+func (s *site) recover(status int, more ...string) reply {
+	s.Helper()
+	return s.run(status, s.recoverArgs(more...)...)
 }
 
 // refused fails unless a recovery is refused for this cause, with these words.

@@ -1,0 +1,76 @@
+package incidents
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"meridian.example/cadastre/internal/drill/intruder"
+)
+
+var (
+	smallDisk = flag.String("small.disk", "", "a directory on a small file system of its own, such as a tmpfs, for the test to fill")
+	smallStep = flag.Int64("small.step", 4096, "how many more bytes each run gets")
+	smallJunk = flag.Int("small.junk", 100, "how many junk entries the log has")
+)
+
+// Mounting takes root, so this runs only if asked to. Package recovery has a test
+// that makes writes fail with a limit on the size of files.
+func TestARecoveryOnAFullDiskSaysSoAndGoesOnWhenThereIsRoom(t *testing.T) {
+	if *smallDisk == "" {
+		t.Skip("give -small.disk")
+	}
+	var fs syscall.Statfs_t
+	if err := syscall.Statfs(*smallDisk, &fs); err != nil || fs.Blocks*uint64(fs.Bsize) > 1<<30 {
+		t.Fatalf("%s must be on a file system of at most 1 GiB: %v", *smallDisk, err)
+	}
+	s := breakIn(t)
+	s.forge(s.disk, true, func(in *intruder.Intruder) { s.check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, *smallJunk)...)) })
+	root := must(os.MkdirTemp(*smallDisk, ""))
+	t.Cleanup(func() { _ = os.RemoveAll(root) })
+	s.dir = filepath.Join(root, "audit")
+	ballast := must(os.Create(filepath.Join(root, "ballast")))
+	defer ballast.Close()
+	for block := make([]byte, 4096); ; {
+		if _, err := ballast.Write(block); errors.Is(err, syscall.ENOSPC) {
+			break
+		} else {
+			s.check(err)
+		}
+	}
+	failures := map[string]bool{}
+	for size := must(ballast.Stat()).Size(); ; size -= *smallStep {
+		s.check(ballast.Truncate(size))
+		cmd := exec.CommandContext(t.Context(), binary, s.recoverArgs("--source", s.disk)...)
+		out, err := cmd.CombinedOutput()
+		if err == nil {
+			break
+		}
+		_, failure, _ := strings.Cut(string(out), "cadastre: ")
+		if cmd.ProcessState.ExitCode() != 1 || !strings.Contains(failure, "no space left") || !strings.Contains(failure, "same command again") {
+			t.Fatalf("status %d: %s", cmd.ProcessState.ExitCode(), out)
+		}
+		if failure = strings.Map(withoutDigits, failure); !failures[failure] {
+			failures[failure] = true
+			t.Log(failure)
+		}
+	}
+	s.check(ballast.Truncate(0))
+	if v := s.verify(0, "--log", s.disk); v.Quarantined != *smallJunk || !v.VerdictsChecked || len(failures) < 2 {
+		t.Fatalf("after %d kinds of failure: %+v", len(failures), v)
+	}
+	s.serve()
+}
+
+func withoutDigits(r rune) rune {
+	if '0' <= r && r <= '9' {
+		return -1
+	}
+	return r
+}
