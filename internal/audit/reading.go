@@ -43,6 +43,7 @@ func (r *reading) newReader() replay.Reader {
 				failed = append(failed, source)
 			}
 		}
+		reader.BeforePatience = func() { replay.AwaitTurn(ctx) }
 		c := reader.Chunk(n)
 		if err := ctx.Err(); err != nil {
 			return nil, err // a search that was cut short must not pass for a hole

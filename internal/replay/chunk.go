@@ -19,6 +19,8 @@ import (
 // no memory with the reader, and is reused once every lane is done with it.
 type chunk struct {
 	end uint64
+	// huge is set by AwaitTurn.
+	huge bool
 	// ordered is the entries that are applied in order; lanes is the rest.
 	ordered []item
 	lanes   []recordBatch

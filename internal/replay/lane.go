@@ -82,7 +82,7 @@ func (l *lane) serve(b *bulk) {
 			l.sweep(c.lastChange)
 		}
 		if c.users.Add(-1) == 0 {
-			d.free <- c
+			d.free <- c.recycled()
 		}
 	}
 }

@@ -84,16 +84,11 @@ func (r *run) depth() int { return 2*r.Workers + 2 }
 
 // pump runs the workers, and consumes their chunks in order.
 func (s *sequencer) pump(ctx context.Context, start uint64) error {
-	type task struct {
-		chunk *chunk
-		start uint64
-		done  chan *chunk
-	}
 	if start == s.Size {
 		return nil
 	}
 	depth := s.depth()
-	free, tasks, pending := make(chan *chunk, depth), make(chan task), make(chan chan *chunk, depth)
+	free, tasks, pending := make(chan *chunk, depth), make(chan task), make(chan task, depth)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(tasks)
@@ -103,7 +98,7 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 				free <- new(chunk)
 				made++
 			}
-			t := task{start: start, done: make(chan *chunk, 1)}
+			t := task{start: start, turn: make(chan struct{}), done: make(chan *chunk, 1)}
 			select {
 			case t.chunk = <-free:
 			case <-ctx.Done():
@@ -111,7 +106,7 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 			}
 			select {
 			case tasks <- t:
-				pending <- t.done
+				pending <- t
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -120,14 +115,17 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 	})
 	for range s.Workers {
 		group.Go(func() error {
-			w := worker{run: s.run, engine: s.engine}
-			w.change.Signatures = make([]entry.Signature, 0, 4) // whole cache lines, shared with no other core
+			var w *worker
 			for t := range tasks {
-				if w.read == nil {
-					w.read = s.NewReader()
+				if w == nil {
+					w = &worker{run: s.run, engine: s.engine, read: s.NewReader()}
+					w.change.Signatures = make([]entry.Signature, 0, 4) // whole cache lines, shared with no other core
 				}
-				if err := w.fill(ctx, t.chunk, t.start); err != nil {
+				if err := w.fill(context.WithValue(ctx, taskKey{}, t), t.chunk, t.start); err != nil {
 					return err
+				}
+				if t.chunk.huge {
+					w = nil // with all that points into the chunk
 				}
 				t.done <- t.chunk
 			}
@@ -135,9 +133,10 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 		})
 	}
 	group.Go(func() error {
-		for done := range pending {
+		for t := range pending {
+			close(t.turn)
 			select {
-			case c := <-done:
+			case c := <-t.done:
 				s.consume(c, free)
 			case <-ctx.Done():
 				return ctx.Err()

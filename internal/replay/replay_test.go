@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -183,4 +184,39 @@ func TestWhatVersionOneCertifiedKeepsItsLinks(t *testing.T) {
 	if v := s.run(job).Quarantine.Find(anew); !slices.Equal(v.ReliedOn, []uint64{first, second}) {
 		t.Errorf("for a second recovery of version 1: %v", v)
 	}
+}
+
+func TestHugeChunksAreReadOneAtATime(t *testing.T) {
+	s := parseScript(t, "pass 600000")
+	var done atomic.Uint64
+	job := s.job(s.size())
+	job.Workers, job.Progress = 4, done.Store
+	job.NewReader = func() Reader {
+		return func(ctx context.Context, first, count uint64) ([][]byte, error) {
+			if first%(3*ChunkSize) > 0 {
+				if AwaitTurn(ctx); done.Load() != first {
+					t.Errorf("entry %d was read with only %d done", first, done.Load())
+				}
+			}
+			return s.log[first : first+count], nil
+		}
+	}
+	s.run(job)
+}
+
+func TestTooManyBadSignaturesAreCheckedAgainAndNotTakenForGood(t *testing.T) {
+	s := parseScript(t, `
+		bad: registrar! add 10/8 => unauthorized unsigned
+		last: registrar add 11/8 => voided voided
+		void last
+		recover registrar2`)
+	from := s.run(s.job(s.labels["last"] + 1))
+	from.noteBad(make([]BadSignature, maxBad))
+	var saved bytes.Buffer
+	if err := from.Save(&saved); err != nil || saved.Len() > 1<<20 {
+		t.Fatalf("%d bytes: %v", saved.Len(), err)
+	}
+	job := s.job(s.size())
+	job.From = must(Load(&saved))
+	s.check(s.run(job))
 }

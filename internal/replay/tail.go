@@ -20,7 +20,7 @@ func (*tail) laneCount() int                                 { return 0 }
 func (t *tail) base() *Result                                { return &t.from }
 func (t *tail) openEpoch(e rules.Epoch)                      { rules.OpenEpoch(t.txn, e) }
 func (t *tail) apply(a *rules.Act) rules.Outcome             { return rules.Apply(t.txn, a) }
-func (*tail) flush(c *chunk, free chan<- *chunk)             { free <- c }
+func (*tail) flush(c *chunk, free chan<- *chunk)             { free <- c.recycled() }
 func (*tail) stop()                                          {}
 func (t *tail) finish() (*state.State, []*spill.Tape, error) { return t.txn.Commit(), nil, nil }
 

@@ -52,10 +52,14 @@ func (p *Pool) patient() *Pool {
 
 // patientChunk reads a proven chunk without haste, if haste may be why no source
 // held it. The reader is a new one, so that its large buffers are not kept.
-func (t *Tree) patientChunk(s Span, want Hash) (Chunk, bool) {
+func (r *Reader) patientChunk(s Span, want Hash) (Chunk, bool) {
+	t := r.tree
 	pool := t.pool.patient()
 	if pool == nil {
 		return Chunk{}, false
+	}
+	if r.BeforePatience != nil {
+		r.BeforePatience()
 	}
 	t.pool.patience.turns <- struct{}{}
 	defer func() { <-t.pool.patience.turns }()

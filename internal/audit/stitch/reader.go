@@ -21,6 +21,9 @@ type Chunk struct {
 
 // A Reader reads proven chunks. Each goroutine needs its own.
 type Reader struct {
+	// BeforePatience, if set, is called before a chunk is read without haste.
+	BeforePatience func()
+
 	tree *Tree
 	read []ReadFunc
 	// The entries that Entry read last.
@@ -70,7 +73,7 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 			c.Failed = append(c.Failed, i)
 		}
 	}
-	if again, tried := r.tree.patientChunk(s, want); tried {
+	if again, tried := r.patientChunk(s, want); tried {
 		return again
 	}
 	c.Entries = make([][]byte, c.Len())

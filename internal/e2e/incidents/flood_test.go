@@ -22,7 +22,7 @@ import (
 
 var (
 	floodSize = flag.Uint64("flood", verdict.MaxListed+10_000, "how many entries to flood the log with")
-	floodKind = flag.String("flood.kind", "junk", "junk, or forged edits, contacts or records")
+	floodKind = flag.String("flood.kind", "junk", "junk, large junk, or forged edits, contacts or records")
 )
 
 // flotsam is the nth entry of a flood.
@@ -32,6 +32,8 @@ func flotsam(n uint64) []byte {
 	record := &entry.RecordOp{Action: entry.CodeEditRecord, Holder: entry.Pool, Name: name, Addresses: name.Range, Fields: entry.Fields{}.With("descr", "forged")}
 	change := &entry.Change{Stamp: entry.Stamp{Seq: n}, Op: record}
 	switch *floodKind {
+	case "large":
+		return bin.AppendUvarint(bytes.Repeat([]byte("junk"), 1024), n)
 	case "edits":
 	case "records":
 		record.Action = entry.CodeCreateRecord
