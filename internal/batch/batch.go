@@ -32,7 +32,7 @@ const (
 )
 
 // A Verifier collects signatures and checks them together. Keep one for each
-// goroutine and reuse it. It holds about 500 bytes for each signature of its
+// goroutine and reuse it. It holds about 550 bytes for each signature of its
 // largest batch.
 type Verifier struct {
 	items    []item

@@ -18,16 +18,22 @@ type (
 // 2^62. So the estimate gives most of the carry, and what remains fits in a word.
 type avx512 [5]ints
 
-var wide = struct {
+type wideConstants struct {
 	one, nineteen, mask, half [lanes]int64
 	roughNineteen, perCarry   [lanes]float64
 	evens, odds, low, high    [lanes]uint64
-}{
-	each[int64](1), each[int64](19), each[int64](1<<51 - 1), each[int64](1 << 50),
-	each(19.0), each(0x1p-51),
-	[...]uint64{0, 2, 4, 6, 8, 10, 12, 14}, [...]uint64{1, 3, 5, 7, 9, 11, 13, 15},
-	[...]uint64{0, 8, 1, 9, 2, 10, 3, 11}, [...]uint64{4, 12, 5, 13, 6, 14, 7, 15},
 }
+
+// wide is on the heap, where it starts on a cache line. A global may not.
+var wide = func() *wideConstants {
+	c := new(wideConstants)
+	c.one, c.nineteen, c.mask, c.half = each[int64](1), each[int64](19), each[int64](1<<51-1), each[int64](1<<50)
+	c.roughNineteen, c.perCarry = each(19.0), each(0x1p-51)
+	for i := range uint64(lanes) {
+		c.evens[i], c.odds[i], c.low[i], c.high[i] = 2*i, 2*i+1, i/2+i%2*8, 4+i/2+i%2*8
+	}
+	return c
+}()
 
 func (z *avx512) add(a, b *avx512) {
 	z[0], z[1], z[2], z[3], z[4] = a[0].Add(b[0]), a[1].Add(b[1]), a[2].Add(b[2]), a[3].Add(b[3]), a[4].Add(b[4])
@@ -112,15 +118,15 @@ func (z *avx512) square(a *avx512) {
 	z[0] = toCarry(rough3(x0, x0, x1, y4, x2, y3.Add(y3)))
 
 	nineteen := archsimd.LoadInt64x8(&wide.nineteen)
-	a0, a1, a2, a3, a4, top := a[0], a[1], a[2], a[3], a[4], z[4]
-	d0, d1 := a0.Add(a0), a1.Add(a1)
+	a2, a3, a4, top := a[2], a[3], a[4], z[4]
+	d0, d1 := a[0].Add(a[0]), a[1].Add(a[1])
 	z[4] = rest(low3(a2, a2, d0, a4, d1, a3), top, z[3])
 	w4 := a4.Mul(nineteen)
 	z[3] = rest(low3(d0, a3, d1, a2, a4, w4), z[3], z[2])
 	w4 = w4.Add(w4)
-	z[2] = rest(low3(a1, a1, d0, a2, a3, w4), z[2], z[1])
+	z[2] = rest(low3(a[1], a[1], d0, a2, a3, w4), z[2], z[1])
 	w3 := a3.Mul(nineteen)
-	z[1] = rest(low3(d0, a1, a3, w3, a2, w4), z[1], z[0])
-	z[0] = rest(low3(a0, a0, a1, w4, a2, w3.Add(w3)), z[0], top.Mul(nineteen))
+	z[1] = rest(low3(d0, a[1], a3, w3, a2, w4), z[1], z[0])
+	z[0] = rest(low3(a[0], a[0], a[1], w4, a2, w3.Add(w3)), z[0], top.Mul(nineteen))
 	z[0], z[1], z[2], z[3], z[4] = tighten(z[0], z[1], z[2], z[3], z[4])
 }
