@@ -99,7 +99,7 @@ func (e *Epoch) claimed(s *checkpoint.Signed) []checkpoint.Signature {
 }
 
 func (e *Epoch) verifyLines(c checkpoint.Checkpoint, lines []checkpoint.Signature) []bool {
-	const perWorker = 32 // about a millisecond
+	const perWorker = 8 // a client's lookups wait for this check
 	good := make([]bool, len(lines))
 	workers := min(runtime.GOMAXPROCS(0), 1+len(lines)/perWorker)
 	var wg sync.WaitGroup
