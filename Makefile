@@ -1,5 +1,5 @@
-# GOEXPERIMENT=simd compiles the AVX-512 signature path, which about halves the
-# cost of a batch. The programs fall back at run time on other processors.
+# GOEXPERIMENT=simd compiles the AVX-512 and AVX2 paths for signatures and hashes.
+# The programs fall back at run time on other processors.
 GO      := GOEXPERIMENT=simd go
 VERSION := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/command/version.go)
 COMMIT  := $(shell test -e .git && git describe --always --dirty --abbrev=12 --exclude '*' 2>/dev/null)

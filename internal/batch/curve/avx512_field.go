@@ -51,6 +51,7 @@ func toCarry(column estimates) ints {
 	return column.Mul(archsimd.LoadFloat64x8(&wide.perCarry)).ConvertToInt64()
 }
 
+// rough5 estimates a column of a product, and low5 gives its low 64 bits.
 func rough5(a0, a1, a2, a3, a4, b0, b1, b2, b3, b4 estimates) estimates {
 	return a4.MulAdd(b4, a3.MulAdd(b3, a2.MulAdd(b2, a1.MulAdd(b1, a0.Mul(b0)))))
 }
@@ -92,6 +93,7 @@ func (z *avx512) multiply(a, b *avx512) {
 // rest is what a column keeps, given its low 64 bits and the carries out and in.
 func rest(low, out, in ints) ints { return low.Add(in.Sub(out.ShiftAllLeft(51))) }
 
+// tighten carries once more, which leaves each limb within 2^17 of 0 to 2^51.
 func tighten(a, b, c, d, e ints) (_, _, _, _, _ ints) {
 	mask, nineteen := archsimd.LoadInt64x8(&wide.mask), archsimd.LoadInt64x8(&wide.nineteen)
 	return a.And(mask).Add(e.ShiftAllRight(51).Mul(nineteen)), b.And(mask).Add(a.ShiftAllRight(51)),
@@ -104,16 +106,17 @@ func rough3(a0, b0, a1, b1, a2, b2 estimates) estimates {
 
 func low3(a0, b0, a1, b1, a2, b2 ints) ints { return a0.Mul(b0).Add(a1.Mul(b1)).Add(a2.Mul(b2)) }
 
+// square is multiply, with each pair of equal products taken once and doubled.
 func (z *avx512) square(a *avx512) {
-	f := archsimd.LoadFloat64x8(&wide.roughNineteen)
+	wrap := archsimd.LoadFloat64x8(&wide.roughNineteen)
 	x0, x1, x2, x3, x4 := a[0].ConvertToFloat64(), a[1].ConvertToFloat64(), a[2].ConvertToFloat64(), a[3].ConvertToFloat64(), a[4].ConvertToFloat64()
 	e0, e1 := x0.Add(x0), x1.Add(x1)
 	z[4] = toCarry(rough3(x2, x2, e0, x4, e1, x3))
-	y4 := x4.Mul(f)
+	y4 := x4.Mul(wrap)
 	z[3] = toCarry(rough3(e0, x3, e1, x2, x4, y4))
 	y4 = y4.Add(y4)
 	z[2] = toCarry(rough3(x1, x1, e0, x2, x3, y4))
-	y3 := x3.Mul(f)
+	y3 := x3.Mul(wrap)
 	z[1] = toCarry(rough3(e0, x1, x3, y3, x2, y4))
 	z[0] = toCarry(rough3(x0, x0, x1, y4, x2, y3.Add(y3)))
 
