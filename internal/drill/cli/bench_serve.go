@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/load"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/progress"
 )
 
@@ -89,12 +90,12 @@ func (s *serveFlags) run(cmd *cobra.Command) (_ *load.Result, err error) {
 	if s.Trustees, err = cluster.ReadKeys(s.trusteeKeys...); err != nil {
 		return nil, err
 	}
-	memory, err := os.MkdirTemp("", "cadastre-load")
+	seen, err := os.MkdirTemp("", "cadastre-load")
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = os.RemoveAll(memory) }()
-	c, err := client.Open(s.trust, client.Options{Dir: memory, Replicas: s.replicas, Timeout: s.Timeout, NoPipelining: s.noPipelining})
+	defer func() { _ = os.RemoveAll(seen) }()
+	c, err := client.Open(s.trust, client.Options{Dir: seen, Replicas: s.replicas, Timeout: s.Timeout, NoPipelining: s.noPipelining})
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +103,7 @@ func (s *serveFlags) run(cmd *cobra.Command) (_ *load.Result, err error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400) // the load's own collections would count as the registry's latency
 	}
+	memory.Expect(8 << 30)
 	s.Log = progress.New(cmd.ErrOrStderr())
 	return load.Run(cmd.Context(), c, s.Options)
 }

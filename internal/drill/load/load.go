@@ -58,8 +58,6 @@ const (
 	// With too few senders, the replicas idle through every stall of the load's
 	// own, and then cannot be kept busy enough to catch up.
 	senderSpan = 20 * time.Millisecond
-	// headStart keeps the starting of thousands of senders out of the first latencies.
-	headStart = 500 * time.Millisecond
 )
 
 func (o *Options) check() error {
@@ -115,8 +113,9 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Result, error
 		return nil, err
 	}
 	runtime.GC() // what reading the registry left behind
-	start := cmp.Or(r.Start, time.Now().Add(headStart))
-	if late := time.Since(start); late > 0 {
+	now := time.Now()
+	start := cmp.Or(r.Start, now)
+	if late := now.Sub(start); late > 0 {
 		return nil, fmt.Errorf("the start passed %s ago, while the registry was being read: choose a later one", late.Round(time.Millisecond))
 	}
 	r.Log.Printf("Sending %d lookups and %d updates a second for %s.", r.Lookups, r.Updates, r.Duration)
