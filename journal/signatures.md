@@ -5,6 +5,8 @@
 Recovery checks every signature. 600 million changes in 120 s on 32 cores leave 6.4 µs of core time
 for each, and the checks may have about 3.5 of them. `crypto/ed25519.Verify` takes twenty times that.
 
+The sections up to "The second round" describe the code at 67fed57.
+
 ## What was tried
 
 `go test -run - -bench 'Shape|Rival' -cpu 32 ./internal/batch`, with and without `GOEXPERIMENT=simd`.
@@ -98,10 +100,111 @@ guards it instead:
   hashes with `crypto/sha512`, and verdicts with voi and ed25519consensus. Dropping the check of s, the
   small-order rule, the cofactor or the random weights each makes a test fail.
 
+## The second round
+
+A profile of a real recovery (60 million changes, 67fed57) gave the long sums 17% of the processor time,
+decoding 14% and SHA-256 12%, which nobody had counted with the signatures.
+
+The Zen 5 machine was shared throughout, and one binary varied by a third between runs. So variants were
+linked into one program that ran them in turn on each of four cores, and "paired" below is the median
+ratio of their times for the whole check. Where it was repeated on 32 cores, both are given.
+
+| µs of core time a signature, 32 cores, median and range of three | 67fed57 | b5d6828 |
+|---|---|---|
+| AVX-512 | 3.26 (3.13-3.39) | 2.46 (2.41-2.54) |
+| AVX2 only (`GODEBUG=cpu.avx512f=off`) | as the plain build | 4.31 (4.07-4.46) |
+| Plain build | 6.50 (6.26-6.58) | 7.45 (6.24-7.48) |
+| In one run: voi's batch verifier, and ours | | 18.9 (17.6-19.9), 2.57 (2.46-2.71) |
+
+A recovery of 20 million changes on 32 cores took 114, 114 and 128 s of processor time with the old sums
+and hashes, and 87, 91 and 102 s with the new, all else being the same.
+
+### Products: floats estimate, integers decide
+
+Splitting each product exactly takes four operations and limits limbs to 43 bits. But AVX-512 has the
+low half of a 64-bit product, and with that the floats need only be roughly right. Five limbs of 51 bits
+then take three operations for each of 25 products, where six took four for each of 36.
+
+| ns for eight values, one core, best of six | Square | Multiply |
+|---|---|---|
+| Six limbs of floats | 14.5 | 25.9 |
+| Five limbs, as first written (best of two; the compiler spilled) | 16.3 | 25.3 |
+| Five limbs, the estimates stored before the integers are loaded | 12.7 | 17.9 |
+| The same, all estimates for four vectors before any integers | 13.3 | 19.6 |
+
+We believe that Intel's processors take longer over that multiplication than AMD's. None
+was at hand, and there the old form may be as fast.
+
+Constants kept in globals are aligned to only 32 bytes, so half of all builds load each from two cache
+lines: 4% to 6%, paired. They are now on the heap. The old code had the same fault, and one program that
+it was linked into ran it at 4.3 µs, so paired figures against it are not given.
+
+### Sums: which lane takes what
+
+The old sum gave each lane its own window, so 8-bit windows filled the cache and a 127-bit weight took 16
+additions.
+
+| Way | Paired |
+|---|---|
+| **Eight terms abreast in one 12-bit window**: 11 additions; lanes that want one bucket take turns | 1 |
+| The same with windows of 10, 11 and 13 bits | 1.02, 1.04, 1.01; on 32 cores 1.05, 1.05, 1.02 |
+| Two or three windows for each reading of the points | 1.02 to 1.04 |
+| Terms sorted by digit and added to one running sum, with no buckets (the tag `sorted-sum`) | 1.21; 1.15 |
+| No reading ahead; one step's points at a time; 8 steps'; 128 steps' (32 is kept) | 1.26, 1.20, 1.06, 1.01 |
+| Decoding 16 or 64 points together (32 is kept) | 1.05, 1.03 |
+| Direct calls in place of generic ones | 1.01 |
+
+We expected the sorted sum to win, as it needs the fewest products and no transposing. A read from memory
+takes 200 ns on this machine and Go has no prefetch instruction, so fetching its points took longer than
+multiplying them, even on huge pages. We also expected the processor to stream points read in order. It
+did not keep up, until they were touched in a tight loop.
+
+Batches of 14,000, 56,000 and 112,000 cost 2.5, 1.6 and 1.5 µs (one run each, four cores).
+
+### One algorithm, three vectors
+
+Decoding and summing are now generic over a vector of eight field elements. The old floats became the
+AVX2 vector, so that path is no second copy. The plain build pays for sharing the algorithm: 17% paired,
+and 8% once it added to its buckets in place. We accepted that, since `make` builds the vector paths.
+
+CIRCL no longer squares each root: its part in decoding cost 0.16 µs a change. A wrong
+root is a point off the curve, and then so is the sum, which CIRCL still checks.
+
+### Hashes
+
+| ns for one SHA-256, one core | 65 bytes | 200 bytes |
+|---|---|---|
+| `crypto/sha256` | 140 | 220 |
+| Sixteen abreast, as first written | 76 | 126 |
+| **The same, tuned** | 47 to 53 | 84 to 90 |
+| Two in turn on the SHA instructions, the schedule in memory (best of six) | 137 | 187 |
+| **The same, the schedule in registers** | 75 | 138 |
+
+The tuning took shift counts out of the loop, and made the words signed: the compiler fuses logical
+operations only on signed vectors. These hashes are not checked again by a library, and a wrong digest
+would refuse a good signature. Tests compare both forms with `crypto/sha256` at every length up to 511.
+
+### The slow shapes
+
+| µs a signature, four cores, median of three | 67fed57 | 959a840 |
+|---|---|---|
+| Standard | 3.0 | 2.1 |
+| One key | 2.3 | 1.4 |
+| Keys used one to three times | 4.3 | 2.7 |
+| One bad in a batch | 4.3 | 3.0 |
+| 0.3% bad, thinly; bunched | 5.9; 6.0 | 4.6; 4.2 |
+| 0.3% bad and short-lived keys | 8.3 | 6.8 |
+| All bad | 44 | 46 |
+
+The search gained less than the first sum, so its ratio is now 2.2. Groups that expect 0.7 and 1.0 errors
+cost 1.03 and 1.06, paired. In a recovery shaped with `short-lived-keys`, the checks cost only about
+0.1 µs a change more than in the standard one; the rest of its delay is in applying the key changes in order.
+
 ## Not built
 
-- A four-lane path for processors with only AVX2. It would be a second copy of the vector arithmetic.
+- SHA-512 in four lanes for AVX2. The library's takes 5% of that path's check, and it would be a second copy.
+- Tables of multiples for busy keys, for the search. Sums of a few keys are 12% to 33% of a search.
 - A cached 2^128 multiple of each key. It halves the windows but doubles the terms, so it saves no additions.
-- Storing part of each x coordinate in the log, to avoid the square roots that are 45% of the default
-  build's time. The log's size has a target too.
+- Storing part of each x coordinate in the log, to avoid the square roots that are a third to a half of the
+  check's time. The log's size has a target too.
 - Weights shorter than 127 bits. They would be faster, but would weaken the check below the scheme itself.
