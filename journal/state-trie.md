@@ -47,6 +47,23 @@ in-memory node would cut the misses, and is the next thing to try.
 
 A proof is 1.5 to 1.8 KB, not the 1.3 KB aimed at: two paths of hashes, and two records of 220 bytes.
 
+## Packs
+
+The collector's price turned out to be the replica's capacity: at 300,000 lookups a second, marking twelve
+million objects took 0.35 s of every 3.5, and the replica fell behind (see [serving](serving.md)). So a commit now
+copies each changed subtree of up to 16 KiB into one allocation that the collector does not scan.
+
+| Option | Result |
+|---|---|
+| One arena for the loaded state, and ordinary nodes for later changes | Not built. It is as good only until the records have been edited, and then holds both. |
+| Packs of 8 KiB (1a97c61) | Marking under that load took 35 to 100 ms, against 325 to 375. |
+| Packs of 16 KiB | 14 to 59 ms. **Kept.** A changed key copies about 13 KB. |
+| Fetching sibling hashes during the walk, not after it | A proof took 6.8 µs, against 7.6 (medians of 15, shared Zen 5). |
+| Also reading a pack's first third on entering it | 6.2 µs. **Kept.** |
+
+Packs need no reclamation of their own, since a pointer to any part keeps the whole alive. The heap in use at
+4M records went from 2,497 MiB to 1,938, each just after a load from a snapshot.
+
 ## Departures from the design
 
 The design says that of overlapping assignments "the smallest, then the lowest, is the most specific",
