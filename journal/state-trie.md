@@ -61,8 +61,8 @@ copies each changed subtree of up to 16 KiB into one allocation that the collect
 | Fetching sibling hashes during the walk, not after it | A proof took 6.8 µs, against 7.6 (medians of 15, shared Zen 5). |
 | Also reading a pack's first third on entering it | 6.2 µs. **Kept.** |
 
-Packs need no reclamation of their own, since a pointer to any part keeps the whole alive. The heap in use at
-4M records went from 2,497 MiB to 1,938, each just after a load from a snapshot.
+Packs need no reclamation of their own, since a pointer to any part keeps the whole alive. The live heap
+at 4M records is about the same as before, 1.6 GiB.
 
 ## Departures from the design
 
