@@ -57,7 +57,8 @@ func (p *pacer) unpark() {
 }
 
 // pause returns how often to unpark a place, while short answers are still needed.
-// Far from a quorum there is no hurry. Near one, a small set is asked four times a second.
+// Far from a quorum there is no hurry. Near one, each of a small set is asked about
+// four times a second.
 func (p *pacer) pause(short int) time.Duration {
 	return max(time.Duration(short)*400*time.Microsecond, 250*time.Millisecond/time.Duration(p.witnesses), 5*time.Millisecond)
 }
