@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -101,7 +102,11 @@ func (s *serveFlags) run(cmd *cobra.Command) (_ *load.Result, err error) {
 	}
 	defer c.Close()
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400) // the load's own collections would count as the registry's latency
+		// The load's own collections count as the registry's latency. The ballast,
+		// which is never touched, keeps them rare beside a small catalog too.
+		debug.SetGCPercent(400)
+		ballast := make([]byte, 256<<20)
+		defer runtime.KeepAlive(ballast)
 	}
 	memory.Expect(8 << 30)
 	s.Log = progress.New(cmd.ErrOrStderr())
