@@ -210,8 +210,9 @@ func TestNothingIsSentUnlessAllowed(t *testing.T) {
 func TestLeaderWhoseTermsStartedAgainIsNotShutOut(t *testing.T) {
 	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 3, 0)))
 	wt.Start(nodes...)
-	before := collector(t, chain, cosign.Options{Term: 1000, LogKey: tt.Key("log-1")})
-	collect(t, before, chain, log.Tree(10))
-	before.Close()
-	collect(t, collector(t, chain, cosign.Options{Term: 2, LogKey: tt.Key("log-1")}), chain, log.Tree(20))
+	for i, term := range []uint64{1000, 2, checkpoint.MaxSize, 3} {
+		c := collector(t, chain, cosign.Options{Term: term, LogKey: tt.Key("log-1")})
+		collect(t, c, chain, log.Tree(uint64(10+i)))
+		c.Close()
+	}
 }

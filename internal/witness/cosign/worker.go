@@ -77,6 +77,12 @@ func (w *worker) try(ctx context.Context, r *Round) bool {
 		ask = w.askMirror
 	}
 	line, err := ask(ctx, r)
+	if latest, ok := gate.AtOf(err, http.StatusPreconditionFailed); ok {
+		// Terms start again if every replica loses its disk. A leader that has
+		// really been replaced gains nothing, since it is no longer Allowed.
+		w.enter(min(latest+1, checkpoint.MaxSize))
+		line, err = ask(ctx, r)
+	}
 	c.update(w.index, func(s *Signer) {
 		s.busySince, s.round, s.failed, s.Signing, s.Error = time.Time{}, nil, nil, err == nil, ""
 		if err != nil {
@@ -89,10 +95,6 @@ func (w *worker) try(ctx context.Context, r *Round) bool {
 		r.add(line, w.mirror)
 	} else if gate.StatusOf(err) == http.StatusGone {
 		w.checkFence(ctx)
-	} else if latest, ok := gate.AtOf(err, http.StatusPreconditionFailed); ok {
-		// Terms start again if every replica loses its disk. A leader that has
-		// really been replaced gains nothing, since it is no longer Allowed.
-		w.enter(latest + 1)
 	}
 	if errors.Is(err, errAhead) {
 		r.noteAhead(w.to)
