@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -85,12 +84,13 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file
 	}
 	var verdicts io.Reader
 	if c.Unlisted > 0 {
-		if f, err := archive.OpenQuarantine(path + certificate.VerdictsSuffix); err == nil {
-			defer f.Close()
-			verdicts = f
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
+		// Anyone can take the verdicts out of a certificate and call them unlisted.
+		f, err := archive.OpenQuarantine(path + certificate.VerdictsSuffix)
+		if err != nil {
+			return fmt.Errorf("it lists no verdicts, so it needs the file of them that was published with it: %w", err)
 		}
+		defer f.Close()
+		verdicts = f
 	}
 	v, err := c.VerifyApart(chain, verdicts)
 	if err != nil {

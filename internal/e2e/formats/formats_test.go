@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -60,6 +61,7 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 			t.Run("progress", func(t *testing.T) { openProgress(t, chain) })
 			t.Run("witness", func(t *testing.T) { openWitness(t, founded) })
 			t.Run("member", func(t *testing.T) { openMember(t) })
+			t.Run("stripped certificate", func(t *testing.T) { refuseStrippedCertificate(t, binary) })
 		})
 	}
 }
@@ -78,6 +80,18 @@ func openByCommand(t *testing.T, binary string) {
 		if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), want) {
 			t.Errorf("%s: %v, and no %q in\n%s", line, err, want, out)
 		}
+	}
+}
+
+func refuseStrippedCertificate(t *testing.T, binary string) {
+	c, path := must(certificate.Parse(must(os.ReadFile("audit/certificate")))), filepath.Join(t.TempDir(), "stripped")
+	c.Quarantine, c.Unlisted = nil, 1
+	if err := os.WriteFile(path, must(c.Marshal()), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	out, err := exec.CommandContext(t.Context(), binary, "verify", "--trust", "trust", path).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "stripped.verdicts") {
+		t.Errorf("a certificate whose verdicts were taken out: %v\n%s", err, out)
 	}
 }
 
