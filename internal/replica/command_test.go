@@ -57,7 +57,10 @@ func TestChangeInDoubtIsRefusedOnlyByALeaderThatKnows(t *testing.T) {
 	}{
 		{nil, leapt, stall, true},
 		{[]uint64{5}, 5, fault, true},
+		{[]uint64{5}, 5, stall, true},
 		{[]uint64{6}, 5, fault, false},
+		{[]uint64{6}, 5, stall, false},
+		{[]uint64{5, 7}, 6, stall, false},
 		{[]uint64{5}, 6, stall, true},
 		{[]uint64{5}, leapt, stall, false},
 		{[]uint64{5}, leapt, fault, true},

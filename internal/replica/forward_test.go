@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/server"
 )
 
@@ -27,6 +30,51 @@ func TestRequestThatLingersIsVoidOnceItsSenderHasTriedAgain(t *testing.T) {
 	}
 	if d := decide(8, 0, g.fresh()); d.Outcome != api.Saved || g.copies(lingering) != 0 {
 		t.Fatalf("another sender's request: %+v, with %d copies of the void change", d, g.copies(lingering))
+	}
+}
+
+func TestFollowerThatGivesUpOnARequestVoidsItWithTheNext(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	abandoned, next := g.fresh(), g.fresh()
+	follower, l := g.at(g.follower()), g.at(g.leading()).leader.Load()
+	heard := func(lost uint64) func() bool {
+		return func() bool {
+			l.senders.mu.Lock()
+			defer l.senders.mu.Unlock()
+			count, ok := l.senders.lost[follower.sender]
+			return ok && count == lost
+		}
+	}
+	l.senders.mu.Lock()
+	clear(l.senders.lost)
+	l.senders.mu.Unlock()
+	status, lost := follower.raftStatus(), follower.lostRequests.Load()
+	ask := func(status consensus.Status, s server.Submission) <-chan decision {
+		reply := make(chan decision, 1)
+		go func() { reply <- follower.ask(t.Context(), status, []server.Submission{s})[0] }()
+		return reply
+	}
+
+	l.mu.Lock() // Requests wait here, short of admission.
+	admit := sync.OnceFunc(l.mu.Unlock)
+	defer admit()
+	broken := status
+	reign, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	broken.Reign = reign
+	first := ask(broken, abandoned)
+	g.eventually("the first request arrives", heard(lost))
+	giveUp()
+	if d := <-first; d.Outcome != api.Unknown {
+		t.Fatalf("the abandoned request: %+v", d)
+	}
+	second := ask(status, next)
+	g.eventually("the leader hears of the loss", heard(lost+1))
+	admit()
+	<-second
+	if g.hold(g.save(0, next)); g.copies(abandoned) != 0 {
+		t.Fatal("the abandoned request took effect after the next one")
 	}
 }
 
