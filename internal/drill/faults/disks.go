@@ -212,7 +212,7 @@ func failingDisk(fail func(pid int) (mend func() error, err error)) func(*run) (
 			if err != nil {
 				return blow{}, errors.Join(err, lift())
 			}
-			if mends = append(mends, mend); n.Role == cluster.Witness {
+			if mends = append(mends, mend); n.Role != cluster.Replica {
 				r.network.alter(func() { r.network.diskless[n] = r.network.asked })
 			}
 		}

@@ -44,6 +44,16 @@ func TestPartitionsNeverForkTheLog(t *testing.T) {
 	drill(t, small(t), 2, "partition", "one-way", "cut-leader", "slow-links")
 }
 
+func TestBrokenConnectionsLogNothingThatWasRefused(t *testing.T) {
+	t.Parallel()
+	drill(t, small(t), 9, "resets", "resets-without-quorum")
+}
+
+func TestReadsGoOnWithoutMirrorsOrAMajority(t *testing.T) {
+	t.Parallel()
+	drill(t, small(t), 10, "long-mirror-loss", "three-down")
+}
+
 func TestLeaderDyingMidRoundLeavesOneBranch(t *testing.T) {
 	t.Parallel()
 	if report := drill(t, small(t), 3, "leader-dies-each-step"); report.FaultsByKind["leader-dies"] == 0 {

@@ -58,6 +58,10 @@ var kinds = []kind{
 	{name: "rotate-log-key", strike: (*run).rotateLogKey, alone: true},
 	{name: "change-witness", strike: (*run).changeWitness, alone: true},
 	{name: "recovery", strike: (*run).recovery, alone: true},
+	{name: "resets", strike: (*run).resets},
+	{name: "resets-without-quorum", strike: (*run).resetsWithoutQuorum, alone: true},
+	{name: "long-mirror-loss", strike: (*run).longMirrorLoss, alone: true},
+	{name: "three-down", strike: (*run).threeDown, alone: true},
 }
 
 // Kinds lists the kinds of fault.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/drill/cluster"
@@ -36,7 +37,10 @@ type network struct {
 	proxies map[route]string
 	cuts    map[way]int
 	delays  map[way]time.Duration
+	pipes   map[*pipe]bool
 	ambush  *ambush
+	// asker is the replica that last showed a cosigner a checkpoint.
+	asker *cluster.Node
 	// asked is the largest log that a replica has asked to have cosigned.
 	asked uint64
 	shown map[promises.Point]bool
@@ -44,13 +48,13 @@ type network struct {
 	// meanwhile is strayed, and need last only once a witness has signed it.
 	muted   *cluster.Node
 	strayed map[promises.Point]bool
-	// diskless are the witnesses that could store nothing since asked was this.
+	// diskless are the cosigners that could store nothing since asked was this.
 	diskless map[*cluster.Node]uint64
 }
 
 func newNetwork(recorder *promises.Recorder) *network {
 	n := &network{
-		recorder: recorder, proxies: map[route]string{}, cuts: map[way]int{}, delays: map[way]time.Duration{},
+		recorder: recorder, proxies: map[route]string{}, cuts: map[way]int{}, delays: map[way]time.Duration{}, pipes: map[*pipe]bool{},
 		shown: map[promises.Point]bool{}, strayed: map[promises.Point]bool{}, diskless: map[*cluster.Node]uint64{},
 	}
 	n.changed = sync.NewCond(&n.mu)
@@ -126,35 +130,63 @@ func (n *network) openPipe(r route) (address string, stop func() error, err erro
 					_ = near.Close()
 					return
 				}
-				go n.pump(r.way, near, far)
-				n.pump(way{r.to, r.from}, far, near)
+				n.join(&pipe{way: r.way, near: near.(*net.TCPConn), far: far.(*net.TCPConn)})
 			}()
 		}
 	}()
 	return listener.Addr().String(), listener.Close, nil
 }
 
-func (n *network) pump(w way, from, to net.Conn) {
-	defer from.Close()
-	defer to.Close()
+// join passes bytes both ways until either end closes, or a reset has run its course.
+func (n *network) join(p *pipe) {
+	n.alter(func() { n.pipes[p] = true })
+	end := func() {
+		n.alter(func() { delete(n.pipes, p) })
+		_, _ = p.near.Close(), p.far.Close()
+	}
+	defer end()
+	go func() {
+		if n.pump(p, way{p.to, p.from}, p.far, p.near); n.lateOf(p) == nil {
+			end()
+		}
+	}()
+	read := n.pump(p, p.way, p.near, p.far)
+	if late := n.lateOf(p); late != nil {
+		n.linger(p, read, late)
+	}
+}
+
+// pump returns what it has read and a reset has kept it from passing on.
+func (n *network) pump(p *pipe, w way, from, to net.Conn) []byte {
 	buffer := make([]byte, 32<<10)
 	for {
 		size, err := from.Read(buffer)
+		if n.lateOf(p) != nil {
+			return buffer[:size]
+		}
 		if !n.cross(w, size) || err != nil {
-			return
+			return nil
 		}
 		if _, err := to.Write(buffer[:size]); err != nil {
-			return
+			return nil
 		}
 	}
 }
 
 // openCalls proxies a replica's calls to a cosigner, in which it can see a round.
 func (n *network) openCalls(r route) (address string, stop func() error, err error) {
+	var pending atomic.Uint64 // the size that a mirror signs in reply to add-entries
 	return relay.Serve(func(call *relay.Call) *relay.Reply {
 		var point promises.Point
 		if call.URL.Path == "/add-checkpoint" {
 			point = n.noteRound(r.from, call.Body)
+			pending.Store(point.Tree.Size)
+		}
+		var signs uint64
+		if r.to.Role == cluster.Witness {
+			signs = point.Tree.Size
+		} else if call.URL.Path == "/add-entries" {
+			signs = pending.Load()
 		}
 		if !n.cross(r.way, len(call.Body)) {
 			return nil
@@ -171,8 +203,8 @@ func (n *network) openCalls(r route) (address string, stop func() error, err err
 			n.mustLast(point)
 		}
 		n.mu.Unlock()
-		if size := point.Tree.Size; diskless && size > since && reply.Status == http.StatusOK {
-			n.recorder.Saw(promises.P1, "%s cosigned size %d, which its disk could not store", r.to.Name, size)
+		if diskless && signs > since && reply.Status == http.StatusOK {
+			n.recorder.Saw(promises.P1, "%s cosigned size %d, which its disk could not store", r.to.Name, signs)
 		}
 		if !n.cross(way{r.to, r.from}, len(reply.Body)) {
 			return nil
@@ -190,7 +222,7 @@ func (n *network) noteRound(from *cluster.Node, body []byte) (point promises.Poi
 	point = promises.Point{Node: from.Name, Epoch: trust.NumberOf(request.Signed.Checkpoint).Epoch, Tree: request.Signed.Tree}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if from == n.muted {
+	if n.asker = from; from == n.muted {
 		n.strayed[point] = true
 	} else if !n.strayed[point] {
 		n.mustLast(point)

@@ -119,6 +119,11 @@ func (r *run) outage(alone bool, silence func([]*cluster.Node) (blow, error)) (b
 		return blow{}, noVictim
 	}
 	b, err := silence(r.take(r.cluster.Witnesses, needed))
+	return r.stopsWrites(b, alone), err
+}
+
+// stopsWrites records an outage from now until b is lifted.
+func (r *run) stopsWrites(b blow, alone bool) blow {
 	r.sleep(100 * time.Millisecond) // A signal takes a moment to stop every thread.
 	began := r.recorder.Now()
 	return blow{b.detail, func() error {
@@ -126,14 +131,17 @@ func (r *run) outage(alone bool, silence func([]*cluster.Node) (blow, error)) (b
 			record.Outages = append(record.Outages, promises.Outage{Span: r.recorder.Since(began), Alone: alone})
 		})
 		return b.lift()
-	}}, err
+	}}
 }
+
+// longOutage is enough for quick refusals to be owed for a second.
+const longOutage = promises.Notice + promises.Quickly + time.Second
 
 func (r *run) quorumLoss() (blow, error) { return r.outage(false, r.silence) }
 
 func (r *run) longQuorumLoss() (blow, error) {
 	b, err := r.outage(true, r.silence)
-	r.sleep(promises.Notice + promises.Quickly + time.Second)
+	r.sleep(longOutage)
 	return b, err
 }
 
@@ -143,4 +151,30 @@ func (r *run) mirrorLoss() (blow, error) {
 		return blow{}, noVictim
 	}
 	return r.silence(nodes)
+}
+
+func (r *run) longMirrorLoss() (blow, error) {
+	b, err := r.mirrorLoss()
+	if err == nil {
+		b = r.stopsWrites(b, true)
+		r.sleep(longOutage)
+	}
+	return b, err
+}
+
+// threeDown kills a majority of the replicas. It spares the leader, since only
+// that one is sure to hold the newest checkpoint that a client has seen.
+func (r *run) threeDown() (blow, error) {
+	if err := errors.Join(r.bringBack(), r.heal()); err != nil {
+		return blow{}, err
+	}
+	c, leader := r.cluster, r.leader()
+	if leader == nil || len(c.Replicas) < 2 {
+		return blow{}, noVictim
+	}
+	nodes := r.take(without(c.Replicas, leader), (len(c.Replicas)+1)/2)
+	err := r.crash(nodes...)
+	b := r.stopsWrites(blow{names(nodes), r.starter(nodes...)}, true)
+	r.sleep(longOutage)
+	return b, err
 }

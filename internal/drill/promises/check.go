@@ -116,6 +116,7 @@ func Check(trusted *trust.Chain, r *Record) (*Report, error) {
 	c.checkSubmissions()
 	c.checkOutages()
 	c.checkCalms()
+	c.checkEnds()
 	return &c.report, nil
 }
 

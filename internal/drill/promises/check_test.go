@@ -103,12 +103,23 @@ var breakages = []breakage{
 			}
 		}
 	}},
+	{"a resend hides that a refused change was applied", Outcomes, "before any attempt", func(s spoiler) {
+		again := *s.saved()
+		again.Span = s.Reads[len(s.Reads)-1].Span
+		for i, w := range s.Writes {
+			if slices.Equal(w.Entry, again.Entry) {
+				s.Writes[i].Result = api.Result{Outcome: api.Refused, Retry: true}
+			}
+		}
+		s.Writes = append(s.Writes, again)
+	}},
 	{"a resent change is refused", Outcomes, "for good", func(s spoiler) {
 		first := s.saved()
 		s.Writes = append(s.Writes, Write{Span: Span{first.Ended + 1, first.Ended + 2}, Entry: first.Entry, Result: api.Result{Outcome: api.Refused}})
 	}},
 	{"a resent change is logged again", Outcomes, "logged twice", func(s spoiler) { s.Log = append(s.Log, s.saved().Entry) }},
 	{"writes do not resume", Progress, "no new change", func(s spoiler) { s.Calms = append(s.Calms, s.outage().Span) }},
+	{"a witness is shut out", Progress, "left behind", func(s spoiler) { s.Ends[0].Reached.Size = s.Ends[0].Goal.Size - 1 }},
 }
 
 // TestCheckerCatchesEachBrokenPromise takes the record of a real run, which is

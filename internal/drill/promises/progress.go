@@ -85,3 +85,12 @@ func (c *checker) checkCalms() {
 		}
 	}
 }
+
+// checkEnds finds witnesses that are shut out, which a quorum of the rest would hide.
+func (c *checker) checkEnds() {
+	for _, e := range c.Ends {
+		if e.Reached.Less(e.Goal) {
+			c.broke(Progress, "%s was left behind at checkpoint %s, and never cosigned %s", e.Node, e.Reached, e.Goal)
+		}
+	}
+}

@@ -45,6 +45,7 @@ type Record struct {
 	Log    [][]byte
 	Copies []Copy
 	Points []Point
+	Ends   []End `json:",omitempty"`
 
 	// What was done to the registry.
 	Faults     []Fault
@@ -184,13 +185,20 @@ type Point struct {
 	Passed bool `json:",omitempty"`
 }
 
+// An End is how far an honest witness had cosigned, once it had had time to
+// reach a load's last checkpoint.
+type End struct {
+	Node          string
+	Reached, Goal checkpoint.Number
+}
+
 // A Fault is one thing that was done to the nodes.
 type Fault struct {
 	Span
 	Kind, Detail string
 }
 
-// An Outage is a time in which too few witnesses could be reached.
+// An Outage is a time in which too few witnesses, mirrors or replicas could be reached.
 type Outage struct {
 	Span
 	// Alone says that nothing else was wrong, so reads and quick refusals are owed.

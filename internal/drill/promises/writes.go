@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 )
 
 func idOf(e []byte) entry.ID {
@@ -82,11 +84,11 @@ type attempt struct {
 }
 
 func (c *checker) checkOutcomes(attempts []attempt, broke func(who, what string)) {
-	mayHaveLanded := map[entry.ID]bool{}
+	mayHaveLanded := map[entry.ID]int64{} // from when
 	firstSaved := map[entry.ID]int64{}
 	for _, a := range attempts {
-		if a.result.Outcome != api.Refused {
-			mayHaveLanded[a.id] = true
+		if at, known := mayHaveLanded[a.id]; a.result.Outcome != api.Refused && (!known || a.Began < at) {
+			mayHaveLanded[a.id] = a.Began
 		}
 		if at, known := firstSaved[a.id]; a.result.Outcome == api.Saved && (!known || a.Ended < at) {
 			firstSaved[a.id] = a.Ended
@@ -98,12 +100,29 @@ func (c *checker) checkOutcomes(attempts []attempt, broke func(who, what string)
 			continue
 		}
 		refusal := fmt.Sprintf("reported change %s as refused at %s (%s)", a.id.Short(), clock(a.Ended), a.result.Reason)
-		if !mayHaveLanded[a.id] {
+		if since, may := mayHaveLanded[a.id]; !may {
 			broke(a.who, fmt.Sprintf("%s, as did every other attempt, yet it is entry %d", refusal, index))
+		} else if c.seenBefore(index, since) {
+			broke(a.who, fmt.Sprintf("%s, yet it was entry %d before any attempt that was not refused began", refusal, index))
 		} else if at, saved := firstSaved[a.id]; saved && at < a.Began && !a.result.Retry {
 			broke(a.who, fmt.Sprintf("%s, for good, though it had been saved as entry %d at %s", refusal, index, clock(at)))
 		}
 	}
+}
+
+// seenBefore reports whether the load that sent an entry had read a checkpoint
+// that holds it by some time. Other loads' clocks may differ.
+func (c *checker) seenBefore(index uint64, t int64) bool {
+	change, err := entry.ParseChange(c.Log[index])
+	if err != nil {
+		return false
+	}
+	return slices.ContainsFunc(c.Arenas, func(arena number.Range) bool {
+		r, ok := entry.Addresses(change.Op)
+		return ok && arena.Contains(r) && slices.ContainsFunc(c.Reads, func(r Read) bool {
+			return r.Ended < t && r.Failure == "" && arena.Contains(r.Query) && c.head(r.Head).tree.Size > index
+		})
+	})
 }
 
 // asideFlaw demands that a receipt say so exactly when a recovery before it undid the change.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -57,7 +58,7 @@ func (l *Load) Finish(ctx context.Context, documentKey *sig.PrivateKey, liars ..
 	}
 	chain := c.Chain()
 	l.recorder.With(func(r *promises.Record) { r.Epochs = chain.Records(1) })
-	l.readWitnesses(ctx, chain, liars)
+	l.readWitnesses(ctx, patience, chain, head.Number, liars)
 	var wg sync.WaitGroup
 	for _, replica := range last.options.Replicas {
 		wg.Go(func() {
@@ -200,18 +201,31 @@ func (l *Load) readDocuments(ctx context.Context, patience time.Duration, log []
 	return count, group.Wait()
 }
 
-func (l *Load) readWitnesses(ctx context.Context, chain *trust.Chain, liars []string) {
+func (l *Load) readWitnesses(ctx context.Context, patience time.Duration, chain *trust.Chain, goal checkpoint.Number, liars []string) {
 	caller := cosign.NewClient(nil)
 	defer caller.Close()
+	deadline := time.Now().Add(patience)
 	for _, witness := range chain.Current().Config.Witnesses.Members {
 		if witness.Stock || slices.Contains(liars, witness.Name) {
 			continue
 		}
+		end := promises.End{Node: witness.Name, Goal: goal}
+		_ = persist(ctx, time.Until(deadline), func() error { // The checker judges how far it got.
+			status, err := caller.Status(ctx, witness, chain)
+			if err == nil && len(status.Recent) > 0 {
+				end.Reached = checkpoint.Number{Epoch: status.Epoch, Size: status.Recent[len(status.Recent)-1].Size}
+			}
+			if end.Reached.Less(goal) {
+				return errors.New("it is behind")
+			}
+			return nil
+		})
 		points, err := caller.Retained(ctx, witness, chain, 0, 1<<60, cosign.MaxRetained)
 		if err != nil {
 			l.recorder.Saw(promises.Progress, "%s does not give its history at the end: %v", witness.Name, err)
 		}
 		l.recorder.With(func(r *promises.Record) {
+			r.Ends = append(r.Ends, end)
 			for _, p := range points {
 				r.Points = append(r.Points, promises.Point{Node: witness.Name, Epoch: p.Number.Epoch, Tree: p.Tree})
 			}
