@@ -28,8 +28,23 @@ slots and rings that turn meanwhile. The first version grew a list of 24-byte en
 and the process's private memory went from 6.9 to 11.2 MiB. It now keeps one list of 16-byte entries,
 and reaches 8.3 MiB.
 
-The process misses the goal of 16 MiB resident: 23 MiB idle and 26 MiB after searches. About 17 MiB are clean, shared pages of the
-program file, which holds every other command too.
+## Memory
+
+The process misses the goal of 16 MiB resident. Each figure is a witness of 40 on a six-year disk, in MiB:
+after 3,600 cosignatures, then after 20 searches of the whole history. Three runs differ by under 1 MiB.
+
+| Program | Resident | Of which private |
+|---|---|---|
+| `cadastre` at 67fed57 | 24.9, 27.0 | 6.9, 9.0 |
+| **With two patterns and a template no longer compiled at the start** | 23.7, 26.3 | 6.0, 8.7 |
+| That with `GOGC=10` in place of 40 (one run) | 23.4, 25.2 | 6.0, 7.6 |
+| That with one processor in place of two (one run) | 22.8, 25.8 | 5.7, 8.5 |
+| A trial program of 15 lines that holds only the witness | 13.4, 15.3 | 4.5, 6.4 |
+
+The other 17.6 MiB are clean pages of the program file, shared by every process that runs it. So no setting
+reaches the goal, and a third program would. That was not added: the design has two, and it would save only
+2 MiB of private memory. Unmapping the pages after the start was not tried, since it would lower the figure
+and free nothing.
 
 ## Relearning
 
@@ -53,9 +68,47 @@ overlap with a fence's 25 is 10 either way.
 A fence is answered from the disk, without waiting for the survey. The floor would be a wrong answer if
 the witness had signed another branch, and an old disk already counts among the liars.
 
-Starting n witnesses takes 5n²/8 calls. All 48 nodes of the default cluster restart and serve in 0.5 s.
-With 1,000 witnesses on the one machine, `up` took 50 s: each survey took 4 to 33 s, with a median of
-19. On separate machines each node makes 625 calls; that was not measured here.
+## Starting a thousand at once
+
+Restarting 1,000 on one 8-core Zen 5 took 145 s. The rule needs 5n²/8 calls, here 625,000, and one costs
+0.5 to 0.8 ms of CPU for both ends when 1,000 processes share the caches. Signatures are about a tenth
+of that. The rest of the time was waste, of three kinds:
+
+- The survey rescanned and copied the whole set several times for each call, which is cubic in all.
+- Witnesses that had not started yet were asked again and again.
+- Under load every call looked hung, so more were opened, until they timed out and were made again.
+
+These are first starts of 1,000 on six shared Zen 5 cores, one run each. The last column is the witnesses' CPU.
+
+| Survey | Seconds | Connections | Refused | CPU seconds |
+|---|---|---|---|---|
+| 67fed57 | 229 | 1,213,000 | 499,000 | 1,331 |
+| Fixed work for each call; a failure holds its place for up to 2 s | 129 | 1,403,000 | 725,000 | 723 |
+| A failure parks its place until another call is answered | 124 | 1,240,000 | 531,000 | 685 |
+| The drill holds the processes until the last is started | stopped at 65 s, with 26 ready | 1,023,000 | 36,000 | |
+| **Patience up to 10 s and calls up to 30 s, at that size** | 106 | 773,000 | 43,000 | 555 |
+
+The first guess was that pacing would end the refusals. Most came from the drill, whose loop was starved by
+the nodes that it had already started. Mending that made things worse: with 48,000 calls open the queue was
+5 s long, which was also the timeout. So part of the last row's gain is the drill's, not the witness's.
+
+It is still quadratic. The way out would be a relay, which gathers many starters' nonces into a Merkle tree, asks
+each witness once about the root, and hands all the answers round. It was not built. One lying relay would choose
+which 625 answers a starter sees, and so could lower its floor; and an unsigned call would set off a thousand others.
+What it would save is under a second of CPU on each witness's own machine.
+
+A replica's survey is not paced, as there are only five replicas. At 48 calls at a time, 625 distant witnesses
+could not answer within its 2 s.
+
+## Opening an epoch among a thousand
+
+Of a recovery's 19.8 s on that machine, most was the witnesses verifying the record: 303 kB, with 625 answers. Each
+did so twice, once outside its lock and once inside, and checked the log's signature on the same tree for every
+answer. `BenchmarkOpenEpoch` went from 136 to 63 ms; under other load, from 190-236 to 82-165 ms. What is left is
+mostly one signature for each answer. A batch would shorten that, but would put the batch code under every verifier.
+
+A witness that slept through the recovery was offered the record by every peer that it asked, and fetched it from
+each. It now drops the other fetches when one has delivered.
 
 ## Slow witnesses
 
