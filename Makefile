@@ -8,7 +8,7 @@ RELEASE  = cadastre-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
-.PHONY: build install demo profile test lint dist
+.PHONY: build install demo test lint dist
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -18,14 +18,6 @@ install:
 
 demo: build
 	bin/cadastre-drill demo
-
-# The compiler reads cmd/cadastre/default.pgo, a profile of a recovery, and inlines
-# what is hot. Renew it after changing internal/batch, internal/replay or the rules.
-profile:
-	$(GO) build -trimpath -pgo=off -o bin/profile/ ./cmd/...
-	bin/profile/cadastre-drill generate --dir bin/profile/history --changes 20000000 --record-factor 10
-	bin/profile/cadastre-drill bench recover --dir bin/profile/history -- --cpu-profile cmd/cadastre/default.pgo
-	rm -rf bin/profile
 
 # Many tests run whole clusters, so two packages at a time keep a machine busy.
 # They hold both ends of every link, and Go raises the soft limit on files by itself.

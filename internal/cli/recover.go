@@ -19,7 +19,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-func init() { register(func() *cobra.Command { return withProfile(recoverCommand()) }) }
+func init() { register(recoverCommand) }
 
 type recoverFlags struct {
 	auditFlags

@@ -30,8 +30,7 @@ func FindBinary(ctx context.Context, dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	// With its profile, the program would share no compiled package with the caller.
-	out, err := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-pgo=off", "-o", built, program).CombinedOutput()
+	out, err := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", built, program).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("the cadastre program is not beside %s, and building it failed: install both programs together (%w)\n%s", self, err, out)
 	}

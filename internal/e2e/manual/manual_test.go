@@ -76,7 +76,7 @@ var (
 
 func TestEveryCommandAndFlagShownExists(t *testing.T) {
 	bin := t.TempDir()
-	if out, err := exec.CommandContext(t.Context(), "go", "build", "-pgo=off", "-o", bin, root+"/cmd/...").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", bin, root+"/cmd/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	helps := map[string]string{}
