@@ -23,7 +23,17 @@ func expect(size uint64) {
 	}
 	supported := unix.Madvise(probe, unix.MADV_HUGEPAGE) == nil
 	if unix.Munmap(probe) == nil && supported {
-		_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // it is only advice
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
+		advise(size)
 		runtime.GC()
+	}
+}
+
+// advise takes the range in pieces, because the heap zeroes the whole of an
+// allocation if any page of it was used before. No collection may run meanwhile.
+func advise(size uint64) {
+	const piece = 16 << 20
+	for range size / piece {
+		_ = unix.Madvise(make([]byte, piece), unix.MADV_HUGEPAGE) // it is only advice
 	}
 }
