@@ -36,11 +36,15 @@ func (z *avx2) square(a *avx2) {
 
 func (z *avx2) limbs() *[2][6][4]float64 { return (*[2][6][4]float64)(unsafe.Pointer(z)) }
 
-func (z *avx2) signed(a *avx2, signs *[lanes]int64) {
-	for half := range z {
-		z, a, flip := &z[half], &a[half], archsimd.LoadInt64x4Slice(signs[4*half:]).ShiftAllLeft(63)
-		for k := range z {
-			z[k] = a[k].AsInt64x4().Xor(flip).AsFloat64x4()
+func (*avx2) signed(to, a *addend[avx2], signs *[lanes]int64) {
+	for half := range 2 {
+		s := archsimd.LoadInt64x4Slice(signs[4*half:])
+		flip := s.ShiftAllLeft(63)
+		for k := range 6 {
+			sum, difference := a.sum[half][k].AsInt64x4(), a.difference[half][k].AsInt64x4()
+			swap := sum.Xor(difference).And(s)
+			to.sum[half][k], to.difference[half][k] = sum.Xor(swap).AsFloat64x4(), difference.Xor(swap).AsFloat64x4()
+			to.product[half][k] = a.product[half][k].AsInt64x4().Xor(flip).AsFloat64x4()
 		}
 	}
 }
@@ -66,10 +70,6 @@ func limbsOf(p *vectorPoint[avx2], half int) (x, y, z, t *sixBlocks) {
 func (*avx2) identity() bucket {
 	one := int64(math.Float64bits(1))
 	return bucket{{1: one, 2: one}}
-}
-
-func (*avx2) addToBuckets(r *registers[avx2], buckets []bucket, a *addend[avx2]) {
-	addTransposed(r, buckets, a)
 }
 
 func (*avx2) gather(p *vectorPoint[avx2], buckets []bucket, at *[lanes]uint32) {

@@ -9,9 +9,13 @@ import (
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
-func (z *avx512) signed(a *avx512, signs *[lanes]int64) {
-	s := archsimd.LoadInt64x8(signs).Or(archsimd.LoadInt64x8(&wide.one))
-	z[0], z[1], z[2], z[3], z[4] = a[0].Mul(s), a[1].Mul(s), a[2].Mul(s), a[3].Mul(s), a[4].Mul(s)
+func (*avx512) signed(to, a *addend[avx512], signs *[lanes]int64) {
+	s := archsimd.LoadInt64x8(signs)
+	for k := range a.sum {
+		sum, difference := a.sum[k], a.difference[k]
+		swap := sum.Xor(difference).And(s)
+		to.sum[k], to.difference[k], to.product[k] = sum.Xor(swap), difference.Xor(swap), a.product[k].Xor(s).Sub(s)
+	}
 }
 
 // A point's twenty limbs move in blocks of eight, eight and four.
@@ -25,10 +29,6 @@ func blocksAt(buckets []bucket, i uint32) *bucketBlocks {
 }
 
 func (*avx512) identity() bucket { return bucket{0: {5: 1}, 1: {2: 1}} }
-
-func (*avx512) addToBuckets(r *registers[avx512], buckets []bucket, a *addend[avx512]) {
-	addTransposed(r, buckets, a)
-}
 
 func (*avx512) gather(p *vectorPoint[avx512], buckets []bucket, at *[lanes]uint32) {
 	l := (*pointLimbs)(unsafe.Pointer(p))

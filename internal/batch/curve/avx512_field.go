@@ -19,15 +19,15 @@ type (
 type avx512 [5]ints
 
 type wideConstants struct {
-	one, nineteen, mask, half [lanes]int64
-	roughNineteen, perCarry   [lanes]float64
-	evens, odds, low, high    [lanes]uint64
+	nineteen, mask, half    [lanes]int64
+	roughNineteen, perCarry [lanes]float64
+	evens, odds, low, high  [lanes]uint64
 }
 
 // wide is on the heap, where it starts on a cache line. A global may not.
 var wide = func() *wideConstants {
 	c := new(wideConstants)
-	c.one, c.nineteen, c.mask, c.half = each[int64](1), each[int64](19), each[int64](1<<51-1), each[int64](1<<50)
+	c.nineteen, c.mask, c.half = each[int64](19), each[int64](1<<51-1), each[int64](1<<50)
 	c.roughNineteen, c.perCarry = each(19.0), each(0x1p-51)
 	for i := range uint64(lanes) {
 		c.evens[i], c.odds[i], c.low[i], c.high[i] = 2*i, 2*i+1, i/2+i%2*8, 4+i/2+i%2*8

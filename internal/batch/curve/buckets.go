@@ -1,20 +1,15 @@
+//go:build goexperiment.simd && amd64
+
 package curve
 
 import "unsafe"
-
-// A long sum is Pippenger's method. For each window of the scalars, every point is
-// added to the bucket that its digit names, and only the buckets are multiplied by
-// their digits.
 
 // A plan shares out the lanes. They take abreast terms at a time, each in
 // lanes/abreast windows. Many terms want wide windows, and then only one window's
 // buckets fit in the core's cache. With few buckets, terms abreast would often collide.
 type plan struct{ bits, windows, abreast int }
 
-const (
-	mostBuckets = 2048 // in a pass: 384 KiB
-	readAhead   = 32   // steps
-)
+const mostBuckets = 2048 // in a pass: 384 KiB
 
 func (p plan) perPass() int { return lanes / p.abreast }
 
@@ -70,9 +65,6 @@ func (m *machine[V, P]) sum(terms []Term, bits int) Point {
 	return total
 }
 
-// An addend is x, y and 2dxy.
-type addend[V any] struct{ x, y, product V }
-
 // prepare lays out the points for each step, and the digits for each pass and step.
 func (m *machine[V, P]) prepare(terms []Term, p plan) {
 	r, steps := m.registers, divideUp(len(terms), p.abreast)
@@ -95,9 +87,10 @@ func (m *machine[V, P]) prepare(terms []Term, p plan) {
 			}
 		}
 		a := &m.addends[step]
-		P(&a.x).load(&r.bytes[0])
-		P(&a.y).load(&r.bytes[1])
-		P(&r.e).multiply(&a.x, &a.y)
+		P(&a.difference).load(&r.bytes[0])
+		P(&a.sum).load(&r.bytes[1])
+		P(&r.e).multiply(&a.difference, &a.sum)
+		P(&a.sum).butterfly(&a.difference, &a.sum, &a.difference)
 		P(&a.product).multiply(&r.e, &r.twoD)
 	}
 }
@@ -117,9 +110,7 @@ func (m *machine[V, P]) fill(digits [][lanes]int16, p plan) {
 	}
 	var now uint32
 	for step := range digits {
-		if step%readAhead == 0 {
-			m.fetched += fetch(m.addends[step:min(step+readAhead, len(digits))])
-		}
+		m.fetched += fetch(m.addends, step)
 		digits, a := &digits[step], &m.addends[step]
 		for lane, digit := range digits {
 			r.signs[lane] = int64(digit) >> 63
@@ -140,7 +131,10 @@ func (m *machine[V, P]) fill(digits [][lanes]int16, p plan) {
 				}
 				r.at[lane] = at
 			}
-			P(&r.e).addToBuckets(r, m.buckets, a)
+			P(&r.e).gather(&r.next, m.buckets, &r.at)
+			P(&r.e).signed(&r.addend, a, &r.signs)
+			m.finishAdding(&r.next, &r.next.z)
+			P(&r.e).scatter(&r.next, m.buckets, &r.at)
 		}
 	}
 }
@@ -163,12 +157,19 @@ func (m *machine[V, P]) weigh(p plan) {
 	}
 }
 
-// fetch brings s into the cache. Go has no prefetch instruction, and only in a
-// tight loop do the misses overlap.
-func fetch[T any](s []T) (sum byte) {
-	bytes := unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), len(s)*int(unsafe.Sizeof(s[0])))
-	for i := 0; i < len(bytes); i += 64 {
-		sum += bytes[i]
+// readAhead is how many bytes of a long sum's points to fetch at a time.
+const readAhead = 32 << 10
+
+// fetch brings the next readAhead bytes into the cache whenever s[i] begins them. Go
+// has no prefetch instruction, and only in a tight loop do the misses overlap. Keep
+// the result, or the compiler drops the loop.
+func fetch[T any](s []T, i int) (sum byte) {
+	size := int(unsafe.Sizeof(s[0]))
+	if n := readAhead / size; i%n == 0 {
+		bytes := unsafe.Slice((*byte)(unsafe.Pointer(&s[i])), min(n, len(s)-i)*size)
+		for i := 0; i < len(bytes); i += 64 {
+			sum += bytes[i]
+		}
 	}
 	return sum
 }

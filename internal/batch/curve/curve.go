@@ -2,10 +2,11 @@
 // decoding many points, and summing many multiples of points. All its inputs are
 // public, so nothing here runs in constant time.
 //
-// Both steps are written once, for vectors of eight field elements (vector.go).
-// The portable vector uses CIRCL's field arithmetic. A build with GOEXPERIMENT=simd
-// adds one for AVX2 and one for AVX-512, and uses the best that the processor runs.
-// CIRCL checks that each sum lies on the curve.
+// The work is done on vectors of eight field elements (vector.go). The portable
+// vector mostly uses CIRCL's field arithmetic, and sums one point at a time. A build
+// with GOEXPERIMENT=simd adds vectors for AVX2 and AVX-512, which share one way to
+// sum (buckets.go), and uses the best that the processor runs. CIRCL checks that
+// each sum lies on the curve.
 package curve
 
 import (

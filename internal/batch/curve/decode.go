@@ -17,10 +17,30 @@ func (w *Workspace) Decode(points []Affine, encodings [][32]byte) {
 	}
 }
 
+// A decoder is working memory. It holds no pointers, as a large object without them
+// starts on a cache line. Anywhere else, most loads of a vector would straddle two.
+type decoder[V any, P vector[V]] struct {
+	one, d, sqrtMinusOne V
+	e, f, g, h           V
+
+	u, v    [Group / lanes]V
+	squares [2][Group / lanes]V
+	chain   [len(rootChain) + 1][Group / lanes]V
+	bytes   [4][lanes]fp.Elt
+}
+
+func newDecoder[V any, P vector[V]]() *decoder[V, P] {
+	r := new(decoder[V, P])
+	broadcast(P(&r.one), one)
+	broadcast(P(&r.d), d)
+	broadcast(P(&r.sqrtMinusOne), sqrtMinusOne)
+	return r
+}
+
 // decode solves vx² = u, where u = y² - 1 and v = dy² + 1. If there is a
 // solution then u(uv)^((p-5)/8) is one, or is one divided by sqrt(-1).
-func (m *machine[V, P]) decode(points []Affine, encodings [][32]byte) {
-	r, vectors := m.registers, divideUp(len(points), lanes)
+func (r *decoder[V, P]) decode(points []Affine, encodings [][32]byte) {
+	vectors := divideUp(len(points), lanes)
 	for i := range vectors {
 		ys := &r.bytes[0]
 		for lane := range min(lanes, len(points)-lanes*i) {
@@ -35,7 +55,7 @@ func (m *machine[V, P]) decode(points []Affine, encodings [][32]byte) {
 		P(&r.v[i]).add(&r.g, &r.one)
 		P(&r.chain[0][i]).multiply(&r.u[i], &r.v[i])
 	}
-	m.followChain(vectors)
+	r.followChain(vectors)
 	roots, misses := r.bytes[:2], r.bytes[2:]
 	for i := range vectors {
 		P(&r.e).multiply(&r.chain[len(rootChain)][i], &r.u[i])
@@ -69,10 +89,9 @@ type link struct{ squarings, times int }
 // k = 2, 3, 5, 10, 20, 25, 50, 100, 125 and 250.
 var rootChain = [...]link{{1, 0}, {1, 0}, {2, 1}, {5, 3}, {10, 4}, {5, 3}, {25, 6}, {50, 7}, {25, 6}, {125, 9}, {2, 0}}
 
-// followChain fills in m.chain for its first vectors. Each squaring waits for the
+// followChain fills in r.chain for its first vectors. Each squaring waits for the
 // last, so taking the vectors in turn keeps the multipliers busy.
-func (m *machine[V, P]) followChain(vectors int) {
-	r := m.registers
+func (r *decoder[V, P]) followChain(vectors int) {
 	for step, link := range rootChain {
 		from := &r.chain[step]
 		for turn := range link.squarings {

@@ -35,23 +35,32 @@ func (p *Point) Add(q *Point) { p.add(q, false) }
 // Subtract subtracts q from p.
 func (p *Point) Subtract(q *Point) { p.add(q, true) }
 
-func (p *Point) add(q *Point, negate bool) {
-	x, y, product := q.x, q.y, times(q.t, twoD) // q may be p
-	fp.Mul(&p.z, &p.z, &q.z)
-	p.finishAdding(x, y, &product, negate)
+// An addend is Y+X, Y-X and 2dT, the form in which a point is cheapest to add.
+type addend[V any] struct{ sum, difference, product V }
+
+func setAddend(a *addend[fp.Elt], x, y, t *fp.Elt) {
+	a.sum, a.difference = *y, *x
+	fp.AddSub(&a.sum, &a.difference)
+	fp.Mul(&a.product, t, &twoD)
 }
 
-// finishAdding adds or subtracts the point with this X, Y and 2dT, in seven
-// multiplications. Its Z is 1, or has already been multiplied into p's.
-func (p *Point) finishAdding(x, y fp.Elt, product *fp.Elt, negate bool) {
+func (p *Point) add(q *Point, negate bool) {
+	var a addend[fp.Elt]
+	setAddend(&a, &q.x, &q.y, &q.t)
+	fp.Mul(&p.z, &p.z, &q.z)
+	p.finishAdding(&a, negate)
+}
+
+// finishAdding adds or subtracts a point in seven multiplications.
+// Its Z is 1, or has already been multiplied into p's.
+func (p *Point) finishAdding(q *addend[fp.Elt], negate bool) {
 	var e, h, zz, c fp.Elt
-	fp.AddSub(&y, &x)
-	sum, difference, f, g := &y, &x, &c, &zz
+	sum, difference, f, g := &q.sum, &q.difference, &c, &zz
 	if negate {
 		sum, difference, f, g = difference, sum, g, f
 	}
 	fp.AddSub(&p.y, &p.x)
-	fp.Mul(&c, &p.t, product)
+	fp.Mul(&c, &p.t, &q.product)
 	fp.Mul(&e, &p.x, difference)
 	fp.Mul(&h, &p.y, sum)
 	fp.Add(&zz, &p.z, &p.z)

@@ -10,8 +10,10 @@ type Term struct {
 
 // Sum returns the sum of terms whose scalars are all below 2^bits, bits <= 255.
 //
-// Scalars are cut into windows of a few bits. A few terms are summed from a small
-// table of each point's multiples (Straus's method), and more as in buckets.go.
+// Scalars are cut into windows of a few bits. For each window, every point is
+// added to the bucket that its digit names, and only the buckets are multiplied
+// by their digits (Pippenger's method). A few terms are summed more cheaply from
+// a small table of each point's multiples (Straus's).
 func (w *Workspace) Sum(terms []Term, bits int) (sum Point) {
 	bits++ // the top window needs a clear sign bit
 	if engine := w.prepared(); len(terms) < w.kind.fewestForBuckets {
