@@ -50,3 +50,26 @@ That left a hole, found by reading and then shown by a test: lead 15 witnesses a
 Containing a quorum's answers shows that nothing saved was cut. It does not show that nothing was added. The certificate therefore carries the head's own cosigned checkpoint if a copy showed one, and `verify` says so when neither that nor an answer ends where the head does.
 
 Parsing and checking a certificate with 5,000 verdicts took 81 ms. It is read twice, the second time to refuse repeated JSON keys, with which a file could show a reader one quarantine and the program another.
+
+## A refusal says what is held, and by whom
+
+A refusal once read "a quorum witnessed 3189 entries, but the sources prove only the first 3269". Any cosigned tree outside the fallback head counted as missing, without asking whether the sources held it, or whether the fallback was on its branch. Each branch is now looked for. One that is held makes the cause a split, and the advice names the silent witnesses if they could settle it, or says that more copies will not help.
+
+Witnesses that cosigned one branch and answered with another are named, but that stays a refusal that a ruling can pass. The stop for too many liars still takes two cosigned checkpoints, which anyone can check.
+
+## Links are versioned by the recovery that certifies them
+
+The reference model and the product agreed on the false links after a skipped removal. The written rule was at fault, and links are under the quarantine root, so a fix changes what old certificates recompute to.
+
+| Option | Why not |
+|---|---|
+| Narrow the links in reports only | The certificate would still hold false ones. |
+| A skipped removal ends the claim | A removal that was logged and never applied would turn an honest change into a root cause. |
+| Judge by the version of the epoch in which an entry was logged | An existing registry's first recovery would keep the fault. |
+| **Shadow the claim, and judge by the version of the first recovery that holds the entry** | Chosen. Nothing certified changes, and every new recovery gets the new rule. |
+
+Version 2 also ends the claims of what a recovery undid. Its first implementation identified a recovery by the size of its head, and the model found two recoveries with one head.
+
+## A full disk
+
+`TestARecoveryOnAFullDiskSaysSoAndGoesOnWhenThereIsRoom` fills a tmpfs, and gives each run 4 KiB more. Every run failed with status 1 or finished, and the certificate verified. The error named only a temporary file, so it now says that nothing is lost and what to do.

@@ -34,13 +34,7 @@ mirror that alone kept a saved round, so this takes a person: `--skip-mirror`, t
 
 ## Open
 
-- **Junk costs memory in proportion.** A million witnessed junk entries took a recovery 12 s and gave a
-  132 MB certificate. The test process, with its three mirrors, peaked at 1.8 GB. `verify` reads
-  1 GiB, which is about 8 million verdicts. If honest mirrors cosigned the junk, no ruling can drop
-  it. Folding runs of malformed entries into one verdict would not help, since unsigned changes are as
-  cheap. A limit on growth at the mirrors, or verdicts streamed through disk, would. Until then, the
-  monitor's alarm at the first such entry and a prompt fence are the bound.
-- **Large junk likewise.** Up to two chunks for each core are in flight, each of up to 4 GiB.
+- **Forgeries that leave claims cost memory in proportion.** Other junk no longer does: see [flood.md](flood.md).
 - **Partly applied changes can be squared.** With a stolen key that is valid, n scattered holdings and
   n changes across them list n*n skipped ranges, which the quarantine root covers. Judging n wide
   changes over n skipped transfers also still takes n*n time. By reading only. A ruling that names the

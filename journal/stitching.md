@@ -24,4 +24,15 @@ Pairs stay because they cover a case that ranking cannot: two nearly good copies
 
 Reading, decoding and hashing a chunk took 0.66 and 0.77 µs an entry in two runs, with the machine's load at twice its cores.
 
-**Not done.** Witnesses' retained checkpoints could split the search into independent parts. They are an hour apart for old entries, and no generated attack needed them.
+**When it gives up.** A complete search does not exist: one root says only whether a whole mixture is right, so n disputed entries can take 2^n tries. Two copies that are wrong by turns, at random, and rehashed, defeat every ranking. Recovery then said that the entries were "in no source", and offered a ruling that gives them up, although the sources held them all.
+
+Two things changed. Each node that drops a mixture now records it, so a failed search is known to have been complete or not, and the refusal `undecided-copies` names the entries. And such a search is tried again between the checkpoints that most witnesses retain, left to right, with the hashes behind each one pinned. Disputes then add up instead of multiplying.
+
+| Two copies, wrong by turns | Disputes | Without landmarks | With |
+|---|---|---|---|
+| 3,000 entries, a landmark every 110 | 120 | not proven | proven |
+| 74,536 entries, a landmark every 7,001 | 49 | not proven | proven |
+
+Landmarks are fetched only after a search has failed with mixtures untried, so an ordinary recovery asks for none. A majority must retain one, since pins from two branches would exclude each other. The first version recorded a dropped mixture only at the highest effort, and so missed those dropped while guessing a whole chunk's hash, which runs at a lower one. The second row showed it.
+
+**Not done.** Seals hold state roots and changes hold signatures, so a replay could often tell which version of a disputed entry is true. An intruder who swaps in entries that are validly signed by its own key defeats the cheap half of that.

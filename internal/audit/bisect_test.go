@@ -144,6 +144,21 @@ func TestWithNoTrueHashesTheWitnessesStillPlaceARewrite(t *testing.T) {
 	}
 }
 
+func TestLandmarksAreAllThatTheWitnessesRetainAndNotOnePage(t *testing.T) {
+	const chunks = 2*cosign.MaxRetained + 9
+	const size = chunks*segment.ChunkSize + 100
+	truth := newSketch(size, size, segment.ChunkSize)
+	landmarks := slowWitnesses(t, truth, 0).landmarks(t.Context())
+	for i, l := range landmarks {
+		if root, _ := merkle.Root(truth, l.Size); l.Size != uint64(i+1)*segment.ChunkSize || l.Root != root {
+			t.Fatalf("landmark %d is %v", i, l)
+		}
+	}
+	if len(landmarks) != chunks {
+		t.Errorf("%d landmarks, want %d", len(landmarks), chunks)
+	}
+}
+
 // BenchmarkBisect bisects 700 million entries, the log of 600 million changes,
 // with 50 ms to each witness. Proving the head is included.
 func BenchmarkBisect(b *testing.B) {

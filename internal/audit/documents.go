@@ -19,6 +19,10 @@ import (
 // have none at all, and a flood of forgeries may name any number.
 const maxDocuments = 100_000
 
+// maxMissing is how many missing documents a check remembers. It is more than are
+// listed, since they may prove to be erased, or turn up in a later run.
+const maxMissing = 1 << 20
+
 // A documentCheck looks for each document that the log names, a pack at a time,
 // as replay's workers come upon them. It keeps only the exceptions.
 type documentCheck struct {
@@ -40,7 +44,7 @@ type wanted struct {
 type documentTally struct {
 	Restored uint64            `json:"restored"`
 	Bad      map[string]uint64 `json:"bad"` // by source
-	// MoreMissing counts those that the list had no room for. No later run looks for them.
+	// MoreMissing counts those that the list had no room for.
 	MoreMissing int `json:"more_missing,omitempty"`
 }
 
@@ -54,7 +58,7 @@ func newDocumentCheck(c *Copies, agreed []uint64) *documentCheck {
 // resume takes over an earlier run's results, and looks again for what it missed.
 func (d *documentCheck) resume(earlier Documents, tally documentTally) {
 	d.found.Checked, d.found.Restored = earlier.Checked-uint64(len(earlier.Missing)), earlier.Restored
-	d.tally.Restored, d.tally.MoreMissing = tally.Restored, tally.MoreMissing
+	d.tally.Restored = tally.Restored
 	maps.Copy(d.tally.Bad, tally.Bad)
 	for _, doc := range earlier.Missing {
 		d.want(doc.Index).add(doc.Key())
@@ -167,7 +171,7 @@ func (d *documentCheck) note(keys []document.Key, found []bool, badIn map[int][]
 		for _, name := range doc.BadIn {
 			d.tally.Bad[name]++
 		}
-		if !found[i] && len(d.found.Missing) >= maxDocuments {
+		if !found[i] && len(d.found.Missing) >= maxMissing {
 			d.tally.MoreMissing++
 		} else if !found[i] {
 			d.found.Missing = append(d.found.Missing, doc)
@@ -201,6 +205,8 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 	}
 	docs.Erased, docs.Missing, docs.Restored = erased, without(docs.Missing), without(docs.Restored)
 	tally.Restored -= uint64(len(d.found.Restored) - len(docs.Restored))
+	listed := min(len(docs.Missing), maxDocuments)
+	docs.Missing, tally.MoreMissing = docs.Missing[:listed], tally.MoreMissing+len(docs.Missing)-listed
 	return docs, tally
 }
 

@@ -91,6 +91,9 @@ func readSaved(dir string) (*saved, error) {
 // fits says why the saved replay is not one of a prefix of what r will read.
 // If it is, r takes over its holes and repairs.
 func (s *saved) fits(registry entry.Hash, r *reading) error {
+	if s.Tally.MoreMissing > 0 {
+		return errors.New("too many documents were missing to remember them, and they must be looked for again")
+	}
 	if s.Registry != registry || !r.tree.Contains(s.Tree.Size, s.Tree.Root) {
 		return errors.New("it is of a history that the head does not contain")
 	}

@@ -114,7 +114,7 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file
 	return output(cmd, map[string]any{
 		"valid": true, "kind": "certificate", "registry": chain.Name(), "epoch": r.Epoch, "head": r.Head, "checkpoint": v.Opening.Number,
 		"state_root": r.StateRoot, "quarantine_root": r.QuarantineRoot, "quarantined": v.Quarantined, "gives_up": r.GivesUp(),
-		"verdicts_checked": v.Listed, "recomputed": len(logs) > 0, "proven": proven, "not_proven": notProven,
+		"recomputed": len(logs) > 0, "proven": proven, "not_proven": notProven,
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "A valid certificate of the recovery that opened epoch %d of %s.\n\nProven:\n", r.Epoch, chain.Name())
 		for _, line := range proven {

@@ -26,7 +26,11 @@ func landmarks(log [][]byte, each, end int) (all []Landmark) {
 func TestLandmarksSettleMoreDisputesThanAnySearchCould(t *testing.T) {
 	for _, test := range []struct{ size, each, landmarks int }{{3000, 25, 110}, {ChunkSize + 9000, 1500, 7001}} {
 		log := makeLog(test.size)
-		pool := NewPool(t.Context(), alternate(log, test.each, 1)...)
+		sources := alternate(log, test.each, 1)
+		if NewPool(t.Context(), sources...).Prove(uint64(len(log)), rootOf(log), Exhaustive) != nil {
+			t.Fatalf("%+v needs no landmarks", test)
+		}
+		pool := NewPool(t.Context(), sources...)
 		pool.Guide(func() []Landmark {
 			return slices.Insert(landmarks(log, test.landmarks, len(log)), 2, Landmark{uint64(2*test.landmarks + 9), Hash{1}})
 		})

@@ -3,15 +3,17 @@ package incidents
 import (
 	"bytes"
 	bin "encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/number"
@@ -47,12 +49,24 @@ func flotsam(n uint64) []byte {
 	return change.Bytes()
 }
 
-// To measure, run it with -v, -flood and -flood.kind.
+// preload gives the mirrors the replica's log, which would take minutes to push.
+func (s *site) preload() {
+	s.check(s.Stop(s.Mirrors...))
+	for _, m := range s.Mirrors {
+		log := archive.LogDir(m.Dir)
+		s.check(errors.Join(os.RemoveAll(log), os.Rename(archive.LogDir(s.clone(s.disk)), log)))
+	}
+	s.check(s.Start(s.Context(), s.Mirrors...))
+	s.check(s.Wait(s.Context(), s.Mirrors...))
+}
+
+// To measure, run it with -v, -flood and -flood.kind. The peak memory logged for
+// a command is never less than the test's own.
 func TestAFloodNeitherBlocksARecoveryNorHidesAForgery(t *testing.T) {
 	s := breakIn(t)
 	mole, block := sig.KeyFromSeed([32]byte{1}), must(number.Parse("203.0.113.0/24"))
 	var contact, added intruder.Planted
-	s.forge(s.disk, true, func(in *intruder.Intruder) {
+	s.forge(s.disk, false, func(in *intruder.Intruder) {
 		for first := uint64(0); first < *floodSize; first += 1 << 16 {
 			var entries [][]byte
 			for n := first; n < min(first+1<<16, *floodSize); n++ {
@@ -60,6 +74,9 @@ func TestAFloodNeitherBlocksARecoveryNorHidesAForgery(t *testing.T) {
 			}
 			s.check(in.Raw(entries...))
 		}
+	})
+	s.preload()
+	s.forge(s.disk, true, func(in *intruder.Intruder) {
 		contact = must(in.Log(&entry.AddContact{Holder: entry.Pool, Contact: entry.Contact{Key: mole.Public(), Roles: entry.AllRoles}}, []*sig.PrivateKey{mole}))
 		added = must(in.Log(&entry.AddNumbers{Range: block}, []*sig.PrivateKey{mole}))
 	})
@@ -73,19 +90,25 @@ func TestAFloodNeitherBlocksARecoveryNorHidesAForgery(t *testing.T) {
 	if report := must(os.ReadFile(filepath.Join(s.dir, "report.html"))); !bytes.Contains(report, []byte("flooded")) || !bytes.Contains(report, []byte(block.String())) {
 		t.Error("the report does not show both the flood and the forgery")
 	}
-	if r := s.run(0, "explain", "--dir", s.dir, fmt.Sprint(contact.Index-1)); !bytes.Contains(r.Changes, []byte(`"unauthorized"`)) {
+	if r := s.run(0, "explain", "--dir", s.dir, fmt.Sprint(contact.Index-2)); !bytes.Contains(r.Changes, []byte(`"unauthorized"`)) {
 		t.Errorf("the last of the flood: %s", r.Changes)
 	}
 	if r := s.run(0, "explain", "--dir", s.dir, added.ID.String()); !bytes.Contains(r.Changes, []byte(contact.ID.String())) {
 		t.Errorf("what relied on the forged contact: %s", r.Changes)
 	}
-	if v := s.verify(0); !v.VerdictsChecked || v.Quarantined != total {
+	if v := s.verify(0); v.Quarantined != total {
 		t.Errorf("verify: %+v", v)
 	}
 	if !s.verify(0, "--log", s.disk).Recomputed {
 		t.Error("nothing was recomputed")
 	}
 	s.serve()
+	// A new replica has histories once it has read the verdicts and indexed the log.
+	start := time.Now()
+	for s.command("history", block.String(), "--trust", s.Trust).Run() != nil && time.Since(start) < 5*time.Minute {
+		time.Sleep(time.Second)
+	}
+	t.Logf("the first history took %.0f s", time.Since(start).Seconds())
 	if out := s.run(0, "history", block.String(), "--trust", s.Trust); !bytes.Contains(out.all, []byte(`"dependent"`)) {
 		t.Errorf("the replica does not prove what was set aside: %s", out.all)
 	}
@@ -94,7 +117,7 @@ func TestAFloodNeitherBlocksARecoveryNorHidesAForgery(t *testing.T) {
 	list := filepath.Join(s.dir, "certificate.verdicts")
 	file := must(os.ReadFile(list))
 	s.check(os.Remove(list))
-	if v := s.verify(0); v.VerdictsChecked || !slices.ContainsFunc(v.NotProven, func(line string) bool { return strings.Contains(line, ".verdicts") }) {
+	if v := s.verify(1); !strings.Contains(v.Error, "certificate.verdicts") {
 		t.Errorf("without the verdicts: %+v", v)
 	}
 	file[len(file)-20] ^= 1
@@ -108,7 +131,7 @@ func TestAFloodNeitherBlocksARecoveryNorHidesAForgery(t *testing.T) {
 	s.forge(s.disk, true, func(in *intruder.Intruder) { s.check(in.Raw(flotsam(0))) })
 	first := s.Mirrors[0].Dir
 	s.newAttempt("second")
-	if r := s.recover(0, "--source", s.disk, "--source", first); r.Quarantined != total+1 || !s.verify(0).VerdictsChecked {
+	if r := s.recover(0, "--source", s.disk, "--source", first); r.Quarantined != total+1 || s.verify(0).Quarantined != total+1 {
 		t.Errorf("the second recovery has %d verdicts", r.Quarantined)
 	}
 }

@@ -131,26 +131,31 @@ func (s *site) show(dir string, signed *checkpoint.Signed, witnesses ...int) *ch
 
 // A reply is what a command printed under --json.
 type reply struct {
-	Status, Error   string
-	Refusal         audit.Refusal
-	Head            checkpoint.Tree
-	Quarantined     int
-	Unlisted        int
-	GivesUp         bool     `json:"gives_up"`
-	VerdictsChecked bool     `json:"verdicts_checked"`
-	NotProven       []string `json:"not_proven"`
-	Recomputed      bool
-	Changes         json.RawMessage
+	Status, Error string
+	Refusal       audit.Refusal
+	Head          checkpoint.Tree
+	Quarantined   int
+	Unlisted      int
+	GivesUp       bool     `json:"gives_up"`
+	NotProven     []string `json:"not_proven"`
+	Recomputed    bool
+	Changes       json.RawMessage
 
 	all []byte
+}
+
+func (s *site) command(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(s.Context(), binary, args...)
+	cmd.Env = append(os.Environ(), "CADASTRE_MEMORY="+filepath.Join(s.Dir, "memory"))
+	return cmd
 }
 
 // run runs cadastre, and fails unless it exits with this status.
 func (s *site) run(status int, args ...string) (r reply) {
 	s.Helper()
 	var stdout, stderr bytes.Buffer
-	cmd := exec.CommandContext(s.Context(), binary, append(args, "--json")...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = &stdout, &stderr, append(os.Environ(), "HOME="+s.Dir, "XDG_CACHE_HOME=", "XDG_STATE_HOME=")
+	cmd := s.command(append(args, "--json")...)
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	start := time.Now()
 	_ = cmd.Run()
 	peak, _ := machine.Usage(cmd.ProcessState)
