@@ -37,9 +37,10 @@ type Store struct {
 // temporary directory if that is "".
 func NewStore(dir string) *Store { return &Store{tape: spill.New(dir)} }
 
-// Store returns the list as a store.
+// Store returns the list as a store. It stays in memory, as the list does, so
+// that a full disk cannot cut it short.
 func (l List) Store() *Store {
-	s := NewStore("")
+	s := &Store{tape: spill.InMemory()}
 	for i := range l {
 		s.Add(&l[i])
 	}

@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"bytes"
+	"path/filepath"
 	"reflect"
 	"testing"
 	"testing/iotest"
@@ -78,4 +79,13 @@ func FuzzAListOfVerdictsHasOneForm(f *testing.F) {
 			t.Errorf("%x is read as %v", b, list)
 		}
 	})
+}
+
+// A replay that was handed a store with its end missing would release those changes.
+func TestAListBecomesAWholeStoreWithoutATemporaryDirectory(t *testing.T) {
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
+	list := someVerdicts(500_000)
+	if store := list.Store(); store.Len() != len(list) || store.Err() != nil {
+		t.Fatalf("the store has %d of %d verdicts: %v", store.Len(), len(list), store.Err())
+	}
 }

@@ -26,6 +26,7 @@ const (
 // Any number of goroutines may read it while none adds to it. A nil Tape is empty.
 type Tape struct {
 	dir    string
+	stays  bool // in memory, however long
 	count  int
 	last   uint64
 	blocks []block
@@ -45,6 +46,9 @@ type block struct {
 // New returns an empty tape that overflows into dir, or the system's temporary
 // directory if that is "".
 func New(dir string) *Tape { return &Tape{dir: dir} }
+
+// InMemory returns an empty tape that never overflows, and so needs no disk.
+func InMemory() *Tape { return &Tape{stays: true} }
 
 // Len is the number of records.
 func (t *Tape) Len() int {
@@ -67,7 +71,7 @@ func (t *Tape) Add(key uint64, record []byte) {
 	if t.err == nil && t.count > 0 && key <= t.last {
 		t.err = fmt.Errorf("entry %d is listed after entry %d", key, t.last)
 	}
-	if t.err == nil && t.count%blockSize == 0 && len(t.tail) >= inMemory {
+	if t.err == nil && t.count%blockSize == 0 && len(t.tail) >= inMemory && !t.stays {
 		if err := t.flush(); err != nil {
 			t.err = fmt.Errorf("keeping a list of over %d entries on disk: %w", t.count, err)
 		}
