@@ -47,3 +47,53 @@ run each on a shared machine, cost 7.2 µs of CPU an entry against 8.2.
 Two costs showed only with a large quarantine or a long rewrite. Writing findings and the certificate
 took 5.0 s for 205,000 verdicts, and 1.7 s once spread over the cores. Comparing a rewritten backup was
 12 s of a 19 s outage after an audit, so the audit now remembers that comparison.
+
+## From 6.5 µs a change to the goal
+
+600M changes took 144 s, against a goal of 120. The work was done on 60M changes with 4.4M records, on a
+shared Zen 5 machine where repeats differed by up to a fifth, mostly on 12 cores and with a throwaway harness
+that calls `replay.Run`. The signature code was being rewritten at the same time, so single steps were compared
+in profiles, or with signatures off. At the start (67fed57, 32 cores) the 391 s of CPU were: signatures 140,
+lanes 86, hashing the log 35, parsing 33, decoding segments 20, IDs 15, comparing the rewritten backup 15.
+
+| Kept | Before | After |
+|---|---|---|
+| Lanes look up records and editors in steps, 64 changes at once, in a table of their own (`shelf.go`) | 21.9 s in `fetch`, 7.7 in `authorize` | 13.6, 3.5 |
+| An edit skips the rows before its field, and varints are read eight bytes at a time | 27.1 s in `Editor.Write` | 18.2 |
+| Text is checked eight bytes at a time, and ranges are decoded in place | 21.0 s in `Decode` | 16.7 |
+| Those three together, with signatures and hashing off | 2,312 ns a change | 1,795 |
+| A lane's small arrays get cache lines of their own (38M changes; the next row was in the same build) | 38.9, 32.6 s in lanes | 29.1, 26.3 |
+| Workers prepare ordered changes, and their contacts are fetched in groups | 3.9, 3.5 s on the one ordered core | 2.6, 2.5 |
+| Past a rewritten copy's end, only changes with a stray's stamp are hashed | 14.9 s | 7.3 |
+| The trie's sorted runs are cut into parts and joined on all cores | 3.0 s after the last chunk | 2.2 |
+| A snapshot is linked in reused memory and only its packs are allocated: five loads at once | 4.2, 4.6, 4.4 s | 2.7, 3.1, 2.9 |
+| Skips are parsed, judged and written on three cores, and directories are scanned for documents at once: `long-chains`, 15M | 11.8, 9.6 s | 8.5, 9.6 |
+
+The last is within the noise at that size. It was kept because the profile shows its longest step falling from
+1.5 s to 1.0, and that step grows with the quarantine.
+
+| Tried and dropped | Result |
+|---|---|
+| Decode, hash and parse 2,048 entries at a time, so that they stay in the cache | 4,630, 4,532, 4,044 ns a change against 4,489, 4,344, 4,472. Reading in order was never waiting for memory. It saved about 400 MiB on 12 cores. |
+| Read ahead of the workers | Not built. On a cold cache they were blocked for 0.6 s in 71. |
+| A build guided by a profile (017273c) | 3,813 and 3,592 ns against 4,430 and 4,071, most of it in the curve code. After that was rewritten: 18.0, 19.3, 18.0 s against 16.8, 22.5, 17.1 on a quiet machine, with more memory. The 22.5 is the stall described below. |
+| Collect garbage before building the trie, to reuse its pages | 3.03 s against 2.98. |
+| Fetch the contacts of a whole chunk at once | The lookups missed the cache all the same. Groups of 64 work. |
+| A lane for every four cores | Each lane repeats the transfers, so fewer do less. But once signatures were quicker, lanes had 23% of the work and no margin: 16.9 s against 14.5 with one for every three, on 12 busy cores. |
+
+Wrong guesses:
+
+- Cache misses were expected to be most of a lane's time. Once they overlap, the rest is some forty short calls,
+  and no one of them is large.
+- Memory that a process has not touched before was taken to be free. In a virtual machine it cost up to 4 s of CPU
+  for each GB, so buffers that grew by appending made the first seconds slow.
+- `memory.Expect` was believed to touch nothing. It made one allocation of 8 or 16 GiB, which Go zeroes whole if its
+  first page was ever used. That stalled 3 of 12 benchmark runs for 5 s, once replicas called it too. It now takes pieces.
+
+All of it together, with the new signature code, on a quiet machine without AVX-512 (959a840 without its profile,
+against 67fed57): 16.8, 17.1 and, with that stall, 22.5 s, against 25.2, 25.8 and 26.3.
+
+The slow shapes are each bound by one core, so a quicker standard history makes their ratios worse. On that machine,
+one run each against 14.9 s: `long-chains` 22.3, `short-lived-keys` 23.6, `one-record` 25.0. For one record, the rules
+take 0.4 µs a change and cannot be shared out. Skipping edits that later ones overwrite would be a second statement of
+the rules, good only for stamps that rise, so it was not built.

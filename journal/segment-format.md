@@ -46,10 +46,23 @@ small history flatters it by about 3.
 
 Hashing, at 0.36 µs an entry for a leaf and a node, now costs three times as much as decoding.
 
+## The last byte
+
+The whole history of 600 million changes took 95.7 bytes a change, more than its early segment 18. Each column of one
+late chunk (60 million changes, 4.4 million records) was then compressed at each level. Only the text gained:
+
+| Level for the text | Bytes a change | Encode | Decode |
+|---|---|---|---|
+| default | 15.67 | 0.5 µs | 65 ns |
+| better | 15.75 | 1.1 µs | 33 ns |
+| **best** | **14.73** | 3.1 µs | 37 ns |
+
+The format is the same. Sealing runs in the background, and the encoder's tables take some tens of MB while it does.
+
 ## Wrong guesses
 
 - The dictionary was expected to take about 3 bytes a change. It takes 1.4.
-- A higher compression level was expected to shrink the text. It changed nothing.
+- The level "better" was expected to shrink the text. It changed nothing, and "best" was not tried until later.
 - A dictionary of words for the text was planned in case the goal was missed. It was not needed, and was not built.
 - Blocks are counted in entries, on the assumption that entries are small. An import of 4 million records in entries
   of 64 KiB made one chunk of 435 MB, and a replica that served it to a peer peaked at 10 GB. Checks now read a block at

@@ -34,8 +34,8 @@ func newBulk(r *run) *bulk {
 		growHeap()
 	}
 	b := &bulk{run: r, upper: newUpper()}
-	// Lanes have under a fifth of the work, or half where no signature is checked.
-	lanes := (r.Workers + 3) / 4
+	// Lanes have up to a quarter of the work, or half where no signature is checked.
+	lanes := (r.Workers + 2) / 3
 	if r.shares > 0 || r.From != nil {
 		lanes = (r.Workers + 1) / 2
 	}

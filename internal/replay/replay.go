@@ -4,7 +4,7 @@
 // Workers take chunks of the log in any order, and parse them and check their
 // signatures, which needs no state (chunk.go). The chunks then pass in order to
 // an engine. The bulk engine applies holders and holdings on one goroutine
-// (upper.go) and records in lanes chosen by name (lane.go), in plain maps, and
+// (upper.go) and records in lanes chosen by name (lane.go), in hash maps, and
 // builds the Merkle trie once at the end. The incremental engine applies a
 // short tail to the trie of an earlier result, and can check seals (tail.go).
 // A long replay can also be cut into shares for other machines (table.go).
