@@ -21,5 +21,14 @@ func Lock(dir string) (io.Closer, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("locking %s: %w", dir, err), d.Close())
 	}
-	return d, nil
+	return lock{d}, nil
+}
+
+type lock struct{ dir *os.File }
+
+// Close unlocks first. A child process that is just being started shares the
+// descriptor, and closing would leave the lock with it.
+func (l lock) Close() error {
+	_ = syscall.Flock(int(l.dir.Fd()), syscall.LOCK_UN) // if it fails, so does Close
+	return l.dir.Close()
 }
