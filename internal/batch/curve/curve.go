@@ -20,7 +20,7 @@ import (
 type Workspace struct {
 	kind   engineKind
 	engine engine
-	tables []Point
+	short  summer // for sums too short to gain from the engine
 }
 
 func (w *Workspace) use(kind engineKind) { w.kind, w.engine = kind, kind.new() }

@@ -17,6 +17,7 @@ var workspace Workspace
 // eachPath runs f with each engine that the processor has.
 func eachPath(f func(name string)) {
 	for _, kind := range engines() {
+		kind.fewestTerms = min(kind.fewestTerms, 10) // so that short sums test it too
 		workspace.use(kind)
 		f(kind.name)
 	}

@@ -2,10 +2,14 @@ package curve
 
 import fp "github.com/cloudflare/circl/math/fp25519"
 
-// A portableEngine adds to its buckets in place, one point at a time. With no
-// vector instructions, moving eight at a time would only add work.
 type portableEngine struct {
 	*decoder[portable, *portable]
+	summer
+}
+
+// A summer adds to its buckets in place, one point at a time. With no vector
+// instructions, moving eight at a time would only add work.
+type summer struct {
 	terms   []portableTerm
 	buckets []Point
 	used    []bool // the other buckets are empty, whatever they hold
@@ -18,8 +22,10 @@ type portableTerm struct {
 
 func newPortable() engine { return &portableEngine{decoder: newDecoder[portable]()} }
 
-// widestPortable keeps one window's buckets in a core's own cache.
-const widestPortable = 12
+const (
+	widestPortable   = 12 // keeps one window's buckets in a core's own cache
+	fewestForBuckets = 48 // terms
+)
 
 func cheapestWidth(terms, bits int) (width int) {
 	least := 0
@@ -32,26 +38,29 @@ func cheapestWidth(terms, bits int) (width int) {
 	return width
 }
 
-func (e *portableEngine) sum(terms []Term, bits int) Point {
-	e.terms = resize(e.terms, len(terms))
+func (s *summer) sum(terms []Term, bits int) Point {
+	if len(terms) < fewestForBuckets {
+		return s.sumByTables(terms, bits)
+	}
+	s.terms = resize(s.terms, len(terms))
 	for i := range terms {
 		var t fp.Elt
 		p := &terms[i].Point
 		fp.Mul(&t, &p.x, &p.y)
-		setAddend(&e.terms[i].addend, &p.x, &p.y, &t)
-		e.terms[i].scalar = terms[i].Scalar
+		setAddend(&s.terms[i].addend, &p.x, &p.y, &t)
+		s.terms[i].scalar = terms[i].Scalar
 	}
 	width := cheapestWidth(len(terms), bits)
-	e.buckets, e.used = resize(e.buckets, 1<<(width-1)), resize(e.used, 1<<(width-1))
+	s.buckets, s.used = resize(s.buckets, 1<<(width-1)), resize(s.used, 1<<(width-1))
 	total := Identity()
 	for n := divideUp(bits, width) - 1; n >= 0; n-- {
-		e.fill(newWindow(n*width, width))
+		s.fill(newWindow(n*width, width))
 		// The bucket for digit k is in k of the running sums.
 		total.Double(width)
 		running, begun := Identity(), false
-		for k := len(e.buckets) - 1; k >= 0; k-- {
-			if e.used[k] {
-				running.Add(&e.buckets[k])
+		for k := len(s.buckets) - 1; k >= 0; k-- {
+			if s.used[k] {
+				running.Add(&s.buckets[k])
 				begun = true
 			}
 			if begun {
@@ -62,18 +71,18 @@ func (e *portableEngine) sum(terms []Term, bits int) Point {
 	return total
 }
 
-func (e *portableEngine) fill(w window) {
-	clear(e.used)
-	for i := range e.terms {
-		term := &e.terms[i]
+func (s *summer) fill(w window) {
+	clear(s.used)
+	for i := range s.terms {
+		term := &s.terms[i]
 		digit := w.digit(&term.scalar)
 		switch k := max(digit, -digit) - 1; {
 		case digit == 0:
-		case e.used[k]:
-			e.buckets[k].finishAdding(&term.addend, digit < 0)
+		case s.used[k]:
+			s.buckets[k].finishAdding(&term.addend, digit < 0)
 		default:
-			e.buckets[k].setAffine(&term.addend, digit < 0)
-			e.used[k] = true
+			s.buckets[k].setAffine(&term.addend, digit < 0)
+			s.used[k] = true
 		}
 	}
 }
@@ -88,4 +97,28 @@ func (p *Point) setAffine(q *addend[fp.Elt], negate bool) {
 	fp.Mul(&p.t, &p.x, &p.y)
 	fp.Add(&p.x, &p.x, &p.x)
 	fp.Add(&p.y, &p.y, &p.y)
+}
+
+func (s *summer) sumByTables(terms []Term, bits int) Point {
+	const width, size = 4, 8
+	s.buckets = resize(s.buckets, size*len(terms))
+	for i := range terms {
+		table := s.buckets[size*i:][:size]
+		table[0] = terms[i].Point.extended()
+		for k := 1; k < size; k++ {
+			table[k] = table[k-1]
+			table[k].Add(&table[0])
+		}
+	}
+	total := Identity()
+	for n := divideUp(bits, width) - 1; n >= 0; n-- {
+		total.Double(width)
+		window := newWindow(n*width, width)
+		for i := range terms {
+			if digit := window.digit(&terms[i].Scalar); digit != 0 {
+				total.add(&s.buckets[size*i+max(digit, -digit)-1], digit < 0)
+			}
+		}
+	}
+	return total
 }

@@ -16,8 +16,8 @@ type Term struct {
 // a small table of each point's multiples (Straus's).
 func (w *Workspace) Sum(terms []Term, bits int) (sum Point) {
 	bits++ // the top window needs a clear sign bit
-	if engine := w.prepared(); len(terms) < w.kind.fewestForBuckets {
-		sum = w.sumByTables(terms, bits)
+	if engine := w.prepared(); len(terms) < w.kind.fewestTerms {
+		sum = w.short.sum(terms, bits)
 	} else {
 		sum = engine.sum(terms, bits)
 	}
@@ -27,30 +27,6 @@ func (w *Workspace) Sum(terms []Term, bits int) (sum Point) {
 		panic("curve: a sum of points left the curve: this machine may compute wrongly, so try another")
 	}
 	return sum
-}
-
-func (w *Workspace) sumByTables(terms []Term, bits int) Point {
-	const width, size = 4, 8
-	w.tables = resize(w.tables, size*len(terms))
-	for i := range terms {
-		table := w.tables[size*i:][:size]
-		table[0] = terms[i].Point.extended()
-		for k := 1; k < size; k++ {
-			table[k] = table[k-1]
-			table[k].Add(&table[0])
-		}
-	}
-	total := Identity()
-	for n := divideUp(bits, width) - 1; n >= 0; n-- {
-		total.Double(width)
-		window := newWindow(n*width, width)
-		for i := range terms {
-			if digit := window.digit(&terms[i].Scalar); digit != 0 {
-				total.add(&w.tables[size*i+max(digit, -digit)-1], digit < 0)
-			}
-		}
-	}
-	return total
 }
 
 func divideUp(a, b int) int { return (a + b - 1) / b }

@@ -32,14 +32,14 @@ type engine interface {
 }
 
 type engineKind struct {
-	name             string
-	new              func() engine
-	fewestForBuckets int // terms; where the two methods of summing cross
+	name        string
+	new         func() engine
+	fewestTerms int // in a sum that its vectors make faster
 }
 
 // engines lists those that this processor runs, fastest first.
 func engines() []engineKind {
-	return append(processorEngines(), engineKind{"portable", newPortable, 48})
+	return append(processorEngines(), engineKind{"portable", newPortable, 0})
 }
 
 func each[T any](v T) [lanes]T { return [...]T{v, v, v, v, v, v, v, v} }
