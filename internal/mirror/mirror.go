@@ -26,6 +26,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
@@ -65,6 +67,7 @@ type Mirror struct {
 	archive  *archive.Archive
 	store    *witness.Store
 	fetching atomic.Bool
+	complain rate.Sometimes
 	// saved is the size up to which the log is known to be fully cosigned.
 	saved atomic.Uint64
 
@@ -82,7 +85,7 @@ type Mirror struct {
 // Open opens or creates the mirror's directory. Close it.
 func Open(config Config) (*Mirror, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	m := &Mirror{config: config}
+	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}}
 	opts := archive.Options{Erases: m.erases, Logger: config.Logger}
 	fetching := filepath.Join(config.Dir, fetchingFile)
 	if config.Seed != "" && len(archive.ReadRecords(config.Dir)) == 0 {

@@ -49,9 +49,9 @@ func (m *Mirror) Handler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
-	mux.Handle("POST "+addCosignedPath, witness.Handler(m.serveAddCosigned))
-	mux.Handle("POST "+addDocumentsPath, logKey.Require(witness.Handler(m.serveAddDocuments).ServeHTTP))
-	mux.Handle("POST "+rewindPath, logKey.Require(witness.Handler(m.serveRewind).ServeHTTP))
+	mux.Handle("POST "+addCosignedPath, m.storing(m.serveAddCosigned))
+	mux.Handle("POST "+addDocumentsPath, logKey.Require(m.storing(m.serveAddDocuments).ServeHTTP))
+	mux.Handle("POST "+rewindPath, logKey.Require(m.storing(m.serveRewind).ServeHTTP))
 	mux.HandleFunc("POST "+addEntriesPath, func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
@@ -159,7 +159,18 @@ func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflati
 		_, _ = io.WriteString(w, p.Error()) // The client has gone.
 		return
 	}
-	witness.Handler(func(http.ResponseWriter, *http.Request) ([]byte, error) { return line.Line(), err }).ServeHTTP(w, r)
+	m.storing(func(http.ResponseWriter, *http.Request) ([]byte, error) { return line.Line(), err }).ServeHTTP(w, r)
+}
+
+// storing tells the operator when a call fails through no fault of its sender, as on a full disk.
+func (m *Mirror) storing(serve witness.Handler) witness.Handler {
+	return func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+		reply, err := serve(w, r)
+		if err != nil && gate.StatusOf(err) == 0 {
+			m.complain.Do(func() { m.config.Logger.Error("cannot store what the leader sent", "call", r.URL.Path, "error", err) })
+		}
+		return reply, err
+	}
 }
 
 func (m *Mirror) readEntries(r *http.Request, inflating chan struct{}) (none checkpoint.Signature, err error) {

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -30,22 +32,39 @@ func (a *addresses) take() string {
 	return first
 }
 
+// blockSize is how many ports are claimed together. This process listens on the
+// first for as long as it lives, so that no other takes the rest before they are used.
+const blockSize = 32
+
+var claims sync.Map // keeps those listeners from being collected
+
 // FreePorts returns n loopback addresses that nothing listens on.
 func FreePorts(n int) ([]string, error) {
-	lowestPort, highestPort := portRange()
-	span := highestPort - lowestPort + 1
+	lowest, highest := portRange()
 	var free []string
-	for i, start := 0, rand.IntN(span); i < span && len(free) < n; i++ {
-		if address := fmt.Sprintf("127.0.0.1:%d", lowestPort+(start+i)%span); portFree(address) {
-			free = append(free, address)
-		} else if i < span/2 {
-			free = nil // stay clear of a cluster that may have nodes down
+	for _, block := range rand.Perm((highest - lowest + 1) / blockSize) {
+		if free = append(free, claimBlock(lowest+block*blockSize)...); len(free) >= n {
+			return free[:n], nil
 		}
 	}
-	if len(free) < n {
-		return nil, fmt.Errorf("found only %d of %d free loopback ports", len(free), n)
+	return nil, fmt.Errorf("found only %d of %d free loopback ports", len(free), n)
+}
+
+// claimBlock returns nil if any port is in use: its cluster may have other nodes down.
+func claimBlock(first int) (addresses []string) {
+	for port := first; port < first+blockSize; port++ {
+		addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", port))
 	}
-	return free, nil
+	claim, err := net.Listen("tcp", addresses[0])
+	if err != nil {
+		return nil
+	}
+	if slices.ContainsFunc(addresses[1:], func(address string) bool { return !portFree(address) }) {
+		_ = claim.Close()
+		return nil
+	}
+	claims.Store(first, claim)
+	return addresses[1:]
 }
 
 func portFree(address string) bool {
