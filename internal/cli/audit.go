@@ -41,6 +41,9 @@ new entries. The exit status is 2 if a recovery would be refused.`,
 				return err
 			}
 			defer func() { _ = lock.Close() }()
+			if err := durable.RemoveTemps(f.dir); err != nil {
+				return err
+			}
 			if follow {
 				return printAlarm(cmd, a.Follow(cmd.Context()))
 			}
