@@ -30,7 +30,7 @@ func (r *run) check(ctx context.Context, a *attempt) error {
 		return err
 	}
 	e := r.expected
-	r.result.Quarantined, r.result.Unwitnessed = len(f.Quarantine), len(f.Unwitnessed)
+	r.result.Quarantined, r.result.Unwitnessed = len(f.Quarantine)+f.Unlisted, len(f.Unwitnessed)
 	r.expect(f.Head == e.Head, "the head has %d entries and root %s, but should have %d and %s", f.Head.Size, f.Head.Root, e.Head.Size, e.Head.Root)
 	r.checkSources(f)
 	r.checkDocuments(f)
