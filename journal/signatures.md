@@ -161,11 +161,40 @@ did not keep up, until they were touched in a tight loop.
 
 Batches of 14,000, 56,000 and 112,000 cost 2.5, 1.6 and 1.5 µs (one run each, four cores).
 
-### One algorithm, three vectors
+### Three vectors
 
-Decoding and summing are now generic over a vector of eight field elements. The old floats became the
-AVX2 vector, so that path is no second copy. The plain build pays for sharing the algorithm: 17% paired,
-and 8% once it added to its buckets in place. We accepted that, since `make` builds the vector paths.
+Decoding is generic over a vector of eight field elements, and so is the long sum. The old floats became
+the AVX2 vector, so that path is no second copy.
+
+The plain build at first shared the sum too (6b099ac). That made it 17% slower, paired, and 8% once it
+added to its buckets in place, as the first table shows. Many will build without the experiment, so it
+has its own sum again. Further steps, paired against 67fed57:
+
+| Plain build | Paired |
+|---|---|
+| Its own sum, in which a bucket's first term is nearly free, with reading ahead | 1.04 |
+| Squares in Go, as CIRCL's need a call each | 1.00 |
+| **No reading ahead** | 0.97, 0.99 |
+| Windows of 13 bits; digits found first; a call for each square | 0.97, 0.98, 1.01 |
+
+So it is no slower, and hardly faster. On an idle Zen 3 machine, with all 32 cores, medians of three:
+
+| µs a signature | 67fed57 | 03d8ceb |
+|---|---|---|
+| Plain build | 8.77 (8.44-8.98) | 8.51 (8.27-8.72); 8.69 with CIRCL's squares |
+| Plain build, 0.3% bad | 15.5 | 15.1 |
+| `GOEXPERIMENT=simd` (AVX2) | 8.60 (8.59-8.77) | 6.13 (6.02-6.18) |
+| The same, 0.3% bad | 14.9 | 13.8 |
+| voi's batch verifier, in the same runs | 23.4 | 22.9 |
+
+There four lanes gain most in decoding, and lose on short sums, which now go to the portable code:
+
+| Fewest terms for the AVX2 sum | 20 | 150 | 500 | **3,000** | 20,000 | Never |
+|---|---|---|---|---|---|---|
+| Batches of 512 | 13.2 | 13.4 | 13.0 | 10.6 | | |
+| Batches of 4,000 | 9.4 | 9.5 | 9.7 | 9.1 | 9.3 | 9.3 |
+| Batches of 56,000 | 6.1 | | | 6.0 | 6.2 | 6.5 |
+| 0.3% bad | 13.8 | 12.9 | 12.3 | 12.5 | | |
 
 CIRCL no longer squares each root: its part in decoding cost 0.16 µs a change. A wrong
 root is a point off the curve, and then so is the sum, which CIRCL still checks.
@@ -203,6 +232,7 @@ cost 1.03 and 1.06, paired. In a recovery shaped with `short-lived-keys`, the ch
 ## Not built
 
 - SHA-512 in four lanes for AVX2. The library's takes 5% of that path's check, and it would be a second copy.
+- Affine buckets that share one inversion. They save one multiplication in seven, but have exceptional cases.
 - Tables of multiples for busy keys, for the search. Sums of a few keys are 12% to 33% of a search.
 - A cached 2^128 multiple of each key. It halves the windows but doubles the terms, so it saves no additions.
 - Storing part of each x coordinate in the log, to avoid the square roots that are a third to a half of the

@@ -9,7 +9,7 @@ func processorEngines() (kinds []engineKind) {
 		kinds = append(kinds, engineKind{"avx512", newMachine[avx512], 10})
 	}
 	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
-		kinds = append(kinds, engineKind{"avx2", newMachine[avx2], 500})
+		kinds = append(kinds, engineKind{"avx2", newMachine[avx2], 3000})
 	}
 	return kinds
 }
