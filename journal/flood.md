@@ -34,6 +34,8 @@ The verdicts left the certificate for a binary file of 40 bytes each, against 13
 
 After the junk, the certificate had 10 kB and its verdicts 1.2 GB. `verify` took 16 s of CPU and 33 MiB, and with `--log` 57 s and 1.6 GiB. A replica started from the seed peaked at 190 MiB and saved a change at once, but timed out on `history` for its first 22 s. `explain` took 27 to 36 s and 0.4 GiB. The two forged runs were stopped after `recover` and `explain`, for want of disk.
 
+A second recovery on top of the junk took 115 s and peaked at 16.3 GiB. That is the size of the range reserved for huge pages, which that build sometimes zeroed. With that fixed, a second recovery on 6 million took 0.8 GiB, as the first did. The 30 million were not run again.
+
 With 786,432 entries of 4 KiB, so that each chunk has 268 MB, `recover` on 8 cores took 8.2 GiB and 28 s. With such chunks taking turns, it took 2.2 GiB and 36 s. Chunks of the full 4 GiB were not tried.
 
 ## Still in proportion

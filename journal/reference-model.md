@@ -78,6 +78,18 @@ With version 2:
 | `LaterHoles`, `OnWorkers`, `RecoveriesNever`, `GivingUp` | 4 | 96 and 32 histories, 16 and 24 registries | 0 |
 | `NoForgery` | 50 | the same 2,000 histories | 0; no forgery applied, no honest root cause, no false link |
 
+On new seeds, from 10,000, 20,000, 30,000 and 40,000, with verdicts spilled to tapes:
+
+| Name | Seeds | Differences or failures |
+|---|---|---|
+| `NoForgery` | 12,400 | 0 |
+| `ReplayNever` | 1,680 | 0 |
+| `LaterHoles` | 1,488 | 0 |
+| `OnWorkers` | 176 | 0 |
+| `GivingUp` | 132 | 0 |
+| `RecoveriesNever` | 88 | 0 |
+| `NoEntry` | 40 | 0 |
+
 ## Not covered
 
 - Ground truth across recoveries. The corrupted live registry has one, so finding 8 rests on scenes and
