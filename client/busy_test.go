@@ -31,6 +31,21 @@ func TestBusyLeaderIsNotAskedAgainUnlessTheChangeIsInDoubt(t *testing.T) {
 	}
 }
 
+func TestOutageDoesNotMultiplyTheWrites(t *testing.T) {
+	r, change := aliceWrites(t)
+	var sent atomic.Int32
+	c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		if req.URL.Path != api.PathSubmit {
+			return forward()
+		}
+		sent.Add(1)
+		return http.StatusOK, must(json.Marshal(api.SubmitReply{Results: []api.Result{{Outcome: api.Refused, Retry: true}}}))
+	}))
+	if _, err := c.Submit(t.Context(), change); client.OutcomeOf(err) != api.Refused || sent.Load() > 4 {
+		t.Errorf("got %v after %d requests", err, sent.Load())
+	}
+}
+
 // limited returns a client whose replica answers busy to the requests for path
 // that refuse picks, by their number.
 func limited(t *testing.T, r *servertest.Registry, path string, refuse func(n int32) bool) (*client.Client, *atomic.Int32) {

@@ -50,6 +50,9 @@ type tour struct {
 	rounds int
 	// inDoubt is set while a write may have landed, so that its outcome is worth a wait.
 	inDoubt bool
+	// turnedAway is set once a replica has said that the registry takes no writes
+	// just now. Replicas wait out an election themselves, so that will last.
+	turnedAway bool
 }
 
 type failure struct {
@@ -123,6 +126,9 @@ func (t *tour) again(ctx context.Context, patience time.Duration) bool {
 		return true
 	}
 	pause := min(20*time.Millisecond<<min(t.rounds, 8), 300*time.Millisecond)
+	if t.turnedAway { // few tries, or an outage multiplies the load
+		pause = min(max(2*time.Since(t.began), 600*time.Millisecond), 1500*time.Millisecond)
+	}
 	if time.Since(t.began)+pause > min(patience, t.client.options.Timeout) {
 		return false
 	}

@@ -128,6 +128,8 @@ type write struct {
 	doubt  bool  // some attempt may have landed
 	last   error // why the latest attempt did not settle it
 	result *Result
+	// turnedAway means that some attempt was refused through no fault of the change.
+	turnedAway bool
 }
 
 func newWrite(change *Change, result *Result) *write {
@@ -161,6 +163,7 @@ func (c *Client) send(ctx context.Context, open []*write) {
 		} else if t.succeed(e); len(open) > 0 {
 			// It works, but cannot take writes just now, which is no reason to shun it.
 			t.failed = append(t.failed, failure{e, open[0].last})
+			t.turnedAway = t.turnedAway || open[0].turnedAway
 		}
 		if fatal(err) {
 			for _, w := range open {
@@ -209,6 +212,7 @@ func (c *Client) attempt(ctx context.Context, e *endpoint, open []*write) error 
 		w.last = errors.New(cmp.Or(printable(r.Reason), "the replica gave no reason"))
 		switch {
 		case r.Outcome == api.Refused && r.Retry:
+			w.turnedAway = true
 			if r.Busy && !w.doubt { // asking again at once would feed the overload
 				c.giveUp(w, w.last, true)
 			}

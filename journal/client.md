@@ -89,3 +89,11 @@ With one address keeping 1,024 requests for 122 kB pages in flight, a second add
   by about six bytes, but would not rise from one run of the command line to the next.
 - A document request is dated by the newest checkpoint, not by either side's clock.
 - `cadastre lookup` reports the holding's ends as `first` and `last`, and exits 0 on proven absence.
+
+## Retries in an outage
+
+A change that was refused with `retry` went to all five replicas on each of about 11 tours. The fault drill (seed 36,
+`--rate 300`, four cores) turned 130 changes a second into 4,400 submissions, each with its signature checked, and
+refusals and reads took seconds. Short pauses were meant for elections, but replicas wait those out themselves. There
+are now three tours, and a leader that is refusing writes checks no signature. Stopping a tour at a majority would
+save more, and would let three hostile replicas refuse a change that the others would take.

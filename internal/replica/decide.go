@@ -85,10 +85,10 @@ func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submissio
 	for i, s := range batch {
 		changes[i], prepared[i] = logged{Change: s.Change, id: s.Change.ID()}, prepare(s)
 	}
-	if l.hasNoRoomFor(changes) { // before the signatures, or refusing would cost as much as saving
+	if why := l.closedTo(changes); why != nil { // before the signatures, or refusing would cost as much as saving
 		decisions := make([]decision, len(batch))
 		for i, c := range changes {
-			decisions[i] = l.unlessSaved(ctx, c, undone(errOverloaded))
+			decisions[i] = l.unlessSaved(ctx, c, undone(why))
 		}
 		return decisions
 	}

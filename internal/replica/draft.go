@@ -62,14 +62,28 @@ func (l *leader) placeOf(c logged) (place, bool) {
 	return place{index: index}, ok
 }
 
-// hasNoRoomFor reports whether admit would refuse every change as overload.
-func (l *leader) hasNoRoomFor(changes []logged) bool {
+// closed returns why no new change is admitted just now, or nil. The caller holds l.mu.
+func (l *leader) closed() error {
+	switch {
+	case l.problem != nil:
+		return l.problem
+	case l.stopping.Load():
+		return errNotLeading
+	case l.next.full():
+		return errOverloaded
+	}
+	return nil
+}
+
+// closedTo returns why admit would turn every one of the changes away unseen, or nil.
+func (l *leader) closedTo(changes []logged) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.next.full() && !l.stopping.Load() && !slices.ContainsFunc(changes, func(c logged) bool {
-		_, placed := l.placeOf(c)
-		return placed
-	})
+	why := l.closed()
+	if why == nil || slices.ContainsFunc(changes, func(c logged) bool { _, placed := l.placeOf(c); return placed }) {
+		return nil
+	}
+	return why
 }
 
 // admit gives a well-signed change a place in the log, or says why not. The
@@ -78,17 +92,13 @@ func (l *leader) admit(c logged, s submission) (place, error) {
 	if at, ok := l.placeOf(c); ok {
 		return at, nil
 	}
-	d := l.next
-	switch {
-	case l.problem != nil:
-		return place{}, l.problem
-	case l.stopping.Load():
-		return place{}, errNotLeading
-	case d.full():
-		return place{}, errOverloaded
-	case s.fault != nil:
+	if err := l.closed(); err != nil {
+		return place{}, err
+	}
+	if s.fault != nil {
 		return place{}, &fault{s.fault, l.run, 1}
 	}
+	d := l.next
 	c.index = l.sealed.size() + uint64(len(d.entries))
 	act := c.act()
 	if err := rules.Admit(l.txn, act, time.Now()); err != nil {
