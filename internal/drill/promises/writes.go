@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/number"
 )
 
 func idOf(e []byte) entry.ID {
@@ -94,6 +94,7 @@ func (c *checker) checkOutcomes(attempts []attempt, broke func(who, what string)
 			firstSaved[a.id] = a.Ended
 		}
 	}
+	seen := c.firstSeen()
 	for _, a := range attempts {
 		index, inLog := c.logged[a.id]
 		if a.result.Outcome != api.Refused || !inLog {
@@ -102,7 +103,7 @@ func (c *checker) checkOutcomes(attempts []attempt, broke func(who, what string)
 		refusal := fmt.Sprintf("reported change %s as refused at %s (%s)", a.id.Short(), clock(a.Ended), a.result.Reason)
 		if since, may := mayHaveLanded[a.id]; !may {
 			broke(a.who, fmt.Sprintf("%s, as did every other attempt, yet it is entry %d", refusal, index))
-		} else if c.seenBefore(index, since) {
+		} else if at, known := seen[a.id]; known && at < since {
 			broke(a.who, fmt.Sprintf("%s, yet it was entry %d before any attempt that was not refused began", refusal, index))
 		} else if at, saved := firstSaved[a.id]; saved && at < a.Began && !a.result.Retry {
 			broke(a.who, fmt.Sprintf("%s, for good, though it had been saved as entry %d at %s", refusal, index, clock(at)))
@@ -110,19 +111,27 @@ func (c *checker) checkOutcomes(attempts []attempt, broke func(who, what string)
 	}
 }
 
-// seenBefore reports whether the load that sent an entry had read a checkpoint
-// that holds it by some time. Other loads' clocks may differ.
-func (c *checker) seenBefore(index uint64, t int64) bool {
-	change, err := entry.ParseChange(c.Log[index])
-	if err != nil {
-		return false
+// firstSeen says when the load that sent each change first read a checkpoint
+// that holds it. Other loads' clocks may differ.
+func (c *checker) firstSeen() map[entry.ID]int64 {
+	seen := map[entry.ID]int64{}
+	reads := slices.SortedFunc(slices.Values(c.Reads), func(a, b Read) int { return cmp.Compare(a.Ended, b.Ended) })
+	for _, arena := range c.Arenas {
+		var next uint64
+		for _, read := range reads {
+			if read.Failure != "" || !arena.Contains(read.Query) {
+				continue
+			}
+			for h := c.head(read.Head); h.flaw == nil && next < h.tree.Size; next++ {
+				if change, err := entry.ParseChange(c.Log[next]); err == nil {
+					if r, ok := entry.Addresses(change.Op); ok && arena.Contains(r) {
+						seen[change.ID()] = cmp.Or(seen[change.ID()], read.Ended)
+					}
+				}
+			}
+		}
 	}
-	return slices.ContainsFunc(c.Arenas, func(arena number.Range) bool {
-		r, ok := entry.Addresses(change.Op)
-		return ok && arena.Contains(r) && slices.ContainsFunc(c.Reads, func(r Read) bool {
-			return r.Ended < t && r.Failure == "" && arena.Contains(r.Query) && c.head(r.Head).tree.Size > index
-		})
-	})
+	return seen
 }
 
 // asideFlaw demands that a receipt say so exactly when a recovery before it undid the change.
