@@ -13,10 +13,8 @@ import (
 const (
 	// A lookup has a connection to itself unless pipelineAfter others to the same
 	// replica are under way. Then it goes down one of lanes shared connections.
-	// More lanes would shorten the bursts, so they open only while full ones wait.
 	pipelineAfter = 4
 	lanes         = 12
-	maxLanes      = 48
 	// A burst is written before any reply is read, so it must fit a socket's buffer.
 	burstRequests = 64
 	burstBytes    = 16 << 10
@@ -54,7 +52,7 @@ type lane struct {
 func (p *pipeline) get(target string, until time.Time) ([]byte, error) {
 	c := &call{target: target, until: until, done: make(chan error, 1)}
 	p.mu.Lock()
-	if p.waiting = append(p.waiting, c); p.busy < lanes+min(len(p.waiting)/burstRequests, maxLanes-lanes) {
+	if p.waiting = append(p.waiting, c); p.busy < lanes {
 		p.busy++
 		go p.work()
 	}

@@ -60,7 +60,7 @@ and delete assignments. Use a cluster that exists to be tested.`,
 	f.BoolVar(&s.Even, "even", false, "make all records equally busy")
 	f.IntVar(&s.BulkLookups, "bulk-lookups", 1, "lookups in one request")
 	f.IntVar(&s.BulkUpdates, "bulk-updates", 1, "updates in one request")
-	f.IntVar(&s.Senders, "senders", 0, "the most lookup requests under way at once (default those of 20 ms, and at least 512)")
+	f.IntVar(&s.Senders, "senders", 512, "the most lookup requests under way at once")
 	f.BoolVar(&s.noPipelining, "no-pipelining", false, "give each lookup under way its own connection, as separate clients would")
 	f.StringArrayVar(&s.replicas, "replica", nil, "ask only the replica at this `URL` (repeatable)")
 	f.StringVar(&s.trust, "trust", "", "in place of --dir, the trust `file` of a registry on other machines")

@@ -32,8 +32,7 @@ type Options struct {
 	Lookups, Updates int
 	// BulkLookups and BulkUpdates are how many go in one request. Zero means one.
 	BulkLookups, BulkUpdates int
-	// Senders is the most lookup requests under way at once. Zero means enough
-	// for a stall of senderSpan.
+	// Senders is the most lookup requests under way at once. Zero means 512.
 	Senders  int
 	Duration time.Duration
 	// Timeout is how long after its planned time a request counts as failed.
@@ -55,14 +54,10 @@ const (
 	// maxWriters stays below the descriptors that a process usually has.
 	maxWriters = 16_000
 	maxWrong   = 10
-	// With too few senders, the replicas idle through every stall of the load's
-	// own, and then cannot be kept busy enough to catch up.
-	senderSpan = 20 * time.Millisecond
 )
 
 func (o *Options) check() error {
-	o.BulkLookups, o.BulkUpdates = cmp.Or(o.BulkLookups, 1), cmp.Or(o.BulkUpdates, 1)
-	o.Senders = cmp.Or(o.Senders, min(max(512, o.Lookups/o.BulkLookups/int(time.Second/senderSpan)), maxWriters))
+	o.BulkLookups, o.BulkUpdates, o.Senders = cmp.Or(o.BulkLookups, 1), cmp.Or(o.BulkUpdates, 1), cmp.Or(o.Senders, 512)
 	switch {
 	case min(o.Lookups, o.Updates) < 0 || max(o.Lookups, o.Updates) > maxRate || o.Lookups+o.Updates == 0:
 		return fmt.Errorf("the rates of lookups and updates must be 0 to %d a second, and not both 0", maxRate)
