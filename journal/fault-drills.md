@@ -38,6 +38,8 @@ drill is killed, which a small tmpfs would. It gives `EFBIG` and not `ENOSPC`. `
 | `long-quorum-loss`, seeds 30, 31 and 33 | When the leader handed over, 5 s into an outage, new changes ended "unknown" and not "refused". | b1cda6e. |
 | `recovery`, seeds 8, 31 and 32 | A change that was logged, and undone by a recovery while its client still waited, was reported as refused, even when part of it had been kept. | It is saved, and its receipt says "set aside" (0e18eda). |
 | `lost-round`, seed 30, at d8ad776 | Witnesses signed a held-up round just after the others had gone on without it. Its last two holders dropped it on rejoining, 1.3 and 1.5 s before the new leader gave up looking for it. Writes stopped for the two minutes that were left. | Replicas keep what they drop, and mirrors go second (08bb330). Before that, a restart of every node did not help; `recover` refused, and completed with the ruling that it suggested. The same seed had passed at b1cda6e, since timing decides. |
+| Reading 6c3fc50 | One forged 412 could talk a leader into the highest term for an honest cosigner. The next leader's bid was then malformed, until that cosigner restarted. | Bids stop at the limit (b805927). |
+| `long-mirror-loss` and `resets-without-quorum`, seed 36 at `--rate 300` | In an outage the client sent each refused change to five replicas about eleven times over, up to 4,500 submissions a second. On four shared cores refusals took up to 4.8 s, and reads 1.4 s. | The client pauses longer, and the leader refuses before it checks signatures (1e4b7fd). |
 
 None of them gave a wrong holder or destroyed a saved change.
 
@@ -50,7 +52,7 @@ kinds of fault), before b1cda6e and 0e18eda: 536,737 operations, 277 faults, 12 
 
 At 08bb330, seeds 30 to 34 dealt `lost-round` 45 times and writes always resumed. Seed 30 still failed, with the checks
 unchanged: 19 of P4, when a follower lost the leader just after a handover in an outage and said "unknown", and 1 of P2,
-when all 40 witnesses refused a new leader's round and it took back the lost one. Both are open.
+when all 40 witnesses refused a new leader's round and it took back the lost one. 6c3fc50 fixed both.
 
 The runs on nine machines found nothing. Filling a disk bit late and unevenly: of five replicas filled
 for 8 s, three met `ENOSPC`, the first after about 2 s. Filling the cosigners' for 6 s did not stop writes.
@@ -84,6 +86,46 @@ violations are of that kind. Its three of Progress needed neither change.
 the intrusion and the recovery, and came from a state that the intruder had sealed. The fix now has a
 test, which fails without it. A state altered with no entry behind it is staged on purpose in
 `TestTheMonitorRaisesTheAlarm`.
+
+## Checking terms and void requests
+
+6c3fc50 changed two tests, so each was tried against a planted bug.
+
+| Test | Planted | Result |
+|---|---|---|
+| `TestRoundThatItsLastHolderDroppedIsTakenBack`, which now strips terms | No dropped rounds kept; or mirrors not asked second | It fails on each, so it is as strict as it was. |
+| `TestChangeInDoubtIsRefusedOnlyByALeaderThatKnows`, which now lets the same leader refuse | A follower never counts a lost request | It passed, as did the new test of void requests. `TestFollowerThatGivesUpOnARequestVoidsItWithTheNext` was added, and fails. |
+
+No fault broke a connection and then delivered its bytes, so the drill could not have seen that bug either.
+`resets-without-quorum` does, and gave 6,227 violations of Outcomes in 35 s with the bug planted.
+
+Comparing the manual's promises with the checker found four more gaps.
+
+| Promise | Gap | Now |
+|---|---|---|
+| A refused submission is never applied | A later resend that was told "saved" excused it. | The entry must not have been seen before that resend began. |
+| Every node repairs itself | A quorum hid a witness that was shut out. | Each honest witness must reach the last checkpoint. |
+| A mirror stores before it cosigns | Only witnesses were watched on a failing disk. | Mirrors are too. With fsync errors ignored, that gave 9 violations. |
+| Without mirrors or a majority, writes are refused and reads go on | Only an outage of witnesses was judged. | `long-mirror-loss` and `three-down`. |
+
+New kinds change what a seed deals, so seeds 30 to 33 are run with `--only` the 29 earlier kinds.
+
+These are all the runs before b724879, whose own are in the manual. Each lasted 240 s unless said otherwise.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| ca72e17 | 30, 32, 34 | **Failed**: 7 violations of Progress, and 1 of P1 when reading a document back timed out. |
+| ca72e17 | 31, 33 | Passed. |
+| bcf4e02, with the new kinds | 1, each new kind once | **Failed**: 12 refusals of up to 4.4 s, on saturated cores. It passed on four idle ones. |
+| 4beee68 | 35; 40, resets only, 150 s | Passed. The slowest refusal in 12 outages took 1.58 s. |
+| 03d8ceb | 36, `--rate 300`, four shared cores | **Failed**: 147 slow refusals. |
+| 0af7caa | 36 on twelve cores; 41, `resets-without-quorum` only | Passed. The same seed with more cores showed that processor time was the cause. |
+| d097850 | 30 to 34, 36, 37 | Passed. Seed 36 had the same four cores, less shared, and its slowest refusal took 0.19 s. |
+
+The first three failures are put down to other work on the same six cores, at load averages of 130 to 320. Two separate clusters
+stalled within seconds of each other, and a status call took 3 s. That is an inference: they were not reproduced,
+and the client's retries, not yet fixed, must have added to the load. The failure at bcf4e02 was first blamed on the
+machine alone as well. Counting the submissions in seed 36's record showed that much of the load was the client's own.
 
 ## Does the drill have teeth?
 

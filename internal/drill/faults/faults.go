@@ -35,7 +35,7 @@ type Options struct {
 	Cluster cluster.Options
 	Seed    uint64
 	// Duration is how long episodes go on starting. Dealing every kind once
-	// takes about a minute.
+	// takes about two minutes.
 	Duration time.Duration
 	// Kinds, if given, are the only kinds of fault. Each is then dealt at least
 	// once, however long that takes.
