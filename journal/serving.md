@@ -29,7 +29,7 @@ making proofs, 18% in system calls and 28% in the scheduler. The trie was not th
 | A connection for each lookup under way | Separate machines: one replica stops at 88,000/s, on 4.1 cores (47 µs each). |
 | Bursts of up to 64 requests on 12 connections, once more than 4 are under way | 206,000/s on 3.75 cores (18 µs each). **Kept**; `NoPipelining` is the other. |
 | `fasthttp.PipelineClient` | Not tried: it has no limit on a reply's size, and replicas are not trusted. |
-| Huge pages under the heap | Proving went from 10.1 and 12.1 µs to 8.7 and 8.8 (shared machine). Not kept: Go has no setting for it, and the trick that works needs the heap's size in advance. |
+| Huge pages under the heap | Proving went from 10.1 and 12.1 µs to 8.7 and 8.8 (shared machine). Not kept at first, since the trick that works needs the heap's size in advance. Replicas now ask for 8 GiB of addresses. |
 
 In both of the first two rows the replica had cores to spare, so the limit was probably the tunnel: 206,000
 answers are 3.2 Gbit/s. With pipelining, proofs are 57% of the replica's time, and most of that is waiting
@@ -49,8 +49,10 @@ Offered 70,000 a second on one 32-core Zen 3 (a small registry), five replicas s
 1.1 s over all outcomes, refused the rest in 128 ms (p99 324), and left none unknown. Lookups went on, at a
 p99 of 122 ms.
 
-One address that is past a replica's own rate limit, about 37,000 changes a second, still waits 2.3 s to
-hear so, because there the client backs off and tries again.
+An address past the replicas' own rate limits still waited 2.3 s to hear so, because every call backed off and
+tried again. Refusing all at once would break a program that pages through a long answer under a low limit. So one
+call at a time may wait, and the others fail at once. It takes most replicas saying `busy`, or one liar could turn
+an election into refusals. A write in doubt always waits.
 
 ## One replica, and a tail that was the load's own
 
@@ -70,9 +72,47 @@ p50 of 0.5.
 So to measure the tail, send updates from their own process, as real members do. At 300,000 a second
 the p99 was 101 to 163 ms from a single process, and was not measured from two.
 
+## The tail at 300,000 a second
+
+A timeline of slow lookups, laid beside both processes' collections and the client's steps at each new checkpoint,
+showed three causes. Runs are on idle 32-core Zen 3 machines, one replica on 8 cores, but some hosts were busy
+and differences under a half mean little.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Marking the trie took 0.35 s of every 3.5, and the replica fell behind. The test with `GOGC=off` above was at half the rate, behind a larger stall. | [Packs](state-trie.md#packs), huge pages, and `GOGC` 30 for 40 | Marking takes 14 to 59 ms. |
+| A checkpoint wakes a thousand writers, and Go polls no socket while it has goroutines to run. The client's request for that checkpoint waits behind them, and all its lookups wait for that. | Receipts take turns on a quarter of the cores. This is the option dropped above, now measured at the step that it affects. | Taking in a checkpoint: median 12.4 ms, then 7.5. |
+| The client then checks the cosignatures, 2.2 ms, and writes the checkpoint, 1.3 to 2 ms (once 672 ms on a busy disk). | The check uses more cores. The write stays, since the client must never go back. | 1.1 ms to check. |
+
+| 300,000 a second, 20 s | p99 |
+|---|---|
+| Before (67fed57) | 175, 122, 146 |
+| With those changes, and also up to 48 lanes and 6,000 senders (22b2a0c, measured at 0af7caa) | 336, 301, 69 |
+| Back at 12 lanes, with 1,500 senders | 22, 34, 65 |
+| 12 lanes and 512 senders (b724879). **Kept.** | 41, 36, 29 |
+
+The second row was a wrong guess. The replica had idle cores while the load was behind, so more lookups in flight
+looked like the cure. But the fetch of a new checkpoint then queued behind them at both ends: its median went from
+6 ms to between 10 and 14. Lanes and senders were not varied apart on one host. The load now starts senders only as it needs
+them, which also spares its collector their stacks.
+
+What is left is mostly each run's first second, and a load that is using 16 of its 22 cores. Leaving that second out
+would have made a better figure and no better product.
+
+Not built: letting a busy client be answered from the previous checkpoint while it fetches the new one. It would
+remove the stall altogether, but a replica would then knowingly answer from before a change that it had acknowledged.
+
+## A leader's death after a leap
+
+Two of three runs with the leader killed had updates of 3.5 s, and the other 1.4. The guess was that restarting the
+cluster between runs had made the term leap. On one small registry, three runs at terms 4 to 10 had slowest updates of 946,
+1,114 and 1,081 ms. After two replicas were started 4 s late, three more had 3,703, 3,539 and 3,064. `MayLack` stays true
+for every later term, so each new leader asks the witnesses before the mirrors, waits for the slow ones, and surveys
+them all before its first round.
+
 ## Five replicas on separate machines
 
-One run each, before the changes to overload above.
+One run each, before the changes to overload and to the tail above.
 
 | Run, during 2,000 updates a second | Lookups | Updates |
 |---|---|---|
@@ -86,7 +126,7 @@ One run each, before the changes to overload above.
 
 No lookup failed, and no update was refused or left unknown. A replica held 2.3 to 2.6 GiB, and at most 2.9
 at 2,000 updates a second. The killed leader served again 3.9 s after it was started, from an empty page
-cache. Its death leaves little margin under 2 s. The cause of the tail at 600,000 was not found.
+cache. Its death leaves little margin under 2 s. The tail at 600,000 was not traced, and has not been run since.
 
 ## More witnesses
 
@@ -132,4 +172,5 @@ key and proves nothing.
 ## Not measured
 
 No more machines could be had, so 1,000 witnesses have run only on one machine, without network delay, and
-lookups on separate machines only with one replica and with five.
+lookups on separate machines only with one replica and with five, before the changes to the tail. Growth from one
+replica to five was measured on one machine, with a core for each.
