@@ -120,3 +120,11 @@ When a forwarded request broke, only a later term's leader could refuse the chan
 still arrive. In an outage that turned 19 refusals into "unknown" (seed 30, 08bb330). The next request now voids the
 earlier ones, by a count of lost requests for each sender. A list of void requests would do the same, but has to be
 pruned; the count only makes a few innocent requests go round again.
+
+## Doubt that never ended
+
+A term that has leapt stays high, so every later leader took the slow path. With the wait for stragglers added, a
+failover's slowest update went from 0.9 to 1.1 s before a leap to 3.1 to 3.7 s after, and replicas that load 4 million
+records unevenly leap at their first start. Ending all doubt after a saved round would need proof that no leap came
+since, which terms alone do not give. So only the two rules that protect progress end. A leader still saves a round
+before it blames a change.

@@ -55,7 +55,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	// Witnesses may yet sign a round that this leader lacks. A mirror that had
 	// signed its rival could never follow them, so in doubt the mirrors go second.
 	push := func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
-		if l.raft.MayLack() && l.line.Load().base().size() < l.certain {
+		if l.racing() {
 			if _, err := round.Witnessed(ctx); err != nil {
 				return nil, err
 			}

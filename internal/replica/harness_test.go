@@ -71,7 +71,8 @@ var nextHost atomic.Uint32
 
 // listen uses a loopback host of its own, so the port stays free while its node is down.
 func listen(t *testing.T) net.Listener {
-	l, err := net.Listen("tcp", fmt.Sprintf("127.0.6.%d:0", 1+nextHost.Add(1)%250))
+	n := nextHost.Add(1)
+	l, err := net.Listen("tcp", fmt.Sprintf("127.6.%d.%d:0", n/250%250, 1+n%250))
 	if err != nil {
 		l, err = net.Listen("tcp", "127.0.0.1:0")
 	}
@@ -170,18 +171,25 @@ func (g *registry) wipe(i int) { check(g.t, os.RemoveAll(g.data(i))) }
 
 func (g *registry) start(i int) { g.startFrom(i, filepath.Join(g.dir, found.SeedDir)) }
 
+// listenAt waits for an address that a stopped replica is still letting go of, as the command does.
+func (g *registry) listenAt(address string) (l net.Listener) {
+	g.eventually(address+" is free", func() bool {
+		var err error
+		l, err = net.Listen("tcp", address)
+		return err == nil
+	})
+	return l
+}
+
 func (g *registry) startFrom(i int, seed string) {
 	cfg := Config{
 		Trust: g.chain, Dir: g.data(i), Seed: seed, Key: g.keys[i], Peers: g.peers, Logger: g.logger(),
 		Operators: []sig.PublicKey{operatorKey.Public()},
 		LogKeys:   func() ([]*sig.PrivateKey, error) { return *g.logKeys.Load(), nil },
 	}
-	var err error
-	cfg.Public, err = net.Listen("tcp", g.public[i])
-	check(g.t, err)
-	cfg.Private, err = net.Listen("tcp", g.peers[i].Addr)
-	check(g.t, err)
+	cfg.Public, cfg.Private = g.listenAt(g.public[i]), g.listenAt(g.peers[i].Addr)
 	r := &running{done: make(chan struct{})}
+	var err error
 	r.Replica, err = openReplica(cfg)
 	check(g.t, err)
 	var ctx context.Context

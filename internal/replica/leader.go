@@ -46,6 +46,9 @@ type leader struct {
 	// certain is the size that must be saved before this leader knows that no
 	// earlier leader's round can still come to light.
 	certain uint64
+	// wary means that the term has leapt since a round was last saved here, so a
+	// lost one may still be on its way to the cosigners.
+	wary bool
 	// quorumAt is when the cosigners last gave this leader a quorum.
 	quorumAt time.Time
 
@@ -68,6 +71,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	l.restart(r.line.Load().tip(), nil)
 	if raft.MayLack() {
 		l.certain = l.sealed.size() + 1
+		l.wary = consensus.Leapt(r.savedIn.Load(), raft.Term())
 		l.awaken()
 	}
 	if at := r.published.Load().at; !at.IsZero() && time.Since(at) > refreshAfter+stallAfter {
@@ -86,7 +90,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 		if err := l.saveTip(); err != nil {
 			return err
 		}
-		if l.line.Load().base().size() < l.certain && l.settleDoubt() {
+		if l.racing() && l.settleDoubt() {
 			return errLineMoved
 		}
 		if err := l.nextRound(); err != nil {
@@ -94,6 +98,9 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 		}
 	}
 }
+
+// racing reports whether this leader's next round may have a lost one for a rival.
+func (l *leader) racing() bool { return l.wary && l.line.Load().base().size() < l.certain }
 
 // nextRound waits for changes and commits them as a round. If none come, it
 // returns in time for the checkpoint to be cosigned afresh.

@@ -102,6 +102,7 @@ func (r *Replica) applyRound(ctx context.Context, rd *round) error {
 		return err
 	}
 	r.line.Store(l.with(i, p))
+	r.openedIn.Store(r.raftStatus().AppliedTerm)
 	return nil
 }
 

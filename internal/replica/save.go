@@ -28,6 +28,9 @@ func (r *Replica) save(l line, i int, note *checkpoint.Signed) error {
 			return err
 		}
 	}
+	if i > 0 && i == len(l)-1 {
+		r.savedIn.Store(r.openedIn.Load())
+	}
 	saved := &point{chain: p.chain, tree: p.tree, state: p.state, note: note}
 	return r.publish(slices.Concat(line{saved}, l[i+1:]))
 }

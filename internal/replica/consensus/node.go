@@ -127,6 +127,9 @@ type Status struct {
 	Commit  uint64 `json:"commit"`
 	Applied uint64 `json:"applied"`
 
+	// AppliedTerm is the term of the last entry that the machine has finished.
+	AppliedTerm uint64 `json:"-"`
+
 	// Since is when Leader last changed. Reign ends when Leader or Term next does.
 	Since time.Time       `json:"-"`
 	Reign context.Context `json:"-"`

@@ -284,7 +284,7 @@ func (s *session) persist(m *pb.Message) error {
 // observe publishes the status, and starts or ends this node's leadership.
 func (s *session) observe() {
 	basic := s.raft.BasicStatus()
-	status := Status{Role: "candidate", Leader: basic.Lead, Term: basic.GetTerm(), Commit: basic.GetCommit(), Applied: s.applied.Index}
+	status := Status{Role: "candidate", Leader: basic.Lead, Term: basic.GetTerm(), Commit: basic.GetCommit(), Applied: s.applied.Index, AppliedTerm: s.applied.Term}
 	leads := basic.RaftState == raft.StateLeader
 	switch {
 	case leads:
