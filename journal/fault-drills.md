@@ -110,7 +110,7 @@ Comparing the manual's promises with the checker found four more gaps.
 
 New kinds change what a seed deals, so seeds 30 to 33 are run with `--only` the 29 earlier kinds.
 
-These are all the runs before b724879, whose own are in the manual. Each lasted 240 s unless said otherwise.
+These are all the runs before 46cb008, whose own are in the manual. Each lasted 240 s unless said otherwise.
 
 | Commit | Seeds | Result |
 |---|---|---|
@@ -121,6 +121,7 @@ These are all the runs before b724879, whose own are in the manual. Each lasted 
 | 03d8ceb | 36, `--rate 300`, four shared cores | **Failed**: 147 slow refusals. |
 | 0af7caa | 36 on twelve cores; 41, `resets-without-quorum` only | Passed. The same seed with more cores showed that processor time was the cause. |
 | d097850 | 30 to 34, 36, 37 | Passed. Seed 36 had the same four cores, less shared, and its slowest refusal took 0.19 s. |
+| b724879 | 30 to 34, 36 to 39, 41 | Passed, all ten: 457,721 operations and 798 faults, up to four runs at once on 3 to 6 cores each. |
 
 The first three failures are put down to other work on the same six cores, at load averages of 130 to 320. Two separate clusters
 stalled within seconds of each other, and a status call took 3 s. That is an inference: they were not reproduced,
