@@ -104,11 +104,12 @@ remove the stall altogether, but a replica would then knowingly answer from befo
 
 ## A leader's death after a leap
 
-Two of three runs with the leader killed had updates of 3.5 s, and the other 1.4. The guess was that restarting the
+Two of three runs with the leader killed had updates of 3.5 s (p99 2,867 and 2,933 ms, at 70e4faf), and the other 1.4. The guess was that restarting the
 cluster between runs had made the term leap. On one small registry, three runs at terms 4 to 10 had slowest updates of 946,
-1,114 and 1,081 ms. After two replicas were started 4 s late, three more had 3,703, 3,539 and 3,064. `MayLack` stays true
-for every later term, so each new leader asks the witnesses before the mirrors, waits for the slow ones, and surveys
-them all before its first round.
+1,114 and 1,081 ms. After two replicas were started 4 s late, three more had 3,703, 3,539 and 3,064. `MayLack` stayed true
+for every later term, so each new leader asked the witnesses before the mirrors, waited for the slow ones, and surveyed
+them all before its first round. Since 46cb008 the doubt ends once a round is saved after the leap. With a leap forced
+before each of three runs on 4,000,000 records, the slowest updates were then 1,425, 1,401 and 1,417 ms.
 
 ## Five replicas on separate machines
 
