@@ -128,6 +128,8 @@ stalled within seconds of each other, and a status call took 3 s. That is an inf
 and the client's retries, not yet fixed, must have added to the load. The failure at bcf4e02 was first blamed on the
 machine alone as well. Counting the submissions in seed 36's record showed that much of the load was the client's own.
 
+The nine machines found nothing at b724879 either: 34,931 operations, with disks filled for long enough that cosigners' writes failed.
+
 ## Does the drill have teeth?
 
 Besides the spoiled records in the tests, four bugs were planted in a copy of the product, one at a

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -172,13 +174,14 @@ func (g *registry) wipe(i int) { check(g.t, os.RemoveAll(g.data(i))) }
 func (g *registry) start(i int) { g.startFrom(i, filepath.Join(g.dir, found.SeedDir)) }
 
 // listenAt waits for an address that a stopped replica is still letting go of, as the command does.
-func (g *registry) listenAt(address string) (l net.Listener) {
-	g.eventually(address+" is free", func() bool {
-		var err error
-		l, err = net.Listen("tcp", address)
-		return err == nil
-	})
-	return l
+func (g *registry) listenAt(address string) net.Listener {
+	for deadline := time.Now().Add(5 * time.Second); ; time.Sleep(2 * time.Millisecond) {
+		l, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			check(g.t, err)
+			return l
+		}
+	}
 }
 
 func (g *registry) startFrom(i int, seed string) {
