@@ -51,7 +51,7 @@ func (m *Mirror) addCheckpoint(req gate.Request) error {
 		return err
 	}
 	if _, role := m.epoch.CosignerByKey(m.config.Key.Public()); role != trust.Mirror {
-		return refuse(http.StatusForbidden, "key %s is not a mirror's in epoch %d", m.config.Key.Public(), m.epoch.Number)
+		return gate.Refuse(http.StatusForbidden, "key %s is not a mirror's in epoch %d", m.config.Key.Public(), m.epoch.Number)
 	}
 	m.pending, m.pendingUsed = append(m.pending[max(0, len(m.pending)+1-maxPending):], a), time.Now()
 	return nil
@@ -63,7 +63,7 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 	var none checkpoint.Signature
 	u, err := readUpload(body)
 	if err != nil {
-		return none, refuse(http.StatusBadRequest, "malformed add-entries request: %v", err)
+		return none, gate.Refuse(http.StatusBadRequest, "malformed add-entries request: %v", err)
 	}
 	target, holes, err := m.target(u)
 	if err != nil {
@@ -74,7 +74,7 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 	for at := u.start; at < u.end; {
 		p := u.next(at, holes)
 		if err := p.read(body, holes, &buf); err != nil && at == u.start {
-			return none, refuse(http.StatusBadRequest, "malformed entry package at %d: %v", at, err)
+			return none, gate.Refuse(http.StatusBadRequest, "malformed entry package at %d: %v", at, err)
 		} else if err != nil {
 			return none, &progress{http.StatusAccepted, u.end, m.archive.Log.Size()}
 		}
@@ -101,7 +101,7 @@ func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
 		}
 	}
 	if len(m.pending) == 0 {
-		return nil, nil, refuse(http.StatusUnprocessableEntity, "there is no pending checkpoint; send add-checkpoint first")
+		return nil, nil, gate.Refuse(http.StatusUnprocessableEntity, "there is no pending checkpoint; send add-checkpoint first")
 	}
 	next := m.archive.Log.Size()
 	for _, a := range slices.Backward(m.pending) {
@@ -133,10 +133,10 @@ func (m *Mirror) writable(origin string) error {
 	g := m.store.State()
 	e, err := g.Chain.EpochOf(origin)
 	if err != nil {
-		return refuse(http.StatusNotFound, "%v", err)
+		return gate.Refuse(http.StatusNotFound, "%v", err)
 	}
 	if e.Number != m.epoch.Number || e != g.Chain.Current() || g.Fence != nil {
-		return refuse(http.StatusGone, "epoch %d is fenced", e.Number)
+		return gate.Refuse(http.StatusGone, "epoch %d is fenced", e.Number)
 	}
 	return nil
 }
@@ -165,7 +165,7 @@ func (m *Mirror) addParcel(target *gate.Approval, p *parcel) error {
 	}
 	sub := merkle.RootOf(append(tile, p.entries...), p.tileStart(), m.holes)
 	if err := merkle.CheckSubtree(p.proof, p.tileStart(), p.end, sub, target.Signed.Size, target.Signed.Root); err != nil {
-		return refuse(http.StatusUnprocessableEntity, "%v", err)
+		return gate.Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}
 	if size >= p.end {
 		return nil
@@ -199,7 +199,7 @@ func (m *Mirror) checkDocuments(first uint64, entries [][]byte) error {
 		case k.Index < m.full.Size:
 			m.lacking = true
 		default:
-			return refuse(statusNeedsDocument, "%v; send it to %s first", err, addDocumentsPath)
+			return gate.Refuse(statusNeedsDocument, "%v; send it to %s first", err, addDocumentsPath)
 		}
 	}
 	return nil
@@ -220,9 +220,9 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 	case m.archive.Log.Size() < target.Signed.Size:
 		return none, m.conflict()
 	case !m.holds(target.Signed.Tree):
-		return none, refuse(http.StatusUnprocessableEntity, "the entries held are of another branch; call %s", rewindPath)
+		return none, gate.Refuse(http.StatusUnprocessableEntity, "the entries held are of another branch; call %s", rewindPath)
 	case target.Signed.Size > g.Last.Size && m.witnessed < g.Last.Size:
-		return none, refuse(statusNeedsPrevious, "send the witnesses' cosignatures for size %d or later to %s first", g.Last.Size, addCosignedPath)
+		return none, gate.Refuse(statusNeedsPrevious, "send the witnesses' cosignatures for size %d or later to %s first", g.Last.Size, addCosignedPath)
 	}
 	m.archive.Log.Sync()
 	if m.lacking {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -17,7 +18,7 @@ import (
 // whether a quorum of mirrors did too.
 func (m *Mirror) judge(s *checkpoint.Signed) (full bool, err error) {
 	if _, err := m.epoch.CheckLog(s); err != nil {
-		return false, refuse(http.StatusForbidden, "%v", err)
+		return false, gate.Refuse(http.StatusForbidden, "%v", err)
 	}
 	count := map[trust.Role]int{}
 	for _, line := range m.epoch.Cosignatures(s) {
@@ -25,7 +26,7 @@ func (m *Mirror) judge(s *checkpoint.Signed) (full bool, err error) {
 		count[role]++
 	}
 	if need := m.epoch.Config.Witnesses.Quorum; count[trust.Witness] < need {
-		return false, refuse(http.StatusForbidden, "%d witnesses cosigned the checkpoint, and %d must", count[trust.Witness], need)
+		return false, gate.Refuse(http.StatusForbidden, "%d witnesses cosigned the checkpoint, and %d must", count[trust.Witness], need)
 	}
 	return count[trust.Mirror] >= m.epoch.Config.Mirrors.Quorum, nil
 }
@@ -46,7 +47,7 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 		return err
 	}
 	if _, err := m.store.Chain().EpochOf(s.Origin); err != nil {
-		return refuse(http.StatusNotFound, "%v", err)
+		return gate.Refuse(http.StatusNotFound, "%v", err)
 	}
 	if s.Origin != m.epoch.Origin || s.Size <= m.full.Size {
 		return nil

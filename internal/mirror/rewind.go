@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/witness/gate"
 )
 
 // rewind sets the log aside as a dead branch and goes on from its first size
@@ -33,7 +34,7 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 		keep = max(keep, g.Last.Size)
 	}
 	if size < keep {
-		return 0, refuse(http.StatusForbidden, "the first %d entries are cosigned or in the epoch's head, and stay", keep)
+		return 0, gate.Refuse(http.StatusForbidden, "the first %d entries are cosigned or in the epoch's head, and stay", keep)
 	}
 	branch, err := m.setAside()
 	if err != nil {

@@ -3,8 +3,6 @@ package mirror
 import (
 	"bufio"
 	"compress/gzip"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -34,10 +32,6 @@ const (
 	// take 16 MiB for a few bytes sent.
 	maxInflating = 4
 )
-
-func refuse(status int, format string, args ...any) error {
-	return &gate.Refusal{Status: status, Reason: fmt.Sprintf(format, args...)}
-}
 
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
@@ -73,8 +67,7 @@ func (m *Mirror) Handler() http.Handler {
 // monitored returns the tiled log under /ORIGIN-HASH/, if path lies there.
 func (m *Mirror) monitored(path string) (prefix string, log http.Handler) {
 	for _, e := range m.store.Chain().Epochs() {
-		sum := sha256.Sum256([]byte(e.Origin))
-		if prefix = "/" + hex.EncodeToString(sum[:]); strings.HasPrefix(path, prefix+"/") {
+		if prefix = "/" + witness.OriginHash(e.Origin); strings.HasPrefix(path, prefix+"/") {
 			return prefix, tiles.Handler(m.archive.Log.Local(), func() []byte {
 				if s := m.store.Latest(); s != nil && s.Origin == e.Origin {
 					return s.Bytes()
@@ -101,10 +94,10 @@ func (m *Mirror) serveHealth(http.ResponseWriter, *http.Request) ([]byte, error)
 // ready refuses while the mirror cannot cosign because it has just started.
 func (m *Mirror) ready() error {
 	if g := m.store.State(); !g.Ready() {
-		return refuse(http.StatusServiceUnavailable, "just started, and still asking the witnesses what it may have missed")
+		return gate.Refuse(http.StatusServiceUnavailable, "just started, and still asking the witnesses what it may have missed")
 	}
 	if m.fetching.Load() {
-		return refuse(http.StatusServiceUnavailable, "still fetching the segments that its seed lacked")
+		return gate.Refuse(http.StatusServiceUnavailable, "still fetching the segments that its seed lacked")
 	}
 	return nil
 }
@@ -120,22 +113,22 @@ func (m *Mirror) serveAddCheckpoint(w http.ResponseWriter, r *http.Request) ([]b
 func (m *Mirror) serveAddCosigned(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	note, err := io.ReadAll(http.MaxBytesReader(w, r.Body, checkpoint.MaxNoteBytes))
 	if err != nil {
-		return nil, refuse(http.StatusBadRequest, "%v", err)
+		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}
 	s, err := checkpoint.Parse(note)
 	if err != nil {
-		return nil, refuse(http.StatusBadRequest, "%v", err)
+		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}
 	return nil, m.addCosigned(s)
 }
 
 func (m *Mirror) serveAddDocuments(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if g := m.store.State(); g.Fence != nil {
-		return nil, refuse(http.StatusGone, "epoch %d is fenced", g.Fence.Epoch)
+		return nil, gate.Refuse(http.StatusGone, "epoch %d is fenced", g.Fence.Epoch)
 	}
 	batch := m.archive.Documents.NewBatch()
 	if err := document.ReadPack(r.Body, batch.Add); err != nil {
-		return nil, refuse(http.StatusBadRequest, "%v", err)
+		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}
 	return nil, batch.Flush()
 }
@@ -144,7 +137,7 @@ func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, er
 	var origin string
 	var size uint64
 	if _, err := fmt.Fscanf(r.Body, "%s\n%d\n", &origin, &size); err != nil {
-		return nil, refuse(http.StatusBadRequest, "want an origin line and a size line: %v", err)
+		return nil, gate.Refuse(http.StatusBadRequest, "want an origin line and a size line: %v", err)
 	}
 	size, err := m.rewind(origin, size)
 	return fmt.Appendf(nil, "%d\n", size), err
@@ -182,13 +175,13 @@ func (m *Mirror) readEntries(r *http.Request, inflating chan struct{}) (none che
 		case inflating <- struct{}{}:
 			defer func() { <-inflating }()
 		default:
-			return none, refuse(http.StatusTooManyRequests, "too many compressed uploads at once; try again")
+			return none, gate.Refuse(http.StatusTooManyRequests, "too many compressed uploads at once; try again")
 		}
 		if body, err = gzip.NewReader(body); err != nil {
-			return none, refuse(http.StatusBadRequest, "%v", err)
+			return none, gate.Refuse(http.StatusBadRequest, "%v", err)
 		}
 	default:
-		return none, refuse(http.StatusUnsupportedMediaType, "the encoding %.40q is not gzip", encoding)
+		return none, gate.Refuse(http.StatusUnsupportedMediaType, "the encoding %.40q is not gzip", encoding)
 	}
 	return m.addEntries(bufio.NewReaderSize(body, 1<<16))
 }

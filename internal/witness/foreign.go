@@ -28,11 +28,11 @@ type foreignLog struct {
 	last *checkpoint.Signed // or nil
 }
 
-// originHash is how tlog-witness names a log in a URL.
-func originHash(origin string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(origin))) }
+// OriginHash is how tlog-witness names a log in a URL.
+func OriginHash(origin string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(origin))) }
 
 func openForeignLog(dir, origin string, key checkpoint.Key, signer *checkpoint.Signer) (*foreignLog, error) {
-	l := &foreignLog{key: key, signer: signer, path: filepath.Join(dir, originHash(origin))}
+	l := &foreignLog{key: key, signer: signer, path: filepath.Join(dir, OriginHash(origin))}
 	note, err := os.ReadFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil

@@ -105,10 +105,10 @@ func (w *Witness) openForeignLogs(signer *checkpoint.Signer) error {
 		if w.store != nil && w.store.Chain().Claims(key.Name) {
 			return fmt.Errorf("%s is an origin of the registry, and cannot be listed as another log", key.Name)
 		}
-		if w.foreign[originHash(key.Name)] != nil {
+		if w.foreign[OriginHash(key.Name)] != nil {
 			return fmt.Errorf("the log %s is listed twice", key.Name)
 		}
-		if w.foreign[originHash(key.Name)], err = openForeignLog(dir, key.Name, key, signer); err != nil {
+		if w.foreign[OriginHash(key.Name)], err = openForeignLog(dir, key.Name, key, signer); err != nil {
 			return err
 		}
 	}
@@ -171,7 +171,7 @@ func (w *Witness) addCheckpoint(rw http.ResponseWriter, r *http.Request) (reply 
 		return nil, err
 	}
 	var line checkpoint.Signature
-	switch l := w.foreign[originHash(req.Signed.Origin)]; {
+	switch l := w.foreign[OriginHash(req.Signed.Origin)]; {
 	case l != nil:
 		line, err = l.add(req, w.config.Now())
 	case w.store != nil:
@@ -196,13 +196,13 @@ func (w *Witness) latest(_ http.ResponseWriter, r *http.Request) (_ []byte, err 
 	if l := w.foreign[hash]; l != nil {
 		last = l.latest()
 	} else if w.store != nil {
-		if last = w.store.Latest(); last != nil && originHash(last.Origin) != hash {
+		if last = w.store.Latest(); last != nil && OriginHash(last.Origin) != hash {
 			if last, err = w.lastOfEarlierEpoch(r, hash); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if last == nil || originHash(last.Origin) != hash {
+	if last == nil || OriginHash(last.Origin) != hash {
 		return nil, &gate.Refusal{Status: http.StatusNotFound, Reason: "no checkpoint of that origin was cosigned here"}
 	}
 	return last.Bytes(), nil
@@ -210,7 +210,7 @@ func (w *Witness) latest(_ http.ResponseWriter, r *http.Request) (_ []byte, err 
 
 func (w *Witness) lastOfEarlierEpoch(r *http.Request, hash string) (*checkpoint.Signed, error) {
 	epochs := w.store.Chain().Epochs()
-	i := slices.IndexFunc(epochs, func(e *trust.Epoch) bool { return originHash(e.Origin) == hash })
+	i := slices.IndexFunc(epochs, func(e *trust.Epoch) bool { return OriginHash(e.Origin) == hash })
 	if i < 0 {
 		return nil, nil
 	}

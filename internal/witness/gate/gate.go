@@ -64,7 +64,7 @@ func (g *Gate) Learn(b trust.Bundle) (changed bool, err error) {
 	}
 	chain, err := g.Chain.Extend(b.Records...)
 	if err != nil {
-		return false, refuse(http.StatusForbidden, "%v", err)
+		return false, Refuse(http.StatusForbidden, "%v", err)
 	}
 	var fence *trust.Fence
 	if f := b.Fence; f != nil {
@@ -73,7 +73,7 @@ func (g *Gate) Learn(b trust.Bundle) (changed bool, err error) {
 			return false, conflict(have)
 		}
 		if err := e.CheckFence(f); err != nil {
-			return false, refuse(http.StatusForbidden, "%v", err)
+			return false, Refuse(http.StatusForbidden, "%v", err)
 		}
 		if e == chain.Current() {
 			fence = f
@@ -100,7 +100,7 @@ func (g *Gate) Adopt(chain *trust.Chain, fence *trust.Fence) (changed bool) {
 func (g *Gate) Answer(f *trust.Fence) (trust.Answer, error) {
 	e := g.Chain.Current()
 	if f.Epoch != e.Number || g.Fence == nil {
-		return trust.Answer{}, refuse(http.StatusGone, "the order is for epoch %d, and the record of epoch %d is already accepted", f.Epoch, e.Number)
+		return trust.Answer{}, Refuse(http.StatusGone, "the order is for epoch %d, and the record of epoch %d is already accepted", f.Epoch, e.Number)
 	}
 	self, err := g.self()
 	return trust.Answer{Cosigner: self.Name, Tree: g.Last, LogSignature: g.LogSignature}, err
@@ -110,7 +110,7 @@ func (g *Gate) self() (trust.Cosigner, error) {
 	e := g.Chain.Current()
 	self, role := e.CosignerByKey(g.Key)
 	if role == trust.NoRole {
-		return self, refuse(http.StatusForbidden, "key %s is not a witness or mirror in epoch %d", g.Key, e.Number)
+		return self, Refuse(http.StatusForbidden, "key %s is not a witness or mirror in epoch %d", g.Key, e.Number)
 	}
 	return self, nil
 }
@@ -141,9 +141,9 @@ func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 	}
 	logSignature, err := e.CheckLog(req.Signed)
 	if errors.Is(err, trust.ErrLogSignature) {
-		return nil, refuse(http.StatusForbidden, "%v", err)
+		return nil, Refuse(http.StatusForbidden, "%v", err)
 	} else if err != nil {
-		return nil, refuse(http.StatusUnprocessableEntity, "%v", err)
+		return nil, Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}
 	tree := req.Signed.Tree
 	a := &Approval{Signed: e.Signed(tree, logSignature), LogSignature: logSignature, term: req.Term.Number}
@@ -206,11 +206,11 @@ func (g *Gate) cosigningEpoch(origin string) (*trust.Epoch, error) {
 	e, err := g.Chain.EpochOf(origin)
 	switch {
 	case err != nil:
-		return nil, refuse(http.StatusNotFound, "%v", err)
+		return nil, Refuse(http.StatusNotFound, "%v", err)
 	case e != g.Chain.Current() || g.Fence != nil:
-		return nil, refuse(http.StatusGone, "epoch %d is fenced", e.Number)
+		return nil, Refuse(http.StatusGone, "epoch %d is fenced", e.Number)
 	case !g.ready:
-		return nil, refuse(http.StatusServiceUnavailable, "just started, and still asking the witnesses what it may have missed")
+		return nil, Refuse(http.StatusServiceUnavailable, "just started, and still asking the witnesses what it may have missed")
 	}
 	return e, nil
 }

@@ -37,7 +37,7 @@ func (r Request) Marshal() []byte {
 func ParseRequest(body []byte) (Request, error) {
 	r, err := parseRequest(body)
 	if err != nil {
-		return Request{}, refuse(http.StatusBadRequest, "malformed add-checkpoint request: %v", err)
+		return Request{}, Refuse(http.StatusBadRequest, "malformed add-checkpoint request: %v", err)
 	}
 	return r, nil
 }
@@ -67,13 +67,13 @@ func parseRequest(body []byte) (r Request, err error) {
 // cosigned. It does not look at signatures.
 func (r Request) Extends(last checkpoint.Tree) error {
 	if r.Old > r.Signed.Size { // "The old size MUST be equal to or lower than the checkpoint size."
-		return refuse(http.StatusBadRequest, "the old size %d is beyond the checkpoint's, %d", r.Old, r.Signed.Size)
+		return Refuse(http.StatusBadRequest, "the old size %d is beyond the checkpoint's, %d", r.Old, r.Signed.Size)
 	}
 	if r.Old != last.Size { // it must match "the size of the latest checkpoint it cosigned"
 		return conflict(last.Size)
 	}
 	if err := r.Signed.Extends(last, r.Proof); err != nil { // the proof, the empty tree, and equal sizes
-		return refuse(http.StatusUnprocessableEntity, "%v", err)
+		return Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}
 	return nil
 }
@@ -108,7 +108,8 @@ func StatusOf(err error) int {
 	return 0
 }
 
-func refuse(status int, format string, args ...any) error {
+// Refuse returns a Refusal with that status.
+func Refuse(status int, format string, args ...any) error {
 	return &Refusal{Status: status, Reason: fmt.Sprintf(format, args...)}
 }
 

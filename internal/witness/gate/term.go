@@ -49,7 +49,7 @@ func ParseTerm(query url.Values) (t Term, err error) {
 		err = t.Signature.UnmarshalText([]byte(query.Get("signature")))
 	}
 	if err != nil {
-		return Term{}, refuse(http.StatusBadRequest, "malformed term: %v", err)
+		return Term{}, Refuse(http.StatusBadRequest, "malformed term: %v", err)
 	}
 	return t, nil
 }
@@ -61,7 +61,7 @@ func (g *Gate) heed(t Term) error {
 	}
 	e := g.Chain.Current()
 	if !sig.Verify(e.Config.LogKey, termDigest(t.Number, e.Origin, g.Key), t.Signature) {
-		return refuse(http.StatusForbidden, "term %d is not signed by the log for this cosigner", t.Number)
+		return Refuse(http.StatusForbidden, "term %d is not signed by the log for this cosigner", t.Number)
 	}
 	g.term = t.Number
 	return nil
