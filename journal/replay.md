@@ -98,9 +98,9 @@ one run each against 14.9 s: `long-chains` 22.3, `short-lived-keys` 23.6, `one-r
 take 0.4 µs a change and cannot be shared out. Skipping edits that later ones overwrite would be a second statement of
 the rules, good only for stamps that rise, so it was not built.
 
-## At full size
+## At full size again
 
 With all of the above and the cheaper sums, 600 million changes took 99.3, 115.0 and 111.7 s (70e4faf), against 142.5
 to 169.5 s before. The estimate from 60 million, 95 to 100 s, held only for the best run. The three runs did the same
-work in 2,652 to 3,143 s of core time, so the spread is the host's. The slow shapes gained less than the standard one,
+work in 2,652 to 3,143 s of core time, so the spread is probably the host's. The slow shapes gained less than the standard one,
 and their ratios rose from at most 1.57 (on Zen 3) to at most 2.5 (on Zen 5).
