@@ -1,18 +1,29 @@
 // Encodes and signs changes, as docs/entries.md specifies them.
 import { createHash, createPrivateKey, createPublicKey, sign } from 'node:crypto';
+import { isIPv4, isIPv6 } from 'node:net';
+
+export function need(condition, problem) {
+  if (!condition) throw new Error(problem);
+}
 
 export const join = (...parts) => Buffer.concat(parts.flat().map((p) => (typeof p === 'number' ? Buffer.of(p) : Buffer.from(p))));
 export const sha256 = (...parts) => createHash('sha256').update(join(...parts)).digest();
-const hex = (text) => Buffer.from(text, 'hex');
 
-function uint(value) {
+// hex reads a key, an id or a hash. Buffer.from alone would stop at a typo, in silence.
+export function hex(text) {
+  need(typeof text === 'string' && /^[0-9a-f]{64}$/i.test(text), 'a key, id or hash is not 64 hexadecimal digits');
+  return Buffer.from(text, 'hex');
+}
+
+export function uint(value) {
+  need(BigInt(value) >= 0n, `${value} is negative`);
   const out = [];
   for (var n = BigInt(value); n > 127n; n >>= 7n) out.push(Number(n & 127n) | 128);
   return join(out, Number(n));
 }
 
 const bytes = (b) => join(uint(Buffer.byteLength(b)), b);
-const list = (items, encode) => join(uint(items.length), items.map(encode));
+export const list = (items, encode) => join(uint(items.length), items.map(encode));
 const flag = (on) => (on ? 1 : 0);
 const key = (text) => join(1, hex(text));
 const optional = (hash) => (hash ? join(1, hex(hash)) : 0);
@@ -22,15 +33,22 @@ const fields = (values = {}) => bytes(join(Object.keys(values).sort().flatMap((n
 
 // number returns the family and big-endian bytes of "AS64496", "192.0.2.1" or "2001:db8::1".
 export function number(text) {
-  if (text.startsWith('AS')) return [1, hex(Number(text.slice(2)).toString(16).padStart(8, '0'))];
-  if (!text.includes(':')) return [4, Buffer.from(text.split('.').map(Number))];
-  const [left, right = []] = text.split('::').map((half) => half.split(':').filter(Boolean));
+  const digits = (n, width) => n.toString(16).padStart(width, '0');
+  if (/^AS\d+$/.test(text) && text.slice(2) < 2 ** 32) return [1, Buffer.from(digits(Number(text.slice(2)), 8), 'hex')];
+  if (isIPv4(text)) return [4, Buffer.from(text.split('.').map(Number))];
+  need(isIPv6(text) && !text.includes('%'), `${text} is not one address or AS number`);
+  const plain = new URL(`http://[${text}]`).hostname.slice(1, -1); // with no dotted part
+  const [left, right = []] = plain.split('::').map((half) => half.split(':').filter(Boolean));
   const groups = [...left, ...Array(8 - left.length - right.length).fill('0'), ...right];
-  return [6, hex(groups.map((group) => group.padStart(4, '0')).join(''))];
+  return [6, Buffer.from(groups.map((group) => digits(group, 4)).join(''), 'hex')];
 }
 
 // A range is [first, last].
-const range = ([first, last]) => join(number(first), number(last)[1]);
+export function range(ends) {
+  const [[family, first], [other, last]] = ends.map(number);
+  need(family === other && first.compare(last) <= 0, `${ends.join('-')} is not a range`);
+  return join(family, first, last);
+}
 
 function record(op) {
   const part = op.addresses && !range(op.addresses).equals(range(op.range));
@@ -57,7 +75,7 @@ const operations = {
 };
 
 // The DER wrapping in which node:crypto takes an Ed25519 seed (RFC 8410).
-const PKCS8 = hex('302e020100300506032b657004220420');
+const PKCS8 = Buffer.from('302e020100300506032b657004220420', 'hex');
 
 // signChange returns a change's body, ID and log entry. Seeds are hexadecimal.
 export function signChange({ context, seen, seq, op }, seeds) {

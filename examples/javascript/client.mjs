@@ -1,19 +1,21 @@
 // A small verifying client for one replica and one epoch, using only Node's
 // standard library. It remembers its newest checkpoint in memory, not on disk,
-// and it makes one call at a time. docs/api.md lists what a full client adds.
-import { signChange } from './change.mjs';
-import { base64, checkCheckpoint, checkConsistency, checkInclusion, need } from './log.mjs';
+// it does not tell how old that is, and it makes one call at a time.
+// docs/api.md lists what a full client adds.
+import { need, sha256, signChange } from './change.mjs';
+import { base64, checkCheckpoint, checkConsistency, checkInclusion } from './log.mjs';
+import { readRecords, verdictOn } from './recovery.mjs';
 import { contextOf, holderOf } from './state.mjs';
 
 export class Client {
   // policy is the output of "cadastre trust policy".
   constructor(url, policy) {
-    Object.assign(this, { url, policy, head: null, seq: 0 });
+    Object.assign(this, { url, policy, head: null, records: null, seq: 0, doubtful: new Set() });
   }
 
   async request(path, query, body) {
     if (this.head) query = { ...query, min: `${this.head.epoch}:${this.head.size}` };
-    const options = { method: body ? 'POST' : 'GET', body, signal: AbortSignal.timeout(15000) };
+    const options = { method: body ? 'POST' : 'GET', body, redirect: 'error', signal: AbortSignal.timeout(15000) };
     const response = await fetch(`${this.url}${path}?${new URLSearchParams(query)}`, options);
     if (!response.ok) throw new Error(`${path}: ${await response.text()}`);
     return response;
@@ -26,6 +28,8 @@ export class Client {
     const wire = await (await this.request('/v1/head', { at: `${epoch}:${size}` })).json();
     const head = checkCheckpoint(this.policy, wire.checkpoint);
     need(head.epoch === epoch && head.size === size && (!old || size > old.size), 'the replica went back, or sent another checkpoint');
+    this.records ??= readRecords(head, await (await this.request('/v1/epochs', { after: 1 })).text());
+    need(this.records.every((record) => size > record.head), 'the checkpoint ends before its epoch starts');
     const seal = base64(wire.seal);
     need(seal.length === 33 && seal[0] === 2, 'the last entry is not a seal');
     checkInclusion(head, size - 1, seal, wire.seal_proof);
@@ -52,14 +56,26 @@ export class Client {
     return signChange({ context, seen: this.head.size, seq: this.seq, op }, seeds).entry;
   }
 
-  // submit returns the replica's result, and has checked it if it is "saved".
-  // Heed set_aside, which marks a change that a recovery undid; its proof is not checked here.
+  // submit returns an outcome: "saved", which is proven, "refused" or "unknown".
+  // Heed set_aside, also proven, which marks a saved change that a recovery undid.
   // If it throws, the outcome is unknown: submit the same entry again.
   async submit(entry, documents = []) {
+    const name = sha256(entry).toString('hex');
+    const inDoubt = this.doubtful.has(name);
+    this.doubtful.add(name);
     const change = { entry: entry.toString('base64'), documents: documents.map((d) => d.toString('base64')) };
     const reply = await (await this.request('/v1/submit', {}, JSON.stringify({ changes: [change] }))).json();
-    const [result] = reply.results;
-    if (result.outcome === 'saved') checkInclusion(await this.advance(reply.checkpoint), result.index, entry, result.proof);
-    return result;
+    const [{ outcome, reason, retry, busy, index, proof, quarantine, entry: logged }] = reply.results;
+    if (outcome === 'refused' && !inDoubt) { // else an earlier attempt may have landed
+      this.doubtful.delete(name);
+      return { outcome, reason, retry, busy };
+    }
+    if (outcome !== 'saved') return { outcome: 'unknown', reason };
+    need(!logged, 'the replica says that the change is logged with other signatures, which only a full client can check');
+    checkInclusion(await this.advance(reply.checkpoint), index, entry, proof);
+    const verdict = verdictOn(this.records, index, quarantine);
+    this.doubtful.delete(name);
+    if (!verdict) return { outcome, index, proof, set_aside: false };
+    return { outcome, index, proof, set_aside: true, reason: `a recovery set it aside ${verdict.skipped?.length ? 'in part' : 'wholly'} (${verdict.class})` };
   }
 }

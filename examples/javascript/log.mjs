@@ -1,12 +1,8 @@
 // Checks checkpoints against a c2sp.org/tlog-policy file, and Merkle proofs.
 import { createPublicKey, verify } from 'node:crypto';
-import { join, sha256 } from './change.mjs';
+import { join, need, sha256 } from './change.mjs';
 
 export const base64 = (text) => Buffer.from(text, 'base64');
-
-export function need(condition, problem) {
-  if (!condition) throw new Error(problem);
-}
 
 function parseKey(vkey) {
   const [, name, id, data] = vkey.match(/^([^+]+)\+([0-9a-f]{8})\+(.+)$/);
@@ -14,14 +10,15 @@ function parseKey(vkey) {
   return { name, id, key: createPublicKey({ key: { kty: 'OKP', crv: 'Ed25519', x }, format: 'jwk' }) };
 }
 
-// checkCheckpoint returns the number and root of a note that satisfies policy.
+// checkCheckpoint returns the number, the root and the epoch record's digest of a note that satisfies policy.
 export function checkCheckpoint(policy, note) {
   const split = note.lastIndexOf('\n\n') + 1;
   const text = note.slice(0, split);
   const lines = note.slice(split).trim().split('\n').map((line) => line.split(' '));
   const signatureBy = ({ name, id }) =>
     lines.filter((line) => line[1] === name).map((line) => base64(line[2])).find((s) => s.toString('hex', 0, 4) === id)?.subarray(4);
-  const [origin, size, root] = text.split('\n');
+  const [, origin, size, root] = text.match(/^(.+)\n([1-9]\d{0,14})\n([A-Za-z0-9+/]{43}=)\n$/) ?? [];
+  need(origin, 'the checkpoint is malformed');
 
   const met = new Map();
   let logged = false;
@@ -35,6 +32,7 @@ export function checkCheckpoint(policy, note) {
       const witness = parseKey(rest[0]);
       const s = signatureBy(witness);
       met.set(name, s?.length === 72 && verify(null, Buffer.from(`cosignature/v1\ntime ${s.readBigUInt64BE()}\n${text}`), witness.key, s.subarray(8)));
+      need(!s || met.get(name), `the cosignature of ${name} is bad`);
     } else if (keyword === 'group') {
       const [count, ...members] = rest;
       met.set(name, members.filter((member) => met.get(member)).length >= ({ all: members.length, any: 1 }[count] ?? Number(count)));
@@ -44,7 +42,8 @@ export function checkCheckpoint(policy, note) {
   }
   need(logged, "the checkpoint is not signed by the policy's log");
   need(met.get(quorum), 'the checkpoint is not fully cosigned');
-  return { epoch: Number(origin.split('/').at(-2)), size: Number(size), root: base64(root) };
+  const [epoch, digest] = origin.split('/').slice(-2);
+  return { epoch: Number(epoch), digest, size: Number(size), root: base64(root) };
 }
 
 // climb hashes from node `index` of a level to the root, where `last` is that
@@ -52,7 +51,7 @@ export function checkCheckpoint(policy, note) {
 // with the starting node (RFC 9162, sections 2.1.3.2 and 2.1.4.2).
 function climb(index, last, hash, proof) {
   let [root, prefix] = [hash, hash];
-  for (const sibling of proof.map(base64)) {
+  for (const sibling of (proof ?? []).map(base64)) {
     need(last > 0n && sibling.length === 32, 'the proof is malformed');
     if (index % 2n === 1n || index === last) {
       [root, prefix] = [sha256(1, sibling, root), sha256(1, sibling, prefix)];
@@ -67,8 +66,8 @@ function climb(index, last, hash, proof) {
 }
 
 export function checkInclusion(tree, index, entry, proof) {
-  need(index >= 0 && index < tree.size, 'the index is outside the tree');
-  need(climb(BigInt(index), BigInt(tree.size - 1), sha256(0, entry), proof).root.equals(tree.root), 'the entry is not in the checkpoint');
+  need([index, tree.size].every(Number.isSafeInteger) && index >= 0 && index < tree.size, 'the index of a proof is outside the tree');
+  need(climb(BigInt(index), BigInt(tree.size - 1), sha256(0, entry), proof).root.equals(tree.root), 'a proof does not lead to its root');
 }
 
 // checkConsistency checks that tree extends the smaller tree old.

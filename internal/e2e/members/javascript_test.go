@@ -4,27 +4,28 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/cluster"
 )
 
-const root = "../../.."
-
-func checkJavaScript(t *testing.T, want string, args ...string) {
+// node runs Node in the example's folder, and returns what it prints.
+func node(t *testing.T, args ...string) string {
 	t.Helper()
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("the JavaScript client needs Node 20 or later")
 	}
-	out, err := exec.CommandContext(t.Context(), "node", append([]string{root + "/examples/javascript/check.mjs"}, args...)...).CombinedOutput()
-	if err != nil || !strings.Contains(string(out), want) {
+	cmd := exec.CommandContext(t.Context(), "node", args...)
+	cmd.Dir = "../../../examples/javascript"
+	out, err := cmd.CombinedOutput()
+	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
+	return string(out)
 }
 
 func TestJavaScriptSignsTheVectorsAlike(t *testing.T) {
-	checkJavaScript(t, "16 vectors match", "vectors", root+"/api/vectors.json")
+	expect(t, "vectors", node(t, "check.mjs", "vectors", "../../api/vectors.json"), "16 vectors match")
 }
 
 func testJavaScript(t *testing.T, c *cluster.Cluster) {
@@ -36,5 +37,5 @@ func testJavaScript(t *testing.T, c *cluster.Cluster) {
 	if err := os.WriteFile(policy, chain.Current().Policy(), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	checkJavaScript(t, "checks out", "live", c.Replicas[0].URL, policy, c.Keys.Registrars[0])
+	expect(t, "live", node(t, "check.mjs", "live", c.Replicas[0].URL, policy, c.Keys.Registrars[0]), "checks out")
 }
