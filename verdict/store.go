@@ -4,13 +4,11 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/spill"
 )
@@ -50,10 +48,14 @@ func (l List) Store() *Store {
 // Add appends a verdict on a later entry than the last. Check Err afterwards.
 func (s *Store) Add(v *Verdict) {
 	s.b = v.Append(s.b[:0])
-	if s.tape.Add(v.Index, s.b); s.Err() != nil {
+	s.add(v.Index, s.b)
+}
+
+func (s *Store) add(index uint64, b []byte) {
+	if s.tape.Add(index, b); s.Err() != nil {
 		return
 	}
-	if s.open.Append(merkle.Leaf(s.b)); s.open.Size() < 1<<keptLevel {
+	if s.open.Append(merkle.Leaf(b)); s.open.Size() < 1<<keptLevel {
 		return
 	}
 	h := s.open.Root()
@@ -167,75 +169,3 @@ func (s *Store) WriteTo(w io.Writer) (int64, error) {
 	}
 	return int64(total), errors.Join(s.Err(), out.Flush())
 }
-
-// ReadStore reads what WriteTo writes, from anyone. dir is as for NewStore.
-func ReadStore(in io.Reader, dir string) (*Store, error) {
-	s := NewStore(dir)
-	err := scan(in, func(v *Verdict) error {
-		s.Add(v)
-		return s.Err()
-	})
-	if err != nil {
-		s.tape.Discard()
-		return nil, err
-	}
-	return s, nil
-}
-
-// ReadRoot returns the root and the length of what WriteTo writes, and keeps none of it.
-func ReadRoot(in io.Reader) (entry.Hash, int, error) {
-	var edge merkle.Edge
-	var b []byte
-	err := scan(in, func(v *Verdict) error {
-		b = v.Append(b[:0])
-		edge.Append(merkle.Leaf(b))
-		return nil
-	})
-	return entry.Hash(edge.Root()), int(edge.Size()), err
-}
-
-// scan parses a list of verdicts through a window, which widens for a long one.
-func scan(in io.Reader, visit func(*Verdict) error) error {
-	const widest = 1 << 30
-	window := bufio.NewReaderSize(in, 1<<16)
-	var v Verdict
-	var count, next uint64
-	parse := func(what func(*codec.Reader)) error {
-		for size := max(window.Buffered(), 1); ; size *= 2 {
-			if size > window.Size() {
-				window = bufio.NewReaderSize(window, size)
-			}
-			b, errRead := window.Peek(size)
-			r := codec.NewReader(b)
-			what(&r)
-			used := len(b) - r.Len()
-			r.Take(uint64(r.Len()))
-			switch err := r.Finish(); {
-			case err == nil:
-				_, err = window.Discard(used)
-				return err
-			case errRead != nil && !errors.Is(errRead, io.EOF):
-				return errRead
-			case errRead != nil || errors.Is(err, errVerdict) || size >= widest:
-				return fmt.Errorf("malformed list of verdicts: %w", err)
-			}
-		}
-	}
-	err := parse(func(r *codec.Reader) { count = r.Uint() })
-	for ; count > 0 && err == nil; count-- {
-		err = parse(func(r *codec.Reader) {
-			if v = read(r); v.Class < Unauthorized || v.Class > Dependent || !v.Fault.Known() || v.Index < next || v.Index == ^uint64(0) {
-				r.Fail(errVerdict)
-			}
-		})
-		if next = v.Index + 1; err == nil {
-			err = visit(&v)
-		}
-	}
-	if _, errEnd := window.Peek(1); err == nil && !errors.Is(errEnd, io.EOF) {
-		return errors.Join(errors.New("malformed list of verdicts: it does not end after the last"), errEnd)
-	}
-	return err
-}
-
-var errVerdict = errors.New("a verdict is out of order or of an unknown class")

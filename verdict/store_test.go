@@ -2,8 +2,11 @@ package verdict_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"path/filepath"
 	"reflect"
+	"runtime"
+	"strings"
 	"testing"
 	"testing/iotest"
 
@@ -87,5 +90,45 @@ func TestAListBecomesAWholeStoreWithoutATemporaryDirectory(t *testing.T) {
 	list := someVerdicts(500_000)
 	if store := list.Store(); store.Len() != len(list) || store.Err() != nil {
 		t.Fatalf("the store has %d of %d verdicts: %v", store.Len(), len(list), store.Err())
+	}
+}
+
+// hostile is a list of one verdict, which claims so many ranges and links, and has them.
+func hostile(ranges, links int) []byte {
+	b := append([]byte{1, 5}, make([]byte, 32)...)
+	b = binary.AppendUvarint(append(b, byte(verdict.Dependent), 0), uint64(ranges))
+	b = append(b, bytes.Repeat(number.Range{Family: number.IPv4}.Append(nil), ranges)...)
+	return append(binary.AppendUvarint(b, uint64(links)), make([]byte, links)...)
+}
+
+func TestOneLongVerdictIsHashedInLittleMemory(t *testing.T) {
+	file := hostile(1<<20, verdict.MaxLinks)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	root, _, err := verdict.ReadRoot(bytes.NewReader(file))
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; err != nil || root != entry.Hash(tlog.RecordHash(file[1:])) || used > 1<<20 {
+		t.Fatalf("a file of %d bytes took %d: %v", len(file), used, err)
+	}
+}
+
+func TestAVerdictPastALimitIsRefusedUnread(t *testing.T) {
+	for limit, start := range map[string][]byte{
+		"64":        hostile(0, verdict.MaxLinks+1),
+		"134217728": binary.AppendUvarint(hostile(0, 0)[:36], 1<<27+1),
+	} {
+		file := bytes.NewReader(append(start, make([]byte, 4<<20)...))
+		if _, _, err := verdict.ReadRoot(file); err == nil || !strings.Contains(err.Error(), "limit is "+limit) || file.Len() < 3<<20 {
+			t.Errorf("past the limit of %s, %d bytes are left: %v", limit, file.Len(), err)
+		}
+	}
+}
+
+func BenchmarkReadRoot(b *testing.B) {
+	file := someVerdicts(100_000).Append(nil)
+	for b.Loop() {
+		if _, _, err := verdict.ReadRoot(bytes.NewReader(file)); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

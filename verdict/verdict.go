@@ -3,7 +3,6 @@
 package verdict
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -132,28 +131,10 @@ func (l List) WriteTo(w io.Writer) (int64, error) {
 	return int64(n), err
 }
 
-// ParseList reads what List.Append writes.
-func ParseList(b []byte) (List, error) {
-	l := List{}
-	err := scan(bytes.NewReader(b), func(v *Verdict) error {
-		l = append(l, *v)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return l, nil
-}
-
 // Cut returns the verdict that Append wrote at the start of b, and what follows
 // it. It is for one's own bytes, and checks nothing.
 func Cut(b []byte) (Verdict, []byte) {
 	r := codec.NewReader(b)
-	v := read(&r)
-	return v, r.Rest()
-}
-
-func read(r *codec.Reader) Verdict {
 	v := Verdict{Index: r.Uint(), ID: r.Hash(), Class: Class(r.Byte()), Fault: rules.Fault(r.Byte())}
 	for range r.Count(9) {
 		v.Skipped = append(v.Skipped, r.Range())
@@ -161,7 +142,7 @@ func read(r *codec.Reader) Verdict {
 	for range r.Count(1) {
 		v.ReliedOn = append(v.ReliedOn, r.Uint())
 	}
-	return v
+	return v, r.Rest()
 }
 
 // Find is the verdict on the entry at index, or nil if it was applied in full.

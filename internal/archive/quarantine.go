@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/verdict"
@@ -46,10 +47,25 @@ func OpenQuarantine(path string) (*os.File, error) {
 	return f, nil
 }
 
-// LoadQuarantine returns the verdicts in such a file, or none if they are absent,
-// malformed or of another version. Compare their root with the recovery's. A long
-// list is copied into the directory scratch.
-func LoadQuarantine(path, scratch string) *verdict.Store {
+// LoadQuarantine returns the verdicts in such a file, from anyone, or none unless
+// they have this root. A long list is copied into the directory scratch. Compare
+// the root again, since the file may change or the copy fail.
+func LoadQuarantine(path, scratch string, root entry.Hash) *verdict.Store {
+	if f, err := OpenQuarantine(path); err == nil {
+		defer f.Close()
+		// Hashing first keeps a false list from taking memory or disk.
+		if found, _, err := verdict.ReadRoot(f); err == nil && found == root {
+			return readQuarantine(path, scratch)
+		}
+	}
+	return verdict.NewStore(scratch)
+}
+
+// ReadQuarantine returns the verdicts in one's own archive, or none if they are
+// absent, malformed or of another version. Compare their root with the recovery's.
+func ReadQuarantine(dir string) *verdict.Store { return readQuarantine(QuarantinePath(dir), dir) }
+
+func readQuarantine(path, scratch string) *verdict.Store {
 	if f, err := OpenQuarantine(path); err == nil {
 		defer f.Close()
 		if store, err := verdict.ReadStore(f, scratch); err == nil {
@@ -58,9 +74,6 @@ func LoadQuarantine(path, scratch string) *verdict.Store {
 	}
 	return verdict.NewStore(scratch)
 }
-
-// ReadQuarantine is LoadQuarantine for one's own archive.
-func ReadQuarantine(dir string) *verdict.Store { return LoadQuarantine(QuarantinePath(dir), dir) }
 
 func linkQuarantine(from, to string) error {
 	if err := durable.Link(QuarantinePath(from), QuarantinePath(to)); !errors.Is(err, fs.ErrNotExist) {

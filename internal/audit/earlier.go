@@ -29,8 +29,9 @@ func (s Sources) findEarlier(records []*trust.Record, scratch string) earlier {
 	if len(records) == 0 {
 		return e
 	}
+	root := records[len(records)-1].QuarantineRoot
 	take := func(list *verdict.Store) {
-		if list.Root() == records[len(records)-1].QuarantineRoot {
+		if list.Root() == root {
 			e.quarantine = list
 		}
 	}
@@ -46,7 +47,7 @@ func (s Sources) findEarlier(records []*trust.Record, scratch string) earlier {
 	}
 	for _, path := range paths {
 		if e.quarantine == nil {
-			take(archive.LoadQuarantine(path, scratch))
+			take(archive.LoadQuarantine(path, scratch, root))
 		}
 	}
 	return e

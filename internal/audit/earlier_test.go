@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
@@ -36,5 +39,20 @@ func TestAnEarlierQuarantineIsNeverRecomputedAcrossANewHole(t *testing.T) {
 		if with := s.findEarlier(records, ""); with.quarantine == nil || with.quarantine.Len() != 1 || with.check(hole(1)) != nil {
 			t.Errorf("%+v gives %v", s, with.quarantine)
 		}
+	}
+}
+
+func TestVerdictsWithAnotherRootAreNeverLoaded(t *testing.T) {
+	dir := t.TempDir()
+	long := verdict.List{{Class: verdict.Voided, Skipped: slices.Repeat([]number.Range{{Family: number.IPv4}}, 1<<20)}}
+	if err := archive.PutQuarantine(dir, long); err != nil {
+		t.Fatal(err)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	found := Sources{Verdicts: []string{archive.QuarantinePath(dir)}}.findEarlier([]*trust.Record{{Kind: trust.Recovery}}, dir)
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; found.quarantine != nil || used > 4<<20 {
+		t.Errorf("a file of 9 MiB took %d bytes, and is taken: %v", used, found.quarantine != nil)
 	}
 }

@@ -32,7 +32,8 @@ func (r *Replica) repairQuarantine(ctx context.Context) {
 	restores := func(list *verdict.Store) bool {
 		return list.Root() == recovery.QuarantineRoot && r.index.PutVerdicts(list) == nil
 	}
-	for pause := retryPause; r.cfg.Seed == "" || !restores(archive.LoadQuarantine(archive.QuarantinePath(r.cfg.Seed), r.cfg.Dir)); pause = min(2*pause, time.Minute) {
+	seeded := archive.QuarantinePath(r.cfg.Seed)
+	for pause := retryPause; r.cfg.Seed == "" || !restores(archive.LoadQuarantine(seeded, r.cfg.Dir, recovery.QuarantineRoot)); pause = min(2*pause, time.Minute) {
 		for _, id := range r.group.Others() {
 			if list, err := r.fetchQuarantine(ctx, id); err == nil && restores(list) {
 				return
