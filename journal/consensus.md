@@ -128,3 +128,21 @@ failover's slowest update went from 0.9 to 1.1 s before a leap to 3.1 to 3.7 s a
 records unevenly leap at their first start. Ending all doubt after a saved round would need proof that no leap came
 since, which terms alone do not give. So only the two rules that protect progress end. A leader still saves a round
 before it blames a change.
+
+## Two leaps that looked like one
+
+A leap added 2^20 and a random number below 2^20, and a rise of over 2^19 counts as a leap. So if two groups leapt from
+one old term, the higher term usually passed for a few elections after the lower: 746 of 1,000 seeded pairs did. A leader
+then skipped the two rules above. The same comparison decides whether a refusal with `retry` may end a change's doubt.
+
+| Option | Verdict |
+|---|---|
+| Name each leap in the Raft log, or in every message | Exact, but changes a stored format and the peers' protocol. Not built. |
+| Count any rise of more than a few terms as a leap | Leaders take turns in an outage, so honest refusals would become "unknown" again. Not built. |
+| Leap by a random multiple of 2^20 | Chosen. No pair of the 1,000 looks alike, and 1 in 65,536 should. Nothing but the size of the leap changes, so replicas of 0.2.0 read it rightly. |
+
+Cosigners take terms up to 2^62, which leaves room for 2^26 leaps. A leap that lands below a leader's term still does not
+show. That leader is in the same position as one that never lost the lead, and takes back what it lacks when it stalls.
+
+The term of the newest open round was kept beside the line, so a failed store could leave it describing a round that was
+gone, and an older round then counted as saved since the leap. It is now a field of the point.

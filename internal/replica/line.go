@@ -20,6 +20,8 @@ type point struct {
 	// An open point also has the round that made it, and where that put each change.
 	round   *round
 	changes map[entry.ID]uint64
+	// openedIn is a term no later than the one that committed the round.
+	openedIn uint64
 }
 
 func (p *point) size() uint64        { return p.tree.Size }

@@ -101,8 +101,9 @@ func (r *Replica) applyRound(ctx context.Context, rd *round) error {
 	if err := r.store(rd); err != nil {
 		return err
 	}
-	r.line.Store(l.with(i, p))
-	r.openedIn.Store(r.raftStatus().AppliedTerm)
+	opened := *p // a copy, since the leader may be reading p
+	opened.openedIn = r.raftStatus().AppliedTerm
+	r.line.Store(l.with(i, &opened))
 	return nil
 }
 

@@ -99,9 +99,8 @@ type Replica struct {
 	leader atomic.Pointer[leader]
 	// proposed is the point that this replica last proposed, so that it need not compute it twice.
 	proposed atomic.Pointer[point]
-	// openedIn and savedIn are terms no later than those that committed the newest
-	// open and saved rounds.
-	openedIn, savedIn atomic.Uint64
+	// savedIn is the openedIn of the newest round that was saved here.
+	savedIn atomic.Uint64
 	// sender and lostRequests go into each [attempt].
 	sender       uint64
 	lostRequests atomic.Uint64

@@ -28,8 +28,8 @@ func (r *Replica) save(l line, i int, note *checkpoint.Signed) error {
 			return err
 		}
 	}
-	if i > 0 && i == len(l)-1 {
-		r.savedIn.Store(r.openedIn.Load())
+	if i > 0 {
+		r.savedIn.Store(p.openedIn)
 	}
 	saved := &point{chain: p.chain, tree: p.tree, state: p.state, note: note}
 	return r.publish(slices.Concat(line{saved}, l[i+1:]))

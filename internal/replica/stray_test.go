@@ -325,29 +325,3 @@ func TestReadsResumeAfterARestartWithNoWitnesses(t *testing.T) {
 	g.start(0)
 	g.hold(saved)
 }
-
-func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
-	g := newRegistry(t, 3)
-	g.hold(g.save(0, g.fresh()))
-	next := g.fresh()
-	for i := range 3 {
-		g.stop(i)
-	}
-	g.start(0)
-	g.start(1)
-	g.hold(g.save(0, next))
-	first := g.at(g.leading()).leader.Load()
-	if !first.raft.MayLack() || !first.wary {
-		t.Fatalf("the leader of term %d is not wary", first.raft.Term())
-	}
-	g.hold(g.save(0, g.fresh()))
-	var second *leader
-	g.eventually("the other replica leads", func() bool {
-		first.raft.Resign()
-		second = g.at(g.leading()).leader.Load()
-		return second != nil && second.raft.Term() > first.raft.Term()
-	})
-	if second.wary || second.certain == 0 {
-		t.Fatalf("the next leader is wary: %v, and blames changes from size %d", second.wary, second.certain)
-	}
-}

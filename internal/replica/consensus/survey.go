@@ -22,6 +22,8 @@ const (
 	witnessTimeout = 3 * time.Second
 	// termLeap exceeds any run of elections that unreachable replicas could have held.
 	termLeap = 1 << 20
+	// leapChoices makes equal leaps rare, and leaves room for 2^26 below the cosigners' highest term.
+	leapChoices = 1 << 16
 )
 
 // A report is what one replica tells another that is starting.
@@ -94,7 +96,7 @@ func (s *session) survey() (term uint64, floor position, err error) {
 		if len(reports)+1 >= majority(size) && time.Since(began) > surveyGrace {
 			if why = s.askWitnesses(max(best.Last.Mark, best.Held)); why == nil {
 				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports))
-				return best.Term + termLeap + rand.Uint64N(termLeap), best.Last, nil
+				return leap(best.Term, rand.Uint64()), best.Last, nil
 			}
 		}
 		if time.Since(complained) > 5*time.Second {
@@ -106,6 +108,10 @@ func (s *session) survey() (term uint64, floor position, err error) {
 		}
 	}
 }
+
+// leap adds a random whole number of termLeaps. So two groups that leap from one
+// old term land whole termLeaps apart, and [Leapt] sees the higher one's as new.
+func leap(term, random uint64) uint64 { return term + termLeap*(1+random%leapChoices) }
 
 func (s *session) askWitnesses(held uint64) error {
 	ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replica/consensus"
+)
+
+func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	next := g.fresh()
+	for i := range 3 {
+		g.stop(i)
+	}
+	g.start(0)
+	g.start(1)
+	g.hold(g.save(0, next))
+	first := g.at(g.leading()).leader.Load()
+	if !first.raft.MayLack() || !first.wary {
+		t.Fatalf("the leader of term %d is not wary", first.raft.Term())
+	}
+	g.hold(g.save(0, g.fresh()))
+	var second *leader
+	g.eventually("the other replica leads", func() bool {
+		first.raft.Resign()
+		second = g.at(g.leading()).leader.Load()
+		return second != nil && second.raft.Term() > first.raft.Term()
+	})
+	if second.wary || second.certain == 0 {
+		t.Fatalf("the next leader is wary: %v, and blames changes from size %d", second.wary, second.certain)
+	}
+
+	// One replica stays up, and so remembers a round saved since the first leap.
+	g.hold(g.save(0, g.fresh()))
+	term := g.at(0).Status().Term
+	g.intercept.Store(new(func(_ string, r *http.Request) bool { return !strings.HasSuffix(r.URL.Path, "/add-checkpoint") }))
+	g.stop(1)
+	g.start(1)
+	var third *leader
+	g.eventually("it leads after a second leap", func() bool {
+		if l := g.at(1).leader.Load(); l != nil {
+			l.raft.Resign()
+		}
+		third = g.at(0).leader.Load()
+		return third != nil && consensus.Leapt(term, third.raft.Term())
+	})
+	if savedIn := third.savedIn.Load(); !third.wary || !consensus.Leapt(0, savedIn) {
+		t.Fatalf("with a round saved in term %d, the leader of term %d is wary: %v", savedIn, third.raft.Term(), third.wary)
+	}
+}
+
+func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	cfg := g.at(2).cfg
+	g.stop(2)
+	r, err := openReplica(cfg)
+	check(t, err)
+	defer func() { check(t, r.close()) }()
+	check(t, r.boot(t.Context()))
+	apply := func(from *point, entries ...[]byte) error {
+		rd := &round{from: from.tree, entries: entries}
+		rd.to, err = grow(r.archive.Log, from.size(), entries)
+		check(t, err)
+		r.proposed.Store(&point{chain: from.chain, tree: rd.to, state: from.state, round: rd}) // so that it is believed
+		return r.apply(t.Context(), rd.command())
+	}
+	base := r.line.Load().tip()
+	seal := entry.Seal(base.state.Root())
+	check(t, apply(base, seal)) // in term 0, since this replica has no Raft
+	first := r.line.Load().tip()
+	r.node.Store(g.at(g.leading()).node.Load())
+	check(t, apply(first, seal))
+
+	// A third round replaces the second, and cannot be stored.
+	check(t, os.WriteFile(filepath.Join(cfg.Dir, droppedDir), nil, 0o600))
+	if err := apply(first, seal, seal); err == nil || isFinal(err) || r.line.Load().tip().tree != first.tree {
+		t.Fatalf("the store did not fail: %v", err)
+	}
+	note := checkpoint.NewSigner(first.epoch().Origin, logKey).Sign(first.tree)
+	for _, c := range first.epoch().Config.Cosigners() {
+		note = note.With(checkpoint.NewSigner(c.Name, testKey(c.Name)).Cosign(note.Checkpoint, time.Now()))
+	}
+	check(t, r.apply(t.Context(), cosignedCommand(note)))
+	if term := r.savedIn.Load(); term != 0 || r.line.Load().base().tree != first.tree {
+		t.Fatalf("the round of term 0 counts as saved in term %d", term)
+	}
+}
