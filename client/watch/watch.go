@@ -21,6 +21,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
@@ -70,11 +71,7 @@ func Run(ctx context.Context, c *client.Client, holder string, options Options, 
 	}
 	head := c.Head()
 	w := &watcher{
-		http: &http.Client{
-			Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: tiles.Parallel},
-			// A mirror must not steer its reader to another address.
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		http:    direct.Client(&http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: tiles.Parallel}),
 		subject: subject, chain: c.Chain(), target: head.Tree, cosigned: head.Time, next: head.Tree.Size,
 	}
 	defer w.http.CloseIdleConnections()

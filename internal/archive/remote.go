@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/sig"
 )
 
@@ -25,17 +26,13 @@ const (
 	scanTimeout = 5 * time.Minute
 )
 
-var defaultClient = &http.Client{
-	Transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		TLSHandshakeTimeout:   5 * time.Second,
-		ResponseHeaderTimeout: 15 * time.Second,
-		IdleConnTimeout:       30 * time.Second,
-		MaxIdleConnsPerHost:   4 * tiles.Parallel,
-	},
-	// A suspect node must not steer its reader to another address.
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-}
+var defaultClient = direct.Client(&http.Transport{
+	DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+	TLSHandshakeTimeout:   5 * time.Second,
+	ResponseHeaderTimeout: 15 * time.Second,
+	IdleConnTimeout:       30 * time.Second,
+	MaxIdleConnsPerHost:   4 * tiles.Parallel,
+})
 
 // A Remote makes requests of another node, signing those that need it.
 type Remote struct {

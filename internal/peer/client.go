@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/sig"
 )
 
@@ -46,13 +47,13 @@ func newClient(cert tls.Certificate, to Member) *Client {
 	// Calls share one HTTP/2 connection, since thousands can wait for one round.
 	shared := &tls.Dialer{NetDialer: c.dialer.NetDialer, Config: c.dialer.Config.Clone()}
 	shared.Config.NextProtos = []string{"h2"}
-	c.http = &http.Client{Transport: &http.Transport{
+	c.http = direct.Client(&http.Transport{
 		DialTLSContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared) },
 		ForceAttemptHTTP2:  true,
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
 		MaxConnsPerHost:    4,
 		DisableCompression: true,
-	}}
+	})
 	return c
 }
 

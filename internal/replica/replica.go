@@ -32,6 +32,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/server"
@@ -166,11 +167,8 @@ func openReplica(cfg Config) (*Replica, error) {
 		cfg: cfg, log: cfg.Logger.With("replica", group.Self()), group: group, started: time.Now(), sender: rand.Uint64(),
 		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(),
 	}
-	r.web = &http.Client{
-		Transport: group.Transport(newTransport()), Timeout: time.Minute,
-		// A mirror must not steer a replica to another address, least of all a peer's private one.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	r.web = direct.Client(group.Transport(newTransport()))
+	r.web.Timeout = time.Minute
 	r.metrics = newMetrics(r)
 	r.published.Store(&publication{next: make(chan struct{})})
 	return r, r.openArchive()

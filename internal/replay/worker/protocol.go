@@ -22,6 +22,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/sig"
@@ -87,7 +88,7 @@ func dial(key *sig.PrivateKey, to peer.Member) (*remote, error) {
 	}
 	connect := func(ctx context.Context, _, _ string) (net.Conn, error) { return client.Dial(ctx) }
 	transport := &http.Transport{DialTLSContext: connect, MaxIdleConnsPerHost: window, WriteBufferSize: 64 << 10, DisableCompression: true}
-	return &remote{to, &http.Client{Transport: transport}}, nil
+	return &remote{to, direct.Client(transport)}, nil
 }
 
 // failure is an error that one worker is taken to have caused.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -44,16 +45,12 @@ type Client struct {
 // NewClient returns a client. A cosigner whose URL is a key of dial, which may be
 // nil, is called at that key's value instead.
 func NewClient(dial map[string]string) *Client {
-	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: &http.Client{
-		Transport: &http.Transport{
-			Proxy:                  http.ProxyFromEnvironment,
-			IdleConnTimeout:        30 * time.Second,
-			MaxResponseHeaderBytes: 16 << 10,
-			DisableCompression:     true,
-		},
-		// A cosigner must not be able to aim us at another host.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.Client(&http.Transport{
+		Proxy:                  http.ProxyFromEnvironment,
+		IdleConnTimeout:        30 * time.Second,
+		MaxResponseHeaderBytes: 16 << 10,
+		DisableCompression:     true,
+	})}
 }
 
 // Close drops idle connections.
