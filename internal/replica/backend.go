@@ -18,9 +18,6 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// shutdownGrace is how long requests in progress get to finish.
-const shutdownGrace = time.Second
-
 // indexPeriod is the pause before each look for chunks that history has not indexed.
 const indexPeriod = 15 * time.Second
 
@@ -43,18 +40,7 @@ func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
 	files := r.archive.Handler(r.mayReadDocuments)
 	srv.HandleDisk("/log/", files)
 	srv.HandleDisk("/archive/", files)
-	failed := make(chan error, 1)
-	go func() { failed <- srv.Serve(r.cfg.Public) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
-	defer cancel()
-	_ = srv.Shutdown(grace)  // slow clients are cut off
-	_ = r.cfg.Public.Close() // in case Serve had not begun
-	return nil
+	return srv.Serve(ctx, r.cfg.Public)
 }
 
 // mayReadDocuments admits the other replicas, the mirrors, the trustees and the operators to all documents.

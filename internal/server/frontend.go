@@ -3,10 +3,8 @@ package server
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -106,19 +104,5 @@ func (s *Server) ServeOn(ctx context.Context, ln net.Listener, handler fasthttp.
 		defer s.finish(ctx)
 		handler(ctx)
 	})
-	if ln = s.Limit(ln); s.tls != nil {
-		ln = tls.NewListener(ln, s.tls)
-	}
-	failed := make(chan error, 1)
-	go func() { failed <- web.Serve(ln) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-	defer cancel()
-	_ = web.ShutdownWithContext(grace) // slow clients are cut off
-	_ = ln.Close()                     // in case Serve had not begun
-	return nil
+	return s.serve(ctx, web, ln)
 }

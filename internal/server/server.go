@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
@@ -138,17 +139,27 @@ func (s *Server) HandleDisk(prefix string, handler http.Handler) {
 	})
 }
 
-// Serve answers on ln until Shutdown.
-func (s *Server) Serve(ln net.Listener) error {
-	ln = s.Limit(ln)
-	if s.tls != nil {
+// Serve answers on ln until ctx ends.
+func (s *Server) Serve(ctx context.Context, ln net.Listener) error { return s.serve(ctx, s.http, ln) }
+
+// serve gives the requests that are under way when ctx ends a second to finish.
+func (s *Server) serve(ctx context.Context, web *fasthttp.Server, ln net.Listener) error {
+	if ln = s.Limit(ln); s.tls != nil {
 		ln = tls.NewListener(ln, s.tls)
 	}
-	return s.http.Serve(ln)
+	failed := make(chan error, 1)
+	go func() { failed <- web.Serve(ln) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_ = web.ShutdownWithContext(grace) // slow clients are cut off
+	_ = ln.Close()                     // in case Serve had not begun
+	return nil
 }
-
-// Shutdown stops accepting requests and waits for those under way, or for ctx.
-func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }
 
 func (s *Server) dispatch(ctx *fasthttp.RequestCtx) {
 	defer s.finish(ctx)

@@ -85,13 +85,7 @@ func Serve(t testing.TB, backend server.Backend, config server.Config) string {
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
 	s := server.New(backend, config)
-	go func() { _ = s.Serve(ln) }()
-	t.Cleanup(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), 50*time.Millisecond)
-		defer cancel()
-		_ = s.Shutdown(ctx)
-		_ = ln.Close()
-	})
+	go func() { _ = s.Serve(t.Context(), ln) }()
 	if config.TLS != nil {
 		return "https://" + ln.Addr().String()
 	}
