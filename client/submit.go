@@ -128,8 +128,6 @@ type write struct {
 	doubt  bool  // some attempt may have landed
 	last   error // why the latest attempt did not settle it
 	result *Result
-	// turnedAway means that some attempt was refused through no fault of the change.
-	turnedAway bool
 }
 
 func newWrite(change *Change, result *Result) *write {
@@ -156,14 +154,13 @@ func (c *Client) send(ctx context.Context, open []*write) {
 			}
 			continue
 		}
-		err := c.attempt(ctx, e, open)
+		err := c.attempt(ctx, &t, e, open)
 		open = slices.DeleteFunc(open, func(w *write) bool { return *w.result != Result{} })
 		if err != nil {
 			t.fail(e, err)
 		} else if t.succeed(e); len(open) > 0 {
 			// It works, but cannot take writes just now, which is no reason to shun it.
 			t.failed = append(t.failed, failure{e, open[0].last})
-			t.turnedAway = t.turnedAway || open[0].turnedAway
 		}
 		if fatal(err) {
 			for _, w := range open {
@@ -188,7 +185,7 @@ func (c *Client) giveUp(w *write, cause error, temporary bool) {
 }
 
 // attempt offers the writes to one replica, and settles those that it can.
-func (c *Client) attempt(ctx context.Context, e *endpoint, open []*write) error {
+func (c *Client) attempt(ctx context.Context, t *tour, e *endpoint, open []*write) error {
 	if err := c.recall(); err != nil {
 		return err
 	}
@@ -212,9 +209,10 @@ func (c *Client) attempt(ctx context.Context, e *endpoint, open []*write) error 
 		w.last = errors.New(cmp.Or(printable(r.Reason), "the replica gave no reason"))
 		switch {
 		case r.Outcome == api.Refused && r.Retry:
-			w.turnedAway = true
 			if r.Busy && !w.doubt { // asking again at once would feed the overload
 				c.giveUp(w, w.last, true)
+			} else {
+				t.turnedAway = true
 			}
 		case r.Outcome == api.Refused:
 			c.giveUp(w, w.last, false)
