@@ -24,16 +24,9 @@ type Editor struct {
 // Write applies a record change to old, the record that op names.
 func (e *Editor) Write(up Upper, a *Act, op *entry.RecordOp, old Record) (Record, Outcome) {
 	var out Outcome
-	if out.Fault = a.screen(up.Meta()); out.Fault != None {
+	if !e.permit(up, a, op, &out) {
 		return old, out
 	}
-	if a.Index-a.Stamp.Seen > Window {
-		return old, Outcome{Fault: Expired}
-	}
-	if !out.authorize(up, a, op.Holder, entry.RoleEdit) {
-		return old, out
-	}
-	e.held = up.Held(op.Holder, op.Addresses, e.held[:0])
 	if rec, ok := e.writeWhole(a, op, old, out.Order); ok {
 		out.Effect = true
 		return rec, out
@@ -60,17 +53,34 @@ func (e *Editor) Write(up Upper, a *Act, op *entry.RecordOp, old Record) (Record
 	return rec, out
 }
 
+// permit makes the checks that do not read the record, and sets e.held.
+func (e *Editor) permit(up Upper, a *Act, op *entry.RecordOp, out *Outcome) bool {
+	if out.Fault = a.screen(up.Meta()); out.Fault == None && a.Index-a.Stamp.Seen > Window {
+		out.Fault = Expired
+	}
+	if out.Fault != None || !out.authorize(up, a, op.Holder, entry.RoleEdit) {
+		return false
+	}
+	e.held = up.Held(op.Holder, op.Addresses, e.held[:0])
+	return true
+}
+
+// covers reports whether a permitted change may write all of its record.
+func (e *Editor) covers(a *Act, op *entry.RecordOp) bool {
+	return op.Addresses == op.Name.Range && len(a.Barred) == 0 && len(e.held) == 1 && e.held[0].Contains(op.Addresses)
+}
+
 // writeWhole is a shortcut through rewrite for nearly every change: one that
 // succeeds on all of a record that was never split.
 func (e *Editor) writeWhole(a *Act, op *entry.RecordOp, old Record, order bool) (Record, bool) {
-	start, end := codec.BytesAt(old, 1)
-	if end > len(old) || start == end || old[0] != 0 || op.Addresses != op.Name.Range || len(a.Barred) > 0 || len(e.held) != 1 || !e.held[0].Contains(op.Addresses) {
+	was := old.whole()
+	if len(was) == 0 || !e.covers(a, op) {
 		return nil, false
 	}
 	// The head goes in front of the cell once its length is known, to save a copy.
 	var room [1 + binary.MaxVarintLen64]byte
 	e.cells = append(e.cells[:0], room[:]...)
-	cell, fresh := e.written(a, op, Cell(old[start:end]), order)
+	cell, fresh := e.written(a, op, was, order)
 	if !fresh || !cell.Live() {
 		return nil, false
 	}

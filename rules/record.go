@@ -47,6 +47,14 @@ func (rec Record) Pieces(name entry.Name) iter.Seq[Piece] {
 	}
 }
 
+// whole is the one cell of a record that is not split, or else empty.
+func (rec Record) whole() Cell {
+	if start, end := codec.BytesAt(rec, 1); end <= len(rec) && rec[0] == 0 {
+		return Cell(rec[start:end])
+	}
+	return nil
+}
+
 // Expiry is the first period in which one of the record's tombstones is
 // dropped. It reports false if the record has none.
 func (rec Record) Expiry(name entry.Name) (period uint64, ok bool) {

@@ -26,12 +26,11 @@ type lane struct {
 	lastResort map[entry.HolderID]bool
 	editors    shelf[contactKey, bool]
 	records    shelf[recordKey, record]
-	// sweepAt is how many records and editors call for a sweep of the dead ones.
-	sweepAt int
-	skips   skips
-	earlier verdict.Finder
+	skips      skips
+	earlier    verdict.Finder
 
 	updater
+	desks   [deskCount]desk
 	fetched [groupSize]fetched
 	// signer is the editor that the change in hand most likely needs, or nil.
 	signer  *cell[contactKey, bool]
@@ -78,7 +77,8 @@ func (l *lane) serve(b *bulk) {
 		for i := range effects {
 			l.follow(b, &effects[i])
 		}
-		if l.records.count+l.editors.count > l.sweepAt && c.changes > 0 {
+		l.clearDesks()
+		if c.changes > 0 {
 			l.sweep(c.lastChange)
 		}
 		if c.users.Add(-1) == 0 {
@@ -124,7 +124,7 @@ func (l *lane) follow(b *bulk, e *effect) {
 	case effectHolder:
 		l.lastResort[e.contact.holder] = e.flag
 	case effectEditor:
-		l.editors.get(uint32(hashOf(&e.contact)), &e.contact).value = e.flag
+		l.editors.get(e.hash, &e.contact).value = e.flag
 	case effectAdded:
 		l.titles.Insert(e.numbers, title{holder: e.contact.holder})
 	case effectMoved:
@@ -132,6 +132,7 @@ func (l *lane) follow(b *bulk, e *effect) {
 	case effectRecord:
 		key := keyOf(e.record.Name)
 		if hash := hashOf(&key); laneOf(hash, len(b.lanes)) == l.number && l.owns(&key) {
+			l.desks[hash%deskCount].close(&l.editor)
 			r := &l.records.get(uint32(hash), &key).value
 			r.set(l.editor.Import(*e.record, r.value, e.index))
 		}
@@ -156,10 +157,20 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *reco
 		a.ID = identify(a)
 	}
 	held := l.settle(a, l.earlier)
-	l.catchUp(&op.Name, r, &op.Addresses)
+	behind, desk := l.locate(op.Name.Kind, r, &op.Addresses), &l.desks[change.nameHash%deskCount]
+	if desk.open == r {
+		if !held && !behind && l.editor.Amend(l, a, op, &desk.value) {
+			return
+		}
+		desk.close(&l.editor)
+	}
+	if behind {
+		l.catchUp(&op.Name, r, &op.Addresses)
+	}
 	value, out := l.editor.Write(l, a, op, r.value)
 	if out.Effect {
 		r.set(value)
+		desk.watch(change.nameHash, r)
 	}
 	if held || !out.Clean() {
 		a.Signers = l.signers // with any that a ruling took away
@@ -177,12 +188,15 @@ func identify(a *rules.Act) entry.ID {
 // sweep drops the records and editors that are dead as of the change at index,
 // which keeps the lane's memory in step with the state.
 func (l *lane) sweep(index uint64) {
-	for _, page := range l.records.all() {
-		l.update(page, index)
+	if l.records.grown() {
+		for _, page := range l.records.all() {
+			l.update(page, index)
+		}
+		l.records.sweep(func(r *record) bool { return len(r.value) == 0 })
 	}
-	l.records.sweep(func(r *record) bool { return len(r.value) == 0 })
-	l.editors.sweep(func(edits *bool) bool { return !*edits })
-	l.sweepAt = (l.records.count + l.editors.count) * 3 / 2
+	if l.editors.grown() {
+		l.editors.sweep(func(edits *bool) bool { return !*edits })
+	}
 }
 
 // Meta implements rules.Upper.
@@ -207,7 +221,7 @@ func (l *lane) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
 	return 0
 }
 
-// Held implements rules.Upper for the addresses that catchUp was last given.
+// Held implements rules.Upper for the addresses that locate was last given.
 func (l *lane) Held(id entry.HolderID, _ number.Range, dst []number.Range) []number.Range {
 	if dst == nil {
 		dst = make([]number.Range, 0, 8) // whole cache lines, as in serve

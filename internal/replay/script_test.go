@@ -86,6 +86,10 @@ func (s *script) step(w []string) {
 		s.facts = append(s.facts, w)
 	case "again":
 		s.log = append(s.log, s.log[s.labels[w[1]]])
+	case "times":
+		for range must(strconv.Atoi(w[1])) {
+			s.step(w[2:])
+		}
 	case "junk":
 		s.log = append(s.log, []byte(w[1]))
 	case "pass":

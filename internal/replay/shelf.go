@@ -13,6 +13,8 @@ type shelf[K comparable, V any] struct {
 	slots []slot
 	pages []*[pageSize]cell[K, V]
 	count int
+	// kept is the count after the last sweep.
+	kept int
 }
 
 type slot struct {
@@ -101,6 +103,9 @@ func (s *shelf[K, V]) all() (pages [][]cell[K, V]) {
 	return pages
 }
 
+// grown reports whether enough cells were added to pay for a sweep.
+func (s *shelf[K, V]) grown() bool { return s.count > s.kept*3/2 }
+
 // sweep removes the cells whose value is dead, and moves the others.
 func (s *shelf[K, V]) sweep(dead func(*V) bool) {
 	moved := make([]uint32, s.count+1)
@@ -116,6 +121,7 @@ func (s *shelf[K, V]) sweep(dead func(*V) bool) {
 			*c = cell[K, V]{}
 		}
 	}
+	s.kept = s.count
 	s.reindex(len(s.slots), func(place uint32) uint32 { return moved[place] })
 }
 

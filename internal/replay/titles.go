@@ -69,9 +69,8 @@ func (u *updater) move(e *effect) {
 	}
 }
 
-// catchUp drops r from those of addresses where a transfer dropped it, and
-// leaves their titles in u.near.
-func (u *updater) catchUp(name *entry.Name, r *record, addresses *number.Range) {
+// locate leaves the titles of addresses in u.near, and reports whether r has to catch up with them.
+func (u *updater) locate(kind entry.Kind, r *record, addresses *number.Range) (behind bool) {
 	u.near = u.near[:0]
 	if t := r.title; t != nil && t.Range.Family == addresses.Family && !addresses.First.Less(t.Range.First) && !t.Range.Last.Less(addresses.Last) {
 		u.near = append(u.near, t)
@@ -80,6 +79,14 @@ func (u *updater) catchUp(name *entry.Name, r *record, addresses *number.Range) 
 			u.near, r.title = append(u.near, s), s
 		}
 	}
+	for _, s := range u.near {
+		behind = behind || s.Value.dropped[kind] > r.settled
+	}
+	return behind
+}
+
+// catchUp drops r from those of the addresses just located where a transfer dropped it.
+func (u *updater) catchUp(name *entry.Name, r *record, addresses *number.Range) {
 	latest := r.settled
 	for _, s := range u.near {
 		if dropped := s.Value.dropped[name.Kind]; dropped > r.settled {
@@ -87,7 +94,7 @@ func (u *updater) catchUp(name *entry.Name, r *record, addresses *number.Range) 
 			latest = max(latest, dropped)
 		}
 	}
-	if latest > r.settled && *addresses == name.Range {
+	if *addresses == name.Range {
 		r.settled = latest
 	}
 }
@@ -102,7 +109,9 @@ func (u *updater) update(records []cell[recordKey, record], index uint64) {
 		for i := range group {
 			r := &group[i].value
 			name.Kind = group[i].key.restore(&name.Range)
-			u.catchUp(&name, r, &name.Range)
+			if u.locate(name.Kind, r, &name.Range) {
+				u.catchUp(&name, r, &name.Range)
+			}
 			if period, ok := r.value.Expiry(name); ok && period <= rules.Period(index) {
 				r.set(u.editor.Prune(name, r.value, index))
 			}

@@ -54,7 +54,9 @@ type effect struct {
 	index uint64
 	kind  effectKind
 	// flag is LastResort, the edit role, or that a transfer drops assignments.
-	flag    bool
+	flag bool
+	// hash is that of an editor.
+	hash    uint32
 	contact contactKey
 	numbers number.Range
 	meta    *rules.Meta
@@ -129,9 +131,10 @@ func (u *upper) Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, rules.Conta
 
 func (u *upper) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact) {
 	k := contactKey{id, key}
-	was := &u.contacts.get(uint32(hashOf(&k)), &k).value
+	hash := uint32(hashOf(&k))
+	was := &u.contacts.get(hash, &k).value
 	if edits := c.Roles&entry.RoleEdit != 0; edits != (was.live != nil && was.live.Roles&entry.RoleEdit != 0) {
-		u.note(effect{kind: effectEditor, contact: k, flag: edits})
+		u.note(effect{kind: effectEditor, contact: k, hash: hash, flag: edits})
 	}
 	if was.live != nil {
 		u.spare = append(u.spare, was.live)
