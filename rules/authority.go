@@ -8,12 +8,25 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// Upper is all that the record layer reads of the layers above it.
-type Upper interface {
+// authority is all that a check of signers reads. A Store with a Roles method is
+// asked that, and not for whole contacts.
+type authority interface {
 	Meta() *Meta
 	Holder(id entry.HolderID) (Holder, bool)
 	// Roles are those of a live contact, and otherwise none.
 	Roles(id entry.HolderID, key sig.PublicKey) entry.Roles
+}
+
+func authorityOf(r Reader) authority {
+	if a, ok := r.(authority); ok {
+		return a
+	}
+	return upper{r}
+}
+
+// Upper is all that the record layer reads of the layers above it.
+type Upper interface {
+	authority
 	// Held appends, in ascending order, ranges of which the part within r is
 	// exactly what id holds of r.
 	Held(id entry.HolderID, r number.Range, dst []number.Range) []number.Range
@@ -37,12 +50,12 @@ func (u upper) Held(id entry.HolderID, r number.Range, dst []number.Range) []num
 
 // authorize reports whether a's signers may act in one role for a holder, and
 // if not records why.
-func (o *Outcome) authorize(up Upper, a *Act, id entry.HolderID, role entry.Roles) bool {
+func (o *Outcome) authorize(up authority, a *Act, id entry.HolderID, role entry.Roles) bool {
 	return o.authorizeBy(up, a, id, role, role == entry.RoleEdit)
 }
 
 // authorizeBy is authorize where, if alone is set, one contact is enough.
-func (o *Outcome) authorizeBy(up Upper, a *Act, id entry.HolderID, role entry.Roles, alone bool) bool {
+func (o *Outcome) authorizeBy(up authority, a *Act, id entry.HolderID, role entry.Roles, alone bool) bool {
 	if isOrder(up, a, id) {
 		o.Order = true
 		return true
@@ -97,7 +110,7 @@ func (m *Meta) byTrustees(a *Act) bool {
 }
 
 // isOrder reports whether the trustees signed a, and may act for the holder.
-func isOrder(up Upper, a *Act, id entry.HolderID) bool {
+func isOrder(up authority, a *Act, id entry.HolderID) bool {
 	if !up.Meta().byTrustees(a) {
 		return false
 	}

@@ -128,7 +128,7 @@ func withdrawal(id entry.HolderID, transfer entry.ID) Mark {
 }
 
 func (u *update) withdraw(op *entry.Withdraw) {
-	if u.authorizeBy(upper{u.s}, u.a, op.Holder, entry.RoleTransfer, true) {
+	if u.authorizeBy(authorityOf(u.s), u.a, op.Holder, entry.RoleTransfer, true) {
 		u.mark(withdrawal(op.Holder, op.Transfer))
 	}
 }

@@ -157,7 +157,7 @@ type update struct {
 
 // allowed checks the signatures for one role of one holder.
 func (u *update) allowed(id entry.HolderID, role entry.Roles) bool {
-	return u.authorize(upper{u.s}, u.a, id, role)
+	return u.authorize(authorityOf(u.s), u.a, id, role)
 }
 
 // require records fault unless ok, and returns ok.

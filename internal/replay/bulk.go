@@ -51,7 +51,7 @@ func (b *bulk) laneCount() int { return len(b.lanes) }
 
 func (*bulk) base() *Result { return new(Result) }
 
-func (b *bulk) expect(contacts []uint32) { b.upper.warm(contacts) }
+func (b *bulk) expect(lookups []lookup) { b.upper.warm(lookups) }
 
 func (b *bulk) openEpoch(e rules.Epoch) {
 	b.upper.index = e.Index
@@ -132,7 +132,14 @@ func (b *bulk) putUpper(builder *state.Builder) {
 	for _, page := range b.upper.contacts.all() {
 		b.wait.Go(func() {
 			for _, c := range page {
-				builder.PutContact(c.key.holder, c.key.key, c.value.get())
+				builder.PutContact(c.key.holder, c.key.key, c.value)
+			}
+		})
+	}
+	for _, page := range b.upper.removed.all() {
+		b.wait.Go(func() {
+			for _, c := range page {
+				builder.PutContact(c.key.holder, c.key.key, rules.Contact{Floor: c.value})
 			}
 		})
 	}
@@ -145,7 +152,7 @@ func (b *bulk) putUpper(builder *state.Builder) {
 			})
 		}
 	}
-	for id, h := range b.upper.holders {
+	for id, h := range b.upper.Holders() {
 		builder.PutHolder(id, h)
 	}
 	for m := range b.upper.marks {

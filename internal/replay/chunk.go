@@ -27,8 +27,8 @@ type chunk struct {
 	bad     []BadSignature
 	// keys backs the Signers of ordered.
 	keys []sig.PublicKey
-	// contacts are the hashes of the contacts that ordered will probably look up.
-	contacts []uint32
+	// lookups are those that ordered will probably need.
+	lookups []lookup
 
 	changes    uint64
 	lastChange uint64
@@ -45,8 +45,29 @@ type item struct {
 	raw []byte
 	// forPool is set if the change acts for the pool, and not on a record.
 	forPool bool
-	// contacts is how many of the chunk's contacts belong to it and those before.
-	contacts int
+	// lookups is how many of the chunk's lookups belong to it and those before.
+	lookups int
+}
+
+// warm reads what another core wrote for these items, so that the misses overlap.
+func warm(items []item) (sum byte) {
+	for i := range items {
+		it := &items[i]
+		if sum += it.ID[0] + it.Context[31] + byte(len(it.Barred)); len(it.Signers) > 0 {
+			sum += it.Signers[0][0]
+		}
+		switch op := it.Op.(type) {
+		case *entry.AddContact:
+			sum += op.Holder[0] + op.Contact.Details[31]
+		case *entry.RemoveContact:
+			sum += op.Holder[0]
+		case *entry.SetRole:
+			sum += op.Holder[0] + byte(op.Role)
+		case *entry.Transfer:
+			sum += op.From[0] + op.To[31] + byte(len(op.Evidence))
+		}
+	}
+	return sum
 }
 
 func compareBad(a, b BadSignature) int {
@@ -77,7 +98,7 @@ func (c *chunk) addOrdered(index uint64, id entry.ID, change *entry.Change) {
 	}
 	keys := c.keys[start:len(c.keys):len(c.keys)]
 	expect := func(holder entry.HolderID, key sig.PublicKey) {
-		c.contacts = append(c.contacts, uint32(hashOf(&contactKey{holder, key})))
+		c.lookups = append(c.lookups, lookup{uint32(hashOf(&holder)), uint32(hashOf(&contactKey{holder, key}))})
 	}
 	parties := change.Op.Parties()
 	for _, holder := range parties {
@@ -97,7 +118,7 @@ func (c *chunk) addOrdered(index uint64, id entry.ID, change *entry.Change) {
 		expect(op.Holder, op.Key)
 	}
 	a := rules.Act{Index: index, ID: id, Context: change.Context, Stamp: change.Stamp, Op: detach(change.Op), Signers: keys}
-	c.ordered = append(c.ordered, item{Act: a, forPool: forPool, contacts: len(c.contacts)})
+	c.ordered = append(c.ordered, item{Act: a, forPool: forPool, lookups: len(c.lookups)})
 }
 
 // sift leaves as Signers the distinct keys whose signatures hold.
@@ -209,7 +230,7 @@ func (c *chunk) reset(start, end uint64, lanes int) {
 	clear(c.ordered)
 	clear(c.effects)
 	c.end, c.ordered, c.effects, c.bad, c.changes = end, c.ordered[:0], c.effects[:0], c.bad[:0], 0
-	c.keys, c.contacts = c.keys[:0], c.contacts[:0]
+	c.keys, c.lookups = c.keys[:0], c.lookups[:0]
 	c.lanes = slices.Grow(c.lanes[:0], lanes)[:lanes]
 	for i, l := range c.lanes {
 		// Growing by appends would touch five times the memory, on every core at once.
@@ -223,7 +244,7 @@ func (w *worker) add(c *chunk, index uint64, b []byte, fresh bool) {
 	if !ok {
 		_, _, part := entry.ParseEpochPart(b)
 		if _, seal := entry.ParseSeal(b); !part && (!seal || w.CheckSeals) {
-			c.ordered = append(c.ordered, item{Act: rules.Act{Index: index, ID: verdict.MalformedID(b)}, raw: bytes.Clone(b)})
+			c.ordered = append(c.ordered, item{Act: rules.Act{Index: index, ID: verdict.MalformedID(b)}, raw: bytes.Clone(b), lookups: len(c.lookups)})
 		}
 		return
 	}

@@ -26,8 +26,10 @@ type lane struct {
 	lastResort map[entry.HolderID]bool
 	editors    shelf[contactKey, bool]
 	records    shelf[recordKey, record]
-	skips      skips
-	earlier    verdict.Finder
+	// sweepAt is how many records call for a sweep of the dead ones.
+	sweepAt int
+	skips   skips
+	earlier verdict.Finder
 
 	updater
 	desks   [deskCount]desk
@@ -78,7 +80,7 @@ func (l *lane) serve(b *bulk) {
 			l.follow(b, &effects[i])
 		}
 		l.clearDesks()
-		if c.changes > 0 {
+		if l.records.count > l.sweepAt && c.changes > 0 {
 			l.sweep(c.lastChange)
 		}
 		if c.users.Add(-1) == 0 {
@@ -124,7 +126,11 @@ func (l *lane) follow(b *bulk, e *effect) {
 	case effectHolder:
 		l.lastResort[e.contact.holder] = e.flag
 	case effectEditor:
-		l.editors.get(e.hash, &e.contact).value = e.flag
+		if e.flag {
+			l.editors.get(e.hash, &e.contact).value = true
+		} else {
+			l.editors.remove(e.hash, &e.contact)
+		}
 	case effectAdded:
 		l.titles.Insert(e.numbers, title{holder: e.contact.holder})
 	case effectMoved:
@@ -185,18 +191,14 @@ func identify(a *rules.Act) entry.ID {
 	return entry.BodyID((&entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}).AppendBody(stack[:0]))
 }
 
-// sweep drops the records and editors that are dead as of the change at index,
-// which keeps the lane's memory in step with the state.
+// sweep drops the records that are dead as of the change at index, which keeps
+// the lane's memory in step with the state.
 func (l *lane) sweep(index uint64) {
-	if l.records.grown() {
-		for _, page := range l.records.all() {
-			l.update(page, index)
-		}
-		l.records.sweep(func(r *record) bool { return len(r.value) == 0 })
+	for _, page := range l.records.all() {
+		l.update(page, index)
 	}
-	if l.editors.grown() {
-		l.editors.sweep(func(edits *bool) bool { return !*edits })
-	}
+	l.records.sweep(func(r *record) bool { return len(r.value) == 0 })
+	l.sweepAt = l.records.count * 3 / 2
 }
 
 // Meta implements rules.Upper.
@@ -210,12 +212,10 @@ func (l *lane) Holder(id entry.HolderID) (rules.Holder, bool) {
 
 // Roles implements rules.Upper for the edit role.
 func (l *lane) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
-	c := l.signer
-	if c == nil || c.key.holder != id || c.key.key != key {
-		k := contactKey{id, key}
-		c = l.editors.find(uint32(hashOf(&k)), &k)
+	if c := l.signer; c != nil && c.value && c.key.holder == id && c.key.key == key {
+		return entry.RoleEdit
 	}
-	if c != nil && c.value {
+	if k := (contactKey{id, key}); l.editors.find(uint32(hashOf(&k)), &k) != nil {
 		return entry.RoleEdit
 	}
 	return 0

@@ -21,8 +21,8 @@ type engine interface {
 
 	// base is the result that the engine adds to.
 	base() *Result
-	// expect gives the hashes of contacts that apply will soon look up.
-	expect(contacts []uint32)
+	// expect says what apply will soon look up.
+	expect([]lookup)
 	openEpoch(e rules.Epoch)
 	apply(a *rules.Act) rules.Outcome
 	// other handles an entry that is not a change.
@@ -48,6 +48,8 @@ type sequencer struct {
 	skips  skips
 	// earlier looks in the earlier quarantine.
 	earlier verdict.Finder
+	// warmed only keeps the compiler from dropping warm's reads.
+	warmed byte
 }
 
 // play replays from start, where the engine's base ends.
@@ -147,14 +149,19 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 	return group.Wait()
 }
 
+// aheadSize is how many ordered entries are fetched from memory at once.
+const aheadSize = 32
+
 func (s *sequencer) consume(c *chunk, free chan<- *chunk) {
 	expected := 0
 	for i := range c.ordered {
 		it := &c.ordered[i]
-		if it.contacts > expected {
-			from := expected
-			expected = min(max(it.contacts, from+groupSize), len(c.contacts))
-			s.engine.expect(c.contacts[from:expected])
+		if i%aheadSize == 0 {
+			ahead := c.ordered[i:min(i+aheadSize, len(c.ordered))]
+			s.warmed += warm(ahead)
+			s.engine.expect(c.lookups[expected:ahead[len(ahead)-1].lookups])
+			expected = ahead[len(ahead)-1].lookups
+			s.report(it.Index) // a chunk of an import takes seconds
 		}
 		s.openEpochs(it.Index)
 		if it.Op != nil {
@@ -168,8 +175,12 @@ func (s *sequencer) consume(c *chunk, free chan<- *chunk) {
 	s.result.Changes += c.changes
 	s.result.noteBad(c.bad)
 	s.engine.flush(c, free)
+	s.report(end)
+}
+
+func (s *sequencer) report(done uint64) {
 	if s.Progress != nil {
-		s.Progress(end)
+		s.Progress(done)
 	}
 }
 

@@ -204,6 +204,16 @@ func TestHugeChunksAreReadOneAtATime(t *testing.T) {
 	s.run(job)
 }
 
+func TestProgressMovesWithinAChunkOfOrderedEntries(t *testing.T) {
+	s := parseScript(t, "times 200 junk x")
+	var reports []uint64
+	job := s.job(s.size())
+	job.Progress = func(done uint64) { reports = append(reports, done) }
+	if s.run(job); len(reports) < 5 || !slices.IsSorted(reports) || reports[len(reports)-1] != s.size() {
+		t.Errorf("of %d entries, these were reported done: %v", s.size(), reports)
+	}
+}
+
 func TestTooManyBadSignaturesAreCheckedAgainAndNotTakenForGood(t *testing.T) {
 	s := parseScript(t, `
 		bad: registrar! add 10/8 => unauthorized unsigned

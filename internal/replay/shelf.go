@@ -13,8 +13,8 @@ type shelf[K comparable, V any] struct {
 	slots []slot
 	pages []*[pageSize]cell[K, V]
 	count int
-	// kept is the count after the last sweep.
-	kept int
+	// vacant are the places, plus one, of cells that were removed.
+	vacant []uint32
 }
 
 type slot struct {
@@ -23,7 +23,7 @@ type slot struct {
 	place uint32
 }
 
-// A cell stays where it is until the shelf is swept.
+// A cell stays where it is until it is removed or the shelf is swept.
 type cell[K comparable, V any] struct {
 	key   K
 	value V
@@ -74,6 +74,12 @@ func (s *shelf[K, V]) get(hash uint32, key *K) *cell[K, V] {
 	if c := s.find(hash, key); c != nil {
 		return c
 	}
+	if n := len(s.vacant) - 1; n >= 0 {
+		c := s.at(int(s.vacant[n] - 1))
+		s.index(slot{hash, s.vacant[n]})
+		c.key, s.vacant = *key, s.vacant[:n]
+		return c
+	}
 	if 2*s.count >= len(s.slots) {
 		s.reindex(max(16, 2*len(s.slots)), func(place uint32) uint32 { return place })
 	}
@@ -87,6 +93,26 @@ func (s *shelf[K, V]) get(hash uint32, key *K) *cell[K, V] {
 	return c
 }
 
+// remove zeroes key's cell, if it has one, and keeps it for another key.
+func (s *shelf[K, V]) remove(hash uint32, key *K) {
+	c, mask := s.find(hash, key), len(s.slots)-1
+	if c == nil {
+		return
+	}
+	gap := int(hash) & mask
+	for s.at(int(s.slots[gap].place-1)) != c {
+		gap = (gap + 1) & mask
+	}
+	*c, s.vacant = cell[K, V]{}, append(s.vacant, s.slots[gap].place)
+	// A search stops at a gap, so any later slot whose search passes it moves back.
+	for i := (gap + 1) & mask; s.slots[i].place != 0; i = (i + 1) & mask {
+		if (i-int(s.slots[i].hash))&mask >= (i-gap)&mask {
+			s.slots[gap], gap = s.slots[i], i
+		}
+	}
+	s.slots[gap] = slot{}
+}
+
 func (s *shelf[K, V]) index(added slot) {
 	i := int(added.hash)
 	for s.slots[i&(len(s.slots)-1)].place != 0 {
@@ -95,7 +121,7 @@ func (s *shelf[K, V]) index(added slot) {
 	s.slots[i&(len(s.slots)-1)] = added
 }
 
-// all returns the cells, a page at a time.
+// all returns the cells, removed ones included, a page at a time.
 func (s *shelf[K, V]) all() (pages [][]cell[K, V]) {
 	for first := 0; first < s.count; first += pageSize {
 		pages = append(pages, s.pages[first/pageSize][:min(pageSize, s.count-first)])
@@ -103,13 +129,10 @@ func (s *shelf[K, V]) all() (pages [][]cell[K, V]) {
 	return pages
 }
 
-// grown reports whether enough cells were added to pay for a sweep.
-func (s *shelf[K, V]) grown() bool { return s.count > s.kept*3/2 }
-
-// sweep removes the cells whose value is dead, and moves the others.
+// sweep removes the cells whose value is dead, and moves the others. The zero value must be dead.
 func (s *shelf[K, V]) sweep(dead func(*V) bool) {
 	moved := make([]uint32, s.count+1)
-	s.count = 0
+	s.count, s.vacant = 0, nil
 	for place := range len(moved) - 1 {
 		c := s.at(place)
 		if !dead(&c.value) {
@@ -121,7 +144,6 @@ func (s *shelf[K, V]) sweep(dead func(*V) bool) {
 			*c = cell[K, V]{}
 		}
 	}
-	s.kept = s.count
 	s.reindex(len(s.slots), func(place uint32) uint32 { return moved[place] })
 }
 

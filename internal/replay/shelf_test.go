@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestAShelfLosesNoKeyToCollisionsGrowthOrSweeps(t *testing.T) {
+func TestAShelfLosesNoKeyToCollisionsGrowthRemovalsOrSweeps(t *testing.T) {
 	var s shelf[int, int]
 	want := map[int]int{}
 	hash := func(key int) uint32 { return ^uint32(key / 3 * 5) } // shared by three keys, and wraps around the slots
@@ -19,9 +19,13 @@ func TestAShelfLosesNoKeyToCollisionsGrowthOrSweeps(t *testing.T) {
 				t.Fatalf("key %d has %d, not %d", key, c.value, want[key])
 			}
 			c.value, want[key] = value, value
+			if key = random.IntN(5000); round%2 == 1 {
+				s.remove(hash(key), &key)
+				delete(want, key)
+			}
 		}
 		dead := 1 + round%5
-		s.sweep(func(value *int) bool { return *value == dead })
+		s.sweep(func(value *int) bool { return *value == dead || *value == 0 })
 		maps.DeleteFunc(want, func(_, value int) bool { return value == dead })
 		got := map[int]int{}
 		for _, page := range s.all() {

@@ -24,7 +24,7 @@ func (*tail) flush(c *chunk, free chan<- *chunk)             { free <- c.recycle
 func (*tail) stop()                                          {}
 func (t *tail) finish() (*state.State, []*spill.Tape, error) { return t.txn.Commit(), nil, nil }
 
-func (*tail) expect([]uint32) {}
+func (*tail) expect([]lookup) {}
 
 func (t *tail) other(index uint64, b []byte) rules.Fault {
 	root, seal := entry.ParseSeal(b)

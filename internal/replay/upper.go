@@ -2,8 +2,6 @@ package replay
 
 import (
 	"iter"
-	"maps"
-	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spans"
@@ -15,9 +13,12 @@ import (
 // upper is a rules.Store of holders and holdings in hash maps. It has no
 // records. It notes, as effects, each write that the record layer can see.
 type upper struct {
-	meta     *rules.Meta
-	holders  map[entry.HolderID]rules.Holder
-	contacts shelf[contactKey, contact]
+	meta    *rules.Meta
+	holders shelf[entry.HolderID, rules.Holder]
+	// contacts are the live ones, which fit in the cache however many are removed.
+	contacts shelf[contactKey, rules.Contact]
+	// removed has the floor of each tombstone.
+	removed  shelf[contactKey, entry.Stamp]
 	marks    map[rules.Mark]struct{}
 	holdings spans.Map[rules.Holding]
 
@@ -25,28 +26,13 @@ type upper struct {
 	index     uint64
 	importing bool
 	effects   []effect
-	// spare are contacts to reuse.
-	spare []*rules.Contact
 	// warmed only keeps the compiler from dropping warm's reads.
-	warmed uint64
+	warmed uint32
 }
 
 type contactKey struct {
 	holder entry.HolderID
 	key    sig.PublicKey
-}
-
-// A contact is small if it is a tombstone, as most are in the end.
-type contact struct {
-	floor entry.Stamp
-	live  *rules.Contact
-}
-
-func (c contact) get() rules.Contact {
-	if c.live != nil {
-		return *c.live
-	}
-	return rules.Contact{Floor: c.floor}
 }
 
 // effect is a write to the upper layers, or an imported record, as lanes hear of it.
@@ -74,13 +60,7 @@ const (
 	effectRecord
 )
 
-func newUpper() *upper {
-	return &upper{
-		meta:    new(rules.Meta),
-		holders: map[entry.HolderID]rules.Holder{},
-		marks:   map[rules.Mark]struct{}{},
-	}
-}
+func newUpper() *upper { return &upper{meta: new(rules.Meta), marks: map[rules.Mark]struct{}{}} }
 
 func (u *upper) note(e effect) {
 	e.index = u.index
@@ -95,33 +75,58 @@ func (u *upper) PutMeta(m rules.Meta) {
 }
 
 func (u *upper) Holder(id entry.HolderID) (rules.Holder, bool) {
-	h, ok := u.holders[id]
-	return h, ok
+	if c := u.holders.find(uint32(hashOf(&id)), &id); c != nil {
+		return c.value, true
+	}
+	return rules.Holder{}, false
 }
 
-func (u *upper) Holders() iter.Seq2[entry.HolderID, rules.Holder] { return maps.All(u.holders) }
+func (u *upper) Holders() iter.Seq2[entry.HolderID, rules.Holder] {
+	return func(yield func(entry.HolderID, rules.Holder) bool) {
+		for _, page := range u.holders.all() {
+			for i := range page {
+				if !yield(page[i].key, page[i].value) {
+					return
+				}
+			}
+		}
+	}
+}
 
 func (u *upper) PutHolder(id entry.HolderID, h rules.Holder) {
-	if was, ok := u.holders[id]; !ok || was.LastResort != h.LastResort {
+	if was, ok := u.Holder(id); !ok || was.LastResort != h.LastResort {
 		u.note(effect{kind: effectHolder, contact: contactKey{holder: id}, flag: h.LastResort})
 	}
-	u.holders[id] = h
+	u.holders.get(uint32(hashOf(&id)), &id).value = h
+}
+
+// Roles spares the rules a whole Contact, and a search of the tombstones.
+func (u *upper) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
+	k := contactKey{id, key}
+	if c := u.contacts.find(uint32(hashOf(&k)), &k); c != nil {
+		return c.value.Roles
+	}
+	return 0
 }
 
 func (u *upper) Contact(id entry.HolderID, key sig.PublicKey) rules.Contact {
 	k := contactKey{id, key}
-	if c := u.contacts.find(uint32(hashOf(&k)), &k); c != nil {
-		return c.value.get()
+	hash := uint32(hashOf(&k))
+	if c := u.contacts.find(hash, &k); c != nil {
+		return c.value
+	}
+	if c := u.removed.find(hash, &k); c != nil {
+		return rules.Contact{Floor: c.value}
 	}
 	return rules.Contact{}
 }
 
-// Contacts scans every contact. Only the opening of an epoch calls it.
+// Contacts scans every live contact. Only the opening of an epoch calls it.
 func (u *upper) Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, rules.Contact] {
 	return func(yield func(sig.PublicKey, rules.Contact) bool) {
 		for _, page := range u.contacts.all() {
 			for i := range page {
-				if c := &page[i]; c.key.holder == id && c.value.live != nil && !yield(c.key.key, *c.value.live) {
+				if c := &page[i]; c.key.holder == id && c.value.Live && !yield(c.key.key, c.value) {
 					return
 				}
 			}
@@ -133,37 +138,36 @@ func (u *upper) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact
 	k := contactKey{id, key}
 	hash := uint32(hashOf(&k))
 	was := &u.contacts.get(hash, &k).value
-	if edits := c.Roles&entry.RoleEdit != 0; edits != (was.live != nil && was.live.Roles&entry.RoleEdit != 0) {
-		u.note(effect{kind: effectEditor, contact: k, hash: hash, flag: edits})
+	if (c.Roles^was.Roles)&entry.RoleEdit != 0 {
+		u.note(effect{kind: effectEditor, contact: k, hash: hash, flag: c.Roles&entry.RoleEdit != 0})
 	}
-	if was.live != nil {
-		u.spare = append(u.spare, was.live)
-	}
-	if *was = (contact{floor: c.Floor}); c.Live {
-		if len(u.spare) == 0 {
-			u.spare = append(u.spare, new(rules.Contact))
-		}
-		was.live, u.spare = u.spare[len(u.spare)-1], u.spare[:len(u.spare)-1]
-		*was.live = c
+	if c.Live {
+		*was = c
+		u.removed.remove(hash, &k)
+	} else {
+		u.contacts.remove(hash, &k)
+		u.removed.get(hash, &k).value = c.Floor
 	}
 }
 
-// warm fetches the contacts with these hashes from memory, many at once.
-func (u *upper) warm(hashes []uint32) {
-	var cells [groupSize]*cell[contactKey, contact]
-	for group := range slices.Chunk(hashes, groupSize) {
-		for _, hash := range group {
-			u.warmed += uint64(u.contacts.warm(hash))
+// A lookup is the hashes of a holder and of one of its contacts.
+type lookup struct{ holder, contact uint32 }
+
+// warm fetches what these lookups will read from memory, many at once.
+func (u *upper) warm(lookups []lookup) {
+	var sum uint32
+	for _, l := range lookups {
+		sum += u.holders.warm(l.holder) + u.contacts.warm(l.contact) + u.removed.warm(l.contact)
+	}
+	for _, l := range lookups {
+		if h := u.holders.guess(l.holder); h != nil {
+			sum += uint32(h.key[0]+h.value.Transfer.Need) + h.value.Last.Signer
 		}
-		for i, hash := range group {
-			cells[i] = u.contacts.guess(hash)
-		}
-		for _, c := range cells[:len(group)] {
-			if c != nil && c.value.live != nil {
-				u.warmed += uint64(c.key.holder[0]) + c.value.live.Floor.Seen + c.value.live.DetailsStamp.Seen
-			}
+		if c := u.contacts.guess(l.contact); c != nil {
+			sum += uint32(c.key.holder[0]) + uint32(c.value.Roles) + uint32(c.value.Details.Index) + c.value.Last.Signer
 		}
 	}
+	u.warmed += sum
 }
 
 func (u *upper) Marked(m rules.Mark) bool {
