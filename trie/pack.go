@@ -37,7 +37,7 @@ func share(slot **node) {
 	small := shareHeavy(slot, nil)
 	repack := func(i int) { *small[i] = pack(*small[i]) }
 	if len(small) >= parallelWrites {
-		parallel(len(small), repack)
+		parallelOn(coresFor(len(small)), len(small), repack)
 		return
 	}
 	for i := range small {

@@ -98,16 +98,23 @@ func remove(slot **node, k Key) {
 	}
 }
 
-// parallelWrites is the batch size from which hashing on all cores repays
+// parallelWrites is the batch size from which hashing on several cores repays
 // waking them.
 const parallelWrites = 512
+
+// coresFor returns how many cores a batch of writes may take. One as small as a
+// replica's usual round leaves most of them to the lookups that go on meanwhile.
+func coresFor(writes int) int {
+	all := runtime.GOMAXPROCS(0)
+	return min(all, max(all/4, writes/parallelWrites))
+}
 
 // Root hashes what changed since it was last called, and returns the root.
 func (x *Txn) Root() Hash {
 	if x.root != nil && x.root.flags&hashed == 0 {
 		if x.writes >= parallelWrites {
 			tops := staleSubtrees(x.root, x.writes/8)
-			parallel(len(tops), func(i int) { tops[i].rehash() })
+			parallelOn(coresFor(x.writes), len(tops), func(i int) { tops[i].rehash() })
 		}
 		x.root.rehash()
 	}
@@ -160,10 +167,12 @@ func join(a, b *node) *node {
 }
 
 // parallel calls f(0) to f(n-1) on all cores.
-func parallel(n int, f func(i int)) {
+func parallel(n int, f func(i int)) { parallelOn(runtime.GOMAXPROCS(0), n, f) }
+
+func parallelOn(cores, n int, f func(i int)) {
 	var next atomic.Int64
 	var wg sync.WaitGroup
-	for range min(n, runtime.GOMAXPROCS(0)) {
+	for range min(n, cores) {
 		wg.Go(func() {
 			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
 				f(i)

@@ -125,6 +125,7 @@ func (l *leader) await(ctx context.Context, c logged, at place) decision {
 	if d := at.draft; d != nil {
 		select {
 		case <-d.done:
+			d.done.pass()
 		case <-ctx.Done():
 			return inDoubt(context.Cause(ctx))
 		}
@@ -153,6 +154,7 @@ func (r *Replica) reach(ctx, other context.Context, size uint64) bool {
 		}
 		select {
 		case <-next:
+			next.pass()
 		case <-ctx.Done():
 			return false
 		case <-other.Done():

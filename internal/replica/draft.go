@@ -28,17 +28,17 @@ type draft struct {
 	changes   map[entry.ID]uint64
 	bytes     int
 
-	done chan struct{} // closed when the round is committed, or err says why not
+	done relay // starts when the round is committed, or err says why not
 	err  error
 }
 
 func newDraft() *draft {
-	return &draft{changes: map[entry.ID]uint64{}, done: make(chan struct{})}
+	return &draft{changes: map[entry.ID]uint64{}, done: newRelay()}
 }
 
 func (d *draft) end(err error) {
 	d.err = err
-	close(d.done)
+	d.done.pass()
 }
 
 func (d *draft) full() bool { return len(d.entries) >= maxRoundChanges || d.bytes >= maxRoundBytes }

@@ -19,6 +19,7 @@ func (r *Replica) keepPersisting(ctx context.Context) {
 		}
 		select {
 		case <-next:
+			next.pass()
 		case <-ctx.Done():
 			return
 		}

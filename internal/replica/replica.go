@@ -121,7 +121,7 @@ type cosigned struct {
 // A publication marks one change of the view.
 type publication struct {
 	at   time.Time
-	next chan struct{} // closed at the next
+	next relay // starts at the next
 }
 
 // Run serves until ctx ends, or until the replica meets something that it must
@@ -170,7 +170,7 @@ func openReplica(cfg Config) (*Replica, error) {
 	r.web = direct.Client(group.Transport(newTransport()))
 	r.web.Timeout = time.Minute
 	r.metrics = newMetrics(r)
-	r.published.Store(&publication{next: make(chan struct{})})
+	r.published.Store(&publication{next: newRelay()})
 	return r, r.openArchive()
 }
 

@@ -55,6 +55,6 @@ func (r *Replica) publish(l line) error {
 		r.meetPeers(p.chain)
 	}
 	r.line.Store(&l)
-	close(r.published.Swap(&publication{at: time.Now(), next: make(chan struct{})}).next)
+	r.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass()
 	return nil
 }
