@@ -1,7 +1,14 @@
-// Package memory asks the system to back a large heap with huge pages.
+// Package memory tells the system in advance what a busy process will need: huge
+// pages under a large heap, and room for many open files.
 package memory
 
 // Expect says that the heap may grow to about size bytes, and be read at random.
 // Such a heap spends much of its time on address translation, most of all in a
 // virtual machine. Expect reserves addresses only, and no memory. Call it early.
 func Expect(size uint64) { expect(size) }
+
+// ExpectFiles says that about n files and connections may be open at once.
+// Linux doubles a process's table of them as it fills, and each time nothing can be
+// opened or accepted for tens of milliseconds. ExpectFiles waits that long just
+// once, and holds up nobody else. It costs 8 bytes a file.
+func ExpectFiles(n int) { expectFiles(n) }

@@ -37,3 +37,15 @@ func advise(size uint64) {
 		_ = unix.Madvise(make([]byte, piece), unix.MADV_HUGEPAGE) // it is only advice
 	}
 }
+
+// The table never shrinks, so one descriptor with a high number is enough.
+func expectFiles(n int) {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	highest := int(min(uint64(n), limit.Cur)) - 1
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
+		_ = unix.Close(fd)
+	}
+}

@@ -3,3 +3,5 @@
 package memory
 
 func expect(uint64) {}
+
+func expectFiles(int) {}

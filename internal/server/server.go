@@ -24,6 +24,7 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/server/logindex"
 )
 
@@ -144,6 +145,7 @@ func (s *Server) Serve(ctx context.Context, ln net.Listener) error { return s.se
 
 // serve gives the requests that are under way when ctx ends a second to finish.
 func (s *Server) serve(ctx context.Context, web *fasthttp.Server, ln net.Listener) error {
+	go memory.ExpectFiles(s.limits.Connections)
 	if ln = s.Limit(ln); s.tls != nil {
 		ln = tls.NewListener(ln, s.tls)
 	}

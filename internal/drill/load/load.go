@@ -22,6 +22,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/sig"
 )
@@ -107,6 +108,8 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Result, error
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	// Separate clients would not wait for one table of descriptors to grow.
+	memory.ExpectFiles(2 * maxWriters)
 	runtime.GC() // what reading the registry left behind
 	now := time.Now()
 	start := cmp.Or(r.Start, now)
