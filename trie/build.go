@@ -27,9 +27,15 @@ type item struct {
 
 func newItem(k Key, parts ...[]byte) item {
 	n := newLeaf(k, parts)
-	var start [8]byte
-	copy(start[:], n.key().Bytes)
-	return item{binary.BigEndian.Uint64(start[:]), n}
+	return item{n.keyWord(0), n}
+}
+
+// keyWord is eight bytes of n's key, from the one at offset on, padded with zeros.
+func (n *node) keyWord(offset int) uint64 {
+	var word [8]byte
+	key := n.key().Bytes
+	copy(word[:], key[min(offset, len(key)):])
+	return binary.BigEndian.Uint64(word[:])
 }
 
 func compareItems(a, b item) int {
@@ -55,40 +61,79 @@ type Merge func(k Key, values [][]byte) ([]byte, error)
 // Build returns the tree and empties b. No Add may run meanwhile.
 func (b *Builder) Build(merge Merge) (Tree, error) {
 	runs := make([][]item, len(b.shards))
-	parallel(len(runs), func(i int) {
+	for i := range runs {
 		runs[i], b.shards[i].items = b.shards[i].items, nil
-		slices.SortFunc(runs[i], compareItems)
-	})
-	root, err := assemble(interleave(runs), merge)
+	}
+	root, err := assemble(sorted(runs), merge)
 	return Tree{root}, err
 }
 
-// interleave joins sorted runs on all cores. Each run is a random sample of the
+// sorted joins and sorts runs on all cores. Each run is a random sample of the
 // keys, so evenly spaced keys of one cut them all into parts of about one size.
-func interleave(runs [][]item) []item {
-	parts := min(1024, len(runs[0])/16+1)
-	// cuts[p][i] is where part p begins in run i.
-	cuts, starts := make([][]int, parts+1), make([]int, parts+1)
-	parallel(parts+1, func(p int) {
-		cuts[p] = make([]int, len(runs))
-		for i, run := range runs {
-			if p == parts {
-				cuts[p][i] = len(run)
-			} else if p > 0 {
-				cuts[p][i], _ = slices.BinarySearchFunc(run, runs[0][p*len(runs[0])/parts], compareItems)
-			}
-			starts[p] += cuts[p][i]
+func sorted(runs [][]item) []item {
+	const mostParts, spacing = 1024, 16
+	sample := make([]item, min(len(runs[0]), mostParts*spacing))
+	for i := range sample {
+		sample[i] = runs[0][i*len(runs[0])/len(sample)]
+	}
+	sortItems(sample, 0)
+	var cuts []item
+	for i := spacing; i < len(sample); i += spacing {
+		cuts = append(cuts, sample[i])
+	}
+	// next[i][p] counts run i's items in part p, and then is where the next one goes.
+	partOf, next := make([][]uint16, len(runs)), make([][mostParts]int, len(runs))
+	parallel(len(runs), func(i int) {
+		partOf[i] = make([]uint16, len(runs[i]))
+		for j, it := range runs[i] {
+			p, _ := slices.BinarySearchFunc(cuts, it, compareItems)
+			partOf[i][j] = uint16(p)
+			next[i][p]++
 		}
 	})
-	all := make([]item, starts[parts])
-	parallel(parts, func(p int) {
-		part := all[starts[p]:starts[p]]
-		for i, run := range runs {
-			part = append(part, run[cuts[p][i]:cuts[p+1][i]]...)
+	starts := make([]int, len(cuts)+2)
+	for p := range len(cuts) + 1 {
+		at := starts[p]
+		for i := range runs {
+			next[i][p], at = at, at+next[i][p]
 		}
-		slices.SortFunc(part, compareItems)
+		starts[p+1] = at
+	}
+	all := make([]item, starts[len(cuts)+1])
+	parallel(len(runs), func(i int) {
+		for j, p := range partOf[i] {
+			all[next[i][p]] = runs[i][j]
+			next[i][p]++
+		}
 	})
+	parallel(len(cuts)+1, func(p int) { sortItems(all[starts[p]:starts[p+1]], 0) })
 	return all
+}
+
+// sortItems sorts keys that agree before offset, given that each start is the
+// word there. One holder's keys agree on 33 bytes, so ties move on to the next word.
+func sortItems(items []item, offset int) {
+	if len(items) < 8 || offset >= maxKeyBytes {
+		slices.SortFunc(items, compareItems)
+		return
+	}
+	slices.SortFunc(items, func(a, b item) int { return cmp.Compare(a.start, b.start) })
+	for len(items) > 0 {
+		start, tied := items[0].start, 1
+		for tied < len(items) && items[tied].start == start {
+			tied++
+		}
+		if tied > 1 {
+			for i := range tied {
+				items[i].start = items[i].n.keyWord(offset + 8)
+			}
+			sortItems(items[:tied], offset+8)
+			for i := range tied {
+				items[i].start = start
+			}
+		}
+		items = items[tied:]
+	}
 }
 
 // parallelItems is the size of a subtree that is worth its own goroutine.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -31,26 +32,25 @@ func (t Tree) WriteSnapshot(w io.Writer) error {
 	root := t.Root()
 	_, err := w.Write(append([]byte(snapshotMagic), root[:]...))
 
-	// Each piece has its own channel of blocks, and the channels queue in order.
-	queue := make(chan chan *[]byte, runtime.GOMAXPROCS(0))
+	// Each block has its own channel, and the channels queue in order.
+	queue := make(chan chan *[]byte, 2*runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(queue)
-		for _, p := range cut(t.root) {
-			out := make(chan *[]byte, 16)
+		cut(t.root, func(pieces []piece) {
+			out := make(chan *[]byte, 1)
 			queue <- out
-			go p.encode(out)
-		}
+			go func() { out <- encode(pieces) }()
+		})
 	}()
 	for out := range queue {
-		for b := range out {
-			if err == nil && len(*b) > maxBlockSize {
-				err = fmt.Errorf("a value of about %d bytes is too large for a snapshot", len(*b))
-			}
-			if err == nil {
-				_, err = w.Write(*b)
-			}
-			blocks.Put(b)
+		b := <-out
+		if err == nil && len(*b) > maxBlockSize {
+			err = fmt.Errorf("a value of about %d bytes is too large for a snapshot", len(*b))
 		}
+		if err == nil {
+			_, err = w.Write(*b)
+		}
+		blocks.Put(b)
 	}
 	if err == nil {
 		_, err = w.Write(make([]byte, 4))
@@ -64,55 +64,48 @@ type piece struct {
 	topOnly bool
 }
 
-// cut divides a tree into pieces, in key order.
-func cut(root *node) []piece {
-	if root == nil {
-		return nil
-	}
-	pieces := []piece{{n: root}}
-	for open := 1; open > 0 && len(pieces) < 4096; {
-		var next []piece
-		open = 0
-		for _, p := range pieces {
-			if p.n.flags&valued != 0 {
-				next = append(next, piece{p.n, true})
-			}
-			for _, c := range p.n.child {
-				if c != nil && !p.topOnly {
-					next = append(next, piece{n: c})
-					open++
-				}
-			}
+// cut divides a tree into blocks of about one weight, in key order, however lopsided it is.
+func cut(root *node, block func([]piece)) {
+	var pieces []piece
+	var weight int
+	add := func(p piece, more int) {
+		if pieces, weight = append(pieces, p), weight+more; weight >= 2*blockSize {
+			block(pieces)
+			pieces, weight = nil, 0
 		}
-		pieces = next
 	}
-	return pieces
+	var walk func(n *node)
+	walk = func(n *node) {
+		switch {
+		case n == nil:
+		case n.weight < math.MaxUint16:
+			add(piece{n: n}, int(n.weight))
+		default:
+			if n.flags&valued != 0 {
+				add(piece{n, true}, nodeSize+len(n.data))
+			}
+			walk(n.child[0])
+			walk(n.child[1])
+		}
+	}
+	if walk(root); len(pieces) > 0 {
+		block(pieces)
+	}
 }
 
-func (p piece) encode(out chan<- *[]byte) {
-	defer close(out)
-	var b *[]byte
-	flush := func() {
-		if b != nil {
-			binary.BigEndian.PutUint32(*b, uint32(len(*b)-4))
-			out <- b
-			b = nil
-		}
+func encode(pieces []piece) *[]byte {
+	b := blocks.Get().(*[]byte)
+	*b = append((*b)[:0], 0, 0, 0, 0)
+	for _, p := range pieces {
+		r := Reader{root: p.n}
+		r.Scan(Key{}, Key{}, func(k Key, value []byte) bool {
+			*b = append(binary.BigEndian.AppendUint16(*b, uint16(k.Bits)), k.Bytes...)
+			*b = append(binary.BigEndian.AppendUint32(*b, uint32(len(value))), value...)
+			return !p.topOnly
+		})
 	}
-	r := Reader{root: p.n}
-	r.Scan(Key{}, Key{}, func(k Key, value []byte) bool {
-		if b == nil {
-			b = blocks.Get().(*[]byte)
-			*b = append((*b)[:0], 0, 0, 0, 0)
-		}
-		*b = append(binary.BigEndian.AppendUint16(*b, uint16(k.Bits)), k.Bytes...)
-		*b = append(binary.BigEndian.AppendUint32(*b, uint32(len(value))), value...)
-		if len(*b) >= blockSize {
-			flush()
-		}
-		return !p.topOnly
-	})
-	flush()
+	binary.BigEndian.PutUint32(*b, uint32(len(*b)-4))
+	return b
 }
 
 // ReadSnapshot reads one snapshot, and not a byte more. It recomputes every
