@@ -177,6 +177,7 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		records = append(records, drafted)
 	}
 	read, docs := newReading(tree, Lost(records...)), newDocumentCheck(s.Copies, agreed)
+	defer docs.wait()
 	if a.Scan {
 		read.scanTo = agreed
 	}

@@ -47,18 +47,14 @@ func (f *Findings) addReplay(r *replay.Result, recovered uint64) {
 	f.Replayed, f.Changes, f.Reviewable = true, r.Changes, r.Reviewable
 	f.HeadStateRoot, f.QuarantineRoot, f.Quarantined = r.State.Root(), r.Ledger.Root(), r.Ledger.Len()
 	f.Review = make([]Change, len(r.Review))
-	var wait sync.WaitGroup
-	for core, cores := 0, runtime.GOMAXPROCS(0); core < cores; core++ {
-		wait.Go(func() {
-			for i := core * len(f.Review) / cores; i < (core+1)*len(f.Review)/cores; i++ {
-				a := r.Review[i]
-				f.Review[i] = describe(a.Index, a.Change, a.Signers)
-				f.Review[i].Unsigned = nil
-			}
-		})
-	}
+	inParts(len(f.Review), runtime.GOMAXPROCS(0), func(_, from, to int) {
+		for i := from; i < to; i++ {
+			a := r.Review[i]
+			f.Review[i] = describe(a.Index, a.Change, a.Signers)
+			f.Review[i].Unsigned = nil
+		}
+	})
 	f.list(r.Ledger, recovered)
-	wait.Wait()
 	if len(f.Unwitnessed) > 0 {
 		f.Classes[verdict.Unwitnessed] = len(f.Unwitnessed)
 	}

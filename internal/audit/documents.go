@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
@@ -28,6 +31,8 @@ const maxMissing = 1 << 20
 type documentCheck struct {
 	copies *Copies
 	agreed []uint64
+	// checks run beside the replay, which would otherwise wait for the chunk that starts one.
+	checks errgroup.Group
 
 	mu      sync.Mutex
 	pending map[uint64]*wanted // by segment
@@ -49,10 +54,12 @@ type documentTally struct {
 }
 
 func newDocumentCheck(c *Copies, agreed []uint64) *documentCheck {
-	return &documentCheck{
+	d := &documentCheck{
 		copies: c, agreed: agreed, pending: map[uint64]*wanted{},
 		found: Documents{Unread: map[string]string{}}, tally: documentTally{Bad: map[string]uint64{}},
 	}
+	d.checks.SetLimit(runtime.GOMAXPROCS(0)/4 + 1)
+	return d
 }
 
 // resume takes over an earlier run's results, and looks again for what it missed.
@@ -95,16 +102,26 @@ func (d *documentCheck) chunk(first uint64, needed []replay.Document) {
 	}
 	d.mu.Unlock()
 	if whole {
-		d.check(first/segment.Size, w.keys)
+		d.start(first/segment.Size, w.keys)
 	}
 }
 
-// flush checks the segments that replay did not read from end to end.
+func (d *documentCheck) start(n uint64, keys []document.Key) {
+	d.checks.Go(func() error {
+		d.check(n, keys)
+		return nil
+	})
+}
+
+func (d *documentCheck) wait() { _ = d.checks.Wait() } // no check fails
+
+// flush checks the segments that replay did not read from end to end, and waits for all.
 func (d *documentCheck) flush() {
 	for n, w := range d.pending {
-		d.check(n, w.keys)
+		d.start(n, w.keys)
 	}
 	clear(d.pending)
+	d.wait()
 }
 
 // check scans every directory, to say which copies were tampered with, and asks
@@ -121,7 +138,6 @@ func (d *documentCheck) check(n uint64, keys []document.Key) {
 	if len(keys) == 0 {
 		return
 	}
-	// A worker of the replay waits for this, so the directories are scanned at once.
 	optional := func(source int) bool { return d.copies.open[source].remote || d.agreed[source] <= n*segment.Size }
 	scans := make([]func() ([]bool, error), len(d.copies.open))
 	for source, src := range d.copies.open {

@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -225,16 +227,17 @@ type Document struct {
 
 // Write saves the findings in an audit's directory.
 func (f *Findings) Write(dir string) error {
-	if err := f.writeLedger(dir); err != nil {
-		return err
-	}
+	// Both files can be long. They are written at once, but the findings appear last.
+	ledger := sync.OnceValue(func() error { return f.writeLedger(dir) })
+	go ledger() //nolint:errcheck // it is asked again below
 	rest := struct {
 		*Findings
 		Quarantine any `json:"quarantine,omitempty"`
 	}{Findings: f}
-	return durable.Stream(filepath.Join(dir, FindingsFile), 0o644, func(w io.Writer) error {
-		return codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine)
+	err := durable.Stream(filepath.Join(dir, FindingsFile), 0o644, func(w io.Writer) error {
+		return cmp.Or(codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine), ledger())
 	})
+	return cmp.Or(ledger(), err)
 }
 
 // ReadFindings reads what the last audit or recovery in dir found.

@@ -47,32 +47,61 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 	kindOf := func(line *replay.Line) kind {
 		return kind{line.Index >= recovered, line.Class, line.Fault, line.Code()}
 	}
+	// Each core weighs a part of the ledger, and then chooses from it what the parts before leave room for.
+	parts := make([]part, runtime.GOMAXPROCS(0))
+	inParts(ledger.Len(), len(parts), func(n, from, to int) {
+		p := part{weights: map[kind]int{}, classes: map[verdict.Class]int{}}
+		for line := range ledger.Between(from, to) {
+			p.weights[kindOf(line)] += weight(line)
+			p.classes[line.Class]++
+		}
+		parts[n] = p
+	})
 	weights := map[kind]int{}
-	for line := range ledger.Lines(0) {
-		weights[kindOf(line)] += weight(line)
-		f.Classes[line.Class]++
-	}
-	share := shareOf(slices.Collect(maps.Values(weights)), verdict.MaxListed)
-	clear(weights)
-	var listed []uint64
-	for line := range ledger.Lines(0) {
-		if k := kindOf(line); weights[k] < share {
-			weights[k] += weight(line)
-			listed = append(listed, line.Index)
+	for n, p := range parts {
+		parts[n].weights = maps.Clone(weights)
+		for k, w := range p.weights {
+			weights[k] += w
+		}
+		for class, count := range p.classes {
+			f.Classes[class] += count
 		}
 	}
+	share := shareOf(slices.Collect(maps.Values(weights)), verdict.MaxListed)
+	chosen := make([][]uint64, len(parts))
+	inParts(ledger.Len(), len(parts), func(n, from, to int) {
+		before := parts[n].weights
+		for line := range ledger.Between(from, to) {
+			if k := kindOf(line); before[k] < share {
+				before[k] += weight(line)
+				chosen[n] = append(chosen[n], line.Index)
+			}
+		}
+	})
+	listed := slices.Concat(chosen...)
 	if f.Unlisted = ledger.Len() - len(listed); f.Unlisted > 0 {
 		f.ledger = ledger
 	}
 	f.Quarantine = make([]Change, len(listed))
+	inParts(len(listed), len(parts), func(_, from, to int) {
+		find := ledger.LineFinder()
+		for i := from; i < to; i++ {
+			f.Quarantine[i] = describeLine(find(listed[i]))
+		}
+	})
+}
+
+// A part is what was counted in some of a ledger.
+type part struct {
+	weights map[kind]int
+	classes map[verdict.Class]int
+}
+
+// inParts cuts count things into parts, and does them all at once.
+func inParts(count, parts int, do func(part, from, to int)) {
 	var wait sync.WaitGroup
-	for core, cores := 0, runtime.GOMAXPROCS(0); core < cores; core++ {
-		wait.Go(func() {
-			find := ledger.LineFinder()
-			for i := core * len(listed) / cores; i < (core+1)*len(listed)/cores; i++ {
-				f.Quarantine[i] = describeLine(find(listed[i]))
-			}
-		})
+	for n := range parts {
+		wait.Go(func() { do(n, n*count/parts, (n+1)*count/parts) })
 	}
 	wait.Wait()
 }

@@ -117,6 +117,10 @@ func (c *chunk) addOrdered(index uint64, id entry.ID, change *entry.Change) {
 	case *entry.RemoveContact:
 		expect(op.Holder, op.Key)
 	}
+	if n := len(c.ordered); n == cap(c.ordered) && n >= 256 {
+		// Room for the rest at this rate, since growing by appends would touch five times the memory.
+		c.ordered = slices.Grow(c.ordered, n*int(c.end-index)/int(index-c.ordered[0].Index)+n/8)
+	}
 	a := rules.Act{Index: index, ID: id, Context: change.Context, Stamp: change.Stamp, Op: detach(change.Op), Signers: keys}
 	c.ordered = append(c.ordered, item{Act: a, forPool: forPool, lookups: len(c.lookups)})
 }

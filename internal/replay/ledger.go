@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"iter"
+	"math"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
@@ -20,6 +21,12 @@ type Ledger struct {
 	// lines has, for each verdict, its causes, itself and its action.
 	lines *spill.Tape
 	b     []byte
+	// recent has the causes of some of the latest verdicts, which most links lead to.
+	recent [1 << 10]struct {
+		// end is the verdict's index plus one.
+		end    uint64
+		causes []uint64
+	}
 }
 
 // A Line is one verdict in a Ledger. One from Lines lasts until the next.
@@ -46,10 +53,15 @@ func newLedger(dir string) *Ledger {
 
 func (l *Ledger) add(v *verdict.Verdict, action []byte) {
 	causes := v.Causes(func(link uint64) []uint64 {
+		if known := &l.recent[link%uint64(len(l.recent))]; known.end == link+1 {
+			return known.causes
+		}
 		b, _ := l.lines.Find(link)
 		r := codec.NewReader(b)
 		return readCauses(&r)
 	})
+	known := &l.recent[v.Index%uint64(len(l.recent))]
+	known.end, known.causes = v.Index+1, causes
 	l.b = binary.AppendUvarint(l.b[:0], uint64(len(causes)))
 	for _, index := range causes {
 		l.b = binary.AppendUvarint(l.b, index)
@@ -82,10 +94,13 @@ func readLine(b []byte) Line {
 }
 
 // Lines yields the verdicts in order, from the one at place, counting from 0.
-func (l *Ledger) Lines(place int) iter.Seq[*Line] {
+func (l *Ledger) Lines(place int) iter.Seq[*Line] { return l.Between(place, math.MaxInt) }
+
+// Between is Lines that stops before the place end.
+func (l *Ledger) Between(place, end int) iter.Seq[*Line] {
 	return func(yield func(*Line) bool) {
 		var line Line
-		for c := l.lines.At(place); !c.Done(); c.Next() {
+		for c := l.lines.At(place); !c.Done() && c.Place < end; c.Next() {
 			if line = readLine(c.Record); !yield(&line) {
 				return
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"hash/maphash"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -26,13 +27,17 @@ func (r *Result) judge(by *run, skipped []*spill.Tape) error {
 	if count == 0 && !by.lostFrom(r.Ledger) {
 		return r.repairs.Err()
 	}
+	if count > ChunkSize {
+		runtime.GC() // so that judging takes over the chunks' memory, which is quicker than new
+	}
 	w := by.newScribe()
 	for line := range r.Ledger.Lines(0) {
 		w.write(&line.Verdict, line.action)
 	}
-	// A skip is parsed, judged and written on three cores, since there can be millions.
+	// A skip is parsed, judged and written on different cores, since there can be millions.
 	type hearing struct {
-		skip    verdict.Skip
+		skip verdict.Skip
+		// action is the whole of the skip's bytes, until it is parsed.
 		action  []byte
 		verdict verdict.Verdict
 	}
@@ -54,12 +59,13 @@ func (r *Result) judge(by *run, skipped []*spill.Tape) error {
 		h.verdict = c.Next(&h.skip, earlier.Find(index))
 		writing.put(h)
 	}}
+	judging.prepare = func(h *hearing) {
+		s := &h.skip
+		s.ID, s.Outcome, h.action = readSkip(h.action)
+		s.Op, s.Rules = parseAction(s.Index, h.action).op(), by.version(s.Index)
+	}
 	for _, skip := range spill.Merge(skipped...) {
-		index := skip.Key
-		id, outcome, action := readSkip(bytes.Clone(skip.Record))
-		h := &hearing{action: action}
-		h.skip = verdict.Skip{Index: index, ID: id, Op: parseAction(index, action).op(), Outcome: outcome, Rules: by.version(index)}
-		if judging.put(h); failed.Load() {
+		if judging.put(&hearing{skip: verdict.Skip{Index: skip.Key}, action: bytes.Clone(skip.Record)}); failed.Load() {
 			break
 		}
 	}

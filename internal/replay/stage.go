@@ -1,12 +1,13 @@
 package replay
 
-// A stage does one step of a long job on another core, to items in the order
+// A stage does one step of a long job on other cores, to items in the order
 // that one goroutine puts them.
 type stage[T any] struct {
-	do    func(T)
-	batch []T
-	// busy is closed once the last batch to be started is done.
-	busy chan struct{}
+	// prepare, if set, comes before do, and runs on many items at once.
+	prepare, do func(T)
+	batch       []T
+	// started has a channel for each of the latest batches, closed once it is done.
+	started []chan struct{}
 }
 
 func (s *stage[T]) put(item T) {
@@ -20,13 +21,23 @@ func (s *stage[T]) put(item T) {
 }
 
 func (s *stage[T]) start() {
-	if s.busy != nil {
-		<-s.busy
+	const depth = 4
+	if len(s.started) == depth {
+		<-s.started[0]
+		s.started = s.started[1:]
 	}
-	batch, busy := s.batch, make(chan struct{})
-	s.batch, s.busy = nil, busy
+	batch, earlier, done := s.batch, s.started, make(chan struct{})
+	s.batch, s.started = nil, append(s.started, done)
 	go func() {
-		defer close(busy)
+		defer close(done)
+		if s.prepare != nil {
+			for _, item := range batch {
+				s.prepare(item)
+			}
+		}
+		if len(earlier) > 0 {
+			<-earlier[len(earlier)-1]
+		}
 		for _, item := range batch {
 			s.do(item)
 		}
@@ -36,5 +47,5 @@ func (s *stage[T]) start() {
 // drain returns once all that was put is done. More may be put afterwards.
 func (s *stage[T]) drain() {
 	s.start()
-	<-s.busy
+	<-s.started[len(s.started)-1]
 }

@@ -66,7 +66,8 @@ func (t *Tape) Err() error {
 	return t.err
 }
 
-// Add appends a record, whose key must exceed the last.
+// Add appends a record, whose key must exceed the last. It ends the use of
+// earlier cursors, and of the records that they and Find returned.
 func (t *Tape) Add(key uint64, record []byte) {
 	if t.err == nil && t.count > 0 && key <= t.last {
 		t.err = fmt.Errorf("entry %d is listed after entry %d", key, t.last)
@@ -101,8 +102,7 @@ func (t *Tape) flush() (err error) {
 	if _, err := t.file.Write(t.tail); err != nil {
 		return err
 	}
-	// Cursors may still point into the old tail.
-	t.written, t.tail = t.written+int64(len(t.tail)), make([]byte, 0, inMemory+inMemory/8)
+	t.written, t.tail = t.written+int64(len(t.tail)), t.tail[:0]
 	return nil
 }
 
@@ -188,7 +188,7 @@ func (c *Cursor) Next() {
 }
 
 // Seek moves to the first record whose key is at least key, and reports whether
-// it is key. It is quickest for keys that rise. The tape must not have grown.
+// it is key. It is quickest for keys that rise.
 func (c *Cursor) Seek(key uint64) bool {
 	if c.tape.Len() == 0 {
 		return false
