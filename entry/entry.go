@@ -63,7 +63,13 @@ var Pool HolderID
 // Sum is SHA-256 of domain followed by data.
 func Sum(domain string, data []byte) Hash {
 	var stack [320]byte // holds nearly every change, so hashing allocates nothing
-	return sha256.Sum256(append(append(stack[:0], domain...), data...))
+	if len(domain)+len(data) <= len(stack) {
+		return sha256.Sum256(append(append(stack[:0], domain...), data...))
+	}
+	h := sha256.New()
+	h.Write(append(stack[:0], domain...))
+	h.Write(data)
+	return Hash(h.Sum(stack[:0]))
 }
 
 // ParseHash reads 64 hexadecimal digits.

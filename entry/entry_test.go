@@ -2,6 +2,7 @@ package entry
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"reflect"
 	"slices"
 	"strings"
@@ -16,6 +17,14 @@ var (
 	testBlock = number.Prefix(number.IPv6, number.Number{Hi: 0x20010db8 << 32}, 32)
 	testName  = Name{KindAssignment, testBlock}
 )
+
+func TestSumIsTheSameOnAndOffTheStack(t *testing.T) {
+	for n := range 400 {
+		if data := strings.Repeat("x", n); Sum("domain\n", []byte(data)) != sha256.Sum256([]byte("domain\n"+data)) {
+			t.Fatalf("wrong for %d bytes", n)
+		}
+	}
+}
 
 func signed(op Op) *Change {
 	c := &Change{Context: Hash{9}, Stamp: Stamp{300, 1 << 40}, Op: op}

@@ -95,6 +95,7 @@ func ParseImport(b []byte) (next Hash, items []Imported, err error) {
 		r.Fail(errors.New("its first byte is not 4"))
 	}
 	next = r.Hash()
+	items = make([]Imported, 0, 8) // about what a chunk holds
 	for r.Len() > 0 {
 		items = append(items, readImported(&r))
 	}

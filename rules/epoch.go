@@ -71,13 +71,15 @@ func OpenEpoch(s Store, e Epoch) {
 func Import(s Store, index uint64, b []byte) Fault {
 	e := editors.Get().(*Editor)
 	defer editors.Put(e)
-	return ImportUpper(s, index, b, func(item entry.Imported) {
-		s.PutRecord(item.Name, e.Import(item, s.Record(item.Name), index))
+	return ImportUpper(s, index, b, func(run []entry.Imported) {
+		for _, item := range run {
+			s.PutRecord(item.Name, e.Import(item, s.Record(item.Name), index))
+		}
 	})
 }
 
-// ImportUpper is Import, but hands each record to the caller.
-func ImportUpper(s Store, index uint64, b []byte, record func(entry.Imported)) Fault {
+// ImportUpper is Import, but hands each run of records to the caller.
+func ImportUpper(s Store, index uint64, b []byte, records func([]entry.Imported)) Fault {
 	meta := *s.Meta()
 	if entry.ImportHash(b) != meta.NextImport {
 		return Malformed
@@ -89,11 +91,15 @@ func ImportUpper(s Store, index uint64, b []byte, record func(entry.Imported)) F
 	meta.NextImport = next
 	s.PutMeta(meta)
 	stamp, w := entry.Stamp{Seen: index}, Write{Index: index}
-	for _, item := range items {
+	run := 0 // where the present run of records starts
+	for i, item := range items {
 		if item.What == entry.ImportRecord {
-			record(item)
+			if i+1 == len(items) || items[i+1].What != entry.ImportRecord {
+				records(items[run : i+1])
+			}
 			continue
 		}
+		run = i + 1
 		_, exists := s.Holder(item.Holder)
 		if item.What == entry.ImportHolder && !exists {
 			holder := Holder{Fields: appendTable(nil, item.Fields), Floor: stamp, LastResort: true, Imported: true}

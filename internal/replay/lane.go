@@ -136,11 +136,13 @@ func (l *lane) follow(b *bulk, e *effect) {
 	case effectMoved:
 		l.move(e)
 	case effectRecord:
-		key := keyOf(e.record.Name)
-		if hash := hashOf(&key); laneOf(hash, len(b.lanes)) == l.number && l.owns(&key) {
-			l.desks[hash%deskCount].close(&l.editor)
-			r := &l.records.get(uint32(hash), &key).value
-			r.set(l.editor.Import(*e.record, r.value, e.index))
+		for _, item := range *e.records {
+			key := keyOf(item.Name)
+			if hash := hashOf(&key); laneOf(hash, len(b.lanes)) == l.number && l.owns(&key) {
+				l.desks[hash%deskCount].close(&l.editor)
+				r := &l.records.get(uint32(hash), &key).value
+				r.set(l.editor.Import(item, r.value, e.index))
+			}
 		}
 	}
 }

@@ -35,7 +35,7 @@ type contactKey struct {
 	key    sig.PublicKey
 }
 
-// effect is a write to the upper layers, or an imported record, as lanes hear of it.
+// effect is a write to the upper layers, or imported records, as lanes hear of it.
 type effect struct {
 	index uint64
 	kind  effectKind
@@ -46,7 +46,7 @@ type effect struct {
 	contact contactKey
 	numbers number.Range
 	meta    *rules.Meta
-	record  *entry.Imported
+	records *[]entry.Imported
 }
 
 type effectKind uint8
