@@ -118,7 +118,10 @@ func writeDifferences(w io.Writer, past Past, v View) (int, error) {
 		d.diffHoldings(f)
 	}
 	for _, f := range number.Families {
-		d.diffRecords(f)
+		lines, err := writeAll(buffered, d.pairs(f), writeRecords)
+		if d.lines += lines; err != nil {
+			return 0, err
+		}
 	}
 	// What is left is in neither state, as a forged record would be.
 	for _, name := range slices.SortedFunc(maps.Keys(d.records), entry.Name.Compare) {
@@ -188,32 +191,50 @@ func (d *differ) diffHoldings(f number.Family) {
 	}
 }
 
-func (d *differ) diffRecords(f number.Family) {
-	compare := func(name entry.Name, was, now rules.Record) {
-		undone := d.records[name]
-		if !undone && bytes.Equal(was, now) {
-			return
+// A pair is the two versions of a record, either of which may be empty.
+type pair struct {
+	name     entry.Name
+	was, now rules.Record
+	undone   bool
+}
+
+// pairs yields, in order, the records that may need a line.
+func (d *differ) pairs(f number.Family) iter.Seq[pair] {
+	return func(yield func(pair) bool) {
+		wanted := true
+		compare := func(name entry.Name, was, now rules.Record) {
+			if undone := d.records[name]; wanted && (undone || !bytes.Equal(was, now)) {
+				delete(d.records, name)
+				wanted = yield(pair{name, was, now, undone})
+			}
 		}
-		delete(d.records, name)
-		if pieces := state.ShowRecord(name, now); undone || !reflect.DeepEqual(pieces, state.ShowRecord(name, was)) {
-			d.emit(Line{Type: "record", Name: new(name), Pieces: pieces, Undone: undone})
+		next, stop := iter.Pull2(d.was.Records(f.All()))
+		defer stop()
+		oldName, old, more := next()
+		for name, rec := range d.now.Records(f.All()) {
+			for ; more && oldName.Compare(name) < 0; oldName, old, more = next() {
+				compare(oldName, old, nil)
+			}
+			if more && oldName == name {
+				compare(name, old, rec)
+				oldName, old, more = next()
+			} else {
+				compare(name, nil, rec)
+			}
 		}
-	}
-	next, stop := iter.Pull2(d.was.Records(f.All()))
-	defer stop()
-	oldName, old, more := next()
-	for name, rec := range d.now.Records(f.All()) {
-		for ; more && oldName.Compare(name) < 0; oldName, old, more = next() {
+		for ; more; oldName, old, more = next() {
 			compare(oldName, old, nil)
 		}
-		if more && oldName == name {
-			compare(name, old, rec)
-			oldName, old, more = next()
-		} else {
-			compare(name, nil, rec)
+	}
+}
+
+func writeRecords(w io.Writer, pairs []pair) (lines int) {
+	out := json.NewEncoder(w)
+	for _, p := range pairs {
+		if pieces := state.ShowRecord(p.name, p.now); p.undone || !reflect.DeepEqual(pieces, state.ShowRecord(p.name, p.was)) {
+			_ = out.Encode(Line{Type: "record", Name: &p.name, Pieces: pieces, Undone: p.undone}) // as in emit
+			lines++
 		}
 	}
-	for ; more; oldName, old, more = next() {
-		compare(oldName, old, nil)
-	}
+	return lines
 }

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -44,25 +45,48 @@ type row struct {
 	asImported bool
 }
 
-// rows returns a family's rows, which are disjoint and in order.
-func rows(s *state.State, f number.Family) []row {
-	var own, runs []row
-	for name, rec := range s.Records(f.All()) {
-		if name.Kind != entry.KindHolding {
-			continue
-		}
-		for p := range rec.Pieces(name) {
-			if p.Cell.Live() {
-				c := p.Cell.Open()
-				own = append(own, row{Range: p.Range, fields: c.Fields, asImported: c.Imported && c.Last.Index == c.Floor.Seen})
-			}
+// ownRecords returns the pieces of the holdings' own records, in the order of
+// their names. They may lie anywhere among the assignments, so the search is
+// shared out, cut where holdings start.
+func ownRecords(s *state.State, f number.Family, holdings []rules.Holding) []row {
+	var shares []number.Range
+	rest := f.All()
+	for some := range slices.Chunk(holdings, len(holdings)/256+1) {
+		if share, ok := rest.Below(some[0].Range); ok {
+			shares, rest.First = append(shares, share), some[0].Range.First
 		}
 	}
+	shares = append(shares, rest)
+	found := make([][]row, len(shares))
+	var searches sync.WaitGroup
+	for i, share := range shares {
+		searches.Go(func() {
+			for name, rec := range s.Records(share) {
+				if name.Kind != entry.KindHolding || name.Range.First.Less(share.First) {
+					continue
+				}
+				for p := range rec.Pieces(name) {
+					if p.Cell.Live() {
+						c := p.Cell.Open()
+						found[i] = append(found[i], row{Range: p.Range, fields: c.Fields, asImported: c.Imported && c.Last.Index == c.Floor.Seen})
+					}
+				}
+			}
+		})
+	}
+	searches.Wait()
+	return slices.Concat(found...)
+}
+
+// rows returns a family's rows, which are disjoint and in order.
+func rows(s *state.State, f number.Family) []row {
+	holdings := s.Holdings(f.All(), nil)
+	own := ownRecords(s, f, holdings)
 	byRange := func(a, b row) int { return a.Compare(b.Range) }
 	slices.SortStableFunc(own, byRange)
 
 	// One record can describe several holdings that abut.
-	holdings := s.Holdings(f.All(), nil)
+	var runs []row
 	for _, h := range holdings {
 		if n := len(runs) - 1; n >= 0 && runs[n].holder == h.Holder && runs[n].Abuts(h.Range) {
 			runs[n].Last = h.Range.Last

@@ -2,8 +2,10 @@ package exporter
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 
@@ -11,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 type attribute = rpsl.Attribute[[]byte]
@@ -19,7 +22,7 @@ func attr(name, value string) attribute { return attribute{Name: []byte(name), V
 
 type rpslWriter struct {
 	*table
-	out     *bufio.Writer
+	out     io.Writer
 	source  attribute
 	attrs   []attribute
 	line    []byte
@@ -28,27 +31,62 @@ type rpslWriter struct {
 
 // writeRPSL writes an RPSL dump in UTF-8, and returns its count of objects.
 func writeRPSL(w io.Writer, v View) (int, error) {
-	t := newTable(v)
-	p := &rpslWriter{table: t, out: bufio.NewWriterSize(w, 1<<16), source: attr("source", strings.ToUpper(t.registry))}
-	fmt.Fprintf(p.out, "%% checkpoint %s\n\n", v.Checkpoint)
-	p.organisations(v)
-	rest := t.rows
-	for _, f := range number.Families {
-		for name, rec := range v.State.Records(f.All()) {
-			for ; len(rest) > 0 && rest[0].Compare(name.Range) <= 0; rest = rest[1:] {
-				p.row(rest[0])
-			}
-			for piece := range rec.Pieces(name) {
-				if name.Kind == entry.KindAssignment && piece.Cell.Live() {
-					p.assignment(piece.Range, piece.Cell.Open().Fields)
+	t, out := newTable(v), bufio.NewWriterSize(w, 1<<16)
+	newWriter := func(w io.Writer) *rpslWriter {
+		return &rpslWriter{table: t, out: w, source: attr("source", strings.ToUpper(t.registry))}
+	}
+	fmt.Fprintf(out, "%% checkpoint %s\n\n", v.Checkpoint)
+	head := newWriter(out)
+	head.organisations(v)
+	objects, err := writeAll(out, t.subjects(v.State), func(w io.Writer, batch []subject) int {
+		p := newWriter(w)
+		for _, d := range batch {
+			p.describe(d)
+		}
+		return p.objects
+	})
+	return head.objects + objects, cmp.Or(err, out.Flush())
+}
+
+// A subject is a row, or else an assignment.
+type subject struct {
+	row    *row
+	name   entry.Name
+	record rules.Record
+}
+
+// subjects yields the rows and assignments in the order of a dump.
+func (t *table) subjects(s *state.State) iter.Seq[subject] {
+	return func(yield func(subject) bool) {
+		rest := t.rows
+		for _, f := range number.Families {
+			for name, rec := range s.Records(f.All()) {
+				for ; len(rest) > 0 && rest[0].Compare(name.Range) <= 0; rest = rest[1:] {
+					if !yield(subject{row: &rest[0]}) {
+						return
+					}
+				}
+				if name.Kind == entry.KindAssignment && !yield(subject{name: name, record: rec}) {
+					return
 				}
 			}
 		}
+		for len(rest) > 0 && yield(subject{row: &rest[0]}) {
+			rest = rest[1:]
+		}
 	}
-	for _, r := range rest {
-		p.row(r)
+}
+
+func (p *rpslWriter) describe(d subject) {
+	if d.row != nil {
+		p.row(*d.row)
+		return
 	}
-	return p.objects, p.out.Flush()
+	for piece := range d.record.Pieces(d.name) {
+		if piece.Cell.Live() {
+			p.assignment(piece.Range, piece.Cell.Open().Fields)
+		}
+	}
 }
 
 // namesHolder reports whether a row's object gets an org attribute. One that
@@ -144,5 +182,5 @@ func (p *rpslWriter) object(class, key string) {
 		p.attrs = append(p.attrs, p.source)
 	}
 	p.line = rpsl.AppendObject(p.line[:0], class, key, p.attrs)
-	_, _ = p.out.Write(p.line) // Flush reports the error
+	_, _ = p.out.Write(p.line) // writeRPSL reports the error
 }
