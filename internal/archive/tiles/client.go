@@ -2,6 +2,7 @@ package tiles
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"filippo.io/torchwood"
+	"github.com/klauspost/compress/gzhttp"
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
@@ -103,7 +105,9 @@ func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	resp, err := c.http.Do(req)
+	client := *c.http // Zstandard costs both ends a fraction of what gzip does
+	client.Transport = gzhttp.Transport(cmp.Or(client.Transport, http.DefaultTransport))
+	resp, err := client.Do(req)
 	if err != nil {
 		return nil, err
 	}

@@ -27,30 +27,16 @@ const (
 	maxLevel    = 4 // of a tile in the largest log
 )
 
-// A bundle can take 16 MiB, and its block far more, so only a few are cut at
-// once, and a buffer that has held a large one is not kept.
-const (
-	maxCutting  = 4
-	smallBundle = 1 << 20
-)
-
-var buffers = func() chan *segment.Buffer {
-	c := make(chan *segment.Buffer, maxCutting)
-	for range maxCutting {
-		c <- new(segment.Buffer)
-	}
-	return c
-}()
-
 type handler struct {
 	log    logstore.Source
 	latest func() []byte
+	blocks *blockCache
 }
 
 // Handler serves log at /checkpoint, /tile/ and /extent. Latest returns the
 // signed checkpoint to publish, or nil if there is none.
 func Handler(log logstore.Source, latest func() []byte) http.Handler {
-	h := handler{log, latest}
+	h := handler{log, latest, new(blockCache)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /checkpoint", h.checkpoint)
 	mux.HandleFunc("GET /extent", h.extent)
@@ -86,7 +72,7 @@ func (h handler) tile(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "no such tile", http.StatusNotFound)
 		return
 	}
-	body, err := Read(h.log, t)
+	body, err := h.read(t)
 	if errors.Is(err, merkle.ErrBeyond) {
 		http.Error(w, "the tile lies beyond the end of the log", http.StatusNotFound)
 		return
@@ -103,29 +89,22 @@ func (h handler) tile(w http.ResponseWriter, r *http.Request) {
 	reply(w, "application/octet-stream", caching, body)
 }
 
-// Read returns the bytes of a tile, or of an entry bundle if its level is -1.
-func Read(log logstore.Source, t tlog.Tile) ([]byte, error) {
+// read returns the bytes of a tile, or of an entry bundle if its level is -1.
+func (h handler) read(t tlog.Tile) (body []byte, err error) {
 	first := uint64(t.N) * segment.TileSize
-	var body []byte
 	if t.L >= 0 {
-		hashes, err := log.Hashes(t.L*segment.TileLevel, first, t.W)
-		for _, h := range hashes {
-			body = append(body, h[:]...)
+		hashes, err := h.log.Hashes(t.L*segment.TileLevel, first, t.W)
+		for _, hash := range hashes {
+			body = append(body, hash[:]...)
 		}
 		return body, err
 	}
-	buf := <-buffers
-	defer func() { buffers <- buf }()
-	entries, err := log.Read(first, t.W, buf)
-	length := 2 * len(entries)
-	for _, e := range entries {
-		length += len(e)
+	if body = h.blocks.bundle(h.log, t); body != nil {
+		return body, nil
 	}
-	if body = make([]byte, 0, length); length > smallBundle {
-		buf = new(segment.Buffer)
+	bundles, err := cut(h.log, first, t.W, maxBundle)
+	if err != nil {
+		return nil, err
 	}
-	for i := 0; i < len(entries) && err == nil; i++ {
-		body, err = torchwood.AppendTileEntry(body, entries[i])
-	}
-	return body, err
+	return bundles[0], nil
 }
