@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
@@ -60,9 +61,7 @@ func (a *Archive) Maintain(ctx context.Context) {
 			m.retry, m.pause = nil, min(2*m.pause, lastRetry)
 		case <-rested:
 			if rested = nil; len(m.due) > 0 {
-				start := time.Now()
-				m.checkNext(ctx)
-				rested = time.After(min(restFactor*time.Since(start), longestRest))
+				rested = time.After(m.checkNext(ctx))
 			}
 		}
 	}
@@ -87,13 +86,22 @@ func (m *maintenance) startOver(ctx context.Context) {
 }
 
 // checkNext checks the newest segment that is due: erasures come after the
-// documents that they name.
-func (m *maintenance) checkNext(ctx context.Context) {
+// documents that they name. It returns how long to rest.
+func (m *maintenance) checkNext(ctx context.Context) time.Duration {
 	n := slices.Max(slices.Collect(maps.Keys(m.due)))
+	start, absent := time.Now(), m.Log.Lacks(n)
 	missing, err := m.Check(ctx, n)
 	if ctx.Err() != nil {
-		return // the check was cut short, and proves nothing
+		return 0 // the check was cut short, and proves nothing
 	}
+	if m.note(n, missing, err); absent && err == nil {
+		return 0 // the registry is a copy short until this one is whole
+	}
+	return min(restFactor*time.Since(start), longestRest)
+}
+
+// note records the outcome of checking segment n.
+func (m *maintenance) note(n uint64, missing []document.Key, err error) {
 	delete(m.due, n)
 	delete(m.failed, n)
 	if err != nil || len(missing) > 0 {

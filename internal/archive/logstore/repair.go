@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 )
@@ -49,14 +51,20 @@ func (l *Log) claims(d *segment.Dir, n uint64) bool {
 	return true
 }
 
-// Absent returns the segments that lack some chunk, going by their headers.
+// Lacks reports whether segment n lacks some chunk, going by its header.
+func (l *Log) Lacks(n uint64) bool {
+	first, end := l.sealedIn(n)
+	return first < end && !l.claims(l.segments, n)
+}
+
+// Absent returns the segments of which Lacks is true.
 func (l *Log) Absent() []uint64 {
 	var absent []uint64
 	for n := uint64(0); ; n++ {
 		if first, end := l.sealedIn(n); first == end {
 			return absent
 		}
-		if !l.claims(l.segments, n) {
+		if l.Lacks(n) {
 			absent = append(absent, n)
 		}
 	}
@@ -143,6 +151,10 @@ func (l *Log) checkTails(ctx context.Context, first, end uint64, visit func(uint
 	return l.replace(func() (Skeleton, error) { return SkeletonOf(l, l.Size(), l.Holes()) })
 }
 
+// maxOverlapped is the most bytes of a chunk that is held in memory beside
+// the next. One of a flood can take 4 GiB.
+const maxOverlapped = 128 << 20
+
 // rewrite replaces segment n with the best that all copies offer.
 func (l *Log) rewrite(ctx context.Context, n uint64) error {
 	l.files.Lock()
@@ -152,23 +164,36 @@ func (l *Log) rewrite(ctx context.Context, n uint64) error {
 		return err
 	}
 	defer w.Abort()
-	var buf segment.Buffer
-	for chunk, end := l.sealedIn(n); chunk < end; chunk++ {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
+	// Each chunk is fetched while the one before is encoded.
+	var adding errgroup.Group
+	next, spare := new(segment.Buffer), new(segment.Buffer)
+	for chunk, end := l.sealedIn(n); chunk < end && ctx.Err() == nil; chunk++ {
 		if givenUp(l.Holes(), segment.ChunkLevel, chunk) {
 			continue
 		}
-		entries, err := l.Read(chunk*segment.ChunkSize, segment.ChunkSize, &buf)
-		if err != nil {
-			err = l.salvage(w, chunk, entries, &buf)
-		} else {
-			err = l.addChunk(w, chunk, entries)
-		}
-		if err != nil {
+		buf := next
+		entries, incomplete := l.Read(chunk*segment.ChunkSize, segment.ChunkSize, buf)
+		if err := adding.Wait(); err != nil {
 			return err
 		}
+		size := 0
+		for _, e := range entries {
+			size += len(e)
+		}
+		adding.Go(func() error {
+			if incomplete != nil {
+				return l.salvage(w, chunk, entries, buf)
+			}
+			return l.addChunk(w, chunk, entries)
+		})
+		if size <= maxOverlapped {
+			next, spare = spare, next
+		} else if err := adding.Wait(); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(adding.Wait(), ctx.Err()); err != nil {
+		return err
 	}
 	return w.Commit()
 }
