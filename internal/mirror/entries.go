@@ -24,6 +24,10 @@ const (
 	pendingLife = 5 * time.Second
 	// maxExcess is how many entries an upload may repeat.
 	maxExcess = segment.ChunkSize
+	// With more than maxUnsealed chunks to seal, the reply to an unfinished
+	// upload waits, for well under the time that the leader gives it.
+	maxUnsealed = 2 * segment.Chunks
+	sealingWait = 2 * time.Second
 )
 
 // Statuses that this mirror adds to those of tlog-mirror.
@@ -76,6 +80,7 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 		if err := p.read(body, holes, &buf); err != nil && at == u.start {
 			return none, gate.Refuse(http.StatusBadRequest, "malformed entry package at %d: %v", at, err)
 		} else if err != nil {
+			m.awaitSealing()
 			return none, &progress{http.StatusAccepted, u.end, m.archive.Log.Size()}
 		}
 		if err := m.addParcel(target, &p); err != nil {
@@ -84,6 +89,13 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 		at = p.end
 	}
 	return m.cosign(target)
+}
+
+// awaitSealing slows a long feed, which is faster than sealing.
+func (m *Mirror) awaitSealing() {
+	for began := time.Now(); m.archive.Log.Unsealed() > maxUnsealed && time.Since(began) < sealingWait; {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // target returns the pending checkpoint that an upload aims at.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -47,6 +48,22 @@ func TestMirrorCatchesUpFromAnyDisk(t *testing.T) {
 		if missing, err := f.mirror.archive.Check(t.Context(), 0); err != nil || len(missing) > 0 || !f.holds(key) || !f.mirror.holds(f.signed().Tree) {
 			t.Fatalf("the mirror cosigned without all of the log: %v, %v", missing, err)
 		}
+	}
+}
+
+func TestLongFeedWaitsForSealingButNotForEver(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	obstacle := filepath.Join(archive.LogDir(f.config.Dir), segment.Name(0))
+	must(t, os.Mkdir(obstacle, 0o755))
+	defer os.Remove(obstacle)
+	const backlog = (maxUnsealed + 1) * segment.ChunkSize
+	entries := logtest.Tiny(0, 0, backlog+(maxParcels+1)*segment.TileSize)
+	must(t, f.leader.Log.Append(entries[:backlog]))
+	must(t, f.mirror.archive.Log.Append(entries[:backlog]))
+	began := time.Now()
+	if f.save(entries[backlog:]...); time.Since(began) < sealingWait {
+		t.Errorf("the mirror took more at once, with %d chunks unsealed", f.mirror.archive.Log.Unsealed())
 	}
 }
 

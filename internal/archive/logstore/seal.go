@@ -36,6 +36,14 @@ func (l *Log) startSealer() {
 	})
 }
 
+// Unsealed is how many chunks are in tails. Each takes a descriptor and about
+// 5 MB of memory, so whoever appends in bulk should let sealing keep up.
+func (l *Log) Unsealed() int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return len(l.tails)
+}
+
 // Seal moves all whole chunks into segments now, rather than in the background.
 func (l *Log) Seal() error {
 	l.files.Lock()
