@@ -8,10 +8,12 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
 )
 
 func must[T any](value T, err error) T {
@@ -114,6 +116,30 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 	r.Do(&theirs, "colleague")
 	if err := p.Apply(t.Context(), c, trusttest.Key("ALICE"))[0].Err; err == nil {
 		t.Error("the colleague's edit was lost")
+	}
+}
+
+func TestLongSyncMakesRoomBeforeItCreates(t *testing.T) {
+	r := servertest.New(t)
+	r.Member("ALICE", "10.1.0.0/16")
+	c := must(client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}}))
+	defer c.Close()
+	const count = api.MaxBulkChanges + 100
+	for _, offset := range []uint64{0, 2} { // each of the second rows cuts across two of the first
+		var rows []Row
+		for i := range uint64(count) {
+			first := 10<<24 + 1<<16 + 4*(count-i) + offset
+			rows = append(rows, Row{Line: int(i) + 2, Range: number.Range{Family: number.IPv4, First: number.From64(first), Last: number.From64(first + 3)}})
+		}
+		p := must(NewPlan(t.Context(), c, "alice", rows, true))
+		for i, result := range p.Apply(t.Context(), c, trusttest.Key("ALICE")) {
+			if result.Err != nil || must(entry.ParseChange(result.Receipt.Entry)).Op.String() != p.Steps[i].Op.String() {
+				t.Fatalf("%s failed, or got another's receipt: %v", p.Steps[i].Op, result.Err)
+			}
+		}
+		if again := must(NewPlan(t.Context(), c, "alice", rows, true)); len(again.Steps) > 0 || again.Unchanged != count {
+			t.Errorf("%d rows match, and a second run would send %d changes", again.Unchanged, len(again.Steps))
+		}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -178,16 +177,4 @@ func (r Row) describe() string {
 		return fmt.Sprintf("%s (in the registry)", r.Range)
 	}
 	return fmt.Sprintf("%s (line %d)", r.Range, r.Line)
-}
-
-// Apply signs and submits the steps, and returns a result for each.
-func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.PrivateKey) []client.Result {
-	changes := make([]*client.Change, len(p.Steps))
-	for i, step := range p.Steps {
-		changes[i] = c.DraftAt(p.head, step.Op)
-		for _, key := range keys {
-			changes[i].Sign(key)
-		}
-	}
-	return c.SubmitMany(ctx, changes)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +13,7 @@ import (
 	"meridian.example/cadastre/client/assign"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/durable"
 )
 
 type recordSync struct {
@@ -100,6 +100,7 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 		return err
 	}
 	var worst error
+	receipts := map[string]func() []byte{}
 	for i, r := range plan.Apply(cmd.Context(), c, keys...) {
 		step := &result.Steps[i]
 		if step.Outcome = client.OutcomeOf(r.Err); r.Err != nil {
@@ -109,9 +110,12 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 		} else {
 			result.Saved++
 		}
-		if r.Receipt != nil && s.receipts != "" && err == nil {
-			err = saveReceipt(r.Receipt, filepath.Join(s.receipts, fmt.Sprintf("%d.tlog-proof", r.Receipt.Index)))
+		if r.Receipt != nil {
+			receipts[fmt.Sprintf("%d.tlog-proof", r.Receipt.Index)] = r.Receipt.Marshal
 		}
+	}
+	if s.receipts != "" {
+		err = durable.WriteFiles(s.receipts, receipts, 0o644)
 	}
 	if worst != nil {
 		return writeError{fmt.Errorf("%d change(s) are not in effect; for one, %w", len(plan.Steps)-result.Saved, worst)}

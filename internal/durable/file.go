@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // tempPattern names files that have not been committed.
@@ -39,6 +41,13 @@ func Create(path string, perm fs.FileMode) (*File, error) {
 func (f *File) Commit() error { return f.commit(fatal) }
 
 func (f *File) commit(flush Policy) error {
+	if err := f.rename(flush); err != nil {
+		return err
+	}
+	return flush.SyncDir(filepath.Dir(f.path))
+}
+
+func (f *File) rename(flush Policy) error {
 	if err := errors.Join(flush(f.File), f.Close()); err != nil {
 		return err
 	}
@@ -46,7 +55,28 @@ func (f *File) commit(flush Policy) error {
 		return err
 	}
 	f.done = true
-	return flush.SyncDir(filepath.Dir(f.path))
+	return nil
+}
+
+// WriteFiles is WriteFile for many files of one directory, and their contents by
+// name. They are written side by side, so that the disk flushes many at a time.
+func WriteFiles(dir string, files map[string]func() []byte, perm fs.FileMode) error {
+	var writers errgroup.Group
+	writers.SetLimit(32)
+	for name, content := range files {
+		writers.Go(func() error {
+			f, err := Create(filepath.Join(dir, name), perm)
+			if err != nil {
+				return err
+			}
+			defer f.Abort()
+			if _, err := f.Write(content()); err != nil {
+				return err
+			}
+			return f.rename(fatal)
+		})
+	}
+	return cmp.Or(writers.Wait(), SyncDir(dir))
 }
 
 // Abort discards the file. It does nothing after Commit.
