@@ -8,7 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/durable"
 )
 
@@ -43,18 +45,19 @@ That none was left out is not proven.`,
 			if err != nil {
 				return err
 			}
+			if save == "" {
+				return listHistory(cmd, c, subject, before, limit)
+			}
 			h, err := c.History(cmd.Context(), subject, before, limit)
 			if err != nil {
 				return err
 			}
-			if save != "" {
-				file, err := h.Marshal()
-				if err == nil {
-					err = durable.WriteFile(save, file, 0o644)
-				}
-				if err != nil {
-					return err
-				}
+			file, err := h.Marshal()
+			if err == nil {
+				err = durable.WriteFile(save, file, 0o644)
+			}
+			if err != nil {
+				return err
 			}
 			return output(cmd, h, func(w io.Writer) { printHistory(w, h) })
 		},
@@ -68,8 +71,40 @@ That none was left out is not proven.`,
 	return cmd
 }
 
-func printHistory(w io.Writer, h *history.History) {
-	fmt.Fprintf(w, "History of %s\n\n", h.Subject)
+// listHistory asks for a page at a time and drops its proofs, which are most
+// of its size. Text is printed as it comes, so a history may be of any length.
+func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, before uint64, limit int) error {
+	items := []history.Item{}
+	for listed := 0; ; {
+		h, err := c.History(cmd.Context(), subject, before, min(limit-listed, history.MaxLimit))
+		if err != nil {
+			return err
+		}
+		first := listed == 0
+		before, listed = h.Next, listed+len(h.Items)
+		last := before == 0 || listed >= limit
+		if command.WantsJSON(cmd) {
+			for _, item := range h.Items {
+				item.Change = nil // not shown
+				items = append(items, item)
+			}
+			if !last {
+				continue
+			}
+			h.Items = items
+		}
+		if err := output(cmd, h, func(w io.Writer) { printHistoryPart(w, h, first, last) }); err != nil || last {
+			return err
+		}
+	}
+}
+
+func printHistory(w io.Writer, h *history.History) { printHistoryPart(w, h, true, true) }
+
+func printHistoryPart(w io.Writer, h *history.History, first, last bool) {
+	if first {
+		fmt.Fprintf(w, "History of %s\n\n", h.Subject)
+	}
 	for _, item := range h.Items {
 		fmt.Fprintf(w, "entry %d%s\n", item.Index, historyMarks(item))
 		for line := range strings.SplitSeq(item.Says, "\n") {
@@ -79,9 +114,12 @@ func printHistory(w io.Writer, h *history.History) {
 			fmt.Fprintf(w, "  signed by %s\n", key)
 		}
 	}
+	if !last {
+		return
+	}
 	if h.Next > 0 {
 		fmt.Fprintf(w, "There may be more: add --before %d, or --all.\n", h.Next)
-	} else if len(h.Items) == 0 {
+	} else if first && len(h.Items) == 0 {
 		fmt.Fprintln(w, "The replica found no entry.")
 	}
 	fmt.Fprintf(w, "\nProven: each entry shown is in the log, at checkpoint %s.\nNot proven:\n", h.Checkpoint)

@@ -3,6 +3,7 @@
 package command
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,7 +35,9 @@ func (p *Program) Print(cmd *cobra.Command, value any, text func(w io.Writer)) e
 	if WantsJSON(cmd) {
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
 	}
-	text(cmd.OutOrStdout())
+	w := bufio.NewWriterSize(cmd.OutOrStdout(), 1<<16)
+	text(w)
+	_ = w.Flush() // the exit status says what the command did, whoever reads this
 	return nil
 }
 

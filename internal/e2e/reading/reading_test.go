@@ -55,6 +55,14 @@ func TestRecoveredRegistryIsReadWithProofs(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 
+	// Without --save, a long history is taken a page at a time.
+	for _, format := range []string{"--json=false", "--json"} {
+		long := []string{format, "--limit", "2100", "0.0.0.0/0"}
+		if paged, whole := must(cadastre("history", long...)), must(cadastre("history", append(long, "--save", saved)...)); paged != whole || strings.Count(paged, "set-aside")+strings.Count(paged, "SET ASIDE") <= history.MaxLimit {
+			t.Errorf("with %s, the history has %d bytes in pages and %d whole, or is short", format, len(paged), len(whole))
+		}
+	}
+
 	address, replica := stolen.Family.Format(stolen.First), nodes.Replicas[0]
 	holder := must(c.Find(t.Context(), address)).Holder.Handle
 	response := must(http.Get(replica.RDAP + "/ip/" + address)) //nolint:bodyclose // it is, through must

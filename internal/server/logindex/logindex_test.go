@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/verdict"
 )
 
 func TestFilterNeverMissesASpan(t *testing.T) {
@@ -116,6 +118,18 @@ func TestSearchFindsTheSameWhateverStateItsFiltersAreIn(t *testing.T) {
 		search(rare)
 		if build(); search(rare) != indexed {
 			t.Error("the filters were not built again")
+		}
+	}
+}
+
+func TestNeighboursAreSharedOnlyWhereTheyAreTheSame(t *testing.T) {
+	q := history.NewQuarantine(verdict.List{{Index: 3}, {Index: 4}, {Index: 8}})
+	for later := range uint64(12) {
+		logged := history.Logged{Index: later, Quarantine: q.Around(later)}
+		for index := range later {
+			if want := q.Find(later) == nil && q.Find(index) == nil && reflect.DeepEqual(logged.Quarantine, q.Around(index)); sameNeighbours(logged, index) != want {
+				t.Errorf("entries %d and %d: want %t", index, later, want)
+			}
 		}
 	}
 }

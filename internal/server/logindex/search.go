@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // A search ends its page once it passes any of these. The time is well within
@@ -84,13 +85,24 @@ func (x *Index) prove(chain *trust.Chain, page *history.Page) (err error) {
 		if l.Proof, err = merkle.ProveInclusion(x.log, l.Index, page.Checkpoint.Size); err != nil {
 			return err
 		}
-		if recovery != nil && l.Index < recovery.Head.Size {
-			if q := x.Verdicts(recovery); q != nil {
-				l.Quarantine = q.Around(l.Index)
-			}
+		if recovery == nil || l.Index >= recovery.Head.Size {
+			continue
+		}
+		if i > 0 && sameNeighbours(page.Entries[i-1], l.Index) {
+			l.Quarantine = page.Entries[i-1].Quarantine
+		} else if q := x.Verdicts(recovery); q != nil {
+			l.Quarantine = q.Around(l.Index)
 		}
 	}
 	return nil
+}
+
+// sameNeighbours reports whether an earlier entry lies between the same two
+// verdicts as later, which is so for nearly all of a long history.
+func sameNeighbours(later history.Logged, index uint64) bool {
+	return later.Quarantine != nil && !slices.ContainsFunc(later.Quarantine.Verdicts, func(v verdict.Verdict) bool {
+		return index <= v.Index && v.Index <= later.Index
+	})
 }
 
 // filter returns a test that fails only if a chunk surely names nothing in a span.
