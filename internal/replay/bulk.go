@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -82,14 +81,14 @@ func (b *bulk) other(index uint64, raw []byte) rules.Fault {
 	})
 }
 
-func (b *bulk) flush(c *chunk, free chan<- *chunk) {
+func (b *bulk) flush(c *chunk, applied chan<- *chunk) {
 	if c.changes > 0 {
 		b.lastChange = c.lastChange
 	}
 	c.effects, b.upper.effects = b.upper.effects, c.effects
 	c.users.Store(int32(len(b.lanes)))
 	for _, l := range b.lanes {
-		l.queue <- delivery{c, free}
+		l.queue <- delivery{c, applied}
 	}
 }
 
@@ -100,11 +99,9 @@ func (b *bulk) stop() {
 	b.wait.Wait()
 }
 
-func (b *bulk) finish() (*state.State, []*spill.Tape, error) {
+func (b *bulk) finish() (*state.State, error) {
 	builder := state.NewBuilder()
-	var skips []*spill.Tape
 	for _, l := range b.lanes {
-		skips = append(skips, l.skips.Tape)
 		// A lane's pages are shared out, since there are more cores than lanes.
 		pages := l.records.all()
 		for share := range slices.Chunk(pages, len(pages)*len(b.lanes)/(2*b.Workers)+1) {
@@ -124,8 +121,7 @@ func (b *bulk) finish() (*state.State, []*spill.Tape, error) {
 		b.putUpper(builder)
 	}
 	b.wait.Wait()
-	final, err := builder.Build()
-	return final, skips, err
+	return builder.Build()
 }
 
 func (b *bulk) putUpper(builder *state.Builder) {

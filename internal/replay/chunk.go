@@ -16,7 +16,7 @@ import (
 )
 
 // chunk is a run of entries, parsed, with their signatures checked. It shares
-// no memory with the reader, and is reused once every lane is done with it.
+// no memory with the reader, and is reused once the court is done with it.
 type chunk struct {
 	end uint64
 	// huge is set by AwaitTurn.
@@ -35,7 +35,9 @@ type chunk struct {
 
 	// effects is what ordered did that the lanes must know, set by the engine.
 	effects []effect
-	users   atomic.Int32
+	// hearings are those of ordered.
+	hearings []hearing
+	users    atomic.Int32
 }
 
 // item is an entry for in-order handling: a change, or else raw bytes and no Op.

@@ -5,7 +5,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spans"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -27,9 +26,9 @@ type lane struct {
 	editors    shelf[contactKey, bool]
 	records    shelf[recordKey, record]
 	// sweepAt is how many records call for a sweep of the dead ones.
-	sweepAt int
-	skips   skips
-	earlier verdict.Finder
+	sweepAt  int
+	hearings docket
+	earlier  verdict.Finder
 
 	updater
 	desks   [deskCount]desk
@@ -47,14 +46,14 @@ type fetched struct {
 }
 
 type delivery struct {
-	chunk *chunk
-	free  chan<- *chunk
+	chunk   *chunk
+	applied chan<- *chunk
 }
 
 func newLane(r *run, n int) *lane {
 	return &lane{
 		run: r, number: n, queue: make(chan delivery, r.depth()),
-		skips: skips{Tape: spill.New(r.Scratch)}, earlier: r.earlier.Finder(),
+		earlier:    r.earlier.Finder(),
 		lastResort: map[entry.HolderID]bool{}, updater: updater{titles: new(spans.Map[title])},
 	}
 }
@@ -80,11 +79,12 @@ func (l *lane) serve(b *bulk) {
 			l.follow(b, &effects[i])
 		}
 		l.clearDesks()
+		c.lanes[l.number].hearings = l.hearings.take()
 		if l.records.count > l.sweepAt && c.changes > 0 {
 			l.sweep(c.lastChange)
 		}
 		if c.users.Add(-1) == 0 {
-			d.free <- c.recycled()
+			d.applied <- c
 		}
 	}
 }
@@ -181,8 +181,9 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *reco
 		desk.watch(change.nameHash, r)
 	}
 	if held || !out.Clean() {
-		a.Signers = l.signers // with any that a ruling took away
-		l.skips.add(a, identify(a), &out)
+		kept := *a // its signers include any that a ruling took away
+		kept.ID, kept.Op, kept.Signers = identify(a), detach(op), slices.Clone(l.signers)
+		l.hearings = append(l.hearings, hearing{act: &kept, outcome: out})
 	}
 }
 

@@ -3,11 +3,11 @@ package replay
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
@@ -27,12 +27,11 @@ type engine interface {
 	apply(a *rules.Act) rules.Outcome
 	// other handles an entry that is not a change.
 	other(index uint64, b []byte) rules.Fault
-	// flush ends a chunk, and sends it to free when nothing reads it any more.
-	flush(c *chunk, free chan<- *chunk)
+	// flush ends a chunk, and sends it to applied once all of it is. Chunks arrive in order.
+	flush(c *chunk, applied chan<- *chunk)
 	// stop ends the engine's goroutines. It is called once, before finish.
 	stop()
-	// finish returns the state, and the skips that apply did not report.
-	finish() (*state.State, []*spill.Tape, error)
+	finish() (*state.State, error)
 }
 
 func newAction(a *rules.Act) Action {
@@ -45,7 +44,11 @@ type sequencer struct {
 	*run
 	engine engine
 	result Result
-	skips  skips
+	// A chunk goes from free to a worker, to the engine, to applied, and back by way of the court.
+	free, applied chan *chunk
+	// heard tells that the court is done with a huge chunk.
+	heard    chan struct{}
+	hearings docket
 	// earlier looks in the earlier quarantine.
 	earlier verdict.Finder
 	// warmed only keeps the compiler from dropping warm's reads.
@@ -54,30 +57,48 @@ type sequencer struct {
 
 // play replays from start, where the engine's base ends.
 func (r *run) play(ctx context.Context, start uint64, e engine) (*Result, error) {
-	s := &sequencer{run: r, engine: e, result: *e.base(), skips: skips{Tape: spill.New(r.Scratch)}, earlier: r.earlier.Finder()}
+	s := &sequencer{run: r, engine: e, result: *e.base(), earlier: r.earlier.Finder()}
+	s.free, s.applied, s.heard = make(chan *chunk, r.depth()), make(chan *chunk, r.depth()), make(chan struct{})
 	s.result.Review, s.result.Erasures = slices.Clip(s.result.Review), slices.Clip(s.result.Erasures)
 	s.result.bad, s.result.disputes = slices.Clip(s.result.bad), slices.Clone(s.result.disputes)
 	if s.result.Ledger == nil {
 		s.result.Ledger = newLedger(r.Scratch)
 	}
+	court := newCourt(r, s.result)
+	var judged sync.WaitGroup
+	defer judged.Wait()
+	judged.Go(func() { s.attend(court) })
 	err := s.pump(ctx, start)
 	if err == nil {
 		s.openEpochs(r.Size)
 	}
-	if e.stop(); err != nil {
+	e.stop()
+	if close(s.applied); err != nil {
 		return nil, err
 	}
-	final, more, err := e.finish()
-	if err != nil {
+	final, err := e.finish()
+	if judged.Wait(); err != nil {
 		return nil, err
 	}
-	if err := s.result.judge(r, append(more, s.skips.Tape)); err != nil {
+	if err := court.finish(&s.result); err != nil {
 		return nil, err
 	}
 	s.result.Size, s.result.State, s.result.WrongSeal = r.Size, final, e.base().WrongSeal
 	s.result.digest = r.digest(len(r.Epochs), r.Size)
 	s.result.Review = s.result.Review[max(0, len(s.result.Review)-MaxReview):]
 	return &s.result, nil
+}
+
+// attend takes each applied chunk to the court, and frees it.
+func (s *sequencer) attend(court *court) {
+	for c := range s.applied {
+		if court.hear(c); c.huge {
+			c = new(chunk)
+			s.heard <- struct{}{}
+		}
+		s.free <- c
+	}
+	court.writing.drain()
 }
 
 // depth is the most chunks in flight. The spare ones keep workers busy while
@@ -90,7 +111,7 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 		return nil
 	}
 	depth := s.depth()
-	free, tasks, pending := make(chan *chunk, depth), make(chan task), make(chan task, depth)
+	free, tasks, pending := s.free, make(chan task), make(chan task, depth)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(tasks)
@@ -139,7 +160,7 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 			close(t.turn)
 			select {
 			case c := <-t.done:
-				s.consume(c, free)
+				s.consume(c)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -152,7 +173,7 @@ func (s *sequencer) pump(ctx context.Context, start uint64) error {
 // aheadSize is how many ordered entries are fetched from memory at once.
 const aheadSize = 32
 
-func (s *sequencer) consume(c *chunk, free chan<- *chunk) {
+func (s *sequencer) consume(c *chunk) {
 	expected := 0
 	for i := range c.ordered {
 		it := &c.ordered[i]
@@ -167,14 +188,17 @@ func (s *sequencer) consume(c *chunk, free chan<- *chunk) {
 		if it.Op != nil {
 			s.change(it)
 		} else if fault := s.engine.other(it.Index, it.raw); fault != rules.None {
-			s.skips.add(&rules.Act{Index: it.Index}, it.ID, &rules.Outcome{Fault: fault})
+			s.hearings = append(s.hearings, hearing{act: &it.Act, outcome: rules.Outcome{Fault: fault}})
 		}
 	}
-	end := c.end
+	end, huge := c.end, c.huge
 	s.openEpochs(end)
 	s.result.Changes += c.changes
 	s.result.noteBad(c.bad)
-	s.engine.flush(c, free)
+	c.hearings = s.hearings.take()
+	if s.engine.flush(c, s.applied); huge {
+		<-s.heard
+	}
 	s.report(end)
 }
 
@@ -197,14 +221,14 @@ func (s *sequencer) change(it *item) {
 	out := s.engine.apply(a)
 	a.Signers = signers
 	if held || !out.Clean() {
-		s.skips.add(a, a.ID, &out)
+		s.hearings = append(s.hearings, hearing{act: a, outcome: out})
 		s.result.disputes.add(a.Op)
 	}
 	if !out.Effect {
 		return
 	}
 	if s.result.disputes.has(a.Op) {
-		s.repair(newAction(a))
+		s.hearings = append(s.hearings, hearing{act: a, repair: true})
 	}
 	if op, ok := a.Op.(*entry.Erase); ok {
 		s.result.Erasures = append(s.result.Erasures, rules.Erasure(op, out.Order))

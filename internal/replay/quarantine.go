@@ -1,12 +1,9 @@
 package replay
 
 import (
-	"bytes"
-	"cmp"
 	"hash/maphash"
-	"runtime"
+	"math"
 	"slices"
-	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spill"
@@ -14,65 +11,6 @@ import (
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
-
-// judge adds the verdicts on skips, which lie beyond r.Size, to the quarantine.
-func (r *Result) judge(by *run, skipped []*spill.Tape) error {
-	count := 0
-	for _, tape := range skipped {
-		defer tape.Discard()
-		if count += tape.Len(); tape.Err() != nil {
-			return tape.Err()
-		}
-	}
-	if count == 0 && !by.lostFrom(r.Ledger) {
-		return r.repairs.Err()
-	}
-	if count > ChunkSize {
-		runtime.GC() // so that judging takes over the chunks' memory, which is quicker than new
-	}
-	w := by.newScribe()
-	for line := range r.Ledger.Lines(0) {
-		w.write(&line.Verdict, line.action)
-	}
-	// A skip is parsed, judged and written on different cores, since there can be millions.
-	type hearing struct {
-		skip verdict.Skip
-		// action is the whole of the skip's bytes, until it is parsed.
-		action  []byte
-		verdict verdict.Verdict
-	}
-	var failed atomic.Bool
-	writing := stage[*hearing]{do: func(h *hearing) {
-		if w.write(&h.verdict, h.action); w.Err() != nil {
-			failed.Store(true)
-		}
-	}}
-	var c *claims
-	earlier := by.earlier.Finder()
-	judging := stage[*hearing]{do: func(h *hearing) {
-		index := h.skip.Index
-		if epoch := by.rebuilt(index); c == nil || c.epoch != epoch {
-			writing.drain()
-			c = by.claimsOf(w.Ledger, r.repairs, epoch)
-		}
-		c.reach(index)
-		h.verdict = c.Next(&h.skip, earlier.Find(index))
-		writing.put(h)
-	}}
-	judging.prepare = func(h *hearing) {
-		s := &h.skip
-		s.ID, s.Outcome, h.action = readSkip(h.action)
-		s.Op, s.Rules = parseAction(s.Index, h.action).op(), by.version(s.Index)
-	}
-	for _, skip := range spill.Merge(skipped...) {
-		if judging.put(&hearing{skip: verdict.Skip{Index: skip.Key}, action: bytes.Clone(skip.Record)}); failed.Load() {
-			break
-		}
-	}
-	judging.drain()
-	writing.drain()
-	return cmp.Or(w.finish(r), r.repairs.Err())
-}
 
 // lostFrom reports whether the earlier quarantine has a verdict that l lacks.
 func (r *run) lostFrom(l *Ledger) bool {
@@ -133,21 +71,6 @@ func (r *Result) setLedger(l *Ledger) error {
 	return l.Err()
 }
 
-// claims keeps a Judge in step with the repairs, as it is led through the log.
-type claims struct {
-	verdict.Judge
-	repairs *spill.Cursor
-	// epoch is as from run.rebuilt.
-	epoch int
-}
-
-// reach lets the claims lapse that were overridden before index.
-func (c *claims) reach(index uint64) {
-	for ; !c.repairs.Done() && c.repairs.Key < index; c.repairs.Next() {
-		c.Lapse(parseAction(c.repairs.Key, c.repairs.Record).op())
-	}
-}
-
 // rebuilt is the position in Epochs of the latest recovery before the entry at
 // index. It is the founding's if the rules for that entry take account of none.
 func (r *run) rebuilt(index uint64) int {
@@ -159,10 +82,15 @@ func (r *run) rebuilt(index uint64) int {
 	return 0
 }
 
-// claimsOf restores the claims that a ledger has left, less those that were
-// undone by the recovery at that position in Epochs.
-func (r *run) claimsOf(l *Ledger, repairs *spill.Tape, epoch int) *claims {
-	c, earlier := &claims{repairs: repairs.At(0), epoch: epoch}, r.earlier.Finder()
+// claimsOf restores the claims that a ledger and its repairs have left, less
+// those that were undone by the recovery at that position in Epochs.
+func (r *run) claimsOf(l *Ledger, repairs *spill.Tape, epoch int) *verdict.Judge {
+	j, earlier, repair := new(verdict.Judge), r.earlier.Finder(), repairs.At(0)
+	reach := func(index uint64) {
+		for ; !repair.Done() && repair.Key < index; repair.Next() {
+			j.Lapse(parseAction(repair.Key, repair.Record).op())
+		}
+	}
 	since, place := r.Epochs[epoch].Index, 0
 	if r.earlier == nil || epoch >= r.earlierFor { // that recovery skipped all that is skipped now
 		_, place = l.Finder().From(since)
@@ -181,10 +109,11 @@ func (r *run) claimsOf(l *Ledger, repairs *spill.Tape, epoch int) *claims {
 				continue
 			}
 		}
-		c.reach(line.Index)
-		c.Claim(op, &line.Verdict)
+		reach(line.Index)
+		j.Claim(op, &line.Verdict)
 	}
-	return c
+	reach(math.MaxUint64)
+	return j
 }
 
 // beyond is the numbers at which v skips op, other than some.
@@ -228,15 +157,4 @@ func eachSeat(op entry.Op, visit func(bit uint64)) {
 	verdict.Seats(op, func(holder entry.HolderID, key sig.PublicKey) {
 		visit(maphash.Comparable(disputeSeed, contactKey{holder, key}) % disputeBits)
 	})
-}
-
-// repair notes an applied change that may have ended a claim.
-func (s *sequencer) repair(a Action) {
-	if base := s.engine.base().repairs; s.result.repairs == base { // which must not change
-		s.result.repairs = spill.New(s.Scratch)
-		for _, c := range spill.Merge(base) {
-			s.result.repairs.Add(c.Key, c.Record)
-		}
-	}
-	s.result.repairs.Add(a.Index, a.append(nil))
 }

@@ -41,6 +41,8 @@ type recordBatch struct {
 	// the one before, its addresses if they are a part, its other keys and its fields.
 	extras  []byte
 	context entry.Hash
+	// hearings are those that the lane made of the changes.
+	hearings []hearing
 }
 
 type recordChange struct {

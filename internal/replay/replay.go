@@ -7,6 +7,7 @@
 // (upper.go) and records in lanes chosen by name (lane.go), in hash maps, and
 // builds the Merkle trie once at the end. The incremental engine applies a
 // short tail to the trie of an earlier result, and can check seals (tail.go).
+// What either skips is judged meanwhile, chunk by chunk (court.go).
 // A long replay can also be cut into shares for other machines (table.go).
 package replay
 

@@ -1,51 +1,57 @@
 package replay
 
-// A stage does one step of a long job on other cores, to items in the order
-// that one goroutine puts them.
+import "slices"
+
+// A stage does the last steps of a long job on other cores, to items in the
+// order that one goroutine fills them.
 type stage[T any] struct {
-	// prepare, if set, comes before do, and runs on many items at once.
-	prepare, do func(T)
-	batch       []T
-	// started has a channel for each of the latest batches, closed once it is done.
-	started []chan struct{}
+	// prepare runs on many items at once, and then do on each in turn.
+	prepare, do func(*T)
+	// filling is the next batch to start, and started are the latest.
+	filling []T
+	started []batchOf[T]
 }
 
-func (s *stage[T]) put(item T) {
+type batchOf[T any] struct {
+	items []T
+	done  chan struct{}
+}
+
+// next returns an item to fill before the next call. It may have been used before.
+func (s *stage[T]) next() *T {
 	const batchSize = 512
-	if s.batch == nil {
-		s.batch = make([]T, 0, batchSize)
-	}
-	if s.batch = append(s.batch, item); len(s.batch) == batchSize {
+	if len(s.filling) == batchSize {
 		s.start()
 	}
+	n := len(s.filling)
+	s.filling = slices.Grow(s.filling, 1)[:n+1]
+	return &s.filling[n]
 }
 
 func (s *stage[T]) start() {
 	const depth = 4
-	if len(s.started) == depth {
-		<-s.started[0]
-		s.started = s.started[1:]
-	}
-	batch, earlier, done := s.batch, s.started, make(chan struct{})
-	s.batch, s.started = nil, append(s.started, done)
+	batch, earlier := batchOf[T]{s.filling, make(chan struct{})}, s.started
+	s.filling, s.started = nil, append(s.started, batch)
 	go func() {
-		defer close(done)
-		if s.prepare != nil {
-			for _, item := range batch {
-				s.prepare(item)
-			}
+		defer close(batch.done)
+		for i := range batch.items {
+			s.prepare(&batch.items[i])
 		}
 		if len(earlier) > 0 {
-			<-earlier[len(earlier)-1]
+			<-earlier[len(earlier)-1].done
 		}
-		for _, item := range batch {
-			s.do(item)
+		for i := range batch.items {
+			s.do(&batch.items[i])
 		}
 	}()
+	if oldest := s.started[0]; len(s.started) > depth {
+		<-oldest.done
+		s.filling, s.started = oldest.items[:0], s.started[1:]
+	}
 }
 
-// drain returns once all that was put is done. More may be put afterwards.
+// drain returns once every item is done. More may follow.
 func (s *stage[T]) drain() {
 	s.start()
-	<-s.started[len(s.started)-1]
+	<-s.started[len(s.started)-1].done
 }

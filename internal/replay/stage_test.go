@@ -4,7 +4,7 @@ import "testing"
 
 func TestAStageKeepsTheOrderAndIsDoneWhenDrained(t *testing.T) {
 	done := 0
-	s := stage[*int]{prepare: func(item *int) { *item = -*item }, do: func(item *int) {
+	s := stage[int]{prepare: func(item *int) { *item = -*item }, do: func(item *int) {
 		if done++; *item != done {
 			t.Errorf("item %d came in place %d", *item, done)
 		}
@@ -13,7 +13,7 @@ func TestAStageKeepsTheOrderAndIsDoneWhenDrained(t *testing.T) {
 	for _, count := range []int{0, 1, 512, 5000, 0} {
 		for range count {
 			put++
-			s.put(new(-put))
+			*s.next() = -put
 		}
 		if s.drain(); done != put {
 			t.Fatalf("%d of %d items are done", done, put)

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -16,13 +15,13 @@ type tail struct {
 
 func newTail(from *Result) *tail { return &tail{*from, from.State.Begin()} }
 
-func (*tail) laneCount() int                                 { return 0 }
-func (t *tail) base() *Result                                { return &t.from }
-func (t *tail) openEpoch(e rules.Epoch)                      { rules.OpenEpoch(t.txn, e) }
-func (t *tail) apply(a *rules.Act) rules.Outcome             { return rules.Apply(t.txn, a) }
-func (*tail) flush(c *chunk, free chan<- *chunk)             { free <- c.recycled() }
-func (*tail) stop()                                          {}
-func (t *tail) finish() (*state.State, []*spill.Tape, error) { return t.txn.Commit(), nil, nil }
+func (*tail) laneCount() int                        { return 0 }
+func (t *tail) base() *Result                       { return &t.from }
+func (t *tail) openEpoch(e rules.Epoch)             { rules.OpenEpoch(t.txn, e) }
+func (t *tail) apply(a *rules.Act) rules.Outcome    { return rules.Apply(t.txn, a) }
+func (*tail) flush(c *chunk, applied chan<- *chunk) { applied <- c }
+func (*tail) stop()                                 {}
+func (t *tail) finish() (*state.State, error)       { return t.txn.Commit(), nil }
 
 func (*tail) expect([]lookup) {}
 

@@ -24,11 +24,3 @@ func AwaitTurn(ctx context.Context) {
 		}
 	}
 }
-
-// recycled is the chunk to use next in this one's place.
-func (c *chunk) recycled() *chunk {
-	if c.huge {
-		return new(chunk)
-	}
-	return c
-}

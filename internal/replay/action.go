@@ -1,0 +1,66 @@
+package replay
+
+import (
+	"encoding/binary"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/sig"
+)
+
+// appendAction encodes an Action but for its index. change is empty if there is none.
+func appendAction(b, change []byte, signers []sig.PublicKey) []byte {
+	return appendKeys(codec.AppendBytes(b, change), signers)
+}
+
+func (a Action) append(b []byte) []byte {
+	if a.Change == nil {
+		return appendAction(b, nil, a.Signers)
+	}
+	return appendAction(b, a.Change.Bytes(), a.Signers)
+}
+
+func readAction(r *codec.Reader, index uint64) Action {
+	a := Action{Index: index}
+	if b := r.Bytes(); len(b) > 0 {
+		var err error
+		a.Change, err = entry.ParseChange(b)
+		r.Fail(err)
+	}
+	a.Signers = readKeys(r)
+	return a
+}
+
+// parseAction reads an action that this package encoded. It may alias b.
+func parseAction(index uint64, b []byte) Action {
+	r := codec.NewReader(b)
+	return readAction(&r, index)
+}
+
+// codeOf is the operation of an encoded action, or 0 if it is not a change.
+func codeOf(action []byte) entry.Code {
+	r := codec.NewReader(action)
+	return entry.CodeOf(r.Bytes())
+}
+
+func (a Action) op() entry.Op {
+	if a.Change == nil {
+		return nil
+	}
+	return a.Change.Op
+}
+
+func appendKeys(b []byte, keys []sig.PublicKey) []byte {
+	b = binary.AppendUvarint(b, uint64(len(keys)))
+	for i := range keys {
+		b = append(b, keys[i][:]...)
+	}
+	return b
+}
+
+func readKeys(r *codec.Reader) (keys []sig.PublicKey) {
+	for range r.Count(32) {
+		keys = append(keys, r.Hash())
+	}
+	return keys
+}
