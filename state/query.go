@@ -77,16 +77,17 @@ func ParseQuery(s string) (Query, error) {
 	if q.Kind == 0 || q.Kind == QueryInside {
 		if q.Range, err = number.ParseQuery(text); err == nil {
 			q.Kind = max(q.Kind, QueryNumbers)
-		} else if _, notID := entry.ParseHash(text); q.Kind == QueryInside || notID != nil && looksNumeric.MatchString(text) {
+		} else if q.Kind == QueryInside || !readID(&q.Holder, text) && looksNumeric.MatchString(text) {
 			return Query{}, err
 		} else {
 			q.Kind = QueryHolder
 		}
 	}
 	if q.Kind == QueryHolder || q.Kind == QueryHoldings {
-		if q.Holder, err = entry.ParseHash(text); text == "" {
+		if text == "" {
 			return Query{}, fmt.Errorf("query %q names no holder: add a handle or an id", s)
-		} else if err != nil {
+		}
+		if !readID(&q.Holder, text) {
 			q.Handle = text
 		}
 	}
@@ -94,6 +95,21 @@ func ParseQuery(s string) (Query, error) {
 		return Query{}, fmt.Errorf("query %q: nothing follows meta", s)
 	}
 	return q, q.Check()
+}
+
+// readID sets id if text is one. Unlike entry.ParseHash, it allocates nothing.
+func readID(id *entry.HolderID, text string) bool {
+	var buf entry.HolderID
+	if len(text) != 2*len(buf) {
+		return false
+	}
+	var digits [2 * len(buf)]byte
+	copy(digits[:], text)
+	if _, err := hex.Decode(buf[:], digits[:]); err != nil {
+		return false
+	}
+	*id = buf
+	return true
 }
 
 // cutPaging reads the options at the end of text, and returns the rest.

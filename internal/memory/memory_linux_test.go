@@ -1,7 +1,9 @@
 package memory
 
 import (
+	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 
@@ -26,5 +28,13 @@ func TestExpectTouchesNoMemoryWhenTheHeapEndsInFreedPages(t *testing.T) {
 	var usage unix.Rusage
 	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil || usage.Maxrss>>10 > 256 {
 		t.Errorf("the process took %d MiB (%v)", usage.Maxrss>>10, err)
+	}
+}
+
+func TestExpectFilesGrowsTheTableOfDescriptors(t *testing.T) {
+	ExpectFiles(1000)
+	status, err := os.ReadFile("/proc/self/status")
+	if err != nil || !strings.Contains(string(status), "FDSize:\t1024\n") {
+		t.Errorf("the table does not have room for 1,024 files (%v):\n%s", err, status)
 	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"unsafe"
 
 	"github.com/valyala/fasthttp"
 
@@ -9,11 +10,13 @@ import (
 	"meridian.example/cadastre/state"
 )
 
+// parseQuery returns a query that shares text, and must not outlive its request.
+// A lookup that allocates nothing is never made to help the collector.
 func parseQuery(text []byte) (state.Query, error) {
 	if len(text) > api.MaxQuery {
 		return state.Query{}, failure(api.CodeTooLarge, "a query has %d bytes, and the limit is %d", len(text), api.MaxQuery)
 	}
-	q, err := state.ParseQuery(string(text))
+	q, err := state.ParseQuery(unsafe.String(unsafe.SliceData(text), len(text)))
 	if err != nil {
 		return q, badRequest(err)
 	}

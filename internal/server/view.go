@@ -23,6 +23,7 @@ type Served struct {
 	Number   checkpoint.Number
 	Cosigned time.Time
 	signed   *checkpoint.Signed
+	number   string               // Number as clients write it
 	header   []byte               // the start of every answer
 	head     func() *reading.Head // packed when RDAP or WHOIS first needs it
 }
@@ -78,6 +79,7 @@ func (h *heads) add(view *View) (*Served, error) {
 		return nil, fmt.Errorf("the published checkpoint: %w", err)
 	}
 	v := &Served{View: view, Number: trust.NumberOf(signed.Checkpoint), Cosigned: epoch.ClaimedTime(signed), signed: signed}
+	v.number = v.Number.String()
 	v.header = api.AppendAnswerHeader(nil, v.Number, v.Cosigned.Unix())
 	v.head = sync.OnceValue(func() *reading.Head { return reading.NewHead(v.Chain.Name(), v.Cosigned, *v.Receipt("", nil), v.State) })
 	encoded, err := json.Marshal(api.Head{Checkpoint: signed, Seal: view.Seal, SealProof: view.SealProof})
@@ -120,6 +122,9 @@ func (s *Server) await(enough func(checkpoint.Number) bool) (*Served, error) {
 
 // atLeast returns a view no older than the checkpoint in the named argument.
 func (s *Server) atLeast(ctx *fasthttp.RequestCtx, name string) (*Served, error) {
+	if v, err := s.Current(); err == nil && string(ctx.QueryArgs().Peek(name)) == v.number {
+		return v, nil
+	}
 	floor, err := numberArg(ctx, name)
 	if err != nil {
 		return nil, err
