@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -211,13 +212,14 @@ type examined struct {
 }
 
 func (r *recovery) publish(f *audit.Findings) error {
-	if err := f.Write(r.Dir); err != nil {
-		return err
-	}
-	if err := report.Write(r.Dir, f); err != nil {
-		r.Log.Printf("going on without the report, since writes are stopped: %v", err)
-	}
-	return nil
+	var reported sync.WaitGroup
+	defer reported.Wait()
+	reported.Go(func() {
+		if err := report.Write(r.Dir, f); err != nil {
+			r.Log.Printf("going on without the report, since writes are stopped: %v", err)
+		}
+	})
+	return f.Write(r.Dir)
 }
 
 func (r *recovery) path(name string) string { return filepath.Join(r.Dir, name) }

@@ -144,9 +144,10 @@ func (c *chunk) sift() {
 // checker parses changes and finds their bad signatures.
 type checker struct {
 	verifier *batch.Verifier
-	queued   []BadSignature
-	decoder  entry.Decoder
-	change   entry.Change
+	// queued are the signatures in the verifier, and found the bad ones before those.
+	queued, found []BadSignature
+	decoder       entry.Decoder
+	change        entry.Change
 }
 
 // decode parses b into k.change, and queues its signatures if check is set. It
@@ -170,6 +171,10 @@ func (k *checker) decode(index uint64, b []byte, check, identify bool) (id entry
 	if k.verifier == nil {
 		k.verifier = batch.New()
 	}
+	// A larger batch would be hardly quicker, and every worker would keep the memory for it.
+	if len(k.queued)+len(k.change.Signatures) > ChunkSize {
+		k.found = k.finish(nil)
+	}
 	for n := range k.change.Signatures {
 		if s := &k.change.Signatures[n]; identify {
 			k.verifier.Add(&s.Key, (*[32]byte)(&id), &s.Value)
@@ -181,8 +186,9 @@ func (k *checker) decode(index uint64, b []byte, check, identify bool) (id entry
 	return id, true
 }
 
-// finish appends the bad ones among the queued signatures.
+// finish appends the bad ones among the signatures queued since it was last called.
 func (k *checker) finish(bad []BadSignature) []BadSignature {
+	bad, k.found = append(bad, k.found...), nil
 	if len(k.queued) > 0 {
 		for _, position := range k.verifier.Verify() {
 			bad = append(bad, k.queued[position])

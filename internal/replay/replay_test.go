@@ -214,6 +214,24 @@ func TestProgressMovesWithinAChunkOfOrderedEntries(t *testing.T) {
 	}
 }
 
+func TestBadSignaturesAreFoundInEveryBatchOfAChunk(t *testing.T) {
+	s := parseScript(t, `
+		good: registrar+a+b+c+d+e+f+g add 10/8
+		bad: registrar+a+b+c+d+e+f+g! add 11/8`)
+	var want []BadSignature
+	var k checker
+	for index := range uint64(ChunkSize / 8 * 9 / 4) {
+		b := s.log[s.labels["good"]]
+		if index%4000 == 0 {
+			b, want = s.log[s.labels["bad"]], append(want, BadSignature{index, 7})
+		}
+		k.decode(index, b, true, false)
+	}
+	if got := k.finish(nil); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestTooManyBadSignaturesAreCheckedAgainAndNotTakenForGood(t *testing.T) {
 	s := parseScript(t, `
 		bad: registrar! add 10/8 => unauthorized unsigned
