@@ -27,8 +27,10 @@ import (
 // less one in order 0.
 const (
 	magic = "cadastre history filter 2\n"
-	// filterBytes is the most that the codes take, and spanBits the most for a span.
+	// filterBytes is the most that the codes take, or fineBytes in a fine
+	// filter, and spanBits the most for a span.
 	filterBytes = segment.ChunkSize * 13 / 16
+	fineBytes   = segment.ChunkSize * 3 / 2
 	spanBits    = 16
 	blockSpans  = 256
 )
@@ -92,14 +94,14 @@ func union(spans []span) []span {
 	return joined
 }
 
-// encodeFilter takes a union.
-func encodeFilter(chunk merkle.Hash, spans []span) []byte {
+// encodeFilter takes a union, and the most bytes for its codes.
+func encodeFilter(chunk merkle.Hash, spans []span, room int) []byte {
 	b := append([]byte(magic), chunk[:]...)
 	for total := len(spans); len(spans) > 0; {
 		// With too many spans for a few bits each, larger blocks keep the headers small.
 		n := min(len(spans), max(blockSpans, total/blockSpans))
 		n = sort.Search(n, func(i int) bool { return spans[i].lane != spans[0].lane })
-		b, spans = appendBlock(b, spans[:n], min(n*spanBits, n*filterBytes*8/total)), spans[n:]
+		b, spans = appendBlock(b, spans[:n], min(n*spanBits, n*room*8/total)), spans[n:]
 	}
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }

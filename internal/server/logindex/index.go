@@ -2,8 +2,10 @@
 //
 // It keeps one small filter for each whole chunk of the log, which says what
 // the chunk may name. A search goes backwards and reads only the chunks that
-// pass. Filters are derived and never believed beyond their checksum and their
-// chunk's hash: one that is absent or damaged costs time, and is built again.
+// pass. For those, a fine filter says the same of each block, so that an entry
+// that is found costs about one block. Filters are derived and never believed
+// beyond their checksum and their chunk's hash: one that is absent or damaged
+// costs time, and is built again.
 package logindex
 
 import (
@@ -53,6 +55,15 @@ func (x *Index) path(chunk uint64) string {
 	return filepath.Join(x.dir, fmt.Sprintf("%06d.filter", chunk))
 }
 
+func (x *Index) finePath(chunk uint64) string {
+	return filepath.Join(x.dir, fmt.Sprintf("%06d.fine", chunk))
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
 // Maintain builds the filters that are absent, until ctx ends. Size is that of
 // the saved log, or 0 until it is served. It first waits a period, and uses half
 // a core at most, so that it slows neither a start nor a recovery.
@@ -74,7 +85,7 @@ func (x *Index) Build(size uint64, rest func(time.Duration) bool) (first error) 
 	for chunk := size / segment.ChunkSize; chunk > 0; {
 		chunk--
 		_, listed := x.ids(chunk)
-		if _, err := os.Stat(x.path(chunk)); err == nil && listed || x.lost(chunk) {
+		if listed && exists(x.path(chunk)) && exists(x.finePath(chunk)) || x.lost(chunk) {
 			continue
 		}
 		began := time.Now()
@@ -100,7 +111,7 @@ func (x *Index) build(chunk uint64, buf *segment.Buffer) error {
 		return err
 	}
 	var scanner history.Scanner
-	var spans, hulls []span
+	var spans, hulls, fine []span
 	var ids idList
 	for first := chunk * segment.ChunkSize; first < (chunk+1)*segment.ChunkSize; first += segment.BlockSize {
 		entries, err := x.log.Read(first, segment.BlockSize, buf)
@@ -116,9 +127,13 @@ func (x *Index) build(chunk uint64, buf *segment.Buffer) error {
 		}
 		spans = spans[:done+len(union(spans[done:]))] // an import names a great many
 		hulls = appendHulls(hulls, spans[done:], first)
+		for _, s := range spans[done:] {
+			fine = append(fine, s.inBlock(first))
+		}
 	}
 	return errors.Join(durable.MkdirAll(x.dir, 0o755), durable.WriteFile(x.idsPath(chunk), ids.encode(hash), 0o644),
-		durable.WriteFile(x.path(chunk), encodeFilter(hash, union(append(spans, hulls...))), 0o644))
+		durable.WriteFile(x.finePath(chunk), encodeFilter(hash, fine, fineBytes), 0o644),
+		durable.WriteFile(x.path(chunk), encodeFilter(hash, union(append(spans, hulls...)), filterBytes), 0o644))
 }
 
 // Verdicts returns a recovery's quarantine, or nil if the archive has no true copy.

@@ -1,6 +1,7 @@
 package logindex
 
 import (
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -30,7 +31,7 @@ func TestFilterNeverMissesASpan(t *testing.T) {
 			first := random.Uint64() >> (2 + random.IntN(3)*15)
 			spans = append(spans, span{byte(random.IntN(3)), first, min(1<<62-1, first+random.Uint64()>>(60-random.IntN(3)*random.IntN(2)*3))})
 		}
-		filter := encodeFilter(merkle.Hash{}, union(slices.Clone(spans)))
+		filter := encodeFilter(merkle.Hash{}, union(slices.Clone(spans)), filterBytes)
 		if len(filter) > segment.ChunkSize {
 			t.Errorf("%d spans take %d bytes", count, len(filter))
 		}
@@ -44,9 +45,21 @@ func TestFilterNeverMissesASpan(t *testing.T) {
 	}
 }
 
+func TestFullestFineFilterFitsItsBuffer(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var spans []span
+	for index := range uint64(4 * segment.ChunkSize) {
+		key := random.Uint64() >> 2
+		spans = append(spans, span{[]byte{0, 1, 4, 6}[index%4], key, key}.inBlock(index/4))
+	}
+	if size := len(encodeFilter(merkle.Hash{}, union(spans), fineBytes)); size > len(scratch{}.fine) {
+		t.Errorf("it takes %d bytes", size)
+	}
+}
+
 func FuzzDamagedFilterRulesOutNothing(f *testing.F) {
 	spans := []span{{4, 10, 20}, {4, 1000, 1000}}
-	f.Add(encodeFilter(merkle.Hash{}, spans))
+	f.Add(encodeFilter(merkle.Hash{}, spans, filterBytes))
 	f.Fuzz(func(t *testing.T, filter []byte) {
 		if may, _ := probe(filter, merkle.Hash{}, spans[1]); !may {
 			t.Error("the span is ruled out")
@@ -107,6 +120,13 @@ func TestSearchFindsTheSameWhateverStateItsFiltersAreIn(t *testing.T) {
 	if indexed > segment.ChunkSize+500 || unindexed < len(entries) {
 		t.Errorf("%d entries were read with filters, and %d without", indexed, unindexed)
 	}
+	// An index of release 0.2.0 has no fine filters. This holder has 8 entries, and every block others around it.
+	holder := "holder:" + entry.HolderID{7, 1}.String()
+	logtest.Must(t, errors.Join(os.Remove(x.finePath(0)), os.Remove(x.finePath(1)), os.Remove(x.finePath(2))))
+	coarse := search(holder)
+	if build(); 4*search(holder) > coarse {
+		t.Errorf("%d entries were read with fine filters, and %d without", search(holder), coarse)
+	}
 	other, _ := os.ReadFile(x.path(0))
 	for _, damage := range []func([]byte) []byte{
 		func(b []byte) []byte { b[len(b)-6] ^= 1; return b },
@@ -115,6 +135,7 @@ func TestSearchFindsTheSameWhateverStateItsFiltersAreIn(t *testing.T) {
 	} {
 		logtest.Damage(t, x.path(1), damage)
 		logtest.Damage(t, x.path(2), damage)
+		logtest.Damage(t, x.finePath(1), damage)
 		search(rare)
 		if build(); search(rare) != indexed {
 			t.Error("the filters were not built again")
@@ -211,7 +232,7 @@ func BenchmarkFullFilter(b *testing.B) {
 		record, holder := random.Uint64N(records), random.Uint64N(30_000)*0x9e3779b97f4a7c15>>2
 		named[record], spans = true, append(spans, span{4, record << 8, record<<8 + 255}, span{0, holder, holder})
 	}
-	filter := encodeFilter(merkle.Hash{}, union(spans))
+	filter := encodeFilter(merkle.Hash{}, union(spans), filterBytes)
 	var absent, passed float64
 	for b.Loop() {
 		key := random.Uint64N(records << 8)

@@ -34,6 +34,7 @@ type Request struct {
 type scratch struct {
 	buf     segment.Buffer
 	filter  [2 * segment.ChunkSize]byte
+	fine    [2 * segment.ChunkSize]byte
 	scanner history.Scanner
 }
 
@@ -45,18 +46,18 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 	defer scratches.Put(s)
 	page = &history.Page{Checkpoint: at, Entries: []history.Logged{}, Next: min(q.Before, at.Size)}
 	began, size, passed, wanted := time.Now(), 0, ^uint64(0), spanOf(q.Subject)
-	var mayName func(span) bool
+	var mayName, blockMayName func(span) bool
 	full := func() bool { return len(page.Entries) == q.Limit || size > maxBytes }
 	for started := false; page.Next > 0 && !full() && (!started || read < maxRead && time.Since(began) < maxPeriod); started = true {
 		if chunk := (page.Next - 1) / segment.ChunkSize; chunk != passed {
-			if mayName = x.filter(chunk, at.Size, s); !mayName(wanted) {
+			if mayName = x.filter(x.path(chunk), chunk, at.Size, s.filter[:]); !mayName(wanted) {
 				page.Next = chunk * segment.ChunkSize
 				continue
 			}
-			passed = chunk
+			passed, blockMayName = chunk, x.filter(x.finePath(chunk), chunk, at.Size, s.fine[:])
 		}
 		first := (page.Next - 1) / segment.BlockSize * segment.BlockSize
-		if !mayName(wanted.inBlock(first)) {
+		if there := wanted.inBlock(first); !blockMayName(there) || !mayName(there) {
 			page.Next = first
 			continue
 		}
@@ -106,12 +107,12 @@ func sameNeighbours(later history.Logged, index uint64) bool {
 }
 
 // filter returns a test that fails only if a chunk surely names nothing in a span.
-func (x *Index) filter(chunk, size uint64, s *scratch) func(span) bool {
+func (x *Index) filter(path string, chunk, size uint64, room []byte) func(span) bool {
 	unfiltered := func(span) bool { return !x.lost(chunk) }
 	if chunk >= size/segment.ChunkSize {
 		return unfiltered
 	}
-	f, _, err := segment.OpenRegular(x.path(chunk))
+	f, _, err := segment.OpenRegular(path)
 	if err != nil {
 		return unfiltered
 	}
@@ -120,11 +121,11 @@ func (x *Index) filter(chunk, size uint64, s *scratch) func(span) bool {
 	if err != nil {
 		return unfiltered
 	}
-	n, _ := io.ReadFull(f, s.filter[:]) // what is cut short fails its checksum
+	n, _ := io.ReadFull(f, room) // what is cut short fails its checksum
 	return func(wanted span) bool {
-		may, sound := probe(s.filter[:n], hash, wanted)
+		may, sound := probe(room[:n], hash, wanted)
 		if !sound {
-			_ = os.Remove(x.path(chunk)) // Maintain builds it again
+			_ = os.Remove(path) // Maintain builds it again
 		}
 		return may
 	}
