@@ -55,7 +55,7 @@ func (e *Editor) Write(up Upper, a *Act, op *entry.RecordOp, old Record) (Record
 
 // permit makes the checks that do not read the record, and sets e.held.
 func (e *Editor) permit(up Upper, a *Act, op *entry.RecordOp, out *Outcome) bool {
-	if out.Fault = a.screen(up.Meta()); out.Fault == None && a.Index-a.Stamp.Seen > Window {
+	if out.Fault = a.screen(up.Meta()); out.Fault == None && late(a.Index, a.Stamp) {
 		out.Fault = Expired
 	}
 	if out.Fault != None || !out.authorize(up, a, op.Holder, entry.RoleEdit) {

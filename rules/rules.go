@@ -187,11 +187,16 @@ func (a *Act) screen(meta *Meta) Fault {
 		return Unsigned
 	case a.Context != meta.Context:
 		return WrongContext
-	case a.Stamp.Seen > a.Index:
+	case early(a.Index, a.Stamp):
 		return FutureStamp
 	}
 	return None
 }
+
+// early and late report whether a change with this stamp comes too soon at index,
+// or else too late for a record change.
+func early(index uint64, stamp entry.Stamp) bool { return stamp.Seen > index }
+func late(index uint64, stamp entry.Stamp) bool  { return index-stamp.Seen > Window }
 
 // addresses is what is left to judge of r, appended to dst.
 func (a *Act) addresses(r number.Range, dst []number.Range) []number.Range {

@@ -45,12 +45,15 @@ func NewRulings(epochs []Epoch) *Rulings {
 	return all
 }
 
+// Reaches reports whether Discount can alter the change at index.
+func (all *Rulings) Reaches(index uint64) bool { return index >= all.reach }
+
 // MayVoid reports whether Discount reads the ID of the change at index.
-func (all *Rulings) MayVoid(index uint64) bool { return index >= all.reach && len(all.void) > 0 }
+func (all *Rulings) MayVoid(index uint64) bool { return all.Reaches(index) && len(all.void) > 0 }
 
 // Discount marks a as voided, or gives it new Signers without the stolen keys.
 func (all *Rulings) Discount(a *Act) {
-	if a.Index < all.reach {
+	if !all.Reaches(a.Index) {
 		return
 	}
 	if from, ok := all.void[a.ID]; ok && a.Index >= from {

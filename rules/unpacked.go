@@ -23,14 +23,28 @@ func (u *Unpacked) Unpack(rec Record) bool {
 	return u.content.Live
 }
 
+// A Permit stands for the checks that an edit passed, but for those of its stamp.
+// It holds for edits with the same context, holder, addresses and signers, that
+// no ruling or recovery touches, while the upper layers stay as they are.
+type Permit struct{ write Write }
+
 // Amend is Write for an edit that succeeds on all of the record. For any other
 // change it does nothing, and reports false.
-func (e *Editor) Amend(up Upper, a *Act, op *entry.RecordOp, u *Unpacked) bool {
+func (e *Editor) Amend(up Upper, a *Act, op *entry.RecordOp, u *Unpacked) (Permit, bool) {
 	var out Outcome
-	if op.Action != entry.CodeEditRecord || !e.permit(up, a, op, &out) || !e.covers(a, op) || !u.content.Floor.Less(a.Stamp) || !u.put(op.Fields, a.Stamp) {
+	if op.Action != entry.CodeEditRecord || !e.permit(up, a, op, &out) || !e.covers(a, op) {
+		return Permit{}, false
+	}
+	p := Permit{a.write(out.Order)}
+	return p, u.Repeat(p, a.Index, a.Stamp, op.Fields)
+}
+
+// Repeat is Amend for an edit for which p holds.
+func (u *Unpacked) Repeat(p Permit, index uint64, stamp entry.Stamp, edits entry.Fields) bool {
+	if early(index, stamp) || late(index, stamp) || !u.content.Floor.Less(stamp) || !u.put(edits, stamp) {
 		return false
 	}
-	u.content.Last = a.write(out.Order)
+	u.content.Last = Write{index, p.write.Signer, p.write.Order}
 	return true
 }
 

@@ -32,6 +32,22 @@ func (o oneEditor) Held(_ entry.HolderID, _ number.Range, dst []number.Range) []
 	return append(dst, o.held)
 }
 
+func TestAPermitDoesNotExcuseAStamp(t *testing.T) {
+	name := entry.Name{Kind: entry.KindAssignment}
+	name.Range, _ = number.Parse("10.0.0.0/8")
+	fields := entry.Fields{}.With("a", "x")
+	var u Unpacked
+	u.Unpack(new(Editor).Import(entry.Imported{Name: name, Fields: fields}, nil, 5))
+	for _, c := range []struct {
+		index, seen uint64
+		want        bool
+	}{{10, 5, false}, {10, 11, false}, {Window + 7, 6, false}, {Window + 7, 7, true}, {Window + 7, 7, false}} {
+		if got := u.Repeat(Permit{}, c.index, entry.Stamp{Seen: c.seen}, fields); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
 func TestAmendDoesWhatWriteDoesOrNothing(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	rarely := func() bool { return dice.IntN(40) == 0 }
@@ -69,7 +85,10 @@ func TestAmendDoesWhatWriteDoesOrNothing(t *testing.T) {
 		up := oneEditor{either()}
 		after, out := e.Write(up, a, op, want)
 		after = slices.Clone(after)
-		took := open && e.Amend(up, a, op, &u)
+		took := false
+		if open {
+			_, took = e.Amend(up, a, op, &u)
+		}
 		if took {
 			amended, want = amended+1, after
 		}

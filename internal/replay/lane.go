@@ -31,6 +31,8 @@ type lane struct {
 	earlier  verdict.Finder
 
 	updater
+	// era counts the effects and the changes of context, which end all permits.
+	era     uint64
 	desks   [deskCount]desk
 	fetched [groupSize]fetched
 	// signer is the editor that the change in hand most likely needs, or nil.
@@ -71,8 +73,11 @@ func (l *lane) serve(b *bulk) {
 				for ; len(effects) > 0 && effects[0].index <= change.index; effects = effects[1:] {
 					l.follow(b, &effects[0])
 				}
-				l.signer = l.fetched[i].signer
-				l.apply(c, change, &mine, &l.fetched[i].record.value)
+				f, desk := &l.fetched[i], &l.desks[change.nameHash%deskCount]
+				if desk.open != f.record || !l.repeat(desk, c, change, &mine) {
+					l.signer = f.signer
+					l.apply(c, change, &mine, f.record, desk)
+				}
 			}
 		}
 		for i := range effects {
@@ -93,14 +98,22 @@ func (l *lane) serve(b *bulk) {
 // In these short loops the processor waits for many misses at once.
 func (l *lane) fetch(group []recordChange) {
 	var sum uint64
+	var room [groupSize]uint8
+	cold := room[:0] // those whose record is not open
 	for i := range group {
-		sum += uint64(l.records.warm(group[i].nameHash) + l.editors.warm(group[i].signerHash))
+		change := &group[i]
+		if open := l.desks[change.nameHash%deskCount].open; open != nil && open.key == change.name {
+			l.fetched[i] = fetched{record: open}
+			continue
+		}
+		cold = append(cold, uint8(i))
+		sum += uint64(l.records.warm(change.nameHash) + l.editors.warm(change.signerHash))
 	}
-	fetched := l.fetched[:len(group)]
-	for i := range fetched {
-		fetched[i].record, fetched[i].signer = l.records.guess(group[i].nameHash), l.editors.guess(group[i].signerHash)
+	for _, i := range cold {
+		l.fetched[i] = fetched{l.records.guess(group[i].nameHash), l.editors.guess(group[i].signerHash)}
 	}
-	for _, f := range fetched {
+	for _, i := range cold {
+		f := &l.fetched[i]
 		if f.record != nil {
 			sum += f.record.key[0] + f.record.value.settled
 		}
@@ -108,18 +121,19 @@ func (l *lane) fetch(group []recordChange) {
 			sum += uint64(f.signer.key.holder[0])
 		}
 	}
-	for i := range fetched {
-		if f := &fetched[i]; f.record == nil || f.record.key != group[i].name {
+	for _, i := range cold {
+		if f := &l.fetched[i]; f.record == nil || f.record.key != group[i].name {
 			f.record = l.records.get(group[i].nameHash, &group[i].name)
 		}
 	}
-	for _, f := range fetched {
-		sum += f.record.value.warm()
+	for _, i := range cold {
+		sum += l.fetched[i].record.value.warm()
 	}
 	l.warmed += sum
 }
 
 func (l *lane) follow(b *bulk, e *effect) {
+	l.era++
 	switch e.kind {
 	case effectMeta:
 		l.meta = *e.meta
@@ -147,8 +161,11 @@ func (l *lane) follow(b *bulk, e *effect) {
 	}
 }
 
-func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *record) {
-	op, a := &l.op, &l.act
+func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, cell *cell[recordKey, record], desk *desk) {
+	op, a, r := &l.op, &l.act, &cell.value
+	if change.newContext {
+		l.era++
+	}
 	keys := batch.take(change, op, &a.Context)
 	l.signers = l.signers[:0]
 	for n := range int(change.keys) {
@@ -165,9 +182,9 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *reco
 		a.ID = identify(a)
 	}
 	held := l.settle(a, l.earlier)
-	behind, desk := l.locate(op.Name.Kind, r, &op.Addresses), &l.desks[change.nameHash%deskCount]
-	if desk.open == r {
-		if !held && !behind && l.editor.Amend(l, a, op, &desk.value) {
+	behind := l.locate(op.Name.Kind, r, &op.Addresses)
+	if desk.open == cell {
+		if !held && !behind && l.amend(desk, c, change) {
 			return
 		}
 		desk.close(&l.editor)
@@ -178,7 +195,7 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, r *reco
 	value, out := l.editor.Write(l, a, op, r.value)
 	if out.Effect {
 		r.set(value)
-		desk.watch(change.nameHash, r)
+		desk.watch(change.nameHash, cell)
 	}
 	if held || !out.Clean() {
 		kept := *a // its signers include any that a ruling took away
