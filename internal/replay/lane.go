@@ -98,22 +98,14 @@ func (l *lane) serve(b *bulk) {
 // In these short loops the processor waits for many misses at once.
 func (l *lane) fetch(group []recordChange) {
 	var sum uint64
-	var room [groupSize]uint8
-	cold := room[:0] // those whose record is not open
 	for i := range group {
-		change := &group[i]
-		if open := l.desks[change.nameHash%deskCount].open; open != nil && open.key == change.name {
-			l.fetched[i] = fetched{record: open}
-			continue
-		}
-		cold = append(cold, uint8(i))
-		sum += uint64(l.records.warm(change.nameHash) + l.editors.warm(change.signerHash))
+		sum += uint64(l.records.warm(group[i].nameHash) + l.editors.warm(group[i].signerHash))
 	}
-	for _, i := range cold {
-		l.fetched[i] = fetched{l.records.guess(group[i].nameHash), l.editors.guess(group[i].signerHash)}
+	fetched := l.fetched[:len(group)]
+	for i := range fetched {
+		fetched[i].record, fetched[i].signer = l.records.guess(group[i].nameHash), l.editors.guess(group[i].signerHash)
 	}
-	for _, i := range cold {
-		f := &l.fetched[i]
+	for _, f := range fetched {
 		if f.record != nil {
 			sum += f.record.key[0] + f.record.value.settled
 		}
@@ -121,13 +113,13 @@ func (l *lane) fetch(group []recordChange) {
 			sum += uint64(f.signer.key.holder[0])
 		}
 	}
-	for _, i := range cold {
-		if f := &l.fetched[i]; f.record == nil || f.record.key != group[i].name {
+	for i := range fetched {
+		if f := &fetched[i]; f.record == nil || f.record.key != group[i].name {
 			f.record = l.records.get(group[i].nameHash, &group[i].name)
 		}
 	}
-	for _, i := range cold {
-		sum += l.fetched[i].record.value.warm()
+	for _, f := range fetched {
+		sum += f.record.value.warm()
 	}
 	l.warmed += sum
 }
