@@ -102,6 +102,46 @@ would have made a better figure and no better product.
 Not built: letting a busy client be answered from the previous checkpoint while it fetches the new one. It would
 remove the stall altogether, but a replica would then knowingly answer from before a change that it had acknowledged.
 
+## The tail without pipelining
+
+At 150,000 lookups a second, each on its own connection, the p99 was 81 to 119 ms. The replica then uses 6.5 of its 8 cores,
+so a stall takes three or four times its own length to drain. Slow lookups were laid on a timeline beside both processes'
+collections and each step of a checkpoint. The machines are 32-core Zen 3 unless they are called shared.
+
+| Cause | How it showed | Change | Effect |
+|---|---|---|---|
+| Linux doubles a process's table of descriptors as it fills, and waits for an RCU grace period each time. Nothing can be dialled or accepted meanwhile. | The first reply came after 69 ms, and that one backlog was the whole p99. The load's threads were waiting in the kernel while `FDSize` went from 256 to 1,024. | Replica and load grow the table once, beforehand (a447e12). | The first second's slowest lookup: 156 to 177 ms, and 37 to 60 with all four changes. |
+| A round's thousand writers woke together, at its commit and again at its publication. They contended for the same channels' locks, and no socket was read. | The request for the new checkpoint reached its handler 2 to 6 ms after publication, with cores idle (shared machine). | Each writer wakes the next, and a small round is hashed on a quarter of the cores (f4b6fe9). | Not measured alone. |
+| Each lookup allocated a few short strings, so in a collection every connection had to help mark. | 51 to 333 ms of core time in assists, in each collection | A usual lookup allocates nothing (d49470e). | Assists take 0.1 to 0.3 ms. The p99 of 14 s runs: 71 and 22 ms, then 12 and 17. |
+| The scheduler's bookkeeping around each system call, and three timers a request | The profile | Raw calls, and a timer only for a call that may wait (e712a8f) | 2 to 5% less core time a lookup, and the table below. |
+
+The first cause was mostly the load's own: one process stood in for 512 clients. The old replica under the new load had a
+p99 of 24 ms, in one run on the quiet host below. The replica gets the same fix, since it meets the same wait when a
+crowd arrives, but here the updates had already opened a thousand connections to it.
+
+| p99 of 20 s runs, in turn | Before (33cfdff) | All but the raw calls | All |
+|---|---|---|---|
+| 150,000/s without pipelining, a busy host | 119, 93, 92 | 58, 31, 28, 32 | 40, 29, 21, 19 |
+| The same, a quiet host, each after a run at 300,000 | | | 12.5, 11.6, 14.7 |
+| 300,000/s pipelined, the quiet host | 19, 61, 26 | | 10.6, 7.9, 7.6 |
+
+The raw calls were a close decision: 130 lines, for Linux only. They stay because they won all nine pairs that were run, five of
+capacity and four of latency, and because the spare cores are what drains a stall.
+
+| Not kept | Why |
+|---|---|
+| `GOGC` 50 for 30 | The p99 was 11.6, 7.8 and 7.3 ms on the quiet host, in 2.5 GiB against 2.4. Under overload a replica already reaches 3 GiB. An operator with memory to spare can set it. |
+| Touching the load's whole heap before the start | The first 60 ms had almost no page faults, with it or without. |
+| `GODEBUG=gcshrinkstackoff=1` | p99 22 against 20, one run each |
+| An event loop of our own | Not built. By the profile it could save about 15%, for a second HTTP parser that TLS could not use. |
+
+Capacity without pipelining hardly moved: 200,000 to 243,000 a second by host, against 200,000 and 212,000. A quarter of
+the replica's time is proofs, mostly waiting for memory, and the kernel's TCP is the largest part of the rest.
+
+Two things are left. A collection takes two of the eight cores for 45 ms, every four or five seconds, which is more than
+is spare. And for 100 ms after the step from no load, both processes run on fewer cores than they have work for. That
+looks like the system being slow to spread threads over idle virtual cores, and was not traced further.
+
 ## A leader's death after a leap
 
 Two of three runs with the leader killed had updates of 3.5 s (p99 2,867 and 2,933 ms, at 70e4faf), and the other 1.4. The guess was that restarting the
