@@ -125,6 +125,9 @@ crowd arrives, but here the updates had already opened a thousand connections to
 | The same, a quiet host, each after a run at 300,000 | | | 12.5, 11.6, 14.7 |
 | 300,000/s pipelined, the quiet host | 19, 61, 26 | | 10.6, 7.9, 7.6 |
 
+Waking writers in turn could have slowed them. At 10,000 updates a second on 6 shared cores, six pairs of runs had an update p99
+of 1,540 to 2,408 ms before and 1,540 to 2,392 after. The lookups beside them went from 52 to 116 ms, to 20 to 55.
+
 The raw calls were a close decision: 130 lines, for Linux only. They stay because they won all nine pairs that were run, five of
 capacity and four of latency, and because the spare cores are what drains a stall.
 

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"strings"
@@ -34,7 +35,12 @@ func TestExpectTouchesNoMemoryWhenTheHeapEndsInFreedPages(t *testing.T) {
 func TestExpectFilesGrowsTheTableOfDescriptors(t *testing.T) {
 	ExpectFiles(1000)
 	status, err := os.ReadFile("/proc/self/status")
-	if err != nil || !strings.Contains(string(status), "FDSize:\t1024\n") {
-		t.Errorf("the table does not have room for 1,024 files (%v):\n%s", err, status)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, rest, _ := strings.Cut(string(status), "FDSize:")
+	var size int
+	if _, err := fmt.Sscan(rest, &size); err != nil || size < 1000 {
+		t.Errorf("the table has room for %d files (%v)", size, err)
 	}
 }
