@@ -70,8 +70,9 @@ func newCourt(r *run, base Result) *court {
 	return c
 }
 
-// hear takes the hearings of the next chunk, which may then be reused.
-func (c *court) hear(from *chunk) {
+// hear takes the hearings of the next chunk, which may then be reused, and counts them.
+func (c *court) hear(from *chunk) int {
+	c.heard = c.heard[:0]
 	gather := func(some *[]hearing) {
 		for i := range *some {
 			c.heard = append(c.heard, &(*some)[i])
@@ -92,7 +93,7 @@ func (c *court) hear(from *chunk) {
 		}
 	}
 	clear(c.heard)
-	c.heard = c.heard[:0]
+	return len(c.heard)
 }
 
 func (c *court) try(a *rules.Act, out *rules.Outcome) {

@@ -46,8 +46,11 @@ type sequencer struct {
 	result Result
 	// A chunk goes from free to a worker, to the engine, to applied, and back by way of the court.
 	free, applied chan *chunk
-	// heard tells that the court is done with a huge chunk.
-	heard    chan struct{}
+	// heard has the number of hearings in each chunk that the court is done with.
+	heard chan int
+	// unheard counts the flushed chunks not yet read from heard. flooded says that the last one read had many.
+	unheard  int
+	flooded  bool
 	hearings docket
 	// earlier looks in the earlier quarantine.
 	earlier verdict.Finder
@@ -58,7 +61,7 @@ type sequencer struct {
 // play replays from start, where the engine's base ends.
 func (r *run) play(ctx context.Context, start uint64, e engine) (*Result, error) {
 	s := &sequencer{run: r, engine: e, result: *e.base(), earlier: r.earlier.Finder()}
-	s.free, s.applied, s.heard = make(chan *chunk, r.depth()), make(chan *chunk, r.depth()), make(chan struct{})
+	s.free, s.applied, s.heard = make(chan *chunk, r.depth()), make(chan *chunk, r.depth()), make(chan int, r.depth())
 	s.result.Review, s.result.Erasures = slices.Clip(s.result.Review), slices.Clip(s.result.Erasures)
 	s.result.bad, s.result.disputes = slices.Clip(s.result.bad), slices.Clone(s.result.disputes)
 	if s.result.Ledger == nil {
@@ -92,9 +95,8 @@ func (r *run) play(ctx context.Context, start uint64, e engine) (*Result, error)
 // attend takes each applied chunk to the court, and frees it.
 func (s *sequencer) attend(court *court) {
 	for c := range s.applied {
-		if court.hear(c); c.huge {
+		if s.heard <- court.hear(c); c.huge {
 			c = new(chunk)
-			s.heard <- struct{}{}
 		}
 		s.free <- c
 	}
@@ -196,10 +198,18 @@ func (s *sequencer) consume(c *chunk) {
 	s.result.Changes += c.changes
 	s.result.noteBad(c.bad)
 	c.hearings = s.hearings.take()
-	if s.engine.flush(c, s.applied); huge {
-		<-s.heard
-	}
+	s.engine.flush(c, s.applied)
+	s.awaitCourt(huge)
 	s.report(end)
+}
+
+// awaitCourt follows a flush. It keeps a flood's hearings from piling up in
+// memory, and lets no chunk follow a huge one until that is heard.
+func (s *sequencer) awaitCourt(huge bool) {
+	const mostUnheard = 3
+	for s.unheard++; len(s.heard) > 0 || huge && s.unheard > 0 || s.flooded && s.unheard > mostUnheard; s.unheard-- {
+		s.flooded = <-s.heard > ChunkSize/16
+	}
 }
 
 func (s *sequencer) report(done uint64) {
