@@ -97,3 +97,13 @@ A change that was refused with `retry` went to all five replicas on each of abou
 refusals and reads took seconds. Short pauses were meant for elections, but replicas wait those out themselves. There
 are now three tours, and a leader that is refusing writes checks no signature. Stopping a tour at a majority would
 save more, and would let three hostile replicas refuse a change that the others would take.
+
+## A long sync
+
+`record sync` sent one request of 2,000 changes at a time, and each waited for its round. It now keeps five on their way,
+which is half of what a round takes, so other members are not refused. 45,000 rows went from 13.3, 12.3 and 12.6 s to 4.9, 4.0 and
+3.2 s, on six shared cores with the whole cluster. `SubmitMany` was left as it is, because it promises order. Only the plan
+knows which steps commute.
+
+`--receipts` was the larger gap, and had not been timed: two fsyncs a file, one after another, made that sync take 58 s. With 32
+writers and one fsync of the directory it took 15 s. For 5,000 rows: 7.9, 19.6 and 10.8 s, against 4.0, 4.2 and 4.0.

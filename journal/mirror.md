@@ -29,3 +29,33 @@ are left out of uploads, for which the specification has no provision.
 machine, and the run burned four minutes of CPU, almost none of it in the recovery. Each request for a tile of a chunk
 whose stored hashes were wrong made the mirror decode and hash the whole chunk again, in case only the hashes were wrong.
 Keeping that result for ten seconds brought the same recovery to 4.8 s.
+
+## Refilling an empty node
+
+All on six shared cores that also ran the rest of the cluster.
+
+**A wiped replica** served after 5 s, but took 11 s for each segment: two hours for 600 million changes, by extrapolation. Five of
+those seconds were the rest between routine checks. A peer that served an import spent 55% of its time in gzip, and 38% reading,
+because it decoded each block once for each of its eight tiles. Now the client asks for Zstandard, the server keeps a block until its
+tiles are taken, absent segments get no rest, and a chunk is fetched while the last is encoded. Readers of tiles gain too.
+
+| Three runs each, alternately, in seconds | Before | After |
+|---|---|---|
+| A wiped replica's archive is complete, 6 million changes | 87, 88, 89 | 51, 41, 48 |
+| `watch --from 0 --once` on that log | 36, 28, 33 | 18, 22, 23 |
+| `backup` from a URL, 4 million imported records | 16.6, 16.6, 15.6 | 11.1, 10.9, 14.5 |
+
+The replica's own CPU time did not fall: much of it is compressing each segment again. Sending segment files as they are would
+avoid that. It was not built, since it needs a new call, and a bound on what a hostile peer may pad a file with.
+
+**A wiped mirror** took the leader's feed faster than it could seal. After 50 s of a 23.5-million-entry log, 89 chunks were waiting, and
+the number was still growing. Each holds its hashes in memory and a descriptor. The mirror now delays its 202 while more than 32 wait.
+The wait is not in `Append`, because a live round must never wait for sealing.
+
+| | Before | After |
+|---|---|---|
+| 20 million changes: peak memory | 1.8, 1.5 GiB | 0.8 GiB |
+| Seconds until it holds every entry | 63, 66 | 94 |
+| 6 million changes, three runs each, alternately: seconds | 24, 24, 29 | 31, 32, 32 |
+
+So the feed is slower, and that is the price of a bound. Before, the clock stopped with about a quarter of the log unsealed.

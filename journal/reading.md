@@ -64,3 +64,28 @@ prove absence as well. Sending the whole list instead would grow with the attack
 
 Completeness is not proven. That would need each object's chain of entries in the state, which would
 make one change depend on another's index.
+
+## History on a long log
+
+The first measurement on a long log used 30 million changes to 2.2 million records, and records drawn evenly from an
+export, on six shared cores. The expected weak spot, false passes, was not what showed: a quiet address took 0.04 to 0.1 s.
+But an ordinary record, with those that cover it, appears about once a chunk, and each appearance cost the whole chunk.
+
+| Three runs each, alternately | One filter a chunk | With a fine filter for its blocks |
+|---|---|---|
+| Newest 20 entries: the median of 15 records | 0.44, 0.53, 0.60 s | 0.12, 0.14, 0.17 s |
+| All 593 entries of one record | 12.5, 12.6, 14.1 s | 2.3, 2.2, 2.8 s |
+| The index, with the lists of IDs | 23 MB | 74 MB |
+
+Both listed the same entries. The fine filter is a second file, and not a new version of the first, so that a quiet
+address reads no more than before, and an upgraded replica is never without an index.
+
+The opposite case, a record with 18 million edits, kept 5 KB of proofs for each entry until the end: 1 GB for
+200,000. The command now takes a page at a time, and 300,000 take 56 MiB. The replica spent 64% of its time proving the
+same two verdicts for each entry, and now shares that proof. 50,000 entries went from 8.8, 8.8 and 10.1 s to 5.6, 6.4 and 5.8 s.
+What is left is mostly the client's signatures and JSON, on one core.
+
+Four histories at once first seemed to hold lookups up, to a p99 of 250 ms. They came from the load's own address, and had
+taken all of its turns. From another address the p99 was 8.5 and 9.6 ms, against 1.5 to 4.1 with none.
+
+Still poor: a recovery's seed has no index. Until that is built, a quiet address reads the whole log, which took 20 s here.
