@@ -16,7 +16,7 @@ Only the last was built.
 | Keep the list in memory, but lean | 96 bytes a verdict before its entry and the hashes, in every replica, for good. |
 | **Every verdict as before, in temporary files** | Chosen. The quarantine root and the rules stay as they are. |
 
-One type, `spill.Tape`, holds each lane's skips, the verdicts, and the entries behind them. Root causes are worked out as verdicts are written, from the tape itself. Files are read with `pread`, not mapped, so that resident memory means what it says.
+One type, `spill.Tape`, holds the verdicts and the entries behind them. It also held each lane's skips, until those were [judged during the replay](replay.md#long-chains). Root causes are worked out as verdicts are written, from the tape itself. Files are read with `pread`, not mapped, so that resident memory means what it says.
 
 The findings list an equal share of each class, fault and operation. Listing the first so many would let junk hide every forgery after it. A flood of the same kind as the forgery still can, from the report though not from `explain`.
 

@@ -96,7 +96,7 @@ against 67fed57): 16.8, 17.1 and, with that stall, 22.5 s, against 25.2, 25.8 an
 The slow shapes are each bound by one core, so a quicker standard history makes their ratios worse. On that machine,
 one run each against 14.9 s: `long-chains` 22.3, `short-lived-keys` 23.6, `one-record` 25.0. For one record, the rules
 take 0.4 µs a change and cannot be shared out. Skipping edits that later ones overwrite would be a second statement of
-the rules, good only for stamps that rise, so it was not built.
+the rules, good only for stamps that rise, so it was not built. [Later](#one-record), most of that time proved avoidable.
 
 ## At full size again
 
@@ -104,3 +104,79 @@ With all of the above and the cheaper sums, 600 million changes took 99.3, 115.0
 to 169.5 s before. The estimate from 60 million, 95 to 100 s, held only for the best run. The three runs did the same
 work in 2,652 to 3,143 s of core time, so the spread is probably the host's. The slow shapes gained less than the standard one,
 and their ratios rose from at most 1.57 (on Zen 3) to at most 2.5 (on Zen 5).
+
+## The slow shapes
+
+Three shapes took 2.1 to 2.5 times the standard history, against a goal of 1.5. The work was done on 60M changes and
+32 Zen 5 cores, unless it says otherwise. The machine was shared, and one binary varied by a fifth, so steps were judged by the
+busy time of the bound core in a profile. Those are single runs.
+
+| Seconds | b24df54 | 7c2a2fd | The standard, after each of those |
+|---|---|---|---|
+| `one-record` | 24.2 | 10.5, 11.3, 13.7 | 10.0, 12.1, 12.5 |
+| `long-chains` | 22.8 | 13.9, 14.6, 14.4 | 12.2, 10.7, 10.8 |
+| `short-lived-keys` | 24.5 | 17.2, 19.1, 18.4 | 10.9, 10.2, 9.0 |
+| `bad-signatures-thin`, not worked on | 16.8 | 15.0, 17.0, 15.2 | 9.6, 10.6, 10.3 |
+
+With b24df54 the standard took 10.4 to 10.8 s in the same hour. On Zen 3, in turn, it took 19.1, 18.8, 16.9 and 15.3 s before,
+and 17.5, 17.7, 16.5 and 19.0 after, in 4.5 to 4.9 GiB and 4.4 to 4.7.
+
+### One record
+
+We had held that the rules' 0.4 µs a change could not be cut without stating them twice. Most of it was not
+rules, but decoding and encoding the record, and asking the same questions of the same holder.
+
+| All lanes, 20M changes on 14 cores | Seconds |
+|---|---|
+| Before | 7.7 |
+| A record that is written again and again is held unpacked (`busy.go`, `rules.Unpacked`) | 4.3, 4.2, 5.0. At 60M that still took 15.9 to 16.7 s, or 1.6 times the standard. |
+| **Also, a signer's permit is kept until the lane follows an effect or meets another context** | 3.4, 3.9 |
+| Also, `fetch` passes over open records (ba2ea98) | It was in the row above. Its longer loops overlapped fewer misses: 10.0 s against 8.5 in `fetch` on the standard history. Taken out. |
+| Also, the next changes' fields are read ahead | 3.9, 4.0, 4.2 against 3.9, 4.4, 3.9. Dropped. |
+
+The shortcut refuses nothing: whatever it declines goes to `Editor.Write`, and a test compares the two on random edits.
+It compares stamps field by field, so they need not rise. It does not help a record that is split, or one that is
+created and deleted in turn. Folding a run of edits in the workers would take the lane out altogether. It was not
+built, since a fold that proves wrong needs a way back.
+
+### Long chains
+
+The judge was only a part. Of 17.5 s, about 3.5 went on the last 4% of the log, 3 on judging after it, and 1.7 on
+listing and writing the findings.
+
+| Step | Result |
+|---|---|
+| Skips are parsed on several cores, recent causes are remembered, and tapes reuse their buffer | Judging still took 2.3 to 3.2 s. Its stages waited for pages of new memory. |
+| Collect garbage before judging (also in c61a2e8) | 1.5 s against 2.3, on 14 cores |
+| **Judge each chunk's skips as its lanes finish it** (`court.go`) | About 1 s is left after the last chunk. Skips are no longer encoded, spilled and parsed, and the collection went too. |
+| The findings are listed on all cores | 0.2 s against 0.8 |
+| A batch has at most 65,536 signatures | Chunks full of transfers had doubled every verifier. The peak fell from 8.9 and 9.1 GB to 6.7 and 7.5. |
+
+Documents are also checked beside the replay, and the findings' three files are written at once. Neither was measured by
+itself. The findings' lists and the file of verdicts came out the same as before.
+
+The court has a price in a flood, where hearings wait in memory and not on a tape. With 3 million entries on 8 Zen 3 cores,
+the first recovery took 3.5 s and 1.7 GiB for junk (5.3 and 1.5 before), 5.2 s and 2.0 GiB for edits (7.2 and 0.9), and 6.0 s
+and 2.4 GiB for contacts (8.6 and 1.9). The replay now stays within three chunks of a flooded court. With that, the edits
+peaked at 1.3 GiB on Zen 5, and `long-chains` took 12.0, 15.4 and 19.3 s against a standard of 9.9, 13.3 and 14.1, as the machine
+got busier (0fa3026).
+
+### Short-lived keys
+
+This one still misses, at 1.6 to 2.0. Its state has millions of tombstones, and a snapshot of 532 MB where `long-chains`
+has 81. Of about 16 s, the replay takes 11, building the trie 1, the seed 0.5, and five replicas' loading 2.6.
+
+| Step | Before | After |
+|---|---|---|
+| Live contacts and holders get small tables of their own, and signers are looked up without the tombstones: the ordered core, with 14 busy | 12.9 s | 9.4 |
+| Lanes remove an editor at once, where they used to sweep: all lanes, in the same two runs | 38.8 s | 33.5 |
+| A snapshot is cut by weight, so that one holder's subtree is not left to one core: writing the seed | 2.0 s | 0.3 to 0.5 |
+| The trie's keys are dealt into parts and sorted once, a word at a time: core time | 14.1 s | 6.6 |
+| Dropped: workers find each tombstone's place, under locks (the tag `reserved-tombstones`): the ordered core | 9.45 s | 9.24, and 9% more in all |
+
+What is left on the ordered core is many short steps. Sharing holders out over cores was not built. A transfer reads two
+of them, and a binding of keys any number, so the shares would have to wait for each other, and it would not help one busy holder. All cores
+together have over 8 s of work in that replay, so it could save 2 to 3 s at most.
+
+Wrong guess: half of a replica's load was page faults, and we blamed reading new pages before writing them. Writing first changed nothing. The same
+load took 0.6 to 8 s of system time from one run to the next, probably by whether the virtual machine's host had taken the memory back.
