@@ -152,6 +152,14 @@ func (a *Archive) PutCheckpoint(note []byte) error {
 	return nil
 }
 
+// Freshen takes the stored checkpoint with later cosignatures, which the caller has
+// checked. They show readers that an idle log is not stale, and are not worth a write.
+func (a *Archive) Freshen(note []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.checkpoint = note
+}
+
 func (a *Archive) loadCopies() error {
 	locations, err := readCopies(a.Dir)
 	a.mu.Lock()

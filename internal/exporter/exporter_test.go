@@ -7,11 +7,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 )
 
@@ -168,5 +171,17 @@ func TestSavedProgressGivesTheSameExportAndNeverGoesBack(t *testing.T) {
 	}
 	if old.Resume(dir) == nil {
 		t.Error("an older copy was accepted after a newer one")
+	}
+}
+
+func TestAgeIsThatOfTheFreshestCopy(t *testing.T) {
+	r := newRegistry(t, samples...)
+	fresh, e, now := filepath.Join(t.TempDir(), "fresh"), r.chain.Current(), time.Unix(1767225600, 0).Add(72*time.Hour)
+	r.check(os.CopyFS(fresh, os.DirFS(r.archive.Dir)))
+	r.check(archive.PutCheckpoint(fresh, trusttest.Cosign(trusttest.Sign(e, r.tree), now, e.Config.Cosigners()...).Bytes()))
+	for _, copies := range [][]string{{r.archive.Dir, fresh}, {fresh, r.archive.Dir}} {
+		if _, view, err := must(Open(t.Context(), r.founding, copies, nil)).Export(t.Context(), everything); err != nil || !view.Time.Equal(now) {
+			t.Errorf("from %q the export is of %s, not %s: %v", copies, view.Time, now, err)
+		}
 	}
 }

@@ -64,7 +64,7 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 // surveyTimeout is how long a node may take to show its checkpoint.
 const surveyTimeout = 5 * time.Second
 
-// survey moves the head to the newest checkpoint that any copy shows.
+// survey moves the head to the newest checkpoint that any copy shows, as last cosigned.
 func (l *Log) survey(ctx context.Context, locations []string) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
@@ -94,7 +94,7 @@ func (l *Log) survey(ctx context.Context, locations []string) error {
 			chain, head, err := l.chain.Follow(signed, records...)
 			if err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", locations[i], err))
-			} else if l.head == nil || l.head.Number.Less(head.Number) {
+			} else if l.head == nil || l.head.Number.Less(head.Number) || l.head.Number == head.Number && head.Time.After(l.head.Time) {
 				l.chain, l.head = chain, head
 			}
 		}

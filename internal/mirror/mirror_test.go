@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
@@ -47,6 +48,34 @@ func TestMirrorCatchesUpFromAnyDisk(t *testing.T) {
 		f.save() // The same checkpoint again, for a fresh timestamp.
 		if missing, err := f.mirror.archive.Check(t.Context(), 0); err != nil || len(missing) > 0 || !f.holds(key) || !f.mirror.holds(f.signed().Tree) {
 			t.Fatalf("the mirror cosigned without all of the log: %v, %v", missing, err)
+		}
+	}
+}
+
+func TestIdleLogDoesNotLookStale(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	f.save([]byte("the last change"))
+	epoch, now := f.chain.Current(), time.Now().Truncate(time.Second)
+	cosigned := func(age time.Duration, by ...trust.Cosigner) *checkpoint.Signed {
+		return trusttest.Cosign(f.signed(), now.Add(-age), by...)
+	}
+	for i, step := range []struct {
+		note *checkpoint.Signed
+		age  time.Duration
+	}{
+		{cosigned(time.Hour, epoch.Config.Cosigners()...), time.Hour},
+		{cosigned(time.Minute, epoch.Config.Cosigners()...), time.Minute},
+		{cosigned(time.Hour, epoch.Config.Cosigners()...), time.Minute},
+		{cosigned(0, epoch.Config.Witnesses.Members...), time.Minute},
+	} {
+		must(t, f.mirror.addCosigned(step.note))
+		note, err := archive.NewRemote(f.url, nil, nil).Get(t.Context(), "/log/checkpoint", checkpoint.MaxNoteBytes)
+		must(t, err)
+		signed, err := checkpoint.Parse(note)
+		must(t, err)
+		if shown, err := epoch.Verify(signed); err != nil || now.Sub(shown.Time) != step.age {
+			t.Fatalf("after note %d the checkpoint is %s old, not %s: %v", i, now.Sub(epoch.ClaimedTime(signed)), step.age, err)
 		}
 	}
 }

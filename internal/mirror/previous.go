@@ -49,7 +49,11 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	if _, err := m.store.Chain().EpochOf(s.Origin); err != nil {
 		return gate.Refuse(http.StatusNotFound, "%v", err)
 	}
-	if s.Origin != m.epoch.Origin || s.Size <= m.full.Size {
+	if s.Origin != m.epoch.Origin || s.Size < m.full.Size {
+		return nil
+	}
+	if s.Size == m.full.Size {
+		m.freshen(s)
 		return nil
 	}
 	full, err := m.judge(s)
@@ -66,6 +70,17 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	}
 	m.remember(s, full)
 	return m.eraseSaved()
+}
+
+// freshen shows s if it is the stored checkpoint, fully cosigned at a later time.
+func (m *Mirror) freshen(s *checkpoint.Signed) {
+	held, err := checkpoint.Parse(m.archive.Checkpoint())
+	if err != nil || held.Checkpoint != s.Checkpoint || !m.epoch.ClaimedTime(s).After(m.epoch.ClaimedTime(held)) {
+		return
+	}
+	if _, err := m.epoch.Verify(s); err == nil {
+		m.archive.Freshen(s.Bytes())
+	}
 }
 
 // markSaved raises m.saved to m.full, once the log holds that.

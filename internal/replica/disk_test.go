@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -181,5 +182,18 @@ func TestRaftSnapshotCarriesSavedHistoryAndTheOpenRound(t *testing.T) {
 	got := *behind.line.Load()
 	if _, ok := got.open(open.Change.ID()); !ok || got.base().size() <= uint64(saved.index) || got.tip().note != nil {
 		t.Fatalf("it has %d points, from size %d to %d", len(got), got.base().size(), got.tip().size())
+	}
+}
+
+func TestArchivesOfAnIdleRegistryShowFreshCosignatures(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	idleSince, epoch := time.Now(), g.at(0).line.Load().base().epoch()
+	for _, url := range []string{"http://" + g.at(0).cfg.Public.Addr().String(), epoch.Config.Mirrors.Members[0].URL} {
+		g.eventually(url+" shows later cosignatures", func() bool {
+			b, _ := archive.NewRemote(url, nil, nil).Get(t.Context(), "/archive/checkpoint", checkpoint.MaxNoteBytes)
+			note, err := checkpoint.Parse(b)
+			return err == nil && epoch.ClaimedTime(note).After(idleSince)
+		})
 	}
 }

@@ -26,11 +26,15 @@ func (r *Replica) keepPersisting(ctx context.Context) {
 	}
 }
 
-// persist makes the archive durable up to p. Fresher cosignatures alone are not worth a write.
+// persist makes the archive durable up to p.
 func (r *Replica) persist(p *point) error {
 	r.persisting.Lock()
 	defer r.persisting.Unlock()
-	if p.note == nil || !r.persisted.Less(p.number()) {
+	if p.note == nil || p.number().Less(r.persisted) {
+		return nil
+	}
+	if p.number() == r.persisted {
+		r.archive.Freshen(p.note.Bytes())
 		return nil
 	}
 	if p.epoch().Number != r.persisted.Epoch {
