@@ -71,15 +71,22 @@ func OpenEpoch(s Store, e Epoch) {
 func Import(s Store, index uint64, b []byte) Fault {
 	e := editors.Get().(*Editor)
 	defer editors.Put(e)
-	return ImportUpper(s, index, b, func(run []entry.Imported) {
+	return ImportUpper(s, index, b, func(item entry.Imported) {
+		s.PutRecord(item.Name, e.Import(item, s.Record(item.Name), index))
+	})
+}
+
+// ImportUpper is Import, but hands each record to the caller.
+func ImportUpper(s Store, index uint64, b []byte, record func(entry.Imported)) Fault {
+	return ImportRuns(s, index, b, func(run []entry.Imported) {
 		for _, item := range run {
-			s.PutRecord(item.Name, e.Import(item, s.Record(item.Name), index))
+			record(item)
 		}
 	})
 }
 
-// ImportUpper is Import, but hands each run of records to the caller.
-func ImportUpper(s Store, index uint64, b []byte, records func([]entry.Imported)) Fault {
+// ImportRuns is ImportUpper for a caller that takes neighbouring records together.
+func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported)) Fault {
 	meta := *s.Meta()
 	if entry.ImportHash(b) != meta.NextImport {
 		return Malformed

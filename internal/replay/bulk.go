@@ -76,7 +76,7 @@ func (b *bulk) other(index uint64, raw []byte) rules.Fault {
 	}
 	b.upper.index, b.upper.importing = index, true
 	defer func() { b.upper.importing = false }()
-	return rules.ImportUpper(b.upper, index, raw, func(run []entry.Imported) {
+	return rules.ImportRuns(b.upper, index, raw, func(run []entry.Imported) {
 		b.upper.note(effect{kind: effectRecord, records: &run})
 	})
 }

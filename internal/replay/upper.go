@@ -193,7 +193,7 @@ func (u *upper) PutHolding(h rules.Holding) {
 
 func (u *upper) DeleteHolding(h rules.Holding) { u.holdings.Remove(h.Range) }
 
-// ApplyUpper and ImportUpper touch no record, so these are never called.
+// ApplyUpper and ImportRuns touch no record, so these are never called.
 
 func (*upper) Record(entry.Name) rules.Record                           { panic(noRecords) }
 func (*upper) Records(number.Range) iter.Seq2[entry.Name, rules.Record] { panic(noRecords) }
