@@ -68,6 +68,7 @@ type Mirror struct {
 	store    *witness.Store
 	fetching atomic.Bool
 	complain rate.Sometimes
+	origins  sync.Map // see tiled
 	// saved is the size up to which the log is known to be fully cosigned.
 	saved atomic.Uint64
 

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -77,6 +78,17 @@ func TestIdleLogDoesNotLookStale(t *testing.T) {
 		if shown, err := epoch.Verify(signed); err != nil || now.Sub(shown.Time) != step.age {
 			t.Fatalf("after note %d the checkpoint is %s old, not %s: %v", i, now.Sub(epoch.ClaimedTime(signed)), step.age, err)
 		}
+	}
+}
+
+// A handler for each request would cut a whole block for each of its tiles.
+func TestMonitorsShareOneCacheOfBlocks(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	path := "/" + witness.OriginHash(f.chain.Current().Origin) + "/tile/entries/00"
+	_, first := f.mirror.monitored(path + "0")
+	if _, second := f.mirror.monitored(path + "1"); first == nil || first != second {
+		t.Errorf("two tiles of a block go to the handlers %p and %p", first, second)
 	}
 }
 

@@ -68,15 +68,24 @@ func (m *Mirror) Handler() http.Handler {
 func (m *Mirror) monitored(path string) (prefix string, log http.Handler) {
 	for _, e := range m.store.Chain().Epochs() {
 		if prefix = "/" + witness.OriginHash(e.Origin); strings.HasPrefix(path, prefix+"/") {
-			return prefix, tiles.Handler(m.archive.Log.Local(), func() []byte {
-				if s := m.store.Latest(); s != nil && s.Origin == e.Origin {
-					return s.Bytes()
-				}
-				return nil
-			})
+			return prefix, m.tiled(e.Origin)
 		}
 	}
 	return "", nil
+}
+
+// tiled returns an origin's handler, which is kept since it remembers blocks between their tiles.
+func (m *Mirror) tiled(origin string) http.Handler {
+	log, ok := m.origins.Load(origin)
+	if !ok {
+		log, _ = m.origins.LoadOrStore(origin, tiles.Handler(m.archive.Log.Local(), func() []byte {
+			if s := m.store.Latest(); s != nil && s.Origin == origin {
+				return s.Bytes()
+			}
+			return nil
+		}))
+	}
+	return log.(http.Handler)
 }
 
 // mayRead reports whether a key may read documents.
