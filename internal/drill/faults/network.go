@@ -120,7 +120,7 @@ func (n *network) openPipe(r route) (address string, stop func() error, err erro
 	}
 	go func() {
 		for {
-			near, err := listener.Accept()
+			near, err := accept(listener)
 			if err != nil {
 				return
 			}
@@ -135,6 +135,17 @@ func (n *network) openPipe(r route) (address string, stop func() error, err erro
 		}
 	}()
 	return listener.Addr().String(), listener.Close, nil
+}
+
+// accept fails only once the listener is closed. Giving up when the drill is short
+// of descriptors would cut the link for good, and the registry would get the blame.
+func accept(listener net.Listener) (net.Conn, error) {
+	for {
+		if c, err := listener.Accept(); err == nil || errors.Is(err, net.ErrClosed) {
+			return c, err
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 // join passes bytes both ways until either end closes, or a reset has run its course.
