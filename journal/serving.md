@@ -172,6 +172,17 @@ No lookup failed, and no update was refused or left unknown. A replica held 2.3 
 at 2,000 updates a second. The killed leader served again 3.9 s after it was started, from an empty page
 cache. Its death leaves little margin under 2 s. The tail at 600,000 was not traced, and has not been run since.
 
+The second time (7c2a2fd) the replicas had 4 cores each, and the peak's p99 was 24 to 27 ms, where we expected less than the
+12.5 above. At 5,000 lookups a second it was already 10 ms, and the median 3.7. Each machine's tunnel took as much processor as
+its replica. On one machine, in turn, release 0.2.0 gave a p99 of 8.9 and 8.6 ms at the peak and 34c5fd9 gave 8.6 and 7.1, so the
+code had not got slower. We infer that the tunnels were, but did not trace them. The first pair of that comparison met a busy
+host: 144 and 336 ms, and with the leader killed 5,669 and 1,229.
+
+For growth, replicas were held to one core, since with more of them something else gave out first: near 290,000 lookups a second in all,
+with the replicas using under half their cores. A first series offered 110,000 to each. Three of its five steps lost load machines that
+were still reading the registry at the start time; the other two carried 228,000 on three replicas and 336,000 on five.
+The complete series, which docs/figures.md gives, carried 213,000 and 286,000.
+
 ## More witnesses
 
 Every node on one machine, a small registry, 2,000 updates a second, one run each.
@@ -215,6 +226,5 @@ key and proves nothing.
 
 ## Not measured
 
-No more machines could be had, so 1,000 witnesses have run only on one machine, without network delay, and
-lookups on separate machines only with one replica and with five, before the changes to the tail. Growth from one
-replica to five was measured on one machine, with a core for each.
+The present server has not run at 600,000 lookups a second, and one 8-core replica has not carried the peak within 20 ms
+across a real network. [The witness's journal](witness.md#on-a-thousand-machines) has the run on 1,000 machines.

@@ -110,6 +110,18 @@ mostly one signature for each answer. A batch would shorten that, but would put 
 A witness that slept through the recovery was offered the record by every peer that it asked, and fetched it from
 each. It now drops the other fetches when one has delivered.
 
+## On a thousand machines
+
+On one 32-core machine, with relays for the delays, 300 witnesses off and 75 signing badly, three runs had an update p99 of
+860 to 872 ms, and a restart of all took 25 to 27 s. On 1,000 machines (7c2a2fd, one run) the p99 was 1,188 ms. Exactly a quorum
+was left, so every round waited for the slowest of 625, and there each packet drew its own delay.
+
+We feared that the quadratic restart would not finish over real links. Writes went on after 14.7 s, although 375
+witnesses also had an epoch to learn of. The tail is long, though. Ten were still asking after 60 s, and all ten were
+on machines whose tunnels were reported as failing. Those reports named 25 machines after the first start and 67 after the restart, and
+had nearly cleared in between. So the surveys' own calls are the likely cause. The witnesses' logs were not collected, and we cannot
+say whether the pacer, which adds calls while they hang, made it worse.
+
 ## Slow witnesses
 
 Each witness has one call open at a time. The first collector let that call run out. That is fine while
