@@ -59,6 +59,15 @@ func (x *Index) finePath(chunk uint64) string {
 	return filepath.Join(x.dir, fmt.Sprintf("%06d.fine", chunk))
 }
 
+// owner returns the hash that the filter at path must carry. It differs between a
+// chunk's two filters, since one read as the other would hide entries.
+func owner(path string, chunk merkle.Hash) merkle.Hash {
+	if filepath.Ext(path) == ".fine" {
+		return merkle.Leaf(chunk[:])
+	}
+	return chunk
+}
+
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
@@ -132,7 +141,7 @@ func (x *Index) build(chunk uint64, buf *segment.Buffer) error {
 		}
 	}
 	return errors.Join(durable.MkdirAll(x.dir, 0o755), durable.WriteFile(x.idsPath(chunk), ids.encode(hash), 0o644),
-		durable.WriteFile(x.finePath(chunk), encodeFilter(hash, fine, fineBytes), 0o644),
+		durable.WriteFile(x.finePath(chunk), encodeFilter(owner(x.finePath(chunk), hash), fine, fineBytes), 0o644),
 		durable.WriteFile(x.path(chunk), encodeFilter(hash, union(append(spans, hulls...)), filterBytes), 0o644))
 }
 

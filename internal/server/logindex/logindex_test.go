@@ -127,6 +127,21 @@ func TestSearchFindsTheSameWhateverStateItsFiltersAreIn(t *testing.T) {
 	if build(); 4*search(holder) > coarse {
 		t.Errorf("%d entries were read with fine filters, and %d without", search(holder), coarse)
 	}
+	sound := map[string][]byte{x.path(1): nil, x.path(2): nil, x.finePath(1): nil}
+	for path := range sound {
+		sound[path], _ = os.ReadFile(path)
+	}
+	rebuilt := func() {
+		t.Helper()
+		if build(); search(rare) != indexed {
+			t.Error("the filters were not built again")
+		}
+		for path, want := range sound {
+			if got, err := os.ReadFile(path); err != nil || !slices.Equal(got, want) {
+				t.Errorf("%s was not restored (%v)", path, err)
+			}
+		}
+	}
 	other, _ := os.ReadFile(x.path(0))
 	for _, damage := range []func([]byte) []byte{
 		func(b []byte) []byte { b[len(b)-6] ^= 1; return b },
@@ -135,11 +150,16 @@ func TestSearchFindsTheSameWhateverStateItsFiltersAreIn(t *testing.T) {
 	} {
 		logtest.Damage(t, x.path(1), damage)
 		logtest.Damage(t, x.path(2), damage)
+		search(rare)
+		rebuilt()
 		logtest.Damage(t, x.finePath(1), damage)
 		search(rare)
-		if build(); search(rare) != indexed {
-			t.Error("the filters were not built again")
-		}
+		rebuilt()
+	}
+	for path, twin := range map[string]string{x.path(1): x.finePath(1), x.finePath(1): x.path(1)} {
+		logtest.Damage(t, path, func([]byte) []byte { return sound[twin] })
+		search(rare)
+		rebuilt()
 	}
 }
 

@@ -121,6 +121,7 @@ func (x *Index) filter(path string, chunk, size uint64, room []byte) func(span) 
 	if err != nil {
 		return unfiltered
 	}
+	hash = owner(path, hash)
 	n, _ := io.ReadFull(f, room) // what is cut short fails its checksum
 	return func(wanted span) bool {
 		may, sound := probe(room[:n], hash, wanted)
