@@ -24,6 +24,17 @@ func TestAShelfLosesNoKeyToCollisionsGrowthRemovalsOrSweeps(t *testing.T) {
 				delete(want, key)
 			}
 		}
+		empty := 0
+		for _, page := range s.all() {
+			for _, c := range page {
+				if c.value == 0 {
+					empty++
+				}
+			}
+		}
+		if empty != len(s.vacant) {
+			t.Fatalf("in round %d, %d cells are empty and %d are kept for reuse", round, empty, len(s.vacant))
+		}
 		dead := 1 + round%5
 		s.sweep(func(value *int) bool { return *value == dead || *value == 0 })
 		maps.DeleteFunc(want, func(_, value int) bool { return value == dead })
