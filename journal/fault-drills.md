@@ -110,7 +110,7 @@ Comparing the manual's promises with the checker found four more gaps.
 
 New kinds change what a seed deals, so seeds 30 to 33 are run with `--only` the 29 earlier kinds.
 
-These are all the runs before 46cb008, whose own are in the manual. Each lasted 240 s unless said otherwise.
+These are all the runs up to 46cb008. Each lasted 240 s unless said otherwise.
 
 | Commit | Seeds | Result |
 |---|---|---|
@@ -122,6 +122,7 @@ These are all the runs before 46cb008, whose own are in the manual. Each lasted 
 | 0af7caa | 36 on twelve cores; 41, `resets-without-quorum` only | Passed. The same seed with more cores showed that processor time was the cause. |
 | d097850 | 30 to 34, 36, 37 | Passed. Seed 36 had the same four cores, less shared, and its slowest refusal took 0.19 s. |
 | b724879 | 30 to 34, 36 to 39, 41 | Passed, all ten: 457,721 operations and 798 faults, up to four runs at once on 3 to 6 cores each. |
+| 46cb008 | The same | Passed, all ten: 450,951 operations and 839 faults, five runs at once on 6 cores each. |
 
 The first three failures are put down to other work on the same six cores, at load averages of 130 to 320. Two separate clusters
 stalled within seconds of each other, and a status call took 3 s. That is an inference: they were not reproduced,
@@ -129,6 +130,33 @@ and the client's retries, not yet fixed, must have added to the load. The failur
 machine alone as well. Counting the submissions in seed 36's record showed that much of the load was the client's own.
 
 The nine machines found nothing at b724879 either: 34,931 operations, with disks filled for long enough that cosigners' writes failed.
+
+## Mixed versions, long logs and sockets
+
+Comparing the manual with the drill after 0.2.0 showed what no run had met: two versions together, a log with a whole chunk
+(the longest of twenty runs had 19,155 entries), and a client that misuses its connection. Scripts around `cadastre-drill traffic`
+covered these, and found nothing in the product. For two versions under every fault, the `cadastre` beside the drill was a
+shell script that ran either. Histories and tiles were compared with what 0.2.0 had served from the same log.
+
+These are the runs that the manual does not list.
+
+| Commit | Run | Result |
+|---|---|---|
+| 4ba6a5b | The rolling upgrade; both versions with seed 50; bad connections; the long log, upgraded and damaged | Passed, with 29,468, 35,957, 12,649 and 12,934 operations. |
+| 4ba6a5b, 34c5fd9 | `generate --changes 1200000` and `bench recover` for all 12 attacks, with seeds 61 and 62 | No wrong verdict. |
+| 34c5fd9 | `go test ./...`, 12 packages at once on 12 cores, beside other drills, at load averages over 60 | **Failed**: all ten tests of `faults`. That package passed alone. |
+| 34c5fd9 | Seed 1, `resets`, `--rate 10`, 20 s, with the drill itself denied descriptors for 8 s | **Failed**: 3 violations of Progress. |
+| cf73cd8 | The same | Passed. |
+
+**The failed tests** stalled before most had dealt a fault, which is put down to starved processors. But some stalls outlasted
+the overload, with all five replicas standing for election for minutes. The drill had run out of descriptors, and its byte proxy
+stopped accepting at the first error, which cut that link for good. Taking its descriptors away gave the same five candidates.
+The proxy now tries again (cf73cd8), and no check, limit or workload changed. The reports of "another branch" in that run were
+all for the open round beyond the end of a log that had stopped. They stay violations, since the log should have gone on.
+
+**A mistake in a script.** To keep a mirror from sealing, the long log's run at 34c5fd9 put a directory in a segment's place. It did so
+while the mirror was still copying its seed, so the mirror exited and named the path, and the script's two waits failed. It was started
+by hand before the load ended, and the record passed. A run of its own then placed the directory after the start.
 
 ## Does the drill have teeth?
 
