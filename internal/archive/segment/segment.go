@@ -28,10 +28,11 @@ import (
 // The units of the log, in entries, and their levels in the tree.
 const (
 	TileLevel  = 8
+	BlockLevel = 11
 	ChunkLevel = 16
 
 	TileSize  = 1 << TileLevel
-	BlockSize = 1 << 11
+	BlockSize = 1 << BlockLevel
 	ChunkSize = 1 << ChunkLevel
 	Size      = 1 << 20
 

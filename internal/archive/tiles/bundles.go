@@ -19,7 +19,6 @@ const (
 	smallBlock = 4 << 20
 	keptBlocks = 32
 
-	blockLevel = 11
 	blockTiles = segment.BlockSize / segment.TileSize
 )
 
@@ -79,13 +78,13 @@ func (c *blockCache) bundle(log logstore.Source, t tlog.Tile) []byte {
 		return nil
 	}
 	n := uint64(t.N) / blockTiles
-	hash, err := log.Hash(blockLevel, n)
+	hash, err := log.Hash(segment.BlockLevel, n)
 	if err != nil {
 		return nil
 	}
 	b := c.ask(hash, func() [][]byte {
 		bundles, _ := cut(log, n*segment.BlockSize, segment.BlockSize, smallBlock) // one bad tile must not hide the others
-		if again, _ := log.Hash(blockLevel, n); again != hash {
+		if again, _ := log.Hash(segment.BlockLevel, n); again != hash {
 			return nil
 		}
 		return bundles
