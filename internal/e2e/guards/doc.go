@@ -1,0 +1,2 @@
+// Package guards tests which keys may call what, on every kind of node.
+package guards

@@ -1,0 +1,67 @@
+package site
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
+)
+
+// Forge adds a sealed batch to an archive, and has it cosigned or not.
+func (s *Site) Forge(dir string, cosign bool, batch func(*intruder.Intruder)) *checkpoint.Signed {
+	in := Must(intruder.Break(dir, s.Founding, s.LogKey))
+	defer func() { s.Check(in.Close()) }()
+	batch(in)
+	signed := Must(in.Seal())
+	if cosign {
+		Must(in.Cosign(s.Context(), signed))
+	}
+	return signed
+}
+
+// Clone copies an archive.
+func (s *Site) Clone(dir string) string {
+	to := s.TempDir()
+	s.Check(archive.Clone(dir, to))
+	return to
+}
+
+// Branch leads some witnesses down a branch of n junk entries. It returns the only
+// copy of the branch, and its checkpoint with their cosignatures.
+func (s *Site) Branch(n int, witnesses ...int) (string, *checkpoint.Signed) {
+	dir := s.Clone(s.Disk)
+	signed := s.Forge(dir, false, func(in *intruder.Intruder) { s.Check(in.Raw(slices.Repeat([][]byte{[]byte(dir)}, n)...)) })
+	return dir, s.Show(dir, signed, witnesses...)
+}
+
+// Show has some witnesses cosign a checkpoint of the archive in dir.
+func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *checkpoint.Signed {
+	a, client := Must(archive.Open(dir, archive.Options{})), cosign.NewClient(nil)
+	defer func() { client.Close(); s.Check(a.Close()) }()
+	bare := signed
+	for _, i := range witnesses {
+		w := s.Founding.Current().Config.Witnesses.Members[i]
+		// A slow witness missed the last round, or may yet get it between these two calls.
+		add := func() (checkpoint.Signature, error) {
+			old := uint64(0)
+			if recent := Must(client.Status(s.Context(), w, s.Founding)).Recent; len(recent) > 0 {
+				old = recent[len(recent)-1].Size
+			}
+			return client.AddCheckpoint(s.Context(), w, gate.Request{Old: old, Proof: Must(a.Log.ProveConsistency(old, bare.Size)), Signed: bare})
+		}
+		line, err := add()
+		if err != nil {
+			line = Must(add())
+		}
+		signed = signed.With(line)
+	}
+	return signed
+}
+
+// Bare returns a checkpoint with only the log's signature.
+func Bare(s *checkpoint.Signed) *checkpoint.Signed {
+	return &checkpoint.Signed{Checkpoint: s.Checkpoint, Signatures: s.Signatures[:1]}
+}

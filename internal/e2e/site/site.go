@@ -1,0 +1,102 @@
+// Package site runs a registry of real processes on loopback for a test, with
+// the steps that members, an intruder and the operators take on it.
+package site
+
+import (
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/cluster/clustertest"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// Program is the path of the cadastre program. Main sets it.
+var Program string
+
+// Main is the TestMain of a package that uses sites. It builds the program once.
+func Main(m *testing.M) { clustertest.Main(m, &Program) }
+
+// A Site is a running registry, and the test that it belongs to. Its methods
+// fail the test when a step goes wrong.
+type Site struct {
+	*testing.T
+	*cluster.Cluster
+	// Founding is the chain of epochs as the registry was founded, and LogKey its first log key.
+	Founding *trust.Chain
+	LogKey   *sig.PrivateKey
+	// Disk is the first replica's directory.
+	Disk string
+	// AuditDir is the recovery's directory. NewLogKey and NewPoolKey are the files of its keys.
+	AuditDir, NewLogKey, NewPoolKey string
+}
+
+// Must returns value, and panics on an error.
+func Must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Check fails the test on an error.
+func (s *Site) Check(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// Found starts a registry of one replica, 40 witnesses with a quorum of 25, and 3 mirrors.
+func Found(t *testing.T) *Site {
+	return FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 40, Quorum: 25})
+}
+
+// FoundSmall starts a registry of one replica, 7 witnesses with a quorum of 5, and 3 mirrors.
+func FoundSmall(t *testing.T) *Site {
+	return FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
+}
+
+// FoundWith starts a registry of any shape, in a directory of the test's.
+func FoundWith(t *testing.T, o cluster.Options) *Site {
+	t.Helper()
+	o.Dir, o.Binary = t.TempDir(), Program
+	c, err := cluster.Up(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Kill(c.Nodes()...) })
+	s := &Site{T: t, Cluster: c, Founding: Must(c.Chain()), LogKey: Must(sig.ReadKeyFile(c.Keys.Log)), Disk: c.Replicas[0].Dir}
+	s.NewAttempt("first")
+	return s
+}
+
+// StopReplicas stops every replica.
+func (s *Site) StopReplicas() { s.Check(s.Stop(s.Replicas...)) }
+
+// StartReplicas starts the replicas, and waits until they serve.
+func (s *Site) StartReplicas() {
+	s.Check(s.Start(s.Context(), s.Replicas...))
+	s.Check(s.Wait(s.Context(), s.Replicas...))
+	s.Check(s.WaitServing(s.Context()))
+}
+
+// Mock serves h at one of this test's own addresses.
+func (s *Site) Mock(address string, h http.HandlerFunc) string {
+	l := Must(net.Listen("tcp", address))
+	server := &http.Server{Handler: h, ReadHeaderTimeout: time.Second}
+	go func() { _ = server.Serve(l) }()
+	s.Cleanup(func() { _ = server.Close() })
+	return "http://" + l.Addr().String()
+}
+
+// Span returns the numbers from first up to, but without, end.
+func Span(first, end int) (all []int) {
+	for i := first; i < end; i++ {
+		all = append(all, i)
+	}
+	return all
+}
