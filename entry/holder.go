@@ -64,8 +64,13 @@ type Binding struct {
 	Key    sig.PublicKey
 }
 
-// BindKeys is the trustees' order that gives imported holders their first keys.
+// BindKeys is the trustees' order that gives imported holders their first keys,
+// or replaces all of a holder's.
 type BindKeys struct{ Bindings []Binding }
+
+// Replaces reports whether b has the zero key, which nobody can sign with. From
+// version 3 of the rules that stands for removing the holder's present contacts.
+func (b Binding) Replaces() bool { return b.Key == sig.PublicKey{} }
 
 // Erase asks every copy to delete the document that the change at Index brought.
 type Erase struct {
@@ -237,11 +242,18 @@ func (o *BindKeys) read(r *codec.Reader) {
 }
 
 func (o *BindKeys) String() string {
-	pairs := make([]string, len(o.Bindings))
-	for i, binding := range o.Bindings {
-		pairs[i] = fmt.Sprintf("%s to %s", binding.Key, binding.Holder.Short())
+	var steps, pairs []string
+	for _, binding := range o.Bindings {
+		if binding.Replaces() {
+			steps = append(steps, "remove EVERY contact of "+binding.Holder.Short())
+		} else {
+			pairs = append(pairs, fmt.Sprintf("%s to %s", binding.Key, binding.Holder.Short()))
+		}
 	}
-	return "bind, with every role, " + strings.Join(pairs, "; ")
+	if len(pairs) > 0 {
+		steps = append(steps, "bind, with every role, "+strings.Join(pairs, "; "))
+	}
+	return strings.Join(steps, ", then ")
 }
 
 // Code implements Op.

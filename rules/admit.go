@@ -20,6 +20,7 @@ const (
 	RefusedOverlap  = "overlap"
 	RefusedLockout  = "lockout"
 	RefusedLimit    = "limit"
+	RefusedVersion  = "rules-version"
 )
 
 // Limits that admission sets on what changes can build up.
@@ -77,11 +78,12 @@ func Admit(d Directory, a *Act, now time.Time) error {
 		holder, _ := d.Holder(op.Holder)
 		return m.unseen(holder.Last)
 	case *entry.SetThreshold:
-		holder, _ := d.Holder(op.Holder)
-		if err := m.unseen(holder.Last); err != nil {
-			return err
-		}
+		// The holder's last write may be an editor's, so only the threshold's own stamp guards it.
 		return m.staffed(op.Holder, op.Role, int(op.Need), nil)
+	case *entry.BindKeys:
+		if !d.Meta().ranked() && slices.ContainsFunc(op.Bindings, entry.Binding.Replaces) {
+			return refuse(RefusedVersion, "replacing all of a holder's contacts needs version %d of the rules, and this epoch has version %d: the trustees adopt it with `cadastre upkeep`", rankedVersion, d.Meta().Version)
+		}
 	case *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetDetails:
 		return m.contact(op.Parties()[0], trial.contact)
 	}
@@ -95,8 +97,9 @@ type admission struct {
 }
 
 // unseen refuses to overwrite another signer's write that the change's signer had not seen.
+// An order overwrites it all the same, or any key could keep one out.
 func (m admission) unseen(last Write) error {
-	if last.Index >= m.a.Stamp.Seen && last.Signer != m.a.write(false).Signer {
+	if !m.order && last.Index >= m.a.Stamp.Seen && last.Signer != m.a.write(false).Signer {
 		return refuse(RefusedConflict, "entry %d changed the same object after this change was drafted: look again and sign afresh", last.Index)
 	}
 	return nil
@@ -130,10 +133,12 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 		return refuse(NoContact.String(), "%s", NoContact.Meaning())
 	}
 	was := m.d.Contact(id, next.key)
-	if err := m.unseen(was.Last); was.Live && err != nil {
+	// Nothing that a contact writes may keep it from losing a role.
+	restrains := !next.Live || was.Roles&^next.Roles != 0
+	if err := m.unseen(was.Last); was.Live && !restrains && err != nil {
 		return err
 	}
-	if next.Live && !was.Live && m.count(id, 0, nil) >= MaxContacts {
+	if next.Live && !was.Live && !m.order && m.count(id, 0, nil) >= MaxContacts {
 		return refuse(RefusedLimit, "a holder has at most %d contacts", MaxContacts)
 	}
 	if was.Roles&^next.Roles&entry.RoleManage == 0 {
@@ -163,6 +168,9 @@ func (m admission) count(id entry.HolderID, roles entry.Roles, without *sig.Publ
 func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 	if op.Expires != 0 && uint64(now.Unix()) > op.Expires {
 		return refuse(RefusedLapsed, "the transfer lapsed at %s: draft it again", time.Unix(int64(op.Expires), 0).UTC().Format(time.RFC3339))
+	}
+	if isOrder(authorityOf(m.d), m.a, op.From) {
+		return nil // the seller could always put an assignment across its edge
 	}
 	for name, rec := range m.d.Records(op.Range) {
 		if name.Kind != entry.KindAssignment || op.Range.Contains(name.Range) {

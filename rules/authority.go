@@ -21,19 +21,28 @@ func authorityOf(r Reader) authority {
 	if a, ok := r.(authority); ok {
 		return a
 	}
-	return upper{r}
+	return contactRoles{r}
 }
 
 // Upper is all that the record layer reads of the layers above it.
 type Upper interface {
 	authority
+	// Orders is asked only about Adoption and about records, and told only of records.
+	Orders
 	// Held appends, in ascending order, ranges of which the part within r is
 	// exactly what id holds of r.
 	Held(id entry.HolderID, r number.Range, dst []number.Range) []number.Range
 }
 
+// contactRoles reads roles from whole contacts.
+type contactRoles struct{ Reader }
+
+func (r contactRoles) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
+	return r.Contact(id, key).Roles
+}
+
 // upper reads those layers from a whole state.
-type upper struct{ Reader }
+type upper struct{ Store }
 
 func (u upper) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
 	return u.Contact(id, key).Roles

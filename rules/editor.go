@@ -27,12 +27,24 @@ func (e *Editor) Write(up Upper, a *Act, op *entry.RecordOp, old Record) (Record
 	if !e.permit(up, a, op, &out) {
 		return old, out
 	}
+	var rank rank
+	if out.Order {
+		rank, a = rankOf(up, up, a)
+	}
+	rec := e.writePermitted(a, op, old, &out)
+	if out.Effect {
+		rank.remember(up)
+	}
+	return rec, out
+}
+
+func (e *Editor) writePermitted(a *Act, op *entry.RecordOp, old Record, out *Outcome) Record {
 	if rec, ok := e.writeWhole(a, op, old, out.Order); ok {
 		out.Effect = true
-		return rec, out
+		return rec
 	}
 	var one [1]number.Range
-	rec := e.rewrite(op.Name, old, a.addresses(op.Addresses, one[:0]), a.Index, func(p Piece) {
+	return e.rewrite(op.Name, old, a.addresses(op.Addresses, one[:0]), a.Index, func(p Piece) {
 		cell, fresh := e.written(a, op, p.Cell, out.Order)
 		for part, held := range partition(p.Range, e.held) {
 			switch {
@@ -50,7 +62,6 @@ func (e *Editor) Write(up Upper, a *Act, op *entry.RecordOp, old Record) (Record
 			e.keep(Piece{part, p.Cell})
 		}
 	})
-	return rec, out
 }
 
 // permit makes the checks that do not read the record, and sets e.held.

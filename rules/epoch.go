@@ -32,7 +32,11 @@ func (e *Epoch) IsRecovery() bool { return e.Pool != nil && e.Index > 0 }
 // OpenEpoch applies a record that the caller has verified. The record's own
 // entries, like seals, do nothing further.
 func OpenEpoch(s Store, e Epoch) {
+	wasRanked := s.Meta().ranked()
 	s.PutMeta(Meta{e.Version, e.Context, e.Trustees, e.Import})
+	if e.Index > 0 && !wasRanked && s.Meta().ranked() {
+		s.PutOrdered(Adoption, highestAt(e.Index))
+	}
 	stamp := entry.Stamp{Seen: e.Index}
 	if len(e.Ruling.Stolen) > 0 {
 		for id := range maps.Collect(s.Holders()) {

@@ -77,24 +77,45 @@ func refer(document entry.Hash, index uint64) DocumentRef {
 	return DocumentRef{index, document}
 }
 
-func (c Contact) highest() entry.Stamp {
-	return c.Floor.Max(c.DetailsStamp).Max(c.RoleStamps[0]).Max(c.RoleStamps[1]).Max(c.RoleStamps[2])
+// replaceable requires that the change may replace or remove c. A contact writes
+// its own details, so where rank counts their stamp stops neither.
+func (u *update) replaceable(c Contact) bool {
+	highest := c.Floor.Max(c.RoleStamps[0]).Max(c.RoleStamps[1]).Max(c.RoleStamps[2])
+	if !u.s.Meta().ranked() {
+		highest = highest.Max(c.DetailsStamp)
+	}
+	return u.over(highest)
 }
 
 // addable requires that the change may make key a contact afresh.
 func (u *update) addable(id entry.HolderID, key sig.PublicKey) bool {
-	return u.require(!u.s.Marked(stolen(key)), StolenKey) && u.over(u.s.Contact(id, key).highest())
+	return u.require(!u.s.Marked(stolen(key)), StolenKey) && u.notReplaced(id) && u.replaceable(u.s.Contact(id, key))
+}
+
+// add replaces a contact. A higher stamp on its details stays, so that the
+// change which wrote them cannot apply again.
+func (u *update) add(id entry.HolderID, c entry.Contact) {
+	added := newContact(c, u.a.Stamp, u.a.write(u.Order))
+	if details := u.s.Contact(id, c.Key).DetailsStamp; u.a.Stamp.Less(details) {
+		added.DetailsStamp = details
+	}
+	u.s.PutContact(id, c.Key, added)
 }
 
 func (u *update) addContact(op *entry.AddContact) {
 	if u.Effect = u.allowed(op.Holder, entry.RoleManage) && u.addable(op.Holder, op.Contact.Key); u.Effect {
-		u.s.PutContact(op.Holder, op.Contact.Key, newContact(op.Contact, u.a.Stamp, u.a.write(u.Order)))
+		u.add(op.Holder, op.Contact)
 	}
 }
 
 func (u *update) removeContact(op *entry.RemoveContact) {
-	if u.Effect = u.allowed(op.Holder, entry.RoleManage) && u.over(u.s.Contact(op.Holder, op.Key).highest()); u.Effect {
-		u.s.PutContact(op.Holder, op.Key, Contact{Floor: u.a.Stamp})
+	if !u.allowed(op.Holder, entry.RoleManage) {
+		return
+	}
+	c := u.s.Contact(op.Holder, op.Key)
+	u.Effect = u.notReplaced(op.Holder) && u.replaceable(c)
+	if u.Effect {
+		u.s.PutContact(op.Holder, op.Key, Contact{Floor: u.a.Stamp.Max(c.DetailsStamp)})
 	}
 }
 
@@ -105,7 +126,7 @@ func (u *update) setRole(op *entry.SetRole) {
 	c := u.s.Contact(op.Holder, op.Key)
 	stamp := &c.RoleStamps[bits.TrailingZeros8(uint8(op.Role))]
 	// Revoking from an absent contact succeeds, so that a victim's repair stands.
-	u.Effect = u.over(c.Floor.Max(*stamp)) && u.require(c.Live || !op.Grant, NoContact)
+	u.Effect = u.notReplaced(op.Holder) && u.over(c.Floor.Max(*stamp)) && u.require(c.Live || !op.Grant, NoContact)
 	if u.Effect && c.Live {
 		if c.Roles &^= op.Role; op.Grant {
 			c.Roles |= op.Role
@@ -142,14 +163,22 @@ func (u *update) bindKeys(op *entry.BindKeys) {
 	if u.Fault != None {
 		return
 	}
+	replaces := func(b entry.Binding) bool { return meta.ranked() && b.Replaces() }
 	for _, b := range op.Bindings {
-		if !u.addable(b.Holder, b.Key) {
+		if replaces(b) && !u.require(u.rank.prevails, Superseded) || !replaces(b) && !u.addable(b.Holder, b.Key) {
 			return
 		}
 	}
 	u.Effect, u.Order = true, true
 	for _, b := range op.Bindings {
-		u.s.PutContact(b.Holder, b.Key, newContact(entry.Contact{Roles: entry.AllRoles}, u.a.Stamp, u.a.write(true)))
+		if replaces(b) {
+			u.removeOthers(b.Holder)
+		}
+	}
+	for _, b := range op.Bindings {
+		if !replaces(b) {
+			u.add(b.Holder, entry.Contact{Key: b.Key, Roles: entry.AllRoles})
+		}
 	}
 }
 

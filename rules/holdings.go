@@ -97,7 +97,7 @@ func (u *update) transfer(op *entry.Transfer) {
 	if !from || !to {
 		return
 	}
-	if !u.require(!u.s.Marked(withdrawal(op.From, u.a.ID)) && !u.s.Marked(withdrawal(op.To, u.a.ID)), Withdrawn) {
+	if !u.require(!u.withdrawnBy(op.From) && !u.withdrawnBy(op.To), Withdrawn) {
 		return
 	}
 	moved, holdings := u.sift(op.Range, func(h *Holding) Fault { return u.heldBy(op.From, h) })
@@ -123,12 +123,25 @@ func (u *update) addEvidence(op *entry.AddEvidence) {
 	}
 }
 
-func withdrawal(id entry.HolderID, transfer entry.ID) Mark {
-	return Mark{Kind: MarkWithdrawn, Holder: id, Hash: transfer}
+// withdrawnBy reports whether a party's withdrawal stops the transfer in hand.
+func (u *update) withdrawnBy(id entry.HolderID) bool {
+	if u.s.Marked(Mark{Kind: MarkWithdrawn, Holder: id, Hash: u.a.ID}) {
+		return true
+	}
+	outranked := u.s.Meta().ranked() && isOrder(authorityOf(u.s), u.a, id)
+	return !outranked && u.s.Marked(Mark{Kind: MarkWithdrawnByContact, Holder: id, Hash: u.a.ID})
 }
 
 func (u *update) withdraw(op *entry.Withdraw) {
-	if u.authorizeBy(authorityOf(u.s), u.a, op.Holder, entry.RoleTransfer, true) {
-		u.mark(withdrawal(op.Holder, op.Transfer))
+	if !u.authorizeBy(authorityOf(u.s), u.a, op.Holder, entry.RoleTransfer, true) {
+		return
 	}
+	m := Mark{Kind: MarkWithdrawn, Holder: op.Holder, Hash: op.Transfer}
+	if !u.require(!u.s.Marked(m), Superseded) {
+		return
+	}
+	if u.s.Meta().ranked() && !u.Order {
+		m.Kind = MarkWithdrawnByContact
+	}
+	u.mark(m)
 }

@@ -21,9 +21,10 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// Version is the newest version of the rules. Validity is the same in all so far:
-// they differ only in how a skipped change is explained.
-const Version = 2
+// Version is the newest version of the rules. Version 2 changed only how a skipped
+// change is explained. Version 3 changed validity (rank.go), which therefore
+// follows the version in the state's Meta.
+const Version = 3
 
 // Act is a change at its place in the log, after its signatures were checked.
 type Act struct {
@@ -115,6 +116,7 @@ func ApplyUpper(s Store, a *Act) Outcome {
 	if u.Fault = a.screen(s.Meta()); u.Fault != None {
 		return u.Outcome
 	}
+	u.rank, u.a = rankOf(authorityOf(s), s, a)
 	switch op := a.Op.(type) {
 	case *entry.Enrol:
 		u.enrol(op)
@@ -145,13 +147,17 @@ func ApplyUpper(s Store, a *Act) Outcome {
 	default:
 		panic("rules: ApplyUpper of " + a.Op.Code().String())
 	}
+	if u.Effect {
+		u.rank.remember(s)
+	}
 	return u.Outcome
 }
 
 // update is one change to the upper layers in progress.
 type update struct {
-	s Store
-	a *Act
+	s    Store
+	a    *Act
+	rank rank
 	Outcome
 }
 

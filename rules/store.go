@@ -22,6 +22,8 @@ type Reader interface {
 	// Contacts yields a holder's live contacts, in any order.
 	Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, Contact]
 	Marked(m Mark) bool
+	// Ordered is the stamp of the latest order on a subject, or zero.
+	Ordered(s Subject) entry.Stamp
 	// Holdings appends, in ascending order, the holdings that overlap r.
 	Holdings(r number.Range, dst []Holding) []Holding
 	// Record is empty if there is none.
@@ -41,6 +43,7 @@ type Store interface {
 	PutHolder(id entry.HolderID, h Holder)
 	PutContact(id entry.HolderID, key sig.PublicKey, c Contact)
 	PutMark(m Mark)
+	PutOrdered(s Subject, stamp entry.Stamp)
 	// PutHolding adds a holding that overlaps none, or replaces the one with the same range.
 	PutHolding(h Holding)
 	// DeleteHolding removes a holding that Holdings returned.
@@ -139,6 +142,8 @@ const (
 	MarkErased        MarkKind = 2 // Holder erased document Hash of entry Index
 	MarkErasedByOrder MarkKind = 3 // the same, by the trustees' order
 	MarkStolen        MarkKind = 4 // a ruling named the key Hash
+	// MarkWithdrawnByContact is MarkWithdrawn in version 3 and not by an order, so it stops no order.
+	MarkWithdrawnByContact MarkKind = 5
 )
 
 // Mark is a fact that holds for ever once it is put.

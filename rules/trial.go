@@ -18,10 +18,11 @@ type keyedContact struct {
 	Contact
 }
 
-func (*trial) Expired(uint64) []entry.Name { return nil }
-func (*trial) PutMeta(Meta)                {}
-func (*trial) PutMark(Mark)                {}
-func (*trial) DeleteHolding(Holding)       {}
+func (*trial) Expired(uint64) []entry.Name     { return nil }
+func (*trial) PutMeta(Meta)                    {}
+func (*trial) PutMark(Mark)                    {}
+func (*trial) PutOrdered(Subject, entry.Stamp) {}
+func (*trial) DeleteHolding(Holding)           {}
 
 func (t *trial) PutHolder(id entry.HolderID, h Holder) {
 	was, _ := t.Holder(id)

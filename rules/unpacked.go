@@ -28,11 +28,11 @@ func (u *Unpacked) Unpack(rec Record) bool {
 // no ruling or recovery touches, while the upper layers stay as they are.
 type Permit struct{ write Write }
 
-// Amend is Write for an edit that succeeds on all of the record. For any other
-// change it does nothing, and reports false.
+// Amend is Write for an edit that succeeds on all of the record, and is no order.
+// For any other change it does nothing, and reports false.
 func (e *Editor) Amend(up Upper, a *Act, op *entry.RecordOp, u *Unpacked) (Permit, bool) {
 	var out Outcome
-	if op.Action != entry.CodeEditRecord || !e.permit(up, a, op, &out) || !e.covers(a, op) {
+	if op.Action != entry.CodeEditRecord || !e.permit(up, a, op, &out) || out.Order || !e.covers(a, op) {
 		return Permit{}, false
 	}
 	p := Permit{a.write(out.Order)}

@@ -19,6 +19,10 @@ func (oneEditor) Meta() *Meta {
 	return &Meta{Trustees: entry.Trustees{Keys: []sig.PublicKey{{2}}, Threshold: 1}}
 }
 
+// Its epoch has no version, so orders have no rank.
+func (oneEditor) Ordered(Subject) entry.Stamp     { return entry.Stamp{} }
+func (oneEditor) PutOrdered(Subject, entry.Stamp) {}
+
 func (oneEditor) Holder(entry.HolderID) (Holder, bool) { return Holder{LastResort: true}, true }
 
 func (oneEditor) Roles(_ entry.HolderID, key sig.PublicKey) entry.Roles {

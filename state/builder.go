@@ -55,6 +55,12 @@ func (b *Builder) PutMark(m rules.Mark) {
 	b.trie.Add(key.mark(value), value)
 }
 
+// PutOrdered adds the stamp of the latest order on a subject.
+func (b *Builder) PutOrdered(s rules.Subject, stamp entry.Stamp) {
+	var key keyBuffer
+	b.trie.Add(key.ordered(s), stamp.Append(nil))
+}
+
 // PutHolding adds a holding.
 func (b *Builder) PutHolding(h rules.Holding) {
 	var key keyBuffer

@@ -21,6 +21,7 @@ const (
 	spaceMeta      = 0xe0
 	spaceTombstone = 0xe8 // id, key
 	spaceMark      = 0xf0 // kind, SHA-256 of the value
+	spaceOrdered   = 0xf4 // subject
 	spaceExpiry    = 0xf8 // period, name
 )
 
@@ -58,6 +59,8 @@ func (b *keyBuffer) mark(value []byte) trie.Key {
 	sum := sha256.Sum256(value)
 	return b.join(spaceMark, value[:1], sum[:])
 }
+
+func (b *keyBuffer) ordered(s rules.Subject) trie.Key { return b.join(spaceOrdered, s[:], nil) }
 
 func (b *keyBuffer) expiry(period uint64, name entry.Name) trie.Key {
 	return trie.Whole(name.Append(binary.BigEndian.AppendUint64(append(b[:0], spaceExpiry), period)))

@@ -176,6 +176,25 @@ func (v *view) Marks() iter.Seq[rules.Mark] {
 	}
 }
 
+// Ordered implements rules.Reader.
+func (v *view) Ordered(s rules.Subject) entry.Stamp {
+	var key keyBuffer
+	b, _ := v.reader.Get(key.ordered(s))
+	return decodeStamp(b)
+}
+
+// Orders yields the stamp of the latest order on each subject.
+func (v *view) Orders() iter.Seq2[rules.Subject, entry.Stamp] {
+	return func(yield func(rules.Subject, entry.Stamp) bool) {
+		var key keyBuffer
+		v.reader.Scan(key.space(spaceOrdered), trie.Key{}, func(k trie.Key, b []byte) bool {
+			var s rules.Subject
+			copy(s[:], k.Bytes[1:])
+			return yield(s, decodeStamp(b))
+		})
+	}
+}
+
 var walkers = sync.Pool{New: func() any { return new(walker) }}
 
 func (v *view) walker() *walker {

@@ -90,6 +90,13 @@ func (x *Txn) PutMark(m rules.Mark) {
 	x.put(key.mark(x.buf), x.buf)
 }
 
+// PutOrdered implements rules.Store.
+func (x *Txn) PutOrdered(s rules.Subject, stamp entry.Stamp) {
+	var key keyBuffer
+	x.buf = stamp.Append(x.buf[:0])
+	x.put(key.ordered(s), x.buf)
+}
+
 // PutHolding implements rules.Store.
 func (x *Txn) PutHolding(h rules.Holding) {
 	var key keyBuffer

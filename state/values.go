@@ -16,6 +16,12 @@ var errRange = errors.New("a number is out of range")
 
 func readStamp(r *codec.Reader) entry.Stamp { return entry.Stamp{Seen: r.Uint(), Seq: r.Uint()} }
 
+// decodeStamp is zero for no bytes.
+func decodeStamp(b []byte) entry.Stamp {
+	r := codec.NewReader(b)
+	return readStamp(&r)
+}
+
 func appendWrite(b []byte, w rules.Write) []byte {
 	return codec.AppendBool(binary.BigEndian.AppendUint32(binary.AppendUvarint(b, w.Index), w.Signer), w.Order)
 }

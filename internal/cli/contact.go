@@ -12,7 +12,7 @@ import (
 func init() {
 	register(func() *cobra.Command {
 		return command.Group("contact", "Manage the keys that act for a holder",
-			contactAddCommand(), contactRemoveCommand(),
+			contactAddCommand(), contactRemoveCommand(), contactReplaceCommand(),
 			contactRoleCommand("grant", "Give a contact one role"), contactRoleCommand("revoke", "Take one role from a contact"),
 			contactDetailsCommand(), contactEraseCommand())
 	})
@@ -37,6 +37,23 @@ func contactRemoveCommand() *cobra.Command {
 		// look like success and leave the real one in place.
 		holder, contact := d.contact(d.args[0], d.args[1])
 		return &entry.RemoveContact{Holder: holder, Key: contact.Key}
+	})
+}
+
+func contactReplaceCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "replace HOLDER KEY...",
+		Short: "Replace all of a holder's contacts, by the trustees' order",
+		Long: "Remove every contact that the holder has when the order is saved, and give these keys every role. " +
+			"A quorum of trustees signs. The holder's thresholds stay as they are.",
+		Args: cobra.MinimumNArgs(2),
+	}, func(d *drafting) entry.Op {
+		holder := d.holder(d.args[0])
+		op := &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder}}}
+		for _, key := range d.args[1:] {
+			op.Bindings = append(op.Bindings, entry.Binding{Holder: holder, Key: d.publicKey(key)})
+		}
+		return op
 	})
 }
 

@@ -102,6 +102,10 @@ func (b *bulk) stop() {
 func (b *bulk) finish() (*state.State, error) {
 	builder := state.NewBuilder()
 	for _, l := range b.lanes {
+		delete(l.orders, rules.Adoption) // the upper layers have it
+		for s, stamp := range l.orders {
+			builder.PutOrdered(s, stamp)
+		}
 		// A lane's pages are shared out, since there are more cores than lanes.
 		pages := l.records.all()
 		for share := range slices.Chunk(pages, len(pages)*len(b.lanes)/(2*b.Workers)+1) {
@@ -153,5 +157,8 @@ func (b *bulk) putUpper(builder *state.Builder) {
 	}
 	for m := range b.upper.marks {
 		builder.PutMark(m)
+	}
+	for s, stamp := range b.upper.orders {
+		builder.PutOrdered(s, stamp)
 	}
 }

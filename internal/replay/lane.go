@@ -25,6 +25,7 @@ type lane struct {
 	lastResort map[entry.HolderID]bool
 	editors    shelf[contactKey, bool]
 	records    shelf[recordKey, record]
+	orders
 	// sweepAt is how many records call for a sweep of the dead ones.
 	sweepAt  int
 	hearings docket
@@ -55,7 +56,7 @@ type delivery struct {
 func newLane(r *run, n int) *lane {
 	return &lane{
 		run: r, number: n, queue: make(chan delivery, r.depth()),
-		earlier:    r.earlier.Finder(),
+		earlier: r.earlier.Finder(), orders: orders{},
 		lastResort: map[entry.HolderID]bool{}, updater: updater{titles: new(spans.Map[title])},
 	}
 }
@@ -129,6 +130,8 @@ func (l *lane) follow(b *bulk, e *effect) {
 	switch e.kind {
 	case effectMeta:
 		l.meta = *e.meta
+	case effectAdoption:
+		l.orders[rules.Adoption] = *e.adopted
 	case effectHolder:
 		l.lastResort[e.contact.holder] = e.flag
 	case effectEditor:

@@ -259,12 +259,14 @@ func (r *run) digest(opened int, size uint64) entry.Hash {
 // version is that of the rules by which the entry at index is judged: those of
 // the first recovery to judge it, so that what it certified does not change.
 func (r *run) version(index uint64) uint64 {
+	// Later versions explain skips alike, so results saved under version 2 still fit.
+	const lastToDiffer = 2
 	for _, e := range r.Epochs {
 		if e.IsRecovery() && index < e.Index {
-			return e.Version
+			return min(e.Version, lastToDiffer)
 		}
 	}
-	return r.ruled[len(r.Epochs)].Version
+	return min(r.ruled[len(r.Epochs)].Version, lastToDiffer)
 }
 
 // overruled is the latest recovery that a later ruling reaches back before, or -1.

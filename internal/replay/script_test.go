@@ -22,6 +22,8 @@ type script struct {
 	ruling  rules.Ruling
 	holders map[string]entry.HolderID
 	labels  map[string]uint64
+	// drafts are signed, and not logged until they are sent.
+	drafts map[string][]byte
 	// want is the expected verdict of each entry, and facts the lines about the end state.
 	want  map[uint64]string
 	facts [][]string
@@ -37,7 +39,7 @@ func must[T any](v T, err error) T {
 }
 
 func parseScript(t *testing.T, text string) *script {
-	s := &script{t: t, holders: map[string]entry.HolderID{"pool": entry.Pool}, labels: map[string]uint64{}, want: map[uint64]string{}}
+	s := &script{t: t, holders: map[string]entry.HolderID{"pool": entry.Pool}, labels: map[string]uint64{}, want: map[uint64]string{}, drafts: map[string][]byte{}}
 	s.openEpoch("registrar")
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
@@ -86,6 +88,15 @@ func (s *script) step(w []string) {
 		s.facts = append(s.facts, w)
 	case "again":
 		s.log = append(s.log, s.log[s.labels[w[1]]])
+	case "draft":
+		s.step(w[2:])
+		s.drafts[w[1]], s.log = s.log[s.size()-1], s.log[:s.size()-1]
+	case "send":
+		s.log = append(s.log, s.drafts[w[1]])
+	case "upkeep":
+		last := s.epochs[len(s.epochs)-1]
+		s.epochs = append(s.epochs, rules.Epoch{Index: s.size(), Version: must(strconv.ParseUint(w[1], 10, 64)), Context: last.Context, Trustees: last.Trustees})
+		s.log = append(s.log, entry.EpochParts([]byte("record"))...)
 	case "times":
 		for range must(strconv.Atoi(w[1])) {
 			s.step(w[2:])
@@ -128,6 +139,12 @@ func (s *script) op(verb string, w []string) entry.Op {
 		return &entry.AddContact{Holder: holder, Contact: entry.Contact{Key: key(w[1]).Public(), Roles: must(entry.ParseRoles(w[2]))}}
 	case "remove":
 		return &entry.RemoveContact{Holder: holder, Key: key(w[1]).Public()}
+	case "details":
+		return &entry.SetDetails{Holder: holder, Key: key(w[1]).Public()}
+	case "replace":
+		return &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder}, {Holder: holder, Key: key(w[1]).Public()}}}
+	case "withdraw":
+		return &entry.Withdraw{Holder: holder, Transfer: must(entry.ParseChange(s.drafts[w[1]])).ID()}
 	case "grant", "revoke":
 		return &entry.SetRole{Holder: holder, Key: key(w[1]).Public(), Role: must(entry.ParseRoles(w[2])), Grant: verb == "grant"}
 	case "threshold":

@@ -130,6 +130,9 @@ func (t *Table) Gather(shares []*Result) (*Result, error) {
 	}
 	txn := result.State.Begin()
 	for _, share := range shares[1:] {
+		for s, stamp := range share.State.Orders() {
+			txn.PutOrdered(s, stamp)
+		}
 		for _, family := range number.Families {
 			for name, rec := range share.State.Records(family.All()) {
 				txn.PutRecord(name, rec)

@@ -21,6 +21,7 @@ type upper struct {
 	removed  shelf[contactKey, entry.Stamp]
 	marks    map[rules.Mark]struct{}
 	holdings spans.Map[rules.Holding]
+	orders
 
 	// index is the entry being applied.
 	index     uint64
@@ -46,6 +47,7 @@ type effect struct {
 	contact contactKey
 	numbers number.Range
 	meta    *rules.Meta
+	adopted *entry.Stamp
 	records *[]entry.Imported
 }
 
@@ -58,9 +60,12 @@ const (
 	effectAdded
 	effectMoved
 	effectRecord
+	effectAdoption
 )
 
-func newUpper() *upper { return &upper{meta: new(rules.Meta), marks: map[rules.Mark]struct{}{}} }
+func newUpper() *upper {
+	return &upper{meta: new(rules.Meta), marks: map[rules.Mark]struct{}{}, orders: orders{}}
+}
 
 func (u *upper) note(e effect) {
 	e.index = u.index
@@ -176,6 +181,19 @@ func (u *upper) Marked(m rules.Mark) bool {
 }
 
 func (u *upper) PutMark(m rules.Mark) { u.marks[m] = struct{}{} }
+
+func (u *upper) PutOrdered(s rules.Subject, stamp entry.Stamp) {
+	u.orders[s] = stamp
+	if s == rules.Adoption {
+		u.note(effect{kind: effectAdoption, adopted: &stamp})
+	}
+}
+
+// orders implements rules.Orders.
+type orders map[rules.Subject]entry.Stamp
+
+func (o orders) Ordered(s rules.Subject) entry.Stamp           { return o[s] }
+func (o orders) PutOrdered(s rules.Subject, stamp entry.Stamp) { o[s] = stamp }
 
 func (u *upper) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 	for s := range u.holdings.Overlapping(r) {

@@ -150,6 +150,10 @@ type permit struct{ rules.Reader }
 
 func (*permit) Roles(entry.HolderID, sig.PublicKey) entry.Roles { return entry.AllRoles }
 
+func (*permit) PutOrdered(rules.Subject, entry.Stamp) {
+	panic("no generated record change is an order")
+}
+
 func (*permit) Held(_ entry.HolderID, r number.Range, dst []number.Range) []number.Range {
 	return append(dst, r)
 }

@@ -1,0 +1,182 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"math"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/sig"
+)
+
+// An order is signed offline, over days, while the keys that it restrains go on
+// writing. If it had to beat their stamps, any of them could veto it. So from
+// version 3 an order is compared only with other orders: the state remembers the
+// stamp of the latest order on each subject. That also makes an order prevail only
+// once, and keeps one that an intruder held back from undoing a later one.
+
+// rankedVersion is the first version of the rules in which rank counts.
+const rankedVersion = 3
+
+func (m *Meta) ranked() bool { return m.Version >= rankedVersion }
+
+// A Subject names something that orders write.
+type Subject entry.Hash
+
+// Orders is the stamp of the latest order on each subject, which is zero if there was none.
+type Orders interface {
+	Ordered(Subject) entry.Stamp
+	PutOrdered(Subject, entry.Stamp)
+}
+
+// The kinds of subject. The values are part of the state's format.
+const (
+	subjectAdoption byte = iota
+	subjectFields
+	subjectThreshold
+	subjectContacts
+	subjectContact
+	subjectRole
+	subjectDetails
+	subjectNumbers
+	subjectChange
+	subjectRecord
+)
+
+func subject(kind byte, holder entry.HolderID, detail ...byte) Subject {
+	b := append([]byte("cadastre/subject/v1\n"), kind)
+	b = append(b, holder[:]...)
+	return sha256.Sum256(append(b, detail...))
+}
+
+// Adoption is the subject that every order must be later than. Orders applied
+// before rank began left no stamp here, and would otherwise apply a second time.
+var Adoption = subject(subjectAdoption, entry.Pool)
+
+// highestAt is above every stamp that is valid at index, and below that of any
+// change whose signer has seen the entry there.
+func highestAt(index uint64) entry.Stamp { return entry.Stamp{Seen: index, Seq: math.MaxUint64} }
+
+// scope is what an order concerns. A later order on any of its rivals keeps it
+// from prevailing, and once applied it is the latest order on what it writes.
+type scope struct{ rivals, writes []Subject }
+
+// write adds a subject that the order writes, which makes it a rival too.
+func (s *scope) write(own Subject, rivals ...Subject) {
+	s.writes = append(s.writes, own)
+	s.rivals = append(append(s.rivals, own), rivals...)
+}
+
+func roleSubject(id entry.HolderID, key sig.PublicKey, role entry.Roles) Subject {
+	return subject(subjectRole, id, append(key[:], byte(role))...)
+}
+
+// wholeContact adds the addition or removal of a contact, which overrides each of its parts.
+func (s *scope) wholeContact(id entry.HolderID, key sig.PublicKey) {
+	s.write(subject(subjectContact, id, key[:]...), subject(subjectDetails, id, key[:]...),
+		roleSubject(id, key, entry.RoleEdit), roleSubject(id, key, entry.RoleTransfer), roleSubject(id, key, entry.RoleManage))
+}
+
+// scopeOf is empty for a change that no stamp can stop.
+func scopeOf(a *Act) (s scope) {
+	switch op := a.Op.(type) {
+	case *entry.SetFields:
+		s.write(subject(subjectFields, op.Holder))
+	case *entry.SetThreshold:
+		s.write(subject(subjectThreshold, op.Holder, byte(op.Role)))
+	case *entry.AddContact:
+		s.wholeContact(op.Holder, op.Contact.Key)
+	case *entry.RemoveContact:
+		s.wholeContact(op.Holder, op.Key)
+	case *entry.SetRole:
+		s.write(roleSubject(op.Holder, op.Key, op.Role), subject(subjectContact, op.Holder, op.Key[:]...))
+	case *entry.SetDetails:
+		s.write(subject(subjectDetails, op.Holder, op.Key[:]...), subject(subjectContact, op.Holder, op.Key[:]...))
+	case *entry.BindKeys:
+		for _, b := range op.Bindings {
+			if b.Replaces() {
+				s.write(subject(subjectContacts, b.Holder))
+			} else {
+				s.wholeContact(b.Holder, b.Key)
+			}
+		}
+	case *entry.Transfer:
+		s.write(subject(subjectChange, op.From, a.ID[:]...), subject(subjectNumbers, op.From))
+		s.writes = append(s.writes, subject(subjectNumbers, op.To))
+	case *entry.AddEvidence:
+		s.write(subject(subjectChange, op.Holder, a.ID[:]...), subject(subjectNumbers, op.Holder))
+	case *entry.RecordOp:
+		s.write(subject(subjectRecord, op.Holder, op.Name.Append(nil)...))
+	}
+	return s
+}
+
+// laterThan reports whether no order on any of the subjects has as high a stamp.
+func laterThan(orders Orders, stamp entry.Stamp, subjects []Subject) bool {
+	for _, s := range subjects {
+		if !orders.Ordered(s).Less(stamp) {
+			return false
+		}
+	}
+	return true
+}
+
+// A rank is the standing of one change. The zero rank is that of any but an order.
+type rank struct {
+	scope
+	// signed is the order's own stamp.
+	signed   entry.Stamp
+	prevails bool
+}
+
+// rankOf returns the rank of a, which has passed its screen, and the act to
+// apply in its place. An order that prevails takes a stamp that nothing before
+// it can exceed, and every other rule then holds for it unchanged.
+func rankOf(up authority, orders Orders, a *Act) (rank, *Act) {
+	if meta := up.Meta(); !meta.ranked() || !meta.byTrustees(a) {
+		return rank{}, a
+	}
+	// The first party is the one that loses by the change: a transfer's seller.
+	if parties := a.Op.Parties(); len(parties) == 0 || !isOrder(up, a, parties[0]) {
+		return rank{}, a
+	}
+	r := rank{scope: scopeOf(a), signed: a.Stamp}
+	r.prevails = len(r.rivals) > 0 && laterThan(orders, a.Stamp, append(r.rivals, Adoption))
+	if !r.prevails {
+		return r, a
+	}
+	raised := *a
+	raised.Stamp = highestAt(a.Index)
+	return r, &raised
+}
+
+// remember notes an order that had an effect.
+func (r *rank) remember(orders Orders) {
+	for _, s := range r.writes {
+		orders.PutOrdered(s, orders.Ordered(s).Max(r.signed))
+	}
+}
+
+// notReplaced fails an order on a holder's contacts that is older than an order
+// which replaced them all. No stamp would stop it from bringing in another key,
+// and it would prevail over the keys that were brought in.
+func (u *update) notReplaced(id entry.HolderID) bool {
+	if len(u.rank.writes) == 0 {
+		return true
+	}
+	return u.require(u.s.Ordered(subject(subjectContacts, id)).Less(u.rank.signed), Superseded)
+}
+
+// removeOthers removes the holder's contacts, but for those that a later order wrote.
+func (u *update) removeOthers(id entry.HolderID) {
+	var removed []sig.PublicKey
+	for key := range u.s.Contacts(id) {
+		var contact scope
+		contact.wholeContact(id, key)
+		if laterThan(u.s, u.rank.signed, contact.rivals) {
+			removed = append(removed, key)
+		}
+	}
+	for _, key := range removed {
+		u.s.PutContact(id, key, Contact{Floor: u.a.Stamp})
+	}
+}
