@@ -14,7 +14,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
@@ -82,7 +82,7 @@ func extractDocuments(change *client.Change, dir string) error {
 	}
 	err := os.MkdirAll(dir, 0o700)
 	for _, d := range change.Change.Documents() {
-		err = errors.Join(err, durable.WriteFile(filepath.Join(dir, d.Hash.Short()), change.Document(d.Hash).Content(), 0o600))
+		err = errors.Join(err, outfile.Write(filepath.Join(dir, d.Hash.Short()), change.Document(d.Hash).Content(), 0o600))
 	}
 	return err
 }

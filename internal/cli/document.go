@@ -14,7 +14,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/sig"
 )
@@ -84,7 +84,7 @@ func documentGetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := durable.WriteFile(out, document.Content(), 0o600); err != nil {
+			if err := outfile.Write(out, document.Content(), 0o600); err != nil {
 				return err
 			}
 			return output(cmd, map[string]any{"file": out, "hash": found.Hash, "bytes": len(document.Content())}, func(w io.Writer) {

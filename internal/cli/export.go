@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/exporter"
+	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/progress"
 )
 
@@ -55,6 +56,9 @@ func runExport(cmd *cobra.Command, flags exportFlags) (err error) {
 	}
 	if command.WantsJSON(cmd) && flags.out == "" {
 		return errors.New("--json prints a summary, so name a file for the export with --out")
+	}
+	if err := outfile.Check(flags.out); err != nil {
+		return err
 	}
 	chain, err := readTrust(flags.trust)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 )
 
 func init() { register(historyCommand) }
@@ -54,7 +54,7 @@ That none was left out is not proven.`,
 			}
 			file, err := h.Marshal()
 			if err == nil {
-				err = durable.WriteFile(save, file, 0o644)
+				err = outfile.Write(save, file, 0o644)
 			}
 			if err != nil {
 				return err

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/trust"
 )
 
@@ -72,7 +73,7 @@ func runInit(cmd *cobra.Command, rosterFile string, flags initFlags) error {
 	if err := f.SignWith(flags.trusteeKeys); err != nil {
 		return err
 	}
-	if err := errors.Join(durable.MkdirAll(flags.dir, 0o755), durable.WriteFile(draft, f.Record.Marshal(), 0o644)); err != nil {
+	if err := errors.Join(durable.MkdirAll(flags.dir, 0o755), outfile.Rewrite(draft, f.Record.Marshal(), 0o644)); err != nil {
 		return err
 	}
 	signed, needed := len(f.Record.Config.Signers(f.Record)), f.Record.Config.TrusteeQuorum

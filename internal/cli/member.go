@@ -12,7 +12,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
 )
@@ -78,7 +78,7 @@ func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Co
 		if len(flags.keyFiles) == 0 && out == "" {
 			return errors.New("sign with --key FILE, or save a draft with --out FILE")
 		}
-		if _, err := os.Lstat(out); err == nil {
+		if info, err := os.Stat(out); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			return fmt.Errorf("%s exists, and may hold signatures; remove it or choose another name", out)
 		}
 		d := &drafting{ctx: cmd.Context(), args: args}
@@ -108,7 +108,7 @@ func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Co
 }
 
 func saveDraft(cmd *cobra.Command, change *client.Change, path string) error {
-	if err := durable.WriteFile(path, change.Marshal(), 0o600); err != nil {
+	if err := outfile.Rewrite(path, change.Marshal(), 0o600); err != nil {
 		return err
 	}
 	result := map[string]any{"file": path, "id": change.ID(), "says": change.Op.String(), "signatures": len(change.Signatures)}
@@ -131,8 +131,25 @@ func (e writeError) ExitCode() int {
 	return 2
 }
 
+// savedError is a failure on this machine after the registry saved the change.
+// Status 1 would say that nothing was sent.
+type savedError struct{ error }
+
+func (savedError) ExitCode() int { return 5 }
+
+// afterSaving marks err, if any, as having come after the save.
+func afterSaving(saved string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return savedError{fmt.Errorf("%s, but then: %w", saved, err)}
+}
+
 // submitChange sends a change that is kept in file, if anywhere.
 func submitChange(cmd *cobra.Command, c *client.Client, change *client.Change, file, receiptFile string) error {
+	if err := outfile.Check(receiptFile); err != nil {
+		return fmt.Errorf("nothing was sent, since the receipt could not be kept: %w", err)
+	}
 	r, err := c.Submit(cmd.Context(), change)
 	result := map[string]any{"outcome": client.OutcomeOf(err), "id": change.ID(), "says": change.Op.String()}
 	if client.OutcomeOf(err) == api.Unknown {
@@ -141,7 +158,7 @@ func submitChange(cmd *cobra.Command, c *client.Client, change *client.Change, f
 			file = change.ID().Short() + ".change"
 		}
 		change.InDoubt, result["file"] = true, file
-		if saveErr := durable.WriteFile(file, change.Marshal(), 0o600); saveErr != nil {
+		if saveErr := outfile.Rewrite(file, change.Marshal(), 0o600); saveErr != nil {
 			err = errors.Join(err, saveErr)
 		} else {
 			err = fmt.Errorf("%w\nTo settle it, run: cadastre change submit %s", err, file)
@@ -156,23 +173,24 @@ func submitChange(cmd *cobra.Command, c *client.Client, change *client.Change, f
 		_ = output(cmd, result, func(io.Writer) {})
 		return writeError{err}
 	}
+	saved := fmt.Sprintf("the change is saved as entry %d", r.Index)
 	proven, err := r.Verify(c.Chain())
 	if err != nil {
-		return err
+		return afterSaving(saved, err)
 	}
 	result["index"], result["checkpoint"], result["witnesses"] = r.Index, proven.Checkpoint, proven.Witnesses
 	if change.Op.Code() == entry.CodeEnrol {
 		result["holder_id"] = change.ID()
 	}
-	return errors.Join(saveReceipt(r, receiptFile), output(cmd, result, func(w io.Writer) {
+	return afterSaving(saved, errors.Join(saveReceipt(r, receiptFile), output(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Saved as entry %d: %s\n", r.Index, change.Op)
 		fmt.Fprintf(w, "Change %s, in checkpoint %s, cosigned by %d witnesses and %d mirrors.\n", change.ID(), proven.Checkpoint, proven.Witnesses, proven.Mirrors)
-	}))
+	})))
 }
 
 func saveReceipt(r *receipt.Receipt, path string) error {
 	if path == "" {
 		return nil
 	}
-	return durable.WriteFile(path, r.Marshal(), 0o644)
+	return outfile.Write(path, r.Marshal(), 0o644)
 }

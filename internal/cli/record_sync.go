@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +15,7 @@ import (
 	"meridian.example/cadastre/client/assign"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/bounded"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 )
 
 type recordSync struct {
@@ -85,16 +87,17 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if !s.dryRun {
 		err = s.apply(cmd, c, plan, &result)
 	}
-	if printErr := output(cmd, result, func(w io.Writer) { s.print(w, result) }); err == nil {
-		return printErr
+	printErr := output(cmd, result, func(w io.Writer) { s.print(w, result) })
+	if _, unsaved := errors.AsType[writeError](err); unsaved || result.Saved == 0 {
+		return errors.Join(err, printErr)
 	}
-	return err
+	return afterSaving("every change is saved", errors.Join(err, printErr))
 }
 
 func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Plan, result *syncResult) error {
 	keys, err := readSigningKeys(s.keyFiles)
 	if err == nil && s.receipts != "" {
-		err = os.MkdirAll(s.receipts, 0o755)
+		err = cmp.Or(os.MkdirAll(s.receipts, 0o755), outfile.Check(filepath.Join(s.receipts, "0.tlog-proof")))
 	}
 	if err != nil {
 		return err
@@ -115,10 +118,10 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 		}
 	}
 	if s.receipts != "" {
-		err = durable.WriteFiles(s.receipts, receipts, 0o644)
+		err = outfile.WriteFiles(s.receipts, receipts, 0o644)
 	}
 	if worst != nil {
-		return writeError{fmt.Errorf("%d change(s) are not in effect; for one, %w", len(plan.Steps)-result.Saved, worst)}
+		return errors.Join(writeError{fmt.Errorf("%d change(s) are not in effect; for one, %w", len(plan.Steps)-result.Saved, worst)}, err)
 	}
 	return err
 }

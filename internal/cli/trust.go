@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/trust"
 )
 
@@ -97,7 +97,7 @@ the newest has opened. Clients and nodes follow new epochs without this.`,
 					return fmt.Errorf("%s: %w", path, err)
 				}
 			}
-			if err := durable.WriteFile(args[0], chain.Marshal(), 0o644); err != nil {
+			if err := outfile.Rewrite(args[0], chain.Marshal(), 0o644); err != nil {
 				return err
 			}
 			return printTrust(cmd, chain)

@@ -13,7 +13,7 @@ import (
 
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -70,7 +70,7 @@ func printReview(cmd *cobra.Command, r *ceremony.Review, file, text string) erro
 }
 
 func saveReview(cmd *cobra.Command, r *ceremony.Review, path string) error {
-	if err := durable.WriteFile(path, r.Statement.Marshal(), 0o644); err != nil {
+	if err := outfile.Rewrite(path, r.Statement.Marshal(), 0o644); err != nil {
 		return err
 	}
 	return printReview(cmd, r, path, fmt.Sprintf("Wrote %s. %s\n", path, r.Progress()))
@@ -97,6 +97,12 @@ func trusteeSignCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			r, err := reviewStatement(cmd, args[0])
 			if err != nil {
+				return err
+			}
+			if trustFile, _ := cmd.Flags().GetString("trust"); outfile.Same(out, trustFile) {
+				return fmt.Errorf("%s is the trust file: choose another name for the signed copy", out)
+			}
+			if err := outfile.CheckRewrite(cmp.Or(out, args[0])); err != nil {
 				return err
 			}
 			key, err := sig.ReadKeyFile(keyFile)

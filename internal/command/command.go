@@ -37,8 +37,7 @@ func (p *Program) Print(cmd *cobra.Command, value any, text func(w io.Writer)) e
 	}
 	w := bufio.NewWriterSize(cmd.OutOrStdout(), 1<<16)
 	text(w)
-	_ = w.Flush() // the exit status says what the command did, whoever reads this
-	return nil
+	return w.Flush()
 }
 
 // WantsJSON reports whether --json was given. Standard output then holds one
@@ -65,7 +64,12 @@ func (p *Program) Main() int {
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	stdout := &checkedOutput{to: os.Stdout}
+	root.SetOut(stdout)
 	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		err = stdout.err()
+	}
 	if err == nil {
 		return 0
 	}

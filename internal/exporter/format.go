@@ -8,7 +8,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 )
 
 // A Format is one way to write an export.
@@ -36,7 +36,7 @@ func ParseFormat(name string, differences bool) (Format, error) {
 
 // WriteFile replaces path whole or not at all, gzipped if it ends in .gz.
 func (format Format) WriteFile(path string, past Past, v View) (items int, err error) {
-	err = durable.Stream(path, 0o644, func(w io.Writer) error {
+	err = outfile.Stream(path, 0o644, func(w io.Writer) error {
 		if !strings.HasSuffix(path, ".gz") {
 			items, err = format.Write(w, past, v)
 			return err

@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 )
 
 // A saved manifest is a line with its version, the hash of its first chunk,
@@ -21,13 +21,17 @@ const (
 // Save writes the manifest to a file, which Load reads in place of the sources.
 // It replaces an earlier manifest, but no other file.
 func (r *Result) Save(path string) error {
-	if old, err := os.Open(path); err == nil {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		old, err := os.Open(path)
+		if err != nil {
+			return err
+		}
 		start, _ := bufio.NewReader(old).Peek(len(manifestKind))
 		if _ = old.Close(); len(start) > 0 && string(start) != manifestKind {
 			return fmt.Errorf("%s exists and is not a manifest; choose another name", path)
 		}
 	}
-	return durable.Stream(path, 0o644, func(w io.Writer) error {
+	return outfile.Stream(path, 0o644, func(w io.Writer) error {
 		_, err := w.Write(append([]byte(manifestVersion), r.First[:]...))
 		for i := 0; i < len(r.Chunks) && err == nil; i++ {
 			_, err = w.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(r.Chunks[i]))), r.Chunks[i]...))

@@ -12,7 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outfile"
 )
 
 const version = 1
@@ -48,7 +48,7 @@ func (r *Recorder) Saw(p Promise, format string, args ...any) {
 
 // Save writes the record as JSON, compressed with Zstandard.
 func (r *Record) Save(path string) error {
-	return durable.Stream(path, 0o644, func(w io.Writer) error {
+	return outfile.Stream(path, 0o644, func(w io.Writer) error {
 		z, err := zstd.NewWriter(w)
 		if err != nil {
 			return err

@@ -2,9 +2,12 @@ package members
 
 import (
 	"context"
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -40,7 +43,8 @@ func scripts(c *cluster.Cluster, binary, dir string) testscript.Params {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"keep": keep,
+			"keep":   keep,
+			"status": status,
 			// witnesses stop|start acts on two of the five, which is one too many.
 			"witnesses": func(ts *testscript.TestScript, _ bool, args []string) {
 				if args[0] == "stop" {
@@ -52,6 +56,20 @@ func scripts(c *cluster.Cluster, binary, dir string) testscript.Params {
 				ts.Check(c.WaitServing(context.Background()))
 			},
 		},
+	}
+}
+
+// status N COMMAND... runs a command, which must exit with that status.
+func status(ts *testscript.TestScript, _ bool, args []string) {
+	code := 0
+	err := ts.Exec(args[1], args[2:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		code = exit.ExitCode()
+	} else {
+		ts.Check(err)
+	}
+	if strconv.Itoa(code) != args[0] {
+		ts.Fatalf("exit status %d, want %s", code, args[0])
 	}
 }
 

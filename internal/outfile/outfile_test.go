@@ -1,0 +1,85 @@
+package outfile_test
+
+import (
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/sig"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	b, err := os.ReadFile(path)
+	must(t, err)
+	return string(b)
+}
+
+func TestNoOutputReplacesAKey(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(t, sig.WriteKeyFile("me.key", sig.GenerateKey()))
+	must(t, os.Symlink("me.key", "link"))
+	must(t, os.WriteFile("edited.key", []byte("\ufeff\r\n"+read(t, "me.key")), 0o600))
+	must(t, os.WriteFile("tls.pem", []byte("-----BEGIN CERTIFICATE-----\n-----BEGIN EC PRIVATE KEY-----\n"), 0o600))
+	for _, name := range []string{"me.key", "link", "edited.key", "tls.pem"} {
+		before := read(t, name)
+		for _, err := range []error{outfile.Check(name), outfile.Write(name, nil, 0o644), outfile.Rewrite(name, nil, 0o644),
+			outfile.WriteFiles(".", map[string]func() []byte{name: func() []byte { return nil }}, 0o644)} {
+			if err == nil || !strings.Contains(err.Error(), "private key") || read(t, name) != before {
+				t.Errorf("writing to %s: %v", name, err)
+			}
+		}
+	}
+}
+
+func TestLinksAreFollowedAndKept(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(t, os.MkdirAll("site/2027", 0o755))
+	must(t, os.Symlink("site/2027", "current"))
+	must(t, os.Symlink("../published", "current/latest"))
+	for _, content := range []string{"while it dangles", "once it leads to a file"} {
+		must(t, outfile.Write("current/latest", []byte(content), 0o644))
+		if _, err := os.Readlink("current/latest"); err != nil || read(t, "site/published") != content {
+			t.Errorf("%s: the link gives %v, and the file holds %q", content, err, read(t, "site/published"))
+		}
+	}
+}
+
+func TestAPipeGetsTheOutputAndStaysAPipe(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(t, syscall.Mkfifo("pipe", 0o600))
+	must(t, outfile.Check("pipe")) // with no reader yet, opening it would block
+	written := make(chan error)
+	go func() { written <- outfile.Write("pipe", []byte("rows"), 0o644) }()
+	got := read(t, "pipe")
+	must(t, <-written)
+	info, err := os.Lstat("pipe")
+	must(t, err)
+	if got != "rows" || info.Mode().Type() != fs.ModeNamedPipe {
+		t.Errorf("the reader got %q, and the pipe is now %v", got, info.Mode())
+	}
+}
+
+func TestCheckFindsWhatWouldStopTheWrite(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(t, os.Symlink("loop", "loop"))
+	for _, name := range []string{"missing/receipt", "missing/", ".", "loop"} {
+		if outfile.Check(name) == nil {
+			t.Errorf("%s passed", name)
+		}
+	}
+	must(t, outfile.Check("receipt"))
+	if left, _ := os.ReadDir("."); len(left) != 1 {
+		t.Errorf("checking left files behind: %v", left)
+	}
+}
