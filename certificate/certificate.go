@@ -49,10 +49,7 @@ type Certificate struct {
 }
 
 // A Prefix is an earlier tree and its consistency proof to the head.
-type Prefix struct {
-	checkpoint.Tree
-	Proof []checkpoint.Hash `json:"proof"`
-}
+type Prefix = trust.Prefix
 
 // Marshal returns the certificate's file.
 func (c *Certificate) Marshal() ([]byte, error) {

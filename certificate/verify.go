@@ -110,41 +110,23 @@ func (c *Certificate) checkVerdicts(v *Verified, apart io.Reader) (err error) {
 	return nil
 }
 
-// checkHead checks that the head extends the one before, and that a quorum of
-// witnesses' answers is in it or on branches that the record gives up by name.
+// checkHead checks what the head contains, and notes who vouches for its end.
 func (c *Certificate) checkHead(fenced *trust.Epoch, v *Verified) error {
 	record := v.Record
-	within := map[checkpoint.Tree]bool{record.Head: true, checkpoint.EmptyTree(): true}
-	for _, p := range c.Prefixes {
-		if err := record.Head.Extends(p.Tree, p.Proof); err != nil {
-			return fmt.Errorf("a proof of what the head contains fails: %w", err)
-		}
-		within[p.Tree] = true
+	within, err := fenced.CheckHead(record, c.Prefixes)
+	if err != nil {
+		return err
 	}
-	if !within[fenced.Record.Head] {
-		return fmt.Errorf("the head is not proven to extend the head of epoch %d", fenced.Number)
-	}
+	v.Witnesses, v.Mirrors = within.Witnesses, within.Mirrors
 	v.Vouched = record.Head == fenced.Record.Head || slices.ContainsFunc(record.Answers, func(a trust.Answer) bool { return a.Tree == record.Head })
-	if c.Cosigned != nil {
-		if _, err := fenced.CheckLog(c.Cosigned); err != nil || c.Cosigned.Tree != record.Head || len(fenced.Cosignatures(c.Cosigned)) < fenced.Config.Witnesses.Quorum {
-			return errors.New("its cosigned head is of another tree, or has too few good cosignatures")
-		}
-		v.Vouched = true
+	if c.Cosigned == nil {
+		return nil
 	}
-	abandoned := 0
-	for _, a := range record.Answers {
-		switch _, role := fenced.Cosigner(a.Cosigner); {
-		case within[a.Tree] && role == trust.Witness:
-			v.Witnesses = append(v.Witnesses, a.Cosigner)
-		case within[a.Tree]:
-			v.Mirrors = append(v.Mirrors, a.Cosigner)
-		case role == trust.Witness && slices.Contains(record.Abandoned, a.Tree):
-			abandoned++
-		}
+	tally, err := fenced.Tally(c.Cosigned)
+	if err != nil || c.Cosigned.Tree != record.Head || !tally.Witnessed {
+		return errors.New("its cosigned head is of another tree, or has too few good cosignatures by witnesses")
 	}
-	if need := fenced.Config.Witnesses.Quorum; len(v.Witnesses)+abandoned < need {
-		return fmt.Errorf("the head is proven to contain the answers of %d witnesses, and must contain %d", len(v.Witnesses), need)
-	}
+	v.Vouched = true
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -121,6 +122,36 @@ func (c *Chain) Extend(records ...*Record) (*Chain, error) {
 		c = &Chain{append(slices.Clip(c.epochs), newEpoch(r, context, c.addresses)), c.addresses}
 	}
 	return c, nil
+}
+
+// Salvage is Extend for records from a source that may lie or be damaged. It
+// takes each record that follows, so a bad one costs only itself and those that
+// rest on it. The chain is never nil, and the error is that of the first record
+// left out.
+func (c *Chain) Salvage(records ...*Record) (_ *Chain, leftOut error) {
+	for _, r := range records {
+		longer, err := c.Extend(r)
+		if err != nil {
+			leftOut = cmp.Or(leftOut, err)
+			continue
+		}
+		c = longer
+	}
+	return c, leftOut
+}
+
+// SalvageFiles is Salvage for the records' files, some of which may not parse.
+func (c *Chain) SalvageFiles(files [][]byte) (_ *Chain, leftOut error) {
+	for i, file := range files {
+		r, err := ParseRecord(file)
+		if err == nil {
+			c, err = c.Salvage(r)
+		}
+		if err != nil && leftOut == nil {
+			leftOut = fmt.Errorf("the record of epoch %d: %w", i+1, err)
+		}
+	}
+	return c, leftOut
 }
 
 // EpochOf returns the epoch that has this origin line.

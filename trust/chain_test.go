@@ -58,9 +58,20 @@ func TestOnlyBothQuorumsAreFullyCosigned(t *testing.T) {
 func TestLiarsCannotMoveACheckpointsTime(t *testing.T) {
 	e := standard(t).Current()
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
-		v, err := e.Verify(tt.Cosign(cosigned(e, 9, 25, 2), now.Add(skew), e.Config.Witnesses.Members[:9]...))
+		v, err := e.Verify(tt.Cosign(cosigned(e, 9, 25, 2), now.Add(skew), e.Config.Witnesses.Members[25:34]...))
 		if err != nil || v.Age(now.Add(time.Minute)) != time.Minute {
-			t.Errorf("nine clocks off by %v: %v, %v", skew, v, err)
+			t.Errorf("nine clocks off by %v, beside an honest quorum: %v, %v", skew, v, err)
+		}
+	}
+}
+
+// Nine liars and the fifteen witnesses that a later checkpoint can do without.
+func TestLessThanAQuorumCannotRefreshACheckpoint(t *testing.T) {
+	e, later := standard(t).Current(), now.Add(time.Hour)
+	for fresh, want := range map[int]time.Duration{9: time.Hour, 10: time.Hour, 24: time.Hour, 25: 0} {
+		v, err := e.Verify(tt.Cosign(cosigned(e, 9, 25, 2), later, e.Config.Witnesses.Members[:fresh]...))
+		if err != nil || v.Age(later) != want {
+			t.Errorf("%d fresh cosignatures: %v, %v; want age %v", fresh, v, err, want)
 		}
 	}
 }

@@ -21,43 +21,76 @@ type Verified struct {
 	Tree      checkpoint.Tree
 	Witnesses []string // who cosigned
 	Mirrors   []string
-	// Time is when an honest witness last knew of nothing newer. The tolerated
-	// liars cannot make it later than that.
+	// Time is when a quorum of witnesses last knew of nothing newer. No
+	// checkpoint beyond this one was saved before then.
 	Time time.Time
 }
 
 // Age returns how old the checkpoint is at now.
 func (v *Verified) Age(now time.Time) time.Duration { return max(0, now.Sub(v.Time)) }
 
+// A Tally is the good cosignatures on a checkpoint, counted by role. A mirror
+// never makes up for a witness, nor a witness for a mirror.
+type Tally struct {
+	// Note is the checkpoint with the log's signature and the good cosignatures only.
+	Note      *checkpoint.Signed
+	Witnesses []string
+	Mirrors   []string
+	// Bad names the cosigners whose lines do not verify.
+	Bad []string
+	// Witnessed says that a quorum of witnesses cosigned, and Full that a quorum
+	// of mirrors did too.
+	Witnessed, Full bool
+}
+
+// Tally checks that e's log key signed s, and counts its cosignatures, however
+// few they are.
+func (e *Epoch) Tally(s *checkpoint.Signed) (*Tally, error) {
+	logSignature, err := e.CheckLog(s)
+	if err != nil {
+		return nil, err
+	}
+	t, lines := new(Tally), e.claimed(s)
+	var kept []checkpoint.Signature
+	for i, good := range e.verifyLines(s.Checkpoint, lines) {
+		name := lines[i].Name
+		if !good {
+			t.Bad = append(t.Bad, name)
+			continue
+		}
+		kept = append(kept, lines[i])
+		if e.members[name].role == Witness {
+			t.Witnesses = append(t.Witnesses, name)
+		} else {
+			t.Mirrors = append(t.Mirrors, name)
+		}
+	}
+	t.Note = e.Signed(s.Tree, logSignature).With(kept...)
+	t.Witnessed = len(t.Witnesses) >= e.Config.Witnesses.Quorum
+	t.Full = t.Witnessed && len(t.Mirrors) >= e.Config.Mirrors.Quorum
+	return t, nil
+}
+
 // Verify checks that s is signed by e's log key and fully cosigned: by a quorum
 // of witnesses and a quorum of mirrors.
 func (e *Epoch) Verify(s *checkpoint.Signed) (*Verified, error) {
-	if _, err := e.CheckLog(s); err != nil {
+	t, err := e.Tally(s)
+	if err != nil {
 		return nil, err
 	}
-	v := &Verified{Signed: s, Number: checkpoint.Number{Epoch: e.Number, Size: s.Size}, Tree: s.Tree}
-	lines := e.claimed(s)
-	good := e.verifyLines(s.Checkpoint, lines)
-	for i, line := range lines {
-		switch {
-		case !good[i]: // signed-note: one bad signature by a known key spoils the note
-			return nil, fmt.Errorf("checkpoint %s is %w: the cosignature of %s is bad", v.Number, ErrNotCosigned, line.Name)
-		case e.members[line.Name].role == Witness:
-			v.Witnesses = append(v.Witnesses, line.Name)
-		default:
-			v.Mirrors = append(v.Mirrors, line.Name)
-		}
+	number := checkpoint.Number{Epoch: e.Number, Size: s.Size}
+	if len(t.Bad) > 0 { // signed-note: one bad signature by a known key spoils the note
+		return nil, fmt.Errorf("checkpoint %s is %w: the cosignature of %s is bad", number, ErrNotCosigned, t.Bad[0])
 	}
-	if w, m := e.Config.Witnesses.Quorum, e.Config.Mirrors.Quorum; len(v.Witnesses) < w || len(v.Mirrors) < m {
+	if !t.Full {
 		return nil, fmt.Errorf("checkpoint %s is %w: it has %d witnesses and %d mirrors, and needs %d and %d",
-			v.Number, ErrNotCosigned, len(v.Witnesses), len(v.Mirrors), w, m)
+			number, ErrNotCosigned, len(t.Witnesses), len(t.Mirrors), e.Config.Witnesses.Quorum, e.Config.Mirrors.Quorum)
 	}
-	v.Time = e.ClaimedTime(s)
-	return v, nil
+	return &Verified{Signed: s, Number: number, Tree: s.Tree, Witnesses: t.Witnesses, Mirrors: t.Mirrors, Time: e.ClaimedTime(s)}, nil
 }
 
 // Cosignatures returns the good cosignatures on s, one for each cosigner, however
-// few they are.
+// few they are. To count them, use Tally.
 func (e *Epoch) Cosignatures(s *checkpoint.Signed) []checkpoint.Signature {
 	var kept []checkpoint.Signature
 	lines := e.claimed(s)
@@ -70,7 +103,11 @@ func (e *Epoch) Cosignatures(s *checkpoint.Signed) []checkpoint.Signature {
 }
 
 // ClaimedTime returns what Verified.Time would be, verifying nothing. It is zero
-// if too few witnesses appear on s.
+// if less than a quorum of witnesses appears on s.
+//
+// It is the oldest time of the newest quorum. Fewer would not do: the liars, and
+// every honest witness that was not sent the later checkpoints, can all cosign
+// an old one afresh.
 func (e *Epoch) ClaimedTime(s *checkpoint.Signed) time.Time {
 	var times []time.Time
 	for _, line := range e.claimed(s) {
@@ -79,7 +116,7 @@ func (e *Epoch) ClaimedTime(s *checkpoint.Signed) time.Time {
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	if i := len(times) - e.Config.Witnesses.Credible(); i >= 0 {
+	if i := len(times) - e.Config.Witnesses.Quorum; i >= 0 {
 		return times[i]
 	}
 	return time.Time{}

@@ -121,8 +121,9 @@ func (e *Epoch) CheckLog(s *checkpoint.Signed) (sig.Signature, error) {
 	return sig.Signature(line.Data), nil
 }
 
-// CheckNext checks all of r, as the record after e, but its own signatures.
-// So a trustee can check a draft before signing it.
+// CheckNext checks all that r itself can show, as the record after e, but its own
+// signatures. Whether its head holds what the witnesses cosigned takes hashes of
+// the log: see CheckHead, without which no trustee may sign.
 func (e *Epoch) CheckNext(r *Record) error {
 	if err := r.Check(); err != nil {
 		return err
@@ -149,12 +150,10 @@ func (e *Epoch) CheckNext(r *Record) error {
 	return nil
 }
 
-// checkAnswers checks that a quorum of e's witnesses is fenced. That the head
-// contains their answers takes Merkle proofs, which are in the certificate;
-// here only sizes are compared.
+// checkAnswers checks that a quorum of e's witnesses is fenced, and that their
+// answers do not rule the head out. A size can do no more than that.
 func (e *Epoch) checkAnswers(r *Record) error {
 	seen, good := make(map[string]bool), make(map[logged]bool)
-	witnesses := 0
 	for _, a := range r.Answers {
 		if seen[a.Cosigner] {
 			return fmt.Errorf("%s answers twice", a.Cosigner)
@@ -163,12 +162,10 @@ func (e *Epoch) checkAnswers(r *Record) error {
 		if err := e.checkAnswer(r.Fence, a, good); err != nil {
 			return err
 		}
-		if _, role := e.Cosigner(a.Cosigner); role == Witness && (a.Tree.Size < r.Head.Size || a.Tree == r.Head || r.GivesUp()) {
-			witnesses++
-		}
 	}
-	if need := e.Config.Witnesses.Quorum; witnesses < need {
-		return fmt.Errorf("%d witnesses answered the fence within its head, and %d must", witnesses, need)
+	possible := e.answersIn(r, func(t checkpoint.Tree) bool { return t.Size < r.Head.Size || t == r.Head || r.GivesUp() })
+	if need := e.Config.Witnesses.Quorum; len(possible.Witnesses) < need {
+		return fmt.Errorf("%d witnesses answered the fence within its head, and %d must", len(possible.Witnesses), need)
 	}
 	return nil
 }

@@ -53,6 +53,10 @@ type Record struct {
 	Answers []Answer
 
 	Signatures Approvals
+
+	// Proofs show a trustee that the head contains the answers. They are not
+	// signed or logged, and only MarshalDraft writes them.
+	Proofs []Prefix
 }
 
 // A Hole is the entries [First, End), of which only the Merkle hash survives.
@@ -159,7 +163,12 @@ func ParseRecord(file []byte) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readRecord(s)
+	r, err := readRecord(s)
+	if err != nil {
+		return nil, err
+	}
+	r.Proofs = readProofs(file)
+	return r, nil
 }
 
 func readRecord(s section) (*Record, error) {

@@ -2,113 +2,25 @@ package audit
 
 import (
 	"context"
-	"time"
 
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/trust"
 )
 
-// Grace is the least time that slow cosigners get once enough have replied.
-// More answers can only shorten the head, so a little patience is worth it.
-const Grace = 500 * time.Millisecond
+// Grace is cosigners.Grace.
+const Grace = cosigners.Grace
 
-// A Poll is one question put to many cosigners at once.
-type Poll[T any] struct {
-	// Replies and Errors hold what has arrived, by name.
-	Replies map[string]T
-	Errors  map[string]error
+// Poll is cosigners.Poll.
+type Poll[T any] = cosigners.Poll[T]
 
-	start    time.Time
-	pending  int
-	arrivals chan arrival[T]
-}
-
-type arrival[T any] struct {
-	name  string
-	reply T
-	err   error
-}
-
-// Ask starts a poll. Calls that are not waited for end with ctx, or time out.
+// Ask is cosigners.Ask.
 func Ask[T any](ctx context.Context, whom []trust.Cosigner, ask func(context.Context, trust.Cosigner) (T, error)) *Poll[T] {
-	p := &Poll[T]{Replies: map[string]T{}, Errors: map[string]error{}, start: time.Now(), arrivals: make(chan arrival[T], len(whom))}
-	for _, c := range whom {
-		if c.Stock {
-			continue // it knows none of these questions
-		}
-		p.pending++
-		go func() {
-			reply, err := ask(ctx, c)
-			p.arrivals <- arrival[T]{c.Name, reply, err}
-		}()
-	}
-	return p
+	return cosigners.Ask(ctx, whom, ask)
 }
 
-// Wait returns when all have replied or failed, or soon after enough holds, so
-// that a cosigner that hangs costs little. With no grace it returns at once.
-func (p *Poll[T]) Wait(enough func() bool, grace time.Duration) {
-	var deadline <-chan time.Time
-	for ; p.pending > 0; p.pending-- {
-		if deadline == nil && enough() {
-			if grace == 0 {
-				return
-			}
-			deadline = time.After(max(grace, time.Since(p.start)))
-		}
-		select {
-		case a := <-p.arrivals:
-			if a.err != nil {
-				p.Errors[a.name] = a.err
-			} else {
-				p.Replies[a.name] = a.reply
-			}
-		case <-deadline:
-			return
-		}
-	}
-}
-
-// Quorum reports whether a quorum of e's witnesses is among the names.
+// Quorum is cosigners.Quorum.
 func Quorum[T any](e *trust.Epoch, byName ...map[string]T) bool {
-	n := 0
-	for _, w := range e.Config.Witnesses.Members {
-		for _, names := range byName {
-			if _, ok := names[w.Name]; ok {
-				n++
-				break
-			}
-		}
-	}
-	return n >= e.Config.Witnesses.Quorum
+	return cosigners.Quorum(e, byName...)
 }
 
-// learn extends a chain with the records that witnesses and mirrors hold. An
-// epoch that ever opened is known to an honest member of every quorum.
-func learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) *trust.Chain {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for {
-		known, e := chain, chain.Current()
-		poll := Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
-			ctx, cancel := context.WithTimeout(ctx, learnTimeout)
-			defer cancel()
-			bundle, err := client.Epochs(ctx, c, e.Number)
-			if err != nil {
-				return nil, err
-			}
-			return known.Extend(bundle.Records...)
-		})
-		poll.Wait(func() bool { return Quorum(e, poll.Replies) }, 0)
-		for _, longer := range poll.Replies {
-			if longer.Current().Number > chain.Current().Number {
-				chain = longer
-			}
-		}
-		if chain == known {
-			return chain
-		}
-	}
-}
-
-const learnTimeout = 10 * time.Second
+var learn = cosigners.Learn

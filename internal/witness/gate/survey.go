@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,6 +38,23 @@ func (s *Status) Digest(registry, nonce trust.Hash) trust.Hash {
 		b = fmt.Appendf(b, "%d %s\n", t.Size, t.Root)
 	}
 	return sha256.Sum256(b)
+}
+
+// Last returns the last checkpoint that the cosigner holds of e, or the head in
+// e's record if it holds none. It fails unless the log signed that checkpoint, so
+// a lying cosigner cannot make a tree up.
+func (s *Status) Last(e *trust.Epoch) (checkpoint.Tree, error) {
+	if s.Epoch > e.Number {
+		return checkpoint.Tree{}, errors.New("it claims an epoch whose record nobody showed")
+	}
+	if s.Epoch < e.Number || len(s.Recent) == 0 {
+		return e.Record.Head, nil
+	}
+	last := s.Recent[len(s.Recent)-1]
+	if _, err := e.CheckLog(e.Signed(last, s.LogSignature)); err != nil {
+		return checkpoint.Tree{}, fmt.Errorf("it claims %w", err)
+	}
+	return last, nil
 }
 
 // Covers reports whether g has every statement that s claims to have. A reply
@@ -96,8 +114,8 @@ func (s Survey) Newest(e *trust.Epoch) checkpoint.Tree {
 	newest := e.Record.Head
 	for _, status := range s {
 		if n := len(status.Recent); n > 0 && status.Recent[n-1].Size > newest.Size {
-			if _, err := e.CheckLog(e.Signed(status.Recent[n-1], status.LogSignature)); err == nil {
-				newest = status.Recent[n-1]
+			if last, err := status.Last(e); err == nil && last.Size > newest.Size {
+				newest = last
 			}
 		}
 	}

@@ -1,0 +1,115 @@
+package cosigners
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
+)
+
+// Heard is what the cosigners of the newest epoch said, verified, by name.
+type Heard struct {
+	// Last is the last checkpoint of each.
+	Last map[string]checkpoint.Tree
+	// Silent is why each of the others did not say.
+	Silent map[string]error
+	// Fenced is set if these are answers to a fence.
+	Fenced bool
+}
+
+// Up lists the members of a group that were heard from just now.
+func (h Heard) Up(g trust.Group) []trust.Cosigner {
+	return slices.DeleteFunc(slices.Clone(g.Members), func(c trust.Cosigner) bool {
+		_, answered := h.Last[c.Name]
+		return !answered || h.Silent[c.Name] != nil
+	})
+}
+
+// Statuses asks some cosigners what they hold. Read a tree from a reply only
+// through Status.Last.
+func Statuses(ctx context.Context, client *cosign.Client, chain *trust.Chain, whom []trust.Cosigner) *Poll[gate.Status] {
+	return Ask(ctx, whom, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
+		return client.Status(ctx, c, chain)
+	})
+}
+
+// A Live is the question of where each cosigner's history ends, with nobody fenced.
+type Live struct {
+	epoch *trust.Epoch
+	poll  *Poll[checkpoint.Tree]
+}
+
+// AskLive asks every cosigner of the chain's newest epoch.
+func AskLive(ctx context.Context, client *cosign.Client, chain *trust.Chain) *Live {
+	e := chain.Current()
+	return &Live{e, Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (checkpoint.Tree, error) {
+		status, err := client.Status(ctx, c, chain)
+		if err != nil {
+			return checkpoint.Tree{}, err
+		}
+		return status.Last(e)
+	})}
+}
+
+// Hear waits for a quorum of witnesses, or for all who will reply.
+func (l *Live) Hear(all bool) Heard {
+	l.poll.Wait(func() bool { return !all && Quorum(l.epoch, l.poll.Replies) }, Grace)
+	return Heard{Last: maps.Clone(l.poll.Replies), Silent: maps.Clone(l.poll.Errors)}
+}
+
+// A Fencing is the delivery of a fence order.
+type Fencing struct {
+	// Closed keeps out answers that were not given earlier. Set it once a record
+	// holds the answers: the order is still delivered to everyone.
+	Closed bool
+
+	epoch *trust.Epoch
+	poll  *Poll[trust.Answer]
+	have  map[string]trust.Answer
+}
+
+// Fence sends a signed order to every cosigner of the chain's newest epoch. An
+// answer never changes, so the good ones among earlier count too, and the
+// cosigners need not all be up at once.
+func Fence(ctx context.Context, client *cosign.Client, chain *trust.Chain, order *trust.Fence, earlier []trust.Answer) *Fencing {
+	f := &Fencing{epoch: chain.Current(), have: map[string]trust.Answer{}}
+	for _, answer := range earlier {
+		if f.epoch.CheckAnswer(order, answer) == nil {
+			f.have[answer.Cosigner] = answer
+		}
+	}
+	f.poll = Ask(ctx, f.epoch.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (trust.Answer, error) {
+		return client.Fence(ctx, c, chain, order)
+	})
+	return f
+}
+
+// Hear waits for a quorum of witnesses' answers, or for all that will come.
+func (f *Fencing) Hear(all bool) Heard {
+	f.poll.Wait(func() bool { return !all && Quorum(f.epoch, f.have, f.poll.Replies) }, Grace)
+	heard := Heard{Last: map[string]checkpoint.Tree{}, Silent: maps.Clone(f.poll.Errors), Fenced: true}
+	for _, c := range f.epoch.Config.Cosigners() {
+		answer, replied := f.poll.Replies[c.Name]
+		if _, had := f.have[c.Name]; replied && !had && !f.Closed {
+			f.have[c.Name] = answer
+		}
+		if !replied && heard.Silent[c.Name] == nil {
+			heard.Silent[c.Name] = errors.New("it did not answer in time")
+		}
+	}
+	for name, answer := range f.have {
+		heard.Last[name] = answer.Tree
+	}
+	return heard
+}
+
+// Answers returns those that were heard, in order of name.
+func (f *Fencing) Answers() []trust.Answer {
+	return slices.SortedFunc(maps.Values(f.have), func(x, y trust.Answer) int { return cmp.Compare(x.Cosigner, y.Cosigner) })
+}

@@ -1,0 +1,44 @@
+package cosigners
+
+import (
+	"context"
+	"time"
+
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+const learnTimeout = 10 * time.Second
+
+// Learn extends a chain with the records that witnesses and mirrors hold. An
+// epoch that ever opened is known to an honest member of every quorum.
+func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) *trust.Chain {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		known, e := chain, chain.Current()
+		poll := Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
+			ctx, cancel := context.WithTimeout(ctx, learnTimeout)
+			defer cancel()
+			bundle, err := client.Epochs(ctx, c, e.Number)
+			if err != nil {
+				return nil, err
+			}
+			// A bad record proves nothing about the good ones before it.
+			longer, leftOut := known.Salvage(bundle.Records...)
+			if longer == known {
+				return known, leftOut
+			}
+			return longer, nil
+		})
+		poll.Wait(func() bool { return Quorum(e, poll.Replies) }, 0)
+		for _, longer := range poll.Replies {
+			if longer.Current().Number > chain.Current().Number {
+				chain = longer
+			}
+		}
+		if chain == known {
+			return chain
+		}
+	}
+}

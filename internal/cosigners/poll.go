@@ -1,0 +1,88 @@
+// Package cosigners puts one question to all of an epoch's witnesses and mirrors:
+// which records they hold, where their histories end, or the trustees' fence.
+//
+// Any of them may lie or hang. So each tree that this package reports bears the
+// log's signature, and nobody is waited for long once enough have replied.
+package cosigners
+
+import (
+	"context"
+	"time"
+
+	"meridian.example/cadastre/trust"
+)
+
+// Grace is the least time that slow cosigners get once enough have replied.
+// More answers can only shorten the head, so a little patience is worth it.
+const Grace = 500 * time.Millisecond
+
+// A Poll is one question put to many cosigners at once.
+type Poll[T any] struct {
+	// Replies and Errors hold what has arrived, by name.
+	Replies map[string]T
+	Errors  map[string]error
+
+	start    time.Time
+	pending  int
+	arrivals chan arrival[T]
+}
+
+type arrival[T any] struct {
+	name  string
+	reply T
+	err   error
+}
+
+// Ask starts a poll. Calls that are not waited for end with ctx, or time out.
+func Ask[T any](ctx context.Context, whom []trust.Cosigner, ask func(context.Context, trust.Cosigner) (T, error)) *Poll[T] {
+	p := &Poll[T]{Replies: map[string]T{}, Errors: map[string]error{}, start: time.Now(), arrivals: make(chan arrival[T], len(whom))}
+	for _, c := range whom {
+		if c.Stock {
+			continue // it knows none of these questions
+		}
+		p.pending++
+		go func() {
+			reply, err := ask(ctx, c)
+			p.arrivals <- arrival[T]{c.Name, reply, err}
+		}()
+	}
+	return p
+}
+
+// Wait returns when all have replied or failed, or soon after enough holds, so
+// that a cosigner that hangs costs little. With no grace it returns at once.
+func (p *Poll[T]) Wait(enough func() bool, grace time.Duration) {
+	var deadline <-chan time.Time
+	for ; p.pending > 0; p.pending-- {
+		if deadline == nil && enough() {
+			if grace == 0 {
+				return
+			}
+			deadline = time.After(max(grace, time.Since(p.start)))
+		}
+		select {
+		case a := <-p.arrivals:
+			if a.err != nil {
+				p.Errors[a.name] = a.err
+			} else {
+				p.Replies[a.name] = a.reply
+			}
+		case <-deadline:
+			return
+		}
+	}
+}
+
+// Quorum reports whether a quorum of e's witnesses is among the names.
+func Quorum[T any](e *trust.Epoch, byName ...map[string]T) bool {
+	n := 0
+	for _, w := range e.Config.Witnesses.Members {
+		for _, names := range byName {
+			if _, ok := names[w.Name]; ok {
+				n++
+				break
+			}
+		}
+	}
+	return n >= e.Config.Witnesses.Quorum
+}
