@@ -44,6 +44,9 @@ type Result struct {
 	Retry bool `json:"retry,omitempty"`
 	// Busy adds that the leader is past its capacity, so no other replica can help.
 	Busy bool `json:"busy,omitempty"`
+	// Final marks a refusal that settles earlier submissions too: the saved log
+	// lacks the change, and has passed the last index at which it could be valid.
+	Final bool `json:"final,omitempty"`
 
 	// A saved change is at Index. Entry is given only if the log's copy differs
 	// from the one sent, which an earlier submission with other signatures causes.

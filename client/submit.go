@@ -12,7 +12,9 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 // A RefusedError means that a change was not applied, and will not be unless
@@ -83,6 +85,28 @@ func (c *Client) recoveredSince(ctx context.Context, draft *Change) bool {
 	defer cancel()
 	head, err := c.Refresh(ctx)
 	return err == nil && head.context() != draft.Context
+}
+
+// outlived reports whether a cosigned head shows that the change can no longer
+// enter the log. Until one does, a replica's "final" does not end a doubt.
+func (c *Client) outlived(ctx context.Context, change *Change) bool {
+	shows := func(head *Head) bool {
+		if head == nil {
+			return false
+		}
+		if head.context() != change.Context {
+			return slices.ContainsFunc(head.chain.UpTo(head.Number.Epoch).Epochs(), func(e *trust.Epoch) bool { return e.Context == change.Context })
+		}
+		_, lapses := change.Op.(*entry.RecordOp)
+		return lapses && head.Tree.Size > change.Stamp.Seen && head.Tree.Size-change.Stamp.Seen > rules.Window
+	}
+	if shows(c.Head()) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	head, err := c.Refresh(ctx)
+	return err == nil && shows(head)
 }
 
 // Submit sends a signed change until it is saved or refused, or time runs out.
@@ -214,6 +238,10 @@ func (c *Client) attempt(ctx context.Context, t *tour, e *endpoint, open []*writ
 			} else {
 				t.turnedAway = true
 			}
+		case r.Outcome == api.Refused && r.Final && c.outlived(ctx, w.change):
+			w.doubt = false
+			c.doubtful.Delete(w.id)
+			c.giveUp(w, w.last, false)
 		case r.Outcome == api.Refused:
 			c.giveUp(w, w.last, false)
 		case r.Outcome != api.Saved:

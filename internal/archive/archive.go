@@ -35,6 +35,9 @@ type Options struct {
 	// Erases reports whether the erasure logged at index counts. Maintain
 	// carries out those that do, in case the node skipped them while away.
 	Erases func(index uint64, c *entry.Change) bool
+	// Erased, if set, returns the erased ones among an entry's documents. Maintain
+	// then never fetches those back, even before it has read their erasures.
+	Erased func(index uint64, logged []byte) []document.Key
 	Logger *slog.Logger
 }
 

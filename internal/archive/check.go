@@ -27,7 +27,11 @@ func (a *Archive) Check(ctx context.Context, n uint64) (missing []document.Key, 
 	var needed, erased []document.Key
 	logErr := a.Log.Check(ctx, n, func(first uint64, entries [][]byte) {
 		for i, e := range entries {
+			before := len(needed)
 			needed = document.Needed(needed, first+uint64(i), e)
+			if len(needed) > before && a.opts.Erased != nil {
+				erased = append(erased, slices.DeleteFunc(a.opts.Erased(first+uint64(i), e), a.Documents.Erased)...)
+			}
 			if k, c := Erasure(e); c != nil && a.opts.Erases != nil && !a.Documents.Erased(k) && a.opts.Erases(first+uint64(i), c) {
 				erased = append(erased, k)
 			}

@@ -20,6 +20,9 @@ const (
 	maxReply    = 256 << 20
 )
 
+// ErrNoSuchCall means that a replica does not know a path, or does not serve it yet.
+var ErrNoSuchCall = errors.New("it does not answer that call: it is still starting, or needs an upgrade")
+
 // ErrUnreached marks a call that failed because no connection could be made.
 var ErrUnreached = errors.New("no connection")
 
@@ -104,6 +107,9 @@ func (c *Client) Open(ctx context.Context, path string, body []byte) (io.ReadClo
 	}
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
+		if resp.StatusCode == http.StatusNotFound {
+			return nil, fmt.Errorf("replica at %s: %s: %w", c.Addr, path, ErrNoSuchCall)
+		}
 		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
 		return nil, fmt.Errorf("replica at %s: %s", c.Addr, bytes.TrimSpace(reason))
 	}

@@ -76,7 +76,17 @@ func (r *Replica) Entries(first int64, n int) ([][]byte, error) {
 
 // Document implements server.Backend.
 func (r *Replica) Document(index int64, hash [32]byte) ([]byte, error) {
-	data, err := r.archive.Document(document.Key{Index: uint64(index), Hash: hash})
+	// The state decides. The archive's list of erasures lags after a wipe or a
+	// catch-up, and a mirror keeps what only the holder has erased.
+	key := document.Key{Index: uint64(index), Hash: hash}
+	logged, err := r.archive.Log.Entry(key.Index)
+	if err != nil {
+		return nil, notHeld(err)
+	}
+	if slices.Contains(r.erasedIn(key.Index, logged), key) {
+		return nil, server.ErrNotHeld
+	}
+	data, err := r.archive.Document(key)
 	return data, notHeld(err)
 }
 

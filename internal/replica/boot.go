@@ -24,7 +24,7 @@ import (
 const bootPatience = 10 * time.Second
 
 func (r *Replica) openArchive() (err error) {
-	r.archive, err = archive.Open(r.cfg.Dir, archive.Options{Seed: r.cfg.Seed, Client: r.web, Erases: r.erasureCounts, Logger: r.log})
+	r.archive, err = archive.Open(r.cfg.Dir, archive.Options{Seed: r.cfg.Seed, Client: r.web, Erases: r.erasureCounts, Erased: r.erasedIn, Logger: r.log})
 	if err != nil {
 		return err
 	}

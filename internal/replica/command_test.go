@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
@@ -46,33 +47,20 @@ func TestRecentChangesNeverClaimWhatTheyDropped(t *testing.T) {
 	}
 }
 
-func TestChangeInDoubtIsRefusedOnlyByALeaderThatKnows(t *testing.T) {
-	const leapt = 5 + 1<<20
-	stall, fault := undone(errOverloaded), undone(errBadSignature)
-	for _, c := range []struct {
-		lostIn  []uint64
-		term    uint64
-		refusal decision
-		stands  bool
-	}{
-		{nil, leapt, stall, true},
-		{[]uint64{5}, 5, fault, true},
-		{[]uint64{5}, 5, stall, true},
-		{[]uint64{6}, 5, fault, false},
-		{[]uint64{6}, 5, stall, false},
-		{[]uint64{5, 7}, 6, stall, false},
-		{[]uint64{5}, 6, stall, true},
-		{[]uint64{5}, leapt, stall, false},
-		{[]uint64{5}, leapt, fault, true},
-		{[]uint64{5, leapt}, leapt + 1, stall, false},
-		{[]uint64{leapt}, leapt + 1, stall, true},
-	} {
+func TestNoLeaderRefusesAChangeInDoubt(t *testing.T) {
+	for _, refusal := range []decision{undone(errOverloaded), undone(errBadSignature), undone(errNoLeader)} {
 		var history doubt
-		for _, term := range c.lostIn {
-			history.weigh(inDoubt(errTooSlow), term)
+		history.weigh(undone(errNotLeading))
+		if got := history.weigh(refusal); got != refusal {
+			t.Errorf("with no attempt lost, %+v became %+v", refusal, got)
 		}
-		if got := history.weigh(c.refusal, c.term); (got == c.refusal) != c.stands {
-			t.Errorf("lost in terms %v and refused in %d, it is %+v", c.lostIn, c.term, got)
+		history.weigh(inDoubt(errTooSlow))
+		history.weigh(undone(errNotLeading))
+		if got := history.weigh(refusal); got.Outcome != api.Unknown {
+			t.Errorf("after a lost attempt, %+v became %+v", refusal, got)
+		}
+		if saved := (decision{Outcome: api.Saved, Index: 7}); history.weigh(saved) != saved {
+			t.Error("a doubt hides that the change was saved")
 		}
 	}
 }

@@ -21,6 +21,8 @@ type decision struct {
 	Reason  string      `json:"reason,omitempty"`
 	Retry   bool        `json:"retry,omitempty"`
 	Busy    bool        `json:"busy,omitempty"`
+	// Final means that no submission of the change was saved, or ever can be.
+	Final bool `json:"-"`
 	// Again means that the leader changed, and the next one should be asked.
 	Again bool `json:"again,omitempty"`
 }

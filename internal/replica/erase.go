@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -20,6 +21,34 @@ func (r *Replica) erase(s *state.State, entries [][]byte) error {
 		}
 	}
 	return nil
+}
+
+// erasedIn returns those documents of the entry at index that the saved state marks as erased.
+func (r *Replica) erasedIn(index uint64, logged []byte) (erased []document.Key) {
+	source := document.ParseUnlessRecord(logged)
+	if source == nil {
+		return nil
+	}
+	s := r.line.Load().base().state
+	if view := r.view.Load(); view != nil { // readers get a state a moment before the line does
+		s = view.State
+	}
+	for _, d := range source.Documents() {
+		erasedBy := func(party entry.HolderID) bool {
+			return marked(s, &entry.Erase{Holder: party, Index: index, Document: d.Hash}, source, d)
+		}
+		if slices.ContainsFunc(source.Parties(), erasedBy) {
+			erased = append(erased, document.Key{Index: index, Hash: d.Hash})
+		}
+	}
+	return erased
+}
+
+// marked reports whether s has a mark of op that erases document d of source.
+func marked(s *state.State, op *entry.Erase, source *entry.Change, d entry.Attachment) bool {
+	return slices.ContainsFunc([]rules.Mark{rules.Erasure(op, false), rules.Erasure(op, true)}, func(m rules.Mark) bool {
+		return m.Erases(op.Index, source, d) && s.Marked(m)
+	})
 }
 
 func (r *Replica) erasureCounts(_ uint64, c *entry.Change) bool {
@@ -41,9 +70,5 @@ func (r *Replica) erases(s *state.State, c *entry.Change) bool {
 	if err != nil {
 		return false
 	}
-	return slices.ContainsFunc(source.Documents(), func(d entry.Attachment) bool {
-		return slices.ContainsFunc([]rules.Mark{rules.Erasure(op, false), rules.Erasure(op, true)}, func(m rules.Mark) bool {
-			return m.Erases(op.Index, source, d) && s.Marked(m)
-		})
-	})
+	return slices.ContainsFunc(source.Documents(), func(d entry.Attachment) bool { return marked(s, op, source, d) })
 }

@@ -19,10 +19,15 @@ import (
 	"meridian.example/cadastre/internal/server"
 )
 
-const submitPath = "/replica/submit"
+const (
+	submitPath = "/replica/submit"
+	closedPath = "/replica/closed"
+	// quietAfter is longer than a working registry goes between checkpoints.
+	quietAfter = refreshAfter + roundInterval
+)
 
 // An attempt labels a request to the leader. One that lingers in the network
-// must not take effect after a later one was refused. So it is void in any other
+// should not take effect long after its sender has moved on. So it is void in any other
 // term, and once the leader has heard that its sender gave up on a request since.
 type attempt struct {
 	term   uint64
@@ -53,6 +58,13 @@ func (r *Replica) ask(caller context.Context, status consensus.Status, batch []s
 	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	defer context.AfterFunc(status.Reign, cancel)()
+	if refusal := r.askIfClosed(ctx, status.Leader); refusal != nil {
+		decisions := make([]decision, len(batch))
+		for i, s := range batch {
+			decisions[i] = r.unlessSaved(caller, logged{Change: s.Change, id: s.Change.ID()}, *refusal)
+		}
+		return decisions
+	}
 	reply, err := r.group.Client(status.Leader).Call(ctx, submitPath, appendForward(a, batch))
 	var decisions []decision
 	if err == nil && json.Unmarshal(reply, &decisions) == nil && len(decisions) == len(batch) {
@@ -65,6 +77,35 @@ func (r *Replica) ask(caller context.Context, status consensus.Status, batch []s
 		r.lostRequests.Add(1)
 	}
 	return slices.Repeat([]decision{{Outcome: api.Unknown, Again: true}}, len(batch))
+}
+
+// askIfClosed returns the leader's refusal of all changes, or nil. In an outage
+// leaders take turns, and a change that was sent to one as it left could only be
+// called unknown. So once checkpoints have stopped, the question goes first, alone.
+func (r *Replica) askIfClosed(ctx context.Context, leader uint64) (refusal *decision) {
+	if time.Since(r.published.Load().at) < quietAfter {
+		return nil
+	}
+	reply, err := r.group.Client(leader).Call(ctx, closedPath, nil)
+	if errors.Is(err, peer.ErrNoSuchCall) { // the leader is not upgraded yet
+		return nil
+	}
+	if err != nil || json.Unmarshal(reply, &refusal) != nil {
+		return new(undone(errNotLeading))
+	}
+	return refusal
+}
+
+func (r *Replica) serveClosed(w http.ResponseWriter, _ *http.Request) {
+	why := errNotLeading
+	if l := r.leader.Load(); l != nil {
+		why = l.closedTo(nil)
+	}
+	var refusal *decision
+	if why != nil {
+		refusal = new(undone(why))
+	}
+	writeJSON(w, refusal)
 }
 
 // decideIn decides only if this replica leads in the attempt's term.

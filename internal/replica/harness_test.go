@@ -184,9 +184,12 @@ func (g *registry) listenAt(address string) net.Listener {
 	}
 }
 
-func (g *registry) startFrom(i int, seed string) {
+func (g *registry) startFrom(i int, seed string) { g.startAmong(i, seed, g.peers) }
+
+// startAmong starts a replica that reaches the others at the addresses in peers.
+func (g *registry) startAmong(i int, seed string, peers []peer.Member) {
 	cfg := Config{
-		Trust: g.chain, Dir: g.data(i), Seed: seed, Key: g.keys[i], Peers: g.peers, Logger: g.logger(),
+		Trust: g.chain, Dir: g.data(i), Seed: seed, Key: g.keys[i], Peers: peers, Logger: g.logger(),
 		Operators: []sig.PublicKey{operatorKey.Public()},
 		LogKeys:   func() ([]*sig.PrivateKey, error) { return *g.logKeys.Load(), nil },
 	}

@@ -46,7 +46,7 @@ type leader struct {
 	// certain is the size that must be saved before this leader knows that no
 	// earlier leader's round can still come to light.
 	certain uint64
-	// wary means that the term has leapt since a round was last saved here, so a
+	// wary means that the term may have leapt since a round was last saved here, so a
 	// lost one may still be on its way to the cosigners.
 	wary bool
 	// quorumAt is when the cosigners last gave this leader a quorum.
@@ -71,7 +71,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	l.restart(r.line.Load().tip(), nil)
 	if raft.MayLack() {
 		l.certain = l.sealed.size() + 1
-		l.wary = consensus.Leapt(r.savedIn.Load(), raft.Term())
+		l.wary = r.savedIn.Load().mayHideLeap(r.momentOf(raft.Term()))
 		l.awaken()
 	}
 	if at := r.published.Load().at; !at.IsZero() && time.Since(at) > refreshAfter+stallAfter {

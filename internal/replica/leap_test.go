@@ -52,9 +52,23 @@ func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
 		third = g.at(0).leader.Load()
 		return third != nil && consensus.Leapt(term, third.raft.Term())
 	})
-	if savedIn := third.savedIn.Load(); !third.wary || !consensus.Leapt(0, savedIn) {
+	if savedIn := third.savedIn.Load().term; !third.wary || !consensus.Leapt(0, savedIn) {
 		t.Fatalf("with a round saved in term %d, the leader of term %d is wary: %v", savedIn, third.raft.Term(), third.wary)
 	}
+}
+
+func TestLeapThatLandsBesideTheTermStillMakesALeaderWary(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	g.hold(g.save(0, g.fresh()))
+	r := g.at(0)
+	saved := *r.savedIn.Load()
+	if saved.mayHideLeap(r.momentOf(saved.term + 1)) {
+		t.Fatal("a plain election passes for a leap")
+	}
+	g.stop(2)
+	g.start(2)
+	g.eventually("the start shows, whatever the term", func() bool { return saved.mayHideLeap(r.momentOf(saved.term + 1)) })
 }
 
 func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
@@ -90,7 +104,7 @@ func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
 		note = note.With(checkpoint.NewSigner(c.Name, testKey(c.Name)).Cosign(note.Checkpoint, time.Now()))
 	}
 	check(t, r.apply(t.Context(), cosignedCommand(note)))
-	if term := r.savedIn.Load(); term != 0 || r.line.Load().base().tree != first.tree {
+	if term := r.savedIn.Load().term; term != 0 || r.line.Load().base().tree != first.tree {
 		t.Fatalf("the round of term 0 counts as saved in term %d", term)
 	}
 }

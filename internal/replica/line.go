@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -20,8 +21,17 @@ type point struct {
 	// An open point also has the round that made it, and where that put each change.
 	round   *round
 	changes map[entry.ID]uint64
-	// openedIn is a term no later than the one that committed the round.
-	openedIn uint64
+	// openedIn is when the round was committed, or earlier.
+	openedIn moment
+}
+
+// A moment is a Raft term, and how many starts of replicas this one had heard of.
+type moment struct{ term, starts uint64 }
+
+// mayHideLeap reports whether the term can have leapt between m and a later
+// moment. Two groups can leap to nearly the same term, so the terms alone do not tell.
+func (m moment) mayHideLeap(later moment) bool {
+	return later.starts != m.starts || consensus.Leapt(m.term, later.term)
 }
 
 func (p *point) size() uint64        { return p.tree.Size }

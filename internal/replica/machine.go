@@ -102,9 +102,17 @@ func (r *Replica) applyRound(ctx context.Context, rd *round) error {
 		return err
 	}
 	opened := *p // a copy, since the leader may be reading p
-	opened.openedIn = r.raftStatus().AppliedTerm
+	opened.openedIn = r.momentOf(r.raftStatus().AppliedTerm)
 	r.line.Store(l.with(i, &opened))
 	return nil
+}
+
+func (r *Replica) momentOf(term uint64) moment {
+	m := moment{term: term}
+	if node := r.node.Load(); node != nil {
+		m.starts = node.Starts()
+	}
+	return m
 }
 
 // extend returns the chain with the round's upkeep record, if it has one.

@@ -20,6 +20,7 @@ const operatorTimeout = 20 * time.Second
 func (r *Replica) privateRoutes() *http.ServeMux {
 	mux, g := http.NewServeMux(), r.group
 	mux.Handle("POST "+submitPath, g.ForReplicas(r.serveForward))
+	mux.Handle("POST "+closedPath, g.ForReplicas(r.serveClosed))
 	mux.Handle("POST "+newestPath, g.ForReplicas(r.serveNewest))
 	mux.Handle("POST "+quarantinePath, g.ForReplicas(r.serveQuarantine))
 	mux.Handle("POST "+droppedPath, g.ForReplicas(r.serveDropped))

@@ -101,7 +101,7 @@ type Replica struct {
 	// proposed is the point that this replica last proposed, so that it need not compute it twice.
 	proposed atomic.Pointer[point]
 	// savedIn is the openedIn of the newest round that was saved here.
-	savedIn atomic.Uint64
+	savedIn atomic.Pointer[moment]
 	// sender and lostRequests go into each [attempt].
 	sender       uint64
 	lostRequests atomic.Uint64
@@ -170,6 +170,7 @@ func openReplica(cfg Config) (*Replica, error) {
 	r.web = direct.Client(group.Transport(newTransport()))
 	r.web.Timeout = time.Minute
 	r.metrics = newMetrics(r)
+	r.savedIn.Store(&moment{})
 	r.published.Store(&publication{next: newRelay()})
 	return r, r.openArchive()
 }

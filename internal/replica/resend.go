@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/api"
@@ -142,6 +143,29 @@ func span(chain *trust.Chain, c *entry.Change) (first, end uint64) {
 		end = c.Stamp.Seen + min(end-c.Stamp.Seen, rules.Window+1)
 	}
 	return first, end
+}
+
+// tooLate returns a final refusal if every index at which c could be saved is
+// already taken by saved history. It holds unless c is there, and needs no leader.
+func (r *Replica) tooLate(c *entry.Change) (refusal decision, late bool) {
+	l := r.line.Load()
+	if l == nil {
+		return decision{}, false
+	}
+	saved := l.base()
+	// A context that is not in the chain may be that of a recovery which this replica has missed.
+	known := slices.ContainsFunc(saved.chain.Epochs(), func(e *trust.Epoch) bool { return e.Context == c.Context })
+	if _, end := span(saved.chain, c); !known || end > saved.size() {
+		return decision{}, false
+	}
+	why := rules.Expired
+	if c.Context != saved.epoch().Context {
+		why = rules.WrongContext
+	}
+	outcome := rules.Outcome{Fault: why}
+	refusal = undone(outcome.Err())
+	refusal.Final = true
+	return refusal, true
 }
 
 // searches limits the reading of old entries, which anyone can cause, and

@@ -72,6 +72,7 @@ func (g *registry) resend(replica string, c savedChange) (index uint64, err erro
 func TestSenderOfAChangeThatARecoverySetAsideIsToldSo(t *testing.T) {
 	g := newRegistry(t, 3)
 	kept, voided := g.save(0, g.fresh()), g.save(0, g.enrol("ACME", entry.NewDocument(nil)))
+	unsent := savedChange{Submission: g.fresh()}
 	dependent := g.save(0, g.sign(&entry.SetFields{Holder: voided.Change.ID(), Fields: entry.Fields{}.With("name", "Acme")}, testKey("ACME")))
 	g.hold(dependent)
 	seed := g.recoverWithout(voided)
@@ -85,6 +86,9 @@ func TestSenderOfAChangeThatARecoverySetAsideIsToldSo(t *testing.T) {
 	for _, address := range g.public {
 		if index, err := g.resend("http://"+address, kept); err != nil || index != uint64(kept.index) {
 			t.Errorf("the change that stands at %d is at %d: %v", kept.index, index, err)
+		}
+		if _, err := g.resend("http://"+address, unsent); client.OutcomeOf(err) != api.Refused {
+			t.Errorf("a change in doubt whose context has ended, and which the log lacks, ends with: %v", err)
 		}
 		for class, c := range map[verdict.Class]savedChange{verdict.Voided: voided, verdict.Dependent: dependent} {
 			index, err := g.resend("http://"+address, c)

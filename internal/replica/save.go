@@ -29,7 +29,7 @@ func (r *Replica) save(l line, i int, note *checkpoint.Signed) error {
 		}
 	}
 	if i > 0 {
-		r.savedIn.Store(p.openedIn)
+		r.savedIn.Store(new(p.openedIn))
 	}
 	saved := &point{chain: p.chain, tree: p.tree, state: p.state, note: note}
 	return r.publish(slices.Concat(line{saved}, l[i+1:]))

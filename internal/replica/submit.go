@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +39,7 @@ func (r *Replica) Submit(ctx context.Context, batch []server.Submission) []serve
 		if d.Outcome == api.Saved && !r.reach(ctx, ctx, d.Index+1) {
 			d = inDoubt(errors.New("the leader has saved the change, but this replica cannot prove it yet"))
 		}
-		results[i] = server.Result{Outcome: d.Outcome, Index: int64(d.Index), Reason: d.Reason, Retry: d.Retry, Busy: d.Busy}
+		results[i] = server.Result{Outcome: d.Outcome, Index: int64(d.Index), Reason: d.Reason, Retry: d.Retry, Busy: d.Busy, Final: d.Final}
 		if d.Own {
 			results[i].Entry = batch[i].Change.Bytes()
 		}
@@ -49,19 +48,20 @@ func (r *Replica) Submit(ctx context.Context, batch []server.Submission) []serve
 	return results
 }
 
-// A doubt is the first and last terms whose leaders may have a change, or zeros.
-type doubt struct{ first, last uint64 }
+// A doubt is set once an attempt at a change has had no known outcome.
+//
+// From then on no leader can refuse the change. The round that holds it may lie
+// on the disk of a replica that nobody hears. If the others lose their disks,
+// that replica can lead again, and save it.
+type doubt bool
 
-// weigh returns what the decision of a term's leader is worth, after the attempts before it.
-func (t *doubt) weigh(d decision, term uint64) decision {
-	switch {
-	case d.Outcome == api.Unknown:
-		t.first, t.last = cmp.Or(t.first, term), max(t.last, term)
-	case d.Outcome != api.Refused || d.Again || t.last == 0:
-	case t.last > term: // an earlier leader cannot know what a later one will commit
-		return inDoubt(errLeaderLost)
-	case d.Retry && consensus.Leapt(t.first, term): // a stalled one may yet reclaim the change
-		return inDoubt(errors.New(d.Reason))
+// weigh returns what a leader's decision is worth, after the attempts before it.
+func (t *doubt) weigh(d decision) decision {
+	if d.Outcome == api.Unknown {
+		*t = true
+	}
+	if bool(*t) && d.Outcome == api.Refused && !d.Again {
+		return inDoubt(fmt.Errorf("%w, and its successor says: %s", errLeaderLost, d.Reason))
 	}
 	return d
 }
@@ -69,9 +69,13 @@ func (t *doubt) weigh(d decision, term uint64) decision {
 func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decision {
 	decisions := make([]decision, len(batch))
 	doubts := make([]doubt, len(batch))
-	waiting := make([]int, len(batch))
-	for i := range waiting {
-		waiting[i] = i
+	var waiting []int
+	for i, s := range batch {
+		if refusal, late := r.tooLate(s.Change); late {
+			decisions[i] = r.unlessSaved(ctx, logged{Change: s.Change, id: s.Change.ID()}, refusal)
+		} else {
+			waiting = append(waiting, i)
+		}
 	}
 	for began := time.Now(); len(waiting) > 0; {
 		status := r.raftStatus()
@@ -82,8 +86,8 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 			}
 			for j, d := range r.ask(ctx, status, part) {
 				i := waiting[j]
-				d = doubts[i].weigh(d, status.Term)
-				if decisions[i] = d; d.Outcome == api.Unknown && d.Again {
+				decisions[i] = doubts[i].weigh(d)
+				if d.Outcome == api.Unknown && d.Again {
 					began = time.Now()
 				}
 			}
@@ -98,7 +102,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 	}
 	for _, i := range waiting {
 		refusal := undone(errNoLeader)
-		if doubts[i].last != 0 {
+		if doubts[i] {
 			refusal = inDoubt(errLeaderLost)
 		}
 		decisions[i] = r.unlessSaved(ctx, logged{Change: batch[i].Change, id: batch[i].Change.ID()}, refusal)

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -215,8 +216,7 @@ func TestErasureReachesAReplicaThatWasAway(t *testing.T) {
 	g.start(2)
 	g.hold(erased)
 	g.eventually("the returning replica erases it", func() bool {
-		_, err := g.at(2).Document(enrolment.index, details.Hash())
-		return err != nil
+		return g.at(2).archive.Documents.Erased(document.Key{Index: uint64(enrolment.index), Hash: details.Hash()})
 	})
 }
 

@@ -54,6 +54,8 @@ type Result struct {
 	Retry bool
 	// Busy marks the last of those.
 	Busy bool
+	// Final marks a refusal that settles every submission of the change.
+	Final bool
 }
 
 // ErrNotHeld means that a replica does not have the data asked for: it was

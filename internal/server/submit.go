@@ -85,7 +85,7 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 	}
 	for j, r := range results {
 		i := positions[j]
-		result, err := api.Result{Outcome: r.Outcome, Reason: r.Reason, Retry: r.Retry, Busy: r.Busy}, error(nil)
+		result, err := api.Result{Outcome: r.Outcome, Reason: r.Reason, Retry: r.Retry, Busy: r.Busy, Final: r.Final}, error(nil)
 		if r.Outcome == api.Saved {
 			if err = viewErr; err == nil {
 				result, err = s.proveSaved(v, r, changes[i].Entry)

@@ -20,10 +20,13 @@ import (
 // fence order is far smaller, so big or slow uploads cannot keep one out.
 const smallBundle = 128 << 10
 
+// uploadRoom is the memory for the larger bundles that are arriving.
+const uploadRoom = 3 * trust.MaxFileBytes
+
 // Routes adds the calls that witnesses and mirrors share: fence, epochs, status,
 // retained and healthz.
 func Routes(mux *http.ServeMux, s *Store) {
-	h := &routes{store: s, uploads: make(chan struct{}, 2), scans: make(chan struct{}, 1)}
+	h := &routes{store: s, uploads: &uploads{room: uploadRoom}, parses: make(chan struct{}, 2), scans: make(chan struct{}, 1)}
 	mux.Handle("POST /fence", Handler(h.fence))
 	mux.Handle("POST /epochs", Handler(h.openEpoch))
 	mux.Handle("GET /epochs", Handler(h.epochs))
@@ -89,8 +92,9 @@ func ReadRequest(w http.ResponseWriter, r *http.Request) (gate.Request, error) {
 }
 
 type routes struct {
-	store          *Store
-	uploads, scans chan struct{} // turns at the work that takes memory
+	store         *Store
+	uploads       *uploads
+	parses, scans chan struct{} // turns at the work that takes memory
 }
 
 func takeTurn(r *http.Request, turns chan struct{}) (done func(), err error) {
@@ -104,17 +108,33 @@ func takeTurn(r *http.Request, turns chan struct{}) (done func(), err error) {
 }
 
 func (h *routes) bundle(w http.ResponseWriter, r *http.Request) (trust.Bundle, error) {
-	if r.ContentLength < 0 || r.ContentLength > smallBundle {
-		done, err := takeTurn(r, h.uploads)
+	if r.ContentLength >= 0 && r.ContentLength <= smallBundle {
+		body, err := readBody(w, r, smallBundle)
 		if err != nil {
 			return trust.Bundle{}, err
 		}
-		defer done()
+		return parseBundle(body)
 	}
+	upload, release := h.uploads.admit(w, r)
+	defer release()
+	r.Body = upload
 	body, err := readBody(w, r, trust.MaxFileBytes)
+	if upload.wasDropped() {
+		return trust.Bundle{}, gate.Refuse(http.StatusTooManyRequests, "%v", errCrowdedOut)
+	}
 	if err != nil {
 		return trust.Bundle{}, err
 	}
+	// The turn is taken only now, so that no sender decides how long it lasts.
+	done, err := takeTurn(r, h.parses)
+	if err != nil {
+		return trust.Bundle{}, err
+	}
+	defer done()
+	return parseBundle(body)
+}
+
+func parseBundle(body []byte) (trust.Bundle, error) {
 	b, err := trust.ParseBundle(body)
 	if err != nil {
 		return trust.Bundle{}, badRequest(err)

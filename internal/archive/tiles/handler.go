@@ -7,8 +7,10 @@
 package tiles
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -16,7 +18,6 @@ import (
 	"github.com/klauspost/compress/gzhttp"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
@@ -24,6 +25,7 @@ import (
 
 const (
 	extentMagic = "cadastre extent 1\n"
+	revalidate  = "public, no-cache"
 	maxLevel    = 4 // of a tile in the largest log
 )
 
@@ -80,13 +82,16 @@ func (h handler) tile(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this copy lacks that tile for now; ask another", http.StatusServiceUnavailable)
 		return
 	}
-	// A recovery may replace whatever lies beyond the checkpoint.
-	caching := "no-store"
-	end := uint64(t.N*segment.TileSize+int64(t.W)) << (max(t.L, 0) * segment.TileLevel)
-	if c, err := checkpoint.Parse(h.latest()); err == nil && end <= c.Size {
-		caching = "public, max-age=604800, immutable"
+	// A path names no epoch, and a recovery that gives up a branch replaces even
+	// cosigned tiles. So a cache may keep a tile, but must ask whether it still holds.
+	tag := fmt.Sprintf(`W/"%x"`, sha256.Sum256(body))
+	w.Header().Set("ETag", tag)
+	if strings.Contains(r.Header.Get("If-None-Match"), tag) {
+		w.Header().Set("Cache-Control", revalidate)
+		w.WriteHeader(http.StatusNotModified)
+		return
 	}
-	reply(w, "application/octet-stream", caching, body)
+	reply(w, "application/octet-stream", revalidate, body)
 }
 
 // read returns the bytes of a tile, or of an entry bundle if its level is -1.

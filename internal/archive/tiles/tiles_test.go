@@ -76,11 +76,28 @@ func TestClientSeesWhatTheServerHolds(t *testing.T) {
 	}
 }
 
-func TestOnlyCosignedTilesAreCached(t *testing.T) {
+func TestCacheCannotKeepATileThatARecoveryReplaced(t *testing.T) {
+	get := func(h http.Handler, tag string) *httptest.ResponseRecorder {
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/tile/0/000", nil)
+		r.Header.Set("If-None-Match", tag)
+		h.ServeHTTP(w, r)
+		return w
+	}
+	before, after := serve(t, logtest.Tiny(0, 0, 300), nil), serve(t, logtest.Tiny(1, 0, 300), nil)
+	tag := get(before, "").Header().Get("ETag")
+	if w := get(before, tag); w.Code != http.StatusNotModified || w.Body.Len() != 0 {
+		t.Errorf("the same tile again: %d", w.Code)
+	}
+	if w := get(after, tag); w.Code != http.StatusOK || w.Header().Get("Cache-Control") != "public, no-cache" {
+		t.Errorf("the replaced tile: %d, %v", w.Code, w.Header())
+	}
+}
+
+func TestNoTileIsCachedWithoutAsking(t *testing.T) {
 	h := serve(t, logtest.Tiny(0, 0, 300), nil)
 	for path, want := range map[string]string{
-		"/tile/0/000": "200 public", "/tile/entries/000": "200 public", "/tile/1/000.p/1": "200 public",
-		"/tile/0/001.p/44": "200 no-store", "/checkpoint": "200 no-store",
+		"/tile/0/000": "200 public, no-cache", "/tile/entries/000": "200 public, no-cache", "/tile/1/000.p/1": "200 public, no-cache",
+		"/tile/0/001.p/44": "200 public, no-cache", "/checkpoint": "200 no-store",
 		"/tile/0/001": "404 ", "/tile/0/001.p/45": "404 ", "/tile/63/000": "404 ", "/tile/entries/x999/x999/x999/999": "404 ",
 	} {
 		w := httptest.NewRecorder()

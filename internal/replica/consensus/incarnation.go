@@ -43,6 +43,7 @@ func (s *session) overhear(names []uint64) {
 // forget discards all that replica id has promised, and whatever it has sent
 // that is still unread. Only a living incarnation can open a new stream.
 func (s *session) forget(id uint64) {
+	s.starts.Add(1)
 	if conn := s.inbound[id]; conn != nil {
 		delete(s.inbound, id)
 		go conn.Close() // closing TLS writes, and may block

@@ -72,6 +72,7 @@ type Config struct {
 type Node struct {
 	cfg     Config
 	current atomic.Pointer[session]
+	starts  atomic.Uint64
 
 	mu       sync.RWMutex
 	status   Status
@@ -141,6 +142,11 @@ func (n *Node) Status() Status {
 	defer n.mu.RUnlock()
 	return n.status
 }
+
+// Starts counts the incarnations that this node has heard of, its own included.
+// Only a new incarnation makes the term leap. So while the count stands still,
+// no leap can have come unseen, even one that landed beside the present term.
+func (n *Node) Starts() uint64 { return n.starts.Load() }
 
 func (n *Node) setStatus(next Status) {
 	n.mu.Lock()

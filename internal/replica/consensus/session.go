@@ -44,6 +44,7 @@ type session struct {
 	applies *queue
 	outbox  map[uint64]chan frame
 	publish func(Status)
+	starts  *atomic.Uint64            // see [Node.Starts]
 	busy    atomic.Pointer[time.Time] // when the machine began its present command
 
 	mu       sync.Mutex
@@ -67,8 +68,9 @@ func (n *Node) newSession(parent context.Context, store *store) *session {
 		Config: n.cfg, name: rand.Uint64() | 1, store: store, log: store.outline(),
 		appends: newQueue(), applies: newQueue(), outbox: map[uint64]chan frame{},
 		names: make([]uint64, n.cfg.Group.Size()), heard: map[uint64]bool{}, inbound: map[uint64]net.Conn{},
-		progress: make(chan struct{}), publish: n.setStatus,
+		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts,
 	}
+	s.starts.Add(1)
 	s.names[s.Group.Self()-1] = s.name
 	s.ctx, s.end = context.WithCancelCause(parent)
 	return s
