@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -47,7 +46,7 @@ func FoldHandle(handle string) string { return strings.ToUpper(handle) }
 // nothing. If it returns nil, Apply of a on the same state is clean, and Admit
 // refuses a on every later state.
 func Admit(d Directory, a *Act, now time.Time) error {
-	trial := &trial{Reader: d}
+	trial := &trial{Reader: d, act: a}
 	out := Apply(trial, a)
 	if op, ok := a.Op.(*entry.AddNumbers); ok && len(out.Misses) > 0 {
 		return refuse(RefusedOverlap, "%s overlaps %s, which is already in the registry", op.Range, out.Misses[0].Range)
@@ -55,7 +54,7 @@ func Admit(d Directory, a *Act, now time.Time) error {
 	if err := out.Err(); err != nil {
 		return err
 	}
-	if trial.oversized {
+	if trial.outgrown != Regular {
 		return refuse(RefusedLimit, "it would leave more than %d bytes of fields or %d documents on one object", MaxTable, MaxEvidence)
 	}
 	m := admission{d, a, out.Order}
@@ -107,23 +106,18 @@ func (m admission) unseen(last Write) error {
 
 // approved requires the signature of one of the registrar's keys.
 func (m admission) approved(what string) error {
-	registrar := func(key sig.PublicKey) bool { return m.d.Contact(entry.Pool, key).Roles&entry.RoleTransfer != 0 }
-	if m.order || slices.ContainsFunc(m.a.Signers, registrar) {
+	if m.order || approved(m.d, m.a) {
 		return nil
 	}
 	return refuse(RefusedApproval, "%s also needs the signature of a current registrar key", what)
 }
 
-var handleSyntax = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 func (m admission) handle(id entry.HolderID, handle string) error {
-	if _, err := number.ParseQuery(handle); err == nil || !handleSyntax.MatchString(handle) {
+	if !wellFormedHandle(handle) {
 		return refuse(RefusedHandle, "handle %.80q must be 1 to 63 letters, digits, dots, dashes or underscores, and not read as a number", handle)
 	}
-	for _, other := range m.d.HoldersByHandle(handle) {
-		if other != id {
-			return refuse(RefusedHandle, "handle %q belongs to holder %s", handle, other.Short())
-		}
+	if other, taken := otherHolder(m.d, id, handle); taken {
+		return refuse(RefusedHandle, "handle %q belongs to holder %s", handle, other.Short())
 	}
 	return m.approved("an enrolment or a new handle")
 }
@@ -138,7 +132,7 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	if err := m.unseen(was.Last); was.Live && !restrains && err != nil {
 		return err
 	}
-	if next.Live && !was.Live && !m.order && m.count(id, 0, nil) >= MaxContacts {
+	if next.Live && !was.Live && !m.order && hasNoRoom(m.d, id, next.key) {
 		return refuse(RefusedLimit, "a holder has at most %d contacts", MaxContacts)
 	}
 	if was.Roles&^next.Roles&entry.RoleManage == 0 {
@@ -166,7 +160,7 @@ func (m admission) count(id entry.HolderID, roles entry.Roles, without *sig.Publ
 }
 
 func (m admission) transfer(op *entry.Transfer, now time.Time) error {
-	if op.Expires != 0 && uint64(now.Unix()) > op.Expires {
+	if HasLapsed(op, now) {
 		return refuse(RefusedLapsed, "the transfer lapsed at %s: draft it again", time.Unix(int64(op.Expires), 0).UTC().Format(time.RFC3339))
 	}
 	if isOrder(authorityOf(m.d), m.a, op.From) {
@@ -186,10 +180,10 @@ func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 }
 
 func (m admission) record(op *entry.RecordOp) error {
-	exists := false
-	for p := range m.d.Record(op.Name).Pieces(op.Name) {
+	was := m.d.Record(op.Name)
+	exists := isLive(op, was)
+	for p := range was.Pieces(op.Name) {
 		if p.Cell.Live() && p.Range.Overlaps(op.Addresses) {
-			exists = true
 			if err := m.unseen(p.Cell.Open().Last); err != nil {
 				return err
 			}
@@ -204,13 +198,10 @@ func (m admission) record(op *entry.RecordOp) error {
 	if !exists && op.Addresses != op.Name.Range {
 		return refuse(RefusedOverlap, "a new record covers all of its name: create it as %s", op.Addresses)
 	}
-	crowd, length := 0, op.Name.Range.CommonBits()
+	if !exists && isCrowded(op.Name, m.a.Index, crowdOf(m.d, op.Name)) {
+		return refuse(RefusedLimit, "%d records, or their tombstones, already lie across the middle of the /%d around %s", MaxCrowd, op.Name.Range.CommonBits(), op.Name.Range)
+	}
 	for name, rec := range m.d.Records(op.Addresses) {
-		if !exists && name != op.Name && name.Range.CommonBits() == length {
-			if crowd++; crowd >= MaxCrowd {
-				return refuse(RefusedLimit, "%d records, or their tombstones, already lie across the middle of the /%d around %s", crowd, length, op.Name.Range)
-			}
-		}
 		assignment := name.Kind == entry.KindAssignment
 		if name == op.Name || name.Kind != op.Name.Kind || assignment && op.Addresses.Contains(name.Range) {
 			continue

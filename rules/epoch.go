@@ -127,6 +127,18 @@ func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported))
 type Ruling struct {
 	Stolen []Theft `json:"stolen,omitempty"`
 	Void   []Void  `json:"void,omitempty"`
+	// VoidIrregular is for more irregular changes than a record has room to name.
+	VoidIrregular *Stretch `json:"void_irregular,omitempty"`
+}
+
+// IsEmpty reports whether r rules on nothing.
+func (r Ruling) IsEmpty() bool { return len(r.Stolen)+len(r.Void) == 0 && r.VoidIrregular == nil }
+
+// Stretch is the entries from First up to End, but for the ascending indexes in Except.
+type Stretch struct {
+	First  uint64   `json:"first"`
+	End    uint64   `json:"end"`
+	Except []uint64 `json:"except,omitempty"`
 }
 
 // Theft discounts a key's signatures from entry From on, but for the entries

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -17,7 +18,35 @@ func (r Ruling) Reach() uint64 {
 	for _, void := range r.Void {
 		reach = min(reach, void.Index)
 	}
+	if r.VoidIrregular != nil {
+		reach = min(reach, r.VoidIrregular.First)
+	}
 	return reach
+}
+
+// Contains reports whether the entry at index is in s. A nil Stretch is empty.
+func (s *Stretch) Contains(index uint64) bool {
+	if s == nil || index < s.First || index >= s.End {
+		return false
+	}
+	_, excepted := slices.BinarySearch(s.Except, index)
+	return !excepted
+}
+
+// Check refuses a stretch that does not lie within a log of size entries, or has
+// another spelling.
+func (s *Stretch) Check(size uint64) error {
+	if s.First >= s.End || s.End > size {
+		return fmt.Errorf("the entries from %d up to %d are none, or are not among the head's %d", s.First, s.End, size)
+	}
+	next := s.First
+	for _, index := range s.Except {
+		if index < next || index >= s.End {
+			return fmt.Errorf("the exception %d is repeated, out of order, or not among the entries from %d up to %d", index, s.First, s.End)
+		}
+		next = index + 1
+	}
+	return nil
 }
 
 // Rulings is every ruling so far, indexed for replay.

@@ -9,8 +9,10 @@ import (
 // reads its own writes, so the outcome is the same as on the real store.
 type trial struct {
 	Reader
-	oversized bool
-	contact   *keyedContact
+	act *Act
+	// outgrown is the limit, if any, past which a write would take an object.
+	outgrown Irregularity
+	contact  *keyedContact
 }
 
 type keyedContact struct {
@@ -26,20 +28,24 @@ func (*trial) DeleteHolding(Holding)           {}
 
 func (t *trial) PutHolder(id entry.HolderID, h Holder) {
 	was, _ := t.Holder(id)
-	t.oversized = t.oversized || len(h.Fields) > max(MaxTable, len(was.Fields))
+	if outgrows(len(was.Fields), len(h.Fields)) {
+		t.outgrown = TooLarge
+	}
 }
 
 func (t *trial) PutContact(_ entry.HolderID, key sig.PublicKey, c Contact) {
 	t.contact = &keyedContact{key, c}
 }
 
-func (t *trial) PutHolding(h Holding) { t.oversized = t.oversized || len(h.Evidence) > MaxEvidence }
+func (t *trial) PutHolding(h Holding) {
+	// What is left of a holding that a change splits is put back as it was.
+	if n := len(h.Evidence); n > MaxEvidence && h.Evidence[n-1].Index == t.act.Index {
+		t.outgrown = TooMuchEvidence
+	}
+}
 
 func (t *trial) PutRecord(name entry.Name, rec Record) {
-	if len(rec) <= MaxTable || len(rec) <= len(t.Record(name)) {
-		return
-	}
-	for p := range rec.Pieces(name) {
-		t.oversized = t.oversized || len(p.Cell.Open().Fields) > MaxTable
+	if op, ok := t.act.Op.(*entry.RecordOp); ok && len(rec) > MaxTable && recordOutgrows(op, t.Record(name), rec) {
+		t.outgrown = TooLarge
 	}
 }

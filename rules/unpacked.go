@@ -14,12 +14,16 @@ import (
 type Unpacked struct {
 	content Content
 	rows    []Field
+	// room is how much its values may grow before it could pass MaxTable.
+	room int
 }
 
 // Unpack starts from rec. It reports false unless rec is live and not split.
 func (u *Unpacked) Unpack(rec Record) bool {
 	u.content = rec.whole().Open()
 	u.rows = slices.AppendSeq(u.rows[:0], u.content.Fields.Rows())
+	const rowGrowth = 20 // of its stamp and of its value's length, at most
+	u.room = MaxTable - len(u.content.Fields) - rowGrowth*len(u.rows)
 	return u.content.Live
 }
 
@@ -48,13 +52,14 @@ func (u *Unpacked) Repeat(p Permit, index uint64, stamp entry.Stamp, edits entry
 	return true
 }
 
-// put writes all of the edits, if each has a row with a lower stamp, or else none.
+// put writes all of the edits, if each has a row with a lower stamp and there is
+// room for them, or else none.
 func (u *Unpacked) put(edits entry.Fields, stamp entry.Stamp) bool {
 	type write struct {
 		row   *Field
 		value []byte
 	}
-	writes, rows := make([]write, 0, 4), u.rows
+	writes, rows, room := make([]write, 0, 4), u.rows, u.room
 	for len(edits) > 0 {
 		var name, value []byte
 		name, value, edits = edits.Cut()
@@ -65,7 +70,12 @@ func (u *Unpacked) put(edits entry.Fields, stamp entry.Stamp) bool {
 			return false
 		}
 		writes = append(writes, write{&rows[0], value})
+		room -= len(value) - len(rows[0].Value)
 	}
+	if room < 0 {
+		return false
+	}
+	u.room = room
 	for _, w := range writes {
 		w.row.Value, w.row.Stamp = w.value, stamp
 	}

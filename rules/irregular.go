@@ -1,0 +1,330 @@
+package rules
+
+import (
+	"fmt"
+	"iter"
+	"regexp"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/sig"
+)
+
+// An irregular change is valid, and admission would have refused it for a reason
+// that protects others than its signers. Whoever has the log key can log one.
+//
+// These conditions are not part of validity, because a ruling on the registrar's
+// key would then void every innocent sale that it approved. A replay reports the
+// changes that meet them, and the trustees decide. Admit uses the same functions.
+
+// Irregularity is the first condition that an irregular change meets. The values
+// are part of a saved replay's format.
+type Irregularity uint8
+
+// The irregularities.
+const (
+	Regular         Irregularity = 0
+	BadHandle       Irregularity = 1
+	TakenHandle     Irregularity = 2
+	Unapproved      Irregularity = 3
+	TooManyContacts Irregularity = 4
+	TooMuchEvidence Irregularity = 5
+	PartOfName      Irregularity = 6
+	Crowded         Irregularity = 7
+	TooLarge        Irregularity = 8
+	// Lapsed needs the witnesses' times, so an audit finds it and no replay does.
+	Lapsed Irregularity = 9
+)
+
+var irregularities = [...]struct{ name, meaning string }{
+	Regular:         {"regular", "an honest leader could have logged it"},
+	BadHandle:       {"bad-handle", "its handle is not well formed"},
+	TakenHandle:     {"taken-handle", "another holder has its handle"},
+	Unapproved:      {"unapproved", "no key of the registrar approved it"},
+	TooManyContacts: {"too-many-contacts", fmt.Sprintf("it leaves a holder with more than %d contacts", MaxContacts)},
+	TooMuchEvidence: {"too-much-evidence", fmt.Sprintf("it leaves more than %d documents on one holding", MaxEvidence)},
+	PartOfName:      {"part-of-name", "it starts a record at only part of its name, which swells other holders' answers"},
+	Crowded:         {"crowded", fmt.Sprintf("%d other records have the same smallest covering prefix", MaxCrowd)},
+	TooLarge:        {"too-large", fmt.Sprintf("it leaves more than %d bytes of fields on one object", MaxTable)},
+	Lapsed:          {"lapsed", "the witnesses saw it only after it had lapsed"},
+}
+
+func (i Irregularity) String() string {
+	if int(i) >= len(irregularities) {
+		return fmt.Sprintf("irregularity %d", uint8(i))
+	}
+	return irregularities[i].name
+}
+
+// Meaning says in plain words what is irregular about a change.
+func (i Irregularity) Meaning() string {
+	if int(i) >= len(irregularities) {
+		return i.String()
+	}
+	return irregularities[i].meaning
+}
+
+// MarshalText writes the irregularity's name.
+func (i Irregularity) MarshalText() ([]byte, error) { return []byte(i.String()), nil }
+
+// UnmarshalText reads an irregularity's name.
+func (i *Irregularity) UnmarshalText(text []byte) error {
+	for n, known := range irregularities {
+		if known.name == string(text) {
+			*i = Irregularity(n)
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown irregularity %.40q", text)
+}
+
+// Irregular says how a would be irregular if it were applied to d. A change that
+// would have no effect is regular, and so is an order, which is the trustees' own
+// act. Unless a is a record change, Irregular reads no record.
+func Irregular(d Directory, a *Act) Irregularity {
+	if op, ok := a.Op.(*entry.RecordOp); ok {
+		return irregularInState(d, a, op)
+	}
+	// Nearly every change is cleared by a look-up or two, without being tried.
+	found, mayOutgrow := irregularIfApplied(d, a)
+	if found == Regular && !mayOutgrow {
+		return Regular
+	}
+	t := &trial{Reader: d, act: a}
+	out := ApplyUpper(t, a)
+	switch {
+	case !out.Effect || out.Order:
+		return Regular
+	case found != Regular:
+		return found
+	}
+	return t.outgrown
+}
+
+// irregularIfApplied checks what can be told without applying a. It also reports
+// whether a might leave a holder's fields or a holding's evidence past their limit.
+func irregularIfApplied(d Directory, a *Act) (found Irregularity, mayOutgrow bool) {
+	switch op := a.Op.(type) {
+	case *entry.Enrol:
+		handle, _ := handleIn(op.Fields)
+		found = irregularHandle(d, a, a.ID, handle)
+		if found == Regular && len(op.Setup.Contacts) > MaxContacts {
+			found = TooManyContacts
+		}
+		return found, mayOutgrowTable(0, op.Fields)
+	case *entry.SetFields:
+		if handle, named := handleIn(op.Fields); named {
+			found = irregularHandle(d, a, op.Holder, handle)
+		}
+		holder, _ := d.Holder(op.Holder)
+		return found, mayOutgrowTable(len(holder.Fields), op.Fields)
+	case *entry.AddContact:
+		if hasNoRoom(d, op.Holder, op.Contact.Key) {
+			return TooManyContacts, false
+		}
+	case *entry.Transfer:
+		if !approved(d, a) {
+			return Unapproved, false
+		}
+	case *entry.AddEvidence:
+		return Regular, true
+	}
+	return Regular, false
+}
+
+// NeedsApproval reports whether op takes a registrar's signature, unless it is an order.
+func NeedsApproval(op entry.Op) bool {
+	switch op := op.(type) {
+	case *entry.Enrol, *entry.Transfer:
+		return true
+	case *entry.SetFields:
+		_, named := handleIn(op.Fields)
+		return named
+	}
+	return false
+}
+
+// approved reports whether one of the registrar's keys signed a. A key that a
+// ruling discounts still counts, since the leader could not know of the theft.
+func approved(r Reader, a *Act) bool {
+	roles := authorityOf(r)
+	registrar := func(key sig.PublicKey) bool { return roles.Roles(entry.Pool, key)&entry.RoleTransfer != 0 }
+	return slices.ContainsFunc(a.Signers, registrar) || slices.ContainsFunc(a.Discounted, registrar)
+}
+
+// HasLapsed reports whether op may no longer be logged at that time.
+func HasLapsed(op *entry.Transfer, at time.Time) bool {
+	return op.Expires != 0 && at.Unix() > 0 && uint64(at.Unix()) > op.Expires
+}
+
+func handleIn(fields entry.Fields) (handle string, named bool) {
+	for name, value, rest := fields.Cut(); len(name) > 0; name, value, rest = rest.Cut() {
+		if string(name) == entry.FieldHandle {
+			return string(value), true
+		}
+	}
+	return "", false
+}
+
+// irregularHandle checks a change that gives the holder id a handle.
+func irregularHandle(d Directory, a *Act, id entry.HolderID, handle string) Irregularity {
+	if !wellFormedHandle(handle) {
+		return BadHandle
+	}
+	if _, taken := otherHolder(d, id, handle); taken {
+		return TakenHandle
+	}
+	if !approved(d, a) {
+		return Unapproved
+	}
+	return Regular
+}
+
+var handleSyntax = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func wellFormedHandle(handle string) bool {
+	_, err := number.ParseQuery(handle)
+	return err != nil && handleSyntax.MatchString(handle)
+}
+
+// otherHolder returns a holder other than id that has the handle.
+func otherHolder(d Directory, id entry.HolderID, handle string) (entry.HolderID, bool) {
+	for _, other := range d.HoldersByHandle(handle) {
+		if other != id {
+			return other, true
+		}
+	}
+	return entry.HolderID{}, false
+}
+
+// hasNoRoom reports whether key would be one contact too many for the holder.
+// A Reader with a ContactCount method is asked that, and not for the contacts.
+func hasNoRoom(r Reader, id entry.HolderID, key sig.PublicKey) bool {
+	count := 0
+	if counter, ok := r.(interface{ ContactCount(entry.HolderID) int }); ok {
+		count = counter.ContactCount(id)
+	} else {
+		for range r.Contacts(id) {
+			count++
+			if count == MaxContacts {
+				break
+			}
+		}
+	}
+	return count >= MaxContacts && !r.Contact(id, key).Live
+}
+
+// mayOutgrowTable reports whether writing fields could take a table of this size
+// past MaxTable. A field takes at least 3 bytes, and its stamp at most 20 more.
+func mayOutgrowTable(size int, fields entry.Fields) bool { return size+8*len(fields) > MaxTable }
+
+// outgrows reports whether a table grew, and to more than MaxTable.
+func outgrows(was, is int) bool { return is > max(MaxTable, was) }
+
+// A RecordWrite is a record change with what Editor.Write made of it.
+type RecordWrite struct {
+	Act     *Act
+	Op      *entry.RecordOp
+	Was, Is Record
+	Outcome *Outcome
+}
+
+// MayBeIrregular is all that a replay need ask about an ordinary edit. is is the
+// record that op leaves.
+func MayBeIrregular(op *entry.RecordOp, is Record) bool {
+	return op.Action != entry.CodeEditRecord || len(is) > MaxTable
+}
+
+// Irregular is the function of that name for a record change. others must yield
+// every record with the same CoveringPrefix, each once, and may yield any others.
+func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularity {
+	if !w.Outcome.Effect || w.Outcome.Order {
+		return Regular
+	}
+	if !isLive(w.Op, w.Was) {
+		if w.Op.Addresses != w.Op.Name.Range || !w.Outcome.Clean() || len(w.Act.Barred) > 0 {
+			return PartOfName
+		}
+		if isCrowded(w.Op.Name, w.Act.Index, others) {
+			return Crowded
+		}
+	}
+	if recordOutgrows(w.Op, w.Was, w.Is) {
+		return TooLarge
+	}
+	return Regular
+}
+
+func irregularInState(r Reader, a *Act, op *entry.RecordOp) Irregularity {
+	was := r.Record(op.Name)
+	if op.Action == entry.CodeEditRecord && !mayOutgrowTable(len(was), op.Fields) {
+		return Regular
+	}
+	e := editors.Get().(*Editor)
+	defer editors.Put(e)
+	is, out := e.Write(upper{&trial{Reader: r, act: a}}, a, op, was)
+	return RecordWrite{a, op, was, is, &out}.Irregular(crowdOf(r, op.Name))
+}
+
+// isLive reports whether rec exists at any of op's addresses.
+func isLive(op *entry.RecordOp, rec Record) bool {
+	for p := range rec.Pieces(op.Name) {
+		if p.Cell.Live() && p.Range.Overlaps(op.Addresses) {
+			return true
+		}
+	}
+	return false
+}
+
+// recordOutgrows compares the largest tables that a record has at op's addresses.
+func recordOutgrows(op *entry.RecordOp, was, is Record) bool {
+	largest := func(rec Record) (size int) {
+		for p := range rec.Pieces(op.Name) {
+			if p.Range.Overlaps(op.Addresses) {
+				size = max(size, len(p.Cell.Open().Fields))
+			}
+		}
+		return size
+	}
+	return len(is) > MaxTable && outgrows(largest(was), largest(is))
+}
+
+// CoveringPrefix is the smallest aligned block that contains r.
+func CoveringPrefix(r number.Range) number.Range {
+	return number.Prefix(r.Family, r.First, r.CommonBits())
+}
+
+// crowdOf yields, among a few others, the records with name's covering prefix.
+// Each of them has the first number of that prefix's upper half.
+func crowdOf(r Reader, name entry.Name) iter.Seq2[entry.Name, Record] {
+	whole := name.Range
+	middle := number.Prefix(whole.Family, whole.Last, min(whole.CommonBits()+1, whole.Family.Bits())).First
+	return r.Records(number.Single(whole.Family, middle))
+}
+
+// isCrowded reports whether MaxCrowd other records with name's covering prefix
+// have a cell, live or not, as of the change at index.
+func isCrowded(name entry.Name, index uint64, others iter.Seq2[entry.Name, Record]) bool {
+	prefix, crowd := CoveringPrefix(name.Range), 0
+	for other, rec := range others {
+		if other != name && CoveringPrefix(other.Range) == prefix && rec.hasCell(other, index) {
+			crowd++
+		}
+		if crowd == MaxCrowd {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCell reports whether anything is left of rec once it is pruned as of index.
+func (rec Record) hasCell(name entry.Name, index uint64) bool {
+	for p := range rec.Pieces(name) {
+		if p.Cell.Live() || p.Cell.expiry() > Period(index) {
+			return true
+		}
+	}
+	return false
+}
