@@ -155,7 +155,7 @@ func printRecovery(cmd *cobra.Command, dir string, o *recovery.Outcome, failure 
 		case o.Verified == nil:
 			return
 		case o.Earlier:
-			fmt.Fprintf(w, "The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --dir.\n", dir, result.Epoch)
+			fmt.Fprintf(w, "The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --log-key.\n", dir, result.Epoch)
 		default:
 			fmt.Fprintf(w, "\nEpoch %d is open, with state root %s.\n", result.Epoch, result.StateRoot)
 		}

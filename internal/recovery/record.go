@@ -94,7 +94,7 @@ func (r *recovery) differs(record *trust.Record) (string, error) {
 	case r.Ruling == nil:
 		return "", nil
 	}
-	drafted, err := durable.Load(r.path(rulingFile), audit.ParseDraft)
+	drafted, err := r.rulingOf(record)
 	if err != nil {
 		return "", err
 	}
@@ -112,8 +112,8 @@ func (r *recovery) checkUnchanged(record *trust.Record) error {
 	if what == "" || err != nil {
 		return err
 	}
-	return fmt.Errorf("the record of epoch %d in %s has been signed, and these options ask for a different %s. Finish that recovery with its own options; "+
-		"then start another, in a new --dir, for epoch %d. Witnesses accept only one record for each epoch", record.Epoch, r.Dir, what, record.Epoch+1)
+	return fmt.Errorf("the record of epoch %d has been signed, and these options ask for a different %s. Finish that recovery with its own options, "+
+		"or with only its --log-key; then run another in %s, with new keys, for epoch %d. Witnesses accept only one record for each epoch", record.Epoch, what, r.Dir, record.Epoch+1)
 }
 
 // readDraft sets Record to the one drafted before, unless nobody has signed it
@@ -124,6 +124,9 @@ func (r *recovery) readDraft() error {
 		return err
 	}
 	if record != nil {
+		if err := r.checkDrafted(record); err != nil {
+			return err
+		}
 		what, err := r.differs(record)
 		if err != nil {
 			return err
@@ -137,7 +140,7 @@ func (r *recovery) readDraft() error {
 		config, pool := r.choices(record)
 		r.Config, r.Pool = &config, pool
 		if r.Ruling == nil {
-			drafted, err := durable.Load(r.path(rulingFile), audit.ParseDraft)
+			drafted, err := r.rulingOf(record)
 			if err != nil {
 				return err
 			}
@@ -214,16 +217,12 @@ func (r *recovery) draft(result *examined, order *trust.Fence) (*state.State, er
 	}
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
-	ruling, err := json.Marshal(r.Draft)
-	if err != nil {
-		return nil, err
-	}
 	// An old draft goes first, so that a crash cannot pair it with this ruling.
 	if err := durable.Remove(r.path(RecordFile)); err != nil {
 		return nil, err
 	}
 	r.Record = record
-	return recovered, r.write(rulingFile, ruling)
+	return recovered, r.noteDraft(record, r.Draft)
 }
 
 func openEpoch(result *examined, record *trust.Record) *state.State {

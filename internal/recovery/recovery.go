@@ -12,6 +12,8 @@
 // Run does whichever steps are left, so the same call resumes after a crash, a
 // full disk or a week of waiting for signatures. Nothing is shown to a witness
 // before it is on disk here, and so a second run never contradicts the first.
+// What a run finds on disk it checks first (resume.go, signed.go). A later
+// incident can use the same directory (keep.go).
 package recovery
 
 import (
@@ -113,25 +115,26 @@ func (r *recovery) run(ctx context.Context) error {
 	if r.LogKey == nil {
 		return errors.New("no new log key: make one with `cadastre key new` and give it with --log-key")
 	}
-	for _, name := range []string{CertificateFile, unsignedFile} {
-		c, err := durable.Load(r.path(name), certificate.Parse)
-		if err != nil {
-			return err
-		}
-		if c == nil {
-			continue
-		}
-		r.Record, r.Earlier = c.Records[len(c.Records)-1], name == CertificateFile
-		if err := r.checkUnchanged(r.Record); err != nil {
-			return err
-		}
-		if r.Earlier {
-			return r.finish(c)
-		}
-		return r.open(ctx, c)
-	}
-	c, err := r.prepare(ctx)
+	c, err := durable.Load(r.path(CertificateFile), certificate.Parse)
 	if err != nil {
+		return err
+	}
+	if c != nil {
+		// Every recovery has a log key of its own, so another key means another incident.
+		if recordOf(c).Config.LogKey == r.LogKey.Public() {
+			return r.resumeComplete(ctx, c)
+		}
+		if err := r.makeWay(c); err != nil {
+			return err
+		}
+	}
+	if c, err = r.readPartial(); err != nil {
+		return err
+	}
+	if c != nil {
+		return r.resumeOpening(ctx, c)
+	}
+	if c, err = r.prepare(ctx); err != nil {
 		return err
 	}
 	return r.open(ctx, c)
@@ -143,6 +146,15 @@ func (r *recovery) prepare(ctx context.Context) (*certificate.Certificate, error
 	if err := r.Sources.Check(); err != nil {
 		return nil, err
 	}
+	if err := addKeptVerdicts(&r.Auditor); err != nil {
+		return nil, err
+	}
+	if err := r.adoptSigned(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.checkStillOpen(ctx); err != nil {
+		return nil, err
+	}
 	order, err := r.order(ctx)
 	if err != nil {
 		return nil, err
@@ -151,6 +163,7 @@ func (r *recovery) prepare(ctx context.Context) (*certificate.Certificate, error
 		return nil, err
 	}
 	if r.Record != nil {
+		order = r.Record.Fence // its answers are to that order, whatever became of the file
 		if err := r.approve(r.Record, RecordFile); err != nil {
 			return nil, err
 		}
@@ -173,7 +186,7 @@ func (r *recovery) prepare(ctx context.Context) (*certificate.Certificate, error
 	if err := <-published; err != nil {
 		return nil, err
 	}
-	return c, r.writeCertificate(unsignedFile, c)
+	return c, r.writePartial(c)
 }
 
 // audit fences the cosigners, settles the head and audits it.

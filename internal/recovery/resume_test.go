@@ -109,7 +109,7 @@ func TestTrusteesSignApartAndOnlyWhatTheyWereShown(t *testing.T) {
 	s.options.Ruling = new(audit.DraftOf(s.Ruling))
 	ruled := s.waiting(recovery.RecordFile, 0)
 	s.options.Ruling = nil
-	s.signApart(unruled, 0, 1, 2)
+	s.signApart(unruled, 0, 1)
 	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "not a copy") {
 		t.Fatalf("signatures on the old draft: %v", err)
 	}

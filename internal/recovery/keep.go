@@ -1,0 +1,144 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/report"
+	"meridian.example/cadastre/internal/durable"
+)
+
+// keptPrefix, with the number of the epoch that a recovery opened, names the
+// directory that keeps its files once the audit's directory is used again.
+const keptPrefix = "epoch-"
+
+// The files of an incident. In each list the last marks the others as present.
+var (
+	findingsFiles = []string{report.File, audit.VerdictsFile, audit.FindingsFile}
+	recoveryFiles = []string{
+		TrustFile, FenceFile, answersFile, RecordFile, rulingFile, sumsFile,
+		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
+	}
+)
+
+// KeepIncident is called before an audit writes in its directory. If a recovery
+// has ended there, its findings and results are kept in a directory of their
+// own. What earlier recoveries quarantined is added to the audit's sources.
+func KeepIncident(a *audit.Auditor) error {
+	for _, name := range []string{CertificateFile, unsignedFile} {
+		c, err := durable.Load(filepath.Join(a.Dir, name), certificate.Parse)
+		if err != nil {
+			a.Log.Printf("the findings in %s will be replaced, since it is not known which recovery they are of: %v", a.Dir, err)
+		}
+		if c != nil && err == nil {
+			if err := keep(a.Dir, c); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	return addKeptVerdicts(a)
+}
+
+func addKeptVerdicts(a *audit.Auditor) error {
+	files, err := os.ReadDir(a.Dir)
+	for _, f := range slices.Backward(files) {
+		if kept, _ := filepath.Match(keptPrefix+"*", f.Name()); kept {
+			a.Sources.Verdicts = append(a.Sources.Verdicts, archive.QuarantinePath(filepath.Join(a.Dir, f.Name(), audit.SeedDir)))
+		}
+	}
+	return err
+}
+
+func keptDir(dir string, c *certificate.Certificate) string {
+	return filepath.Join(dir, fmt.Sprint(keptPrefix, recordOf(c).Epoch))
+}
+
+// keep links a recovery's files into its own directory. They also stay where they
+// are, since replicas may be reading the seed. It can be repeated after a crash.
+func keep(dir string, c *certificate.Certificate) error {
+	kept := keptDir(dir, c)
+	if err := durable.MkdirAll(kept, 0o755); err != nil {
+		return err
+	}
+	// Findings that are kept are never replaced: by now those in dir may be the monitor's.
+	if !exists(kept, audit.FindingsFile) {
+		if err := linkPresent(dir, kept, findingsFiles); err != nil {
+			return err
+		}
+	}
+	if exists(kept, CertificateFile) || !exists(dir, CertificateFile) {
+		return nil
+	}
+	if exists(dir, audit.SeedDir) {
+		if err := os.RemoveAll(filepath.Join(kept, audit.SeedDir)); err != nil {
+			return err
+		}
+		if err := archive.Clone(filepath.Join(dir, audit.SeedDir), filepath.Join(kept, audit.SeedDir)); err != nil {
+			return fmt.Errorf("keeping the seed in %s: %w", kept, err)
+		}
+	}
+	return linkPresent(dir, kept, recoveryFiles)
+}
+
+func linkPresent(from, to string, names []string) error {
+	for _, name := range names {
+		if !exists(from, name) {
+			continue
+		}
+		if err := durable.Link(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeWay clears the directory of a complete recovery for the next one. Only the
+// audit's progress stays.
+func (r *recovery) makeWay(c *certificate.Certificate) (err error) {
+	// Even with no witness in reach, the next fence must not be of the epoch that c closed.
+	if r.Chain, err = r.Chain.Extend(c.Records...); err != nil {
+		return fmt.Errorf("%s does not follow from the trust file: %w", r.path(CertificateFile), err)
+	}
+	if _, _, err := r.plan(nil); err != nil {
+		return err
+	}
+	if err := keep(r.Dir, c); err != nil {
+		return err
+	}
+	// The seed itself takes the place of its links, in case it was written again since.
+	for _, name := range []string{partialSeed, audit.SeedDir} {
+		if !r.has(name) {
+			continue
+		}
+		to := filepath.Join(keptDir(r.Dir, c), audit.SeedDir)
+		if err := os.RemoveAll(to); err != nil {
+			return err
+		}
+		if err := durable.Rename(r.path(name), to); err != nil {
+			return err
+		}
+	}
+	if err := os.RemoveAll(r.path(draftsDir)); err != nil {
+		return err
+	}
+	for _, name := range slices.Concat([]string{unsignedFile}, recoveryFiles) {
+		if err := durable.Remove(r.path(name)); err != nil {
+			return err
+		}
+	}
+	r.Log.Printf("the recovery that opened epoch %d is kept in %s", recordOf(c).Epoch, keptDir(r.Dir, c))
+	return nil
+}
+
+func exists(dir, name string) bool {
+	_, err := os.Lstat(filepath.Join(dir, name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
