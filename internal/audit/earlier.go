@@ -1,74 +1,96 @@
 package audit
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"slices"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit/stitch"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
-// earlier is the latest recovery before the one in hand. What it quarantined
-// must stay quarantined.
-type earlier struct {
-	// records end with that recovery's, and are empty if there was none.
-	records []*trust.Record
-	// quarantine is nil if no source holds the list that the record commits to.
-	quarantine *verdict.Store
+// MissingVerdicts is the cause when an earlier recovery's quarantine is lost.
+const MissingVerdicts Cause = "missing-verdicts"
+
+// Quarantine returns the proven verdicts of the latest recovery among records, or
+// nil if there was none. adopted is as for provenlog.CheckQuarantine, and job as
+// in provenlog.Earlier. A list that job.Scratch holds counts as a source's.
+func (c *Copies) Quarantine(ctx context.Context, records []*trust.Record, adopted entry.Hash, job replay.Job) (*verdict.Store, error) {
+	held := func(root entry.Hash, entries uint64) *verdict.Store {
+		return c.heldQuarantine(ctx, root, entries, job.Scratch)
+	}
+	return provenlog.Earlier{Records: records, Adopted: adopted, Held: held, Job: job}.Quarantine(ctx)
 }
 
-// findEarlier looks for that recovery's verdicts. scratch is as in replay.Job.
-func (s Sources) findEarlier(records []*trust.Record, scratch string) earlier {
-	for len(records) > 0 && records[len(records)-1].Kind != trust.Recovery {
-		records = records[:len(records)-1]
-	}
-	e := earlier{records: records}
-	if len(records) == 0 {
-		return e
-	}
-	root := records[len(records)-1].QuarantineRoot
-	take := func(list *verdict.Store) {
-		if list.Root() == root {
-			e.quarantine = list
+func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries uint64, scratch string) *verdict.Store {
+	for _, cert := range c.given.Certificates {
+		if cert.Quarantine.Root() == root {
+			return cert.Quarantine.Store()
 		}
 	}
-	take(verdict.NewStore(scratch))
-	for _, c := range s.Certificates {
-		take(c.Quarantine.Store())
+	for _, path := range c.given.Verdicts {
+		if list := archive.LoadQuarantine(path, scratch, root); list.Root() == root {
+			return list
+		}
 	}
-	paths := slices.Clone(s.Verdicts)
-	for _, location := range s.Locations {
+	// A directory whose log is ruined may still have the list.
+	var locations []string
+	for _, location := range c.given.Locations {
 		if !archive.IsURL(location) {
-			paths = append(paths, archive.QuarantinePath(location))
+			locations = append(locations, location)
 		}
 	}
-	for _, path := range paths {
-		if e.quarantine == nil {
-			take(archive.LoadQuarantine(path, scratch, root))
+	if scratch != "" {
+		locations = append(locations, scratch)
+	}
+	for _, src := range c.open {
+		if src.remote {
+			locations = append(locations, src.Name())
 		}
 	}
-	return e
+	list, unread := archive.FindQuarantine(ctx, locations, root, entries, scratch)
+	for _, src := range c.open {
+		if err := unread[src.Name()]; err != nil {
+			src.reads.note(request{what: "verdicts"}, err)
+		}
+	}
+	return list
 }
 
-// check refuses a replay that had to recompute the quarantine without entries
-// that the recovery had. It could let an old forgery back in.
-func (e earlier) check(holes ...merkle.Holes) *Refusal {
-	if len(e.records) == 0 || e.quarantine != nil {
-		return nil
+// earlierQuarantine is Copies.Quarantine for an audit, which is refused without it.
+func (a *Auditor) earlierQuarantine(ctx context.Context, s *Standing, records []*trust.Record) (*verdict.Store, error) {
+	read := newReading(s.Head.Tree, Lost(records...))
+	job := replay.Job{NewReader: read.newReader, Scratch: a.Dir, Workers: a.Workers}
+	adopted, chain := a.Draft.AdoptQuarantine, a.Chain.Records(0)
+	if !adopted.IsZero() && provenlog.LastRecovery(chain) < 0 {
+		return nil, errors.New(`the ruling has "adopt_quarantine", but this registry has had no recovery: take that key out`)
 	}
-	record, lostThen := e.records[len(e.records)-1], Lost(e.records...)
-	all := merkle.Outermost(holes...)
-	i := slices.IndexFunc(all, func(h merkle.Subtree) bool { return h.First() < record.Head.Size && !slices.Contains(lostThen, h) })
-	if i < 0 {
-		return nil
+	list, err := s.Copies.Quarantine(ctx, chain, adopted, job)
+	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
+		return nil, refuseLostQuarantine(lost, SpansOf(read.newHoles()), s.Copies.Unread())
 	}
-	return &Refusal{
-		Cause: MissingEntries,
-		Reason: fmt.Sprintf("%s are in no source, so what the recovery of epoch %d quarantined cannot be worked out again",
-			stitch.SpanOf(all[i]), record.Epoch),
-		WayOn: "Run again with that recovery's certificate as --certificate, or with a copy that holds those entries.",
+	return list, err
+}
+
+func refuseLostQuarantine(lost *provenlog.LostQuarantine, missing []stitch.Span, unread []UnreadSource) *Refusal {
+	r := &Refusal{
+		Cause: MissingVerdicts, Reason: lost.Error(),
+		WayOn: "Run again with that recovery's certificate as --certificate, or with a --source that has its verdicts: a mirror, a replica, its seed or a backup. ",
 	}
+	if len(missing) > 0 {
+		r.Cause = MissingEntries
+		r.Reason = fmt.Sprintf("%s are in no source; %s", someSpans(missing), r.Reason)
+	}
+	if len(unread) > 0 {
+		r.WayOn += readFirst(unread)
+		return r
+	}
+	r.WayOn += fmt.Sprintf(`If every copy is lost, the trustees may adopt what the log gives now, which can let an old forgery back in: `+
+		`put "adopt_quarantine": "%s" in their ruling, and run again with --ruling. The new record will say so.`, lost.Got)
+	return r
 }

@@ -1,0 +1,172 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/verdict"
+)
+
+// A recovery's verdicts are public, and named by the root in its record, so they
+// can be taken from anyone. An archive has the latest list at QuarantinePath.
+// Mirrors and backups also keep every list at KeptQuarantinePath, since checking
+// a certificate takes the list of the recovery before it.
+
+const (
+	// A download may take quarantineGrace, and a second more for each quarantineRate bytes.
+	quarantineGrace = 10 * time.Second
+	quarantineRate  = 256 << 10
+	// A list is cut off at quarantineSlack bytes, and verdictBytes for each entry judged.
+	quarantineSlack = 64 << 20
+	verdictBytes    = 256
+)
+
+// KeptQuarantinePath is where the archive in dir keeps the verdicts with this root.
+func KeptQuarantinePath(dir string, root entry.Hash) string {
+	return filepath.Join(dir, quarantineName+"-"+root.String())
+}
+
+// KeepQuarantine durably stores verdicts under their root.
+func KeepQuarantine(dir string, list *verdict.Store) error {
+	return writeQuarantine(KeptQuarantinePath(dir, list.Root()), list)
+}
+
+// serveQuarantine sends the list that was asked for, or else the latest, whose
+// root the client checks as it must in any case.
+func (a *Archive) serveQuarantine(w http.ResponseWriter, r *http.Request) {
+	root, err := entry.ParseHash(r.PathValue("root"))
+	if err != nil {
+		http.Error(w, "name the verdicts by the hexadecimal quarantine root in a recovery's record", http.StatusBadRequest)
+		return
+	}
+	for _, path := range []string{KeptQuarantinePath(a.Dir, root), QuarantinePath(a.Dir)} {
+		f, err := OpenQuarantine(path)
+		if err != nil {
+			continue
+		}
+		binaryReply(w)
+		_, _ = io.Copy(w, f) // The client has gone.
+		_ = f.Close()        // It was only read.
+		return
+	}
+	http.Error(w, "no verdicts are held here", http.StatusNotFound)
+}
+
+// FindQuarantine returns the verdicts with this root, on a log of so many entries,
+// from any of the directories and URLs. A long list overflows into the directory
+// scratch. If there is none, it says why each node that may have it was not read.
+func FindQuarantine(ctx context.Context, locations []string, root entry.Hash, entries uint64, scratch string) (*verdict.Store, map[string]error) {
+	if empty := verdict.NewStore(scratch); empty.Root() == root {
+		return empty, nil
+	}
+	var urls []string
+	for _, location := range locations {
+		if IsURL(location) {
+			urls = append(urls, location)
+			continue
+		}
+		for _, path := range []string{KeptQuarantinePath(location, root), QuarantinePath(location)} {
+			if list := LoadQuarantine(path, scratch, root); list.Root() == root {
+				return list, nil
+			}
+		}
+	}
+	// All nodes are asked at once, so that one that stalls holds up none of the others.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		url  string
+		list *verdict.Store
+		err  error
+	}
+	replies := make(chan reply, len(urls))
+	for _, url := range urls {
+		go func() {
+			list, err := NewRemote(url, nil, nil).quarantine(ctx, root, entries, scratch)
+			replies <- reply{url, list, err}
+		}()
+	}
+	unread := map[string]error{}
+	for range urls {
+		r := <-replies
+		if r.list != nil {
+			return r.list, nil
+		}
+		if r.err != nil {
+			unread[r.url] = r.err
+		}
+	}
+	return nil, unread
+}
+
+// quarantine returns neither a list nor an error if the node answers that it has
+// no list, or sends another.
+func (r *Remote) quarantine(ctx context.Context, root entry.Hash, entries uint64, scratch string) (*verdict.Store, error) {
+	// Hashing comes first, so that a false list takes neither memory nor disk.
+	var found entry.Hash
+	limit := quarantineSlack + min(entries, math.MaxInt64/2/verdictBytes)*verdictBytes
+	size, err := r.download(ctx, quarantinePath+root.String(), int64(limit), func(body io.Reader) (err error) {
+		found, _, err = verdict.ReadRoot(body)
+		return err
+	})
+	if reply, ok := errors.AsType[*StatusError](err); ok && reply.Code == http.StatusNotFound {
+		return nil, nil
+	}
+	if err != nil || found != root {
+		return nil, err
+	}
+	var list *verdict.Store
+	_, err = r.download(ctx, quarantinePath+root.String(), size, func(body io.Reader) (err error) {
+		list, err = verdict.ReadStore(body, scratch)
+		return err
+	})
+	if err != nil || list.Root() != root {
+		return nil, err
+	}
+	return list, nil
+}
+
+// download gives read a body of at most limit bytes, for as long as it comes at
+// a fair rate. It returns how many bytes were read.
+func (r *Remote) download(ctx context.Context, path string, limit int64, read func(io.Reader) error) (int64, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	pace := &pace{began: time.Now()}
+	pace.timer = time.AfterFunc(quarantineGrace, func() { cancel(os.ErrDeadlineExceeded) })
+	defer pace.timer.Stop()
+	resp, err := r.Do(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		_, err := readReply(resp, 0)
+		return 0, err
+	}
+	if err := read(io.TeeReader(io.LimitReader(resp.Body, limit), pace)); err != nil {
+		return 0, fmt.Errorf("reading %s: %w", resp.Request.URL, err)
+	}
+	return pace.bytes, nil
+}
+
+// A pace postpones its timer by what the bytes written to it have earned.
+type pace struct {
+	began time.Time
+	timer *time.Timer
+	bytes int64
+}
+
+func (p *pace) Write(b []byte) (int, error) {
+	p.bytes += int64(len(b))
+	earned := quarantineGrace + time.Duration(p.bytes/quarantineRate)*time.Second - time.Since(p.began)
+	p.timer.Reset(min(earned, getTimeout))
+	return len(b), nil
+}
