@@ -54,6 +54,9 @@ func (v *Verified) NotProven() []string {
 		for _, h := range e.Record.Lost {
 			lines = append(lines, fmt.Sprintf("What entries %d to %d held. They were witnessed, no copy had them, and epoch %d GAVE THEM UP.", h.First, h.End-1, e.Number))
 		}
+		if !e.Record.Adopted.IsZero() {
+			lines = append(lines, fmt.Sprintf("That all that was quarantined before epoch %d still is. That list was lost, and the trustees ADOPTED the one with root %s.", e.Number, e.Record.Adopted))
+		}
 		for _, b := range e.Record.Abandoned {
 			lines = append(lines, fmt.Sprintf("What the branch of %d entries with root %s held. Epoch %d GAVE IT UP.", b.Size, b.Root, e.Number))
 		}

@@ -58,6 +58,9 @@ func (r *Record) Describe() string {
 	hash("Import:", r.Import)
 	hash("State root:", r.StateRoot)
 	hash("Quarantine root:", r.QuarantineRoot)
+	if r.Adopted != (Hash{}) {
+		t.line("ADOPTS:          verdicts with root %s, in place of the lost ones of the recovery before; an old forgery may stand again", r.Adopted)
+	}
 	if len(r.Pool.Contacts) > 0 {
 		t.line("Registrar keys:  %d must sign a transfer from the pool, and %d a change of keys", r.Pool.TransferThreshold, r.Pool.ManageThreshold)
 		for _, c := range r.Pool.Contacts {

@@ -44,8 +44,11 @@ type Record struct {
 	// Recovery only.
 	Ruling         rules.Ruling // this recovery's own; earlier ones stay in force
 	QuarantineRoot Hash
-	Lost           []Hole            // witnessed entries that no copy held
-	Abandoned      []checkpoint.Tree // answered branches that the head leaves out
+	// Adopted, unless zero, is the root of the verdicts that stood in for those of the
+	// recovery before, of which every copy was lost.
+	Adopted   Hash
+	Lost      []Hole            // witnessed entries that no copy held
+	Abandoned []checkpoint.Tree // answered branches that the head leaves out
 
 	// All but the founding: the order that closed the epoch before, and the
 	// witnesses' and mirrors' answers to it.
@@ -106,6 +109,7 @@ func (r *Record) body() *text {
 	optional("import", r.Import)
 	optional("state-root", r.StateRoot)
 	optional("quarantine-root", r.QuarantineRoot)
+	optional("adopted-quarantine", r.Adopted)
 	for _, theft := range r.Ruling.Stolen {
 		t.json("stolen", theft)
 	}
@@ -203,6 +207,8 @@ func (r *Record) read(keyword string, l *line, config *configReader) {
 		r.StateRoot = l.hash()
 	case "quarantine-root":
 		r.QuarantineRoot = l.hash()
+	case "adopted-quarantine":
+		r.Adopted = l.hash()
 	case "stolen":
 		var theft rules.Theft
 		l.json(&theft)
@@ -252,7 +258,7 @@ func (r *Record) checkKind() error {
 		return errors.New("a founding or a recovery holds a state root, and upkeep holds none")
 	case r.Kind == Upkeep && len(r.Pool.Contacts) > 0:
 		return errors.New("upkeep cannot set the pool's contacts")
-	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.GivesUp() || len(r.Ruling.Stolen)+len(r.Ruling.Void) > 0):
+	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.Adopted != zero || r.GivesUp() || len(r.Ruling.Stolen)+len(r.Ruling.Void) > 0):
 		return errors.New("only a recovery can rule, quarantine or give up entries")
 	}
 	if err := r.Pool.Check(); err != nil && r.Kind != Upkeep {

@@ -18,7 +18,7 @@ var layers = []struct{ name, packages string }{
 	{"client", "client"},
 	{"storage", "internal/archive internal/backup"},
 	{"parts", "internal client/watch"},
-	{"audit", "internal/audit"},
+	{"audit", "internal/audit internal/provenlog"},
 	{"jobs", "internal/exporter internal/recovery internal/replica"},
 	{"commands", "internal/cli internal/command cmd/cadastre"},
 	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/archive/logtest internal/trusttest internal/server/servertest internal/witness/witnesstest"},

@@ -18,14 +18,15 @@ const (
 	logPrefix      = "/log"
 	checkpointPath = "/archive/checkpoint"
 	recordsPath    = "/archive/epochs/"
+	quarantinePath = "/archive/quarantine/"
 	DocumentsPath  = "/archive/documents"
 
 	// scanSpan is the most entries whose documents one request asks for.
 	scanSpan = segment.Size
 )
 
-// Handler serves the archive under /log/ and /archive/. The log and the
-// records are public. Documents go only to signers whom accepts admits.
+// Handler serves the archive under /log/ and /archive/. The log, the records
+// and the verdicts are public. Documents go only to signers whom accepts admits.
 func (a *Archive) Handler(accepts func(sig.PublicKey) bool) http.Handler {
 	guard := NewGuard(accepts)
 	log := tiles.Handler(a.Log.Local(), a.Checkpoint)
@@ -33,6 +34,7 @@ func (a *Archive) Handler(accepts func(sig.PublicKey) bool) http.Handler {
 	mux.Handle(logPrefix+"/", http.StripPrefix(logPrefix, log))
 	mux.Handle(checkpointPath, http.StripPrefix("/archive", log))
 	mux.HandleFunc("GET "+recordsPath+"{number}", a.serveRecord)
+	mux.HandleFunc("GET "+quarantinePath+"{root}", a.serveQuarantine)
 	mux.HandleFunc("GET "+DocumentsPath, guard.Require(a.serveDocuments))
 	mux.HandleFunc("GET "+DocumentsPath+"/{index}/{hash}", guard.Require(a.serveDocument))
 	return mux

@@ -154,6 +154,15 @@ func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
 // Examine audits the log up to a settled head. If a record has been drafted for
 // that head, the entries that it gives up stay out. It writes nothing.
 func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
+	r, err := a.examine(ctx, s, drafted)
+	_, refused := errors.AsType[*Refusal](err)
+	if (refused || err == nil && len(r.Holes) > 0) && a.widen(ctx, s) {
+		return a.examine(ctx, s, drafted)
+	}
+	return r, err
+}
+
+func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
@@ -173,20 +182,25 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	beside.Go(func() { s.Copies.place(ctx, t, tree, s.Refusal == nil, f.Sources) })
 
 	records := a.Chain.Records(0)
+	adopted := a.Draft.AdoptQuarantine
 	if drafted != nil {
-		records = append(records, drafted)
+		records, adopted = append(records, drafted), drafted.Adopted
 	}
 	read, docs := newReading(tree, Lost(records...)), newDocumentCheck(s.Copies, agreed)
 	defer docs.wait()
 	if a.Scan {
 		read.scanTo = agreed
 	}
-	before, earlier := a.Sources.findEarlier(a.Chain.Records(0), a.Dir), a.resume(read)
+	certified, err := a.earlierQuarantine(ctx, s, records, adopted)
+	if err != nil {
+		return nil, err
+	}
+	earlier := a.resume(read)
 	var found strays
 	beside.Go(func() {
 		f.Unwitnessed, f.MoreUnwitnessed, found = s.Copies.unwitnessedSince(ctx, a.Chain, tree, agreed, earlier)
 	})
-	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: before.quarantine, Scratch: a.Dir}
+	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}
@@ -197,11 +211,9 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	erased := erasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
 	r.conclude(a.Chain, read, docs, erased, found)
-	if refusal := before.check(read.holes, read.lost); refusal != nil {
-		return nil, refusal
-	}
 	if f.Refusal == nil && !covers(a.Draft.GiveUp.Entries, f.Missing) {
 		f.Refusal = a.refuseHoles(r)
+		withholdGiveUp(f.Refusal, s.Copies)
 	}
 	return r, ctx.Err()
 }

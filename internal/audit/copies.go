@@ -34,6 +34,8 @@ type Sources struct {
 	SkipMirrors []string
 	// Key, a trustee's or the log's, lets a URL serve documents. It may be nil.
 	Key *sig.PrivateKey
+	// Patient gives nodes patientTimeout to open, and not openTimeout.
+	Patient bool
 }
 
 // Check catches a mistyped directory, which would otherwise pass for a lost copy.
@@ -55,12 +57,19 @@ type Copies struct {
 	Pool *stitch.Pool
 
 	open   []*source
+	given  Sources
 	failed []SourceFinding
-	notes  []*checkpoint.Signed
+	// unopened are those that may hold anything, for all that is known.
+	unopened []UnreadSource
+	notes    []*checkpoint.Signed
 }
 
-// openTimeout is how long a node may take to say what it holds.
-const openTimeout = 3 * time.Second
+// How long a node may take to say what it holds: while another source may do, and
+// before anything is called missing.
+const (
+	openTimeout    = 3 * time.Second
+	patientTimeout = 30 * time.Second
+)
 
 // Open opens the sources, directories before URLs, and only reads them.
 func (s Sources) Open(ctx context.Context, chain *trust.Chain) *Copies {
@@ -77,20 +86,27 @@ func (s Sources) open(ctx context.Context, known stitch.Source) *Copies {
 		}
 	}
 	opened, errs := make([]*archive.Copy, len(locations)), make([]error, len(locations))
+	timeout := openTimeout
+	if s.Patient {
+		timeout = patientTimeout
+	}
 	var wg sync.WaitGroup
 	for i, location := range locations {
 		wg.Go(func() {
 			ctx, cancel := context.WithCancelCause(ctx)
-			defer time.AfterFunc(openTimeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
+			defer time.AfterFunc(timeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
 			opened[i], errs[i] = archive.OpenCopy(ctx, location, s.Key)
 		})
 	}
 	wg.Wait()
-	c := new(Copies)
+	c := &Copies{given: s}
 	var pool []stitch.Source
 	for i, cp := range opened {
 		if errs[i] != nil {
 			c.failed = append(c.failed, SourceFinding{Name: locations[i], Error: errs[i].Error()})
+			if leavesUnread(locations[i], errs[i]) {
+				c.unopened = append(c.unopened, UnreadSource{locations[i], errs[i].Error()})
+			}
 			continue
 		}
 		src := newSource(ctx, cp)

@@ -22,6 +22,8 @@ type Draft struct {
 	Stolen  []DraftTheft `json:"stolen,omitempty"`
 	Void    []DraftVoid  `json:"void,omitempty"`
 	GiveUp  GiveUp       `json:"give_up,omitzero"`
+	// AdoptQuarantine is the root of verdicts to stand for an earlier recovery's lost ones.
+	AdoptQuarantine entry.Hash `json:"adopt_quarantine,omitzero"`
 }
 
 // A DraftTheft names a stolen key, and either an index or a time.

@@ -63,10 +63,10 @@ func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries ui
 }
 
 // earlierQuarantine is Copies.Quarantine for an audit, which is refused without it.
-func (a *Auditor) earlierQuarantine(ctx context.Context, s *Standing, records []*trust.Record) (*verdict.Store, error) {
+func (a *Auditor) earlierQuarantine(ctx context.Context, s *Standing, records []*trust.Record, adopted entry.Hash) (*verdict.Store, error) {
 	read := newReading(s.Head.Tree, Lost(records...))
 	job := replay.Job{NewReader: read.newReader, Scratch: a.Dir, Workers: a.Workers}
-	adopted, chain := a.Draft.AdoptQuarantine, a.Chain.Records(0)
+	chain := a.Chain.Records(0)
 	if !adopted.IsZero() && provenlog.LastRecovery(chain) < 0 {
 		return nil, errors.New(`the ruling has "adopt_quarantine", but this registry has had no recovery: take that key out`)
 	}

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -18,7 +19,9 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 		return 0, err
 	}
 	record := v.Record
-	tree := sources.Open(ctx, v.Chain).Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
+	sources.Patient = true
+	copies := sources.Open(ctx, v.Chain)
+	tree := copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
 	if tree == nil {
 		return 0, errors.Join(ctx.Err(), fmt.Errorf("these copies do not hold the certificate's head of %d entries: add another with --log", record.Head.Size))
 	}
@@ -26,11 +29,14 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 	meter := log.Meter("replay", tree.Size())
 	defer meter.Stop()
 	records := v.Chain.Records(0)
-	before := sources.findEarlier(records[:len(records)-1], "")
-	if refusal := before.check(read.lost); refusal != nil {
-		return 0, refusal
+	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, replay.Job{NewReader: read.newReader})
+	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
+		return 0, fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost)
 	}
-	result, err := replay.Run(ctx, replay.Job{Size: tree.Size(), Epochs: v.Chain.Effects(), Certified: before.quarantine, NewReader: read.newReader, Progress: meter.Set})
+	if err != nil {
+		return 0, err
+	}
+	result, err := replay.Run(ctx, replay.Job{Size: tree.Size(), Epochs: v.Chain.Effects(), Certified: certified, NewReader: read.newReader, Progress: meter.Set})
 	if err != nil {
 		return 0, err
 	}
@@ -38,6 +44,9 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 		return 0, fmt.Errorf("these copies lack %s: add another with --log", missing[0])
 	}
 	if root := result.Ledger.Root(); root != record.QuarantineRoot {
+		if certified != nil && v.Quarantined < certified.Len() {
+			return 0, fmt.Errorf("the certificate is WRONG: it releases changes that the recovery before it quarantined. That one has %d verdicts, and this one only %d", certified.Len(), v.Quarantined)
+		}
 		return 0, fmt.Errorf("the certificate is WRONG: the log gives %d verdicts with root %s, and it has %d with root %s",
 			result.Ledger.Len(), root, v.Quarantined, record.QuarantineRoot)
 	}

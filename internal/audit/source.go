@@ -31,6 +31,7 @@ type source struct {
 	// stalled is set once a node has hung, and slow once it has overrun a hasty
 	// read, so that each costs one timeout and not many.
 	stalled, slow, cut atomic.Bool
+	reads              reads
 }
 
 // A sourceView reads a source's log, with or without haste.
@@ -49,7 +50,7 @@ func newSource(ctx context.Context, c *archive.Copy) *source {
 func (s *source) view(hasty bool) sourceView {
 	v := sourceView{of: s, hasty: hasty}
 	v.chunks = sync.OnceValue(func() (hashes []merkle.Hash) {
-		v.read(func(log logstore.Source) (err error) {
+		v.read(request{"chunk hashes", stitch.Span{End: v.Size()}}, func(log logstore.Source) (err error) {
 			hashes, err = log.Hashes(segment.ChunkLevel, 0, int(log.Size()/segment.ChunkSize))
 			return err
 		})
@@ -75,21 +76,35 @@ func (s *source) try(read func() error) error {
 	return err
 }
 
-// read drops errors: whatever is unreadable stays nil, and the hashes judge the rest.
-func (v sourceView) read(read func(logstore.Source) error) {
+// read leaves nil whatever does not come, for the hashes to judge the rest. It notes
+// a failure, so that nobody takes what was not read for what is not there.
+func (v sourceView) read(req request, read func(logstore.Source) error) {
+	s := v.of
+	err := v.attempt(read)
+	if leavesUnread(s.Name(), err) {
+		s.cut.Store(true)
+	} else {
+		err = nil
+	}
+	s.reads.note(req, err)
+}
+
+func (v sourceView) attempt(read func(logstore.Source) error) error {
 	s := v.of
 	node, remote := s.Log.(*tiles.Client)
-	switch {
-	case !v.hasty || !remote:
-		_ = s.try(func() error { return read(s.Log) })
-	case !s.slow.Load():
-		ctx, cancel := context.WithTimeout(s.ctx, stallTime)
-		defer cancel()
-		if _ = read(node.Until(ctx)); ctx.Err() != nil {
-			s.cut.Store(true)
-			s.slow.Store(true)
-		}
+	if !v.hasty || !remote {
+		return s.try(func() error { return read(s.Log) })
 	}
+	if s.slow.Load() {
+		return errors.New("it was too slow")
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, stallTime)
+	defer cancel()
+	err := read(node.Until(ctx))
+	if ctx.Err() != nil {
+		s.slow.Store(true)
+	}
+	return err
 }
 
 func (v sourceView) Name() string { return v.of.Name() }
@@ -102,7 +117,8 @@ func (v sourceView) Hash(level int, n uint64) (h stitch.Hash, ok bool) {
 			h = chunks[n]
 		}
 	case level >= segment.TileLevel && level < segment.ChunkLevel && n < v.Size()>>level:
-		v.read(func(log logstore.Source) (err error) { h, err = log.Hash(level, n); return err })
+		req := request{"hash", stitch.Span{First: n << level, End: (n + 1) << level}}
+		v.read(req, func(log logstore.Source) (err error) { h, err = log.Hash(level, n); return err })
 	}
 	return h, h != stitch.Hash{}
 }
@@ -113,7 +129,8 @@ func (v sourceView) NewReader() stitch.ReadFunc {
 		buf.Limit = hastyBytes
 	}
 	return func(first uint64, n int) (entries [][]byte) {
-		v.read(func(log logstore.Source) (err error) { entries, err = log.Read(first, n, buf); return err })
+		req := request{"entries", stitch.Span{First: first, End: first + uint64(n)}}
+		v.read(req, func(log logstore.Source) (err error) { entries, err = log.Read(first, n, buf); return err })
 		if buf.Full() {
 			v.of.cut.Store(true)
 			buf = &segment.Buffer{Limit: buf.Limit} // or every worker would keep one this large

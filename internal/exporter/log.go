@@ -22,6 +22,7 @@ import (
 type Log struct {
 	chain    *trust.Chain
 	head     *trust.Verified
+	copies   *audit.Copies
 	tree     *stitch.Tree
 	progress *progress.Log
 	// known is the longest replay so far, from which the next goes on.
@@ -54,8 +55,9 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	if l.head == nil {
 		return nil, errors.Join(errors.New("no copy shows a fully cosigned checkpoint of this registry; name one with --source"), failures)
 	}
-	pool := audit.Sources{Locations: locations()}.Open(ctx, l.chain).Pool
-	if l.tree = pool.Prove(l.head.Tree.Size, l.head.Tree.Root, stitch.Exhaustive); l.tree == nil {
+	l.copies = audit.Sources{Locations: locations()}.Open(ctx, l.chain)
+	l.tree = l.copies.Pool.Prove(l.head.Tree.Size, l.head.Tree.Root, stitch.Exhaustive)
+	if l.tree == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("no copy holds the log of checkpoint %s; add another with --source", l.head.Number))
 	}
 	return l, nil
@@ -172,7 +174,11 @@ func (l *Log) undone(past Past, then, now *replay.Result) (undone []replay.Actio
 func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result, error) {
 	meter := l.progress.Meter("replay", to.Size)
 	defer meter.Stop()
-	job := replay.Job{Size: to.Size, Epochs: l.chain.Effects()[:to.Epoch], NewReader: l.newReader, Progress: meter.Set}
+	certified, err := l.copies.Quarantine(ctx, l.chain.Records(0)[:to.Epoch], entry.Hash{}, replay.Job{NewReader: l.newReader})
+	if err != nil {
+		return nil, fmt.Errorf("nothing was exported: %w; add a --source that has those verdicts: a mirror, a replica or a backup", err)
+	}
+	job := replay.Job{Size: to.Size, Epochs: l.chain.Effects()[:to.Epoch], Certified: certified, NewReader: l.newReader, Progress: meter.Set}
 	if l.known != nil && l.known.Size <= to.Size {
 		job.From = l.known
 	}

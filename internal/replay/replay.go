@@ -134,6 +134,8 @@ type Result struct {
 	// epochs counts the epochs that were opened; see run.digest.
 	epochs int
 	digest entry.Hash
+	// given is the root of the earlier quarantine that digest covers. It is not saved.
+	given entry.Hash
 }
 
 // maxBad is the most bad signatures that a result remembers.
@@ -192,6 +194,11 @@ func newRun(job Job) (*run, error) {
 	if job.Earlier != nil {
 		r.earlier = job.Earlier.Store()
 	}
+	if r.earlier != nil && r.earlier.Len() > 0 {
+		r.given = r.earlier.Root()
+	} else if r.earlier == nil && job.From != nil && job.From.epochs == len(job.Epochs) {
+		r.given = job.From.given // a tail goes on from the list that From kept
+	}
 	return r, job.check()
 }
 
@@ -223,6 +230,8 @@ type run struct {
 	// each recovery among the first earlierFor epochs.
 	earlier    *verdict.Store
 	earlierFor int
+	// given is the root of the job's earlier quarantine, or zero if that is empty.
+	given entry.Hash
 	// shares is not 0 if the run is of one share, whose signatures were checked.
 	share, shares int
 }
@@ -230,7 +239,7 @@ type run struct {
 // extends reports whether From can be extended, and whether that is quicker.
 func (r *run) extends() bool {
 	from := r.From
-	if from == nil || from.epochs > len(r.Epochs) || r.digest(from.epochs, from.Size) != from.digest {
+	if from == nil || from.epochs > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
 	if i := r.overruled(); i >= 0 && r.earlier == nil && r.Size > from.Size && r.rebuilt(from.Size) <= i {
@@ -240,10 +249,33 @@ func (r *run) extends() bool {
 	return r.CheckSeals || r.Size-from.Size <= max(4*ChunkSize, from.Size/uint64(2*r.Workers))
 }
 
+// shapedLike reports whether from was replayed as this run would replay it.
+func (r *run) shapedLike(from *Result) bool {
+	if r.digest(from.epochs, from.Size, r.given) == from.digest {
+		return true
+	}
+	// A result from before the recovery, or of a release up to 0.3.0, names no
+	// quarantine. It will do if it came to the very same verdicts by itself.
+	if r.earlier == nil || r.digest(from.epochs, from.Size, entry.Hash{}) != from.digest {
+		return false
+	}
+	var judged uint64
+	for _, e := range r.Epochs {
+		if e.IsRecovery() {
+			judged = min(e.Index, from.Size)
+		}
+	}
+	return from.Ledger.RootBefore(judged) == r.earlier.RootBefore(judged)
+}
+
 // digest identifies all that shapes a replay of size entries which opened so
-// many epochs: those epochs, and whatever else reaches into it.
-func (r *run) digest(opened int, size uint64) entry.Hash {
+// many epochs: those epochs, the root of the earlier quarantine that it kept, and
+// whatever else reaches into it.
+func (r *run) digest(opened int, size uint64, quarantine entry.Hash) entry.Hash {
 	shape := []any{r.ruled[:opened]}
+	if !quarantine.IsZero() {
+		shape = append(shape, quarantine)
+	}
 	for _, e := range r.ruled[opened:] {
 		if min(e.Index, e.Ruling.Reach()) < size {
 			shape = append(shape, e.Ruling)
