@@ -47,7 +47,7 @@ func (from Signatures) Gather(s trust.Statement, chain *trust.Chain, file, trust
 		return err
 	}
 	// Saved first, so that a ledger never notes a draft that a crash then loses.
-	if err := durable.WriteFile(file, s.Marshal(), 0o644); err != nil {
+	if err := durable.WriteFile(file, trust.MarshalDraft(s), 0o644); err != nil {
 		return err
 	}
 	for _, signed := range from.Copies {
@@ -63,7 +63,7 @@ func (from Signatures) Gather(s trust.Statement, chain *trust.Chain, file, trust
 			return err
 		}
 	}
-	if err := durable.WriteFile(file, s.Marshal(), 0o644); err != nil {
+	if err := durable.WriteFile(file, trust.MarshalDraft(s), 0o644); err != nil {
 		return err
 	}
 	if review.Config.Approved(s) != nil {

@@ -70,7 +70,7 @@ func printReview(cmd *cobra.Command, r *ceremony.Review, file, text string) erro
 }
 
 func saveReview(cmd *cobra.Command, r *ceremony.Review, path string) error {
-	if err := outfile.Rewrite(path, r.Statement.Marshal(), 0o644); err != nil {
+	if err := outfile.Rewrite(path, trust.MarshalDraft(r.Statement), 0o644); err != nil {
 		return err
 	}
 	return printReview(cmd, r, path, fmt.Sprintf("Wrote %s. %s\n", path, r.Progress()))

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/sig"
@@ -22,11 +23,13 @@ func upkeepCommand() *cobra.Command {
 	var trustFile, logKey, roster string
 	var trusteeKeys, signed []string
 	cmd := &cobra.Command{
-		Use: "upkeep --trust FILE --dir DIR (--log-key KEY | --roster FILE)", Args: cobra.NoArgs,
-		Short: "Rotate the log key, or change the witnesses, mirrors or trustees",
+		Use: "upkeep --trust FILE --dir DIR (--log-key KEY | --roster FILE | --newest-rules)", Args: cobra.NoArgs,
+		Short: "Rotate the log key, change the witnesses, mirrors or trustees, or adopt new rules",
 		Long: `Open a new epoch with another log key, or with the witnesses, mirrors, trustees and
 replicas' URLs of a roster. The trustees sign a fence order and then a record. Writes
 stop between the two, and reads go on. If a key was stolen, use "cadastre recover".
+
+The new epoch adopts the newest version of the rules if every replica knows it.
 
 Run it again, with the same --dir, to resume. The exit status is 3 while trustees'
 signatures are awaited.`,
@@ -36,14 +39,16 @@ signatures are awaited.`,
 	flags.StringVar(&job.Dir, "dir", "", "a `directory` for the statements of this one change")
 	flags.StringVar(&logKey, "log-key", "", "the new log key's public `key`")
 	flags.StringVar(&roster, "roster", "", "a roster `file`, as for init; its registrars are ignored")
+	flags.BoolVar(&job.NewestRules, "newest-rules", false, "adopt the newest version of the rules, or do nothing")
+	flags.StringArrayVar(&job.Sources, "source", nil, "a copy of the log, by `directory or URL`, if the replicas' and mirrors' URLs do not do (repeatable)")
 	flags.StringArrayVar(&trusteeKeys, "trustee-key", nil, "the key `file` of a trustee who is at hand (repeatable)")
 	flags.StringArrayVar(&signed, "signed", nil, "a copy of DIR/fence or DIR/record that a trustee signed apart (repeatable)")
 	flags.StringVar(&job.Reason, "reason", "", "why, for the fence order")
 	command.Require(cmd, "dir")
-	cmd.MarkFlagsOneRequired("log-key", "roster")
+	cmd.MarkFlagsOneRequired("log-key", "roster", "newest-rules")
 	cmd.MarkFlagsMutuallyExclusive("log-key", "roster")
 	return withOperator(cmd, func(ctx context.Context, c *operator.Client, _ []string) (err error) {
-		job.Replica = c
+		job.Replica, job.Log = c, progress.New(cmd.ErrOrStderr())
 		if job.Chain, err = readTrust(trustFile); err != nil {
 			return err
 		}
@@ -58,13 +63,17 @@ signatures are awaited.`,
 			return err
 		}
 		file := filepath.Join(job.Dir, upkeep.TrustFile)
-		return output(cmd, map[string]any{"status": "complete", "epoch": record.Epoch, "head": record.Head, "trust": file}, func(w io.Writer) {
-			fmt.Fprintf(w, "Epoch %d is open, and writes have resumed. Old trust files still work; the newest is %s.\n", record.Epoch, file)
+		return output(cmd, map[string]any{"status": "complete", "epoch": record.Epoch, "head": record.Head, "rules": record.Config.Rules, "trust": file}, func(w io.Writer) {
+			fmt.Fprintf(w, "Epoch %d is open, under version %d of the rules, and writes have resumed. Old trust files still work; the newest is %s.\n",
+				record.Epoch, record.Config.Rules, file)
 		})
 	})
 }
 
 func configEdit(chain *trust.Chain, logKey, rosterFile string) (func(*trust.Config), error) {
+	if rosterFile == "" && logKey == "" {
+		return func(*trust.Config) {}, nil
+	}
 	if rosterFile == "" {
 		key, err := sig.ParsePublicKey(logKey)
 		if err != nil {

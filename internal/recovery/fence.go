@@ -6,11 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/trust"
 )
@@ -65,10 +63,9 @@ func (r *recovery) approve(s trust.Statement, name string) error {
 
 // answers gathers the cosigners' answers to a fence, over any number of runs.
 type answers struct {
-	r    *recovery
-	poll *audit.Poll[trust.Answer]
-	have map[string]trust.Answer
-	err  error // from saving them
+	r       *recovery
+	fencing *cosigners.Fencing
+	err     error // from saving them
 }
 
 type answersForm struct {
@@ -103,43 +100,23 @@ func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, err
 	if r.Record != nil {
 		earlier = r.Record.Answers
 	}
-	e, a := r.Chain.Current(), &answers{r: r, have: map[string]trust.Answer{}}
-	for _, answer := range earlier {
-		if e.CheckAnswer(order, answer) == nil {
-			a.have[answer.Cosigner] = answer
-		}
-	}
-	r.Log.Printf("fencing epoch %d: writes stop now", e.Number)
-	a.poll = audit.Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (trust.Answer, error) {
-		return r.Client.Fence(ctx, c, r.Chain, order)
-	})
-	return a, nil
+	r.Log.Printf("fencing epoch %d: writes stop now", r.Chain.Current().Number)
+	fencing := cosigners.Fence(ctx, r.Client, r.Chain, order, earlier)
+	fencing.Closed = r.Record != nil
+	return &answers{r: r, fencing: fencing}, nil
 }
 
 // hear waits for a quorum of answers, or for all, and saves them.
 func (a *answers) hear(all bool) audit.Heard {
-	e := a.r.Chain.Current()
-	a.poll.Wait(func() bool { return !all && audit.Quorum(e, a.have, a.poll.Replies) }, audit.Grace)
-	heard := audit.Heard{Last: map[string]checkpoint.Tree{}, Silent: maps.Clone(a.poll.Errors), Fenced: true}
-	for _, c := range e.Config.Cosigners() {
-		answer, replied := a.poll.Replies[c.Name]
-		if _, had := a.have[c.Name]; replied && !had && a.r.Record == nil {
-			a.have[c.Name] = answer
-		}
-		if !replied && heard.Silent[c.Name] == nil {
-			heard.Silent[c.Name] = errors.New("it did not answer in time")
-		}
-	}
+	heard := a.fencing.Hear(all)
 	form := answersForm{Version: 1}
 	for _, answer := range a.list() {
-		heard.Last[answer.Cosigner], form.Answers = answer.Tree, append(form.Answers, string(answer.Marshal()))
+		form.Answers = append(form.Answers, string(answer.Marshal()))
 	}
 	file, err := json.Marshal(form)
 	a.err = errors.Join(a.err, err, a.r.write(answersFile, file))
-	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(a.have), len(e.Config.Cosigners()))
-	return heard
+	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
+	return audit.Heard(heard)
 }
 
-func (a *answers) list() []trust.Answer {
-	return slices.SortedFunc(maps.Values(a.have), func(x, y trust.Answer) int { return cmp.Compare(x.Cosigner, y.Cosigner) })
-}
+func (a *answers) list() []trust.Answer { return a.fencing.Answers() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/pprof"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -30,6 +32,7 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle("/archive/", files)
 
 	mux.Handle(operator.PathReport, g.ForOperators(r.serveReport))
+	mux.Handle("POST "+operator.PathRules, g.ForOperators(r.serveRules))
 	mux.Handle(operator.PathMetrics, g.ForOperators(r.metrics.handler().ServeHTTP))
 	mux.Handle(operator.PathHeap, g.ForOperators(pprof.Handler("heap").ServeHTTP))
 	mux.Handle(operator.PathProfile, g.ForOperators(pprof.Profile))
@@ -51,7 +54,7 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 }
 
 func (r *Replica) serveReport(w http.ResponseWriter, _ *http.Request) {
-	report := operator.Report{Status: r.Status()}
+	report := operator.Report{Status: r.Status(), Rules: rules.Version}
 	if l := r.line.Load(); l != nil {
 		report.Records = l.tip().chain.Records(1)
 		for _, p := range *l {
@@ -66,6 +69,39 @@ func (r *Replica) serveReport(w http.ResponseWriter, _ *http.Request) {
 		report.LogKeys = append(report.LogKeys, key.Public())
 	}
 	writeJSON(w, report)
+}
+
+// serveRules asks the other replicas on the operator's behalf, who may be unable to reach them.
+func (r *Replica) serveRules(w http.ResponseWriter, req *http.Request) {
+	ctx, cancel := context.WithTimeout(req.Context(), surveyTimeout)
+	defer cancel()
+	var version uint32
+	if err := json.NewDecoder(io.LimitReader(req.Body, 32)).Decode(&version); err != nil {
+		http.Error(w, "give a version of the rules, in decimal", http.StatusBadRequest)
+		return
+	}
+	for id := uint64(1); id <= uint64(r.group.Size()); id++ {
+		if err := r.knowsRules(ctx, id, version); err != nil {
+			http.Error(w, fmt.Sprintf("the replica at %s: %v", r.group.Client(id).Addr, err), http.StatusConflict)
+			return
+		}
+	}
+}
+
+func (r *Replica) knowsRules(ctx context.Context, id uint64, version uint32) error {
+	known := uint32(rules.Version)
+	if id != r.group.Self() {
+		other := operator.Client{Client: r.group.Client(id)}
+		report, err := other.Report(ctx)
+		if err != nil {
+			return err
+		}
+		known = report.Rules
+	}
+	if known < version {
+		return fmt.Errorf("its release does not know version %d", version)
+	}
+	return nil
 }
 
 // atLeader runs an operator's request, which must be safe to repeat, at whichever replica leads.

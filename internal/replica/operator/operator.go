@@ -19,6 +19,7 @@ const (
 	PathReport  = "/operator/report"  // returns a Report
 	PathReplace = "/operator/replace" // takes a Replacement
 	PathUpkeep  = "/operator/upkeep"  // takes a signed upkeep record
+	PathRules   = "/operator/rules"   // takes a version of the rules, and fails unless every replica knows it
 	PathMetrics = "/operator/metrics" // returns Prometheus text
 	PathProfile = "/operator/profile" // returns a CPU profile, of ?seconds=
 	PathHeap    = "/operator/heap"    // returns a heap profile
@@ -34,6 +35,8 @@ type Report struct {
 	Line []checkpoint.Tree `json:"line"`
 	// Records are those of the epochs after the first, up to the line's end.
 	Records []*trust.Record `json:"records"`
+	// Rules is the newest version of the rules that it knows. Releases up to 0.3.0 leave it out.
+	Rules uint32 `json:"rules"`
 }
 
 // A Replacement gives the place of the replica with key Old to New.
@@ -59,6 +62,12 @@ func (c *Client) Report(ctx context.Context) (*Report, error) {
 	}
 	var report Report
 	return &report, json.Unmarshal(reply, &report)
+}
+
+// AllKnowRules fails unless every replica says that it knows a version of the rules.
+func (c *Client) AllKnowRules(ctx context.Context, version uint32) error {
+	_, err := c.Call(ctx, PathRules, fmt.Append(nil, version))
+	return err
 }
 
 // Replace returns once the replacement is committed. Repeating it is harmless.

@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -22,34 +23,67 @@ func check(now, next *trust.Config, report *operator.Report) error {
 	if err := next.Check(); err != nil {
 		return err
 	}
-	if now.Rules != next.Rules {
-		return fmt.Errorf("this release has only version %d of the rules", now.Rules)
-	}
 	if !slices.Contains(report.LogKeys, next.LogKey) {
 		return fmt.Errorf("%s cannot read the log key %s: on every replica, put it in a file named by --log-key", report.Name, next.LogKey)
 	}
 	return nil
 }
 
+// rulesToName returns the newest version of the rules if every replica knows it,
+// and otherwise the present one. A replica cannot follow rules that it lacks.
+func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
+	present := j.Chain.Current().Config.Rules
+	if present >= rules.Version {
+		return present, nil
+	}
+	err := j.Replica.AllKnowRules(ctx, rules.Version)
+	switch {
+	case err == nil:
+		return rules.Version, nil
+	case j.NewestRules:
+		return 0, fmt.Errorf("nothing was done, since version %d of the rules needs every replica upgraded and running: %w", rules.Version, err)
+	}
+	j.Log.Printf("staying with version %d of the rules, since version %d needs every replica upgraded and running: %v", present, rules.Version, err)
+	return present, nil
+}
+
 // rollCall checks that quorums of the next epoch's witnesses and mirrors answer,
 // with the keys listed for them. An epoch without them could not even be fenced.
-func (j *Job) rollCall(ctx context.Context, next *trust.Config) error {
-	client, moved := cosign.NewClient(nil), j.Chain.Addresses().Cosigners
-	defer client.Close()
+//
+// It returns the chain with the new URL of each cosigner that answered at one,
+// since that cosigner may have left its old URL already.
+func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.Config) (*trust.Chain, error) {
+	addresses := j.Chain.Addresses()
+	reached := map[string]string{}
+	maps.Copy(reached, addresses.Cosigners)
 	for _, group := range []trust.Group{next.Witnesses, next.Mirrors} {
-		poll := audit.Ask(ctx, group.Members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
-			c.URL = cmp.Or(moved[c.Name], c.URL)
-			return client.Status(ctx, c, j.Chain)
-		})
-		if poll.Wait(func() bool { return len(poll.Replies) >= group.Quorum }, 0); len(poll.Replies) < group.Quorum {
-			var faults []string
-			for name, err := range poll.Errors {
-				faults = append(faults, fmt.Sprintf("%s: %v", name, err))
+		members := slices.Clone(group.Members)
+		for i, c := range members {
+			members[i].URL = cmp.Or(addresses.Cosigners[c.Name], c.URL)
+		}
+		poll := cosigners.Statuses(ctx, client, j.Chain, members)
+		enough := func() bool { return len(poll.Replies) >= group.Quorum }
+		poll.Wait(enough, cosigners.Grace)
+		if !enough() {
+			return nil, fmt.Errorf("the next epoch would have %d of the %d cosigners that it needs: start the others, or correct their keys and URLs:\n%.2000s",
+				len(poll.Replies), group.Quorum, listFaults(poll.Errors))
+		}
+		for _, c := range members {
+			_, answered := poll.Replies[c.Name]
+			if present, role := j.Chain.Current().CosignerByKey(c.Key); answered && role != trust.NoRole {
+				reached[present.Name] = c.URL
 			}
-			slices.Sort(faults)
-			return fmt.Errorf("the next epoch would have %d of the %d cosigners that it needs: start the others, or correct their keys and URLs:\n%.2000s",
-				len(poll.Replies), group.Quorum, strings.Join(faults, "\n"))
 		}
 	}
-	return nil
+	addresses.Cosigners = reached
+	return j.Chain.WithAddresses(addresses), nil
+}
+
+func listFaults(byName map[string]error) string {
+	var faults []string
+	for name, err := range byName {
+		faults = append(faults, fmt.Sprintf("%s: %v", name, err))
+	}
+	slices.Sort(faults)
+	return strings.Join(faults, "\n")
 }

@@ -116,7 +116,8 @@ func (c *Collector) Close() {
 }
 
 // Collect asks every cosigner to cosign s, and returns s with exactly a quorum of
-// verified cosignatures as soon as there is one. Asking goes on, even after ctx
+// verified cosignatures as soon as there is one, or a moment later if some have
+// old times that others may better. Asking goes on, even after ctx
 // ends, until the next checkpoint. So a second call for a checkpoint that lacks
 // its quorum waits on the same round, and a call for one that has it gets fresh
 // timestamps.
@@ -130,6 +131,7 @@ func (c *Collector) Collect(ctx context.Context, s *checkpoint.Signed) (*checkpo
 	defer time.AfterFunc(impatience, func() { c.hurry(r) }).Stop()
 	select {
 	case <-r.full:
+		r.awaitTimely(ctx)
 	case <-c.fenced:
 		err = ErrFenced
 	case <-r.superseded:
@@ -157,6 +159,7 @@ func (c *Collector) begin(s *checkpoint.Signed) *Round {
 		mirrors = c.epoch.Config.Mirrors.Quorum
 	}
 	c.round = newRound(s, c.epoch.Config.Witnesses.Quorum, mirrors, len(c.signers))
+	c.round.refresh = last.Signed != nil && last.Signed.Tree == s.Tree
 	close(last.superseded)
 	return c.round
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/trust"
@@ -15,7 +16,12 @@ type Round struct {
 
 	needWitnesses, needMirrors            int
 	witnessed, full, allTried, superseded chan struct{}
-	proofs                                sync.Map // by old size; most witnesses want the same one
+	// timely is closed once a quorum of witnesses has given times that are not behind.
+	timely chan struct{}
+	// refresh says that the round before had this checkpoint fully cosigned.
+	refresh bool
+	began   time.Time
+	proofs  sync.Map // by old size; most witnesses want the same one
 
 	mu                 sync.Mutex
 	witnesses, mirrors []checkpoint.Signature
@@ -28,6 +34,7 @@ func newRound(s *checkpoint.Signed, witnesses, mirrors, cosigners int) *Round {
 	return &Round{
 		Signed: s, needWitnesses: witnesses, needMirrors: mirrors, untried: cosigners,
 		witnessed: make(chan struct{}), full: make(chan struct{}), allTried: make(chan struct{}), superseded: make(chan struct{}),
+		timely: make(chan struct{}), began: time.Now(),
 	}
 }
 
@@ -48,7 +55,7 @@ func (r *Round) Witnessed(ctx context.Context) (*checkpoint.Signed, error) {
 }
 
 // add takes one verified cosignature from a cosigner that has given none yet.
-// Any beyond the quorum are dropped: clients would only pay to check them.
+// Only a quorum is kept, since clients would pay to check more.
 func (r *Round) add(line checkpoint.Signature, mirror bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -58,12 +65,72 @@ func (r *Round) add(line checkpoint.Signature, mirror bool) {
 	case !mirror && len(r.witnesses) < r.needWitnesses:
 		if r.witnesses = append(r.witnesses, line); len(r.witnesses) == r.needWitnesses {
 			close(r.witnessed)
+			r.noteTimely()
 		}
+	case !mirror:
+		r.replaceLate(line)
+		return
 	default:
 		return
 	}
 	if r.isFull() {
 		close(r.full)
+	}
+}
+
+// A checkpoint is as old as the oldest line of its quorum. So one quick witness
+// with a slow or lying clock would make every checkpoint look old, if it were
+// not replaced by the next that answers.
+const (
+	// clockSlack is how far behind a witness's time may be and still do.
+	clockSlack = 2 * time.Second
+	// refreshPatience is how long a refresh, whose only purpose is the time, waits for replacements.
+	refreshPatience = 500 * time.Millisecond
+)
+
+func byTime(a, b checkpoint.Signature) int { return a.Time().Compare(b.Time()) }
+
+// replaceLate gives the place of the oldest line to a newer one, until the quorum is timely.
+func (r *Round) replaceLate(line checkpoint.Signature) {
+	oldest := slices.MinFunc(r.witnesses, byTime)
+	if r.isTimely() || byTime(line, oldest) <= 0 {
+		return
+	}
+	i := slices.IndexFunc(r.witnesses, func(s checkpoint.Signature) bool { return s.Name == oldest.Name })
+	r.witnesses[i] = line
+	r.noteTimely()
+}
+
+func (r *Round) noteTimely() {
+	if r.isTimely() {
+		close(r.timely)
+	}
+}
+
+// isTimely reports whether no line of the quorum is behind our own clock. If all
+// are, it is our clock that is off, and the newest line stands in for it.
+func (r *Round) isTimely() bool {
+	now := r.began
+	if newest := slices.MaxFunc(r.witnesses, byTime).Time(); newest.Before(now) {
+		now = newest
+	}
+	return now.Sub(slices.MinFunc(r.witnesses, byTime).Time()) <= clockSlack
+}
+
+// awaitTimely gives the other witnesses a little time to replace late lines.
+func (r *Round) awaitTimely(ctx context.Context) {
+	patience := impatience
+	if r.refresh {
+		patience = refreshPatience
+	}
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-r.timely:
+	case <-r.allTried:
+	case <-r.superseded:
+	case <-timer.C:
+	case <-ctx.Done():
 	}
 }
 

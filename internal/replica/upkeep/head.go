@@ -1,0 +1,88 @@
+package upkeep
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/audit/tail"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	// replicaPatience is how long a replica gets to catch up with the witnesses.
+	replicaPatience = 2 * time.Second
+	askAgainAfter   = 100 * time.Millisecond
+)
+
+// auditor returns what settles the head. It reads the mirrors by itself.
+func (j *Job) auditor(client *cosign.Client, chain *trust.Chain, next *trust.Config) *audit.Auditor {
+	locations := slices.Concat(j.Sources, chain.Current().Config.Replicas, next.Replicas)
+	return &audit.Auditor{Chain: chain, Client: client, Log: j.Log, Sources: audit.Sources{Locations: locations}}
+}
+
+// continueFrom delivers the fence order, and drafts a record with the head that
+// the answers settle.
+func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.Fence) (*trust.Record, error) {
+	fencing := cosigners.Fence(ctx, a.Client, a.Chain, order, nil)
+	tree, unsaved, err := findHead(ctx, a, fencing.Hear)
+	if err != nil {
+		return nil, err
+	}
+	head := checkpoint.Tree{Size: tree.Size(), Root: tree.Root()}
+	if err := j.awaitReplica(ctx, head); err != nil {
+		return nil, err
+	}
+	// Every later head must extend this one, and whoever has just served its
+	// last entries may never do so again.
+	if err := unsaved.Write(j.Dir); err != nil {
+		return nil, err
+	}
+	epoch := j.Chain.Current()
+	record := epoch.Draft(trust.Upkeep, head, order, fencing.Answers())
+	record.Proofs = epoch.ProveHead(record, tree)
+	return record, nil
+}
+
+// findHead settles the head, and reads those of its entries that no quorum of
+// mirrors is known to hold.
+func findHead(ctx context.Context, a *audit.Auditor, hear func(all bool) cosigners.Heard) (*stitch.Tree, *tail.Tail, error) {
+	const wayOn = "run this again when more witnesses, mirrors and replicas are up, or with a copy of the log as --source. If the log key was misused, run cadastre recover"
+	s, err := a.Settle(ctx, func(all bool) audit.Heard { return audit.Heard(hear(all)) })
+	if err != nil {
+		return nil, nil, err
+	}
+	if s.Refusal != nil {
+		return nil, nil, fmt.Errorf("%s: %s", s.Refusal.Reason, wayOn)
+	}
+	unsaved, err := tail.Of(s.Head.Tree, max(s.Head.Saved, a.Chain.Current().Record.Head.Size))
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %s", err, wayOn)
+	}
+	return s.Head.Tree, unsaved, nil
+}
+
+// awaitReplica checks that the replica could go on from head. Trustees sign one
+// record for an epoch, so one that cannot be used would get in a recovery's way.
+func (j *Job) awaitReplica(ctx context.Context, head checkpoint.Tree) error {
+	for deadline := time.Now().Add(replicaPatience); ; {
+		report, err := j.Replica.Report(ctx)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(report.Line, head) {
+			return nil
+		}
+		if time.Now().After(deadline) || !sleep.For(ctx, askAgainAfter) {
+			return fmt.Errorf("the witnesses' history ends at size %d with root %s, and the log of the replica %s does not: try another --replica, or run cadastre recover",
+				head.Size, head.Root, report.Name)
+		}
+	}
+}
