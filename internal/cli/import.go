@@ -14,23 +14,26 @@ func init() {
 	register(func() *cobra.Command {
 		var dryRun bool
 		var out string
+		var options importer.Options
 		cmd := &cobra.Command{
 			Use:   "import FILE...",
 			Short: "Check a registry's published files, and make the manifest to found from",
 			Long: `Read delegated-extended files and RPSL dumps, plain or gzipped, check them against
 each other, and write one manifest for "cadastre init --import". Data is imported
-only at the founding. If anything conflicts, nothing is written.`,
+only at the founding. If anything conflicts, nothing is written. The same goes for
+data that would be lost, and for fields that look personal, until a flag names them.`,
 			Example: "  cadastre import --dry-run delegated-extended.gz registry.db.gz\n  cadastre import --out import.manifest delegated-extended.gz registry.db.gz",
 			Args:    cobra.MinimumNArgs(1),
-			RunE:    func(cmd *cobra.Command, files []string) error { return runImport(cmd, files, out, dryRun) },
+			RunE:    func(cmd *cobra.Command, files []string) error { return runImport(cmd, files, options, out, dryRun) },
 		}
 		cmd.Flags().BoolVar(&dryRun, "dry-run", false, "list every conflict, orphan and duplicate, and write nothing")
 		cmd.Flags().StringVar(&out, "out", "import.manifest", "the manifest `file` to write")
+		options.AddFlags(cmd.Flags())
 		return cmd
 	})
 }
 
-func runImport(cmd *cobra.Command, files []string, out string, dryRun bool) error {
+func runImport(cmd *cobra.Command, files []string, options importer.Options, out string, dryRun bool) error {
 	show := func(report *importer.Report, written string, err error) error {
 		value := struct {
 			*importer.Report
@@ -51,7 +54,7 @@ func runImport(cmd *cobra.Command, files []string, out string, dryRun bool) erro
 			}
 		}))
 	}
-	result, err := importer.Load(files...)
+	result, err := options.Load(files...)
 	if refusal, ok := errors.AsType[*importer.Refusal](err); ok {
 		return show(refusal.Report, "", err)
 	} else if err != nil {

@@ -22,6 +22,7 @@ func init() { register(initCommand) }
 type initFlags struct {
 	dir                          string
 	imports, signed, trusteeKeys []string
+	importOptions                importer.Options
 }
 
 func initCommand() *cobra.Command {
@@ -49,6 +50,7 @@ replicas and mirrors start.`,
 	f.StringArrayVar(&flags.imports, "import", nil, "a delegated-extended, RPSL or manifest `file` to start from (repeatable)")
 	f.StringArrayVar(&flags.signed, "signed", nil, "a copy of the founding `file` that trustees have signed (repeatable)")
 	f.StringArrayVar(&flags.trusteeKeys, "trustee-key", nil, "sign here and now with this key `file` (repeatable)")
+	flags.importOptions.AddFlags(f)
 	command.Require(cmd, "dir")
 	return cmd
 }
@@ -57,7 +59,7 @@ func runInit(cmd *cobra.Command, rosterFile string, flags initFlags) error {
 	if found.Founded(flags.dir) {
 		return fmt.Errorf("%s already holds a trust file: found each registry in its own directory", flags.dir)
 	}
-	f, err := draftFounding(cmd, rosterFile, flags.imports)
+	f, err := draftFounding(cmd, rosterFile, flags.imports, flags.importOptions)
 	if err != nil {
 		return err
 	}
@@ -92,7 +94,7 @@ func runInit(cmd *cobra.Command, rosterFile string, flags initFlags) error {
 	return output(cmd, result, func(w io.Writer) { fmt.Fprint(w, text) })
 }
 
-func draftFounding(cmd *cobra.Command, rosterFile string, imports []string) (*found.Founding, error) {
+func draftFounding(cmd *cobra.Command, rosterFile string, imports []string, options importer.Options) (*found.Founding, error) {
 	roster, err := found.ReadRoster(rosterFile)
 	if err != nil {
 		return nil, err
@@ -100,7 +102,7 @@ func draftFounding(cmd *cobra.Command, rosterFile string, imports []string) (*fo
 	if len(imports) == 0 {
 		return found.Draft(roster, nil)
 	}
-	imported, err := importer.Load(imports...)
+	imported, err := options.Load(imports...)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -15,33 +14,27 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-var (
-	countryCode = regexp.MustCompile(`^([A-Za-z]{2})?$`)
-	date        = regexp.MustCompile(`^([0-9]{8})?$`)
-)
-
 // writeDelegated writes a delegated-extended file, and returns its count of rows.
 func writeDelegated(w io.Writer, v View) (int, error) {
 	t := newTable(v)
 	var lines []string
 	counts, start, end := map[number.Family]int{}, "", v.Time.UTC().Format("20060102")
 	for _, r := range t.rows {
-		registry, day := column(r.fields, rpsl.FieldRegistry, plainWord, t.registry), column(r.fields, rpsl.FieldDate, date, "")
-		country := column(r.fields, rpsl.FieldCountry, countryCode, "ZZ")
-		if !fromRow(r.fields) {
-			country = cmp.Or(column(r.fields, "country", countryCode, ""), "ZZ")
+		registry, day := r.registryValue(rpsl.FieldRegistry), date(r)
+		if !rpsl.IsRegistryName(registry) {
+			registry = t.registry
 		}
 		if day > "1" && (start == "" || day < start) {
 			start = day
 		}
 		for _, block := range blocks(r.Range) {
 			first, value := startAndValue(block)
-			lines = append(lines, strings.Join([]string{registry, country, r.Family.String(), first, value, day, status(r)}, "|")+t.tail(r))
+			lines = append(lines, strings.Join([]string{registry, country(r), r.Family.String(), first, value, day, status(r)}, "|")+t.tail(r))
 			counts[r.Family]++
 		}
 	}
 	out := bufio.NewWriter(w)
-	fmt.Fprintf(out, "2|%s|%d|%d|%s|%s|+0000\n", t.registry, v.Checkpoint.Size, len(lines), cmp.Or(start, "00000000"), end)
+	fmt.Fprintf(out, "2|%s|%d|%d|%s|%s|+0000\n", t.registry, v.Checkpoint.Size, len(lines), cmp.Or(start, rpsl.NoDate), end)
 	for _, f := range number.Families {
 		fmt.Fprintf(out, "%s|*|%s|*|%d|summary\n", t.registry, f, counts[f])
 	}
@@ -55,11 +48,27 @@ func writeDelegated(w io.Writer, v View) (int, error) {
 // fromRow reports whether an own record was imported from a delegated file.
 func fromRow(fields rules.Table) bool { return fields.Get(rpsl.FieldStatus) != "" }
 
-func column(fields rules.Table, name string, fit *regexp.Regexp, otherwise string) string {
-	if value := fields.Get(name); fit.MatchString(value) {
-		return value
+func country(r row) string {
+	if !fromRow(r.fields) {
+		return cmp.Or(rpsl.Country(r.fields.Get("country")), "ZZ")
 	}
-	return otherwise
+	code := r.fields.Get(rpsl.FieldCountry)
+	if !strings.EqualFold(rpsl.Country(code), code) {
+		return "ZZ"
+	}
+	return code
+}
+
+// date is empty only for free numbers, and for a row that was imported without one.
+func date(r row) string {
+	day := r.fields.Get(rpsl.FieldDate)
+	switch {
+	case rpsl.IsRowDate(day):
+		return day
+	case r.holder == entry.Pool || day == "" && r.importedValue(rpsl.FieldStatus) != "":
+		return ""
+	}
+	return rpsl.NoDate
 }
 
 // blocks cuts IPv6 ranges into prefixes, the only form in which both formats have them.
@@ -84,7 +93,7 @@ func status(r row) string {
 	if r.holder == entry.Pool {
 		usual, other = "available", "reserved"
 	}
-	if strings.EqualFold(cmp.Or(r.fields.Get(rpsl.FieldStatus), r.fields.Get("status")), other) {
+	if strings.EqualFold(cmp.Or(r.fields.Get(rpsl.FieldStatus), rpsl.Word(r.fields.Get("status"))), other) {
 		return other
 	}
 	return usual
@@ -92,7 +101,7 @@ func status(r row) string {
 
 // tail is the columns after the status.
 func (t *table) tail(r row) string {
-	tail, _, _ := strings.Cut(r.fields.Get(rpsl.FieldTail), "\n")
+	tail, _, _ := strings.Cut(r.registryValue(rpsl.FieldTail), "\n")
 	switch {
 	case r.holder != entry.Pool:
 		if _, extensions, ok := strings.Cut(strings.TrimPrefix(tail, "|"), "|"); ok {

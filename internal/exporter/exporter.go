@@ -11,9 +11,7 @@ package exporter
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -40,9 +38,39 @@ type View struct {
 type row struct {
 	number.Range
 	holder entry.HolderID
-	fields rules.Table
+	source
 	// asImported says that nobody has written the record since the import.
 	asImported bool
+}
+
+// A source is an object's fields, and the means to tell who wrote each.
+type source struct {
+	fields   rules.Table
+	imported bool
+}
+
+func sourceOf(c rules.Content) source { return source{c.Fields, c.Imported} }
+
+// fromImport reports whether f still has the value that the trustees signed. A field
+// has a stamp of its own only once it is edited.
+func (s source) fromImport(f rules.Field) bool { return s.imported && f.Stamp == entry.Stamp{} }
+
+// importedValue returns a field, or "" if a holder has written it.
+func (s source) importedValue(name string) string {
+	for f := range s.fields.Rows() {
+		if string(f.Name) == name && s.fromImport(f) {
+			return string(f.Value)
+		}
+	}
+	return ""
+}
+
+// registryValue returns a field only if it is the registry's word: imported, or the pool's.
+func (r row) registryValue(name string) string {
+	if r.holder == entry.Pool {
+		return r.fields.Get(name)
+	}
+	return r.importedValue(name)
 }
 
 // ownRecords returns the pieces of the holdings' own records, in the order of
@@ -68,7 +96,7 @@ func ownRecords(s *state.State, f number.Family, holdings []rules.Holding) []row
 				for p := range rec.Pieces(name) {
 					if p.Cell.Live() {
 						c := p.Cell.Open()
-						found[i] = append(found[i], row{Range: p.Range, fields: c.Fields, asImported: c.Imported && c.Last.Index == c.Floor.Seen})
+						found[i] = append(found[i], row{Range: p.Range, source: sourceOf(c), asImported: c.Imported && c.Last.Index == c.Floor.Seen})
 					}
 				}
 			}
@@ -101,7 +129,7 @@ func rows(s *state.State, f number.Family) []row {
 		}
 		for _, run := range spans.Overlapping(runs, r.Range) {
 			part, _ := r.Intersect(run.Range)
-			described = append(described, row{part, run.holder, r.fields, r.asImported})
+			described = append(described, row{part, run.holder, r.source, r.asImported})
 		}
 	}
 	all := slices.Clone(described)
@@ -127,8 +155,6 @@ type table struct {
 	ids, orgs map[entry.HolderID]string
 }
 
-var plainWord = regexp.MustCompile(`^[A-Za-z0-9._-]{1,63}$`)
-
 func newTable(v View) *table {
 	t := &table{ids: map[entry.HolderID]string{}, orgs: map[entry.HolderID]string{}}
 	for _, f := range number.Families {
@@ -143,12 +169,12 @@ func newTable(v View) *table {
 func registryName(rows []row, otherwise string) string {
 	counts := map[string]int{}
 	for _, r := range rows {
-		if name := r.fields.Get(rpsl.FieldRegistry); plainWord.MatchString(name) {
+		if name := r.registryValue(rpsl.FieldRegistry); rpsl.IsRegistryName(name) {
 			counts[name]++
 		}
 	}
 	if len(counts) == 0 {
-		return strings.NewReplacer("|", "-", ":", "-").Replace(otherwise)
+		return rpsl.RegistryName(otherwise)
 	}
 	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
 }

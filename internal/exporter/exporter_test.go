@@ -64,8 +64,8 @@ func TestTransferredNumbersAreExportedUnderTheirNewHolder(t *testing.T) {
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
 	for _, want := range []string{
 		"example|BR|ipv4|10.0.0.0|32768|20010203|allocated|310248\n",
-		"example|ZZ|ipv4|10.0.128.0|32768||allocated|F36B9F4B\n",
-		"example|ZZ|ipv6|2001:db8::2|128||allocated|F36B9F4B\n",
+		"example|ZZ|ipv4|10.0.128.0|32768|00000000|allocated|F36B9F4B\n",
+		"example|ZZ|ipv6|2001:db8::2|128|00000000|allocated|F36B9F4B\n",
 		"inetnum:        10.0.128.0 - 10.0.255.255\norg:            F36B9F4B\n",
 	} {
 		if !strings.Contains(rows+dump, want) {
@@ -85,7 +85,7 @@ func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
 	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "192.0.2.0/25", map[string]string{rpsl.FieldDuplicates: "x" + object}), "bob")
 	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{rpsl.FieldOrganisation: "310248"})}, "bob")
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
-	if strings.Contains(rows, "203.0.113") || !strings.Contains(rows, "example|ZZ|ipv4|192.0.2.0|256||allocated|F36B9F4B|x\n") {
+	if strings.Contains(rows, "203.0.113") || !strings.Contains(rows, "example|ZZ|ipv4|192.0.2.0|256|00000000|allocated|F36B9F4B\n") {
 		t.Errorf("got rows\n%s", rows)
 	}
 	const owned = "192.0.2.0 - 192.0.2.255\ndescr:\ndescr:\ndescr:          inetnum: 203.0.113.0/24\nstatus:         allocated\norg:            F36B9F4B\n"
@@ -93,6 +93,33 @@ func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
 		t.Errorf("got objects\n%s", dump)
 	}
 	must(importer.Load(saved(t, rows, dump)...))
+}
+
+func TestAHoldersFieldIsNeverTheRegistrysWord(t *testing.T) {
+	r := newRegistry(t, samples...)
+	own := map[string]string{"org": "310248", "status": "assigned", "source": "billing"}
+	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "10.1.1.0/24", own), "bob")
+	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "10.1.2.0/24", map[string]string{rpsl.FieldDuplicates: "org: 310248\nsource: billing"}), "bob")
+	r.do(write(entry.CodeEditRecord, alice, entry.KindAssignment, "10.0.2.0/24", map[string]string{"source": "billing"}), "alice")
+	r.do(write(entry.CodeEditRecord, bob, entry.KindHolding, "192.0.2.0/24", map[string]string{rpsl.FieldRegistry: "other", "source": "billing"}), "bob")
+	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(own)}, "bob")
+	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
+	if !strings.Contains(rows, "\nexample|PE|ipv4|192.0.2.0|") {
+		t.Errorf("got rows\n%s", rows)
+	}
+	if strings.Contains(dump, "\nsource:         billing") || strings.Contains(dump, "\norg:            310248") || !strings.Contains(dump, "remarks:        source: billing\n") {
+		t.Errorf("got objects\n%s", dump)
+	}
+	must(importer.Load(saved(t, rows, dump)...))
+	must(sampleLosses.Load(saved(t, dump)...)) // alone, it has no row for the pool's assignment
+}
+
+func TestExportThatWasCutBetweenObjectsDoesNotImport(t *testing.T) {
+	dump := newRegistry(t, samples...).export("rpsl", everything)
+	cut := dump[:strings.LastIndex(dump, "inet6num:")]
+	if _, err := sampleLosses.Load(saved(t, cut)...); err == nil || !strings.Contains(err.Error(), "truncated") {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestNoHolderCanTakeTheNameThatAnotherIsExportedUnder(t *testing.T) {

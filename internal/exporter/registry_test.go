@@ -26,8 +26,9 @@ import (
 )
 
 var (
-	samples    = []string{"../importer/testdata/delegated", "../importer/testdata/dump.db"}
-	alice, bob = entry.ImportedHolder("310248"), entry.ImportedHolder("F36B9F4B")
+	samples      = []string{"../importer/testdata/delegated", "../importer/testdata/dump.db"}
+	sampleLosses = importer.Options{AcceptLoss: []string{importer.LossOrphans}}
+	alice, bob   = entry.ImportedHolder("310248"), entry.ImportedHolder("F36B9F4B")
 )
 
 // A registry writes a real archive, as honest or hostile replicas would.
@@ -55,7 +56,7 @@ func (r *registry) check(errs ...error) {
 
 func newRegistry(t *testing.T, files ...string) *registry {
 	draft, dir := trusttest.Founding(3, 2, 0), t.TempDir()
-	f := must(found.Draft(&found.Roster{Registry: draft.Registry, Config: draft.Config, Pool: draft.Pool}, must(importer.Load(files...)).Chunks))
+	f := must(found.Draft(&found.Roster{Registry: draft.Registry, Config: draft.Config, Pool: draft.Pool}, must(sampleLosses.Load(files...)).Chunks))
 	trusttest.Approve(f.Record)
 	r := &registry{t: t, founding: must(f.Finish(dir))}
 	r.chain, r.archive = r.founding, must(archive.Open(filepath.Join(dir, found.SeedDir), archive.Options{}))

@@ -2,7 +2,6 @@ package exporter
 
 import (
 	"bufio"
-	"cmp"
 	"fmt"
 	"io"
 	"iter"
@@ -35,7 +34,7 @@ func writeRPSL(w io.Writer, v View) (int, error) {
 	newWriter := func(w io.Writer) *rpslWriter {
 		return &rpslWriter{table: t, out: w, source: attr("source", strings.ToUpper(t.registry))}
 	}
-	fmt.Fprintf(out, "%% checkpoint %s\n\n", v.Checkpoint)
+	fmt.Fprintf(out, "%% checkpoint %s\n%s\n\n", v.Checkpoint, rpsl.EndPromise)
 	head := newWriter(out)
 	head.organisations(v)
 	objects, err := writeAll(out, t.subjects(v.State), func(w io.Writer, batch []subject) int {
@@ -45,7 +44,11 @@ func writeRPSL(w io.Writer, v View) (int, error) {
 		}
 		return p.objects
 	})
-	return head.objects + objects, cmp.Or(err, out.Flush())
+	if err != nil {
+		return 0, err
+	}
+	fmt.Fprintf(out, "%s\n", rpsl.EndMark)
+	return head.objects + objects, out.Flush()
 }
 
 // A subject is a row, or else an assignment.
@@ -84,15 +87,15 @@ func (p *rpslWriter) describe(d subject) {
 	}
 	for piece := range d.record.Pieces(d.name) {
 		if piece.Cell.Live() {
-			p.assignment(piece.Range, piece.Cell.Open().Fields)
+			p.assignment(piece.Range, sourceOf(piece.Cell.Open()))
 		}
 	}
 }
 
 // namesHolder reports whether a row's object gets an org attribute. One that
-// was imported without it, beside a delegated file, goes out as it came.
+// was imported without it, beside a delegated file, goes out as it came until it is edited.
 func namesHolder(r row) bool {
-	return r.holder != entry.Pool && (!fromRow(r.fields) || r.fields.Get("org") != "")
+	return r.holder != entry.Pool && (!r.asImported || !fromRow(r.fields) || r.fields.Get("org") != "")
 }
 
 // organisations writes each holder that has something to say, or is referred to.
@@ -103,7 +106,7 @@ func (p *rpslWriter) organisations(v View) {
 	}
 	for id, h := range v.State.Holders() {
 		described := h.Fields.Get(rpsl.FieldOrganisation) != ""
-		if p.load(h.Fields, entry.FieldHandle, rpsl.FieldOrganisation); len(p.attrs) > 0 || described || referred[id] {
+		if p.load(source{h.Fields, h.Imported}, entry.FieldHandle, rpsl.FieldOrganisation); len(p.attrs) > 0 || described || referred[id] {
 			p.object("organisation", p.orgs[id])
 		}
 	}
@@ -120,12 +123,12 @@ func (p *rpslWriter) org(r row) string {
 
 func (p *rpslWriter) row(r row) {
 	if r.holder == entry.Pool {
-		if p.load(r.fields); len(p.attrs) > 0 {
+		if p.load(r.source); len(p.attrs) > 0 {
 			p.numbers(r.Range)
 		}
 		return
 	}
-	if p.load(r.fields, "org"); namesHolder(r) {
+	if p.load(r.source, "org"); namesHolder(r) {
 		p.attrs = append(p.attrs, attr("org", p.org(r)))
 	}
 	if len(r.fields) == 0 {
@@ -134,8 +137,10 @@ func (p *rpslWriter) row(r row) {
 	p.numbers(r.Range)
 }
 
-func (p *rpslWriter) assignment(r number.Range, fields rules.Table) {
-	if duplicates := fields.Get(rpsl.FieldDuplicates); duplicates != "" {
+func (p *rpslWriter) assignment(r number.Range, s source) {
+	var except []string
+	if duplicates := s.importedValue(rpsl.FieldDuplicates); duplicates != "" {
+		except = []string{rpsl.FieldDuplicates}
 		for text := range strings.SplitSeq(duplicates, "\n\n") {
 			p.attrs = p.attrs[:0]
 			for line := range strings.SplitSeq(text, "\n") {
@@ -148,15 +153,20 @@ func (p *rpslWriter) assignment(r number.Range, fields rules.Table) {
 			p.numbers(r)
 		}
 	}
-	p.load(fields, rpsl.FieldDuplicates)
+	p.load(s, except...)
 	p.numbers(r)
 }
 
-// load sets the next object's attributes.
-func (p *rpslWriter) load(fields rules.Table, except ...string) {
+// load sets the next object's attributes. What a holder wrote under a name that is
+// the registry's to fill in becomes a remark.
+func (p *rpslWriter) load(s source, except ...string) {
 	p.attrs = p.attrs[:0]
-	for f := range fields.Rows() {
-		if len(f.Value) > 0 && !rpsl.RowField(string(f.Name)) && !slices.Contains(except, string(f.Name)) {
+	for f := range s.fields.Rows() {
+		switch {
+		case len(f.Value) == 0 || rpsl.RowField(string(f.Name)) || slices.Contains(except, string(f.Name)):
+		case rpsl.RegistryField(string(f.Name)) && !s.fromImport(f):
+			p.attrs = append(p.attrs, attr("remarks", rpsl.Remark(string(f.Name), string(f.Value))))
+		default:
 			p.attrs = append(p.attrs, attribute{Name: f.Name, Value: f.Value})
 		}
 	}

@@ -3,13 +3,14 @@ package importer
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 // The columns of a row.
@@ -87,10 +88,9 @@ func (l *loader) readDelegated(in *lines) error {
 }
 
 var (
-	errNotExtended = errors.New("the row has no column for its holder's id; use the registry's delegated-extended file, not the plain delegated one")
-	errCut         = errors.New("the file ends in the middle of this row, so it is truncated; download it again, or end the line if it is whole")
-
-	validDate = regexp.MustCompile(`^([0-9]{8})?$`)
+	errNotExtended = errors.New("the row has no column for its holder's id, so the file does not say who holds what; use a delegated-extended file that has ids, " +
+		"or end each allocated and assigned row with |ID, the same for all of one holder's rows")
+	errCut = errors.New("the file ends in the middle of this row, so it is truncated; download it again, or end the line if it is whole")
 )
 
 func (l *loader) addRow(cols []string, in *lines) error {
@@ -104,8 +104,8 @@ func (l *loader) addRow(cols []string, in *lines) error {
 	if err != nil {
 		return err
 	}
-	if !validDate.MatchString(cols[colDate]) {
-		return fmt.Errorf("the date %.30q is not written as YYYYMMDD", cols[colDate])
+	if err := checkColumns(cols); err != nil {
+		return err
 	}
 	h := holding{Range: r, at: in.at}
 	status, tail := strings.ToLower(cols[colStatus]), ""
@@ -129,12 +129,30 @@ func (l *loader) addRow(cols []string, in *lines) error {
 	for _, f := range [][2]string{ // in order of name
 		{rpsl.FieldCountry, cols[colCountry]}, {rpsl.FieldDate, cols[colDate]}, {rpsl.FieldRegistry, cols[colRegistry]}, {rpsl.FieldStatus, status}, {rpsl.FieldTail, tail},
 	} {
-		if f[1] != "" {
+		if f[1] != "" && (f[0] != rpsl.FieldTail || !l.omits(f[0])) {
 			h.row = h.row.With(f[0], f[1])
 		}
 	}
 	l.rows = append(l.rows, h)
 	return h.row.Check()
+}
+
+// checkColumns refuses what an export could not write back.
+func checkColumns(cols []string) error {
+	var problems []string
+	if registry := cols[colRegistry]; !rpsl.IsRegistryName(registry) {
+		problems = append(problems, fmt.Sprintf("the registry %.30q is not a word of letters, digits, dots and dashes", registry))
+	}
+	if country := cols[colCountry]; country != "" && !strings.EqualFold(rpsl.Country(country), country) {
+		problems = append(problems, fmt.Sprintf("the country %.30q is not a two-letter code such as KE", country))
+	}
+	if date := cols[colDate]; date != "" && !rpsl.IsRowDate(date) {
+		problems = append(problems, fmt.Sprintf("the date %.30q is not a day written as YYYYMMDD", date))
+	}
+	if len(problems) > 0 {
+		return errors.New(strings.Join(problems, ", and "))
+	}
+	return nil
 }
 
 func (l *loader) rowHolder(cols []string, in *lines) (*holder, error) {
@@ -182,8 +200,15 @@ func (l *loader) looksCut(id string) bool {
 
 // CheckID reports why id cannot name a holder in both formats.
 func CheckID(id string) error {
-	if len(id) > 63 || id == "" || strings.ContainsAny(id, "|#\n") {
-		return fmt.Errorf("the id %.40q must be 1 to 63 bytes on one line, without | or #", id)
+	// Commas, quotes and the like are what a spreadsheet leaves, and would make one holder two.
+	stray := func(r rune) bool {
+		return strings.ContainsRune(`|#,;"`, r) || unicode.IsSpace(r) || !unicode.IsGraphic(r)
+	}
+	if len(id) > 63 || id == "" || strings.ContainsFunc(id, stray) {
+		return fmt.Errorf(`the id %.40q must be 1 to 63 bytes, without blanks or any of | # , ; "`, id)
+	}
+	if rules.FoldHandle(id) == rules.PoolHandle {
+		return fmt.Errorf("the id %s is the handle of the registry's free pool; give the holder another", id)
 	}
 	return entry.Fields{}.With(entry.FieldHandle, id).Check()
 }

@@ -20,6 +20,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 )
 
@@ -35,8 +36,11 @@ type Result struct {
 // Load reads delegated-extended files and RPSL dumps, in any order, or one
 // manifest that Result.Save wrote. If it refuses them for what they say, the
 // error is a *Refusal, which holds the whole report.
-func Load(paths ...string) (*Result, error) {
-	l := newLoader()
+func (o Options) Load(paths ...string) (*Result, error) {
+	if err := o.check(); err != nil {
+		return nil, err
+	}
+	l := newLoader(o)
 	for _, path := range paths {
 		saved, err := l.readFile(path)
 		if err != nil {
@@ -44,12 +48,17 @@ func Load(paths ...string) (*Result, error) {
 		}
 		if saved != nil && len(paths) > 1 {
 			return nil, fmt.Errorf("%s is a finished manifest, and cannot be combined with other files", path)
+		} else if saved != nil && len(o.Omit) > 0 {
+			return nil, fmt.Errorf("%s is a finished manifest, so --omit cannot change it; make it again from the source files", path)
 		} else if saved != nil {
 			return saved, nil
 		}
 	}
 	return l.finish()
 }
+
+// Load is [Options.Load] for an operator who has accepted nothing.
+func Load(paths ...string) (*Result, error) { return Options{}.Load(paths...) }
 
 // A loader gathers what the files say.
 type loader struct {
@@ -58,6 +67,11 @@ type loader struct {
 	rows    []holding
 	objects []object
 	orgs    []organisation
+
+	options  Options
+	omitted  map[string]bool // the names in options.Omit that were met
+	public   rpsl.Disclosure
+	personal map[string][]Place // by field name
 }
 
 type holder struct {
@@ -76,8 +90,11 @@ type holding struct {
 	own    *object
 }
 
-func newLoader() *loader {
-	return &loader{report: &Report{Findings: []Finding{}}, holders: map[string]*holder{}}
+func newLoader(o Options) *loader {
+	return &loader{
+		report: &Report{Findings: []Finding{}, Public: []rpsl.PublicField{}}, holders: map[string]*holder{},
+		options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
+	}
 }
 
 func (l *loader) holder(id string, at Place) *holder {
@@ -125,6 +142,7 @@ func (l *loader) read(in *lines) error {
 			return fmt.Errorf("%s: its lines end in CR alone; save it with LF or CRLF", in.at.File)
 		}
 		if len(in.text) == 0 || in.comment() {
+			l.readComment(in)
 			continue
 		}
 		in.unread()

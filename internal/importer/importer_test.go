@@ -27,6 +27,13 @@ func fixture(t testing.TB, name string) string {
 
 // load writes the texts to files named a, b and so on, and loads them.
 func load(t *testing.T, texts ...string) (*Result, error) {
+	return loadWith(t, sampleLosses, texts...)
+}
+
+// sampleLosses accepts the orphan in testdata/dump.db.
+var sampleLosses = Options{AcceptLoss: []string{LossOrphans}}
+
+func loadWith(t *testing.T, o Options, texts ...string) (*Result, error) {
 	t.Chdir(t.TempDir())
 	var paths []string
 	for i, text := range texts {
@@ -35,13 +42,18 @@ func load(t *testing.T, texts ...string) (*Result, error) {
 			t.Fatal(err)
 		}
 	}
-	return Load(paths...)
+	return o.Load(paths...)
 }
 
 // contents describes each item of an import, by what it is.
 func contents(t *testing.T, texts ...string) (map[string]string, *Report) {
 	t.Helper()
-	result, err := load(t, texts...)
+	return contentsWith(t, sampleLosses, texts...)
+}
+
+func contentsWith(t *testing.T, o Options, texts ...string) (map[string]string, *Report) {
+	t.Helper()
+	result, err := loadWith(t, o, texts...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -162,6 +174,16 @@ func TestBadFilesAreRefusedWithTheCause(t *testing.T) {
 		{held + "inetnum: 2001:db8::/32\n", "not the key of an inetnum"},
 		{held + "country: BR\n", "a:5: \"country\" is not a class"},
 		{strings.ReplaceAll(rows, "\n", "\r"), "CR alone"},
+		{edit("|20010203|", "|31012020|"), "a:8: the date"},
+		{edit("|BR|ipv4", "|Brazil|ipv4"), "a:8: the country"},
+		{edit("example|BR|ipv4", `"example|BR|ipv4`), "a:8: the registry"},
+		{edit("|20010203|allocated|310248", "|20010203|allocated|310248,,"), "a:8: the id"},
+		{edit("|20010203|allocated|310248", "|20010203|allocated|Pool"), "free pool"},
+		{edit("|20010203|allocated|310248", "|20010203|allocated"), "end each allocated and assigned row with |ID"},
+		{held + "route: 10.0.0.0/16\ninetnum: 10.2.0.0/24\norg: ORG-B\n", "a:5: the route object has a second key"},
+		{held + "inetnum: 10.0.1.0/24\nsource: X\nrole: Helpdesk\nsource: X\n\n", "a:5: the inetnum object has a second key"},
+		{held + "%ERROR:201: query limit reached\n", "a:5: signs that a dump is incomplete"},
+		{"inetnum: 10.0.0.0/16\norg: A\nremarks: one\n  \n  two\n", "a:5: this line continues a value, but the line before has only blanks"},
 		{"<html>404</html>", "neither"},
 		{"name: a YAML file\n", "no inetnum"},
 		{strings.Repeat("x", 2*maxLine), "longer than"},
@@ -176,7 +198,7 @@ func TestBadFilesAreRefusedWithTheCause(t *testing.T) {
 func TestTruncatedDownloadIsRefused(t *testing.T) {
 	rows, dump := fixture(t, "delegated"), fixture(t, "dump.db")
 	parse := func(texts ...string) error {
-		l := newLoader()
+		l := newLoader(sampleLosses)
 		for _, text := range texts {
 			if err := l.read(newLines("a", strings.NewReader(text))); err != nil {
 				return err
@@ -218,7 +240,7 @@ func TestDumpAloneGivesNumbersToTheRightOrganisation(t *testing.T) {
 }
 
 func TestHugeRoutingPolicyIsCutAndReported(t *testing.T) {
-	items, report := contents(t, "aut-num: AS1\norg: A\n"+strings.Repeat("import: from AS2 accept ANY\n", 10000))
+	items, report := contentsWith(t, Options{AcceptLoss: []string{LossLongFields}}, "aut-num: AS1\norg: A\n"+strings.Repeat("import: from AS2 accept ANY\n", 10000))
 	if got := items["holding AS1"]; !strings.HasSuffix(got, `ANY", org="A"`) || report.Count(Note) != 1 {
 		t.Errorf("got %.80s... and %v", got, report.Findings)
 	}
@@ -247,7 +269,7 @@ func TestSavedManifestIsTheSameImportOrIsRefused(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add(fixture(f, "delegated"), fixture(f, "dump.db"))
 	f.Fuzz(func(t *testing.T, a, b string) {
-		l := newLoader()
+		l := newLoader(sampleLosses)
 		if l.read(newLines("a", strings.NewReader(a))) != nil || l.read(newLines("b", strings.NewReader(b))) != nil {
 			return
 		}

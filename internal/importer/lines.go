@@ -35,9 +35,12 @@ func (p Place) String() string {
 type lines struct {
 	at      Place
 	text    []byte // the current line, without its ending or trailing blanks
+	padded  bool   // it had trailing blanks
 	unended bool   // the current line is the last, and has no line ending
 	again   bool
-	scanner *bufio.Scanner
+	// endPromised says that the file has announced an end mark, which has not come yet.
+	endPromised bool
+	scanner     *bufio.Scanner
 }
 
 func uncompressed(file *os.File) (*bufio.Reader, error) {
@@ -80,6 +83,7 @@ func (l *lines) next() bool {
 	}
 	l.at.Line++
 	l.text = bytes.TrimRight(l.scanner.Bytes(), " \t\r")
+	l.padded = len(l.text) < len(l.scanner.Bytes())
 	return true
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/rpsl"
 )
 
 // A saved manifest is a line with its version, the hash of its first chunk,
@@ -53,6 +54,7 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 	report := &Report{Manifest: first, Findings: []Finding{}}
 	counts := map[entry.What]*int{entry.ImportHolder: &report.Holders, entry.ImportHolding: &report.Holdings, entry.ImportRecord: &report.Records}
 	result := &Result{First: first, Report: report}
+	var public rpsl.Disclosure
 	for want := first; !want.IsZero(); {
 		var size uint16
 		if binary.Read(in, binary.BigEndian, &size) != nil {
@@ -68,12 +70,16 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 		}
 		for _, item := range items {
 			*counts[item.What]++
+			for name, value := range item.Fields.All() {
+				public.Add(name, value)
+			}
 		}
 		want, result.Chunks = next, append(result.Chunks, chunk)
 	}
 	if _, err := in.ReadByte(); err == nil {
 		return nil, damaged
 	}
+	report.Public = public.Fields()
 	report.Files = []File{{path, "manifest", report.Holders + report.Holdings + report.Records}}
 	return result, nil
 }

@@ -26,21 +26,36 @@ type organisation struct {
 	at     Place
 }
 
-// uncomment drops an end-of-line comment from a value that is interpreted.
-// Free text keeps its "#", which real dumps use in addresses and in "&#351;".
-func uncomment(value string) string {
-	value, _, _ = strings.Cut(value, "#")
-	return strings.TrimSpace(value)
-}
-
 // otherClasses are the classes in registries' dumps that
 // say nothing of who holds numbers.
 var otherClasses = strings.Fields(`as-block as-set dictionary domain filter-set inet-rtr irt key-cert limerick
 	mntner peering-set person poem poetic-form role route route6 route-set rtr-set`)
 
+// importedClasses are the classes that say who holds numbers.
+var importedClasses = []string{"inetnum", "inet6num", "aut-num", "organisation"}
+
+// secondKey returns an attribute that starts another object, or "". Names such as
+// "role" can be ordinary attributes too, so they count only after the closing source.
+func (p *paragraph) secondKey() string {
+	imported := slices.Contains(importedClasses, string(p.name(p.attrs[0])))
+	closed := false
+	for _, a := range p.attrs[1:] {
+		name := p.name(a)
+		if slices.Contains(importedClasses, string(name)) || imported && closed && slices.Contains(otherClasses, string(name)) {
+			return string(name)
+		}
+		closed = closed || string(name) == "source"
+	}
+	return ""
+}
+
 func (l *loader) addParagraph(p *paragraph) {
 	l.report.Objects.Read++
-	class, key := string(p.name(p.attrs[0])), uncomment(string(p.value(p.attrs[0])))
+	class, key := string(p.name(p.attrs[0])), rpsl.Uncomment(string(p.value(p.attrs[0])))
+	if second := p.secondKey(); second != "" {
+		l.report.add(p.at, Conflict, "the %s object has a second key, in its attribute %q; is an empty line missing before it?", class, second)
+		return
+	}
 	var r number.Range
 	var err error
 	switch class {
@@ -89,9 +104,9 @@ func (l *loader) fields(p *paragraph) (entry.Fields, error) {
 			continue
 		}
 		if rpsl.Reserved(string(name)) {
-			return nil, fmt.Errorf("the object has a second key, or a reserved name, in its attribute %q; is an empty line missing before it?", name)
+			return nil, fmt.Errorf("the attribute %q has a name that the import itself fills in; rename it", name)
 		}
-		if len(bytes.Trim(value, "\n")) > 0 {
+		if len(bytes.Trim(value, "\n")) > 0 && !l.omits(string(name)) {
 			fields = codec.AppendBytes(codec.AppendBytes(fields, name), value)
 		}
 		value = value[:0]
@@ -122,19 +137,18 @@ func (l *loader) trim(values map[string]string, at Place) entry.Fields {
 		}
 		for _, name := range slices.Sorted(maps.Keys(values)) {
 			if len(kept[name]) < len(values[name]) {
-				l.report.add(at, Note, "%s is too long for a record: %d of its %d bytes are kept", name, len(kept[name]), len(values[name]))
+				l.lose(LossLongFields, at, Note, "%s is too long for a record: %d of its %d bytes are kept", name, len(kept[name]), len(values[name]))
 			}
 		}
 		return fields
 	}
 }
 
-// get returns the first line of an attribute that is interpreted.
+// get returns the value of an attribute that is interpreted.
 func get(fields entry.Fields, want string) string {
 	for name, value, rest := fields.Cut(); len(name) > 0; name, value, rest = rest.Cut() {
 		if string(name) == want {
-			first, _, _ := strings.Cut(string(value), "\n")
-			return uncomment(first)
+			return rpsl.Word(string(value))
 		}
 	}
 	return ""

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
 )
 
 // The kinds of finding.
@@ -27,6 +28,8 @@ type Finding struct {
 	Place
 	Kind    string `json:"kind"`
 	Message string `json:"message"`
+	// Loss is the name under which the operator accepts this, if it loses data.
+	Loss string `json:"loss,omitempty"`
 }
 
 func (f Finding) String() string { return fmt.Sprintf("%s: %s: %s", f.Place, f.Kind, f.Message) }
@@ -58,10 +61,12 @@ type Report struct {
 	Objects  Objects    `json:"objects"`
 	Manifest entry.Hash `json:"manifest,omitzero"`
 	Findings []Finding  `json:"findings"`
+	// Public lists the fields that enter the log.
+	Public []rpsl.PublicField `json:"public_fields"`
 }
 
 func (r *Report) add(at Place, kind, format string, args ...any) {
-	r.Findings = append(r.Findings, Finding{at, kind, fmt.Sprintf(format, args...)})
+	r.Findings = append(r.Findings, Finding{Place: at, Kind: kind, Message: fmt.Sprintf(format, args...)})
 }
 
 // sort puts conflicts first, and the findings of a kind in file order.
@@ -94,6 +99,7 @@ func (r *Report) Print(w io.Writer, limit int) {
 		unit := map[string]string{"delegated": "delegated rows", "rpsl": "RPSL objects", "manifest": "manifest items"}
 		fmt.Fprintf(w, "%s: %d %s\n", f.Path, f.Items, unit[f.Format])
 	}
+	r.printPublic(w)
 	fmt.Fprintf(w, "Conflicts: %d, orphans: %d, duplicates: %d, notes: %d\n", r.Count(Conflict), r.Count(Orphan), r.Count(Duplicate), r.Count(Note))
 	if r.Count(Conflict) > 0 {
 		return
@@ -103,6 +109,20 @@ func (r *Report) Print(w io.Writer, limit int) {
 			o.Read, o.Holdings, o.Assignments, o.Organisations, o.Duplicates, o.LeftOut, o.OtherClasses)
 	}
 	fmt.Fprintf(w, "Holders: %d, holdings: %d, records: %d\nManifest: %s\n", r.Holders, r.Holdings, r.Records, r.Manifest)
+}
+
+func (r *Report) printPublic(w io.Writer) {
+	var fields []string
+	for _, f := range r.Public {
+		if f.Personal > 0 {
+			fields = append(fields, fmt.Sprintf("%s (%d, %d personal)", f.Name, f.Values, f.Personal))
+		} else {
+			fields = append(fields, fmt.Sprintf("%s (%d)", f.Name, f.Values))
+		}
+	}
+	if len(fields) > 0 {
+		fmt.Fprintf(w, "Public for good: %s\n", strings.Join(fields, ", "))
+	}
 }
 
 func (r *Report) String() string {

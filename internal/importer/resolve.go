@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -20,6 +21,9 @@ func (l *loader) finish() (*Result, error) {
 	if l.report.Count(Conflict) == 0 {
 		l.resolve(&m)
 	}
+	if l.report.Count(Conflict) == 0 {
+		l.checkConsent()
+	}
 	l.report.sort()
 	if l.report.Count(Conflict) > 0 {
 		return nil, &Refusal{l.report}
@@ -30,14 +34,8 @@ func (l *loader) finish() (*Result, error) {
 }
 
 func (l *loader) resolve(m *entry.Manifest) {
-	// Objects with one range stay in the order of their lines, outer first, and
-	// the order in which the files were named does not matter.
-	slices.SortFunc(l.objects, func(a, b object) int {
-		if c := a.Compare(b.Range); c != 0 {
-			return c
-		}
-		return cmp.Or(strings.Compare(a.at.File, b.at.File), a.at.Line-b.at.Line)
-	})
+	l.sortObjects()
+	slices.SortStableFunc(l.orgs, func(a, b organisation) int { return strings.Compare(a.id, b.id) })
 	paired := l.pairOrganisations()
 	holderOf := func(org string, at Place) *holder {
 		if h := paired[strings.ToUpper(org)]; h != nil {
@@ -59,6 +57,7 @@ func (l *loader) resolve(m *entry.Manifest) {
 
 	add := func(at Place, count *int, item entry.Imported) {
 		*count++
+		l.disclose(item.Fields, at)
 		if err := m.Add(item); err != nil {
 			l.report.add(at, Conflict, "it cannot be stored: %v", err)
 		}
@@ -77,10 +76,63 @@ func (l *loader) resolve(m *entry.Manifest) {
 		add(h.at, &l.report.Holdings, item)
 	}
 	for _, h := range holdings {
-		add(h.at, &l.report.Records, entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: entry.KindHolding, Range: h.Range}, Fields: h.fields()})
+		at := h.at
+		if h.own != nil {
+			at = h.own.at
+		}
+		add(at, &l.report.Records, entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: entry.KindHolding, Range: h.Range}, Fields: l.ownFields(&h)})
 	}
 	for _, o := range assignments {
 		add(o.at, &l.report.Records, entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: entry.KindAssignment, Range: o.Range}, Fields: o.fields})
+	}
+}
+
+// sortObjects puts objects in order of range, and those with one range outermost first.
+// Within a file that is the order of their lines. Between files it goes by what the
+// objects say, because each trustee must get the same manifest whatever the files are called.
+func (l *loader) sortObjects() {
+	slices.SortFunc(l.objects, func(a, b object) int {
+		if c := a.Compare(b.Range); c != 0 {
+			return c
+		}
+		return cmp.Or(strings.Compare(a.at.File, b.at.File), a.at.Line-b.at.Line)
+	})
+	for group := range runs(l.objects, sameRange) {
+		if group[0].at.File == group[len(group)-1].at.File {
+			continue
+		}
+		files := slices.Collect(runs(group, func(a, b *object) bool { return a.at.File == b.at.File }))
+		slices.SortFunc(files, func(a, b []object) int { return slices.CompareFunc(a, b, compareContent) })
+		copy(group, slices.Concat(files...))
+	}
+}
+
+// compareContent puts first what the registry itself gave out.
+func compareContent(a, b object) int {
+	switch {
+	case direct(&a) == direct(&b):
+		return bytes.Compare(a.fields, b.fields)
+	case direct(&a):
+		return -1
+	}
+	return 1
+}
+
+func sameRange(a, b *object) bool { return a.Range == b.Range }
+
+// runs yields each run of neighbours that are alike.
+func runs(objects []object, alike func(a, b *object) bool) iter.Seq[[]object] {
+	return func(yield func([]object) bool) {
+		for rest := objects; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && alike(&rest[0], &rest[n]) {
+				n++
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
 	}
 }
 
@@ -92,7 +144,7 @@ func (l *loader) describeHolders(holderOf func(string, Place) *holder) {
 		if first, ok := seen[h]; !ok {
 			fields := org.fields.Map()
 			fields[rpsl.FieldOrganisation] = org.id
-			h.fields, seen[h] = entry.NewFields(fields), org
+			h.fields, h.at, seen[h] = entry.NewFields(fields), org.at, org
 			l.report.Objects.Organisations++
 		} else if bytes.Equal(first.fields, org.fields) {
 			l.report.add(org.at, Duplicate, "%s repeats %s exactly", org.id, first.at)
@@ -103,15 +155,15 @@ func (l *loader) describeHolders(holderOf func(string, Place) *holder) {
 	}
 }
 
-// fields is the holding's own record.
-func (h *holding) fields() entry.Fields {
+// ownFields is the holding's own record.
+func (l *loader) ownFields(h *holding) entry.Fields {
 	fields := h.row.Map()
 	if h.own != nil {
 		maps.Insert(fields, h.own.fields.All())
 	} else if h.holder != nil {
 		// Give readers what an object would have told them.
 		fields["org"], fields["status"] = cmp.Or(get(h.holder.fields, rpsl.FieldOrganisation), h.holder.id), fields[rpsl.FieldStatus]
-		if country := fields[rpsl.FieldCountry]; country != "" {
+		if country := fields[rpsl.FieldCountry]; country != "" && !l.omits("country") {
 			fields["country"] = country
 		}
 	}
@@ -122,20 +174,13 @@ func (h *holding) fields() entry.Fields {
 func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 	counts := &l.report.Objects
 	var open []*object // the assignments that reach the current object
-	for rest := l.objects; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].Range == rest[0].Range {
-			n++
-		}
-		group := rest[:n]
-		rest = rest[n:]
-
+	for group := range runs(l.objects, sameRange) {
 		over := spans.Overlapping(holdings, group[0].Range)
 		if why := homeless(&group[0], over); why != "" {
 			for _, o := range group {
-				l.report.add(o.at, Orphan, "%s %s, and is left out", o.Range, why)
+				l.lose(LossOrphans, o.at, Orphan, "%s %s, and is left out", o.Range, why)
 			}
-			counts.LeftOut += n
+			counts.LeftOut += len(group)
 			continue
 		}
 		group = l.distinct(group)
@@ -160,7 +205,7 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 		open, assignments = append(open, o), append(assignments, o)
 		counts.Assignments++
 	}
-	l.noteUndescribed(holdings)
+	l.checkDescribed(holdings)
 	return assignments
 }
 
@@ -212,6 +257,7 @@ func (l *loader) fold(group []object) *object {
 	for _, o := range group[:len(group)-1] {
 		l.report.add(o.at, Duplicate, "%s is also at %s, and is kept in that record's %s field", o.Range, last.at, rpsl.FieldDuplicates)
 		l.report.Objects.Duplicates++
+		l.disclose(o.fields, o.at)
 		var text []string
 		for name, value := range o.fields.All() {
 			for line := range strings.SplitSeq(value, "\n") {
@@ -224,19 +270,4 @@ func (l *loader) fold(group []object) *object {
 	fields[rpsl.FieldDuplicates] = strings.Join(texts, "\n\n")
 	last.fields = l.trim(fields, last.at)
 	return last
-}
-
-// noteUndescribed tells of rows that a dump says nothing about, the only sign
-// of a plain dump that was cut between two objects.
-func (l *loader) noteUndescribed(holdings []holding) {
-	var first *holding
-	n := 0
-	for i := range holdings {
-		if h := &holdings[i]; h.holder != nil && h.own == nil {
-			first, n = cmp.Or(first, h), n+1
-		}
-	}
-	if n > 0 && len(l.objects) > 0 {
-		l.report.add(first.at, Note, "%d held rows, such as this one, have no object with their exact range; check that the dumps are complete", n)
-	}
 }

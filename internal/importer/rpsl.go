@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
 )
 
 // An attribute is a name and a value, as offsets into the text of a paragraph.
@@ -38,9 +41,10 @@ func cutAttribute(line []byte) (name, value []byte, ok bool) {
 
 // addLine adds an attribute, or continues the last one.
 func (p *paragraph) addLine(line []byte) bool {
-	var value []byte
-	if c := line[0]; len(p.attrs) > 0 && (c == ' ' || c == '\t' || c == '+') {
+	var value, comment []byte
+	if len(p.attrs) > 0 && continues(line) {
 		value = bytes.TrimLeft(line[1:], " \t")
+		comment = p.cutComment()
 		if len(value) > 0 && len(p.value(p.attrs[len(p.attrs)-1])) > 0 {
 			p.text = append(p.text, ' ')
 		}
@@ -64,8 +68,32 @@ func (p *paragraph) addLine(line []byte) bool {
 		}
 		p.text = append(p.text, c)
 	}
+	if len(comment) > 0 {
+		p.text = append(append(p.text, ' '), comment...)
+	}
 	p.attrs[len(p.attrs)-1].end = len(p.text)
 	return true
+}
+
+func continues(line []byte) bool { return line[0] == ' ' || line[0] == '\t' || line[0] == '+' }
+
+// cutComment takes the comment off the last attribute, if its value is interpreted. A
+// comment ends with its line (RFC 2622, 2), so what continues the value goes before it.
+func (p *paragraph) cutComment() []byte {
+	last := &p.attrs[len(p.attrs)-1]
+	value := p.value(*last)
+	// Past a field's size the value means nothing, and moving its comment again and again would be slow.
+	if len(value) > entry.MaxFieldValue || len(p.attrs) > 1 && !rpsl.Interpreted(string(p.name(*last))) {
+		return nil
+	}
+	start := bytes.IndexByte(value, '#')
+	if start < 0 {
+		return nil
+	}
+	comment := bytes.Clone(value[start:])
+	last.end = last.value + len(bytes.TrimRight(value[:start], " "))
+	p.text = p.text[:last.end]
+	return comment
 }
 
 // maxObject is the most text that one object may have.
@@ -87,7 +115,8 @@ func (l *loader) readRPSL(in *lines) error {
 		p, previous = previous, p
 		p.text, p.attrs = p.text[:0], p.attrs[:0]
 	}
-	for in.next() {
+	afterBlanks := false // the line before looked empty, but had blanks
+	for ; in.next(); afterBlanks = len(in.text) == 0 && in.padded {
 		if len(p.attrs) == 0 {
 			p.at = in.at
 		}
@@ -95,10 +124,14 @@ func (l *loader) readRPSL(in *lines) error {
 		case len(in.text) == 0:
 			end()
 			suspect = suspect && in.unended // a blank line shows that the object is whole
-		case in.comment(), len(p.attrs) == 0 && string(in.text) == "EOF":
+		case in.comment():
+			l.readComment(in)
+		case len(p.attrs) == 0 && string(in.text) == "EOF":
 		case len(p.text) > maxObject:
 			return fmt.Errorf("%s: the object is longer than %d bytes", p.at, maxObject)
 		case p.addLine(in.text):
+		case afterBlanks && continues(in.text):
+			return fmt.Errorf("%s: this line continues a value, but the line before has only blanks, which ends the object; put a + at the start of that line", in.at)
 		case in.unended:
 			return cmp.Or(in.err(), fmt.Errorf("%s: the file ends in the middle of a line, so it is truncated; download it again", in.at))
 		default:
@@ -108,7 +141,11 @@ func (l *loader) readRPSL(in *lines) error {
 	if err := in.err(); err != nil {
 		return err
 	}
-	if end(); suspect {
+	if in.endPromised {
+		return fmt.Errorf("%s: the dump lacks the last line that its head announces, %q, so it is truncated; download it again", in.at, rpsl.EndMark)
+	}
+	end()
+	if suspect {
 		return fmt.Errorf("%s: the last object does not end as the others do, with its source, so the file is truncated; download it again, or add an empty line if it is whole", previous.at)
 	}
 	read, other := l.report.Objects.Read-before.Read, l.report.Objects.OtherClasses-before.OtherClasses

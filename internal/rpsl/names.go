@@ -1,6 +1,11 @@
 package rpsl
 
-import "meridian.example/cadastre/number"
+import (
+	"strings"
+	"unicode"
+
+	"meridian.example/cadastre/number"
+)
 
 // The fields in which a holding's own record keeps its row of a delegated file.
 const (
@@ -44,4 +49,26 @@ func Reserved(name string) bool {
 // RowField reports whether a field keeps a column of a delegated file.
 func RowField(name string) bool {
 	return name == FieldRegistry || name == FieldCountry || name == FieldDate || name == FieldStatus || name == FieldTail
+}
+
+// RegistryName makes text fit the first column of a delegated file.
+func RegistryName(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r < unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r)) || r == '.' || r == '_' {
+			return r
+		}
+		return '-'
+	}, text[:min(len(text), 63)])
+}
+
+// IsRegistryName reports whether text fits that column as it is.
+func IsRegistryName(text string) bool { return text != "" && RegistryName(text) == text }
+
+// NoDate is the date of a row whose date is not known.
+const NoDate = "00000000"
+
+// IsRowDate reports whether text is a day written as YYYYMMDD, or NoDate.
+func IsRowDate(text string) bool {
+	_, ok := parseDate(text)
+	return text == NoDate || ok && len(text) == len(NoDate)
 }

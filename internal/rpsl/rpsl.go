@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"meridian.example/cadastre/number"
 )
@@ -15,6 +16,13 @@ import (
 // MaxAutNums is the longest range of AS numbers that stands for an aut-num
 // for each. A longer one is an as-block.
 const MaxAutNums = 1024
+
+// An export starts with EndPromise and ends with EndMark, so that an import can tell
+// if it was cut. To other programs they are comments.
+const (
+	EndPromise = `% this dump is whole if its last line is "% end of dump"`
+	EndMark    = "% end of dump"
+)
 
 // Text is a name or a value.
 type Text interface{ string | []byte }
@@ -76,6 +84,11 @@ func AppendObject[T Text](b []byte, class, key string, attrs []Attribute[T]) []b
 		}
 	}
 	return append(b, '\n')
+}
+
+// Remark returns a field as the value of a remarks attribute, with its name on every line.
+func Remark(name, value string) string {
+	return name + ": " + strings.ReplaceAll(value, "\n", "\n"+name+": ")
 }
 
 func appendLine[T Text](b []byte, name, value T) []byte {

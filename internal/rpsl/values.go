@@ -85,12 +85,22 @@ func parseDate(line string) (time.Time, bool) {
 		layout = time.DateTime
 	}
 	date, err := time.Parse(layout, text)
-	// 01021103 is 1 February with a short year and a typing slip, not the year 102.
+	// 01021103 parses, but as the year 102.
 	return date, err == nil && date.Year() >= 1900 && date.Year() < 2200
 }
 
-// interpreted lists the fields that RDAP, WHOIS or an export reads for their meaning.
-var interpreted = []string{
+// Interpreted reports whether an attribute's value is a word or a date, in which "#"
+// starts a comment, and not free text.
+func Interpreted(name string) bool {
+	switch name {
+	case "org", "status", "country", "created", "changed", "last-modified", "source", "netname", "as-name", "abuse-mailbox", "e-mail":
+		return true
+	}
+	return false
+}
+
+// knownNames lists the fields that RDAP, WHOIS or an export reads.
+var knownNames = []string{
 	"netname", "as-name", "org-name", "name", "status", "country", "created", "changed", "last-modified",
 	"abuse-mailbox", "e-mail", "phone", "fax-no", "address",
 }
@@ -99,7 +109,7 @@ var interpreted = []string{
 // one that they interpret, such as net-name.
 func CheckName(name string) error {
 	squeeze := func(s string) string { return strings.ReplaceAll(s, "-", "") }
-	for _, known := range interpreted {
+	for _, known := range knownNames {
 		if name != known && squeeze(name) == squeeze(known) {
 			return fmt.Errorf("RDAP and WHOIS clients do not know a field %q; name it %q", name, known)
 		}

@@ -44,6 +44,7 @@ func upCommand() *cobra.Command {
 	f.IntVar(&options.Witnesses, "witnesses", 0, "how many witnesses (default 40)")
 	f.IntVar(&options.Quorum, "quorum", 0, "how many witnesses must cosign (default five eighths: 25 of 40)")
 	f.IntVar(&options.Mirrors, "mirrors", 0, "how many mirrors (default 3)")
+	options.ImportOptions.AddFlags(f)
 	f.StringArrayVar(&options.Imports, "import", nil, "found the registry from this delegated-extended or RPSL `file` (repeatable)")
 	command.Require(cmd, "dir")
 	return cmd

@@ -27,6 +27,7 @@ import (
 
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/trust"
 )
 
@@ -38,6 +39,7 @@ type Options struct {
 	// quorum of five eighths, 3 mirrors, and a small generated data set.
 	Replicas, Witnesses, Quorum, Mirrors int
 	Imports                              []string
+	ImportOptions                        importer.Options
 
 	// Binary is the cadastre program. If it is empty, FindBinary is used.
 	Binary string

@@ -44,7 +44,7 @@ func Create(o Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	if err := c.found(); err != nil {
+	if err := c.found(o.ImportOptions); err != nil {
 		return nil, err
 	}
 	for _, n := range c.Nodes()[len(c.Witnesses):] {
@@ -53,7 +53,7 @@ func Create(o Options) (*Cluster, error) {
 	return c, c.save()
 }
 
-func (c *Cluster) found() error {
+func (c *Cluster) found(options importer.Options) error {
 	roster, err := c.roster()
 	if err != nil {
 		return err
@@ -61,7 +61,7 @@ func (c *Cluster) found() error {
 	if err := roster.Config.Check(); err != nil {
 		return err
 	}
-	imported, err := importer.Load(c.Imports...)
+	imported, err := options.Load(c.Imports...)
 	if err != nil {
 		return err
 	}

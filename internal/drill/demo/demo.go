@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
@@ -33,7 +34,9 @@ const (
 type Options struct {
 	Dir     string
 	Imports []string
-	Seed    uint64
+	// ImportOptions are the operator's decisions about those files.
+	ImportOptions importer.Options
+	Seed          uint64
 	// Narration receives the story as it happens.
 	Narration io.Writer
 }

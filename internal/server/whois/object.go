@@ -100,8 +100,7 @@ func (p *printer) attributes(attrs []attribute, fields map[string]string) []attr
 	for i, a := range attrs {
 		// These are the registry's to say, so a holder's own become remarks.
 		if a.Name == "org" || a.Name == "source" || a.Name == "as-block" || !isName(a.Name) {
-			label := oneLine(a.Name) + ": "
-			attrs[i] = attribute{Name: "remarks", Value: label + strings.ReplaceAll(a.Value, "\n", "\n"+label)}
+			attrs[i] = attribute{Name: "remarks", Value: rpsl.Remark(oneLine(a.Name), a.Value)}
 		}
 	}
 	return attrs

@@ -1,0 +1,129 @@
+package importer
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
+)
+
+// The losses that an operator can accept.
+const (
+	LossLongFields = "long-fields"
+	LossOrphans    = "orphans"
+	LossIncomplete = "incomplete-dump"
+)
+
+// losses says of each loss what was counted, and how to avoid it.
+var losses = map[string]string{
+	LossLongFields: "fields too long for a record, which would be cut: %d; shorten them, leave them out with --omit FIELD",
+	LossOrphans:    "objects in no one holder's numbers, which would be left out: %d; correct them or add their rows",
+	LossIncomplete: "signs that a dump is incomplete: %d; download it again",
+}
+
+// Options are the operator's decisions. An import cannot be repeated or taken back,
+// so without them it loses nothing and publishes nothing that looks personal.
+type Options struct {
+	// Publish names the fields that may enter the log although they look personal.
+	Publish []string
+	// Omit names the fields to leave out.
+	Omit []string
+	// AcceptLoss names the losses that do not stop the import.
+	AcceptLoss []string
+}
+
+// A FlagSet is the part of a command's flags that Options needs.
+type FlagSet interface {
+	StringSliceVar(p *[]string, name string, value []string, usage string)
+}
+
+// AddFlags gives a command that imports the flags that the findings name.
+func (o *Options) AddFlags(f FlagSet) {
+	f.StringSliceVar(&o.Publish, "publish", nil, "import these `fields` into the public log although they look like personal data")
+	f.StringSliceVar(&o.Omit, "omit", nil, "leave these `fields` out of the import")
+	f.StringSliceVar(&o.AcceptLoss, "accept-loss", nil, "import despite these `losses`: "+lossNames())
+}
+
+func lossNames() string { return strings.Join(slices.Sorted(maps.Keys(losses)), ", ") }
+
+func (o Options) check() error {
+	for _, name := range o.AcceptLoss {
+		if losses[name] == "" {
+			return fmt.Errorf("--accept-loss: %q is not one of %s", name, lossNames())
+		}
+	}
+	for _, name := range o.Omit {
+		if name == "org" || name == "status" || name == entry.FieldHandle {
+			return fmt.Errorf("--omit: %s says who holds the numbers, so it cannot be left out", name)
+		}
+		if slices.Contains(o.Publish, name) {
+			return fmt.Errorf("both --publish and --omit name %s; choose one", name)
+		}
+	}
+	return nil
+}
+
+// omits reports whether the operator leaves a field out.
+func (l *loader) omits(name string) bool {
+	if !slices.Contains(l.options.Omit, name) {
+		return false
+	}
+	l.omitted[name] = true
+	return true
+}
+
+// lose records a finding that stops the import unless its loss is accepted.
+func (l *loader) lose(loss string, at Place, kind, format string, args ...any) {
+	l.report.add(at, kind, format, args...)
+	l.report.Findings[len(l.report.Findings)-1].Loss = loss
+}
+
+// disclose counts fields that will be public.
+func (l *loader) disclose(fields entry.Fields, at Place) {
+	for name, value := range fields.All() {
+		// The objects inside that field are counted under their own attributes' names.
+		if name != rpsl.FieldDuplicates && l.public.Add(name, value) {
+			l.personal[name] = append(l.personal[name], at)
+		}
+	}
+}
+
+// strayShare is how many values a field must have for each personal one, for those to be
+// slips of typing and not what the field is used for.
+const strayShare = 10_000
+
+// checkConsent adds a conflict for each decision that the operator has yet to make.
+func (l *loader) checkConsent() {
+	first, counts := map[string]Place{}, map[string]int{}
+	for _, f := range slices.Backward(l.report.Findings) {
+		first[f.Loss] = f.Place
+		counts[f.Loss]++
+	}
+	for _, loss := range slices.Sorted(maps.Keys(losses)) {
+		if counts[loss] > 0 && !slices.Contains(l.options.AcceptLoss, loss) {
+			l.report.add(first[loss], Conflict, losses[loss]+", or pass --accept-loss %s", counts[loss], loss)
+		}
+	}
+	l.report.Public = l.public.Fields()
+	for _, field := range l.report.Public {
+		places := l.personal[field.Name]
+		switch {
+		case len(places) == 0 || slices.Contains(l.options.Publish, field.Name):
+		case field.Personal*strayShare < field.Values:
+			for _, at := range places {
+				l.report.add(at, Note, "this object's %s has an e-mail address, which becomes public", field.Name)
+			}
+		default:
+			l.report.add(places[0], Conflict, "%[1]s looks like personal data in %[2]d of %[3]d values, and the log is public and permanent; pass --omit %[1]s or --publish %[1]s",
+				field.Name, field.Personal, field.Values)
+		}
+	}
+	for _, name := range l.options.Omit {
+		if !l.omitted[name] { // a misspelling would publish the field that was meant
+			l.report.add(Place{File: "--omit"}, Conflict, "no file has a field %q that can be left out; spell it as the list of public fields does", name)
+		}
+	}
+}
