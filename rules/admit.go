@@ -35,9 +35,13 @@ const (
 // Directory is the state as admission sees it.
 type Directory interface {
 	Reader
-	// HoldersByHandle lists the holders whose handle has the same FoldHandle.
+	// HoldersByHandle lists the holders whose handle has the same FoldHandle,
+	// or EnoughNamesakes of them.
 	HoldersByHandle(handle string) []entry.HolderID
 }
+
+// EnoughNamesakes bounds a search by handle, which an intruder can give to any number of holders.
+const EnoughNamesakes = 64
 
 // FoldHandle is the form in which handles are compared.
 func FoldHandle(handle string) string { return strings.ToUpper(handle) }

@@ -124,7 +124,7 @@ func (v *view) HoldersByHandle(handle string) (holders []entry.HolderID) {
 	var key keyBuffer
 	ids(&v.reader, key.handle(handle, nil), trie.Key{}, func(id [32]byte, _ []byte) bool {
 		holders = append(holders, id)
-		return true
+		return len(holders) < rules.EnoughNamesakes
 	})
 	return holders
 }
