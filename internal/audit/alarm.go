@@ -32,7 +32,43 @@ func (a *Alarm) Error() string {
 }
 
 // ExitCode tells an alarm from a failure.
-func (*Alarm) ExitCode() int { return 4 }
+func (*Alarm) ExitCode() int { return FoundStatus }
+
+// FoundStatus is the exit status of a monitor or an audit that found something wrong.
+const FoundStatus = 4
+
+// AlarmsFile, in an audit's directory, lists every alarm raised there, as JSON.
+const AlarmsFile = "alarms.json"
+
+// record adds the alarm to those in dir, unless it was raised before.
+func (a *Alarm) record(dir string) error {
+	return updateRecord(dir, AlarmsFile, func(all *[]Alarm) {
+		if !slices.ContainsFunc(*all, func(old Alarm) bool { return old.Kind == a.Kind && old.Index == a.Index }) {
+			*all = append(*all, *a)
+		}
+	})
+}
+
+// Found is the error of an audit that ran to the end, and found something wrong.
+type Found struct{ Reason string }
+
+func (f *Found) Error() string { return "FOUND: " + f.Reason + ". See docs/recovery.md" }
+
+// ExitCode tells a finding from a failure.
+func (*Found) ExitCode() int { return FoundStatus }
+
+// Found returns the worst thing wrong that no recovery has dealt with, or nil.
+func (f *Findings) Found(chain *trust.Chain) error {
+	if alarm := f.alarm(chain); alarm != nil {
+		return &Found{alarm.Reason}
+	}
+	for _, s := range f.Sources {
+		if s.Rewritten || len(s.Damaged) > 0 || s.BadDocuments > 0 {
+			return &Found{"source " + s.Describe()}
+		}
+	}
+	return nil
+}
 
 func forgery(c Change) *Alarm {
 	return &Alarm{AlarmForgery, c.Index, "the witnessed log holds " + c.Describe(), time.Now().UTC(), &c}
@@ -56,6 +92,9 @@ func (f *Findings) alarm(chain *trust.Chain) *Alarm {
 	dealtWith := recovered(chain)
 	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith }); i >= 0 {
 		return forgery(f.Quarantine[i])
+	}
+	if index := f.firstFalseSeal(dealtWith); index != 0 {
+		return wrongSeal(index)
 	}
 	if f.WrongSeal {
 		return wrongSeal(f.Head.Size - 1)

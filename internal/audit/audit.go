@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -50,6 +51,10 @@ type Auditor struct {
 
 	// progress yields what Dir holds. It starts loading early, since it is large.
 	progress func() (*saved, error)
+	// allSeals has Run check seals however many there are. sealsBehind asks a
+	// monitor's other auditor to do that.
+	allSeals    bool
+	sealsBehind *atomic.Bool
 }
 
 // A Result is a finished audit.
@@ -63,6 +68,8 @@ type Result struct {
 	// Repaired lists the chunks that no one source holds whole.
 	Repaired []uint64
 
+	// job is what gave Replay.
+	job      replay.Job
 	saved    *saved
 	timeline *timeline
 }
@@ -98,7 +105,12 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	r.DateCauses(ctx)
-	return r, errors.Join(r.Save(a.Dir), r.Findings.Write(a.Dir))
+	// The replay is saved first, since checking seals may take long.
+	saveErr := r.Save(a.Dir)
+	if r.Replay != nil {
+		err = a.checkSeals(ctx, r)
+	}
+	return r, errors.Join(saveErr, err, r.Findings.Write(a.Dir))
 }
 
 // Save keeps the replay, so that a later audit or recovery in dir starts from it.
@@ -211,6 +223,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	erased := erasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
 	r.conclude(a.Chain, read, docs, erased, found)
+	a.recallSeals(r)
 	if f.Refusal == nil && !covers(a.Draft.GiveUp.Entries, f.Missing) {
 		f.Refusal = a.refuseHoles(r)
 		withholdGiveUp(f.Refusal, s.Copies)
@@ -231,6 +244,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	meter := a.Log.Meter("replay", job.Size)
 	defer meter.Stop()
 	job.Progress = meter.Set
+	r.job = job
 	if r.Replay, err = replay.Run(ctx, job); err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
 	}

@@ -12,6 +12,17 @@ import (
 	"meridian.example/cadastre/internal/sleep"
 )
 
+// followed is the sources that a monitor reads: those named, and the mirrors.
+func (a *Auditor) followed() []string {
+	locations := slices.Clone(a.Sources.Locations)
+	for _, m := range a.Chain.Current().Config.Mirrors.Members {
+		if !slices.Contains(a.Sources.SkipMirrors, m.Name) {
+			locations = append(locations, m.URL)
+		}
+	}
+	return locations
+}
+
 // fetch returns the entries that lead from the edge to target.
 // The source that worked last gets a short start, so the others are seldom asked.
 func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) [][]byte {
@@ -19,12 +30,7 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) [][]byte {
 		location string
 		entries  [][]byte
 	}
-	locations := slices.Clone(f.Sources.Locations)
-	for _, m := range f.Chain.Current().Config.Mirrors.Members {
-		if !slices.Contains(f.Sources.SkipMirrors, m.Name) {
-			locations = append(locations, m.URL)
-		}
-	}
+	locations := f.followed()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout+time.Duration(target.Size-f.edge.Size())*50*time.Microsecond)
 	defer cancel()
 	results, edge, best := make(chan fetched, len(locations)), f.edge, f.best

@@ -83,8 +83,12 @@ type Summary struct {
 	Changes uint64 `json:"changes"`
 	// HeadStateRoot is the legitimate state at the head, before any new record.
 	HeadStateRoot entry.Hash `json:"head_state_root"`
-	// WrongSeal says that the head ends with a seal of some other state.
-	WrongSeal      bool       `json:"wrong_seal"`
+	// WrongSeal says that a seal since the latest recovery is known to hold some other state.
+	WrongSeal bool  `json:"wrong_seal"`
+	Seals     Seals `json:"seals"`
+	// Alarms are all that a monitor has raised in this directory.
+	Alarms []Alarm `json:"alarms,omitempty"`
+
 	QuarantineRoot entry.Hash `json:"quarantine_root"`
 	Quarantined    int        `json:"quarantined"`
 	// Unlisted counts those that are only in VerdictsFile.

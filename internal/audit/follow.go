@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
@@ -33,7 +35,24 @@ const (
 // cosign it, until ctx ends or it returns an *Alarm. It goes by the witnesses,
 // because replicas in an intruder's hands need not show what they have signed.
 func (a *Auditor) Follow(ctx context.Context) error {
-	for ctx.Err() == nil {
+	ctx, stop := context.WithCancelCause(ctx)
+	a.sealsBehind = new(atomic.Bool)
+	var beside sync.WaitGroup
+	// The other audits outlive each follower, or a burst of entries could end them early.
+	err := a.follow(ctx, sync.OnceFunc(func() {
+		other := *a
+		beside.Go(func() { stop(keepAuditing(ctx, other)) })
+	}))
+	stop(err)
+	beside.Wait()
+	if alarm, raised := errors.AsType[*Alarm](context.Cause(ctx)); raised {
+		return errors.Join(alarm, alarm.record(a.Dir))
+	}
+	return err
+}
+
+func (a *Auditor) follow(ctx context.Context, audited func()) error {
+	for waitingFor := ""; ctx.Err() == nil; {
 		r, err := a.Run(ctx)
 		if err != nil {
 			return err
@@ -41,23 +60,52 @@ func (a *Auditor) Follow(ctx context.Context) error {
 		if alarm := r.Findings.alarm(a.Chain); alarm != nil {
 			return alarm
 		}
+		if outage := r.outage(); outage != "" {
+			if outage != waitingFor {
+				a.Log.Printf("WARNING: nothing new can be checked, since %s; waiting", outage)
+			}
+			waitingFor = outage
+			sleep.For(ctx, staleEvery)
+			continue
+		}
 		// Without a quorum no forgery can be saved either, so that is worth waiting out.
-		if refusal := r.Findings.Refusal; refusal != nil && (refusal.Cause != NoQuorum || r.Replay == nil) {
+		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause != NoQuorum {
 			return refusal
 		}
 		if r.Replay == nil {
 			return errors.New("the witnesses have cosigned nothing yet: start the replicas first")
 		}
+		waitingFor = ""
+		audited()
 		f := &follower{Auditor: a, replayed: r.Replay, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
 		if f.edge, err = merkle.EdgeOf(r.Head.Tree, 0, r.Head.Tree.Size()); err != nil {
 			return err
 		}
-		a.Log.Printf("following from entry %d: all is well", f.edge.Size())
+		if checked := r.Findings.Seals.Checked.Size; checked < f.edge.Size() {
+			a.Log.Printf("following from entry %d, while the seals from entry %d on are checked", f.edge.Size(), checked)
+			a.sealsBehind.Store(true)
+		} else {
+			a.Log.Printf("following from entry %d: all is well", f.edge.Size())
+		}
 		if err := f.run(ctx); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// outage says why the audit was refused, if that is only for nodes that do not answer.
+func (r *Result) outage() string {
+	refusal := r.Findings.Refusal
+	switch {
+	case refusal == nil || refusal.Cause == TooManyLiars:
+		return ""
+	case refusal.Cause == NoQuorum && r.Replay == nil:
+		return "no quorum of witnesses answers"
+	case refusal.Cause != NoQuorum && len(r.Copies.Unread()) > 0:
+		return r.Copies.Unread()[0].Name + " cannot be read"
+	}
+	return ""
 }
 
 // A follower extends an audit's result, within one epoch.
@@ -79,11 +127,10 @@ type follower struct {
 // run returns nil when it is time for a new audit.
 func (f *follower) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var saver sync.WaitGroup
-	defer saver.Wait()
+	var beside sync.WaitGroup
+	defer beside.Wait()
 	defer cancel()
-	beside := *f.Auditor
-	saver.Go(func() { keepSaving(ctx, beside) })
+	beside.Go(func() { f.warnWhileStale(ctx) })
 	for tick := time.Tick(followEvery); ; {
 		heard := gate.Survey{}
 		target, ok := f.ask(ctx, heard)
@@ -106,20 +153,33 @@ func (f *follower) run(ctx context.Context) error {
 	}
 }
 
-// keepSaving audits beside the follower, which must never pause to write.
-func keepSaving(ctx context.Context, a Auditor) {
+// keepAuditing runs beside the follower, which must never pause. It checks the seals
+// that no run has checked, and saves progress, until ctx ends or it returns an *Alarm.
+func keepAuditing(ctx context.Context, a Auditor) error {
 	log := a.Log
-	a.Log = nil
-	for tick := time.Tick(saveEvery); ; {
-		select {
-		case <-tick:
-		case <-ctx.Done():
-			return
+	a.Log, a.allSeals = nil, true
+	for lastSaved := time.Now(); sleep.For(ctx, followEvery); {
+		behind := a.sealsBehind.Swap(false)
+		if !behind && time.Since(lastSaved) < saveEvery {
+			continue
 		}
-		if _, err := a.Run(ctx); err != nil && ctx.Err() == nil {
-			log.Printf("could not save progress: %v", err)
+		r, err := a.Run(ctx)
+		lastSaved = time.Now()
+		if err == nil && r.Findings.alarm(a.Chain) != nil {
+			return r.Findings.alarm(a.Chain)
+		}
+		if err == nil && r.Findings.Refusal != nil {
+			err = r.Findings.Refusal
+		}
+		if err != nil && ctx.Err() == nil {
+			log.Printf("could not check old seals and save progress: %v", err)
+			a.sealsBehind.CompareAndSwap(false, behind)
+			sleep.For(ctx, staleAfter)
+		} else if behind && err == nil {
+			log.Printf("seals are checked up to entry %d: all is well", r.Findings.Seals.Checked.Size)
 		}
 	}
+	return ctx.Err()
 }
 
 // ask returns the newest tree that an honest witness holds, and whether the
@@ -149,8 +209,8 @@ func (f *follower) fork(heard gate.Survey) *Alarm {
 		if status.Epoch != e.Number || len(status.Recent) == 0 {
 			continue
 		}
-		last := status.Recent[len(status.Recent)-1]
-		if last.Size > f.edge.Size() || f.rounds[last] {
+		last, err := status.Last(e)
+		if err != nil || last.Size > f.edge.Size() || f.rounds[last] {
 			continue
 		}
 		if root, known := f.audited.RootAt(last.Size); last.Size > f.audited.Size() || known && root != last.Root {
@@ -195,8 +255,8 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 		for line := range next.Ledger.Lines(known) {
 			return forgery(describeLine(line))
 		}
-	case next.WrongSeal != 0:
-		return wrongSeal(next.WrongSeal)
+	case next.FalseSeals.Count > 0:
+		return wrongSeal(next.FalseSeals.First)
 	}
 	f.replayed = next
 	for _, e := range entries {

@@ -101,8 +101,9 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 		fmt.Fprintf(w, "Flood:       only %d verdicts, some of every kind, are listed and counted below; cadastre explain knows the other %d too\n", len(f.Quarantine), f.Unlisted)
 	}
 	if f.WrongSeal {
-		fmt.Fprintln(w, "State:       the replicas' last seal is NOT of the legitimate state")
+		fmt.Fprintln(w, "State:       the replicas have sealed a state that is NOT the legitimate one")
 	}
+	f.writeSeals(w)
 	for _, theft := range f.Ruling.Stolen {
 		signed := 0
 		for _, c := range f.Quarantine {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/report"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/recovery"
 )
 
 func init() { register(auditCommand) }
@@ -26,7 +28,8 @@ func auditCommand() *cobra.Command {
 
 An audit only reads, so it can run while the registry is live. It keeps its progress
 in DIR: a later audit, or a recovery with the same --dir and ruling, pays only for
-new entries. The exit status is 2 if a recovery would be refused.`,
+new entries. The exit status is 2 if a recovery would be refused, and otherwise 4 if
+it found a forgery or a false seal that no recovery has dealt with, or a damaged source.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			start := time.Now()
 			a, _, err := f.auditor(cmd)
@@ -44,6 +47,9 @@ new entries. The exit status is 2 if a recovery would be refused.`,
 			if err := durable.RemoveTemps(f.dir); err != nil {
 				return err
 			}
+			if err := recovery.KeepIncident(a); err != nil {
+				return err
+			}
 			if follow {
 				return printAlarm(cmd, a.Follow(cmd.Context()))
 			}
@@ -54,7 +60,7 @@ new entries. The exit status is 2 if a recovery would be refused.`,
 			if err := report.Write(f.dir, result.Findings); err != nil {
 				return err
 			}
-			return printAudit(cmd, f.dir, result.Findings, time.Since(start))
+			return cmp.Or(printAudit(cmd, f.dir, result.Findings, time.Since(start)), result.Findings.Found(a.Chain))
 		},
 	}
 	f.add(cmd)

@@ -2,10 +2,16 @@
 // pages under a large heap, and room for many open files.
 package memory
 
+import "runtime/debug"
+
 // Expect says that the heap may grow to about size bytes, and be read at random.
 // Such a heap spends much of its time on address translation, most of all in a
 // virtual machine. Expect reserves addresses only, and no memory. Call it early.
 func Expect(size uint64) { expect(size) }
+
+// Allowed is the bytes of memory that this process may use: the least of the
+// machine's, its control group's, its limit on addresses, and GOMEMLIMIT.
+func Allowed() uint64 { return min(allowed(), uint64(debug.SetMemoryLimit(-1))) }
 
 // ExpectFiles says that about n files and connections may be open at once.
 // Linux doubles a process's table of them as it fills, and each time nothing can be

@@ -1,11 +1,30 @@
 package memory
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
+
+func allowed() uint64 {
+	var system unix.Sysinfo_t
+	_ = unix.Sysinfo(&system)                              // fails only on a bad pointer
+	least := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // narrower on some systems
+	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")    // absent or "max" outside a container
+	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+		least = min(least, limit)
+	}
+	var addresses unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_AS, &addresses) == nil {
+		// The runtime and its threads reserve over a gigabyte that they never use.
+		least = min(least, addresses.Cur/2)
+	}
+	return least
+}
 
 // Many systems give huge pages only to ranges that ask, and Go's heap does not.
 // So this has the heap map one large range, asks for that, and frees it

@@ -2,6 +2,9 @@
 
 package memory
 
+// allowed is a modest guess.
+func allowed() uint64 { return 8 << 30 }
+
 func expect(uint64) {}
 
 func expectFiles(int) {}

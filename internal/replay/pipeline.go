@@ -86,7 +86,7 @@ func (r *run) play(ctx context.Context, start uint64, e engine) (*Result, error)
 	if err := court.finish(&s.result); err != nil {
 		return nil, err
 	}
-	s.result.Size, s.result.State, s.result.WrongSeal = r.Size, final, e.base().WrongSeal
+	s.result.Size, s.result.State, s.result.FalseSeals = r.Size, final, e.base().FalseSeals
 	s.result.digest, s.result.given = r.digest(len(r.Epochs), r.Size, r.given), r.given
 	s.result.Review = s.result.Review[max(0, len(s.result.Review)-MaxReview):]
 	return &s.result, nil

@@ -121,9 +121,8 @@ type Result struct {
 	Reviewable uint64
 	// Erasures are the marks of the valid Erase changes, in order.
 	Erasures []rules.Mark
-	// WrongSeal is the index of the first seal that CheckSeals found wrong, or
-	// 0. Once a forgery was applied by the replicas, every seal is wrong.
-	WrongSeal uint64
+	// FalseSeals are those that this run's CheckSeals found. They are not saved.
+	FalseSeals FalseSeals
 
 	// bad is every bad signature, unless forgot is set.
 	bad    []BadSignature
@@ -156,7 +155,11 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 		return nil, err
 	}
 	if r.extends() {
-		return r.play(ctx, job.From.Size, newTail(job.From))
+		return r.play(ctx, job.From.Size, newTail(job.From, job.From.Size))
+	}
+	var checked uint64
+	if job.From != nil {
+		checked = job.From.Size
 	}
 	if r.From != nil && r.From.forgot {
 		r.startOver()
@@ -164,8 +167,8 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	if err := r.recallQuarantine(ctx); err != nil {
 		return nil, err
 	}
-	if job.CheckSeals && job.From == nil {
-		return r.play(ctx, 0, newTail(&Result{State: state.Empty()}))
+	if job.CheckSeals {
+		return r.play(ctx, 0, newTail(&Result{State: state.Empty()}, checked))
 	}
 	if job.Spread != nil {
 		if result, err := r.spread(ctx); result != nil || err != nil {
@@ -323,7 +326,7 @@ func (r *run) recallQuarantine(ctx context.Context) error {
 	}
 	job := Job{Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Spread: r.Spread, Scratch: r.Scratch}
 	if r.From != nil {
-		job.From = &Result{Size: min(job.Size, r.From.Size), bad: r.From.bad} // only its signatures
+		job.From = r.From.signaturesUpTo(job.Size)
 	}
 	result, err := Run(ctx, job)
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -94,8 +95,37 @@ func TestTheFirstWrongSealIsReported(t *testing.T) {
 	s.log = append(s.log, entry.Seal(before.State.Root()), entry.Seal(entry.Hash{1}), entry.Seal(entry.Hash{2}))
 	job := s.job(s.size())
 	job.From, job.CheckSeals = before, true
-	if got := s.run(job).WrongSeal; got != 3 {
-		t.Fatalf("the first wrong seal is entry 3, not %d", got)
+	if got := s.run(job).FalseSeals; got != (FalseSeals{3, 4, 2}) {
+		t.Fatalf("the false seals are entries 3 and 4, not %+v", got)
+	}
+}
+
+func TestEverySliceChecksItsSeals(t *testing.T) {
+	s := parseScript(t, "registrar add 10/8")
+	var want FalseSeals
+	for i := range 40 {
+		s.step([]string{"registrar", "add", fmt.Sprintf("11.%d/16", i)})
+		root := s.run(s.job(s.size())).State.Root()
+		if i%7 == 3 {
+			root[0]++
+			want.Join(FalseSeals{s.size(), s.size(), 1})
+		}
+		s.log = append(s.log, entry.Seal(root))
+	}
+	for count := uint64(1); count < 9; count++ {
+		if got := must(checkSlices(t.Context(), s.job(s.size()), 0, nil, count)); got != want {
+			t.Errorf("in %d slices: got %+v, want %+v", count, got, want)
+		}
+	}
+}
+
+func TestARulingDoesNotSwitchSealChecksOff(t *testing.T) {
+	s := parseScript(t, "first: registrar add 10/8\npass 1")
+	job := s.job(s.size())
+	job.From, job.CheckSeals = s.run(s.job(s.size()-1)), true
+	job.Pending.Void = []rules.Void{{Index: s.labels["first"], ID: s.change("first").ID()}}
+	if got := s.run(job).FalseSeals; got.Count != 1 {
+		t.Errorf("a false seal gave %+v", got)
 	}
 }
 

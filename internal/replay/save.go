@@ -29,7 +29,7 @@ const (
 func (r *Result) Save(w io.Writer) error {
 	root := r.State.Root()
 	b := append(root[:], r.digest[:]...)
-	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, r.WrongSeal, uint64(r.epochs), uint64(len(r.bad))} {
+	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, 0, uint64(r.epochs), uint64(len(r.bad))} {
 		b = binary.AppendUvarint(b, n)
 	}
 	for _, bad := range r.bad {
@@ -86,7 +86,9 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 	}
 	r := codec.NewReader(b)
 	root := r.Hash()
-	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint(), Reviewable: r.Uint(), WrongSeal: r.Uint(), epochs: int(r.Uint())}
+	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint(), Reviewable: r.Uint()}
+	r.Uint() // unused, and always 0
+	result.epochs = int(r.Uint())
 	for range r.Count(2) {
 		result.bad = append(result.bad, BadSignature{r.Uint(), int(r.Byte())})
 	}

@@ -11,9 +11,15 @@ import (
 type tail struct {
 	from Result
 	txn  *state.Txn
+	// checked is where the seals to check begin.
+	checked uint64
 }
 
-func newTail(from *Result) *tail { return &tail{*from, from.State.Begin()} }
+func newTail(from *Result, checked uint64) *tail {
+	t := &tail{*from, from.State.Begin(), checked}
+	t.from.FalseSeals = FalseSeals{}
+	return t
+}
 
 func (*tail) laneCount() int                        { return 0 }
 func (t *tail) base() *Result                       { return &t.from }
@@ -30,8 +36,8 @@ func (t *tail) other(index uint64, b []byte) rules.Fault {
 	if !seal {
 		return rules.Import(t.txn, index, b)
 	}
-	if t.from.WrongSeal == 0 && root != entry.Hash(t.txn.Root()) {
-		t.from.WrongSeal = index
+	if index >= t.checked && root != entry.Hash(t.txn.Root()) {
+		t.from.FalseSeals.Join(FalseSeals{First: index, Last: index, Count: 1})
 	}
 	return rules.None
 }

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/progress"
 )
 
@@ -27,8 +28,8 @@ func generateCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// The states are large and full of pointers, so collect seldom.
 			debug.SetGCPercent(300)
-			machine.UseHugePages(min(options.Changes*200, machine.Memory()*65/100))
-			debug.SetMemoryLimit(int64(machine.Memory() * 65 / 100))
+			machine.UseHugePages(min(options.Changes*200, memory.Allowed()*65/100))
+			debug.SetMemoryLimit(int64(memory.Allowed() * 65 / 100))
 			start := time.Now()
 			e, err := history.Generate(cmd.Context(), history.Dir(dir), options, progress.New(cmd.ErrOrStderr()))
 			if err != nil {

@@ -10,8 +10,8 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 )
@@ -38,7 +38,7 @@ func Generate(ctx context.Context, dir Dir, o Options, log *progress.Log) (*Expe
 	}
 	// Each scribe holds a whole state, of about 420 bytes a place, and the collector needs room.
 	perWorker := uint64(len(w.layout.places))*560 + 64<<20
-	return generate(ctx, dir, w, max(1, min(runtime.GOMAXPROCS(0), int(machine.Memory()*3/4/perWorker))), log)
+	return generate(ctx, dir, w, max(1, min(runtime.GOMAXPROCS(0), int(memory.Allowed()*3/4/perWorker))), log)
 }
 
 func generate(ctx context.Context, dir Dir, w *world, workers int, log *progress.Log) (*Expected, error) {

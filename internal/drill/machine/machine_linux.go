@@ -3,8 +3,6 @@ package machine
 import (
 	"os"
 	"runtime/debug"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -14,18 +12,6 @@ import (
 const CanEvict = true
 
 func evict(f *os.File) error { return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
-
-// Memory returns the bytes of memory that this process may use.
-func Memory() uint64 {
-	var info unix.Sysinfo_t
-	_ = unix.Sysinfo(&info)                             // fails only on a bad pointer
-	total := uint64(info.Totalram) * uint64(info.Unit)  //nolint:unconvert // narrower on 32-bit systems
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max") // absent or "max" outside a container
-	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
-		return min(total, limit)
-	}
-	return total
-}
 
 // UseHugePages asks for huge pages under the next so many bytes of heap, which
 // spares a large state most of its address translations. Go has no setting for

@@ -9,9 +9,6 @@ const CanEvict = false
 
 func evict(*os.File) error { return nil }
 
-// Memory returns a modest guess.
-func Memory() uint64 { return 8 << 30 }
-
 // UseHugePages does nothing.
 func UseHugePages(uint64) {}
 

@@ -128,7 +128,8 @@ func (r *run) cadastre(ctx context.Context, command string, flags ...string) (*o
 	output := &relay{prefix: command, log: r.Log}
 	cmd := exec.CommandContext(ctx, binary, append([]string{command}, flags...)...)
 	cmd.Stderr = output
-	if err := cmd.Run(); err != nil {
+	// An audit of these histories finds their intrusion, and says so by its status.
+	if err := cmd.Run(); err != nil && (command != "audit" || cmd.ProcessState.ExitCode() != audit.FoundStatus) {
 		return cmd.ProcessState, fmt.Errorf("cadastre %s: %w: %s", command, err, output.last)
 	}
 	return cmd.ProcessState, nil

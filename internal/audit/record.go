@@ -1,0 +1,48 @@
+package audit
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"meridian.example/cadastre/internal/durable"
+)
+
+// readRecord reads a small JSON file of an audit's directory. An absent one leaves value as it is.
+func readRecord(dir, name string, value any) error {
+	path := filepath.Join(dir, name)
+	b, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = json.Unmarshal(b, value)
+	}
+	if err != nil {
+		return fmt.Errorf("%s cannot be read: %w", path, err)
+	}
+	return nil
+}
+
+// updating orders the writers within a monitor. The directory's lock keeps other processes out.
+var updating sync.Mutex
+
+// updateRecord rewrites such a file. One that cannot be read is begun again.
+func updateRecord[T any](dir, name string, update func(*T)) error {
+	updating.Lock()
+	defer updating.Unlock()
+	value := new(T)
+	if readRecord(dir, name, value) != nil {
+		value = new(T)
+	}
+	update(value)
+	b, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, name), append(b, '\n'), 0o644)
+}

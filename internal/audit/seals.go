@@ -1,0 +1,151 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
+)
+
+// An intruder needs no forged change: one false seal, cosigned, proves any lookup.
+// Checking every seal takes far longer than a replay, so it is paid for once, and
+// the directory records how far that has got.
+
+// SealsFile, in an audit's directory, holds the Seals as JSON.
+const SealsFile = "seals.json"
+
+// quickSeals is how many entries' seals any audit checks: a few seconds' work.
+const quickSeals = 1 << 18
+
+// Seals is what is known of the log's seals.
+type Seals struct {
+	// Checked is the part of the log whose seals were compared with its states.
+	Checked checkpoint.Tree `json:"checked"`
+	// False has one item for each stretch between recoveries that holds any.
+	False []replay.FalseSeals `json:"false,omitempty"`
+	// Unknowable counts the entries in Checked whose states depended on entries now lost.
+	Unknowable uint64 `json:"unknowable,omitempty"`
+}
+
+// recallSeals gives the findings what earlier runs found. It checks nothing, so
+// that a recovery never waits for it.
+func (a *Auditor) recallSeals(r *Result) {
+	f := r.Findings
+	var known Seals
+	if err := readRecord(a.Dir, SealsFile, &known); err != nil {
+		a.Log.Printf("the seals will be checked afresh: %v", err)
+	} else if known.Checked.Size > 0 && r.Head.Tree.Contains(known.Checked.Size, known.Checked.Root) {
+		f.Seals = known
+	}
+	if err := readRecord(a.Dir, AlarmsFile, &f.Alarms); err != nil {
+		a.Log.Printf("WARNING: the monitor's earlier alarms are unknown: %v", err)
+	}
+	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(recovered(a.Chain)) != 0
+}
+
+// firstFalseSeal is the lowest known from index since on, or 0.
+func (f *Findings) firstFalseSeal(since uint64) uint64 {
+	var known []uint64
+	for _, stretch := range f.Seals.False {
+		known = append(known, stretch.First)
+	}
+	for _, alarm := range f.Alarms {
+		if alarm.Kind == AlarmWrongSeal {
+			known = append(known, alarm.Index)
+		}
+	}
+	if known = slices.DeleteFunc(known, func(index uint64) bool { return index < since }); len(known) > 0 {
+		return slices.Min(known)
+	}
+	return 0
+}
+
+// checkSeals checks the seals that no earlier run did, unless there are many and
+// nobody asked for all.
+func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
+	f := r.Findings
+	next := f.Seals.Checked.Size
+	if next == f.Head.Size || f.Head.Size-next > quickSeals && !a.Scan && !a.allSeals || len(r.Holes) > 0 {
+		return nil
+	}
+	meter := a.Log.Meter("seals", f.Head.Size-next)
+	defer meter.Stop()
+	lost := Lost(a.Chain.Records(0)...)
+	for next < f.Head.Size {
+		job, since := r.stretchAt(next)
+		if knowable(lost, since, job.Size, len(job.Epochs) < len(r.job.Epochs)) {
+			done := next - f.Seals.Checked.Size
+			job.Progress = func(more uint64) { meter.Set(done + more) }
+			found, err := replay.CheckSeals(ctx, job, next, r.job.From)
+			if err != nil {
+				return fmt.Errorf("checking the seals from entry %d: %w", next, err)
+			}
+			f.Seals.add(since, found)
+		} else {
+			f.Seals.Unknowable += job.Size - next
+		}
+		next = job.Size
+	}
+	f.Seals.Checked = f.Head
+	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(recovered(a.Chain)) != 0
+	return updateRecord(a.Dir, SealsFile, func(saved *Seals) {
+		// A monitor checks old seals beside its other audits, which may have got further.
+		if saved.Checked.Size <= f.Head.Size || !a.allSeals {
+			*saved = f.Seals
+		}
+	})
+}
+
+// stretchAt returns the replay that ends at the first recovery after index, as
+// replicas then saw it, and where the recovery before that begins.
+func (r *Result) stretchAt(index uint64) (job replay.Job, since uint64) {
+	job = r.job
+	job.From = r.Replay
+	if i := slices.IndexFunc(job.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > index }); i >= 0 {
+		job.Size, job.Epochs, job.Certified = job.Epochs[i].Index, job.Epochs[:i], nil
+	}
+	for _, e := range job.Epochs {
+		if e.IsRecovery() {
+			since = e.Index
+		}
+	}
+	return job, since
+}
+
+// knowable reports whether the states from since to end can be worked out. Only
+// the latest recovery's own state is known to have gone without the lost entries.
+func knowable(lost merkle.Holes, since, end uint64, recoveredAgain bool) bool {
+	return !slices.ContainsFunc(lost, func(h merkle.Subtree) bool {
+		return h.First() < end && (recoveredAgain || h.First() >= since)
+	})
+}
+
+func (s *Seals) add(since uint64, found replay.FalseSeals) {
+	if n := len(s.False) - 1; n >= 0 && s.False[n].First >= since {
+		s.False[n].Join(found)
+	} else if found.Count > 0 {
+		s.False = append(s.False, found)
+	}
+}
+
+func (f *Findings) writeSeals(w io.Writer) {
+	fmt.Fprintf(w, "Seals:       checked up to entry %d", f.Seals.Checked.Size)
+	if rest := f.Head.Size - f.Seals.Checked.Size; rest > 0 {
+		fmt.Fprintf(w, "; those of the other %d are NOT checked (audit --scan and the monitor check them)", rest)
+	}
+	if f.Seals.Unknowable > 0 {
+		fmt.Fprintf(w, "; those of %d entries cannot be, since entries before them are lost", f.Seals.Unknowable)
+	}
+	fmt.Fprintln(w)
+	for _, stretch := range f.Seals.False {
+		fmt.Fprintf(w, "FALSE SEALS: %d, from entry %d to entry %d, hold a state that the log does not lead to; lookups under them may be false\n", stretch.Count, stretch.First, stretch.Last)
+	}
+	for _, alarm := range f.Alarms {
+		fmt.Fprintf(w, "Alarm:       at %s, %s\n", alarm.Time.Format("2006-01-02T15:04:05Z"), alarm.Reason)
+	}
+}

@@ -1,0 +1,113 @@
+package replay
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/rules"
+)
+
+// A seal is checked by applying its batch to the Merkle trie, which costs ten
+// times a replay and cannot be shared out. So the log is cut into slices, each of
+// which starts from a state that a bulk replay gives.
+
+const (
+	// shortestSlice makes a slice worth the replay that finds its first state.
+	shortestSlice = 1 << 20
+	// sliceBytes is about the memory that a slice needs for each entry before its end.
+	sliceBytes = 5
+)
+
+// FalseSeals are the seals, between two recoveries, that hold another state than
+// honest replicas would have had. Once replicas apply a forgery, all later ones do.
+type FalseSeals struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+	Count uint64 `json:"count"`
+}
+
+// Join adds later ones.
+func (f *FalseSeals) Join(later FalseSeals) {
+	if f.Count == 0 {
+		*f = later
+	} else if later.Count > 0 {
+		f.Last, f.Count = later.Last, f.Count+later.Count
+	}
+}
+
+// CheckSeals checks the seals from entry first up to job.Size. No recovery in
+// job.Epochs may begin after first, since replicas knew nothing of its ruling.
+//
+// Of the job it uses Size, Epochs, Certified, Scratch, NewReader, Workers and
+// Progress. Its From, which may be of any size, spares checking signatures again.
+// before, which may be nil, spares a replay if it is the result up to first.
+func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (FalseSeals, error) {
+	r, err := newRun(Job{Size: job.Size, Epochs: job.Epochs, Workers: job.Workers})
+	if err != nil {
+		return FalseSeals{}, err
+	}
+	fitting := memory.Allowed() / 2 / (sliceBytes*job.Size + 1)
+	count := max(1, min(uint64(r.Workers), fitting, (job.Size-first)/shortestSlice))
+	return checkSlices(ctx, job, first, before, count)
+}
+
+func checkSlices(ctx context.Context, job Job, first uint64, before *Result, count uint64) (FalseSeals, error) {
+	found := make([]FalseSeals, count)
+	group, ctx := errgroup.WithContext(ctx)
+	var done atomic.Uint64
+	for n := range count {
+		start, end := first+(job.Size-first)*n/count, first+(job.Size-first)*(n+1)/count
+		base, err := job.stateAt(ctx, start, before)
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		slice, reported := job.upTo(end), start
+		slice.From, slice.Workers, slice.CheckSeals = base, 1, true
+		slice.Progress = func(index uint64) {
+			if total := done.Add(index - reported); job.Progress != nil {
+				job.Progress(total)
+			}
+			reported = index
+		}
+		group.Go(func() error {
+			result, err := Run(ctx, slice)
+			if err == nil {
+				found[n] = result.FalseSeals
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	var all FalseSeals
+	for _, some := range found {
+		all.Join(some)
+	}
+	return all, err
+}
+
+// upTo is the replay of the first size entries, as replicas then saw them.
+func (job Job) upTo(size uint64) Job {
+	epochs := slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > size })
+	return Job{Size: size, Epochs: epochs, Certified: job.Certified, Scratch: job.Scratch, NewReader: job.NewReader, Workers: job.Workers}
+}
+
+// stateAt replays the first size entries, unless known has done just that.
+func (job Job) stateAt(ctx context.Context, size uint64, known *Result) (*Result, error) {
+	part := job.upTo(size)
+	if known != nil && known.Size == size {
+		part.From = known
+	} else if job.From != nil {
+		part.From = job.From.signaturesUpTo(size)
+	}
+	return Run(ctx, part)
+}
+
+// signaturesUpTo is a result that no replay extends. It only says which signatures are bad.
+func (r *Result) signaturesUpTo(size uint64) *Result {
+	return &Result{Size: min(size, r.Size), bad: r.bad, forgot: r.forgot}
+}
