@@ -1,6 +1,7 @@
 package found
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -10,7 +11,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/wordfile"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -87,7 +87,7 @@ func ReadRoster(path string) (*Roster, error) {
 	c.Mirrors.Quorum = quorum("mirror", len(c.Mirrors.Members)/2+1)
 	r.Pool.TransferThreshold = uint8(quorum("registrar", 1))
 	r.Pool.ManageThreshold = r.Pool.TransferThreshold
-	if err := c.Check(); err != nil {
+	if err := cmp.Or(c.Check(), r.checkSharing()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return r, nil
@@ -100,18 +100,20 @@ func (r *Roster) read(keyword string, words []string) (err error) {
 		r.Registry = words[0]
 		return trust.CheckName(r.Registry)
 	case "log-key":
-		c.LogKey, err = sig.ParsePublicKey(words[0])
+		c.LogKey, err = readKey(words[0])
 	case "replica":
-		c.Replicas = append(c.Replicas, strings.TrimRight(words[0], "/"))
+		var url string
+		url, err = readURL(words[0])
+		c.Replicas = append(c.Replicas, url)
 	case "registrar":
 		contact := entry.Contact{Roles: entry.AllRoles}
-		if contact.Key, err = sig.ParsePublicKey(words[0]); err == nil && len(words) == 2 {
+		if contact.Key, err = readKey(words[0]); err == nil && len(words) == 2 {
 			contact.Roles, err = entry.ParseRoles(words[1])
 		}
 		r.Pool.Contacts = append(r.Pool.Contacts, contact)
 	case "trustee":
 		t := trust.Trustee{Name: words[0]}
-		t.Key, err = sig.ParsePublicKey(words[1])
+		t.Key, err = readKey(words[1])
 		c.Trustees = append(c.Trustees, t)
 	case "witness":
 		err = addCosigner(&c.Witnesses, words)
@@ -122,7 +124,11 @@ func (r *Roster) read(keyword string, words []string) (err error) {
 }
 
 func addCosigner(g *trust.Group, words []string) (err error) {
-	m := trust.Cosigner{Name: words[0], URL: strings.TrimRight(words[2], "/"), Stock: len(words) == 4}
+	m := trust.Cosigner{Name: words[0], Stock: len(words) == 4}
+	m.URL, err = readURL(words[2])
+	if err != nil {
+		return err
+	}
 	if m.Stock && words[3] != "stock" {
 		return errors.New(`only "stock" may follow the URL`)
 	}
@@ -133,7 +139,7 @@ func addCosigner(g *trust.Group, words []string) (err error) {
 		}
 		m.Key = key.Public
 	} else {
-		m.Key, err = sig.ParsePublicKey(words[1])
+		m.Key, err = readKey(words[1])
 	}
 	g.Members = append(g.Members, m)
 	return err
