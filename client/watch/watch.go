@@ -8,12 +8,14 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/bits"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,6 +43,9 @@ type Options struct {
 	Mirrors []string
 	// From is the first entry to report. Zero means from now on.
 	From uint64
+	// Epoch is that of the Position that From was taken from. Without it, entries
+	// are reported again wherever From may lie on a branch that was given up.
+	Epoch uint64
 	// Once stops the watch when it reaches the present.
 	Once bool
 	TLS  *tls.Config
@@ -59,15 +64,24 @@ type watcher struct {
 	// one that leads to a target, is the tree of the entries before it.
 	next uint64
 	edge *merkle.Edge
+	// missed are the recoveries from before the start that are yet to be reported.
+	missed []Event
 }
 
-// Run reports events in log order until ctx ends or report fails, and returns
-// the entry to resume from. It asks the replicas only what the holder holds at
-// the start.
+// Run is Follow for a caller that keeps only the entry to resume from.
 func Run(ctx context.Context, c *client.Client, holder string, options Options, report func(Event) error) (next uint64, err error) {
+	position, err := Follow(ctx, c, holder, options, report)
+	return position.Next, err
+}
+
+// Follow reports events in log order until ctx ends or report fails, and returns
+// the position to resume from. It asks the replicas only what the holder holds at
+// the start.
+func Follow(ctx context.Context, c *client.Client, holder string, options Options, report func(Event) error) (Position, error) {
+	from := Position{options.Epoch, options.From}
 	subject, err := newSubject(ctx, c, holder)
 	if err != nil {
-		return options.From, err
+		return from, err
 	}
 	head := c.Head()
 	w := &watcher{
@@ -76,32 +90,45 @@ func Run(ctx context.Context, c *client.Client, holder string, options Options, 
 	}
 	defer w.http.CloseIdleConnections()
 	if options.From > 0 {
-		w.next = min(options.From, w.next)
+		w.next = min(from.start(w.chain), w.next)
+		w.missed = recoveries(w.chain.Records(1), w.next)
 	}
 	complained := time.Now()
 	for turn := 0; ; turn++ {
 		mirrors := w.mirrors(options)
 		if len(mirrors) == 0 {
-			return w.next, errors.New("the registry has no mirror to watch through; name a copy of its log")
+			return w.at(w.next), errors.New("the registry has no mirror to watch through; name a copy of its log")
 		}
 		mirror := mirrors[turn%len(mirrors)]
 		events, pollErr := w.poll(ctx, mirror)
+		events = w.inOrder(events)
 		for _, event := range events {
 			if err := report(event); err != nil {
-				return event.Index, err
+				return w.at(min(event.Index, w.next)), err
 			}
 		}
 		switch {
 		case ctx.Err() != nil:
-			return w.next, ctx.Err()
+			return w.at(w.next), ctx.Err()
 		case options.Once && (pollErr == nil || turn >= 2*len(mirrors)):
-			return w.next, pollErr
+			return w.at(w.next), pollErr
 		case options.Trouble != nil && time.Since(complained) > quietAfter && (w.next < w.target.Size || time.Since(w.cosigned) > quietAfter):
 			complained = time.Now()
 			options.Trouble(errors.Join(fmt.Errorf("no entry from %d on has been seen; the newest checkpoint is %s old", w.next, time.Since(w.cosigned).Round(time.Second)), pollErr))
 		}
 		sleep.For(ctx, pollEvery)
 	}
+}
+
+func (w *watcher) at(next uint64) Position { return Position{w.chain.Current().Number, next} }
+
+// inOrder puts among events the missed recoveries that the watch has now passed.
+func (w *watcher) inOrder(events []Event) []Event {
+	for len(w.missed) > 0 && w.missed[0].Index < w.next {
+		events, w.missed = append(events, w.missed[0]), w.missed[1:]
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Index, b.Index) })
+	return events
 }
 
 func (w *watcher) mirrors(options Options) (urls []string) {
@@ -170,17 +197,15 @@ func (w *watcher) fetchCheckpoint(ctx context.Context, mirror string) (*trust.Ch
 }
 
 // follow moves to a later epoch, whose checkpoint is tree.
-func (w *watcher) follow(chain *trust.Chain, tree checkpoint.Tree) (events []Event) {
-	for _, record := range chain.Records(w.chain.Current().Number) {
-		if record.Kind == trust.Recovery {
-			events = append(events, Event{Index: record.Head.Size, Recovery: true, Says: client.Notice{Record: record}.String()})
-		}
+func (w *watcher) follow(chain *trust.Chain, tree checkpoint.Tree) []Event {
+	records := chain.Records(w.chain.Current().Number)
+	for _, record := range records {
 		if record.GivesUp() { // perhaps the branch read so far
 			w.next, w.edge, w.target = min(w.next, record.Head.Size), nil, tree
 		}
 	}
 	w.chain = chain
-	return events
+	return recoveries(records, 0)
 }
 
 // advance reads the entries up to tree, and returns their events only if they

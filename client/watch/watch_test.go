@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -129,5 +130,42 @@ func TestAMirrorCannotSendTheWatchElsewhere(t *testing.T) {
 	defer steering.Close()
 	if _, err := Run(t.Context(), open(t, r), "ALICE", Options{Mirrors: []string{steering.URL}, Once: true}, func(Event) error { return nil }); err == nil {
 		t.Error("the watch reached the present without a mirror")
+	}
+}
+
+func TestResumingAfterABranchWasGivenUpMissesNothing(t *testing.T) {
+	r := servertest.New(t)
+	alice := r.Member("ALICE", "10.1.0.0/16")
+	rename := func(r *servertest.Registry, name string) {
+		r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", name)}, "ALICE")
+	}
+	follow := func(r *servertest.Registry, from Position) (said []string, next Position) {
+		options := Options{Mirrors: []string{new(mirror).serve(t, r)}, Epoch: from.Epoch, From: from.Next, Once: true}
+		next, err := Follow(t.Context(), open(t, r), "ALICE", options, func(e Event) error {
+			said = append(said, strings.Fields(e.Says)[1])
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return said, next
+	}
+	branch := r.Clone()
+	for i := range 4 {
+		rename(branch, strings.Repeat("x", i+1))
+	}
+	_, stopped := follow(branch, Position{})
+	r.Recover(func(record *trust.Record) {
+		record.Abandoned = []checkpoint.Tree{{Size: stopped.Next, Root: branch.View().Tree.Hash}}
+	})
+	rename(r, "new")
+	for _, from := range []Position{stopped, {Next: stopped.Next}} {
+		said, next := follow(r, from)
+		if len(said) != 2 || said[1] != `name="new"` {
+			t.Errorf("from %s: reported %q, want the recovery and the change after it", from, said)
+		}
+		if again, _ := follow(r, next); len(again) > 0 {
+			t.Errorf("from %s: reported %q again", next, again)
+		}
 	}
 }

@@ -16,6 +16,7 @@ func init() { register(watchCommand) }
 func watchCommand() *cobra.Command {
 	var flags clientFlags
 	var options watch.Options
+	var from string
 	cmd := &cobra.Command{
 		Use:   "watch HOLDER",
 		Short: "Report every logged change to a holder or its numbers, through a mirror",
@@ -31,21 +32,26 @@ line says where to resume.`,
 				return err
 			}
 			if cmd.Flags().Changed("from") {
-				options.From = max(options.From, 1) // Entry 0 is the founding record, and 0 means now.
+				position, err := watch.ParsePosition(from)
+				if err != nil {
+					return fmt.Errorf("--from: %w", err)
+				}
+				options.Epoch = position.Epoch
+				options.From = max(position.Next, 1) // Entry 0 is the founding record, and 0 means now.
 			}
 			options.Trouble = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", shown(err.Error())) }
-			next, err := watch.Run(cmd.Context(), c, args[0], options, func(e watch.Event) error {
+			next, err := watch.Follow(cmd.Context(), c, args[0], options, func(e watch.Event) error {
 				return output(cmd, e, func(w io.Writer) { fmt.Fprintln(w, e) })
 			})
 			if err != nil && !errors.Is(err, context.Canceled) {
 				return err
 			}
-			return output(cmd, map[string]uint64{"next": next}, func(w io.Writer) { fmt.Fprintf(w, "To go on from here, use --from %d\n", next) })
+			return output(cmd, map[string]any{"next": next.Next, "from": next.String()}, func(w io.Writer) { fmt.Fprintf(w, "To go on from here, use --from %s\n", next) })
 		},
 	}
 	flags.add(cmd)
 	cmd.Flags().StringArrayVar(&options.Mirrors, "mirror", nil, "read from this `URL`, not the mirrors in the trust file (repeatable)")
-	cmd.Flags().Uint64Var(&options.From, "from", 0, "start at this `entry`, such as 0 for the whole log (default: now)")
+	cmd.Flags().StringVar(&from, "from", "", "start at the `position` that the last watch printed, or at an entry, such as 0 for the whole log (default: now)")
 	cmd.Flags().BoolVar(&options.Once, "once", false, "stop on reaching the present")
 	return cmd
 }
