@@ -41,11 +41,18 @@ type Answer struct {
 type Origin struct {
 	// Index is the log entry that last wrote it.
 	Index uint64 `json:"index"`
-	// Imported means that it came from the founding import, and was not
-	// signed by its holder.
+	// Imported means that it came from the founding import, which its holder
+	// did not sign.
 	Imported bool `json:"imported,omitempty"`
+	// Edited means that a signed change has since written to what was imported.
+	Edited bool `json:"edited,omitempty"`
 	// Order means that the trustees made the last write.
 	Order bool `json:"order,omitempty"`
+}
+
+// originOf relies on an import's floor being stamped with the import's own index.
+func originOf(last rules.Write, imported bool, floor entry.Stamp) Origin {
+	return Origin{Index: last.Index, Imported: imported, Edited: imported && last.Index > floor.Seen, Order: last.Order}
 }
 
 // A Holding is a run of numbers and its holder.
@@ -124,7 +131,7 @@ func appendPieces(list []Record, it item, extent, r number.Range) []Record {
 	for p := range rules.Record(it.body).Pieces(it.Name) {
 		if p.Cell.Live() && p.Range.Overlaps(r) {
 			c := p.Cell.Open()
-			list = append(list, Record{it.Name, p.Range, c.Fields.Map(), Origin{c.Last.Index, c.Imported, c.Last.Order}, extent})
+			list = append(list, Record{it.Name, p.Range, c.Fields.Map(), originOf(c.Last, c.Imported, c.Floor), extent})
 		}
 	}
 	return list
@@ -167,7 +174,7 @@ func (w *walker) newHolding(it item, handle string) Holding {
 
 func showHolder(id entry.HolderID, h rules.Holder) *Holder {
 	return &Holder{
-		ID: id, Handle: h.Handle(), Fields: h.Fields.Map(), Origin: Origin{h.Last.Index, h.Imported, h.Last.Order},
+		ID: id, Handle: h.Handle(), Fields: h.Fields.Map(), Origin: originOf(h.Last, h.Imported, h.Floor),
 		TransferThreshold: int(h.Transfer.Need), ManageThreshold: int(h.Manage.Need), LastResort: h.LastResort,
 	}
 }
@@ -177,7 +184,7 @@ func showContact(key sig.PublicKey, c rules.Contact) Contact {
 }
 
 func showHolding(h rules.Holding, handle string) Holding {
-	return Holding{h.Range, h.Holder, handle, Origin{h.Since.Index, h.Imported, h.Since.Order}, h.Evidence}
+	return Holding{h.Range, h.Holder, handle, Origin{Index: h.Since.Index, Imported: h.Imported, Order: h.Since.Order}, h.Evidence}
 }
 
 // ShowHolder returns a holder and all its contacts as an Answer shows them, or nil.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/state"
 )
 
 func init() { register(historyCommand) }
@@ -45,6 +47,9 @@ That none was left out is not proven.`,
 			if err != nil {
 				return err
 			}
+			if err := checkIsHolder(cmd.Context(), c, subject); err != nil {
+				return err
+			}
 			if save == "" {
 				return listHistory(cmd, c, subject, before, limit)
 			}
@@ -69,6 +74,23 @@ That none was left out is not proven.`,
 	cmd.Flags().StringVar(&save, "save", "", "save the entries with their proofs in this `file`, for \"cadastre verify\"")
 	cmd.MarkFlagsMutuallyExclusive("limit", "all")
 	return cmd
+}
+
+// checkIsHolder keeps a key, which reads like a holder's id, from being answered
+// with an empty history. A holder that a recovery undid still has one.
+func checkIsHolder(ctx context.Context, c *client.Client, subject history.Subject) error {
+	if subject.Range.Valid() {
+		return nil
+	}
+	answer, err := c.Lookup(ctx, state.Query{Kind: state.QueryHolder, Holder: subject.Holder})
+	if err != nil || answer.Holder != nil {
+		return err
+	}
+	past, err := c.History(ctx, subject, history.Newest, 1)
+	if err != nil || len(past.Items) > 0 {
+		return err
+	}
+	return fmt.Errorf("no holder has the id %s. If that is a key, its changes are listed by: cadastre explain --dir AUDIT key:%[1]s", subject.Holder)
 }
 
 // listHistory asks for a page at a time and drops its proofs, which are most

@@ -82,7 +82,9 @@ func describeOrigin(o state.Origin) string {
 	if o.Order {
 		text += ", by the trustees' order"
 	}
-	if o.Imported {
+	if o.Edited {
+		text += ", a signed edit of what was imported"
+	} else if o.Imported {
 		text += ", imported, not signed by its holder"
 	}
 	return text

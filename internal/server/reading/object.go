@@ -46,7 +46,9 @@ func AppendOrigin(b []byte, o state.Origin) []byte {
 	if o.Order {
 		b = append(b, ", an order of the trustees"...)
 	}
-	if o.Imported {
+	if o.Edited {
+		b = append(b, ". A signed edit of what was imported"...)
+	} else if o.Imported {
 		b = append(b, ". Imported, not signed by its holder"...)
 	}
 	return append(b, '.')
