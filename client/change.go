@@ -24,6 +24,11 @@ type Change struct {
 	// InDoubt says that another client has sent the change with an unknown
 	// outcome. Submit then never reports it as refused.
 	InDoubt bool
+	// Assignments is how many the drafter counted in a transfer's range. It is not signed.
+	Assignments *int
+	// Handles name imported parties. A Review uses only one that hashes to a
+	// party's id, so they need not be believed.
+	Handles []string
 }
 
 // Draft stamps op with the registry's newest checkpoint, ready for signing.
@@ -121,17 +126,19 @@ func (c *Change) size() int {
 
 const changeFormat = "cadastre change v1"
 
-// changeFile holds no summary of the change, since a signer might believe one.
+// changeFile holds no summary of what is signed, since a signer might believe one.
 type changeFile struct {
-	Format    string           `json:"format"`
-	Entry     []byte           `json:"entry"`
-	Documents []entry.Document `json:"documents,omitempty"`
-	InDoubt   bool             `json:"in_doubt,omitempty"`
+	Format      string           `json:"format"`
+	Entry       []byte           `json:"entry"`
+	Documents   []entry.Document `json:"documents,omitempty"`
+	InDoubt     bool             `json:"in_doubt,omitempty"`
+	Assignments *int             `json:"assignments,omitempty"`
+	Handles     []string         `json:"handles,omitempty"`
 }
 
 // Marshal returns the change as a file.
 func (c *Change) Marshal() []byte {
-	file, err := json.MarshalIndent(changeFile{changeFormat, c.Bytes(), c.Documents, c.InDoubt}, "", "  ")
+	file, err := json.MarshalIndent(changeFile{changeFormat, c.Bytes(), c.Documents, c.InDoubt, c.Assignments, c.Handles}, "", "  ")
 	if err != nil {
 		panic(err) // bytes always encode
 	}
@@ -151,7 +158,7 @@ func ParseChange(file []byte) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Change{Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt}
+	c := &Change{Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt, Assignments: f.Assignments, Handles: f.Handles}
 	if err := c.Check(); err != nil {
 		return nil, err
 	}

@@ -7,20 +7,25 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
 // A Review is what a party should read before signing a change. All of it is
-// worked out from the signed bytes and from proven answers.
+// worked out from the signed bytes and from proven answers, except where it says so.
 type Review struct {
 	ID        entry.ID     `json:"id"`
 	Says      string       `json:"says"`
 	Parties   []Party      `json:"parties"`
 	Documents []entry.Hash `json:"documents"`
 	Signers   []Signer     `json:"signers"`
-	// Warnings are reasons why the change would be refused as it stands. Only
-	// the leader's list is complete.
+	// Bindings are the keys that an order gives every role.
+	Bindings []Binding `json:"bindings,omitempty"`
+	// Assignments is set for a transfer.
+	Assignments *Assignments `json:"assignments,omitempty"`
+	// Warnings are reasons why the change would be refused as it stands, or may be
+	// a slip. Only the leader's list of the former is complete.
 	Warnings []string `json:"warnings"`
 }
 
@@ -28,6 +33,35 @@ type Review struct {
 type Party struct {
 	ID     entry.HolderID `json:"id"`
 	Handle string         `json:"handle,omitempty"`
+}
+
+// A Binding gives a holder a key.
+type Binding struct {
+	Holder entry.HolderID `json:"holder"`
+	Key    sig.PublicKey  `json:"key"`
+}
+
+// Assignments are those in the range of a transfer.
+type Assignments struct {
+	// Count is nil if nobody has counted them.
+	Count *int `json:"count"`
+	Kept  bool `json:"kept"`
+	// Proven is false if Count is only the drafter's word.
+	Proven bool `json:"proven"`
+}
+
+func (a *Assignments) String() string {
+	fate := "DROPPED"
+	if a.Kept {
+		fate = "kept"
+	}
+	switch {
+	case a.Count == nil:
+		return fmt.Sprintf("any in the range will be %s; to count them, run \"change show\" with the trust file", fate)
+	case !a.Proven:
+		return fmt.Sprintf("%d assignment(s) will be %s, by the drafter's unsigned count; \"change show\" with the trust file proves it", *a.Count, fate)
+	}
+	return fmt.Sprintf("%d assignment(s) will be %s", *a.Count, fate)
 }
 
 // A Signer is a key whose signature is on a change.
@@ -41,8 +75,21 @@ type Signer struct {
 // Review describes the change without asking the registry.
 func (c *Change) Review() *Review {
 	r := &Review{ID: c.ID(), Says: c.Op.String()}
+	handles := map[entry.HolderID]string{}
+	for _, handle := range c.Handles {
+		handles[entry.ImportedHolder(handle)] = handle
+	}
 	for _, id := range c.Parties() {
-		r.Parties = append(r.Parties, Party{ID: id})
+		r.Parties = append(r.Parties, Party{id, handles[id]})
+	}
+	switch op := c.Op.(type) {
+	case *entry.Transfer:
+		r.Assignments = &Assignments{Count: c.Assignments, Kept: op.KeepAssignments}
+	case *entry.BindKeys:
+		r.listBindings(op)
+	}
+	if err := rules.CheckNewKeys(c.Op); err != nil {
+		r.warn("%v", err)
 	}
 	for _, d := range c.Change.Documents() {
 		r.Documents = append(r.Documents, d.Hash)
@@ -54,6 +101,20 @@ func (c *Change) Review() *Review {
 		}
 	}
 	return r
+}
+
+func (r *Review) listBindings(op *entry.BindKeys) {
+	holders := map[sig.PublicKey]entry.HolderID{}
+	for _, binding := range op.Bindings {
+		if binding.Replaces() {
+			continue
+		}
+		r.Bindings = append(r.Bindings, Binding(binding))
+		if other, shared := holders[binding.Key]; shared && other != binding.Holder {
+			r.warn("%s would act for both %s and %s", binding.Key, other.Short(), binding.Holder.Short())
+		}
+		holders[binding.Key] = binding.Holder
+	}
 }
 
 // Review describes a change, with who its parties and signers are today.
@@ -100,6 +161,11 @@ func (c *Client) Review(ctx context.Context, change *Change) (*Review, error) {
 		if answer.Holder == nil || answer.Holder.ID != transfer.From {
 			r.warn("%q does not hold all of %s", r.Parties[0].Handle, transfer.Range)
 		}
+		count, err := c.CountAssignments(ctx, transfer.Range)
+		if err != nil {
+			return nil, err
+		}
+		r.Assignments.Count, r.Assignments.Proven = &count, true
 	}
 	return r, nil
 }
@@ -134,11 +200,25 @@ func (r *Review) labelContacts(holder *state.Holder) (transferors int) {
 func (r *Review) String() string {
 	var s strings.Builder
 	fmt.Fprintf(&s, "change    %s\nsays      %s\n", r.ID, r.Says)
+	keys := map[entry.HolderID][]sig.PublicKey{}
+	for _, binding := range r.Bindings {
+		keys[binding.Holder] = append(keys[binding.Holder], binding.Key)
+	}
+	if len(keys) > 0 {
+		fmt.Fprintf(&s, "binds     %d key(s) to %d holder(s)\n", len(r.Bindings), len(keys))
+	}
 	for _, party := range r.Parties {
 		if fmt.Fprintf(&s, "party     %s", party.ID); party.Handle != "" {
 			fmt.Fprintf(&s, "  %q", party.Handle)
 		}
 		s.WriteByte('\n')
+		for _, key := range keys[party.ID] {
+			fmt.Fprintf(&s, "  gets    %s\n", key)
+		}
+		delete(keys, party.ID)
+	}
+	if r.Assignments != nil {
+		fmt.Fprintf(&s, "records   %s\n", r.Assignments)
 	}
 	for _, hash := range r.Documents {
 		fmt.Fprintf(&s, "document  %s\n", hash)

@@ -43,20 +43,32 @@ func TestFileAsPeopleSaveItReadsTheSame(t *testing.T) {
 	}
 }
 
+func TestExcelsSeparatorLineIsSkipped(t *testing.T) {
+	for _, separator := range []string{",", ";", "\t"} {
+		rows, err := Parse([]byte(strings.ReplaceAll("sep=,\r\nrange,a\r\nAS1,x\r\n", ",", separator)))
+		if err != nil || len(rows) != 1 || rows[0].Fields["a"] != "x" || rows[0].Line != 3 {
+			t.Errorf("with %q: got %+v, %v", separator, rows, err)
+		}
+	}
+}
+
 func TestDoubtfulFileIsRefusedWithItsLine(t *testing.T) {
 	for file, want := range map[string]string{
-		"":                               "first row",
-		"Assignments\nrange,a\n":         `it is "Assignments"`,
-		"range,a,A\n":                    "two columns",
-		"range,a?\n":                     "column 2",
-		"range,a\nAS1\n":                 `line 2: it ends before column "a"`,
-		"range,a\nAS1,x,y\n":             "line 2: cell 3",
-		"range,a\nAS1,caf\xe9\n":         "line 2: column \"a\" is not UTF-8",
-		"\ufeffrange,a\nAS1,caf\xe9\n":   "line 2: column \"a\" is not UTF-8",
-		"range,a\n10.1.0.1/24,x\n":       "line 2",
-		"range,a\nAS1,x\n\nas1,y\n":      "line 4: AS1 is also on line 2",
-		"range,a\nAS1,\"never closed\n":  "line 2",
-		"range,a\nAS1,\x1b[2Jvanished\n": "control character",
+		"":                                       "first row",
+		"Assignments\nrange,a\n":                 `it is "Assignments"`,
+		"range,a,A\n":                            "two columns",
+		"range,a?\n":                             "column 2",
+		"range,a\nAS1\n":                         `line 2: it ends before column "a"`,
+		"range,a\nAS1,x,y\n":                     "line 2: cell 3",
+		"range,a\nAS1,caf\xe9\n":                 "line 2: column \"a\" is not UTF-8",
+		"\ufeffrange,a\nAS1,caf\xe9\n":           "line 2: column \"a\" is not UTF-8",
+		"range,a\n10.1.0.1/24,x\n":               "line 2",
+		"range,a\nAS1,x\n\nas1,y\n":              "line 4: AS1 is also on line 2",
+		"range,a\nAS1,\"never closed\n":          "line 2",
+		"range,a\nAS1,\"open\nAS2,x\nAS3,19\"\n": "the row of AS2",
+		"a,range\n\"open,AS1\n19\",AS2\n":        "the row of AS1",
+		"range,a\nAS1,19\" rack\n":               "double those inside",
+		"range,a\nAS1,\x1b[2Jvanished\n":         "control character",
 	} {
 		if _, err := Parse([]byte(file)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", file, err, want)
@@ -70,7 +82,7 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 	c := must(client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}}))
 	defer c.Close()
 	plan := func(file string, prune bool) (*Plan, error) {
-		return NewPlan(t.Context(), c, "alice", must(Parse([]byte(file))), prune)
+		return Compare(t.Context(), c, "alice", must(Parse([]byte(file))), Options{Prune: prune, EmptyCells: RemoveFields})
 	}
 	sync := func(file string, prune bool, want ...string) {
 		t.Helper()

@@ -1,6 +1,6 @@
 // Package assign keeps a holder's assignments in step with a CSV file.
 //
-// [Parse] reads the file, [NewPlan] compares it with proven answers, and
+// [Parse] reads the file, [Compare] compares it with proven answers, and
 // [Plan.Apply] signs and submits the difference. A dry run is the first two.
 package assign
 
@@ -81,10 +81,11 @@ func openTable(file []byte) (*table, error) {
 	for _, separator := range ",;\t" {
 		t := &table{reader: csv.NewReader(bytes.NewReader(file))}
 		t.reader.Comma, t.reader.FieldsPerRecord, t.reader.TrimLeadingSpace = separator, -1, separator != '\t'
-		cells, line, _ := t.next() // under the wrong separator it may not parse
-		for _, cell := range cells {
-			t.columns = append(t.columns, strings.Join(strings.FieldsFunc(strings.ToLower(cell), isGap), "-"))
+		cells, line, _ := t.next()                                                  // under the wrong separator it may not parse
+		if len(cells) > 0 && strings.HasPrefix(strings.ToLower(cells[0]), "sep=") { // Excel's hint above the names
+			cells, line, _ = t.next()
 		}
+		t.columns = columnNames(cells)
 		if slices.Contains(t.columns, rangeColumn) {
 			if err := t.checkColumns(); err != nil {
 				return nil, fmt.Errorf("line %d: %w", line, err)
@@ -94,6 +95,14 @@ func openTable(file []byte) (*table, error) {
 	}
 	first, _, _ := bytes.Cut(bytes.TrimSpace(file), []byte("\n"))
 	return nil, fmt.Errorf("the first row must name the columns, as in \"range,netname,country\", but it is %.60q; remove anything above the names, and save the file as CSV", bytes.TrimSpace(first))
+}
+
+// columnNames turns headings such as "Abuse Mailbox" into field names.
+func columnNames(headings []string) (names []string) {
+	for _, heading := range headings {
+		names = append(names, strings.Join(strings.FieldsFunc(strings.ToLower(heading), isGap), "-"))
+	}
+	return names
 }
 
 func isGap(r rune) bool { return r == ' ' || r == '_' || r == '\u00a0' }
@@ -116,7 +125,11 @@ func (t *table) checkColumns() error {
 // next returns the next row that is not empty.
 func (t *table) next() (cells []string, line int, err error) {
 	for !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
-		if cells, err = t.reader.Read(); err != nil {
+		cells, err = t.reader.Read()
+		if errors.Is(err, csv.ErrBareQuote) || errors.Is(err, csv.ErrQuote) {
+			return nil, 0, fmt.Errorf(`%w; put the whole cell in quotes and double those inside it, as in "19"" rack"`, err)
+		}
+		if err != nil {
 			return nil, 0, err
 		}
 		for i := range cells {
@@ -128,6 +141,9 @@ func (t *table) next() (cells []string, line int, err error) {
 }
 
 func (t *table) row(cells []string) (row Row, err error) {
+	if err := t.checkQuotes(cells); err != nil {
+		return row, err
+	}
 	row.Fields = map[string]string{}
 	for i := range max(len(cells), len(t.columns)) {
 		switch named := i < len(t.columns) && t.columns[i] != ""; {
@@ -147,4 +163,28 @@ func (t *table) row(cells []string) (row Row, err error) {
 	}
 	delete(row.Fields, rangeColumn)
 	return row, entry.NewFields(row.Fields).Check()
+}
+
+// checkQuotes finds rows that a stray quote has drawn into one cell. That is
+// valid CSV, but their assignments would count as unlisted, and be pruned.
+func (t *table) checkQuotes(cells []string) error {
+	rangeAt := slices.Index(t.columns, rangeColumn)
+	for column, cell := range cells {
+		if !strings.Contains(cell, "\n") {
+			continue
+		}
+		for i, line := range strings.Split(cell, "\n") {
+			parts, at := strings.Split(line, string(t.reader.Comma)), rangeAt
+			if i == 0 {
+				at -= column // the cell's first line starts in its own column
+			}
+			if len(parts) < 2 || at < 0 || at >= len(parts) {
+				continue
+			}
+			if r, err := number.Parse(strings.TrimSpace(parts[at])); err == nil {
+				return fmt.Errorf("cell %d runs over several lines and holds what looks like the row of %s; close the quote that opens it", column+1, r)
+			}
+		}
+	}
+	return nil
 }

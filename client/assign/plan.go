@@ -21,6 +21,8 @@ type Plan struct {
 	Unchanged int
 	// Unlisted are the assignments that the file lacks, and that are kept.
 	Unlisted []entry.Name
+	// Public are the fields that the steps write.
+	Public []PublicField
 
 	// head is from before anything was read, so that the leader refuses to
 	// overwrite whatever somebody else has written since.
@@ -33,11 +35,40 @@ type Step struct {
 	Op   *entry.RecordOp
 }
 
-// NewPlan compares rows with the holder's assignments. With prune, those that
-// rows do not list are deleted. A row outside the holder's numbers, or one that
-// partly overlaps another assignment, fails the whole plan.
+// EmptyCells says what an empty cell does to a field that has a value.
+type EmptyCells string
+
+// The choices. With neither, such a cell fails the plan.
+const (
+	KeepFields   EmptyCells = "keep"
+	RemoveFields EmptyCells = "remove"
+)
+
+// Options allow what cannot be undone. The zero value allows none of it.
+type Options struct {
+	// Prune deletes the assignments that the rows do not list.
+	Prune      bool
+	EmptyCells EmptyCells
+	// Omit names columns to leave out, and Publish those to publish although they
+	// look like personal data.
+	Omit, Publish []string
+}
+
+// NewPlan is Compare with no option but Prune.
 func NewPlan(ctx context.Context, c *client.Client, holderName string, rows []Row, prune bool) (*Plan, error) {
-	if prune && len(rows) == 0 {
+	return Compare(ctx, c, holderName, rows, Options{Prune: prune})
+}
+
+// Compare plans the changes that make the holder's assignments match rows. A row
+// outside the holder's numbers, one that partly overlaps another assignment, a
+// value that readers cannot use, or anything that options do not allow, fails
+// the whole plan.
+func Compare(ctx context.Context, c *client.Client, holderName string, rows []Row, options Options) (*Plan, error) {
+	options, err := options.normalised(rows)
+	if err != nil {
+		return nil, err
+	}
+	if options.Prune && len(rows) == 0 {
 		return nil, errors.New("the file lists no assignment, as after a failed export, so pruning would delete them all; list at least one")
 	}
 	holder, err := c.Holder(ctx, holderName)
@@ -49,47 +80,17 @@ func NewPlan(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	existing, err := assignments(ctx, c, held)
+	existing, err := c.Assignments(ctx, held...)
 	if err != nil {
 		return nil, err
 	}
-	if err := plan.compare(holder.ID, held, existing, rows, prune); err != nil {
+	if err := plan.compare(holder.ID, held, existing, selectFields(rows, options), options.Prune); err != nil {
+		return nil, err
+	}
+	if err := plan.checkSteps(options); err != nil {
 		return nil, err
 	}
 	return plan, nil
-}
-
-// assignments returns every piece of an assignment within held.
-func assignments(ctx context.Context, c *client.Client, held []number.Range) (pieces []state.Record, err error) {
-	var queries []state.Query
-	for _, r := range held {
-		// An assignment of the whole range covers it, and is not inside it.
-		queries = append(queries, state.Query{Kind: state.QueryNumbers, Range: r, Limit: 1}, state.Query{Kind: state.QueryInside, Range: r, Limit: state.MaxLimit})
-	}
-	type piece struct {
-		name entry.Name
-		at   number.Range
-	}
-	seen := map[piece]bool{}
-	for len(queries) > 0 {
-		answers, err := c.LookupMany(ctx, queries)
-		if err != nil {
-			return nil, err
-		}
-		queries = nil
-		for _, answer := range answers {
-			if answer.Next != nil && answer.Query.Kind == state.QueryInside {
-				queries = append(queries, *answer.Next)
-			}
-			for _, record := range answer.Records {
-				record.Range, _ = record.Range.Intersect(answer.Query.Range)
-				if key := (piece{record.Name, record.Range}); record.Name.Kind == entry.KindAssignment && !seen[key] {
-					pieces, seen[key] = append(pieces, record), true
-				}
-			}
-		}
-	}
-	return pieces, nil
 }
 
 func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []state.Record, rows []Row, prune bool) error {
@@ -148,7 +149,6 @@ func differences(have, want map[string]string) map[string]string {
 // checkRows finds what the leader would refuse halfway through. A row with no
 // line is an assignment that is in the registry and stays.
 func checkRows(held []number.Range, rows []Row) error {
-	const shown = 20
 	slices.SortFunc(rows, func(a, b Row) int { return a.Range.Compare(b.Range) })
 	var problems []error
 	var around []Row // the rows that contain the next one's start, outermost first
@@ -165,7 +165,7 @@ func checkRows(held []number.Range, rows []Row) error {
 				problems = append(problems, fmt.Errorf("%s partly overlaps %s; assignments must nest", row.describe(), outer.describe()))
 			}
 		}
-		if around = append(around, row); len(problems) >= shown {
+		if around = append(around, row); len(problems) >= mostProblems {
 			return errors.Join(append(problems, errors.New("(there may be more)"))...)
 		}
 	}

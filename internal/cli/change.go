@@ -9,12 +9,14 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
@@ -97,15 +99,25 @@ func signChange(change *client.Change, keyFiles []string) error {
 
 func changeSignCommand() *cobra.Command {
 	var keyFiles []string
+	var yes bool
 	cmd := &cobra.Command{
 		Use:   "sign FILE [COPY]... --key FILE",
 		Short: "Add a signature to a change, offline",
-		Long:  "Add a signature to FILE, and any that are on copies of it. Read it first, with \"change show\".",
+		Long:  "Add a signature to FILE, and any that are on copies of it. It says what the change does, and at a terminal asks before signing.",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			change, err := readChange(args...)
 			if err != nil {
 				return err
+			}
+			if err := rules.CheckNewKeys(change.Op); err != nil {
+				return err
+			}
+			fmt.Fprint(cmd.ErrOrStderr(), change.Review())
+			if !yes && term.IsTerminal(int(os.Stdin.Fd())) {
+				if err := askToSign(cmd); err != nil {
+					return err
+				}
 			}
 			if err := signChange(change, keyFiles); err != nil {
 				return err
@@ -114,12 +126,14 @@ func changeSignCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "sign with this key `file` (repeatable)")
+	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
 	command.Require(cmd, "key")
 	return cmd
 }
 
 func changeSubmitCommand() *cobra.Command {
 	var flags signerFlags
+	var drop bool
 	cmd := &cobra.Command{
 		Use:   "submit FILE [COPY]...",
 		Short: "Submit a signed change; doing so again is safe",
@@ -139,11 +153,29 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err != nil {
 				return err
 			}
+			if err := checkStillWanted(cmd, c, change, drop); err != nil {
+				return err
+			}
 			return submitChange(cmd, c, change, args[0], flags.receipt)
 		},
 	}
 	flags.add(cmd)
+	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop more assignments than its drafter counted")
 	return cmd
+}
+
+// checkStillWanted repeats the drafter's checks, since a draft can travel for days.
+func checkStillWanted(cmd *cobra.Command, c *client.Client, change *client.Change, drop bool) error {
+	if change.InDoubt { // it may be saved already, and only sending it tells
+		return nil
+	}
+	switch op := change.Op.(type) {
+	case *entry.Transfer:
+		return checkDropped(cmd, c, change, op, drop)
+	case *entry.BindKeys:
+		return checkFirstKeys(cmd.Context(), c, op)
+	}
+	return nil
 }
 
 func changeWithdrawCommand() *cobra.Command {

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,24 +34,5 @@ func holderThresholdCommand() *cobra.Command {
 			d.fail(fmt.Errorf("%q is not a count of signatures", d.args[2]))
 		}
 		return &entry.SetThreshold{Role: d.roles(d.args[1]), Need: uint8(need), Holder: d.holder(d.args[0])}
-	})
-}
-
-func holderBindCommand() *cobra.Command {
-	return changeCommand(&cobra.Command{
-		Use:   "bind HOLDER=KEY...",
-		Short: "Give imported holders their first keys, by the trustees' order",
-		Long:  "Give imported holders their first keys, with every role. A quorum of trustees signs. One order takes about 900 holders.",
-		Args:  cobra.MinimumNArgs(1),
-	}, func(d *drafting) entry.Op {
-		var op entry.BindKeys
-		for _, pair := range d.args {
-			holder, key, ok := strings.Cut(pair, "=")
-			if !ok {
-				d.fail(fmt.Errorf("%q is not HOLDER=KEY", pair))
-			}
-			op.Bindings = append(op.Bindings, entry.Binding{Key: d.publicKey(key), Holder: d.holder(holder)})
-		}
-		return &op
 	})
 }

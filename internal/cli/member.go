@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -64,7 +65,12 @@ type drafting struct {
 	args      []string
 	keys      []*sig.PrivateKey
 	documents []entry.Document
-	err       error
+	// handles and assignments are notes for those who sign later.
+	handles     []string
+	assignments *int
+	// earlier is what the same command sent before, if its outcome is unknown.
+	earlier *client.Change
+	err     error
 }
 
 // changeCommand makes cmd draft the operation that build returns, sign it, and
@@ -72,8 +78,10 @@ type drafting struct {
 func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Command {
 	var flags signerFlags
 	var out string
+	var afresh bool
 	flags.add(cmd)
 	cmd.Flags().StringVar(&out, "out", "", "write the change to this `file` for others to sign, and submit nothing")
+	cmd.Flags().BoolVar(&afresh, "afresh", false, "make a new change, although the same command has sent one whose outcome is unknown")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if len(flags.keyFiles) == 0 && out == "" {
 			return errors.New("sign with --key FILE, or save a draft with --out FILE")
@@ -88,19 +96,44 @@ func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Co
 		if d.client, err = flags.open(cmd); err != nil {
 			return err
 		}
+		pending, request := d.client.Pending(), requestOf(cmd, args, d.keys)
+		if out == "" && !afresh {
+			d.earlier, err = pending.Find(request)
+			if err != nil {
+				return err
+			}
+		}
 		op := build(d)
+		// Drafting may fail for the very reason that the earlier change was saved.
+		if d.earlier != nil && (d.err != nil || repeats(d.earlier, op)) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "This command has already sent change %s, whose outcome is unknown. Settling that; --afresh would make a second change.\n", d.earlier.ID().Short())
+			return submitChange(cmd, d.client, d.earlier, "", flags.receipt)
+		}
 		if d.err != nil {
 			return d.err
+		}
+		if err := rules.CheckNewKeys(op); err != nil {
+			return err
 		}
 		change, err := d.client.Draft(d.ctx, op, d.documents...)
 		if err != nil {
 			return err
+		}
+		change.Handles, change.Assignments = d.handles, d.assignments
+		for _, warning := range change.Review().Warnings {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", warning)
 		}
 		for _, key := range d.keys {
 			change.Sign(key)
 		}
 		if out != "" {
 			return saveDraft(cmd, change, out)
+		}
+		if err := checkReceipt(flags.receipt); err != nil {
+			return err
+		}
+		if err := pending.Keep(request, change); err != nil {
+			return err
 		}
 		return submitChange(cmd, d.client, change, "", flags.receipt)
 	}
@@ -147,13 +180,18 @@ func afterSaving(saved string, err error) error {
 
 // submitChange sends a change that is kept in file, if anywhere.
 func submitChange(cmd *cobra.Command, c *client.Client, change *client.Change, file, receiptFile string) error {
-	if err := outfile.Check(receiptFile); err != nil {
-		return fmt.Errorf("nothing was sent, since the receipt could not be kept: %w", err)
+	if err := checkReceipt(receiptFile); err != nil {
+		return err
 	}
 	r, err := c.Submit(cmd.Context(), change)
+	if outcome := client.OutcomeOf(err); outcome != api.Unknown {
+		if err := c.Pending().Settle(change, outcome == api.Saved); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: the change is settled, but is still noted as pending:", err)
+		}
+	}
 	result := map[string]any{"outcome": client.OutcomeOf(err), "id": change.ID(), "says": change.Op.String()}
 	if client.OutcomeOf(err) == api.Unknown {
-		// Drafting it again would make a second change, so this one is kept.
+		// The file lets anybody settle it, from any machine.
 		if file == "" {
 			file = change.ID().Short() + ".change"
 		}
@@ -161,7 +199,7 @@ func submitChange(cmd *cobra.Command, c *client.Client, change *client.Change, f
 		if saveErr := outfile.Rewrite(file, change.Marshal(), 0o600); saveErr != nil {
 			err = errors.Join(err, saveErr)
 		} else {
-			err = fmt.Errorf("%w\nTo settle it, run: cadastre change submit %s", err, file)
+			err = fmt.Errorf("%w\nTo settle it, run the same command again, or: cadastre change submit %s", err, file)
 		}
 	}
 	if err != nil {
@@ -186,6 +224,13 @@ func submitChange(cmd *cobra.Command, c *client.Client, change *client.Change, f
 		fmt.Fprintf(w, "Saved as entry %d: %s\n", r.Index, change.Op)
 		fmt.Fprintf(w, "Change %s, in checkpoint %s, cosigned by %d witnesses and %d mirrors.\n", change.ID(), proven.Checkpoint, proven.Witnesses, proven.Mirrors)
 	})))
+}
+
+func checkReceipt(path string) error {
+	if err := outfile.Check(path); err != nil {
+		return fmt.Errorf("nothing was sent, since the receipt could not be kept: %w", err)
+	}
+	return nil
 }
 
 func saveReceipt(r *receipt.Receipt, path string) error {

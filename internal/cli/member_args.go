@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -23,6 +27,7 @@ func (d *drafting) holder(name string) entry.HolderID {
 	if d.fail(err); err != nil {
 		return entry.HolderID{}
 	}
+	d.handles = append(d.handles, answer.Handle)
 	return answer.ID
 }
 
@@ -86,6 +91,11 @@ func (d *drafting) fields(pairs []string) entry.Fields {
 	}
 	fields := entry.NewFields(values)
 	d.fail(fields.Check())
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if err := cmp.Or(rpsl.CheckName(name), rpsl.CheckValue(name, values[name])); err != nil && values[name] != "" {
+			d.fail(err)
+		}
+	}
 	return fields
 }
 
@@ -97,6 +107,10 @@ func (d *drafting) document(path string) entry.Hash {
 	content, err := bounded.ReadFile(path, entry.MaxDocument-entry.SaltSize)
 	d.fail(err)
 	document := entry.NewDocument(content)
+	// With the same salt, a repeated command drafts the same operation.
+	if n := len(d.documents); d.earlier != nil && n < len(d.earlier.Documents) && bytes.Equal(d.earlier.Documents[n].Content(), content) {
+		document = d.earlier.Documents[n]
+	}
 	d.documents = append(d.documents, document)
 	return document.Hash()
 }

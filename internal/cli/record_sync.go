@@ -20,9 +20,10 @@ import (
 
 type recordSync struct {
 	clientFlags
-	keyFiles      []string
-	receipts      string
-	dryRun, prune bool
+	keyFiles []string
+	receipts string
+	dryRun   bool
+	allowed  assign.Options
 }
 
 type syncStep struct {
@@ -33,10 +34,11 @@ type syncStep struct {
 }
 
 type syncResult struct {
-	Steps     []syncStep   `json:"steps"`
-	Unchanged int          `json:"unchanged"`
-	Unlisted  []entry.Name `json:"unlisted"`
-	Saved     int          `json:"saved"`
+	Steps     []syncStep           `json:"steps"`
+	Unchanged int                  `json:"unchanged"`
+	Unlisted  []entry.Name         `json:"unlisted"`
+	Saved     int                  `json:"saved"`
+	Public    []assign.PublicField `json:"public_fields"`
 }
 
 func recordSyncCommand() *cobra.Command {
@@ -46,8 +48,8 @@ func recordSyncCommand() *cobra.Command {
 		Short: "Make a holder's assignments match a CSV file",
 		Long: `Make a holder's assignments match a CSV file.
 
-The first row names the columns. One is "range", and each other is a field. An
-empty cell removes its field, and fields without a column are left alone.
+The first row names the columns. One is "range", and each other is a field, which
+is public for good. Fields without a column are left alone.
 Running it again is safe: only what still differs is sent.`,
 		Args: cobra.ExactArgs(2),
 		RunE: s.run,
@@ -56,7 +58,10 @@ Running it again is safe: only what still differs is sent.`,
 	cmd.Flags().StringArrayVar(&s.keyFiles, "key", nil, "sign with this key `file` (repeatable)")
 	cmd.Flags().StringVar(&s.receipts, "receipts", "", "save the receipts in this `directory`")
 	cmd.Flags().BoolVar(&s.dryRun, "dry-run", false, "list the changes, and make none")
-	cmd.Flags().BoolVar(&s.prune, "prune", false, "delete the assignments that the file does not list")
+	cmd.Flags().BoolVar(&s.allowed.Prune, "prune", false, "delete the assignments that the file does not list")
+	cmd.Flags().StringVar((*string)(&s.allowed.EmptyCells), "empty-cells", "", "`keep|remove` a field that has a value and an empty cell (default: stop)")
+	cmd.Flags().StringSliceVar(&s.allowed.Omit, "omit", nil, "leave out these `columns`")
+	cmd.Flags().StringSliceVar(&s.allowed.Publish, "publish", nil, "publish these `columns`, although they look like personal data")
 	return cmd
 }
 
@@ -76,11 +81,11 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	plan, err := assign.NewPlan(cmd.Context(), c, args[0], rows, s.prune)
+	plan, err := assign.Compare(cmd.Context(), c, args[0], rows, s.allowed)
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[1], err)
 	}
-	result := syncResult{Steps: []syncStep{}, Unchanged: plan.Unchanged, Unlisted: plan.Unlisted}
+	result := syncResult{Steps: []syncStep{}, Unchanged: plan.Unchanged, Unlisted: plan.Unlisted, Public: plan.Public}
 	for _, step := range plan.Steps {
 		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String()})
 	}
@@ -134,6 +139,9 @@ func (s *recordSync) print(w io.Writer, result syncResult) {
 	}
 	for _, name := range result.Unlisted {
 		fmt.Fprintf(w, "keep %s, which the file does not list (--prune deletes it)\n", name)
+	}
+	for _, field := range result.Public {
+		fmt.Fprintf(w, "public for good: %s, %d value(s)\n", field.Name, field.Values)
 	}
 	if s.dryRun {
 		fmt.Fprintf(w, "Dry run: %d change(s) to make, %d assignment(s) already match.\n", len(result.Steps), result.Unchanged)

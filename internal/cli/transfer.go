@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/state"
 )
 
 func init() {
@@ -23,6 +26,7 @@ func transferCommand() *cobra.Command {
 	var from, to string
 	var evidence []string
 	var days uint16
+	var drop bool
 	var op entry.Transfer
 	cmd := &cobra.Command{
 		Use:   "transfer RANGE --to HOLDER",
@@ -36,7 +40,9 @@ Both parties and the registrar must sign, so write the change with --out and pas
 	cmd.Flags().StringVar(&to, "to", "", "the `holder` who receives the numbers")
 	cmd.Flags().StringVar(&from, "from", "", "the `holder` who gives them (default: whoever holds them)")
 	cmd.Flags().StringArrayVar(&evidence, "evidence", nil, "attach this `file`, which only the parties and the operator can read (repeatable)")
-	cmd.Flags().BoolVar(&op.KeepAssignments, "keep-assignments", false, "the assignments in the range go along, instead of being dropped")
+	cmd.Flags().BoolVar(&op.KeepAssignments, "keep-assignments", false, "the assignments in the range go to the new holder")
+	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "the assignments in the range are deleted")
+	cmd.MarkFlagsMutuallyExclusive("keep-assignments", "drop-assignments")
 	cmd.Flags().Uint16Var(&days, "days", 30, "the draft lapses after this many days; 0 is never")
 	command.Require(cmd, "to")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
@@ -44,6 +50,14 @@ Both parties and the registrar must sign, so write the change with --out and pas
 		op.From, op.To = d.holderOf(op.Range, from), d.holder(to)
 		if d.err == nil && op.From == op.To {
 			d.fail(fmt.Errorf("%s already holds %s", to, op.Range))
+		}
+		if d.err == nil {
+			count, err := d.client.CountAssignments(d.ctx, op.Range)
+			d.fail(err)
+			d.assignments = &count
+			if count > 0 && !op.KeepAssignments && !drop {
+				d.fail(fmt.Errorf("%s has %d assignment(s): choose with --keep-assignments or --drop-assignments", op.Range, count))
+			}
 		}
 		for _, file := range evidence {
 			op.Evidence = append(op.Evidence, d.document(file))
@@ -53,4 +67,23 @@ Both parties and the registrar must sign, so write the change with --out and pas
 		}
 		return &op
 	})
+}
+
+// checkDropped stops a transfer that would drop more assignments than its drafter
+// chose to, since its signers saw that count. Accepted lifts the limit.
+func checkDropped(cmd *cobra.Command, c *client.Client, change *client.Change, op *entry.Transfer, accepted bool) error {
+	answer, err := c.Lookup(cmd.Context(), state.Query{Kind: state.QueryNumbers, Range: op.Range, Limit: state.MaxLimit})
+	if err != nil || answer.Holder == nil || answer.Holder.ID != op.From {
+		return err // it is saved already, or will be refused
+	}
+	count, err := c.CountAssignments(cmd.Context(), op.Range)
+	if err != nil || count == 0 {
+		return err
+	}
+	chosen := *cmp.Or(change.Assignments, new(0))
+	if !op.KeepAssignments && !accepted && count > chosen {
+		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: draft it again, or add --drop-assignments", count, chosen)
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), &client.Assignments{Count: &count, Kept: op.KeepAssignments, Proven: true})
+	return nil
 }

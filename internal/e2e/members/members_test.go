@@ -86,6 +86,7 @@ func TestMembersDoTheirDailyWork(t *testing.T) {
 	c, binary := up(t)
 	t.Run("together", func(t *testing.T) {
 		t.Run("javascript", func(t *testing.T) { t.Parallel(); testJavaScript(t, c) })
+		t.Run("lost", func(t *testing.T) { t.Parallel(); testLostReplies(t, c, binary) })
 		testscript.Run(t, scripts(c, binary, "testdata"))
 	})
 	t.Run("alone", func(t *testing.T) { testscript.Run(t, scripts(c, binary, "testdata/outage")) })

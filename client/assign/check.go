@@ -1,0 +1,87 @@
+package assign
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/internal/rpsl"
+)
+
+// mostProblems is how many are listed at once.
+const mostProblems = 20
+
+// A PublicField is a field that a plan writes to the public, permanent log.
+type PublicField = rpsl.PublicField
+
+// checkSteps stops a plan that would write a value which readers cannot use, or
+// that would remove or publish something without having been told to. It looks
+// only at what is to be written, so what the registry already holds stops nothing.
+func (p *Plan) checkSteps(options Options) error {
+	var problems []error
+	var disclosure rpsl.Disclosure
+	var removals []string
+	names := map[string]bool{}
+	for _, step := range p.Steps {
+		fields := step.Op.Fields.Map()
+		for _, name := range slices.Sorted(maps.Keys(fields)) {
+			value := fields[name]
+			if value == "" {
+				removals = append(removals, fmt.Sprintf("%q on line %d", name, step.Line))
+				continue
+			}
+			disclosure.Add(name, value)
+			if !names[name] {
+				names[name] = true
+				if err := rpsl.CheckName(name); err != nil {
+					problems = append(problems, fmt.Errorf("column %q: %w", name, err))
+				}
+			}
+			if err := rpsl.CheckValue(name, value); err != nil && len(problems) < mostProblems {
+				problems = append(problems, fmt.Errorf("line %d: %w", step.Line, err))
+			}
+		}
+	}
+	p.Public = disclosure.Fields()
+	if len(removals) > 0 && options.EmptyCells != RemoveFields {
+		problems = append(problems, fmt.Errorf("%d empty cell(s) stand where the registry has a value, such as %s: choose with --empty-cells keep or --empty-cells remove",
+			len(removals), removals[0]))
+	}
+	if personal := strings.Join(disclosure.Unaccepted(options.Publish), ","); personal != "" {
+		problems = append(problems, fmt.Errorf("the log is public and nothing in it can be erased, and these columns look like personal data: leave them out with --omit %s, or accept that with --publish %[1]s", personal))
+	}
+	return errors.Join(problems...)
+}
+
+// selectFields returns the rows without the fields that options leave alone.
+func selectFields(rows []Row, options Options) []Row {
+	rows = slices.Clone(rows)
+	for i := range rows {
+		rows[i].Fields = maps.Clone(rows[i].Fields)
+		maps.DeleteFunc(rows[i].Fields, func(name, value string) bool {
+			return slices.Contains(options.Omit, name) || value == "" && options.EmptyCells == KeepFields
+		})
+	}
+	return rows
+}
+
+// normalised returns the options with their names as the columns have them. A
+// name to omit must be a column, or a slip would publish what it was to hide.
+func (o Options) normalised(rows []Row) (Options, error) {
+	if !slices.Contains([]EmptyCells{"", KeepFields, RemoveFields}, o.EmptyCells) {
+		return o, fmt.Errorf("empty cells can %s or %s their fields, not %.40q", KeepFields, RemoveFields, o.EmptyCells)
+	}
+	o.Omit, o.Publish = columnNames(o.Omit), columnNames(o.Publish)
+	for _, name := range o.Omit {
+		isColumn := func(row Row) bool {
+			_, ok := row.Fields[name]
+			return ok
+		}
+		if len(rows) > 0 && !slices.ContainsFunc(rows, isColumn) {
+			return o, fmt.Errorf("there is no column %.80q to omit", name)
+		}
+	}
+	return o, nil
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/state"
+)
+
+func holderBindCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "bind HOLDER=KEY...",
+		Short: "Give imported holders their first keys, by the trustees' order",
+		Long:  "Give imported holders their first keys, with every role. A quorum of trustees signs. One order takes about 900 holders.",
+		Args:  cobra.MinimumNArgs(1),
+	}, func(d *drafting) entry.Op {
+		var op entry.BindKeys
+		listed := map[entry.HolderID]bool{}
+		for _, pair := range bindPairs(d.args) {
+			name, key, ok := strings.Cut(pair, "=")
+			if !ok {
+				d.fail(fmt.Errorf("%q is not HOLDER=KEY: give one such pair for each holder, with no blanks around = and no headings", pair))
+			}
+			binding := entry.Binding{Key: d.publicKey(key), Holder: d.holder(name)}
+			if listed[binding.Holder] {
+				d.fail(fmt.Errorf("%s is listed twice, and each key would get every role: keep one pair", name))
+			}
+			if d.err == nil && binding.Replaces() {
+				d.fail(binding.Key.CheckUsable())
+			}
+			listed[binding.Holder] = true
+			op.Bindings = append(op.Bindings, binding)
+		}
+		if d.err == nil {
+			d.fail(checkFirstKeys(d.ctx, d.client, &op))
+		}
+		return &op
+	})
+}
+
+// bindPairs undoes what $(cat LIST) leaves of a file saved on Windows, and takes
+// a quoted list as its lines.
+func bindPairs(args []string) (pairs []string) {
+	isBreak := func(r rune) bool { return r == '\r' || r == '\n' || r == '\ufeff' }
+	for _, line := range strings.FieldsFunc(strings.Join(args, "\n"), isBreak) {
+		if pair := strings.TrimSpace(line); pair != "" {
+			pairs = append(pairs, pair)
+		}
+	}
+	return pairs
+}
+
+// checkFirstKeys refuses to bind a key to a holder that has others. A holder that
+// has this very key passes, so that an order can be sent twice.
+func checkFirstKeys(ctx context.Context, c *client.Client, op *entry.BindKeys) error {
+	replaced := map[entry.HolderID]bool{}
+	for _, binding := range op.Bindings {
+		if binding.Replaces() {
+			replaced[binding.Holder] = true
+		}
+		if replaced[binding.Holder] {
+			continue
+		}
+		holder, err := c.Holder(ctx, binding.Holder.String())
+		if err != nil {
+			return err
+		}
+		isBound := func(c state.Contact) bool { return c.Key == binding.Key }
+		if len(holder.Contacts) > 0 && !slices.ContainsFunc(holder.Contacts, isBound) {
+			return fmt.Errorf("%s already has %d key(s), so this would not be its first: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"",
+				shown(holder.Handle), len(holder.Contacts))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package members
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/drill/cluster"
+)
+
+// testLostReplies gives its scripts $LOSSY: a replica that saves changes, and
+// whose replies about them never arrive.
+func testLostReplies(t *testing.T, c *cluster.Cluster, binary string) {
+	replica, err := url.Parse(c.Replicas[0].URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httputil.NewSingleHostReverseProxy(replica)
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if r.Request.URL.Path == api.PathSubmit {
+			return io.ErrUnexpectedEOF
+		}
+		return nil
+	}
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	lossy := httptest.NewServer(proxy)
+	t.Cleanup(lossy.Close)
+	params := scripts(c, binary, "testdata/lost")
+	setUp := params.Setup
+	params.Setup = func(env *testscript.Env) error {
+		env.Setenv("LOSSY", lossy.URL)
+		return setUp(env)
+	}
+	testscript.Run(t, params)
+}
