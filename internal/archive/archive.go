@@ -24,6 +24,8 @@ import (
 
 // Options are the optional parts of an Archive.
 type Options struct {
+	// Unlisted says that the Peers are not named by the trust file. See Guard.
+	Unlisted bool
 	// Seed is an archive to start from. It is used if the directory has no
 	// epoch as late as the seed's, and then replaces the log.
 	Seed string
@@ -197,7 +199,9 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 			key = nil // a seed's copies are suspect, and could relay a signed request
 		}
 		if IsURL(url) && slices.Index(all, url) == i {
-			a.peers = append(a.peers, NewRemote(url, key, a.opts.Client))
+			peer := NewRemote(url, key, a.opts.Client)
+			peer.unlisted = a.opts.Unlisted
+			a.peers = append(a.peers, peer)
 		}
 	}
 }

@@ -210,7 +210,7 @@ func TestStrangersGetNoDocuments(t *testing.T) {
 func TestSignedRequestFitsNoOtherRequest(t *testing.T) {
 	accepts := func(sig.PublicKey) bool { return true }
 	g, other := NewGuard(accepts), NewGuard(accepts)
-	signed := authorization(operator, g.challenge(0), http.MethodPost, "/a", []byte("body"))
+	signed := authorization(operator, g.challenge(0, socketTag{}), http.MethodPost, "/a", []byte("body"))
 	status := func(g *Guard, path, body string) int {
 		r, w := httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, strings.NewReader(body)), httptest.NewRecorder()
 		r.Header.Set("Authorization", signed)

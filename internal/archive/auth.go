@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -9,12 +10,17 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 const (
@@ -28,8 +34,9 @@ const (
 
 // A Guard admits only requests signed by keys that it accepts. A signature
 // covers a challenge from this process, so no two clocks need to agree. But a
-// node can pass another's challenge on as its own, and so relay the request:
-// sign only for a node that may see the reply.
+// node can pass another's challenge on as its own, and so relay the request.
+// So a challenge also names the socket at which it was given, and a client signs
+// only for a node that may see the reply, or one that is at that very socket.
 type Guard struct {
 	accepts func(sig.PublicKey) bool
 	secret  string
@@ -41,20 +48,75 @@ func NewGuard(accepts func(sig.PublicKey) bool) *Guard {
 	return &Guard{accepts, rand.Text(), time.Now()}
 }
 
-func (g *Guard) challenge(age time.Duration) string {
-	b := binary.BigEndian.AppendUint64(nil, uint64(age))
+// A challenge is the guard's age, the tag of a socket, and a MAC of both.
+const (
+	ageSize       = 8
+	tagSize       = 16
+	challengeSize = ageSize + tagSize + sha256.Size
+)
+
+type socketTag [tagSize]byte
+
+// tagOf is a hash, so that a node behind a proxy does not spell out its address.
+func tagOf(socket string) socketTag {
+	sum := sha256.Sum256([]byte(socket))
+	return socketTag(sum[:tagSize])
+}
+
+func (g *Guard) challenge(age time.Duration, tag socketTag) string {
+	b := append(binary.BigEndian.AppendUint64(nil, uint64(age)), tag[:]...)
 	mac := hmac.New(sha256.New, []byte(g.secret))
 	mac.Write(b)
 	return hex.EncodeToString(mac.Sum(b))
 }
 
-func (g *Guard) issued(challenge string) bool {
+func parseChallenge(challenge string) (age time.Duration, tag socketTag, ok bool) {
 	b, err := hex.DecodeString(challenge)
-	if err != nil || len(b) < 8 {
+	if err != nil || len(b) != challengeSize {
+		return 0, tag, false
+	}
+	return time.Duration(binary.BigEndian.Uint64(b)), socketTag(b[ageSize:]), true
+}
+
+func (g *Guard) issued(challenge string) bool {
+	age, tag, ok := parseChallenge(challenge)
+	return ok && hmac.Equal([]byte(challenge), []byte(g.challenge(age, tag))) && time.Since(g.started)-age < challengeLife
+}
+
+// givenAt reports whether a challenge is from the very socket that a URL spells out.
+// A host name will not do: its owner could point it elsewhere between two requests.
+func givenAt(challenge, location string) bool {
+	_, tag, ok := parseChallenge(challenge)
+	u, err := url.Parse(location)
+	if !ok || err != nil {
 		return false
 	}
-	age := time.Duration(binary.BigEndian.Uint64(b))
-	return hmac.Equal([]byte(challenge), []byte(g.challenge(age))) && time.Since(g.started)-age < challengeLife
+	port := cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
+	hosts := []string{u.Hostname()}
+	if u.Hostname() == "localhost" {
+		hosts = []string{"127.0.0.1", "::1"}
+	}
+	return slices.ContainsFunc(hosts, func(host string) bool {
+		ip, err := netip.ParseAddr(host)
+		return err == nil && tagOf(net.JoinHostPort(ip.Unmap().String(), port)) == tag
+	})
+}
+
+// Listed reports whether a URL is that of a replica or a mirror of the chain's newest
+// epoch. Those may read every document anyway, so they gain nothing by relaying.
+func Listed(chain *trust.Chain, location string) bool {
+	same := func(other string) bool { return strings.TrimSuffix(other, "/") == strings.TrimSuffix(location, "/") }
+	return slices.ContainsFunc(Nodes(chain), same)
+}
+
+// Nodes returns the URLs of the newest epoch's mirrors and replicas.
+func Nodes(chain *trust.Chain) []string {
+	config := chain.Current().Config
+	var urls []string
+	for _, m := range config.Mirrors.Members {
+		urls = append(urls, m.URL)
+	}
+	return append(urls, config.Replicas...)
 }
 
 func requestDigest(challenge, method, path, bodyHash string) [32]byte {
@@ -76,7 +138,8 @@ func (g *Guard) Require(next http.HandlerFunc) http.HandlerFunc {
 		if len(fields) != 4 || !g.issued(fields[1]) {
 			// A client that is still sending would see a broken connection instead.
 			_, _ = io.Copy(io.Discard, io.LimitReader(r.Body, MaxRequest))
-			w.Header().Set("WWW-Authenticate", scheme+g.challenge(time.Since(g.started)))
+			socket := fmt.Sprint(r.Context().Value(http.LocalAddrContextKey))
+			w.Header().Set("WWW-Authenticate", scheme+g.challenge(time.Since(g.started), tagOf(socket)))
 			http.Error(w, "sign this request with a trustee's key or the log key", http.StatusUnauthorized)
 			return
 		}

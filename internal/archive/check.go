@@ -13,7 +13,7 @@ import (
 // LinkAbsent takes the absent segments that directories on this machine have.
 func (a *Archive) LinkAbsent(ctx context.Context) error {
 	for _, n := range slices.Backward(a.Log.Absent()) {
-		if _, err := a.Log.Link(n); err != nil || ctx.Err() != nil {
+		if _, err := a.Log.Take(n); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 // A Copy reads a suspect archive, and never writes or locks it. Only its
@@ -21,6 +22,7 @@ type Copy struct {
 	records    func() [][]byte
 	checkpoint []byte
 	documents  documents
+	seed       bool
 }
 
 type documents interface {
@@ -30,12 +32,22 @@ type documents interface {
 
 // OpenCopy opens the archive in a directory, or a mirror's or replica's URL,
 // until ctx ends. A node serves documents only if key, which may be nil, is a
-// trustee's or its log's.
+// trustee's or its log's. The URL may be anyone's: see Guard.
 func OpenCopy(ctx context.Context, location string, key *sig.PrivateKey) (*Copy, error) {
+	return openCopy(ctx, location, key, false)
+}
+
+// OpenCopyOf is OpenCopy for a registry whose own nodes may also be behind proxies.
+func OpenCopyOf(ctx context.Context, chain *trust.Chain, location string, key *sig.PrivateKey) (*Copy, error) {
+	return openCopy(ctx, location, key, key != nil && Listed(chain, location))
+}
+
+func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed bool) (*Copy, error) {
 	if !IsURL(location) {
 		return openDirectory(location)
 	}
 	r := NewRemote(location, key, nil)
+	r.unlisted = !listed
 	// The checkpoint comes first, so that the log covers it.
 	note, _ := r.Get(ctx, checkpointPath, maxReply)
 	log, err := tiles.Dial(ctx, r.URL+logPrefix, r.client)
@@ -56,7 +68,7 @@ func openDirectory(dir string) (*Copy, error) {
 		return nil, fmt.Errorf("%s is not a replica's or mirror's data, a backup or a seed: %w", dir, err)
 	}
 	records := func() [][]byte { return ReadRecords(dir) }
-	return &Copy{Name: dir, Log: log, records: records, checkpoint: note, documents: document.NewDir(DocumentDir(dir))}, nil
+	return &Copy{Name: dir, Log: log, records: records, checkpoint: note, documents: document.NewDir(DocumentDir(dir)), seed: isSeed(dir, log.Size())}, nil
 }
 
 // Records returns the epoch records that the copy shows, from the founding on.

@@ -55,14 +55,22 @@ func OpenQuarantine(path string) (*os.File, error) {
 // they have this root. A long list is copied into the directory scratch. Compare
 // the root again, since the file may change or the copy fail.
 func LoadQuarantine(path, scratch string, root entry.Hash) *verdict.Store {
-	if f, err := OpenQuarantine(path); err == nil {
-		defer f.Close()
-		// Hashing first keeps a false list from taking memory or disk.
-		if found, _, err := verdict.ReadRoot(f); err == nil && found == root {
-			return readQuarantine(path, scratch)
-		}
+	// Hashing first keeps a false list from taking memory or disk.
+	if HasRoot(path, root) {
+		return readQuarantine(path, scratch)
 	}
 	return verdict.NewStore(scratch)
+}
+
+// HasRoot reports whether such a file holds the verdicts with this root.
+func HasRoot(path string, root entry.Hash) bool {
+	f, err := OpenQuarantine(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	found, _, err := verdict.ReadRoot(f)
+	return err == nil && found == root
 }
 
 // ReadQuarantine returns the verdicts in one's own archive, or none if they are
@@ -79,8 +87,8 @@ func readQuarantine(path, scratch string) *verdict.Store {
 	return verdict.NewStore(scratch)
 }
 
-func linkQuarantine(from, to string) error {
-	if err := durable.Link(QuarantinePath(from), QuarantinePath(to)); !errors.Is(err, fs.ErrNotExist) {
+func copyQuarantine(from, to string) error {
+	if err := durable.Copy(QuarantinePath(from), QuarantinePath(to)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

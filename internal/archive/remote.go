@@ -40,9 +40,12 @@ type Remote struct {
 	key       *sig.PrivateKey
 	client    *http.Client
 	challenge atomic.Pointer[string]
+	// unlisted is set for a URL that may be anyone's. See Guard.
+	unlisted bool
 }
 
 // NewRemote returns a Remote for a base URL. The key and client may be nil.
+// Give a key only for a node that may see what the key can read.
 func NewRemote(url string, key *sig.PrivateKey, client *http.Client) *Remote {
 	return &Remote{URL: strings.TrimSuffix(url, "/"), key: key, client: cmp.Or(client, defaultClient)}
 }
@@ -72,6 +75,10 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 			return resp, nil
 		}
 		_, _ = readReply(resp, 0) // to keep the connection
+		if r.unlisted && !givenAt(challenge, r.URL) {
+			return nil, fmt.Errorf("nothing was signed for %s, which could pass the request on to another node: "+
+				"use a replica's or mirror's URL as the trust file has it, or the IP address and port at which the node itself listens", r.URL)
+		}
 		r.challenge.Store(&challenge)
 	}
 }

@@ -135,15 +135,19 @@ func (a *Archive) seed(dir string) error {
 	if err := errors.Join(a.Documents.Truncate(skeleton.Size()), a.Documents.Merge(DocumentDir(dir))); err != nil {
 		return err
 	}
-	if _, err = os.Stat(StatePath(dir)); errors.Is(err, fs.ErrNotExist) {
+	_, err = os.Stat(StatePath(dir))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		err = durable.Remove(StatePath(a.Dir))
-	} else {
+	case from.seed: // a recovery wrote it on a clean machine, and writes wait for it
 		err = durable.Link(StatePath(dir), StatePath(a.Dir))
+	default:
+		err = durable.Copy(StatePath(dir), StatePath(a.Dir))
 	}
 	if err != nil {
 		return err
 	}
-	if err := linkQuarantine(dir, a.Dir); err != nil {
+	if err := copyQuarantine(dir, a.Dir); err != nil {
 		return err
 	}
 	a.Seeded = true

@@ -39,6 +39,11 @@ func KeepQuarantine(dir string, list *verdict.Store) error {
 	return writeQuarantine(KeptQuarantinePath(dir, list.Root()), list)
 }
 
+// KeepsQuarantine reports whether dir keeps the verdicts with this root, intact.
+func KeepsQuarantine(dir string, root entry.Hash) bool {
+	return HasRoot(KeptQuarantinePath(dir, root), root)
+}
+
 // serveQuarantine sends the list that was asked for, or else the latest, whose
 // root the client checks as it must in any case.
 func (a *Archive) serveQuarantine(w http.ResponseWriter, r *http.Request) {

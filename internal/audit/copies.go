@@ -73,10 +73,11 @@ const (
 
 // Open opens the sources, directories before URLs, and only reads them.
 func (s Sources) Open(ctx context.Context, chain *trust.Chain) *Copies {
-	return s.open(ctx, fromRecords(chain))
+	return s.open(ctx, chain, fromRecords(chain))
 }
 
-func (s Sources) open(ctx context.Context, known stitch.Source) *Copies {
+// open needs a chain only if there is a Key.
+func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Source) *Copies {
 	var locations []string
 	for _, remote := range []bool{false, true} {
 		for _, location := range s.Locations {
@@ -95,7 +96,7 @@ func (s Sources) open(ctx context.Context, known stitch.Source) *Copies {
 		wg.Go(func() {
 			ctx, cancel := context.WithCancelCause(ctx)
 			defer time.AfterFunc(timeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
-			opened[i], errs[i] = archive.OpenCopy(ctx, location, s.Key)
+			opened[i], errs[i] = archive.OpenCopyOf(ctx, chain, location, s.Key)
 		})
 	}
 	wg.Wait()
@@ -153,11 +154,7 @@ func (s Sources) extend(chain *trust.Chain) *trust.Chain {
 			}
 		}
 	}
-	for _, r := range records {
-		if longer, err := chain.Extend(r); err == nil {
-			chain = longer
-		}
-	}
+	chain, _ = chain.Salvage(records...) // a record that does not follow is only a suspect's claim
 	return chain
 }
 

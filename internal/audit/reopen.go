@@ -24,7 +24,7 @@ func OpenLog(ctx context.Context, dir string, f *Findings, more ...string) (func
 		known.AddHash(stitch.SpanOf(h), h.Hash)
 	}
 	sources := Sources{Locations: slices.Concat(more, f.Locations, []string{filepath.Join(dir, SeedDir)})}
-	tree := sources.open(ctx, known).Pool.Prove(f.Head.Size, f.Head.Root, stitch.Exhaustive)
+	tree := sources.open(ctx, nil, known).Pool.Prove(f.Head.Size, f.Head.Root, stitch.Exhaustive)
 	if tree == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("the sources of the audit in %s no longer hold its %d entries: name a copy with --source", dir, f.Head.Size))
 	}

@@ -71,17 +71,31 @@ func TestABackupKeepsTheLatestRecoverysVerdicts(t *testing.T) {
 	t.Parallel()
 	a, chain := live(t)
 	verdicts := verdict.List{{Index: 5, Class: verdict.Unauthorized, Fault: rules.NoAuthority}}
-	must(t, archive.PutQuarantine(a.Dir, verdicts))
-	dir := t.TempDir()
-	_, err := Make(t.Context(), a.Dir, dir, chain, registrar)
+	root, err := a.Log.Root(saved)
 	must(t, err)
-	_, err = Check(t.Context(), dir, chain, nil)
+	record := trusttest.Recovery(chain.Current(), checkpoint.Tree{Size: saved, Root: root})
+	record.QuarantineRoot = verdicts.Root()
+	chain = trusttest.Extend(t, chain, record)
+	root, err = a.Log.Root(a.Log.Size())
 	must(t, err)
-	restored, err := archive.Open(t.TempDir(), archive.Options{Seed: dir})
-	must(t, err)
-	defer restored.Close()
-	if archive.ReadQuarantine(restored.Dir).Root() != verdicts.Root() {
-		t.Error("a node that starts from the backup lacks the verdicts")
+	e := chain.Current()
+	note := trusttest.Cosign(trusttest.Sign(e, checkpoint.Tree{Size: a.Log.Size(), Root: root}), time.Unix(1e9, 0), e.Config.Cosigners()...)
+	must(t, errors.Join(a.PutRecords(chain.Files()), a.PutCheckpoint(note.Bytes()), archive.PutQuarantine(a.Dir, verdicts)))
+	server := httptest.NewServer(a.Handler(func(key sig.PublicKey) bool { return key == registrar.Public() }))
+	defer server.Close()
+
+	for _, from := range []string{a.Dir, server.URL} {
+		dir := t.TempDir()
+		_, err := Make(t.Context(), from, dir, chain, registrar)
+		must(t, err)
+		checked, err := Check(t.Context(), dir, chain, []sig.PublicKey{registrar.Public()})
+		must(t, err)
+		restored, err := archive.Open(t.TempDir(), archive.Options{Seed: dir})
+		must(t, err)
+		if checked.MissingVerdicts || archive.ReadQuarantine(restored.Dir).Root() != verdicts.Root() {
+			t.Errorf("a node that starts from the backup of %s lacks the verdicts", from)
+		}
+		must(t, restored.Close())
 	}
 }
 

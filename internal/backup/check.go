@@ -59,6 +59,7 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		return err
 	})
 	summary.Checkpoint, summary.MissingDocuments = held.verified.Number, missing.Load()
+	summary.MissingVerdicts = lacksVerdicts(dir, held.chain)
 	return summary, err
 }
 

@@ -38,6 +38,8 @@ type Summary struct {
 	Bytes      int64             `json:"bytes"`
 	// MissingDocuments are named by the log, and neither held nor known to be erased.
 	MissingDocuments int64 `json:"missing_documents"`
+	// MissingVerdicts is set if it lacks the list of what the latest recovery quarantined.
+	MissingVerdicts bool `json:"missing_verdicts"`
 }
 
 // contents is what a copy proves: its newest checkpoint and the tree under it.
@@ -48,14 +50,9 @@ type contents struct {
 }
 
 func prove(c *archive.Copy, chain *trust.Chain) (*contents, error) {
-	for i, file := range c.Records() {
-		r, err := trust.ParseRecord(file)
-		if err == nil {
-			chain, err = chain.Extend(r)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: the record of epoch %d: %w", c.Name, i+1, err)
-		}
+	chain, err := chain.SalvageFiles(c.Records())
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Name, err)
 	}
 	notes := c.Checkpoints()
 	if len(notes) == 0 {
@@ -108,7 +105,7 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 			return nil, err
 		}
 	}
-	c, err := archive.OpenCopy(ctx, from, key)
+	c, err := archive.OpenCopyOf(ctx, chain, from, key)
 	if err != nil {
 		return nil, err
 	}
@@ -124,15 +121,14 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 		if seed.Erased, err = document.ReadErased(archive.DocumentDir(from)); err != nil {
 			return nil, err
 		}
-		// Replicas that start from the backup have no other way to prove what a recovery set aside.
-		if err := copyIfAny(archive.QuarantinePath(from), archive.QuarantinePath(to)); err != nil {
-			return nil, err
-		}
 	}
 	if err := archive.WriteSeed(to, seed); err != nil {
 		return nil, err
 	}
-	missing, err := fill(ctx, from, to, key)
+	if err := copyVerdicts(ctx, from, to, held.chain); err != nil {
+		return nil, err
+	}
+	missing, err := fill(ctx, from, to, key, archive.Listed(held.chain, from))
 	if err != nil {
 		return nil, fmt.Errorf("copying %s: %w", from, err)
 	}
@@ -141,13 +137,14 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 		return nil, err
 	}
 	summary.Checkpoint, summary.MissingDocuments = held.verified.Number, missing
+	summary.MissingVerdicts = lacksVerdicts(to, held.chain)
 	return summary, nil
 }
 
 // fill fetches and checks all that the seed in to lacks.
-func fill(ctx context.Context, from, to string, key *sig.PrivateKey) (missingDocuments int64, err error) {
+func fill(ctx context.Context, from, to string, key *sig.PrivateKey, listed bool) (missingDocuments int64, err error) {
 	quiet := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	a, err := archive.Open(to, archive.Options{Peers: []string{from}, Key: key, Logger: quiet})
+	a, err := archive.Open(to, archive.Options{Peers: []string{from}, Key: key, Unlisted: !listed, Logger: quiet})
 	if err != nil {
 		return 0, err
 	}

@@ -40,12 +40,7 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 		if len(copies) > 0 {
 			return copies
 		}
-		config := l.chain.Current().Config
-		var urls []string
-		for _, m := range config.Mirrors.Members {
-			urls = append(urls, m.URL)
-		}
-		return append(urls, config.Replicas...)
+		return archive.Nodes(l.chain)
 	}
 	var failures error
 	for asked := []string(nil); !slices.Equal(asked, locations()); { // a new epoch names new nodes

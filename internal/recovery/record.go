@@ -205,6 +205,7 @@ func (r *recovery) draft(result *examined, order *trust.Fence) (*state.State, er
 	}
 	record := r.Chain.Current().Draft(trust.Recovery, result.Tree(), order, result.answers)
 	record.Config, record.Pool, record.Ruling = config, pool, result.Findings.Ruling
+	record.Adopted = r.Draft.AdoptQuarantine
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
 	}

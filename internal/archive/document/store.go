@@ -237,7 +237,7 @@ func (s *Store) Merge(dir string) error {
 	}
 	for _, n := range packs {
 		if _, err = os.Stat(packPath(s.dir.path, n)); errors.Is(err, fs.ErrNotExist) {
-			err = durable.Link(packPath(dir, n), packPath(s.dir.path, n))
+			err = durable.Copy(packPath(dir, n), packPath(s.dir.path, n))
 		} else {
 			batch := s.NewBatch()
 			err = errors.Join(from.Scan(n*segment.Size, (n+1)*segment.Size, batch.Add), batch.Flush())

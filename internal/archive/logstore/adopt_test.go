@@ -34,7 +34,7 @@ func TestLogWithAbsentSegmentsGrowsAndIsFilledIn(t *testing.T) {
 	must(t, l.Close())
 
 	l = open(t, dir, peer)
-	if linked, err := l.Link(0); err != nil || !linked {
+	if taken, err := l.Take(0); err != nil || !taken {
 		t.Fatalf("segment 0 was not linked: %v", err)
 	}
 	must(t, errors.Join(l.Check(t.Context(), 1, nil), l.Close()))
