@@ -50,6 +50,8 @@ func (b *bulk) laneCount() int { return len(b.lanes) }
 
 func (*bulk) base() *Result { return new(Result) }
 
+func (b *bulk) directory() rules.Directory { return b.upper }
+
 func (b *bulk) expect(lookups []lookup) { b.upper.warm(lookups) }
 
 func (b *bulk) openEpoch(e rules.Epoch) {

@@ -11,13 +11,15 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// A hearing is an entry that did not apply cleanly, or else a repair. Its act
-// has no Op if it is not a change.
+// A hearing is an entry that did not apply cleanly, or else a repair or a remark.
+// Its act has no Op if it is not a change.
 type hearing struct {
 	act     *rules.Act
 	outcome rules.Outcome
 	// repair is set for an applied change that may have ended a claim.
 	repair bool
+	// remark is set for a change that gets one.
+	remark *Reasons
 }
 
 // A docket collects one goroutine's hearings on a chunk.
@@ -35,9 +37,10 @@ func (d *docket) take() []hearing {
 // millions, so they are judged on one core, and encoded and written on others.
 type court struct {
 	*run
-	// base is the result that is added to, whose ledger and repairs must not change.
+	// base is the result that is added to, whose ledger, repairs and remarks must not change.
 	base    Result
 	repairs *spill.Tape
+	remarks *spill.Tape
 	earlier verdict.Finder
 	// scribe and judge are nil before the first skip.
 	scribe  *scribe
@@ -64,7 +67,7 @@ func (j *judgment) encode() {
 }
 
 func newCourt(r *run, base Result) *court {
-	c := &court{run: r, base: base, repairs: base.repairs, earlier: r.earlier.Finder()}
+	c := &court{run: r, base: base, repairs: base.repairs, remarks: base.remarks, earlier: r.earlier.Finder()}
 	c.writing.prepare = (*judgment).encode
 	c.writing.do = func(j *judgment) { c.scribe.write(&j.verdict, j.action) }
 	return c
@@ -86,9 +89,13 @@ func (c *court) hear(from *chunk) int {
 	// A change that is partly skipped is judged before it counts as a repair.
 	slices.SortStableFunc(c.heard, func(a, b *hearing) int { return cmp.Compare(a.act.Index, b.act.Index) })
 	for _, h := range c.heard {
-		if h.repair {
+		switch {
+		case h.remark != nil:
+			c.remarks = c.own(c.remarks, c.base.remarks)
+			c.remarks.Add(h.act.Index, appendRemark(nil, *h.remark, h.act))
+		case h.repair:
 			c.repair(h.act)
-		} else {
+		default:
 			c.try(h.act, &h.outcome)
 		}
 	}
@@ -106,13 +113,20 @@ func (c *court) try(a *rules.Act, out *rules.Outcome) {
 	j.change, j.signers = entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}, append(j.signers[:0], a.Signers...)
 }
 
-func (c *court) repair(a *rules.Act) {
-	if c.repairs == c.base.repairs {
-		c.repairs = spill.New(c.Scratch)
-		for _, old := range spill.Merge(c.base.repairs) {
-			c.repairs.Add(old.Key, old.Record)
-		}
+// own returns a tape that may be added to: this one, or a copy if it is still the base's.
+func (c *court) own(tape, base *spill.Tape) *spill.Tape {
+	if tape != base {
+		return tape
 	}
+	tape = spill.New(c.Scratch)
+	for _, old := range spill.Merge(base) {
+		tape.Add(old.Key, old.Record)
+	}
+	return tape
+}
+
+func (c *court) repair(a *rules.Act) {
+	c.repairs = c.own(c.repairs, c.base.repairs)
 	if c.repairs.Add(a.Index, newAction(a).append(nil)); c.judge != nil {
 		c.judge.Lapse(a.Op)
 	}
@@ -129,11 +143,12 @@ func (c *court) ledger() *Ledger {
 	return c.scribe.Ledger
 }
 
-// finish gives the result its ledger and repairs, once writing is drained.
+// finish gives the result its ledger, repairs and remarks, once writing is drained.
 func (c *court) finish(into *Result) error {
-	if into.repairs = c.repairs; c.scribe == nil && !c.lostFrom(c.base.Ledger) {
-		return c.repairs.Err()
+	into.repairs, into.remarks = c.repairs, c.remarks
+	if c.scribe == nil && !c.lostFrom(c.base.Ledger) {
+		return cmp.Or(c.repairs.Err(), c.remarks.Err())
 	}
 	c.ledger()
-	return cmp.Or(c.scribe.finish(into), c.repairs.Err())
+	return cmp.Or(c.scribe.finish(into), c.repairs.Err(), c.remarks.Err())
 }

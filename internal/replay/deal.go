@@ -40,10 +40,10 @@ func (h Hand) Spread(entries [][]byte) error {
 	return r.Finish()
 }
 
-// shareOf is which of n shares a record belongs to, the same on every machine.
-func shareOf(name *recordKey, n int) int {
+// shareOf is which of n shares has the records of a covering prefix, the same on every machine.
+func shareOf(prefix *recordKey, n int) int {
 	var h uint64
-	for _, word := range name {
+	for _, word := range prefix {
 		h = (h ^ word) * 0x9e3779b97f4a7c15
 		h ^= h >> 29
 	}
@@ -77,7 +77,7 @@ func (d *Dealer) Deal(first uint64, entries [][]byte, checked bool, bad []BadSig
 		if _, ok := d.decode(index, b, !checked, false); ok {
 			s.Changes, s.LastChange, c.signatures = s.Changes+1, index, int16(len(d.change.Signatures))
 			if op, ok := d.change.Op.(*entry.RecordOp); ok {
-				c.share = int16(shareOf(new(keyOf(op.Name)), len(hands)))
+				c.share = int16(shareOf(new(prefixOf(&op.Name)), len(hands)))
 			}
 			s.Needed = appendNeeded(s.Needed, index, &d.change)
 		} else if _, seal := entry.ParseSeal(b); seal || b == nil {

@@ -25,6 +25,7 @@ type lane struct {
 	lastResort map[entry.HolderID]bool
 	editors    shelf[contactKey, bool]
 	records    shelf[recordKey, record]
+	crowds     crowds
 	orders
 	// sweepAt is how many records call for a sweep of the dead ones.
 	sweepAt  int
@@ -54,10 +55,12 @@ type delivery struct {
 }
 
 func newLane(r *run, n int) *lane {
+	titles := new(spans.Map[title])
 	return &lane{
 		run: r, number: n, queue: make(chan delivery, r.depth()),
 		earlier: r.earlier.Finder(), orders: orders{},
-		lastResort: map[entry.HolderID]bool{}, updater: updater{titles: new(spans.Map[title])},
+		lastResort: map[entry.HolderID]bool{}, updater: updater{titles: titles},
+		crowds: crowds{map[recordKey][]recordKey{}, updater{titles: titles}},
 	}
 }
 
@@ -146,10 +149,14 @@ func (l *lane) follow(b *bulk, e *effect) {
 		l.move(e)
 	case effectRecord:
 		for _, item := range *e.records {
-			key := keyOf(item.Name)
-			if hash := hashOf(&key); laneOf(hash, len(b.lanes)) == l.number && l.owns(&key) {
+			if prefix := prefixOf(&item.Name); laneOf(hashOf(&prefix), len(b.lanes)) == l.number && l.owns(&prefix) {
+				key := keyOf(item.Name)
+				hash := hashOf(&key)
 				l.desks[hash%deskCount].close(&l.editor)
 				r := &l.records.get(uint32(hash), &key).value
+				if len(r.value) == 0 {
+					l.crowds.add(&item.Name)
+				}
 				r.set(l.editor.Import(item, r.value, e.index))
 			}
 		}
@@ -188,14 +195,30 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, cell *c
 		l.catchUp(&op.Name, r, &op.Addresses)
 	}
 	value, out := l.editor.Write(l, a, op, r.value)
+	var why Reasons
+	if rules.MayBeIrregular(op, value) {
+		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: r.value, Is: value, Outcome: &out}.Irregular(l.crowd(&op.Name))
+		why.Voided = why.Irregular != rules.Regular && l.voidsIrregular(a.Index)
+	}
+	if why.Voided {
+		out = rules.Outcome{Fault: rules.Voided}
+	}
 	if out.Effect {
+		if len(r.value) == 0 {
+			l.crowds.add(&op.Name)
+		}
 		r.set(value)
 		desk.watch(change.nameHash, cell)
 	}
-	if held || !out.Clean() {
+	if skipped, irregular := held || !out.Clean(), why.Irregular != rules.Regular; skipped || irregular {
 		kept := *a // its signers include any that a ruling took away
 		kept.ID, kept.Op, kept.Signers = identify(a), detach(op), slices.Clone(l.signers)
-		l.hearings = append(l.hearings, hearing{act: &kept, outcome: out})
+		if skipped {
+			l.hearings = append(l.hearings, hearing{act: &kept, outcome: out})
+		}
+		if irregular {
+			l.hearings = append(l.hearings, hearing{act: &kept, remark: new(why)})
+		}
 	}
 }
 
@@ -213,6 +236,7 @@ func (l *lane) sweep(index uint64) {
 		l.update(page, index)
 	}
 	l.records.sweep(func(r *record) bool { return len(r.value) == 0 })
+	l.sweepCrowds()
 	l.sweepAt = l.records.count * 3 / 2
 }
 

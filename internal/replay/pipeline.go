@@ -21,6 +21,8 @@ type engine interface {
 
 	// base is the result that the engine adds to.
 	base() *Result
+	// directory is the state so far, with no records if there are lanes.
+	directory() rules.Directory
 	// expect says what apply will soon look up.
 	expect([]lookup)
 	openEpoch(e rules.Epoch)
@@ -228,11 +230,18 @@ func (s *sequencer) openEpochs(index uint64) {
 func (s *sequencer) change(it *item) {
 	a, signers := &it.Act, it.Signers
 	held := s.settle(a, s.earlier)
+	why := s.examine(s.engine.directory(), a)
 	out := s.engine.apply(a)
 	a.Signers = signers
 	if held || !out.Clean() {
 		s.hearings = append(s.hearings, hearing{act: a, outcome: out})
 		s.result.disputes.add(a.Op)
+	}
+	if out.Effect {
+		why.applied(a)
+	}
+	if why != (Reasons{}) {
+		s.hearings = append(s.hearings, hearing{act: a, remark: new(why)})
 	}
 	if !out.Effect {
 		return

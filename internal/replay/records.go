@@ -67,7 +67,8 @@ func put(lanes []recordBatch, index uint64, c *entry.Change, op *entry.RecordOp)
 		signer.key = c.Signatures[0].Key
 	}
 	part, signerHash, nameHash := op.Addresses != op.Name.Range, hashOf(&signer), hashOf(&name)
-	b := &lanes[laneOf(nameHash, len(lanes))]
+	prefix := prefixOf(&op.Name)
+	b := &lanes[laneOf(hashOf(&prefix), len(lanes))]
 	n := len(b.changes)
 	b.changes = slices.Grow(b.changes, 1)[:n+1]
 	r := &b.changes[n]
@@ -87,8 +88,8 @@ func put(lanes []recordBatch, index uint64, c *entry.Change, op *entry.RecordOp)
 	b.extras = append(b.extras, op.Fields...)
 }
 
-// laneOf spreads names evenly whoever holds them.
-func laneOf(nameHash uint64, lanes int) int { return int(nameHash >> 32 * uint64(lanes) >> 32) }
+// laneOf spreads covering prefixes evenly whoever holds them.
+func laneOf(prefixHash uint64, lanes int) int { return int(prefixHash >> 32 * uint64(lanes) >> 32) }
 
 // take restores the next change into op and context, and returns its other keys.
 func (b *recordBatch) take(change *recordChange, op *entry.RecordOp, context *entry.Hash) (keys []byte) {

@@ -130,6 +130,9 @@ type Result struct {
 	// repairs has the action of each applied change that may have made a claim lapse.
 	repairs  *spill.Tape
 	disputes disputes
+	// remarks has each Remark. unremarked says that an earlier release, which made none, saved the result.
+	remarks    *spill.Tape
+	unremarked bool
 	// epochs counts the epochs that were opened; see run.digest.
 	epochs int
 	digest entry.Hash
@@ -242,7 +245,7 @@ type run struct {
 // extends reports whether From can be extended, and whether that is quicker.
 func (r *run) extends() bool {
 	from := r.From
-	if from == nil || from.epochs > len(r.Epochs) || !r.shapedLike(from) {
+	if from == nil || from.unremarked || from.epochs > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
 	if i := r.overruled(); i >= 0 && r.earlier == nil && r.Size > from.Size && r.rebuilt(from.Size) <= i {

@@ -18,15 +18,20 @@ import (
 )
 
 // A saved result is this line, the 8-byte length and the SHA-256 of a summary,
-// the summary, the tapes of the ledger and the repairs, and a state snapshot.
-// Version 1 had no tapes, and held those lists in its summary.
+// the summary, the tapes of the ledger, the repairs and the remarks, and a state
+// snapshot. Version 2 had no remarks. Version 1 had no tapes, and held the other
+// lists in its summary.
 const (
-	savedHeader   = "cadastre replay 2\n"
+	savedHeader   = "cadastre replay 3\n"
+	savedHeaderV2 = "cadastre replay 2\n"
 	savedHeaderV1 = "cadastre replay 1\n"
 )
 
 // Save writes r for Load.
 func (r *Result) Save(w io.Writer) error {
+	if r.unremarked {
+		return errors.New("a replay that an earlier release saved can be built on, but not saved again")
+	}
 	root := r.State.Root()
 	b := append(root[:], r.digest[:]...)
 	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, 0, uint64(r.epochs), uint64(len(r.bad))} {
@@ -49,7 +54,7 @@ func (r *Result) Save(w io.Writer) error {
 	if _, err := w.Write(append(head, b...)); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.Ledger.Save(w), r.repairs.Save(w)); err != nil {
+	if err := cmp.Or(r.Ledger.Save(w), r.repairs.Save(w), r.remarks.Save(w)); err != nil {
 		return err
 	}
 	return r.State.WriteSnapshot(w)
@@ -73,7 +78,7 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 		return nil, err
 	}
 	header := string(head[:len(savedHeader)])
-	if header != savedHeader && header != savedHeaderV1 {
+	if header != savedHeader && header != savedHeaderV2 && header != savedHeaderV1 {
 		return nil, fmt.Errorf("it does not begin with %q", savedHeader)
 	}
 	head = head[len(savedHeader):]
@@ -99,6 +104,10 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 		err = result.loadListsV1(&r, scratch)
 	} else {
 		err = result.loadLists(&r, in, scratch)
+	}
+	result.unremarked = header != savedHeader
+	if err == nil && !result.unremarked {
+		result.remarks, err = spill.Load(in, scratch)
 	}
 	if err = cmp.Or(r.Finish(), err); err != nil {
 		return nil, err

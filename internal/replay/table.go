@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -14,7 +15,7 @@ import (
 
 // Plan is all that another machine needs to replay one share of a log.
 //
-// Records never depend on one another, and neither do their verdicts. So a
+// Records depend on none but those with the same covering prefix. So a
 // share is an ordinary replay of a log in which other shares' record changes
 // are holes, and the results need only be put side by side.
 type Plan struct {
@@ -41,8 +42,10 @@ func (p Plan) Play(ctx context.Context, newReader func() Reader, progress func(d
 	return r.play(ctx, 0, newBulk(r))
 }
 
-// owns reports whether the run's result is to hold the record.
-func (r *run) owns(name *recordKey) bool { return r.shares == 0 || shareOf(name, r.shares) == r.share }
+// owns reports whether the run's result is to hold the records with a covering prefix.
+func (r *run) owns(prefix *recordKey) bool {
+	return r.shares == 0 || shareOf(prefix, r.shares) == r.share
+}
 
 // Table is a replay that is being spread over other machines. It outlasts an
 // attempt that fails, so that no signature is checked twice.
@@ -152,5 +155,6 @@ func (t *Table) Gather(shares []*Result) (*Result, error) {
 			w.write(&line.Verdict, line.action)
 		}
 	}
-	return &result, w.finish(&result)
+	result.remarks = joinRemarks(shares, t.Scratch())
+	return &result, cmp.Or(w.finish(&result), result.remarks.Err())
 }

@@ -41,3 +41,5 @@ func (t *tail) other(index uint64, b []byte) rules.Fault {
 	}
 	return rules.None
 }
+
+func (t *tail) directory() rules.Directory { return t.txn }

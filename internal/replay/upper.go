@@ -22,6 +22,9 @@ type upper struct {
 	marks    map[rules.Mark]struct{}
 	holdings spans.Map[rules.Holding]
 	orders
+	// handles has the holders of each folded handle, and staff counts each holder's contacts.
+	handles map[string]map[entry.HolderID]struct{}
+	staff   map[entry.HolderID]int
 
 	// index is the entry being applied.
 	index     uint64
@@ -64,7 +67,10 @@ const (
 )
 
 func newUpper() *upper {
-	return &upper{meta: new(rules.Meta), marks: map[rules.Mark]struct{}{}, orders: orders{}}
+	return &upper{
+		meta: new(rules.Meta), marks: map[rules.Mark]struct{}{}, orders: orders{},
+		handles: map[string]map[entry.HolderID]struct{}{}, staff: map[entry.HolderID]int{},
+	}
 }
 
 func (u *upper) note(e effect) {
@@ -99,11 +105,41 @@ func (u *upper) Holders() iter.Seq2[entry.HolderID, rules.Holder] {
 }
 
 func (u *upper) PutHolder(id entry.HolderID, h rules.Holder) {
-	if was, ok := u.Holder(id); !ok || was.LastResort != h.LastResort {
+	was, ok := u.Holder(id)
+	u.rename(id, was.Handle(), h.Handle())
+	if !ok || was.LastResort != h.LastResort {
 		u.note(effect{kind: effectHolder, contact: contactKey{holder: id}, flag: h.LastResort})
 	}
 	u.holders.get(uint32(hashOf(&id)), &id).value = h
 }
+
+func (u *upper) rename(id entry.HolderID, was, is string) {
+	if was == is {
+		return
+	}
+	was, is = rules.FoldHandle(was), rules.FoldHandle(is)
+	delete(u.handles[was], id)
+	if len(u.handles[was]) == 0 {
+		delete(u.handles, was)
+	}
+	if u.handles[is] == nil {
+		u.handles[is] = map[entry.HolderID]struct{}{}
+	}
+	u.handles[is][id] = struct{}{}
+}
+
+func (u *upper) HoldersByHandle(handle string) (holders []entry.HolderID) {
+	for id := range u.handles[rules.FoldHandle(handle)] {
+		holders = append(holders, id)
+		if len(holders) == rules.EnoughNamesakes {
+			break
+		}
+	}
+	return holders
+}
+
+// ContactCount spares the rules a scan of every contact.
+func (u *upper) ContactCount(id entry.HolderID) int { return u.staff[id] }
 
 // Roles spares the rules a whole Contact, and a search of the tombstones.
 func (u *upper) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
@@ -145,6 +181,11 @@ func (u *upper) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact
 	was := &u.contacts.get(hash, &k).value
 	if (c.Roles^was.Roles)&entry.RoleEdit != 0 {
 		u.note(effect{kind: effectEditor, contact: k, hash: hash, flag: c.Roles&entry.RoleEdit != 0})
+	}
+	if c.Live && !was.Live {
+		u.staff[id]++
+	} else if was.Live && !c.Live {
+		u.staff[id]--
 	}
 	if c.Live {
 		*was = c

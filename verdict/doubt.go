@@ -1,0 +1,108 @@
+package verdict
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// Doubts tells apart two kinds of irregular change. No honest leader could have
+// logged the first kind. The second may look irregular only because a replay has
+// skipped a forgery that the leader had applied, such as one that freed a handle.
+//
+// Give it the skipped changes in order, and ask about each irregular change once
+// it has those before it. It errs towards doubt. The zero value is ready.
+type Doubts struct {
+	// registrars are the keys whose place among the pool's contacts a skipped change wrote.
+	registrars map[sig.PublicKey]bool
+	// holders have had their fields or contacts written, and renamed their handle.
+	holders, renamed map[entry.HolderID]bool
+	// records have been written, and prefixes have had a record deleted.
+	records  map[entry.Name]bool
+	prefixes map[number.Range]bool
+	// moved is the numbers of skipped transfers, which drop evidence and records.
+	moved spans.Map[struct{}]
+}
+
+// Skipped takes a change that failed, wholly or in part.
+func (d *Doubts) Skipped(op entry.Op) {
+	if d.holders == nil {
+		d.registrars, d.holders, d.renamed = map[sig.PublicKey]bool{}, map[entry.HolderID]bool{}, map[entry.HolderID]bool{}
+		d.records, d.prefixes = map[entry.Name]bool{}, map[number.Range]bool{}
+	}
+	Seats(op, func(holder entry.HolderID, key sig.PublicKey) {
+		d.holders[holder] = true
+		if holder == entry.Pool {
+			d.registrars[key] = true
+		}
+	})
+	switch op := op.(type) {
+	case *entry.SetFields:
+		d.holders[op.Holder] = true
+		if rules.NeedsApproval(op) {
+			d.renamed[op.Holder] = true
+		}
+	case *entry.Transfer:
+		d.moved.Set(op.Range, struct{}{})
+	case *entry.RecordOp:
+		d.records[op.Name] = true
+		if op.Action == entry.CodeDeleteRecord {
+			d.prefixes[rules.CoveringPrefix(op.Name.Range)] = true
+		}
+	}
+}
+
+// An Irregular is an irregular change.
+type Irregular struct {
+	Kind    rules.Irregularity
+	Op      entry.Op
+	Signers []sig.PublicKey
+	// Rival is the holder that had a taken handle, or zero if several had it.
+	Rival entry.HolderID
+	// Class is that of its verdict, if it was applied only in part.
+	Class Class
+}
+
+// MayBeHonest reports whether an honest leader could have logged c.
+func (d *Doubts) MayBeHonest(c Irregular) bool {
+	if c.Class != 0 {
+		// It may be the missing part that makes it irregular, and no leader logs an unauthorized part.
+		return c.Class != Unauthorized
+	}
+	switch c.Kind {
+	case rules.BadHandle:
+		return false
+	case rules.TakenHandle:
+		return d.renamed[c.Rival] || c.Rival == entry.HolderID{} && len(d.renamed) > 0
+	case rules.Unapproved:
+		return slices.ContainsFunc(c.Signers, func(key sig.PublicKey) bool { return d.registrars[key] })
+	case rules.Lapsed:
+		return true // an honest round can stall
+	}
+	switch op := c.Op.(type) {
+	case *entry.Enrol:
+		return false
+	case *entry.SetFields:
+		return d.holders[op.Holder]
+	case *entry.AddContact:
+		return d.holders[op.Holder]
+	case *entry.AddEvidence:
+		return d.wasMoved(op.Range)
+	case *entry.RecordOp:
+		// A record that was removed long enough ago no longer counts towards a crowd.
+		prefix := rules.CoveringPrefix(op.Name.Range)
+		return d.records[op.Name] || c.Kind == rules.Crowded && (d.prefixes[prefix] || d.wasMoved(prefix))
+	}
+	return true
+}
+
+func (d *Doubts) wasMoved(r number.Range) bool {
+	for range d.moved.Overlapping(r) {
+		return true
+	}
+	return false
+}
