@@ -79,16 +79,24 @@ func (k Key) Verify(c Checkpoint, s Signature) bool {
 	return seconds <= math.MaxInt64 && ed25519.Verify(k.Public[:], cosignedMessage(c, seconds), s.Data[8:])
 }
 
-// Find returns k's signature among lines, if it verifies. Only the first line
-// that claims to be k's is tried, so a long list costs one check.
-func (k Key) Find(c Checkpoint, lines []Signature) (Signature, bool) {
-	ref := k.Ref()
+// Find returns k's signature among lines, if every line that claims to be k's
+// verifies, as signed-note asks. A false line ends the search and a copy is not
+// checked again, so only k's holder can make a long list cost many checks.
+func (k Key) Find(c Checkpoint, lines []Signature) (first Signature, ok bool) {
+	ref, good := k.Ref(), map[string]bool{}
 	for _, s := range lines {
-		if s.Ref() == ref {
-			return s, k.Verify(c, s)
+		if s.Ref() != ref || good[string(s.Data)] {
+			continue
 		}
+		if !k.Verify(c, s) {
+			return s, false
+		}
+		if !ok {
+			first, ok = s, true
+		}
+		good[string(s.Data)] = true
 	}
-	return Signature{}, false
+	return first, ok
 }
 
 // Time returns when a cosignature says it was made.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/trust"
 )
 
@@ -183,8 +184,13 @@ func (t *tour) err(ctx context.Context) error {
 // hopeless reports whether every replica failed in a way that waiting will not mend.
 func (t *tour) hopeless() bool {
 	return !slices.ContainsFunc(t.failed, func(f failure) bool {
-		return !errors.Is(f.err, trust.ErrUnknownOrigin) && !hasCode(f.err, api.CodeBadRequest, api.CodeTooLarge, api.CodeForbidden, api.CodeNotFound)
+		return !errors.Is(f.err, trust.ErrUnknownOrigin) && !errors.Is(f.err, direct.ErrPlain) && !hasCode(f.err, api.CodeBadRequest, api.CodeTooLarge, api.CodeForbidden, api.CodeNotFound)
 	})
+}
+
+// allPlain reports whether the only obstacle was that no replica's URL is fit for documents.
+func (t *tour) allPlain() bool {
+	return len(t.failed) > 0 && !slices.ContainsFunc(t.failed, func(f failure) bool { return !errors.Is(f.err, direct.ErrPlain) })
 }
 
 func hasCode(err error, codes ...string) bool {

@@ -170,6 +170,9 @@ func (c *Client) send(ctx context.Context, open []*write) {
 		e := t.next()
 		if e == nil {
 			patience := refusalPatience
+			if t.allPlain() {
+				patience = 0
+			}
 			if t.inDoubt = slices.ContainsFunc(open, func(w *write) bool { return w.doubt }); t.inDoubt {
 				patience = c.options.Timeout
 			}
@@ -194,7 +197,7 @@ func (c *Client) send(ctx context.Context, open []*write) {
 		}
 	}
 	for _, w := range open {
-		c.giveUp(w, cmp.Or(w.last, t.err(ctx)), true)
+		c.giveUp(w, cmp.Or(w.last, t.err(ctx)), !t.allPlain())
 	}
 }
 
@@ -259,14 +262,18 @@ func (c *Client) attempt(ctx context.Context, t *tour, e *endpoint, open []*writ
 
 func postChanges(ctx context.Context, e *endpoint, floor *Head, open []*write) (reply api.SubmitReply, err error) {
 	request := api.SubmitRequest{Changes: make([]api.Submission, len(open))}
+	pool := e.writes
 	for i, w := range open {
 		request.Changes[i] = w.wire
+		if len(w.wire.Documents) > 0 {
+			pool = e.documents
+		}
 	}
 	body, err := json.Marshal(request)
 	if err != nil {
 		return reply, err
 	}
-	if body, err = e.post(ctx, api.PathSubmit+"?"+floor.floor(), body); err != nil {
+	if body, err = e.postOn(ctx, pool, api.PathSubmit+"?"+floor.floor(), body); err != nil {
 		return reply, err
 	}
 	if err := json.Unmarshal(body, &reply); err != nil {

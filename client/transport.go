@@ -17,6 +17,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/trust"
 )
 
@@ -26,7 +27,9 @@ type endpoint struct {
 	// Writes hold their connection for a second or more, so they have a pool
 	// of their own and cannot keep reads waiting. Only epoch records may be huge.
 	reads, writes, records *fasthttp.HostClient
-	pipeline               *pipeline
+	// documents is writes, or without TLS a pool that stays on this machine.
+	documents *fasthttp.HostClient
+	pipeline  *pipeline
 	// reading counts the reads under way.
 	reading atomic.Int32
 	// shunned is when, in Unix nanoseconds, a node that failed is next in turn.
@@ -56,12 +59,25 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 		}
 	}
 	e := &endpoint{url: strings.TrimSuffix(address, "/"), reads: pool(1024, 8<<20), writes: pool(4096, 16<<20), records: pool(4, trust.MaxFileBytes)}
+	e.documents = e.writes
+	if !secure {
+		e.documents = pool(e.writes.MaxConns, e.writes.MaxResponseBodySize)
+		e.documents.DialTimeout = func(address string, timeout time.Duration) (net.Conn, error) {
+			conn, err := direct.DialLoopback(address, func() (net.Conn, error) { return e.writes.DialTimeout(address, timeout) })
+			if err != nil {
+				return nil, dialError{err}
+			}
+			return conn, nil
+		}
+	}
 	e.pipeline = &pipeline{pool: e.reads, head: "GET " + strings.TrimSuffix(u.EscapedPath(), "/"), tail: " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n"}
 	return e, nil
 }
 
 // A dialError means that no byte of the request was sent.
 type dialError struct{ error }
+
+func (e dialError) Unwrap() error { return e.error }
 
 func dial(address string, timeout time.Duration) (net.Conn, error) {
 	conn, err := net.DialTimeout("tcp", address, min(timeout, readAttempt))
@@ -83,6 +99,7 @@ func changedNothing(err error) bool {
 func (e *endpoint) close() {
 	e.reads.CloseIdleConnections()
 	e.writes.CloseIdleConnections()
+	e.documents.CloseIdleConnections()
 	e.records.CloseIdleConnections()
 	e.pipeline.close()
 }
@@ -113,12 +130,17 @@ func (e *endpoint) getJSON(ctx context.Context, target string, reply any) error 
 
 // post sends body, and returns as soon as ctx ends.
 func (e *endpoint) post(ctx context.Context, target string, body []byte) ([]byte, error) {
+	return e.postOn(ctx, e.writes, target, body)
+}
+
+// postOn is post on the connections of one pool.
+func (e *endpoint) postOn(ctx context.Context, pool *fasthttp.HostClient, target string, body []byte) ([]byte, error) {
 	var reply []byte
 	done := make(chan error, 1)
 	// Large bodies get time for a link of a megabyte a second.
 	until := deadline(ctx, writeAttempt+time.Duration(len(body))*time.Microsecond)
 	go func() {
-		done <- e.exchange(e.writes, target, body, until, func(b []byte) error {
+		done <- e.exchange(pool, target, body, until, func(b []byte) error {
 			reply = append(reply, b...)
 			return nil
 		})
@@ -142,7 +164,7 @@ func (e *endpoint) exchange(pool *fasthttp.HostClient, target string, body []byt
 	}
 	if err := pool.DoDeadline(req, resp, until); err != nil {
 		// The node may have restarted, which leaves every pooled connection dead.
-		if !errors.Is(err, fasthttp.ErrTimeout) {
+		if !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, direct.ErrPlain) {
 			e.close()
 		}
 		return err

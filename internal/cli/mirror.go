@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/sig"
 )
@@ -15,7 +19,7 @@ func init() { register(mirrorCommand) }
 func mirrorCommand() *cobra.Command {
 	var config mirror.Config
 	var trustFile, keyFile, listen, tlsCert, tlsKey string
-	var operators []string
+	var operators, proxies []string
 	cmd := &cobra.Command{
 		Use: "mirror", Short: "Run a mirror, which keeps the log and its documents in escrow", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -30,6 +34,14 @@ func mirrorCommand() *cobra.Command {
 			}
 			if config.Operators, err = parsePublicKeys("operator", operators); err != nil {
 				return err
+			}
+			if config.Proxies, err = parseProxies(proxies); err != nil {
+				return err
+			}
+			if tlsCert == "" && len(proxies) == 0 {
+				if err := checkPlainMirror(cmd.Context(), config, listen); err != nil {
+					return err
+				}
 			}
 			config.Logger = nodeLogger()
 			m, err := mirror.Open(config)
@@ -55,7 +67,22 @@ func mirrorCommand() *cobra.Command {
 	f.StringToStringVar(&config.Dial, "dial", nil, "reach a node at another address, as `URL=OTHER` (repeatable)")
 	f.StringVar(&tlsCert, "tls-cert", "", "PEM certificate `file`, to serve HTTPS")
 	f.StringVar(&tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")
+	addProxyFlag(cmd, &proxies)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.Require(cmd, "trust", "key", "dir", "listen")
 	return cmd
+}
+
+// checkPlainMirror refuses to start a mirror without TLS that other machines will
+// call in plain HTTP. It could take no document, and so would soon stop cosigning.
+func checkPlainMirror(ctx context.Context, config mirror.Config, listen string) error {
+	host, _, _ := net.SplitHostPort(listen)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return nil
+	}
+	self, _ := config.Chain.Current().CosignerByKey(config.Key.Public())
+	if err := direct.CheckURL(ctx, self.URL); self.URL != "" && err != nil {
+		return fmt.Errorf("give --tls-cert and --tls-key, or --tls-proxy if a proxy ends TLS for this mirror: %w", err)
+	}
+	return nil
 }

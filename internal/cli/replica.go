@@ -26,7 +26,7 @@ type replicaFlags struct {
 	trust, dir, seed, key                    string
 	listen, peerListen, metrics, rdap, whois string
 	tlsCert, tlsKey                          string
-	logKeys, peers, operators                []string
+	logKeys, peers, operators, proxies       []string
 	dial, limits                             map[string]string
 }
 
@@ -73,6 +73,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	flags.StringVar(&f.whois, "whois", "", "`address` of the WHOIS service")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "PEM certificate `file` for the public API and RDAP")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")
+	addProxyFlag(cmd, &f.proxies)
 	command.Require(cmd, "trust", "dir", "log-key", "key", "peer", "listen", "peer-listen")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return cmd
@@ -99,6 +100,9 @@ func (f *replicaFlags) config() (cfg replica.Config, err error) {
 		return cfg, err
 	}
 	if cfg.Operators, err = parsePublicKeys("operator", f.operators); err != nil {
+		return cfg, err
+	}
+	if cfg.Proxies, err = parseProxies(f.proxies); err != nil {
 		return cfg, err
 	}
 	cfg.TLS, err = publicTLS(f.tlsCert, f.tlsKey)

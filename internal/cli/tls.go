@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/direct"
 )
 
 // publicTLS reads --tls-cert and --tls-key. It returns nil if they were not given.
@@ -33,4 +37,16 @@ func listenPublic(address, certFile, keyFile string) (net.Listener, error) {
 		return listener, err
 	}
 	return tls.NewListener(listener, secure), nil
+}
+
+func addProxyFlag(cmd *cobra.Command, proxies *[]string) {
+	cmd.Flags().StringArrayVar(proxies, "tls-proxy", nil, "the IP `address` or prefix of a proxy that ends TLS in front of this node (repeatable)")
+}
+
+func parseProxies(list []string) (direct.Proxies, error) {
+	proxies, err := direct.ParseProxies(list)
+	if err != nil {
+		return nil, fmt.Errorf("--tls-proxy: %w", err)
+	}
+	return proxies, nil
 }

@@ -56,7 +56,7 @@ Paths in FILE are relative to it. A flag wins over the file.`,
 	f.StringVar(&flags.Listen, "listen", "", "the `host:port` to serve on")
 	f.StringVar(&flags.TLSCert, "tls-cert", "", "PEM certificate `file`, to serve HTTPS")
 	f.StringVar(&flags.TLSKey, "tls-key", "", "PEM key `file` for --tls-cert")
-	f.StringArrayVar(&flags.Logs, "log", nil, "the verifier `key` of another log to cosign for (repeatable)")
+	f.StringArrayVar(&flags.Logs, "log", nil, "the verifier `key` of another log to cosign for, then a space and its origin if that is not the key's name (repeatable)")
 	f.StringVar(&flags.Name, "name", "", "the `name` to cosign other logs under (default: its name in the trust file)")
 	return cmd
 }

@@ -1,9 +1,93 @@
-// Package direct makes HTTP clients that talk only to the address they are given.
-// Any node may be hostile, and a redirect would let it aim its caller at another
-// host, such as a peer's private address.
+// Package direct makes every HTTP client of the product, and holds the rules on
+// what may cross a network.
+//
+// A client talks only to the address that it is given. Any node may be hostile,
+// and a redirect would let it aim its caller at another host, such as a peer's
+// private address.
+//
+// Documents are personal data and evidence, so they leave a machine only inside
+// TLS. Both ends enforce that: see [Transport] and [Proxies].
 package direct
 
-import "net/http"
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+)
+
+// A DialFunc opens a connection, as [net.Dialer.DialContext] does.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Options adjust a Transport. With zero timeouts, only a request's context ends it.
+type Options struct {
+	// Connect bounds a dial and a TLS handshake, each. Reply bounds the wait for a reply's header.
+	Connect, Reply time.Duration
+	// IdlePerHost is how many unused connections to one host stay open. The default is 2.
+	IdlePerHost int
+	// WriteBuffer is the size of each connection's buffer. The default is 4 KiB.
+	WriteBuffer int
+	// TLS configures https connections, unless DialTLS makes them.
+	TLS           *tls.Config
+	Dial, DialTLS DialFunc
+	// Multiplex puts all calls to a host on a few HTTP/2 connections, and drops one that falls silent.
+	Multiplex bool
+	// UseProxy heeds $HTTP_PROXY and $HTTPS_PROXY.
+	UseProxy bool
+}
+
+// A Transport is an http.RoundTripper that sends and fetches documents over plain
+// HTTP only within this machine.
+type Transport struct {
+	anywhere, loopback *http.Transport
+}
+
+// NewTransport returns a Transport.
+func NewTransport(o Options) *Transport {
+	dial := o.Dial
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: o.Connect}).DialContext
+	}
+	build := func(dial DialFunc) *http.Transport {
+		return &http.Transport{
+			DialContext: dial, DialTLSContext: o.DialTLS, TLSClientConfig: o.TLS,
+			TLSHandshakeTimeout: o.Connect, ResponseHeaderTimeout: o.Reply,
+			IdleConnTimeout: 30 * time.Second, MaxIdleConnsPerHost: o.IdlePerHost,
+			WriteBufferSize: o.WriteBuffer, MaxResponseHeaderBytes: 16 << 10,
+			DisableCompression: true, // a caller that wants it asks, and bounds what it inflates
+		}
+	}
+	anywhere := build(dial)
+	loopback := build(func(ctx context.Context, network, address string) (net.Conn, error) {
+		return DialLoopback(address, func() (net.Conn, error) { return dial(ctx, network, address) })
+	})
+	if o.UseProxy {
+		anywhere.Proxy = http.ProxyFromEnvironment
+	}
+	if o.Multiplex {
+		anywhere.ForceAttemptHTTP2, anywhere.MaxConnsPerHost, anywhere.IdleConnTimeout = true, 4, 0
+		anywhere.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
+	}
+	return &Transport{anywhere, loopback}
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.URL.Scheme != "https" && CarriesDocuments(req.URL.Path) {
+		return t.loopback.RoundTrip(req)
+	}
+	return t.anywhere.RoundTrip(req)
+}
+
+// CloseIdleConnections is what [http.Client.CloseIdleConnections] calls.
+func (t *Transport) CloseIdleConnections() {
+	t.anywhere.CloseIdleConnections()
+	t.loopback.CloseIdleConnections()
+}
+
+// New returns a client with a Transport of its own.
+func New(o Options) *http.Client { return Client(NewTransport(o)) }
 
 // Client returns a client that takes a redirect for the reply, and does not follow it.
 func Client(transport http.RoundTripper) *http.Client {

@@ -30,6 +30,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/sleep"
@@ -58,6 +59,7 @@ type Config struct {
 	// Operators may read documents, as the trustees, the log and the mirrors may.
 	Operators []sig.PublicKey
 	Dial      map[string]string // see cosign.NewClient
+	Proxies   direct.Proxies    // that end TLS in front of the mirror
 	Logger    *slog.Logger
 }
 
@@ -181,7 +183,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	defer wg.Wait()
 	defer cancel()
 	wg.Go(func() { m.Run(ctx) })
-	return witness.ServeHTTP(ctx, listener, m.Handler(), m.config.Logger)
+	return witness.ServeHTTP(ctx, listener, m.config.Proxies.Guard(m.Handler()), m.config.Logger)
 }
 
 // Run relearns what the disk may have lost, and keeps the archive checked and

@@ -50,13 +50,8 @@ func newClient(cert tls.Certificate, to Member) *Client {
 	// Calls share one HTTP/2 connection, since thousands can wait for one round.
 	shared := &tls.Dialer{NetDialer: c.dialer.NetDialer, Config: c.dialer.Config.Clone()}
 	shared.Config.NextProtos = []string{"h2"}
-	c.http = direct.Client(&http.Transport{
-		DialTLSContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared) },
-		ForceAttemptHTTP2:  true,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
-		MaxConnsPerHost:    4,
-		DisableCompression: true,
-	})
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared) }
+	c.http = direct.New(direct.Options{DialTLS: dial, Multiplex: true})
 	return c
 }
 
@@ -73,13 +68,13 @@ func (c *Client) dial(ctx context.Context, dialer *tls.Dialer) (net.Conn, error)
 
 // Transport returns a transport that reaches the replicas at the addresses that
 // [Group.URL] gives, whichever machine has each place, and passes on other requests.
-func (g *Group) Transport(other *http.Transport) http.RoundTripper { return transport{other, g} }
+func (g *Group) Transport(other *direct.Transport) http.RoundTripper { return transport{other, g} }
 
 // URL returns the base address of replica id, for use with [Group.Transport].
 func (g *Group) URL(id uint64) string { return fmt.Sprintf("https://replica-%d.invalid", id) }
 
 type transport struct {
-	*http.Transport
+	*direct.Transport
 	group *Group
 }
 

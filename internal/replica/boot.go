@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -29,6 +27,9 @@ func (r *Replica) openArchive() (err error) {
 		return err
 	}
 	chain, err := StoredChain(r.cfg.Trust, r.archive)
+	if err == nil {
+		err = r.checkMirrors(chain)
+	}
 	if err != nil {
 		return errors.Join(err, r.archive.Close())
 	}
@@ -67,14 +68,6 @@ func storedCheckpoint(chain *trust.Chain, a *archive.Archive) *cosigned {
 		}
 	}
 	return &cosigned{chain: chain}
-}
-
-func newTransport() *http.Transport {
-	return &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
-		ResponseHeaderTimeout: 30 * time.Second,
-		IdleConnTimeout:       time.Minute,
-	}
 }
 
 // meetPeers tells the archive where to fetch what it lacks in chain's epoch.

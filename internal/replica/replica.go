@@ -62,6 +62,8 @@ type Config struct {
 	// Public serves the API, with TLS if that is set. Private serves peers and operators.
 	Public, Private net.Listener
 	TLS             *tls.Config
+	// Proxies end TLS in front of the public API.
+	Proxies direct.Proxies
 	// Limits are the public API's.
 	Limits server.Limits
 	// Metrics, if set, serves the Prometheus metrics to anyone who can connect.
@@ -142,7 +144,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 	listening, stopListening := context.WithCancel(context.WithoutCancel(ctx))
 	private := r.privateRoutes()
 	tasks.Go(func() error { return r.group.Serve(listening, r.cfg.Private, private, r.log) })
-	srv := server.New(r, server.Config{TLS: r.cfg.TLS, Limits: r.cfg.Limits, Logger: r.log, Metrics: r.metrics.registry, Index: r.index})
+	srv := server.New(r, server.Config{TLS: r.cfg.TLS, Proxies: r.cfg.Proxies, Limits: r.cfg.Limits, Logger: r.log, Metrics: r.metrics.registry, Index: r.index})
 	tasks.Go(func() error { return r.servePublic(listening, srv) })
 	if r.cfg.Metrics != nil {
 		tasks.Go(func() error { return r.metrics.serve(listening, r.cfg.Metrics) })
@@ -167,7 +169,7 @@ func openReplica(cfg Config) (*Replica, error) {
 		cfg: cfg, log: cfg.Logger.With("replica", group.Self()), group: group, started: time.Now(), sender: rand.Uint64(),
 		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(),
 	}
-	r.web = direct.Client(group.Transport(newTransport()))
+	r.web = direct.Client(group.Transport(direct.NewTransport(direct.Options{Connect: 2 * time.Second, Reply: 30 * time.Second})))
 	r.web.Timeout = time.Minute
 	r.metrics = newMetrics(r)
 	r.savedIn.Store(&moment{})

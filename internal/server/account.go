@@ -94,9 +94,12 @@ type conn struct {
 	// credit is work already paid for. Paying ahead keeps a busy address's
 	// connections from queueing on its limiter.
 	credit int
+	spent  int
 }
 
-const prepaid = 32
+// ahead returns how much work to pay for in advance. A connection forfeits that
+// when it closes, so it is a small part of both what it has used and the rate.
+func (c *conn) ahead() int { return min(32, c.spent/32, c.ledger.limits.Rate/4096) }
 
 func connOf(c net.Conn) *conn {
 	if secure, ok := c.(*tls.Conn); ok {
@@ -113,13 +116,20 @@ func (c *conn) Close() error {
 // spend charges for work, unless the address is past its rate.
 func (c *conn) spend(cost int) bool {
 	if c.credit < cost {
+		now, owed, ahead := time.Now(), cost-c.credit, c.ahead()
 		// A call that costs more than a second's work takes the whole second.
-		if !c.work.AllowN(time.Now(), min(cost+prepaid, c.ledger.limits.Rate)) {
+		owed = min(owed, c.ledger.limits.Rate)
+		switch {
+		case c.work.AllowN(now, owed+ahead):
+			c.credit = cost + ahead
+		case ahead > 0 && c.work.AllowN(now, owed):
+			c.credit = cost
+		default:
 			return false
 		}
-		c.credit += cost + prepaid
 	}
 	c.credit -= cost
+	c.spent += cost
 	return true
 }
 

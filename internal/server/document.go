@@ -13,6 +13,9 @@ import (
 )
 
 func (s *Server) document(ctx *fasthttp.RequestCtx) error {
+	if !s.mayCarryDocuments(ctx) {
+		return errPlain
+	}
 	return withBody(ctx, 1024, func(body []byte) error {
 		var request api.DocumentRequest
 		if err := json.Unmarshal(body, &request); err != nil {

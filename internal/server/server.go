@@ -24,13 +24,16 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/server/logindex"
 )
 
 // Config is a Server's options. The zero value serves plain HTTP.
 type Config struct {
-	TLS     *tls.Config
+	TLS *tls.Config
+	// Proxies end TLS in front of the server.
+	Proxies direct.Proxies
 	Limits  Limits
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -44,6 +47,7 @@ type Server struct {
 	index    *logindex.Index
 	limits   Limits
 	tls      *tls.Config
+	proxies  direct.Proxies
 	log      *slog.Logger
 	ledger   *ledger
 	heads    heads
@@ -72,6 +76,7 @@ func New(backend Backend, config Config) *Server {
 		index:    config.Index,
 		limits:   limits,
 		tls:      config.TLS,
+		proxies:  config.Proxies,
 		log:      cmp.Or(config.Logger, slog.Default()),
 		ledger:   newLedger(limits),
 		receipts: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
@@ -129,7 +134,9 @@ func (s *Server) HandleDisk(prefix string, handler http.Handler) {
 			return onDisk(ctx, func() error { adapted(ctx); return nil })
 		}
 		var err error
-		if hasBody(ctx) {
+		if direct.CarriesDocuments(string(ctx.Path())) && !s.mayCarryDocuments(ctx) {
+			err = errPlain
+		} else if hasBody(ctx) {
 			err = withBody(ctx, 1<<20, func(body []byte) error { ctx.Request.SetBodyRaw(body); return call() })
 		} else {
 			err = call()

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/direct"
 )
 
 func (s *Server) submit(ctx *fasthttp.RequestCtx) error {
@@ -53,6 +54,9 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 	var positions []int
 	for i, sent := range changes {
 		change, err := entry.ParseChange(sent.Entry)
+		if len(sent.Documents) > 0 && !s.mayCarryDocuments(ctx) {
+			err = direct.ErrPlainCall
+		}
 		if err != nil {
 			reply.Results[i] = api.Result{Outcome: api.Refused, Reason: err.Error()}
 			continue

@@ -19,7 +19,7 @@ type Settings struct {
 	TLSCert, TLSKey string // paths, for HTTPS
 	Listen          string
 	Name            string
-	Logs            []string // verifier keys
+	Logs            []string // verifier keys, each with its origin after a space if that is not its name
 }
 
 // FillFrom reads a settings file. What s already holds wins.
@@ -50,16 +50,17 @@ func (s *Settings) Config(readTrust func(path string) (*trust.Chain, error)) (c 
 	if s.Key == "" || s.Dir == "" || s.Listen == "" {
 		return c, errors.New("a witness needs key, dir and listen: give them as flags or in its file")
 	}
-	c = Config{Dir: s.Dir, Name: s.Name}
+	c = Config{Dir: s.Dir, Name: s.Name, Origins: map[checkpoint.Key]string{}}
 	if c.Key, err = sig.ReadKeyFile(s.Key); err != nil {
 		return c, err
 	}
-	for _, vkey := range s.Logs {
+	for _, log := range s.Logs {
+		vkey, origin, _ := strings.Cut(log, " ")
 		key, err := checkpoint.ParseKey(vkey, checkpoint.LogKey)
 		if err != nil {
 			return c, fmt.Errorf("log: %w", err)
 		}
-		c.Logs = append(c.Logs, key)
+		c.Logs, c.Origins[key] = append(c.Logs, key), origin
 	}
 	if s.Trust != "" {
 		c.Chain, err = readTrust(s.Trust)

@@ -38,6 +38,7 @@ type Store struct {
 	closed  bool
 	gate    gate.Gate
 	recent  []checkpoint.Tree
+	latest  point                         // with the time of its last cosignature, where the history has its first
 	signers map[string]*checkpoint.Signer // by name, which an epoch may change
 }
 
@@ -124,8 +125,8 @@ func (s *Store) Commit(a *gate.Approval, now time.Time) (checkpoint.Signature, e
 	if err != nil {
 		return checkpoint.Signature{}, err
 	}
+	p := point{next.Chain.Current().Number, next.Last, now.Unix(), next.LogSignature}
 	if next.Last != s.gate.Last {
-		p := point{next.Chain.Current().Number, next.Last, now.Unix(), next.LogSignature}
 		if err := s.history.add(p); err != nil {
 			return checkpoint.Signature{}, err
 		}
@@ -134,7 +135,7 @@ func (s *Store) Commit(a *gate.Approval, now time.Time) (checkpoint.Signature, e
 		}
 		s.recent = append(s.recent[max(0, len(s.recent)+1-gate.MaxRecent):], p.tree)
 	}
-	s.gate = next
+	s.gate, s.latest = next, p
 	return s.signer(name).Cosign(a.Signed.Checkpoint, now), nil
 }
 
@@ -224,10 +225,14 @@ func (s *Store) Retained(low, high, maxEpoch uint64, limit int) ([]*checkpoint.S
 	return notes, err
 }
 
-// Latest returns the last checkpoint cosigned, in any epoch, or nil.
+// Latest returns the last checkpoint cosigned, in any epoch, or nil. It has the
+// last cosignature that it was given, or after a restart the first.
 func (s *Store) Latest() *checkpoint.Signed {
 	s.mu.Lock()
 	p := s.history.newest()
+	if p.epoch == s.latest.epoch && p.tree == s.latest.tree {
+		p = s.latest
+	}
 	s.mu.Unlock()
 	return s.note(p)
 }

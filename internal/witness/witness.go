@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,10 +28,12 @@ type Config struct {
 	Key   *sig.PrivateKey
 	Chain *trust.Chain // the registry; may be nil if there are Logs
 
-	// Logs are other transparency logs to cosign for, under Name. Each key's
-	// name is its log's origin. For a registry, the name is in the trust file.
-	Logs []checkpoint.Key
-	Name string
+	// Logs are other transparency logs to cosign for, under Name. Each key's name
+	// is its log's origin, unless Origins gives another. For a registry, the name
+	// is in the trust file.
+	Logs    []checkpoint.Key
+	Origins map[checkpoint.Key]string
+	Name    string
 
 	Logger *slog.Logger     // may be nil
 	Now    func() time.Time // time.Now if nil
@@ -101,14 +104,15 @@ func (w *Witness) openForeignLogs(signer *checkpoint.Signer) error {
 	}
 	w.locks = append(w.locks, lock)
 	for _, key := range w.config.Logs {
+		origin := cmp.Or(w.config.Origins[key], key.Name)
 		// A cosignature covers no name, so this would be a way round the fence.
-		if w.store != nil && w.store.Chain().Claims(key.Name) {
-			return fmt.Errorf("%s is an origin of the registry, and cannot be listed as another log", key.Name)
+		if w.store != nil && w.store.Chain().Claims(origin) {
+			return fmt.Errorf("%s is an origin of the registry, and cannot be listed as another log", origin)
 		}
-		if w.foreign[OriginHash(key.Name)] != nil {
-			return fmt.Errorf("the log %s is listed twice", key.Name)
+		if w.foreign[OriginHash(origin)] != nil {
+			return fmt.Errorf("the log %s is listed twice", origin)
 		}
-		if w.foreign[OriginHash(key.Name)], err = openForeignLog(dir, key.Name, key, signer); err != nil {
+		if w.foreign[OriginHash(origin)], err = openForeignLog(dir, origin, key, signer); err != nil {
 			return err
 		}
 	}
@@ -171,10 +175,13 @@ func (w *Witness) addCheckpoint(rw http.ResponseWriter, r *http.Request) (reply 
 		return nil, err
 	}
 	var line checkpoint.Signature
+	var last func() *checkpoint.Signed
 	switch l := w.foreign[OriginHash(req.Signed.Origin)]; {
 	case l != nil:
+		last = l.latest
 		line, err = l.add(req, w.config.Now())
 	case w.store != nil:
+		last = w.store.Latest
 		line, err = w.store.Add(req, w.config.Now())
 	default:
 		err = &gate.Refusal{Status: http.StatusNotFound, Reason: "unknown origin"}
@@ -182,9 +189,7 @@ func (w *Witness) addCheckpoint(rw http.ResponseWriter, r *http.Request) (reply 
 	if status := gate.StatusOf(err); err != nil && status == 0 {
 		w.config.Logger.Error("cannot store a checkpoint", "error", err)
 	} else if status == http.StatusUnprocessableEntity {
-		w.metrics.complain.Do(func() {
-			w.config.Logger.Warn("refused a checkpoint that its log signed", "reason", err, "checkpoint", string(req.Signed.Text()))
-		})
+		w.keepRefused(req.Signed, last(), err)
 	}
 	return line.Line(), err
 }

@@ -54,7 +54,7 @@ func (f *frontend) handle(ctx *fasthttp.RequestCtx) {
 		return
 	}
 	reply, status := server.NewReply(), 0
-	err := f.server.Answer(ctx.Conn(), requestURL(ctx), strings.HasPrefix(string(ctx.URI().Path()), "/entity/"), func(r *reading.Reading) {
+	err := f.server.Answer(ctx.Conn(), f.requestURL(ctx), strings.HasPrefix(string(ctx.URI().Path()), "/entity/"), func(r *reading.Reading) {
 		if f.head.Load() != r.Head {
 			f.head.Store(r.Head)
 		}
@@ -77,9 +77,9 @@ func (f *frontend) handle(ctx *fasthttp.RequestCtx) {
 	f.refuse(ctx, status, err.Error())
 }
 
-func requestURL(ctx *fasthttp.RequestCtx) string {
+func (f *frontend) requestURL(ctx *fasthttp.RequestCtx) string {
 	uri, scheme := ctx.URI(), "http://"
-	if ctx.IsTLS() {
+	if f.server.OverTLS(ctx) {
 		scheme = "https://"
 	}
 	request := scheme + string(uri.Host()) + string(uri.PathOriginal())
@@ -91,5 +91,5 @@ func requestURL(ctx *fasthttp.RequestCtx) string {
 
 func (f *frontend) refuse(ctx *fasthttp.RequestCtx, status int, why string) {
 	ctx.SetStatusCode(status)
-	ctx.SetBody(appendRefusal(nil, requestURL(ctx), f.head.Load().Service, status, why))
+	ctx.SetBody(appendRefusal(nil, f.requestURL(ctx), f.head.Load().Service, status, why))
 }

@@ -45,12 +45,7 @@ type Client struct {
 // NewClient returns a client. A cosigner whose URL is a key of dial, which may be
 // nil, is called at that key's value instead.
 func NewClient(dial map[string]string) *Client {
-	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.Client(&http.Transport{
-		Proxy:                  http.ProxyFromEnvironment,
-		IdleConnTimeout:        30 * time.Second,
-		MaxResponseHeaderBytes: 16 << 10,
-		DisableCompression:     true,
-	})}
+	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true})}
 }
 
 // Close drops idle connections.

@@ -12,7 +12,8 @@ import (
 
 // Limits on an add-checkpoint request.
 const (
-	MaxRequestBytes = 64 << 10
+	// MaxRequestBytes fits the 16 signatures of 5 kB that signed-note says a verifier must accept.
+	MaxRequestBytes = 128 << 10
 	maxProofLines   = 63
 )
 

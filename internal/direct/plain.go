@@ -1,0 +1,111 @@
+package direct
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+// ErrPlain means that a call was not made, or not answered, because it would
+// have shown documents to the network.
+var ErrPlain = errors.New("personal data and evidence may not cross a network in plain HTTP")
+
+// ErrPlainCall is a server's refusal of such a call.
+var ErrPlainCall = fmt.Errorf("%w: use an https:// URL. The server needs --tls-cert, or --tls-proxy if a proxy ends TLS for it", ErrPlain)
+
+// CarriesDocuments reports whether a call to an archive or a mirror can carry
+// documents, in either direction. A node's URL may have a path of its own before it.
+func CarriesDocuments(path string) bool {
+	return strings.Contains(path, "/archive/documents") || strings.HasSuffix(path, "/add-documents")
+}
+
+// hostOf returns the IP address in host:port, or an invalid one.
+func hostOf(address string) netip.Addr {
+	parsed, _ := netip.ParseAddrPort(address)
+	return parsed.Addr().Unmap().WithZone("")
+}
+
+func exposed(address string) error {
+	return fmt.Errorf("%w, and %s is not this machine: use an https:// URL", ErrPlain, address)
+}
+
+// DialLoopback returns the connection that dial makes to address, if it stays on
+// this machine. A name can resolve to anything, so the connection decides.
+func DialLoopback(address string, dial func() (net.Conn, error)) (net.Conn, error) {
+	if host := hostOf(address); host.IsValid() && !host.IsLoopback() && !host.IsUnspecified() {
+		return nil, exposed(address)
+	}
+	conn, err := dial()
+	if err != nil {
+		return nil, err
+	}
+	if !hostOf(conn.RemoteAddr().String()).IsLoopback() {
+		_ = conn.Close() // nothing was written
+		return nil, exposed(address)
+	}
+	return conn, nil
+}
+
+// CheckURL says in advance whether documents could go to a node's URL. It gives
+// ErrPlain for an http URL whose host is not known to be this machine.
+func CheckURL(ctx context.Context, location string) error {
+	u, err := url.Parse(location)
+	if err != nil || u.Scheme == "https" {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	hosts, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", u.Hostname())
+	elsewhere := func(host netip.Addr) bool { return !host.IsLoopback() && !host.Unmap().IsUnspecified() }
+	if len(hosts) == 0 || slices.ContainsFunc(hosts, elsewhere) {
+		return exposed(location)
+	}
+	return nil
+}
+
+// Proxies are the addresses of the proxies that end TLS in front of a server.
+type Proxies []netip.Prefix
+
+// ParseProxies reads IP addresses and prefixes.
+func ParseProxies(list []string) (proxies Proxies, err error) {
+	for _, text := range list {
+		prefix, err := netip.ParsePrefix(text)
+		if host, notHost := netip.ParseAddr(text); notHost == nil {
+			prefix, err = host.Unmap().Prefix(host.Unmap().BitLen())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%.80q is not an IP address or prefix: give the address from which the proxy connects", text)
+		}
+		proxies = append(proxies, prefix)
+	}
+	return proxies, nil
+}
+
+// Has reports whether a connection from host:port is from one of the proxies.
+func (p Proxies) Has(remote string) bool {
+	host := hostOf(remote)
+	return slices.ContainsFunc(p, func(proxy netip.Prefix) bool { return proxy.Contains(host) })
+}
+
+// Allow reports whether documents may travel on a connection from host:port.
+func (p Proxies) Allow(remote string, isTLS bool) bool {
+	return isTLS || hostOf(remote).IsLoopback() || p.Has(remote)
+}
+
+// Guard refuses the calls to next that would show documents to the network.
+func (p Proxies) Guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if CarriesDocuments(r.URL.Path) && !p.Allow(r.RemoteAddr, r.TLS != nil) {
+			http.Error(w, ErrPlainCall.Error(), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/direct/directtest"
+)
+
+func TestReplicaThatCouldNotFeedItsMirrorsStopsBeforeItCanLead(t *testing.T) {
+	g := newRegistry(t, 1)
+	mirror := g.chain.Current().Config.Mirrors.Members[0].URL
+	cfg := g.at(0).cfg
+	g.stop(0)
+	for url, want := range map[string]error{"http://" + directtest.Host: direct.ErrPlain, "https://" + directtest.Host: nil} {
+		cfg.Dial = map[string]string{mirror: url}
+		r := &Replica{cfg: cfg, log: cfg.Logger}
+		if err := r.checkMirrors(g.chain); !errors.Is(err, want) {
+			t.Errorf("with the mirror at %s: %v", url, err)
+		}
+	}
+}
