@@ -85,7 +85,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 	}
 	head := c.Head()
 	w := &watcher{
-		http:    direct.Client(&http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: tiles.Parallel}),
+		http:    direct.New(direct.Options{TLS: options.TLS, IdlePerHost: tiles.Parallel}),
 		subject: subject, chain: c.Chain(), target: head.Tree, cosigned: head.Time, next: head.Tree.Size,
 	}
 	defer w.http.CloseIdleConnections()

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -26,13 +25,7 @@ const (
 	scanTimeout = 5 * time.Minute
 )
 
-var defaultClient = direct.Client(&http.Transport{
-	DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-	TLSHandshakeTimeout:   5 * time.Second,
-	ResponseHeaderTimeout: 15 * time.Second,
-	IdleConnTimeout:       30 * time.Second,
-	MaxIdleConnsPerHost:   4 * tiles.Parallel,
-})
+var defaultClient = direct.New(direct.Options{Connect: 3 * time.Second, Reply: 15 * time.Second, IdlePerHost: 4 * tiles.Parallel})
 
 // A Remote makes requests of another node, signing those that need it.
 type Remote struct {

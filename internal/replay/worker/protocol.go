@@ -31,7 +31,7 @@ import (
 // The version in the paths covers the formats of segments and entries too.
 // Messages are in package gob's encoding.
 const (
-	prefix    = "/worker/v1/"
+	prefix    = "/worker/v2/"
 	helloPath = prefix + "hello" // answered with the number of cores
 	playPath  = prefix + "play"  // a setup; answered at once, and in the end with a saved replay
 	dealPath  = prefix + "deal/" // SESSION: an order, then the chunk; answered with a report
@@ -87,8 +87,7 @@ func dial(key *sig.PrivateKey, to peer.Member) (*remote, error) {
 		return nil, err
 	}
 	connect := func(ctx context.Context, _, _ string) (net.Conn, error) { return client.Dial(ctx) }
-	transport := &http.Transport{DialTLSContext: connect, MaxIdleConnsPerHost: window, WriteBufferSize: 64 << 10, DisableCompression: true}
-	return &remote{to, direct.Client(transport)}, nil
+	return &remote{to, direct.New(direct.Options{DialTLS: connect, IdlePerHost: window, WriteBuffer: 64 << 10})}, nil
 }
 
 // failure is an error that one worker is taken to have caused.
