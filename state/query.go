@@ -57,6 +57,14 @@ type Query struct {
 // address is an error and not a handle that nobody has.
 var looksNumeric = regexp.MustCompile(`^(?i:[0-9. -]*|.*[:/].*|ASN? ?[0-9.]+( ?- ?(AS)?[0-9.]+)?)$`)
 
+// Text is taken for a handle without "holder:" only if it looks like one. Anything
+// else is more likely numbers with a slip, quotes or an unseen character, and to prove
+// that nobody has it as a handle would answer another question.
+var (
+	looksLikeHandle = regexp.MustCompile(`^[\pL0-9._-]+$`)
+	startsAsAddress = regexp.MustCompile(`^\pL?[0-9]+\.[0-9]+\.|^[0-9\pL]{1,3}(\.[0-9\pL]{1,3}){3}$`)
+)
+
 // ParseQuery reads a query: numbers as people write them, a handle or holder id,
 // or one of the forms above, and then perhaps " after=HEX" and " limit=N". A bare
 // integer is an AS number, so a numeric handle needs "holder:".
@@ -65,7 +73,8 @@ func ParseQuery(s string) (Query, error) {
 		return Query{}, fmt.Errorf("the query has %d bytes, and the limit is %d", len(s), maxQueryText)
 	}
 	var q Query
-	text, err := q.cutPaging(strings.TrimSpace(s))
+	// The first line of a list that Windows saved starts with a byte-order mark.
+	text, err := q.cutPaging(strings.TrimSpace(strings.TrimPrefix(s, "\ufeff")))
 	if err != nil {
 		return Query{}, fmt.Errorf("query %q: %w", s, err)
 	}
@@ -79,6 +88,8 @@ func ParseQuery(s string) (Query, error) {
 			q.Kind = max(q.Kind, QueryNumbers)
 		} else if q.Kind == QueryInside || !readID(&q.Holder, text) && looksNumeric.MatchString(text) {
 			return Query{}, err
+		} else if !looksLikeHandle.MatchString(text) || startsAsAddress.MatchString(text) {
+			return Query{}, fmt.Errorf("query %+q is neither numbers nor an ordinary handle; correct it, or put holder: before a handle", text)
 		} else {
 			q.Kind = QueryHolder
 		}

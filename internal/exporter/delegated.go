@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
@@ -34,7 +35,7 @@ func writeDelegated(w io.Writer, v View) (int, error) {
 		}
 	}
 	out := bufio.NewWriter(w)
-	fmt.Fprintf(out, "2|%s|%d|%d|%s|%s|+0000\n", t.registry, v.Checkpoint.Size, len(lines), cmp.Or(start, rpsl.NoDate), end)
+	fmt.Fprintf(out, "2|%s|%d|%d|%s|%s|+0000\n", t.registry, serial(v.Checkpoint), len(lines), cmp.Or(start, rpsl.NoDate), end)
 	for _, f := range number.Families {
 		fmt.Fprintf(out, "%s|*|%s|*|%d|summary\n", t.registry, f, counts[f])
 	}
@@ -43,6 +44,12 @@ func writeDelegated(w io.Writer, v View) (int, error) {
 		fmt.Fprintln(out, line)
 	}
 	return len(lines), out.Flush()
+}
+
+// serial rises from each checkpoint to the next, even where a recovery gave up entries.
+func serial(n checkpoint.Number) uint64 {
+	const perEpoch = 100_000_000_000 // more entries than a log can hold
+	return (max(n.Epoch, 1)-1)*perEpoch + n.Size
 }
 
 // fromRow reports whether an own record was imported from a delegated file.

@@ -212,3 +212,10 @@ func TestAgeIsThatOfTheFreshestCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestSerialRisesAcrossARecoveryThatGaveUpEntries(t *testing.T) {
+	before, after := serial(checkpoint.Number{Epoch: 1, Size: 900}), serial(checkpoint.Number{Epoch: 2, Size: 800})
+	if before != 900 || after <= before {
+		t.Errorf("got %d and then %d", before, after)
+	}
+}

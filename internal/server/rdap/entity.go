@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	abuseField = "abuse-mailbox"
+	abuseField = reading.AbuseField
 	// abusePrefix and a range name the entity for a record's own abuse mailbox.
 	// No holder's handle has a colon.
 	abusePrefix = "abuse:"
@@ -86,15 +86,21 @@ func (w *writer) holdings(name string, list []state.Holding) {
 	for _, h := range list {
 		w.next()
 		w.raw("{")
-		w.object(reading.Bare(h), nil)
+		o := reading.Bare(h)
+		p := place{handle: o.Range.String()}
+		if !w.version1 {
+			p.query = queryFor(o) // an assignment may fill the holding
+		}
+		w.object([]reading.Object{o}, 0, p)
 		w.raw("}")
 	}
 	w.raw("]")
 }
 
 // entities writes an object's registrant and abuse contact, as far as it has them.
-func (w *writer) entities(o reading.Object, holder *state.Holder) {
-	own := o.Fields[abuseField] != ""
+func (w *writer) entities(r *reading.Reading, objects []reading.Object, i int, holder *state.Holder) {
+	contact := r.AbuseContact(objects, i)
+	own := contact >= 0
 	if holder == nil && !own {
 		return
 	}
@@ -107,7 +113,7 @@ func (w *writer) entities(o reading.Object, holder *state.Holder) {
 	if own {
 		w.next()
 		w.raw("{")
-		w.abuse(o)
+		w.abuse(objects, contact)
 		w.raw("}")
 	}
 	w.raw("]")
@@ -120,16 +126,18 @@ func (w *writer) abuseOf(r *reading.Reading, key string) (int, string) {
 		return http.StatusBadRequest, err.Error()
 	}
 	objects, _ := r.Covering(numbers)
-	if len(objects) == 0 || objects[0].Range != numbers || objects[0].Fields[abuseField] == "" {
+	i := w.chosen(objects)
+	if i < 0 || objects[i].Range != numbers || objects[i].Fields[abuseField] == "" {
 		return http.StatusNotFound, fmt.Sprintf("No record for exactly %s has an abuse mailbox of its own.", numbers)
 	}
-	w.abuse(objects[0])
+	w.abuse(objects, i)
 	return http.StatusOK, ""
 }
 
-func (w *writer) abuse(o reading.Object) {
-	handle := abusePrefix + o.Range.String()
-	self := "/entity/" + url.PathEscape(handle)
+func (w *writer) abuse(objects []reading.Object, i int) {
+	o, p := objects[i], w.placeOf(objects, i)
+	handle := abusePrefix + p.handle
+	self := "/entity/" + url.PathEscape(abusePrefix+o.Range.String()) + p.query
 	w.member("objectClassName", "entity")
 	w.member("handle", handle)
 	w.raw(`,"roles":["abuse"],"links":[`)
@@ -153,7 +161,7 @@ func (w *writer) entity(h *state.Holder, abuse bool, next *state.Query) {
 		w.link("next", self, self+"?cursor="+hex.EncodeToString([]byte(next.After)))
 	}
 	w.raw("]")
-	w.card(firstLine(cmp.Or(h.Fields["org-name"], h.Fields["name"], name)), "org", h.Fields)
+	w.card(w.meaning().name(cmp.Or(h.Fields["org-name"], h.Fields["name"], name)), "org", h.Fields)
 	w.events(h.Fields)
 	w.remarks(h.Origin, h.Fields)
 }
@@ -173,9 +181,11 @@ func (w *writer) card(name, kind string, fields map[string]string) {
 		{abuseField, `"email",{"pref":"1"}`}, {"e-mail", `"email",{}`}, {"phone", `"tel",{"type":"voice"}`}, {"fax-no", `"tel",{"type":"fax"}`},
 	} {
 		for line := range strings.Lines(fields[p.field]) {
-			w.raw(",[", p.property, `,"text",`)
-			w.text(strings.TrimSuffix(line, "\n"))
-			w.raw("]")
+			if text, ok := w.meaning().contact(line); ok {
+				w.raw(",[", p.property, `,"text",`)
+				w.text(text)
+				w.raw("]")
+			}
 		}
 	}
 	w.raw("]]")

@@ -12,7 +12,9 @@ type writer struct {
 	b    []byte
 	base string // scheme and host, with nothing that needs escaping
 
-	truncated bool // the object is one page of several
+	version1  bool   // the wording is that of a saved response of version 1
+	record    string // the value of recordParameter
+	truncated bool   // the object is one page of several
 }
 
 // raw appends JSON syntax, or text that needs no escaping.

@@ -20,13 +20,8 @@ func pathOf(r number.Range) string {
 	return "/ip/" + r.String()
 }
 
-func firstLine(value string) string {
-	line, _, _ := strings.Cut(value, "\n")
-	return line
-}
-
 // extent writes what every ip network and autnum has (RFC 9083, 5.4 and 5.5).
-func (w *writer) extent(r number.Range) {
+func (w *writer) extent(r number.Range, handle string) {
 	if r.Family == number.ASN {
 		w.member("objectClassName", "autnum")
 		w.number("startAutnum", r.First.Lo)
@@ -35,42 +30,42 @@ func (w *writer) extent(r number.Range) {
 		w.member("objectClassName", "ip network")
 		w.addresses(r)
 	}
-	w.member("handle", r.String())
+	w.member("handle", handle)
 }
 
 // span stands for numbers that the registry has some of, in no one registration
 // (NRO profile, 6.1.1).
 func (w *writer) span(r number.Range) {
-	w.extent(r)
+	w.extent(r, r.String())
 	w.raw(`,"status":["administrative"],"links":[`)
 	w.link("self", pathOf(r), pathOf(r))
 	w.raw(`],"remarks":[{"title":"No Single Registration","description":["Some or all of these numbers are registered here. Ask for fewer."]}]`)
 }
 
-// object writes the members of a registration.
-func (w *writer) object(o reading.Object, parents []reading.Object) {
+// object writes the members of objects[i], which is at place p.
+func (w *writer) object(objects []reading.Object, i int, p place) {
+	o, read := objects[i], w.meaning()
 	r, fields := o.Range, o.Fields
-	w.extent(r)
-	w.member("name", firstLine(cmp.Or(fields["netname"], fields["as-name"], fields["name"])))
-	w.member("type", firstLine(cmp.Or(fields["status"], fields[rpsl.FieldStatus], o.Name.Kind.String())))
-	if country := firstLine(cmp.Or(fields["country"], fields[rpsl.FieldCountry])); len(country) == 2 {
-		w.member("country", strings.ToUpper(country))
-	}
+	w.extent(r, p.handle)
+	w.member("name", read.name(cmp.Or(fields["netname"], fields["as-name"], fields["name"])))
+	w.member("type", read.word(cmp.Or(fields["status"], fields[rpsl.FieldStatus], o.Name.Kind.String())))
+	w.member("country", read.country(fields["country"], fields[rpsl.FieldCountry]))
 	if o.Holder != nil && o.Holder.ID == entry.Pool {
 		w.raw(`,"status":["administrative"]`) // NRO profile, 4.5
 	} else {
 		w.raw(`,"status":["active"]`)
 	}
-	self := pathOf(r)
+	self := pathOf(r) + p.query
 	w.raw(`,"links":[`)
 	w.link("self", self, self)
-	parent := slices.IndexFunc(parents, func(p reading.Object) bool { return p.Range != r && p.Range.Contains(r) })
-	if parent >= 0 {
-		w.link("up", self, pathOf(parents[parent].Range))
+	var up place
+	if parent := w.parentOf(objects, i); parent >= 0 {
+		up = w.placeOf(objects, parent)
+		w.link("up", self, pathOf(objects[parent].Range)+up.query)
 	}
 	w.raw("]")
-	if parent >= 0 && r.Family != number.ASN {
-		w.member("parentHandle", parents[parent].Range.String())
+	if r.Family != number.ASN {
+		w.member("parentHandle", up.handle)
 	}
 	w.events(fields)
 	w.remarks(o.Origin, fields)
@@ -102,18 +97,8 @@ func (w *writer) addresses(r number.Range) {
 // events come from fields, because the log holds no clock.
 func (w *writer) events(fields map[string]string) {
 	opened := false
-	event := func(action, value string) {
-		value = firstLine(value)
-		layout := time.RFC3339
-		if len(value) == len(time.DateOnly) {
-			layout = time.DateOnly
-		} else if len(value) == len("20060102") {
-			layout = "20060102"
-		} else if value == "" {
-			return
-		}
-		date, err := time.Parse(layout, value)
-		if err != nil {
+	event := func(action string, date time.Time) {
+		if date.IsZero() {
 			return
 		}
 		if !opened {
@@ -124,8 +109,9 @@ func (w *writer) events(fields map[string]string) {
 		w.raw(`{"eventAction":"`, action, `","eventDate":"`)
 		w.b = append(date.AppendFormat(w.b, time.RFC3339), `"}`...)
 	}
-	event("registration", cmp.Or(fields["created"], fields[rpsl.FieldDate]))
-	event("last changed", cmp.Or(fields["last-modified"], fields["changed"]))
+	registered, changed := w.meaning().dates(fields)
+	event("registration", registered)
+	event("last changed", changed)
 	if opened {
 		w.raw("]")
 	}

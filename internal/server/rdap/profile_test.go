@@ -18,6 +18,7 @@ type link struct{ Value, Rel, Href, Type string }
 type object struct {
 	RDAPConformance, Status, Roles         []string
 	ObjectClassName, Handle, Title, Port43 string
+	Name, ParentHandle                     string
 	StartAddress, EndAddress, IPVersion    string
 	StartAutnum, EndAutnum                 *uint32
 	ErrorCode                              int

@@ -73,6 +73,9 @@ var responses = []struct {
 	{"/ip/2001:db8:1::1%25eth0", 200, `"name":"SIX"`},
 	{"/ip/2001:db8:1::%25eth0/40", 200, `"handle":"2001:db8::/32"`},
 	{"/ip/2001:db8:1::10.1.1.5", 200, `"name":"SIX"`},
+	{"//ip/10.1.1.9/24", 200, `"name":"TOWN"`},
+	{"/help/10.1.1.9", 400, `"errorCode":400`},
+	{"/ip/10.1.1.9?record=other", 404, `"errorCode":404`},
 	{"/help", 200, `"title":"Help"`},
 	{"/ip/192.0.2.1", 404, `"errorCode":404`},
 	{"/ip/11.0.0.0/8", 404, `"errorCode":404`},
@@ -134,6 +137,39 @@ func TestEntityPagesListEveryHoldingOnce(t *testing.T) {
 		if len(seen) != 230 || count != 230 {
 			t.Errorf("with %d autnums: %d holdings, %d of them distinct, want 230", autnums, count, len(seen))
 		}
+	}
+}
+
+func TestMembersSayWhatTheFieldsMean(t *testing.T) {
+	s := serve(t, server.Limits{})
+	s.Describe("BETA", entry.KindAssignment, "10.2.0.0/24",
+		"country", "EU # several", "status", "ASSIGNED PA # since 2019", "changed", "2011-01-01\nnoc@beta.example 20210630", "abuse-mailbox", "a@beta.example # days")
+	body := s.get("/ip/10.2.0.1", 200)
+	for _, want := range []string{`"country":"EU"`, `"type":"ASSIGNED PA"`, `"last changed","eventDate":"2021-06-30T`, `"text","a@beta.example"]`} {
+		if !bytes.Contains(body, []byte(want)) {
+			t.Errorf("it lacks %s:\n%.2000s", want, body)
+		}
+	}
+}
+
+func TestAssignmentThatFillsItsHoldingDoesNotHideIt(t *testing.T) {
+	s := serve(t, server.Limits{})
+	s.Member("FULL", "10.5.0.0/22")
+	s.Describe("FULL", entry.KindHolding, "10.5.0.0/22", "netname", "BLOCK", "abuse-mailbox", "block@full.example")
+	s.Describe("FULL", entry.KindAssignment, "10.5.0.0/22", "netname", "CUSTOMER", "abuse-mailbox", "customer@full.example")
+	follow := func(url string) object { return checkProfile(t, url, s.get(strings.TrimPrefix(url, s.base), 200)) }
+	assignment, listed := follow("/ip/10.5.0.1"), follow("/entity/FULL").Networks[0]
+	for _, url := range []string{href(assignment.Links, "up"), href(listed.Links, "self")} {
+		holding := follow(url)
+		if holding.Name != "BLOCK" || holding.Handle != listed.Handle || holding.Handle == assignment.Handle || href(holding.Links, "self") != url {
+			t.Errorf("%s gives %+v", url, holding)
+		}
+		if abuse := holding.Entities[1]; abuse.Handle == assignment.Entities[1].Handle || follow(href(abuse.Links, "self")).Handle != abuse.Handle {
+			t.Errorf("the holding's abuse contact is %+v", abuse)
+		}
+	}
+	if again := follow(href(assignment.Links, "self")); again.Name != "CUSTOMER" || again.ParentHandle != listed.Handle {
+		t.Errorf("the assignment is %+v", again)
 	}
 }
 

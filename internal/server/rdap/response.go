@@ -27,7 +27,7 @@ var poolPath = entityPath(entry.Pool)
 
 // appendResponse appends the response to r's request, a URL, and returns its status.
 func appendResponse(b []byte, r *reading.Reading) (_ []byte, status int) {
-	w := writer{b: b}
+	w := writer{b: b, version1: r.Version == 1}
 	w.raw(`{"rdapConformance":[`, conformance, `]`)
 	status, why := w.answer(r)
 	if status != http.StatusOK {
@@ -94,6 +94,13 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 		return http.StatusBadRequest, "The Host header is not a host name."
 	}
 	path, query, _ := strings.Cut(rest, "?")
+	if !w.version1 {
+		path = strings.TrimLeft(path, "/") // a client's base URL may end in a slash of its own
+	}
+	if !w.version1 && query != "" {
+		arguments, _ := url.ParseQuery(query) // RFC 7480, 4.3: unknown parameters are ignored
+		w.record = arguments.Get(recordParameter)
+	}
 	kind, escaped, _ := strings.Cut(strings.TrimSuffix(path, "/"), "/")
 	key, err := url.PathUnescape(escaped)
 	if err != nil {
@@ -101,7 +108,9 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 	}
 	switch kind {
 	case "", "help":
-		return http.StatusOK, help
+		if key == "" || w.version1 {
+			return http.StatusOK, help
+		}
 	case "ip", "autnum":
 		return w.numbers(r, kind, key)
 	case "entity":
@@ -136,7 +145,15 @@ func (w *writer) numbers(r *reading.Reading, kind, key string) (int, string) {
 		w.span(numbers)
 		return http.StatusOK, ""
 	}
-	w.object(objects[0], objects[1:])
-	w.entities(objects[0], holder)
+	i := w.chosen(objects)
+	if i < 0 {
+		return http.StatusNotFound, fmt.Sprintf("No record %.100q covers %s.", w.record, numbers)
+	}
+	p := w.placeOf(objects, i)
+	if w.record != "" {
+		p.query = queryFor(objects[i])
+	}
+	w.object(objects, i, p)
+	w.entities(r, objects, i, holder)
 	return http.StatusOK, ""
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -112,6 +113,38 @@ func TestAnswerWithoutItsEpochRecordsNeedsThemInTheTrustFile(t *testing.T) {
 				t.Errorf("%s: accepted an altered answer", query)
 			}
 			delete(pending, query)
+		}
+	}
+}
+
+// The files are what release 0.3.0 answered where version 2 answers otherwise.
+func TestAnswersSavedInVersion1StillVerify(t *testing.T) {
+	files, _ := filepath.Glob("testdata/saved-v1/*.*")
+	file, _ := os.ReadFile("testdata/saved-v1/trust")
+	chain, err := trust.Parse(file)
+	if err != nil || len(files) == 0 {
+		t.Fatalf("%d files, %v", len(files), err)
+	}
+	for _, path := range files {
+		answer, _ := os.ReadFile(path)
+		verify := whois.Verify
+		if rdap.Is(answer) {
+			verify = rdap.Verify
+		}
+		if _, err := verify(chain, answer); err != nil {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
+
+func TestAssignmentInheritsTheNearestAbuseMailbox(t *testing.T) {
+	r := servertest.Sample(t)
+	r.Describe("BETA", entry.KindAssignment, "10.2.0.0/24", "abuse-mailbox", "abuse@town.example")
+	r.Describe("BETA", entry.KindAssignment, "10.2.0.0/26", "netname", "MALL")
+	web, text := protocols(t, r)
+	for _, answer := range []string{web.ask("/ip/10.2.0.1"), text.ask("-b 10.2.0.1")} {
+		if !strings.Contains(answer, "abuse@town.example") {
+			t.Errorf("got %.1500s", answer)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func NewHead(registry string, cosigned time.Time, seal receipt.Receipt, s *state
 }
 
 func pack(file, records []byte) string {
-	b := bytes.NewBuffer([]byte{Version})
+	b := bytes.NewBuffer([]byte{headVersion})
 	w, _ := flate.NewWriter(b, flate.DefaultCompression) // the level is valid, and a Buffer takes every write
 	_, _ = w.Write(file)
 	_, _ = w.Write(records)
@@ -83,7 +83,7 @@ func openHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, err er
 }
 
 func unpack(packed string) (seal *receipt.Receipt, serviceProof []byte, err error) {
-	b, err := decode(packed)
+	_, b, err := decode(packed, headVersion)
 	if err != nil {
 		return nil, nil, err
 	}

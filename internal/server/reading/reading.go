@@ -25,9 +25,12 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// Version is the first byte of both parts of a proof. It names the wording of
-// the answers too, since a verifier must write them again.
-const Version = 1
+// Version is the first byte of an answer's proof. It names the wording of the answer
+// too, since a verifier must write it again. Every version from 1 on can be verified.
+const Version = 2
+
+// headVersion is the first byte of a packed [Head].
+const headVersion = 1
 
 // pageBytes is the size of proof past which a long answer takes no more items.
 const pageBytes = 1 << 20
@@ -36,6 +39,8 @@ const pageBytes = 1 << 20
 type Reading struct {
 	*Head
 	Request string
+	// Version is the wording to write: that of a saved answer, or else the newest.
+	Version byte
 
 	state  *state.State // nil in a verifier
 	root   [32]byte
@@ -49,7 +54,7 @@ var readings = sync.Pool{New: func() any { return new(Reading) }}
 // Begin starts a replica's reading of s, the state at head. Call Free afterwards.
 func Begin(head *Head, s *state.State, request string) *Reading {
 	r := readings.Get().(*Reading)
-	*r = Reading{Head: head, Request: request, state: s, proof: r.proof[:0]}
+	*r = Reading{Head: head, Request: request, Version: Version, state: s, proof: r.proof[:0]}
 	r.proof = codec.AppendBytes(append(r.proof, Version), request)
 	return r
 }
@@ -67,26 +72,27 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 	if r.Head, r.root, err = openHead(chain, head); err != nil {
 		return nil, err
 	}
-	b, err := decode(proof)
+	var b []byte
+	r.Version, b, err = decode(proof, Version)
 	if err != nil {
 		return nil, err
 	}
 	r.unread = codec.NewReader(b)
 	r.Request = string(r.unread.Bytes())
-	r.proof = codec.AppendBytes([]byte{Version}, r.Request)
+	r.proof = codec.AppendBytes([]byte{r.Version}, r.Request)
 	return r, nil
 }
 
-// decode returns a part of a proof without its version.
-func decode(text string) ([]byte, error) {
+// decode splits a part of a proof into its version and the rest.
+func decode(text string, newest byte) (version byte, rest []byte, err error) {
 	b, err := base64.StdEncoding.DecodeString(text)
 	if err != nil || len(b) == 0 {
-		return nil, errors.New("its proof is missing or damaged; save the whole answer as it came")
+		return 0, nil, errors.New("its proof is missing or damaged; save the whole answer as it came")
 	}
-	if b[0] != Version {
-		return nil, fmt.Errorf("its proof has version %d, and this program reads only %d", b[0], Version)
+	if b[0] == 0 || b[0] > newest {
+		return 0, nil, fmt.Errorf("its proof has version %d, and this program reads up to %d; use a newer cadastre", b[0], newest)
 	}
-	return b[1:], nil
+	return b[0], b[1:], nil
 }
 
 // Ask answers a query. After a failure, which Err reports, answers are empty.

@@ -83,9 +83,21 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 		}
 	default:
 		objects, holder := r.Covering(q.Range)
+		if p.brief {
+			inheritMailboxes(r, objects)
+		}
 		p.list(choose(objects, q.Range, p.scope), holder)
 	}
 	return nil
+}
+
+// inheritMailboxes leaves each object only the mailbox that answers for it, as -b shows no other field.
+func inheritMailboxes(r *reading.Reading, objects []reading.Object) {
+	for i := range objects {
+		if j := r.AbuseContact(objects, i); j > i {
+			objects[i].Fields = map[string]string{abuseField: objects[j].Fields[abuseField]}
+		}
+	}
 }
 
 // choose applies -x, -l or -L to the objects that cover r, the most specific first.

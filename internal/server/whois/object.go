@@ -18,7 +18,7 @@ const (
 	// lineBytes bounds a value's line. Debian's client breaks a line at 2,000
 	// bytes, and what followed would begin a line of its own.
 	lineBytes  = 1024
-	abuseField = "abuse-mailbox"
+	abuseField = reading.AbuseField
 )
 
 type attribute = rpsl.Attribute[string]
