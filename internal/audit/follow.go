@@ -52,7 +52,8 @@ func (a *Auditor) Follow(ctx context.Context) error {
 }
 
 func (a *Auditor) follow(ctx context.Context, audited func()) error {
-	for waitingFor := ""; ctx.Err() == nil; {
+	waitingFor, lastHeld := "", uint64(0)
+	for ctx.Err() == nil {
 		r, err := a.Run(ctx)
 		if err != nil {
 			return err
@@ -68,6 +69,16 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 			sleep.For(ctx, staleEvery)
 			continue
 		}
+		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause == MissingEntries {
+			// Witnesses cosign a long round before the mirrors have taken it all in.
+			held := r.Findings.entriesHeld()
+			if held == lastHeld {
+				return &Alarm{AlarmWithheld, r.Findings.Head.Size, refusal.Reason, time.Now().UTC(), nil}
+			}
+			lastHeld = held
+			sleep.For(ctx, withheldAfter)
+			continue
+		}
 		// Without a quorum no forgery can be saved either, so that is worth waiting out.
 		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause != NoQuorum {
 			return refusal
@@ -75,7 +86,7 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 		if r.Replay == nil {
 			return errors.New("the witnesses have cosigned nothing yet: start the replicas first")
 		}
-		waitingFor = ""
+		waitingFor, lastHeld = "", 0
 		audited()
 		f := &follower{Auditor: a, replayed: r.Replay, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
 		if f.edge, err = merkle.EdgeOf(r.Head.Tree, 0, r.Head.Tree.Size()); err != nil {
@@ -92,6 +103,14 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// entriesHeld sums the sources' sizes, so it grows while any of them does.
+func (f *Findings) entriesHeld() (sum uint64) {
+	for _, s := range f.Sources {
+		sum += s.Size
+	}
+	return sum
 }
 
 // outage says why the audit was refused, if that is only for nodes that do not answer.

@@ -1,0 +1,30 @@
+# Which seals were checked
+
+## Problem
+
+One false seal, cosigned, proves any lookup, and needs no forged change. 0.3.0 compared only the log's last seal, and
+the seals that a running monitor saw. So the finding vanished after one more entry or a restart, and a burst of 2^20
+entries sent the monitor into an audit that skipped seals. A draft ruling also turned the check off without a word.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Check every seal in every replay | A trie update costs 9 to 16 µs a change, so about 85 minutes at full size on one core. A recovery cannot wait for that. |
+| Check a random sample | An intruder needs one seal in a hundred million. |
+| Check only the seals that end cosigned checkpoints | Witnesses keep about one an hour, and a receipt can come from any. |
+| **Pay once, and record how far that got** | Chosen. Any audit checks a short backlog. `--scan` and the monitor check a long one. |
+
+## Choices
+
+- **The record is a file of its own**, beside the replay's progress, and so are the alarms. A follower must write its
+  alarm at once, and the progress is a gigabyte.
+- **Seals are judged as replicas then saw the log.** A later ruling changes the legitimate state, but does not make an
+  honest seal false. So each stretch between recoveries is replayed without the rulings that came after it.
+- **A false seal before the latest recovery is listed, and raises no alarm.** Otherwise a monitor could never be restarted.
+- **The monitor checks old seals beside following**, in an audit that outlives each follower. We first put it inside the
+  follower, where every new burst would have cancelled it.
+- **Entries that are lost make later seals unknowable**, up to the recovery that gave them up. The report counts them.
+
+Wrong guess: that a burst only had to be checked afterwards. The test found that witnesses cosign a long round before
+the mirrors hold it all, and the monitor then exited as "refused". It now waits while the sources grow.
