@@ -112,8 +112,13 @@ func TestAnyTamperingIsRejected(t *testing.T) {
 		"a proof spoiled":              {func(c *Certificate) { c.Prefixes[0].Proof[0][0] ^= 1 }, "proof"},
 		"another edge":                 {func(c *Certificate) { c.Edge[1][0] ^= 1 }, "edge"},
 		"a head that nobody cosigned":  {func(c *Certificate) { c.Cosigned = trusttest.Sign(chain.Current(), c.Records[0].Head) }, "too few"},
-		"no record":                    {func(c *Certificate) { c.Records = nil }, "needs a record"},
-		"a later format":               {func(c *Certificate) { c.Format = "cadastre certificate 2" }, "this release reads"},
+		"mirrors for witnesses": {func(c *Certificate) {
+			fenced := chain.Current()
+			members := slices.Concat(fenced.Config.Witnesses.Members[:24], fenced.Config.Mirrors.Members)
+			c.Cosigned = trusttest.Cosign(trusttest.Sign(fenced, c.Records[0].Head), time.Unix(1e9, 0), members...)
+		}, "too few"},
+		"no record":      {func(c *Certificate) { c.Records = nil }, "needs a record"},
+		"a later format": {func(c *Certificate) { c.Format = "cadastre certificate 2" }, "this release reads"},
 	} {
 		_, c := issue(t, 3, nil)
 		test.tamper(c)

@@ -78,6 +78,7 @@ func (s Sources) Open(ctx context.Context, chain *trust.Chain) *Copies {
 
 // open needs a chain only if there is a Key.
 func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Source) *Copies {
+	tails := s.takeTails()
 	var locations []string
 	for _, remote := range []bool{false, true} {
 		for _, location := range s.Locations {
@@ -121,7 +122,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	for _, r := range s.Receipts {
 		c.notes = append(c.notes, r.Checkpoint)
 	}
-	c.Pool = stitch.NewPool(ctx, append(pool, fromReceipts(s.Receipts), known)...)
+	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), known})...)
 	return c
 }
 

@@ -25,6 +25,9 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 	if tree == nil {
 		return 0, errors.Join(ctx.Err(), fmt.Errorf("these copies do not hold the certificate's head of %d entries: add another with --log", record.Head.Size))
 	}
+	if bad := v.Chain.CheckUpkeeps(tree.RootAt); bad != nil {
+		return 0, fmt.Errorf("the certificate is WRONG, since it gives nothing up for this: %w", bad)
+	}
 	read := newReading(tree, Lost(v.Chain.Records(0)...))
 	meter := log.Meter("replay", tree.Size())
 	defer meter.Stop()

@@ -216,6 +216,12 @@ func (r *recovery) draft(result *examined, order *trust.Fence) (*state.State, er
 			}
 		}
 	}
+	for _, branch := range audit.DroppedByUpkeeps(r.Chain, result.Head.Tree) {
+		if slices.Contains(r.Draft.GiveUp.Branches, branch) {
+			record.Abandoned = append(record.Abandoned, branch)
+		}
+	}
+	record.Proofs = r.Chain.Current().ProveHead(record, result.Head.Tree)
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
 	// An old draft goes first, so that a crash cannot pair it with this ruling.

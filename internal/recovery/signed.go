@@ -153,7 +153,7 @@ func (r *recovery) install(record *trust.Record) error {
 	for _, f := range []struct {
 		name string
 		data []byte
-	}{{TrustFile, closed.Marshal()}, {FenceFile, record.Fence.Marshal()}, {RecordFile, record.Marshal()}} {
+	}{{TrustFile, closed.Marshal()}, {FenceFile, record.Fence.Marshal()}, {RecordFile, trust.MarshalDraft(record)}} {
 		if have, err := os.ReadFile(r.path(f.name)); err == nil && bytes.Equal(have, f.data) {
 			continue
 		}
