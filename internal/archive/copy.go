@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -21,6 +22,7 @@ type Copy struct {
 
 	records    func() [][]byte
 	checkpoint []byte
+	witnessed  []byte
 	documents  documents
 	seed       bool
 }
@@ -48,27 +50,31 @@ func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed 
 	}
 	r := NewRemote(location, key, nil)
 	r.unlisted = !listed
-	// The checkpoint comes first, so that the log covers it.
+	// The checkpoints come first, so that the log covers them.
+	var witnessed []byte
+	var beside sync.WaitGroup
+	beside.Go(func() { witnessed, _ = r.Get(ctx, WitnessedPath, maxReply) }) // Only a mirror has one.
 	note, _ := r.Get(ctx, checkpointPath, maxReply)
+	beside.Wait()
 	log, err := tiles.Dial(ctx, r.URL+logPrefix, r.client)
 	if err != nil {
 		return nil, err
 	}
 	records := func() [][]byte { return r.records(ctx) }
-	return &Copy{Name: location, Log: log, records: records, checkpoint: note, documents: remoteDocuments{ctx, r}}, nil
+	return &Copy{Name: location, Log: log, records: records, checkpoint: note, witnessed: witnessed, documents: remoteDocuments{ctx, r}}, nil
 }
 
 func openDirectory(dir string) (*Copy, error) {
 	if _, err := checkMarker(dir); err != nil {
 		return nil, err
 	}
-	note := ReadCheckpoint(dir)
+	note, witnessed := ReadCheckpoint(dir), ReadWitnessed(dir)
 	log, err := logstore.OpenCopy(LogDir(dir))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a replica's or mirror's data, a backup or a seed: %w", dir, err)
 	}
 	records := func() [][]byte { return ReadRecords(dir) }
-	return &Copy{Name: dir, Log: log, records: records, checkpoint: note, documents: document.NewDir(DocumentDir(dir)), seed: isSeed(dir, log.Size())}, nil
+	return &Copy{Name: dir, Log: log, records: records, checkpoint: note, witnessed: witnessed, documents: document.NewDir(DocumentDir(dir)), seed: isSeed(dir, log.Size())}, nil
 }
 
 // Records returns the epoch records that the copy shows, from the founding on.
@@ -81,6 +87,9 @@ func (c *Copy) Checkpoints() [][]byte {
 	}
 	return [][]byte{c.checkpoint}
 }
+
+// Witnessed returns the checkpoint that a mirror shows without its mirrors' cosignatures, or nil.
+func (c *Copy) Witnessed() []byte { return c.witnessed }
 
 // Document returns one document.
 func (c *Copy) Document(k document.Key) ([]byte, error) { return c.documents.Get(k) }

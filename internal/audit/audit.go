@@ -141,6 +141,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 	var tree *stitch.Tree
 	if s.Head != nil {
 		tree, f.Head, f.Saved = s.Head.Tree, s.Tree(), s.Head.Saved
+		f.Unproven = s.Head.Unproven
 		f.Witnesses.Within, f.Witnesses.Outside = s.Head.Within, s.Head.Outside
 	}
 	f.Sources, f.Locations = s.Copies.bisect(tree), s.Copies.Locations()
@@ -148,6 +149,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}
 	t := a.timeline(s.heard)
+	t.head = tree
 	return &Result{Standing: s, Findings: f, timeline: t}, t
 }
 

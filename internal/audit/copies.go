@@ -113,7 +113,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 		}
 		src := newSource(ctx, cp)
 		c.open, pool = append(c.open, src), append(pool, src)
-		for _, note := range cp.Checkpoints() {
+		for _, note := range append(cp.Checkpoints(), cp.Witnessed()) {
 			if signed, err := checkpoint.Parse(note); err == nil {
 				c.notes = append(c.notes, signed)
 			}

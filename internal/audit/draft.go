@@ -46,6 +46,9 @@ type GiveUp struct {
 	Entries []stitch.Span `json:"entries,omitempty"`
 	// Branches may be left out of the head.
 	Branches []checkpoint.Tree `json:"branches,omitempty"`
+	// KeepAtLeast is the size of the head that the ruling was drafted for. It stops
+	// a later run that hears fewer witnesses from keeping less.
+	KeepAtLeast uint64 `json:"keep_at_least,omitempty"`
 }
 
 // ParseDraft reads a ruling's file.

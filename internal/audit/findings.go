@@ -68,7 +68,9 @@ type Summary struct {
 	Basis Basis           `json:"basis"`
 	// Saved is the size of the newest fully cosigned checkpoint in any source.
 	// Entries from there to the head only may have been saved.
-	Saved     uint64          `json:"saved"`
+	Saved uint64 `json:"saved"`
+	// Unproven is how many of the head's last entries only liars may have reported.
+	Unproven  uint64          `json:"unproven,omitempty"`
 	Witnesses Witnesses       `json:"witnesses"`
 	Sources   []SourceFinding `json:"sources"`
 	// Missing is the witnessed entries that are in no source, other than those

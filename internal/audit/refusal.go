@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/audit/stitch"
 )
@@ -29,8 +30,19 @@ type Refusal struct {
 	WayOn  string `json:"way_on"`
 	// GiveUp is what a ruling would have to name.
 	GiveUp *GiveUp `json:"give_up,omitempty"`
+	// Choices are all the heads that a ruling may keep, if something is in doubt.
+	// The first is GiveUp's.
+	Choices []Choice `json:"choices,omitempty"`
 	// Conflict is the evidence against the witnesses that signed two histories.
 	Conflict *head.Conflict `json:"conflict,omitempty"`
+}
+
+// A Choice is a head, and what a ruling names in order to keep it.
+type Choice struct {
+	Head checkpoint.Tree `json:"head"`
+	// Doubt is nil for the head that a quorum of witnesses vouches for.
+	Doubt  *head.Doubt `json:"doubt,omitempty"`
+	GiveUp GiveUp      `json:"give_up"`
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("refused: %s. %s", r.Reason, r.WayOn) }
@@ -62,6 +74,10 @@ func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 	}
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
 		a.explainStuck(r, stuck, s)
+		withholdGiveUp(r, s.Copies)
+		if r.GiveUp == nil {
+			r.Choices = nil
+		}
 	}
 	return r
 }
@@ -83,10 +99,11 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 		r.WayOn += "No ruling helps without those hashes."
 		return
 	}
-	r.GiveUp = new(GiveUp)
+	choices := choicesOf(stuck)
+	r.GiveUp = &choices[0].GiveUp
 	var branches []string
 	for _, b := range stuck.Branches {
-		r.GiveUp.Branches, branches = append(r.GiveUp.Branches, b.Tree), append(branches, describeBranch(b))
+		branches = append(branches, describeBranch(b))
 	}
 	r.Reason += fmt.Sprintf("; a ruling would keep %d entries, and give up: %s", stuck.Options[0].Tree.Size(), some(branches))
 	if n := len(stuck.Turncoats); n > 0 {
@@ -104,12 +121,39 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 	if r.Cause == Scattered && stuck.Most < stuck.Quorum && stuck.Most+len(silent) >= stuck.Quorum {
 		r.WayOn = fmt.Sprintf("Bring online the witnesses that did not answer, who may settle it: %s. ", some(silent)) + r.WayOn
 	}
-	if r.WayOn += orRule; len(a.Draft.GiveUp.Branches) > 0 {
+	r.WayOn += orRule
+	switch given := a.Draft.GiveUp; {
+	case given.KeepAtLeast > choices[0].Head.Size:
+		r.WayOn += fmt.Sprintf(" The ruling that was given keeps at least %d entries: bring back the witnesses and sources that it was drafted with.", given.KeepAtLeast)
+	case len(given.Branches) > 0:
 		r.WayOn += " The ruling that was given does not name enough of them, or names the history that would be kept."
 	}
-	if len(stuck.Options) > 1 {
-		r.WayOn += " The mirrors disagree about the last round. That object keeps the longest; to keep another, name the longest in its place."
+	if len(choices) > 1 {
+		r.Choices = choices
+		r.WayOn += describeChoices(choices)
 	}
+}
+
+func choicesOf(stuck *head.Stuck) []Choice {
+	var choices []Choice
+	for _, o := range stuck.Options {
+		tree := checkpoint.Tree{Size: o.Tree.Size(), Root: o.Tree.Root()}
+		choices = append(choices, Choice{tree, o.Doubt, GiveUp{Branches: o.GiveUp, KeepAtLeast: tree.Size}})
+	}
+	return choices
+}
+
+func describeChoices(choices []Choice) string {
+	var all []string
+	for _, c := range choices {
+		support := "a quorum vouches for it"
+		if c.Doubt != nil {
+			support = fmt.Sprintf("in doubt, with %d witnesses and %d mirrors for it", c.Doubt.Witnesses, c.Doubt.Mirrors)
+		}
+		all = append(all, fmt.Sprintf("%d entries with root %s (%s)", c.Head.Size, c.Head.Root, support))
+	}
+	return fmt.Sprintf(` Some entries may or may not have been saved, which a member's --receipt can settle. Otherwise the trustees choose: `+
+		`"choices" has a "give_up" for each of these heads, and the first is the one above: %s.`, some(all))
 }
 
 func describeBranch(b head.Branch) string {
@@ -132,8 +176,9 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	missing := r.Findings.Missing
 	refusal := &Refusal{
 		Cause: MissingEntries, Reason: "these were witnessed, but are in no source: " + someSpans(missing),
-		WayOn: findCopies + orRule, GiveUp: &GiveUp{missing, a.Draft.GiveUp.Branches},
+		WayOn: findCopies + orRule, GiveUp: new(a.Draft.GiveUp),
 	}
+	refusal.GiveUp.Entries = missing
 	var crowded []stitch.Span
 	for _, h := range r.Holes {
 		if s, undecided := r.Copies.Pool.Undecided(h.Hash); undecided {

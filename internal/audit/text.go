@@ -69,7 +69,9 @@ func (f *Findings) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Head:        %d entries, root %s (%s)\n", f.Head.Size, f.Head.Root, bases[f.Basis])
 	fmt.Fprintf(w, "Witnesses:   %d within the head, quorum %d; %d other checkpoints reported; %d cosigners silent\n",
 		len(f.Witnesses.Within), f.Witnesses.Quorum, len(f.Witnesses.Outside), len(f.Witnesses.Silent))
-	if f.Saved < f.Head.Size {
+	if f.Unproven > 0 {
+		fmt.Fprintf(w, "Tail:        the last %d entries are kept, but UNPROVEN: so few witnesses report them that all of those may be lying\n", f.Unproven)
+	} else if f.Saved < f.Head.Size {
 		fmt.Fprintf(w, "Tail:        the last %d entries are witnessed and kept, but no source shows that they were saved\n", f.Head.Size-f.Saved)
 	}
 	for _, s := range f.Sources {

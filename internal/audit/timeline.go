@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
@@ -29,6 +31,7 @@ type timeline struct {
 	client    *cosign.Client
 	chain     *trust.Chain
 	witnesses []trust.Cosigner // those known to be up
+	head      *stitch.Tree     // if known; only checkpoints inside it date anything
 	asked     sync.Map         // question to func() ([]cosign.Point, error)
 }
 
@@ -55,9 +58,15 @@ func (t *timeline) retained(ctx context.Context, w trust.Cosigner, low, high uin
 
 func (t *timeline) credible() int { return t.chain.Current().Config.Witnesses.Credible() }
 
+// inHead reports whether a checkpoint can date entries of the head. The times on a
+// dead branch say nothing about the entries that have the same indexes in the head.
+func (t *timeline) inHead(p cosign.Point) bool {
+	return t.head == nil || t.head.Contains(p.Tree.Size, p.Tree.Root)
+}
+
 func (t *timeline) poll(ctx context.Context, ask func(context.Context, trust.Cosigner) (bracket, error)) brackets {
-	poll := Ask(ctx, t.witnesses, ask)
-	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, Grace)
+	poll := cosigners.Ask(ctx, t.witnesses, ask)
+	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
 	all := brackets{credible: t.credible()}
 	for _, b := range poll.Replies {
 		all.rounds = max(all.rounds, b.rounds)
@@ -79,12 +88,12 @@ func (t *timeline) around(ctx context.Context, index uint64) brackets {
 		b := bracket{rounds: 1}
 		var wg sync.WaitGroup
 		wg.Go(func() {
-			if later, _ := t.retained(ctx, w, index+1, checkpoint.MaxSize, 2); len(later) > 0 {
+			if later, _ := t.retained(ctx, w, index+1, checkpoint.MaxSize, 2); len(later) > 0 && t.inHead(later[0]) {
 				b.next = &later[0]
 			}
 		})
 		earlier, err := t.retained(ctx, w, 0, index, 1)
-		if len(earlier) > 0 {
+		if len(earlier) > 0 && t.inHead(earlier[0]) {
 			b.last = &earlier[0]
 		}
 		wg.Wait()
@@ -95,25 +104,59 @@ func (t *timeline) around(ctx context.Context, index uint64) brackets {
 // search bisects each witness's checkpoints for where holds stops being true.
 func (t *timeline) search(ctx context.Context, holds func(cosign.Point) bool) brackets {
 	return t.poll(ctx, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
-		var b bracket
-		for low, high := uint64(0), uint64(checkpoint.MaxSize); b.rounds < maxRounds && low <= high; {
-			points, err := t.retained(ctx, w, low, high, fanOut)
-			if b.rounds++; err != nil {
-				return b, err
-			}
-			i := sort.Search(len(points), func(i int) bool { return !holds(points[i]) })
-			if i > 0 {
-				b.last, low = &points[i-1], points[i-1].Tree.Size+1
-			}
-			if i < len(points) {
-				b.next, high = &points[i], points[i].Tree.Size-1
-			}
-			if len(points) < fanOut || i == 0 || i == len(points) {
-				break
-			}
+		return t.bisect(ctx, w, 0, func(cosign.Point) bool { return true }, holds)
+	})
+}
+
+// bisect searches those of one witness's checkpoints, from size low on, that count.
+func (t *timeline) bisect(ctx context.Context, w trust.Cosigner, low uint64, counts, holds func(cosign.Point) bool) (b bracket, err error) {
+	for high := uint64(checkpoint.MaxSize); b.rounds < maxRounds && low <= high; {
+		sample, err := t.retained(ctx, w, low, high, fanOut)
+		if b.rounds++; err != nil {
+			return b, err
 		}
+		points := slices.DeleteFunc(slices.Clone(sample), func(p cosign.Point) bool { return !counts(p) })
+		i := sort.Search(len(points), func(i int) bool { return !holds(points[i]) })
+		if i > 0 {
+			b.last, low = &points[i-1], points[i-1].Tree.Size+1
+		}
+		if i < len(points) {
+			b.next, high = &points[i], points[i].Tree.Size-1
+		}
+		// A sample has both ends of its range, so nothing lies beyond them.
+		atAnEnd := len(points) == len(sample) && (i == 0 || i == len(points))
+		if len(sample) < fanOut || len(points) == 0 || atAnEnd {
+			break
+		}
+	}
+	return b, nil
+}
+
+// lastHeld returns each witness's last checkpoint of the current epoch that the
+// sources prove, and its next. It waits for all, since a ruling needs a quorum's word.
+func (t *timeline) lastHeld(ctx context.Context, pool *stitch.Pool) []head.Answer {
+	e := t.chain.Current()
+	var proofs sync.Map // checkpoint.Tree to func() bool
+	held := func(p cosign.Point) bool {
+		prove, _ := proofs.LoadOrStore(p.Tree, sync.OnceValue(func() bool { return pool.Prove(p.Tree.Size, p.Tree.Root, stitch.Exhaustive) != nil }))
+		return prove.(func() bool)()
+	}
+	// A witness may have been on another branch in an earlier epoch, and be honest.
+	current := func(p cosign.Point) bool { return p.Number.Epoch == e.Number }
+	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
+		b, _ := t.bisect(ctx, w, e.Record.Head.Size+1, current, held) // What it showed before it failed still counts.
 		return b, nil
 	})
+	poll.Wait(func() bool { return len(poll.Replies) >= len(t.witnesses)-e.Config.Witnesses.Liars() }, lastWitnessesWait)
+	var all []head.Answer
+	for name, b := range poll.Replies {
+		for _, p := range []*cosign.Point{b.last, b.next} {
+			if p != nil {
+				all = append(all, head.Answer{Name: name, Tree: p.Tree})
+			}
+		}
+	}
+	return all
 }
 
 // brackets are many witnesses' brackets, the tightest first.
@@ -144,7 +187,10 @@ func (b brackets) period() Period {
 // It errs early, by as much as the witnesses have thinned their history.
 func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (from, until uint64, err error) {
 	// A timestamp is cut to the second, so one of that same second may be later.
-	b := t.search(ctx, func(p cosign.Point) bool { return p.Time.Before(since.Truncate(time.Second)) })
+	before := func(p cosign.Point) bool { return p.Time.Before(since.Truncate(time.Second)) }
+	b := t.poll(ctx, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
+		return t.bisect(ctx, w, 0, t.inHead, before)
+	})
 	last, known := b.vouched(b.last)
 	next, later := b.vouched(b.next)
 	if need := 2*b.credible - 1; max(len(b.last), len(b.next)) < need {
@@ -167,7 +213,7 @@ const maxQuestions = 400
 // landmarks returns the checkpoints that most of the witnesses retain, so that
 // all are of one branch.
 func (t *timeline) landmarks(ctx context.Context) []stitch.Landmark {
-	poll := Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (map[checkpoint.Tree]bool, error) {
+	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (map[checkpoint.Tree]bool, error) {
 		trees, ranges := map[checkpoint.Tree]bool{}, [][2]uint64{{1, checkpoint.MaxSize}}
 		for asked := 0; asked < min(len(ranges), maxQuestions); asked++ {
 			low, high := ranges[asked][0], ranges[asked][1]
@@ -185,7 +231,7 @@ func (t *timeline) landmarks(ctx context.Context) []stitch.Landmark {
 		}
 		return trees, nil
 	})
-	poll.Wait(func() bool { return len(poll.Replies) >= t.chain.Current().Config.Witnesses.Quorum }, Grace)
+	poll.Wait(func() bool { return len(poll.Replies) >= t.chain.Current().Config.Witnesses.Quorum }, cosigners.Grace)
 	votes := map[checkpoint.Tree]int{}
 	var all []stitch.Landmark
 	for _, trees := range poll.Replies {

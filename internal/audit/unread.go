@@ -113,7 +113,7 @@ func readFirst(unread []UnreadSource) string {
 func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Copies {
 	sources, mirrors := a.Sources, a.Chain.Current().Config.Mirrors
 	sources.Locations, sources.Patient = slices.Clone(sources.Locations), patient
-	up := heard.up(mirrors)
+	up := heard.Up(mirrors)
 	var silent []UnreadSource
 	for _, m := range mirrors.Members {
 		switch {

@@ -208,8 +208,8 @@ func (m *Mirror) checkDocuments(first uint64, entries [][]byte) error {
 		case err == nil || m.archive.Documents.Erased(k):
 		case !errors.Is(err, document.ErrNotHeld):
 			return err
-		case k.Index < m.full.Size:
-			m.lacking = true
+		case k.Index < m.notes.Claimed():
+			m.lacking, m.spared = true, max(m.spared, k.Index+1)
 		default:
 			return gate.Refuse(statusNeedsDocument, "%v; send it to %s first", err, addDocumentsPath)
 		}
@@ -228,13 +228,14 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 	if err := m.ready(); err != nil {
 		return none, err
 	}
-	switch g := m.store.State(); {
+	switch {
 	case m.archive.Log.Size() < target.Signed.Size:
 		return none, m.conflict()
 	case !m.holds(target.Signed.Tree):
 		return none, gate.Refuse(http.StatusUnprocessableEntity, "the entries held are of another branch; call %s", rewindPath)
-	case target.Signed.Size > g.Last.Size && m.witnessed < g.Last.Size:
-		return none, gate.Refuse(statusNeedsPrevious, "send the witnesses' cosignatures for size %d or later to %s first", g.Last.Size, addCosignedPath)
+	}
+	if err := m.checkProof(m.store.State().Last, target.Signed.Tree); err != nil {
+		return none, err
 	}
 	m.archive.Log.Sync()
 	if m.lacking {

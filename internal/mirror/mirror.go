@@ -33,6 +33,7 @@ import (
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -43,10 +44,9 @@ import (
 
 // What a mirror's directory holds besides an archive.
 const (
-	cosignerDir   = "cosigner"  // a witness.Store
-	branchesDir   = "branches"  // archives that were set aside
-	witnessedFile = "witnessed" // a checkpoint with witnesses' cosignatures but not mirrors'
-	fetchingFile  = "fetching"  // exists until all that a seed lacked has arrived
+	cosignerDir  = "cosigner" // a witness.Store
+	branchesDir  = "branches" // archives that were set aside
+	fetchingFile = "fetching" // exists until all that a seed lacked has arrived
 )
 
 // Config is all that a mirror needs.
@@ -79,10 +79,10 @@ type Mirror struct {
 	holes       merkle.Holes
 	pending     []*gate.Approval // oldest first
 	pendingUsed time.Time
-	full        checkpoint.Tree // the newest fully cosigned checkpoint stored, or the head
-	witnessed   uint64          // the size of the newest that a quorum of witnesses cosigned
-	lacking     bool            // documents of saved entries did not come with them
-	erasures    []erasure       // logged, and not yet known to be saved
+	notes       proof.Notes
+	spared      uint64    // the end of the entries that were taken without their documents
+	lacking     bool      // documents of saved entries did not come with them
+	erasures    []erasure // logged, and not yet known to be saved
 }
 
 // Open opens or creates the mirror's directory. Close it.
@@ -147,17 +147,7 @@ func (m *Mirror) follow() error {
 		return err
 	}
 	m.epoch, m.holes, m.pending = e, holes, nil
-	m.full, m.witnessed = e.Record.Head, e.Record.Head.Size
-	m.saved.Store(0)
-	m.markSaved()
-	partial, _ := os.ReadFile(filepath.Join(m.config.Dir, witnessedFile)) // The leader sends it again if need be.
-	for _, note := range [][]byte{m.archive.Checkpoint(), partial} {
-		if s, err := checkpoint.Parse(note); err == nil {
-			if full, err := m.judge(s); err == nil {
-				m.remember(s, full)
-			}
-		}
-	}
+	m.loadNotes()
 	m.archive.SetPeers(m.peers(), m.config.Key)
 	return nil
 }

@@ -2,41 +2,52 @@ package mirror
 
 import (
 	"net/http"
-	"path/filepath"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/witness/gate"
-	"meridian.example/cadastre/trust"
 )
 
-// judge checks that a quorum of this epoch's witnesses cosigned s, and reports
-// whether a quorum of mirrors did too.
-func (m *Mirror) judge(s *checkpoint.Signed) (full bool, err error) {
-	if _, err := m.epoch.CheckLog(s); err != nil {
-		return false, gate.Refuse(http.StatusForbidden, "%v", err)
+// judge checks that a quorum of this epoch's witnesses cosigned s.
+func (m *Mirror) judge(s *checkpoint.Signed) (proof.Note, error) {
+	tally, err := m.epoch.Tally(s)
+	if err != nil {
+		return proof.Note{}, gate.Refuse(http.StatusForbidden, "%v", err)
 	}
-	count := map[trust.Role]int{}
-	for _, line := range m.epoch.Cosignatures(s) {
-		_, role := m.epoch.Cosigner(line.Name)
-		count[role]++
+	if !tally.Witnessed {
+		return proof.Note{}, gate.Refuse(http.StatusForbidden, "%d witnesses cosigned the checkpoint, and %d must", len(tally.Witnesses), m.epoch.Config.Witnesses.Quorum)
 	}
-	if need := m.epoch.Config.Witnesses.Quorum; count[trust.Witness] < need {
-		return false, gate.Refuse(http.StatusForbidden, "%d witnesses cosigned the checkpoint, and %d must", count[trust.Witness], need)
-	}
-	return count[trust.Mirror] >= m.epoch.Config.Mirrors.Quorum, nil
+	return proof.Note{Signed: tally.Note, Full: tally.Full}, nil
 }
 
-func (m *Mirror) remember(s *checkpoint.Signed, full bool) {
-	m.witnessed = max(m.witnessed, s.Size)
-	if full && s.Size > m.full.Size {
-		m.full = s.Tree
-		m.markSaved()
+// keep makes a note durable, after the entries that it covers.
+func (m *Mirror) keep(n proof.Note) error {
+	if n.Full {
+		return m.archive.PutCheckpoint(n.Bytes())
 	}
+	return m.archive.PutWitnessed(n.Bytes())
+}
+
+// loadNotes starts an epoch's proofs from those on disk. The leader sends again
+// any that is lost.
+func (m *Mirror) loadNotes() {
+	m.notes, m.spared = proof.New(m.epoch.Record.Head), 0
+	for _, file := range [][]byte{m.archive.Checkpoint(), archive.ReadWitnessed(m.config.Dir)} {
+		s, err := checkpoint.Parse(file)
+		if err != nil {
+			continue
+		}
+		if n, err := m.judge(s); err == nil {
+			_ = m.notes.Show(n, m.holds, func(proof.Note) error { return nil }) // It is kept already.
+		}
+	}
+	m.saved.Store(0)
+	m.markSaved()
 }
 
 // addCosigned stores a checkpoint that the witnesses cosigned, if it is news.
@@ -49,27 +60,40 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	if _, err := m.store.Chain().EpochOf(s.Origin); err != nil {
 		return gate.Refuse(http.StatusNotFound, "%v", err)
 	}
-	if s.Origin != m.epoch.Origin || s.Size < m.full.Size {
+	if s.Origin != m.epoch.Origin || s.Size < m.notes.Full.Size {
 		return nil
 	}
-	if s.Size == m.full.Size {
+	if s.Size == m.notes.Full.Size {
 		m.freshen(s)
 		return nil
 	}
-	full, err := m.judge(s)
-	switch {
-	case err != nil:
-		return err
-	case full:
-		err = m.archive.PutCheckpoint(s.Bytes())
-	case s.Size > m.witnessed:
-		err = durable.WriteFile(filepath.Join(m.config.Dir, witnessedFile), s.Bytes(), 0o644)
-	}
+	n, err := m.judge(s)
 	if err != nil {
 		return err
 	}
-	m.remember(s, full)
+	if s.Size <= m.archive.Log.Size() && !m.holds(s.Tree) {
+		return gate.Refuse(http.StatusUnprocessableEntity, "the checkpoint of size %d is of another branch than the entries held", s.Size)
+	}
+	if err := m.notes.Show(n, m.holds, m.keep); err != nil {
+		return err
+	}
+	m.markSaved()
 	return m.eraseSaved()
+}
+
+// checkProof refuses to go more than one round beyond the witnesses, or without
+// documents that were spared on the word of another branch's checkpoint.
+func (m *Mirror) checkProof(last, next checkpoint.Tree) error {
+	if err := m.notes.Review(m.holds, m.keep); err != nil {
+		return err
+	}
+	if !m.notes.Allow(last, next, m.holds) {
+		return gate.Refuse(statusNeedsPrevious, "send the witnesses' cosignatures for size %d or later to %s first", last.Size, addCosignedPath)
+	}
+	if m.spared > m.notes.Full.Size {
+		return gate.Refuse(statusNeedsPrevious, "documents up to entry %d did not come: send a fully cosigned checkpoint that holds it to %s first", m.spared-1, addCosignedPath)
+	}
+	return nil
 }
 
 // freshen shows s if it is the stored checkpoint, fully cosigned at a later time.
@@ -83,10 +107,10 @@ func (m *Mirror) freshen(s *checkpoint.Signed) {
 	}
 }
 
-// markSaved raises m.saved to m.full, once the log holds that.
+// markSaved raises m.saved to the newest fully cosigned checkpoint, once the log holds that.
 func (m *Mirror) markSaved() {
-	if m.full.Size > m.saved.Load() && m.holds(m.full) {
-		m.saved.Store(m.full.Size)
+	if m.notes.Full.Size > m.saved.Load() && m.holds(m.notes.Full) {
+		m.saved.Store(m.notes.Full.Size)
 	}
 }
 

@@ -33,6 +33,9 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 	if hasCosigned(g) || m.holds(g.Last) {
 		keep = max(keep, g.Last.Size)
 	}
+	if m.holds(m.notes.Witnessed) {
+		keep = max(keep, m.notes.Witnessed.Size)
+	}
 	if size < keep {
 		return 0, gate.Refuse(http.StatusForbidden, "the first %d entries are cosigned or in the epoch's head, and stay", keep)
 	}
@@ -45,6 +48,7 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 		m.config.Logger.Warn("rewinding further, to the start of a chunk", "error", err)
 		err = log.Truncate(size - size%segment.ChunkSize)
 	}
+	m.spared = min(m.spared, log.Size())
 	m.erasures = slices.DeleteFunc(m.erasures, func(e erasure) bool { return e.index >= log.Size() })
 	return log.Size(), err
 }

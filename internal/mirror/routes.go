@@ -49,6 +49,7 @@ func (m *Mirror) Handler() http.Handler {
 	mux.HandleFunc("POST "+addEntriesPath, func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
+	mux.HandleFunc("GET "+archive.WitnessedPath, m.archive.ServeWitnessed)
 	mux.Handle("/log/", held)
 	mux.Handle("/archive/", held)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -4,7 +4,8 @@
 // answers and every checkpoint that a quorum cosigned. A saved update was
 // cosigned by a quorum, two quorums share more witnesses than may lie, and an
 // honest witness's last checkpoint extends all that it cosigned, so the head
-// holds every saved update.
+// holds every saved update. Where there is no such history, a ruling may choose
+// among those that keep all that a quorum vouches for (support.go, giveup.go).
 //
 // The functions here check no signature and talk to nobody. They take evidence
 // that the caller has verified, and a pool of untrusted copies in which to look
@@ -37,10 +38,17 @@ type Cosigned struct {
 
 // Evidence is everything that bears on the head.
 type Evidence struct {
-	Quorum    int
+	// Quorum witnesses must cosign, and among any Credible of them one is honest.
+	Quorum, Credible int
+	// MirrorQuorum mirrors must cosign, of the AllMirrors that the epoch has.
+	MirrorQuorum, AllMirrors int
+
 	Witnesses []Answer
 	Mirrors   []Answer
 	Cosigned  []Cosigned
+	// Retained are checkpoints of the current epoch that witnesses cosigned before
+	// their last. They bear only on what a ruling keeps.
+	Retained []Answer
 	// Floor is the head in the trustees' latest record. Every head extends it.
 	Floor checkpoint.Tree
 }
@@ -51,6 +59,9 @@ type Head struct {
 	// Saved is the size of the newest fully cosigned checkpoint that was shown.
 	// Later entries are witnessed, but only may have been saved.
 	Saved uint64
+	// Unproven is how many of the last entries have too few witnesses' word for one
+	// of them to be honest. Only Find and Describe set it.
+	Unproven uint64
 	// Note is the head itself as a quorum cosigned it, if that was shown.
 	Note *checkpoint.Signed
 	// Within names the witnesses whose answers the head contains.
@@ -78,7 +89,7 @@ func Find(ev Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, error) {
 	if len(ev.Witnesses) < ev.Quorum {
 		return nil, &TooFew{Have: len(ev.Witnesses), Need: ev.Quorum}
 	}
-	candidates := ev.candidates()
+	candidates, excluded := ev.candidates(), false
 	for effort := stitch.Quick; effort <= limit; effort++ {
 		if conflict := ev.conflict(pool, effort); conflict != nil {
 			return nil, conflict
@@ -89,12 +100,34 @@ func Find(ev Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, error) {
 				continue
 			}
 			h := ev.describe(tree)
-			if len(h.Within) >= ev.Quorum && !slices.ContainsFunc(h.Outside, func(b Branch) bool { return b.Cosigned }) {
+			if len(h.Within) < ev.Quorum || slices.ContainsFunc(h.Outside, func(b Branch) bool { return b.Cosigned }) {
+				continue
+			}
+			if excluded = ev.weigh(h, pool); !excluded {
 				return h, nil
 			}
+			break // A longer head would hold the same unwitnessed entries.
 		}
 	}
-	return nil, ev.stuck(pool, limit)
+	stuck := ev.stuck(pool, limit)
+	stuck.Excluded = excluded
+	return nil, stuck
+}
+
+// weigh sets h.Unproven, and reports whether h's end is proven unwitnessed.
+func (ev *Evidence) weigh(h *Head, pool *stitch.Pool) (excluded bool) {
+	size, ending := h.Tree.Size(), 0
+	for _, a := range ev.Witnesses {
+		if a.Tree == treeOf(h.Tree) {
+			ending++
+		}
+	}
+	if h.Note != nil || size == ev.Floor.Size || ending >= ev.Quorum {
+		return false
+	}
+	sup := ev.survey(pool, stitch.Quick).support(h.Tree)
+	h.Unproven = size - min(size, max(ev.Floor.Size, sup.vouchedBy(ev.Credible)))
+	return sup.excluded(size)
 }
 
 // distinct keeps the first answer of each key, however many addresses it has.
@@ -171,4 +204,8 @@ func (ev *Evidence) describe(tree *stitch.Tree) *Head {
 }
 
 // Describe says how the evidence bears on a head that was settled before.
-func Describe(ev Evidence, tree *stitch.Tree) *Head { return ev.describe(tree) }
+func Describe(ev Evidence, pool *stitch.Pool, tree *stitch.Tree) *Head {
+	h := ev.describe(tree)
+	ev.weigh(h, pool)
+	return h
+}

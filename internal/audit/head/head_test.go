@@ -47,7 +47,9 @@ func names(first, end int) []string {
 
 var founding = history{}.grow("founding", 3)
 
-func evidence() *Evidence { return &Evidence{Quorum: 25, Floor: founding.tree()} }
+func evidence() *Evidence {
+	return &Evidence{Quorum: 25, Credible: 10, MirrorQuorum: 2, AllMirrors: 3, Floor: founding.tree()}
+}
 
 // answer has the next n witnesses report h.
 func (ev *Evidence) answer(n int, h history) *Evidence {
@@ -157,7 +159,7 @@ func TestOnlyARulingThatNamesTheBranchesGetsPastScatteredWitnesses(t *testing.T)
 	ev := evidence().answer(14, x).answer(14, y).cosign(saved, names(0, 25)).mirrors(saved, round, saved)
 	_, err := Find(*ev, poolOf(t, round, x), stitch.Exhaustive)
 	stuck := new(Stuck)
-	if !errors.As(err, &stuck) || len(stuck.Branches) != 2 || stuck.Missing != nil {
+	if !errors.As(err, &stuck) || len(stuck.Branches) != 3 || len(stuck.Options) != 2 || stuck.Missing != nil {
 		t.Fatalf("got %v", err)
 	}
 	if stuck.Settle(*ev, []checkpoint.Tree{x.tree()}) != nil {
@@ -171,7 +173,7 @@ func TestOnlyARulingThatNamesTheBranchesGetsPastScatteredWitnesses(t *testing.T)
 	// With the mirrors at odds, the ruling must choose.
 	ev.Mirrors[2].Tree = x.tree()
 	_, err = Find(*ev, poolOf(t, round, x), stitch.Exhaustive)
-	if !errors.As(err, &stuck) || len(stuck.Options) != 2 || stuck.Settle(*ev, []checkpoint.Tree{y.tree()}) != nil {
+	if !errors.As(err, &stuck) || len(stuck.Options) != 3 || stuck.Settle(*ev, []checkpoint.Tree{y.tree()}) != nil {
 		t.Fatalf("got %v", err)
 	}
 	if h = stuck.Settle(*ev, []checkpoint.Tree{x.tree(), y.tree()}); h == nil || h.Tree.Root() != round.tree().Root {

@@ -1,0 +1,118 @@
+package head
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit/stitch"
+)
+
+// retain has some witnesses show that they cosigned h before their answer.
+func (ev *Evidence) retain(witnesses []string, h history) *Evidence {
+	for _, name := range witnesses {
+		ev.Retained = append(ev.Retained, Answer{name, h.tree()})
+	}
+	return ev
+}
+
+func TestARulingKeepsWhatTheWitnessesVouchForAndNeverTheLongest(t *testing.T) {
+	old := founding.grow("true", 10)
+	saved := old.grow("true", 5)
+	x, y, round := saved.grow("x", 2), saved.grow("y", 2), saved.grow("round", 3)
+	withheld, fork, claim := saved.grow("withheld", 99), old.grow("fork", 60), saved.grow("claim", 60)
+	rival := old.grow("rival", 30)
+	split := func() *Evidence { return evidence().answer(20, x).answer(20, y) }
+	for name, test := range map[string]struct {
+		ev   *Evidence
+		held []history
+		// want is the head that is offered, and then the other options.
+		want []history
+	}{
+		"a mirror saw a longer round that no witness did": {
+			evidence().answer(40, withheld).retain(names(0, 40), saved).mirrors(fork, saved, saved), []history{fork, saved},
+			[]history{saved},
+		},
+		"only a mirror's note vouches": {
+			evidence().answer(40, withheld).cosign(saved, names(0, 25)).mirrors(fork, saved, saved), []history{fork, saved},
+			[]history{saved},
+		},
+		"only the answers vouch, and no checkpoint is where they part": {
+			split().mirrors(founding, founding, fork), []history{x, y, fork},
+			[]history{saved},
+		},
+		"answers and retained checkpoints add up": {
+			evidence().answer(13, x).answer(27, withheld).retain(names(13, 25), saved).mirrors(old, old, old), []history{x},
+			[]history{saved},
+		},
+		"a mirror claims an extension that every answer excludes": {
+			split().mirrors(saved, saved, claim), []history{x, y, claim},
+			[]history{saved},
+		},
+		"a mirror claims an extension that nothing excludes": {
+			evidence().answer(40, withheld).retain(names(0, 40), saved).mirrors(saved, saved, claim), []history{claim},
+			[]history{saved, claim},
+		},
+		"the mirrors hold a round that is too long for the answers": {
+			split().cosign(saved, names(0, 25)).mirrors(round, round, round), []history{round},
+			[]history{saved},
+		},
+		"the liars deny a saved round": {
+			evidence().answer(16, withheld).answer(24, old).retain(names(0, 16), saved).cosign(old, names(0, 25)).mirrors(saved, old, fork), []history{saved, fork},
+			[]history{saved, old},
+		},
+		"a flood has flushed it from the witnesses' histories": {
+			evidence().answer(40, withheld).cosign(old, names(0, 25)).mirrors(saved, saved, fork), []history{saved, fork},
+			[]history{saved, old, fork},
+		},
+		"either of two rounds may have been saved": {
+			evidence().answer(18, saved).answer(18, rival).mirrors(saved, rival), []history{saved, rival},
+			[]history{old, saved, rival},
+		},
+		"the liars supply the tail that a quorum of answers needs": {
+			evidence().answer(24, saved).answer(7, fork).answer(9, claim).mirrors(saved, saved, claim), []history{fork, claim},
+			[]history{saved},
+		},
+	} {
+		_, err := Find(*test.ev, poolOf(t, test.held...), stitch.Exhaustive)
+		stuck, ok := errors.AsType[*Stuck](err)
+		if !ok {
+			t.Errorf("%s: got %v", name, err)
+			continue
+		}
+		var got, want []checkpoint.Tree
+		for _, h := range test.want {
+			want = append(want, h.tree())
+		}
+		for _, o := range stuck.Options {
+			got = append(got, treeOf(o.Tree))
+			if stuck.Settle(*test.ev, o.GiveUp) != o.Head {
+				t.Errorf("%s: the ruling for %d entries leads elsewhere", name, o.Tree.Size())
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: the options are %v, want %v", name, got, want)
+		}
+	}
+}
+
+func TestATailThatLiarsAloneMayClaimIsUnproven(t *testing.T) {
+	saved := founding.grow("true", 10)
+	tail := saved.grow("tail", 7)
+	for name, test := range map[string]struct {
+		ev   *Evidence
+		want uint64
+	}{
+		"nine claim it":          {evidence().answer(24, saved).answer(9, tail), 7},
+		"ten claim it":           {evidence().answer(24, saved).answer(10, tail), 0},
+		"some are beyond it":     {evidence().answer(24, saved).answer(1, tail).answer(9, tail.grow("more", 1)), 0},
+		"some only claim a size": {evidence().answer(24, saved).answer(9, tail).answer(1, tail.grow("lost", 1)), 7},
+		"a quorum's note":        {evidence().answer(24, saved).answer(1, tail).cosign(tail, names(15, 40)), 0},
+	} {
+		h, err := Find(*test.ev, poolOf(t, tail.grow("more", 1)), stitch.Quick)
+		if err != nil || treeOf(h.Tree) != tail.tree() || h.Unproven != test.want {
+			t.Errorf("%s: got %+v, %v", name, h, err)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+// Package proof decides which cosigned checkpoints a mirror keeps, and how far
+// they let it go. It has no disk, socket or clock, and checks no signature.
+//
+// A mirror may cosign one round beyond the witnesses' word for its own branch.
+// A size proves nothing, so a checkpoint counts only once the mirror's log holds
+// it. Until then it waits in memory, and displaces nothing.
+package proof
+
+import "meridian.example/cadastre/checkpoint"
+
+// A Note is a checkpoint that a quorum of witnesses cosigned.
+type Note struct {
+	*checkpoint.Signed
+	// Full says that a quorum of mirrors did too.
+	Full bool
+}
+
+// Notes are a mirror's proofs in one epoch.
+type Notes struct {
+	// Witnessed is the newest note kept, and Full the newest that is Full.
+	// Until there is one, each is the epoch's head.
+	Witnessed, Full checkpoint.Tree
+
+	// The longest note of each kind that is yet to be found in the log.
+	nextFull, nextWitnessed Note
+}
+
+// New returns the proofs of a mirror that has been shown none since an epoch's head.
+func New(head checkpoint.Tree) Notes { return Notes{Witnessed: head, Full: head} }
+
+// Show keeps a note if the log holds it, and otherwise lets it wait for its entries.
+// keep makes a note durable, and is called only for news.
+func (p *Notes) Show(n Note, holds func(checkpoint.Tree) bool, keep func(Note) error) error {
+	newest, next := p.Witnessed, &p.nextWitnessed
+	if n.Full {
+		newest, next = p.Full, &p.nextFull
+	}
+	if n.Size <= newest.Size {
+		return nil
+	}
+	if !holds(n.Tree) {
+		if next.Signed == nil || n.Size > next.Size {
+			*next = n
+		}
+		return nil
+	}
+	if err := keep(n); err != nil {
+		return err
+	}
+	if n.Full {
+		p.Full = n.Tree
+	}
+	if n.Size > p.Witnessed.Size {
+		p.Witnessed = n.Tree
+	}
+	return nil
+}
+
+// Review shows the waiting notes again, once the log has grown.
+func (p *Notes) Review(holds func(checkpoint.Tree) bool, keep func(Note) error) error {
+	for _, n := range []Note{p.nextFull, p.nextWitnessed} {
+		if n.Signed == nil {
+			continue
+		}
+		if err := p.Show(n, holds, keep); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Allow reports whether a mirror that cosigned last may cosign next. Its log must
+// hold next, which extends last.
+func (p *Notes) Allow(last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) bool {
+	return next.Size <= last.Size || p.Witnessed == last || p.Witnessed.Size > last.Size && holds(p.Witnessed)
+}
+
+// Claimed returns the size of the longest Full note, whether or not the log holds it yet.
+func (p *Notes) Claimed() uint64 {
+	if p.nextFull.Signed == nil {
+		return p.Full.Size
+	}
+	return max(p.Full.Size, p.nextFull.Size)
+}
