@@ -7,10 +7,12 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
 )
 
 // An Event is a logged change that names the holder or touches its numbers, or
@@ -24,6 +26,13 @@ type Event struct {
 	Signers []sig.PublicKey `json:"signers,omitempty"`
 	// Foreign means that no signer was a contact of the holder when the watch began.
 	Foreign bool `json:"foreign,omitempty"`
+	// Standing is what a later recovery made of the change, and empty if none came
+	// after it. Verdict is set if that set it aside, wholly or in part.
+	Standing history.Standing `json:"standing,omitempty"`
+	Verdict  *verdict.Verdict `json:"verdict,omitempty"`
+
+	// about is a subject in whose history the change is.
+	about history.Subject
 }
 
 func (e Event) String() string {
@@ -34,7 +43,7 @@ func (e Event) String() string {
 	if e.Foreign {
 		text += "\n  NOT signed by any key that was a contact when this watch began"
 	}
-	return text
+	return text + e.standingLine()
 }
 
 // A subject is the holder being watched.
@@ -76,6 +85,10 @@ func (s *subject) see(index uint64, logged []byte) (Event, bool) {
 		s.numbers = number.Union(append(slices.Clone(s.numbers), r)...)
 	}
 	event := Event{Index: index, ID: change.ID(), Says: change.Op.String(), Signers: signers.Of(change)}
+	event.about = history.Subject{Holder: s.id}
+	if !slices.Contains(change.Parties(), s.id) {
+		event.about = history.Subject{Range: r}
+	}
 	event.Foreign = !slices.ContainsFunc(event.Signers, func(key sig.PublicKey) bool { return s.contacts[key] })
 	return event, true
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/receipt"
@@ -36,38 +36,55 @@ func verifyCommand() *cobra.Command {
 				if len(logs) > 0 {
 					return none, errors.New("--log is only for certificates, and this is not one")
 				}
-				return none, verify(cmd, chain, file)
+				known, err := readHindsight(chain, earlier)
+				if err != nil {
+					return none, fmt.Errorf("--certificate: %w", err)
+				}
+				return none, verify(cmd, known, file)
 			})
 			return err
 		},
 	}
 	trustFlag(cmd, &trustFile)
 	earlier.add(cmd)
+	cmd.Flags().Lookup("certificate").Usage = "a recovery's certificate `file`: says whether it undid a receipt or an answer (exit status 4), and supplies earlier verdicts to --log"
 	cmd.Flags().StringArrayVar(&logs, "log", nil, "also recompute a certificate's roots from this copy of the log, a `directory` or URL (repeatable)")
 	return cmd
 }
 
-func verifyReceipt(cmd *cobra.Command, chain *trust.Chain, file []byte) error {
+func verifyReceipt(cmd *cobra.Command, known hindsight, file []byte) error {
 	r, err := receipt.Parse(file)
 	if err != nil {
 		return err
 	}
-	proven, err := r.Verify(chain)
+	proven, err := r.Verify(known.chain)
 	if err != nil {
 		return err
 	}
-	return output(cmd, struct {
+	f := known.fateOf(proven)
+	err = output(cmd, struct {
 		Valid bool `json:"valid"`
 		*receipt.Proven
-	}{true, proven}, func(w io.Writer) { fmt.Fprint(w, proven.Describe()) })
+		fate
+	}{true, proven, f}, func(w io.Writer) {
+		told := *proven
+		if f.undone() || f.Standing == history.Kept && told.LaterRecovery == known.recovery.Epoch {
+			told.LaterRecovery = 0 // the line above has the certificate's word
+		}
+		fmt.Fprint(w, known.describe(f, proven), told.Describe())
+	})
+	if err == nil && f.undone() {
+		return undoneError{known.recovery.Epoch}
+	}
+	return err
 }
 
-func verifyFork(cmd *cobra.Command, chain *trust.Chain, file []byte) error {
+func verifyFork(cmd *cobra.Command, known hindsight, file []byte) error {
 	f, err := receipt.ParseFork(file)
 	if err != nil {
 		return err
 	}
-	proven, err := f.Verify(chain)
+	proven, err := f.Verify(known.chain)
 	if err != nil {
 		return err
 	}
@@ -82,17 +99,7 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file
 	if err != nil {
 		return fmt.Errorf("not a receipt, an answer with a proof, or a certificate that this release reads: %w", err)
 	}
-	var verdicts io.Reader
-	if c.Unlisted > 0 {
-		// Anyone can take the verdicts out of a certificate and call them unlisted.
-		f, err := archive.OpenQuarantine(path + certificate.VerdictsSuffix)
-		if err != nil {
-			return fmt.Errorf("it lists no verdicts, so it needs the file of them that was published with it: %w", err)
-		}
-		defer f.Close()
-		verdicts = f
-	}
-	v, err := c.VerifyApart(chain, verdicts)
+	v, err := readCertified(chain, path, c)
 	if err != nil {
 		return err
 	}

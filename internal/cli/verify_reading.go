@@ -15,7 +15,7 @@ import (
 )
 
 // verifierOf returns what checks file, or nil if it can only be a certificate.
-func verifierOf(file []byte) func(*cobra.Command, *trust.Chain, []byte) error {
+func verifierOf(file []byte) func(*cobra.Command, hindsight, []byte) error {
 	switch {
 	case receipt.Is(file):
 		return verifyReceipt
@@ -31,9 +31,9 @@ func verifierOf(file []byte) func(*cobra.Command, *trust.Chain, []byte) error {
 	return nil
 }
 
-func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) func(*cobra.Command, *trust.Chain, []byte) error {
-	return func(cmd *cobra.Command, chain *trust.Chain, file []byte) error {
-		answers, err := verify(chain, file)
+func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) func(*cobra.Command, hindsight, []byte) error {
+	return func(cmd *cobra.Command, known hindsight, file []byte) error {
+		answers, err := verify(known.chain, file)
 		if err != nil {
 			return err
 		}
@@ -50,10 +50,16 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 	}
 }
 
-func verifyHistory(cmd *cobra.Command, chain *trust.Chain, file []byte) error {
-	h, err := history.Verify(chain, file)
+func verifyHistory(cmd *cobra.Command, known hindsight, file []byte) error {
+	h, err := history.Verify(known.chain, file)
 	if err != nil {
 		return err
+	}
+	for i := range h.Items {
+		item := &h.Items[i]
+		if standing, v := known.standing(h.Checkpoint.Epoch, item.Index, item.ID); v != nil || standing == history.Kept {
+			item.Standing, item.Verdict = standing, v
+		}
 	}
 	return output(cmd, struct {
 		Valid bool   `json:"valid"`

@@ -1,0 +1,56 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/history"
+)
+
+// judge marks each event that came before the latest recovery with what that made
+// of it. Replicas supply the verdicts, proven against the root that the trustees
+// signed. One that they do not show is marked as unknown.
+func (w *watcher) judge(ctx context.Context, c *client.Client, events []Event) {
+	recovery := history.LatestRecovery(w.chain, w.chain.Current().Number)
+	if recovery == nil {
+		return
+	}
+	// A page runs backwards from an entry, so going backwards finds most events in one already fetched.
+	shown, answering := map[uint64]history.Item{}, true
+	for i := range slices.Backward(events) {
+		e := &events[i]
+		if e.Recovery || e.Index >= recovery.Head.Size {
+			continue
+		}
+		if _, ok := shown[e.Index]; !ok && answering {
+			clear(shown)
+			h, err := c.History(ctx, e.about, e.Index+1, min(i+1, history.MaxLimit))
+			answering = err == nil && h.Checkpoint.Epoch >= recovery.Epoch
+			if answering {
+				for _, item := range h.Items {
+					shown[item.Index] = item
+				}
+			}
+		}
+		e.Standing = history.Unknown
+		if item, ok := shown[e.Index]; ok && item.ID == e.ID {
+			e.Standing, e.Verdict = item.Standing, item.Verdict
+		}
+	}
+}
+
+// standingLine is what Event.String says of a recovery's verdict.
+func (e Event) standingLine() string {
+	switch v := e.Verdict; e.Standing {
+	case history.SetAside:
+		return fmt.Sprintf("\n  QUARANTINED: set aside by a recovery (%s, %s), so it has no effect", v.Class, v.Fault)
+	case history.Partly:
+		return fmt.Sprintf("\n  QUARANTINED IN PART: set aside by a recovery at %v (%s, %s)", v.Skipped, v.Class, v.Fault)
+	case history.Unknown:
+		return "\n  MAY have been set aside: no replica showed the recovery's verdict on it"
+	case history.Kept, history.Unaudited:
+	}
+	return ""
+}

@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+// A hindsight is what a verifier knows: a chain, and perhaps the verdicts of the
+// latest recovery whose certificate it was given.
+type hindsight struct {
+	chain *trust.Chain
+	// recovery is nil without a certificate.
+	recovery *trust.Record
+	verdicts *verdict.Store
+}
+
+// The standings that only a certificate and a receipt together can show.
+const (
+	// leftOut is an entry of a branch that is not in the recovered log.
+	leftOut history.Standing = "left-out"
+	// givenUp is an entry in a range that the trustees went on without.
+	givenUp history.Standing = "given-up"
+)
+
+// undoneError ends a verification whose proof is sound, but of something that a recovery undid.
+type undoneError struct{ epoch uint64 }
+
+func (e undoneError) Error() string {
+	return fmt.Sprintf("the proof is genuine, but what it shows does not stand after the recovery that opened epoch %d", e.epoch)
+}
+
+func (undoneError) ExitCode() int { return 4 }
+
+// readCertified verifies a certificate, with the file of its verdicts if it lists none.
+func readCertified(chain *trust.Chain, path string, c *certificate.Certificate) (*certificate.Verified, error) {
+	var verdicts io.Reader
+	if c.Unlisted > 0 {
+		// Anyone can take the verdicts out of a certificate and call them unlisted.
+		f, err := archive.OpenQuarantine(path + certificate.VerdictsSuffix)
+		if err != nil {
+			return nil, fmt.Errorf("it lists no verdicts, so it needs the file of them that was published with it: %w", err)
+		}
+		defer f.Close()
+		verdicts = f
+	}
+	return c.VerifyApart(chain, verdicts)
+}
+
+func readHindsight(chain *trust.Chain, paths []string) (hindsight, error) {
+	h := hindsight{chain: chain}
+	for _, path := range paths {
+		c, err := readText(path, maxEvidence, certificate.Parse)
+		if err != nil {
+			return h, err
+		}
+		v, err := readCertified(chain, path, c)
+		if err != nil {
+			return h, fmt.Errorf("%s: %w", path, err)
+		}
+		if h.chain, err = h.chain.Extend(c.Records...); err != nil {
+			return h, fmt.Errorf("%s: %w", path, err)
+		}
+		if h.recovery != nil && h.recovery.Epoch >= v.Record.Epoch {
+			continue // a later quarantine includes the earlier ones
+		}
+		h.recovery, h.verdicts = v.Record, c.Quarantine.Store()
+		if c.Unlisted > 0 {
+			h.verdicts = archive.LoadQuarantine(path+certificate.VerdictsSuffix, os.TempDir(), v.Record.QuarantineRoot)
+		}
+		if h.verdicts.Root() != v.Record.QuarantineRoot {
+			return h, fmt.Errorf("the verdicts of %s could not be read again: check the file, and the room in %s", path, os.TempDir())
+		}
+	}
+	return h, nil
+}
+
+// standing says what became of the entry at index, in a checkpoint of an epoch.
+// id is its change's, or zero if that is not known.
+func (h hindsight) standing(epoch, index uint64, id entry.ID) (history.Standing, *verdict.Verdict) {
+	if h.recovery == nil {
+		return "", nil
+	}
+	unsure := false
+	for _, record := range h.chain.UpTo(h.recovery.Epoch).Records(1) {
+		if slices.ContainsFunc(record.Lost, func(lost trust.Hole) bool { return lost.First <= index && index < lost.End }) {
+			return givenUp, nil
+		}
+		if record.Epoch > epoch && index >= record.Head.Size {
+			return leftOut, nil
+		}
+		unsure = unsure || record.Epoch > epoch && len(record.Abandoned) > 0
+	}
+	switch v := h.verdicts.Find(index); {
+	case index >= h.recovery.Head.Size:
+		return history.Unaudited, nil
+	case v == nil && unsure: // the checkpoint may be of a branch that was given up
+		return history.Unknown, nil
+	case v == nil:
+		return history.Kept, nil
+	case id != entry.ID{} && v.ID != id:
+		return leftOut, nil
+	case v.Partly():
+		return history.Partly, v
+	default:
+		return history.SetAside, v
+	}
+}
+
+// A fate is what a recovery made of what a receipt shows.
+type fate struct {
+	Standing history.Standing `json:"standing,omitempty"`
+	Verdict  *verdict.Verdict `json:"verdict,omitempty"`
+}
+
+func (f fate) undone() bool {
+	return slices.Contains([]history.Standing{history.SetAside, history.Partly, leftOut, givenUp}, f.Standing)
+}
+
+// fateOf judges a receipt's change, or the changes that an answer names as its origins.
+func (h hindsight) fateOf(p *receipt.Proven) (f fate) {
+	if p.Answer == nil {
+		f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, p.Index, p.ID)
+		return f
+	}
+	if h.recovery == nil || p.Checkpoint.Epoch >= h.recovery.Epoch {
+		return f
+	}
+	for _, origin := range originsOf(p.Answer) {
+		if f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, origin.Index, entry.ID{}); f.undone() {
+			return f
+		}
+	}
+	// An answer names only the last change to each of its parts, so it may rest on others.
+	return fate{}
+}
+
+func originsOf(a *state.Answer) (origins []state.Origin) {
+	if a.Holding != nil {
+		origins = append(origins, a.Holding.Origin)
+	}
+	for _, holding := range a.Holdings {
+		origins = append(origins, holding.Origin)
+	}
+	for _, record := range a.Records {
+		origins = append(origins, record.Origin)
+	}
+	if a.Holder != nil {
+		origins = append(origins, a.Holder.Origin)
+		for _, contact := range a.Holder.Contacts {
+			origins = append(origins, contact.Origin)
+		}
+	}
+	return origins
+}
+
+// describe says in plain words what became of a change or an answer.
+func (h hindsight) describe(f fate, p *receipt.Proven) string {
+	what := "this change"
+	if p.Answer != nil {
+		what = "a change that this answer rests on"
+	}
+	switch v := f.Verdict; f.Standing {
+	case history.SetAside:
+		return fmt.Sprintf("QUARANTINED: the certificate of epoch %d sets aside %s, entry %d (%s, %s). It has no effect.\n", h.recovery.Epoch, what, v.Index, v.Class, v.Fault)
+	case history.Partly:
+		return fmt.Sprintf("QUARANTINED IN PART: the certificate of epoch %d sets aside %s, entry %d, at %v (%s, %s).\n", h.recovery.Epoch, what, v.Index, v.Skipped, v.Class, v.Fault)
+	case leftOut:
+		return fmt.Sprintf("LEFT OUT: %s is on a branch that is not in the log of epoch %d. It has no effect.\n", what, h.recovery.Epoch)
+	case givenUp:
+		return fmt.Sprintf("GIVEN UP: %s is among the entries that the trustees went on without. It has no effect.\n", what)
+	case history.Kept:
+		return fmt.Sprintf("Kept: the certificate of epoch %d lets %s stand.\n", h.recovery.Epoch, what)
+	case history.Unknown:
+		return fmt.Sprintf("The certificate of epoch %d has no verdict on %s, but a branch was given up: `cadastre history` shows whether it is still in the log.\n", h.recovery.Epoch, what)
+	case history.Unaudited:
+		return fmt.Sprintf("The certificate of epoch %d is older than %s, and says nothing about it.\n", h.recovery.Epoch, what)
+	}
+	return ""
+}
