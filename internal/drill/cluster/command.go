@@ -8,6 +8,10 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
+// NextLogKey is the file in which replicas look for the log key that an upkeep
+// names. It need not exist.
+func (c *Cluster) NextLogKey() string { return c.keyFile("next-log") }
+
 // arguments returns the command line that runs n.
 func (c *Cluster) arguments(n *Node) ([]string, error) {
 	trustFile, err := c.trustFileFor(n)
@@ -25,7 +29,7 @@ func (c *Cluster) arguments(n *Node) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	args = append(args, "--log-key", c.Keys.Log, "--peer-listen", n.Peer, "--operator", operator.Public().String(),
+	args = append(args, "--log-key", c.Keys.Log, "--log-key", c.NextLogKey(), "--peer-listen", n.Peer, "--operator", operator.Public().String(),
 		"--rdap", hostPort(n.RDAP), "--whois", n.WHOIS)
 	for _, peer := range c.Replicas {
 		key, err := sig.ReadKeyFile(peer.Key)

@@ -1,5 +1,5 @@
-// Package intruder attacks a drill's own cluster with what the attacker of the
-// threat model has, and nothing more: the log key, the registrar's keys, the
+// Package intruder attacks a registry that is run for a drill, with what the attacker
+// of the threat model has, and nothing more: the log key, the registrar's keys, the
 // replicas' disks and backups, and the network.
 package intruder
 
@@ -78,11 +78,7 @@ func (in *Intruder) Size() uint64 { return in.archive.Log.Size() + uint64(len(in
 // Log signs op with keys, logs it, and writes its effect into the state, as if
 // the contacts of its parties had signed too.
 func (in *Intruder) Log(op entry.Op, keys []*sig.PrivateKey, documents ...entry.Document) (Planted, error) {
-	index := in.Size()
-	c := &entry.Change{Context: in.txn.Meta().Context, Stamp: entry.Stamp{Seen: index}, Op: op}
-	for _, key := range keys {
-		c.Sign(key)
-	}
+	index, c := in.Size(), in.sign(op, keys)
 	act := rules.NewAct(index, c.ID(), c, func(int) bool { return true })
 	for _, party := range op.Parties() {
 		for key := range in.txn.Contacts(party) {
@@ -99,6 +95,23 @@ func (in *Intruder) Log(op entry.Op, keys []*sig.PrivateKey, documents ...entry.
 		in.documents = append(in.documents, document.Document{Key: document.Key{Index: index, Hash: d.Hash()}, Data: d})
 	}
 	return Planted{index, act.ID}, nil
+}
+
+func (in *Intruder) sign(op entry.Op, keys []*sig.PrivateKey) *entry.Change {
+	c := &entry.Change{Context: in.txn.Meta().Context, Stamp: entry.Stamp{Seen: in.Size()}, Op: op}
+	for _, key := range keys {
+		c.Sign(key)
+	}
+	return c
+}
+
+// AddMole logs a new contact with every role, and writes it into the state. Unlike
+// Log, it works on a holder that has no contact, as an imported one may not.
+func (in *Intruder) AddMole(holder entry.HolderID, mole sig.PublicKey, keys []*sig.PrivateKey) Planted {
+	index, c := in.Size(), in.sign(&entry.AddContact{Holder: holder, Contact: entry.Contact{Key: mole, Roles: entry.AllRoles}}, keys)
+	in.txn.PutContact(holder, mole, rules.Contact{Live: true, Floor: c.Stamp, Roles: entry.AllRoles, Last: rules.Write{Index: index}})
+	in.entries = append(in.entries, c.Bytes())
+	return Planted{index, c.ID()}
 }
 
 // Raw logs entries as they are, with no effect on the state.
