@@ -102,6 +102,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 		mirror := mirrors[turn%len(mirrors)]
 		events, pollErr := w.poll(ctx, mirror)
 		events = w.inOrder(events)
+		w.judge(ctx, c, events)
 		for _, event := range events {
 			if err := report(event); err != nil {
 				return w.at(min(event.Index, w.next)), err

@@ -56,12 +56,12 @@ func robCommand() *cobra.Command {
 			return output(cmd, loot, func(w io.Writer) {
 				fmt.Fprintf(w, "%s took %d blocks, such as %s from %s, in %d forged changes that the witnesses cosigned.\n",
 					loot.Thief, len(loot.Stolen), loot.Stolen[0].Range, loot.Stolen[0].Handle, len(loot.Verdicts))
-				fmt.Fprintf(w, "Recover the registry, then run: cadastre-drill check --trust TRUST --dir AUDIT --robbery %s\n", f.out)
+				fmt.Fprintf(w, "Recover the registry, then run: cadastre-drill compare --trust TRUST --dir AUDIT --robbery %s\n", f.out)
 			})
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.out, "out", "", "a new `file` for what was forged, which the check command reads")
+	flags.StringVar(&f.out, "out", "", "a new `file` for what was forged, which the compare command reads")
 	flags.StringVar(&f.dir, "dir", "", "the `directory` of a cluster that up started; its replicas are stopped and started again")
 	flags.StringVar(&f.trust, "trust", "", "the trust `file` of any other registry")
 	flags.StringArrayVar(&f.Disks, "replica-dir", nil, "the `directory` of a stopped replica, which is rewritten (repeatable)")

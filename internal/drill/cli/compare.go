@@ -23,7 +23,7 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-func init() { register(checkCommand) }
+func init() { register(compareCommand) }
 
 // checked is how a recovery compares with the robberies before it.
 type checked struct {
@@ -33,11 +33,11 @@ type checked struct {
 	Wrong    []string `json:"wrong"`
 }
 
-func checkCommand() *cobra.Command {
+func compareCommand() *cobra.Command {
 	var trustFile, dir string
 	var robberies []string
 	cmd := &cobra.Command{
-		Use:   "check --trust FILE --dir DIR --robbery FILE...",
+		Use:   "compare --trust FILE --dir DIR --robbery FILE...",
 		Short: "Compare a recovery's verdicts and state with what rob forged", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			result, err := checkRecovery(trustFile, dir, robberies)
