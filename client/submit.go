@@ -33,7 +33,11 @@ func (e *RefusedError) Error() string { return "refused: " + e.Reason }
 
 // An UnknownError means that a change may have been saved, or may yet be.
 // Submitting the same change again is safe.
-type UnknownError struct{ Cause error }
+type UnknownError struct {
+	Cause error
+	// Change is the one to submit again.
+	Change *Change
+}
 
 func (e *UnknownError) Error() string {
 	return fmt.Sprintf("outcome unknown, so send the same change again (%v)", e.Cause)
@@ -59,8 +63,8 @@ type Result struct {
 	Err     error
 }
 
-// Do drafts op, signs it with keys, and submits it. To be able to send it
-// again after an unknown outcome, call Draft, Sign and Submit yourself.
+// Do drafts op, signs it with keys, and submits it. After an unknown outcome,
+// pass the error's Change to Submit, since calling Do again makes a second change.
 func (c *Client) Do(ctx context.Context, op entry.Op, keys []*sig.PrivateKey, documents ...entry.Document) (*receipt.Receipt, error) {
 	for {
 		change, err := c.Draft(ctx, op, documents...)
@@ -208,7 +212,7 @@ func (c *Client) giveUp(w *write, cause error, temporary bool) {
 		return
 	}
 	c.doubtful.Store(w.id, true)
-	w.result.Err = &UnknownError{cause}
+	w.result.Err = &UnknownError{cause, w.change}
 }
 
 // attempt offers the writes to one replica, and settles those that it can.

@@ -20,13 +20,34 @@ func init() {
 
 func contactAddCommand() *cobra.Command {
 	var roles, details string
-	cmd := &cobra.Command{Use: "add HOLDER KEY", Short: "Add a contact, or replace it whole", Args: cobra.ExactArgs(2)}
+	var replace bool
+	cmd := &cobra.Command{Use: "add HOLDER KEY", Short: "Add a contact", Args: cobra.ExactArgs(2)}
 	cmd.Flags().StringVar(&roles, "roles", "edit", "any of edit,transfer,manage")
 	cmd.Flags().StringVar(&details, "details", "", "`file` of personal data, which stays private")
+	cmd.Flags().BoolVar(&replace, "replace", false, "if the key is a contact already, it loses any roles and details not given here")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.roles(roles), Details: d.document(details)}
-		return &entry.AddContact{Holder: d.holder(d.args[0]), Contact: contact}
+		holder := d.holder(d.args[0])
+		if d.err == nil && !replace {
+			d.checkContactKept(holder, contact)
+		}
+		return &entry.AddContact{Holder: holder, Contact: contact}
 	})
+}
+
+// checkContactKept fails if adding next would take something from a present contact.
+func (d *drafting) checkContactKept(id entry.HolderID, next entry.Contact) {
+	holder, err := d.client.Holder(d.ctx, id.String())
+	if err != nil {
+		d.fail(err)
+		return
+	}
+	for _, was := range holder.Contacts {
+		losesDetails := !was.Details.Hash.IsZero() && next.Details.IsZero()
+		if was.Key == next.Key && (was.Roles&^next.Roles != 0 || losesDetails) {
+			d.fail(fmt.Errorf("%s is a contact already (%s), and would lose roles or details: use \"contact grant\" or \"contact details\", or add --replace", was.Key, was.Roles))
+		}
+	}
 }
 
 func contactRemoveCommand() *cobra.Command {

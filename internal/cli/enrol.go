@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -47,6 +48,9 @@ The registrar must sign too, so write the change with --out and send it to them.
 				return nil
 			}
 			op.Setup.Contacts = []entry.Contact{{Key: d.keys[0].Public(), Roles: entry.AllRoles}}
+		}
+		if err := op.Setup.CheckStaffed(); err != nil {
+			d.fail(fmt.Errorf("the holder could never meet its threshold: %w; add --contact, or lower it", err))
 		}
 		op.Setup.Contacts[0].Details = d.document(details)
 		return &op

@@ -1,16 +1,20 @@
 package cli
 
 import (
+	"fmt"
 	"github.com/spf13/cobra"
+	"maps"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/state"
 )
 
 func init() {
 	register(func() *cobra.Command {
 		return command.Group("record", "Create, edit and delete assignments and holdings' public fields",
-			recordCommand(entry.CodeCreateRecord, "create RANGE [NAME=VALUE]...", "Create a record, or replace it whole", cobra.MinimumNArgs(1)),
+			recordCommand(entry.CodeCreateRecord, "create RANGE [NAME=VALUE]...", "Create a record", cobra.MinimumNArgs(1)),
 			recordCommand(entry.CodeEditRecord, "edit RANGE NAME=VALUE...", "Write some of a record's fields; NAME= removes one", cobra.MinimumNArgs(2)),
 			recordCommand(entry.CodeDeleteRecord, "delete RANGE", "Delete a record", cobra.ExactArgs(1)),
 			recordSyncCommand())
@@ -19,11 +23,14 @@ func init() {
 
 func recordCommand(action entry.Code, use, short string, args cobra.PositionalArgs) *cobra.Command {
 	var holder, at string
-	var holding bool
+	var holding, replace bool
 	cmd := &cobra.Command{Use: use, Short: short, Args: args}
 	cmd.Flags().BoolVar(&holding, "holding", false, "the record is the holding's own, not an assignment")
 	cmd.Flags().StringVar(&holder, "holder", "", "act for this `holder` (default: whoever holds the range)")
 	cmd.Flags().StringVar(&at, "at", "", "act only on this `part` of the record, as after a transfer has split it")
+	if action == entry.CodeCreateRecord {
+		cmd.Flags().BoolVar(&replace, "replace", false, "if the record exists, it loses any fields not given here")
+	}
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		op := &entry.RecordOp{Action: action, Name: entry.Name{Kind: entry.KindAssignment, Range: d.numbers(d.args[0])}, Fields: d.fields(d.args[1:])}
 		if holding {
@@ -33,6 +40,32 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 			op.Addresses = d.numbers(at)
 		}
 		op.Holder = d.holderOf(op.Addresses, holder)
+		if d.err == nil && action == entry.CodeCreateRecord && !replace {
+			d.checkFieldsKept(op)
+		}
 		return op
 	})
+}
+
+// checkFieldsKept fails if creating a record would wipe fields of one that exists.
+func (d *drafting) checkFieldsKept(op *entry.RecordOp) {
+	given := op.Fields.Map()
+	// A record that is whole covers the addresses, and the pieces of a split one lie inside them.
+	for _, kind := range []state.QueryKind{state.QueryNumbers, state.QueryInside} {
+		answer, err := d.client.LookupAll(d.ctx, state.Query{Kind: kind, Range: op.Addresses, Limit: state.MaxLimit})
+		if err != nil {
+			d.fail(err)
+			return
+		}
+		for _, record := range answer.Records {
+			if record.Name != op.Name {
+				continue
+			}
+			lost := slices.DeleteFunc(slices.Sorted(maps.Keys(record.Fields)), func(name string) bool { return given[name] != "" })
+			if len(lost) > 0 {
+				d.fail(fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace", op.Name, lost))
+				return
+			}
+		}
+	}
 }

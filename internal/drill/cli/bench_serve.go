@@ -18,7 +18,7 @@ import (
 
 type serveFlags struct {
 	load.Options
-	dir, trust            string
+	dir, trust, writeTo   string
 	replicas, trusteeKeys []string
 	noPipelining          bool
 }
@@ -31,7 +31,8 @@ func benchServeCommand() *cobra.Command {
 		Long: `Put a running cluster under load, and check every answer.
 
 Updates are real: they give the holders keys, add a field to records, and create
-and delete assignments. Use a cluster that exists to be tested.`,
+and delete assignments. So with --trust, a registry that was not founded from
+"populate" alone must be named with --write-to.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			result, err := s.run(cmd)
@@ -65,6 +66,7 @@ and delete assignments. Use a cluster that exists to be tested.`,
 	f.StringArrayVar(&s.replicas, "replica", nil, "ask only the replica at this `URL` (repeatable)")
 	f.StringVar(&s.trust, "trust", "", "in place of --dir, the trust `file` of a registry on other machines")
 	f.StringArrayVar(&s.trusteeKeys, "trustee-key", nil, "with --trust, a trustee's key `file`; updates need a quorum of them (repeatable)")
+	f.StringVar(&s.writeTo, "write-to", "", "with --trust, send updates to the registry of this `name`, although its holders may be real")
 	f.TimeVar(&s.Start, "start", time.Time{}, []string{time.RFC3339}, "begin at this `time`, such as 2027-01-05T12:00:00Z, together with other machines")
 	cmd.MarkFlagsOneRequired("dir", "trust")
 	cmd.MarkFlagsMutuallyExclusive("dir", "trust")
@@ -101,6 +103,8 @@ func (s *serveFlags) run(cmd *cobra.Command) (_ *load.Result, err error) {
 		return nil, err
 	}
 	defer c.Close()
+	// A directory is one that "up" made, with throwaway keys.
+	s.OnlyPopulated = s.dir == "" && s.writeTo != c.Chain().Name()
 	if os.Getenv("GOGC") == "" {
 		// The load's own collections count as the registry's latency. The ballast,
 		// which is never touched, keeps them rare beside a small catalog too.

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +33,10 @@ type authors struct {
 // prepareUpdates gives the holders keys, and a small registry more records.
 // Both last, so a later run finds nothing to do.
 func (r *run) prepareUpdates(ctx context.Context) error {
+	if i := slices.IndexFunc(r.catalog.holders, mayBeReal); r.OnlyPopulated && i >= 0 {
+		return fmt.Errorf("holder %q does not come from populate, and updates give every holder a key and edit its records for good. "+
+			"If this registry exists to be tested, add --write-to %s", r.catalog.holders[i].handle, r.client.Chain().Name())
+	}
 	r.authors = &authors{temporary: map[entry.Name]bool{}}
 	if err := r.bindKeys(ctx); err != nil {
 		return err
@@ -52,6 +58,10 @@ func (r *run) prepareUpdates(ctx context.Context) error {
 	r.authors.busy = make([]atomic.Bool, len(r.authors.writable))
 	return nil
 }
+
+var populatedHandle = regexp.MustCompile(`^MEMBER-\d+$`)
+
+func mayBeReal(h holder) bool { return h.id != entry.Pool && !populatedHandle.MatchString(h.handle) }
 
 func (r *run) bindKeys(ctx context.Context) error {
 	queries := make([]state.Query, len(r.catalog.holders))

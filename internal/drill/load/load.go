@@ -45,6 +45,8 @@ type Options struct {
 	Even bool
 	// Trustees give the holders the keys that sign updates.
 	Trustees []*sig.PrivateKey
+	// OnlyPopulated refuses to update a registry with any holder that populate did not invent.
+	OnlyPopulated bool
 	// Processes are the servers on this machine whose use of it is reported.
 	Processes []Process
 	Log       *progress.Log

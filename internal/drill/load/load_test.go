@@ -7,12 +7,15 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/populate"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
 
@@ -76,7 +79,7 @@ func TestOnRealNodes(t *testing.T) {
 		for _, bulk := range []int{1, 20} {
 			r, err := Run(t.Context(), c, Options{
 				Lookups: 2000, Updates: 400, BulkLookups: bulk, BulkUpdates: bulk,
-				Duration: time.Second, Timeout: time.Minute, Seed: 1, Trustees: trustees,
+				Duration: time.Second, Timeout: time.Minute, Seed: 1, Trustees: trustees, OnlyPopulated: true,
 			})
 			must(t, err)
 			if r.LookupsAnswered != 2000 || r.UpdatesSaved != 400 || r.WrongAnswers != 0 || r.Records != 1600 || r.Holders != 60 {
@@ -85,6 +88,26 @@ func TestOnRealNodes(t *testing.T) {
 		}
 	})
 	t.Run("proven but wrong answers are caught", func(t *testing.T) { spoilAnswers(t, c) })
+	t.Run("a registry that may be real is not written to", func(t *testing.T) {
+		registrars, err := cluster.ReadKeys(nodes.Keys.Registrars...)
+		must(t, err)
+		setup := entry.Setup{Contacts: []entry.Contact{{Key: registrars[0].Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
+		enrolment, err := c.Do(t.Context(), &entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, "REAL"), Setup: setup, LastResort: true}, registrars)
+		must(t, err)
+		enrolled, err := entry.ParseChange(enrolment.Entry)
+		must(t, err)
+		as, err := number.Parse("AS4199999999")
+		must(t, err)
+		for _, op := range []entry.Op{&entry.AddNumbers{Range: as}, &entry.Transfer{From: entry.Pool, To: enrolled.ID(), Range: as}} {
+			_, err = c.Do(t.Context(), op, registrars)
+			must(t, err)
+		}
+		before := c.Head().Number
+		_, err = Run(t.Context(), c, Options{Updates: 10, Duration: time.Second, Timeout: time.Minute, Trustees: trustees, OnlyPopulated: true})
+		if err == nil || !strings.Contains(err.Error(), "--write-to") || c.Head().Number != before {
+			t.Errorf("got %v, and the log went from %s to %s", err, before, c.Head().Number)
+		}
+	})
 }
 
 func spoilAnswers(t *testing.T, c *client.Client) {
