@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
@@ -61,7 +62,9 @@ type Copies struct {
 	failed []SourceFinding
 	// unopened are those that may hold anything, for all that is known.
 	unopened []UnreadSource
-	notes    []*checkpoint.Signed
+	// noLog are the URLs among them that answered with something else.
+	noLog []string
+	notes []*checkpoint.Signed
 }
 
 // How long a node may take to say what it holds: while another source may do, and
@@ -106,6 +109,9 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	for i, cp := range opened {
 		if errs[i] != nil {
 			c.failed = append(c.failed, SourceFinding{Name: locations[i], Error: errs[i].Error()})
+			if errors.Is(errs[i], tiles.ErrNoLog) {
+				c.noLog = append(c.noLog, locations[i])
+			}
 			if leavesUnread(locations[i], errs[i]) {
 				c.unopened = append(c.unopened, UnreadSource{locations[i], errs[i].Error()})
 			}

@@ -74,12 +74,24 @@ func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 	}
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
 		a.explainStuck(r, stuck, s)
+		a.excuseMirrors(s)
 		withholdGiveUp(r, s.Copies)
 		if r.GiveUp == nil {
 			r.Choices = nil
 		}
 	}
 	return r
+}
+
+// excuseMirrors stops a mirror from holding up a ruling by serving nonsense. One that
+// answered with no log counts as read, if other sources prove all that it claims.
+func (a *Auditor) excuseMirrors(s *Standing) {
+	for _, m := range a.Chain.Current().Config.Mirrors.Members {
+		last, answered := s.heard.Last[m.Name]
+		if answered && slices.Contains(s.Copies.noLog, m.URL) && s.Copies.Pool.Prove(last.Size, last.Root, stitch.Exhaustive) != nil {
+			s.Copies.unopened = slices.DeleteFunc(s.Copies.unopened, func(u UnreadSource) bool { return u.Name == m.Name+" at "+m.URL })
+		}
+	}
 }
 
 func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {

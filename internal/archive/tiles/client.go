@@ -36,6 +36,9 @@ const (
 // errRefused marks a server that answered, so that its other tiles are worth asking for.
 var errRefused = errors.New("the server answered")
 
+// ErrNoLog means that a server answered in full, with something that is no log.
+var ErrNoLog = errors.New("it serves no log")
+
 // A Client is a logstore.Source that reads a remote log, unchecked.
 type Client struct {
 	ctx    context.Context // a Source's methods take none
@@ -74,7 +77,7 @@ func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, err
 	}
 	b, ok := bytes.CutPrefix(b, []byte(extentMagic))
 	if !ok || len(b) < 8 {
-		return nil, fmt.Errorf("%sextent is not of version 1", c.prefix)
+		return nil, fmt.Errorf("%w: %sextent is not of version 1", ErrNoLog, c.prefix)
 	}
 	c.size = min(binary.BigEndian.Uint64(b), logstore.MaxSize)
 	if c.holes, err = logstore.ParseHoles(b[8:]); err != nil {
