@@ -146,3 +146,28 @@ show. That leader is in the same position as one that never lost the lead, and t
 
 The term of the newest open round was kept beside the line, so a failed store could leave it describing a round that was
 gone, and an older round then counted as saved since the leap. It is now a field of the point.
+
+## Refused, then saved
+
+`TestRefusedSubmissionIsNeverSaved` wipes the three holders of a committed round together. All five replicas then answer the
+survey, so the term does not leap. The new leader refused the change with `retry`, took the round back from a mirror, and saved it.
+
+The wrong guess was that a later leader knows what an earlier one can commit, unless a leap lies between them. Every leap only
+describes the past. A round can sit uncommitted on a deposed leader while its successor refuses the change. If a majority then
+loses its disks before any other round is saved, the deposed leader has the longest log, and commits it. No fact known at the time
+of the refusal excludes that.
+
+| Option | Verdict |
+|---|---|
+| Leap whenever a majority is unsure | Mends the test, not the case above, and makes every cold start slow. Not built. |
+| Name each leap exactly | The same. Not built. |
+| Let the leadership that lost the reply refuse | Sound, but two leaderships can share a term and a number, so it rests on random names. Not built. |
+| Never refuse a change in doubt, and avoid the doubt | Chosen. No term, leap or random number is left in the argument. |
+
+That rule alone was dropped once before, because outages then answered "unknown" at each handover. Now a follower that has seen no
+checkpoint for 2.5 s asks whether the leader takes changes before it sends any. Losing that question leaves no doubt. Always asking
+would add a round trip to every write. The price is that an invalid change whose leader dies with it is unknown, not refused.
+The counts of lost requests stay: they bound how late a request can land, and followers of 0.3.0 rely on them during an upgrade.
+
+Leaps now decide only how wary a new leader is. There too the terms could hide a second leap, once in 65,536 pairs. A leap needs a
+start, and starts can be counted exactly, so a leader is wary if it has heard of one since its last saved round.

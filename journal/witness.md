@@ -138,3 +138,9 @@ median and worst of 12 rounds.
 
 Dropping at once also breaks connections where a quorum is a few milliseconds away, for no gain. The price
 of dropping at all: a witness slower than the round's interval shows as not signing until it is needed.
+
+## Idle uploads
+
+A bundle over 128 KiB held one of two turns while it was read, so two idle connections kept a large record out.
+A shorter deadline or more turns only changes how many connections that takes, and spooling to disk moves the problem there.
+Bodies are now charged for the bytes that have come. When room runs out, the host that holds the most loses its oldest upload.
