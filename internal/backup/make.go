@@ -25,6 +25,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -113,7 +114,11 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err != nil {
 		return nil, err
 	}
-	if err := c.ScanDocuments(0, 1, func(document.Key, []byte) {}); err != nil && archive.IsURL(from) {
+	err = c.ScanDocuments(0, 1, func(document.Key, []byte) {})
+	if errors.Is(err, direct.ErrPlain) {
+		return nil, fmt.Errorf("the backup would lack every document: %w", err)
+	}
+	if err != nil && archive.IsURL(from) {
 		return nil, fmt.Errorf("the backup would lack every document; the node must list %s with --operator: %w", key.Public(), err)
 	}
 	seed := archive.Seed{Skeleton: held.skeleton, Records: held.chain.Files(), Checkpoint: held.verified.Signed.Bytes(), Copies: []string{from}}

@@ -70,6 +70,16 @@ func CheckURL(ctx context.Context, location string) error {
 	return nil
 }
 
+// CheckURLs counts the URLs that fail [CheckURL], and says why.
+func CheckURLs(ctx context.Context, locations []string) (exposed int, faults error) {
+	for _, location := range locations {
+		if err := CheckURL(ctx, location); err != nil {
+			exposed, faults = exposed+1, errors.Join(faults, err)
+		}
+	}
+	return exposed, faults
+}
+
 // Proxies are the addresses of the proxies that end TLS in front of a server.
 type Proxies []netip.Prefix
 

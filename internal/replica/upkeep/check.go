@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/rules"
@@ -54,6 +55,13 @@ func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
 // since that cosigner may have left its old URL already.
 func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.Config) (*trust.Chain, error) {
 	addresses := j.Chain.Addresses()
+	var mirrors []string
+	for _, m := range next.Mirrors.Members {
+		mirrors = append(mirrors, cmp.Or(addresses.Cosigners[m.Name], m.URL))
+	}
+	if exposed, err := direct.CheckURLs(ctx, mirrors); len(mirrors)-exposed < next.Mirrors.Quorum {
+		return nil, fmt.Errorf("the next epoch would have too few mirrors that can be sent documents:\n%w", err)
+	}
 	reached := map[string]string{}
 	maps.Copy(reached, addresses.Cosigners)
 	for _, group := range []trust.Group{next.Witnesses, next.Mirrors} {
