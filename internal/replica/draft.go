@@ -104,6 +104,10 @@ func (l *leader) admit(c logged, s submission) (place, error) {
 	if err := rules.Admit(l.txn, act, time.Now()); err != nil {
 		return place{}, l.blame(act, err)
 	}
+	// This costs a multiplication for each key, so only an authorized change gets here.
+	if err := rules.CheckNewKeys(act.Op); err != nil {
+		return place{}, &fault{err, l.run, 1}
+	}
 	rules.Apply(l.txn, act)
 	d.entries, d.changes[c.id], d.bytes = append(d.entries, s.entry), c.index, d.bytes+len(s.entry)
 	for hash, data := range s.documents {
