@@ -15,6 +15,27 @@ type trial struct {
 	contact  *keyedContact
 }
 
+// Try returns the outcome that a would have on r, and changes nothing. Unless a
+// is a record change, it reads no record.
+func Try(r Reader, a *Act) Outcome {
+	t := &trial{Reader: r, act: a}
+	if _, ok := a.Op.(*entry.RecordOp); ok {
+		return Apply(t, a)
+	}
+	return ApplyUpper(t, a)
+}
+
+// Try is that function for a record change.
+func (e *Editor) Try(up Upper, a *Act, op *entry.RecordOp, old Record) Outcome {
+	_, out := e.Write(forgetful{up}, a, op, old)
+	return out
+}
+
+// forgetful drops the one thing that the record layer writes above itself.
+type forgetful struct{ Upper }
+
+func (forgetful) PutOrdered(Subject, entry.Stamp) {}
+
 type keyedContact struct {
 	key sig.PublicKey
 	Contact

@@ -53,6 +53,17 @@ func (j *Judge) Next(s *Skip, earlier *Verdict) Verdict {
 	return v
 }
 
+// Proves returns the fault for which s would be unauthorized, or rules.None if it
+// would be of another class. It leaves no claim.
+func (j *Judge) Proves(s *Skip) rules.Fault {
+	var v Verdict
+	j.classify(s, &v)
+	if v.Class != Unauthorized {
+		return rules.None
+	}
+	return v.Fault
+}
+
 func (j *Judge) classify(s *Skip, v *Verdict) {
 	explained := false
 	switch v.Fault = s.Outcome.Fault; v.Fault {

@@ -16,6 +16,8 @@ import (
 type hearing struct {
 	act     *rules.Act
 	outcome rules.Outcome
+	// unruled is the outcome that a voided change would otherwise have had.
+	unruled *rules.Outcome
 	// repair is set for an applied change that may have ended a claim.
 	repair bool
 	// remark is set for a change that gets one.
@@ -91,25 +93,40 @@ func (c *court) hear(from *chunk) int {
 	for _, h := range c.heard {
 		switch {
 		case h.remark != nil:
-			c.remarks = c.own(c.remarks, c.base.remarks)
-			c.remarks.Add(h.act.Index, appendRemark(nil, *h.remark, h.act))
+			c.remark(*h.remark, h.act)
 		case h.repair:
 			c.repair(h.act)
 		default:
-			c.try(h.act, &h.outcome)
+			c.try(h)
 		}
 	}
 	clear(c.heard)
 	return len(c.heard)
 }
 
-func (c *court) try(a *rules.Act, out *rules.Outcome) {
+func (c *court) remark(why Reasons, a *rules.Act) {
+	c.remarks = c.own(c.remarks, c.base.remarks)
+	c.remarks.Add(a.Index, appendRemark(nil, why, a))
+}
+
+func (c *court) try(h *hearing) {
+	a := h.act
 	if epoch := c.rebuilt(a.Index); c.judge == nil || c.epoch != epoch {
 		c.writing.drain()
 		c.judge, c.epoch = c.claimsOf(c.ledger(), c.repairs, epoch), epoch
 	}
+	skip := verdict.Skip{Index: a.Index, ID: a.ID, Op: a.Op, Rules: c.version(a.Index)}
+	var forged rules.Fault
+	if h.unruled != nil && !h.unruled.Clean() {
+		skip.Outcome = *h.unruled
+		forged = c.judge.Proves(&skip) // before the change leaves claims of its own
+	}
+	skip.Outcome = h.outcome
 	j := c.writing.next()
-	j.verdict = c.judge.Next(&verdict.Skip{Index: a.Index, ID: a.ID, Op: a.Op, Outcome: *out, Rules: c.version(a.Index)}, c.earlier.Find(a.Index))
+	j.verdict = c.judge.Next(&skip, c.earlier.Find(a.Index))
+	if forged != rules.None && j.verdict.Class == verdict.Voided {
+		c.remark(Reasons{Forged: forged}, a)
+	}
 	j.change, j.signers = entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}, append(j.signers[:0], a.Signers...)
 }
 

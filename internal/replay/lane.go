@@ -214,7 +214,11 @@ func (l *lane) apply(c *chunk, change *recordChange, batch *recordBatch, cell *c
 		kept := *a // its signers include any that a ruling took away
 		kept.ID, kept.Op, kept.Signers = identify(a), detach(op), slices.Clone(l.signers)
 		if skipped {
-			l.hearings = append(l.hearings, hearing{act: &kept, outcome: out})
+			h := hearing{act: &kept, outcome: out}
+			if out.Fault == rules.Voided && !why.Voided {
+				h.unruled = new(l.editor.Try(l, unruled(&kept), op, r.value))
+			}
+			l.hearings = append(l.hearings, h)
 		}
 		if irregular {
 			l.hearings = append(l.hearings, hearing{act: &kept, remark: new(why)})

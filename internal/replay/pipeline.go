@@ -234,7 +234,11 @@ func (s *sequencer) change(it *item) {
 	out := s.engine.apply(a)
 	a.Signers = signers
 	if held || !out.Clean() {
-		s.hearings = append(s.hearings, hearing{act: a, outcome: out})
+		h := hearing{act: a, outcome: out}
+		if out.Fault == rules.Voided && !why.Voided {
+			h.unruled = new(rules.Try(s.engine.directory(), unruled(a)))
+		}
+		s.hearings = append(s.hearings, h)
 		s.result.disputes.add(a.Op)
 	}
 	if out.Effect {

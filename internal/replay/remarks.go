@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// A Remark is about a valid change that people may have to look at. Unlike a
+// A Remark is about a change that people may have to look at. Unlike a
 // verdict, it is no part of what a recovery certifies.
 type Remark struct {
 	Index uint64
@@ -32,6 +32,9 @@ type Reasons struct {
 	Stolen bool
 	// Expires says that it is a transfer with an expiry, which a replay cannot check.
 	Expires bool
+	// Forged is set for a voided change that would be unauthorized even if no ruling
+	// touched it. It is the fault that it would then have.
+	Forged rules.Fault
 }
 
 // Action is the change. It outlasts the remark.
@@ -50,7 +53,7 @@ func (r *Result) Remarks(first uint64) iter.Seq[*Remark] {
 }
 
 func appendRemark(b []byte, why Reasons, a *rules.Act) []byte {
-	b = append(b, byte(why.Irregular))
+	b = append(b, byte(why.Irregular), byte(why.Forged))
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, why.Voided), why.Stolen), why.Expires)
 	b = append(b, why.Rival[:]...)
 	return newAction(a).append(b)
@@ -58,7 +61,10 @@ func appendRemark(b []byte, why Reasons, a *rules.Act) []byte {
 
 func readRemark(index uint64, b []byte) Remark {
 	r := codec.NewReader(b)
-	why := Reasons{Irregular: rules.Irregularity(r.Byte()), Voided: r.Bool(), Stolen: r.Bool(), Expires: r.Bool(), Rival: r.Hash()}
+	why := Reasons{
+		Irregular: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()),
+		Voided: r.Bool(), Stolen: r.Bool(), Expires: r.Bool(), Rival: r.Hash(),
+	}
 	return Remark{index, why, r.Rest()}
 }
 
@@ -122,6 +128,11 @@ func (why *Reasons) applied(a *rules.Act) {
 		why.Expires = op.Expires != 0
 	}
 	why.Stolen = len(a.Discounted) > 0
+}
+
+// unruled is a, with its signers, as it would be if no ruling or recovery touched it.
+func unruled(a *rules.Act) *rules.Act {
+	return &rules.Act{Index: a.Index, ID: a.ID, Context: a.Context, Stamp: a.Stamp, Op: a.Op, Signers: a.Signers}
 }
 
 // joinRemarks puts the remarks of all the shares side by side.

@@ -2,8 +2,10 @@ package replay
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,6 +28,9 @@ func (s *script) remarksOf(r *Result) map[string]string {
 		all[label] = remark.Irregular.String()
 		if remark.Voided {
 			all[label] += " voided"
+		}
+		if remark.Forged != rules.None {
+			all[label] += " " + remark.Forged.String()
 		}
 		if remark.Stolen {
 			all[label] += " stolen"
@@ -147,4 +152,38 @@ func TestWhatAStolenKeyOnlyApprovedStandsAndIsRemarked(t *testing.T) {
 		stolen registrar shell
 		holds 10.1/16 shell`)
 	s.checkEveryWay(s.ruling, map[string]string{"shell": "regular stolen", "sale": "regular stolen"})
+}
+
+func TestAProvenForgeryIsStillProvenOnceItsKeyIsRuledStolen(t *testing.T) {
+	s := parseScript(t, `
+		registrar add 10/8
+		a+registrar enrol alpha a
+		registrar+a transfer pool alpha 10.1/16
+		forged: registrar contact alpha mole edit => voided voided
+		record: registrar create alpha 10.1/24 descr=x => voided voided
+		valid: registrar add 11/8 => voided voided
+		dependent: registrar create pool 11/24 descr=x => voided voided
+		stolen registrar forged`)
+	s.checkEveryWay(s.ruling, map[string]string{"forged": "regular no-authority", "record": "regular no-authority"})
+}
+
+func TestProgressWithoutRemarksOpensAndHidesNoIrregularChange(t *testing.T) {
+	s, want := irregularities(t, "")
+	old := s.run(s.job(s.size()))
+	old.remarks = nil
+	var saved, none bytes.Buffer
+	if err := errors.Join(old.Save(&saved), old.remarks.Save(&none)); err != nil {
+		t.Fatal(err)
+	}
+	// Version 2 is the same but for its header and the tape before the snapshot.
+	var snapshot bytes.Buffer
+	if err := old.State.WriteSnapshot(&snapshot); err != nil {
+		t.Fatal(err)
+	}
+	lists := saved.Bytes()[len(savedHeader) : saved.Len()-snapshot.Len()-none.Len()]
+	job := s.job(s.size())
+	job.From = must(Load(bytes.NewReader(slices.Concat([]byte(savedHeaderV2), lists, snapshot.Bytes()))))
+	if got := s.remarksOf(s.run(job)); !maps.Equal(got, want) {
+		t.Errorf("the remarks are %v, not %v", got, want)
+	}
 }
