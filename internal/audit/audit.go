@@ -24,6 +24,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replay"
@@ -76,7 +77,7 @@ type Result struct {
 
 // Learn brings Chain up to date from the sources and the cosigners.
 func (a *Auditor) Learn(ctx context.Context) {
-	a.Chain = learn(ctx, a.Client, a.Sources.extend(a.Chain))
+	a.Chain = cosigners.Learn(ctx, a.Client, a.Sources.extend(a.Chain))
 }
 
 // Prepare starts to load any saved progress in the background.
@@ -229,6 +230,9 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if f.Refusal == nil && !covers(a.Draft.GiveUp.Entries, f.Missing) {
 		f.Refusal = a.refuseHoles(r)
 		withholdGiveUp(f.Refusal, s.Copies)
+	}
+	if f.Refusal == nil {
+		f.Refusal = a.checkUpkeeps(tree, drafted)
 	}
 	return r, ctx.Err()
 }

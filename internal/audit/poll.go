@@ -22,5 +22,3 @@ func Ask[T any](ctx context.Context, whom []trust.Cosigner, ask func(context.Con
 func Quorum[T any](e *trust.Epoch, byName ...map[string]T) bool {
 	return cosigners.Quorum(e, byName...)
 }
-
-var learn = cosigners.Learn

@@ -89,11 +89,15 @@ func freeAddr(t *testing.T) string {
 }
 
 func newRegistry(t *testing.T, replicas int) *registry {
+	return newRegistryUnder(t, replicas, rules.Version)
+}
+
+func newRegistryUnder(t *testing.T, replicas int, version uint32) *registry {
 	t.Parallel()
 	g := &registry{t: t, dir: t.TempDir(), running: make([]*running, replicas)}
 	g.logKeys.Store(&[]*sig.PrivateKey{logKey})
 	config := trust.Config{
-		Rules: rules.Version, LogKey: logKey.Public(),
+		Rules: version, LogKey: logKey.Public(),
 		Trustees: []trust.Trustee{{Name: "trustee", Key: trusteeKey.Public()}}, TrusteeQuorum: 1,
 		Witnesses: trust.Group{Quorum: 3}, Mirrors: trust.Group{Quorum: 1},
 	}

@@ -117,7 +117,10 @@ func TestUpkeepKeepsTheEntriesThatOnlyAReplicaShowed(t *testing.T) {
 	for _, n := range s.Cosigners() {
 		site.Post(n.URL+"/epochs", r.record.Marshal())
 	}
-	if got := s.Recover(0, "--source", s.Disk, "--source", r.dir); got.Head != witnessed.Tree || got.GivesUp {
-		t.Errorf("recovered to %v, giving up: %v", got.Head, got.GivesUp)
+	if got := s.Recover(0, "--source", s.Disk, "--source", r.dir); got.Head != witnessed.Tree {
+		t.Errorf("recovered to %v", got.Head)
+	}
+	if s.Verify(0, "--log", s.Seed()).GivesUp {
+		t.Error("the recovery gave entries up")
 	}
 }

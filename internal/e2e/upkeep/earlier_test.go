@@ -1,0 +1,49 @@
+package upkeep
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// Releases up to 0.3.0 drafted and signed such a record.
+func TestAuditFindsAnEarlierUpkeepThatDroppedSavedUpdates(t *testing.T) {
+	s := site.FoundSmall(t)
+	rewritten, claimed := rewrite(s)
+	epoch, next, client := s.Founding.Current(), sig.GenerateKey(), cosign.NewClient(nil)
+	defer client.Close()
+	approve := func(statement trust.Statement) {
+		for _, key := range s.Trustees() {
+			statement.Sign(key)
+		}
+	}
+	order := epoch.Fence("upkeep")
+	approve(order)
+	fencing := cosigners.Fence(t.Context(), client, s.Founding, order, nil)
+	fencing.Hear(true)
+	record := epoch.Draft(trust.Upkeep, claimed, order, fencing.Answers())
+	record.Config.LogKey = next.Public()
+	approve(record)
+	s.Check(archive.PutRecord(rewritten, record.Epoch, record.Marshal()))
+	in := site.Must(intruder.Break(rewritten, site.Must(s.Founding.Extend(record)), next))
+	s.Check(in.Raw(entry.EpochParts(record.Marshal())...))
+	site.Must(in.Cosign(t.Context(), site.Must(in.Seal())))
+	s.Check(in.Close())
+
+	s.Refused(audit.BadUpkeep, []string{"the upkeep that opened epoch 2"}, "--source", rewritten)
+	s.Recover(0, "--source", rewritten, "--ruling", s.GiveUp())
+	verified := s.Verify(0, "--log", s.Seed())
+	if !verified.GivesUp || !slices.ContainsFunc(verified.NotProven, func(line string) bool { return strings.Contains(line, "GAVE IT UP") }) {
+		t.Errorf("the certificate is silent about the loss: %q", verified.NotProven)
+	}
+}
