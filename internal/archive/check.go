@@ -10,8 +10,8 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
-// LinkAbsent takes the absent segments that directories on this machine have.
-func (a *Archive) LinkAbsent(ctx context.Context) error {
+// TakeAbsent takes the absent segments that directories on this machine have.
+func (a *Archive) TakeAbsent(ctx context.Context) error {
 	for _, n := range slices.Backward(a.Log.Absent()) {
 		if _, err := a.Log.Take(n); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())

@@ -77,7 +77,7 @@ type maintenance struct {
 }
 
 func (m *maintenance) startOver(ctx context.Context) {
-	if err := m.LinkAbsent(ctx); err != nil && ctx.Err() == nil {
+	if err := m.TakeAbsent(ctx); err != nil && ctx.Err() == nil {
 		m.opts.Logger.Warn("taking segments from other directories failed", "error", err)
 	}
 	for n := uint64(0); n*segment.Size < m.Log.Size(); n++ {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/checkpoint"
@@ -24,10 +25,23 @@ func (c *Copies) bisect(tree *stitch.Tree) []SourceFinding {
 			d := tree.Departure(i)
 			f.Agreed, f.Exact, f.Probes, f.Damaged = d.Agreed, d.Exact, d.Probes, d.FalseHashes
 			f.Rewritten = d.Exact && d.Agreed < min(f.Size, tree.Size())
+			f.Unchecked = f.Agreed > 0
+			src.discount(f)
 		})
 	}
 	wg.Wait()
 	return found
+}
+
+// discount takes out of a finding the damage that is only a range that was not
+// read, or that a seed leaves to other copies.
+func (s *source) discount(f *SourceFinding) {
+	var unread []stitch.Span
+	unread, f.Unread = s.reads.unread()
+	f.Damaged = slices.DeleteFunc(f.Damaged, func(d stitch.Span) bool {
+		overlaps := func(u stitch.Span) bool { return u.First < d.End && d.First < u.End }
+		return slices.ContainsFunc(unread, overlaps) || s.Defers(d.First/stitch.ChunkSize)
+	})
 }
 
 // place finds each departure among the witnesses' retained checkpoints. Where

@@ -51,6 +51,11 @@ type documentTally struct {
 	Bad      map[string]uint64 `json:"bad"` // by source
 	// MoreMissing counts those that the list had no room for.
 	MoreMissing int `json:"more_missing,omitempty"`
+	// MoreUnread counts those of them that an unread source may hold.
+	MoreUnread int `json:"more_unread,omitempty"`
+
+	// unread counts those that settle took out of the list for that reason.
+	unread int
 }
 
 func newDocumentCheck(c *Copies, agreed []uint64) *documentCheck {
@@ -138,7 +143,10 @@ func (d *documentCheck) check(n uint64, keys []document.Key) {
 	if len(keys) == 0 {
 		return
 	}
-	optional := func(source int) bool { return d.copies.open[source].remote || d.agreed[source] <= n*segment.Size }
+	optional := func(source int) bool {
+		src := d.copies.open[source]
+		return src.remote || src.IsSeed() || d.agreed[source] <= n*segment.Size
+	}
 	scans := make([]func() ([]bool, error), len(d.copies.open))
 	for source, src := range d.copies.open {
 		scans[source] = sync.OnceValues(func() ([]bool, error) { return src.holds(n, at) })
@@ -147,6 +155,8 @@ func (d *documentCheck) check(n uint64, keys []document.Key) {
 		}
 	}
 	found, badIn := make([]bool, len(keys)), map[int][]string{}
+	// A source that did not open may hold any of them.
+	unread := slices.Repeat([]bool{len(d.copies.unopened) > 0}, len(keys))
 	for source, src := range d.copies.open {
 		if optional(source) && !slices.Contains(found, false) {
 			continue
@@ -157,13 +167,19 @@ func (d *documentCheck) check(n uint64, keys []document.Key) {
 			d.found.Unread[src.Name()] = err.Error()
 			d.mu.Unlock()
 		}
+		failed := leavesUnread(src.Name(), err)
 		for i, k := range keys {
-			if found[i] = found[i] || here[i]; !here[i] && k.Index < d.agreed[source] && (err == nil || !src.remote) {
+			switch {
+			case here[i]:
+				found[i] = true
+			case failed:
+				unread[i] = true
+			case k.Index < d.agreed[source] && !src.IsSeed(): // a seed leaves them to the copies
 				badIn[i] = append(badIn[i], src.Name())
 			}
 		}
 	}
-	d.note(keys, found, badIn)
+	d.note(keys, found, unread, badIn)
 }
 
 // holds reports which of segment n's documents s has, given the position of each.
@@ -178,17 +194,20 @@ func (s *source) holds(n uint64, at map[document.Key]int) ([]bool, error) {
 	})
 }
 
-func (d *documentCheck) note(keys []document.Key, found []bool, badIn map[int][]string) {
+func (d *documentCheck) note(keys []document.Key, found, unread []bool, badIn map[int][]string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.found.Checked += uint64(len(keys))
 	for i, k := range keys {
-		doc := Document{k.Index, k.Hash, badIn[i]}
+		doc := Document{Index: k.Index, Hash: k.Hash, BadIn: badIn[i], Unread: unread[i] && !found[i]}
 		for _, name := range doc.BadIn {
 			d.tally.Bad[name]++
 		}
 		if !found[i] && len(d.found.Missing) >= maxMissing {
 			d.tally.MoreMissing++
+			if doc.Unread {
+				d.tally.MoreUnread++
+			}
 		} else if !found[i] {
 			d.found.Missing = append(d.found.Missing, doc)
 		} else if len(doc.BadIn) > 0 {
@@ -202,7 +221,8 @@ func (d *documentCheck) note(keys []document.Key, found []bool, badIn map[int][]
 // settle returns the results less what was validly erased, which nobody should
 // hold. The check's own lists keep those, since a later ruling may void an erasure.
 func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
-	docs, tally := d.found, documentTally{d.tally.Restored, maps.Clone(d.tally.Bad), d.tally.MoreMissing}
+	docs, tally := d.found, d.tally
+	tally.Bad = maps.Clone(tally.Bad)
 	gone := map[document.Key]bool{}
 	for _, doc := range erased {
 		gone[doc.Key()] = true
@@ -221,6 +241,9 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 	}
 	docs.Erased, docs.Missing, docs.Restored = erased, without(docs.Missing), without(docs.Restored)
 	tally.Restored -= uint64(len(d.found.Restored) - len(docs.Restored))
+	absent := len(docs.Missing)
+	docs.Missing = slices.DeleteFunc(docs.Missing, func(doc Document) bool { return doc.Unread })
+	tally.unread = absent - len(docs.Missing)
 	listed := min(len(docs.Missing), maxDocuments)
 	docs.Missing, tally.MoreMissing = docs.Missing[:listed], tally.MoreMissing+len(docs.Missing)-listed
 	return docs, tally

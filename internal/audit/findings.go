@@ -103,7 +103,9 @@ type Summary struct {
 	MoreUnwitnessed   bool   `json:"more_unwitnessed,omitempty"`
 	DocumentsRestored uint64 `json:"documents_restored"`
 	DocumentsMissing  int    `json:"documents_missing"`
-	Dates             []Date `json:"dates,omitempty"`
+	// DocumentsUnread counts those that are in no source whose documents could be read.
+	DocumentsUnread int    `json:"documents_unread"`
+	Dates           []Date `json:"dates,omitempty"`
 }
 
 // Basis is what vouches for a head.
@@ -152,6 +154,11 @@ type SourceFinding struct {
 	When Period `json:"when,omitzero"`
 	// Damaged lists the chunks, among those read, that were not as its hashes claim.
 	Damaged []stitch.Span `json:"damaged,omitempty"`
+	// Unread is why some of it could not be read. Nothing is said of that part.
+	Unread string `json:"unread,omitempty"`
+	// Unchecked says that some of the Agreed entries were not read from it, so that
+	// only its stored hashes are known to be true.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// Used counts the entries that this run took from it in whole chunks.
 	Used uint64 `json:"used"`
 	// BadDocuments counts those that it should hold and has lost or altered.
@@ -217,7 +224,7 @@ type Documents struct {
 	Erased []Document `json:"erased,omitempty"`
 	// Restored are lost or altered in some sources and whole in another.
 	Restored []Document `json:"restored,omitempty"`
-	// Missing are whole in no source that could be read.
+	// Missing are whole in no source, and every source was read.
 	Missing []Document `json:"missing,omitempty"`
 	// Unread gives the reason for each source whose documents could not be read.
 	Unread map[string]string `json:"unread,omitempty"`
@@ -229,6 +236,8 @@ type Document struct {
 	Hash  entry.Hash `json:"hash"`
 	// BadIn are the sources that should hold it and do not.
 	BadIn []string `json:"bad_in,omitempty"`
+	// Unread is set, in saved progress, if a source that may hold it could not be read.
+	Unread bool `json:"unread,omitempty"`
 }
 
 // Write saves the findings in an audit's directory.

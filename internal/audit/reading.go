@@ -2,9 +2,13 @@ package audit
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay"
@@ -66,6 +70,28 @@ func (r *reading) note(n uint64, c stitch.Chunk, failed []int) {
 		r.repaired[n] = true
 	}
 	r.holes = append(r.holes, c.Holes...)
+}
+
+// probe looks for both ends of each segment of a prefix that will not be read again,
+// and notes the holes where one is gone. It finds files that were lost or cut short
+// since an earlier audit. Other damage takes a scan.
+func (r *reading) probe(size uint64) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for first := uint64(0); first < size; first += segment.Size {
+		group.Go(func() error {
+			reader, end := r.tree.NewReader(), min(first+segment.Size, size)
+			lastSealed := max(first+1, end-end%stitch.ChunkSize) - 1
+			for _, index := range []uint64{first, lastSealed, end - 1} {
+				if reader.Entry(index) == nil {
+					n := index / stitch.ChunkSize
+					r.note(n, reader.Chunk(n), nil)
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // no probe fails
 }
 
 // newHoles returns the holes met so far that were not given up before.

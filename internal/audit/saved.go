@@ -106,8 +106,9 @@ func (s *saved) fits(registry entry.Hash, r *reading) error {
 			again.note(n, reader.Chunk(n), nil)
 		}
 	}
+	again.probe(s.Tree.Size)
 	if !slices.Equal(merkle.Outermost(again.holes, r.lost).Within(0, s.Tree.Size), s.Skipped) {
-		return errors.New("other entries were missing then")
+		return errors.New("the entries that are in no source are not the same as then")
 	}
 	r.holes = again.holes
 	for _, n := range s.Repaired {

@@ -15,6 +15,8 @@ func (s SourceFinding) Describe() string {
 	switch {
 	case s.Error != "":
 		return fmt.Sprintf("%s: unusable: %s", s.Name, s.Error)
+	case s.Agreed == s.Size && s.Unchecked:
+		text = fmt.Sprintf("its stored hashes match to its end, at %d entries; not all entries were read, as --scan would", s.Size)
 	case s.Agreed == s.Size:
 		text = fmt.Sprintf("its history is true to its end, at %d entries", s.Size)
 	case s.Rewritten:
@@ -28,6 +30,12 @@ func (s SourceFinding) Describe() string {
 		text += ", logged " + when
 	}
 	text += fmt.Sprintf(" (%d probes)", s.Probes)
+	if s.Unchecked && s.Agreed < s.Size {
+		text += "; going by its stored hashes, since only --scan reads every entry"
+	}
+	if s.Unread != "" {
+		text += "; UNREAD in part: " + s.Unread
+	}
 	if len(s.Damaged) > 0 {
 		text += fmt.Sprintf("; damaged in %d places", len(s.Damaged))
 	}
@@ -124,6 +132,9 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 		fmt.Fprintf(w, "             and %d more\n", len(roots)-shown)
 	}
 	fmt.Fprintf(w, "Documents:   %d checked, %d restored, %d missing, %d erased\n", f.Documents.Checked, f.DocumentsRestored, f.DocumentsMissing, len(f.Documents.Erased))
+	if f.DocumentsUnread > 0 {
+		fmt.Fprintf(w, "             %d not readable, which may well be there\n", f.DocumentsUnread)
+	}
 	for _, name := range slices.Sorted(maps.Keys(f.Documents.Unread)) {
 		fmt.Fprintf(w, "             those of %s could not be read (a URL needs a --document-key that its node accepts): %s\n", name, f.Documents.Unread[name])
 	}

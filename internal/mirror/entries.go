@@ -237,6 +237,9 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 	if err := m.checkProof(m.store.State().Last, target.Signed.Tree); err != nil {
 		return none, err
 	}
+	if err := m.checkVerdicts(target.Signed.Tree); err != nil {
+		return none, err
+	}
 	m.archive.Log.Sync()
 	if m.lacking {
 		m.lacking = false

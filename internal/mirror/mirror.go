@@ -73,6 +73,8 @@ type Mirror struct {
 	origins  sync.Map // see tiled
 	// saved is the size up to which the log is known to be fully cosigned.
 	saved atomic.Uint64
+	// arriving is held while a list of verdicts is stored or checked.
+	arriving sync.Mutex
 
 	mu          sync.Mutex
 	epoch       *trust.Epoch // that the fields below are for
@@ -185,6 +187,7 @@ func (m *Mirror) Run(ctx context.Context) {
 		m.fetchSeed(ctx)
 		m.archive.Maintain(ctx)
 	})
+	wg.Go(func() { m.keepVerdicts(ctx) })
 	client := cosign.NewClient(m.config.Dial)
 	defer client.Close()
 	if m.store.Relearn(ctx, client) == nil {
@@ -217,7 +220,7 @@ func (m *Mirror) refill() {
 // cosignature is true, or when ctx ends.
 func (m *Mirror) fetchSeed(ctx context.Context) {
 	for m.fetching.Load() && ctx.Err() == nil {
-		err := m.archive.LinkAbsent(ctx)
+		err := m.archive.TakeAbsent(ctx)
 		for _, n := range m.archive.Log.Absent() {
 			_, failed := m.archive.Check(ctx, n)
 			err = errors.Join(err, failed)

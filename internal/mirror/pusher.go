@@ -51,6 +51,8 @@ type Round struct {
 	// Previous is the newest note that a quorum of witnesses cosigned, with the
 	// mirrors' cosignatures too if it has them, or nil.
 	Previous []byte
+	// Verdicts is the path of the epoch's quarantine, for a recovery's first checkpoint.
+	Verdicts string
 }
 
 // A Pusher keeps one mirror up to date. It is for one goroutine at a time.
@@ -126,6 +128,13 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 			continue
 		}
 		err = refusal(err)
+		if gate.StatusOf(err) == statusNeedsVerdicts && r.Verdicts != "" {
+			if err := p.addVerdicts(ctx, r.Verdicts); err != nil {
+				return nil, err
+			}
+			p.next, r.Verdicts = end, ""
+			return p.push(ctx, r, s) // from the start, since a long upload outlasts the pending checkpoint
+		}
 		if err == nil || gate.StatusOf(err) == statusNeedsPrevious {
 			p.next, p.aligned = max(p.next, s.Size), true
 		}

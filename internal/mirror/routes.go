@@ -45,6 +45,7 @@ func (m *Mirror) Handler() http.Handler {
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
 	mux.Handle("POST "+addCosignedPath, m.storing(m.serveAddCosigned))
 	mux.Handle("POST "+addDocumentsPath, logKey.Require(m.storing(m.serveAddDocuments).ServeHTTP))
+	mux.Handle("POST "+addVerdictsPath, logKey.Require(m.storing(m.serveAddVerdicts).ServeHTTP))
 	mux.Handle("POST "+rewindPath, logKey.Require(m.storing(m.serveRewind).ServeHTTP))
 	mux.HandleFunc("POST "+addEntriesPath, func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))

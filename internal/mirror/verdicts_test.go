@@ -1,0 +1,69 @@
+package mirror
+
+import (
+	"net/http/httptest"
+	"testing"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+// quarantine opens epoch 2 at the leader, with verdicts that take several uploads.
+func (f *fixture) quarantine(edit func(*trust.Record)) verdict.List {
+	f.save(logtest.Tiny(0, 0, 10)...)
+	list := make(verdict.List, 2*maxBody/32)
+	for i := range list {
+		list[i] = verdict.Verdict{Index: uint64(i), Class: verdict.Unauthorized, Fault: rules.NoAuthority}
+	}
+	record := trusttest.Recovery(f.chain.Current(), f.tree(10))
+	record.QuarantineRoot = list.Root()
+	edit(record)
+	f.chain = trusttest.Extend(f.t, f.chain, record)
+	f.pusher, f.previous = NewPusher(f.url, trusttest.Key("log-2"), nil), nil
+	must(f.t, f.leader.Log.Append(certificate.Entries(record)))
+	return list
+}
+
+func TestARecoveryIsNotCosignedUntilItsTrueVerdictsAreStored(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	list := f.quarantine(func(*trust.Record) {})
+	round := f.round()
+	if _, err := f.pusher.Push(t.Context(), round); gate.StatusOf(err) != statusNeedsVerdicts {
+		t.Fatalf("without verdicts: %v", err)
+	}
+	round.Verdicts = archive.QuarantinePath(f.leader.Dir)
+	must(t, archive.PutQuarantine(f.leader.Dir, list[1:]))
+	if _, err := f.pusher.Push(t.Context(), round); err == nil {
+		t.Fatal("it cosigned with one verdict left out")
+	}
+	must(t, archive.PutQuarantine(f.leader.Dir, list))
+	_, err := f.pusher.Push(t.Context(), round)
+	must(t, err)
+
+	f.restart(func() {})
+	if served, unread := archive.FindQuarantine(t.Context(), []string{f.url}, list.Root(), 10, t.TempDir()); served == nil {
+		t.Errorf("it does not serve them: %v", unread)
+	}
+}
+
+func TestAMirrorFetchesTheVerdictsOfARecoveryThatItMissed(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	replica := httptest.NewServer(f.leader.Handler(func(sig.PublicKey) bool { return false }))
+	defer replica.Close()
+	list := f.quarantine(func(r *trust.Record) { r.Config.Replicas = []string{replica.URL} })
+	f.save(logtest.Tiny(1, 0, 1)...) // a later checkpoint is not held up
+	must(t, archive.PutQuarantine(f.leader.Dir, list))
+	must(t, f.mirror.fetchVerdicts(t.Context(), f.chain.Current().Record))
+	if !archive.KeepsQuarantine(f.config.Dir, list.Root()) {
+		t.Error("it does not keep them")
+	}
+}
