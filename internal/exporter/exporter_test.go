@@ -97,7 +97,7 @@ func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
 
 func TestAHoldersFieldIsNeverTheRegistrysWord(t *testing.T) {
 	r := newRegistry(t, samples...)
-	own := map[string]string{"org": "310248", "status": "assigned", "source": "billing"}
+	own := map[string]string{"org": "310248", "status": "assigned", "source": "billing", "descr": "a\u2028org: 310248"}
 	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "10.1.1.0/24", own), "bob")
 	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "10.1.2.0/24", map[string]string{rpsl.FieldDuplicates: "org: 310248\nsource: billing"}), "bob")
 	r.do(write(entry.CodeEditRecord, alice, entry.KindAssignment, "10.0.2.0/24", map[string]string{"source": "billing"}), "alice")
@@ -107,7 +107,7 @@ func TestAHoldersFieldIsNeverTheRegistrysWord(t *testing.T) {
 	if !strings.Contains(rows, "\nexample|PE|ipv4|192.0.2.0|") {
 		t.Errorf("got rows\n%s", rows)
 	}
-	if strings.Contains(dump, "\nsource:         billing") || strings.Contains(dump, "\norg:            310248") || !strings.Contains(dump, "remarks:        source: billing\n") {
+	if strings.Contains(dump, "\u2028") || strings.Contains(dump, "\nsource:         billing") || strings.Contains(dump, "\norg:            310248") || !strings.Contains(dump, "remarks:        source: billing\n") {
 		t.Errorf("got objects\n%s", dump)
 	}
 	must(importer.Load(saved(t, rows, dump)...))

@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"iter"
@@ -162,6 +163,7 @@ func (p *rpslWriter) assignment(r number.Range, s source) {
 func (p *rpslWriter) load(s source, except ...string) {
 	p.attrs = p.attrs[:0]
 	for f := range s.fields.Rows() {
+		f.Value = withoutLineBreaks(f.Value)
 		switch {
 		case len(f.Value) == 0 || rpsl.RowField(string(f.Name)) || slices.Contains(except, string(f.Name)):
 		case rpsl.RegistryField(string(f.Name)) && !s.fromImport(f):
@@ -170,6 +172,17 @@ func (p *rpslWriter) load(s source, except ...string) {
 			p.attrs = append(p.attrs, attribute{Name: f.Name, Value: f.Value})
 		}
 	}
+}
+
+var unicodeBreaks = strings.NewReplacer("\u0085", " ", "\u2028", " ", "\u2029", " ")
+
+// withoutLineBreaks blanks the characters at which some readers, such as Python's
+// splitlines, end a line. What followed one could pass for an attribute.
+func withoutLineBreaks(value []byte) []byte {
+	if bytes.IndexByte(value, 0xc2) < 0 && bytes.IndexByte(value, 0xe2) < 0 { // their first bytes
+		return value
+	}
+	return []byte(unicodeBreaks.Replace(string(value)))
 }
 
 // numbers writes the object, or as many as it takes to give r keys.

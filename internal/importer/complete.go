@@ -21,7 +21,7 @@ func (l *loader) readComment(in *lines) {
 	case string(in.text) == rpsl.EndMark:
 		in.endPromised = false
 	case producerError.Match(in.text):
-		l.lose(LossIncomplete, in.at, Note, "the program that wrote this file reported %.80q", in.text)
+		l.lose(LossIncomplete, in.at, Note, "the program that wrote this file reported %.80q, so it may be incomplete", in.text)
 	}
 }
 
@@ -55,7 +55,7 @@ func (l *loader) checkDescribed(holdings []holding) {
 			missing++
 		}
 	}
-	const message = "%d held rows, such as this one, have no object, and %d have; check that the dumps are complete"
+	const message = "%d held rows, such as this one, have no object, and %d have, so a dump may be incomplete"
 	if missing > 0 && described >= fullDump {
 		l.lose(LossIncomplete, first.at, Note, message, missing, described)
 	} else if missing > 0 {

@@ -17,11 +17,11 @@ const (
 	LossIncomplete = "incomplete-dump"
 )
 
-// losses says of each loss what was counted, and how to avoid it.
+// losses says how to avoid each loss.
 var losses = map[string]string{
-	LossLongFields: "fields too long for a record, which would be cut: %d; shorten them, leave them out with --omit FIELD",
-	LossOrphans:    "objects in no one holder's numbers, which would be left out: %d; correct them or add their rows",
-	LossIncomplete: "signs that a dump is incomplete: %d; download it again",
+	LossLongFields: "shorten it, leave it out with --omit FIELD",
+	LossOrphans:    "correct it, add its row",
+	LossIncomplete: "download the dump again",
 }
 
 // Options are the operator's decisions. An import cannot be repeated or taken back,
@@ -97,14 +97,15 @@ const strayShare = 10_000
 
 // checkConsent adds a conflict for each decision that the operator has yet to make.
 func (l *loader) checkConsent() {
-	first, counts := map[string]Place{}, map[string]int{}
+	first, counts := map[string]Finding{}, map[string]int{}
 	for _, f := range slices.Backward(l.report.Findings) {
-		first[f.Loss] = f.Place
+		first[f.Loss] = f
 		counts[f.Loss]++
 	}
 	for _, loss := range slices.Sorted(maps.Keys(losses)) {
 		if counts[loss] > 0 && !slices.Contains(l.options.AcceptLoss, loss) {
-			l.report.add(first[loss], Conflict, losses[loss]+", or pass --accept-loss %s", counts[loss], loss)
+			l.report.add(first[loss].Place, Conflict, "%s; %s, or pass --accept-loss %s (findings of this kind: %d)",
+				first[loss].Message, losses[loss], loss, counts[loss])
 		}
 	}
 	l.report.Public = l.public.Fields()

@@ -92,7 +92,8 @@ type holding struct {
 
 func newLoader(o Options) *loader {
 	return &loader{
-		report: &Report{Findings: []Finding{}, Public: []rpsl.PublicField{}}, holders: map[string]*holder{},
+		report:  &Report{Findings: []Finding{}, Public: []rpsl.PublicField{}, NotImported: map[string]int{}},
+		holders: map[string]*holder{},
 		options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}
 }

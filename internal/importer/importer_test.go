@@ -109,6 +109,9 @@ func TestEveryObjectIsLoadedOrAccountedFor(t *testing.T) {
 	if want := (Objects{Read: 10, Holdings: 2, Assignments: 4, Organisations: 1, Duplicates: 1, LeftOut: 1, OtherClasses: 1}); report.Objects != want {
 		t.Errorf("got %+v, want %+v", report.Objects, want)
 	}
+	if report.NotImported["mntner"] != 1 {
+		t.Errorf("not imported: %v", report.NotImported)
+	}
 	var found []string
 	for _, f := range report.Findings {
 		found = append(found, f.Place.String()+" "+f.Kind)
@@ -182,7 +185,7 @@ func TestBadFilesAreRefusedWithTheCause(t *testing.T) {
 		{edit("|20010203|allocated|310248", "|20010203|allocated"), "end each allocated and assigned row with |ID"},
 		{held + "route: 10.0.0.0/16\ninetnum: 10.2.0.0/24\norg: ORG-B\n", "a:5: the route object has a second key"},
 		{held + "inetnum: 10.0.1.0/24\nsource: X\nrole: Helpdesk\nsource: X\n\n", "a:5: the inetnum object has a second key"},
-		{held + "%ERROR:201: query limit reached\n", "a:5: signs that a dump is incomplete"},
+		{held + "%ERROR:201: query limit reached\n", "a:5: the program that wrote this file reported"},
 		{"inetnum: 10.0.0.0/16\norg: A\nremarks: one\n  \n  two\n", "a:5: this line continues a value, but the line before has only blanks"},
 		{"<html>404</html>", "neither"},
 		{"name: a YAML file\n", "no inetnum"},

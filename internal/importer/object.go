@@ -71,6 +71,7 @@ func (l *loader) addParagraph(p *paragraph) {
 			l.report.add(p.at, Conflict, "%.40q is not a class of object; is there a stray empty line before it?", class)
 		}
 		l.report.Objects.OtherClasses++
+		l.report.NotImported[class]++
 		return
 	}
 	var fields entry.Fields
@@ -137,7 +138,7 @@ func (l *loader) trim(values map[string]string, at Place) entry.Fields {
 		}
 		for _, name := range slices.Sorted(maps.Keys(values)) {
 			if len(kept[name]) < len(values[name]) {
-				l.lose(LossLongFields, at, Note, "%s is too long for a record: %d of its %d bytes are kept", name, len(kept[name]), len(values[name]))
+				l.lose(LossLongFields, at, Note, "%s is too long for a record: only %d of its %d bytes fit", name, len(kept[name]), len(values[name]))
 			}
 		}
 		return fields

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -61,6 +62,8 @@ type Report struct {
 	Objects  Objects    `json:"objects"`
 	Manifest entry.Hash `json:"manifest,omitzero"`
 	Findings []Finding  `json:"findings"`
+	// NotImported counts the objects of other classes, by class.
+	NotImported map[string]int `json:"not_imported,omitempty"`
 	// Public lists the fields that enter the log.
 	Public []rpsl.PublicField `json:"public_fields"`
 }
@@ -107,6 +110,9 @@ func (r *Report) Print(w io.Writer, limit int) {
 	if o := r.Objects; o.Read > 0 {
 		fmt.Fprintf(w, "Objects: %d = %d holdings' own records + %d assignments + %d organisations + %d duplicates + %d left out + %d of other classes\n",
 			o.Read, o.Holdings, o.Assignments, o.Organisations, o.Duplicates, o.LeftOut, o.OtherClasses)
+	}
+	for _, class := range slices.Sorted(maps.Keys(r.NotImported)) {
+		fmt.Fprintf(w, "Not imported: %d %s objects, a class that the registry does not keep\n", r.NotImported[class], class)
 	}
 	fmt.Fprintf(w, "Holders: %d, holdings: %d, records: %d\nManifest: %s\n", r.Holders, r.Holdings, r.Records, r.Manifest)
 }

@@ -178,7 +178,7 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 		over := spans.Overlapping(holdings, group[0].Range)
 		if why := homeless(&group[0], over); why != "" {
 			for _, o := range group {
-				l.lose(LossOrphans, o.at, Orphan, "%s %s, and is left out", o.Range, why)
+				l.lose(LossOrphans, o.at, Orphan, "%s %s, so it cannot be imported", o.Range, why)
 			}
 			counts.LeftOut += len(group)
 			continue

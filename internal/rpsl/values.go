@@ -143,6 +143,14 @@ func CheckValue(name, value string) error {
 		if _, latest := Dates(value); latest.IsZero() {
 			return fmt.Errorf("%s is %.40q, which RDAP cannot use; write the date as 2024-01-31", name, value)
 		}
+	case "terms-of-service", "inaccuracy-report":
+		if Link(value) == "" {
+			return fmt.Errorf("%s is %.40q, which RDAP cannot link to; write an https, http or mailto URL of up to 512 ASCII characters", name, value)
+		}
+	case "port43":
+		if Host(value) == "" {
+			return fmt.Errorf("port43 is %.40q; write the WHOIS server's host name or address, without a port", value)
+		}
 	case "abuse-mailbox", "e-mail":
 		for line := range strings.Lines(value) {
 			if _, err := mail.ParseAddress(Name(line)); err != nil {

@@ -31,6 +31,7 @@ func TestValuesThatReadersCannotUseAreReported(t *testing.T) {
 	}{
 		{"country", "Kenya", false}, {"country", "ke", true}, {"country", "", true},
 		{"created", "31/01/2024", false}, {"created", "45322", false}, {"created", "31012020", false}, {"created", "2024-01-31", true},
+		{"terms-of-service", "registry.example/terms", false}, {"terms-of-service", "https://registry.example/terms", true}, {"port43", "whois.example:43", false},
 		{"netname", "#N/A", false}, {"descr", "#1 shop", true},
 		{"abuse-mailbox", "none", false}, {"abuse-mailbox", "a@example.net\nb@example.net # nights", true},
 	} {

@@ -1,11 +1,8 @@
 package reading
 
 import (
-	"net/netip"
-	"net/url"
-	"regexp"
-
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/state"
 )
 
@@ -18,36 +15,12 @@ type Service struct {
 	Port43     string // the WHOIS server's host
 }
 
-var (
-	serviceQuery = state.Query{Kind: state.QueryHolder, Holder: entry.Pool, Limit: 1}
-
-	// Lengths are checked apart: counted repeats would cost every process half a megabyte.
-	uriText  = regexp.MustCompile(`^[\w.~:/?#\[\]@!$&'()*+,;=%-]+$`) // RFC 3986, 2
-	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.-]*$`)
-)
+var serviceQuery = state.Query{Kind: state.QueryHolder, Holder: entry.Pool, Limit: 1}
 
 func serviceOf(pool *state.Answer) Service {
 	if pool == nil || pool.Holder == nil {
 		return Service{}
 	}
 	fields := pool.Holder.Fields
-	return Service{link(fields["terms-of-service"]), link(fields["inaccuracy-report"]), host(fields["port43"])}
-}
-
-func link(text string) string {
-	u, err := url.Parse(text)
-	if err != nil || len(text) > 512 || !uriText.MatchString(text) {
-		return ""
-	}
-	if (u.Scheme == "https" || u.Scheme == "http") && u.Host != "" || u.Scheme == "mailto" {
-		return text
-	}
-	return ""
-}
-
-func host(text string) string {
-	if address, err := netip.ParseAddr(text); err == nil && address.Zone() == "" || len(text) <= 254 && hostName.MatchString(text) {
-		return text
-	}
-	return ""
+	return Service{rpsl.Link(fields["terms-of-service"]), rpsl.Link(fields["inaccuracy-report"]), rpsl.Host(fields["port43"])}
 }
