@@ -157,7 +157,7 @@ func MarshalDraft(s Statement) []byte {
 		}
 		file = append(file, '\n')
 	}
-	return file
+	return appendBriefing(file, r.Briefing)
 }
 
 // readProofs returns the proofs that MarshalDraft wrote. A garbled line is only a

@@ -60,6 +60,9 @@ type Record struct {
 	// Proofs show a trustee that the head contains the answers. They are not
 	// signed or logged, and only MarshalDraft writes them.
 	Proofs []Prefix
+	// Briefing tells a trustee what a recovery's roots stand for. It travels as
+	// Proofs do, and whoever shows it must check it against those roots.
+	Briefing []byte
 }
 
 // A Hole is the entries [First, End), of which only the Merkle hash survives.
@@ -171,7 +174,7 @@ func ParseRecord(file []byte) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Proofs = readProofs(file)
+	r.Proofs, r.Briefing = readProofs(file), readBriefing(file)
 	return r, nil
 }
 

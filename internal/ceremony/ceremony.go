@@ -21,7 +21,7 @@ type Review struct {
 	Statement trust.Statement
 	// Config holds the trustees who decide on it.
 	Config *trust.Config
-	// Changes is how a record's config differs from the one before.
+	// Changes is how a record's config and registrar's keys differ from those before.
 	Changes []string
 }
 
@@ -68,7 +68,11 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 			return nil, fmt.Errorf("record of epoch %d: %w. It could drop saved updates: sign only a whole copy, with its #proof lines, of a draft by this release", r.Epoch, err)
 		}
 	}
-	return &Review{r, &e.Record.Config, e.Record.Config.Changes(&r.Config)}, nil
+	changes := e.Record.Config.Changes(&r.Config)
+	if r.Kind == trust.Recovery {
+		changes = append(changes, registrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)
+	}
+	return &Review{r, &e.Record.Config, changes}, nil
 }
 
 func epoch(chain *trust.Chain, n uint64) (*trust.Epoch, error) {
@@ -102,6 +106,13 @@ func (r *Review) String() string {
 	text := r.Statement.Describe()
 	if len(r.Changes) > 0 {
 		text += "\nChanged since the epoch before:\n" + strings.Join(r.Changes, "\n") + "\n"
+	}
+	if record, ok := r.Statement.(*trust.Record); ok && record.Kind == trust.Recovery {
+		effect, err := describeBriefing(record)
+		if err != nil {
+			effect = fmt.Sprintf("WARNING: what this copy says about the changes set aside is false or damaged (%v). Ask for another copy.\n", err)
+		}
+		text += "\n" + effect
 	}
 	return fmt.Sprintf("%s\nDigest: %s\nCompare it with the other trustees, by a channel that the registry does not run.\n%s\n",
 		text, r.Statement.Digest(), r.Progress())

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -224,6 +225,13 @@ func (r *recovery) draft(result *examined, order *trust.Fence) (*state.State, er
 	record.Proofs = r.Chain.Current().ProveHead(record, result.Head.Tree)
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
+	// Trustees at hand have the report, and writes are stopped meanwhile.
+	if len(r.Signatures.AtHand) < r.Chain.Current().Config.TrusteeQuorum {
+		read := result.Head.Tree.NewReader().Entry
+		if record.Briefing, err = ceremony.Brief(result.Replay.Quarantine, result.Findings.Quarantined, read, recovered); err != nil {
+			return nil, err
+		}
+	}
 	// An old draft goes first, so that a crash cannot pair it with this ruling.
 	if err := durable.Remove(r.path(RecordFile)); err != nil {
 		return nil, err

@@ -51,6 +51,7 @@ func (r *recovery) rulingOf(record *trust.Record) (audit.Draft, error) {
 	}
 	ruling := audit.DraftOf(record.Ruling)
 	ruling.GiveUp = audit.GiveUp{Entries: audit.SpansOf(audit.Lost(record)), Branches: record.Abandoned}
+	ruling.AdoptQuarantine = record.Adopted
 	return ruling, nil
 }
 

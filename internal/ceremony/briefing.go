@@ -1,0 +1,225 @@
+package ceremony
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+// The limits keep a draft small enough to mail, and its description short enough to read.
+const (
+	maxBriefedVerdicts = 50_000
+	maxBriefedBytes    = 2 << 20 // of changes
+	maxBriefedHolders  = 200
+	shownHolders       = 30
+	shownCauses        = 10
+)
+
+// A briefing travels with a recovery's draft, and tells a trustee who is offline
+// what the record's two roots stand for. It is checked against them, so whoever
+// drafts can leave things out of it, but can make up nothing.
+type briefing struct {
+	// Verdicts is the whole quarantine in its binary form. If that is too long, there is only Count.
+	Verdicts []byte `json:"verdicts,omitempty"`
+	Count    int    `json:"count"`
+	// Changes are entries that have a verdict, root causes first.
+	Changes [][]byte `json:"changes"`
+	// Holders has a state proof for each party to those changes.
+	Holders map[entry.HolderID][]byte `json:"holders"`
+}
+
+func holderQuery(id entry.HolderID) state.Query {
+	return state.Query{Kind: state.QueryHolder, Holder: id, Limit: 1}
+}
+
+// Brief returns a record's Briefing. quarantine has count verdicts, or is cut
+// short. read returns an entry of the log, and recovered is the record's state.
+func Brief(quarantine verdict.List, count int, read func(index uint64) []byte, recovered *state.State) ([]byte, error) {
+	b := briefing{Count: count, Holders: map[entry.HolderID][]byte{}}
+	if len(quarantine) < count || count > maxBriefedVerdicts {
+		return json.Marshal(b)
+	}
+	b.Verdicts = quarantine.Append(nil)
+	room := maxBriefedBytes
+	for _, dependent := range []bool{false, true} {
+		for _, v := range quarantine {
+			if (v.Class == verdict.Dependent) != dependent || room <= 0 {
+				continue
+			}
+			logged := read(v.Index)
+			change, err := entry.ParseChange(logged)
+			if err != nil {
+				room -= 1 << 10 // junk is not shown, but reading it takes time
+				continue
+			}
+			b.Changes, room = append(b.Changes, slices.Clone(logged)), room-len(logged)
+			for _, id := range change.Parties() {
+				if b.Holders[id] == nil && len(b.Holders) < maxBriefedHolders {
+					b.Holders[id] = recovered.AppendProof(nil, holderQuery(id))
+				}
+			}
+		}
+	}
+	return json.Marshal(b)
+}
+
+// describeBriefing checks a recovery's Briefing, and puts it in plain words.
+func describeBriefing(record *trust.Record) (string, error) {
+	if record.QuarantineRoot == (verdict.List{}).Root() {
+		return "It sets aside no change.\n", nil
+	}
+	if record.Briefing == nil {
+		return "It sets changes aside, and this copy does not say which. The audit's report does.\n", nil
+	}
+	var b briefing
+	if err := json.Unmarshal(record.Briefing, &b); err != nil {
+		return "", err
+	}
+	if b.Verdicts == nil {
+		return fmt.Sprintf("It sets aside %d entries, on the drafter's word: that is too many to check here. The audit's report has them.\n", b.Count), nil
+	}
+	quarantine, err := verdict.ParseList(b.Verdicts)
+	if err != nil || quarantine.Root() != record.QuarantineRoot {
+		return "", errors.New("its verdicts do not have the record's quarantine root")
+	}
+	undone, err := b.match(quarantine)
+	if err != nil {
+		return "", err
+	}
+	handles, err := b.handles(record.StateRoot, undone)
+	if err != nil {
+		return "", err
+	}
+	return describeCounts(quarantine) + describeCauses(undone, handles) + describeHolders(undone, len(quarantine), handles), nil
+}
+
+// An undoneChange is a change and its verdict.
+type undoneChange struct {
+	*entry.Change
+	verdict *verdict.Verdict
+}
+
+// match pairs each change with the verdict that names its ID.
+func (b *briefing) match(quarantine verdict.List) (undone []undoneChange, err error) {
+	unmatched := map[entry.ID][]*verdict.Verdict{} // a replayed change has several
+	for i := range quarantine {
+		unmatched[quarantine[i].ID] = append(unmatched[quarantine[i].ID], &quarantine[i])
+	}
+	for _, logged := range b.Changes {
+		change, err := entry.ParseChange(logged)
+		if err != nil {
+			return nil, err
+		}
+		verdicts := unmatched[change.ID()]
+		if len(verdicts) == 0 {
+			return nil, fmt.Errorf("change %s has no verdict", change.ID())
+		}
+		undone, unmatched[change.ID()] = append(undone, undoneChange{change, verdicts[0]}), verdicts[1:]
+	}
+	return undone, nil
+}
+
+type handles map[entry.HolderID]string
+
+func (h handles) of(id entry.HolderID) string {
+	if handle, ok := h[id]; ok {
+		return fmt.Sprintf("%q", handle)
+	}
+	return "holder " + id.Short()
+}
+
+func (b *briefing) handles(stateRoot trust.Hash, undone []undoneChange) (handles, error) {
+	names := handles{}
+	for _, u := range undone {
+		// A holder whose enrolment fell is not in the state.
+		if enrol, ok := u.Op.(*entry.Enrol); ok {
+			names[u.ID()] = enrol.Fields.Map()[entry.FieldHandle]
+		}
+	}
+	for id, proof := range b.Holders {
+		answer, err := state.Verify(stateRoot, holderQuery(id), proof)
+		if err != nil {
+			return nil, fmt.Errorf("holder %s: %w", id.Short(), err)
+		}
+		if answer.Holder != nil {
+			names[id] = answer.Holder.Handle
+		}
+	}
+	return names, nil
+}
+
+func describeCounts(quarantine verdict.List) string {
+	counts := map[verdict.Class]int{}
+	for _, v := range quarantine {
+		counts[v.Class]++
+	}
+	var parts []string
+	for _, class := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[class], class))
+	}
+	return fmt.Sprintf("It sets aside %d entries, with those of earlier recoveries: %s.\n", len(quarantine), strings.Join(parts, ", "))
+}
+
+// describeCauses shows the newest root causes, since older ones may be of earlier incidents.
+func describeCauses(undone []undoneChange, names handles) string {
+	causes := slices.DeleteFunc(slices.Clone(undone), func(u undoneChange) bool { return u.verdict.Class == verdict.Dependent })
+	var text strings.Builder
+	if more := len(causes) - shownCauses; more > 0 {
+		fmt.Fprintf(&text, "  %d earlier root causes, and:\n", more)
+		causes = causes[more:]
+	}
+	for _, u := range causes {
+		var parties []string
+		for _, id := range u.Parties() {
+			parties = append(parties, names.of(id))
+		}
+		fmt.Fprintf(&text, "  entry %d, %s, for %s: %.200q\n", u.verdict.Index, u.verdict.Class, strings.Join(parties, " and "), u.Op.String())
+	}
+	return text.String()
+}
+
+func describeHolders(undone []undoneChange, total int, names handles) string {
+	counts := map[entry.HolderID]int{}
+	for _, u := range undone {
+		for _, id := range u.Parties() {
+			counts[id]++
+		}
+	}
+	ids := slices.SortedFunc(maps.Keys(counts), func(a, b entry.HolderID) int {
+		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(names.of(a), names.of(b)))
+	})
+	var text strings.Builder
+	fmt.Fprintf(&text, "The %d of the %d that this copy shows are changes of %d holders:\n", len(undone), total, len(ids))
+	for _, id := range ids[:min(len(ids), shownHolders)] {
+		fmt.Fprintf(&text, "  %6d  %s\n", counts[id], names.of(id))
+	}
+	if more := len(ids) - shownHolders; more > 0 {
+		fmt.Fprintf(&text, "  and %d more\n", more)
+	}
+	return text.String()
+}
+
+// registrarChanges lists how a recovery's registrar keys differ from those that
+// the trustees last named, as Config.Changes does.
+func registrarChanges(before, after entry.Setup) (lines []string) {
+	for _, c := range before.Contacts {
+		lines = append(lines, fmt.Sprintf("- Registrar key:   %s", c.Key))
+	}
+	for _, c := range after.Contacts {
+		lines = append(lines, fmt.Sprintf("+ Registrar key:   %s  %v", c.Key, c.Roles))
+	}
+	if before.TransferThreshold != after.TransferThreshold || before.ManageThreshold != after.ManageThreshold {
+		const quorum = "%s Registrar keys:  %d must sign a transfer from the pool, and %d a change of keys"
+		lines = append(lines, fmt.Sprintf(quorum, "-", before.TransferThreshold, before.ManageThreshold), fmt.Sprintf(quorum, "+", after.TransferThreshold, after.ManageThreshold))
+	}
+	return lines
+}
