@@ -23,6 +23,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/merkle"
@@ -73,6 +74,8 @@ type Result struct {
 	job      replay.Job
 	saved    *saved
 	timeline *timeline
+	// certified is the earlier recovery's quarantine, or nil.
+	certified *verdict.Store
 }
 
 // Learn brings Chain up to date from the sources and the cosigners.
@@ -118,6 +121,12 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 func (r *Result) Save(dir string) error {
 	if r.saved == nil {
 		return nil
+	}
+	// The next audit in dir then has no need to fetch the list, or work it out again.
+	if list := r.certified; list != nil && list.Len() > 0 && !archive.KeepsQuarantine(dir, list.Root()) {
+		if err := archive.KeepQuarantine(dir, list); err != nil {
+			return err
+		}
 	}
 	return r.saved.write(dir)
 }
@@ -210,6 +219,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if err != nil {
 		return nil, err
 	}
+	r.certified = certified
 	earlier := a.resume(read)
 	var found strays
 	beside.Go(func() {
@@ -288,12 +298,16 @@ func (r *Result) conclude(chain *trust.Chain, read *reading, docs *documentCheck
 	f.WrongSeal = isSeal && f.Head != chain.Current().Record.Head && sealed != f.HeadStateRoot
 	var tally documentTally
 	f.Documents, tally = docs.settle(erased)
-	f.DocumentsRestored, f.DocumentsMissing = tally.Restored, len(f.Documents.Missing)+tally.MoreMissing
+	f.DocumentsRestored, f.DocumentsMissing = tally.Restored, len(f.Documents.Missing)+tally.MoreMissing-tally.MoreUnread
+	f.DocumentsUnread = tally.unread + tally.MoreUnread
 	for i := range f.Sources {
 		src := &f.Sources[i]
 		src.Used, src.BadDocuments = read.used[i], tally.Bad[src.Name]
 		damaged := slices.DeleteFunc(read.damaged[i], func(s stitch.Span) bool { return s.End > src.Agreed })
-		src.Damaged = stitch.Join(slices.Concat(src.Damaged, damaged))
+		src.Damaged = slices.Concat(src.Damaged, damaged)
+		r.Copies.open[i].discount(src)
+		src.Damaged = stitch.Join(src.Damaged)
+		src.Unchecked = read.scanTo == nil && src.Used < src.Agreed
 	}
 	f.Sources = append(f.Sources, r.Copies.failed...)
 	r.saved = &saved{chain.ID(), f.Head, merkle.Outermost(read.holes, read.lost), r.Repaired, docs.found, docs.tally, found, r.Replay}
