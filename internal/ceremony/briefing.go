@@ -211,12 +211,15 @@ func describeHolders(undone []undoneChange, total int, names handles) string {
 // registrarChanges lists how a recovery's registrar keys differ from those that
 // the trustees last named, as Config.Changes does.
 func registrarChanges(before, after entry.Setup) (lines []string) {
-	for _, c := range before.Contacts {
-		lines = append(lines, fmt.Sprintf("- Registrar key:   %s", c.Key))
+	only := func(sign string, in, other entry.Setup) {
+		for _, c := range in.Contacts {
+			if !slices.Contains(other.Contacts, c) {
+				lines = append(lines, fmt.Sprintf("%s Registrar key:   %s  %v", sign, c.Key, c.Roles))
+			}
+		}
 	}
-	for _, c := range after.Contacts {
-		lines = append(lines, fmt.Sprintf("+ Registrar key:   %s  %v", c.Key, c.Roles))
-	}
+	only("-", before, after)
+	only("+", after, before)
 	if before.TransferThreshold != after.TransferThreshold || before.ManageThreshold != after.ManageThreshold {
 		const quorum = "%s Registrar keys:  %d must sign a transfer from the pool, and %d a change of keys"
 		lines = append(lines, fmt.Sprintf(quorum, "-", before.TransferThreshold, before.ManageThreshold), fmt.Sprintf(quorum, "+", after.TransferThreshold, after.ManageThreshold))
