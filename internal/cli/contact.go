@@ -2,11 +2,14 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 )
 
 func init() {
@@ -57,6 +60,11 @@ func contactRemoveCommand() *cobra.Command {
 		// The rules accept the removal of a stranger, so a mistyped key would
 		// look like success and leave the real one in place.
 		holder, contact := d.contact(d.args[0], d.args[1])
+		d.checkManagersLeft(holder, contact.Key)
+		if details := contact.Details; !details.Hash.IsZero() {
+			// Removing a stolen key must not wait for this, so it is no refusal.
+			fmt.Fprintf(d.stderr, "Notice: this contact's personal data stays on file. To erase it: cadastre document erase %s %d %s\n", holder, details.Index, details.Hash.Short())
+		}
 		return &entry.RemoveContact{Holder: holder, Key: contact.Key}
 	})
 }
@@ -83,6 +91,9 @@ func contactRoleCommand(verb, short string) *cobra.Command {
 		Use: verb + " HOLDER KEY edit|transfer|manage", Short: short, Args: cobra.ExactArgs(3),
 	}, func(d *drafting) entry.Op {
 		holder, contact := d.contact(d.args[0], d.args[1])
+		if verb == "revoke" && d.roles(d.args[2]) == entry.RoleManage {
+			d.checkManagersLeft(holder, contact.Key)
+		}
 		return &entry.SetRole{Holder: holder, Key: contact.Key, Role: d.roles(d.args[2]), Grant: verb == "grant"}
 	})
 }
@@ -114,4 +125,36 @@ func contactEraseCommand() *cobra.Command {
 		}
 		return &entry.Erase{Holder: holder, Index: contact.Details.Index, Document: contact.Details.Hash}
 	})
+}
+
+// checkManagersLeft fails if the holder's own change would leave it depending on
+// a key that cannot sign. The leader counts such keys, which 0.3.0 let in.
+func (d *drafting) checkManagersLeft(id entry.HolderID, leaving sig.PublicKey) {
+	if d.err != nil || len(d.keys) == 0 || slices.ContainsFunc(d.keys, d.isTrustee) {
+		return
+	}
+	holder, err := d.client.Holder(d.ctx, id.String())
+	if err == nil {
+		err = checkUsableManagers(holder, leaving)
+	}
+	d.fail(err)
+}
+
+func checkUsableManagers(holder *state.Holder, leaving sig.PublicKey) error {
+	var unusable error
+	able := 0
+	for _, contact := range holder.Contacts {
+		if contact.Key == leaving || contact.Roles&entry.RoleManage == 0 {
+			continue
+		}
+		if err := contact.Key.CheckUsable(); err != nil {
+			unusable = err
+		} else {
+			able++
+		}
+	}
+	if unusable != nil && able < holder.ManageThreshold {
+		return fmt.Errorf("too few contacts could manage the holder afterwards, so add one first: %w", unusable)
+	}
+	return nil
 }

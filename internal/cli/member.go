@@ -60,6 +60,7 @@ func (f *signerFlags) add(cmd *cobra.Command) {
 // A drafting is what a command needs to build one operation. Its methods keep
 // their first error, so that an operation can be written as one expression.
 type drafting struct {
+	stderr    io.Writer
 	ctx       context.Context
 	client    *client.Client
 	args      []string
@@ -89,7 +90,7 @@ func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Co
 		if info, err := os.Stat(out); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			return fmt.Errorf("%s exists, and may hold signatures; remove it or choose another name", out)
 		}
-		d := &drafting{ctx: cmd.Context(), args: args}
+		d := &drafting{ctx: cmd.Context(), stderr: cmd.ErrOrStderr(), args: args}
 		if d.keys, err = readSigningKeys(flags.keyFiles); err != nil {
 			return err
 		}
