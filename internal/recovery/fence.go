@@ -116,7 +116,7 @@ func (a *answers) hear(all bool) audit.Heard {
 	file, err := json.Marshal(form)
 	a.err = errors.Join(a.err, err, a.r.write(answersFile, file))
 	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
-	return audit.Heard(heard)
+	return heard
 }
 
 func (a *answers) list() []trust.Answer { return a.fencing.Answers() }

@@ -55,7 +55,7 @@ func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.F
 // mirrors is known to hold.
 func findHead(ctx context.Context, a *audit.Auditor, hear func(all bool) cosigners.Heard) (*stitch.Tree, *tail.Tail, error) {
 	const wayOn = "run this again when more witnesses, mirrors and replicas are up, or with a copy of the log as --source. If the log key was misused, run cadastre recover"
-	s, err := a.Settle(ctx, func(all bool) audit.Heard { return audit.Heard(hear(all)) })
+	s, err := a.Settle(ctx, hear)
 	if err != nil {
 		return nil, nil, err
 	}
