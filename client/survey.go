@@ -62,12 +62,11 @@ func (c *Client) findLaterEpoch(ctx context.Context) *trust.Epoch {
 		if err != nil {
 			return
 		}
-		if longer, err := chain.Extend(records...); err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			if longer.Current().Number > newest.Number {
-				newest = longer.Current()
-			}
+		longer, _ := chain.Salvage(records...) // a bad record is only this node's fault
+		mu.Lock()
+		defer mu.Unlock()
+		if longer.Current().Number > newest.Number {
+			newest = longer.Current()
 		}
 	})
 	if newest == chain.Current() {

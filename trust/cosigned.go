@@ -89,17 +89,14 @@ func (e *Epoch) Verify(s *checkpoint.Signed) (*Verified, error) {
 	return &Verified{Signed: s, Number: number, Tree: s.Tree, Witnesses: t.Witnesses, Mirrors: t.Mirrors, Time: e.ClaimedTime(s)}, nil
 }
 
-// Cosignatures returns the good cosignatures on s, one for each cosigner, however
-// few they are. To count them, use Tally.
+// Cosignatures returns the good cosignatures on a checkpoint that the log signed.
+// To count them, use Tally.
 func (e *Epoch) Cosignatures(s *checkpoint.Signed) []checkpoint.Signature {
-	var kept []checkpoint.Signature
-	lines := e.claimed(s)
-	for i, ok := range e.verifyLines(s.Checkpoint, lines) {
-		if ok {
-			kept = append(kept, lines[i])
-		}
+	t, err := e.Tally(s)
+	if err != nil {
+		return nil
 	}
-	return kept
+	return t.Note.Signatures[1:]
 }
 
 // ClaimedTime returns what Verified.Time would be, verifying nothing. It is zero

@@ -42,20 +42,13 @@ func (r *Replica) openArchive() (err error) {
 // StoredChain returns the chain of an archive's sound records. The trust file
 // stands in for the founding record, and gives the nodes' addresses.
 func StoredChain(trusted *trust.Chain, a *archive.Archive) (*trust.Chain, error) {
-	chain := trusted.UpTo(1)
-	for i, b := range a.Records() {
-		record, err := trust.ParseRecord(b)
-		if err != nil {
-			continue // damaged; a peer will supply it
-		}
-		if i == 0 {
-			if other, err := trust.NewChain(record); err == nil && other.ID() != chain.ID() {
-				return nil, fmt.Errorf("%s holds another registry than the trust file's: check --dir, --seed and --trust", a.Dir)
-			}
-		} else if longer, err := chain.Extend(record); err == nil {
-			chain = longer
+	files := a.Records()
+	if len(files) > 0 {
+		if other, err := trust.Parse(files[0]); err == nil && other.ID() != trusted.ID() {
+			return nil, fmt.Errorf("%s holds another registry than the trust file's: check --dir, --seed and --trust", a.Dir)
 		}
 	}
+	chain, _ := trusted.UpTo(1).SalvageFiles(files) // a peer will supply any that are damaged
 	return chain, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -77,21 +78,16 @@ func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (
 }
 
 // poll adds to heard the statuses of the cosigners that answer quickly.
-func (r *Replica) poll(ctx context.Context, chain *trust.Chain, cosigners []trust.Cosigner, heard gate.Survey) {
+func (r *Replica) poll(ctx context.Context, chain *trust.Chain, whom []trust.Cosigner, heard gate.Survey) {
 	ctx, cancel := context.WithTimeout(ctx, newestTimeout)
 	defer cancel()
-	var mu sync.Mutex
-	var wg sync.WaitGroup
-	for _, c := range cosigners {
-		wg.Go(func() {
-			if status, err := r.cosigners.Status(ctx, c, chain); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				heard[c.Key] = status
-			}
-		})
+	poll := cosigners.Statuses(ctx, r.cosigners, chain, whom)
+	poll.Wait(func() bool { return false }, 0)
+	for _, c := range whom {
+		if status, ok := poll.Replies[c.Name]; ok {
+			heard[c.Key] = status
+		}
 	}
-	wg.Wait()
 }
 
 // count notes where each cosigner that was heard is.
@@ -116,13 +112,9 @@ func (s *shown) count(heard gate.Survey) {
 }
 
 // lastTree returns the tree that a cosigner is at, if the log signed that in epoch.
-func lastTree(epoch *trust.Epoch, status gate.Status) (tree checkpoint.Tree, ok bool) {
-	if len(status.Recent) == 0 {
-		return tree, false
-	}
-	tree = status.Recent[len(status.Recent)-1]
-	_, err := epoch.CheckLog(epoch.Signed(tree, status.LogSignature))
-	return tree, err == nil
+func lastTree(epoch *trust.Epoch, status gate.Status) (checkpoint.Tree, bool) {
+	tree, err := status.Last(epoch)
+	return tree, err == nil && tree != epoch.Record.Head
 }
 
 // serveOnceCurrent holds back reads, for a while, if the witnesses are ahead.
