@@ -166,7 +166,9 @@ of the refusal excludes that.
 
 That rule alone was dropped once before, because outages then answered "unknown" at each handover. Now a follower that has seen no
 checkpoint for 2.5 s asks whether the leader takes changes before it sends any. Losing that question leaves no doubt. Always asking
-would add a round trip to every write. The price is that an invalid change whose leader dies with it is unknown, not refused.
+would add a round trip to every write. The price is that a change whose reply was lost is unknown where it used to be refused.
+One 100 s drill of each build, with only resets and outages (seed 30, 7 witnesses, on a busy machine), left 318 of 7,460 writes
+unknown under 0.3.0 and 606 of 7,443 now. Neither broke a promise, and refusals in long outages stayed quick.
 The counts of lost requests stay: they bound how late a request can land, and followers of 0.3.0 rely on them during an upgrade.
 
 Leaps now decide only how wary a new leader is. There too the terms could hide a second leap, once in 65,536 pairs. A leap needs a
