@@ -32,10 +32,7 @@ func (a *Auditor) timeline(heard Heard) *timeline {
 
 func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
 	e := a.Chain.Current()
-	ev := head.Evidence{
-		Quorum: e.Config.Witnesses.Quorum, Credible: e.Config.Witnesses.Credible(),
-		MirrorQuorum: e.Config.Mirrors.Quorum, AllMirrors: len(e.Config.Mirrors.Members), Floor: e.Record.Head,
-	}
+	ev := head.EvidenceOf(&e.Config, e.Record.Head)
 	for _, c := range e.Config.Cosigners() {
 		tree, answered := heard.Last[c.Name]
 		if _, role := e.Cosigner(c.Name); answered && role == trust.Witness {

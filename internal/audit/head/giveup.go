@@ -1,7 +1,6 @@
 package head
 
 import (
-	"cmp"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
@@ -160,7 +159,7 @@ func (s *survey) claim(d *Doubt) int {
 		return 0
 	}
 	rank := 0
-	if d.Witnesses >= cmp.Or(s.Credible, 1) {
+	if d.Witnesses >= s.Credible {
 		rank += 2
 	}
 	if d.Mirrors >= max(s.MirrorQuorum, 2) {

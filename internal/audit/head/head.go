@@ -18,6 +18,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/trust"
 )
 
 // An Answer is the last checkpoint of one witness or mirror.
@@ -51,6 +52,14 @@ type Evidence struct {
 	Retained []Answer
 	// Floor is the head in the trustees' latest record. Every head extends it.
 	Floor checkpoint.Tree
+}
+
+// EvidenceOf starts the evidence of an epoch that has this config and continues floor.
+func EvidenceOf(config *trust.Config, floor checkpoint.Tree) Evidence {
+	return Evidence{
+		Quorum: config.Witnesses.Quorum, Credible: config.Witnesses.Credible(),
+		MirrorQuorum: config.Mirrors.Quorum, AllMirrors: len(config.Mirrors.Members), Floor: floor,
+	}
 }
 
 // A Head is the true history.

@@ -95,8 +95,6 @@ func (s *survey) support(tree *stitch.Tree) support {
 			}
 			all = stance{max(all.vouches, one.vouches), min(all.excludes, one.excludes)}
 		}
-		// A cosigner that lost its disk answers with less than it signed.
-		all.excludes = max(all.excludes, all.vouches+1)
 		return all
 	}
 	sup, answered := support{quorum: s.Quorum}, map[string]bool{}

@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"errors"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit/head"
+	"meridian.example/cadastre/internal/audit/tail"
+	"meridian.example/cadastre/trust"
+)
+
+// continueFrom is upkeep as the product does it. It returns nil to refuse.
+func continueFrom(f *fence, found *head.Head) (*trust.Record, uint64) {
+	if found == nil {
+		return nil, 0
+	}
+	kept, err := tail.Of(found.Tree, max(found.Saved, f.floor.tree.Size))
+	if err != nil {
+		return nil, 0
+	}
+	record := f.draft(trust.Upkeep, treeOf(found.Tree))
+	record.Proofs = f.epoch.ProveHead(record, found.Tree)
+	return record, kept.First
+}
+
+// tryUpkeep reports whether the trustees signed an upkeep. The replica may draft its own.
+func (f *fence) tryUpkeep(found *head.Head) bool {
+	record, first := f.upkeep(f, found)
+	if record == nil {
+		return false
+	}
+	f.require(f.approve(&f.epoch, record) == nil, stopped, "the trustees refuse the upkeep at %v", record.Head)
+	claim := f.any()
+	hostile := f.draft(trust.Upkeep, claim.tree)
+	hostile.Proofs = f.epoch.ProveHead(hostile, claim)
+	if f.approve(&f.epoch, hostile) == nil {
+		for _, h := range f.signed {
+			f.require(!h.isSaved() || claim.contains(h), dropped, "the trustees would sign an upkeep at %v, which lacks %v", claim, h)
+		}
+	}
+	kept := f.find(record.Head)
+	f.checkHead(kept, nil)
+	// A mirror is the only home of what was saved before the tail, so it must be fed on from there.
+	f.tails = append(f.tails, span{kept, first})
+	f.tally.upkeeps++
+	f.tell("upkeep at %v", kept)
+	f.open(record, kept)
+	return true
+}
+
+// recover opens the next epoch at the head that was found, or else by a ruling.
+func (f *fence) recover(found *head.Head, err error) {
+	var abandoned []checkpoint.Tree
+	if err != nil {
+		stuck, ok := errors.AsType[*head.Stuck](err)
+		f.require(ok, stopped, "%v", err)
+		found, abandoned = f.rule(stuck)
+	}
+	kept := f.find(treeOf(found.Tree))
+	f.checkHead(kept, f.histories(abandoned))
+	record := f.draft(trust.Recovery, kept.tree)
+	record.Abandoned = abandoned
+	_, err = f.epoch.CheckHead(record, f.epoch.ProveHead(record, found.Tree))
+	f.require(err == nil, stopped, "the certificate for %v would fail: %v", kept, err)
+	f.replay(record, kept)
+	f.seed, f.tails = kept, nil
+	f.tally.recoveries++
+	f.tell("recovered at %v, giving up %v", kept, f.histories(abandoned))
+	f.open(record, kept)
+}
+
+// rule checks every ruling that a refusal offers, and takes one.
+func (f *fence) rule(stuck *head.Stuck) (*head.Head, []checkpoint.Tree) {
+	options := f.options(f, stuck)
+	f.require(len(options) > 0, stopped, "no ruling helps: %v", stuck)
+	var heads []*history
+	for _, o := range options {
+		heads = append(heads, f.find(treeOf(o.Tree)))
+		f.checkHead(heads[len(heads)-1], f.histories(o.GiveUp))
+	}
+	f.checkOptions(heads)
+	chosen := options[f.rng.IntN(len(options))]
+	stuck.Options = options
+	f.require(stuck.Settle(f.evidence(true), chosen.GiveUp) == chosen.Head, stopped, "the ruling for %v leads elsewhere", treeOf(chosen.Tree))
+	f.tally.rulings++
+	if len(options) > 1 {
+		f.tally.doubts++
+	}
+	return chosen.Head, chosen.GiveUp
+}
+
+func (f *fence) histories(trees []checkpoint.Tree) (all []*history) {
+	for _, t := range trees {
+		all = append(all, f.find(t))
+	}
+	return all
+}
+
+// play runs one schedule.
+func (w *world) play() {
+	for recoveries := 1 + w.rng.IntN(3); recoveries > 0; {
+		for range 1 + w.rng.IntN(6) {
+			w.step()
+		}
+		f := w.fence()
+		found, err := f.settle()
+		if _, few := errors.AsType[*head.TooFew](err); few {
+			return // The rest are down for good, and nothing may be signed.
+		}
+		if found != nil && found.Unproven == 0 {
+			w.require(w.honestWitnessSaw(w.find(treeOf(found.Tree))), unsaved, "only liars saw the head %v, which passes for proven", treeOf(found.Tree))
+		}
+		if w.chance(25) && f.tryUpkeep(found) {
+			continue
+		}
+		f.recover(found, err)
+		recoveries--
+	}
+}

@@ -1,0 +1,94 @@
+package simulation
+
+import "slices"
+
+// What a schedule can break.
+const (
+	dropped = "a saved round was dropped"
+	unsaved = "something provably unsaved was applied"
+	shrunk  = "a quarantine shrank"
+	ahead   = "a mirror went beyond its proof"
+	stopped = "recovery was stopped"
+)
+
+// statements returns all that a witness is shown to have signed.
+func (f *fence) statements(witness int) (all []*history) {
+	if f.witnesses[witness] != nil {
+		all = append(slices.Clip(f.retained[witness]), f.witnesses[witness])
+	}
+	for _, n := range f.notes {
+		if witness >= honestWitnesses || n.witnessed[witness] {
+			all = append(all, n.history)
+		}
+	}
+	return all
+}
+
+// vouched reports whether a quorum is shown to have signed h or a held extension of it.
+func (f *fence) vouched(h *history) bool {
+	shows := map[*history]bool{}
+	for _, t := range f.signed {
+		shows[t] = t.contains(h) && f.held(t)
+	}
+	n := 0
+	for i := range witnesses {
+		if slices.ContainsFunc(f.statements(i), func(t *history) bool { return shows[t] }) {
+			n++
+		}
+	}
+	return n >= quorum
+}
+
+// excluding counts the answers that can be shown not to extend h.
+func (f *fence) excluding(answers []*history, h *history) (n int) {
+	excludes := map[*history]bool{}
+	for _, t := range f.signed {
+		excludes[t] = !t.contains(h) && (t.tree.Size <= h.tree.Size || f.held(t))
+	}
+	for _, a := range answers {
+		if excludes[a] {
+			n++
+		}
+	}
+	return n
+}
+
+// honestWitnessSaw reports whether any cosigned h or an extension of it.
+func (w *world) honestWitnessSaw(h *history) bool {
+	return slices.ContainsFunc(w.cosigned[:], func(own []*history) bool { return own[len(own)-1].contains(h) })
+}
+
+// checkHead holds a head to the promises. named is what its ruling gives up, if it has one.
+func (f *fence) checkHead(head *history, named []*history) {
+	f.require(head.contains(f.floor), dropped, "the head %v lacks the last epoch's, %v", head, f.floor)
+	for _, h := range f.signed {
+		if !h.isSaved() || head.contains(h) {
+			continue
+		}
+		f.require(slices.ContainsFunc(named, func(b *history) bool { return b.contains(h) }), dropped, "the head %v lacks %v, and no ruling names it", head, h)
+		f.require(!f.vouched(h), dropped, "the ruling for %v gives up %v, which is held and has a quorum's word", head, h)
+	}
+	if !f.floor.contains(head) {
+		f.require(f.excluding(f.witnesses[:], head) < quorum, unsaved, "a quorum of answers excludes the head %v", head)
+	}
+}
+
+// checkOptions holds the heads that a refusal offers to the promises.
+func (f *fence) checkOptions(options []*history) {
+	for _, h := range f.signed {
+		for i, read := range f.read {
+			if h.isSaved() && h.mirrored[i] && read {
+				f.require(slices.ContainsFunc(options, func(o *history) bool { return o.contains(h) }), dropped, "mirror %d holds %v, and no ruling keeps it", i, h)
+			}
+		}
+	}
+	for _, o := range options {
+		// Where branches part, all of them vouch for a prefix that none of them ends at.
+		if f.excluding(f.mirrors[:], o) == mirrors && !f.floor.contains(o) {
+			f.require(f.vouched(o), unsaved, "every mirror excludes the option %v", o)
+		}
+	}
+	first := options[0]
+	mirrored := slices.ContainsFunc(f.world.mirrors[:], func(m *mirror) bool { return m.last.contains(first) })
+	f.require(mirrored || f.honestWitnessSaw(first), unsaved, "only liars saw %v, which is offered", first)
+}
