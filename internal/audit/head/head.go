@@ -175,11 +175,13 @@ func (ev *Evidence) candidates() []checkpoint.Tree {
 func (ev *Evidence) describe(tree *stitch.Tree) *Head {
 	h := &Head{Tree: tree}
 	outside := map[checkpoint.Tree]*Branch{}
+	inside := map[checkpoint.Tree]bool{} // Most answers are the same few trees.
 	branch := func(t checkpoint.Tree) *Branch {
-		if t.Size == 0 || tree != nil && tree.Contains(t.Size, t.Root) {
-			return nil
-		}
-		if outside[t] == nil {
+		switch {
+		case inside[t] || outside[t] != nil:
+		case t.Size == 0 || tree != nil && contains(tree, t):
+			inside[t] = true
+		default:
 			outside[t] = &Branch{Tree: t}
 		}
 		return outside[t]

@@ -22,20 +22,24 @@ type survey struct {
 
 func (ev *Evidence) survey(pool *stitch.Pool, effort stitch.Effort) *survey {
 	s := &survey{Evidence: ev, reported: []checkpoint.Tree{ev.Floor}, held: map[checkpoint.Tree]*stitch.Tree{}, signed: map[string][]checkpoint.Tree{}}
+	report := func(t checkpoint.Tree) {
+		if !slices.Contains(s.reported, t) {
+			s.reported = append(s.reported, t)
+		}
+	}
 	for _, a := range slices.Concat(ev.Witnesses, ev.Mirrors, ev.Retained) {
-		s.reported = append(s.reported, a.Tree)
+		report(a.Tree)
 	}
 	for _, a := range ev.Retained {
 		s.signed[a.Name] = append(s.signed[a.Name], a.Tree)
 	}
 	for _, c := range ev.Cosigned {
-		s.reported = append(s.reported, c.Note.Tree)
+		report(c.Note.Tree)
 		for _, name := range c.Witnesses {
 			s.signed[name] = append(s.signed[name], c.Note.Tree)
 		}
 	}
 	slices.SortFunc(s.reported, byTree)
-	s.reported = slices.Compact(s.reported)
 	for _, t := range s.reported {
 		if tree := pool.Prove(t.Size, t.Root, effort); tree != nil {
 			s.held[t] = tree
