@@ -34,10 +34,17 @@ func (v *Verified) Proven() []string {
 	if !v.Listed {
 		quarantine = fmt.Sprintf("Quarantine: the trustees signed verdicts with root %s.", r.QuarantineRoot)
 	}
+	irregular := ""
+	if s := r.Ruling.VoidIrregular; s != nil {
+		irregular = fmt.Sprintf(" It also voids irregular changes in entries %d to %d.", s.First, s.End-1)
+	}
+	if r.KeptIrregular > 0 {
+		irregular += fmt.Sprintf(" They kept %d irregular changes.", r.KeptIrregular)
+	}
 	return []string{
 		witnessed,
-		fmt.Sprintf("Approved: %d trustees (%s) signed this head, state root %s, and a ruling that names %d stolen keys and voids %d changes.",
-			len(trustees), strings.Join(trustees, ", "), r.StateRoot, len(r.Ruling.Stolen), len(r.Ruling.Void)),
+		fmt.Sprintf("Approved: %d trustees (%s) signed this head, state root %s, and a ruling that names %d stolen keys and voids %d changes.%s",
+			len(trustees), strings.Join(trustees, ", "), r.StateRoot, len(r.Ruling.Stolen), len(r.Ruling.Void), irregular),
 		quarantine,
 		fmt.Sprintf("The only successor: %d witnesses and %d mirrors cosigned checkpoint %s, which appends that record to the head, by %s. No other record can open epoch %d with these witnesses.",
 			len(v.Opening.Witnesses), len(v.Opening.Mirrors), v.Opening.Number, v.Opening.Time.UTC().Format(time.RFC3339), r.Epoch),

@@ -40,6 +40,12 @@ func (r *Record) Describe() string {
 	for _, void := range r.Ruling.Void {
 		t.line("VOIDS change %s, at entry %d.", void.ID, void.Index)
 	}
+	if s := r.Ruling.VoidIrregular; s != nil {
+		t.line("VOIDS every irregular change in entries %d to %d, with %d exceptions.", s.First, s.End-1, len(s.Except))
+	}
+	if r.KeptIrregular > 0 {
+		t.line("KEEPS %d irregular changes: they are valid, but the leader should have refused them. The findings list them.", r.KeptIrregular)
+	}
 	for _, h := range r.Lost {
 		t.line("GIVES UP entries %d to %d. They were witnessed, and may have been saved updates.", h.First, h.End-1)
 	}

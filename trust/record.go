@@ -24,6 +24,11 @@ const (
 	Upkeep Kind = "upkeep"
 )
 
+// Lines numbers the kinds of line that this release reads in a record. A cosigner
+// refuses a record with a line that it does not know, so it reports this number.
+// Release 0.3.0 reports none. 1 adds void-irregular, kept-irregular and adopted-quarantine.
+const Lines = 1
+
 // A Record opens an epoch. Epoch.Draft starts one; fill it in, then sign it.
 // Once in a Chain it must not be changed.
 type Record struct {
@@ -44,6 +49,8 @@ type Record struct {
 	// Recovery only.
 	Ruling         rules.Ruling // this recovery's own; earlier ones stay in force
 	QuarantineRoot Hash
+	// KeptIrregular counts the irregular changes that the trustees let stand. It changes no state.
+	KeptIrregular uint64
 	// Adopted, unless zero, is the root of the verdicts that stood in for those of the
 	// recovery before, of which every copy was lost.
 	Adopted   Hash
@@ -118,6 +125,12 @@ func (r *Record) body() *text {
 	}
 	for _, void := range r.Ruling.Void {
 		t.line("void %d %s", void.Index, void.ID)
+	}
+	if r.Ruling.VoidIrregular != nil {
+		t.json("void-irregular", r.Ruling.VoidIrregular)
+	}
+	if r.KeptIrregular > 0 {
+		t.line("kept-irregular %d", r.KeptIrregular)
 	}
 	for _, h := range r.Lost {
 		t.line("lost %d %d %s", h.First, h.End, h.Hash)
@@ -218,6 +231,10 @@ func (r *Record) read(keyword string, l *line, config *configReader) {
 		r.Ruling.Stolen = append(r.Ruling.Stolen, theft)
 	case "void":
 		r.Ruling.Void = append(r.Ruling.Void, rules.Void{Index: l.uint(), ID: l.hash()})
+	case "void-irregular":
+		l.json(&r.Ruling.VoidIrregular)
+	case "kept-irregular":
+		r.KeptIrregular = l.uint()
 	case "lost":
 		r.Lost = append(r.Lost, Hole{l.uint(), l.uint(), l.root()})
 	case "abandoned":
@@ -261,11 +278,16 @@ func (r *Record) checkKind() error {
 		return errors.New("a founding or a recovery holds a state root, and upkeep holds none")
 	case r.Kind == Upkeep && len(r.Pool.Contacts) > 0:
 		return errors.New("upkeep cannot set the pool's contacts")
-	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.Adopted != zero || r.GivesUp() || len(r.Ruling.Stolen)+len(r.Ruling.Void) > 0):
+	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.Adopted != zero || r.GivesUp() || !r.Ruling.IsEmpty() || r.KeptIrregular > 0):
 		return errors.New("only a recovery can rule, quarantine or give up entries")
 	}
 	if err := r.Pool.Check(); err != nil && r.Kind != Upkeep {
 		return fmt.Errorf("the pool's contacts: %w", err)
+	}
+	if stretch := r.Ruling.VoidIrregular; stretch != nil {
+		if err := stretch.Check(r.Head.Size); err != nil {
+			return fmt.Errorf("the irregular changes to void: %w", err)
+		}
 	}
 	for _, h := range r.Lost {
 		if h.First >= h.End || h.End > r.Head.Size {

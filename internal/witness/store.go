@@ -205,6 +205,7 @@ func (s *Store) Status(nonce trust.Hash) gate.Status {
 	g, recent := s.gate, slices.Clone(s.recent)
 	s.mu.Unlock()
 	status := gate.Status{Epoch: g.Chain.Current().Number, Fenced: g.Fence != nil, Ready: g.Ready(), Recent: recent, LogSignature: g.LogSignature}
+	status.Lines = trust.Lines
 	status.Signature = s.key.Sign(status.Digest(g.Chain.ID(), nonce))
 	return status
 }

@@ -29,6 +29,9 @@ type Status struct {
 	// LogSignature is the log's, on the last of Recent.
 	LogSignature sig.Signature `json:"log_signature"`
 	Signature    sig.Signature `json:"signature"`
+	// Lines is the cosigner's trust.Lines. It is not signed, so that earlier releases can
+	// check the rest. A false one can only delay a recovery.
+	Lines int `json:"lines,omitempty"`
 }
 
 // Digest is what the cosigner signs.
