@@ -3,7 +3,7 @@
 //
 // An audit settles the head with the witnesses (settle.go), bisects each source
 // against it (bisect.go), and replays the log, taking each chunk from whichever
-// source has bytes that hash into the head (reading.go). Beside the replay it
+// source has bytes that hash into the head (package provenlog). Beside the replay it
 // checks documents (documents.go) and lists the changes that sources hold and
 // the head does not (unwitnessed.go). The outcome is the Findings. Its progress
 // is saved (saved.go), and Follow keeps it up to date as a monitor (follow.go).
@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,15 +23,23 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
+)
+
+type (
+	// Sources says where to look for the log.
+	Sources = provenlog.Sources
+	// Copies are the sources, opened.
+	Copies = provenlog.Copies
 )
 
 // An Auditor audits one registry up to the end of its newest epoch.
@@ -80,7 +87,7 @@ type Result struct {
 
 // Learn brings Chain up to date from the sources and the cosigners.
 func (a *Auditor) Learn(ctx context.Context) {
-	a.Chain = cosigners.Learn(ctx, a.Client, a.Sources.extend(a.Chain))
+	a.Chain = cosigners.Learn(ctx, a.Client, a.Sources.Extend(a.Chain))
 }
 
 // Prepare starts to load any saved progress in the background.
@@ -154,7 +161,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 		f.Unproven = s.Head.Unproven
 		f.Witnesses.Within, f.Witnesses.Outside = s.Head.Within, s.Head.Outside
 	}
-	f.Sources, f.Locations = s.Copies.bisect(tree), s.Copies.Locations()
+	f.Sources, f.Locations = bisect(s.Copies, tree), s.Copies.Locations()
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}
@@ -170,8 +177,8 @@ func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
 	if s.Head != nil {
 		tree = s.Head.Tree
 	}
-	s.Copies.place(ctx, t, tree, false, r.Findings.Sources)
-	r.Findings.Sources = append(r.Findings.Sources, s.Copies.failed...)
+	place(ctx, s.Copies, t, tree, false, r.Findings.Sources)
+	r.Findings.Sources = append(r.Findings.Sources, unusable(s.Copies)...)
 	return r
 }
 
@@ -203,17 +210,17 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, t, tree); err != nil {
 		return nil, err
 	}
-	beside.Go(func() { s.Copies.place(ctx, t, tree, s.Refusal == nil, f.Sources) })
+	beside.Go(func() { place(ctx, s.Copies, t, tree, s.Refusal == nil, f.Sources) })
 
 	records := a.Chain.Records(0)
 	adopted := a.Draft.AdoptQuarantine
 	if drafted != nil {
 		records, adopted = append(records, drafted), drafted.Adopted
 	}
-	read, docs := newReading(tree, Lost(records...)), newDocumentCheck(s.Copies, agreed)
+	read, docs := provenlog.NewLog(tree, provenlog.Lost(records...)), newDocumentCheck(s.Copies, agreed)
 	defer docs.wait()
 	if a.Scan {
-		read.scanTo = agreed
+		read.ScanTo = agreed
 	}
 	certified, err := a.earlierQuarantine(ctx, s, records, adopted)
 	if err != nil {
@@ -223,7 +230,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	earlier := a.resume(read)
 	var found strays
 	beside.Go(func() {
-		f.Unwitnessed, f.MoreUnwitnessed, found = s.Copies.unwitnessedSince(ctx, a.Chain, tree, agreed, earlier)
+		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed, earlier)
 	})
 	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
 	if drafted != nil {
@@ -247,15 +254,15 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	return r, ctx.Err()
 }
 
-func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *reading, docs *documentCheck) (err error) {
-	job.NewReader, job.Documents, job.Workers = read.newReader, docs.chunk, a.Workers
+func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *provenlog.Log, docs *documentCheck) (err error) {
+	job.NewReader, job.Documents, job.Workers = read.NewReader, docs.chunk, a.Workers
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
 		docs.resume(earlier.Documents, earlier.Tally)
 		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
 	}
 	if a.Pool != nil {
-		job.Spread = read.delegate(a.Pool, r.Copies)
+		job.Spread = delegate(a.Pool, read, r.Copies)
 	}
 	meter := a.Log.Meter("replay", job.Size)
 	defer meter.Stop()
@@ -269,7 +276,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 }
 
 // resume returns the saved progress, if there is any that can be built on.
-func (a *Auditor) resume(read *reading) *saved {
+func (a *Auditor) resume(read *provenlog.Log) *saved {
 	if a.Scan {
 		return nil
 	}
@@ -288,12 +295,12 @@ func (a *Auditor) resume(read *reading) *saved {
 }
 
 // conclude gathers what the replay and the checks beside it found.
-func (r *Result) conclude(chain *trust.Chain, read *reading, docs *documentCheck, erased []Document, found strays) {
+func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documentCheck, erased []Document, found strays) {
 	f := r.Findings
-	r.Holes, r.Repaired = read.newHoles(), slices.Sorted(maps.Keys(read.repaired))
-	f.Missing = SpansOf(r.Holes)
+	r.Holes, r.Repaired = read.NewHoles(), read.Repaired()
+	f.Missing = provenlog.SpansOf(r.Holes)
 	f.addReplay(r.Replay, recovered(chain))
-	sealed, isSeal := entry.ParseSeal(read.tree.NewReader().Entry(f.Head.Size - 1))
+	sealed, isSeal := entry.ParseSeal(read.Tree.NewReader().Entry(f.Head.Size - 1))
 	// An epoch that has yet to log anything has sealed nothing.
 	f.WrongSeal = isSeal && f.Head != chain.Current().Record.Head && sealed != f.HeadStateRoot
 	var tally documentTally
@@ -302,15 +309,15 @@ func (r *Result) conclude(chain *trust.Chain, read *reading, docs *documentCheck
 	f.DocumentsUnread = tally.unread + tally.MoreUnread
 	for i := range f.Sources {
 		src := &f.Sources[i]
-		src.Used, src.BadDocuments = read.used[i], tally.Bad[src.Name]
-		damaged := slices.DeleteFunc(read.damaged[i], func(s stitch.Span) bool { return s.End > src.Agreed })
+		src.Used, src.BadDocuments = read.Used(i), tally.Bad[src.Name]
+		damaged := slices.DeleteFunc(read.Failed(i), func(s stitch.Span) bool { return s.End > src.Agreed })
 		src.Damaged = slices.Concat(src.Damaged, damaged)
-		r.Copies.open[i].discount(src)
+		discount(r.Copies.Opened[i], src)
 		src.Damaged = stitch.Join(src.Damaged)
-		src.Unchecked = read.scanTo == nil && src.Used < src.Agreed
+		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
 	}
-	f.Sources = append(f.Sources, r.Copies.failed...)
-	r.saved = &saved{chain.ID(), f.Head, merkle.Outermost(read.holes, read.lost), r.Repaired, docs.found, docs.tally, found, r.Replay}
+	f.Sources = append(f.Sources, unusable(r.Copies)...)
+	r.saved = &saved{chain.ID(), f.Head, read.Skipped(), r.Repaired, docs.found, docs.tally, found, r.Replay}
 }
 
 // covers reports whether every one of some spans lies within the named ones.

@@ -6,16 +6,17 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/witness/cosign"
 )
 
 // bisect finds the entry at which each source parts from the true tree, which
 // may be nil. It asks nobody: the tree's hashes are already proven.
-func (c *Copies) bisect(tree *stitch.Tree) []SourceFinding {
-	found := make([]SourceFinding, len(c.open))
+func bisect(c *Copies, tree *stitch.Tree) []SourceFinding {
+	found := make([]SourceFinding, len(c.Opened))
 	var wg sync.WaitGroup
-	for i, src := range c.open {
+	for i, src := range c.Opened {
 		f := &found[i]
 		f.Name, f.Size = src.Name(), src.Size()
 		if tree == nil {
@@ -26,18 +27,26 @@ func (c *Copies) bisect(tree *stitch.Tree) []SourceFinding {
 			f.Agreed, f.Exact, f.Probes, f.Damaged = d.Agreed, d.Exact, d.Probes, d.FalseHashes
 			f.Rewritten = d.Exact && d.Agreed < min(f.Size, tree.Size())
 			f.Unchecked = f.Agreed > 0
-			src.discount(f)
+			discount(src, f)
 		})
 	}
 	wg.Wait()
 	return found
 }
 
+// unusable returns a finding for each source that did not open.
+func unusable(c *Copies) (found []SourceFinding) {
+	for _, f := range c.Failed {
+		found = append(found, SourceFinding{Name: f.Name, Error: f.Reason})
+	}
+	return found
+}
+
 // discount takes out of a finding the damage that is only a range that was not
 // read, or that a seed leaves to other copies.
-func (s *source) discount(f *SourceFinding) {
+func discount(s *provenlog.Source, f *SourceFinding) {
 	var unread []stitch.Span
-	unread, f.Unread = s.reads.unread()
+	unread, f.Unread = s.Unread()
 	f.Damaged = slices.DeleteFunc(f.Damaged, func(d stitch.Span) bool {
 		overlaps := func(u stitch.Span) bool { return u.First < d.End && d.First < u.End }
 		return slices.ContainsFunc(unread, overlaps) || s.Defers(d.First/stitch.ChunkSize)
@@ -47,7 +56,7 @@ func (s *source) discount(f *SourceFinding) {
 // place finds each departure among the witnesses' retained checkpoints. Where
 // the tree gives no exact answer, or is not final and may end too soon, the
 // source is bisected against those checkpoints instead.
-func (c *Copies) place(ctx context.Context, t *timeline, tree *stitch.Tree, final bool, found []SourceFinding) {
+func place(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tree, final bool, found []SourceFinding) {
 	var wg sync.WaitGroup
 	for i := range found {
 		f := &found[i]
@@ -58,7 +67,7 @@ func (c *Copies) place(ctx context.Context, t *timeline, tree *stitch.Tree, fina
 			if f.Rewritten || f.Exact && final {
 				placeExactly(t.around(ctx, f.Agreed), tree, f)
 			} else {
-				c.placeByWitnesses(ctx, t, i, f)
+				placeByWitnesses(ctx, c, t, i, f)
 			}
 			if f.Agreed < f.Size {
 				f.Tainted = &stitch.Span{First: f.Agreed, End: f.Size}
@@ -78,7 +87,7 @@ func placeExactly(b brackets, tree *stitch.Tree, f *SourceFinding) {
 	}
 }
 
-func (c *Copies) placeByWitnesses(ctx context.Context, t *timeline, source int, f *SourceFinding) {
+func placeByWitnesses(ctx context.Context, c *Copies, t *timeline, source int, f *SourceFinding) {
 	var mu sync.Mutex // one probe at a time, since the witnesses mostly want the same ones
 	agrees := map[checkpoint.Tree]bool{}
 	b := t.search(ctx, func(p cosign.Point) bool {

@@ -15,8 +15,9 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -112,13 +113,13 @@ func bisectFirst(t testing.TB, witnesses *timeline, head checkpoint.Tree, logs .
 	c := new(Copies)
 	var sources []stitch.Source
 	for i, log := range logs {
-		c.open = append(c.open, newSource(t.Context(), &archive.Copy{Name: fmt.Sprint(i), Log: log}))
-		sources = append(sources, c.open[i])
+		c.Opened = append(c.Opened, provenlog.NewSource(t.Context(), &archive.Copy{Name: fmt.Sprint(i), Log: log}))
+		sources = append(sources, c.Opened[i])
 	}
 	c.Pool = stitch.NewPool(t.Context(), sources...)
 	tree := c.Pool.Prove(head.Size, head.Root, stitch.Quick)
-	found := c.bisect(tree)
-	c.place(t.Context(), &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses}, tree, true, found)
+	found := bisect(c, tree)
+	place(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses}, tree, true, found)
 	return found[0]
 }
 

@@ -13,7 +13,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 )
@@ -144,20 +145,20 @@ func (d *documentCheck) check(n uint64, keys []document.Key) {
 		return
 	}
 	optional := func(source int) bool {
-		src := d.copies.open[source]
-		return src.remote || src.IsSeed() || d.agreed[source] <= n*segment.Size
+		src := d.copies.Opened[source]
+		return src.Remote || src.IsSeed() || d.agreed[source] <= n*segment.Size
 	}
-	scans := make([]func() ([]bool, error), len(d.copies.open))
-	for source, src := range d.copies.open {
-		scans[source] = sync.OnceValues(func() ([]bool, error) { return src.holds(n, at) })
+	scans := make([]func() ([]bool, error), len(d.copies.Opened))
+	for source, src := range d.copies.Opened {
+		scans[source] = sync.OnceValues(func() ([]bool, error) { return src.Holds(n, at) })
 		if !optional(source) {
 			go scans[source]() //nolint:errcheck // the loop below gets the error
 		}
 	}
 	found, badIn := make([]bool, len(keys)), map[int][]string{}
 	// A source that did not open may hold any of them.
-	unread := slices.Repeat([]bool{len(d.copies.unopened) > 0}, len(keys))
-	for source, src := range d.copies.open {
+	unread := slices.Repeat([]bool{len(d.copies.Unopened) > 0}, len(keys))
+	for source, src := range d.copies.Opened {
 		if optional(source) && !slices.Contains(found, false) {
 			continue
 		}
@@ -167,7 +168,7 @@ func (d *documentCheck) check(n uint64, keys []document.Key) {
 			d.found.Unread[src.Name()] = err.Error()
 			d.mu.Unlock()
 		}
-		failed := leavesUnread(src.Name(), err)
+		failed := provenlog.LeavesUnread(src.Name(), err)
 		for i, k := range keys {
 			switch {
 			case here[i]:
@@ -180,18 +181,6 @@ func (d *documentCheck) check(n uint64, keys []document.Key) {
 		}
 	}
 	d.note(keys, found, unread, badIn)
-}
-
-// holds reports which of segment n's documents s has, given the position of each.
-func (s *source) holds(n uint64, at map[document.Key]int) ([]bool, error) {
-	here := make([]bool, len(at))
-	return here, s.try(func() error {
-		return s.ScanDocuments(n*segment.Size, (n+1)*segment.Size, func(k document.Key, _ []byte) {
-			if i, ok := at[k]; ok {
-				here[i] = true
-			}
-		})
-	})
 }
 
 func (d *documentCheck) note(keys []document.Key, found, unread []bool, badIn map[int][]string) {
@@ -277,15 +266,4 @@ func erasedBy(tree *stitch.Tree, marks []rules.Mark) []Document {
 	wg.Wait()
 	slices.SortFunc(erased, byKey)
 	return slices.CompactFunc(erased, func(a, b Document) bool { return byKey(a, b) == 0 })
-}
-
-// Fetch returns a document from any copy that holds it whole, or nil.
-func (c *Copies) Fetch(doc Document) []byte {
-	for _, src := range c.open {
-		var data []byte
-		if !slices.Contains(doc.BadIn, src.Name()) && src.try(func() (err error) { data, err = src.Document(doc.Key()); return err }) == nil {
-			return data
-		}
-	}
-	return nil
 }

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -39,7 +37,7 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) [][]byte {
 			if best != "" && location != best {
 				sleep.For(ctx, followEvery/2)
 			}
-			results <- fetched{location, extension(ctx, location, edge, target)}
+			results <- fetched{location, provenlog.Extension(ctx, location, edge, target)}
 		}()
 	}
 	for range locations {
@@ -49,26 +47,4 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) [][]byte {
 		}
 	}
 	return nil
-}
-
-// extension returns one source's entries after edge, if they hash to target.
-func extension(ctx context.Context, location string, edge merkle.Edge, target checkpoint.Tree) [][]byte {
-	if ctx.Err() != nil {
-		return nil
-	}
-	c, err := archive.OpenCopy(ctx, location, nil)
-	if err != nil || c.Log.Size() < target.Size {
-		return nil
-	}
-	entries, _ := c.Log.Read(edge.Size(), int(target.Size-edge.Size()), new(segment.Buffer))
-	for _, e := range entries {
-		if e == nil {
-			return nil
-		}
-		edge.Append(merkle.Leaf(e))
-	}
-	if edge.Size() != target.Size || edge.Root() != target.Root {
-		return nil
-	}
-	return entries
 }

@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -28,22 +28,22 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 	if bad := v.Chain.CheckUpkeeps(tree.RootAt); bad != nil {
 		return 0, fmt.Errorf("the certificate is WRONG, since it gives nothing up for this: %w", bad)
 	}
-	read := newReading(tree, Lost(v.Chain.Records(0)...))
+	read := provenlog.NewLog(tree, provenlog.Lost(v.Chain.Records(0)...))
 	meter := log.Meter("replay", tree.Size())
 	defer meter.Stop()
 	records := v.Chain.Records(0)
-	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, replay.Job{NewReader: read.newReader})
+	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, replay.Job{NewReader: read.NewReader})
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
 		return 0, fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost)
 	}
 	if err != nil {
 		return 0, err
 	}
-	result, err := replay.Run(ctx, replay.Job{Size: tree.Size(), Epochs: v.Chain.Effects(), Certified: certified, NewReader: read.newReader, Progress: meter.Set})
+	result, err := replay.Run(ctx, replay.Job{Size: tree.Size(), Epochs: v.Chain.Effects(), Certified: certified, NewReader: read.NewReader, Progress: meter.Set})
 	if err != nil {
 		return 0, err
 	}
-	if missing := SpansOf(read.newHoles()); len(missing) > 0 {
+	if missing := provenlog.SpansOf(read.NewHoles()); len(missing) > 0 {
 		return 0, fmt.Errorf("these copies lack %s: add another with --log", missing[0])
 	}
 	if root := result.Ledger.Root(); root != record.QuarantineRoot {

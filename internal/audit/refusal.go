@@ -8,7 +8,8 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // Cause is why a recovery cannot go on.
@@ -88,8 +89,8 @@ func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 func (a *Auditor) excuseMirrors(s *Standing) {
 	for _, m := range a.Chain.Current().Config.Mirrors.Members {
 		last, answered := s.heard.Last[m.Name]
-		if answered && slices.Contains(s.Copies.noLog, m.URL) && s.Copies.Pool.Prove(last.Size, last.Root, stitch.Exhaustive) != nil {
-			s.Copies.unopened = slices.DeleteFunc(s.Copies.unopened, func(u UnreadSource) bool { return u.Name == m.Name+" at "+m.URL })
+		if answered && slices.Contains(s.Copies.NoLog, m.URL) && s.Copies.Pool.Prove(last.Size, last.Root, stitch.Exhaustive) != nil {
+			s.Copies.Unopened = slices.DeleteFunc(s.Copies.Unopened, func(u provenlog.Failure) bool { return u.Name == m.Name+" at "+m.URL })
 		}
 	}
 }

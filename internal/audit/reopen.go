@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 )
@@ -19,16 +19,13 @@ const SeedDir = "seed"
 // from the same sources and any more. Every entry is proven, or nil. Call the
 // result once for each goroutine.
 func OpenLog(ctx context.Context, dir string, f *Findings, more ...string) (func() replay.Reader, error) {
-	lost, known := Lost(&trust.Record{Lost: f.Lost}), stitch.NewSparse("records")
-	for _, h := range lost {
-		known.AddHash(stitch.SpanOf(h), h.Hash)
-	}
+	lost := provenlog.Lost(&trust.Record{Lost: f.Lost})
 	sources := Sources{Locations: slices.Concat(more, f.Locations, []string{filepath.Join(dir, SeedDir)})}
-	tree := sources.open(ctx, nil, known).Pool.Prove(f.Head.Size, f.Head.Root, stitch.Exhaustive)
-	if tree == nil {
+	log := sources.OpenAround(ctx, lost).Prove(f.Head, lost)
+	if log == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("the sources of the audit in %s no longer hold its %d entries: name a copy with --source", dir, f.Head.Size))
 	}
-	return newReading(tree, lost).newReader, nil
+	return log.NewReader, nil
 }
 
 // ReadReplay returns the replay saved in dir. A recovery that runs straight

@@ -8,13 +8,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -90,29 +89,15 @@ func readSaved(dir string) (*saved, error) {
 
 // fits says why the saved replay is not one of a prefix of what r will read.
 // If it is, r takes over its holes and repairs.
-func (s *saved) fits(registry entry.Hash, r *reading) error {
+func (s *saved) fits(registry entry.Hash, r *provenlog.Log) error {
 	if s.Tally.MoreMissing > 0 {
 		return errors.New("too many documents were missing to remember them, and they must be looked for again")
 	}
-	if s.Registry != registry || !r.tree.Contains(s.Tree.Size, s.Tree.Root) {
+	if s.Registry != registry || !r.Tree.Contains(s.Tree.Size, s.Tree.Root) {
 		return errors.New("it is of a history that the head does not contain")
 	}
-	again, reader := newReading(r.tree, r.lost), r.tree.NewReader()
-	for _, h := range s.Skipped {
-		if old, ok := r.lost.Covering(h.First()); ok && old.Level >= h.Level {
-			continue
-		}
-		for n := h.First() / stitch.ChunkSize; n*stitch.ChunkSize < h.End(); n++ {
-			again.note(n, reader.Chunk(n), nil)
-		}
-	}
-	again.probe(s.Tree.Size)
-	if !slices.Equal(merkle.Outermost(again.holes, r.lost).Within(0, s.Tree.Size), s.Skipped) {
+	if !r.Resume(s.Tree.Size, s.Skipped, s.Repaired) {
 		return errors.New("the entries that are in no source are not the same as then")
-	}
-	r.holes = again.holes
-	for _, n := range s.Repaired {
-		r.repaired[n] = true
 	}
 	return nil
 }

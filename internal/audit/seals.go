@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 )
@@ -75,7 +76,7 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	}
 	meter := a.Log.Meter("seals", f.Head.Size-next)
 	defer meter.Stop()
-	lost := Lost(a.Chain.Records(0)...)
+	lost := provenlog.Lost(a.Chain.Records(0)...)
 	for next < f.Head.Size {
 		job, since := r.stretchAt(next)
 		if knowable(lost, since, job.Size, len(job.Epochs) < len(r.job.Epochs)) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/audit/head"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
 
@@ -41,7 +41,7 @@ func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
 			ev.Mirrors = append(ev.Mirrors, head.Answer{Name: c.Name, Tree: tree})
 		}
 	}
-	for _, note := range copies.notes {
+	for _, note := range copies.Notes {
 		// A note of an earlier epoch is refused, and the floor covers it.
 		if tally, err := e.Tally(note); err == nil && tally.Witnessed {
 			ev.Cosigned = append(ev.Cosigned, head.Cosigned{Note: tally.Note, Witnesses: tally.Witnesses, Full: tally.Full})

@@ -7,8 +7,9 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
 
@@ -41,7 +42,7 @@ func TestNoGoodCopyIsStitchedWhateverTheDamage(t *testing.T) {
 			}
 			for n := range tree.Chunks() {
 				if holes := tree.NewReader().Chunk(n).Holes; holes != nil {
-					t.Fatalf("%v are missing", audit.SpansOf(holes))
+					t.Fatalf("%v are missing", provenlog.SpansOf(holes))
 				}
 			}
 		})

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
 
@@ -31,11 +31,11 @@ func (s strays) within(changes []Change) (held []Change) {
 
 // unwitnessedSince is unwitnessed, but takes an earlier audit's word for the
 // copies that claim the same tree as then. earlier may be nil.
-func (c *Copies) unwitnessedSince(ctx context.Context, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier *saved) (changes []Change, more bool, now strays) {
+func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier *saved) (changes []Change, more bool, now strays) {
 	same := strays{Copies: map[string]checkpoint.Tree{}}
 	now.Copies, agreed = map[string]checkpoint.Tree{}, slices.Clone(agreed)
-	for i, src := range c.open {
-		if src.remote || agreed[i] == src.Size() || src.Size() > tree.Size() {
+	for i, src := range c.Opened {
+		if src.Remote || agreed[i] == src.Size() || src.Size() > tree.Size() {
 			continue
 		}
 		if root, ok := c.Pool.ClaimedRoot(i, src.Size()); ok {
@@ -45,9 +45,9 @@ func (c *Copies) unwitnessedSince(ctx context.Context, chain *trust.Chain, tree 
 			}
 		}
 	}
-	changes, more = c.unwitnessed(ctx, chain, tree, agreed)
+	changes, more = unwitnessed(ctx, c, chain, tree, agreed)
 	if len(same.Copies) > 0 {
-		changes = mergeStrays(changes, c.stillUnwitnessed(ctx, chain, tree, earlier.Tree.Size, same.within(earlier.Strays.Changes)))
+		changes = mergeStrays(changes, stillUnwitnessed(ctx, c, chain, tree, earlier.Tree.Size, same.within(earlier.Strays.Changes)))
 	}
 	if more {
 		return changes, true, strays{}
@@ -57,7 +57,7 @@ func (c *Copies) unwitnessedSince(ctx context.Context, chain *trust.Chain, tree 
 }
 
 // stillUnwitnessed drops the changes that the head has gained from entry first on.
-func (c *Copies) stillUnwitnessed(ctx context.Context, chain *trust.Chain, tree *stitch.Tree, first uint64, changes []Change) []Change {
+func stillUnwitnessed(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, first uint64, changes []Change) []Change {
 	d := newDiffer(c, chain, tree, nil)
 	for _, change := range changes {
 		d.extra[change.ID] = new(stray)

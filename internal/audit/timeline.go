@@ -11,8 +11,8 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )

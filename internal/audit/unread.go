@@ -2,94 +2,12 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"slices"
-	"sync"
-	"syscall"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit/stitch"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
-
-// A range of a source is true, different or unread. What is unread may be all that
-// is wanted, so it is never called absent, rewritten or true.
-
-// An UnreadSource is a named source or a mirror that could not be read, or not all of it.
-type UnreadSource struct{ Name, Reason string }
-
-// Unread lists the sources that did not open, or where some read so far has failed.
-// Nothing may be offered to be given up while there are any.
-func (c *Copies) Unread() []UnreadSource {
-	unread := slices.Clone(c.unopened)
-	for _, src := range c.open {
-		if _, reason := src.reads.unread(); reason != "" {
-			unread = append(unread, UnreadSource{src.Name(), reason})
-		}
-	}
-	return unread
-}
-
-// leavesUnread reports whether an error is the fault of the way to a source, and so
-// says nothing of what it holds. A directory's other errors are damage that was seen.
-func leavesUnread(location string, err error) bool {
-	switch {
-	case err == nil:
-		return false
-	case errors.Is(err, segment.ErrLimit):
-		return true
-	case archive.IsURL(location):
-		return !errors.Is(err, merkle.ErrHole) && !errors.Is(err, merkle.ErrBeyond)
-	}
-	return slices.ContainsFunc(accessErrors, func(e error) bool { return errors.Is(err, e) })
-}
-
-var accessErrors = []error{fs.ErrPermission, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ESTALE, syscall.ETIMEDOUT}
-
-// A request is one read of a source.
-type request struct {
-	what string
-	span stitch.Span
-}
-
-// reads remembers the requests that failed, until the same one succeeds.
-type reads struct {
-	mu     sync.Mutex
-	failed map[request]error
-}
-
-func (r *reads) note(req request, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err == nil {
-		delete(r.failed, req)
-		return
-	}
-	if r.failed == nil {
-		r.failed = map[request]error{}
-	}
-	r.failed[req] = err
-}
-
-// unread returns the entries whose hashes or bytes did not come, and one reason.
-func (r *reads) unread() (spans []stitch.Span, reason string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for req := range maps.Keys(r.failed) {
-		if req.span.Len() > 0 {
-			spans = append(spans, req.span)
-		}
-		// The least, so that the report does not depend on the map's order.
-		if text := fmt.Sprintf("%.200s", r.failed[req]); reason == "" || text < reason {
-			reason = text
-		}
-	}
-	return stitch.Join(spans), reason
-}
 
 // withholdGiveUp takes the offer of a ruling out of a refusal while a source is unread.
 func withholdGiveUp(r *Refusal, c *Copies) {
@@ -98,7 +16,7 @@ func withholdGiveUp(r *Refusal, c *Copies) {
 	}
 }
 
-func readFirst(unread []UnreadSource) string {
+func readFirst(unread []provenlog.Failure) string {
 	var all []string
 	for _, u := range unread {
 		all = append(all, fmt.Sprintf("%s (%s)", u.Name, u.Reason))
@@ -114,22 +32,22 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 	sources, mirrors := a.Sources, a.Chain.Current().Config.Mirrors
 	sources.Locations, sources.Patient = slices.Clone(sources.Locations), patient
 	up := heard.Up(mirrors)
-	var silent []UnreadSource
+	var silent []provenlog.Failure
 	for _, m := range mirrors.Members {
 		switch {
 		case slices.Contains(sources.SkipMirrors, m.Name) || slices.Contains(sources.Locations, m.URL):
 		case patient || slices.Contains(up, m):
 			sources.Locations = append(sources.Locations, m.URL)
 		default:
-			silent = append(silent, UnreadSource{m.URL, "it had not answered yet"})
+			silent = append(silent, provenlog.Failure{Name: m.URL, Reason: "it had not answered yet"})
 		}
 	}
 	copies := sources.Open(ctx, a.Chain)
-	copies.unopened = append(copies.unopened, silent...)
-	for i, u := range copies.unopened {
+	copies.Unopened = append(copies.Unopened, silent...)
+	for i, u := range copies.Unopened {
 		for _, m := range mirrors.Members {
 			if m.URL == u.Name {
-				copies.unopened[i].Name = m.Name + " at " + m.URL
+				copies.Unopened[i].Name = m.Name + " at " + m.URL
 			}
 		}
 	}
@@ -142,12 +60,12 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 
 // widen waits for the sources that s went without, and reports whether any came.
 func (a *Auditor) widen(ctx context.Context, s *Standing) bool {
-	if s.Copies.given.Patient || len(s.Copies.unopened) == 0 {
+	if s.Copies.Given.Patient || len(s.Copies.Unopened) == 0 {
 		return false
 	}
 	a.Log.Printf("something is in none of the sources that answered promptly: waiting for the others")
 	copies := a.openCopies(ctx, s.heard, true)
-	if len(copies.unopened) >= len(s.Copies.unopened) {
+	if len(copies.Unopened) >= len(s.Copies.Unopened) {
 		return false
 	}
 	tree := copies.Pool.Prove(s.Head.Tree.Size(), s.Head.Tree.Root(), stitch.Exhaustive)

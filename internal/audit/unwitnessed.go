@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -63,12 +63,12 @@ type stray struct {
 	sources []int
 }
 
-func (c *Copies) unwitnessed(ctx context.Context, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) (changes []Change, more bool) {
+func unwitnessed(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) (changes []Change, more bool) {
 	d := newDiffer(c, chain, tree, agreed)
 	first, end := tree.Size(), uint64(0)
-	for i, src := range c.open {
+	for i, src := range c.Opened {
 		from := tree.Size()
-		if src.remote {
+		if src.Remote {
 			from = agreed[i]
 		}
 		d.ends = append(d.ends, min(src.Size(), (from/stitch.ChunkSize+1+maxStrayChunks)*stitch.ChunkSize))
@@ -85,7 +85,7 @@ func (c *Copies) unwitnessed(ctx context.Context, chain *trust.Chain, tree *stit
 		}
 		d.each(ctx, first, tree.Size(), d.strike)
 	}
-	for i, src := range c.open {
+	for i, src := range c.Opened {
 		d.more = d.more || agreed[i] < src.Size() && (d.ends[i] < src.Size() || src.GaveUp())
 	}
 	return d.list(), d.more
@@ -98,7 +98,7 @@ func (d *differ) each(ctx context.Context, first, end uint64, do func(n uint64, 
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			truth, read := d.tree.NewReader(), make([]stitch.ReadFunc, len(d.copies.open))
+			truth, read := d.tree.NewReader(), make([]stitch.ReadFunc, len(d.copies.Opened))
 			for n := next.Add(1) - 1; n*stitch.ChunkSize < end && ctx.Err() == nil; n = next.Add(1) - 1 {
 				do(n, truth, read)
 			}
@@ -130,7 +130,7 @@ func (d *differ) versions(n uint64) [][]int {
 	truth, _ := d.tree.Hash(stitch.ChunkLevel, n)
 	var groups [][]int
 	byHash := map[stitch.Hash]int{}
-	for i, src := range d.copies.open {
+	for i, src := range d.copies.Opened {
 		if d.agreed[i] == src.Size() || d.agreed[i] >= (n+1)*stitch.ChunkSize {
 			continue
 		}
@@ -161,7 +161,7 @@ func (d *differ) chunk(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
 	for _, sources := range groups {
 		i := sources[0]
 		if read[i] == nil {
-			read[i] = d.copies.open[i].NewReader()
+			read[i] = d.copies.Opened[i].NewReader()
 		}
 		have := read[i](first, int(min(d.ends[i]-first, stitch.ChunkSize)))
 		extra, moved := d.differing(have, want.Entries), d.differing(want.Entries, have)
@@ -234,7 +234,7 @@ func (d *differ) list() []Change {
 		changes[i] = describe(s.index, change, act.Signers)
 		changes[i].ID, changes[i].Class = id, verdict.Unwitnessed
 		for _, source := range s.sources {
-			changes[i].Sources = append(changes[i].Sources, d.copies.open[source].Name())
+			changes[i].Sources = append(changes[i].Sources, d.copies.Opened[source].Name())
 		}
 	}
 	return changes

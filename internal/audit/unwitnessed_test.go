@@ -7,8 +7,9 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -50,10 +51,10 @@ func TestAMovedChangeIsNotCalledUnwitnessedWhenTooManyMovedToRemember(t *testing
 		edge.Append(merkle.Leaf(change(n)))
 	}
 	for _, log := range []invented{{size: size, entry: change}, forked} {
-		c.open = append(c.open, newSource(t.Context(), &archive.Copy{Log: log}))
+		c.Opened = append(c.Opened, provenlog.NewSource(t.Context(), &archive.Copy{Log: log}))
 	}
-	tree := stitch.NewPool(t.Context(), c.open[0]).Prove(size, edge.Root(), stitch.Quick)
-	found, more := c.unwitnessed(t.Context(), chain, tree, []uint64{size, 0})
+	tree := stitch.NewPool(t.Context(), c.Opened[0]).Prove(size, edge.Root(), stitch.Quick)
+	found, more := unwitnessed(t.Context(), c, chain, tree, []uint64{size, 0})
 	if len(found) != 1 || found[0].Index != far+1 || !more {
 		t.Errorf("found %+v; more: %t", found, more)
 	}

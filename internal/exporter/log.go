@@ -11,9 +11,8 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 )
@@ -22,8 +21,8 @@ import (
 type Log struct {
 	chain    *trust.Chain
 	head     *trust.Verified
-	copies   *audit.Copies
-	tree     *stitch.Tree
+	copies   *provenlog.Copies
+	proven   *provenlog.Log
 	progress *progress.Log
 	// known is the longest replay so far, from which the next goes on.
 	known *replay.Result
@@ -32,7 +31,7 @@ type Log struct {
 // Open finds the head in copies of the log: directories or URLs, none of them
 // trusted. With no copies it asks the registry's replicas and mirrors.
 func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progress.Log) (*Log, error) {
-	if err := (audit.Sources{Locations: copies}).Check(); err != nil {
+	if err := (provenlog.Sources{Locations: copies}).Check(); err != nil {
 		return nil, err
 	}
 	l := &Log{chain: chain, progress: log}
@@ -50,9 +49,9 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	if l.head == nil {
 		return nil, errors.Join(errors.New("no copy shows a fully cosigned checkpoint of this registry; name one with --source"), failures)
 	}
-	l.copies = audit.Sources{Locations: locations()}.Open(ctx, l.chain)
-	l.tree = l.copies.Pool.Prove(l.head.Tree.Size, l.head.Tree.Root, stitch.Exhaustive)
-	if l.tree == nil {
+	l.copies = provenlog.Sources{Locations: locations()}.Open(ctx, l.chain)
+	l.proven = l.copies.Prove(l.head.Tree, provenlog.Lost(l.chain.Records(0)...))
+	if l.proven == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("no copy holds the log of checkpoint %s; add another with --source", l.head.Number))
 	}
 	return l, nil
@@ -138,7 +137,7 @@ func (l *Log) seal(n checkpoint.Number) (entry.Hash, error) {
 		}
 	}
 	if e := l.chain.Epoch(n.Epoch); e != nil && n.Size > e.Record.Head.Size {
-		if root, ok := entry.ParseSeal(l.tree.NewReader().Entry(n.Size - 1)); ok {
+		if root, ok := entry.ParseSeal(l.proven.Tree.NewReader().Entry(n.Size - 1)); ok {
 			return root, nil
 		}
 	}
@@ -169,11 +168,11 @@ func (l *Log) undone(past Past, then, now *replay.Result) (undone []replay.Actio
 func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result, error) {
 	meter := l.progress.Meter("replay", to.Size)
 	defer meter.Stop()
-	certified, err := l.copies.Quarantine(ctx, l.chain.Records(0)[:to.Epoch], entry.Hash{}, replay.Job{NewReader: l.newReader})
+	certified, err := l.copies.Quarantine(ctx, l.chain.Records(0)[:to.Epoch], entry.Hash{}, replay.Job{NewReader: l.proven.NewWholeReader})
 	if err != nil {
 		return nil, fmt.Errorf("nothing was exported: %w; add a --source that has those verdicts: a mirror, a replica or a backup", err)
 	}
-	job := replay.Job{Size: to.Size, Epochs: l.chain.Effects()[:to.Epoch], Certified: certified, NewReader: l.newReader, Progress: meter.Set}
+	job := replay.Job{Size: to.Size, Epochs: l.chain.Effects()[:to.Epoch], Certified: certified, NewReader: l.proven.NewWholeReader, Progress: meter.Set}
 	if l.known != nil && l.known.Size <= to.Size {
 		job.From = l.known
 	}
@@ -183,20 +182,4 @@ func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result,
 	}
 	l.known = result
 	return result, nil
-}
-
-// newReader reads proven entries. Only what the trustees gave up may be missing.
-func (l *Log) newReader() replay.Reader {
-	reader, lost := l.tree.NewReader(), audit.Lost(l.chain.Records(0)...)
-	return func(ctx context.Context, first, count uint64) ([][]byte, error) {
-		entries := reader.Chunk(first / stitch.ChunkSize).Entries[:count]
-		for i := range count {
-			if _, givenUp := lost.Covering(first + i); givenUp {
-				entries[i] = nil
-			} else if entries[i] == nil {
-				return nil, errors.Join(ctx.Err(), fmt.Errorf("no copy holds entry %d; add another with --source", first+i))
-			}
-		}
-		return entries, nil
-	}
 }

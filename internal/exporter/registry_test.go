@@ -106,7 +106,7 @@ func (r *registry) open() *Log {
 func (r *registry) recover(ruling rules.Ruling) {
 	record := trusttest.Recovery(r.chain.Current(), r.tree)
 	record.Ruling = ruling
-	job := replay.Job{Size: r.tree.Size, Epochs: append(r.chain.Effects(), record.Effect()), NewReader: r.open().newReader}
+	job := replay.Job{Size: r.tree.Size, Epochs: append(r.chain.Effects(), record.Effect()), NewReader: r.open().proven.NewWholeReader}
 	result := must(replay.Run(r.t.Context(), job))
 	record.StateRoot, record.QuarantineRoot = result.State.Root(), result.Quarantine.Root()
 	r.chain, r.txn = trusttest.Extend(r.t, r.chain, record), result.State.Begin()

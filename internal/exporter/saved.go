@@ -57,7 +57,7 @@ func (l *Log) Resume(dir string) error {
 		return fmt.Errorf("the copies show only checkpoint %s, and %s was exported before (%s); add a fresher --source", l.head.Number, at, path)
 	case slices.ContainsFunc(l.chain.Records(at.Epoch), (*trust.Record).GivesUp):
 		return nil
-	case !l.tree.Contains(at.Size, checkpoint.Hash(root)):
+	case !l.proven.Tree.Contains(at.Size, checkpoint.Hash(root)):
 		return fmt.Errorf("checkpoint %s does not continue %s, which was exported before (%s); if both are of one registry, run cadastre audit", l.head.Number, at, path)
 	}
 	known, err := replay.Load(r)

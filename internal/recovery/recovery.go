@@ -31,6 +31,7 @@ import (
 	"meridian.example/cadastre/internal/audit/report"
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -198,7 +199,7 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	var s *audit.Standing
 	if r.Record != nil {
 		r.Draft = audit.DraftOf(r.Record.Ruling)
-		r.Draft.GiveUp.Entries = audit.SpansOf(audit.Lost(r.Record))
+		r.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(r.Record))
 		s, err = r.Pin(ctx, answers.hear(false), r.Record)
 	} else {
 		s, err = r.Settle(ctx, answers.hear)

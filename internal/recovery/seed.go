@@ -14,9 +14,10 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -59,7 +60,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 func seedLog(chain *trust.Chain, result *audit.Result) (*archive.Seed, error) {
 	tree := result.Head.Tree
 	seed := &archive.Seed{Copies: result.Copies.Locations(), Repaired: map[uint64][][]byte{}}
-	seed.Holes, seed.Records = audit.Lost(chain.Records(0)...), chain.Files()
+	seed.Holes, seed.Records = provenlog.Lost(chain.Records(0)...), chain.Files()
 	whole := tree.Size() / stitch.ChunkSize
 	for n := range whole {
 		h, _ := tree.Hash(stitch.ChunkLevel, n) // there is none inside a hole
@@ -102,7 +103,7 @@ func addDocuments(seed *archive.Seed, result *audit.Result) {
 		if size > maxSeedDocuments {
 			break
 		}
-		if data := result.Copies.Fetch(doc); data != nil {
+		if data := result.Copies.Fetch(doc.Key(), doc.BadIn); data != nil {
 			seed.Documents, size = append(seed.Documents, document.Document{Key: doc.Key(), Data: data}), size+len(data)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
 )
 
@@ -50,7 +51,7 @@ func (r *recovery) rulingOf(record *trust.Record) (audit.Draft, error) {
 		return durable.Load(r.path(rulingFile), audit.ParseDraft)
 	}
 	ruling := audit.DraftOf(record.Ruling)
-	ruling.GiveUp = audit.GiveUp{Entries: audit.SpansOf(audit.Lost(record)), Branches: record.Abandoned}
+	ruling.GiveUp = audit.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record)), Branches: record.Abandoned}
 	ruling.AdoptQuarantine = record.Adopted
 	return ruling, nil
 }

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // TooFew means that less than a quorum of witnesses answered.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // An Option is a head that a ruling may choose.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // retain has some witnesses show that they cosigned h before their answer.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // A history is a log. Those made by grow share their start.

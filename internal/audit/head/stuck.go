@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // Stuck means that no history in the sources contains a quorum of answers and

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // A survey is the trees in the evidence, as far as the sources prove them.

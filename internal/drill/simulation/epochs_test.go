@@ -5,7 +5,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
-	"meridian.example/cadastre/internal/audit/tail"
+	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/trust"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
 

@@ -12,9 +12,9 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit/head"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )

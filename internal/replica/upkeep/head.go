@@ -8,9 +8,9 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/stitch"
-	"meridian.example/cadastre/internal/audit/tail"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 const (

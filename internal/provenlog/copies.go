@@ -1,4 +1,4 @@
-package audit
+package provenlog
 
 import (
 	"context"
@@ -15,7 +15,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/audit/stitch"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -57,14 +58,17 @@ type Copies struct {
 	// Pool holds the open copies in order, and then what receipts and records give.
 	Pool *stitch.Pool
 
-	open   []*source
-	given  Sources
-	failed []SourceFinding
-	// unopened are those that may hold anything, for all that is known.
-	unopened []UnreadSource
-	// noLog are the URLs among them that answered with something else.
-	noLog []string
-	notes []*checkpoint.Signed
+	// Opened are the copies that opened, and Failed the others.
+	Opened []*Source
+	Failed []Failure
+	// Unopened are those that may hold anything, for all that is known.
+	Unopened []Failure
+	// NoLog are the URLs among them that answered with something else.
+	NoLog []string
+	// Notes are the checkpoints that the copies and receipts show, unverified.
+	Notes []*checkpoint.Signed
+	// Given is what was opened.
+	Given Sources
 }
 
 // How long a node may take to say what it holds: while another source may do, and
@@ -77,6 +81,26 @@ const (
 // Open opens the sources, directories before URLs, and only reads them.
 func (s Sources) Open(ctx context.Context, chain *trust.Chain) *Copies {
 	return s.open(ctx, chain, fromRecords(chain))
+}
+
+// OpenAround is Open for those who have no chain, but know what was given up.
+func (s Sources) OpenAround(ctx context.Context, lost merkle.Holes) *Copies {
+	known := stitch.NewSparse("records")
+	for _, h := range lost {
+		known.AddHash(stitch.SpanOf(h), h.Hash)
+	}
+	s.Key = nil
+	return s.open(ctx, nil, known)
+}
+
+// Prove returns the log with this head, less what the trustees gave up, or nil if
+// the copies do not hold its hashes.
+func (c *Copies) Prove(head checkpoint.Tree, lost merkle.Holes) *Log {
+	tree := c.Pool.Prove(head.Size, head.Root, stitch.Exhaustive)
+	if tree == nil {
+		return nil
+	}
+	return NewLog(tree, lost)
 }
 
 // open needs a chain only if there is a Key.
@@ -104,29 +128,29 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 		})
 	}
 	wg.Wait()
-	c := &Copies{given: s}
+	c := &Copies{Given: s}
 	var pool []stitch.Source
 	for i, cp := range opened {
 		if errs[i] != nil {
-			c.failed = append(c.failed, SourceFinding{Name: locations[i], Error: errs[i].Error()})
+			c.Failed = append(c.Failed, Failure{locations[i], errs[i].Error()})
 			if errors.Is(errs[i], tiles.ErrNoLog) {
-				c.noLog = append(c.noLog, locations[i])
+				c.NoLog = append(c.NoLog, locations[i])
 			}
-			if leavesUnread(locations[i], errs[i]) {
-				c.unopened = append(c.unopened, UnreadSource{locations[i], errs[i].Error()})
+			if LeavesUnread(locations[i], errs[i]) {
+				c.Unopened = append(c.Unopened, Failure{locations[i], errs[i].Error()})
 			}
 			continue
 		}
-		src := newSource(ctx, cp)
-		c.open, pool = append(c.open, src), append(pool, src)
+		src := NewSource(ctx, cp)
+		c.Opened, pool = append(c.Opened, src), append(pool, src)
 		for _, note := range append(cp.Checkpoints(), cp.Witnessed()) {
 			if signed, err := checkpoint.Parse(note); err == nil {
-				c.notes = append(c.notes, signed)
+				c.Notes = append(c.Notes, signed)
 			}
 		}
 	}
 	for _, r := range s.Receipts {
-		c.notes = append(c.notes, r.Checkpoint)
+		c.Notes = append(c.Notes, r.Checkpoint)
 	}
 	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), known})...)
 	return c
@@ -135,9 +159,9 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 // Locations lists the copies that opened, by absolute path or URL.
 func (c *Copies) Locations() []string {
 	var all []string
-	for _, src := range c.open {
+	for _, src := range c.Opened {
 		location := src.Name()
-		if path, err := filepath.Abs(location); err == nil && !src.remote {
+		if path, err := filepath.Abs(location); err == nil && !src.Remote {
 			location = path
 		}
 		all = append(all, location)
@@ -145,8 +169,8 @@ func (c *Copies) Locations() []string {
 	return all
 }
 
-// extend adds to a chain any later records that directories and receipts hold.
-func (s Sources) extend(chain *trust.Chain) *trust.Chain {
+// Extend adds to a chain any later records that directories and receipts hold.
+func (s Sources) Extend(chain *trust.Chain) *trust.Chain {
 	var records []*trust.Record
 	for _, r := range s.Receipts {
 		records = append(records, r.Records...)

@@ -1,4 +1,4 @@
-package audit
+package provenlog
 
 import (
 	"context"
@@ -11,8 +11,8 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/audit/stitch"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 const (
@@ -22,12 +22,14 @@ const (
 	hastyBytes = 128 << 20
 )
 
-// A source presents an archive to package stitch, as a stitch.Hasty.
-type source struct {
+// A Source presents an archive to package stitch, as a stitch.Hasty.
+type Source struct {
 	*archive.Copy
 	sourceView
-	ctx    context.Context // a stitch.Source's methods take none
-	remote bool
+	ctx context.Context // a stitch.Source's methods take none
+	// Remote is set for a node. Segments, which are unchecked, is set for a directory.
+	Remote   bool
+	Segments *segment.Dir
 	// stalled is set once a node has hung, and slow once it has overrun a hasty
 	// read, so that each costs one timeout and not many.
 	stalled, slow, cut atomic.Bool
@@ -36,18 +38,22 @@ type source struct {
 
 // A sourceView reads a source's log, with or without haste.
 type sourceView struct {
-	of     *source
+	of     *Source
 	hasty  bool
 	chunks func() []merkle.Hash
 }
 
-func newSource(ctx context.Context, c *archive.Copy) *source {
-	s := &source{Copy: c, ctx: ctx, remote: archive.IsURL(c.Name)}
+// NewSource returns a source that works until ctx ends.
+func NewSource(ctx context.Context, c *archive.Copy) *Source {
+	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name)}
 	s.sourceView = s.view(true)
+	if !s.Remote {
+		s.Segments = segment.NewDir(archive.LogDir(c.Name))
+	}
 	return s
 }
 
-func (s *source) view(hasty bool) sourceView {
+func (s *Source) view(hasty bool) sourceView {
 	v := sourceView{of: s, hasty: hasty}
 	v.chunks = sync.OnceValue(func() (hashes []merkle.Hash) {
 		v.read(request{"chunk hashes", stitch.Span{End: v.Size()}}, func(log logstore.Source) (err error) {
@@ -59,18 +65,26 @@ func (s *source) view(hasty bool) sourceView {
 	return v
 }
 
-func (s *source) Name() string           { return s.Copy.Name }
-func (s *source) GaveUp() bool           { return s.cut.Load() }
-func (s *source) Patient() stitch.Source { return s.view(false) }
+// Name is the directory or URL.
+func (s *Source) Name() string { return s.Copy.Name }
+
+// GaveUp implements stitch.Hasty.
+func (s *Source) GaveUp() bool { return s.cut.Load() }
+
+// Patient implements stitch.Hasty.
+func (s *Source) Patient() stitch.Source { return s.view(false) }
+
+// Unread returns the entries whose hashes or bytes did not come, and a reason.
+func (s *Source) Unread() ([]stitch.Span, string) { return s.reads.unread() }
 
 // try runs a read that has no limit but each request's own.
-func (s *source) try(read func() error) error {
+func (s *Source) try(read func() error) error {
 	if s.stalled.Load() {
 		return errors.New("it stopped answering")
 	}
 	start := time.Now()
 	err := read()
-	if err != nil && s.remote && time.Since(start) > stallTime {
+	if err != nil && s.Remote && time.Since(start) > stallTime {
 		s.stalled.Store(true)
 	}
 	return err
@@ -81,7 +95,7 @@ func (s *source) try(read func() error) error {
 func (v sourceView) read(req request, read func(logstore.Source) error) {
 	s := v.of
 	err := v.attempt(read)
-	if leavesUnread(s.Name(), err) {
+	if LeavesUnread(s.Name(), err) {
 		s.cut.Store(true)
 	} else {
 		err = nil

@@ -1,0 +1,56 @@
+package provenlog
+
+import (
+	"context"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+// Quarantine returns the proven verdicts of the latest recovery among records, or
+// nil if there was none. adopted is as for CheckQuarantine, and job as
+// in Earlier. A list that job.Scratch holds counts as a source's.
+func (c *Copies) Quarantine(ctx context.Context, records []*trust.Record, adopted entry.Hash, job replay.Job) (*verdict.Store, error) {
+	held := func(root entry.Hash, entries uint64) *verdict.Store {
+		return c.heldQuarantine(ctx, root, entries, job.Scratch)
+	}
+	return Earlier{Records: records, Adopted: adopted, Held: held, Job: job}.Quarantine(ctx)
+}
+
+func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries uint64, scratch string) *verdict.Store {
+	for _, cert := range c.Given.Certificates {
+		if cert.Quarantine.Root() == root {
+			return cert.Quarantine.Store()
+		}
+	}
+	for _, path := range c.Given.Verdicts {
+		if list := archive.LoadQuarantine(path, scratch, root); list.Root() == root {
+			return list
+		}
+	}
+	// A directory whose log is ruined may still have the list.
+	var locations []string
+	for _, location := range c.Given.Locations {
+		if !archive.IsURL(location) {
+			locations = append(locations, location)
+		}
+	}
+	if scratch != "" {
+		locations = append(locations, scratch)
+	}
+	for _, src := range c.Opened {
+		if src.Remote {
+			locations = append(locations, src.Name())
+		}
+	}
+	list, unread := archive.FindQuarantine(ctx, locations, root, entries, scratch)
+	for _, src := range c.Opened {
+		if err := unread[src.Name()]; err != nil {
+			src.reads.note(request{what: "verdicts"}, err)
+		}
+	}
+	return list
+}

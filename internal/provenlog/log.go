@@ -1,0 +1,183 @@
+package provenlog
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/trust"
+)
+
+// A Log feeds a replay with proven entries, and notes where they came from. Its
+// tallies may be asked for once its readers are done.
+type Log struct {
+	// Tree gives the proven hashes.
+	Tree *stitch.Tree
+	// lost is what the trustees gave up. It stays out even if a copy turns up,
+	// or the same record would stand for two states.
+	lost merkle.Holes
+	// ScanTo, for each source, is how far to check it even where another will do.
+	ScanTo []uint64
+
+	mu       sync.Mutex
+	holes    merkle.Holes
+	repaired map[uint64]bool
+	used     map[int]uint64
+	damaged  map[int][]stitch.Span
+}
+
+// NewLog returns the log under a proven tree, less what the trustees gave up.
+func NewLog(tree *stitch.Tree, lost merkle.Holes) *Log {
+	return &Log{Tree: tree, lost: lost, repaired: map[uint64]bool{}, used: map[int]uint64{}, damaged: map[int][]stitch.Span{}}
+}
+
+// NewReader gives one of replay's workers its reader. The chunk is hashed here,
+// in the memory that the worker then parses, and is not read again.
+func (l *Log) NewReader() replay.Reader {
+	reader := l.Tree.NewReader()
+	return func(ctx context.Context, first, count uint64) ([][]byte, error) {
+		n := first / stitch.ChunkSize
+		var failed []int
+		for source, end := range l.ScanTo {
+			if l.Tree.ChunkSpan(n).End <= end && !reader.Holds(source, n) {
+				failed = append(failed, source)
+			}
+		}
+		reader.BeforePatience = func() { replay.AwaitTurn(ctx) }
+		c := reader.Chunk(n)
+		if err := ctx.Err(); err != nil {
+			return nil, err // a search that was cut short must not pass for a hole
+		}
+		l.note(n, c, failed)
+		l.lost.Clear(c.Entries, c.First)
+		return c.Entries[:count], nil
+	}
+}
+
+// NewWholeReader is NewReader for those who cannot go on past a new hole.
+func (l *Log) NewWholeReader() replay.Reader {
+	read := l.NewReader()
+	return func(ctx context.Context, first, count uint64) ([][]byte, error) {
+		entries, err := read(ctx, first, count)
+		for i, e := range entries {
+			if e != nil {
+				continue
+			}
+			index := first + uint64(i)
+			if _, givenUp := l.lost.Covering(index); !givenUp {
+				return nil, fmt.Errorf("no copy holds entry %d; add another with --source", index)
+			}
+		}
+		return entries, err
+	}
+}
+
+func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, source := range slices.Concat(c.Failed, failed) {
+		l.damaged[source] = append(l.damaged[source], c.Span)
+	}
+	if c.Source >= 0 {
+		l.used[c.Source] += c.Len()
+	} else if slices.ContainsFunc(c.Entries, func(e []byte) bool { return e != nil }) {
+		l.repaired[n] = true
+	}
+	l.holes = append(l.holes, c.Holes...)
+}
+
+// Resume takes over the holes and repairs of an earlier reading of the first size
+// entries, which went without skipped. It does nothing, and reports false, unless the
+// same entries are in no source now.
+func (l *Log) Resume(size uint64, skipped merkle.Holes, repaired []uint64) bool {
+	again, reader := NewLog(l.Tree, l.lost), l.Tree.NewReader()
+	for _, h := range skipped {
+		if old, ok := l.lost.Covering(h.First()); ok && old.Level >= h.Level {
+			continue
+		}
+		for n := h.First() / stitch.ChunkSize; n*stitch.ChunkSize < h.End(); n++ {
+			again.note(n, reader.Chunk(n), nil)
+		}
+	}
+	again.probe(size)
+	if !slices.Equal(again.Skipped().Within(0, size), skipped) {
+		return false
+	}
+	l.holes = again.holes
+	for _, n := range repaired {
+		l.repaired[n] = true
+	}
+	return true
+}
+
+// probe looks for both ends of each segment of a prefix that will not be read again,
+// and notes the holes where one is gone. It finds files that were lost or cut short
+// since an earlier audit. Other damage takes a scan.
+func (l *Log) probe(size uint64) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for first := uint64(0); first < size; first += segment.Size {
+		group.Go(func() error {
+			reader, end := l.Tree.NewReader(), min(first+segment.Size, size)
+			lastSealed := max(first+1, end-end%stitch.ChunkSize) - 1
+			for _, index := range []uint64{first, lastSealed, end - 1} {
+				if reader.Entry(index) == nil {
+					n := index / stitch.ChunkSize
+					l.note(n, reader.Chunk(n), nil)
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // no probe fails
+}
+
+// Skipped returns every subtree that readers have gone without, given up or not.
+func (l *Log) Skipped() merkle.Holes { return merkle.Outermost(l.holes, l.lost) }
+
+// Repaired lists the chunks read so far that no one source holds whole.
+func (l *Log) Repaired() []uint64 { return slices.Sorted(maps.Keys(l.repaired)) }
+
+// Used counts the entries that were taken from a source in whole chunks.
+func (l *Log) Used(source int) uint64 { return l.used[source] }
+
+// Failed lists the chunks that were asked of a source, and did not come true.
+func (l *Log) Failed(source int) []stitch.Span { return slices.Clone(l.damaged[source]) }
+
+// NewHoles returns the holes met so far that were not given up before.
+func (l *Log) NewHoles() merkle.Holes {
+	return slices.DeleteFunc(merkle.Outermost(l.holes), func(h merkle.Subtree) bool {
+		old, ok := l.lost.Covering(h.First())
+		return ok && old.Level >= h.Level
+	})
+}
+
+// Lost returns the subtrees that these records give up.
+func Lost(records ...*trust.Record) merkle.Holes {
+	var holes merkle.Holes
+	for _, r := range records {
+		for _, h := range r.Lost {
+			hole, _ := merkle.SubtreeOf(h.First, h.End, h.Hash)
+			holes = append(holes, hole)
+		}
+	}
+	return merkle.Outermost(holes)
+}
+
+// SpansOf returns the entries in holes as the fewest spans.
+func SpansOf(holes merkle.Holes) []stitch.Span {
+	var spans []stitch.Span
+	for _, h := range holes {
+		spans = append(spans, stitch.SpanOf(h))
+	}
+	return stitch.Join(spans)
+}
