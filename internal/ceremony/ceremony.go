@@ -61,9 +61,8 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 	if err := e.CheckNext(r); err != nil {
 		return nil, err
 	}
-	// An approved record may come from the log, where it has no proofs. A
-	// recovery's are then in its certificate.
-	if r.Kind == trust.Upkeep && e.Config.Approved(r) != nil {
+	// An approved record may come from the log, where it has no proofs.
+	if e.Config.Approved(r) != nil {
 		if _, err := e.CheckHead(r, r.Proofs); err != nil {
 			return nil, fmt.Errorf("record of epoch %d: %w. It could drop saved updates: sign only a whole copy, with its #proof lines, of a draft by this release", r.Epoch, err)
 		}

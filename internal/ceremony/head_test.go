@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-func TestTrusteeRefusesAnUpkeepWhoseHeadIsNotProven(t *testing.T) {
+func TestTrusteeRefusesARecordWhoseHeadIsNotProven(t *testing.T) {
 	chain, fork := tt.Found(t, tt.Founding(4, 3, 0)), tt.NewLog(20, 5)
 	answered := log.Tree(10)
 	for name, c := range map[string]struct {
@@ -25,18 +25,23 @@ func TestTrusteeRefusesAnUpkeepWhoseHeadIsNotProven(t *testing.T) {
 		"a longer fork":         {fork.Tree(20), fork.Proof(10, 20), false},
 		"a made-up size":        {checkpoint.Tree{Size: 1 << 40, Root: checkpoint.Hash{1}}, nil, false},
 	} {
-		record := tt.Recovery(chain.Current(), answered)
-		record.Kind, record.Head, record.Pool, record.StateRoot = trust.Upkeep, c.head, entry.Setup{}, trust.Hash{}
-		if c.proof != nil {
-			record.Proofs = []trust.Prefix{{Tree: answered, Proof: c.proof}}
-		}
-		mailed := strings.ReplaceAll(string(trust.MarshalDraft(record)), "\n", " \r\n")
-		s, err := trust.ParseStatement([]byte(mailed))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if _, err := ceremony.NewReview(s, chain); (err == nil) != c.good {
-			t.Errorf("%s: %v", name, err)
+		for _, kind := range []trust.Kind{trust.Recovery, trust.Upkeep} {
+			record := tt.Recovery(chain.Current(), answered)
+			record.Kind, record.Head = kind, c.head
+			if kind == trust.Upkeep {
+				record.Pool, record.StateRoot = entry.Setup{}, trust.Hash{}
+			}
+			if c.proof != nil {
+				record.Proofs = []trust.Prefix{{Tree: answered, Proof: c.proof}}
+			}
+			mailed := strings.ReplaceAll(string(trust.MarshalDraft(record)), "\n", " \r\n")
+			s, err := trust.ParseStatement([]byte(mailed))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := ceremony.NewReview(s, chain); (err == nil) != c.good {
+				t.Errorf("%s, in a record of kind %s: %v", name, kind, err)
+			}
 		}
 	}
 }

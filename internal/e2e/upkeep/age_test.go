@@ -53,7 +53,7 @@ func TestAgeGivesAnOldCheckpointAway(t *testing.T) {
 	defer calls.Close()
 	s.Mock(s.Replicas[0].Address(), func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == api.PathLookup {
-			w.Write(slices.Concat(answer[:17], binary.BigEndian.AppendUint64(nil, uint64(time.Now().Unix())), answer[25:]))
+			_, _ = w.Write(slices.Concat(answer[:17], binary.BigEndian.AppendUint64(nil, uint64(time.Now().Unix())), answer[25:]))
 			return
 		}
 		head := old
@@ -68,7 +68,7 @@ func TestAgeGivesAnOldCheckpointAway(t *testing.T) {
 				head.Checkpoint = head.Checkpoint.With(line)
 			}
 		}
-		json.NewEncoder(w).Encode(head)
+		_ = json.NewEncoder(w).Encode(head)
 	})
 	check := func(when string) {
 		c := site.Must(client.New(s.Founding, client.Options{Dir: s.TempDir(), NoPipelining: true}))
@@ -84,7 +84,9 @@ func TestAgeGivesAnOldCheckpointAway(t *testing.T) {
 	check("open epoch")
 
 	// A recovery that does not reach that one witness, as with 12 of 40 "offline or slow", or a stock one.
-	away := s.Mock("127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "unreachable", 503) })
+	away := s.Mock("127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "unreachable", http.StatusServiceUnavailable)
+	})
 	s.Trust = filepath.Join(s.TempDir(), "trust")
 	s.Check(os.WriteFile(s.Trust, s.Founding.WithAddresses(trust.Addresses{Cosigners: map[string]string{members[9].Name: away}}).Marshal(), 0o644))
 	r := s.Recover(0, "--source", s.Disk)

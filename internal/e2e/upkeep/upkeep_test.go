@@ -49,7 +49,7 @@ func rotateAgainst(s *site.Site, claimed checkpoint.Tree, more ...string) rotati
 	r := rotation{dir: filepath.Join(s.TempDir(), "change")}
 	args := []string{"operator", "upkeep", "--trust", s.Trust, "--dir", r.dir, "--log-key", next.Public().String(),
 		"--key", s.Keys.Operator, "--replica", key.Public().String() + "@" + node.Peer}
-	for _, k := range s.Keys.Trustees[:3] {
+	for _, k := range s.Keys.Trustees[:min(3, len(s.Keys.Trustees))] {
 		args = append(args, "--trustee-key", k)
 	}
 	r.output, _ = s.Text(append(args, more...)...)
@@ -123,4 +123,32 @@ func TestUpkeepKeepsTheEntriesThatOnlyAReplicaShowed(t *testing.T) {
 	if s.Verify(0, "--log", s.Seed()).GivesUp {
 		t.Error("the recovery gave entries up")
 	}
+}
+
+// The answers end at two trees, so each trustee needs the proof in the draft.
+func TestTrusteesSignAnUpkeepApartOnlyWithItsProofs(t *testing.T) {
+	s := site.FoundSmall(t)
+	s.StopReplicas()
+	only, witnessed := s.Branch(300, site.Span(0, 4)...)
+	epoch, fence := s.Founding.Current(), filepath.Join(t.TempDir(), "fence")
+	order := epoch.Fence("upkeep")
+	for _, key := range s.Trustees() {
+		order.Sign(key)
+	}
+	s.Check(os.WriteFile(fence, order.Marshal(), 0o644))
+	trustees := s.Keys.Trustees
+	s.Keys.Trustees = nil // none is at hand
+	r := rotateAgainst(s, witnessed.Tree, "--source", only, "--signed", fence)
+	if r.record == nil {
+		t.Fatal(r.output)
+	}
+	draft, stripped := filepath.Join(r.dir, "record"), filepath.Join(t.TempDir(), "stripped")
+	s.Check(os.WriteFile(stripped, r.record.Marshal(), 0o644))
+	if out, status := s.Text("trustee", "sign", stripped, "--trust", s.Trust, "--key", trustees[0], "--yes"); status == 0 || !strings.Contains(out, "#proof") {
+		t.Errorf("without the proofs: status %d: %s", status, out)
+	}
+	for _, key := range trustees[:3] { // one copy, passed from hand to hand
+		s.JSON(0, "trustee", "sign", draft, "--trust", s.Trust, "--key", key, "--yes")
+	}
+	site.Must(s.Founding.Extend(site.Must(trust.ParseRecord(site.Must(os.ReadFile(draft))))))
 }
