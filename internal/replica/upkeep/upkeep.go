@@ -25,6 +25,7 @@ import (
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -107,6 +108,9 @@ func (j *Job) resume(record *trust.Record) error {
 	config := record.Config.Clone()
 	j.Edit(&config)
 	config.Rules = record.Config.Rules // settled when it was drafted
+	if j.NewestRules {
+		config.Rules = rules.Version
+	}
 	if record.Kind != trust.Upkeep || len(record.Config.Changes(&config)) > 0 {
 		return fmt.Errorf("%s holds another change than this one: finish that, then give a new --dir", j.Dir)
 	}
@@ -144,6 +148,9 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 		return nil, err
 	}
 	auditor := j.auditor(client, reached, &config)
+	if err := auditor.Sources.Check(); err != nil {
+		return nil, err
+	}
 	order, err := durable.Load(j.path(fenceFile), trust.ParseFence)
 	if err != nil {
 		return nil, err
