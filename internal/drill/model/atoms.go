@@ -39,6 +39,11 @@ func (r Range) String() string {
 	return fmt.Sprintf("%d:%x-%x", r.Family, r.First.big(), r.Last.big())
 }
 
+func (r Range) append(b []byte) []byte {
+	pad := 16 - widths[r.Family]
+	return slices.Concat(b, []byte{r.Family}, r.First[pad:], r.Last[pad:])
+}
+
 func (r Range) contains(s Range) bool {
 	return r.Family == s.Family && r.First.compare(s.First) <= 0 && s.Last.compare(r.Last) <= 0
 }

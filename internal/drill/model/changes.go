@@ -31,6 +31,7 @@ type act struct {
 	void       bool
 	barred     Atoms // skipped by an earlier recovery
 	version    int   // of the rules that its verdict follows
+	rank       rank
 }
 
 // An outcome is a fault of the whole change, or else the faults by atom.
@@ -65,10 +66,15 @@ func (s *State) apply(a act) outcome {
 	} else if !ok {
 		return outcome{fault: noAuthority, short: short}
 	}
+	a.rank = s.rankOf(a)
 	if a.numbers.Family != 0 {
 		return s.applyByNumber(a)
 	}
-	return outcome{fault: s.applyWhole(a)}
+	fault := s.applyWhole(a)
+	if fault == none {
+		s.writeSubjects(a)
+	}
+	return outcome{fault: fault}
 }
 
 func count[T any](list []T, is func(T) bool) (n int) {
@@ -150,11 +156,20 @@ func (s *State) add(holder Hash, m Member, stamp Stamp) {
 	s.Contacts[Seat{holder, m.Key}] = Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.Details}
 }
 
-func (s *State) mayAdd(seat Seat, stamp Stamp) Fault {
+// readd replaces a contact, but keeps the stamp of its details if that is the higher.
+func (s *State) readd(holder Hash, m Member, stamp Stamp) {
+	c := Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.Details}
+	if old := s.Contacts[Seat{holder, m.Key}]; old.DetailsStamp.exceeds(stamp) {
+		c.DetailsStamp = old.DetailsStamp
+	}
+	s.Contacts[Seat{holder, m.Key}] = c
+}
+
+func (s *State) mayAdd(a act, seat Seat) Fault {
 	if s.stolen(seat.Key) {
 		return stolenKey
 	}
-	if !s.Contacts[seat].fresh(stamp) {
+	if s.predatesReplacement(a, seat.Holder) || !s.Contacts[seat].fresh(a.rank.judged, s.Version) {
 		return superseded
 	}
 	return none
@@ -178,42 +193,76 @@ func (s *State) applyWhole(a act) Fault {
 		if _, exists := s.Holders[a.id]; exists {
 			return superseded
 		}
-		h = Holder{Object: newObject(a.stamp, a.fields), LastResort: a.flag}
-		h.setThresholds(a.setup, a.stamp)
+		h = Holder{Object: newObject(a.rank.judged, a.fields), LastResort: a.flag}
+		h.setThresholds(a.setup, a.rank.judged)
 		s.Holders[a.id] = h
 		for _, m := range a.setup.Members {
-			s.add(a.id, m, a.stamp)
+			s.add(a.id, m, a.rank.judged)
 		}
 	case setFields:
-		if !h.freshFor(a.stamp, a.fields) {
+		if !h.freshFor(a.rank.judged, a.fields) {
 			return superseded
 		}
-		h.Object = h.with(a.stamp, a.fields)
+		h.Object = h.with(a.rank.judged, a.fields)
 		s.Holders[a.holder] = h
 	case setThreshold:
-		if !a.stamp.exceeds(h.Thresholds[a.role].Stamp) {
+		if !a.rank.judged.exceeds(h.Thresholds[a.role].Stamp) {
 			return superseded
 		}
-		h.Thresholds[a.role] = Threshold{a.need, a.stamp}
+		h.Thresholds[a.role] = Threshold{a.need, a.rank.judged}
 		s.Holders[a.holder] = h
 	case bindKeys:
-		for _, seat := range a.seats {
-			if f := s.mayAdd(seat, a.stamp); f != none {
-				return f
-			}
-		}
-		for _, seat := range a.seats {
-			s.add(seat.Holder, Member{Key: seat.Key, Roles: edit | transfer | manage}, a.stamp)
-		}
+		return s.bind(a)
 	case erase:
 		if s.order(a.holder, a.keys) {
 			return s.remember(Mark{markErasedByOrder, a.holder, a.hash, a.index})
 		}
 		return s.remember(Mark{markErased, a.holder, a.hash, a.index})
 	case withdraw:
-		return s.remember(Mark{Kind: markWithdrawn, Holder: a.holder, Hash: a.hash})
+		if s.withdrew(a, a.holder, a.hash) {
+			return superseded
+		}
+		if s.byOrder(a, a.holder) {
+			return s.remember(Mark{Kind: markWithdrawn, Holder: a.holder, Hash: a.hash})
+		}
+		return s.remember(Mark{Kind: markWithdrawnByContact, Holder: a.holder, Hash: a.hash})
 	default:
 		return s.applyToContact(a)
+	}
+	return none
+}
+
+// withdrew reports whether the party made a withdrawal of id that counts against a.
+func (s *State) withdrew(a act, party, id Hash) bool {
+	return s.Marks[Mark{Kind: markWithdrawn, Holder: party, Hash: id}] ||
+		s.Marks[Mark{Kind: markWithdrawnByContact, Holder: party, Hash: id}] && !s.byOrder(a, party)
+}
+
+// byOrder reports whether a is an order for the party. Before there was rank,
+// every withdrawal counts as one.
+func (s *State) byOrder(a act, party Hash) bool {
+	return s.order(party, a.keys) || a.op == withdraw && s.Version < ranked
+}
+
+func (s *State) bind(a act) Fault {
+	for _, seat := range a.seats {
+		if !s.replaces(seat) {
+			if f := s.mayAdd(a, seat); f != none {
+				return f
+			}
+		} else if !a.rank.prevails {
+			return superseded
+		}
+	}
+	for _, seat := range a.seats {
+		if s.replaces(seat) {
+			s.replace(a, seat.Holder)
+		}
+	}
+	for _, seat := range a.seats {
+		if !s.replaces(seat) {
+			s.readd(seat.Holder, Member{Key: seat.Key, Roles: edit | transfer | manage}, a.rank.judged)
+		}
 	}
 	return none
 }
@@ -222,19 +271,23 @@ func (s *State) applyToContact(a act) Fault {
 	c := s.Contacts[a.seat()]
 	switch a.op {
 	case addContact:
-		f := s.mayAdd(a.seat(), a.stamp)
+		f := s.mayAdd(a, a.seat())
 		if f == none {
-			s.add(a.holder, a.member, a.stamp)
+			s.readd(a.holder, a.member, a.rank.judged)
 		}
 		return f
 	case removeContact:
-		if !c.fresh(a.stamp) {
+		if s.predatesReplacement(a, a.holder) || !c.fresh(a.rank.judged, s.Version) {
 			return superseded
 		}
-		c = Contact{Floor: a.stamp}
+		floor := a.rank.judged
+		if c.DetailsStamp.exceeds(floor) {
+			floor = c.DetailsStamp
+		}
+		c = Contact{Floor: floor}
 	case setRole:
 		switch {
-		case !a.stamp.exceeds(c.Floor, c.RoleStamps[a.role]):
+		case s.predatesReplacement(a, a.holder), !a.rank.judged.exceeds(c.Floor, c.RoleStamps[a.role]):
 			return superseded
 		case !c.Live && a.flag:
 			return noContact
@@ -245,15 +298,15 @@ func (s *State) applyToContact(a act) Fault {
 		default:
 			c.Roles &^= a.role
 		}
-		c.RoleStamps[a.role] = a.stamp
+		c.RoleStamps[a.role] = a.rank.judged
 	case setDetails:
-		if !a.stamp.exceeds(c.Floor, c.DetailsStamp) {
+		if !a.rank.judged.exceeds(c.Floor, c.DetailsStamp) {
 			return superseded
 		}
 		if !c.Live {
 			return noContact
 		}
-		c.Details, c.DetailsStamp = a.member.Details, a.stamp
+		c.Details, c.DetailsStamp = a.member.Details, a.rank.judged
 	}
 	s.Contacts[a.seat()] = c
 	return none

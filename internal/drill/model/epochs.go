@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // An Epoch is a record from the trustees' chain. The first is the founding.
 type Epoch struct {
@@ -16,7 +19,7 @@ func recoveries(epochs []Epoch) []Epoch {
 }
 
 // newest is the newest version of the rules.
-const newest = 2
+const newest = 3
 
 // versionAt returns the version of the first recovery whose head holds this
 // entry, or the newest if there is none.
@@ -62,6 +65,9 @@ func (r Ruling) judge(a *act) {
 
 func (s *State) open(e Epoch) {
 	stamp := Stamp{e.Index, 0}
+	if 0 < s.Version && s.Version < ranked && e.Version >= ranked {
+		s.Subjects[adoption] = Stamp{e.Index, math.MaxUint64}
+	}
 	s.Meta = e.Meta
 	for _, t := range e.Ruling.Thefts {
 		s.Marks[Mark{Kind: markStolen, Hash: Hash(t.Key)}] = true

@@ -127,8 +127,8 @@ type Contact struct {
 	DetailsStamp Stamp
 }
 
-func (c Contact) fresh(s Stamp) bool {
-	return s.exceeds(c.Floor, c.DetailsStamp) && s.exceeds(c.RoleStamps[:]...)
+func (c Contact) fresh(s Stamp, version int) bool {
+	return s.exceeds(c.Floor) && s.exceeds(c.RoleStamps[:]...) && (version >= ranked || s.exceeds(c.DetailsStamp))
 }
 
 // A Holding is what is known of one atom. Neighbours with the same Piece are one holding.
@@ -170,6 +170,7 @@ const (
 	markErased
 	markErasedByOrder
 	markStolen
+	markWithdrawnByContact
 )
 
 // Meta is what the state holds of the registry itself.
@@ -188,6 +189,7 @@ type State struct {
 	Holders  map[Hash]Holder
 	Contacts map[Seat]Contact
 	Marks    map[Mark]bool
+	Subjects map[Hash]Stamp // of the latest order on each
 	Holdings map[Range]Holding
 	Cells    map[Place]Cell
 
@@ -198,7 +200,7 @@ type State struct {
 
 func newState(atoms Atoms) *State {
 	return &State{
-		Atoms: atoms, Holders: map[Hash]Holder{}, Contacts: map[Seat]Contact{},
+		Atoms: atoms, Holders: map[Hash]Holder{}, Contacts: map[Seat]Contact{}, Subjects: map[Hash]Stamp{},
 		Marks: map[Mark]bool{}, Holdings: map[Range]Holding{}, Cells: map[Place]Cell{},
 	}
 }

@@ -3,7 +3,7 @@ package model
 import "slices"
 
 func (s *State) applyByNumber(a act) outcome {
-	withdrew := func(h Hash) bool { return s.Marks[Mark{Kind: markWithdrawn, Holder: h, Hash: a.id}] }
+	withdrew := func(party Hash) bool { return s.withdrew(a, party, a.id) }
 	if a.op == move && (withdrew(a.holder) || withdrew(a.buyer)) {
 		return outcome{fault: withdrawn}
 	}
@@ -16,6 +16,7 @@ func (s *State) applyByNumber(a act) outcome {
 			misses[atom] = f
 		} else {
 			s.effectAt(a, atom, renamed)
+			s.writeSubjects(a)
 		}
 	}
 	return outcome{misses: misses}
@@ -29,13 +30,13 @@ func (s *State) faultAt(a act, atom Range) Fault {
 	case addNumbers:
 		fresh = !held
 	case move:
-		fresh = !held || a.stamp.exceeds(h.Stamp)
+		fresh = !held || a.rank.judged.exceeds(h.Stamp)
 	case addEvidence:
-		fresh = !held || a.stamp.exceeds(h.Stamp) && !slices.Contains(h.Evidence, a.hash)
+		fresh = !held || a.rank.judged.exceeds(h.Stamp) && !slices.Contains(h.Evidence, a.hash)
 	case editRecord:
-		fresh = cell.freshFor(a.stamp, a.fields)
+		fresh = cell.freshFor(a.rank.judged, a.fields)
 	case createRecord, deleteRecord:
-		fresh = a.stamp.exceeds(cell.highest())
+		fresh = a.rank.judged.exceeds(cell.highest())
 	}
 	switch {
 	case !fresh:
@@ -61,9 +62,9 @@ func (s *State) effectAt(a act, atom Range, renamed map[int]int) {
 	place := Place{a.name, atom}
 	switch a.op {
 	case addNumbers:
-		s.Holdings[atom] = Holding{pool, a.stamp, nil, s.piece(renamed, 0)}
+		s.Holdings[atom] = Holding{pool, a.rank.judged, nil, s.piece(renamed, 0)}
 	case move:
-		s.Holdings[atom] = Holding{a.buyer, a.stamp, a.evidence, s.piece(renamed, 0)}
+		s.Holdings[atom] = Holding{a.buyer, a.rank.judged, a.evidence, s.piece(renamed, 0)}
 		for p, cell := range s.Cells {
 			if kept := p.Name.Assignment && a.flag; p.Atom == atom && cell.Live && !kept {
 				s.Cells[p] = Cell{Object: Object{Floor: cell.highest()}}
@@ -74,11 +75,11 @@ func (s *State) effectAt(a act, atom Range, renamed map[int]int) {
 		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), a.hash), s.piece(renamed, h.Piece)
 		s.Holdings[atom] = h
 	case createRecord:
-		s.Cells[place] = Cell{newObject(a.stamp, a.fields), true}
+		s.Cells[place] = Cell{newObject(a.rank.judged, a.fields), true}
 	case editRecord:
-		s.Cells[place] = Cell{s.Cells[place].with(a.stamp, a.fields), true}
+		s.Cells[place] = Cell{s.Cells[place].with(a.rank.judged, a.fields), true}
 	case deleteRecord:
-		s.Cells[place] = Cell{Object: Object{Floor: a.stamp}}
+		s.Cells[place] = Cell{Object: Object{Floor: a.rank.judged}}
 	}
 }
 

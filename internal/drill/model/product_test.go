@@ -109,6 +109,9 @@ func (s *State) facts() facts {
 	for m := range s.Marks {
 		f.put(true, "mark %v", m)
 	}
+	for subject, stamp := range s.Subjects {
+		f.put(stamp, "subject %v", subject)
+	}
 	for p, c := range s.Cells {
 		f.put(c, "cell %v", p)
 	}
@@ -150,6 +153,9 @@ func stateFacts(s *state.State, atoms Atoms) facts {
 	}
 	for m := range s.Marks() {
 		f.put(true, "mark %v", Mark{byte(m.Kind), Hash(m.Holder), Hash(m.Hash), m.Index})
+	}
+	for subject, stamp := range s.Orders() {
+		f.put(Stamp(stamp), "subject %v", Hash(subject))
 	}
 	for _, family := range number.Families {
 		for name, record := range s.Records(family.All()) {

@@ -110,8 +110,7 @@ func (v Verdict) append(b []byte) []byte {
 	b = append(binary.AppendUvarint(b, v.Index), v.ID[:]...)
 	b = binary.AppendUvarint(append(b, byte(v.Class), byte(v.Fault)), uint64(len(v.Skipped)))
 	for _, r := range v.Skipped {
-		pad := 16 - widths[r.Family]
-		b = slices.Concat(b, []byte{r.Family}, r.First[pad:], r.Last[pad:])
+		b = r.append(b)
 	}
 	b = binary.AppendUvarint(b, uint64(len(v.Links)))
 	for _, link := range v.Links {
