@@ -31,8 +31,15 @@ func fillDisk(pid int) (mend func() error, err error) {
 }
 
 // failSyncs has strace answer every fsync with EIO.
-func failSyncs(pid int) (mend func() error, err error) {
-	cmd := exec.Command("strace", "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EIO", "-p", strconv.Itoa(pid))
+func failSyncs(pid int) (mend func() error, err error) { return meddleWithSyncs(pid, "error=EIO") }
+
+// slowSyncs has strace hold up every fsync.
+func slowSyncs(pid int) (mend func() error, err error) {
+	return meddleWithSyncs(pid, fmt.Sprint("delay_exit=", slowSync.Microseconds()))
+}
+
+func meddleWithSyncs(pid int, how string) (mend func() error, err error) {
+	cmd := exec.Command("strace", "-f", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:"+how, "-p", strconv.Itoa(pid))
 	messages, err := cmd.StderrPipe()
 	if err == nil {
 		err = cmd.Start()

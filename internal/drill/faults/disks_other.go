@@ -5,3 +5,5 @@ package faults
 func fillDisk(int) (func() error, error) { return nil, skipped("it needs Linux") }
 
 func failSyncs(int) (func() error, error) { return nil, skipped("it needs Linux") }
+
+func slowSyncs(int) (func() error, error) { return nil, skipped("it needs Linux") }

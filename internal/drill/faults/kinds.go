@@ -62,6 +62,8 @@ var kinds = []kind{
 	{name: "resets-without-quorum", strike: (*run).resetsWithoutQuorum, alone: true},
 	{name: "long-mirror-loss", strike: (*run).longMirrorLoss, alone: true},
 	{name: "three-down", strike: (*run).threeDown, alone: true},
+	{name: "distant-restart", strike: (*run).distantRestart, alone: true},
+	{name: "slow-leader", strike: (*run).slowLeader, alone: true},
 }
 
 // Kinds lists the kinds of fault.

@@ -39,6 +39,8 @@ type network struct {
 	delays  map[way]time.Duration
 	pipes   map[*pipe]bool
 	ambush  *ambush
+	// distances are described at [network.distance].
+	distances map[way]time.Duration
 	// asker is the replica that last showed a cosigner a checkpoint.
 	asker *cluster.Node
 	// asked is the largest log that a replica has asked to have cosigned.
@@ -56,6 +58,7 @@ func newNetwork(recorder *promises.Recorder) *network {
 	n := &network{
 		recorder: recorder, proxies: map[route]string{}, cuts: map[way]int{}, delays: map[way]time.Duration{}, pipes: map[*pipe]bool{},
 		shown: map[promises.Point]bool{}, strayed: map[promises.Point]bool{}, diskless: map[*cluster.Node]uint64{},
+		distances: map[way]time.Duration{},
 	}
 	n.changed = sync.NewCond(&n.mu)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -125,6 +128,7 @@ func (n *network) openPipe(r route) (address string, stop func() error, err erro
 				return
 			}
 			go func() {
+				time.Sleep(n.distance(r.way) + n.distance(way{r.to, r.from})) // TCP's handshake
 				far, err := net.Dial("tcp", r.address)
 				if err != nil {
 					_ = near.Close()
@@ -169,7 +173,8 @@ func (n *network) join(p *pipe) {
 
 // pump returns what it has read and a reset has kept it from passing on.
 func (n *network) pump(p *pipe, w way, from, to net.Conn) []byte {
-	buffer := make([]byte, 32<<10)
+	buffer, wire := make([]byte, 32<<10), longWire{to: to}
+	defer wire.flush()
 	for {
 		size, err := from.Read(buffer)
 		if n.lateOf(p) != nil {
@@ -178,7 +183,7 @@ func (n *network) pump(p *pipe, w way, from, to net.Conn) []byte {
 		if !n.cross(w, size) || err != nil {
 			return nil
 		}
-		if _, err := to.Write(buffer[:size]); err != nil {
+		if err := wire.write(buffer[:size], n.distance(w)); err != nil {
 			return nil
 		}
 	}
@@ -199,6 +204,7 @@ func (n *network) openCalls(r route) (address string, stop func() error, err err
 		} else if call.URL.Path == "/add-entries" {
 			signs = pending.Load()
 		}
+		time.Sleep(n.distance(r.way))
 		if !n.cross(r.way, len(call.Body)) {
 			return nil
 		}
@@ -217,6 +223,7 @@ func (n *network) openCalls(r route) (address string, stop func() error, err err
 		if diskless && signs > since && reply.Status == http.StatusOK {
 			n.recorder.Saw(promises.P1, "%s cosigned size %d, which its disk could not store", r.to.Name, signs)
 		}
+		time.Sleep(n.distance(way{r.to, r.from}))
 		if !n.cross(way{r.to, r.from}, len(reply.Body)) {
 			return nil
 		}

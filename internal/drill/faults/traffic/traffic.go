@@ -122,6 +122,14 @@ func (l *Load) connect() error {
 	return nil
 }
 
+// SavedNewSince reports whether a change that was first sent at or after a time has been saved.
+func (l *Load) SavedNewSince(t int64) bool { return l.newestSaved.Load() >= t }
+
+// Roams reports whether the named client may ask any replica.
+func (l *Load) Roams(name string) bool {
+	return slices.ContainsFunc(l.roaming, func(u *user) bool { return u.name == name })
+}
+
 // A user is one client's memory, and the client that has it open now.
 type user struct {
 	name    string

@@ -1,0 +1,56 @@
+package faults
+
+import (
+	"net"
+	"slices"
+	"time"
+)
+
+// distance returns how long bytes take to travel one way. Unlike a delay, it
+// does not limit how many are on their way at once.
+func (n *network) distance(w way) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.distances[w]
+}
+
+// A longWire writes to a connection in order, each write after its own time.
+type longWire struct {
+	to      net.Conn
+	queue   chan inFlight // nil until a write has to wait
+	arrived chan struct{}
+}
+
+type inFlight struct {
+	due   time.Time
+	bytes []byte
+}
+
+func (w *longWire) write(b []byte, after time.Duration) error {
+	if w.queue == nil && after == 0 {
+		_, err := w.to.Write(b)
+		return err
+	}
+	if w.queue == nil {
+		w.queue, w.arrived = make(chan inFlight, 256), make(chan struct{})
+		go w.deliver()
+	}
+	w.queue <- inFlight{time.Now().Add(after), slices.Clone(b)}
+	return nil
+}
+
+func (w *longWire) deliver() {
+	defer close(w.arrived)
+	for f := range w.queue {
+		time.Sleep(time.Until(f.due))
+		_, _ = w.to.Write(f.bytes) // the pump of the other direction sees a broken connection
+	}
+}
+
+// flush waits for the bytes that are on their way.
+func (w *longWire) flush() {
+	if w.queue != nil {
+		close(w.queue)
+		<-w.arrived
+	}
+}

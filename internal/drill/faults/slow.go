@@ -1,0 +1,127 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/promises"
+)
+
+const (
+	// ocean is half of the round trip between replicas, and from them to mirrors.
+	ocean = 125 * time.Millisecond
+	// resumeWithin is how soon writes are owed after distant replicas restart together.
+	resumeWithin = 15 * time.Second
+
+	// slowSync is what one fsync takes on a disk that does 20 operations a second.
+	slowSync = 450 * time.Millisecond
+	// From handOverWithin after a leader starts to limp, 99 of 100 updates must take less than promptly.
+	handOverWithin, promptly = 3 * time.Second, 2 * time.Second
+	limpFor                  = handOverWithin + 4*time.Second
+)
+
+// distantRestart puts oceans between the replicas, kills them all and starts them together.
+func (r *run) distantRestart() (blow, error) {
+	c := r.cluster
+	if err := errors.Join(r.bringBack(), r.heal()); err != nil {
+		return blow{}, err
+	}
+	r.network.alter(func() {
+		for _, from := range c.Replicas {
+			for _, to := range c.Nodes() {
+				r.network.distances[way{from, to}] = ocean
+				if to.Role != cluster.Witness {
+					r.network.distances[way{to, from}] = ocean
+				}
+			}
+		}
+	})
+	lift := func() error {
+		r.network.alter(func() { clear(r.network.distances) })
+		return nil
+	}
+	r.sleep(time.Second + r.upTo(time.Second))
+	if err := r.crash(c.Replicas...); err != nil {
+		return blow{}, errors.Join(err, lift())
+	}
+	began := time.Now()
+	if err := r.starter(c.Replicas...)(); err != nil {
+		return blow{}, errors.Join(err, lift())
+	}
+	for since := r.recorder.Now(); !r.load.SavedNewSince(since) && r.ctx.Err() == nil; r.sleep(20 * time.Millisecond) {
+		if time.Since(began) > resumeWithin {
+			r.recorder.Saw(promises.Progress, "no new change was saved within %v of a restart of replicas %v apart", resumeWithin, 2*ocean)
+			return blow{"writes did not resume", lift}, nil
+		}
+	}
+	return blow{fmt.Sprintf("writes resumed in %.1f s", time.Since(began).Seconds()), lift}, nil
+}
+
+// slowLeader slows the leader's disk, and then cuts the next leader off from the witnesses.
+func (r *run) slowLeader() (blow, error) {
+	disk, err := r.limp("a slow disk", func(leader *cluster.Node) (func() error, error) { return slowSyncs(leader.PID) })
+	if reason, ok := errors.AsType[skipped](err); ok {
+		disk = "no slow disk: " + string(reason)
+	} else if err != nil {
+		return blow{}, err
+	}
+	cut, err := r.limp("no way to the witnesses", func(leader *cluster.Node) (func() error, error) {
+		return r.sever([]*cluster.Node{leader}, r.cluster.Witnesses), nil
+	})
+	return blow{detail: disk + "; " + cut}, err
+}
+
+// limp gives the leader of a healthy cluster a handicap, and judges the updates that follow.
+func (r *run) limp(handicap string, give func(leader *cluster.Node) (mend func() error, err error)) (detail string, _ error) {
+	if err := errors.Join(r.bringBack(), r.heal()); err != nil {
+		return "", err
+	}
+	leader := r.leader()
+	if leader == nil || len(r.cluster.Replicas) < 3 {
+		return "", noVictim
+	}
+	mend, err := give(leader[0])
+	if err != nil {
+		return "", err
+	}
+	began := r.recorder.Now()
+	r.sleep(limpFor + promptly)
+	if err := mend(); err != nil {
+		return "", err
+	}
+	if err := r.heal(); err != nil { // which also lets the slowest updates end
+		return "", err
+	}
+	took := r.updateTimes(promises.Span{Began: began + int64(handOverWithin), Ended: began + int64(limpFor)})
+	if len(took) == 0 {
+		return "", skipped("the load sent no update")
+	}
+	p99 := took[len(took)*99/100].Round(time.Millisecond)
+	if p99 >= promptly {
+		r.recorder.Saw(promises.Progress, "from %v after leader %s got %s, the p99 of %d updates was %v", handOverWithin, leader[0].Name, handicap, len(took), p99)
+	}
+	return fmt.Sprintf("%s with %s: p99 %v", leader[0].Name, handicap, p99), nil
+}
+
+// updateTimes returns, in order, the times of the updates that began in a span, by
+// clients that may ask any replica. One that got no firm answer counts as too slow.
+func (r *run) updateTimes(in promises.Span) (took []time.Duration) {
+	r.recorder.With(func(record *promises.Record) {
+		for _, w := range record.Writes {
+			if w.Began < in.Began || w.Began > in.Ended || !r.load.Roams(w.Client) {
+				continue
+			}
+			d := time.Duration(w.Ended - w.Began)
+			if w.Result.Retry || w.Result.Outcome == api.Unknown {
+				d = max(d, promptly)
+			}
+			took = append(took, d)
+		}
+	})
+	slices.Sort(took)
+	return took
+}
