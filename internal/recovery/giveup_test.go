@@ -1,0 +1,195 @@
+package recovery_test
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/mirror"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
+)
+
+// A round is a copy of the log, with its checkpoint as the stolen log key signs it.
+type round struct {
+	dir string
+	*checkpoint.Signed
+}
+
+// planted is the round that every witness and mirror starts at.
+func (s *scene) planted() round {
+	dir := s.TempDir()
+	s.check(archive.Clone(s.history.Copy("mirror0"), dir))
+	return round{dir, must(s.chain.Current().Signer(s.Key("log"))).Sign(s.Head)}
+}
+
+// grow adds n entries of junk to a copy of a round, and has some witnesses cosign it.
+func (s *scene) grow(from round, junk string, n int, witnesses ...*node) round {
+	dir := s.TempDir()
+	s.check(archive.Clone(from.dir, dir))
+	a := must(archive.Open(dir, archive.Options{}))
+	defer func() { s.check(a.Close()) }()
+	s.check(a.Log.Append(slices.Repeat([][]byte{[]byte(junk)}, n)))
+	tree := checkpoint.Tree{Size: a.Log.Size(), Root: must(a.Log.Root(a.Log.Size()))}
+	signed := must(s.chain.Current().Signer(s.Key("log"))).Sign(tree)
+	request := gate.Request{Old: from.Size, Proof: must(a.Log.ProveConsistency(from.Size, tree.Size)), Signed: signed}
+	for _, w := range witnesses {
+		signed = signed.With(must(w.witness.Store().Add(request, time.Now())))
+	}
+	return round{dir, signed}
+}
+
+// feed has mirrors cosign a round, and shows them its witnesses but not each other.
+func (s *scene) feed(r round, mirrors ...*node) {
+	a := must(archive.Open(r.dir, archive.Options{}))
+	defer func() { s.check(a.Close()) }()
+	for _, m := range mirrors {
+		for ready := false; !ready && sleep.For(s.Context(), 10*time.Millisecond); {
+			_, err := archive.NewRemote(m.url, nil, nil).Get(s.Context(), "/healthz", 10)
+			ready = err == nil
+		}
+		must(mirror.NewPusher(m.url, s.Key("log"), nil).Push(s.Context(), mirror.Round{
+			Log: a.Log, Documents: a.Document, Records: a.Records(), Checkpoint: r.Bytes(), Previous: r.Bytes(),
+		}))
+	}
+}
+
+// intercept has nodes answer with serve, unless that declines.
+func intercept(serve func(n *node, w http.ResponseWriter, r *http.Request) bool, nodes ...*node) {
+	for _, n := range nodes {
+		honest := *n.handler.Load()
+		n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !serve(n, w, r) {
+				honest.ServeHTTP(w, r)
+			}
+		}))
+	}
+}
+
+// claim has nodes answer a fence with a round, and serve an empty page for a log.
+func (s *scene) claim(claimed round, liars ...*node) {
+	logSignature := must(s.chain.Current().CheckLog(claimed.Signed))
+	intercept(func(n *node, w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != "/fence" {
+			return strings.HasPrefix(r.URL.Path, "/log/")
+		}
+		answer := trust.Answer{Cosigner: n.name, Tree: claimed.Tree, LogSignature: logSignature}
+		answer.Sign(must(trust.ParseBundle(must(io.ReadAll(r.Body)))).Fence, s.Key(n.name))
+		_, _ = w.Write(answer.Marshal())
+		return true
+	}, liars...)
+}
+
+// giveUp takes the ruling that a refusal offers, and fails unless it keeps exactly want.
+func (s *scene) giveUp(cause audit.Cause, want round) {
+	s.Helper()
+	refusal, _ := s.refused(cause)
+	if refusal.GiveUp == nil {
+		s.Fatalf("no ruling is offered: %v", refusal)
+	}
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.recover()
+	if _, v := s.certified(); v.Record.Head != want.Tree {
+		s.Fatalf("the ruling kept %d entries, and %d were saved", v.Record.Head.Size, want.Size)
+	}
+}
+
+func TestALyingMirrorCannotChooseWhatARulingKeeps(t *testing.T) {
+	for name, rounds := range map[string]int{"it claims an extension": 0, "it claims a fork from before saved rounds": 3} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, history.Standard)
+			saved := s.planted()
+			claimed := s.grow(saved, "claimed", 900)
+			for range rounds {
+				saved = s.grow(saved, "saved", 100, s.witnesses...)
+				s.feed(saved, s.mirrors[:2]...)
+			}
+			x, y := s.grow(saved, "x", 2, s.witnesses[:20]...), s.grow(saved, "y", 2, s.witnesses[20:]...)
+			s.claim(claimed, s.mirrors[2])
+			s.options.Sources.Locations = []string{claimed.dir, x.dir, y.dir}
+			s.giveUp(audit.Scattered, saved)
+		})
+	}
+}
+
+func TestLosingTheLastBatchGivesUpOnlyThat(t *testing.T) {
+	s := generate(t, history.Standard, history.MinChanges)
+	s.startWitnesses()
+	kept := s.grow(s.planted(), "kept", 500, s.witnesses[:28]...)
+	s.grow(kept, "lost", 11, s.witnesses[:28]...)
+	setDown(true, s.witnesses[28:]...)
+	s.loseMirrors()
+	s.options.Sources.Locations = []string{kept.dir}
+	refusal, _ := s.refused(audit.MissingEntries)
+
+	// The same ruling must not keep less in a run that cannot ask what they retain.
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	setDown(true, s.witnesses[:4]...)
+	if again, _ := s.refused(audit.MissingEntries); !strings.Contains(again.WayOn, "keeps at least") {
+		t.Errorf("the way on: %s", again.WayOn)
+	}
+	setDown(false, s.witnesses[:4]...)
+	s.options.Ruling = nil
+	s.giveUp(audit.MissingEntries, kept)
+}
+
+func TestARoundInDoubtIsOfferedBothWays(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	claimed := s.grow(base, "claimed", 5)
+	s.grow(base, "withheld", 9, s.witnesses...)
+	s.claim(claimed, s.mirrors[2])
+	s.options.Sources.Locations = []string{claimed.dir}
+	refusal, _ := s.refused(audit.MissingEntries)
+	if c := refusal.Choices; len(c) != 2 || c[0].Head != base.Tree || c[1].Head != claimed.Tree || c[1].Doubt.Mirrors != 1 {
+		t.Fatalf("the choices are %+v", c)
+	}
+	s.options.Ruling = &audit.Draft{GiveUp: refusal.Choices[1].GiveUp}
+	if head := s.recover().Record.Head; head != claimed.Tree {
+		t.Fatalf("the trustees chose %v, and got %v", claimed.Tree, head)
+	}
+}
+
+func TestADeadBranchDatesNoTheft(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	s.grow(base, "dead", 900, s.witnesses[30:]...)
+	since := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(since))
+	stolen := s.grow(base, "stolen", 100, s.witnesses[:30]...)
+	s.options.Sources.Locations = []string{stolen.dir}
+	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("any").Public(), Since: &since}}}
+	if d := s.recover().Findings.Dates[0]; d.From != base.Size || d.Until != stolen.Size {
+		t.Fatalf("the theft lies between entries %d and %d, but got %+v", base.Size, stolen.Size, d)
+	}
+}
+
+func TestATailThatOnlyLiarsClaimWaitsForTheSlowWitnesses(t *testing.T) {
+	for name, down := range map[string]bool{"they answer": false, "they are down": true} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, history.Standard)
+			tail := s.grow(s.planted(), "tail", 900)
+			s.claim(tail, s.witnesses[31:]...)
+			s.options.Sources.Locations = []string{tail.dir}
+			intercept(func(_ *node, _ http.ResponseWriter, r *http.Request) bool {
+				return r.URL.Path == "/fence" && !sleep.For(r.Context(), 1500*time.Millisecond)
+			}, s.witnesses[24:31]...)
+			setDown(down, s.witnesses[24:31]...)
+			head, unproven := s.Head, uint64(0)
+			if down {
+				head, unproven = tail.Tree, 900
+			}
+			if f := s.recover().Findings; f.Head != head || f.Unproven != unproven {
+				t.Fatalf("the head has %d entries, %d of them unproven; want %d and %d", f.Head.Size, f.Unproven, head.Size, unproven)
+			}
+		})
+	}
+}
