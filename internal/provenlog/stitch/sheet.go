@@ -34,7 +34,7 @@ func (sh *sheet) findOdd(chunk uint64) (odd uint64) {
 	const scattered = 64
 	differences := make([]int, sourceLabels)
 	var found []guess
-	for i := chunk * ChunkSize; i < (chunk+1)*ChunkSize; i++ {
+	for i := chunk * ChunkSize; i < min((chunk+1)*ChunkSize, sh.pool.size); i++ {
 		found = found[:0]
 		for source, c := range sh.copies {
 			found = addGuess(found, c.hash(Span{i, i + 1}), source)
