@@ -23,7 +23,7 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 	copies := sources.Open(ctx, v.Chain)
 	tree := copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
 	if tree == nil {
-		return 0, errors.Join(ctx.Err(), fmt.Errorf("these copies do not hold the certificate's head of %d entries: add another with --log", record.Head.Size))
+		return 0, errors.Join(ctx.Err(), copies.OrUnread(fmt.Errorf("these copies do not hold the certificate's head of %d entries: add another with --log", record.Head.Size)))
 	}
 	if bad := v.Chain.CheckUpkeeps(tree.RootAt); bad != nil {
 		return 0, fmt.Errorf("the certificate is WRONG, since it gives nothing up for this: %w", bad)
@@ -34,7 +34,7 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 	records := v.Chain.Records(0)
 	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, replay.Job{NewReader: read.NewReader})
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
-		return 0, fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost)
+		return 0, copies.OrUnread(fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost))
 	}
 	if err != nil {
 		return 0, err
@@ -44,7 +44,7 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 		return 0, err
 	}
 	if missing := provenlog.SpansOf(read.NewHoles()); len(missing) > 0 {
-		return 0, fmt.Errorf("these copies lack %s: add another with --log", missing[0])
+		return 0, copies.OrUnread(fmt.Errorf("these copies lack %s: add another with --log", missing[0]))
 	}
 	if root := result.Ledger.Root(); root != record.QuarantineRoot {
 		if certified != nil && v.Quarantined < certified.Len() {

@@ -49,10 +49,10 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	if l.head == nil {
 		return nil, errors.Join(errors.New("no copy shows a fully cosigned checkpoint of this registry; name one with --source"), failures)
 	}
-	l.copies = provenlog.Sources{Locations: locations()}.Open(ctx, l.chain)
+	l.copies = provenlog.Sources{Locations: locations(), Patient: len(copies) > 0}.Open(ctx, l.chain)
 	l.proven = l.copies.Prove(l.head.Tree, provenlog.Lost(l.chain.Records(0)...))
 	if l.proven == nil {
-		return nil, errors.Join(ctx.Err(), fmt.Errorf("no copy holds the log of checkpoint %s; add another with --source", l.head.Number))
+		return nil, errors.Join(ctx.Err(), l.copies.OrUnread(fmt.Errorf("no copy holds the log of checkpoint %s; add another with --source", l.head.Number)))
 	}
 	return l, nil
 }
@@ -170,7 +170,7 @@ func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result,
 	defer meter.Stop()
 	certified, err := l.copies.Quarantine(ctx, l.chain.Records(0)[:to.Epoch], entry.Hash{}, replay.Job{NewReader: l.proven.NewWholeReader})
 	if err != nil {
-		return nil, fmt.Errorf("nothing was exported: %w; add a --source that has those verdicts: a mirror, a replica or a backup", err)
+		return nil, l.copies.OrUnread(fmt.Errorf("nothing was exported: %w; add a --source that has those verdicts: a mirror, a replica or a backup", err))
 	}
 	job := replay.Job{Size: to.Size, Epochs: l.chain.Effects()[:to.Epoch], Certified: certified, NewReader: l.proven.NewWholeReader, Progress: meter.Set}
 	if l.known != nil && l.known.Size <= to.Size {
@@ -178,7 +178,7 @@ func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result,
 	}
 	result, err := replay.Run(ctx, job)
 	if err != nil {
-		return nil, fmt.Errorf("replaying the log to checkpoint %s: %w", to, err)
+		return nil, l.copies.OrUnread(fmt.Errorf("replaying the log to checkpoint %s: %w", to, err))
 	}
 	l.known = result
 	return result, nil

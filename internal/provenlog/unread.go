@@ -33,6 +33,14 @@ func (c *Copies) Unread() []Failure {
 	return unread
 }
 
+// OrUnread adds to an error that calls something absent the sources that may yet hold it.
+func (c *Copies) OrUnread(err error) error {
+	for _, u := range c.Unread() {
+		err = fmt.Errorf("%w\n%s was not read, and may hold it: %s", err, u.Name, u.Reason)
+	}
+	return err
+}
+
 // LeavesUnread reports whether an error is the fault of the way to a source, and so
 // says nothing of what it holds. A directory's other errors are damage that was seen.
 func LeavesUnread(location string, err error) bool {
