@@ -85,10 +85,10 @@ func TestMirrorsAndTheirBackupsHoldARecoverysVerdicts(t *testing.T) {
 	c := s.Client()
 	victim, key := s.Enrol(c, "VICTIM")
 	thief, thiefKey := s.Enrol(c, "THIEF")
-	s.Allocate(c, victim, key, "10.0.0.0/16")
+	s.Allocate(c, victim, key, "10.200.0.0/24")
 	s.StopReplicas()
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
-		must(in.Log(&entry.Transfer{From: victim, To: thief, Range: site.Block("10.0.0.0/16")}, site.Keys{thiefKey, s.Registrar()}))
+		must(in.Log(&entry.Transfer{From: victim, To: thief, Range: site.Block("10.200.0.0/24")}, site.Keys{thiefKey, s.Registrar()}))
 	})
 	s.Recover(0, "--source", s.Disk)
 	cert := must(certificate.Parse(must(os.ReadFile(filepath.Join(s.AuditDir, recovery.CertificateFile)))))
@@ -106,7 +106,6 @@ func TestMirrorsAndTheirBackupsHoldARecoverysVerdicts(t *testing.T) {
 	}
 
 	s.Serve()
-	s.Enrol(s.Client(), "LATER")
 	backup := filepath.Join(t.TempDir(), "backup")
 	s.JSON(0, "backup", "--trust", s.Trust, "--key", s.Keys.Trustees[0], "--from", s.Replicas[0].URL, "--to", backup)
 	if !archive.HasRoot(archive.QuarantinePath(backup), root) {
