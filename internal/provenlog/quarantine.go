@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
@@ -120,14 +119,20 @@ func (e Earlier) newestHeld(end int) (int, *verdict.Store) {
 // recompute repeats the replay of each recovery in Records[first:last+1], given
 // the list of the one before. The steps need no check: the last root proves all.
 func (e Earlier) recompute(ctx context.Context, first, last int, list *verdict.Store) (*verdict.Store, error) {
-	job := e.Job
-	var effects []rules.Epoch
+	// Only a chain knows the context that an upkeep carries over.
+	chain, err := trust.NewChain(e.Records[0])
+	if err != nil {
+		return nil, err
+	}
+	if chain, err = chain.Extend(e.Records[1 : last+1]...); err != nil {
+		return nil, err
+	}
+	job, effects := e.Job, chain.Effects()
 	for i, r := range e.Records[:last+1] {
-		effects = append(effects, r.Effect())
 		if i < first || r.Kind != trust.Recovery {
 			continue
 		}
-		job.Size, job.Epochs, job.Certified = r.Head.Size, effects, list
+		job.Size, job.Epochs, job.Certified = r.Head.Size, effects[:i+1], list
 		result, err := replay.Run(ctx, job)
 		if err != nil {
 			return nil, fmt.Errorf("working out what the recovery of epoch %d quarantined: %w", r.Epoch, err)

@@ -172,6 +172,13 @@ func TestAnImportedRegistryIsRobbedAndRecoveredTwiceInTheMonitorsDirectory(t *te
 		}
 		findings[fmt.Sprint("epoch-", epoch)] = site.Must(os.ReadFile(filepath.Join(r.AuditDir, audit.FindingsFile)))
 	}
+	// With every list of the first recovery's verdicts lost, they are worked out again, across the upkeep.
+	r.Check(r.Stop(r.Mirrors[0]))
+	bare := r.Clone(r.Mirrors[0].Dir)
+	for _, list := range site.Must(filepath.Glob(filepath.Join(bare, "quarantine*"))) {
+		r.Check(os.Remove(list))
+	}
+	r.Verify(0, "--log", bare)
 	r.monitor()
 	for dir, want := range findings {
 		if !bytes.Equal(site.Must(os.ReadFile(filepath.Join(r.AuditDir, dir, audit.FindingsFile))), want) {
