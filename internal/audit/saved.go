@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -17,8 +18,8 @@ import (
 	"meridian.example/cadastre/internal/replay"
 )
 
-// ProgressFile, in an audit's directory, is a header line, a line of JSON, and a saved replay. It is
-// believed, so an audit's directory must be on a clean machine.
+// ProgressFile, in an audit's directory, is a header line, a line of JSON with its
+// checksum, and a saved replay. It is believed, so an audit's directory must be on a clean machine.
 const (
 	ProgressFile   = "progress"
 	progressHeader = "cadastre audit progress 1\n"
@@ -39,10 +40,32 @@ type saved struct {
 }
 
 func (s *saved) write(dir string) error {
+	line, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
 	return durable.Stream(filepath.Join(dir, ProgressFile), 0o644, func(w io.Writer) error {
-		_, err := io.WriteString(w, progressHeader)
-		return errors.Join(err, json.NewEncoder(w).Encode(s), s.replay.Save(w))
+		_, err := io.WriteString(w, progressHeader+durable.Stamp(string(line)))
+		return errors.Join(err, s.replay.Save(w))
 	})
+}
+
+// readHead reads what comes before the replay.
+func readHead(r *bufio.Reader) (*saved, error) {
+	if header, _ := r.ReadSlice('\n'); string(header) != progressHeader {
+		return nil, fmt.Errorf("it does not begin with %q", progressHeader)
+	}
+	line, err := r.ReadString('\n')
+	if err != nil {
+		return nil, err
+	}
+	object := line[:strings.LastIndexByte(line, '}')+1]
+	// Releases up to 0.3.0 wrote no checksum.
+	if line != durable.Stamp(object) && line != object+"\n" {
+		return nil, errors.New("it is damaged")
+	}
+	s := new(saved)
+	return s, json.Unmarshal([]byte(object), s)
 }
 
 // CheckDir refuses a directory that holds the audit of another registry, whose
@@ -53,8 +76,7 @@ func CheckDir(dir string, registry entry.Hash) error {
 		return nil // a run starts afresh
 	}
 	defer f.Close()
-	var other string
-	if _, err := fmt.Fscanf(bufio.NewReader(f), progressHeader+`{"registry":%q`, &other); err == nil && other != registry.String() {
+	if s, err := readHead(bufio.NewReader(f)); err == nil && s.Registry != registry {
 		return fmt.Errorf("%s holds the audit of another registry than the trust file's: check --trust, or name a new --dir", dir)
 	}
 	return nil
@@ -67,15 +89,8 @@ func readSaved(dir string) (*saved, error) {
 	}
 	defer f.Close()
 	r := bufio.NewReaderSize(f, 1<<20)
-	if header, _ := r.ReadSlice('\n'); string(header) != progressHeader {
-		return nil, fmt.Errorf("it does not begin with %q", progressHeader)
-	}
-	line, err := r.ReadBytes('\n')
+	s, err := readHead(r)
 	if err != nil {
-		return nil, err
-	}
-	s := new(saved)
-	if err := json.Unmarshal(line, s); err != nil {
 		return nil, err
 	}
 	if s.replay, err = replay.LoadInto(r, dir); err != nil {

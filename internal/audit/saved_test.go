@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/durable"
 )
 
 func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
@@ -15,10 +18,25 @@ func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
 		t.Fatalf("a new directory: %v", err)
 	}
 	line, _ := json.Marshal(saved{Registry: ours})
-	if err := os.WriteFile(filepath.Join(dir, ProgressFile), append([]byte(progressHeader), line...), 0o644); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, ProgressFile), []byte(progressHeader+string(line)+"\n"), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	if same, other := CheckDir(dir, ours), CheckDir(dir, theirs); same != nil || other == nil {
 		t.Errorf("the same registry gives %v, and another %v", same, other)
+	}
+}
+
+func TestNoFlippedBitInTheProgressIsBelieved(t *testing.T) {
+	line, _ := json.Marshal(saved{Registry: entry.Hash{1}, Repaired: []uint64{7}})
+	whole := []byte(progressHeader + durable.Stamp(string(line)))
+	if _, err := readHead(bufio.NewReader(bytes.NewReader(whole))); err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(whole) {
+		damaged := bytes.Clone(whole)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, err := readHead(bufio.NewReader(bytes.NewReader(damaged))); err == nil {
+			t.Fatalf("it believed %s", damaged)
+		}
 	}
 }
