@@ -15,7 +15,7 @@ type Number [16]byte
 func (n Number) big() *big.Int        { return new(big.Int).SetBytes(n[:]) }
 func (n Number) compare(m Number) int { return bytes.Compare(n[:], m[:]) }
 
-func (n Number) plus(d int64) (m Number) {
+func (n Number) Plus(d int64) (m Number) {
 	sum := n.big()
 	sum.Add(sum, big.NewInt(d)).FillBytes(m[:])
 	return m
@@ -27,11 +27,11 @@ type Range struct {
 	First, Last Number
 }
 
-var widths = map[byte]int{1: 4, 4: 4, 6: 16}
+var Widths = map[byte]int{1: 4, 4: 4, 6: 16}
 
-func everything(family byte) Range {
+func Everything(family byte) Range {
 	r := Range{Family: family}
-	copy(r.Last[16-widths[family]:], bytes.Repeat([]byte{0xff}, 16))
+	copy(r.Last[16-Widths[family]:], bytes.Repeat([]byte{0xff}, 16))
 	return r
 }
 
@@ -40,16 +40,16 @@ func (r Range) String() string {
 }
 
 func (r Range) append(b []byte) []byte {
-	pad := 16 - widths[r.Family]
+	pad := 16 - Widths[r.Family]
 	return slices.Concat(b, []byte{r.Family}, r.First[pad:], r.Last[pad:])
 }
 
-func (r Range) contains(s Range) bool {
+func (r Range) Contains(s Range) bool {
 	return r.Family == s.Family && r.First.compare(s.First) <= 0 && s.Last.compare(r.Last) <= 0
 }
 
 func (r Range) precedes(s Range) bool {
-	return r.Family == s.Family && r.Last.compare(s.First) < 0 && r.Last.plus(1) == s.First
+	return r.Family == s.Family && r.Last.compare(s.First) < 0 && r.Last.Plus(1) == s.First
 }
 
 // smaller orders ranges of one family by size, and then the lowest first.
@@ -63,21 +63,21 @@ func smaller(a, b Range) int {
 // judging each number, and a range may still be all of IPv6.
 type Atoms []Range
 
-func cut(ranges []Range) (atoms Atoms) {
+func Cut(ranges []Range) (atoms Atoms) {
 	for _, family := range []byte{1, 4, 6} {
-		all := everything(family)
+		all := Everything(family)
 		starts := map[Number]bool{all.First: true}
 		for _, r := range ranges {
 			if r.Family == family {
 				starts[r.First] = true
 				if r.Last != all.Last {
-					starts[r.Last.plus(1)] = true
+					starts[r.Last.Plus(1)] = true
 				}
 			}
 		}
 		for i, first := range slices.SortedFunc(maps.Keys(starts), Number.compare) {
 			if i > 0 {
-				atoms[len(atoms)-1].Last = first.plus(-1)
+				atoms[len(atoms)-1].Last = first.Plus(-1)
 			}
 			atoms = append(atoms, Range{family, first, all.Last})
 		}
@@ -85,17 +85,17 @@ func cut(ranges []Range) (atoms Atoms) {
 	return atoms
 }
 
-func (atoms Atoms) in(ranges ...Range) (found Atoms) {
+func (atoms Atoms) In(ranges ...Range) (found Atoms) {
 	for _, a := range atoms {
-		if slices.ContainsFunc(ranges, func(r Range) bool { return r.contains(a) }) {
+		if slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(a) }) {
 			found = append(found, a)
 		}
 	}
 	return found
 }
 
-// runs joins neighbours.
-func (atoms Atoms) runs() (runs []Range) {
+// Runs joins neighbours.
+func (atoms Atoms) Runs() (runs []Range) {
 	for _, a := range atoms {
 		if last := len(runs) - 1; last >= 0 && runs[last].precedes(a) {
 			runs[last].Last = a.Last
@@ -113,9 +113,9 @@ func (s *State) Covering(atom Range) []Name {
 		if p.Atom != atom || !c.Live {
 			continue
 		}
-		live := slices.DeleteFunc(s.Atoms.in(p.Name.Range), func(a Range) bool { return !s.Cells[Place{p.Name, a}].Live })
-		for _, r := range live.runs() {
-			if r.contains(atom) {
+		live := slices.DeleteFunc(s.Atoms.In(p.Name.Range), func(a Range) bool { return !s.Cells[Place{p.Name, a}].Live })
+		for _, r := range live.Runs() {
+			if r.Contains(atom) {
 				run[p.Name] = r
 			}
 		}

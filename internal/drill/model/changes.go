@@ -22,11 +22,11 @@ const (
 	voided
 )
 
-// An act is a change at its place in the log, after the rulings.
-type act struct {
-	*change
-	at         uint64
-	keys       []Key // the signers that count
+// An Act is a change at its place in the log, after the rulings.
+type Act struct {
+	*Change
+	At         uint64
+	Keys       []Key // the signers that count
 	discounted []Key
 	void       bool
 	barred     Atoms // skipped by an earlier recovery
@@ -43,31 +43,31 @@ type outcome struct {
 
 // A demand is the authority that a change needs from one party.
 type demand struct {
-	holder Hash
-	role   byte
-	need   int
+	Holder Hash
+	Role   byte
+	Need   int
 }
 
-func (s *State) apply(a act) outcome {
+func (s *State) Apply(a Act) outcome {
 	switch {
-	case a.void, len(a.discounted) > 0 && len(a.keys) == 0:
+	case a.void, len(a.discounted) > 0 && len(a.Keys) == 0:
 		return outcome{fault: voided}
-	case len(a.keys) == 0:
+	case len(a.Keys) == 0:
 		return outcome{fault: unsigned}
 	case a.context != s.Context:
 		return outcome{fault: wrongContext}
-	case a.stamp.Seen > a.at:
+	case a.Stamp.Seen > a.At:
 		return outcome{fault: futureStamp}
-	case a.op >= createRecord && a.at-a.stamp.Seen > 1<<22:
+	case a.Op >= CreateRecord && a.At-a.Stamp.Seen > 1<<22:
 		return outcome{fault: expired}
 	}
-	if short, ok := s.authority(a); !ok && count(a.discounted, func(k Key) bool { return s.missed(a, short, k) }) > 0 {
+	if short, ok := s.authority(a); !ok && Count(a.discounted, func(k Key) bool { return s.missed(a, short, k) }) > 0 {
 		return outcome{fault: voided}
 	} else if !ok {
 		return outcome{fault: noAuthority, short: short}
 	}
 	a.rank = s.rankOf(a)
-	if a.numbers.Family != 0 {
+	if a.Numbers.Family != 0 {
 		return s.applyByNumber(a)
 	}
 	fault := s.applyWhole(a)
@@ -77,7 +77,7 @@ func (s *State) apply(a act) outcome {
 	return outcome{fault: fault}
 }
 
-func count[T any](list []T, is func(T) bool) (n int) {
+func Count[T any](list []T, is func(T) bool) (n int) {
 	for _, x := range list {
 		if is(x) {
 			n++
@@ -86,66 +86,66 @@ func count[T any](list []T, is func(T) bool) (n int) {
 	return n
 }
 
-func (s *State) has(holder Hash, k Key, role byte) bool {
+func (s *State) Has(holder Hash, k Key, role byte) bool {
 	return s.Contacts[Seat{holder, k}].Roles&role != 0
 }
 
 func (s *State) trustee(k Key) bool { return slices.Contains(s.Trustees, k) }
 
-func (s *State) quorum(keys []Key) bool { return count(keys, s.trustee) >= s.Threshold }
+func (s *State) quorum(keys []Key) bool { return Count(keys, s.trustee) >= s.Threshold }
 
 func (s *State) order(holder Hash, keys []Key) bool {
 	return s.Holders[holder].LastResort && s.quorum(keys)
 }
 
 // missed reports whether k would count towards the authority that a lacks.
-func (s *State) missed(a act, short []demand, k Key) bool {
-	_, exists := s.Holders[a.holder]
+func (s *State) missed(a Act, short []demand, k Key) bool {
+	_, exists := s.Holders[a.Holder]
 	switch {
-	case a.op == enrol:
-		return count(a.setup.Members, func(m Member) bool { return m.Roles&manage != 0 && m.Key == k }) > 0
-	case a.op == bindKeys:
-		return s.trustee(k) && !s.quorum(a.keys)
-	case a.op == setDetails && exists && k == a.member.Key:
+	case a.Op == Enrol:
+		return Count(a.Setup.Members, func(m Member) bool { return m.Roles&RoleManage != 0 && m.Key == k }) > 0
+	case a.Op == BindKeys:
+		return s.trustee(k) && !s.quorum(a.Keys)
+	case a.Op == SetDetails && exists && k == a.Member.Key:
 		return true
 	}
-	return count(short, func(d demand) bool {
-		return s.has(d.holder, k, d.role) || s.trustee(k) && s.Holders[d.holder].LastResort
+	return Count(short, func(d demand) bool {
+		return s.Has(d.Holder, k, d.Role) || s.trustee(k) && s.Holders[d.Holder].LastResort
 	}) > 0
 }
 
-// demands is the authority column, but for enrol, bind-keys and one's own details.
-func (s *State) demands(c *change) []demand {
+// Demands is the authority column, but for enrol, bind-keys and one's own details.
+func (s *State) Demands(c *Change) []demand {
 	of := func(holder Hash, role byte) demand {
 		return demand{holder, role, s.Holders[holder].Thresholds[role].Need}
 	}
-	switch c.op {
-	case setFields, addEvidence, createRecord, editRecord, deleteRecord:
-		return []demand{of(c.holder, edit)}
-	case withdraw:
-		return []demand{{c.holder, transfer, 1}}
-	case addNumbers:
-		return []demand{of(pool, transfer)}
-	case move:
-		return []demand{of(c.holder, transfer), of(c.buyer, transfer)}
+	switch c.Op {
+	case SetFields, AddEvidence, CreateRecord, EditRecord, DeleteRecord:
+		return []demand{of(c.Holder, RoleEdit)}
+	case Withdraw:
+		return []demand{{c.Holder, RoleTransfer, 1}}
+	case AddNumbers:
+		return []demand{of(Pool, RoleTransfer)}
+	case Move:
+		return []demand{of(c.Holder, RoleTransfer), of(c.Buyer, RoleTransfer)}
 	}
-	return []demand{of(c.holder, manage)}
+	return []demand{of(c.Holder, RoleManage)}
 }
 
-func (s *State) authority(a act) (short []demand, ok bool) {
-	_, exists := s.Holders[a.holder]
+func (s *State) authority(a Act) (short []demand, ok bool) {
+	_, exists := s.Holders[a.Holder]
 	switch {
-	case a.op == enrol:
-		return nil, count(a.setup.Members, func(m Member) bool { return m.Roles&manage != 0 && slices.Contains(a.keys, m.Key) }) >= a.setup.Manage
-	case a.op == bindKeys:
-		return nil, count(a.seats, func(seat Seat) bool { return !s.order(seat.Holder, a.keys) }) == 0
-	case a.op == setDetails && exists && slices.Contains(a.keys, a.member.Key):
+	case a.Op == Enrol:
+		return nil, Count(a.Setup.Members, func(m Member) bool { return m.Roles&RoleManage != 0 && slices.Contains(a.Keys, m.Key) }) >= a.Setup.Manage
+	case a.Op == BindKeys:
+		return nil, Count(a.seats, func(seat Seat) bool { return !s.order(seat.Holder, a.Keys) }) == 0
+	case a.Op == SetDetails && exists && slices.Contains(a.Keys, a.Member.Key):
 		return nil, true
 	}
-	for _, d := range s.demands(a.change) {
-		_, exists := s.Holders[d.holder]
-		have := count(a.keys, func(k Key) bool { return s.has(d.holder, k, d.role) })
-		if !exists || have < d.need && !s.order(d.holder, a.keys) {
+	for _, d := range s.Demands(a.Change) {
+		_, exists := s.Holders[d.Holder]
+		have := Count(a.Keys, func(k Key) bool { return s.Has(d.Holder, k, d.Role) })
+		if !exists || have < d.Need && !s.order(d.Holder, a.Keys) {
 			short = append(short, d)
 		}
 	}
@@ -165,7 +165,7 @@ func (s *State) readd(holder Hash, m Member, stamp Stamp) {
 	s.Contacts[Seat{holder, m.Key}] = c
 }
 
-func (s *State) mayAdd(a act, seat Seat) Fault {
+func (s *State) mayAdd(a Act, seat Seat) Fault {
 	if s.stolen(seat.Key) {
 		return stolenKey
 	}
@@ -183,49 +183,49 @@ func (s *State) remember(m Mark) Fault {
 	return none
 }
 
-func (s *State) applyWhole(a act) Fault {
-	h := s.Holders[a.holder]
-	switch a.op {
-	case enrol:
-		if count(a.setup.Members, func(m Member) bool { return s.stolen(m.Key) }) > 0 {
+func (s *State) applyWhole(a Act) Fault {
+	h := s.Holders[a.Holder]
+	switch a.Op {
+	case Enrol:
+		if Count(a.Setup.Members, func(m Member) bool { return s.stolen(m.Key) }) > 0 {
 			return stolenKey
 		}
-		if _, exists := s.Holders[a.id]; exists {
+		if _, exists := s.Holders[a.ID]; exists {
 			return superseded
 		}
-		h = Holder{Object: newObject(a.rank.judged, a.fields), LastResort: a.flag}
-		h.setThresholds(a.setup, a.rank.judged)
-		s.Holders[a.id] = h
-		for _, m := range a.setup.Members {
-			s.add(a.id, m, a.rank.judged)
+		h = Holder{Object: newObject(a.rank.judged, a.fields), LastResort: a.Flag}
+		h.setThresholds(a.Setup, a.rank.judged)
+		s.Holders[a.ID] = h
+		for _, m := range a.Setup.Members {
+			s.add(a.ID, m, a.rank.judged)
 		}
-	case setFields:
+	case SetFields:
 		if !h.freshFor(a.rank.judged, a.fields) {
 			return superseded
 		}
 		h.Object = h.with(a.rank.judged, a.fields)
-		s.Holders[a.holder] = h
-	case setThreshold:
+		s.Holders[a.Holder] = h
+	case SetThreshold:
 		if !a.rank.judged.exceeds(h.Thresholds[a.role].Stamp) {
 			return superseded
 		}
 		h.Thresholds[a.role] = Threshold{a.need, a.rank.judged}
-		s.Holders[a.holder] = h
-	case bindKeys:
+		s.Holders[a.Holder] = h
+	case BindKeys:
 		return s.bind(a)
-	case erase:
-		if s.order(a.holder, a.keys) {
-			return s.remember(Mark{markErasedByOrder, a.holder, a.hash, a.index})
+	case Erase:
+		if s.order(a.Holder, a.Keys) {
+			return s.remember(Mark{markErasedByOrder, a.Holder, a.hash, a.index})
 		}
-		return s.remember(Mark{markErased, a.holder, a.hash, a.index})
-	case withdraw:
-		if s.withdrew(a, a.holder, a.hash) {
+		return s.remember(Mark{markErased, a.Holder, a.hash, a.index})
+	case Withdraw:
+		if s.withdrew(a, a.Holder, a.hash) {
 			return superseded
 		}
-		if s.byOrder(a, a.holder) {
-			return s.remember(Mark{Kind: markWithdrawn, Holder: a.holder, Hash: a.hash})
+		if s.byOrder(a, a.Holder) {
+			return s.remember(Mark{Kind: markWithdrawn, Holder: a.Holder, Hash: a.hash})
 		}
-		return s.remember(Mark{Kind: markWithdrawnByContact, Holder: a.holder, Hash: a.hash})
+		return s.remember(Mark{Kind: markWithdrawnByContact, Holder: a.Holder, Hash: a.hash})
 	default:
 		return s.applyToContact(a)
 	}
@@ -233,18 +233,18 @@ func (s *State) applyWhole(a act) Fault {
 }
 
 // withdrew reports whether the party made a withdrawal of id that counts against a.
-func (s *State) withdrew(a act, party, id Hash) bool {
+func (s *State) withdrew(a Act, party, id Hash) bool {
 	return s.Marks[Mark{Kind: markWithdrawn, Holder: party, Hash: id}] ||
 		s.Marks[Mark{Kind: markWithdrawnByContact, Holder: party, Hash: id}] && !s.byOrder(a, party)
 }
 
 // byOrder reports whether a is an order for the party. Before there was rank,
 // every withdrawal counts as one.
-func (s *State) byOrder(a act, party Hash) bool {
-	return s.order(party, a.keys) || a.op == withdraw && s.Version < ranked
+func (s *State) byOrder(a Act, party Hash) bool {
+	return s.order(party, a.Keys) || a.Op == Withdraw && s.Version < Ranked
 }
 
-func (s *State) bind(a act) Fault {
+func (s *State) bind(a Act) Fault {
 	for _, seat := range a.seats {
 		if !s.replaces(seat) {
 			if f := s.mayAdd(a, seat); f != none {
@@ -261,23 +261,23 @@ func (s *State) bind(a act) Fault {
 	}
 	for _, seat := range a.seats {
 		if !s.replaces(seat) {
-			s.readd(seat.Holder, Member{Key: seat.Key, Roles: edit | transfer | manage}, a.rank.judged)
+			s.readd(seat.Holder, Member{Key: seat.Key, Roles: RoleEdit | RoleTransfer | RoleManage}, a.rank.judged)
 		}
 	}
 	return none
 }
 
-func (s *State) applyToContact(a act) Fault {
-	c := s.Contacts[a.seat()]
-	switch a.op {
-	case addContact:
-		f := s.mayAdd(a, a.seat())
+func (s *State) applyToContact(a Act) Fault {
+	c := s.Contacts[a.Seat()]
+	switch a.Op {
+	case AddContact:
+		f := s.mayAdd(a, a.Seat())
 		if f == none {
-			s.readd(a.holder, a.member, a.rank.judged)
+			s.readd(a.Holder, a.Member, a.rank.judged)
 		}
 		return f
 	case removeContact:
-		if s.predatesReplacement(a, a.holder) || !c.fresh(a.rank.judged, s.Version) {
+		if s.predatesReplacement(a, a.Holder) || !c.fresh(a.rank.judged, s.Version) {
 			return superseded
 		}
 		floor := a.rank.judged
@@ -285,29 +285,29 @@ func (s *State) applyToContact(a act) Fault {
 			floor = c.DetailsStamp
 		}
 		c = Contact{Floor: floor}
-	case setRole:
+	case SetRole:
 		switch {
-		case s.predatesReplacement(a, a.holder), !a.rank.judged.exceeds(c.Floor, c.RoleStamps[a.role]):
+		case s.predatesReplacement(a, a.Holder), !a.rank.judged.exceeds(c.Floor, c.RoleStamps[a.role]):
 			return superseded
-		case !c.Live && a.flag:
+		case !c.Live && a.Flag:
 			return noContact
 		case !c.Live:
 			return none
-		case a.flag:
+		case a.Flag:
 			c.Roles |= a.role
 		default:
 			c.Roles &^= a.role
 		}
 		c.RoleStamps[a.role] = a.rank.judged
-	case setDetails:
+	case SetDetails:
 		if !a.rank.judged.exceeds(c.Floor, c.DetailsStamp) {
 			return superseded
 		}
 		if !c.Live {
 			return noContact
 		}
-		c.Details, c.DetailsStamp = a.member.Details, a.rank.judged
+		c.Details, c.DetailsStamp = a.Member.Details, a.rank.judged
 	}
-	s.Contacts[a.seat()] = c
+	s.Contacts[a.Seat()] = c
 	return none
 }

@@ -2,81 +2,81 @@ package model
 
 import "slices"
 
-// A thing is what a skipped change would have provided.
-type thing struct {
+// A Thing is what a skipped change would have provided.
+type Thing struct {
 	kind   string
 	holder Hash
 	key    Key
 	role   byte
 	name   Name
-	atom   Range
+	Atom   Range
 }
 
-func holderExists(h Hash) thing  { return thing{kind: "holder", holder: h} }
-func contactExists(s Seat) thing { return thing{kind: "contact", holder: s.Holder, key: s.Key} }
-func hasRole(s Seat, role byte) thing {
-	return thing{kind: "role", holder: s.Holder, key: s.Key, role: role}
+func HolderExists(h Hash) Thing  { return Thing{kind: "holder", holder: h} }
+func ContactExists(s Seat) Thing { return Thing{kind: "contact", holder: s.Holder, key: s.Key} }
+func HasRole(s Seat, role byte) Thing {
+	return Thing{kind: "role", holder: s.Holder, key: s.Key, role: role}
 }
-func thresholdOf(h Hash, r byte) thing { return thing{kind: "threshold", holder: h, role: r} }
-func holds(h Hash, atom Range) thing   { return thing{kind: "holds", holder: h, atom: atom} }
-func recordAt(n Name, a Range) thing   { return thing{kind: "record", name: n, atom: a} }
+func ThresholdOf(h Hash, r byte) Thing { return Thing{kind: "threshold", holder: h, role: r} }
+func Holds(h Hash, atom Range) Thing   { return Thing{kind: "holds", holder: h, Atom: atom} }
+func RecordAt(n Name, a Range) Thing   { return Thing{kind: "record", name: n, Atom: a} }
 
-// provides lists what c would provide at these atoms.
-func (c *change) provides(atoms Atoms) (things []thing) {
+// Provides lists what c would provide at these atoms.
+func (c *Change) Provides(atoms Atoms) (things []Thing) {
 	contact := func(seat Seat, has byte) {
-		things = append(things, contactExists(seat))
-		for _, role := range roles {
+		things = append(things, ContactExists(seat))
+		for _, role := range Roles {
 			if has&role != 0 {
-				things = append(things, hasRole(seat, role))
+				things = append(things, HasRole(seat, role))
 			}
 		}
 	}
-	switch c.op {
-	case enrol:
-		things = append(things, holderExists(c.id))
-	case addContact:
-		contact(c.seat(), c.member.Roles)
-	case bindKeys:
+	switch c.Op {
+	case Enrol:
+		things = append(things, HolderExists(c.ID))
+	case AddContact:
+		contact(c.Seat(), c.Member.Roles)
+	case BindKeys:
 		for _, seat := range c.seats {
-			contact(seat, edit|transfer|manage)
+			contact(seat, RoleEdit|RoleTransfer|RoleManage)
 		}
-	case setRole:
-		if c.flag {
-			things = append(things, hasRole(c.seat(), c.role))
+	case SetRole:
+		if c.Flag {
+			things = append(things, HasRole(c.Seat(), c.role))
 		}
-	case setThreshold:
-		things = append(things, thresholdOf(c.holder, c.role))
+	case SetThreshold:
+		things = append(things, ThresholdOf(c.Holder, c.role))
 	}
 	for _, atom := range atoms {
-		switch c.op {
-		case addNumbers:
-			things = append(things, holds(pool, atom))
-		case move:
-			things = append(things, holds(c.buyer, atom))
-		case createRecord:
-			things = append(things, recordAt(c.name, atom))
+		switch c.Op {
+		case AddNumbers:
+			things = append(things, Holds(Pool, atom))
+		case Move:
+			things = append(things, Holds(c.Buyer, atom))
+		case CreateRecord:
+			things = append(things, RecordAt(c.Name, atom))
 		}
 	}
 	return things
 }
 
 // overrides lists the things whose claims c ends, if it is applied.
-func (c *change) overrides() (things []thing) {
+func (c *Change) overrides() (things []Thing) {
 	var seats []Seat
-	switch c.op {
-	case addContact, removeContact:
-		seats = []Seat{c.seat()}
-	case bindKeys:
+	switch c.Op {
+	case AddContact, removeContact:
+		seats = []Seat{c.Seat()}
+	case BindKeys:
 		seats = c.seats
-	case setRole:
-		things = append(things, hasRole(c.seat(), c.role))
-	case setThreshold:
-		things = append(things, thresholdOf(c.holder, c.role))
+	case SetRole:
+		things = append(things, HasRole(c.Seat(), c.role))
+	case SetThreshold:
+		things = append(things, ThresholdOf(c.Holder, c.role))
 	}
 	for _, seat := range seats {
-		things = append(things, contactExists(seat))
-		for _, role := range roles {
-			things = append(things, hasRole(seat, role))
+		things = append(things, ContactExists(seat))
+		for _, role := range Roles {
+			things = append(things, HasRole(seat, role))
 		}
 	}
 	return things
@@ -84,15 +84,15 @@ func (c *change) overrides() (things []thing) {
 
 // A claim is a skipped change. Being shadowed matters only for a role.
 type claim struct {
-	act
+	Act
 	shadowed bool
 }
 
 // claims holds the latest skipped change that would have provided each thing.
-type claims map[thing]claim
+type claims map[Thing]claim
 
 // lapse ends the claims that c, which was applied, overrides.
-func (all claims) lapse(c *change) {
+func (all claims) lapse(c *Change) {
 	for _, t := range c.overrides() {
 		delete(all, t)
 	}
@@ -100,67 +100,67 @@ func (all claims) lapse(c *change) {
 
 // leave shadows the claims that a, which was skipped at these atoms, would have
 // ended, and then adds its own.
-func (all claims) leave(a act, skipped Atoms) {
+func (all claims) leave(a Act, skipped Atoms) {
 	for _, t := range a.overrides() {
 		if c, claimed := all[t]; claimed {
-			all[t] = claim{c.act, true}
+			all[t] = claim{c.Act, true}
 		}
 	}
-	for _, t := range a.provides(skipped) {
+	for _, t := range a.Provides(skipped) {
 		all[t] = claim{a, false}
 	}
 }
 
 // makeUp returns the claimed things that make up for a party that exists and falls short, or nil.
-func (all claims) makeUp(s *State, a act, d demand, withShadowed bool) (things []thing) {
+func (all claims) makeUp(s *State, a Act, d demand, withShadowed bool) (things []Thing) {
 	have := 0
-	for _, k := range slices.Concat(a.keys, a.discounted) {
-		role := hasRole(Seat{d.holder, k}, d.role)
-		if s.has(d.holder, k, d.role) {
+	for _, k := range slices.Concat(a.Keys, a.discounted) {
+		role := HasRole(Seat{d.Holder, k}, d.Role)
+		if s.Has(d.Holder, k, d.Role) {
 			have++
 		} else if c, claimed := all[role]; claimed && (withShadowed || !c.shadowed) {
 			have++
 			things = append(things, role)
 		}
 	}
-	if have >= d.need {
+	if have >= d.Need {
 		return things
 	}
-	threshold := thresholdOf(d.holder, d.role)
-	if c, claimed := all[threshold]; !claimed || a.op == withdraw || have < c.need {
+	threshold := ThresholdOf(d.Holder, d.Role)
+	if c, claimed := all[threshold]; !claimed || a.Op == Withdraw || have < c.need {
 		return nil
 	}
 	return append(things, threshold)
 }
 
 // account returns the claims that account for all that a lacked, or nil.
-func (all claims) account(s *State, a act, o outcome) (links []uint64) {
-	var lacked []thing
+func (all claims) account(s *State, a Act, o outcome) (links []uint64) {
+	var lacked []Thing
 	if o.fault == noContact {
-		lacked = append(lacked, contactExists(a.seat()))
+		lacked = append(lacked, ContactExists(a.Seat()))
 	}
-	if o.fault == noAuthority && a.op == bindKeys {
+	if o.fault == noAuthority && a.Op == BindKeys {
 		for _, seat := range a.seats {
 			h, exists := s.Holders[seat.Holder]
-			if !s.quorum(a.keys) || exists && !h.LastResort {
+			if !s.quorum(a.Keys) || exists && !h.LastResort {
 				return nil
 			}
 			if !exists {
-				lacked = append(lacked, holderExists(seat.Holder))
+				lacked = append(lacked, HolderExists(seat.Holder))
 			}
 		}
 	}
 	for atom, f := range o.misses {
 		switch f {
 		case notHeld:
-			lacked = append(lacked, holds(a.holder, atom))
+			lacked = append(lacked, Holds(a.Holder, atom))
 		case noRecord:
-			lacked = append(lacked, recordAt(a.name, atom))
+			lacked = append(lacked, RecordAt(a.Name, atom))
 		}
 	}
 	for _, d := range o.short {
-		if _, exists := s.Holders[d.holder]; !exists {
-			lacked = append(lacked, holderExists(d.holder))
+		if _, exists := s.Holders[d.Holder]; !exists {
+			lacked = append(lacked, HolderExists(d.Holder))
 			continue
 		}
 		things := all.makeUp(s, a, d, a.version == 1)
@@ -177,7 +177,7 @@ func (all claims) account(s *State, a act, o outcome) (links []uint64) {
 		if !claimed {
 			return nil
 		}
-		links = append(links, c.at)
+		links = append(links, c.At)
 	}
 	slices.Sort(links)
 	return lowest(slices.Compact(links))

@@ -18,8 +18,8 @@ func recoveries(epochs []Epoch) []Epoch {
 	return slices.DeleteFunc(slices.Clone(epochs[1:]), func(e Epoch) bool { return e.Pool == nil })
 }
 
-// newest is the newest version of the rules.
-const newest = 3
+// Newest is the newest version of the rules.
+const Newest = 3
 
 // versionAt returns the version of the first recovery whose head holds this
 // entry, or the newest if there is none.
@@ -29,7 +29,7 @@ func versionAt(epochs []Epoch, index uint64) int {
 			return e.Version
 		}
 	}
-	return newest
+	return Newest
 }
 
 // A Ruling is one recovery's own.
@@ -51,21 +51,21 @@ type Void struct {
 	ID    Hash
 }
 
-func (r Ruling) judge(a *act) {
+func (r Ruling) judge(a *Act) {
 	for _, t := range r.Thefts {
-		if a.at >= t.From && !slices.Contains(t.Except, a.at) && slices.Contains(a.keys, t.Key) {
-			a.keys = slices.DeleteFunc(slices.Clone(a.keys), func(k Key) bool { return k == t.Key })
+		if a.At >= t.From && !slices.Contains(t.Except, a.At) && slices.Contains(a.Keys, t.Key) {
+			a.Keys = slices.DeleteFunc(slices.Clone(a.Keys), func(k Key) bool { return k == t.Key })
 			a.discounted = append(a.discounted, t.Key)
 		}
 	}
 	for _, v := range r.Voids {
-		a.void = a.void || v.ID == a.id && a.at >= v.Index
+		a.void = a.void || v.ID == a.ID && a.At >= v.Index
 	}
 }
 
-func (s *State) open(e Epoch) {
+func (s *State) Open(e Epoch) {
 	stamp := Stamp{e.Index, 0}
-	if 0 < s.Version && s.Version < ranked && e.Version >= ranked {
+	if 0 < s.Version && s.Version < Ranked && e.Version >= Ranked {
 		s.Subjects[adoption] = Stamp{e.Index, math.MaxUint64}
 	}
 	s.Meta = e.Meta
@@ -73,28 +73,28 @@ func (s *State) open(e Epoch) {
 		s.Marks[Mark{Kind: markStolen, Hash: Hash(t.Key)}] = true
 	}
 	for seat, c := range s.Contacts {
-		if c.Live && (s.stolen(seat.Key) || e.Pool != nil && seat.Holder == pool) {
+		if c.Live && (s.stolen(seat.Key) || e.Pool != nil && seat.Holder == Pool) {
 			s.Contacts[seat] = Contact{Floor: stamp}
 		}
 	}
 	if e.Pool == nil {
 		return
 	}
-	h, founded := s.Holders[pool]
+	h, founded := s.Holders[Pool]
 	if !founded {
 		h = Holder{Object: newObject(stamp, map[string]string{"handle": "POOL"}), LastResort: true}
 	}
 	h.setThresholds(*e.Pool, stamp)
-	s.Holders[pool] = h
+	s.Holders[Pool] = h
 	for _, m := range e.Pool.Members {
 		if !s.stolen(m.Key) {
-			s.add(pool, m, stamp)
+			s.add(Pool, m, stamp)
 		}
 	}
 }
 
-// load applies an import chunk, if it is the next.
-func (s *State) load(index uint64, c *chunk) bool {
+// Load applies an import chunk, if it is the next.
+func (s *State) Load(index uint64, c *chunk) bool {
 	if c == nil || c.hash != s.NextImport {
 		return false
 	}
@@ -102,8 +102,8 @@ func (s *State) load(index uint64, c *chunk) bool {
 	stamp := Stamp{index, 0}
 	for _, it := range c.items {
 		_, exists := s.Holders[it.holder]
-		atoms := s.Atoms.in(it.name.Range)
-		overlaps := count(atoms, func(a Range) bool { _, held := s.Holdings[a]; return held }) > 0
+		atoms := s.Atoms.In(it.name.Range)
+		overlaps := Count(atoms, func(a Range) bool { _, held := s.Holdings[a]; return held }) > 0
 		switch {
 		case it.what == importHolder && !exists:
 			h := Holder{Object: newObject(stamp, it.fields), LastResort: true}

@@ -7,7 +7,11 @@ import (
 )
 
 func TestTheModelBorrowsNothingFromTheProduct(t *testing.T) {
-	for _, path := range must(build.ImportDir(".", 0)).Imports {
+	pkg, err := build.ImportDir(".", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range pkg.Imports {
 		if strings.HasPrefix(path, "meridian.example/") {
 			t.Errorf("the model imports %s, so it could share that package's mistakes", path)
 		}

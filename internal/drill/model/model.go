@@ -1,7 +1,7 @@
 // Package model is a second implementation of docs/entries.md and
 // docs/rules.md, written to be checked by eye against those pages. It is slow,
-// keeps everything in plain maps, and imports nothing from the product. Its
-// tests compare the two on random histories.
+// keeps everything in plain maps, and imports nothing from the product. Package
+// modeltest compares the two on random histories.
 //
 // When they differ, the documents decide which is wrong. Never change the model
 // only to make it agree.
@@ -9,6 +9,7 @@ package model
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"maps"
 )
 
@@ -19,20 +20,24 @@ type (
 	Key [32]byte
 )
 
-var pool Hash
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+func (k Key) String() string  { return Hash(k).String() }
 
-func hash(domain string, b []byte) Hash {
+// Pool is the free pool's id.
+var Pool Hash
+
+func Digest(domain string, b []byte) Hash {
 	return sha256.Sum256(append([]byte(domain+"\n"), b...))
 }
 
 // The roles.
 const (
-	edit     byte = 1
-	transfer byte = 2
-	manage   byte = 4
+	RoleEdit     byte = 1
+	RoleTransfer byte = 2
+	RoleManage   byte = 4
 )
 
-var roles = []byte{edit, transfer, manage}
+var Roles = []byte{RoleEdit, RoleTransfer, RoleManage}
 
 // A Stamp orders writes.
 type Stamp struct{ Seen, Seq uint64 }
@@ -101,14 +106,14 @@ type Threshold struct {
 // A Holder has a threshold for each role. That for editing is always 1.
 type Holder struct {
 	Object
-	Thresholds [manage + 1]Threshold
+	Thresholds [RoleManage + 1]Threshold
 	LastResort bool
 }
 
 func (h *Holder) setThresholds(s Setup, stamp Stamp) {
-	h.Thresholds[edit] = Threshold{Need: 1}
-	h.Thresholds[transfer] = Threshold{s.Transfer, stamp}
-	h.Thresholds[manage] = Threshold{s.Manage, stamp}
+	h.Thresholds[RoleEdit] = Threshold{Need: 1}
+	h.Thresholds[RoleTransfer] = Threshold{s.Transfer, stamp}
+	h.Thresholds[RoleManage] = Threshold{s.Manage, stamp}
 }
 
 // A Seat is one key's place at one holder.
@@ -122,13 +127,13 @@ type Contact struct {
 	Live         bool
 	Floor        Stamp
 	Roles        byte
-	RoleStamps   [manage + 1]Stamp
+	RoleStamps   [RoleManage + 1]Stamp
 	Details      Hash
 	DetailsStamp Stamp
 }
 
 func (c Contact) fresh(s Stamp, version int) bool {
-	return s.exceeds(c.Floor) && s.exceeds(c.RoleStamps[:]...) && (version >= ranked || s.exceeds(c.DetailsStamp))
+	return s.exceeds(c.Floor) && s.exceeds(c.RoleStamps[:]...) && (version >= Ranked || s.exceeds(c.DetailsStamp))
 }
 
 // A Holding is what is known of one atom. Neighbours with the same Piece are one holding.
@@ -198,7 +203,7 @@ type State struct {
 	Expired int
 }
 
-func newState(atoms Atoms) *State {
+func NewState(atoms Atoms) *State {
 	return &State{
 		Atoms: atoms, Holders: map[Hash]Holder{}, Contacts: map[Seat]Contact{}, Subjects: map[Hash]Stamp{},
 		Marks: map[Mark]bool{}, Holdings: map[Range]Holding{}, Cells: map[Place]Cell{},

@@ -2,13 +2,13 @@ package model
 
 import "slices"
 
-func (s *State) applyByNumber(a act) outcome {
-	withdrew := func(party Hash) bool { return s.withdrew(a, party, a.id) }
-	if a.op == move && (withdrew(a.holder) || withdrew(a.buyer)) {
+func (s *State) applyByNumber(a Act) outcome {
+	withdrew := func(party Hash) bool { return s.withdrew(a, party, a.ID) }
+	if a.Op == Move && (withdrew(a.Holder) || withdrew(a.Buyer)) {
 		return outcome{fault: withdrawn}
 	}
 	misses, renamed := map[Range]Fault{}, map[int]int{}
-	for _, atom := range s.Atoms.in(a.numbers) {
+	for _, atom := range s.Atoms.In(a.Numbers) {
 		if slices.Contains(a.barred, atom) {
 			continue
 		}
@@ -22,28 +22,28 @@ func (s *State) applyByNumber(a act) outcome {
 	return outcome{misses: misses}
 }
 
-func (s *State) faultAt(a act, atom Range) Fault {
+func (s *State) faultAt(a Act, atom Range) Fault {
 	h, held := s.Holdings[atom]
-	cell := s.Cells[Place{a.name, atom}]
+	cell := s.Cells[Place{a.Name, atom}]
 	var fresh bool
-	switch a.op {
-	case addNumbers:
+	switch a.Op {
+	case AddNumbers:
 		fresh = !held
-	case move:
+	case Move:
 		fresh = !held || a.rank.judged.exceeds(h.Stamp)
-	case addEvidence:
+	case AddEvidence:
 		fresh = !held || a.rank.judged.exceeds(h.Stamp) && !slices.Contains(h.Evidence, a.hash)
-	case editRecord:
+	case EditRecord:
 		fresh = cell.freshFor(a.rank.judged, a.fields)
-	case createRecord, deleteRecord:
+	case CreateRecord, DeleteRecord:
 		fresh = a.rank.judged.exceeds(cell.highest())
 	}
 	switch {
 	case !fresh:
 		return superseded
-	case a.op != addNumbers && (!held || h.Holder != a.holder):
+	case a.Op != AddNumbers && (!held || h.Holder != a.Holder):
 		return notHeld
-	case a.op == editRecord && !cell.Live:
+	case a.Op == EditRecord && !cell.Live:
 		return noRecord
 	}
 	return none
@@ -58,27 +58,27 @@ func (s *State) piece(renamed map[int]int, old int) int {
 	return renamed[old]
 }
 
-func (s *State) effectAt(a act, atom Range, renamed map[int]int) {
-	place := Place{a.name, atom}
-	switch a.op {
-	case addNumbers:
-		s.Holdings[atom] = Holding{pool, a.rank.judged, nil, s.piece(renamed, 0)}
-	case move:
-		s.Holdings[atom] = Holding{a.buyer, a.rank.judged, a.evidence, s.piece(renamed, 0)}
+func (s *State) effectAt(a Act, atom Range, renamed map[int]int) {
+	place := Place{a.Name, atom}
+	switch a.Op {
+	case AddNumbers:
+		s.Holdings[atom] = Holding{Pool, a.rank.judged, nil, s.piece(renamed, 0)}
+	case Move:
+		s.Holdings[atom] = Holding{a.Buyer, a.rank.judged, a.evidence, s.piece(renamed, 0)}
 		for p, cell := range s.Cells {
-			if kept := p.Name.Assignment && a.flag; p.Atom == atom && cell.Live && !kept {
+			if kept := p.Name.Assignment && a.Flag; p.Atom == atom && cell.Live && !kept {
 				s.Cells[p] = Cell{Object: Object{Floor: cell.highest()}}
 			}
 		}
-	case addEvidence:
+	case AddEvidence:
 		h := s.Holdings[atom]
 		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), a.hash), s.piece(renamed, h.Piece)
 		s.Holdings[atom] = h
-	case createRecord:
+	case CreateRecord:
 		s.Cells[place] = Cell{newObject(a.rank.judged, a.fields), true}
-	case editRecord:
+	case EditRecord:
 		s.Cells[place] = Cell{s.Cells[place].with(a.rank.judged, a.fields), true}
-	case deleteRecord:
+	case DeleteRecord:
 		s.Cells[place] = Cell{Object: Object{Floor: a.rank.judged}}
 	}
 }

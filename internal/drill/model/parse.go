@@ -7,26 +7,26 @@ import (
 	"github.com/hdevalence/ed25519consensus"
 )
 
-const maxEntry = 65535
+const MaxEntry = 65535
 
 // The opcodes.
 const (
-	enrol         = 1
-	setFields     = 2
-	setThreshold  = 3
-	addContact    = 4
+	Enrol         = 1
+	SetFields     = 2
+	SetThreshold  = 3
+	AddContact    = 4
 	removeContact = 5
-	setRole       = 6
-	setDetails    = 7
-	bindKeys      = 8
-	erase         = 9
-	addNumbers    = 16
-	move          = 17
-	addEvidence   = 18
-	withdraw      = 19
-	createRecord  = 32
-	editRecord    = 33
-	deleteRecord  = 34
+	SetRole       = 6
+	SetDetails    = 7
+	BindKeys      = 8
+	Erase         = 9
+	AddNumbers    = 16
+	Move          = 17
+	AddEvidence   = 18
+	Withdraw      = 19
+	CreateRecord  = 32
+	EditRecord    = 33
+	DeleteRecord  = 34
 )
 
 // A Member is a contact as a change or an epoch names it.
@@ -42,45 +42,45 @@ type Setup struct {
 	Transfer, Manage int
 }
 
-// A change has room for every operation's arguments.
-type change struct {
-	id, context Hash
-	op          byte
-	stamp       Stamp
+// A Change has room for every operation's arguments.
+type Change struct {
+	ID, context Hash
+	Op          byte
+	Stamp       Stamp
 
-	holder, buyer Hash
-	member        Member
-	setup         Setup
+	Holder, Buyer Hash
+	Member        Member
+	Setup         Setup
 	seats         []Seat
 	fields        map[string]string
 	role          byte
 	need          int
-	flag          bool // last resort, grant, or keep assignments
+	Flag          bool // last resort, grant, or keep assignments
 	index         uint64
 	hash          Hash
 	evidence      []Hash
-	name          Name
-	numbers       Range
+	Name          Name
+	Numbers       Range
 
-	signatures []signature
+	Signatures []signature
 }
 
 type signature struct {
-	key   Key
+	Key   Key
 	value []byte
 }
 
-func (c *change) seat() Seat { return Seat{c.holder, c.member.Key} }
+func (c *Change) Seat() Seat { return Seat{c.Holder, c.Member.Key} }
 
-// parseChange returns nil unless b is a well-formed change.
-func parseChange(b []byte) *change {
-	r, c := &reader{b: b, bad: len(b) > maxEntry}, &change{}
+// ParseChange returns nil unless b is a well-formed change.
+func ParseChange(b []byte) *Change {
+	r, c := &reader{b: b, bad: len(b) > MaxEntry}, &Change{}
 	r.oneOf(1)
-	c.op, c.context, c.stamp = r.take(1)[0], r.hash(), Stamp{r.uint(), r.uint()}
+	c.Op, c.context, c.Stamp = r.take(1)[0], r.hash(), Stamp{r.uint(), r.uint()}
 	c.readOperation(r)
-	c.id = hash("cadastre/change/v1", b[:len(b)-len(r.b)])
+	c.ID = Digest("cadastre/change/v1", b[:len(b)-len(r.b)])
 	for range r.count(0, 64) {
-		c.signatures = append(c.signatures, signature{r.key(), r.take(64)})
+		c.Signatures = append(c.Signatures, signature{r.key(), r.take(64)})
 	}
 	if !r.done() {
 		return nil
@@ -88,81 +88,81 @@ func parseChange(b []byte) *change {
 	return c
 }
 
-func (c *change) readOperation(r *reader) {
-	if c.op != enrol && c.op != bindKeys && c.op != addNumbers {
-		c.holder = r.hash()
+func (c *Change) readOperation(r *reader) {
+	if c.Op != Enrol && c.Op != BindKeys && c.Op != AddNumbers {
+		c.Holder = r.hash()
 	}
-	switch c.op {
-	case enrol:
-		c.fields, c.setup.Transfer, c.setup.Manage = r.fields(), r.threshold(), r.threshold()
-		for range r.count(0, maxEntry) {
+	switch c.Op {
+	case Enrol:
+		c.fields, c.Setup.Transfer, c.Setup.Manage = r.fields(), r.threshold(), r.threshold()
+		for range r.count(0, MaxEntry) {
 			m := r.contact()
-			r.require(!slices.ContainsFunc(c.setup.Members, func(o Member) bool { return o.Key == m.Key }))
-			c.setup.Members = append(c.setup.Members, m)
+			r.require(!slices.ContainsFunc(c.Setup.Members, func(o Member) bool { return o.Key == m.Key }))
+			c.Setup.Members = append(c.Setup.Members, m)
 		}
-		c.flag = r.flag()
-	case setFields:
+		c.Flag = r.flag()
+	case SetFields:
 		c.fields = r.fields()
 		r.require(len(c.fields) > 0)
-	case setThreshold:
-		c.role, c.need = r.oneOf(transfer, manage), r.threshold()
-	case addContact:
-		c.member = r.contact()
+	case SetThreshold:
+		c.role, c.need = r.oneOf(RoleTransfer, RoleManage), r.threshold()
+	case AddContact:
+		c.Member = r.contact()
 	case removeContact:
-		c.member.Key = r.key()
-	case setRole:
-		c.member.Key, c.role, c.flag = r.key(), r.oneOf(roles...), r.flag()
-	case setDetails:
-		c.member.Key, c.member.Details = r.key(), r.optional()
-	case bindKeys:
-		for range r.count(1, maxEntry) {
+		c.Member.Key = r.key()
+	case SetRole:
+		c.Member.Key, c.role, c.Flag = r.key(), r.oneOf(Roles...), r.flag()
+	case SetDetails:
+		c.Member.Key, c.Member.Details = r.key(), r.optional()
+	case BindKeys:
+		for range r.count(1, MaxEntry) {
 			c.seats = append(c.seats, Seat{r.hash(), r.key()})
 		}
-	case erase:
+	case Erase:
 		c.index, c.hash = r.uint(), r.hash()
-	case addNumbers:
-		c.numbers = r.numbers()
-	case move:
-		c.buyer, c.numbers, c.flag = r.hash(), r.numbers(), r.flag()
-		r.require(c.buyer != c.holder)
+	case AddNumbers:
+		c.Numbers = r.numbers()
+	case Move:
+		c.Buyer, c.Numbers, c.Flag = r.hash(), r.numbers(), r.flag()
+		r.require(c.Buyer != c.Holder)
 		r.uint() // only admission reads the expiry
 		for range r.count(0, 16) {
 			c.evidence = append(c.evidence, r.hash())
 		}
-	case addEvidence:
-		c.numbers, c.hash = r.numbers(), r.hash()
-	case withdraw:
+	case AddEvidence:
+		c.Numbers, c.hash = r.numbers(), r.hash()
+	case Withdraw:
 		c.hash = r.hash()
-	case createRecord, editRecord, deleteRecord:
-		c.name = r.name()
-		if c.numbers = c.name.Range; r.flag() {
-			c.numbers = r.numbers()
-			r.require(c.name.Range.contains(c.numbers) && c.numbers != c.name.Range)
+	case CreateRecord, EditRecord, DeleteRecord:
+		c.Name = r.name()
+		if c.Numbers = c.Name.Range; r.flag() {
+			c.Numbers = r.numbers()
+			r.require(c.Name.Range.Contains(c.Numbers) && c.Numbers != c.Name.Range)
 		}
 		c.fields = r.fields()
-		r.require(c.op == createRecord || (c.op == editRecord) == (len(c.fields) > 0))
+		r.require(c.Op == CreateRecord || (c.Op == EditRecord) == (len(c.fields) > 0))
 	default:
 		r.require(false)
 	}
 }
 
 // signers are the distinct keys whose signatures hold.
-func (c *change) signers() (keys []Key) {
-	for _, s := range c.signatures {
-		p, err := new(edwards25519.Point).SetBytes(s.key[:])
+func (c *Change) signers() (keys []Key) {
+	for _, s := range c.Signatures {
+		p, err := new(edwards25519.Point).SetBytes(s.Key[:])
 		if err != nil || p.MultByCofactor(p).Equal(edwards25519.NewIdentityPoint()) == 1 {
 			continue
 		}
-		if !slices.Contains(keys, s.key) && ed25519consensus.Verify(s.key[:], c.id[:], s.value) {
-			keys = append(keys, s.key)
+		if !slices.Contains(keys, s.Key) && ed25519consensus.Verify(s.Key[:], c.ID[:], s.value) {
+			keys = append(keys, s.Key)
 		}
 	}
 	return keys
 }
 
-// inert reports whether b is a well-formed seal or epoch part.
-func inert(b []byte) bool {
-	return len(b) == 33 && b[0] == 2 || len(b) >= 3 && len(b) <= maxEntry && b[0] == 3 && b[1] <= 1
+// Inert reports whether b is a well-formed seal or epoch part.
+func Inert(b []byte) bool {
+	return len(b) == 33 && b[0] == 2 || len(b) >= 3 && len(b) <= MaxEntry && b[0] == 3 && b[1] <= 1
 }
 
 type chunk struct {
@@ -183,11 +183,11 @@ const (
 	importRecord
 )
 
-// parseChunk returns nil unless b is a well-formed import chunk.
-func parseChunk(b []byte) *chunk {
-	r := &reader{b: b, bad: len(b) > maxEntry}
+// ParseChunk returns nil unless b is a well-formed import chunk.
+func ParseChunk(b []byte) *chunk {
+	r := &reader{b: b, bad: len(b) > MaxEntry}
 	r.oneOf(4)
-	c := &chunk{hash: hash("cadastre/import/v1", b), next: r.hash()}
+	c := &chunk{hash: Digest("cadastre/import/v1", b), next: r.hash()}
 	for r.more() {
 		it := item{what: r.byteIn(importHolder, importRecord)}
 		switch it.what {

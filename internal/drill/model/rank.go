@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// ranked is the first version of the rules in which orders outrank other changes.
-const ranked = 3
+// Ranked is the first version of the rules in which orders outrank other changes.
+const Ranked = 3
 
 // The kinds of subject, as in docs/state.md.
 const (
@@ -23,10 +23,10 @@ const (
 )
 
 func subject(kind byte, holder Hash, detail ...byte) Hash {
-	return hash("cadastre/subject/v1", slices.Concat([]byte{kind}, holder[:], detail))
+	return Digest("cadastre/subject/v1", slices.Concat([]byte{kind}, holder[:], detail))
 }
 
-var adoption = subject(ofAdoption, pool)
+var adoption = subject(ofAdoption, Pool)
 
 func (s Seat) subject(kind byte, role ...byte) Hash {
 	return subject(kind, s.Holder, slices.Concat(s.Key[:], role)...)
@@ -34,23 +34,23 @@ func (s Seat) subject(kind byte, role ...byte) Hash {
 
 // parts returns the further rivals of an order on a whole contact.
 func (s Seat) parts() []Hash {
-	return []Hash{s.subject(ofDetails), s.subject(ofRole, edit), s.subject(ofRole, transfer), s.subject(ofRole, manage)}
+	return []Hash{s.subject(ofDetails), s.subject(ofRole, RoleEdit), s.subject(ofRole, RoleTransfer), s.subject(ofRole, RoleManage)}
 }
 
 // subjects is the table under Rank. An order also writes the noted subjects, which are no rivals.
-func (c *change) subjects() (written, further, noted []Hash) {
-	switch c.op {
-	case setFields:
-		written = []Hash{subject(ofFields, c.holder)}
-	case setThreshold:
-		written = []Hash{subject(ofThreshold, c.holder, c.role)}
-	case addContact, removeContact:
-		written, further = []Hash{c.seat().subject(ofContact)}, c.seat().parts()
-	case setRole:
-		written, further = []Hash{c.seat().subject(ofRole, c.role)}, []Hash{c.seat().subject(ofContact)}
-	case setDetails:
-		written, further = []Hash{c.seat().subject(ofDetails)}, []Hash{c.seat().subject(ofContact)}
-	case bindKeys:
+func (c *Change) subjects() (written, further, noted []Hash) {
+	switch c.Op {
+	case SetFields:
+		written = []Hash{subject(ofFields, c.Holder)}
+	case SetThreshold:
+		written = []Hash{subject(ofThreshold, c.Holder, c.role)}
+	case AddContact, removeContact:
+		written, further = []Hash{c.Seat().subject(ofContact)}, c.Seat().parts()
+	case SetRole:
+		written, further = []Hash{c.Seat().subject(ofRole, c.role)}, []Hash{c.Seat().subject(ofContact)}
+	case SetDetails:
+		written, further = []Hash{c.Seat().subject(ofDetails)}, []Hash{c.Seat().subject(ofContact)}
+	case BindKeys:
 		for _, seat := range c.seats {
 			if seat.Key == (Key{}) {
 				written = append(written, subject(ofContacts, seat.Holder))
@@ -58,27 +58,27 @@ func (c *change) subjects() (written, further, noted []Hash) {
 			}
 			written, further = append(written, seat.subject(ofContact)), append(further, seat.parts()...)
 		}
-	case move:
-		written, further = []Hash{subject(ofChange, c.holder, c.id[:]...)}, []Hash{subject(ofNumbers, c.holder)}
-		noted = []Hash{subject(ofNumbers, c.buyer)}
-	case addEvidence:
-		written, further = []Hash{subject(ofChange, c.holder, c.id[:]...)}, []Hash{subject(ofNumbers, c.holder)}
-	case createRecord, editRecord, deleteRecord:
+	case Move:
+		written, further = []Hash{subject(ofChange, c.Holder, c.ID[:]...)}, []Hash{subject(ofNumbers, c.Holder)}
+		noted = []Hash{subject(ofNumbers, c.Buyer)}
+	case AddEvidence:
+		written, further = []Hash{subject(ofChange, c.Holder, c.ID[:]...)}, []Hash{subject(ofNumbers, c.Holder)}
+	case CreateRecord, EditRecord, DeleteRecord:
 		kind := byte(0)
-		if c.name.Assignment {
+		if c.Name.Assignment {
 			kind = 1
 		}
-		written = []Hash{subject(ofRecord, c.holder, c.name.Range.append([]byte{kind})...)}
+		written = []Hash{subject(ofRecord, c.Holder, c.Name.Range.append([]byte{kind})...)}
 	}
 	return written, further, noted
 }
 
 // firstParty is the holder, a transfer's seller, or the holder of the first binding.
-func (c *change) firstParty() Hash {
-	if c.op == bindKeys {
+func (c *Change) firstParty() Hash {
+	if c.Op == BindKeys {
 		return c.seats[0].Holder
 	}
-	return c.holder
+	return c.Holder
 }
 
 // A rank is how a change stands against earlier orders.
@@ -90,45 +90,45 @@ type rank struct {
 	judged Stamp
 }
 
-func (s *State) rankOf(a act) rank {
-	r := rank{judged: a.stamp}
+func (s *State) rankOf(a Act) rank {
+	r := rank{judged: a.Stamp}
 	written, further, _ := a.subjects()
-	r.applies = s.Version >= ranked && len(written) > 0 && s.order(a.firstParty(), a.keys)
-	r.prevails = r.applies && s.newer(a.stamp, slices.Concat(written, further, []Hash{adoption})...)
+	r.applies = s.Version >= Ranked && len(written) > 0 && s.order(a.firstParty(), a.Keys)
+	r.prevails = r.applies && s.newer(a.Stamp, slices.Concat(written, further, []Hash{adoption})...)
 	if r.prevails {
-		r.judged = Stamp{a.at, math.MaxUint64}
+		r.judged = Stamp{a.At, math.MaxUint64}
 	}
 	return r
 }
 
 // newer reports whether stamp exceeds that of the latest order on each subject.
 func (s *State) newer(stamp Stamp, subjects ...Hash) bool {
-	return count(subjects, func(h Hash) bool { return !stamp.exceeds(s.Subjects[h]) }) == 0
+	return Count(subjects, func(h Hash) bool { return !stamp.exceeds(s.Subjects[h]) }) == 0
 }
 
 // predatesReplacement reports whether a is an order that is no newer than the
 // latest one that replaced the holder's contacts.
-func (s *State) predatesReplacement(a act, holder Hash) bool {
-	return a.rank.applies && !s.newer(a.stamp, subject(ofContacts, holder))
+func (s *State) predatesReplacement(a Act, holder Hash) bool {
+	return a.rank.applies && !s.newer(a.Stamp, subject(ofContacts, holder))
 }
 
 // writeSubjects notes an order of which something was applied.
-func (s *State) writeSubjects(a act) {
+func (s *State) writeSubjects(a Act) {
 	written, _, noted := a.subjects()
 	for _, h := range slices.Concat(written, noted) {
-		if a.rank.applies && s.newer(a.stamp, h) {
-			s.Subjects[h] = a.stamp
+		if a.rank.applies && s.newer(a.Stamp, h) {
+			s.Subjects[h] = a.Stamp
 		}
 	}
 }
 
 // replaces reports whether a binding replaces its holder's contacts, and adds none.
-func (s *State) replaces(binding Seat) bool { return s.Version >= ranked && binding.Key == Key{} }
+func (s *State) replaces(binding Seat) bool { return s.Version >= Ranked && binding.Key == Key{} }
 
-func (s *State) replace(a act, holder Hash) {
+func (s *State) replace(a Act, holder Hash) {
 	for seat, c := range s.Contacts {
-		if seat.Holder == holder && c.Live && s.newer(a.stamp, append(seat.parts(), seat.subject(ofContact))...) {
-			s.Contacts[seat] = Contact{Floor: Stamp{a.at, math.MaxUint64}}
+		if seat.Holder == holder && c.Live && s.newer(a.Stamp, append(seat.parts(), seat.subject(ofContact))...) {
+			s.Contacts[seat] = Contact{Floor: Stamp{a.At, math.MaxUint64}}
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (r *reader) count(least, most uint64) int {
 	return int(n)
 }
 
-func (r *reader) bytes() []byte { return r.take(r.count(0, maxEntry)) }
+func (r *reader) bytes() []byte { return r.take(r.count(0, MaxEntry)) }
 
 func (r *reader) optional() (h Hash) {
 	if r.flag() {
@@ -76,7 +76,7 @@ func (r *reader) key() Key {
 
 func (r *reader) numbers() (x Range) {
 	x.Family = r.oneOf(1, 4, 6)
-	width := widths[x.Family]
+	width := Widths[x.Family]
 	copy(x.First[16-width:], r.take(width))
 	copy(x.Last[16-width:], r.take(width))
 	r.require(x.First.compare(x.Last) <= 0)

@@ -7,14 +7,14 @@ import (
 
 // A Log is parsed entries, with their signatures checked.
 type Log struct {
-	entries []parsed
+	Entries []Parsed
 	atoms   Atoms
 }
 
-type parsed struct {
-	index   uint64
+type Parsed struct {
+	Index   uint64
 	bytes   []byte
-	change  *change
+	Change  *Change
 	signers []Key
 	chunk   *chunk
 }
@@ -26,22 +26,22 @@ func Read(entries map[uint64][]byte) *Log {
 	var named []Range
 	for _, index := range slices.Sorted(maps.Keys(entries)) {
 		b := entries[index]
-		if b != nil && inert(b) {
+		if b != nil && Inert(b) {
 			continue
 		}
-		p := parsed{index: index, bytes: b, change: parseChange(b), chunk: parseChunk(b)}
-		if p.change != nil {
-			p.signers = p.change.signers()
-			named = append(named, p.change.numbers, p.change.name.Range)
+		p := Parsed{Index: index, bytes: b, Change: ParseChange(b), chunk: ParseChunk(b)}
+		if p.Change != nil {
+			p.signers = p.Change.signers()
+			named = append(named, p.Change.Numbers, p.Change.Name.Range)
 		}
 		if p.chunk != nil {
 			for _, it := range p.chunk.items {
 				named = append(named, it.name.Range)
 			}
 		}
-		l.entries = append(l.entries, p)
+		l.Entries = append(l.Entries, p)
 	}
-	l.atoms = cut(named)
+	l.atoms = Cut(named)
 	return l
 }
 
@@ -59,39 +59,39 @@ func (l *Log) Replay(size uint64, epochs []Epoch, draft Ruling, certified Quaran
 }
 
 func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine) (*State, Quarantine) {
-	s, all, unopened := newState(l.atoms), newViews(epochs), epochs
+	s, all, unopened := NewState(l.atoms), newViews(epochs), epochs
 	reach := func(index uint64) {
 		for ; len(unopened) > 0 && unopened[0].Index <= index; unopened = unopened[1:] {
-			s.open(unopened[0])
+			s.Open(unopened[0])
 		}
 	}
 	var q Quarantine
-	for _, p := range l.entries {
-		if p.index >= size {
+	for _, p := range l.Entries {
+		if p.Index >= size {
 			break
 		}
-		reach(p.index)
+		reach(p.Index)
 		if p.bytes == nil {
-			if v := earlier.Find(p.index); v != nil {
+			if v := earlier.Find(p.Index); v != nil {
 				q = append(q, *v)
 			}
 			continue
 		}
-		if p.change == nil {
-			if earlier.Find(p.index) != nil || !s.load(p.index, p.chunk) {
-				q = append(q, Verdict{Index: p.index, ID: hash("cadastre/malformed/v1", p.bytes), Class: classUnauthorized, Fault: malformed})
+		if p.Change == nil {
+			if earlier.Find(p.Index) != nil || !s.Load(p.Index, p.chunk) {
+				q = append(q, Verdict{Index: p.Index, ID: Digest("cadastre/malformed/v1", p.bytes), Class: ClassUnauthorized, Fault: malformed})
 			}
 			continue
 		}
-		a := act{change: p.change, at: p.index, keys: p.signers, version: versionAt(epochs, p.index)}
+		a := Act{Change: p.Change, At: p.Index, Keys: p.signers, version: versionAt(epochs, p.Index)}
 		for _, e := range epochs {
 			e.Ruling.judge(&a)
 		}
 		draft.judge(&a)
-		if v := s.step(all, a, earlier.Find(p.index)); v != nil {
+		if v := s.step(all, a, earlier.Find(p.Index)); v != nil {
 			q = append(q, *v)
 		}
-		s.prune(p.index)
+		s.prune(p.Index)
 	}
 	reach(size)
 	return s, q
@@ -110,10 +110,10 @@ func newViews(epochs []Epoch) views {
 }
 
 // of returns the claims by which a is judged.
-func (all views) of(a act) claims {
+func (all views) of(a Act) claims {
 	var latest uint64
 	for head := range all {
-		if a.version > 1 && head <= a.at {
+		if a.version > 1 && head <= a.At {
 			latest = max(latest, head)
 		}
 	}
@@ -121,21 +121,21 @@ func (all views) of(a act) claims {
 }
 
 // step applies one change, on which an earlier recovery may have passed the verdict old.
-func (s *State) step(all views, a act, old *Verdict) *Verdict {
+func (s *State) step(all views, a Act, old *Verdict) *Verdict {
 	v := old
 	if old == nil || old.Skipped != nil {
 		if old != nil {
-			a.barred = s.Atoms.in(old.Skipped...)
+			a.barred = s.Atoms.In(old.Skipped...)
 		}
-		if fresh := all.of(a).verdict(s, a, s.apply(a)); fresh != nil {
+		if fresh := all.of(a).verdict(s, a, s.Apply(a)); fresh != nil {
 			v = fresh
 		}
 	}
 	for head, view := range all {
 		switch {
 		case v == nil:
-			view.lapse(a.change)
-		case old == nil || a.at >= head:
+			view.lapse(a.Change)
+		case old == nil || a.At >= head:
 			view.leave(a, s.skipped(a, v))
 		case old.Skipped != nil:
 			view.leave(a, slices.DeleteFunc(s.skipped(a, v), func(atom Range) bool { return slices.Contains(a.barred, atom) }))
@@ -144,9 +144,9 @@ func (s *State) step(all views, a act, old *Verdict) *Verdict {
 	return v
 }
 
-func (s *State) skipped(a act, v *Verdict) Atoms {
+func (s *State) skipped(a Act, v *Verdict) Atoms {
 	if v.Skipped == nil {
-		return s.Atoms.in(a.numbers)
+		return s.Atoms.In(a.Numbers)
 	}
-	return s.Atoms.in(v.Skipped...)
+	return s.Atoms.In(v.Skipped...)
 }

@@ -10,10 +10,10 @@ import (
 type Class byte
 
 const (
-	classUnauthorized Class = iota + 1
-	classSuperseded
-	classVoided
-	classDependent
+	ClassUnauthorized Class = iota + 1
+	ClassSuperseded
+	ClassVoided
+	ClassDependent
 )
 
 // A Verdict is the judgment of an entry that failed, wholly or in part.
@@ -27,9 +27,9 @@ type Verdict struct {
 }
 
 // verdict judges a, or returns nil if nothing in it failed.
-func (all claims) verdict(s *State, a act, o outcome) *Verdict {
-	v := &Verdict{Index: a.at, ID: a.id, Fault: o.fault}
-	named := s.Atoms.in(a.numbers)
+func (all claims) verdict(s *State, a Act, o outcome) *Verdict {
+	v := &Verdict{Index: a.At, ID: a.ID, Fault: o.fault}
+	named := s.Atoms.In(a.Numbers)
 	var skipped Atoms
 	for _, atom := range named {
 		f, missed := o.misses[atom]
@@ -41,19 +41,19 @@ func (all claims) verdict(s *State, a act, o outcome) *Verdict {
 		}
 	}
 	if o.fault == none && len(skipped) < len(named) {
-		v.Skipped = skipped.runs()
+		v.Skipped = skipped.Runs()
 	}
 	switch v.Fault {
 	case none:
 		return nil
 	case voided:
-		v.Class = classVoided
+		v.Class = ClassVoided
 	case wrongContext, expired, superseded:
-		v.Class = classSuperseded
+		v.Class = ClassSuperseded
 	default:
-		v.Class = classUnauthorized
+		v.Class = ClassUnauthorized
 		if v.Links = all.account(s, a, o); v.Links != nil {
-			v.Class = classDependent
+			v.Class = ClassDependent
 		}
 	}
 	return v

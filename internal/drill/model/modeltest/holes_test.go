@@ -1,4 +1,4 @@
-package model
+package modeltest
 
 import (
 	"errors"
@@ -22,9 +22,9 @@ func (s *site) lose(tile uint64) (string, stitch.Span) {
 	hole := merkle.Subtree{Level: segment.TileLevel, N: tile}
 	hole.Hash = segment.HashTiles(log[hole.First():hole.End()], hole.First(), nil)[0]
 	for index := hole.First(); index < hole.End(); index++ {
-		s.entries[index], log[index] = nil, nil
+		s.Entries[index], log[index] = nil, nil
 	}
-	s.logged = slices.DeleteFunc(s.logged, func(index uint64) bool { return s.entries[index] == nil })
+	s.logged = slices.DeleteFunc(s.logged, func(index uint64) bool { return s.Entries[index] == nil })
 	a := must(archive.Open(s.TempDir(), archive.Options{}))
 	s.check(a.Log.AppendAround(log, merkle.Holes{hole}))
 	s.check(a.Close())
@@ -33,11 +33,11 @@ func (s *site) lose(tile uint64) (string, stitch.Span) {
 
 func TestGivingUpEntriesFreesNothingThatAnEarlierRecoveryQuarantined(t *testing.T) {
 	var seen tally
-	seeds(t, 6, func(t *testing.T, seed uint64) {
+	Seeds(t, 6, func(t *testing.T, seed uint64) {
 		s, ledgers := newSite(t, seed), t.TempDir()
 		s.grow(60, false)
 		// The second tile holds a short stretch of the story, on which the rest hangs.
-		s.size = 2*segment.TileSize - 30
+		s.Size = 2*segment.TileSize - 30
 		s.grow(130, false)
 		s.log(filler)
 		first := audit.Auditor{Chain: s.chain, Client: s.client, Sources: s.sources(), Dir: t.TempDir(), Workers: 2}
@@ -71,13 +71,13 @@ func TestGivingUpEntriesFreesNothingThatAnEarlierRecoveryQuarantined(t *testing.
 			if now.Find(v.Index) == nil {
 				t.Errorf("entry %d has left the quarantine", v.Index)
 			}
-			if s.entries[v.Index] == nil {
+			if s.Entries[v.Index] == nil {
 				seen.add(1, "a verdict in the hole")
 			}
 		}
 		seen.add(1, "histories")
 		s.certified = nil
-		if _, recomputed := s.model(); recomputed.Root() != now.Root() {
+		if _, recomputed := s.expected(); recomputed.Root() != now.Root() {
 			seen.add(1, "recomputing would differ")
 		}
 	})

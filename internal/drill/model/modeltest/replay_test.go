@@ -1,8 +1,7 @@
-package model
+package modeltest
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,27 +10,11 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
-
-var (
-	scale     = flag.Uint64("model.scale", 1, "run this many times the usual number of seeds")
-	firstSeed = flag.Uint64("model.seed", 0, "the first seed")
-)
-
-// seeds runs a test for each seed, side by side, and returns when all are done.
-func seeds(t *testing.T, n uint64, test func(t *testing.T, seed uint64)) {
-	t.Run("seed", func(t *testing.T) {
-		for seed := *firstSeed; seed < *firstSeed+n**scale; seed++ {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				test(t, seed)
-			})
-		}
-	})
-}
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -69,25 +52,25 @@ func (c *tally) require(t *testing.T, cases ...string) {
 	}
 }
 
-func (c *tally) note(l *Log, s *State, q, before Quarantine) {
+func (c *tally) note(l *model.Log, s *model.State, q, before model.Quarantine) {
 	c.add(1, "histories")
-	c.add(len(l.entries), "entries")
+	c.add(len(l.Entries), "entries")
 	c.add(s.Expired, "expired tombstones")
-	for _, p := range l.entries {
-		v := q.Find(p.index)
+	for _, p := range l.Entries {
+		v := q.Find(p.Index)
 		if v != nil {
 			c.add(1, "class %d, %v", v.Class, rules.Fault(v.Fault))
 		}
 		switch {
-		case p.change == nil:
+		case p.Change == nil:
 		case v == nil:
-			c.add(1, "applied %v", entry.Code(p.change.op))
+			c.add(1, "applied %v", entry.Code(p.Change.Op))
 		case v.Skipped != nil:
-			c.add(1, "partly applied %v", entry.Code(p.change.op))
+			c.add(1, "partly applied %v", entry.Code(p.Change.Op))
 			c.add(1, "partly applied, class %d", v.Class)
 			c.add(min(1, len(v.Skipped)-1), "skipped in several ranges")
 		}
-		if old := before.Find(p.index); old != nil && old.Skipped != nil && !slices.Equal(old.Skipped, v.Skipped) {
+		if old := before.Find(p.Index); old != nil && old.Skipped != nil && !slices.Equal(old.Skipped, v.Skipped) {
 			c.add(1, "partly applied, then more skipped")
 		}
 	}
@@ -95,8 +78,8 @@ func (c *tally) note(l *Log, s *State, q, before Quarantine) {
 		c.add(min(1, len(causes)-1), "several root causes")
 		for _, link := range q.Find(index).Links {
 			c.add(1, "link to class %d", q.Find(link).Class)
-			i := slices.IndexFunc(l.entries, func(p parsed) bool { return p.index == link })
-			c.add(1, "link to %v", entry.Code(l.entries[i].change.op))
+			i := slices.IndexFunc(l.Entries, func(p model.Parsed) bool { return p.Index == link })
+			c.add(1, "link to %v", entry.Code(l.Entries[i].Change.Op))
 		}
 	}
 }
@@ -122,33 +105,30 @@ func everyCase() []string {
 	add("link to class %d", 1, 2, 3, 4)
 	add("applied %v", codes(1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 18, 19, 32, 33, 34)...)
 	add("partly applied %v", codes(16, 17, 18, 32, 33, 34)...)
-	add("link to %v", codes(enrol, addContact, bindKeys, setRole, setThreshold, move, addNumbers, createRecord)...)
+	add("link to %v", codes(model.Enrol, model.AddContact, model.BindKeys, model.SetRole, model.SetThreshold, model.Move, model.AddNumbers, model.CreateRecord)...)
 	return cases
 }
 
 // agreed runs a job through both, and fails if they differ.
-func agreed(t *testing.T, how string, l *Log, job replay.Job) *replay.Result {
+func agreed(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Result {
 	t.Helper()
 	got := must(replay.Run(t.Context(), job))
-	s, q := l.run(job)
-	if lines := disagreement(s, q, got); len(lines) > 0 {
-		t.Fatalf("%s, %d entries, %d epochs:\n%s", how, job.Size, len(job.Epochs), lines)
-	}
+	Check(t, how, l, job, got)
 	return got
 }
 
 func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 	var seen tally
-	seeds(t, 48, func(t *testing.T, seed uint64) {
-		h, d := tangled(seed, seed%6 == 0), dice{rand.New(rand.NewPCG(seed, 2))}
+	Seeds(t, 48, func(t *testing.T, seed uint64) {
+		h, d := Tangled(seed, seed%6 == 0), dice{rand.New(rand.NewPCG(seed, 2))}
 		if seed%5 == 1 {
-			h.punch(d)
+			h.Punch(d.Rand)
 		}
-		l, whole := Read(h.entries), h.job(h.size, len(h.epochs))
-		s, q := l.run(whole)
-		var before Quarantine
-		if first := slices.IndexFunc(h.epochs[1:], func(e rules.Epoch) bool { return e.Pool != nil }); first >= 0 {
-			_, before = l.run(h.job(h.epochs[first+1].Index, first+2))
+		l, whole := model.Read(h.Entries), h.Job(h.Size, len(h.Epochs))
+		s, q := expect(l, whole)
+		var before model.Quarantine
+		if first := slices.IndexFunc(h.Epochs[1:], func(e rules.Epoch) bool { return e.Pool != nil }); first >= 0 {
+			_, before = expect(l, h.Job(h.Epochs[first+1].Index, first+2))
 		}
 		seen.note(l, s, q, before)
 
@@ -166,7 +146,7 @@ func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 
 		// Resume at random entries and around each epoch, before it and after it, as audits do.
 		var from *replay.Result
-		for _, job := range h.stages(d) {
+		for _, job := range h.Stages(d.Rand) {
 			job.From, job.Workers, job.CheckSeals = from, 2, d.percent(30)
 			t.Logf("stage: %d entries, %d epochs, a draft that reaches %d, seals %t", job.Size, len(job.Epochs), job.Pending.Reach(), job.CheckSeals)
 			var saved bytes.Buffer
@@ -181,59 +161,30 @@ func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 	seen.require(t, everyCase()...)
 }
 
-// certified returns the quarantine of the latest recovery.
-func (h *history) certified(t *testing.T) verdict.List {
-	last := len(h.epochs) - 1
-	for h.epochs[last].Pool == nil {
-		last--
-	}
-	return must(replay.Run(t.Context(), h.job(h.epochs[last].Index, last+1))).Quarantine
-}
-
 func TestLaterHolesFreeNothingFromTheQuarantine(t *testing.T) {
-	seeds(t, 24, func(t *testing.T, seed uint64) {
-		h, d := tangled(seed, false), dice{rand.New(rand.NewPCG(seed, 5))}
-		certified := h.certified(t)
-		h.punch(d)
-		job := h.job(h.size, len(h.epochs))
+	Seeds(t, 24, func(t *testing.T, seed uint64) {
+		h, d := Tangled(seed, false), dice{rand.New(rand.NewPCG(seed, 5))}
+		certified := h.Certified(t)
+		h.Punch(d.Rand)
+		job := h.Job(h.Size, len(h.Epochs))
 		job.Earlier, job.Workers, job.CheckSeals = certified, 2, d.percent(30)
-		got := agreed(t, "with the certified quarantine", Read(h.entries), job).Quarantine
+		got := agreed(t, "with the certified quarantine", model.Read(h.Entries), job).Quarantine
 		if _, err := verdict.ParseList(got.Append(nil)); err != nil {
 			t.Fatalf("no certificate could hold this quarantine: %v", err)
 		}
 	})
 }
 
-// stages returns some of the jobs that audits of a growing log would run, in order.
-func (h *history) stages(d dice) (jobs []replay.Job) {
-	for i, e := range h.epochs {
-		end, draft := h.size, rules.Ruling{}
-		if i+1 < len(h.epochs) {
-			end, draft = h.epochs[i+1].Index, h.epochs[i+1].Ruling
-		}
-		for _, size := range []uint64{e.Index, e.Index + d.Uint64N(end-e.Index+1), end - min(end-e.Index, d.Uint64N(20)), end} {
-			job := h.job(size, i+1)
-			if d.percent(40) && draft.Reach() <= size {
-				job.Pending = draft
-			}
-			if size > 0 && d.percent(40) && (len(jobs) == 0 || jobs[len(jobs)-1].Size <= size) {
-				jobs = append(jobs, job)
-			}
-		}
-	}
-	return jobs
-}
-
 func sameParse(t *testing.T, b []byte) (wellFormed bool) {
-	ours := parseChange(b)
+	ours := model.ParseChange(b)
 	theirs, err := entry.ParseChange(b)
-	if (ours != nil) != (err == nil) || ours != nil && ours.id != Hash(theirs.ID()) {
+	if (ours != nil) != (err == nil) || ours != nil && ours.ID != model.Hash(theirs.ID()) {
 		t.Fatalf("change %x: the model reads %+v, the product says %v", b, ours, err)
 	}
 	_, _, err = entry.ParseImport(b)
 	_, seal := entry.ParseSeal(b)
 	_, _, part := entry.ParseEpochPart(b)
-	if (parseChunk(b) != nil) != (err == nil) || inert(b) != (seal || part) {
+	if (model.ParseChunk(b) != nil) != (err == nil) || model.Inert(b) != (seal || part) {
 		t.Fatalf("entry %x: as an import chunk the product says %v, seal %t, epoch part %t", b, err, seal, part)
 	}
 	return ours != nil
@@ -241,14 +192,14 @@ func sameParse(t *testing.T, b []byte) (wellFormed bool) {
 
 func TestNoEntryParsesDifferently(t *testing.T) {
 	var seen tally
-	seeds(t, 4, func(t *testing.T, seed uint64) {
+	Seeds(t, 4, func(t *testing.T, seed uint64) {
 		seen.add(1, "histories")
-		h, d := tangled(seed, false), dice{rand.New(rand.NewPCG(seed, 3))}
-		for index := range h.size {
-			b := h.entries[index]
+		h, d := Tangled(seed, false), dice{rand.New(rand.NewPCG(seed, 3))}
+		for index := range h.Size {
+			b := h.Entries[index]
 			// Without signatures, most of the damage falls on bytes that a parser reads.
-			if c := parseChange(b); c != nil && d.percent(80) {
-				b = append(slices.Clone(b[:len(b)-97*len(c.signatures)-1]), 0)
+			if c := model.ParseChange(b); c != nil && d.percent(80) {
+				b = append(slices.Clone(b[:len(b)-97*len(c.Signatures)-1]), 0)
 			}
 			for range min(len(b), 100) {
 				seen.add(1, "well formed: %t", sameParse(t, mutate(d, b)))
@@ -259,9 +210,9 @@ func TestNoEntryParsesDifferently(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	h := tangled(1, false)
-	for index := range min(h.size, 100) {
-		f.Add(h.entries[index])
+	h := Tangled(1, false)
+	for index := range min(h.Size, 100) {
+		f.Add(h.Entries[index])
 	}
 	f.Fuzz(func(t *testing.T, b []byte) { sameParse(t, b) })
 }

@@ -1,15 +1,16 @@
-package model
+package modeltest
 
 import (
 	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/sig"
 )
 
 // within returns some consecutive atoms of one family.
-func within(d dice, atoms Atoms) Range {
+func within(d dice, atoms model.Atoms) model.Range {
 	i := d.IntN(len(atoms))
 	r := atoms[i]
 	for _, a := range atoms[i+1 : min(len(atoms), i+oneOf(d, 1, 2, 3, 4, 6, 20))] {
@@ -20,7 +21,7 @@ func within(d dice, atoms Atoms) Range {
 	return r
 }
 
-func (g *tangle) span() Range { return within(g.dice, g.believed.Atoms) }
+func (g *tangle) span() model.Range { return within(g.dice, g.believed.Atoms) }
 
 func (g *tangle) fields(least int) (f entry.Fields) {
 	for _, name := range []string{"a", "b-2", "handle"} {
@@ -33,13 +34,13 @@ func (g *tangle) fields(least int) (f entry.Fields) {
 
 func (g *tangle) document() entry.Hash { return entry.Hash{byte(1 + g.IntN(3))} }
 
-func (g *tangle) contact(k Key) entry.Contact {
+func (g *tangle) contact(k model.Key) entry.Contact {
 	return entry.Contact{Key: sig.PublicKey(k), Roles: entry.Roles(oneOf(g.dice, 7, 7, g.IntN(8))), Details: oneOf(g.dice, entry.Hash{}, g.document())}
 }
 
 // owner mostly returns a believed holder of some of r.
-func (g *tangle) owner(r Range) entry.Hash {
-	if atoms := g.believed.Atoms.in(r); len(atoms) > 0 && g.percent(92) {
+func (g *tangle) owner(r model.Range) entry.Hash {
+	if atoms := g.believed.Atoms.In(r); len(atoms) > 0 && g.percent(92) {
 		if h, held := g.believed.Holdings[pick(g.dice, atoms)]; held {
 			return entry.Hash(h.Holder)
 		}
@@ -59,13 +60,13 @@ func (g *tangle) op() entry.Op {
 	case roll < 15:
 		return &entry.SetThreshold{Holder: holder, Role: oneOf(g.dice, entry.RoleTransfer, entry.RoleManage), Need: oneOf[uint8](g.dice, 1, 1, 2, 3)}
 	case roll < 22:
-		return &entry.AddContact{Holder: holder, Contact: g.contact(Key(key))}
+		return &entry.AddContact{Holder: holder, Contact: g.contact(model.Key(key))}
 	case roll < 24:
 		return &entry.RemoveContact{Holder: holder, Key: key}
 	case roll < 29:
-		return &entry.SetRole{Holder: holder, Key: key, Role: entry.Roles(pick(g.dice, roles)), Grant: g.percent(65)}
+		return &entry.SetRole{Holder: holder, Key: key, Role: entry.Roles(pick(g.dice, model.Roles)), Grant: g.percent(65)}
 	case roll < 32:
-		return &entry.SetDetails{Holder: holder, Key: key, Details: g.contact(Key(key)).Details}
+		return &entry.SetDetails{Holder: holder, Key: key, Details: g.contact(model.Key(key)).Details}
 	case roll < 34:
 		second := entry.Binding{Holder: entry.Hash(pick(g.dice, g.holders)), Key: sig.PublicKey(pick(g.dice, memberKeys))}
 		return &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder, Key: key}, second}[:1+g.IntN(2)]}
@@ -73,8 +74,8 @@ func (g *tangle) op() entry.Op {
 		return &entry.Erase{Holder: holder, Index: g.Uint64N(2), Document: g.document()}
 	case roll < 39:
 		for _, b := range slices.Backward(g.hidden) {
-			if c := parseChange(b); c != nil && c.op == move && g.percent(60) {
-				return &entry.Withdraw{Holder: oneOf(g.dice, entry.Hash(c.holder), entry.Hash(c.buyer), holder), Transfer: entry.ID(c.id)}
+			if c := model.ParseChange(b); c != nil && c.Op == model.Move && g.percent(60) {
+				return &entry.Withdraw{Holder: oneOf(g.dice, entry.Hash(c.Holder), entry.Hash(c.Buyer), holder), Transfer: entry.ID(c.ID)}
 			}
 		}
 		return &entry.Withdraw{Holder: holder, Transfer: g.document()}
@@ -85,13 +86,13 @@ func (g *tangle) op() entry.Op {
 		return &entry.AddEvidence{Holder: g.owner(r), Range: theirRange(r), Document: g.document()}
 	}
 	if len(g.names) < 3 || g.percent(4) {
-		g.names = append(g.names, Name{g.percent(70), r})
+		g.names = append(g.names, model.Name{Assignment: g.percent(70), Range: r})
 	}
 	name := pick(g.dice, g.names)
-	r = oneOf(g.dice, name.Range, within(g.dice, g.believed.Atoms.in(name.Range)))
+	r = oneOf(g.dice, name.Range, within(g.dice, g.believed.Atoms.In(name.Range)))
 	op := &entry.RecordOp{Action: oneOf[entry.Code](g.dice, 32, 32, 33, 33, 33, 34), Holder: g.owner(r), Name: theirName(name), Addresses: theirRange(r)}
-	if op.Action != deleteRecord {
-		op.Fields = g.fields(int(op.Action - createRecord))
+	if op.Action != model.DeleteRecord {
+		op.Fields = g.fields(int(op.Action - model.CreateRecord))
 	}
 	return op
 }
@@ -99,38 +100,38 @@ func (g *tangle) op() entry.Op {
 func (g *tangle) stamp() entry.Stamp {
 	g.seq++
 	if g.percent(80) {
-		return entry.Stamp{Seen: g.size - min(g.size, oneOf[uint64](g.dice, 0, 0, 0, 1, 3)), Seq: g.seq}
+		return entry.Stamp{Seen: g.Size - min(g.Size, oneOf[uint64](g.dice, 0, 0, 0, 1, 3)), Seq: g.seq}
 	}
 	if len(g.logged) > 0 && g.percent(30) {
-		return entry.Stamp(parseChange(g.entries[g.logged[max(0, len(g.logged)-1-g.IntN(20))]]).stamp)
+		return entry.Stamp(model.ParseChange(g.Entries[g.logged[max(0, len(g.logged)-1-g.IntN(20))]]).Stamp)
 	}
-	back := oneOf(g.dice, 0, g.Uint64N(30), g.Uint64N(30), g.Uint64N(g.size+1), g.size, 1<<22, 1<<22+1)
+	back := oneOf(g.dice, 0, g.Uint64N(30), g.Uint64N(30), g.Uint64N(g.Size+1), g.Size, 1<<22, 1<<22+1)
 	return entry.Stamp{
-		Seen: oneOf(g.dice, g.size+1, math.MaxUint64, g.epochs[len(g.epochs)-1].Index, g.size-min(g.size, back), g.size-min(g.size, back), g.size-min(g.size, back)),
+		Seen: oneOf(g.dice, g.Size+1, math.MaxUint64, g.Epochs[len(g.Epochs)-1].Index, g.Size-min(g.Size, back), g.Size-min(g.Size, back), g.Size-min(g.Size, back)),
 		Seq:  oneOf(g.dice, 0, 1, g.seq, math.MaxUint64),
 	}
 }
 
 // entitled returns keys that the believed state takes for c's authority.
-func (g *tangle) entitled(c *change) (keys []Key) {
+func (g *tangle) entitled(c *model.Change) (keys []model.Key) {
 	order := func() { keys = append(keys, g.believed.Trustees[g.IntN(2):][:g.believed.Threshold]...) }
 	switch {
-	case c.op == enrol:
-		for _, m := range c.setup.Members {
+	case c.Op == model.Enrol:
+		for _, m := range c.Setup.Members {
 			keys = append(keys, m.Key)
 		}
-	case c.op == bindKeys:
+	case c.Op == model.BindKeys:
 		order()
-	case c.op == setDetails && private[c.member.Key] != nil && g.percent(50):
-		keys = append(keys, c.member.Key)
+	case c.Op == model.SetDetails && private[c.Member.Key] != nil && g.percent(50):
+		keys = append(keys, c.Member.Key)
 	default:
-		for _, d := range g.believed.demands(c) {
+		for _, d := range g.believed.Demands(c) {
 			for _, i := range g.Perm(len(everyKey)) {
-				if d.need > 0 && g.believed.has(d.holder, everyKey[i], d.role) {
-					keys, d.need = append(keys, everyKey[i]), d.need-1
+				if d.Need > 0 && g.believed.Has(d.Holder, everyKey[i], d.Role) {
+					keys, d.Need = append(keys, everyKey[i]), d.Need-1
 				}
 			}
-			if d.need > 0 || g.percent(4) {
+			if d.Need > 0 || g.percent(4) {
 				order()
 			}
 		}
@@ -175,14 +176,14 @@ func (g *tangle) spoil(all []entry.Signature) []entry.Signature {
 func (g *tangle) draft() ([]byte, bool) {
 	c := entry.Change{Context: entry.Hash(g.believed.Context), Stamp: g.stamp(), Op: g.op()}
 	if g.percent(2) {
-		c.Context = entry.Hash(oneOf(g.dice, Hash{}, pick(g.dice, g.contexts)))
+		c.Context = entry.Hash(oneOf(g.dice, model.Hash{}, pick(g.dice, g.contexts)))
 	}
 	body := c.AppendBody(nil)
 	if g.percent(3) {
 		body = mutate(g.dice, body)
 	}
-	var keys []Key
-	if parsed := parseChange(append(slices.Clone(body), 0)); parsed != nil {
+	var keys []model.Key
+	if parsed := model.ParseChange(append(slices.Clone(body), 0)); parsed != nil {
 		keys = g.entitled(parsed)
 	}
 	forged := g.percent(g.forgery)
@@ -192,7 +193,7 @@ func (g *tangle) draft() ([]byte, bool) {
 	if g.percent(15) || forged && g.percent(70) {
 		keys = append(keys, pick(g.dice, slices.Concat(memberKeys, trusteeKeys)))
 	}
-	signatures := sign(body, slices.DeleteFunc(keys, func(k Key) bool { return private[k] == nil }))
+	signatures := sign(body, slices.DeleteFunc(keys, func(k model.Key) bool { return private[k] == nil }))
 	if g.percent(5) || forged && g.percent(30) {
 		signatures = g.spoil(signatures)
 	}

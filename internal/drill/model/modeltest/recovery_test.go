@@ -1,4 +1,4 @@
-package model
+package modeltest
 
 import (
 	"os"
@@ -12,7 +12,9 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/replay/worker/workertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/witnesstest"
@@ -31,10 +33,10 @@ type site struct {
 	certified verdict.List
 }
 
-func (s *site) model() (*State, Quarantine) {
-	job := s.job(s.size, len(s.epochs))
+func (s *site) expected() (*model.State, model.Quarantine) {
+	job := s.Job(s.Size, len(s.Epochs))
 	job.Earlier = s.certified
-	return Read(s.entries).run(job)
+	return expect(model.Read(s.Entries), job)
 }
 
 func (s *site) check(err error) {
@@ -55,8 +57,8 @@ func (s *site) enter() {
 }
 
 func (s *site) whole() (log [][]byte) {
-	for index := range s.size {
-		b, ok := s.entries[index]
+	for index := range s.Size {
+		b, ok := s.Entries[index]
 		if !ok {
 			b = filler
 		}
@@ -74,7 +76,7 @@ func (s *site) store(log [][]byte, witnessed bool) string {
 	}
 	if witnessed {
 		collector := cosign.NewCollector(s.chain, cosign.Options{Prove: a.Log.ProveConsistency, Client: s.client})
-		tree := checkpoint.Tree{Size: s.size, Root: must(a.Log.Root(s.size))}
+		tree := checkpoint.Tree{Size: s.Size, Root: must(a.Log.Root(s.Size))}
 		s.check(a.PutCheckpoint(must(collector.Collect(s.Context(), trusttest.Sign(s.chain.Current(), tree))).Bytes()))
 		collector.Close()
 	}
@@ -97,19 +99,19 @@ func (s *site) sources() audit.Sources {
 func (s *site) same(what string, want, got facts) {
 	s.Helper()
 	if lines := want.differences(got); len(lines) > 0 {
-		s.Fatalf("%s in epoch %d:\n%s", what, len(s.epochs), lines)
+		s.Fatalf("%s in epoch %d:\n%s", what, len(s.Epochs), lines)
 	}
 }
 
 // audit checks an audit, which resumes from whatever is saved in a.Dir.
 func (s *site) audit(a audit.Auditor) {
 	found := must(a.Run(s.Context()))
-	want, q := s.model()
+	want, q := s.expected()
 	if lines := disagreement(want, q, found.Replay); len(lines) > 0 {
-		s.Fatalf("the audit of epoch %d:\n%s", len(s.epochs), lines)
+		s.Fatalf("the audit of epoch %d:\n%s", len(s.Epochs), lines)
 	}
 	findings := must(audit.ReadFindings(a.Dir))
-	s.same("the findings", q.facts(), verdictFacts(findings.Verdicts()))
+	s.same("the findings", modelVerdictFacts(q), verdictFacts(findings.Verdicts()))
 	causes := q.Causes()
 	for _, c := range findings.Quarantine {
 		if !slices.Equal(c.Causes, causes[c.Index]) {
@@ -119,9 +121,9 @@ func (s *site) audit(a audit.Auditor) {
 }
 
 func (s *site) options(a audit.Auditor, ledgers string) recovery.Options {
-	o := recovery.Options{Auditor: a, Ruling: new(audit.DraftOf(s.ruling())), LogKey: trusttest.Key(nth("log", len(s.epochs)+1))}
+	o := recovery.Options{Auditor: a, Ruling: new(audit.DraftOf(s.ruling())), LogKey: trusttest.Key(nth("log", len(s.Epochs)+1))}
 	// A recovery insists on registrar keys that are new.
-	o.Pool = everyRole(spareKeys[2*len(s.epochs):][:2]...)
+	o.Pool = everyRole(spareKeys[2*len(s.Epochs):][:2]...)
 	for i := range 3 {
 		o.Signatures.AtHand = append(o.Signatures.AtHand, ceremony.Trustee{Key: trusttest.Key(nth("trustee", i)), Ledger: filepath.Join(ledgers, nth("ledger", i))})
 	}
@@ -133,19 +135,19 @@ func (s *site) recover(o recovery.Options) *certificate.Certificate {
 	s.check(err)
 	c := must(certificate.Parse(must(os.ReadFile(filepath.Join(o.Dir, recovery.CertificateFile)))))
 	v := must(c.Verify(s.chain))
-	if v.Record.Head.Size != s.size {
-		s.Fatalf("the head has %d entries, and %d were witnessed", v.Record.Head.Size, s.size)
+	if v.Record.Head.Size != s.Size {
+		s.Fatalf("the head has %d entries, and %d were witnessed", v.Record.Head.Size, s.Size)
 	}
 	s.chain = v.Chain.WithAddresses(s.chain.Addresses())
 	s.enter()
 
-	want, q := s.model()
-	s.same("the certificate", q.facts(), verdictFacts(c.Quarantine))
+	want, q := s.expected()
+	s.same("the certificate", modelVerdictFacts(q), verdictFacts(c.Quarantine))
 	file := must(os.Open(archive.StatePath(filepath.Join(o.Dir, audit.SeedDir))))
 	defer file.Close()
 	got := must(state.ReadSnapshot(file))
-	s.same("the seed's state", want.facts(), stateFacts(got, want.Atoms))
-	if Hash(v.Record.QuarantineRoot) != q.Root() || got.Root() != v.Record.StateRoot {
+	s.same("the seed's state", modelFacts(want), stateFacts(got, want.Atoms))
+	if model.Hash(v.Record.QuarantineRoot) != q.Root() || got.Root() != v.Record.StateRoot {
 		s.Fatal("the record's roots are not those of the quarantine and the seed")
 	}
 	return c
@@ -166,19 +168,19 @@ func newSite(t *testing.T, seed uint64) *site {
 }
 
 func TestRecoveriesNeverCertifyWhatTheModelDoesNot(t *testing.T) {
-	seeds(t, 4, func(t *testing.T, seed uint64) {
+	Seeds(t, 4, func(t *testing.T, seed uint64) {
 		s := newSite(t, seed)
 		monitor, ledgers := t.TempDir(), t.TempDir()
 		for round := range 4 {
 			s.grow(50+s.IntN(100), false)
 			if seed%4 == 0 && round == 1 {
-				s.size = 1<<16 - 20
+				s.Size = 1<<16 - 20
 				s.grow(50, false)
 			}
 			s.log(filler)
 			a := audit.Auditor{Chain: s.chain, Client: s.client, Sources: s.sources(), Dir: monitor, Workers: 2}
 			if seed%2 == 0 {
-				a.Pool = hire(t, []int{5, 2, 1, 2}[round])
+				a.Pool = workertest.Start(t, []int{5, 2, 1, 2}[round])
 			}
 			if round == 3 || s.percent(50) {
 				s.audit(a)

@@ -1,10 +1,11 @@
-package model
+package modeltest
 
 import (
 	"slices"
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -16,30 +17,32 @@ var registrar, outsider, stale, current = memberKeys[0], memberKeys[1], memberKe
 
 func (s *scene) forge(op entry.Op) uint64 { return s.do(op, outsider).Index }
 
-func addition(k Key, r entry.Roles) entry.Op {
+func addition(k model.Key, r entry.Roles) entry.Op {
 	return &entry.AddContact{Holder: entry.Pool, Contact: entry.Contact{Key: sig.PublicKey(k), Roles: r}}
 }
 
-func removal(k Key) entry.Op { return &entry.RemoveContact{Holder: entry.Pool, Key: sig.PublicKey(k)} }
+func removal(k model.Key) entry.Op {
+	return &entry.RemoveContact{Holder: entry.Pool, Key: sig.PublicKey(k)}
+}
 
-func roleChange(k Key, r entry.Roles, grant bool) entry.Op {
+func roleChange(k model.Key, r entry.Roles, grant bool) entry.Op {
 	return &entry.SetRole{Holder: entry.Pool, Key: sig.PublicKey(k), Role: r, Grant: grant}
 }
 
 // use logs a change that needs the pool's transfer role.
-func (s *scene) use(keys ...Key) uint64 {
-	return s.do(&entry.AddNumbers{Range: theirRange(Range{1, Number{15: 1}, Number{15: 1}})}, keys...).Index
+func (s *scene) use(keys ...model.Key) uint64 {
+	return s.do(&entry.AddNumbers{Range: theirRange(model.Range{Family: 1, First: model.Number{15: 1}, Last: model.Number{15: 1}})}, keys...).Index
 }
 
 // links fails unless both the model and the product give the change at index these
 // links. With none, it must be unauthorized.
 func (s *scene) links(t *testing.T, index uint64, want ...uint64) {
 	t.Helper()
-	class := classDependent
+	class := model.ClassDependent
 	if len(want) == 0 {
-		class = classUnauthorized
+		class = model.ClassUnauthorized
 	}
-	got := agreed(t, "a scene", Read(s.entries), s.job(s.size, len(s.epochs))).Quarantine
+	got := agreed(t, "a scene", model.Read(s.Entries), s.Job(s.Size, len(s.Epochs))).Quarantine
 	if v := quarantineOf(got).Find(index); v == nil || v.Class != class || !slices.Equal(v.Links, want) {
 		t.Errorf("want the change at %d to depend on %v, got %+v", index, want, v)
 	}
@@ -89,7 +92,7 @@ func TestOnePartysLastResortDoesNotLinkTheOthersShadowedClaims(t *testing.T) {
 	buyers := s.forge(&entry.AddContact{Holder: buyer, Contact: entry.Contact{Key: sig.PublicKey(stale), Roles: entry.AllRoles}})
 	s.forge(removal(stale))
 	s.forge(&entry.RemoveContact{Holder: buyer, Key: sig.PublicKey(stale)})
-	sale := s.do(&entry.Transfer{From: entry.Pool, To: buyer, Range: theirRange(Range{1, Number{15: 1}, Number{15: 1}})}, stale, current)
+	sale := s.do(&entry.Transfer{From: entry.Pool, To: buyer, Range: theirRange(model.Range{Family: 1, First: model.Number{15: 1}, Last: model.Number{15: 1}})}, stale, current)
 	s.links(t, sale.Index, sellers, buyers)
 }
 
@@ -99,11 +102,11 @@ func TestANewVersionChangesNoLinkThatAnOldRecoveryCertified(t *testing.T) {
 	s.forge(removal(stale))
 	old := s.use(stale, current)
 	// No recovery holds it yet, so the founding's version does not count.
-	s.epochs[0].Version = 1
+	s.Epochs[0].Version = 1
 	s.links(t, old, second)
 
 	s.recover(registrar, rules.Ruling{})
-	s.epochs[1].Version = 1
+	s.Epochs[1].Version = 1
 	s.links(t, old, first, second)
 	s.recover(registrar, rules.Ruling{})
 	s.links(t, old, first, second)
@@ -115,16 +118,16 @@ func TestVersionOneStillLinksToWhatARecoveryUndid(t *testing.T) {
 	s.recover(registrar, rules.Ruling{})
 	again := s.use(stale)
 	s.recover(registrar, rules.Ruling{})
-	s.epochs[2].Version = 1
+	s.Epochs[2].Version = 1
 	s.links(t, again, undone)
 }
 
 func TestWhatARecoveryUndidExcusesNoLaterChange(t *testing.T) {
-	for version := range uint64(newest) {
+	for version := range uint64(model.Newest) {
 		s := newScene(registrar)
 		s.forge(addition(stale, entry.AllRoles))
 		s.recover(registrar, rules.Ruling{})
-		s.epochs[1].Version = 1 + version
+		s.Epochs[1].Version = 1 + version
 		s.links(t, s.use(stale))
 		fresh := s.forge(addition(current, entry.AllRoles))
 		s.links(t, s.use(stale, current), fresh)
@@ -135,7 +138,7 @@ func TestWhatARecoveryUndidHidesNoClaimThatALaterRulingMakes(t *testing.T) {
 	for _, removed := range []bool{false, true} {
 		s, own := newScene(registrar), memberKeys[4]
 		holder := s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID
-		add := func(k Key) entry.Op {
+		add := func(k model.Key) entry.Op {
 			return &entry.AddContact{Holder: holder, Contact: entry.Contact{Key: sig.PublicKey(k), Roles: entry.AllRoles}}
 		}
 		first, second := s.do(add(stale), own), s.do(add(current), own)
@@ -153,7 +156,9 @@ func TestWhatARecoveryUndidHidesNoClaimThatALaterRulingMakes(t *testing.T) {
 
 func TestAPartlyUndoneChangeExcusesOnlyAtItsOtherNumbers(t *testing.T) {
 	s, own := newScene(registrar), memberKeys[4]
-	span := func(first, last byte) number.Range { return theirRange(Range{1, Number{15: first}, Number{15: last}}) }
+	span := func(first, last byte) number.Range {
+		return theirRange(model.Range{Family: 1, First: model.Number{15: first}, Last: model.Number{15: last}})
+	}
 	buyer := s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID
 	s.do(&entry.AddNumbers{Range: span(1, 1)}, registrar)
 	sale := s.do(&entry.Transfer{From: entry.Pool, To: buyer, Range: span(1, 2)}, registrar, own)
@@ -170,7 +175,7 @@ func TestAPartlyUndoneChangeExcusesOnlyAtItsOtherNumbers(t *testing.T) {
 func TestAReplayedEnrolmentExcusesNoOrderOverAHolderThatExists(t *testing.T) {
 	s, own := newScene(registrar), memberKeys[4]
 	enrolment := s.do(&entry.Enrol{Setup: everyRole(own)}, own)
-	s.log(s.entries[enrolment.Index])
+	s.log(s.Entries[enrolment.Index])
 	order := s.do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: enrolment.ID, Key: sig.PublicKey(current)}}}, trusteeKeys[0])
 	s.links(t, order.Index)
 }

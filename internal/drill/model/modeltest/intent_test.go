@@ -1,4 +1,4 @@
-package model
+package modeltest
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/rules"
 )
 
@@ -16,17 +17,17 @@ func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 	var seen tally
 	judge := func(t *testing.T, seed uint64) {
 		w := corrupted(seed)
-		l, job := Read(w.entries), w.job(w.size, len(w.epochs))
+		l, job := model.Read(w.Entries), w.Job(w.Size, len(w.Epochs))
 		agreed(t, "a corrupted registry", l, job)
-		s, q := l.run(job)
+		s, q := expect(l, job)
 		seen.add(1, "histories")
-		for subject, value := range s.facts() {
+		for subject, value := range modelFacts(s) {
 			if strings.Contains(value, "forged") {
 				t.Errorf("forged text survives in %s: %s", subject, value)
 			}
 		}
 		for seat, c := range s.Contacts {
-			if c.Live && (slices.Contains(thiefKeys, seat.Key) || count(w.ruling.Stolen, func(t rules.Theft) bool { return Key(t.Key) == seat.Key }) > 0) {
+			if c.Live && (slices.Contains(thiefKeys, seat.Key) || model.Count(w.ruling.Stolen, func(t rules.Theft) bool { return model.Key(t.Key) == seat.Key }) > 0) {
 				t.Errorf("the intruder's contact %v survives", seat)
 			}
 		}
@@ -35,17 +36,17 @@ func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 				t.Errorf("a mule still holds %v", atom)
 			}
 		}
-		for _, p := range l.entries {
-			v, op := q.Find(p.index), entry.Code(p.change.op)
+		for _, p := range l.Entries {
+			v, op := q.Find(p.Index), entry.Code(p.Change.Op)
 			switch {
-			case w.forged[p.index] && (v == nil || v.Skipped != nil):
-				t.Errorf("the forged %v at %d was applied: %v", op, p.index, v)
-			case w.forged[p.index]:
+			case w.forged[p.Index] && (v == nil || v.Skipped != nil):
+				t.Errorf("the forged %v at %d was applied: %v", op, p.Index, v)
+			case w.forged[p.Index]:
 				seen.add(1, "forged, class %d", v.Class)
 			case v == nil:
 				seen.add(1, "honest, applied")
-			case v.Class != classDependent:
-				t.Errorf("the honest %v at %d is called a root cause: class %d, %v", op, p.index, v.Class, rules.Fault(v.Fault))
+			case v.Class != model.ClassDependent:
+				t.Errorf("the honest %v at %d is called a root cause: class %d, %v", op, p.Index, v.Class, rules.Fault(v.Fault))
 			default:
 				seen.add(1, "honest, dependent, %v", rules.Fault(v.Fault))
 				seen.add(min(1, len(v.Skipped)), "honest, partly applied")
@@ -53,7 +54,7 @@ func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 			}
 		}
 	}
-	seeds(t, 40, judge)
+	Seeds(t, 40, judge)
 	// In each, a key signs a transfer for one party after a skipped change took its role at the other.
 	for _, seed := range []uint64{463, 1066, 1233} {
 		t.Run(fmt.Sprint("shadowed/", seed), func(t *testing.T) { judge(t, seed) })
@@ -64,11 +65,11 @@ func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 
 // checkReliance fails unless each link is to a change that really provided
 // something that v's change used, and each skipped number has such a reason.
-func (w *live) checkReliance(t *testing.T, q Quarantine, v *Verdict) {
+func (w *live) checkReliance(t *testing.T, q model.Quarantine, v *model.Verdict) {
 	relied := maps.Clone(w.relied[v.Index])
-	maps.DeleteFunc(relied, func(used thing, provider uint64) bool {
+	maps.DeleteFunc(relied, func(used model.Thing, provider uint64) bool {
 		p := q.Find(provider)
-		return p == nil || p.Skipped != nil && !slices.Contains(w.atoms.in(p.Skipped...), used.atom)
+		return p == nil || p.Skipped != nil && !slices.Contains(w.atoms.In(p.Skipped...), used.Atom)
 	})
 	providers := slices.Sorted(maps.Values(relied))
 	if len(providers) == 0 {
@@ -79,8 +80,8 @@ func (w *live) checkReliance(t *testing.T, q Quarantine, v *Verdict) {
 			t.Errorf("the honest change at %d is linked to %d, but relied on %v", v.Index, link, providers)
 		}
 	}
-	for _, atom := range w.atoms.in(v.Skipped...) {
-		if count(slices.Collect(maps.Keys(relied)), func(used thing) bool { return used.atom == atom }) == 0 {
+	for _, atom := range w.atoms.In(v.Skipped...) {
+		if model.Count(slices.Collect(maps.Keys(relied)), func(used model.Thing) bool { return used.Atom == atom }) == 0 {
 			t.Errorf("the honest change at %d is skipped at %v, where it relied on nothing skipped", v.Index, atom)
 		}
 	}

@@ -1,4 +1,4 @@
-package model
+package modeltest
 
 import (
 	"bytes"
@@ -9,25 +9,26 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
-// A history is a log, in which entries that are left out are seals, and its epochs.
-type history struct {
-	size    uint64
-	entries map[uint64][]byte
-	epochs  []rules.Epoch
+// A History is a log, in which entries that are left out are seals, and its epochs.
+type History struct {
+	Size    uint64
+	Entries map[uint64][]byte
+	Epochs  []rules.Epoch
 }
 
-func (h *history) log(b []byte) {
-	h.entries[h.size] = b
-	h.size++
+func (h *History) log(b []byte) {
+	h.Entries[h.Size] = b
+	h.Size++
 }
 
 var (
-	private                 = map[Key]ed25519.PrivateKey{}
+	private                 = map[model.Key]ed25519.PrivateKey{}
 	memberKeys, trusteeKeys = named("member", 7), named("trustee", 5)
 	// The spare keys are for the pool after a real recovery.
 	spareKeys = named("spare", 8)
@@ -36,18 +37,18 @@ var (
 
 func nth(role string, i int) string { return fmt.Sprint(role, "-", i) }
 
-func named(role string, n int) (keys []Key) {
+func named(role string, n int) (keys []model.Key) {
 	for i := range n {
 		k := trusttest.Key(nth(role, i))
 		seed := k.Seed()
-		private[Key(k.Public())] = ed25519.NewKeyFromSeed(seed[:])
-		keys = append(keys, Key(k.Public()))
+		private[model.Key(k.Public())] = ed25519.NewKeyFromSeed(seed[:])
+		keys = append(keys, model.Key(k.Public()))
 	}
 	return keys
 }
 
-func sign(body []byte, keys []Key) (signatures []entry.Signature) {
-	id := hash("cadastre/change/v1", body)
+func sign(body []byte, keys []model.Key) (signatures []entry.Signature) {
+	id := model.Digest("cadastre/change/v1", body)
 	for _, k := range keys {
 		signatures = append(signatures, entry.Signature{Key: sig.PublicKey(k), Value: sig.Signature(ed25519.Sign(private[k], id[:]))})
 	}
@@ -63,42 +64,42 @@ func oneOf[T any](d dice, list ...T) T { return pick(d, list) }
 // A tangle makes a history in which everything collides. It follows a believed
 // state, where forgeries took effect, so that later changes hang on them.
 type tangle struct {
-	history
+	History
 	dice
-	believed *State
+	believed *model.State
 	forgery  int // percent
 	seq      uint64
 	versions dice // apart, so that the versions do not change a seed's entries
 
-	holders  []Hash
-	names    []Name
-	contexts []Hash
+	holders  []model.Hash
+	names    []model.Name
+	contexts []model.Hash
 	logged   []uint64 // the changes' indexes
 	hidden   [][]byte // signed and not yet logged
 	chunks   [][]byte // of the import, not yet logged
 }
 
 func newTangle(seed uint64) *tangle {
-	g := &tangle{history: history{entries: map[uint64][]byte{}}, dice: dice{rand.New(rand.NewPCG(seed, 1))}, holders: []Hash{pool}}
+	g := &tangle{History: History{Entries: map[uint64][]byte{}}, dice: dice{rand.New(rand.NewPCG(seed, 1))}, holders: []model.Hash{model.Pool}}
 	g.forgery, g.versions = oneOf(g.dice, 2, 6, 15), dice{rand.New(rand.NewPCG(seed, 7))}
 	// Single numbers at each end and around the middle of a space, and the vast gaps between.
-	var singles []Range
+	var singles []model.Range
 	for _, family := range oneOf(g.dice, []byte{1}, []byte{4}, []byte{6}, []byte{1, 4, 6}) {
-		var half Number
-		half[16-oneOf(g.dice, widths[family], widths[family]/2)] = oneOf[byte](g.dice, 0x80, 1)
+		var half model.Number
+		half[16-oneOf(g.dice, model.Widths[family], model.Widths[family]/2)] = oneOf[byte](g.dice, 0x80, 1)
 		for i := range int64(1 + g.IntN(4)) {
-			for _, n := range []Number{Number{}.plus(i), half.plus(i - 1), everything(family).Last.plus(-i)} {
-				singles = append(singles, Range{family, n, n})
+			for _, n := range []model.Number{model.Number{}.Plus(i), half.Plus(i - 1), model.Everything(family).Last.Plus(-i)} {
+				singles = append(singles, model.Range{Family: family, First: n, Last: n})
 			}
 		}
 	}
-	g.believed = newState(cut(singles))
+	g.believed = model.NewState(model.Cut(singles))
 	g.makeImport()
 	return g
 }
 
-// tangled returns a whole history. A long one has stretches of seals.
-func tangled(seed uint64, long bool) *history {
+// Tangled returns a whole history. A long one has stretches of seals.
+func Tangled(seed uint64, long bool) *History {
 	g := newTangle(seed)
 	g.open(g.epoch(true))
 	for recoveries := g.IntN(4); ; recoveries-- {
@@ -109,13 +110,13 @@ func tangled(seed uint64, long bool) *history {
 			}
 		}
 		if recoveries == 0 {
-			return &g.history
+			return &g.History
 		}
 		for again := true; again; again = g.percent(10) {
 			g.open(g.epoch(true))
 		}
 		if recoveries == 1 && g.percent(30) {
-			return &g.history
+			return &g.History
 		}
 	}
 }
@@ -132,20 +133,20 @@ func (g *tangle) firstChunk() entry.Hash {
 	if len(g.chunks) == 0 {
 		return entry.Hash{}
 	}
-	return entry.Hash(hash("cadastre/import/v1", g.chunks[0]))
+	return entry.Hash(model.Digest("cadastre/import/v1", g.chunks[0]))
 }
 
 // epoch drafts the founding or a recovery, or else upkeep.
 func (g *tangle) epoch(pool bool) rules.Epoch {
-	e := rules.Epoch{Index: g.size, Context: entry.Hash(g.believed.Context), Trustees: entry.Trustees{Threshold: 2 + g.IntN(2)}}
-	e.Version = 1 + g.versions.Uint64N(newest)
+	e := rules.Epoch{Index: g.Size, Context: entry.Hash(g.believed.Context), Trustees: entry.Trustees{Threshold: 2 + g.IntN(2)}}
+	e.Version = 1 + g.versions.Uint64N(model.Newest)
 	for _, i := range g.Perm(len(trusteeKeys))[:4] {
 		e.Trustees.Keys = append(e.Trustees.Keys, sig.PublicKey(trusteeKeys[i]))
 	}
 	if pool {
-		e.Context, e.Pool = entry.Hash{1, byte(len(g.epochs))}, new(g.setup())
+		e.Context, e.Pool = entry.Hash{1, byte(len(g.Epochs))}, new(g.setup())
 	}
-	if len(g.epochs) == 0 {
+	if len(g.Epochs) == 0 {
 		e.Import = g.firstChunk()
 	} else if pool {
 		e.Ruling = g.ruling()
@@ -155,7 +156,7 @@ func (g *tangle) epoch(pool bool) rules.Epoch {
 
 func (g *tangle) ruling() (r rules.Ruling) {
 	for range g.IntN(3) {
-		t := rules.Theft{Key: sig.PublicKey(pick(g.dice, slices.Concat(memberKeys, memberKeys, trusteeKeys[3:]))), From: oneOf(g.dice, g.size, pick(g.dice, g.logged), pick(g.dice, g.logged))}
+		t := rules.Theft{Key: sig.PublicKey(pick(g.dice, slices.Concat(memberKeys, memberKeys, trusteeKeys[3:]))), From: oneOf(g.dice, g.Size, pick(g.dice, g.logged), pick(g.dice, g.logged))}
 		for _, index := range g.logged {
 			if index >= t.From && g.percent(30) {
 				t.Except = append(t.Except, index)
@@ -165,23 +166,23 @@ func (g *tangle) ruling() (r rules.Ruling) {
 	}
 	for range g.IntN(5) {
 		index := pick(g.dice, g.logged)
-		r.Void = append(r.Void, rules.Void{Index: index, ID: entry.ID(parseChange(g.entries[index]).id)})
+		r.Void = append(r.Void, rules.Void{Index: index, ID: entry.ID(model.ParseChange(g.Entries[index]).ID)})
 	}
 	return r
 }
 
 func (g *tangle) open(e rules.Epoch) {
-	g.epochs, g.contexts = append(g.epochs, e), append(g.contexts, Hash(e.Context))
-	g.believed.open(epochOf(e))
+	g.Epochs, g.contexts = append(g.Epochs, e), append(g.contexts, model.Hash(e.Context))
+	g.believed.Open(epochOf(e))
 }
 
 func (g *tangle) makeImport() {
-	var next Hash
+	var next model.Hash
 	for i := g.IntN(4); i > 0; i-- {
 		b := append([]byte{4}, next[:]...)
 		text := func() []byte { f := g.fields(0); return append([]byte{byte(len(f))}, f...) }
 		for range g.IntN(12) {
-			holder := hash("cadastre/imported-holder/v1", []byte{byte(g.IntN(2))})
+			holder := model.Digest("cadastre/imported-holder/v1", []byte{byte(g.IntN(2))})
 			if !slices.Contains(g.holders, holder) {
 				g.holders = append(g.holders, holder)
 			}
@@ -189,9 +190,9 @@ func (g *tangle) makeImport() {
 			b = append(b, oneOf(g.dice,
 				slices.Concat([]byte{1}, holder[:], text()),
 				theirRange(g.span()).Append(append([]byte{2}, holder[:]...)),
-				append(theirName(Name{g.percent(50), g.span()}).Append([]byte{3}), text()...))...)
+				append(theirName(model.Name{Assignment: g.percent(50), Range: g.span()}).Append([]byte{3}), text()...))...)
 		}
-		g.chunks, next = append([][]byte{b}, g.chunks...), hash("cadastre/import/v1", b)
+		g.chunks, next = append([][]byte{b}, g.chunks...), model.Digest("cadastre/import/v1", b)
 	}
 }
 
@@ -201,12 +202,12 @@ func (g *tangle) grow(n int, long bool) {
 		switch roll := g.IntN(100); {
 		case len(g.chunks) > 0 && g.percent(70):
 			b := oneOf(g.dice, g.chunks[0], g.chunks[0], pick(g.dice, g.chunks))
-			if g.believed.load(g.size, parseChunk(b)) {
+			if g.believed.Load(g.Size, model.ParseChunk(b)) {
 				g.chunks = g.chunks[1:]
 			}
 			g.log(b)
 		case roll < 5 && len(g.logged) > 0:
-			g.submit(g.entries[pick(g.dice, g.logged)], g.percent(30))
+			g.submit(g.Entries[pick(g.dice, g.logged)], g.percent(30))
 		case roll < 9 && len(g.hidden) > 0:
 			g.submit(pick(g.dice, g.hidden), false)
 		case roll < 11:
@@ -221,11 +222,11 @@ func (g *tangle) grow(n int, long bool) {
 
 // skip moves to just before a chunk's end, a window's end, or a tombstone's.
 func (g *tangle) skip() {
-	to := (g.size>>16+oneOf[uint64](g.dice, 1, 1, 1, 2))<<16 - g.Uint64N(4)
-	if g.size < 1<<22 && g.percent(40) {
-		to = oneOf[uint64](g.dice, 1<<22+g.size, 64<<16, 65<<16, 66<<16) - g.Uint64N(8)
+	to := (g.Size>>16+oneOf[uint64](g.dice, 1, 1, 1, 2))<<16 - g.Uint64N(4)
+	if g.Size < 1<<22 && g.percent(40) {
+		to = oneOf[uint64](g.dice, 1<<22+g.Size, 64<<16, 65<<16, 66<<16) - g.Uint64N(8)
 	}
-	g.size = max(g.size, to)
+	g.Size = max(g.Size, to)
 }
 
 func (g *tangle) junk() []byte {
@@ -238,29 +239,30 @@ func (g *tangle) junk() []byte {
 
 // submit logs b, and applies it to the believed state unless the intruder hides it.
 func (g *tangle) submit(b []byte, forged bool) {
-	if c := parseChange(b); c != nil {
-		a := act{change: c, at: g.size, keys: everyKey}
+	if c := model.ParseChange(b); c != nil {
+		a := model.Act{Change: c, At: g.Size, Keys: everyKey}
 		if !forged {
-			a.keys = slices.DeleteFunc(slices.Clone(everyKey), func(k Key) bool { return !bytes.Contains(b[len(b)-97*len(c.signatures):], k[:]) })
+			a.Keys = slices.DeleteFunc(slices.Clone(everyKey), func(k model.Key) bool { return !bytes.Contains(b[len(b)-97*len(c.Signatures):], k[:]) })
 		}
 		if g.percent(97) {
-			g.believed.apply(a)
+			g.believed.Apply(a)
 		}
-		if c.op == enrol && len(g.holders) < 7 {
-			g.holders = append(g.holders, c.id)
+		if c.Op == model.Enrol && len(g.holders) < 7 {
+			g.holders = append(g.holders, c.ID)
 		}
-		g.logged = append(g.logged, g.size)
+		g.logged = append(g.logged, g.Size)
 	}
 	g.log(b)
 }
 
-// punch makes holes of some entries.
-func (h *history) punch(d dice) {
-	indexes := slices.Sorted(maps.Keys(h.entries))
+// Punch makes holes of some entries.
+func (h *History) Punch(r *rand.Rand) {
+	d := dice{r}
+	indexes := slices.Sorted(maps.Keys(h.Entries))
 	for range d.IntN(3) {
 		first := pick(d, indexes)
-		for i := first; i < min(h.size, first+1+d.Uint64N(8)); i++ {
-			h.entries[i] = nil
+		for i := first; i < min(h.Size, first+1+d.Uint64N(8)); i++ {
+			h.Entries[i] = nil
 		}
 	}
 }

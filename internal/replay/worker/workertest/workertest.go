@@ -1,0 +1,41 @@
+// Package workertest starts replay workers for tests.
+package workertest
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/replay/worker"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/sig"
+)
+
+// Start runs n real workers on loopback, which last as long as the test.
+func Start(t testing.TB, n int) *worker.Pool {
+	t.Helper()
+	auditor := trusttest.Key("auditor")
+	var members []peer.Member
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for i := range n {
+		key := trusttest.Key(fmt.Sprint("worker-", i))
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		members = append(members, peer.Member{Key: key.Public(), Addr: l.Addr().String()})
+		running.Go(func() {
+			// A worker that stops early is missed by whoever needs it.
+			_ = worker.Serve(t.Context(), l, key, []sig.PublicKey{auditor.Public()}, slog.New(slog.DiscardHandler))
+		})
+	}
+	pool, err := worker.Dial(t.Context(), auditor, members, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pool
+}
