@@ -35,11 +35,11 @@ func TestAThirdRecoveryDoesNotReleaseAQuarantinedTheft(t *testing.T) {
 	ok(archive.PutQuarantine(doctored, verdict.List{}))
 	a := r.auditor(from(doctored))
 	_, err := a.Run(t.Context())
-	refusalOf(t, err)
+	_ = refusalOf(t, err)
 
 	r.dir = a.Dir // the runbook has the recovery reuse the monitor's directory
 	_, _, err = r.recover(from(doctored), audit.Draft{})
-	refusalOf(t, err)
+	_ = refusalOf(t, err)
 	sources := from(doctored)
 	sources.Certificates = []*certificate.Certificate{second}
 	third, holder, err := r.recover(sources, audit.Draft{})
