@@ -48,8 +48,7 @@ func TestADamagedFileOfAnUnfinishedRecoveryIsWrittenAgain(t *testing.T) {
 	s.stopAt("opening epoch")
 	names := []string{"certificate.partial", "seed.sums", recovery.RecordFile, recovery.FenceFile, recovery.TrustFile}
 	s.check(fs.WalkDir(os.DirFS(s.options.Dir), "seed.partial", func(name string, d fs.DirEntry, err error) error {
-		// An operator may edit the list of copies.
-		if err == nil && !d.IsDir() && d.Name() != "copies" && must(d.Info()).Size() > 0 {
+		if err == nil && !d.IsDir() && must(d.Info()).Size() > 0 {
 			names = append(names, name)
 		}
 		return err
@@ -108,7 +107,7 @@ func TestADirectoryOfAClosedEpochSaysSoAndFencesNothing(t *testing.T) {
 	for name, stop := range map[string]func(*scene){
 		"no witness answered": func(s *scene) {
 			setDown(true, s.witnesses...)
-			s.refused(audit.NoQuorum)
+			_, _ = s.refused(audit.NoQuorum)
 			setDown(false, s.witnesses...)
 		},
 		"its record awaits signatures": func(s *scene) {

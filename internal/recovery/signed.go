@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -168,17 +169,14 @@ func (r *recovery) install(record *trust.Record) error {
 
 // checkStillOpen refuses to go on with a fence whose epoch another record has closed.
 func (r *recovery) checkStillOpen(ctx context.Context) error {
-	fenced, err := durable.Load(r.path(TrustFile), trust.Parse)
-	if fenced == nil || err != nil || fenced.ID() != r.Chain.ID() {
-		return err
+	fenced, errTrust := durable.Load(r.path(TrustFile), trust.Parse)
+	own, errRecord := durable.Load(r.path(RecordFile), trust.ParseRecord)
+	order, errFence := durable.Load(r.path(FenceFile), trust.ParseFence)
+	if err := cmp.Or(errTrust, errRecord, errFence); err != nil {
+		return fmt.Errorf("%w. If that file is damaged, delete it and run again, with any copies that were signed", err)
 	}
-	own, err := durable.Load(r.path(RecordFile), trust.ParseRecord)
-	if err != nil {
-		return err
-	}
-	order, err := durable.Load(r.path(FenceFile), trust.ParseFence)
-	if err != nil {
-		return err
+	if fenced == nil || fenced.ID() != r.Chain.ID() {
+		return nil
 	}
 	if own == nil && (order == nil || fenced.Current().CheckFence(order) != nil) {
 		return nil // nothing is decided yet, and the order will be drafted for the newest epoch

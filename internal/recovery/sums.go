@@ -22,7 +22,7 @@ import (
 // The state and the quarantine are left out: the record has their roots.
 const sumsFile = "seed.sums"
 
-// operatorsFile is the one file of a seed that an operator may edit.
+// operatorsFile is the one file of a seed that an operator may edit, once the recovery is complete.
 const operatorsFile = "copies"
 
 func sumLine(dir, name string) (string, error) {
@@ -38,7 +38,7 @@ func sumLine(dir, name string) (string, error) {
 
 func (r *recovery) writeSums() error {
 	dir := r.path(partialSeed)
-	unlisted := []string{archive.StatePath(""), archive.QuarantinePath(""), operatorsFile}
+	unlisted := []string{archive.StatePath(""), archive.QuarantinePath("")}
 	first, err := sumLine(r.Dir, unsignedFile)
 	if err != nil {
 		return err
@@ -84,6 +84,9 @@ func (r *recovery) checkSeed(dir string, record *trust.Record) error {
 	}
 	for want := range strings.Lines(ofSeed) {
 		_, name, _ := strings.Cut(strings.TrimSpace(want), "  ")
+		if name == operatorsFile && r.has(CertificateFile) {
+			continue
+		}
 		if got, err := sumLine(dir, name); got != want {
 			return errors.Join(fmt.Errorf("%s has changed", filepath.Join(dir, name)), err)
 		}

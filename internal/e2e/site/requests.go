@@ -18,7 +18,8 @@ const AllDocuments = "/archive/documents?first=0&end=1000"
 
 // SignedRequest sends a request that a key signs, and returns the answer's status and body.
 func (s *Site) SignedRequest(base string, key *sig.PrivateKey, method, path string, body []byte) (int, []byte) {
-	resp := Must(archive.NewRemote(base, key, nil).Do(s.Context(), method, path, body))
+	resp, err := archive.NewRemote(base, key, nil).Do(s.Context(), method, path, body)
+	s.Check(err)
 	defer resp.Body.Close()
 	return resp.StatusCode, Must(io.ReadAll(resp.Body))
 }
@@ -42,7 +43,10 @@ func (s *Site) DocumentRequest(doc document.Key, key *sig.PrivateKey, at time.Ti
 
 // Get returns the body of the answer.
 func Get(url string) []byte {
-	resp := Must(http.Get(url))
+	resp, err := http.Get(url)
+	if err != nil {
+		panic(err)
+	}
 	defer resp.Body.Close()
 	return Must(io.ReadAll(resp.Body))
 }
