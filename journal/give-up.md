@@ -20,7 +20,7 @@ What 25 vouch for is kept. What 25 exclude, or every mirror, is not offered. The
 |---|---|---|
 | Count each kind of evidence apart, or together? | The larger of the counts; one count by witness | Together. 13 answers and 12 retained checkpoints are a quorum. |
 | Where may the vouched head end? | At a reported checkpoint; at any entry | Any entry. With 20 and 20 on two held branches and no note, nobody reports the point where they part. |
-| Where may a head in doubt end? | At any entry that is not excluded; at a signed checkpoint | A checkpoint. Trimming by entry offered the first entry of a liar's batch. A saved round is an honest mirror's answer or lies under its note, so none is lost. |
+| Where may a head in doubt end? | At any entry that is not excluded; at a signed checkpoint | A checkpoint. Trimming by entry would offer the first entry of a liar's batch. A saved round is an honest mirror's answer or lies under its note, so none is lost. |
 | Which choice is `give_up`? | Always with the doubt; always without; none; by who supports it | By support. "With" lets one mirror choose. "Without" drops a saved round whenever the liars deny it. "None" breaks scripts that copy the key. |
 
 A round in doubt is kept by default if a mirror holds it and an honest party must be among its supporters: 10
@@ -30,11 +30,11 @@ preferred that to dropping a saved round: its changes still need their signature
 ## What we first missed
 
 - **A ruling names what it drops, so what it keeps depended on who was up.** With four witnesses down in the second
-  run, the ruling that had kept 500 more entries kept none of them. Hence `keep_at_least`.
+  run, a ruling drafted to keep 500 more entries would keep none of them. Hence `keep_at_least`.
 - **Retained checkpoints of an earlier epoch** can extend the floor on a dead branch, with 25 honest signatures. Only
   the current epoch's count.
 - **A witness that both vouches and excludes** was first counted only as vouching, to spare one that lost its disk.
-  That let nine two-faced liars keep a provably unsaved round in doubt, so it counts as both.
+  That would let nine two-faced liars keep a provably unsaved round in doubt, so it counts as both.
 - **The ordinary head can be provably unsaved too.** With 24 answers at one tree, 7 on a dead branch and 9 liars
   beyond, the liars' tail contains 33 answers, and 31 exclude it. That is now a refusal, whose ruling leaves the tail out.
   If the 7 are down instead, only the mirrors exclude it. The head is the witnesses' to define, so it is kept and called unproven.

@@ -104,7 +104,7 @@ func TestSchedulesBreakNoPromise(t *testing.T) {
 	}
 }
 
-// Each faulty rule is that of release 0.3.0.
+// Each faulty rule restates one that release 0.3.0 had.
 func TestTheSimulationFindsAFaultyRule(t *testing.T) {
 	epoch := founded(t)
 	for _, test := range []struct {
