@@ -50,14 +50,14 @@ func flotsam(n uint64) []byte {
 }
 
 // preload gives the mirrors the replica's log, which would take minutes to push.
-func (s *site) preload() {
-	s.check(s.Stop(s.Mirrors...))
+func (s *incident) preload() {
+	s.Check(s.Stop(s.Mirrors...))
 	for _, m := range s.Mirrors {
 		log := archive.LogDir(m.Dir)
-		s.check(errors.Join(os.RemoveAll(log), os.Rename(archive.LogDir(s.clone(s.disk)), log)))
+		s.Check(errors.Join(os.RemoveAll(log), os.Rename(archive.LogDir(s.Clone(s.Disk)), log)))
 	}
-	s.check(s.Start(s.Context(), s.Mirrors...))
-	s.check(s.Wait(s.Context(), s.Mirrors...))
+	s.Check(s.Start(s.Context(), s.Mirrors...))
+	s.Check(s.Wait(s.Context(), s.Mirrors...))
 }
 
 // To measure, run it with -v, -flood and -flood.kind. The peak memory logged for
@@ -66,72 +66,72 @@ func TestAFloodNeitherBlocksARecoveryNorHidesAForgery(t *testing.T) {
 	s := breakIn(t)
 	mole, block := sig.KeyFromSeed([32]byte{1}), must(number.Parse("203.0.113.0/24"))
 	var contact, added intruder.Planted
-	s.forge(s.disk, false, func(in *intruder.Intruder) {
+	s.Forge(s.Disk, false, func(in *intruder.Intruder) {
 		for first := uint64(0); first < *floodSize; first += 1 << 16 {
 			var entries [][]byte
 			for n := first; n < min(first+1<<16, *floodSize); n++ {
 				entries = append(entries, flotsam(n))
 			}
-			s.check(in.Raw(entries...))
+			s.Check(in.Raw(entries...))
 		}
 	})
 	s.preload()
-	s.forge(s.disk, true, func(in *intruder.Intruder) {
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
 		contact = must(in.Log(&entry.AddContact{Holder: entry.Pool, Contact: entry.Contact{Key: mole.Public(), Roles: entry.AllRoles}}, []*sig.PrivateKey{mole}))
 		added = must(in.Log(&entry.AddNumbers{Range: block}, []*sig.PrivateKey{mole}))
 	})
 	total := int(*floodSize) + 2
-	if r := s.recover(0, "--source", s.disk); r.Quarantined != total || r.Unlisted != total-verdict.MaxListed {
+	if r := s.Recover(0, "--source", s.Disk); r.Quarantined != total || r.Unlisted != total-verdict.MaxListed {
 		t.Fatalf("%d verdicts, %d of them unlisted", r.Quarantined, r.Unlisted)
 	}
 	for _, name := range []string{"certificate", "certificate.verdicts", audit.FindingsFile, audit.VerdictsFile} {
-		t.Logf("%s: %d bytes", name, must(os.Stat(filepath.Join(s.dir, name))).Size())
+		t.Logf("%s: %d bytes", name, must(os.Stat(filepath.Join(s.AuditDir, name))).Size())
 	}
-	if report := must(os.ReadFile(filepath.Join(s.dir, "report.html"))); !bytes.Contains(report, []byte("flooded")) || !bytes.Contains(report, []byte(block.String())) {
+	if report := must(os.ReadFile(filepath.Join(s.AuditDir, "report.html"))); !bytes.Contains(report, []byte("flooded")) || !bytes.Contains(report, []byte(block.String())) {
 		t.Error("the report does not show both the flood and the forgery")
 	}
-	if r := s.run(0, "explain", "--dir", s.dir, fmt.Sprint(contact.Index-2)); !bytes.Contains(r.Changes, []byte(`"unauthorized"`)) {
+	if r := s.JSON(0, "explain", "--dir", s.AuditDir, fmt.Sprint(contact.Index-2)); !bytes.Contains(r.Changes, []byte(`"unauthorized"`)) {
 		t.Errorf("the last of the flood: %s", r.Changes)
 	}
-	if r := s.run(0, "explain", "--dir", s.dir, added.ID.String()); !bytes.Contains(r.Changes, []byte(contact.ID.String())) {
+	if r := s.JSON(0, "explain", "--dir", s.AuditDir, added.ID.String()); !bytes.Contains(r.Changes, []byte(contact.ID.String())) {
 		t.Errorf("what relied on the forged contact: %s", r.Changes)
 	}
-	if v := s.verify(0); v.Quarantined != total {
+	if v := s.Verify(0); v.Quarantined != total {
 		t.Errorf("verify: %+v", v)
 	}
-	if !s.verify(0, "--log", s.disk).Recomputed {
+	if !s.Verify(0, "--log", s.Disk).Recomputed {
 		t.Error("nothing was recomputed")
 	}
-	s.serve()
+	s.Serve()
 	// A new replica has histories once it has read the verdicts and indexed the log.
 	start := time.Now()
-	for s.command("history", block.String(), "--trust", s.Trust).Run() != nil && time.Since(start) < 5*time.Minute {
+	for s.Command("history", block.String(), "--trust", s.Trust).Run() != nil && time.Since(start) < 5*time.Minute {
 		time.Sleep(time.Second)
 	}
 	t.Logf("the first history took %.0f s", time.Since(start).Seconds())
-	if out := s.run(0, "history", block.String(), "--trust", s.Trust); !bytes.Contains(out.all, []byte(`"dependent"`)) {
-		t.Errorf("the replica does not prove what was set aside: %s", out.all)
+	if out := s.JSON(0, "history", block.String(), "--trust", s.Trust); !bytes.Contains(out.All, []byte(`"dependent"`)) {
+		t.Errorf("the replica does not prove what was set aside: %s", out.All)
 	}
 
 	// The seed's list is the same file, so it is replaced and not edited.
-	list := filepath.Join(s.dir, "certificate.verdicts")
+	list := filepath.Join(s.AuditDir, "certificate.verdicts")
 	file := must(os.ReadFile(list))
-	s.check(os.Remove(list))
-	if v := s.verify(1); !strings.Contains(v.Error, "certificate.verdicts") {
+	s.Check(os.Remove(list))
+	if v := s.Verify(1); !strings.Contains(v.Error, "certificate.verdicts") {
 		t.Errorf("without the verdicts: %+v", v)
 	}
 	file[len(file)-20] ^= 1
-	s.check(os.WriteFile(list, file, 0o644))
-	s.verify(1)
+	s.Check(os.WriteFile(list, file, 0o644))
+	s.Verify(1)
 
 	// The next recovery keeps the flood, and lists what is new.
-	s.check(s.Stop(s.Replicas...))
-	s.chain = must(s.chain.Extend(must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.dir, "record")))))))
-	s.logKey, s.disk = must(sig.ReadKeyFile(s.newLogKey)), s.Replicas[0].Dir
-	s.forge(s.disk, true, func(in *intruder.Intruder) { s.check(in.Raw(flotsam(0))) })
+	s.Check(s.Stop(s.Replicas...))
+	s.Founding = must(s.Founding.Extend(must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.AuditDir, "record")))))))
+	s.LogKey, s.Disk = must(sig.ReadKeyFile(s.NewLogKey)), s.Replicas[0].Dir
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) { s.Check(in.Raw(flotsam(0))) })
 	first := s.Mirrors[0].Dir
-	s.newAttempt("second")
-	if r := s.recover(0, "--source", s.disk, "--source", first); r.Quarantined != total+1 || s.verify(0).Quarantined != total+1 {
+	s.NewAttempt("second")
+	if r := s.Recover(0, "--source", s.Disk, "--source", first); r.Quarantined != total+1 || s.Verify(0).Quarantined != total+1 {
 		t.Errorf("the second recovery has %d verdicts", r.Quarantined)
 	}
 }

@@ -30,23 +30,23 @@ func TestARecoveryOnAFullDiskSaysSoAndGoesOnWhenThereIsRoom(t *testing.T) {
 		t.Fatalf("%s must be on a file system of at most 1 GiB: %v", *smallDisk, err)
 	}
 	s := breakIn(t)
-	s.forge(s.disk, true, func(in *intruder.Intruder) { s.check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, *smallJunk)...)) })
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) { s.Check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, *smallJunk)...)) })
 	root := must(os.MkdirTemp(*smallDisk, ""))
 	t.Cleanup(func() { _ = os.RemoveAll(root) })
-	s.dir = filepath.Join(root, "audit")
+	s.AuditDir = filepath.Join(root, "audit")
 	ballast := must(os.Create(filepath.Join(root, "ballast")))
 	defer ballast.Close()
 	for block := make([]byte, 4096); ; {
 		if _, err := ballast.Write(block); errors.Is(err, syscall.ENOSPC) {
 			break
 		} else {
-			s.check(err)
+			s.Check(err)
 		}
 	}
 	failures := map[string]bool{}
 	for size := must(ballast.Stat()).Size(); ; size -= *smallStep {
-		s.check(ballast.Truncate(size))
-		cmd := s.command(s.recoverArgs("--source", s.disk)...)
+		s.Check(ballast.Truncate(size))
+		cmd := s.Command(s.RecoverArgs("--source", s.Disk)...)
 		out, err := cmd.CombinedOutput()
 		if err == nil {
 			break
@@ -60,11 +60,11 @@ func TestARecoveryOnAFullDiskSaysSoAndGoesOnWhenThereIsRoom(t *testing.T) {
 			t.Log(failure)
 		}
 	}
-	s.check(ballast.Truncate(0))
-	if v := s.verify(0, "--log", s.disk); v.Quarantined != *smallJunk || len(failures) < 2 {
+	s.Check(ballast.Truncate(0))
+	if v := s.Verify(0, "--log", s.Disk); v.Quarantined != *smallJunk || len(failures) < 2 {
 		t.Fatalf("after %d kinds of failure: %+v", len(failures), v)
 	}
-	s.serve()
+	s.Serve()
 }
 
 func withoutDigits(r rune) rune {

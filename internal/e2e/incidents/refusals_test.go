@@ -23,77 +23,77 @@ func words(w ...string) []string { return w }
 
 // finish completes a recovery under the ruling that the refusal asked for, and
 // fails unless the certificate owns up to it and the registry serves again.
-func (s *site) finish(head checkpoint.Tree, admission string, sources ...string) {
+func (s *incident) finish(head checkpoint.Tree, admission string, sources ...string) {
 	s.Helper()
-	if r := s.recover(0, append(sources, "--ruling", s.giveUp())...); r.Head != head {
+	if r := s.Recover(0, append(sources, "--ruling", s.GiveUp())...); r.Head != head {
 		s.Fatalf("the head is %v, want %v", r.Head, head)
 	}
-	if v := s.verify(0, "--log", s.seed(), "--log", s.disk); !v.GivesUp || !v.Recomputed || !strings.Contains(strings.Join(v.NotProven, "\n"), admission) {
+	if v := s.Verify(0, "--log", s.Seed(), "--log", s.Disk); !v.GivesUp || !v.Recomputed || !strings.Contains(strings.Join(v.NotProven, "\n"), admission) {
 		s.Fatalf("the certificate does not own up: %+v", v)
 	}
-	s.serve()
+	s.Serve()
 }
 
 func TestTooFewWitnessesAreRefusedAndALostTailNeedsARuling(t *testing.T) {
 	s := breakIn(t)
-	_, lost := s.branch(40, 0, 1, 2, 3, 4)
-	s.check(s.Stop(s.Witnesses[4:]...))
-	s.refused(audit.NoQuorum, words("only 4 witnesses", "Bring 1 more"), "--source", s.disk)
+	_, lost := s.Branch(40, 0, 1, 2, 3, 4)
+	s.Check(s.Stop(s.Witnesses[4:]...))
+	s.Refused(audit.NoQuorum, words("only 4 witnesses", "Bring 1 more"), "--source", s.Disk)
 
-	s.check(s.Start(s.Context(), s.Witnesses[4:]...))
-	s.check(s.Wait(s.Context(), s.Witnesses[4:]...))
-	s.refused(audit.MissingEntries, words(fmt.Sprintf("entries %d to %d are in no source", s.saved.Size, lost.Size-1), "--source", "give_up"), "--source", s.disk)
-	s.finish(s.saved, "GAVE IT UP", "--source", s.disk)
+	s.Check(s.Start(s.Context(), s.Witnesses[4:]...))
+	s.Check(s.Wait(s.Context(), s.Witnesses[4:]...))
+	s.Refused(audit.MissingEntries, words(fmt.Sprintf("entries %d to %d are in no source", s.saved.Size, lost.Size-1), "--source", "give_up"), "--source", s.Disk)
+	s.finish(s.saved, "GAVE IT UP", "--source", s.Disk)
 }
 
 func TestACopyThatTurnsUpSparesTheRuling(t *testing.T) {
 	s := breakIn(t)
-	dir, signed := s.branch(3, 0, 1, 2, 3, 4)
-	s.refused(audit.MissingEntries, nil)
-	if r := s.recover(0, "--source", dir, "--ruling", s.giveUp()); r.Head != signed.Tree || r.Quarantined != 3 || s.verify(0).GivesUp {
+	dir, signed := s.Branch(3, 0, 1, 2, 3, 4)
+	s.Refused(audit.MissingEntries, nil)
+	if r := s.Recover(0, "--source", dir, "--ruling", s.GiveUp()); r.Head != signed.Tree || r.Quarantined != 3 || s.Verify(0).GivesUp {
 		t.Fatalf("%+v", r)
 	}
-	s.serve()
+	s.Serve()
 }
 
 func TestSplitWitnessesAreNamedAsSuchAndARulingMustNameEnoughOfThem(t *testing.T) {
 	s := breakIn(t)
-	left, short := s.branch(2, 0, 1, 2, 3)
-	right, long := s.branch(80, 4, 5, 6)
+	left, short := s.Branch(2, 0, 1, 2, 3)
+	right, long := s.Branch(80, 4, 5, 6)
 	sources := words("--source", left, "--source", right)
-	s.refused(audit.Scattered, words("split", "more than 4 of their answers", short.Root.String(), long.Root.String(), "more copies will not help"), sources...)
-	one := s.ruling(fmt.Sprintf(`{"give_up": {"branches": [%s]}}`, must(json.Marshal(short.Tree))))
-	s.refused(audit.Scattered, words("does not name enough"), append(sources, "--ruling", one)...)
+	s.Refused(audit.Scattered, words("split", "more than 4 of their answers", short.Root.String(), long.Root.String(), "more copies will not help"), sources...)
+	one := s.Ruling(fmt.Sprintf(`{"give_up": {"branches": [%s]}}`, must(json.Marshal(short.Tree))))
+	s.Refused(audit.Scattered, words("does not name enough"), append(sources, "--ruling", one)...)
 	s.finish(s.saved, "GAVE IT UP", sources...)
 }
 
 func TestASilentWitnessThatCouldSettleASplitIsAskedFor(t *testing.T) {
 	s := breakIn(t)
-	left, signed := s.branch(2, 0, 1, 2, 3, 4)
-	right, _ := s.branch(80, 5, 6)
-	s.check(s.Stop(s.Witnesses[4]))
-	s.refused(audit.Scattered, words("split", "may settle it: "+s.Witnesses[4].Name), "--source", right, "--source", left)
-	s.check(s.Start(s.Context(), s.Witnesses[4]))
-	s.check(s.Wait(s.Context(), s.Witnesses[4]))
-	if r := s.recover(0, "--source", right, "--source", left); r.Head != signed.Tree {
+	left, signed := s.Branch(2, 0, 1, 2, 3, 4)
+	right, _ := s.Branch(80, 5, 6)
+	s.Check(s.Stop(s.Witnesses[4]))
+	s.Refused(audit.Scattered, words("split", "may settle it: "+s.Witnesses[4].Name), "--source", right, "--source", left)
+	s.Check(s.Start(s.Context(), s.Witnesses[4]))
+	s.Check(s.Wait(s.Context(), s.Witnesses[4]))
+	if r := s.Recover(0, "--source", right, "--source", left); r.Head != signed.Tree {
 		t.Fatalf("the head is %v, want %v", r.Head, signed.Tree)
 	}
-	s.serve()
+	s.Serve()
 }
 
 func TestTooManyLiarsAreNamedAndNoRulingHelps(t *testing.T) {
 	s := breakIn(t)
-	left, first := s.branch(2, 0, 1, 2, 3, 4)
-	right, second := s.branch(9, 5, 6)
+	left, first := s.Branch(2, 0, 1, 2, 3, 4)
+	right, second := s.Branch(9, 5, 6)
 	var liars []string
 	for _, w := range s.Witnesses[2:5] {
 		second = second.With(checkpoint.NewSigner(w.Name, must(sig.ReadKeyFile(w.Key))).Cosign(second.Checkpoint, time.Now()))
 		liars = append(liars, w.Name)
 	}
-	s.check(archive.PutCheckpoint(left, first.Bytes()))
-	s.check(archive.PutCheckpoint(right, second.Bytes()))
-	both := s.ruling(fmt.Sprintf(`{"give_up": {"branches": %s}}`, must(json.Marshal([]checkpoint.Tree{first.Tree, second.Tree}))))
-	r := s.refused(audit.TooManyLiars, words("no ruling can choose"), "--source", left, "--source", right, "--ruling", both)
+	s.Check(archive.PutCheckpoint(left, first.Bytes()))
+	s.Check(archive.PutCheckpoint(right, second.Bytes()))
+	both := s.Ruling(fmt.Sprintf(`{"give_up": {"branches": %s}}`, must(json.Marshal([]checkpoint.Tree{first.Tree, second.Tree}))))
+	r := s.Refused(audit.TooManyLiars, words("no ruling can choose"), "--source", left, "--source", right, "--ruling", both)
 	if !slices.Equal(r.Conflict.Liars, liars) || r.GiveUp != nil {
 		t.Fatalf("named %v, want %v", r.Conflict.Liars, liars)
 	}
@@ -101,48 +101,48 @@ func TestTooManyLiarsAreNamedAndNoRulingHelps(t *testing.T) {
 
 func TestAHoleNeedsARulingAndTheRegistryServesAroundIt(t *testing.T) {
 	s := breakIn(t)
-	head := s.forge(s.disk, true, func(in *intruder.Intruder) {
-		s.check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, segment.ChunkSize)...))
+	head := s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		s.Check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, segment.ChunkSize)...))
 	})
 	// Every mirror loses its disk, and the replica one tile.
-	s.check(s.Stop(s.Mirrors...))
+	s.Check(s.Stop(s.Mirrors...))
 	for _, m := range s.Mirrors {
-		s.check(os.RemoveAll(m.Dir))
+		s.Check(os.RemoveAll(m.Dir))
 	}
-	s.check(s.Start(s.Context(), s.Mirrors...))
-	log := must(logstore.OpenCopy(archive.LogDir(s.disk)))
+	s.Check(s.Start(s.Context(), s.Mirrors...))
+	log := must(logstore.OpenCopy(archive.LogDir(s.Disk)))
 	entries := must(log.Read(0, segment.ChunkSize, new(segment.Buffer)))
 	hole := merkle.Subtree{Level: segment.TileLevel, N: 200}
 	hole.Hash = must(log.Hash(hole.Level, hole.N))
 	clear(entries[hole.First():hole.End()])
-	w := must(segment.NewWriter(archive.LogDir(s.disk), 0))
+	w := must(segment.NewWriter(archive.LogDir(s.Disk), 0))
 	must(w.Add(0, entries, merkle.Holes{hole}))
-	s.check(w.Commit())
-	s.check(s.Wait(s.Context(), s.Mirrors...))
+	s.Check(w.Commit())
+	s.Check(s.Wait(s.Context(), s.Mirrors...))
 
-	s.refused(audit.MissingEntries, words("entries 51200 to 51455"), "--source", s.disk)
-	s.refused(audit.MissingEntries, words("does not name them all"), "--source", s.disk, "--ruling", s.ruling(`{"give_up": {"entries": [{"first": 51200, "end": 51455}]}}`))
-	s.finish(head.Tree, "GAVE THEM UP", "--source", s.disk)
+	s.Refused(audit.MissingEntries, words("entries 51200 to 51455"), "--source", s.Disk)
+	s.Refused(audit.MissingEntries, words("does not name them all"), "--source", s.Disk, "--ruling", s.Ruling(`{"give_up": {"entries": [{"first": 51200, "end": 51455}]}}`))
+	s.finish(head.Tree, "GAVE THEM UP", "--source", s.Disk)
 }
 
 // Two copies are wrong by turns, and rehashed, in more places than any search could settle.
 func TestCopiesThatDifferTooMuchAreNotCalledMissing(t *testing.T) {
 	s := breakIn(t)
 	const n = 600
-	truth, copies := s.clone(s.disk), []string{s.clone(s.disk), s.clone(s.disk)}
+	truth, copies := s.Clone(s.Disk), []string{s.Clone(s.Disk), s.Clone(s.Disk)}
 	write := func(dir string, wrong func(i int) bool) *checkpoint.Signed {
-		return s.forge(dir, false, func(in *intruder.Intruder) {
+		return s.Forge(dir, false, func(in *intruder.Intruder) {
 			for i := range n {
-				s.check(in.Raw(fmt.Append(nil, i, wrong(i))))
+				s.Check(in.Raw(fmt.Append(nil, i, wrong(i))))
 			}
 		})
 	}
 	for which, dir := range copies {
 		write(dir, func(i int) bool { return i%10 == 0 && int(merkle.Leaf(fmt.Append(nil, i))[0])%2 == which })
 	}
-	head := s.show(truth, write(truth, func(int) bool { return false }), 0, 1, 2, 3, 4)
-	s.refused(audit.Undecided, words(fmt.Sprintf("entries %d to %d", s.saved.Size, head.Size-1), "give nothing up yet"), "--source", copies[0], "--source", copies[1])
-	if r := s.recover(0, "--source", copies[0], "--source", copies[1], "--source", truth); r.Head != head.Tree {
+	head := s.Show(truth, write(truth, func(int) bool { return false }), 0, 1, 2, 3, 4)
+	s.Refused(audit.Undecided, words(fmt.Sprintf("entries %d to %d", s.saved.Size, head.Size-1), "give nothing up yet"), "--source", copies[0], "--source", copies[1])
+	if r := s.Recover(0, "--source", copies[0], "--source", copies[1], "--source", truth); r.Head != head.Tree {
 		t.Fatalf("the head is %v, want %v", r.Head, head.Tree)
 	}
 }
