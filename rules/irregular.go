@@ -244,11 +244,13 @@ func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularit
 		return Regular
 	}
 	if !isLive(w.Op, w.Was) {
-		if w.Op.Addresses != w.Op.Name.Range || !w.Outcome.Clean() || len(w.Act.Barred) > 0 {
+		switch {
+		case w.Op.Addresses != w.Op.Name.Range:
 			return PartOfName
-		}
-		if isCrowded(w.Op.Name, w.Act.Index, others) {
+		case isCrowded(w.Op.Name, w.Act.Index, others):
 			return Crowded
+		case !w.Outcome.Clean() || len(w.Act.Barred) > 0:
+			return PartOfName
 		}
 	}
 	if recordOutgrows(w.Op, w.Was, w.Is) {

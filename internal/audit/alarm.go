@@ -12,6 +12,7 @@ import (
 // The kinds of alarm.
 const (
 	AlarmForgery   = "forgery"
+	AlarmIrregular = "irregular"
 	AlarmWrongSeal = "wrong-seal"
 	AlarmFork      = "fork"
 	AlarmWithheld  = "withheld"
@@ -23,7 +24,7 @@ type Alarm struct {
 	Index  uint64    `json:"index"`
 	Reason string    `json:"reason"`
 	Time   time.Time `json:"time"`
-	// Change is the first forgery.
+	// Change is the first forgery, or irregular change.
 	Change *Change `json:"change,omitempty"`
 }
 
@@ -74,6 +75,10 @@ func forgery(c Change) *Alarm {
 	return &Alarm{AlarmForgery, c.Index, "the witnessed log holds " + c.Describe(), time.Now().UTC(), &c}
 }
 
+func irregularAlarm(c Change) *Alarm {
+	return &Alarm{AlarmIrregular, c.Index, "the witnessed log holds an irregular change, " + c.describeIrregular(), time.Now().UTC(), &c}
+}
+
 func wrongSeal(index uint64) *Alarm {
 	reason := fmt.Sprintf("the seal at entry %d holds a state root that the log does not lead to, so lookups may be false", index)
 	return &Alarm{AlarmWrongSeal, index, reason, time.Now().UTC(), nil}
@@ -92,6 +97,9 @@ func (f *Findings) alarm(chain *trust.Chain) *Alarm {
 	dealtWith := recovered(chain)
 	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith }); i >= 0 {
 		return forgery(f.Quarantine[i])
+	}
+	if len(f.Irregular) > 0 {
+		return irregularAlarm(f.Irregular[0])
 	}
 	if index := f.firstFalseSeal(dealtWith); index != 0 {
 		return wrongSeal(index)

@@ -48,6 +48,8 @@ type Auditor struct {
 	Sources Sources
 	// Draft is a ruling whose effect to show.
 	Draft Draft
+	// Irregular, if set, overrides the Draft's decision on irregular changes.
+	Irregular Decision
 	// Dir holds the progress and the findings.
 	Dir    string
 	Client *cosign.Client
@@ -81,6 +83,8 @@ type Result struct {
 	job      replay.Job
 	saved    *saved
 	timeline *timeline
+	// undecided is Replay as it was before any irregular change was voided.
+	undecided *replay.Result
 	// certified is the earlier recovery's quarantine, or nil.
 	certified *verdict.Store
 }
@@ -116,6 +120,9 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	r.DateCauses(ctx)
+	if r.saved != nil {
+		r.saved.replay = r.undecided // the next run starts by finding the irregular changes again
+	}
 	// The replay is saved first, since checking seals may take long.
 	saveErr := r.Save(a.Dir)
 	if r.Replay != nil {
@@ -210,6 +217,9 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, t, tree); err != nil {
 		return nil, err
 	}
+	if err := a.Draft.checkIndexes(tree); err != nil && drafted == nil {
+		return nil, err
+	}
 	beside.Go(func() { place(ctx, s.Copies, t, tree, s.Refusal == nil, f.Sources) })
 
 	records := a.Chain.Records(0)
@@ -239,6 +249,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
 		return nil, err
 	}
+	undecided, err := a.decide(ctx, r, drafted != nil)
+	if err != nil {
+		return nil, err
+	}
 	docs.flush()
 	erased := erasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
@@ -251,6 +265,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if f.Refusal == nil {
 		f.Refusal = a.checkUpkeeps(tree, drafted)
 	}
+	if f.Refusal == nil && drafted == nil {
+		f.Refusal = a.Draft.refuseUnknownKeys(a.Chain, r.Replay)
+	}
+	f.Refusal = cmp.Or(f.Refusal, undecided)
 	return r, ctx.Err()
 }
 

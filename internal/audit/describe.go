@@ -55,12 +55,13 @@ func (f *Findings) addReplay(r *replay.Result, recovered uint64) {
 		}
 	})
 	f.list(r.Ledger, recovered)
+	f.addStolen(r)
 	if len(f.Unwitnessed) > 0 {
 		f.Classes[verdict.Unwitnessed] = len(f.Unwitnessed)
 	}
 	f.Holders = map[entry.HolderID]Holder{}
 	legitimate := r.State.Begin()
-	for _, list := range [][]Change{f.Quarantine, f.Unwitnessed, f.Review} {
+	for _, list := range [][]Change{f.Quarantine, f.Unwitnessed, f.Review, f.Irregular} {
 		for _, c := range list {
 			for _, id := range c.Parties {
 				if _, done := f.Holders[id]; !done {

@@ -22,6 +22,11 @@ type Draft struct {
 	Stolen  []DraftTheft `json:"stolen,omitempty"`
 	Void    []DraftVoid  `json:"void,omitempty"`
 	GiveUp  GiveUp       `json:"give_up,omitzero"`
+	// Irregular decides on every irregular change that the rest does not name. Keep
+	// has the indexes of some that are to stand, and VoidIrregular is as in rules.Ruling.
+	Irregular     Decision       `json:"irregular,omitempty"`
+	Keep          []uint64       `json:"keep,omitempty"`
+	VoidIrregular *rules.Stretch `json:"void_irregular,omitempty"`
 	// AdoptQuarantine is the root of verdicts to stand for an earlier recovery's lost ones.
 	AdoptQuarantine entry.Hash `json:"adopt_quarantine,omitzero"`
 }
@@ -32,6 +37,8 @@ type DraftTheft struct {
 	From   *uint64       `json:"from,omitempty"`
 	Since  *time.Time    `json:"since,omitempty"`
 	Except []uint64      `json:"except,omitempty"`
+	// Unused says that the log need not name the key.
+	Unused bool `json:"unused,omitempty"`
 }
 
 // A DraftVoid names one change. Its ID, if given, guards against a mistyped index.
@@ -74,6 +81,17 @@ func (d *Draft) check() error {
 		if t.Key == (sig.PublicKey{}) || (t.From == nil) == (t.Since == nil) {
 			return fmt.Errorf(`stolen key %d needs "key", and one of "from" (an index) and "since" (a time)`, i+1)
 		}
+		if t.Since != nil && t.Since.After(time.Now()) {
+			return fmt.Errorf(`stolen key %d is stolen since %s, which is in the future and would void nothing`, i+1, t.Since.Format(time.RFC3339))
+		}
+	}
+	if err := d.Irregular.Check(); err != nil {
+		return err
+	}
+	if d.VoidIrregular != nil {
+		if err := d.VoidIrregular.Check(checkpoint.MaxSize); err != nil {
+			return fmt.Errorf(`"void_irregular": %w`, err)
+		}
 	}
 	if i := slices.IndexFunc(d.Void, func(v DraftVoid) bool { return v.Index == nil }); i >= 0 {
 		return fmt.Errorf(`voided change %d needs "index"`, i+1)
@@ -88,7 +106,7 @@ func (d *Draft) check() error {
 
 // DraftOf returns a draft that resolves to r.
 func DraftOf(r rules.Ruling) Draft {
-	var d Draft
+	d := Draft{VoidIrregular: r.VoidIrregular}
 	for _, t := range r.Stolen {
 		d.Stolen = append(d.Stolen, DraftTheft{Key: t.Key, From: &t.From, Except: t.Except})
 	}
@@ -113,6 +131,7 @@ func (d *Draft) resolve(ctx context.Context, t *timeline, tree *stitch.Tree) (r 
 		}
 		r.Stolen = append(r.Stolen, resolved)
 	}
+	r.VoidIrregular = d.VoidIrregular
 	reader := tree.NewReader()
 	for _, void := range d.Void {
 		change, err := entry.ParseChange(reader.Entry(*void.Index))

@@ -43,6 +43,8 @@ type Findings struct {
 	Unwitnessed []Change `json:"unwitnessed"`
 	// Review is the newest of the changes that stand on the registrar's word.
 	Review []Change `json:"review"`
+	// Irregular is the irregular changes since the latest recovery, up to verdict.MaxListed.
+	Irregular []Change `json:"irregular,omitempty"`
 	// Holders names every party to the changes above.
 	Holders   map[entry.HolderID]Holder `json:"holders"`
 	Documents Documents                 `json:"documents"`
@@ -97,6 +99,11 @@ type Summary struct {
 	Unlisted int `json:"unlisted,omitempty"`
 	// Classes counts the verdicts of each class, and the unwitnessed changes.
 	Classes map[verdict.Class]int `json:"classes"`
+	// Forged counts the voided changes that would be unauthorized without any ruling.
+	Forged     int        `json:"forged"`
+	Irregulars Irregulars `json:"irregulars"`
+	// StolenApprovals counts the changes that stand although a key ruled stolen signed them.
+	StolenApprovals int `json:"stolen_approvals"`
 	// Reviewable counts all that Review would list if it had no limit.
 	Reviewable uint64 `json:"reviewable"`
 	// MoreUnwitnessed is set if Unwitnessed was cut short.
@@ -192,6 +199,15 @@ type Change struct {
 	ReliedOn []uint64       `json:"relied_on,omitempty"`
 	// Causes are the root causes that a dependent change's links lead to.
 	Causes []uint64 `json:"causes,omitempty"`
+	// Forged is the fault that a voided change has even without any ruling.
+	Forged rules.Fault `json:"forged,omitzero"`
+	// Irregular, Doubtful and Decision are set in Findings.Irregular. Doubtful says
+	// that an honest leader may have logged it.
+	Irregular rules.Irregularity `json:"irregular,omitzero"`
+	Doubtful  bool               `json:"doubtful,omitempty"`
+	Decision  Decision           `json:"decision,omitempty"`
+	// StolenApproval says that a change under review was signed by a key ruled stolen.
+	StolenApproval bool `json:"stolen_approval,omitempty"`
 	// When is given for the root causes with the most dependents.
 	When Period `json:"when,omitzero"`
 	// Sources are those that hold an unwitnessed change.
@@ -252,7 +268,7 @@ func (f *Findings) Write(dir string) error {
 	err := durable.Stream(filepath.Join(dir, FindingsFile), 0o644, func(w io.Writer) error {
 		return cmp.Or(codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine), ledger())
 	})
-	return cmp.Or(ledger(), err)
+	return cmp.Or(ledger(), err, f.noteIrregular(dir))
 }
 
 // ReadFindings reads what the last audit or recovery in dir found.

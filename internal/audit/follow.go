@@ -277,6 +277,9 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	case next.FalseSeals.Count > 0:
 		return wrongSeal(next.FalseSeals.First)
 	}
+	if alarm := f.irregularAlarm(ctx, next, start); alarm != nil {
+		return alarm
+	}
 	f.replayed = next
 	for _, e := range entries {
 		if f.edge.Append(merkle.Leaf(e)); entry.TypeOf(e) == entry.TypeSeal {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"meridian.example/cadastre/rules"
 )
 
 // Describe says in a line how far the source can be believed.
@@ -61,6 +63,9 @@ func (c *Change) Describe() string {
 	says := c.Says
 	if says == "" {
 		says = "not a change"
+	}
+	if c.Forged != rules.None {
+		return fmt.Sprintf("entry %d, %s, and a proven forgery: %s: %s", c.Index, c.Class, says, c.Forged.Meaning())
 	}
 	return fmt.Sprintf("entry %d, %s: %s: %s", c.Index, c.Class, says, c.Fault.Meaning())
 }
@@ -123,6 +128,8 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 		}
 		fmt.Fprintf(w, "Ruling:      %s, stolen from entry %d, signed %d of those\n", theft.Key, theft.From, signed)
 	}
+	f.writeStolen(w)
+	f.writeIrregular(w)
 	const shown = 5
 	roots, dependents := f.RootCauses()
 	for _, c := range roots[:min(len(roots), shown)] {

@@ -67,6 +67,9 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 			return nil, fmt.Errorf("record of epoch %d: %w. It could drop saved updates: sign only a whole copy, with its #proof lines, of a draft by this release", r.Epoch, err)
 		}
 	}
+	if err := chain.UpTo(e.Number).CheckNoneStolen(&r.Config, r.Ruling); err != nil && e.Config.Approved(r) != nil {
+		return nil, fmt.Errorf("record of epoch %d: %w", r.Epoch, err)
+	}
 	changes := e.Record.Config.Changes(&r.Config)
 	if r.Kind == trust.Recovery {
 		changes = append(changes, registrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)

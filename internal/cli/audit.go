@@ -29,7 +29,7 @@ func auditCommand() *cobra.Command {
 An audit only reads, so it can run while the registry is live. It keeps its progress
 in DIR: a later audit, or a recovery with the same --dir and ruling, pays only for
 new entries. The exit status is 2 if a recovery would be refused, and otherwise 4 if
-it found a forgery or a false seal that no recovery has dealt with, or a damaged source.`,
+it found a forgery, an irregular change or a false seal that no recovery has dealt with, or a damaged source.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			start := time.Now()
 			a, _, err := f.auditor(cmd)
@@ -64,8 +64,9 @@ it found a forgery or a false seal that no recovery has dealt with, or a damaged
 		},
 	}
 	f.add(cmd)
-	cmd.Flags().BoolVar(&follow, "follow", false, "keep checking new entries, and exit with status 4 at the first forgery or wrong seal")
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep checking new entries, and exit with status 4 at the first forgery, irregular change or wrong seal")
 	cmd.MarkFlagsMutuallyExclusive("follow", "ruling")
+	cmd.MarkFlagsMutuallyExclusive("follow", "irregular")
 	cmd.MarkFlagsMutuallyExclusive("follow", "scan")
 	return cmd
 }
@@ -96,7 +97,8 @@ func printAudit(cmd *cobra.Command, dir string, f *audit.Findings, took time.Dur
 	}{&f.Summary, path, took.Seconds()}, func(w io.Writer) {
 		writeFindings(w, dir, f)
 	})
-	if f.Refusal != nil {
+	// Undecided irregular changes are a finding, for which no evidence is lacking.
+	if f.Refusal != nil && f.Refusal.Cause != audit.UndecidedIrregular {
 		return errors.Join(fmt.Errorf("a recovery now would be %w", f.Refusal), err)
 	}
 	return err

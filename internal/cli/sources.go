@@ -20,6 +20,7 @@ type auditFlags struct {
 	trust, dir, ruling, documentKey string
 	sources, receipts, skipMirrors  []string
 	certificates                    certificateFlag
+	irregular                       string
 	scan                            bool
 	workers                         workerFlags
 }
@@ -32,6 +33,7 @@ func (f *auditFlags) add(cmd *cobra.Command) {
 	flags.StringArrayVar(&f.skipMirrors, "skip-mirror", nil, "do not read the copy of the mirror with this `name`; its answer still counts (repeatable)")
 	flags.StringArrayVar(&f.receipts, "receipt", nil, "a member's receipt `file`, as evidence of what was saved (repeatable)")
 	flags.StringVar(&f.ruling, "ruling", "", "JSON `file` naming stolen keys, changes to void and anything to give up")
+	flags.StringVar(&f.irregular, "irregular", "", "`keep|void` the valid changes that the leader should have refused; void takes only those that no honest leader could have logged")
 	flags.StringVar(&f.documentKey, "document-key", "", "a trustee's, operator's or log key `file`, without which URLs serve no documents")
 	flags.BoolVar(&f.scan, "scan", false, "check every byte of every source, and not only one good copy")
 	f.certificates.add(cmd)
@@ -51,6 +53,10 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 	a := &audit.Auditor{
 		Chain: chain, Dir: f.dir, Scan: f.scan, Sources: audit.Sources{Locations: f.sources, SkipMirrors: f.skipMirrors},
 		Client: cosign.NewClient(nil), Log: progress.New(cmd.ErrOrStderr()),
+	}
+	a.Irregular = audit.Decision(f.irregular)
+	if err := a.Irregular.Check(); err != nil {
+		return nil, nil, fmt.Errorf("--irregular: %w", err)
 	}
 	for _, name := range f.skipMirrors {
 		if _, role := chain.Current().Cosigner(name); role != trust.Mirror {

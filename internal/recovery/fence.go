@@ -38,6 +38,9 @@ func (r *recovery) order(ctx context.Context) (*trust.Fence, error) {
 	if _, _, err := r.plan(nil); err != nil {
 		return nil, err
 	}
+	if err := r.decideBeforeFence(ctx); err != nil {
+		return nil, err
+	}
 	for _, s := range r.Signatures.Copies {
 		if signed, ok := s.(*trust.Fence); ok && signed.Record == e.Digest && (order == nil || len(order.Signatures) == 0) {
 			order = e.Fence(signed.Reason) // the trustees may have drafted it themselves

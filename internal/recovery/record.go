@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,9 +68,11 @@ func (r *recovery) plan(ruled rules.Reader) (trust.Config, entry.Setup, error) {
 			suspect[theft.Key] = true
 		}
 	}
+	var pending rules.Ruling
 	if r.Ruling != nil {
 		for _, theft := range r.Ruling.Stolen {
 			suspect[theft.Key] = true
+			pending.Stolen = append(pending.Stolen, rules.Theft{Key: theft.Key})
 		}
 	}
 	keys := []sig.PublicKey{config.LogKey}
@@ -81,7 +84,7 @@ func (r *recovery) plan(ruled rules.Reader) (trust.Config, entry.Setup, error) {
 			return config, pool, fmt.Errorf("the key %s was the log's or the registrar's before, or is ruled stolen: make a new one with `cadastre key new`", key)
 		}
 	}
-	return config, pool, nil
+	return config, pool, r.Chain.CheckNoneStolen(&config, pending)
 }
 
 // differs names the first option that asks for something else than a record has.
@@ -92,15 +95,22 @@ func (r *recovery) differs(record *trust.Record) (string, error) {
 		return "log key, replicas or roster", nil
 	case !reflect.DeepEqual(pool, record.Pool):
 		return "registrar's keys", nil
-	case r.Ruling == nil:
+	case r.Ruling == nil && r.Irregular == "":
 		return "", nil
 	}
 	drafted, err := r.rulingOf(record)
 	if err != nil {
 		return "", err
 	}
+	asked := *cmp.Or(r.Ruling, &drafted)
+	asked.Irregular = cmp.Or(r.Irregular, asked.Irregular, drafted.Irregular)
+	if asked.Irregular != drafted.Irregular && drafted.Irregular != "" {
+		return "decision on irregular changes", nil
+	}
+	// A record that was drafted without a decision needed none.
+	asked.Irregular = drafted.Irregular
 	// Drafts are plain data, so they always encode.
-	given, _ := json.Marshal(r.Ruling)
+	given, _ := json.Marshal(asked)
 	if before, _ := json.Marshal(drafted); !bytes.Equal(given, before) {
 		return "ruling", nil
 	}
@@ -140,17 +150,17 @@ func (r *recovery) readDraft() error {
 		r.Log.Printf("drafting the record again, with the new %s: destroy any copies of the old draft", what)
 		config, pool := r.choices(record)
 		r.Config, r.Pool = &config, pool
-		if r.Ruling == nil {
-			drafted, err := r.rulingOf(record)
-			if err != nil {
-				return err
-			}
-			r.Ruling = &drafted
+		drafted, err := r.rulingOf(record)
+		if err != nil {
+			return err
 		}
+		r.Ruling = cmp.Or(r.Ruling, &drafted)
+		r.Irregular = cmp.Or(r.Irregular, r.Ruling.Irregular, drafted.Irregular)
 	}
 	if r.Draft = (audit.Draft{}); r.Ruling != nil {
 		r.Draft = *r.Ruling
 	}
+	r.Draft.Irregular = cmp.Or(r.Irregular, r.Draft.Irregular)
 	_, _, err = r.plan(nil)
 	return err
 }
@@ -168,7 +178,7 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 		}
 	} else {
 		var err error
-		if recovered, err = r.draft(result, order); err != nil {
+		if recovered, err = r.draft(ctx, result, order); err != nil {
 			return nil, err
 		}
 		if err := r.approve(r.Record, RecordFile); err != nil {
@@ -199,13 +209,16 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 }
 
 // draft sets Record, and returns the state that it certifies.
-func (r *recovery) draft(result *examined, order *trust.Fence) (*state.State, error) {
+func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fence) (*state.State, error) {
 	config, pool, err := r.plan(result.Replay.State)
 	if err != nil {
 		return nil, err
 	}
 	record := r.Chain.Current().Draft(trust.Recovery, result.Tree(), order, result.answers)
 	record.Config, record.Pool, record.Ruling = config, pool, result.Findings.Ruling
+	if err := r.noteIrregular(ctx, record, result.Findings.Irregulars.Kept); err != nil {
+		return nil, err
+	}
 	record.Adopted = r.Draft.AdoptQuarantine
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -37,9 +38,18 @@ func (c Case) Says(change *audit.Change) string {
 
 // Why is the ground of a change's verdict, in words.
 func Why(change *audit.Change) string {
+	if change.Irregular != rules.Regular {
+		return whyIrregular(change)
+	}
 	why := change.Fault.Meaning()
+	if change.Forged != rules.None {
+		why += ", and it is a proven forgery even without the ruling: " + change.Forged.Meaning()
+	}
 	switch change.Class {
 	case 0:
+		if change.StolenApproval {
+			return "it stands, but a key that is ruled stolen approved it"
+		}
 		return "it stands"
 	case verdict.Unwitnessed:
 		return "it is in " + strings.Join(change.Sources, ", ") + ", but the witnesses never vouched for it"
@@ -50,6 +60,40 @@ func Why(change *audit.Change) string {
 		return fmt.Sprintf("applied except at %s, where %s", strings.Trim(fmt.Sprint(change.Skipped), "[]"), why)
 	}
 	return why
+}
+
+func whyIrregular(change *audit.Change) string {
+	why := "it is irregular, since " + change.Irregular.Meaning()
+	if change.Doubtful {
+		why += ", but an honest leader may have logged it"
+	}
+	switch change.Decision {
+	case audit.Keep:
+		return why + "; it is kept"
+	case audit.Void:
+		return why + "; it is voided"
+	}
+	return why + "; it stands until the trustees decide"
+}
+
+// questioned is the change at index if it was applied, and is irregular or has a stolen key's approval.
+func (c Case) questioned(index uint64) *audit.Change {
+	if change := find(c.Irregular, index); change != nil && change.Decision != audit.Void {
+		return change
+	}
+	if change := find(c.Review, index); change != nil && change.StolenApproval {
+		return change
+	}
+	return nil
+}
+
+// find looks in a list that is in order of index.
+func find(list []audit.Change, index uint64) *audit.Change {
+	i, found := slices.BinarySearchFunc(list, index, func(c audit.Change, index uint64) int { return cmp.Compare(c.Index, index) })
+	if !found {
+		return nil
+	}
+	return &list[i]
 }
 
 func entries(indexes []uint64) string {
@@ -82,6 +126,9 @@ type Story struct {
 // Entry explains the entry at index in the head.
 func (c Case) Entry(index uint64) (*Story, error) {
 	if change := c.Skipped(index); change != nil {
+		return c.story(change), nil
+	}
+	if change := c.questioned(index); change != nil {
 		return c.story(change), nil
 	}
 	others := c.Review
@@ -126,7 +173,7 @@ func (c Case) WithID(prefix string) (stories []*Story, more bool) {
 		return nil, false
 	}
 	prefix = strings.ToLower(prefix)
-	found, more := c.matching(mostCopies, func(change *audit.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) }, c.Unwitnessed, c.Review)
+	found, more := c.matching(mostCopies, func(change *audit.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) }, c.Unwitnessed, c.Irregular, c.Review)
 	for _, change := range found {
 		stories = append(stories, c.story(change))
 	}

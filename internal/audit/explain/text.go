@@ -3,6 +3,7 @@ package explain
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"meridian.example/cadastre/entry"
@@ -45,6 +46,8 @@ func (p Printer) more(cut bool) {
 	}
 }
 
+const howToVoid = "To undo it, and all that relied on it, add {\"index\": %d} to \"void\" in a recovery's ruling.\n"
+
 // Story prints the answer about a change.
 func (p Printer) Story(s *Story) {
 	if s.Change == nil {
@@ -53,7 +56,9 @@ func (p Printer) Story(s *Story) {
 	}
 	p.printf("Change %s\n", s.Change.ID)
 	p.change(s.Change)
-	if s.Change.Class == 0 {
+	if s.Change.Class == 0 && p.questioned(s.Index) != nil {
+		p.printf(howToVoid, s.Index)
+	} else if s.Change.Class == 0 {
 		p.printf("It rests on the registrar's word. If that key was stolen, a ruling can void it.\n")
 	}
 	if len(s.Path) > 0 {
@@ -118,18 +123,34 @@ func (p Printer) Title(t *Title) {
 		if p.printf(" to %s\n", p.party(link.To)); link.Verdict != nil {
 			p.printf("      %s: %s\n", link.Verdict.Class, Why(link.Verdict))
 		}
+		if link.Questioned != nil {
+			p.printf("      TO REVIEW: %s\n", Why(link.Questioned))
+		}
 	})
 	if len(t.Holders) == 0 {
 		p.printf("Nobody holds it.\n")
 	} else {
-		p.printf("Legitimately held:\n")
-		list(p, t.Holders, func(h Party) { p.printf("  %s by %s\n", h.Range, p.party(h)) })
+		p.holders(t)
 	}
 	if len(t.Undone) > 0 {
 		p.printf("Other changes there that did not stand (%d):\n", len(t.Undone))
 		list(p, t.Undone, p.change)
 	}
 	p.more(t.More)
+}
+
+// holders calls a title legitimate only if no step of it is in question.
+func (p Printer) holders(t *Title) {
+	first := slices.IndexFunc(t.Chain, func(link Link) bool { return link.Questioned != nil })
+	if first < 0 {
+		p.printf("Legitimately held:\n")
+	} else {
+		p.printf("Held, but by way of entry %d, which is in question:\n", t.Chain[first].Index)
+	}
+	list(p, t.Holders, func(h Party) { p.printf("  %s by %s\n", h.Range, p.party(h)) })
+	if first >= 0 {
+		p.printf(howToVoid, t.Chain[first].Index)
+	}
 }
 
 // Answer prints whatever an answer holds.

@@ -42,6 +42,8 @@ type Link struct {
 	Stands []number.Range `json:"stands"`
 	// Verdict is set unless it was applied in full.
 	Verdict *audit.Change `json:"verdict,omitempty"`
+	// Questioned is set if it stands, and is irregular or has a stolen key's approval.
+	Questioned *audit.Change `json:"questioned,omitempty"`
 }
 
 // Party is a holder and the numbers that concern it.
@@ -84,6 +86,7 @@ func (c Case) Title(ctx context.Context, s *state.State, newReader func() replay
 	t.Chain = slices.Concat(chunks...)
 	for i := range t.Chain {
 		link := &t.Chain[i]
+		link.Questioned = c.questioned(link.Index)
 		if link.Verdict = c.Skipped(link.Index); link.Verdict == nil || len(link.Verdict.Skipped) > 0 {
 			asked, _ := link.To.Range.Intersect(r)
 			if link.Stands = []number.Range{asked}; link.Verdict != nil {

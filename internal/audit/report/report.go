@@ -53,15 +53,16 @@ func Write(dir string, f *audit.Findings) error {
 type view struct {
 	explain.Case
 	// Longest is the scale of the timeline.
-	Longest    uint64
-	Causes     []cause
-	MoreCauses int
-	Affected   capped[*affected]
-	Repeated   table
-	Unsaved    table
-	ToReview   table
-	Restored   capped[audit.Document]
-	Lost       capped[audit.Document]
+	Longest                   uint64
+	Causes                    []cause
+	MoreCauses                int
+	Affected                  capped[*affected]
+	Repeated                  table
+	Unsaved                   table
+	ToReview                  table
+	IrregularRows, StolenRows table
+	Restored                  capped[audit.Document]
+	Lost                      capped[audit.Document]
 }
 
 type cause struct {
@@ -110,7 +111,14 @@ func newView(f *audit.Findings) *view {
 	}
 	for i := range slices.Backward(f.Review) {
 		v.list(&v.ToReview, &f.Review[i], maxRows)
+		if f.Review[i].StolenApproval {
+			v.list(&v.StolenRows, &f.Review[i], maxRows)
+		}
 	}
+	for i := range f.Irregular {
+		v.list(&v.IrregularRows, &f.Irregular[i], maxRows)
+	}
+	v.IrregularRows.Total, v.StolenRows.Total = f.Irregulars.Found, f.StolenApprovals
 	v.ToReview.Total = max(v.ToReview.Total, int(f.Reviewable))
 	v.Restored = capped[audit.Document]{f.Documents.Restored[:min(maxRows, len(f.Documents.Restored))], int(f.DocumentsRestored)}
 	v.Lost = capped[audit.Document]{f.Documents.Missing[:min(maxRows, len(f.Documents.Missing))], f.DocumentsMissing}

@@ -10,7 +10,7 @@ import (
 // takeover tangles the theft with innocent people's work.
 func takeover(p *plot) {
 	tell(p, int(min(1+p.Changes/4000, 100)), resale, cleanTrade, mixedSale, touchedRecord, splitRecord,
-		repairs, editOfAForgery, buyBack, forgedReturn, oldChanges, squattedHandle)
+		repairs, editOfAForgery, buyBack, forgedReturn, oldChanges, hiddenEnrolment)
 }
 
 // resale passes a stolen parcel through innocent buyers, who use it.
@@ -173,13 +173,13 @@ func oldChanges(t *theft) func() {
 	}
 }
 
-// squattedHandle hides a valid enrolment under a handle that a member takes
-// later. Both stand, since a handle is only a label.
-func squattedHandle(t *theft) func() {
+// hiddenEnrolment hides a valid enrolment under a handle like one that a member
+// takes later. Both stand. With the same handle, the member's would be irregular.
+func hiddenEnrolment(t *theft) func() {
 	r := t.spare.take(0)
 	handle := fmt.Sprintf("NEWCOMER-%d", len(t.steps))
 	return func() {
-		_, squat := t.enrol(handle, t.newKey(), t.stolenKey())
+		_, squat := t.enrol(handle+"-NET", t.newKey(), t.stolenKey())
 		squat.hidden()
 		t.later(func() {
 			newcomer := t.member(handle)

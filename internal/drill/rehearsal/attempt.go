@@ -76,6 +76,10 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 		repeated("--trustee-key", r.cluster.Keys.Trustees[:history.TrusteeQuorum]...),
 		repeated("--replica", r.cluster.ReplicaURLs()...),
 		[]string{"--log-key", a.logKeyFile, "--pool-key", a.poolKey.Public().String()}, r.RecoverFlags)
+	if r.expected.Attack == "takeover" {
+		// Up to release 0.3.0, this history gave members handles that were taken.
+		flags = append(flags, "--irregular", "keep")
+	}
 	last := time.Now()
 	lap := func() float64 {
 		start := last

@@ -1,0 +1,230 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
+)
+
+// A Decision is what the trustees do with irregular changes. The empty one is none.
+type Decision string
+
+// The decisions. Void, for all at once, takes only those that no honest leader could have logged.
+const (
+	Keep Decision = "keep"
+	Void Decision = "void"
+)
+
+// Check refuses any other word.
+func (d Decision) Check() error {
+	if d != "" && d != Keep && d != Void {
+		return fmt.Errorf("%.40q is no decision on irregular changes: say keep or void", string(d))
+	}
+	return nil
+}
+
+// The causes of refusals that a ruling or a decision ends.
+const (
+	UndecidedIrregular Cause = "irregular-changes"
+	UnmatchedRuling    Cause = "unmatched-ruling"
+	OldCosigners       Cause = "old-cosigners"
+)
+
+const (
+	// maxNamed is the most changes that Void names one by one, in lines that every
+	// release reads. Trustees read a record, and every client fetches it.
+	maxNamed = 1000
+	// maxExcepted bounds the line that takes their place.
+	maxExcepted = 100_000
+	// maxPasses bounds the replays spent on finding that line's exceptions.
+	maxPasses = 8
+)
+
+// decide lists the irregular changes in r.Replay, and carries out the decision on
+// them, which may add to the ruling and replay again. It returns a refusal if any
+// is left undecided. Once a record is drafted, its ruling is the decision.
+func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal, error) {
+	f, since := r.Findings, recovered(a.Chain)
+	decision := cmp.Or(a.Irregular, a.Draft.Irregular)
+	if drafted {
+		decision = Keep
+	}
+	find := func() []irregular {
+		var lapsed map[uint64]bool
+		lapsed, f.Irregulars.Undated = r.timeline.lapsed(ctx, r.Replay, since)
+		return findIrregular(r.Replay, since, lapsed)
+	}
+	r.undecided = r.Replay
+	all, kept := find(), map[uint64]bool{}
+	for _, index := range a.Draft.Keep {
+		kept[index] = true
+	}
+	if decision == Void {
+		var err error
+		if all, err = a.void(ctx, r, all, kept, find); err != nil {
+			return nil, err
+		}
+	}
+	f.listIrregular(all, decisionOn(kept, decision), r.Replay, r.undecided)
+	return cmp.Or(unmatchedKeep(kept, all), f.refuseUndecided(decision)), nil
+}
+
+// decisionOn gives what became of each change, once Void has taken what it may.
+func decisionOn(kept map[uint64]bool, all Decision) func(irregular) Decision {
+	return func(c irregular) Decision {
+		switch {
+		case c.voided:
+			return Void
+		case kept[c.index] || all == Keep:
+			return Keep
+		}
+		return ""
+	}
+}
+
+// void adds to the ruling those of all that no honest leader could have logged, and
+// returns the irregular changes as they are then. Which to take is settled here, once:
+// a change that looks irregular only when they are gone may be an honest one.
+func (a *Auditor) void(ctx context.Context, r *Result, all []irregular, kept map[uint64]bool, find func() []irregular) ([]irregular, error) {
+	ruling := &r.Findings.Ruling
+	certain := slices.DeleteFunc(slices.Clone(all), func(c irregular) bool { return c.voided || c.doubtful || kept[c.index] })
+	if len(certain) == 0 {
+		return all, nil
+	}
+	if len(certain) > maxNamed || ruling.VoidIrregular != nil {
+		return a.voidStretch(ctx, r, all, certain, find)
+	}
+	for i, c := range certain {
+		ruling.Void = append(ruling.Void, rules.Void{Index: c.index, ID: c.id})
+		certain[i].voided = true
+	}
+	if err := a.replayAgain(ctx, r); err != nil {
+		return nil, err
+	}
+	return append(certain, find()...), nil
+}
+
+// voidStretch is void for a flood. The ruling names the stretch of the log that holds
+// it, and excepts every other change there that is irregular, or becomes so.
+func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irregular, find func() []irregular) ([]irregular, error) {
+	ruling := &r.Findings.Ruling
+	stretch := rules.Stretch{First: certain[0].index, End: certain[len(certain)-1].index + 1}
+	taken, excepted := map[uint64]bool{}, map[uint64]bool{}
+	if given := ruling.VoidIrregular; given != nil {
+		stretch.First, stretch.End = min(stretch.First, given.First), max(stretch.End, given.End)
+	}
+	for _, c := range certain {
+		taken[c.index] = true
+	}
+	for _, c := range all {
+		if c.voided {
+			taken[c.index] = true
+		} else if !taken[c.index] && c.kind != rules.Lapsed && stretch.Contains(c.index) {
+			excepted[c.index] = true
+		}
+	}
+	for pass := 0; pass < maxPasses && len(excepted) <= maxExcepted; pass++ {
+		ruling.VoidIrregular = &rules.Stretch{First: stretch.First, End: stretch.End, Except: slices.Sorted(maps.Keys(excepted))}
+		if err := a.replayAgain(ctx, r); err != nil {
+			return nil, err
+		}
+		all = find()
+		known := len(excepted)
+		for _, c := range all {
+			if c.voided && !taken[c.index] {
+				excepted[c.index] = true
+			}
+		}
+		if len(excepted) == known {
+			return all, nil
+		}
+	}
+	return nil, fmt.Errorf(`the irregular changes from entry %d up to %d are too entangled with ones that may be honest for --irregular void: `+
+		`rule on them with "void_irregular", which docs/irregular.md describes, or keep them`, stretch.First, stretch.End)
+}
+
+// replayAgain applies the findings' ruling, and checks no signature twice.
+func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
+	job := r.job
+	job.Pending, job.From, job.Documents = r.Findings.Ruling, r.undecided, nil
+	meter := a.Log.Meter("replay without the irregular changes", job.Size)
+	defer meter.Stop()
+	job.Progress = meter.Set
+	if r.Replay, err = replay.Run(ctx, job); err != nil {
+		return fmt.Errorf("replaying the log without its irregular changes: %w", err)
+	}
+	return nil
+}
+
+// unmatchedKeep refuses a ruling that keeps what is not an irregular change that stands.
+func unmatchedKeep(kept map[uint64]bool, all []irregular) *Refusal {
+	unmatched := maps.Clone(kept)
+	for _, c := range all {
+		if !c.voided {
+			delete(unmatched, c.index)
+		}
+	}
+	if len(unmatched) == 0 {
+		return nil
+	}
+	return &Refusal{
+		Cause:  UnmatchedRuling,
+		Reason: fmt.Sprintf("the ruling keeps entry %d, which is no irregular change, or is voided by the rest of the ruling", slices.Min(slices.Collect(maps.Keys(unmatched)))),
+		WayOn:  fmt.Sprintf(`Check "keep" against "irregular" in %s.`, FindingsFile),
+	}
+}
+
+func (f *Findings) refuseUndecided(decision Decision) *Refusal {
+	n := f.Irregulars
+	if n.Undecided == 0 {
+		return nil
+	}
+	const each = `name each in the ruling, under "void" or "keep"`
+	var first []string
+	for i := range f.Irregular {
+		if c := &f.Irregular[i]; c.Decision == "" {
+			first = append(first, fmt.Sprintf("%d (%s)", c.Index, c.Irregular))
+		}
+	}
+	r := &Refusal{
+		Cause:  UndecidedIrregular,
+		Reason: fmt.Sprintf("%d changes are valid but irregular, and nobody has decided on them: entries %s", n.Undecided, some(first)),
+		WayOn:  fmt.Sprintf(`Read "irregular" in %s. Then run again with --irregular keep or --irregular void, or %s.`, FindingsFile, each),
+	}
+	if decision == Void {
+		r.WayOn = fmt.Sprintf(`An honest leader may have logged these, so --irregular void leaves them. Read "irregular" in %s, and %s.`, FindingsFile, each)
+	}
+	return r
+}
+
+// irregularFile, in an audit's directory, has the index of the last irregular change
+// that an audit there found. A recovery reads it sooner than it could the findings.
+const irregularFile = "irregular.json"
+
+type lastIrregular struct {
+	Index uint64 `json:"index"`
+}
+
+func (f *Findings) noteIrregular(dir string) error {
+	if len(f.Irregular) == 0 {
+		return nil
+	}
+	return updateRecord(dir, irregularFile, func(last *lastIrregular) { last.Index = f.Irregular[len(f.Irregular)-1].Index })
+}
+
+// KnowsOfIrregular reports whether an audit or a monitor in Dir has met an irregular
+// change that no recovery has dealt with.
+func (a *Auditor) KnowsOfIrregular() bool {
+	var last lastIrregular
+	var alarms []Alarm
+	if readRecord(a.Dir, irregularFile, &last) != nil || readRecord(a.Dir, AlarmsFile, &alarms) != nil {
+		return true // an audit finds out
+	}
+	since := max(recovered(a.Chain), 1)
+	return last.Index >= since || slices.ContainsFunc(alarms, func(alarm Alarm) bool { return alarm.Kind == AlarmIrregular && alarm.Index >= since })
+}

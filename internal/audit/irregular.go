@@ -1,0 +1,189 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
+)
+
+// An irregular change is valid, so a replay applies it, but the leader should have
+// refused it (rules/irregular.go). This file lists those since the latest recovery,
+// and decide.go carries out what the trustees decide about them.
+
+// Irregulars counts the irregular changes since the latest recovery.
+type Irregulars struct {
+	Found int                        `json:"found"`
+	Kinds map[rules.Irregularity]int `json:"kinds,omitempty"`
+	// Each one found is voided, kept or undecided.
+	Voided    int `json:"voided"`
+	Kept      int `json:"kept"`
+	Undecided int `json:"undecided"`
+	// Doubtful counts the undecided ones that an honest leader may have logged.
+	Doubtful int `json:"doubtful"`
+	// Undated counts the transfers that may have lapsed, and that too few witnesses dated.
+	Undated int `json:"undated,omitempty"`
+}
+
+// An irregular is one irregular change, as one replay saw it.
+type irregular struct {
+	index uint64
+	id    entry.ID
+	kind  rules.Irregularity
+	// doubtful says that an honest leader may have logged it.
+	doubtful bool
+	// voided says that the ruling's VoidIrregular took it. Otherwise it stands.
+	voided bool
+	// excused says that it is an ordinary new record, which a forgery left without some
+	// of its numbers. Its verdict says so already, and it needs no decision.
+	excused bool
+}
+
+// findIrregular returns, in order, the irregular changes from index first on.
+func findIrregular(r *replay.Result, first uint64, lapsed map[uint64]bool) (all []irregular) {
+	var doubts verdict.Doubts
+	// The ledger is read only if there is something to doubt.
+	nextLine, stop := iter.Pull(r.Ledger.Lines(0))
+	defer stop()
+	var line *replay.Line
+	for remark := range r.Remarks(first) {
+		kind := remark.Irregular
+		if kind == rules.Regular && lapsed[remark.Index] {
+			kind = rules.Lapsed
+		}
+		if kind == rules.Regular {
+			continue
+		}
+		if all == nil {
+			line, _ = nextLine()
+		}
+		for ; line != nil && line.Index < remark.Index; line, _ = nextLine() {
+			if line.Code() != 0 {
+				doubts.Skipped(line.Action().Change.Op)
+			}
+		}
+		a := remark.Action()
+		c := verdict.Irregular{Kind: kind, Op: a.Change.Op, Signers: a.Signers, Rival: remark.Rival}
+		if line != nil && line.Index == remark.Index {
+			c.Class = line.Class
+		}
+		op, _ := c.Op.(*entry.RecordOp)
+		excused := kind == rules.PartOfName && c.Class == verdict.Dependent && op.Addresses == op.Name.Range
+		all = append(all, irregular{remark.Index, a.Change.ID(), kind, doubts.MayBeHonest(c), remark.Voided, excused})
+	}
+	return all
+}
+
+// describeRemark lays out the change that a remark is about.
+func describeRemark(remark *replay.Remark) Change {
+	a := remark.Action()
+	c := describe(a.Index, a.Change, a.Signers)
+	c.Unsigned = nil
+	return c
+}
+
+// listIrregular counts the changes, and describes as many as the findings hold.
+// decision gives each one's, and one of the replays must have a remark on each.
+func (f *Findings) listIrregular(all []irregular, decision func(irregular) Decision, replays ...*replay.Result) {
+	// Those that need a ruling each come first, so that no flood crowds them out.
+	var urgent, rest []irregular
+	for _, c := range all {
+		if c.excused {
+			continue
+		}
+		f.Irregulars.count(c, decision(c))
+		if c.doubtful && decision(c) == "" {
+			urgent = append(urgent, c)
+		} else {
+			rest = append(rest, c)
+		}
+	}
+	listed := map[uint64]irregular{}
+	for _, c := range slices.Concat(urgent, rest)[:min(f.Irregulars.Found, verdict.MaxListed)] {
+		listed[c.index] = c
+	}
+	for _, r := range replays {
+		for remark := range r.Remarks(0) {
+			if c, ok := listed[remark.Index]; ok {
+				change := describeRemark(remark)
+				change.Irregular, change.Doubtful, change.Decision = c.kind, c.doubtful, decision(c)
+				f.Irregular = append(f.Irregular, change)
+				delete(listed, c.index)
+			}
+		}
+	}
+	slices.SortFunc(f.Irregular, byIndex)
+}
+
+func byIndex(a, b Change) int { return cmp.Compare(a.Index, b.Index) }
+
+func (n *Irregulars) count(c irregular, decision Decision) {
+	if n.Kinds == nil {
+		n.Kinds = map[rules.Irregularity]int{}
+	}
+	n.Found++
+	n.Kinds[c.kind]++
+	switch decision {
+	case Keep:
+		n.Kept++
+	case Void:
+		n.Voided++
+	default:
+		n.Undecided++
+		if c.doubtful {
+			n.Doubtful++
+		}
+	}
+}
+
+// describeIrregular says in a line what an irregular change is.
+func (c *Change) describeIrregular() string {
+	return fmt.Sprintf("entry %d, %s: %s: %s", c.Index, c.Irregular, c.Says, c.Irregular.Meaning())
+}
+
+// irregularAlarm returns the alarm for the first irregular change that the follower
+// has just replayed, from index first on, or nil.
+func (f *follower) irregularAlarm(ctx context.Context, next *replay.Result, first uint64) *Alarm {
+	lapsed, undated := f.witnessed().lapsed(ctx, next, first)
+	if undated > 0 {
+		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated)
+	}
+	for _, found := range findIrregular(next, first, lapsed) {
+		for remark := range next.Remarks(found.index) {
+			c := describeRemark(remark)
+			c.Irregular, c.Doubtful = found.kind, found.doubtful
+			return irregularAlarm(c)
+		}
+	}
+	return nil
+}
+
+func (f *Findings) writeIrregular(w io.Writer) {
+	n := f.Irregulars
+	if n.Undated > 0 {
+		fmt.Fprintf(w, "WARNING:     too few witnesses answered to tell whether %d transfers had lapsed\n", n.Undated)
+	}
+	if n.Found == 0 {
+		return
+	}
+	fmt.Fprintf(w, "IRREGULAR:   %d valid changes that the leader should have refused", n.Found)
+	for _, kind := range slices.Sorted(maps.Keys(n.Kinds)) {
+		fmt.Fprintf(w, "; %d %s", n.Kinds[kind], kind)
+	}
+	fmt.Fprintf(w, "\n             %d voided, %d kept, %d undecided\n", n.Voided, n.Kept, n.Undecided)
+	const shown = 5
+	for i := range f.Irregular[:min(len(f.Irregular), shown)] {
+		fmt.Fprintf(w, "             %s\n", f.Irregular[i].describeIrregular())
+	}
+	if n.Undecided > 0 {
+		fmt.Fprintln(w, "             a recovery needs --irregular keep or --irregular void, or a ruling on each")
+	}
+}
