@@ -115,8 +115,9 @@ func (r *registry) copy() string {
 	return a.Dir
 }
 
+// auditor keeps irregular changes, since these logs are written without approvals.
 func (r *registry) auditor(sources audit.Sources) audit.Auditor {
-	return audit.Auditor{Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}
+	return audit.Auditor{Irregular: audit.Keep, Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}
 }
 
 // recover runs a whole recovery, and says who holds the block in its seed.
