@@ -50,6 +50,9 @@ func FoldHandle(handle string) string { return strings.ToUpper(handle) }
 // nothing. If it returns nil, Apply of a on the same state is clean, and Admit
 // refuses a on every later state.
 func Admit(d Directory, a *Act, now time.Time) error {
+	if key, signed := stolenSigner(d, a); signed {
+		return refuse(StolenKey.String(), "the trustees ruled that key %s was stolen: sign the change again without it", key)
+	}
 	trial := &trial{Reader: d, act: a}
 	out := Apply(trial, a)
 	if op, ok := a.Op.(*entry.AddNumbers); ok && len(out.Misses) > 0 {
@@ -91,6 +94,18 @@ func Admit(d Directory, a *Act, now time.Time) error {
 		return m.contact(op.Parties()[0], trial.contact)
 	}
 	return nil
+}
+
+// stolenSigner finds a signer that a ruling named. A replay discounts it, and so
+// would give a another outcome or another writer than the replicas would.
+func stolenSigner(r Reader, a *Act) (sig.PublicKey, bool) {
+	for _, key := range a.Signers {
+		// Such a key is nobody's contact, so alone it can only act as a trustee.
+		if (len(a.Signers) > 1 || r.Meta().isTrustee(key)) && r.Marked(stolen(key)) {
+			return key, true
+		}
+	}
+	return sig.PublicKey{}, false
 }
 
 type admission struct {

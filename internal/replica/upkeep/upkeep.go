@@ -141,6 +141,9 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 	if err := check(&epoch.Record.Config, &config, report); err != nil {
 		return nil, err
 	}
+	if err := j.Chain.CheckNoneStolen(&config, rules.Ruling{}); err != nil {
+		return nil, err
+	}
 	client := cosign.NewClient(nil)
 	defer client.Close()
 	reached, err := j.rollCall(ctx, client, &config)
