@@ -64,8 +64,9 @@ func (a *Archive) serveDocument(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "name a document by a decimal index and a hexadecimal hash", http.StatusBadRequest)
 		return
 	}
-	data, err := a.Documents.Get(document.Key{Index: index, Hash: hash})
-	if err != nil {
+	key, filter := document.Key{Index: index, Hash: hash}, erasureFilter{archive: a}
+	data, err := a.Documents.Get(key)
+	if err != nil || !filter.allows(key) {
 		http.Error(w, "that document is not held here", http.StatusNotFound)
 		return
 	}
@@ -81,8 +82,12 @@ func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	binaryReply(w)
-	pack := document.NewWriter(w)
-	err := a.Documents.Scan(first, end, func(k document.Key, data []byte) { pack.Add(document.Document{Key: k, Data: data}) })
+	pack, filter := document.NewWriter(w), erasureFilter{archive: a}
+	err := a.Documents.Scan(first, end, func(k document.Key, data []byte) {
+		if filter.allows(k) {
+			pack.Add(document.Document{Key: k, Data: data})
+		}
+	})
 	if err = errors.Join(err, pack.Flush()); err != nil {
 		a.opts.Logger.Warn("serving documents failed", "first", first, "error", err)
 	}

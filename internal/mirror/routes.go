@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"bufio"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -27,16 +26,12 @@ const (
 	addCosignedPath   = "/add-cosigned"
 	addDocumentsPath  = "/add-documents"
 	rewindPath        = "/rewind"
-
-	// maxInflating bounds the compressed uploads in progress, each of which can
-	// take 16 MiB for a few bytes sent.
-	maxInflating = 4
 )
 
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey })
-	inflating := make(chan struct{}, maxInflating)
+	inflating := newInflater()
 	shared := http.NewServeMux()
 	witness.Routes(shared, m.store)
 	held := m.archive.Handler(m.mayRead)
@@ -154,9 +149,9 @@ func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, er
 	return fmt.Appendf(nil, "%d\n", size), err
 }
 
-func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflating chan struct{}) {
+func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflating *inflater) {
 	w.Header().Set("Accept-Encoding", "gzip")
-	line, err := m.readEntries(r, inflating)
+	line, err := m.readEntries(w, r, inflating)
 	if p, ok := errors.AsType[*progress](err); ok {
 		w.Header().Set("Content-Type", "text/x.tlog.mirror-info")
 		w.WriteHeader(p.status)
@@ -177,22 +172,18 @@ func (m *Mirror) storing(serve witness.Handler) witness.Handler {
 	}
 }
 
-func (m *Mirror) readEntries(r *http.Request, inflating chan struct{}) (none checkpoint.Signature, err error) {
-	var body io.Reader = r.Body
+func (m *Mirror) readEntries(w http.ResponseWriter, r *http.Request, inflating *inflater) (line checkpoint.Signature, err error) {
+	add := func(body io.Reader) (err error) {
+		line, err = m.addEntries(bufio.NewReaderSize(body, 1<<16))
+		return err
+	}
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
+		err = add(r.Body)
 	case "gzip":
-		select {
-		case inflating <- struct{}{}:
-			defer func() { <-inflating }()
-		default:
-			return none, gate.Refuse(http.StatusTooManyRequests, "too many compressed uploads at once; try again")
-		}
-		if body, err = gzip.NewReader(body); err != nil {
-			return none, gate.Refuse(http.StatusBadRequest, "%v", err)
-		}
+		err = inflating.inflate(w, r, add)
 	default:
-		return none, gate.Refuse(http.StatusUnsupportedMediaType, "the encoding %.40q is not gzip", encoding)
+		err = gate.Refuse(http.StatusUnsupportedMediaType, "the encoding %.40q is not gzip", encoding)
 	}
-	return m.addEntries(bufio.NewReaderSize(body, 1<<16))
+	return line, err
 }

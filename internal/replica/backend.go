@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/server"
@@ -37,10 +40,23 @@ func (r *Replica) keepIndex(ctx context.Context) {
 }
 
 func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
-	files := r.archive.Handler(r.mayReadDocuments)
+	files := r.archiveHandler(r.serving.Load)
 	srv.HandleDisk("/log/", files)
 	srv.HandleDisk("/archive/", files)
 	return srv.Serve(ctx, r.cfg.Public)
+}
+
+// archiveHandler serves the archive, but no document until current says so. Only
+// the state knows which were erased while this replica was away.
+func (r *Replica) archiveHandler(current func() bool) http.HandlerFunc {
+	files := r.archive.Handler(r.mayReadDocuments)
+	return func(w http.ResponseWriter, req *http.Request) {
+		if strings.HasPrefix(req.URL.Path, archive.DocumentsPath) && !current() {
+			http.Error(w, "this replica is still catching up: ask another, or try again", http.StatusServiceUnavailable)
+			return
+		}
+		files.ServeHTTP(w, req)
+	}
 }
 
 // mayReadDocuments admits the other replicas, the mirrors, the trustees and the operators to all documents.

@@ -27,7 +27,8 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle("POST "+quarantinePath, g.ForReplicas(r.serveQuarantine))
 	mux.Handle("POST "+droppedPath, g.ForReplicas(r.serveDropped))
 	mux.Handle("POST "+statePath, g.ForReplicas(r.serveState))
-	files := g.ForReplicas(r.archive.Handler(r.mayReadDocuments).ServeHTTP)
+	// Replicas that start together need each other's documents before any of them serves.
+	files := g.ForReplicas(r.archiveHandler(func() bool { return r.line.Load() != nil }))
 	mux.Handle("/log/", files)
 	mux.Handle("/archive/", files)
 

@@ -26,7 +26,7 @@ const uploadRoom = 3 * trust.MaxFileBytes
 // Routes adds the calls that witnesses and mirrors share: fence, epochs, status,
 // retained and healthz.
 func Routes(mux *http.ServeMux, s *Store) {
-	h := &routes{store: s, uploads: &uploads{room: uploadRoom}, parses: make(chan struct{}, 2), scans: make(chan struct{}, 1)}
+	h := &routes{store: s, uploads: NewUploads(uploadRoom), parses: make(chan struct{}, 2), scans: make(chan struct{}, 1)}
 	mux.Handle("POST /fence", Handler(h.fence))
 	mux.Handle("POST /epochs", Handler(h.openEpoch))
 	mux.Handle("GET /epochs", Handler(h.epochs))
@@ -93,11 +93,12 @@ func ReadRequest(w http.ResponseWriter, r *http.Request) (gate.Request, error) {
 
 type routes struct {
 	store         *Store
-	uploads       *uploads
+	uploads       *Uploads
 	parses, scans chan struct{} // turns at the work that takes memory
 }
 
-func takeTurn(r *http.Request, turns chan struct{}) (done func(), err error) {
+// TakeTurn waits a few seconds for one of the turns at some costly work.
+func TakeTurn(r *http.Request, turns chan struct{}) (done func(), err error) {
 	select {
 	case turns <- struct{}{}:
 		return func() { <-turns }, nil
@@ -126,7 +127,7 @@ func (h *routes) bundle(w http.ResponseWriter, r *http.Request) (trust.Bundle, e
 		return trust.Bundle{}, err
 	}
 	// The turn is taken only now, so that no sender decides how long it lasts.
-	done, err := takeTurn(r, h.parses)
+	done, err := TakeTurn(r, h.parses)
 	if err != nil {
 		return trust.Bundle{}, err
 	}
@@ -204,7 +205,7 @@ func (h *routes) retained(w http.ResponseWriter, r *http.Request) ([]byte, error
 	if q.err != nil {
 		return nil, q.err
 	}
-	done, err := takeTurn(r, h.scans)
+	done, err := TakeTurn(r, h.scans)
 	if err != nil {
 		return nil, err
 	}

@@ -9,25 +9,41 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"meridian.example/cadastre/internal/witness/gate"
 )
 
 var errCrowdedOut = errors.New("the upload was dropped to make room for others: try again")
 
-// uploads bounds the memory of the large bodies that are arriving. Anyone may
+// Uploads bounds the memory of the large bodies that are arriving. Anyone may
 // send one, so a body is charged only for the bytes that have come. When room
 // runs out, the host that holds the most loses its oldest upload. So an idle
 // sender keeps nobody out, and a busy one crowds out only itself.
-type uploads struct {
+type Uploads struct {
 	room int
 
 	mu   sync.Mutex
 	open []*upload // oldest first
 }
 
+// NewUploads returns Uploads with room for so many bytes.
+func NewUploads(room int) *Uploads { return &Uploads{room: room} }
+
+// ReadUpTo returns r's body as far as it comes, up to limit bytes. They stay charged until release.
+func (u *Uploads) ReadUpTo(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, release func(), err error) {
+	upload, release := u.admit(w, r)
+	body, _ = io.ReadAll(io.LimitReader(upload, limit)) // the caller makes what it can of a part
+	if upload.wasDropped() {
+		release()
+		return nil, nil, gate.Refuse(http.StatusTooManyRequests, "%v", errCrowdedOut)
+	}
+	return body, release, nil
+}
+
 // An upload is a request's body that is charged to uploads.
 type upload struct {
 	io.ReadCloser
-	all  *uploads
+	all  *Uploads
 	host string
 	wake func() // ends a read that is waiting
 
@@ -37,7 +53,7 @@ type upload struct {
 }
 
 // admit charges r's body until done is called.
-func (u *uploads) admit(w http.ResponseWriter, r *http.Request) (body *upload, done func()) {
+func (u *Uploads) admit(w http.ResponseWriter, r *http.Request) (body *upload, done func()) {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	body = &upload{ReadCloser: r.Body, all: u, host: host}
 	body.wake = func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) } // else the next read ends it
@@ -51,7 +67,7 @@ func (u *uploads) admit(w http.ResponseWriter, r *http.Request) (body *upload, d
 	}
 }
 
-func (u *uploads) remove(body *upload) {
+func (u *Uploads) remove(body *upload) {
 	u.open = slices.DeleteFunc(u.open, func(other *upload) bool { return other == body })
 }
 
@@ -75,7 +91,7 @@ func (b *upload) wasDropped() bool {
 }
 
 // makeRoom drops uploads until the rest fit. The caller holds u.mu.
-func (u *uploads) makeRoom() {
+func (u *Uploads) makeRoom() {
 	for {
 		total, byHost := 0, map[string]int{}
 		for _, b := range u.open {

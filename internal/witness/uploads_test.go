@@ -16,7 +16,7 @@ func TestIdleUploadsDoNotKeepALargeRecordOut(t *testing.T) {
 	const size = 2 * smallBundle
 	for name, sent := range map[string]int{"that sent a byte": 1, "that fill the room": size - 1} {
 		t.Run(name, func(t *testing.T) {
-			h := &routes{uploads: &uploads{room: 2 * size}, parses: make(chan struct{}, 2)}
+			h := &routes{uploads: &Uploads{room: 2 * size}, parses: make(chan struct{}, 2)}
 			server := httptest.NewServer(Handler(func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 				_, err := h.bundle(w, r)
 				return nil, err
@@ -45,7 +45,7 @@ func TestIdleUploadsDoNotKeepALargeRecordOut(t *testing.T) {
 	}
 }
 
-func (u *uploads) held() (total int) {
+func (u *Uploads) held() (total int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, b := range u.open {
@@ -55,7 +55,7 @@ func (u *uploads) held() (total int) {
 }
 
 func TestHostThatFloodsUploadsCrowdsOutOnlyItself(t *testing.T) {
-	all := &uploads{room: 300}
+	all := &Uploads{room: 300}
 	send := func(from string, size int) *upload {
 		r := httptest.NewRequest(http.MethodPost, "/epochs", bytes.NewReader(make([]byte, size)))
 		r.RemoteAddr = from + ":1"

@@ -219,7 +219,7 @@ func (w *Witness) lastOfEarlierEpoch(r *http.Request, hash string) (*checkpoint.
 	if i < 0 {
 		return nil, nil
 	}
-	done, err := takeTurn(r, w.scans)
+	done, err := TakeTurn(r, w.scans)
 	if err != nil {
 		return nil, err
 	}
