@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/direct"
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
-	maxReply    = 256 << 20
+	// A handshake also waits for processors at both ends, and one that is cut short only starts again.
+	dialTimeout, handshakeTimeout = 2 * time.Second, 30 * time.Second
+	maxReply                      = 256 << 20
 )
 
 // ErrNoSuchCall means that a replica does not know a path, or does not serve it yet.
@@ -29,8 +31,10 @@ var ErrUnreached = errors.New("no connection")
 // A Client calls one replica's private listener.
 type Client struct {
 	Member
-	dialer *tls.Dialer
-	http   *http.Client
+	tls  *tls.Config
+	http *http.Client
+	// roundTrip is in nanoseconds, or 0 while it does not answer. See [Group.Measure].
+	roundTrip atomic.Int64
 }
 
 // NewClient returns a client that calls to as the holder of key.
@@ -43,24 +47,28 @@ func NewClient(key *sig.PrivateKey, to Member) (*Client, error) {
 }
 
 func newClient(cert tls.Certificate, to Member) *Client {
-	c := &Client{Member: to, dialer: &tls.Dialer{
-		NetDialer: &net.Dialer{Timeout: dialTimeout},
-		Config:    pinned(cert, func(key sig.PublicKey) bool { return key == to.Key }),
-	}}
+	c := &Client{Member: to, tls: pinned(cert, func(key sig.PublicKey) bool { return key == to.Key })}
 	// Calls share one HTTP/2 connection, since thousands can wait for one round.
-	shared := &tls.Dialer{NetDialer: c.dialer.NetDialer, Config: c.dialer.Config.Clone()}
-	shared.Config.NextProtos = []string{"h2"}
+	shared := c.tls.Clone()
+	shared.NextProtos = []string{"h2"}
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared) }
 	c.http = direct.New(direct.Options{DialTLS: dial, Multiplex: true})
 	return c
 }
 
 // Dial opens an authenticated connection of the caller's own, for HTTP/1.1.
-func (c *Client) Dial(ctx context.Context) (net.Conn, error) { return c.dial(ctx, c.dialer) }
+func (c *Client) Dial(ctx context.Context) (net.Conn, error) { return c.dial(ctx, c.tls) }
 
-func (c *Client) dial(ctx context.Context, dialer *tls.Dialer) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, "tcp", c.Addr)
+func (c *Client) dial(ctx context.Context, config *tls.Config) (net.Conn, error) {
+	plain, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.Addr)
 	if err != nil {
+		return nil, fmt.Errorf("%w to %s: %w", ErrUnreached, c.Addr, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn := tls.Client(plain, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = plain.Close() // nothing of the caller's was sent
 		return nil, fmt.Errorf("%w to %s: %w", ErrUnreached, c.Addr, err)
 	}
 	return conn, nil

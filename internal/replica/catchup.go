@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/state"
 )
@@ -20,7 +21,7 @@ import (
 const (
 	statePath = "/replica/state"
 	// staleAfter is how long without news from a leader before the peers are asked.
-	staleAfter = 2 * refreshAfter
+	staleAfter = 2 * lead.RefreshAfter
 )
 
 var errRecovered = errors.New("the other replicas serve a recovered registry: start this one with the recovery's --seed")

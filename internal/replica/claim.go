@@ -61,7 +61,7 @@ func (r *Replica) serveNewest(w http.ResponseWriter, _ *http.Request) {
 // newest returns the newest checkpoint that a peer shows, or hint if that is
 // newer still. It is nil if there is neither.
 func (r *Replica) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
-	ctx, cancel := context.WithTimeout(ctx, newestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
 	defer cancel()
 	var mu sync.Mutex
 	var best *offer
@@ -96,7 +96,7 @@ func (r *Replica) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 // most replicas' disks have gone back in time, they still hold what was saved.
 func (r *Replica) newestAtMirrors(ctx context.Context, chain *trust.Chain) (best *offer) {
 	for _, url := range r.mirrorURLs(chain) {
-		ctx, cancel := context.WithTimeout(ctx, newestTimeout)
+		ctx, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
 		b, _ := archive.NewRemote(url, nil, r.web).Get(ctx, "/log/checkpoint", checkpoint.MaxNoteBytes)
 		cancel()
 		note, _ := checkpoint.Parse(b) // either failure leaves no note to verify

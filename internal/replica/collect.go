@@ -5,10 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/mirror"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -52,10 +51,8 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 		}
 		return round
 	})
-	// Witnesses may yet sign a round that this leader lacks. A mirror that had
-	// signed its rival could never follow them, so in doubt the mirrors go second.
 	push := func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
-		if l.racing() {
+		if l.outlook.Order(l.savedSize()) == lead.MirrorsLast {
 			if _, err := round.Witnessed(ctx); err != nil {
 				return nil, err
 			}
@@ -85,8 +82,10 @@ func (l *leader) collect(tip *point) (*checkpoint.Signed, *upkeepRequest, error)
 		return nil, nil, err
 	}
 	defer l.metrics.time("cosign")()
-	signed, began := a.signer.Sign(tip.tree), time.Now()
-	for reclaim, resign := began.Add(l.reclaimAfter()), began.Add(resignAfter); ; {
+	scouting, stop := context.WithCancel(l.ctx)
+	defer stop()
+	go l.scout(scouting, l.watch.Ask(l.age()))
+	for signed := a.signer.Sign(tip.tree); ; {
 		ctx, cancel := context.WithTimeoutCause(l.ctx, retryPause, errors.New("still waiting"))
 		note, err := a.Collect(ctx, signed)
 		cancel()
@@ -97,23 +96,24 @@ func (l *leader) collect(tip *point) (*checkpoint.Signed, *upkeepRequest, error)
 			return nil, nil, l.ctx.Err()
 		case l.line.Load().tip().tree != tip.tree:
 			return nil, nil, errLineMoved
-		case errors.Is(err, cosign.ErrFenced) || a.Failing() || time.Since(began) > stallAfter:
-			l.refuse(stalled(err))
-			if time.Now().After(reclaim) {
-				if moved, _ := l.reclaim(); moved {
-					return nil, nil, errLineMoved
-				}
-				reclaim = time.Now().Add(resignAfter)
-				continue // the quorum may have come back meanwhile
-			}
-		default:
+		}
+		fenced := errors.Is(err, cosign.ErrFenced)
+		steps := l.watch.Waiting(l.age(), lead.Wait{Fenced: fenced, Failing: a.Failing(), RoundTrip: l.group.RoundTrip()})
+		if !steps.Refuse {
 			continue
 		}
-		if errors.Is(err, cosign.ErrFenced) {
-			sleep.For(l.ctx, resendPause)
-		} else if time.Now().After(resign) {
-			resign = time.Now().Add(resignAfter)
+		l.refuse(stalled(err))
+		switch {
+		case steps.Reclaim:
+			if moved, _ := l.reclaim(); moved {
+				return nil, nil, errLineMoved
+			}
+			l.watch.Reclaimed(l.age())
+			continue // the quorum may have come back meanwhile
+		case steps.Resign:
 			l.raft.Resign()
+		case fenced:
+			sleep.For(l.ctx, resendPause)
 		}
 		select {
 		case u := <-l.upkeeps:
@@ -127,20 +127,8 @@ func (l *leader) collect(tip *point) (*checkpoint.Signed, *upkeepRequest, error)
 // the first round does not start with handshakes.
 func (r *Replica) keepWarm(ctx context.Context) {
 	for pause := time.Second; sleep.For(ctx, pause); pause = warmEvery {
-		if r.leader.Load() != nil {
-			continue
+		if r.leader.Load() == nil {
+			_ = r.pingCosigners(ctx) // the leader reports on cosigners that fail
 		}
-		chain := r.line.Load().tip().chain
-		var calls errgroup.Group
-		calls.SetLimit(64)
-		for _, w := range chain.Current().Config.Witnesses.Members {
-			calls.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-				defer cancel()
-				_, err := r.cosigners.Status(ctx, w, chain)
-				return err
-			})
-		}
-		_ = calls.Wait() // the leader reports on witnesses that fail
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
 )
 
@@ -49,17 +50,17 @@ func TestRecentChangesNeverClaimWhatTheyDropped(t *testing.T) {
 
 func TestNoLeaderRefusesAChangeInDoubt(t *testing.T) {
 	for _, refusal := range []decision{undone(errOverloaded), undone(errBadSignature), undone(errNoLeader)} {
-		var history doubt
-		history.weigh(undone(errNotLeading))
-		if got := history.weigh(refusal); got != refusal {
+		var history lead.Doubt
+		weigh(&history, undone(errNotLeading))
+		if got := weigh(&history, refusal); got != refusal {
 			t.Errorf("with no attempt lost, %+v became %+v", refusal, got)
 		}
-		history.weigh(inDoubt(errTooSlow))
-		history.weigh(undone(errNotLeading))
-		if got := history.weigh(refusal); got.Outcome != api.Unknown {
+		weigh(&history, inDoubt(errTooSlow))
+		weigh(&history, undone(errNotLeading))
+		if got := weigh(&history, refusal); got.Outcome != api.Unknown {
 			t.Errorf("after a lost attempt, %+v became %+v", refusal, got)
 		}
-		if saved := (decision{Outcome: api.Saved, Index: 7}); history.weigh(saved) != saved {
+		if saved := (decision{Outcome: api.Saved, Index: 7}); weigh(&history, saved) != saved {
 			t.Error("a doubt hides that the change was saved")
 		}
 	}

@@ -129,7 +129,7 @@ func (l *leader) seal() (*draft, *point, error) {
 	default:
 	}
 	d, from := l.next, l.sealed
-	if len(d.entries) == 0 && from.size() >= l.certain {
+	if len(d.entries) == 0 && !l.outlook.OwesRound(from.size()) {
 		return nil, nil, nil
 	}
 	rd := &round{from: from.tree, entries: append(slices.Clip(d.entries), entry.Seal(l.txn.Root())), documents: d.documents}

@@ -84,7 +84,7 @@ func (r *Replica) serveDropped(w http.ResponseWriter, _ *http.Request) {
 // findDropped returns the entries that take the log from a saved size to tree,
 // and any documents, if a replica has dropped them.
 func (r *Replica) findDropped(ctx context.Context, saved uint64, tree checkpoint.Tree) *stray {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(surveyTimeout))
 	defer cancel()
 	others := r.group.Others()
 	lists := make(chan []byte, len(others)+1)

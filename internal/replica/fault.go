@@ -57,7 +57,7 @@ func (l *leader) settle(ctx context.Context, err error, leads func() bool) error
 	if !ok {
 		return err
 	}
-	for size := max(f.size, l.certain); ; {
+	for size := max(f.size, l.outlook.Certain); ; {
 		l.mu.Lock()
 		run := *f.run
 		l.mu.Unlock()

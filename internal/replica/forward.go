@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
 )
 
@@ -23,7 +24,7 @@ const (
 	submitPath = "/replica/submit"
 	closedPath = "/replica/closed"
 	// quietAfter is longer than a working registry goes between checkpoints.
-	quietAfter = refreshAfter + roundInterval
+	quietAfter = lead.RefreshAfter + lead.RoundInterval
 )
 
 // An attempt labels a request to the leader. One that lingers in the network

@@ -11,22 +11,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/state"
 )
 
 const (
-	// Under steady load a round starts every roundInterval. After a lull, the
-	// first roundBurst start as soon as there is a change to seal.
-	roundInterval = 500 * time.Millisecond
-	roundBurst    = 16
-	// refreshAfter is how long an idle checkpoint goes without fresh cosignatures.
-	refreshAfter = 2 * time.Second
-	// stallAfter is how long a round waits on silent cosigners before new writes are refused.
-	stallAfter = 2 * time.Second
-	// resignAfter is when a stalled leader lets another try: it alone may be cut off.
-	resignAfter = 5 * time.Second
+	// After a lull, the first roundBurst rounds start as soon as there is a change to seal.
+	roundBurst = 16
 	// drainFor is how long a stopping leader gives the changes that it has admitted.
 	drainFor = 2 * time.Second
 )
@@ -43,14 +36,8 @@ type leader struct {
 	asking   atomic.Pointer[asker]
 	stopping atomic.Bool
 	began    time.Time
-	// certain is the size that must be saved before this leader knows that no
-	// earlier leader's round can still come to light.
-	certain uint64
-	// wary means that the term may have leapt since a round was last saved here, so a
-	// lost one may still be on its way to the cosigners.
-	wary bool
-	// quorumAt is when the cosigners last gave this leader a quorum.
-	quorumAt time.Time
+	outlook  lead.Outlook
+	watch    *lead.Watch // belongs to the goroutine that runs the rounds
 
 	mu      sync.Mutex
 	sealed  *point     // the newest point that this leader sealed or inherited
@@ -65,17 +52,21 @@ type leader struct {
 func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders *senders) error {
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{
-		Replica: r, ctx: ctx, raft: raft, senders: senders, pace: rate.NewLimiter(rate.Every(roundInterval), roundBurst),
+		Replica: r, ctx: ctx, raft: raft, senders: senders, pace: rate.NewLimiter(rate.Every(lead.RoundInterval), roundBurst),
 		wake: make(chan struct{}, 1), upkeeps: make(chan upkeepRequest), run: newRun(), began: time.Now(),
 	}
 	l.restart(r.line.Load().tip(), nil)
-	if raft.MayLack() {
-		l.certain = l.sealed.size() + 1
-		l.wary = r.savedIn.Load().mayHideLeap(r.momentOf(raft.Term()))
+	l.outlook = lead.NewOutlook(l.sealed.size(), *r.savedIn.Load(), r.momentOf(raft.Term()))
+	if l.outlook.OwesRound(l.sealed.size()) {
 		l.awaken()
 	}
-	if at := r.published.Load().at; !at.IsZero() && time.Since(at) > refreshAfter+stallAfter {
-		l.problem = stalled(cosign.ErrNoQuorum) // as the leaders before it must have found
+	var quiet time.Duration
+	if at := r.published.Load().at; !at.IsZero() {
+		quiet = time.Since(at)
+	}
+	l.watch = lead.NewWatch(quiet)
+	if l.watch.StartsStalled() {
+		l.problem = stalled(cosign.ErrNoQuorum)
 	}
 	r.leader.Store(l)
 	defer func() {
@@ -84,13 +75,14 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 		cancel()
 		l.asking.Load().close()
 	}()
+	go l.watchDisk()
 	// The first pass finishes an inherited round. With none, it still proves
 	// that the witnesses know of nothing newer, before this leader adds to it.
 	for {
 		if err := l.saveTip(); err != nil {
 			return err
 		}
-		if l.racing() && l.settleDoubt() {
+		if l.outlook.Racing(l.savedSize()) && l.settleDoubt() {
 			return errLineMoved
 		}
 		if err := l.nextRound(); err != nil {
@@ -99,23 +91,24 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	}
 }
 
-// racing reports whether this leader's next round may have a lost one for a rival.
-func (l *leader) racing() bool { return l.wary && l.line.Load().base().size() < l.certain }
+// age is the time as package lead counts it.
+func (l *leader) age() time.Duration { return time.Since(l.began) }
+
+func (l *leader) savedSize() uint64 { return l.line.Load().base().size() }
 
 // nextRound waits for changes and commits them as a round. If none come, it
 // returns in time for the checkpoint to be cosigned afresh.
 func (l *leader) nextRound() error {
 	select {
 	case <-l.wake:
-	case <-time.After(refreshAfter):
+	case <-time.After(lead.RefreshAfter):
 		return nil
 	case u := <-l.upkeeps:
 		return l.openEpoch(u)
 	case <-l.ctx.Done():
 		return l.ctx.Err()
 	}
-	// A sealed change can no longer be refused. So after a lull, first see that the quorum is still there.
-	if time.Since(l.quorumAt) > roundInterval && l.sealed.size() >= l.certain {
+	if l.watch.QuorumIsStale(l.age()) && !l.outlook.OwesRound(l.sealed.size()) {
 		l.awaken()
 		return nil
 	}
@@ -158,7 +151,9 @@ func (l *leader) saveTip() error {
 		if l.line.Load().tip().tree != tip.tree {
 			return errLineMoved
 		}
+		asked := time.Now()
 		note, u, err := l.collect(tip)
+		took := time.Since(asked)
 		if u != nil {
 			if err := l.openEpoch(*u); err != nil {
 				return err
@@ -174,7 +169,7 @@ func (l *leader) saveTip() error {
 		}
 		done()
 		l.accept(tip)
-		l.quorumAt = time.Now()
+		l.watch.Saved(l.age(), took)
 		return nil
 	}
 }

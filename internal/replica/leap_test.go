@@ -10,7 +10,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/lead"
 )
 
 func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
@@ -24,7 +24,7 @@ func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
 	g.start(1)
 	g.hold(g.save(0, next))
 	first := g.at(g.leading()).leader.Load()
-	if !first.raft.MayLack() || !first.wary {
+	if !lead.Leapt(0, first.raft.Term()) || !first.outlook.Wary {
 		t.Fatalf("the leader of term %d is not wary", first.raft.Term())
 	}
 	g.hold(g.save(0, g.fresh()))
@@ -34,8 +34,8 @@ func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
 		second = g.at(g.leading()).leader.Load()
 		return second != nil && second.raft.Term() > first.raft.Term()
 	})
-	if second.wary || second.certain == 0 {
-		t.Fatalf("the next leader is wary: %v, and blames changes from size %d", second.wary, second.certain)
+	if second.outlook.Wary || second.outlook.Certain == 0 {
+		t.Fatalf("the next leader is wary: %v, and blames changes from size %d", second.outlook.Wary, second.outlook.Certain)
 	}
 
 	// One replica stays up, and so remembers a round saved since the first leap.
@@ -50,10 +50,10 @@ func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
 			l.raft.Resign()
 		}
 		third = g.at(0).leader.Load()
-		return third != nil && consensus.Leapt(term, third.raft.Term())
+		return third != nil && lead.Leapt(term, third.raft.Term())
 	})
-	if savedIn := third.savedIn.Load().term; !third.wary || !consensus.Leapt(0, savedIn) {
-		t.Fatalf("with a round saved in term %d, the leader of term %d is wary: %v", savedIn, third.raft.Term(), third.wary)
+	if savedIn := third.savedIn.Load().Term; !third.outlook.Wary || !lead.Leapt(0, savedIn) {
+		t.Fatalf("with a round saved in term %d, the leader of term %d is wary: %v", savedIn, third.raft.Term(), third.outlook.Wary)
 	}
 }
 
@@ -63,12 +63,12 @@ func TestLeapThatLandsBesideTheTermStillMakesALeaderWary(t *testing.T) {
 	g.hold(g.save(0, g.fresh()))
 	r := g.at(0)
 	saved := *r.savedIn.Load()
-	if saved.mayHideLeap(r.momentOf(saved.term + 1)) {
+	if saved.MayHideLeap(r.momentOf(saved.Term + 1)) {
 		t.Fatal("a plain election passes for a leap")
 	}
 	g.stop(2)
 	g.start(2)
-	g.eventually("the start shows, whatever the term", func() bool { return saved.mayHideLeap(r.momentOf(saved.term + 1)) })
+	g.eventually("the start shows, whatever the term", func() bool { return saved.MayHideLeap(r.momentOf(saved.Term + 1)) })
 }
 
 func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
@@ -104,7 +104,7 @@ func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
 		note = note.With(checkpoint.NewSigner(c.Name, testKey(c.Name)).Cosign(note.Checkpoint, time.Now()))
 	}
 	check(t, r.apply(t.Context(), cosignedCommand(note)))
-	if term := r.savedIn.Load().term; term != 0 || r.line.Load().base().tree != first.tree {
+	if term := r.savedIn.Load().Term; term != 0 || r.line.Load().base().tree != first.tree {
 		t.Fatalf("the round of term 0 counts as saved in term %d", term)
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -22,16 +22,7 @@ type point struct {
 	round   *round
 	changes map[entry.ID]uint64
 	// openedIn is when the round was committed, or earlier.
-	openedIn moment
-}
-
-// A moment is a Raft term, and how many starts of replicas this one had heard of.
-type moment struct{ term, starts uint64 }
-
-// mayHideLeap reports whether the term can have leapt between m and a later
-// moment. Two groups can leap to nearly the same term, so the terms alone do not tell.
-func (m moment) mayHideLeap(later moment) bool {
-	return later.starts != m.starts || consensus.Leapt(m.term, later.term)
+	openedIn lead.Moment
 }
 
 func (p *point) size() uint64        { return p.tree.Size }

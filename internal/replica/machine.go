@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
@@ -107,10 +108,10 @@ func (r *Replica) applyRound(ctx context.Context, rd *round) error {
 	return nil
 }
 
-func (r *Replica) momentOf(term uint64) moment {
-	m := moment{term: term}
+func (r *Replica) momentOf(term uint64) lead.Moment {
+	m := lead.Moment{Term: term}
 	if node := r.node.Load(); node != nil {
-		m.starts = node.Starts()
+		m.Starts = node.Starts()
 	}
 	return m
 }

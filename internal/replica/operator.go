@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/sleep"
@@ -23,6 +24,9 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux, g := http.NewServeMux(), r.group
 	mux.Handle("POST "+submitPath, g.ForReplicas(r.serveForward))
 	mux.Handle("POST "+closedPath, g.ForReplicas(r.serveClosed))
+	mux.Handle("POST "+peer.PingPath, g.ForReplicas(func(http.ResponseWriter, *http.Request) {}))
+	mux.Handle("POST "+diskPath, g.ForReplicas(r.serveDisk))
+	mux.Handle("POST "+reachPath, g.ForReplicas(r.serveReach))
 	mux.Handle("POST "+newestPath, g.ForReplicas(r.serveNewest))
 	mux.Handle("POST "+quarantinePath, g.ForReplicas(r.serveQuarantine))
 	mux.Handle("POST "+droppedPath, g.ForReplicas(r.serveDropped))

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
@@ -18,29 +18,17 @@ import (
 // were shown, writes can go on only from that round. The leader fetches it from
 // whoever has it, checks it as a follower would, and commits it again.
 
-// reclaimAfter is how long a round may fail before the leader looks for such a
-// cause. It is likeliest in a leader that has never had a quorum.
-func (l *leader) reclaimAfter() time.Duration {
-	if l.quorumAt.IsZero() {
-		return 0
-	}
-	return time.Second
-}
-
-// strayPatience is how long a leader that could go on waits for a lost round.
-const strayPatience = 5 * time.Second
-
 // settleDoubt runs between a leader's first quorum and its first round, if it
 // may lack a round. Each cosigner that has answered it now refuses earlier
 // leaders, so whoever has not signed such a round by now never will. A few that
 // have would be stranded by a rival round, so theirs is worth a wait.
 func (l *leader) settleDoubt() (moved bool) {
-	ctx, cancel := context.WithTimeout(l.ctx, newestTimeout)
+	ctx, cancel := context.WithTimeout(l.ctx, l.group.Patience(newestTimeout))
 	defer cancel()
 	ahead := l.asking.Load().AwaitTries(ctx)
 	for {
 		moved, err := l.reclaim(ahead...)
-		if moved || err == nil || time.Since(l.began) > strayPatience || !sleep.For(l.ctx, retryPause) {
+		if moved || err == nil || !lead.AwaitsStray(l.age()) || !sleep.For(l.ctx, retryPause) {
 			return moved
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
 )
 
@@ -87,10 +87,10 @@ func TestRefusedSubmissionIsNeverSaved(t *testing.T) {
 		start(i)
 	}
 	g.hold(g.save(0, g.fresh()))
-	change, lead := g.fresh(), g.leading()
+	change, first := g.fresh(), g.leading()
 	g.hold(g.save(0, g.fresh()))
-	holders, asked, other := []int{lead, (lead + 1) % 5, (lead + 2) % 5}, (lead+3)%5, (lead+4)%5
-	old := g.at(lead)
+	holders, asked, other := []int{first, (first + 1) % 5, (first + 2) % 5}, (first+3)%5, (first+4)%5
+	old := g.at(first)
 	size, term := old.line.Load().tip().size(), old.Status().Term
 
 	// Two replicas stop hearing the leader. The round reaches the mirror and two of four witnesses.
@@ -125,7 +125,7 @@ func TestRefusedSubmissionIsNeverSaved(t *testing.T) {
 	result := <-reply
 	g.save(asked, g.fresh())
 	now := g.at(g.leading()).Status().Term
-	t.Logf("%s (retry %v: %s); term %d, then %d; leapt: %v; logged %d times", result.Outcome, result.Retry, result.Reason, term, now, consensus.Leapt(0, now), g.copies(change))
+	t.Logf("%s (retry %v: %s); term %d, then %d; leapt: %v; logged %d times", result.Outcome, result.Retry, result.Reason, term, now, lead.Leapt(0, now), g.copies(change))
 	if result.Outcome == api.Refused && g.copies(change) > 0 {
 		t.Error("honest replicas refused a submission, and then saved it")
 	}

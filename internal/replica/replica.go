@@ -35,6 +35,7 @@ import (
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -103,7 +104,7 @@ type Replica struct {
 	// proposed is the point that this replica last proposed, so that it need not compute it twice.
 	proposed atomic.Pointer[point]
 	// savedIn is the openedIn of the newest round that was saved here.
-	savedIn atomic.Pointer[moment]
+	savedIn atomic.Pointer[lead.Moment]
 	// sender and lostRequests go into each [attempt].
 	sender       uint64
 	lostRequests atomic.Uint64
@@ -152,6 +153,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 	for _, frontend := range r.cfg.Frontends {
 		tasks.Go(func() error { return frontend(listening, srv) })
 	}
+	tasks.Go(func() error { r.group.Measure(listening); return nil })
 	tasks.Go(func() error { r.keepIndex(ctx); return nil })
 	tasks.Go(func() error {
 		defer stopListening()
@@ -172,7 +174,7 @@ func openReplica(cfg Config) (*Replica, error) {
 	r.web = direct.Client(group.Transport(direct.NewTransport(direct.Options{Connect: 2 * time.Second, Reply: 30 * time.Second})))
 	r.web.Timeout = time.Minute
 	r.metrics = newMetrics(r)
-	r.savedIn.Store(&moment{})
+	r.savedIn.Store(&lead.Moment{})
 	r.published.Store(&publication{next: newRelay()})
 	return r, r.openArchive()
 }

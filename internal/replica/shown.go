@@ -50,7 +50,7 @@ func (s *shown) beyond(size uint64) []checkpoint.Tree {
 // surveyCosigners asks a quorum of witnesses, then those of the mirrors and of
 // also that are quick. No liar can add a tree, since each must bear the log's signature.
 func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (*shown, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(surveyTimeout))
 	defer cancel()
 	own, heard := r.line.Load().tip().chain, gate.Survey{}
 	start, err := own.Extend(r.cfg.Trust.Records(1)...) // a newer trust file may name other witnesses
@@ -79,7 +79,7 @@ func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (
 
 // poll adds to heard the statuses of the cosigners that answer quickly.
 func (r *Replica) poll(ctx context.Context, chain *trust.Chain, whom []trust.Cosigner, heard gate.Survey) {
-	ctx, cancel := context.WithTimeout(ctx, newestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
 	defer cancel()
 	poll := cosigners.Statuses(ctx, r.cosigners, chain, whom)
 	poll.Wait(func() bool { return false }, 0)
@@ -153,7 +153,7 @@ func (r *Replica) fetchStray(ctx context.Context, chain *trust.Chain, saved uint
 	}
 	var wg sync.WaitGroup
 	outer := ctx
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(fetchTimeout))
 	defer cancel()
 	found := make(chan [][]byte, 1)
 	for _, url := range r.copyURLs(chain) {

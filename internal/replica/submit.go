@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/sleep"
 )
@@ -48,19 +49,9 @@ func (r *Replica) Submit(ctx context.Context, batch []server.Submission) []serve
 	return results
 }
 
-// A doubt is set once an attempt at a change has had no known outcome.
-//
-// From then on no leader can refuse the change. The round that holds it may lie
-// on the disk of a replica that nobody hears. If the others lose their disks,
-// that replica can lead again, and save it.
-type doubt bool
-
 // weigh returns what a leader's decision is worth, after the attempts before it.
-func (t *doubt) weigh(d decision) decision {
-	if d.Outcome == api.Unknown {
-		*t = true
-	}
-	if bool(*t) && d.Outcome == api.Refused && !d.Again {
+func weigh(doubt *lead.Doubt, d decision) decision {
+	if doubt.Weigh(d.Outcome) != d.Outcome && !d.Again {
 		return inDoubt(fmt.Errorf("%w, and its successor says: %s", errLeaderLost, d.Reason))
 	}
 	return d
@@ -68,7 +59,7 @@ func (t *doubt) weigh(d decision) decision {
 
 func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decision {
 	decisions := make([]decision, len(batch))
-	doubts := make([]doubt, len(batch))
+	doubts := make([]lead.Doubt, len(batch))
 	var waiting []int
 	for i, s := range batch {
 		if refusal, late := r.tooLate(s.Change); late {
@@ -86,7 +77,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 			}
 			for j, d := range r.ask(ctx, status, part) {
 				i := waiting[j]
-				decisions[i] = doubts[i].weigh(d)
+				decisions[i] = weigh(&doubts[i], d)
 				if d.Outcome == api.Unknown && d.Again {
 					began = time.Now()
 				}
@@ -96,7 +87,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 		if status.Leader == 0 && status.Since.Before(began) {
 			began = status.Since
 		}
-		if len(waiting) == 0 || time.Since(began) > electionPatience || !sleep.For(ctx, resendPause) {
+		if len(waiting) == 0 || time.Since(began) > r.group.Patience(electionPatience) || !sleep.For(ctx, resendPause) {
 			break
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -256,7 +257,7 @@ func TestWriteAfterALullIsRefusedNotLeftInDoubtWhenTheQuorumIsGone(t *testing.T)
 				}
 				return up
 			}))
-			time.Sleep(roundInterval + retryPause)
+			time.Sleep(lead.RoundInterval + retryPause)
 			late := g.fresh()
 			if result := g.submit(0, late); result.Outcome != api.Refused || !result.Retry || g.at(0).Status().Problem == "" {
 				t.Errorf("the write is %+v, and the status %+v", result, g.at(0).Status())

@@ -217,7 +217,7 @@ func TestPausedLeaderPublishesNothingOnItsOldLease(t *testing.T) {
 		t.Fatal("a fresh lease does not hold")
 	}
 	// It still takes itself for the leader, and no peer has said otherwise.
-	lead.followed = time.Now().Add(-surveyGrace)
+	lead.followed = time.Now().Add(-2 * lease)
 	time.AfterFunc(100*time.Millisecond, lead.cancel)
 	if lead.Holds() {
 		t.Fatal("the lease outlasted the wait of a replica that joins on the witnesses' word")

@@ -77,14 +77,14 @@ func (s *session) streamBroke(id uint64) {
 	}
 	_ = s.raft.ForgetLeader()
 	size := uint64(len(s.names))
-	s.campaignIn((s.Group.Self() + size - id) % size)
+	s.campaignIn((s.Group.Self()+size-id)%size, 0)
 }
 
 // campaignIn stands for election if there is still no leader when this node's
 // turn comes. Nodes take turns, so as not to split the vote.
-func (s *session) campaignIn(turn uint64) {
+func (s *session) campaignIn(turn uint64, after time.Duration) {
 	s.wg.Go(func() {
-		if sleep.For(s.ctx, time.Duration(turn)*tick*2-tick) {
+		if sleep.For(s.ctx, after+time.Duration(2*turn-1)*s.period()) {
 			s.do(func() {
 				if status := s.raft.BasicStatus(); status.Lead == raft.None && status.RaftState == raft.StateFollower && s.unsynced == 0 {
 					_ = s.raft.Campaign()

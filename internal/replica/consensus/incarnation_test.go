@@ -52,7 +52,7 @@ func (p *puppet) sync() {
 	for len(p.appends.items) > 0 {
 		m := p.appends.items[0]
 		p.appends.items = p.appends.items[1:]
-		check(p.t, p.persist(m))
+		check(p.t, p.persist([]*pb.Message{m}))
 	}
 	check(p.t, p.ctx.Err())
 }

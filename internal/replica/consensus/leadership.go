@@ -32,11 +32,12 @@ type Leadership struct {
 	cancel context.CancelFunc
 	// asked and confirmed count the polls of Confirm. They are guarded by s.mu.
 	asked, confirmed uint64
+	askedAt          time.Time
 	// followed is a time since which a majority has answered. It is guarded by s.mu.
 	followed time.Time
 }
 
-// lease is how long a leader may act in public on one answer from a majority.
+// lease is how long a leader may act in public on one answer from a majority, once it has arrived.
 const lease = 500 * time.Millisecond
 
 func (s *session) beginLeading(term uint64) {
@@ -93,7 +94,9 @@ func (l *Leadership) propose(data []byte) error {
 		applied, progress := s.applied, s.progress
 		s.mu.Unlock()
 		if applied.Index >= index && applied.Term == l.term {
+			s.mu.Lock()
 			l.renew(began)
+			s.mu.Unlock()
 			return nil
 		}
 		select {
@@ -116,9 +119,8 @@ func (l *Leadership) Confirm() bool {
 				want = l.asked + 1
 			}
 			confirmed, progress = l.confirmed >= want, s.progress
-			if !confirmed && l.asked == l.confirmed && s.lead == l {
-				l.asked++
-				s.raft.ReadIndex(binary.AppendUvarint(nil, l.asked))
+			if !confirmed {
+				l.poll()
 			}
 		})
 		if confirmed {
@@ -132,38 +134,56 @@ func (l *Leadership) Confirm() bool {
 	}
 }
 
+// poll asks the followers to confirm the lead, unless they are being asked. The caller is inside do.
+func (l *Leadership) poll() {
+	if l.asked == l.confirmed && l.s.lead == l {
+		l.asked, l.askedAt = l.asked+1, time.Now()
+		l.s.raft.ReadIndex(binary.AppendUvarint(nil, l.asked))
+	}
+}
+
 // Holds reports whether this leader may make a committed command public now.
 // One that was paused may have been replaced by replicas that lack the command
 // (see survey), and they wait only for as long as its lease can last.
 func (l *Leadership) Holds() bool {
-	for l.ctx.Err() == nil {
-		l.s.mu.Lock()
-		followed := l.followed
-		l.s.mu.Unlock()
-		if time.Since(followed) < lease {
+	for s := l.s; l.ctx.Err() == nil; {
+		var holds bool
+		var progress chan struct{}
+		s.do(func() {
+			holds, progress = time.Since(l.followed) < s.lease(), s.progress
+			if !holds {
+				l.poll()
+			}
+		})
+		if holds {
 			return true
 		}
-		if began := time.Now(); l.Confirm() {
-			l.renew(began)
+		select {
+		case <-progress:
+		case <-l.ctx.Done():
 		}
 	}
 	return false
 }
 
+// lease counts from the question, so it has to cover the answer's way too.
+func (s *session) lease() time.Duration { return lease + s.Group.RoundTrip() }
+
+// renew notes that a majority has answered since a time. The caller holds s.mu.
 func (l *Leadership) renew(since time.Time) {
-	l.s.mu.Lock()
-	defer l.s.mu.Unlock()
 	if since.After(l.followed) {
 		l.followed = since
 	}
 }
 
-// MayLack reports whether an earlier leader may have committed commands that
-// this one lacks, because some replica once joined on the witnesses' word.
-func (l *Leadership) MayLack() bool { return Leapt(0, l.term) }
-
-// Leapt reports whether the leader of a later term may lack what that of an earlier one committed.
-func Leapt(earlier, later uint64) bool { return later > earlier+termLeap/2 }
+// HandTo asks one follower to take over.
+func (l *Leadership) HandTo(id uint64) {
+	l.s.do(func() {
+		if l.s.lead == l {
+			l.s.raft.TransferLeader(id)
+		}
+	})
+}
 
 // Resign asks a follower that is up to date, if there is one, to take over.
 func (l *Leadership) Resign() {

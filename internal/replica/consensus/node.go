@@ -73,6 +73,7 @@ type Node struct {
 	cfg     Config
 	current atomic.Pointer[session]
 	starts  atomic.Uint64
+	disk    diskTimer
 
 	mu       sync.RWMutex
 	status   Status

@@ -29,6 +29,18 @@ func (q *queue) put(m *pb.Message) {
 
 // drain handles items until ctx ends or handle fails.
 func (q *queue) drain(ctx context.Context, handle func(*pb.Message) error) error {
+	return q.drainBatches(ctx, func(items []*pb.Message) error {
+		for _, m := range items {
+			if err := handle(m); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// drainBatches is drain for a handler that takes all the waiting items at once.
+func (q *queue) drainBatches(ctx context.Context, handle func([]*pb.Message) error) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -39,10 +51,8 @@ func (q *queue) drain(ctx context.Context, handle func(*pb.Message) error) error
 		items := q.items
 		q.items = nil
 		q.mu.Unlock()
-		for _, m := range items {
-			if err := handle(m); err != nil {
-				return err
-			}
+		if err := handle(items); err != nil {
+			return err
 		}
 	}
 }

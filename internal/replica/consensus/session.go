@@ -17,14 +17,15 @@ import (
 )
 
 const (
+	// tick is the library's unit of time among near replicas. See [session.period].
 	tick           = 25 * time.Millisecond
 	heartbeatTicks = 2
-	electionTicks  = 12 // so an election starts after 300 to 600 ms of silence
+	electionTicks  = 12 // so an election starts after 300 to 600 ms of silence, or 3 to 6 round trips
 	// A node that keeps failing, as on a full disk, pauses ever longer between incarnations.
 	firstRestart, lastRestart = 100 * time.Millisecond, 2 * time.Second
-	// patience is how long a node waits, without a leader, for a log as long as
+	// patienceTicks is how long a node waits, without a leader, for a log as long as
 	// the one its survey found. That log's holder may have died since.
-	patience = 2 * time.Second
+	patienceTicks = 80
 	// stalled is how long one command may take before the node declines to lead.
 	stalled = time.Second
 
@@ -44,7 +45,8 @@ type session struct {
 	applies *queue
 	outbox  map[uint64]chan frame
 	publish func(Status)
-	starts  *atomic.Uint64            // see [Node.Starts]
+	starts  *atomic.Uint64 // see [Node.Starts]
+	disk    *diskTimer
 	busy    atomic.Pointer[time.Time] // when the machine began its present command
 
 	mu       sync.Mutex
@@ -68,7 +70,7 @@ func (n *Node) newSession(parent context.Context, store *store) *session {
 		Config: n.cfg, name: rand.Uint64() | 1, store: store, log: store.outline(),
 		appends: newQueue(), applies: newQueue(), outbox: map[uint64]chan frame{},
 		names: make([]uint64, n.cfg.Group.Size()), heard: map[uint64]bool{}, inbound: map[uint64]net.Conn{},
-		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts,
+		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts, disk: &n.disk,
 	}
 	s.starts.Add(1)
 	s.names[s.Group.Self()-1] = s.name
@@ -115,7 +117,7 @@ func (s *session) run() error {
 	for id, outbox := range s.outbox {
 		s.wg.Go(func() { s.sendTo(id, outbox) })
 	}
-	s.wg.Go(func() { s.end(s.appends.drain(s.ctx, s.persist)) })
+	s.wg.Go(func() { s.end(s.appends.drainBatches(s.ctx, s.persist)) })
 	s.wg.Go(func() {
 		err := machine.apply(&pb.Message{Snapshot: snapshot})
 		if err == nil {
@@ -133,14 +135,22 @@ func (s *session) run() error {
 		if s.Group.Size() == 1 {
 			_ = s.raft.Campaign()
 		} else { // nodes that start together need not wait out an election timeout
-			s.campaignIn(s.Group.Self() + 1)
+			s.campaignIn(s.Group.Self()+1, streamRoundTrips*s.Group.RoundTrip())
 		}
 	})
-	for sleep.For(s.ctx, tick) {
-		s.do(s.tick)
+	// Short sleeps, so that a period which was long for a moment does not hold up the next tick.
+	for ticked := time.Now(); sleep.For(s.ctx, tick); {
+		if time.Since(ticked) >= s.period() {
+			ticked = time.Now()
+			s.do(s.tick)
+		}
 	}
 	return s.ctx.Err()
 }
+
+// period is the time between ticks. An election takes two round trips, and a
+// leader steps down unless a majority answers within electionTicks.
+func (s *session) period() time.Duration { return max(tick, s.Group.RoundTrip()/4) }
 
 // begin starts the library, on the survey's findings.
 func (s *session) begin(term uint64, floor position) error {
@@ -188,6 +198,7 @@ func (s *session) do(f func()) {
 		}
 		if len(ready.ReadStates) > 0 && s.lead != nil {
 			s.lead.confirmed = s.lead.asked
+			s.lead.renew(s.lead.askedAt)
 			s.announce()
 		}
 	}
@@ -203,11 +214,15 @@ func (s *session) tick() {
 	status := s.raft.BasicStatus()
 	if status.Lead != raft.None {
 		s.ledAt = time.Now()
-	} else if !s.caughtUp() && time.Since(s.ledAt) > patience {
+	} else if !s.caughtUp() && time.Since(s.ledAt) > patienceTicks*s.period() {
 		s.end(errors.New("no replica with a long enough log has come forward"))
 	}
 	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None && s.busyFor() > 2*stalled {
 		s.handOver()
+	}
+	// Renewing the lease ahead of time saves each call to a cosigner a round trip.
+	if s.lead != nil && time.Since(s.lead.followed) > lease/2 {
+		s.lead.poll()
 	}
 	// While a vote is on its way to a slow disk, a new election would only queue another.
 	if status.Lead != raft.None || s.unsynced == 0 {
@@ -266,20 +281,22 @@ func (s *session) step(m *pb.Message) {
 	_ = s.raft.Step(m) // fails only for messages that Raft may ignore
 }
 
-// persist makes one batch of the library's writes durable.
-func (s *session) persist(m *pb.Message) error {
-	if err := s.store.save(m); err != nil {
+// persist makes some of the library's writes durable.
+func (s *session) persist(writes []*pb.Message) error {
+	if err := s.store.save(writes, s.disk); err != nil {
 		return err
 	}
-	if !raft.IsEmptySnap(m.GetSnapshot()) {
-		s.applies.put(&pb.Message{Snapshot: m.GetSnapshot()})
-	}
-	s.do(func() {
-		s.unsynced--
-		for _, response := range m.GetResponses() {
-			s.route(response)
+	for _, m := range writes {
+		if !raft.IsEmptySnap(m.GetSnapshot()) {
+			s.applies.put(&pb.Message{Snapshot: m.GetSnapshot()})
 		}
-	})
+		s.do(func() {
+			s.unsynced--
+			for _, response := range m.GetResponses() {
+				s.route(response)
+			}
+		})
+	}
 	return nil
 }
 

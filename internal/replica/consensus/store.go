@@ -94,28 +94,43 @@ func (s *store) begin(term, self uint64) error {
 	return errors.Join(s.SetHardState(s.hard), s.rewrite())
 }
 
-// save carries out one of the library's MsgStorageAppend requests.
-func (s *store) save(m *pb.Message) error {
+// save carries out the library's MsgStorageAppend requests. They share one
+// sync, so that a slow disk falls no further behind however many come.
+func (s *store) save(requests []*pb.Message, timer *diskTimer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	promised := m.GetTerm() != 0 && (m.GetTerm() != s.hard.GetTerm() || m.GetVote() != s.hard.GetVote())
-	if promised {
-		s.hard = &pb.HardState{Term: m.Term, Vote: m.Vote}
-	}
-	if !raft.IsEmptySnap(m.GetSnapshot()) {
-		if err := errors.Join(s.ApplySnapshot(m.GetSnapshot()), s.Append(m.GetEntries())); err != nil {
+	var records []byte
+	replaced := false
+	for _, m := range requests {
+		promised := m.GetTerm() != 0 && (m.GetTerm() != s.hard.GetTerm() || m.GetVote() != s.hard.GetVote())
+		if promised {
+			s.hard = &pb.HardState{Term: m.Term, Vote: m.Vote}
+		}
+		if !raft.IsEmptySnap(m.GetSnapshot()) {
+			if err := s.ApplySnapshot(m.GetSnapshot()); err != nil {
+				return err
+			}
+			replaced = true
+		}
+		if promised || len(m.GetEntries()) > 0 {
+			records = appendRecord(records, &pb.Message{Term: s.hard.Term, Entries: m.GetEntries()})
+		}
+		// The library counts these as stored only on the responses, which follow the sync.
+		if err := s.Append(m.GetEntries()); err != nil {
 			return err
 		}
+	}
+	if replaced {
 		return s.rewrite()
 	}
-	if !promised && len(m.GetEntries()) == 0 {
+	if len(records) == 0 {
 		return nil
 	}
-	if _, err := s.file.Write(appendRecord(nil, &pb.Message{Term: s.hard.Term, Entries: m.GetEntries()})); err != nil {
+	if _, err := s.file.Write(records); err != nil {
 		return err
 	}
-	durable.Sync(s.file)
-	return s.Append(m.GetEntries())
+	timer.time(func() { durable.Sync(s.file) })
+	return nil
 }
 
 // compact replaces the entries up to index with a snapshot. Those after keep

@@ -9,19 +9,15 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 )
 
 const (
-	surveyPath    = "/raft/survey"
-	surveyTimeout = 500 * time.Millisecond
-	surveyPause   = 50 * time.Millisecond
-	// surveyGrace outlasts any lease that this node's former self gave a leader,
-	// and the calls made under it. It also lets replicas that start together meet.
-	surveyGrace    = 2 * lease
+	surveyPath     = "/raft/survey"
+	surveyTimeout  = 500 * time.Millisecond
+	surveyPause    = 50 * time.Millisecond
 	witnessTimeout = 3 * time.Second
-	// termLeap exceeds any run of elections that unreachable replicas could have held.
-	termLeap = 1 << 20
 	// leapChoices makes equal leaps rare, and leaves room for 2^26 below the cosigners' highest term.
 	leapChoices = 1 << 16
 )
@@ -93,7 +89,9 @@ func (s *session) survey() (term uint64, floor position, err error) {
 			return best.Term, best.Last, nil
 		}
 		why := fmt.Errorf("%d of %d other replicas answer", len(reports), size-1)
-		if len(reports)+1 >= majority(size) && time.Since(began) > surveyGrace {
+		// The wait outlasts any lease that this node's former self gave a leader,
+		// and the calls made under it. It also lets replicas that start together meet.
+		if len(reports)+1 >= majority(size) && time.Since(began) > 2*s.lease() {
 			if why = s.askWitnesses(max(best.Last.Mark, best.Held)); why == nil {
 				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports))
 				return leap(best.Term, rand.Uint64()), best.Last, nil
@@ -109,12 +107,12 @@ func (s *session) survey() (term uint64, floor position, err error) {
 	}
 }
 
-// leap adds a random whole number of termLeaps. So two groups that leap from one
-// old term land whole termLeaps apart, and [Leapt] sees the higher one's as new.
-func leap(term, random uint64) uint64 { return term + termLeap*(1+random%leapChoices) }
+// leap adds a random whole number of TermLeaps. So two groups that leap from one
+// old term land whole TermLeaps apart, and [lead.Leapt] sees the higher one's as new.
+func leap(term, random uint64) uint64 { return term + lead.TermLeap*(1+random%leapChoices) }
 
 func (s *session) askWitnesses(held uint64) error {
-	ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout+3*s.Group.Patience(0))
 	defer cancel()
 	public, err := s.Machine.Witnessed(ctx)
 	if err == nil && public > held {
@@ -125,7 +123,7 @@ func (s *session) askWitnesses(held uint64) error {
 
 // askPeers returns as soon as the reports are conclusive, or else all that came in time.
 func (s *session) askPeers() (reports []report) {
-	ctx, cancel := context.WithTimeout(s.ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, s.Group.Patience(surveyTimeout))
 	defer cancel()
 	var mu sync.Mutex
 	var wg sync.WaitGroup

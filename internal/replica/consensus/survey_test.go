@@ -3,6 +3,8 @@ package consensus
 import (
 	"math/rand/v2"
 	"testing"
+
+	"meridian.example/cadastre/internal/replica/lead"
 )
 
 func TestTwoLeapsFromOneOldTermDoNotLookLikeOne(t *testing.T) {
@@ -10,10 +12,10 @@ func TestTwoLeapsFromOneOldTermDoNotLookLikeOne(t *testing.T) {
 	for range 1000 {
 		// The two groups have held different numbers of elections.
 		a, b := leap(5, random.Uint64()), leap(900, random.Uint64())
-		if !Leapt(5, a) || !Leapt(900, b) || max(a, b) > 1<<37 {
+		if !lead.Leapt(5, a) || !lead.Leapt(900, b) || max(a, b) > 1<<37 {
 			t.Fatalf("terms 5 and 900 leap to %d and %d", a, b)
 		}
-		if !Leapt(min(a, b)+1000, max(a, b)) {
+		if !lead.Leapt(min(a, b)+1000, max(a, b)) {
 			alike++
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	pulse       = 250 * time.Millisecond
 	silence     = 2 * time.Second
 	redialPause = 20 * time.Millisecond
+	// streamRoundTrips is what opening a stream takes: TCP, TLS and the first pulse.
+	streamRoundTrips = 3
 	// maxRecord bounds a message, and a record of the write-ahead log.
 	maxRecord = 256 << 20
 )

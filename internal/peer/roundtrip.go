@@ -1,0 +1,71 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// PingPath is a call that does nothing. Any reply will do, even that there is no such call.
+const PingPath = "/ping"
+
+const pingEvery = 250 * time.Millisecond
+
+// Measure keeps RoundTrip current until ctx ends.
+func (g *Group) Measure(ctx context.Context) {
+	var wg sync.WaitGroup
+	for _, id := range g.Others() {
+		wg.Go(func() {
+			var recent []time.Duration
+			for ok := true; ok; ok = sleep.For(ctx, pingEvery) {
+				c := g.Client(id)
+				took, err := c.ping(ctx)
+				if err != nil {
+					recent = nil
+					c.roundTrip.Store(0)
+					continue
+				}
+				// The median of three overlooks one pause, at either end.
+				recent = append(recent[max(0, len(recent)-2):], took)
+				c.roundTrip.Store(int64(slices.Sorted(slices.Values(recent))[(len(recent)-1)/2]))
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// ping times one call, without any handshakes.
+func (c *Client) ping(ctx context.Context) (time.Duration, error) {
+	var connected atomic.Pointer[time.Time]
+	connected.Store(new(time.Now()))
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(new(time.Now())) }}
+	_, err := c.Call(httptrace.WithClientTrace(ctx, trace), PingPath, nil)
+	if err != nil && !errors.Is(err, ErrNoSuchCall) {
+		return 0, err
+	}
+	return max(1, time.Since(*connected.Load())), nil
+}
+
+// RoundTrip returns how long a majority of the replicas takes to answer this one,
+// or else all that do answer. It includes their waits for a processor, and is 0 until one has answered.
+func (g *Group) RoundTrip() time.Duration {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	times := []time.Duration{0} // this replica's own
+	for _, c := range g.clients {
+		if took := c.roundTrip.Load(); took > 0 {
+			times = append(times, time.Duration(took))
+		}
+	}
+	slices.Sort(times)
+	return times[min(len(g.clients)/2, len(times)-1)]
+}
+
+// Patience stretches a time limit that suits near replicas by enough round trips to connect and call.
+func (g *Group) Patience(near time.Duration) time.Duration { return near + 4*g.RoundTrip() }

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"meridian.example/cadastre/internal/replica/lead"
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// This file takes the measurements by which package lead picks an heir.
+
+const (
+	diskPath  = "/replica/disk"
+	reachPath = "/replica/reach"
+
+	diskCheckEvery = 50 * time.Millisecond
+	// Where nobody would do better, the leader asks again after a pause that grows between these.
+	firstScoutPause, lastScoutPause = 500 * time.Millisecond, 4 * time.Second
+)
+
+// askOthers returns the first replica whose answer to a call suits, or 0.
+func askOthers[T any](ctx context.Context, r *Replica, path string, suits func(T) bool) (id uint64, answer T) {
+	type reply struct {
+		id     uint64 // 0 if there was no answer
+		answer T
+	}
+	others := r.group.Others()
+	replies := make(chan reply, len(others))
+	for _, id := range others {
+		go func() {
+			var got reply
+			body, err := r.group.Client(id).Call(ctx, path, nil)
+			if err == nil && json.Unmarshal(body, &got.answer) == nil {
+				got.id = id
+			}
+			replies <- got
+		}()
+	}
+	for range others {
+		if got := <-replies; got.id != 0 && suits(got.answer) {
+			return got.id, got.answer
+		}
+	}
+	return 0, answer
+}
+
+// fit reports whether this replica follows, and could take the lead. If not, it has told the caller.
+func (r *Replica) fit(w http.ResponseWriter) bool {
+	fit := r.raftStatus().Role == "follower" && r.trouble.Load() == nil
+	if fit {
+		_, err := r.logKey(&r.line.Load().tip().epoch().Config)
+		fit = err == nil
+	}
+	if !fit {
+		http.Error(w, "this replica could not lead just now", http.StatusServiceUnavailable)
+	}
+	return fit
+}
+
+func (r *Replica) serveDisk(w http.ResponseWriter, _ *http.Request) {
+	if r.fit(w) {
+		writeJSON(w, r.node.Load().Disk())
+	}
+}
+
+// watchDisk hands over if this leader's disk is slow and another's is not.
+func (l *leader) watchDisk() {
+	node := l.node.Load()
+	for sleep.For(l.ctx, diskCheckEvery) {
+		if !node.Disk().Limps() {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(l.ctx, l.group.Patience(newestTimeout))
+		heir, _ := askOthers(ctx, l.Replica, diskPath, func(other lead.Disk) bool { return node.Disk().YieldsTo(other) })
+		cancel()
+		if heir != 0 {
+			l.handOver(heir, "its disk is quicker")
+		}
+		sleep.For(l.ctx, firstScoutPause)
+	}
+}
+
+func (l *leader) handOver(heir uint64, why string) {
+	l.log.Warn("handing over the lead", "to", heir, "cause", why)
+	l.raft.HandTo(heir)
+}
+
+// pingCosigners returns once this replica has reached a quorum of witnesses and of mirrors, or cannot.
+func (r *Replica) pingCosigners(ctx context.Context) error {
+	return r.cosigners.Ping(ctx, &r.line.Load().tip().epoch().Config)
+}
+
+// serveReach says how long this replica takes to reach the cosigners.
+func (r *Replica) serveReach(w http.ResponseWriter, req *http.Request) {
+	if !r.fit(w) {
+		return
+	}
+	if r.node.Load().Disk().Limps() { // or it would hand the lead straight back
+		http.Error(w, "this replica's disk is slow", http.StatusServiceUnavailable)
+		return
+	}
+	began := time.Now()
+	// Ending the slower calls would close connections that this replica is about to need.
+	if err := r.pingCosigners(context.WithoutCancel(req.Context())); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writeJSON(w, time.Since(began))
+}
+
+// scout runs while a round lacks its quorum. It hands over if another replica
+// reaches the cosigners and this one does not.
+func (l *leader) scout(ctx context.Context, after time.Duration) {
+	if l.group.Size() == 1 || !sleep.For(ctx, after) {
+		return
+	}
+	for pause := firstScoutPause; ctx.Err() == nil; pause = min(2*pause, lastScoutPause) {
+		if heir := l.nearerCosigners(ctx); heir != 0 && ctx.Err() == nil {
+			l.handOver(heir, "it reaches the witnesses and mirrors")
+		}
+		sleep.For(ctx, pause)
+	}
+}
+
+// nearerCosigners races this leader against the others, and returns one that clearly wins, or 0.
+func (l *leader) nearerCosigners(ctx context.Context) uint64 {
+	began := time.Now()
+	race, won := context.WithCancel(ctx)
+	defer won()
+	go func() {
+		if l.pingCosigners(l.ctx) == nil {
+			won()
+		}
+	}()
+	if !sleep.For(race, lead.HeadStart) {
+		return 0
+	}
+	heir, took := askOthers(race, l.Replica, reachPath, func(time.Duration) bool { return true })
+	sleep.For(race, lead.Outrun(took)-time.Since(began))
+	if race.Err() != nil {
+		return 0
+	}
+	return heir
+}
