@@ -35,10 +35,11 @@ const (
 // goroutine and reuse it. It holds about 550 bytes for each signature of its
 // largest batch.
 type Verifier struct {
-	items    []item
+	items    []*item
 	keys     []key
 	keyIndex []int32 // a hash table of positions in keys, plus one
 	bad      []int
+	hints    []byte
 
 	random rand.Source
 	verify func(sig.PublicKey, [32]byte, sig.Signature) bool // sig.Verify; a test counts the calls
@@ -79,14 +80,53 @@ func (v *Verifier) AddMessage(public *sig.PublicKey, prefix string, data []byte,
 	v.hashes.Add(&v.add(public, s).digest, prefix, data)
 }
 
+// NoWord stands for the word of a key that is in no dictionary.
+const NoWord = ^uint32(0)
+
+// Next queues one signature, and returns the place for its digest. Fill that in
+// before the next call of Flush, Verify or Defer. It keeps none of the pointers.
+//
+// word is the key's number in a dictionary, or NoWord. It only makes the key quicker
+// to find, so dictionaries may change at any time.
+func (v *Verifier) Next(word uint32, public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
+	return &v.add(public, s).digest
+}
+
+// Len returns how many signatures are queued.
+func (v *Verifier) Len() int { return len(v.items) }
+
+// UseHints offers hints, as a Hinter makes them, for the batch that is about to be
+// queued. They are not trusted, and must stay unchanged until the batch ends.
+func (v *Verifier) UseHints(hints []byte) { v.hints = hints }
+
+// Flush says that every digest so far is filled in, so that work on them can start
+// while they are in the cache. It is optional.
+func (v *Verifier) Flush() { v.hashes.Flush() }
+
+// Discard ends the batch without checking it.
+func (v *Verifier) Discard() {
+	v.hashes.Flush()
+	v.items, v.keys, v.keyIndex, v.hints = v.items[:0], v.keys[:0], v.keyIndex[:0], nil
+}
+
+// Defer ends the batch as Verify does, but may leave part of the check to Settle,
+// which does it once for many batches. The signatures that it returns are bad. The
+// others are good only if Settle does not return id.
+func (v *Verifier) Defer(id int) (bad []int) { return v.Verify() }
+
+// Settle finishes the deferred checks. It returns the ids of the batches that hold
+// more bad signatures than Defer found. Queue each of them again, and Verify it.
+func (v *Verifier) Settle() (failed []int) { return nil }
+
 func (v *Verifier) add(public *sig.PublicKey, s *sig.Signature) *item {
 	if len(v.items) == cap(v.items) {
-		v.hashes.Flush() // the items are about to move
-		// Doubling leaves far less garbage than append's small steps.
-		v.items = append(make([]item, 0, max(fewest, 2*len(v.items))), v.items...)
+		v.items = append(v.items, nil)[:len(v.items)]
 	}
 	v.items = v.items[:len(v.items)+1]
-	it := &v.items[len(v.items)-1]
+	if v.items[len(v.items)-1] == nil {
+		v.items[len(v.items)-1] = new(item)
+	}
+	it := v.items[len(v.items)-1]
 	it.signature, it.key = *s, v.indexOf(public)
 	return it
 }
@@ -106,13 +146,14 @@ func (v *Verifier) Verify() (bad []int) {
 	}
 	bad = v.bad
 	slices.Sort(bad)
-	v.items, v.keys, v.keyIndex, v.bad = v.items[:0], v.keys[:0], v.keyIndex[:0], nil
+	v.bad = nil
+	v.Discard()
 	return bad
 }
 
 // checkAlone gives one signature its final verdict, and reports whether it is good.
 func (v *Verifier) checkAlone(id int32) bool {
-	it := &v.items[id]
+	it := v.items[id]
 	good := v.verify(v.keys[it.key].public, it.digest, it.signature)
 	if !good {
 		v.bad = append(v.bad, int(id))
@@ -133,7 +174,7 @@ func (v *Verifier) decodeItems() {
 	for first := 0; first < len(v.items); first += curve.Group {
 		group := v.items[first:min(first+curve.Group, len(v.items))]
 		for i := range group {
-			it, message := &group[i], &messages[i]
+			it, message := group[i], &messages[i]
 			encodings[i] = [32]byte(it.signature[:32])
 			*(*[32]byte)(message[:]) = encodings[i]
 			*(*[32]byte)(message[32:]) = v.keys[it.key].public
@@ -142,7 +183,7 @@ func (v *Verifier) decodeItems() {
 		v.curve.Decode(nonces[:], encodings[:len(group)])
 		multihash.Sum512(challenges[:], messages[:len(group)])
 		for i := range group {
-			it, id := &group[i], int32(first+i)
+			it, id := group[i], int32(first+i)
 			it.nonce, it.challenge = nonces[i], challenges[i]
 			if it.nonce.Valid() && v.keys[it.key].point.Valid() && isCanonical(it.response()) {
 				v.pending = append(v.pending, id)

@@ -27,7 +27,7 @@ func (v *Verifier) sumErrors(ids []int32, weigh func(i int, id int32) weight, bi
 				v.terms[i+j] = curve.Term{Point: v.items[id].nonce}
 			}
 		}
-		it, z, term := &v.items[id], weigh(i, id), &v.terms[i]
+		it, z, term := v.items[id], weigh(i, id), &v.terms[i]
 		binary.LittleEndian.PutUint64(term.Scalar[:], z.low)
 		binary.LittleEndian.PutUint64(term.Scalar[8:], z.high)
 		responses.addProduct(z, it.response()[:])
