@@ -33,7 +33,7 @@ import (
 )
 
 const (
-	// One replica gets this long before the next is asked.
+	// One replica gets at most this long before the next is asked.
 	readAttempt  = 2 * time.Second
 	writeAttempt = 3 * time.Second
 	// A replica that failed goes to the back of the queue for this long.
@@ -79,6 +79,7 @@ type Client struct {
 	turn      atomic.Uint32
 	surveyed  atomic.Int64 // when, in Unix nanoseconds, others were last asked for news
 	confirmed atomic.Int64 // when a replica last offered a head
+	debt      atomic.Int64 // see moveCost
 	throttled atomic.Bool  // a call is waiting out the replicas' limits
 	sequence  atomic.Uint64
 	doubtful  sync.Map // the IDs of changes whose outcome was unknown

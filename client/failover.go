@@ -49,6 +49,9 @@ type tour struct {
 	// failed holds the replicas that have failed in this round, and why.
 	failed []failure
 	rounds int
+	// left are those that a short lookup did not wait out. Once it is patient, it leaves no more.
+	left    []*endpoint
+	patient bool
 	// inDoubt is set while a write may have landed, so that its outcome is worth a wait.
 	inDoubt bool
 	// turnedAway is set once a replica has said that the registry takes no writes
@@ -69,7 +72,7 @@ func (t *tour) next() *endpoint {
 	var fallback *endpoint
 	for i := range replicas {
 		e := replicas[(turn+i)%len(replicas)]
-		if slices.ContainsFunc(t.failed, func(f failure) bool { return f.replica == e }) {
+		if t.hasFailed(e) {
 			continue
 		}
 		until := e.shunned.Load()
@@ -86,6 +89,10 @@ func (t *tour) next() *endpoint {
 		}
 	}
 	return fallback
+}
+
+func (t *tour) hasFailed(e *endpoint) bool {
+	return slices.ContainsFunc(t.failed, func(f failure) bool { return f.replica == e })
 }
 
 // isSwamped reports whether e has far more reads outstanding than some other
@@ -208,12 +215,20 @@ func fatal(err error) bool {
 // read calls ask with one replica after another, until one gives a proven
 // answer no older than floor. Ask returns the head that the answer rests on.
 func (c *Client) read(ctx context.Context, ask func(e *endpoint, floor *Head) (*Head, error)) error {
+	return c.readWithin(ctx, false, func(e *endpoint, floor *Head, _ time.Duration) (*Head, error) { return ask(e, floor) })
+}
+
+// readWithin is read for an ask that is told how long to wait. Only a short one gets less than readAttempt.
+func (c *Client) readWithin(ctx context.Context, short bool, ask func(e *endpoint, floor *Head, patience time.Duration) (*Head, error)) error {
 	if err := c.recall(); err != nil {
 		return err
 	}
-	t := tour{client: c, began: time.Now()}
+	t := tour{client: c, began: time.Now(), patient: !short}
 	for !t.over(ctx) {
 		e := t.next()
+		if e == nil && t.goBack() {
+			continue
+		}
 		if e == nil {
 			patience := refusalPatience
 			if t.hopeless() {
@@ -224,7 +239,8 @@ func (c *Client) read(ctx context.Context, ask func(e *endpoint, floor *Head) (*
 			}
 			continue
 		}
-		h, err := ask(e, c.Head())
+		patience := t.patienceWith(e)
+		h, err := ask(e, c.Head(), patience)
 		if err == nil {
 			t.succeed(e)
 			// An old checkpoint may be all there is, or all that this replica
@@ -237,6 +253,7 @@ func (c *Client) read(ctx context.Context, ask func(e *endpoint, floor *Head) (*
 		if fatal(err) {
 			return err
 		}
+		t.noteFailure(e, patience, err)
 		t.fail(e, err)
 	}
 	return t.err(ctx)

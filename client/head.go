@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -90,6 +91,11 @@ func (c *Client) checkFresh(n checkpoint.Number, floor *Head) error {
 // floor. Concurrent callers share one fetch for each replica, so that a slow
 // replica holds up only the calls that it answered.
 func (c *Client) resolve(ctx context.Context, e *endpoint, floor *Head, n checkpoint.Number, cosigned int64) (*Head, error) {
+	return c.resolveWithin(ctx, e, floor, n, cosigned, readAttempt)
+}
+
+// resolveWithin is resolve for a lookup that may move on if its patience is less than readAttempt. The fetch goes on.
+func (c *Client) resolveWithin(ctx context.Context, e *endpoint, floor *Head, n checkpoint.Number, cosigned int64, patience time.Duration) (*Head, error) {
 	if err := c.checkFresh(n, floor); err != nil {
 		return nil, err
 	}
@@ -102,7 +108,13 @@ func (c *Client) resolve(ctx context.Context, e *endpoint, floor *Head, n checkp
 	fetch := c.fetches.DoChan(e.url+" "+n.String(), func() (any, error) {
 		return c.fetchHead(context.WithoutCancel(ctx), e, "at="+n.String())
 	})
+	var moveOn <-chan time.Time
+	if patience < readAttempt {
+		moveOn = time.After(max(2*patience, firstWait)) // the head, then its proof
+	}
 	select {
+	case <-moveOn:
+		return nil, fmt.Errorf("fetching checkpoint %s: %w", n, os.ErrDeadlineExceeded)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case result := <-fetch:

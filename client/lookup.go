@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/receipt"
@@ -51,14 +52,18 @@ func (c *Client) Lookup(ctx context.Context, q state.Query) (*Answer, error) {
 	}
 	target := api.PathLookup + "?q=" + url.QueryEscape(q.String()) + "&"
 	// A long page would hold up the lookups behind it.
-	shared := !c.options.NoPipelining && (q.Limit != 0 || q.Kind != state.QueryInside && q.Kind != state.QueryHoldings) && q.Limit < state.DefaultLimit
+	short := (q.Limit != 0 || q.Kind != state.QueryInside && q.Kind != state.QueryHoldings) && q.Limit < state.DefaultLimit
 	var answer *Answer
-	err := c.read(ctx, func(e *endpoint, floor *Head) (*Head, error) {
-		body, err := e.lookup(ctx, target+floor.floor(), shared)
+	err := c.readWithin(ctx, short, func(e *endpoint, floor *Head, patience time.Duration) (*Head, error) {
+		began := time.Now()
+		body, err := e.lookup(target+floor.floor(), short && !c.options.NoPipelining, deadline(ctx, patience))
 		if err != nil {
 			return nil, err
 		}
-		reply, head, err := c.openAnswer(ctx, e, floor, body)
+		if short {
+			c.noteAnswer(e, time.Since(began))
+		}
+		reply, head, err := c.openAnswer(ctx, e, floor, body, patience)
 		if err != nil {
 			return nil, err
 		}
@@ -89,7 +94,7 @@ func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answ
 			if err != nil {
 				return nil, err
 			}
-			reply, head, err := c.openAnswer(ctx, e, floor, body)
+			reply, head, err := c.openAnswer(ctx, e, floor, body, readAttempt)
 			if err != nil {
 				return nil, err
 			}
@@ -145,12 +150,12 @@ func (c *Client) LookupAll(ctx context.Context, q state.Query) (*Answer, error) 
 	return all, nil
 }
 
-func (c *Client) openAnswer(ctx context.Context, e *endpoint, floor *Head, body []byte) (api.Answer, *Head, error) {
+func (c *Client) openAnswer(ctx context.Context, e *endpoint, floor *Head, body []byte, patience time.Duration) (api.Answer, *Head, error) {
 	reply, err := api.ParseAnswer(body)
 	if err != nil {
 		return reply, nil, err
 	}
-	head, err := c.resolve(ctx, e, floor, reply.Checkpoint, reply.Cosigned)
+	head, err := c.resolveWithin(ctx, e, floor, reply.Checkpoint, reply.Cosigned, patience)
 	return reply, head, err
 }
 

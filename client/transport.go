@@ -32,6 +32,8 @@ type endpoint struct {
 	pipeline  *pipeline
 	// reading counts the reads under way.
 	reading atomic.Int32
+	// usual is the smoothed time of a short lookup in nanoseconds, or 0 before the first.
+	usual atomic.Int64
 	// shunned is when, in Unix nanoseconds, a node that failed is next in turn.
 	shunned atomic.Int64
 }
@@ -114,14 +116,14 @@ func (e *endpoint) get(ctx context.Context, target string, use func([]byte) erro
 }
 
 // lookup is get for a reply to keep. If shared is set, it may be pipelined.
-func (e *endpoint) lookup(ctx context.Context, target string, shared bool) (body []byte, err error) {
-	if !shared || e.reading.Load() < pipelineAfter {
-		err = e.get(ctx, target, func(b []byte) error { body = slices.Clone(b); return nil })
-		return body, err
-	}
-	e.reading.Add(1)
+func (e *endpoint) lookup(target string, shared bool, until time.Time) (body []byte, err error) {
+	others := e.reading.Add(1) - 1
 	defer e.reading.Add(-1)
-	return e.pipeline.get(target, deadline(ctx, readAttempt))
+	if shared && others >= pipelineAfter {
+		return e.pipeline.get(target, until)
+	}
+	err = e.exchange(e.reads, target, nil, until, func(b []byte) error { body = slices.Clone(b); return nil })
+	return body, err
 }
 
 func (e *endpoint) getJSON(ctx context.Context, target string, reply any) error {

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// A frozen or cut-off replica gives no error, only silence. So a short lookup
+// leaves a replica that takes far longer than it usually does, and asks the next.
+// If all are slow, that would only add to their load, so such moves are rationed.
+
+const (
+	// A lookup waits slowFactor times the replica's usual time, and at least leastWait.
+	slowFactor = 4
+	leastWait  = 80 * time.Millisecond
+	// firstWait is for a replica that has not answered yet, and for a new checkpoint, which takes a write to disk.
+	firstWait = 300 * time.Millisecond
+	// Each move costs moveCost answers. Beyond a debt of maxDebt, lookups wait as long as any read.
+	moveCost = 10
+	maxDebt  = 32 * moveCost
+)
+
+// patienceWith returns how long a short lookup waits for e. That is less than
+// readAttempt only while there is a replica in good standing to move to.
+func (t *tour) patienceWith(e *endpoint) time.Duration {
+	// Few calls go to a shunned replica, so leaving it again needs no ration.
+	if t.patient || t.rounds > 0 || e.shunned.Load() == 0 && t.client.debt.Load() >= maxDebt {
+		return readAttempt
+	}
+	if !slices.ContainsFunc(*t.client.replicas.Load(), func(other *endpoint) bool {
+		return other != e && other.shunned.Load() == 0 && !t.hasFailed(other)
+	}) {
+		return readAttempt
+	}
+	wait := firstWait
+	if usual := e.usual.Load(); usual != 0 {
+		wait = max(leastWait, slowFactor*time.Duration(usual))
+	}
+	// Each move doubles the wait, in case it is the client's own link that has slowed.
+	return min(wait<<min(len(t.left), 8), readAttempt)
+}
+
+// noteAnswer learns how long e takes, and pays off some debt.
+func (c *Client) noteAnswer(e *endpoint, took time.Duration) {
+	usual := e.usual.Load()
+	if usual == 0 {
+		usual = int64(took)
+	}
+	e.usual.Store(usual + (int64(took)-usual)/4) // a sample that is lost to a race does no harm
+	if c.debt.Load() > 0 {
+		c.debt.Add(-1)
+	}
+}
+
+// noteFailure records a move, if err only says that the patience with e ran out.
+func (t *tour) noteFailure(e *endpoint, patience time.Duration, err error) {
+	if patience == readAttempt || !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, os.ErrDeadlineExceeded) && !isSlowStart(err) {
+		return
+	}
+	t.left = append(t.left, e)
+	if e.shunned.Load() == 0 {
+		t.client.debt.Add(moveCost)
+	}
+}
+
+// isSlowStart reports whether a connection was not made in time.
+func isSlowStart(err error) bool {
+	failed, ok := errors.AsType[dialError](err)
+	return ok && os.IsTimeout(failed.error) || errors.Is(err, fasthttp.ErrTLSHandshakeTimeout)
+}
+
+// goBack gives the replicas that were left their full time, once no other has answered.
+func (t *tour) goBack() bool {
+	if len(t.left) == 0 {
+		return false
+	}
+	t.failed = slices.DeleteFunc(t.failed, func(f failure) bool { return slices.Contains(t.left, f.replica) })
+	t.left, t.patient = nil, true
+	return true
+}
