@@ -62,6 +62,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	options := cosign.Options{
 		Prove: l.archive.Log.ProveConsistency, Push: push, Client: l.cosigners,
 		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key,
+		StockLast: true, // unless push has the mirrors wait
 	}
 	a := &asker{epoch.Number, signer, cosign.NewCollector(chain, options)}
 	l.asking.Swap(a).close()

@@ -37,6 +37,7 @@ type Store struct {
 	mu      sync.Mutex
 	closed  bool
 	gate    gate.Gate
+	term    heardTerm // as on the disk
 	recent  []checkpoint.Tree
 	latest  point                         // with the time of its last cosignature, where the history has its first
 	signers map[string]*checkpoint.Signer // by name, which an epoch may change
@@ -74,6 +75,7 @@ func open(dir string, key *sig.PrivateKey, chain *trust.Chain, log *slog.Logger,
 	if err := s.load(chain, simulated); err != nil {
 		return nil, errors.Join(fmt.Errorf("witness directory %s: %w", dir, err), s.Close())
 	}
+	s.recallTerm()
 	return s, nil
 }
 
@@ -122,6 +124,9 @@ func (s *Store) Commit(a *gate.Approval, now time.Time) (checkpoint.Signature, e
 	defer s.mu.Unlock()
 	next := s.gate
 	name, err := next.Advance(a)
+	if err == nil {
+		err = s.saveTerm()
+	}
 	if err != nil {
 		return checkpoint.Signature{}, err
 	}

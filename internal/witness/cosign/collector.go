@@ -39,6 +39,9 @@ type Options struct {
 	// Allowed, if set, is asked just before each request is written, and may
 	// block. If it says no, the request is not sent.
 	Allowed func() bool
+	// StockLast holds each new checkpoint back from stock witnesses until a quorum
+	// of mirrors has cosigned it, or Push waits for [Round.Witnessed].
+	StockLast bool
 	// Term, unless it is 0, is signed with LogKey and sent with each request. A
 	// cosigner that has had one refuses those of earlier terms.
 	Term   uint64

@@ -18,6 +18,9 @@ type Round struct {
 	witnessed, full, allTried, superseded chan struct{}
 	// timely is closed once a quorum of witnesses has given times that are not behind.
 	timely chan struct{}
+	// forStock is closed once stock witnesses need wait no longer. See [Options.StockLast].
+	forStock     chan struct{}
+	releaseStock func()
 	// refresh says that the round before had this checkpoint fully cosigned.
 	refresh bool
 	began   time.Time
@@ -31,16 +34,33 @@ type Round struct {
 }
 
 func newRound(s *checkpoint.Signed, witnesses, mirrors, cosigners int) *Round {
-	return &Round{
+	r := &Round{
 		Signed: s, needWitnesses: witnesses, needMirrors: mirrors, untried: cosigners,
 		witnessed: make(chan struct{}), full: make(chan struct{}), allTried: make(chan struct{}), superseded: make(chan struct{}),
-		timely: make(chan struct{}), began: time.Now(),
+		timely: make(chan struct{}), began: time.Now(), forStock: make(chan struct{}),
 	}
+	r.releaseStock = sync.OnceFunc(func() { close(r.forStock) })
+	if mirrors == 0 {
+		r.releaseStock()
+	}
+	return r
+}
+
+// awaitMirrors reports whether stock witnesses got their turn before the next round came.
+func (r *Round) awaitMirrors(ctx context.Context) bool {
+	select {
+	case <-r.forStock:
+		return true
+	case <-r.superseded:
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // Witnessed waits for the round's quorum of witnesses, and returns the checkpoint
 // with their cosignatures. It is for a mirror that wants them before its own.
 func (r *Round) Witnessed(ctx context.Context) (*checkpoint.Signed, error) {
+	r.releaseStock() // or each would wait for the other
 	select {
 	case <-r.witnessed:
 	case <-r.superseded:
@@ -62,6 +82,9 @@ func (r *Round) add(line checkpoint.Signature, mirror bool) {
 	switch {
 	case mirror && len(r.mirrors) < r.needMirrors:
 		r.mirrors = append(r.mirrors, line)
+		if len(r.mirrors) == r.needMirrors {
+			r.releaseStock()
+		}
 	case !mirror && len(r.witnesses) < r.needWitnesses:
 		if r.witnesses = append(r.witnesses, line); len(r.witnesses) == r.needWitnesses {
 			close(r.witnessed)

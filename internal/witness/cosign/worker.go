@@ -45,6 +45,7 @@ func (w *worker) run(ctx context.Context) {
 		var retry <-chan time.Time
 		switch {
 		case r.Signed == nil:
+		case w.to.Stock && !w.mirror && w.collector.options.StockLast && !r.refresh && !r.awaitMirrors(ctx):
 		case w.try(ctx, r):
 			pause = firstRetry
 		case r.delivered():
