@@ -80,6 +80,15 @@ func (all *Rulings) Reaches(index uint64) bool { return index >= all.reach }
 // MayVoid reports whether Discount reads the ID of the change at index.
 func (all *Rulings) MayVoid(index uint64) bool { return all.Reaches(index) && len(all.void) > 0 }
 
+// Voids reports whether a ruling names the change with this ID, at any index.
+func (all *Rulings) Voids(id entry.ID) bool {
+	_, named := all.void[id]
+	return named
+}
+
+// Discounts reports whether a ruling names key as stolen, from any index.
+func (all *Rulings) Discounts(key sig.PublicKey) bool { return len(all.stolen[key]) > 0 }
+
 // Discount marks a as voided, or gives it new Signers without the stolen keys.
 func (all *Rulings) Discount(a *Act) {
 	if !all.Reaches(a.Index) {

@@ -1,0 +1,185 @@
+package stage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// ChunkSize is how many entries pass between stages at once.
+const ChunkSize = segment.ChunkSize
+
+// A Chunk is the scan of the entries from First up to End, which lie in one chunk
+// of the log. Of its source's memory it shares only Words.
+type Chunk struct {
+	First, End uint64
+	// Changes counts the well-formed changes, and LastChange is the index of the last.
+	Changes, LastChange uint64
+	// Bad is the signatures that do not hold, in order.
+	Bad []BadSignature
+	// Documents are those that changes name, valid or not, unless their signatures were known.
+	Documents []Document
+
+	// Ordered is every entry but holes, epoch parts, seals and record changes (see Plan).
+	Ordered Entries
+	// Records has the record changes of each shard.
+	Records []Batch
+	// Context is that of every tuple with a Shape.
+	Context entry.Hash
+	// Words is a holder and a key, of WordSize together, for each Tuple.Word. They are
+	// never written again, so a shard remembers its lookups while they start at one address.
+	Words []byte
+}
+
+// WordSize is the length of one of a Chunk's words.
+const WordSize = len(entry.HolderID{}) + len(sig.PublicKey{})
+
+// Reset empties c for the entries from first up to end, and keeps its memory.
+func (c *Chunk) Reset(p *Plan, first, end uint64) {
+	*c = Chunk{
+		First: first, End: end, Context: p.ContextAt(end - 1),
+		Bad: c.Bad[:0], Ordered: c.Ordered[:0], Records: slices.Grow(c.Records[:0], p.Shards)[:p.Shards],
+	}
+	// Growing by appends would touch five times the memory, on every core at once.
+	const usualFields = 48
+	expected := int(end-first) / max(1, p.Shards)
+	for i, b := range c.Records {
+		c.Records[i] = Batch{slices.Grow(b.Tuples[:0], expected), slices.Grow(b.Fields[:0], usualFields*expected), b.Whole[:0]}
+	}
+}
+
+// Memory is about how many bytes c holds.
+func (c *Chunk) Memory() int {
+	size := cap(c.Ordered)
+	for i := range c.Records {
+		b := &c.Records[i]
+		size += tupleSize*cap(b.Tuples) + cap(b.Fields) + cap(b.Whole)
+	}
+	return size
+}
+
+// A Batch is one shard's record changes in a chunk.
+type Batch struct {
+	// Tuples has one for each change, in order.
+	Tuples []Tuple
+	// Fields has, in turn, the entry.Fields of each tuple with a Shape.
+	Fields []byte
+	// Whole has, in turn, each other change.
+	Whole Entries
+}
+
+// A Tuple with a Shape is a change to all of a record, with one signature and the
+// chunk's Context, whose Age fits, and which no ruling Voids. Of any other record
+// change it has only the Place.
+type Tuple struct {
+	Name uint64
+	Seq  uint64
+	// Age is its index less its stamp's Seen.
+	Age uint32
+	// Word is the number of its holder and signer.
+	Word uint32
+	// Place is its index less that of the first entry in its chunk of the log.
+	Place uint16
+	// Length is that of its fields.
+	Length uint16
+	Shape  Shape
+	Kind   entry.Kind
+	Action entry.Code
+}
+
+const tupleSize = 32
+
+// Entries is a list of Entry.
+type Entries []byte
+
+// An Entry is an entry of the log, less any signatures' values.
+type Entry struct {
+	// Place is as in a Tuple.
+	Place    uint16
+	IsChange bool
+	// ID is that of a change.
+	ID entry.ID
+	// Bytes is all of an entry that is no well-formed change. Otherwise it is the
+	// change as if it had no signatures.
+	Bytes []byte
+	// Keys has the key of each signature, good or bad.
+	Keys []byte
+}
+
+// AddOther adds an entry that is no well-formed change.
+func (list Entries) AddOther(place uint16, b []byte) Entries {
+	return codec.AppendBytes(append(binary.LittleEndian.AppendUint16(list, place), 0), b)
+}
+
+// AddChange adds a change with so many signatures. The caller then appends the key of each.
+func (list Entries) AddChange(place uint16, id *entry.ID, body []byte, signatures int) Entries {
+	list = append(binary.LittleEndian.AppendUint16(list, place), byte(1+signatures))
+	list = binary.AppendUvarint(append(list, id[:]...), uint64(len(body)+1))
+	return append(append(list, body...), 0)
+}
+
+// Cut reads the first entry into e, which aliases the list, and returns the rest.
+func (list Entries) Cut(e *Entry) Entries {
+	e.Place, e.IsChange = binary.LittleEndian.Uint16(list), list[2] > 0
+	at, keys := 3, 0
+	if e.IsChange {
+		keys = int(list[2]-1) * len(sig.PublicKey{})
+		at += copy(e.ID[:], list[at:])
+	}
+	start, end := codec.BytesAt(list, at)
+	e.Bytes, e.Keys = list[start:end:end], list[end:end+keys]
+	return list[end+keys:]
+}
+
+// Index is that of the entry at a place in c.
+func (c *Chunk) Index(place uint16) uint64 { return c.First&^(ChunkSize-1) + uint64(place) }
+
+// AppendSigners appends to an empty list the distinct ones among keys whose
+// signatures of the change at index hold.
+func (c *Chunk) AppendSigners(signers []sig.PublicKey, index uint64, keys []byte) []sig.PublicKey {
+	for n := 0; len(keys) > 0; n, keys = n+1, keys[len(sig.PublicKey{}):] {
+		if len(c.Bad) > 0 {
+			if _, bad := slices.BinarySearchFunc(c.Bad, BadSignature{index, n}, BadSignature.Compare); bad {
+				continue
+			}
+		}
+		signers = rules.AddSigner(signers, sig.PublicKey(keys))
+	}
+	return signers
+}
+
+// Document is a document that the change at Index names.
+type Document struct {
+	Index uint64
+	entry.Attachment
+}
+
+// BadSignature is the Nth signature, from 0, of the change at Index.
+type BadSignature struct {
+	Index uint64
+	N     int
+}
+
+// Compare orders signatures as the log does.
+func (a BadSignature) Compare(b BadSignature) int {
+	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.N, b.N))
+}
+
+// Checked is what an earlier replay found: all the bad signatures of the first Size entries.
+type Checked struct {
+	Size uint64
+	Bad  []BadSignature
+}
+
+// Within returns those from index first up to end.
+func (c Checked) Within(first, end uint64) []BadSignature {
+	from, _ := slices.BinarySearchFunc(c.Bad, BadSignature{Index: first}, BadSignature.Compare)
+	to, _ := slices.BinarySearchFunc(c.Bad, BadSignature{Index: max(first, min(end, c.Size))}, BadSignature.Compare)
+	return c.Bad[from:to:to]
+}

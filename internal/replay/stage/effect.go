@@ -1,0 +1,71 @@
+package stage
+
+import (
+	"encoding/binary"
+
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/number"
+)
+
+// Effects is a list of Effect, in order of index.
+type Effects []byte
+
+// An Effect is a write to the upper layers that the records can see. It holds for
+// record changes at its index and later.
+type Effect struct {
+	Index uint64
+	Kind  EffectKind
+	// Holder is a number that stands for one. The first Enrolled gives 0, and so on.
+	Holder uint32
+	Flag   bool
+	// Numbers is for Added and Moved, and Bytes for the others.
+	Numbers number.Range
+	Bytes   []byte
+}
+
+// EffectKind says what an Effect does.
+type EffectKind uint8
+
+// The kinds of effect.
+const (
+	// Opened opens the plan's next epoch.
+	Opened EffectKind = iota
+	// Adopted gives rules.Adoption the stamp in Bytes.
+	Adopted
+	// Enrolled adds the holder whose ID is Bytes. Flag says that the trustees are its last resort.
+	Enrolled
+	// Edits gives the key in Bytes the edit role if Flag is set, and otherwise takes it.
+	Edits
+	// Imported has an import chunk that was applied, for its records.
+	Imported
+	// Added gives numbers that nobody held to the holder.
+	Added
+	// Moved transfers numbers to the holder. Flag says that it drops assignments.
+	Moved
+)
+
+// Add appends e.
+func (list Effects) Add(e *Effect) Effects {
+	list = binary.LittleEndian.AppendUint64(list, e.Index<<8|uint64(e.Kind)<<1)
+	if e.Flag {
+		list[len(list)-8] |= 1
+	}
+	list = binary.LittleEndian.AppendUint32(list, e.Holder)
+	if e.Kind >= Added {
+		return e.Numbers.Append(list)
+	}
+	return codec.AppendBytes(list, e.Bytes)
+}
+
+// Cut reads the first effect into e, which aliases the list, and returns the rest.
+func (list Effects) Cut(e *Effect) Effects {
+	const head = 8 + 4
+	word := binary.LittleEndian.Uint64(list)
+	e.Index, e.Kind, e.Flag, e.Holder = word>>8, EffectKind(uint8(word)>>1), word&1 != 0, binary.LittleEndian.Uint32(list[8:])
+	if e.Kind >= Added {
+		return list[head+number.DecodeInto(&e.Numbers, list[head:]):]
+	}
+	start, end := codec.BytesAt(list, head)
+	e.Bytes = list[start:end]
+	return list[end:]
+}

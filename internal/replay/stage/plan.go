@@ -1,0 +1,112 @@
+// Package stage holds what the stages of a replay share: the Plan, and the values
+// that pass from one stage to the next.
+//
+//	log ─ scan ─┬─ Ordered ─ holdings ─┬──────── Skips ─┬─ verdicts
+//	            │                   Effects             │
+//	            └─ Batch ─────────── records ─── Skips ─┘
+//
+// A Chunk and its Effects are flat, so they cross a network as they cross between cores.
+package stage
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
+)
+
+// A Plan is all that a stage knows of its replay. It does not change once prepared.
+type Plan struct {
+	Size uint64
+	// Ruled is the epochs, and then one that opens nothing and only carries a draft ruling.
+	Ruled []rules.Epoch
+	// Earlier, if not nil, is the quarantine to keep. It stands for that of each
+	// recovery among the first EarlierFor epochs.
+	Earlier    *verdict.Store
+	EarlierFor int
+	// Shards is how many ways the records are split. With none, record changes are Ordered too.
+	Shards int
+	// Seals has seals Ordered too.
+	Seals bool
+	// Seed is secret, so that no history can be shaped to crowd one shard.
+	Seed [2]uint64
+
+	rulings *rules.Rulings
+}
+
+// Prepare completes a plan whose exported fields are set. It draws a Seed if there is none.
+func (p *Plan) Prepare() *Plan {
+	p.rulings = rules.NewRulings(p.Ruled)
+	if p.Seed == [2]uint64{} {
+		p.Seed = [2]uint64{rand.Uint64(), rand.Uint64() | 1}
+	}
+	return p
+}
+
+// Epochs are those that the replay opens.
+func (p *Plan) Epochs() []rules.Epoch { return p.Ruled[:len(p.Ruled)-1] }
+
+// ContextAt is the context that a change at index must carry.
+func (p *Plan) ContextAt(index uint64) (context entry.Hash) {
+	for _, e := range p.Epochs() {
+		if e.Index <= index {
+			context = e.Context
+		}
+	}
+	return context
+}
+
+// MayVoid reports whether Voids can be true of any change up to index.
+func (p *Plan) MayVoid(index uint64) bool { return p.rulings.MayVoid(index) }
+
+// Voids reports whether a ruling names the change with this ID.
+func (p *Plan) Voids(id entry.ID) bool { return p.rulings.Voids(id) }
+
+// IsOrdinary reports whether key is never a trustee's, and is never ruled stolen.
+func (p *Plan) IsOrdinary(key sig.PublicKey) bool {
+	isTrustee := func(e rules.Epoch) bool { return slices.Contains(e.Trustees.Keys, key) }
+	return !p.rulings.Discounts(key) && !slices.ContainsFunc(p.Ruled, isTrustee)
+}
+
+// Settle applies to a the rulings and the verdict of an earlier recovery. It
+// reports whether there is such a verdict, so that a is skipped in any case.
+func (p *Plan) Settle(a *rules.Act, earlier verdict.Finder) (held bool) {
+	p.rulings.Discount(a)
+	v := earlier.Find(a.Index)
+	if v == nil {
+		return false
+	}
+	a.Barred, a.Voided = v.Skipped, a.Voided || !v.Partly()
+	return true
+}
+
+// VoidsIrregular reports whether a ruling voids the change at index if it is irregular.
+//
+// Such a ruling is about the changes that its trustees saw. A later ruling or hole
+// could make an innocent change look irregular, so a replay that knows of either
+// leaves the earlier quarantine to keep those changes voided.
+func (p *Plan) VoidsIrregular(index uint64) bool {
+	reach := p.Size
+	for i := len(p.Ruled) - 1; i >= 0; i-- {
+		e := &p.Ruled[i]
+		overruled := reach < e.Index
+		quarantined := p.Earlier != nil && i < p.EarlierFor && e.Index < p.Size
+		if e.Ruling.VoidIrregular.Contains(index) && !overruled && !quarantined {
+			return true
+		}
+		reach = min(reach, e.Ruling.Reach())
+	}
+	return false
+}
+
+// Hash mixes a name's bits with a small tag, under the plan's secret.
+func (p *Plan) Hash(nameBits, tag uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(nameBits^p.Seed[0], odd+2*tag)
+	high, low = bits.Mul64(high^low, p.Seed[1])
+	return high ^ low
+}

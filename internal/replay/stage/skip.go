@@ -1,0 +1,75 @@
+package stage
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// A Skip is an entry that did not apply cleanly, or else a repair or a remark. Its
+// Act has no Op if it is not a change, and its Signers include any that a ruling discounts.
+type Skip struct {
+	Act     *rules.Act
+	Outcome rules.Outcome
+	// Unruled is the outcome that a voided change would otherwise have had.
+	Unruled *rules.Outcome
+	// Repair is set for an applied change that may have ended a claim.
+	Repair bool
+	// Remark is set for a change that gets one.
+	Remark *Reasons
+}
+
+// Reasons are why a change gets a remark. The zero value is no reason.
+type Reasons struct {
+	// Irregular is never rules.Lapsed: see Expires.
+	Irregular rules.Irregularity
+	// Voided says that a ruling's VoidIrregular took the change. Otherwise it was applied.
+	Voided bool
+	// Rival is the holder that had a taken handle, or zero if several had it.
+	Rival entry.HolderID
+	// Stolen says that a key which a ruling discounts signed it, and was not needed.
+	// It is never set for a record change, which takes nobody's approval.
+	Stolen bool
+	// Expires says that it is a transfer with an expiry, which a replay cannot check.
+	Expires bool
+	// Forged is set for a voided change that would be unauthorized even if no ruling
+	// touched it. It is the fault that it would then have.
+	Forged rules.Fault
+}
+
+// Unruled is a, with its signers, as it would be if no ruling or recovery touched it.
+func Unruled(a *rules.Act) *rules.Act {
+	return &rules.Act{Index: a.Index, ID: a.ID, Context: a.Context, Stamp: a.Stamp, Op: a.Op, Signers: a.Signers}
+}
+
+// Action is a change as a report shows it.
+type Action struct {
+	Index uint64
+	// Change has no Signatures. It is nil for an entry that is not a change, or is lost.
+	Change *entry.Change
+	// Signers are the keys whose signatures hold.
+	Signers []sig.PublicKey
+}
+
+// NewAction copies a, which may alias a chunk.
+func NewAction(a *rules.Act) Action {
+	change := &entry.Change{Context: a.Context, Stamp: a.Stamp, Op: Detach(a.Op)}
+	return Action{a.Index, change, slices.Clone(a.Signers)}
+}
+
+// Detach copies an operation out of the memory of its decoder and its entry.
+func Detach(op entry.Op) entry.Op {
+	switch op := op.(type) {
+	case *entry.RecordOp:
+		record := *op
+		record.Fields = slices.Clone(op.Fields)
+		return &record
+	case *entry.Enrol:
+		op.Fields = slices.Clone(op.Fields)
+	case *entry.SetFields:
+		op.Fields = slices.Clone(op.Fields)
+	}
+	return op
+}
