@@ -1,0 +1,44 @@
+# Irregular changes
+
+## The problem
+
+Admission ran only at the leader. With the log key, a sale that had lapsed a year before, a sale without approval and a second
+holder named ACME were all witnessed. The monitor said that all was well, and a recovery certified them without listing them. A holder
+of one address logged 4,000 records under wide names, and another holder's lookups grew to 32 MB, which clients refuse.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Make the conditions part of validity | A ruling on the registrar's key would void every innocent sale that it approved. Validity also has no clock. |
+| Run `Admit` in the replay | It needs the whole state in order, and refuses things that harm nobody, such as conflicts. |
+| Report them, and let the trustees decide | Chosen. Verdicts and roots stay as they were unless a ruling says otherwise. |
+
+For a flood, the record cannot name each change: 4,000 `void` lines are 300 KB that every client fetches.
+
+| Line | Why not, or why |
+|---|---|
+| A range of entries | The intruder interleaves the flood with honest changes. |
+| The root of a list kept elsewhere | Every replay would need that list, and losing it would stop them. |
+| A range, in which irregular changes are voided, with exceptions | Chosen. It needs only the log. The conditions thereby become a specification, and so cannot change silently. |
+
+These were weighed by reasoning. Only the chosen ones were built.
+
+## What had to be got right
+
+- **Doubt is not in the rules.** Whether an honest leader could have logged a change depends on which forgeries the replicas had applied,
+  which nobody knows. It is a cautious guess from the skipped changes (`verdict.Doubts`), used only to draft the exceptions. So it can improve
+  without changing any certified root.
+- **Voiding makes other changes irregular.** Void a rename, and the newcomer who took the freed handle is a duplicate. What to take is therefore
+  settled on the first replay, and the line gains exceptions until it takes nothing else.
+- **The line must not act twice.** A later ruling that voids a clerk's appointment makes the clerk's approvals irregular, and an old line would
+  then void them. So it acts only for its own recovery, and the quarantine keeps its effect.
+- **A crowd must be in one place.** Lanes and shares were chosen by name, and are now chosen by smallest covering prefix. An edit pays one comparison of sizes.
+
+## Wrong guesses
+
+- That only a hostile change starts a record at part of its name. In the `takeover` history of 400,000 changes, 100 innocent records did, because a forgery
+  had supplied the rest of their numbers. They already have a verdict, so they are not listed. That leaves an intruder up to 32 such records at each prefix.
+- That the generator wrote nothing irregular. `takeover` gave 100 members a handle that a hidden enrolment had taken. The later holder was the innocent one,
+  which the log cannot show. The manual now warns of it, and the generator uses a look-alike handle.
+- That the last checkpoint before a transfer dates it. On an idle log that can be hours early, so the first checkpoint after it is used where witnesses cannot have thinned it away.
