@@ -15,25 +15,17 @@ const (
 
 type runHasher struct {
 	queue multihash.Queue
-	row   [runSize * len(Hash{})]byte
+	row   [runSize][32]byte
 }
 
 var runHashers = sync.Pool{New: func() any { return new(runHasher) }}
 
 func rootOfRun(entries *[runSize][]byte) Hash {
-	const size = len(Hash{})
 	h, _ := runHashers.Get().(*runHasher)
 	defer runHashers.Put(h)
 	for i, entry := range entries {
-		h.queue.Add((*[size]byte)(h.row[i*size:]), "\x00", entry)
+		h.queue.Add(&h.row[i], "\x00", entry)
 	}
 	h.queue.Flush()
-	// Each level overwrites nodes of the last that have been read.
-	for width := runSize / 2; width > 0; width /= 2 {
-		for i := range width {
-			h.queue.Add((*[size]byte)(h.row[i*size:]), "\x01", h.row[2*i*size:][:2*size])
-		}
-		h.queue.Flush()
-	}
-	return Hash(h.row[:size])
+	return h.queue.Root(h.row[:])
 }

@@ -14,15 +14,6 @@ var (
 	vectorized = wide || archsimd.X86.SHA() && archsimd.X86.AVX2()
 )
 
-// sum256 hashes a group. Lanes that are not in use hash whatever is in their rows.
-func (w *vectorWorkspace) sum256(g *group, blocks int) {
-	if wide {
-		w.sumAbreast(g, blocks)
-	} else {
-		sumInPairs(g, blocks)
-	}
-}
-
 type constants struct {
 	initial [8]uint64
 	round   [rounds512]uint64

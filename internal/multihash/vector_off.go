@@ -6,6 +6,10 @@ const vectorized = false
 
 type vectorWorkspace struct{}
 
-func (*vectorWorkspace) sum256(*group, int) { panic("multihash: no vector path") }
+func (*Hasher) sumVectors([][32]byte, string, []byte, []Extent, []int32) {
+	panic("multihash: no vector path")
+}
+
+func (*Hasher) climbVectors(nodes [][32]byte) [][32]byte { return nodes }
 
 func sum512Vectors([][64]byte, []Message) (done int) { return 0 }

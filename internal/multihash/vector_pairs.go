@@ -2,27 +2,70 @@
 
 package multihash
 
-import "simd/archsimd"
+import (
+	"encoding/binary"
+	"simd/archsimd"
+)
 
 type four = archsimd.Uint32x4
 
 // sumInPairs uses the processor's SHA instructions, as the standard library does.
 // But each waits for the last, which leaves time for a second message.
-func sumInPairs(g *group, blocks int) {
+func (w *vectorWorkspace) sumInPairs(sums [][32]byte, prefix string, data []byte, messages []Extent, order []int32) {
 	k := derive()
+	copy(w.rows[0][:], prefix)
+	copy(w.rows[1][:], prefix)
+	for len(order) > 0 {
+		i, j := order[0], order[min(1, len(order)-1)]
+		blocks := w.fillRow(0, len(prefix), data[messages[i].Start:messages[i].End])
+		if w.fillRow(1, len(prefix), data[messages[j].Start:messages[j].End]) == blocks {
+			w.sumRows(&sums[i], &sums[j], blocks, k)
+			order = order[min(2, len(order)):]
+		} else {
+			w.sumRows(&sums[i], new([32]byte), blocks, k)
+			order = order[1:]
+		}
+	}
+}
+
+// parentsInPairs puts the next level of a tree in the first half of nodes.
+func (w *vectorWorkspace) parentsInPairs(nodes [][32]byte) {
+	k := derive()
+	for i := range w.rows {
+		copy(w.rows[i][:], nodePrefix)
+		w.fillRow(i, len(nodePrefix), pairAt(nodes, 0)[:])
+	}
+	for i := 0; i < len(nodes); i += 4 {
+		*(*[block]byte)(w.rows[0][len(nodePrefix):]) = *pairAt(nodes, i)
+		*(*[block]byte)(w.rows[1][len(nodePrefix):]) = *pairAt(nodes, i+2)
+		w.sumRows(&nodes[i/2], &nodes[i/2+1], 2, k)
+	}
+}
+
+// fillRow puts data and its padding after a row's prefix, and returns its length in blocks.
+func (w *vectorWorkspace) fillRow(i, prefixLen int, data []byte) (blocks int) {
+	row := &w.rows[i]
+	length := prefixLen + copy(row[prefixLen:], data)
+	blocks = blocksOf(length)
+	*(*[block]byte)(row[length+1:]) = [block]byte{} // the row has a spare block for this
+	row[length] = 0x80
+	binary.BigEndian.PutUint64(row[blocks*block-8:], 8*uint64(length))
+	return blocks
+}
+
+func (w *vectorWorkspace) sumRows(first, second *[32]byte, blocks int, k *constants) {
 	h, bigEndian := &k.initial256, archsimd.LoadInt8x16Slice(reversal[:])
 	// The instructions keep the state as (f, e, b, a) and (h, g, d, c).
-	upper, lower := archsimd.LoadUint32x4(&[4]uint32{h[5], h[4], h[1], h[0]}), archsimd.LoadUint32x4(&[4]uint32{h[7], h[6], h[3], h[2]})
-	for lane := 0; lane < g.count; lane += 2 {
-		state := [2][2]four{{upper, lower}, {upper, lower}}
-		for b := range blocks {
-			compressPair(&state, (*[block]byte)(g.rows[lane][b*block:]), (*[block]byte)(g.rows[lane+1][b*block:]), k)
-		}
-		for i, sum := range g.sums[lane:min(lane+2, g.count)] {
-			upper, lower := state[i][0], state[i][1]
-			upper.SelectFromPair(3, 2, 7, 6, lower).AsUint8x16().PermuteOrZero(bigEndian).StoreSlice(sum[:])
-			upper.SelectFromPair(1, 0, 5, 4, lower).AsUint8x16().PermuteOrZero(bigEndian).StoreSlice(sum[16:])
-		}
+	left, right := archsimd.LoadUint32x4Slice(h[:]), archsimd.LoadUint32x4Slice(h[4:])
+	upper, lower := right.SelectFromPair(1, 0, 5, 4, left), right.SelectFromPair(3, 2, 7, 6, left)
+	state := [2][2]four{{upper, lower}, {upper, lower}}
+	for b := range blocks {
+		compressPair(&state, (*[block]byte)(w.rows[0][b*block:]), (*[block]byte)(w.rows[1][b*block:]), k)
+	}
+	for i, sum := range [...]*[32]byte{first, second} {
+		upper, lower := state[i][0], state[i][1]
+		upper.SelectFromPair(3, 2, 7, 6, lower).AsUint8x16().PermuteOrZero(bigEndian).StoreSlice(sum[:])
+		upper.SelectFromPair(1, 0, 5, 4, lower).AsUint8x16().PermuteOrZero(bigEndian).StoreSlice(sum[16:])
 	}
 }
 

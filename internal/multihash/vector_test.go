@@ -14,4 +14,6 @@ func TestPairsAgreeWithTheStandardLibrary(t *testing.T) {
 	defer func(was bool) { wide = was }(wide)
 	wide = false
 	checkQueue(t)
+	checkSum(t)
+	checkRoot(t)
 }
