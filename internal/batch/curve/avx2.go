@@ -49,6 +49,47 @@ func (*avx2) signed(to, a *addend[avx2], signs *[lanes]int64) {
 	}
 }
 
+// A quadTurn fills one half of a turned vector. Counting the negated points as quads 2
+// and 3, it takes the top lanes of one quad and the bottom lanes of the next.
+type quadTurn struct {
+	rotation [8]uint32
+	fromNext [4]int64
+}
+
+var quadTurns = func() (t [4]quadTurn) {
+	for skipped := range t {
+		for i := range t[skipped].rotation {
+			t[skipped].rotation[i] = uint32(i+2*skipped) % 8
+		}
+		for lane := range skipped {
+			t[skipped].fromNext[lane] = -1
+		}
+	}
+	return t
+}()
+
+func (*avx2) turned(to, a *addend[avx2], turn uint8) {
+	// The negative of a point has sum and difference swapped, and the opposite product.
+	sums := [4]*quad{&a.sum[0], &a.sum[1], &a.difference[0], &a.difference[1]}
+	for half := range uint8(2) {
+		first := (4*half - turn) % turns
+		t, q, next := &quadTurns[first%4], first/4, (first/4+1)%4
+		t.join(&to.sum[half], sums[q], sums[next], 0, 0)
+		t.join(&to.difference[half], sums[q^2], sums[next^2], 0, 0)
+		t.join(&to.product[half], &a.product[q%2], &a.product[next%2], int64(q/2)<<63, int64(next/2)<<63)
+	}
+}
+
+// join also flips the floats' sign bits where signA and signB have them.
+func (t *quadTurn) join(to, a, b *quad, signA, signB int64) {
+	rotation, fromB := archsimd.LoadUint32x8(&t.rotation), archsimd.LoadInt64x4(&t.fromNext)
+	flip := archsimd.BroadcastInt64x4(signA ^ signB).And(fromB).Xor(archsimd.BroadcastInt64x4(signA))
+	for k := range to {
+		x, y := a[k].AsInt64x4(), b[k].AsInt64x4()
+		to[k] = x.Xor(y).And(fromB).Xor(x).Xor(flip).AsUint32x8().Permute(rotation).AsFloat64x4()
+	}
+}
+
 func transpose4(a, b, c, d archsimd.Int64x4) (_, _, _, _ archsimd.Int64x4) {
 	a, b, c, d = a.InterleaveLoGrouped(b), a.InterleaveHiGrouped(b), c.InterleaveLoGrouped(d), c.InterleaveHiGrouped(d)
 	return a.Select128FromPair(0, 2, c), b.Select128FromPair(0, 2, d), a.Select128FromPair(1, 3, c), b.Select128FromPair(1, 3, d)

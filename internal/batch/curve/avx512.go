@@ -18,6 +18,17 @@ func (*avx512) signed(to, a *addend[avx512], signs *[lanes]int64) {
 	}
 }
 
+func (*avx512) turned(to, a *addend[avx512], turn uint8) {
+	// Indexes from 8 to 15 pick from the second vector, which holds the negated points.
+	from := archsimd.LoadUint64x8(&wide.turns[turn%turns])
+	var zero ints
+	for k := range a.sum {
+		sum, difference, product := a.sum[k], a.difference[k], a.product[k]
+		to.sum[k], to.difference[k] = sum.ConcatPermute(difference, from), difference.ConcatPermute(sum, from)
+		to.product[k] = product.ConcatPermute(zero.Sub(product), from)
+	}
+}
+
 // A point's twenty limbs move in blocks of eight, eight and four.
 type (
 	pointLimbs   [20]ints

@@ -22,6 +22,7 @@ type wideConstants struct {
 	nineteen, mask, half    [lanes]int64
 	roughNineteen, perCarry [lanes]float64
 	evens, odds, low, high  [lanes]uint64
+	turns                   [turns][lanes]uint64
 }
 
 // wide is on the heap, where it starts on a cache line. A global may not.
@@ -31,6 +32,9 @@ var wide = func() *wideConstants {
 	c.roughNineteen, c.perCarry = each(19.0), each(0x1p-51)
 	for i := range uint64(lanes) {
 		c.evens[i], c.odds[i], c.low[i], c.high[i] = 2*i, 2*i+1, i/2+i%2*8, 4+i/2+i%2*8
+		for turn := range uint64(turns) {
+			c.turns[turn][i] = (i - turn) % turns
+		}
 	}
 	return c
 }()

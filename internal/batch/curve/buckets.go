@@ -86,12 +86,7 @@ func (m *machine[V, P]) prepare(terms []Term, p plan) {
 				m.digits[at][lane] = int16(m.windows[n].digit(&term.Scalar))
 			}
 		}
-		a := &m.addends[step]
-		P(&a.difference).load(&r.bytes[0])
-		P(&a.sum).load(&r.bytes[1])
-		P(&r.e).multiply(&a.difference, &a.sum)
-		P(&a.sum).butterfly(&a.difference, &a.sum, &a.difference)
-		P(&a.product).multiply(&r.e, &r.twoD)
+		m.loadAddend(&m.addends[step])
 	}
 }
 

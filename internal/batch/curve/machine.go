@@ -14,6 +14,8 @@ type summingVector[V any] interface {
 	scatter(p *vectorPoint[V], buckets []bucket, at *[lanes]uint32)
 	// signed copies a, negated where signs has -1 and not 0.
 	signed(to, a *addend[V], signs *[lanes]int64)
+	// turned copies a, with its lanes moved and negated as a stop with that turn says.
+	turned(to, a *addend[V], turn uint8)
 }
 
 // A machine is the engine for a processor's own vectors.
@@ -31,6 +33,7 @@ type machine[V any, P summingVector[V]] struct {
 // registers are apart, like a decoder, so that they start on a cache line.
 type registers[V any] struct {
 	addend[V]
+	unturned               addend[V]
 	twoD, e, f, g, h       V
 	next, running, weighed vectorPoint[V]
 
@@ -54,6 +57,16 @@ type bucket [3][8]int64
 
 // A vectorPoint is eight Points.
 type vectorPoint[V any] struct{ x, y, z, t V }
+
+// loadAddend sets a to the points whose x and y are in m.bytes[0] and m.bytes[1].
+func (m *machine[V, P]) loadAddend(a *addend[V]) {
+	r := m.registers
+	P(&a.difference).load(&r.bytes[0])
+	P(&a.sum).load(&r.bytes[1])
+	P(&r.e).multiply(&a.difference, &a.sum)
+	P(&a.sum).butterfly(&a.difference, &a.sum, &a.difference)
+	P(&a.product).multiply(&r.e, &r.twoD)
+}
 
 func (m *machine[V, P]) add(p, q *vectorPoint[V]) {
 	r := m.registers

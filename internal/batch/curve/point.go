@@ -44,6 +44,13 @@ func setAddend(a *addend[fp.Elt], x, y, t *fp.Elt) {
 	fp.Mul(&a.product, t, &twoD)
 }
 
+func (p *Affine) addend() (a addend[fp.Elt]) {
+	var t fp.Elt
+	fp.Mul(&t, &p.x, &p.y)
+	setAddend(&a, &p.x, &p.y, &t)
+	return a
+}
+
 func (p *Point) add(q *Point, negate bool) {
 	var a addend[fp.Elt]
 	setAddend(&a, &q.x, &q.y, &q.t)

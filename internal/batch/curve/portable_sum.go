@@ -44,11 +44,7 @@ func (s *summer) sum(terms []Term, bits int) Point {
 	}
 	s.terms = resize(s.terms, len(terms))
 	for i := range terms {
-		var t fp.Elt
-		p := &terms[i].Point
-		fp.Mul(&t, &p.x, &p.y)
-		setAddend(&s.terms[i].addend, &p.x, &p.y, &t)
-		s.terms[i].scalar = terms[i].Scalar
+		s.terms[i] = portableTerm{terms[i].Point.addend(), terms[i].Scalar}
 	}
 	width := cheapestWidth(len(terms), bits)
 	s.buckets, s.used = resize(s.buckets, 1<<(width-1)), resize(s.used, 1<<(width-1))

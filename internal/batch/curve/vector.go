@@ -29,6 +29,7 @@ type vector[V any] interface {
 type engine interface {
 	decode(points []Affine, encodings [][32]byte)
 	sum(terms []Term, bits int) Point
+	newMixer() mixer
 }
 
 type engineKind struct {

@@ -1,0 +1,24 @@
+package curve
+
+type portableMixer struct{ bins [][lanes]Point }
+
+func (*portableEngine) newMixer() mixer { return new(portableMixer) }
+
+func (m *portableMixer) reset(rows int) {
+	m.bins = resize(m.bins, rows)
+	for i := range m.bins {
+		m.bins[i] = each(Identity())
+	}
+}
+
+func (m *portableMixer) add(points *[lanes]Affine, route []stop) {
+	for lane := range points {
+		a := points[lane].addend()
+		for _, stop := range route {
+			to, negated := stop.lane(lane)
+			m.bins[stop.row][to].finishAdding(&a, negated == 1)
+		}
+	}
+}
+
+func (m *portableMixer) row(i int) [lanes]Point { return m.bins[i] }
