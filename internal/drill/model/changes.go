@@ -34,11 +34,11 @@ type Act struct {
 	rank       rank
 }
 
-// An outcome is a fault of the whole change, or else the faults by atom.
-type outcome struct {
-	fault  Fault
+// An Outcome is a fault of the whole change, or else the faults by atom.
+type Outcome struct {
+	Fault  Fault
 	short  []demand
-	misses map[Range]Fault
+	Misses map[Range]Fault
 }
 
 // A demand is the authority that a change needs from one party.
@@ -48,33 +48,31 @@ type demand struct {
 	Need   int
 }
 
-func (s *State) Apply(a Act) outcome {
+func (s *State) Apply(a Act) Outcome {
 	switch {
 	case a.void, len(a.discounted) > 0 && len(a.Keys) == 0:
-		return outcome{fault: voided}
+		return Outcome{Fault: voided}
 	case len(a.Keys) == 0:
-		return outcome{fault: unsigned}
+		return Outcome{Fault: unsigned}
 	case a.context != s.Context:
-		return outcome{fault: wrongContext}
+		return Outcome{Fault: wrongContext}
 	case a.Stamp.Seen > a.At:
-		return outcome{fault: futureStamp}
+		return Outcome{Fault: futureStamp}
 	case a.Op >= CreateRecord && a.At-a.Stamp.Seen > 1<<22:
-		return outcome{fault: expired}
+		return Outcome{Fault: expired}
 	}
 	if short, ok := s.authority(a); !ok && Count(a.discounted, func(k Key) bool { return s.missed(a, short, k) }) > 0 {
-		return outcome{fault: voided}
+		return Outcome{Fault: voided}
 	} else if !ok {
-		return outcome{fault: noAuthority, short: short}
+		return Outcome{Fault: noAuthority, short: short}
 	}
 	a.rank = s.rankOf(a)
 	if a.Numbers.Family != 0 {
 		return s.applyByNumber(a)
 	}
 	fault := s.applyWhole(a)
-	if fault == none {
-		s.writeSubjects(a)
-	}
-	return outcome{fault: fault}
+	s.writeSubjects(a, fault == none)
+	return Outcome{Fault: fault}
 }
 
 func Count[T any](list []T, is func(T) bool) (n int) {
@@ -138,7 +136,7 @@ func (s *State) authority(a Act) (short []demand, ok bool) {
 	case a.Op == Enrol:
 		return nil, Count(a.Setup.Members, func(m Member) bool { return m.Roles&RoleManage != 0 && slices.Contains(a.Keys, m.Key) }) >= a.Setup.Manage
 	case a.Op == BindKeys:
-		return nil, Count(a.seats, func(seat Seat) bool { return !s.order(seat.Holder, a.Keys) }) == 0
+		return nil, Count(a.Seats, func(seat Seat) bool { return !s.order(seat.Holder, a.Keys) }) == 0
 	case a.Op == SetDetails && exists && slices.Contains(a.Keys, a.Member.Key):
 		return nil, true
 	}
@@ -161,6 +159,7 @@ func (s *State) readd(holder Hash, m Member, stamp Stamp) {
 	c := Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.Details}
 	if old := s.Contacts[Seat{holder, m.Key}]; old.DetailsStamp.exceeds(stamp) {
 		c.DetailsStamp = old.DetailsStamp
+		s.Met[Case{What: "details' stamp kept"}]++
 	}
 	s.Contacts[Seat{holder, m.Key}] = c
 }
@@ -193,39 +192,39 @@ func (s *State) applyWhole(a Act) Fault {
 		if _, exists := s.Holders[a.ID]; exists {
 			return superseded
 		}
-		h = Holder{Object: newObject(a.rank.judged, a.fields), LastResort: a.Flag}
+		h = Holder{Object: newObject(a.rank.judged, a.Fields), LastResort: a.Flag}
 		h.setThresholds(a.Setup, a.rank.judged)
 		s.Holders[a.ID] = h
 		for _, m := range a.Setup.Members {
 			s.add(a.ID, m, a.rank.judged)
 		}
 	case SetFields:
-		if !h.freshFor(a.rank.judged, a.fields) {
+		if !h.freshFor(a.rank.judged, a.Fields) {
 			return superseded
 		}
-		h.Object = h.with(a.rank.judged, a.fields)
+		h.Object = h.with(a.rank.judged, a.Fields)
 		s.Holders[a.Holder] = h
 	case SetThreshold:
-		if !a.rank.judged.exceeds(h.Thresholds[a.role].Stamp) {
+		if !a.rank.judged.exceeds(h.Thresholds[a.Role].Stamp) {
 			return superseded
 		}
-		h.Thresholds[a.role] = Threshold{a.need, a.rank.judged}
+		h.Thresholds[a.Role] = Threshold{a.Need, a.rank.judged}
 		s.Holders[a.Holder] = h
 	case BindKeys:
 		return s.bind(a)
 	case Erase:
 		if s.order(a.Holder, a.Keys) {
-			return s.remember(Mark{markErasedByOrder, a.Holder, a.hash, a.index})
+			return s.remember(Mark{markErasedByOrder, a.Holder, a.Hash, a.index})
 		}
-		return s.remember(Mark{markErased, a.Holder, a.hash, a.index})
+		return s.remember(Mark{markErased, a.Holder, a.Hash, a.index})
 	case Withdraw:
-		if s.withdrew(a, a.Holder, a.hash) {
+		if s.withdrew(a, a.Holder, a.Hash) {
 			return superseded
 		}
 		if s.byOrder(a, a.Holder) {
-			return s.remember(Mark{Kind: markWithdrawn, Holder: a.Holder, Hash: a.hash})
+			return s.remember(Mark{Kind: markWithdrawn, Holder: a.Holder, Hash: a.Hash})
 		}
-		return s.remember(Mark{Kind: markWithdrawnByContact, Holder: a.Holder, Hash: a.hash})
+		return s.remember(Mark{Kind: markWithdrawnByContact, Holder: a.Holder, Hash: a.Hash})
 	default:
 		return s.applyToContact(a)
 	}
@@ -234,8 +233,12 @@ func (s *State) applyWhole(a Act) Fault {
 
 // withdrew reports whether the party made a withdrawal of id that counts against a.
 func (s *State) withdrew(a Act, party, id Hash) bool {
-	return s.Marks[Mark{Kind: markWithdrawn, Holder: party, Hash: id}] ||
-		s.Marks[Mark{Kind: markWithdrawnByContact, Holder: party, Hash: id}] && !s.byOrder(a, party)
+	byContact := s.Marks[Mark{Kind: markWithdrawnByContact, Holder: party, Hash: id}]
+	if byContact && s.byOrder(a, party) {
+		byContact = false
+		s.Met[Case{What: "a withdrawal outranked"}]++
+	}
+	return byContact || s.Marks[Mark{Kind: markWithdrawn, Holder: party, Hash: id}]
 }
 
 // byOrder reports whether a is an order for the party. Before there was rank,
@@ -245,7 +248,7 @@ func (s *State) byOrder(a Act, party Hash) bool {
 }
 
 func (s *State) bind(a Act) Fault {
-	for _, seat := range a.seats {
+	for _, seat := range a.Seats {
 		if !s.replaces(seat) {
 			if f := s.mayAdd(a, seat); f != none {
 				return f
@@ -254,12 +257,12 @@ func (s *State) bind(a Act) Fault {
 			return superseded
 		}
 	}
-	for _, seat := range a.seats {
+	for _, seat := range a.Seats {
 		if s.replaces(seat) {
 			s.replace(a, seat.Holder)
 		}
 	}
-	for _, seat := range a.seats {
+	for _, seat := range a.Seats {
 		if !s.replaces(seat) {
 			s.readd(seat.Holder, Member{Key: seat.Key, Roles: RoleEdit | RoleTransfer | RoleManage}, a.rank.judged)
 		}
@@ -276,7 +279,7 @@ func (s *State) applyToContact(a Act) Fault {
 			s.readd(a.Holder, a.Member, a.rank.judged)
 		}
 		return f
-	case removeContact:
+	case RemoveContact:
 		if s.predatesReplacement(a, a.Holder) || !c.fresh(a.rank.judged, s.Version) {
 			return superseded
 		}
@@ -287,18 +290,18 @@ func (s *State) applyToContact(a Act) Fault {
 		c = Contact{Floor: floor}
 	case SetRole:
 		switch {
-		case s.predatesReplacement(a, a.Holder), !a.rank.judged.exceeds(c.Floor, c.RoleStamps[a.role]):
+		case s.predatesReplacement(a, a.Holder), !a.rank.judged.exceeds(c.Floor, c.RoleStamps[a.Role]):
 			return superseded
 		case !c.Live && a.Flag:
 			return noContact
 		case !c.Live:
 			return none
 		case a.Flag:
-			c.Roles |= a.role
+			c.Roles |= a.Role
 		default:
-			c.Roles &^= a.role
+			c.Roles &^= a.Role
 		}
-		c.RoleStamps[a.role] = a.rank.judged
+		c.RoleStamps[a.Role] = a.rank.judged
 	case SetDetails:
 		if !a.rank.judged.exceeds(c.Floor, c.DetailsStamp) {
 			return superseded

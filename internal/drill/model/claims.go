@@ -37,15 +37,15 @@ func (c *Change) Provides(atoms Atoms) (things []Thing) {
 	case AddContact:
 		contact(c.Seat(), c.Member.Roles)
 	case BindKeys:
-		for _, seat := range c.seats {
+		for _, seat := range c.Seats {
 			contact(seat, RoleEdit|RoleTransfer|RoleManage)
 		}
 	case SetRole:
 		if c.Flag {
-			things = append(things, HasRole(c.Seat(), c.role))
+			things = append(things, HasRole(c.Seat(), c.Role))
 		}
 	case SetThreshold:
-		things = append(things, ThresholdOf(c.Holder, c.role))
+		things = append(things, ThresholdOf(c.Holder, c.Role))
 	}
 	for _, atom := range atoms {
 		switch c.Op {
@@ -64,14 +64,14 @@ func (c *Change) Provides(atoms Atoms) (things []Thing) {
 func (c *Change) overrides() (things []Thing) {
 	var seats []Seat
 	switch c.Op {
-	case AddContact, removeContact:
+	case AddContact, RemoveContact:
 		seats = []Seat{c.Seat()}
 	case BindKeys:
-		seats = c.seats
+		seats = c.Seats
 	case SetRole:
-		things = append(things, HasRole(c.Seat(), c.role))
+		things = append(things, HasRole(c.Seat(), c.Role))
 	case SetThreshold:
-		things = append(things, ThresholdOf(c.Holder, c.role))
+		things = append(things, ThresholdOf(c.Holder, c.Role))
 	}
 	for _, seat := range seats {
 		things = append(things, ContactExists(seat))
@@ -127,20 +127,20 @@ func (all claims) makeUp(s *State, a Act, d demand, withShadowed bool) (things [
 		return things
 	}
 	threshold := ThresholdOf(d.Holder, d.Role)
-	if c, claimed := all[threshold]; !claimed || a.Op == Withdraw || have < c.need {
+	if c, claimed := all[threshold]; !claimed || a.Op == Withdraw || have < c.Need {
 		return nil
 	}
 	return append(things, threshold)
 }
 
 // account returns the claims that account for all that a lacked, or nil.
-func (all claims) account(s *State, a Act, o outcome) (links []uint64) {
+func (all claims) account(s *State, a Act, o Outcome) (links []uint64) {
 	var lacked []Thing
-	if o.fault == noContact {
+	if o.Fault == noContact {
 		lacked = append(lacked, ContactExists(a.Seat()))
 	}
-	if o.fault == noAuthority && a.Op == BindKeys {
-		for _, seat := range a.seats {
+	if o.Fault == noAuthority && a.Op == BindKeys {
+		for _, seat := range a.Seats {
 			h, exists := s.Holders[seat.Holder]
 			if !s.quorum(a.Keys) || exists && !h.LastResort {
 				return nil
@@ -150,7 +150,7 @@ func (all claims) account(s *State, a Act, o outcome) (links []uint64) {
 			}
 		}
 	}
-	for atom, f := range o.misses {
+	for atom, f := range o.Misses {
 		switch f {
 		case notHeld:
 			lacked = append(lacked, Holds(a.Holder, atom))

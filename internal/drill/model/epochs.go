@@ -66,6 +66,7 @@ func (r Ruling) judge(a *Act) {
 func (s *State) Open(e Epoch) {
 	stamp := Stamp{e.Index, 0}
 	if 0 < s.Version && s.Version < Ranked && e.Version >= Ranked {
+		s.Met[Case{What: "adoption"}]++
 		s.Subjects[adoption] = Stamp{e.Index, math.MaxUint64}
 	}
 	s.Meta = e.Meta

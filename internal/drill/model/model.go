@@ -187,6 +187,12 @@ type Meta struct {
 	NextImport Hash
 }
 
+// A Case is something rare that happened, to an order with this opcode unless that is 0.
+type Case struct {
+	Op   byte
+	What string
+}
+
 // State is the whole registry.
 type State struct {
 	Meta
@@ -201,12 +207,14 @@ type State struct {
 	pieces int
 	// Expired counts the tombstones that were left out.
 	Expired int
+	// Met counts rare cases by name, so that a test can tell what it covered.
+	Met map[Case]int
 }
 
 func NewState(atoms Atoms) *State {
 	return &State{
 		Atoms: atoms, Holders: map[Hash]Holder{}, Contacts: map[Seat]Contact{}, Subjects: map[Hash]Stamp{},
-		Marks: map[Mark]bool{}, Holdings: map[Range]Holding{}, Cells: map[Place]Cell{},
+		Marks: map[Mark]bool{}, Holdings: map[Range]Holding{}, Cells: map[Place]Cell{}, Met: map[Case]int{},
 	}
 }
 

@@ -2,12 +2,12 @@ package model
 
 import "slices"
 
-func (s *State) applyByNumber(a Act) outcome {
+func (s *State) applyByNumber(a Act) Outcome {
 	withdrew := func(party Hash) bool { return s.withdrew(a, party, a.ID) }
 	if a.Op == Move && (withdrew(a.Holder) || withdrew(a.Buyer)) {
-		return outcome{fault: withdrawn}
+		return Outcome{Fault: withdrawn}
 	}
-	misses, renamed := map[Range]Fault{}, map[int]int{}
+	misses, renamed, applied := map[Range]Fault{}, map[int]int{}, false
 	for _, atom := range s.Atoms.In(a.Numbers) {
 		if slices.Contains(a.barred, atom) {
 			continue
@@ -16,10 +16,11 @@ func (s *State) applyByNumber(a Act) outcome {
 			misses[atom] = f
 		} else {
 			s.effectAt(a, atom, renamed)
-			s.writeSubjects(a)
+			applied = true
 		}
 	}
-	return outcome{misses: misses}
+	s.writeSubjects(a, applied)
+	return Outcome{Misses: misses}
 }
 
 func (s *State) faultAt(a Act, atom Range) Fault {
@@ -32,9 +33,9 @@ func (s *State) faultAt(a Act, atom Range) Fault {
 	case Move:
 		fresh = !held || a.rank.judged.exceeds(h.Stamp)
 	case AddEvidence:
-		fresh = !held || a.rank.judged.exceeds(h.Stamp) && !slices.Contains(h.Evidence, a.hash)
+		fresh = !held || a.rank.judged.exceeds(h.Stamp) && !slices.Contains(h.Evidence, a.Hash)
 	case EditRecord:
-		fresh = cell.freshFor(a.rank.judged, a.fields)
+		fresh = cell.freshFor(a.rank.judged, a.Fields)
 	case CreateRecord, DeleteRecord:
 		fresh = a.rank.judged.exceeds(cell.highest())
 	}
@@ -72,12 +73,12 @@ func (s *State) effectAt(a Act, atom Range, renamed map[int]int) {
 		}
 	case AddEvidence:
 		h := s.Holdings[atom]
-		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), a.hash), s.piece(renamed, h.Piece)
+		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), a.Hash), s.piece(renamed, h.Piece)
 		s.Holdings[atom] = h
 	case CreateRecord:
-		s.Cells[place] = Cell{newObject(a.rank.judged, a.fields), true}
+		s.Cells[place] = Cell{newObject(a.rank.judged, a.Fields), true}
 	case EditRecord:
-		s.Cells[place] = Cell{s.Cells[place].with(a.rank.judged, a.fields), true}
+		s.Cells[place] = Cell{s.Cells[place].with(a.rank.judged, a.Fields), true}
 	case DeleteRecord:
 		s.Cells[place] = Cell{Object: Object{Floor: a.rank.judged}}
 	}

@@ -15,7 +15,7 @@ const (
 	SetFields     = 2
 	SetThreshold  = 3
 	AddContact    = 4
-	removeContact = 5
+	RemoveContact = 5
 	SetRole       = 6
 	SetDetails    = 7
 	BindKeys      = 8
@@ -51,13 +51,13 @@ type Change struct {
 	Holder, Buyer Hash
 	Member        Member
 	Setup         Setup
-	seats         []Seat
-	fields        map[string]string
-	role          byte
-	need          int
+	Seats         []Seat
+	Fields        map[string]string
+	Role          byte
+	Need          int
 	Flag          bool // last resort, grant, or keep assignments
 	index         uint64
-	hash          Hash
+	Hash          Hash
 	evidence      []Hash
 	Name          Name
 	Numbers       Range
@@ -94,7 +94,7 @@ func (c *Change) readOperation(r *reader) {
 	}
 	switch c.Op {
 	case Enrol:
-		c.fields, c.Setup.Transfer, c.Setup.Manage = r.fields(), r.threshold(), r.threshold()
+		c.Fields, c.Setup.Transfer, c.Setup.Manage = r.fields(), r.threshold(), r.threshold()
 		for range r.count(0, MaxEntry) {
 			m := r.contact()
 			r.require(!slices.ContainsFunc(c.Setup.Members, func(o Member) bool { return o.Key == m.Key }))
@@ -102,24 +102,24 @@ func (c *Change) readOperation(r *reader) {
 		}
 		c.Flag = r.flag()
 	case SetFields:
-		c.fields = r.fields()
-		r.require(len(c.fields) > 0)
+		c.Fields = r.fields()
+		r.require(len(c.Fields) > 0)
 	case SetThreshold:
-		c.role, c.need = r.oneOf(RoleTransfer, RoleManage), r.threshold()
+		c.Role, c.Need = r.oneOf(RoleTransfer, RoleManage), r.threshold()
 	case AddContact:
 		c.Member = r.contact()
-	case removeContact:
+	case RemoveContact:
 		c.Member.Key = r.key()
 	case SetRole:
-		c.Member.Key, c.role, c.Flag = r.key(), r.oneOf(Roles...), r.flag()
+		c.Member.Key, c.Role, c.Flag = r.key(), r.oneOf(Roles...), r.flag()
 	case SetDetails:
 		c.Member.Key, c.Member.Details = r.key(), r.optional()
 	case BindKeys:
 		for range r.count(1, MaxEntry) {
-			c.seats = append(c.seats, Seat{r.hash(), r.key()})
+			c.Seats = append(c.Seats, Seat{r.hash(), r.key()})
 		}
 	case Erase:
-		c.index, c.hash = r.uint(), r.hash()
+		c.index, c.Hash = r.uint(), r.hash()
 	case AddNumbers:
 		c.Numbers = r.numbers()
 	case Move:
@@ -130,17 +130,17 @@ func (c *Change) readOperation(r *reader) {
 			c.evidence = append(c.evidence, r.hash())
 		}
 	case AddEvidence:
-		c.Numbers, c.hash = r.numbers(), r.hash()
+		c.Numbers, c.Hash = r.numbers(), r.hash()
 	case Withdraw:
-		c.hash = r.hash()
+		c.Hash = r.hash()
 	case CreateRecord, EditRecord, DeleteRecord:
 		c.Name = r.name()
 		if c.Numbers = c.Name.Range; r.flag() {
 			c.Numbers = r.numbers()
 			r.require(c.Name.Range.Contains(c.Numbers) && c.Numbers != c.Name.Range)
 		}
-		c.fields = r.fields()
-		r.require(c.Op == CreateRecord || (c.Op == EditRecord) == (len(c.fields) > 0))
+		c.Fields = r.fields()
+		r.require(c.Op == CreateRecord || (c.Op == EditRecord) == (len(c.Fields) > 0))
 	default:
 		r.require(false)
 	}

@@ -43,15 +43,15 @@ func (c *Change) subjects() (written, further, noted []Hash) {
 	case SetFields:
 		written = []Hash{subject(ofFields, c.Holder)}
 	case SetThreshold:
-		written = []Hash{subject(ofThreshold, c.Holder, c.role)}
-	case AddContact, removeContact:
+		written = []Hash{subject(ofThreshold, c.Holder, c.Role)}
+	case AddContact, RemoveContact:
 		written, further = []Hash{c.Seat().subject(ofContact)}, c.Seat().parts()
 	case SetRole:
-		written, further = []Hash{c.Seat().subject(ofRole, c.role)}, []Hash{c.Seat().subject(ofContact)}
+		written, further = []Hash{c.Seat().subject(ofRole, c.Role)}, []Hash{c.Seat().subject(ofContact)}
 	case SetDetails:
 		written, further = []Hash{c.Seat().subject(ofDetails)}, []Hash{c.Seat().subject(ofContact)}
 	case BindKeys:
-		for _, seat := range c.seats {
+		for _, seat := range c.Seats {
 			if seat.Key == (Key{}) {
 				written = append(written, subject(ofContacts, seat.Holder))
 				continue
@@ -76,7 +76,7 @@ func (c *Change) subjects() (written, further, noted []Hash) {
 // firstParty is the holder, a transfer's seller, or the holder of the first binding.
 func (c *Change) firstParty() Hash {
 	if c.Op == BindKeys {
-		return c.seats[0].Holder
+		return c.Seats[0].Holder
 	}
 	return c.Holder
 }
@@ -109,14 +109,29 @@ func (s *State) newer(stamp Stamp, subjects ...Hash) bool {
 // predatesReplacement reports whether a is an order that is no newer than the
 // latest one that replaced the holder's contacts.
 func (s *State) predatesReplacement(a Act, holder Hash) bool {
-	return a.rank.applies && !s.newer(a.Stamp, subject(ofContacts, holder))
+	if !a.rank.applies || s.newer(a.Stamp, subject(ofContacts, holder)) {
+		return false
+	}
+	s.Met[Case{What: "an order older than a replacement"}]++
+	return true
 }
 
-// writeSubjects notes an order of which something was applied.
-func (s *State) writeSubjects(a Act) {
+// writeSubjects notes an order, if any of it was applied.
+func (s *State) writeSubjects(a Act, applied bool) {
+	if !a.rank.applies {
+		return
+	}
+	if a.rank.prevails {
+		s.Met[Case{a.Op, "prevails"}]++
+	} else {
+		s.Met[Case{a.Op, "does not prevail"}]++
+	}
+	if applied && !a.rank.prevails {
+		s.Met[Case{a.Op, "applies with its own stamp"}]++
+	}
 	written, _, noted := a.subjects()
 	for _, h := range slices.Concat(written, noted) {
-		if a.rank.applies && s.newer(a.Stamp, h) {
+		if applied && s.newer(a.Stamp, h) {
 			s.Subjects[h] = a.Stamp
 		}
 	}
@@ -127,8 +142,13 @@ func (s *State) replaces(binding Seat) bool { return s.Version >= Ranked && bind
 
 func (s *State) replace(a Act, holder Hash) {
 	for seat, c := range s.Contacts {
-		if seat.Holder == holder && c.Live && s.newer(a.Stamp, append(seat.parts(), seat.subject(ofContact))...) {
+		switch {
+		case seat.Holder != holder || !c.Live:
+		case s.newer(a.Stamp, append(seat.parts(), seat.subject(ofContact))...):
 			s.Contacts[seat] = Contact{Floor: Stamp{a.At, math.MaxUint64}}
+			s.Met[Case{What: "a contact replaced"}]++
+		default:
+			s.Met[Case{What: "a contact spared"}]++
 		}
 	}
 }

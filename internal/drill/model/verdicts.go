@@ -27,12 +27,12 @@ type Verdict struct {
 }
 
 // verdict judges a, or returns nil if nothing in it failed.
-func (all claims) verdict(s *State, a Act, o outcome) *Verdict {
-	v := &Verdict{Index: a.At, ID: a.ID, Fault: o.fault}
+func (all claims) verdict(s *State, a Act, o Outcome) *Verdict {
+	v := &Verdict{Index: a.At, ID: a.ID, Fault: o.Fault}
 	named := s.Atoms.In(a.Numbers)
 	var skipped Atoms
 	for _, atom := range named {
-		f, missed := o.misses[atom]
+		f, missed := o.Misses[atom]
 		if missed && (v.Fault == none || v.Fault == superseded) {
 			v.Fault = f
 		}
@@ -40,7 +40,7 @@ func (all claims) verdict(s *State, a Act, o outcome) *Verdict {
 			skipped = append(skipped, atom)
 		}
 	}
-	if o.fault == none && len(skipped) < len(named) {
+	if o.Fault == none && len(skipped) < len(named) {
 		v.Skipped = skipped.Runs()
 	}
 	switch v.Fault {

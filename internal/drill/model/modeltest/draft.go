@@ -50,7 +50,18 @@ func (g *tangle) owner(r model.Range) entry.Hash {
 
 func (g *tangle) op() entry.Op {
 	holder, key, r := entry.Hash(pick(g.dice, g.holders)), sig.PublicKey(pick(g.dice, memberKeys)), g.span()
-	switch roll := g.IntN(100); {
+	roll := g.IntN(100)
+	if g.contested {
+		if g.disputed.Key == (model.Key{}) || g.percent(4) {
+			g.disputed = model.Seat{Holder: oneOf(g.dice, model.Hash(holder), model.Pool), Key: model.Key(key)}
+		}
+		if g.percent(70) {
+			holder, key = entry.Hash(g.disputed.Holder), sig.PublicKey(g.disputed.Key)
+		}
+		// Favour the operations on holders, and among them bindings and withdrawals.
+		roll = oneOf(g.dice, roll, roll, roll, roll, 8+g.IntN(31), 8+g.IntN(31), 15+g.IntN(19), 29+g.IntN(10))
+	}
+	switch {
 	case roll < 2, len(g.holders) < 4 && roll < 30:
 		return &entry.Enrol{Fields: g.fields(0), Setup: g.setup(), LastResort: g.percent(60)}
 	case roll < 8, len(g.believed.Holdings) < len(g.believed.Atoms)/2 && roll < 45:
@@ -69,7 +80,12 @@ func (g *tangle) op() entry.Op {
 		return &entry.SetDetails{Holder: holder, Key: key, Details: g.contact(model.Key(key)).Details}
 	case roll < 34:
 		second := entry.Binding{Holder: entry.Hash(pick(g.dice, g.holders)), Key: sig.PublicKey(pick(g.dice, memberKeys))}
-		return &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder, Key: key}, second}[:1+g.IntN(2)]}
+		bindings := []entry.Binding{{Holder: holder, Key: key}, second}[:1+g.IntN(2)]
+		if g.percent(g.either(10, 50)) {
+			replacement := entry.Binding{Holder: oneOf(g.dice, holder, holder, second.Holder)}
+			bindings = slices.Insert(bindings, g.IntN(len(bindings)+1), replacement)
+		}
+		return &entry.BindKeys{Bindings: bindings}
 	case roll < 36:
 		return &entry.Erase{Holder: holder, Index: g.Uint64N(2), Document: g.document()}
 	case roll < 39:
@@ -99,6 +115,9 @@ func (g *tangle) op() entry.Op {
 
 func (g *tangle) stamp() entry.Stamp {
 	g.seq++
+	if g.contested && g.percent(35) {
+		return entry.Stamp{Seen: g.Size - min(g.Size, g.Uint64N(80)), Seq: g.seq}
+	}
 	if g.percent(80) {
 		return entry.Stamp{Seen: g.Size - min(g.Size, oneOf[uint64](g.dice, 0, 0, 0, 1, 3)), Seq: g.seq}
 	}
@@ -131,7 +150,7 @@ func (g *tangle) entitled(c *model.Change) (keys []model.Key) {
 					keys, d.Need = append(keys, everyKey[i]), d.Need-1
 				}
 			}
-			if d.Need > 0 || g.percent(4) {
+			if d.Need > 0 || g.percent(g.either(4, 45)) {
 				order()
 			}
 		}
@@ -205,8 +224,8 @@ func (g *tangle) change() {
 	switch {
 	case g.percent(2):
 		g.submit(mutate(g.dice, b), true)
-	case g.percent(6):
-		g.hidden = append(g.hidden[max(0, len(g.hidden)-5):], b)
+	case g.percent(g.either(6, 30)):
+		g.hidden = append(g.hidden[max(0, len(g.hidden)-g.either(5, 12)):], b)
 	default:
 		g.submit(b, forged)
 	}

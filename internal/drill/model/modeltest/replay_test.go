@@ -74,12 +74,24 @@ func (c *tally) note(l *model.Log, s *model.State, q, before model.Quarantine) {
 			c.add(1, "partly applied, then more skipped")
 		}
 	}
+	c.met(s)
 	for index, causes := range q.Causes() {
 		c.add(min(1, len(causes)-1), "several root causes")
 		for _, link := range q.Find(index).Links {
 			c.add(1, "link to class %d", q.Find(link).Class)
 			i := slices.IndexFunc(l.Entries, func(p model.Parsed) bool { return p.Index == link })
 			c.add(1, "link to %v", entry.Code(l.Entries[i].Change.Op))
+		}
+	}
+}
+
+// met counts the rare cases that the model came across.
+func (c *tally) met(s *model.State) {
+	for m, n := range s.Met {
+		if m.Op == 0 {
+			c.add(n, "%s", m.What)
+		} else {
+			c.add(n, "a %v order %s", entry.Code(m.Op), m.What)
 		}
 	}
 }
@@ -102,6 +114,9 @@ func everyCase() []string {
 	add("class 3, %v", rules.Voided)
 	add("class 4, %v", rules.NoAuthority, rules.NoContact, rules.NotHeld, rules.NoRecord)
 	add("partly applied, class %d", 1, 2, 4)
+	cases = append(cases, forEachRankedOp("a %v order prevails")...)
+	cases = append(cases, forEachRankedOp("a %v order does not prevail")...)
+	add("%s", "adoption", "a contact replaced", "a contact spared", "an order older than a replacement", "a withdrawal outranked", "details' stamp kept")
 	add("link to class %d", 1, 2, 3, 4)
 	add("applied %v", codes(1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 18, 19, 32, 33, 34)...)
 	add("partly applied %v", codes(16, 17, 18, 32, 33, 34)...)
@@ -119,8 +134,8 @@ func agreed(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Resu
 
 func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 	var seen tally
-	Seeds(t, 48, func(t *testing.T, seed uint64) {
-		h, d := Tangled(seed, seed%6 == 0), dice{rand.New(rand.NewPCG(seed, 2))}
+	Seeds(t, 60, func(t *testing.T, seed uint64) {
+		h, d := Tangled(seed, seed%6 == 0 || seed%30 == 2), dice{rand.New(rand.NewPCG(seed, 2))}
 		if seed%5 == 1 {
 			h.Punch(d.Rand)
 		}

@@ -33,7 +33,7 @@ func newScene(registrar model.Key) *scene {
 
 func (s *scene) recover(registrar model.Key, r rules.Ruling) {
 	s.Epochs = append(s.Epochs, rules.Epoch{
-		Index: s.Size, Version: 2, Context: entry.Hash{1, byte(len(s.Epochs))}, Pool: new(everyRole(registrar)), Ruling: r,
+		Index: s.Size, Version: model.Newest, Context: entry.Hash{1, byte(len(s.Epochs))}, Pool: new(everyRole(registrar)), Ruling: r,
 		Trustees: entry.Trustees{Keys: []sig.PublicKey{sig.PublicKey(trusteeKeys[0])}, Threshold: 1},
 	})
 	s.Size++
@@ -66,7 +66,7 @@ func TestResumingBeforeTwoRecoveriesKeepsTheFirstsVerdicts(t *testing.T) {
 }
 
 // Random histories seldom meet this.
-func TestAHiddenRemovalLosesToLaterDetails(t *testing.T) {
+func TestAHiddenRemovalLosesToLaterDetailsOnlyBeforeVersionThree(t *testing.T) {
 	registrar, contact := memberKeys[0], sig.PublicKey(memberKeys[2])
 	s := newScene(registrar)
 	s.do(&entry.AddContact{Holder: entry.Pool, Contact: entry.Contact{Key: contact}}, registrar)
@@ -75,6 +75,10 @@ func TestAHiddenRemovalLosesToLaterDetails(t *testing.T) {
 	s.do(&entry.SetDetails{Holder: entry.Pool, Key: contact, Details: entry.Hash{1}}, registrar)
 	s.log(hidden)
 
+	if got := agreed(t, "a hidden removal", model.Read(s.Entries), s.Job(s.Size, 1)).Quarantine; len(got) != 0 {
+		t.Errorf("under the newest rules the scene gave %+v", got)
+	}
+	s.Epochs[0].Version = 2
 	got := agreed(t, "a hidden removal", model.Read(s.Entries), s.Job(s.Size, 1)).Quarantine
 	if len(got) != 1 || got[0].Fault != rules.Superseded {
 		t.Errorf("the scene gave %+v", got)

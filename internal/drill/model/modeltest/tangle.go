@@ -70,6 +70,10 @@ type tangle struct {
 	forgery  int // percent
 	seq      uint64
 	versions dice // apart, so that the versions do not change a seed's entries
+	// In a contested history, half the changes are orders, on few keys, and
+	// many are held back, repeated or overtaken.
+	contested bool
+	disputed  model.Seat // the contact that most changes are about, for a while
 
 	holders  []model.Hash
 	names    []model.Name
@@ -82,6 +86,7 @@ type tangle struct {
 func newTangle(seed uint64) *tangle {
 	g := &tangle{History: History{Entries: map[uint64][]byte{}}, dice: dice{rand.New(rand.NewPCG(seed, 1))}, holders: []model.Hash{model.Pool}}
 	g.forgery, g.versions = oneOf(g.dice, 2, 6, 15), dice{rand.New(rand.NewPCG(seed, 7))}
+	g.contested = seed%3 == 2
 	// Single numbers at each end and around the middle of a space, and the vast gaps between.
 	var singles []model.Range
 	for _, family := range oneOf(g.dice, []byte{1}, []byte{4}, []byte{6}, []byte{1, 4, 6}) {
@@ -105,7 +110,7 @@ func Tangled(seed uint64, long bool) *History {
 	for recoveries := g.IntN(4); ; recoveries-- {
 		for range 2 {
 			g.grow(20+g.IntN(120), long)
-			if g.percent(10) {
+			if g.percent(g.either(10, 40)) {
 				g.open(g.epoch(false))
 			}
 		}
@@ -119,6 +124,22 @@ func Tangled(seed uint64, long bool) *History {
 			return &g.History
 		}
 	}
+}
+
+// either returns the value for an ordinary history, or that for a contested one.
+func (g *tangle) either(ordinary, contested int) int {
+	if g.contested {
+		return contested
+	}
+	return ordinary
+}
+
+// version returns a new epoch's version of the rules. Nothing keeps it from falling.
+func (g *tangle) version() uint64 {
+	if g.contested && len(g.Epochs) > 0 && g.versions.percent(75) {
+		return model.Newest
+	}
+	return 1 + g.versions.Uint64N(model.Newest)
 }
 
 func (g *tangle) setup() entry.Setup {
@@ -139,7 +160,7 @@ func (g *tangle) firstChunk() entry.Hash {
 // epoch drafts the founding or a recovery, or else upkeep.
 func (g *tangle) epoch(pool bool) rules.Epoch {
 	e := rules.Epoch{Index: g.Size, Context: entry.Hash(g.believed.Context), Trustees: entry.Trustees{Threshold: 2 + g.IntN(2)}}
-	e.Version = 1 + g.versions.Uint64N(model.Newest)
+	e.Version = g.version()
 	for _, i := range g.Perm(len(trusteeKeys))[:4] {
 		e.Trustees.Keys = append(e.Trustees.Keys, sig.PublicKey(trusteeKeys[i]))
 	}
@@ -206,6 +227,8 @@ func (g *tangle) grow(n int, long bool) {
 				g.chunks = g.chunks[1:]
 			}
 			g.log(b)
+		case g.contested && len(g.hidden) > 0 && g.percent(20):
+			g.submit(pick(g.dice, g.hidden), false)
 		case roll < 5 && len(g.logged) > 0:
 			g.submit(g.Entries[pick(g.dice, g.logged)], g.percent(30))
 		case roll < 9 && len(g.hidden) > 0:

@@ -1,0 +1,241 @@
+package modeltest
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/model"
+	"meridian.example/cadastre/rules"
+)
+
+// A duel sets the trustees' orders against contacts who always write with the
+// highest stamp that is valid. It judges the rules themselves: the believed state
+// is the true one, and the product must agree with it at the end.
+type duel struct {
+	*tangle
+	t       *testing.T
+	seen    *tally
+	applied []*model.Change // the orders that were applied wholly
+}
+
+// fight lets the contacts write while orders wait. It hands each order to
+// deliver, in the order of drafting or, if shuffled, in any.
+func fight(t *testing.T, seen *tally, seed uint64, shuffled bool, deliver func(d *duel, order []byte)) {
+	d := &duel{tangle: newTangle(seed), t: t, seen: seen}
+	d.contested, d.chunks, d.holders = true, nil, []model.Hash{model.Pool}
+	founding := d.epoch(true)
+	founding.Version = model.Newest
+	d.open(founding)
+	d.Size++
+	for range 500 {
+		switch roll := d.IntN(100); {
+		case roll < 30:
+			d.draftOrder()
+		case roll < 65 && len(d.hidden) > 5:
+			i := 0
+			if shuffled {
+				i = d.IntN(len(d.hidden))
+			}
+			order := d.hidden[i]
+			d.hidden = slices.Delete(d.hidden, i, i+1)
+			deliver(d, order)
+		default:
+			d.resist()
+		}
+	}
+	agreed(t, "a duel", model.Read(d.Entries), d.Job(d.Size, 1))
+	seen.add(1, "histories")
+	seen.met(d.believed)
+}
+
+func (d *duel) change(seq uint64) *entry.Change {
+	return &entry.Change{Context: entry.Hash(d.believed.Context), Stamp: entry.Stamp{Seen: d.Size, Seq: seq}, Op: d.op()}
+}
+
+func (d *duel) draftOrder() {
+	d.seq++
+	c := d.change(d.seq)
+	b := signed(c, d.believed.Trustees)
+	unbound := func(party entry.HolderID) bool { return !d.believed.Holders[model.Hash(party)].LastResort }
+	if c.Op.Code() != model.Enrol && model.ParseChange(b) != nil && !slices.ContainsFunc(c.Op.Parties(), unbound) {
+		d.hidden = append(d.hidden, b)
+	}
+}
+
+func (d *duel) resist() {
+	b := signed(d.change(math.MaxUint64), memberKeys)
+	c := model.ParseChange(b)
+	if c == nil {
+		return
+	}
+	if faults := d.apply(b, memberKeys); len(faults) == 0 && c.Op == model.Enrol {
+		d.holders = append(d.holders, c.ID)
+	}
+}
+
+// apply logs a change, and returns its faults.
+func (d *duel) apply(b []byte, keys []model.Key) (faults []rules.Fault) {
+	o := d.believed.Apply(model.Act{Change: model.ParseChange(b), At: d.Size, Keys: keys})
+	d.log(b)
+	for _, f := range append(slices.Collect(maps.Values(o.Misses)), o.Fault) {
+		if f != 0 {
+			faults = append(faults, rules.Fault(f))
+		}
+	}
+	return faults
+}
+
+func (d *duel) order(b []byte) []rules.Fault {
+	faults := d.apply(b, d.believed.Trustees)
+	if len(faults) == 0 {
+		d.applied = append(d.applied, model.ParseChange(b))
+	}
+	return faults
+}
+
+// stands reports whether the state shows what an order asked for.
+func (d *duel) stands(c *model.Change) bool {
+	s, asked := d.believed, entry.Code(c.Op)
+	contact := s.Contacts[c.Seat()]
+	shows := func(o model.Object) bool {
+		for name, value := range c.Fields {
+			if o.Fields[name].Value != value {
+				return false
+			}
+		}
+		return true
+	}
+	switch asked {
+	case model.SetFields:
+		return shows(s.Holders[c.Holder].Object)
+	case model.SetThreshold:
+		return s.Holders[c.Holder].Thresholds[c.Role].Need == c.Need
+	case model.AddContact:
+		return contact.Live && contact.Roles == c.Member.Roles && contact.Details == c.Member.Details
+	case model.RemoveContact:
+		return !contact.Live
+	case model.SetRole:
+		return s.Has(c.Holder, c.Member.Key, c.Role) == c.Flag
+	case model.SetDetails:
+		return contact.Details == c.Member.Details
+	case model.BindKeys:
+		for seat, contact := range s.Contacts {
+			bound, replaced := slices.Contains(c.Seats, seat), slices.Contains(c.Seats, model.Seat{Holder: seat.Holder})
+			if bound && contact.Roles != byte(entry.AllRoles) || !bound && replaced && contact.Live {
+				return false
+			}
+		}
+		return true
+	}
+	return !slices.ContainsFunc(s.Atoms.In(c.Numbers), func(atom model.Range) bool {
+		cell := s.Cells[model.Place{Name: c.Name, Atom: atom}]
+		switch asked {
+		case model.Move:
+			return s.Holdings[atom].Holder != c.Buyer
+		case model.AddEvidence:
+			return !slices.Contains(s.Holdings[atom].Evidence, c.Hash)
+		case model.CreateRecord, model.EditRecord:
+			return !cell.Live || !shows(cell.Object)
+		case model.DeleteRecord:
+			return cell.Live
+		}
+		return false
+	})
+}
+
+// rankedOps are the operations whose orders beat stamps.
+var rankedOps = []entry.Code{
+	model.SetFields, model.SetThreshold, model.AddContact, model.RemoveContact, model.SetRole, model.SetDetails, model.BindKeys,
+	model.Move, model.AddEvidence, model.CreateRecord, model.EditRecord, model.DeleteRecord,
+}
+
+func forEachRankedOp(format string) (cases []string) {
+	for _, op := range rankedOps {
+		cases = append(cases, fmt.Sprintf(format, op))
+	}
+	return cases
+}
+
+func TestNoContactBlocksOrdersThatArriveInTheOrderOfDrafting(t *testing.T) {
+	var seen tally
+	Seeds(t, 12, func(t *testing.T, seed uint64) {
+		fight(t, &seen, seed, false, func(d *duel, b []byte) {
+			c := model.ParseChange(b)
+			op, faults := entry.Code(c.Op), d.order(b)
+			if !slices.Contains(rankedOps, op) {
+				return
+			}
+			if len(faults) == 0 && !d.stands(c) {
+				t.Errorf("the %v at %d was applied, and does not show", op, d.Size-1)
+			}
+			seen.add(1-min(1, len(faults)), "applied %v", op)
+			takenBack := slices.ContainsFunc(d.applied, func(o *model.Change) bool { return o.Op == model.Withdraw && o.Hash == c.ID })
+			// A document that is there already counts as superseded.
+			if slices.Contains(faults, rules.Superseded) && op != model.AddEvidence || slices.Contains(faults, rules.Withdrawn) && !takenBack {
+				t.Errorf("contacts blocked the %v at %d: %v", op, d.Size-1, faults)
+			}
+		})
+	})
+	seen.require(t, forEachRankedOp("applied %v")...)
+}
+
+func TestAnOrderThatIsLoggedAgainChangesNothing(t *testing.T) {
+	var seen tally
+	Seeds(t, 8, func(t *testing.T, seed uint64) {
+		var done [][]byte
+		fight(t, &seen, seed, seed%2 == 0, func(d *duel, b []byte) {
+			if len(d.order(b)) == 0 {
+				done = append(done, b)
+			}
+			if len(done) == 0 {
+				return
+			}
+			again := pick(d.dice, done)
+			op, before := entry.Code(model.ParseChange(again).Op), modelFacts(d.believed)
+			d.order(again)
+			if lines := before.differences(modelFacts(d.believed)); len(lines) > 0 {
+				t.Errorf("a %v applied again at %d:\n%s", op, d.Size-1, lines)
+			}
+			seen.add(1, "repeated %v", op)
+		})
+	})
+	seen.require(t, forEachRankedOp("repeated %v")...)
+}
+
+func TestAnOrderThatWasHeldBackUndoesNoLaterOne(t *testing.T) {
+	var seen tally
+	Seeds(t, 24, func(t *testing.T, seed uint64) {
+		fight(t, &seen, seed, true, func(d *duel, b []byte) {
+			c := model.ParseChange(b)
+			standing := slices.DeleteFunc(slices.Clone(d.applied), func(o *model.Change) bool { return o.Stamp.Seq < c.Stamp.Seq || !d.stands(o) })
+			d.order(b)
+			for _, later := range standing {
+				seen.add(1, "overtaken %v", entry.Code(c.Op))
+				if !d.stands(later) && !wouldHaveFailed(later, c) && !readds(later, c) {
+					t.Errorf("the %v at %d undid a later %v", entry.Code(c.Op), d.Size-1, entry.Code(later.Op))
+				}
+			}
+		})
+	})
+	seen.require(t, forEachRankedOp("overtaken %v")...)
+}
+
+// readds reports whether earlier adds the contact of which later writes a part.
+// The rules do not yet protect that part.
+func readds(later, earlier *model.Change) bool {
+	adds := earlier.Op == model.AddContact || earlier.Op == model.BindKeys
+	return adds && (later.Op == model.SetRole || later.Op == model.SetDetails)
+}
+
+// wouldHaveFailed reports whether earlier takes away what later is about: the
+// contact, or the numbers. In the order of drafting, later would have done nothing.
+func wouldHaveFailed(later, earlier *model.Change) bool {
+	if earlier.Op == model.RemoveContact {
+		return later.Op == model.SetDetails
+	}
+	return earlier.Op == model.Move && later.Op != model.Move
+}
