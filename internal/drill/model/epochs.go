@@ -18,6 +18,14 @@ func recoveries(epochs []Epoch) []Epoch {
 	return slices.DeleteFunc(slices.Clone(epochs[1:]), func(e Epoch) bool { return e.Pool == nil })
 }
 
+// LatestRecovery returns the size of the latest recovery's head, or 0 if there was none.
+func LatestRecovery(epochs []Epoch) (size uint64) {
+	for _, e := range recoveries(epochs) {
+		size = e.Index
+	}
+	return size
+}
+
 // Newest is the newest version of the rules.
 const Newest = 3
 
@@ -36,6 +44,8 @@ func versionAt(epochs []Epoch, index uint64) int {
 type Ruling struct {
 	Thefts []Theft
 	Voids  []Void
+	// Irregular may be nil.
+	Irregular *Stretch
 }
 
 // A Theft discounts a key.

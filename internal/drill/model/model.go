@@ -204,6 +204,9 @@ type State struct {
 	Holdings map[Range]Holding
 	Cells    map[Place]Cell
 
+	// Irregular has the kind of each irregular change since the latest recovery. It is no part of the registry.
+	Irregular map[uint64]string
+
 	pieces int
 	// Expired counts the tombstones that were left out.
 	Expired int
@@ -214,7 +217,8 @@ type State struct {
 func NewState(atoms Atoms) *State {
 	return &State{
 		Atoms: atoms, Holders: map[Hash]Holder{}, Contacts: map[Seat]Contact{}, Subjects: map[Hash]Stamp{},
-		Marks: map[Mark]bool{}, Holdings: map[Range]Holding{}, Cells: map[Place]Cell{}, Met: map[Case]int{},
+		Marks: map[Mark]bool{}, Holdings: map[Range]Holding{}, Cells: map[Place]Cell{},
+		Irregular: map[uint64]string{}, Met: map[Case]int{},
 	}
 }
 

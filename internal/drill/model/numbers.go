@@ -84,10 +84,12 @@ func (s *State) effectAt(a Act, atom Range, renamed map[int]int) {
 	}
 }
 
+func (c Cell) leftOut(index uint64) bool { return !c.Live && c.Floor.Seen>>16+65 <= index>>16 }
+
 // prune leaves out the tombstones that cannot matter after the change at index.
 func (s *State) prune(index uint64) {
 	for p, cell := range s.Cells {
-		if !cell.Live && cell.Floor.Seen>>16+65 <= index>>16 {
+		if cell.leftOut(index) {
 			delete(s.Cells, p)
 			s.Expired++
 		}

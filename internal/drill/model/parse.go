@@ -146,8 +146,8 @@ func (c *Change) readOperation(r *reader) {
 	}
 }
 
-// signers are the distinct keys whose signatures hold.
-func (c *Change) signers() (keys []Key) {
+// Signers are the distinct keys whose signatures hold.
+func (c *Change) Signers() (keys []Key) {
 	for _, s := range c.Signatures {
 		p, err := new(edwards25519.Point).SetBytes(s.Key[:])
 		if err != nil || p.MultByCofactor(p).Equal(edwards25519.NewIdentityPoint()) == 1 {

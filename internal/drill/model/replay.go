@@ -31,7 +31,7 @@ func Read(entries map[uint64][]byte) *Log {
 		}
 		p := Parsed{Index: index, bytes: b, Change: ParseChange(b), chunk: ParseChunk(b)}
 		if p.Change != nil {
-			p.signers = p.Change.signers()
+			p.signers = p.Change.Signers()
 			named = append(named, p.Change.Numbers, p.Change.Name.Range)
 		}
 		if p.chunk != nil {
@@ -52,12 +52,14 @@ func (l *Log) Replay(size uint64, epochs []Epoch, draft Ruling, certified Quaran
 	earlier := certified
 	for i, e := range epochs {
 		if i > 0 && e.Pool != nil && certified == nil {
-			_, earlier = l.pass(e.Index, epochs[:i+1], Ruling{}, earlier)
+			_, earlier = l.pass(e.Index, epochs[:i+1], Ruling{Irregular: e.Ruling.Irregular}, earlier)
 		}
 	}
 	return l.pass(size, epochs, draft, earlier)
 }
 
+// pass takes a void-irregular only from draft, since that of an epoch acts
+// only in the replay that makes its own quarantine.
 func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine) (*State, Quarantine) {
 	s, all, unopened := NewState(l.atoms), newViews(epochs), epochs
 	reach := func(index uint64) {
@@ -66,6 +68,7 @@ func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine
 		}
 	}
 	var q Quarantine
+	recent := LatestRecovery(epochs)
 	for _, p := range l.Entries {
 		if p.Index >= size {
 			break
@@ -88,7 +91,18 @@ func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine
 			e.Ruling.judge(&a)
 		}
 		draft.judge(&a)
-		if v := s.step(all, a, earlier.Find(p.Index)); v != nil {
+		old := earlier.Find(p.Index)
+		if old != nil {
+			a.barred = s.Atoms.In(old.Skipped...)
+		}
+		if (old == nil || old.Skipped != nil) && (p.Index >= recent || draft.Irregular.takes(p.Index)) {
+			kind := s.irregularity(a)
+			a.void = a.void || kind != "" && draft.Irregular.takes(p.Index)
+			if kind != "" && p.Index >= recent {
+				s.Irregular[p.Index] = kind
+			}
+		}
+		if v := s.step(all, a, old); v != nil {
 			q = append(q, *v)
 		}
 		s.prune(p.Index)
@@ -124,9 +138,6 @@ func (all views) of(a Act) claims {
 func (s *State) step(all views, a Act, old *Verdict) *Verdict {
 	v := old
 	if old == nil || old.Skipped != nil {
-		if old != nil {
-			a.barred = s.Atoms.In(old.Skipped...)
-		}
 		if fresh := all.of(a).verdict(s, a, s.Apply(a)); fresh != nil {
 			v = fresh
 		}

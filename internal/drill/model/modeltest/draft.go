@@ -26,7 +26,7 @@ func (g *tangle) span() model.Range { return within(g.dice, g.believed.Atoms) }
 func (g *tangle) fields(least int) (f entry.Fields) {
 	for _, name := range []string{"a", "b-2", "handle"} {
 		if g.percent(35) || name == "handle" && len(f) < least {
-			f = f.With(name, oneOf(g.dice, "", "x", "X", "é\ny"))
+			f = f.With(name, oneOf(g.dice, "", "x", "X", "é\ny", "y", "pool"))
 		}
 	}
 	return f

@@ -37,12 +37,12 @@ func Seeds(t *testing.T, n uint64, test func(t *testing.T, seed uint64)) {
 	})
 }
 
-// Check ends the test unless got has the state, lookups, verdicts, root causes and
-// quarantine root that the model gives for this job over l. The failure starts with how.
+// Check ends the test unless got has the state, lookups, verdicts, root causes, quarantine
+// root and irregular changes that the model gives for this job over l. The failure starts with how.
 func Check(t testing.TB, how string, l *model.Log, job replay.Job, got *replay.Result) {
 	t.Helper()
 	s, q := expect(l, job)
-	if lines := disagreement(s, q, got); len(lines) > 0 {
+	if lines := append(disagreement(s, q, got), misremarked(s, job, got)...); len(lines) > 0 {
 		t.Fatalf("%s, %d entries, %d epochs:\n%s", how, job.Size, len(job.Epochs), lines)
 	}
 }

@@ -56,6 +56,9 @@ func rulingOf(theirs rules.Ruling) (r model.Ruling) {
 	for _, v := range theirs.Void {
 		r.Voids = append(r.Voids, model.Void{Index: v.Index, ID: model.Hash(v.ID)})
 	}
+	if s := theirs.VoidIrregular; s != nil {
+		r.Irregular = &model.Stretch{First: s.First, End: s.End, Except: s.Except}
+	}
 	return r
 }
 
@@ -240,12 +243,29 @@ func (h *History) Job(size uint64, epochs int) replay.Job {
 	}}
 }
 
-func expect(l *model.Log, job replay.Job) (*model.State, model.Quarantine) {
-	var epochs []model.Epoch
+func epochsOf(job replay.Job) (epochs []model.Epoch) {
 	for _, e := range job.Epochs {
 		epochs = append(epochs, epochOf(e))
 	}
-	return l.Replay(job.Size, epochs, rulingOf(job.Pending), quarantineOf(job.Earlier))
+	return epochs
+}
+
+func expect(l *model.Log, job replay.Job) (*model.State, model.Quarantine) {
+	return l.Replay(job.Size, epochsOf(job), rulingOf(job.Pending), quarantineOf(job.Earlier))
+}
+
+// misremarked lists the first differences in the kinds of irregular changes since the latest recovery.
+func misremarked(s *model.State, job replay.Job, got *replay.Result) []string {
+	want, remarked := facts{}, facts{}
+	for index, kind := range s.Irregular {
+		want.put(kind, "irregular change %9d", index)
+	}
+	for r := range got.Remarks(model.LatestRecovery(epochsOf(job))) {
+		if r.Irregular != rules.Regular {
+			remarked.put(r.Irregular, "irregular change %9d", r.Index)
+		}
+	}
+	return want.differences(remarked)
 }
 
 // disagreement lists the first differences between the model's outcome and the product's.

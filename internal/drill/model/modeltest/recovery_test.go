@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/witnesstest"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -35,7 +36,10 @@ type site struct {
 
 func (s *site) expected() (*model.State, model.Quarantine) {
 	job := s.Job(s.Size, len(s.Epochs))
-	job.Earlier = s.certified
+	if s.certified != nil {
+		// This replay makes the latest recovery's own quarantine, so its void-irregular acts.
+		job.Earlier, job.Pending.VoidIrregular = s.certified, s.Epochs[len(s.Epochs)-1].Ruling.VoidIrregular
+	}
 	return expect(model.Read(s.Entries), job)
 }
 
@@ -120,8 +124,22 @@ func (s *site) audit(a audit.Auditor) {
 	}
 }
 
+// acceptableRuling returns a random ruling, without the slips for which a recovery refuses one.
+func (s *site) acceptableRuling() *audit.Draft {
+	r := s.ruling()
+	r.Stolen = slices.DeleteFunc(r.Stolen, func(t rules.Theft) bool { return slices.Contains(trusteeKeys, model.Key(t.Key)) })
+	for i, t := range r.Stolen {
+		r.Stolen[i].Except = slices.DeleteFunc(t.Except, func(index uint64) bool {
+			return !slices.Contains(model.ParseChange(s.Entries[index]).Signers(), model.Key(t.Key))
+		})
+	}
+	draft := audit.DraftOf(r)
+	draft.Irregular = audit.Keep
+	return &draft
+}
+
 func (s *site) options(a audit.Auditor, ledgers string) recovery.Options {
-	o := recovery.Options{Auditor: a, Ruling: new(audit.DraftOf(s.ruling())), LogKey: trusttest.Key(nth("log", len(s.Epochs)+1))}
+	o := recovery.Options{Auditor: a, Ruling: s.acceptableRuling(), LogKey: trusttest.Key(nth("log", len(s.Epochs)+1))}
 	// A recovery insists on registrar keys that are new.
 	o.Pool = everyRole(spareKeys[2*len(s.Epochs):][:2]...)
 	for i := range 3 {

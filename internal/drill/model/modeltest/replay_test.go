@@ -75,6 +75,9 @@ func (c *tally) note(l *model.Log, s *model.State, q, before model.Quarantine) {
 		}
 	}
 	c.met(s)
+	for _, kind := range s.Irregular {
+		c.add(1, "irregular, %s", kind)
+	}
 	for index, causes := range q.Causes() {
 		c.add(min(1, len(causes)-1), "several root causes")
 		for _, link := range q.Find(index).Links {
@@ -117,6 +120,7 @@ func everyCase() []string {
 	cases = append(cases, forEachRankedOp("a %v order prevails")...)
 	cases = append(cases, forEachRankedOp("a %v order does not prevail")...)
 	add("%s", "adoption", "a contact replaced", "a contact spared", "an order older than a replacement", "a withdrawal outranked", "details' stamp kept")
+	add("irregular, %s", "bad-handle", "taken-handle", "unapproved", "part-of-name")
 	add("link to class %d", 1, 2, 3, 4)
 	add("applied %v", codes(1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 18, 19, 32, 33, 34)...)
 	add("partly applied %v", codes(16, 17, 18, 32, 33, 34)...)

@@ -69,7 +69,7 @@ type tangle struct {
 	believed *model.State
 	forgery  int // percent
 	seq      uint64
-	versions dice // apart, so that the versions do not change a seed's entries
+	versions dice // apart, so that versions and stretches do not change a seed's entries
 	// In a contested history, half the changes are orders, on few keys, and
 	// many are held back, repeated or overtaken.
 	contested bool
@@ -189,7 +189,23 @@ func (g *tangle) ruling() (r rules.Ruling) {
 		index := pick(g.dice, g.logged)
 		r.Void = append(r.Void, rules.Void{Index: index, ID: entry.ID(model.ParseChange(g.Entries[index]).ID)})
 	}
+	if g.versions.percent(40) {
+		r.VoidIrregular = g.stretch()
+	}
 	return r
+}
+
+// stretch returns part of the log, mostly up to its end, with some exceptions.
+func (g *tangle) stretch() *rules.Stretch {
+	d := g.versions
+	s := &rules.Stretch{First: pick(d, g.logged)}
+	s.End = oneOf(d, g.Size, g.Size, s.First+1+d.Uint64N(g.Size-s.First))
+	for _, index := range g.logged {
+		if s.First <= index && index < s.End && d.percent(25) {
+			s.Except = append(s.Except, index)
+		}
+	}
+	return s
 }
 
 func (g *tangle) open(e rules.Epoch) {
