@@ -19,6 +19,10 @@ type Packed struct {
 	Words []byte
 	// Blocks is the block table and the blocks.
 	Blocks []byte
+	// Tiles is the hashes that the chunk claims for its tiles. Decoding does not need them.
+	Tiles []byte
+	// Hints are for package batch. They may be absent, false, or from another copy.
+	Hints []byte
 }
 
 // Pack reads a chunk into p, reusing its memory, if the chunk claims this root.

@@ -156,11 +156,7 @@ func (d *Dir) openChunk(chunk uint64) (*file, slot, error) {
 // readWords reads the dictionary. Words that cannot be read stay zero, which
 // spoils only the entries that use them.
 func (f *file) readWords() []byte {
-	var count uint32
-	for _, s := range f.slots {
-		count = max(count, s.firstWord+s.wordCount)
-	}
-	words := make([]byte, int(count)*wordLen)
+	words := make([]byte, int(wordCount(&f.slots))*wordLen)
 	for _, s := range f.slots {
 		_, _ = f.ReadAt(words[int(s.firstWord)*wordLen:][:int(s.wordCount)*wordLen], int64(s.offset))
 	}
@@ -190,9 +186,7 @@ func (d *Dir) Roots(n uint64) (roots [Chunks]merkle.Hash, held [Chunks]bool, err
 		return roots, held, err
 	}
 	defer f.close()
-	for i, s := range f.slots {
-		roots[i], held[i] = s.root, s.offset != 0
-	}
+	roots, held = (&Index{slots: f.slots}).Roots()
 	return roots, held, nil
 }
 

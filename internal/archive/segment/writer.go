@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ type Writer struct {
 	slots  [Chunks]slot
 	enc    *blockEncoder
 	blocks []byte
+	hints  []Hints
 }
 
 // NewWriter starts segment n in dir. Defer Abort, then call Commit.
@@ -109,12 +111,20 @@ func (w *Writer) AddHashed(chunk uint64, entries [][]byte, tiles []merkle.Hash, 
 	return s.root, nil
 }
 
-// Commit makes the segment durable under its name.
+// AddHints keeps the hints of a chunk that has been added, for Commit to store.
+func (w *Writer) AddHints(chunk uint64, hints []byte) {
+	w.hints = append(w.hints, Hints{chunk, w.slots[chunk%Chunks].root, bytes.Clone(hints)})
+}
+
+// Commit makes the segment durable under its name, and then any hints.
 func (w *Writer) Commit() error {
 	if _, err := w.file.WriteAt(appendHeader(nil, w.n, &w.slots), 0); err != nil {
 		return err
 	}
-	return w.file.Commit()
+	if err := w.file.Commit(); err != nil {
+		return err
+	}
+	return PutHints(w.dir, w.hints...)
 }
 
 // Abort discards the segment. It does nothing after Commit.
