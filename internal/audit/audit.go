@@ -62,6 +62,9 @@ type Auditor struct {
 
 	// progress yields what Dir holds. It starts loading early, since it is large.
 	progress func() (*saved, error)
+	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
+	NoSeals bool
+
 	// allSeals has Run check seals however many there are. sealsBehind asks a
 	// monitor's other auditor to do that.
 	allSeals    bool
@@ -120,12 +123,9 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	r.DateCauses(ctx)
-	if r.saved != nil {
-		r.saved.replay = r.undecided // the next run starts by finding the irregular changes again
-	}
 	// The replay is saved first, since checking seals may take long.
 	saveErr := r.Save(a.Dir)
-	if r.Replay != nil {
+	if r.Replay != nil && !a.NoSeals {
 		err = a.checkSeals(ctx, r)
 	}
 	return r, errors.Join(saveErr, err, r.Findings.Write(a.Dir))

@@ -148,10 +148,14 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 		`rule on them with "void_irregular", which docs/irregular.md describes, or keep them`, stretch.First, stretch.End)
 }
 
-// replayAgain applies the findings' ruling, and checks no signature twice.
+// replayAgain applies the findings' ruling, and reuses the signature checks.
 func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
 	job := r.job
-	job.Pending, job.From, job.Documents = r.Findings.Ruling, r.undecided, nil
+	job.Pending, job.Documents = r.Findings.Ruling, nil
+	// Recent progress may be of an audit that voided the same changes, and then only needs extending.
+	if job.From == nil || job.Size-job.From.Size > replay.ChunkSize {
+		job.From = r.undecided
+	}
 	meter := a.Log.Meter("replay without the irregular changes", job.Size)
 	defer meter.Stop()
 	job.Progress = meter.Set

@@ -23,6 +23,9 @@ const SealsFile = "seals.json"
 // quickSeals is how many entries' seals any audit checks: a few seconds' work.
 const quickSeals = 1 << 18
 
+// quickCrowding is how many irregular new records there may be among them.
+const quickCrowding = 256
+
 // Seals is what is known of the log's seals.
 type Seals struct {
 	// Checked is the part of the log whose seals were compared with its states.
@@ -71,7 +74,10 @@ func (f *Findings) firstFalseSeal(since uint64) uint64 {
 func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	f := r.Findings
 	next := f.Seals.Checked.Size
-	if next == f.Head.Size || f.Head.Size-next > quickSeals && !a.Scan && !a.allSeals || len(r.Holes) > 0 {
+	// Each record in a crowd makes the trie copy all the others, so a flood of them takes minutes.
+	crowding := f.Irregulars.Kinds[rules.Crowded] + f.Irregulars.Kinds[rules.PartOfName]
+	slow := f.Head.Size-next > quickSeals || crowding > quickCrowding
+	if next == f.Head.Size || slow && !a.Scan && !a.allSeals || len(r.Holes) > 0 {
 		return nil
 	}
 	meter := a.Log.Meter("seals", f.Head.Size-next)

@@ -17,7 +17,8 @@ import (
 // decide them all, and whether that takes a line which the cosigners must know.
 func (r *recovery) decideBeforeFence(ctx context.Context) error {
 	a := r.Auditor
-	if a.Draft = (audit.Draft{}); r.Ruling != nil {
+	a.Draft, a.NoSeals = audit.Draft{}, true
+	if r.Ruling != nil {
 		a.Draft = *r.Ruling
 	}
 	needsLine := a.Draft.VoidIrregular != nil

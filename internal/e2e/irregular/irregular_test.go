@@ -110,6 +110,8 @@ func TestNoRecordIsDraftedUntilEachIrregularChangeIsDecided(t *testing.T) {
 	s.Refused(audit.UndecidedIrregular, []string{"3 changes", "Nothing has been fenced"})
 	// An honest round can stall, so nothing proves the lapsed sale dishonest.
 	s.Refused(audit.UndecidedIrregular, []string{fmt.Sprintf("%d (lapsed)", lapsed)}, "--irregular", "void")
+	s.says(0, "voided", "explain", "--dir", s.AuditDir, "10.200.1.0/24")
+	s.says(0, "TO REVIEW: it is irregular", "explain", "--dir", s.AuditDir, "10.200.0.0/24")
 	s.Refused(audit.UnmatchedRuling, []string{"keeps entry 1,"}, "--ruling", s.Ruling(`{"keep": [1]}`))
 	if s.has(recovery.FenceFile) {
 		t.Fatal("a fence was drafted before the decision")
