@@ -48,9 +48,7 @@ func newMachine[V any, P summingVector[V]]() engine {
 	return m
 }
 
-func (m *machine[V, P]) decode(points []Affine, encodings [][32]byte) {
-	m.decoder.decode(points, encodings)
-}
+func (m *machine[V, P]) decoding() pointDecoder { return m.decoder }
 
 // A bucket is one lane of a vectorPoint, in the vector's own form.
 type bucket [3][8]int64

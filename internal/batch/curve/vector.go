@@ -27,7 +27,7 @@ type vector[V any] interface {
 
 // An engine decodes and sums with one kind of vector.
 type engine interface {
-	decode(points []Affine, encodings [][32]byte)
+	decoding() pointDecoder
 	sum(terms []Term, bits int) Point
 	newMixer() mixer
 }
