@@ -34,6 +34,10 @@ exception is an order older than a replacement of all contacts: its key has no s
 - **Admission had vetoes of its own:** the conflict check, the limit of 256 contacts, and an assignment put across the
   edge of a closure. Orders pass all three.
 
+- **The reference model's random duels** between two orders then found three more. An older addition undid a later order on the
+  contact's details, or on a role of a contact that did not exist yet. And a later *removal* shielded its key from an older
+  replacement. So a removal now writes a contact's parts, and an addition must be later than them.
+
 ## Replacing all contacts
 
 A new opcode would be cleaner to read. But parsing has no version, so junk with that opcode in an old log would stop

@@ -89,7 +89,7 @@ func (u *update) replaceable(c Contact) bool {
 
 // addable requires that the change may make key a contact afresh.
 func (u *update) addable(id entry.HolderID, key sig.PublicKey) bool {
-	return u.require(!u.s.Marked(stolen(key)), StolenKey) && u.notReplaced(id) && u.replaceable(u.s.Contact(id, key))
+	return u.require(!u.s.Marked(stolen(key)), StolenKey) && u.notReplaced(id) && u.notAmended(id, key) && u.replaceable(u.s.Contact(id, key))
 }
 
 // add replaces a contact. A higher stamp on its details stays, so that the

@@ -70,10 +70,24 @@ func roleSubject(id entry.HolderID, key sig.PublicKey, role entry.Roles) Subject
 	return subject(subjectRole, id, append(key[:], byte(role))...)
 }
 
-// wholeContact adds the addition or removal of a contact, which overrides each of its parts.
-func (s *scope) wholeContact(id entry.HolderID, key sig.PublicKey) {
-	s.write(subject(subjectContact, id, key[:]...), subject(subjectDetails, id, key[:]...),
-		roleSubject(id, key, entry.RoleEdit), roleSubject(id, key, entry.RoleTransfer), roleSubject(id, key, entry.RoleManage))
+// partsOf lists the subjects within a contact.
+func partsOf(id entry.HolderID, key sig.PublicKey) []Subject {
+	return []Subject{
+		subject(subjectDetails, id, key[:]...),
+		roleSubject(id, key, entry.RoleEdit), roleSubject(id, key, entry.RoleTransfer), roleSubject(id, key, entry.RoleManage),
+	}
+}
+
+func (s *scope) addContact(id entry.HolderID, key sig.PublicKey) {
+	s.write(subject(subjectContact, id, key[:]...), partsOf(id, key)...)
+}
+
+// removeContact writes the parts, so that the contact's own subject is that of its latest addition.
+func (s *scope) removeContact(id entry.HolderID, key sig.PublicKey) {
+	for _, part := range partsOf(id, key) {
+		s.write(part)
+	}
+	s.rivals = append(s.rivals, subject(subjectContact, id, key[:]...))
 }
 
 // scopeOf is empty for a change that no stamp can stop.
@@ -84,9 +98,9 @@ func scopeOf(a *Act) (s scope) {
 	case *entry.SetThreshold:
 		s.write(subject(subjectThreshold, op.Holder, byte(op.Role)))
 	case *entry.AddContact:
-		s.wholeContact(op.Holder, op.Contact.Key)
+		s.addContact(op.Holder, op.Contact.Key)
 	case *entry.RemoveContact:
-		s.wholeContact(op.Holder, op.Key)
+		s.removeContact(op.Holder, op.Key)
 	case *entry.SetRole:
 		s.write(roleSubject(op.Holder, op.Key, op.Role), subject(subjectContact, op.Holder, op.Key[:]...))
 	case *entry.SetDetails:
@@ -96,7 +110,7 @@ func scopeOf(a *Act) (s scope) {
 			if b.Replaces() {
 				s.write(subject(subjectContacts, b.Holder))
 			} else {
-				s.wholeContact(b.Holder, b.Key)
+				s.addContact(b.Holder, b.Key)
 			}
 		}
 	case *entry.Transfer:
@@ -137,6 +151,9 @@ func rankOf(up authority, orders Orders, a *Act) (rank, *Act) {
 	}
 	// The first party is the one that loses by the change: a transfer's seller.
 	if parties := a.Op.Parties(); len(parties) == 0 || !isOrder(up, a, parties[0]) {
+		if op, ok := a.Op.(*entry.Transfer); ok && isOrder(up, a, op.To) {
+			return rank{scope: scope{writes: []Subject{subject(subjectNumbers, op.To)}}, signed: a.Stamp}, a
+		}
 		return rank{}, a
 	}
 	r := rank{scope: scopeOf(a), signed: a.Stamp}
@@ -166,13 +183,17 @@ func (u *update) notReplaced(id entry.HolderID) bool {
 	return u.require(u.s.Ordered(subject(subjectContacts, id)).Less(u.rank.signed), Superseded)
 }
 
-// removeOthers removes the holder's contacts, but for those that a later order wrote.
+// notAmended fails an order to add a contact that is older than an order on one of
+// its parts. That one may have left no stamp on the contact, if there was none.
+func (u *update) notAmended(id entry.HolderID, key sig.PublicKey) bool {
+	return len(u.rank.writes) == 0 || u.require(laterThan(u.s, u.rank.signed, partsOf(id, key)), Superseded)
+}
+
+// removeOthers removes the holder's contacts, but for those that a later order added.
 func (u *update) removeOthers(id entry.HolderID) {
 	var removed []sig.PublicKey
 	for key := range u.s.Contacts(id) {
-		var contact scope
-		contact.wholeContact(id, key)
-		if laterThan(u.s, u.rank.signed, contact.rivals) {
+		if u.s.Ordered(subject(subjectContact, id, key[:]...)).Less(u.rank.signed) {
 			removed = append(removed, key)
 		}
 	}
