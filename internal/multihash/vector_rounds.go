@@ -30,8 +30,10 @@ func small1(x words) words {
 // also makes a later round's word meanwhile.
 func (w *vectorWorkspace) compress(to, from *state) {
 	a, b, c, d, e, f, g, h := from[0], from[1], from[2], from[3], from[4], from[5], from[6], from[7]
-	for t := 0; t < rounds256-16; t += 8 {
-		m, k := (*[24]words)(w.schedule[t:]), (*[8]words)(w.round[t:])
+	// With an index in place of these slices, the compiler computes every address by itself.
+	schedule, round := w.schedule[:], w.round[:]
+	for ; len(schedule) > 16; schedule, round = schedule[8:], round[8:] {
+		m, k := (*[24]words)(schedule), (*[8]words)(round)
 		m[16] = small0(m[1]).Add(m[0]).Add(m[9]).Add(small1(m[14]))
 		h = h.Add(k[0].Add(m[0])).Add(choice(e, f, g)).Add(big1(e))
 		d, h = d.Add(h), h.Add(majority(a, b, c).Add(big0(a)))
@@ -57,8 +59,8 @@ func (w *vectorWorkspace) compress(to, from *state) {
 		a = a.Add(k[7].Add(m[7])).Add(choice(f, g, h)).Add(big1(f))
 		e, a = e.Add(a), a.Add(majority(b, c, d).Add(big0(b)))
 	}
-	for t := rounds256 - 16; t < rounds256; t += 8 {
-		m, k := (*[8]words)(w.schedule[t:]), (*[8]words)(w.round[t:])
+	for ; len(schedule) > 0; schedule, round = schedule[8:], round[8:] {
+		m, k := (*[8]words)(schedule), (*[8]words)(round)
 		h = h.Add(k[0].Add(m[0])).Add(choice(e, f, g)).Add(big1(e))
 		d, h = d.Add(h), h.Add(majority(a, b, c).Add(big0(a)))
 		g = g.Add(k[1].Add(m[1])).Add(choice(d, e, f)).Add(big1(d))
