@@ -23,6 +23,9 @@ type Hash = tlog.Hash
 // ErrHole reports a node or entry inside a hole. No copy can supply it.
 var ErrHole = errors.New("lies in a range that a recovery gave up")
 
+// LeafPrefix precedes an entry in its hash.
+const LeafPrefix = "\x00"
+
 // Leaf returns the hash of an entry.
 func Leaf(entry []byte) Hash {
 	// One pass over a prefixed copy is cheaper than a streaming hash.

@@ -24,7 +24,7 @@ func rootOfRun(entries *[runSize][]byte) Hash {
 	h, _ := runHashers.Get().(*runHasher)
 	defer runHashers.Put(h)
 	for i, entry := range entries {
-		h.queue.Add(&h.row[i], "\x00", entry)
+		h.queue.Add(&h.row[i], LeafPrefix, entry)
 	}
 	h.queue.Flush()
 	return h.queue.Root(h.row[:])

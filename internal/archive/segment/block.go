@@ -124,32 +124,40 @@ func appendColumn(dst, column []byte, compressors *sync.Pool, scratch *[]byte) [
 	return codec.AppendBytes(binary.AppendUvarint(dst, uint64(len(column))), stored)
 }
 
-// readColumns unpacks buf.stored, and returns the total length of its entries.
-func readColumns(buf *Buffer, columns *[columnCount]codec.Reader) (int, error) {
-	r, room := codec.NewReader(buf.stored), maxDecoded(len(buf.stored))
+// An unpacker holds the columns of one block, which may alias its stored bytes.
+type unpacker struct {
+	columns [columnCount][]byte
+	memory  []byte
+}
+
+// unpack returns the total length of the block's entries. It refuses a block whose
+// entries, or whose columns, take more than limit bytes.
+func (u *unpacker) unpack(stored []byte, limit uint64) (int, error) {
+	r, room := codec.NewReader(stored), min(limit, maxDecoded(len(stored)))
 	total := r.Uint()
 	if total > room {
 		return 0, errBlock
 	}
 	z := decompressors.Get().(*zstd.Decoder)
 	defer decompressors.Put(z)
-	buf.columns = buf.columns[:0]
-	for i := range columns {
+	u.memory = u.memory[:0]
+	for i := range u.columns {
 		length, column := r.Uint(), r.Bytes()
 		if length > room {
 			return 0, errBlock
 		}
-		if room -= length; length != uint64(len(column)) {
+		room -= length
+		if length != uint64(len(column)) {
 			const slack = 32 // lets the decompressor take its fast path
-			buf.columns = slices.Grow(buf.columns, int(length)+slack)
-			at, end := len(buf.columns), len(buf.columns)+int(length)
+			u.memory = slices.Grow(u.memory, int(length)+slack)
+			at, end := len(u.memory), len(u.memory)+int(length)
 			var err error
-			if column, err = z.DecodeAll(column, buf.columns[at:at:end+slack]); err != nil {
+			if column, err = z.DecodeAll(column, u.memory[at:at:end+slack]); err != nil {
 				return 0, errBlock
 			}
-			buf.columns = buf.columns[:end+slack]
+			u.memory = u.memory[:end+slack]
 		}
-		columns[i] = codec.NewReader(column)
+		u.columns[i] = column
 	}
 	return int(total), r.Finish()
 }

@@ -1,26 +1,64 @@
 package segment
 
 import (
-	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/number"
 )
 
-const algorithmEd25519 = 1
+const (
+	algorithmEd25519 = 1
+
+	// spare is the room that a decoder needs after a block's entries, since it
+	// copies in whole pieces and lets the next piece overwrite the excess.
+	spare = 512
+	// An entry of kindChange has up to 255 holders and 255 signatures.
+	maxWordUses = 2 * 255 * BlockSize
+)
 
 // A blockDecoder rebuilds entries byte for byte. A column that runs short
 // yields zeros rather than an error at each step: the entries then fail their
 // hashes like any other damage.
 type blockDecoder struct {
+	unpacker
 	model
-	columns [columnCount]codec.Reader
-	words   []byte
-	context entry.Hash
-	forms   [][]byte
-	fields  []byte
+	words []byte
+	// room is how many more bytes of entries the block claims to hold.
+	room int
+
+	kinds                 []byte
+	shapes, other, random codec.Reader
+	text                  []byte
+	textAt                int
+	textIsValid           bool
+	// The columns of numbers are read ahead, each in a loop of its own.
+	stamps, numbers varints
+	wordUses        []uint32
+	wordsUsed       int
+	touched         byte
+
+	// head is how the next change begins: its type, a byte for its code, and its context.
+	head       [48]byte
+	forms      []*form
+	knownForms map[string]*form
+}
+
+// varints is a column that has at most two numbers for each entry.
+type varints struct {
+	values [2 * BlockSize]uint64
+	used   uint
+}
+
+func (v *varints) load(column []byte) {
+	clear(v.values[codec.Uints(v.values[:], column):])
+	v.used = 0
+}
+
+func (v *varints) next() uint64 {
+	v.used++
+	return v.values[(v.used-1)%uint(len(v.values))]
 }
 
 // decodeBlock fills out with the entries of buf.stored, after the first skip.
@@ -30,138 +68,152 @@ func decodeBlock(buf *Buffer, words []byte, skip int, out [][]byte) error {
 		buf.block = new(blockDecoder)
 	}
 	d := buf.block
-	d.model, d.words, d.context, d.forms = model{}, words, entry.Hash{}, d.forms[:0]
-	total, err := readColumns(buf, &d.columns)
-	if err != nil {
+	if err := d.begin(buf.stored, words, maxStoredBlock); err != nil {
 		return err
 	}
-	data, kinds := buf.Alloc(total)[:0], d.columns[colKind].Rest()
-	for i := -skip; i < len(out); kinds = kinds[1:] {
-		if len(kinds) == 0 {
+	data := buf.Alloc(d.room + spare)[:0]
+	var unwanted Record
+	for i := -skip; i < len(out); i++ {
+		start, present := len(data), false
+		if data, present = d.next(data, &unwanted); data == nil {
 			return errBlock
 		}
-		start, kind := len(data), kinds[0]
-		if !d.prepare(kind) {
-			continue
-		}
-		d.sinceSeal++
-		if data = d.append(data, kind); data == nil || len(data) > total || len(data)-start > MaxEntry {
-			return errBlock
-		}
-		if i >= 0 && kind != kindAbsent {
+		if i >= 0 && present {
 			out[i] = data[start:len(data):len(data)]
 		}
-		i++
 	}
 	return nil
 }
 
-// prepare handles the kinds that are not entries, and reports whether kind is one.
-func (d *blockDecoder) prepare(kind byte) (isEntry bool) {
-	switch {
-	case kind == kindContext:
-		d.context = d.columns[colRandom].Hash()
-	case kind == kindDefine && len(d.forms) < maxForms:
-		d.forms = append(d.forms, d.columns[colOther].Bytes())
-	default:
-		return true
+// begin prepares to decode a block of at most limit bytes.
+func (d *blockDecoder) begin(stored, words []byte, limit uint64) (err error) {
+	if d.room, err = d.unpack(stored, limit); err != nil {
+		return err
 	}
-	return false
+	d.model, d.words, d.forms = model{}, words, d.forms[:0]
+	d.head = [len(d.head)]byte{byte(entry.TypeChange)}
+	d.kinds, d.text, d.textAt, d.textIsValid = d.columns[colKind], d.columns[colText], 0, false
+	d.shapes.Reset(d.columns[colShape])
+	d.other.Reset(d.columns[colOther])
+	d.random.Reset(d.columns[colRandom])
+	d.loadWordUses()
+	d.stamps.load(d.columns[colStamp])
+	d.numbers.load(d.columns[colNumber])
+	return nil
 }
 
-// append returns nil if the entry does not decode.
-func (d *blockDecoder) append(b []byte, kind byte) []byte {
+func (d *blockDecoder) loadWordUses() {
+	low, high := d.columns[colLow], d.columns[colHigh]
+	count := min(max(len(low), len(high)), maxWordUses)
+	uses := slices.Grow(d.wordUses[:0], count)[:count]
+	found := codec.Uints(uses, high)
+	clear(uses[found:])
+	uses = uses[:max(found, min(len(low), count))]
+	var touched byte
+	for i := range uses {
+		uses[i] <<= 8
+		if i < len(low) {
+			uses[i] |= uint32(low[i])
+		}
+		// The dictionary is larger than the cache. Here its misses overlap.
+		if at := uint64(uses[i]) * wordLen; at < uint64(len(d.words)) {
+			touched += d.words[at]
+		}
+	}
+	d.wordUses, d.wordsUsed, d.touched = uses, 0, touched
+}
+
+// next appends one of the block's entries to b, which must have the capacity for
+// d.room and spare. It returns nil if the entry does not decode. It sets r.Action
+// to 0 unless r describes the entry.
+func (d *blockDecoder) next(b []byte, r *Record) (_ []byte, present bool) {
+	kind, ok := d.nextKind()
+	start := len(b)
+	d.sinceSeal++
+	r.Action = 0
 	switch {
+	case !ok:
+		return nil, false
 	case kind >= kindForm && int(kind-kindForm) < len(d.forms):
-		return d.appendRecord(b, d.forms[kind-kindForm])
+		b = d.appendRecord(b, d.forms[kind-kindForm], r)
 	case kind == kindSeal:
 		d.seal()
-		return append(append(b, byte(entry.TypeSeal)), d.columns[colRandom].Take(32)...)
+		b = append(append(b, byte(entry.TypeSeal)), d.random.Take(32)...)
 	case kind == kindChange:
-		return d.appendOther(b)
+		b = d.appendOther(b)
 	case kind == kindWhole:
-		return append(b, d.columns[colOther].Bytes()...)
-	case kind == kindAbsent:
-		return b
+		b = append(b, d.other.Bytes()...)
+	case kind != kindAbsent:
+		return nil, false
 	}
-	return nil
+	length := len(b) - start
+	d.room -= length
+	if b == nil || d.room < 0 || length > MaxEntry {
+		return nil, false
+	}
+	return b, kind != kindAbsent
 }
 
-func (d *blockDecoder) appendHead(b []byte, code byte) []byte {
+// nextKind returns the kind of the next entry, having handled the kinds that are not entries.
+func (d *blockDecoder) nextKind() (kind byte, ok bool) {
+	for i, kind := range d.kinds {
+		switch {
+		case kind == kindContext:
+			*(*entry.Hash)(d.head[2:]) = d.random.Hash()
+		case kind == kindDefine && len(d.forms) < maxForms:
+			d.forms = append(d.forms, d.formOf(d.other.Bytes()))
+		default:
+			d.kinds = d.kinds[i+1:]
+			return kind, true
+		}
+	}
+	return 0, false
+}
+
+// A row is the room for the start of an entry. No uint8 is an offset too near its end.
+type row = [spare]byte
+
+// putHead writes a change up to the end of its stamp, and returns that length.
+func (d *blockDecoder) putHead(to *row, code byte) uint8 {
 	signed := func(v uint64) uint64 { return v>>1 ^ -(v & 1) }
-	d.stamp.Seen += signed(d.columns[colStamp].Uint())
-	d.stamp.Seq += signed(d.columns[colStamp].Uint())
-	return d.stamp.Append(append(append(b, byte(entry.TypeChange), code), d.context[:]...))
+	d.stamp.Seen += signed(d.stamps.next())
+	d.stamp.Seq += signed(d.stamps.next())
+	codec.Copy32(to[:], d.head[:])
+	to[1] = code
+	binary.LittleEndian.PutUint16(to[32:], binary.LittleEndian.Uint16(d.head[32:]))
+	n := uint8(2 + len(entry.Hash{}))
+	n += codec.PutUint((*[16]byte)(to[n:]), d.stamp.Seen)
+	return n + codec.PutUint((*[16]byte)(to[n:]), d.stamp.Seq)
 }
 
 var noWord [wordLen]byte
 
-// word returns zeros for a word that a damaged file lacks, so that the rest of
-// the block still decodes.
-func (d *blockDecoder) word() (uint32, *[wordLen]byte) {
-	n := uint32(d.columns[colLow].Byte()) | uint32(d.columns[colHigh].Uint()<<8)
-	if uint64(n) >= uint64(len(d.words)/wordLen) {
+// word returns noWord for one that a damaged file lacks, so that the rest of the
+// block still decodes.
+func (d *blockDecoder) word() (n uint32, word *[wordLen]byte) {
+	if d.wordsUsed < len(d.wordUses) {
+		n = d.wordUses[d.wordsUsed]
+		d.wordsUsed++
+	}
+	at := uint64(n) * wordLen
+	if at+wordLen > uint64(len(d.words)) {
 		return n, &noWord
 	}
-	return n, (*[wordLen]byte)(d.words[int(n)*wordLen:])
-}
-
-func (d *blockDecoder) appendRecord(b, form []byte) []byte {
-	if len(form) < 3 || len(form) > 3+maxFormFields*(1+entry.MaxFieldName) {
-		return nil
-	}
-	n, word := d.word()
-	b = append(append(d.appendHead(b, form[0]), word[:32]...), form[1])
-	if b = append(d.appendRange(b, n), form[2]); form[2] != 0 {
-		b = d.appendRange(b, n)
-	}
-	d.fields = d.fields[:0]
-	for names := form[3:]; len(names) > 0; {
-		text := &d.columns[colText]
-		end, length := 1+int(names[0]), bytes.IndexByte(text.Rest(), 0)
-		if end > len(names) || length < 0 {
-			return nil
-		}
-		d.fields = codec.AppendBytes(append(d.fields, names[:end]...), text.Take(uint64(length) + 1)[:length])
-		names = names[end:]
-	}
-	b = append(append(codec.AppendBytes(b, d.fields), 1, algorithmEd25519), word[32:]...)
-	return append(b, d.columns[colRandom].Take(64)...)
-}
-
-func (d *blockDecoder) appendRange(b []byte, word uint32) []byte {
-	shape := int(d.columns[colShape].Byte())
-	if shape == shapeWhole || shape >= shapeLimit {
-		return d.columns[colOther].Range().Append(b)
-	}
-	family, host := number.IPv4, shape-1-baseIPv4
-	if shape > baseIPv6 {
-		family, host = number.IPv6, shape-1-baseIPv6
-	} else if shape > baseASN {
-		family, host = number.ASN, shape-1-baseASN
-	}
-	previous := d.last(word, family)
-	first := (d.columns[colNumber].Uint() ^ *previous>>host) << host
-	last := first | (1<<host - 1)
-	*previous = first
-	be := binary.BigEndian
-	if b = append(b, byte(family)); family == number.IPv6 {
-		return be.AppendUint64(be.AppendUint64(be.AppendUint64(be.AppendUint64(b, first), 0), last), 1<<64-1)
-	}
-	return be.AppendUint32(be.AppendUint32(b, uint32(first)), uint32(last))
+	return n, (*[wordLen]byte)(d.words[at : at+wordLen])
 }
 
 func (d *blockDecoder) appendOther(b []byte) []byte {
-	other, random := &d.columns[colOther], &d.columns[colRandom]
+	other, random := &d.other, &d.random
 	code, holders, signatures := other.Byte(), other.Byte(), other.Byte()
-	b = d.appendHead(b, code)
+	b = b[:len(b)+int(d.putHead((*row)(b[len(b):cap(b)]), code))]
 	for range holders {
 		_, word := d.word()
 		b = append(b, word[:32]...)
 	}
 	b = append(append(b, other.Bytes()...), signatures)
 	for range signatures {
-		if b = append(b, algorithmEd25519); other.Byte() != 0 {
+		b = append(b, algorithmEd25519)
+		if other.Byte() != 0 {
 			_, word := d.word()
 			b = append(b, word[32:]...)
 		} else {
