@@ -7,15 +7,22 @@ import (
 	"meridian.example/cadastre/internal/sleep"
 )
 
+// A write that takes over slowPersist is followed by a pause, of at most longestPersistPause.
+const slowPersist, longestPersistPause = 200 * time.Millisecond, 10 * time.Second
+
 // keepPersisting follows each publication with a write to the archive. Rounds
 // need not wait for it: Raft's log has them on a majority of disks, and keeps
 // them until the archive does (see machine.Snapshot).
 func (r *Replica) keepPersisting(ctx context.Context) {
 	for {
-		next := r.published.Load().next
+		next, began := r.published.Load().next, time.Now()
 		if err := r.persist(r.line.Load().base()); err != nil {
 			r.log.Warn("cannot store the checkpoint", "cause", err)
 			sleep.For(ctx, time.Second)
+		}
+		// A round cannot be appended during a sync. On a slow disk, syncs without a break would leave the replica ever further behind.
+		if took := time.Since(began); took > slowPersist {
+			sleep.For(ctx, min(4*took, longestPersistPause))
 		}
 		select {
 		case <-next:
