@@ -1,74 +1,64 @@
 package curve
 
-import (
-	"math"
-	"math/bits"
-	"math/rand/v2"
-)
+import "math/rand/v2"
 
 const multiplierBits = 128
 
-// A mixing says how a RandomSum spreads its points over bins. Each round has its own
-// rows of eight bins. In each round, a vector of eight points is turned by one of 16
-// turns and added to one row. A turn moves each point up some lanes, and negates a
-// point each time it wraps around. A vector's rows and turns are its route. They are
-// secret and uniform, except that no two vectors have the same rows in every round.
+// A mixing says how a RandomSum spreads its points over bins, eight to a row. Each
+// vector of eight points takes a free cell (x, y) of a square grid whose side is a
+// prime. In round j it is turned by one of 16 turns, and added to that round's row for
+// the line x + jy. A turn moves each point up some lanes, and negates it each time it
+// wraps around. Cells, turns and the bins' multipliers are secret and uniform.
 //
-// Errors cancel in one of two ways. Each has a chance of at most 2^-128.
+// Errors can cancel in two ways, and each has a chance of at most 2^-128.
 //
-// Either some bin's errors do not cancel, and the weighted sum of the bins does. But
-// the bin's multiplier is independent, and at most one of its 2^128 values does that.
+// Either some bin's errors do not cancel, and the weighted sum of the bins does. At
+// most one of the 2^128 values of that bin's multiplier can do that.
 //
-// Or the errors cancel in every bin. Call a vector bad if it has any error.
+// Or the errors cancel in every bin. Say that n vectors are bad: they have some error.
 //
-//   - With one, two or three bad vectors that is impossible. A bad vector alone in a
-//     row does not cancel, so they would have to share a row in every round.
-//   - With four or more, first let routes be independent, and take one round. Let f[i]
-//     be the Fourier transform of the distribution of what bad vector i adds to the bins.
-//     It is real, and |f[i]| <= 1. All cancel with chance mean(Π f[i]), which is at most
-//     mean|f[1]f[2]f[3]f[4]|, and by Hölder's inequality at most the largest mean(f[i]^4).
-//     That is the chance that four copies of one bad vector cancel.
-//   - A turn is a power of ζ in Z[ζ]/(ζ^8+1). A sum of at most four turns that is not
-//     zero has a norm of 1 to 4^8, so it is invertible modulo the group's order, and
-//     leaves a bad vector bad. So the copies must form two pairs, each in one row with
-//     opposite turns. There are three pairings, so the chance is at most 3/(16 rows)².
-//   - Rounds are independent, and rows is chosen so that (3/(16 rows)²)^rounds <= 2^-129.
-//     Routes are in fact conditioned on being distinct, which at most doubles that, since
-//     with no more than mostVectors they would be distinct at least half the time.
+//  1. A bad vector alone on a line does not cancel, and any 1 to 9 cells leave one alone
+//     on some line. TestFewerThanTenCellsLeaveOneAlone tries every arrangement. So n >= 10.
+//  2. A turn is a power of ζ in Z[ζ]/(ζ^8+1). A sum of up to ten turns is zero only if they
+//     pair off as opposites. Otherwise its norm is between 1 and 10^8, so it is invertible
+//     modulo the group's order, and leaves a bad vector bad.
+//  3. So the 16 turns of a bad vector all differ, and wherever the cells are, each line
+//     with a bad vector cancels with a chance of at most 1/16, independently. Two lines
+//     name a cell, so in any two rounds the bad vectors are on at least 2√n lines. That
+//     alone is enough once n > 64.
+//  4. For smaller n, first let cells repeat, which makes the first two rounds independent.
+//     In one of them, let f[i] be the Fourier transform of the distribution of what bad
+//     vector i adds to the bins. It is real, and |f[i]| <= 1. All cancel with the chance
+//     mean(Π f[i]), which by Hölder's inequality is at most the largest mean(f[i]^10): the
+//     chance that ten copies of one bad vector cancel. By 2 they must pair off, each pair
+//     on one line with opposite turns. That is at most 945/(16 side)^5 in each round.
+//     Divide by the chance that n cells are distinct, and use 3 for the other rounds.
 //
-// Distinct routes are what halves the work: without them two errors could cancel,
-// with a chance of 1/(16 rows) in each round.
-type mixing struct{ rounds, rows int }
+// TestNoMixingIsWeakerThanItsProofNeeds does the arithmetic for every n.
+type mixing struct{ rounds, side int }
 
-const mostRounds = 10
+const mostRounds = 6
 
-var mixings = [...]mixing{{5, 828}, {6, 187}, {7, 65}, {8, 29}, {9, 16}, {mostRounds, 10}}
+var mixings = [...]mixing{{4, 257}, {5, 89}, {mostRounds, 41}}
 
-// choices is how many ways there are to pick a row in every round.
-func (m mixing) choices() uint64 {
-	n := uint64(1)
-	for range m.rounds {
-		n *= uint64(m.rows)
-	}
-	return n
-}
-
-func (m mixing) mostVectors() int { return int(math.Sqrt(float64(m.choices()))) }
+func (m mixing) rows() int  { return m.rounds * m.side }
+func (m mixing) cells() int { return m.side * m.side }
 
 // cheapestMixing returns the zero mixing if the points are too few to gain from any.
 func cheapestMixing(points int) (best mixing) {
 	// A multiple of 128 bits, in a sum of some thousands, costs about this many additions.
-	const multiple = 24
+	const multiple = 22
 	least := multiple * points
 	for _, m := range mixings {
-		if cost := m.rounds * (points + multiple*lanes*m.rows); cost < least {
+		grids := divideUp(points, lanes*m.cells())
+		if cost := m.rounds*points + grids*multiple*lanes*m.rows(); cost < least {
 			best, least = m, cost
 		}
 	}
 	return best
 }
 
-// A stop is one round of a route.
+// A stop is where a vector goes in one round.
 type stop struct {
 	row  uint16 // counted through all rounds
 	turn uint8
@@ -91,51 +81,39 @@ type mixer interface {
 	row(i int) [lanes]Point
 }
 
-// A router draws routes.
-type router struct {
+// A grid hands out cells and turns.
+type grid struct {
 	mixing
-	choices uint64
-	taken   []uint64 // a hash table of the choices of rows so far, each plus one
-	left    int      // routes that may still be drawn
-	route   [mostRounds]stop
+	free  []cell
+	route [mostRounds]stop
 }
 
-func (r *router) reserve(m mixing, vectors int) {
-	r.mixing, r.choices = m, m.choices()
-	r.taken = resize(r.taken, 2<<bits.Len(uint(vectors)))
-}
+type cell struct{ x, y uint16 }
 
-func (r *router) forget() {
-	clear(r.taken)
-	r.left = min(len(r.taken)*3/4, r.mostVectors())
-}
-
-func (r *router) exhausted() bool { return r.left == 0 }
-
-// draw returns a new route, which is good until the next call.
-func (r *router) draw(random *rand.Rand) []stop {
-	choice := random.Uint64N(r.choices)
-	for !r.take(choice) {
-		choice = random.Uint64N(r.choices)
-	}
-	route, rows, turnBits := r.route[:r.rounds], uint64(r.rows), random.Uint64()
-	for round := range route {
-		route[round] = stop{row: uint16(uint64(round)*rows + choice%rows), turn: uint8(turnBits % turns)}
-		choice, turnBits = choice/rows, turnBits/turns
-	}
-	return route
-}
-
-// take reports whether choice was still free.
-func (r *router) take(choice uint64) bool {
-	for i := choice; ; i++ {
-		switch slot := &r.taken[i&uint64(len(r.taken)-1)]; *slot {
-		case choice + 1:
-			return false
-		case 0:
-			*slot = choice + 1
-			r.left--
-			return true
+func (g *grid) reset(m mixing) {
+	g.mixing, g.free = m, g.free[:0]
+	for x := range uint16(m.side) {
+		for y := range uint16(m.side) {
+			g.free = append(g.free, cell{x, y})
 		}
 	}
+}
+
+func (g *grid) full() bool { return len(g.free) == 0 }
+
+// draw takes a free cell, and returns its stops, which are good until the next call.
+func (g *grid) draw(random *rand.Rand) []stop {
+	i, last := random.IntN(len(g.free)), len(g.free)-1
+	c := g.free[i]
+	g.free[i], g.free = g.free[last], g.free[:last]
+
+	route, side, turnBits := g.route[:g.rounds], uint16(g.side), random.Uint64()
+	line := c.x
+	for round := range route {
+		route[round] = stop{row: uint16(round)*side + line, turn: uint8(turnBits % turns)}
+		turnBits /= turns
+		line += c.y
+		line = min(line, line-side) // modulo side, as a negative difference wraps around
+	}
+	return route
 }

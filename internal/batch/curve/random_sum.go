@@ -9,8 +9,8 @@ import (
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
-// WeightBits bounds the size of a Weight: a sum of at most 16 multipliers of 128 bits.
-const WeightBits = 132
+// WeightBits bounds the size of a Weight: a sum of at most 8 multipliers of 128 bits.
+const WeightBits = 131
 
 // A Weight is how many times a point counts in a RandomSum.
 type Weight struct {
@@ -35,7 +35,7 @@ func (z Weight) Term(p Affine) Term {
 // not depend on the weights. With these weights they cancel at most once in 2^127 times.
 //
 // A weight of 128 bits costs 11 additions or more. So a long sum first mixes its
-// points into a few thousand bins, at 5 to 10 additions each, and gives such weights
+// points into a few thousand bins, at 4 to 6 additions each, and gives such weights
 // only to the bins. A point's weight is then the signed sum of its bins' multipliers.
 // mixing.go shows why that is as safe.
 type RandomSum struct {
@@ -44,7 +44,7 @@ type RandomSum struct {
 
 	mixing mixing // has no rounds if the sum is too short to gain from it
 	mixer  mixer
-	routes router
+	grid   grid
 	// multipliers has one for each bin, by row and lane.
 	multipliers [][lanes]multiplier
 
@@ -64,23 +64,22 @@ func NewRandomSum(w *Workspace) *RandomSum {
 
 // Begin starts a sum with new secrets. A wrong guess of how many points it will
 // have costs only time and memory.
-func (s *RandomSum) Begin(expected int) { s.begin(cheapestMixing(expected), expected) }
+func (s *RandomSum) Begin(expected int) { s.begin(cheapestMixing(expected)) }
 
-func (s *RandomSum) begin(m mixing, expected int) {
+func (s *RandomSum) begin(m mixing) {
 	s.mixing, s.terms, s.total = m, s.terms[:0], Identity()
-	s.routes.reserve(m, divideUp(expected, lanes))
 	s.emptyBins()
 }
 
 func (s *RandomSum) emptyBins() {
-	s.multipliers = resize(s.multipliers, s.mixing.rounds*s.mixing.rows)
+	s.multipliers = resize(s.multipliers, s.mixing.rows())
 	for row := range s.multipliers {
 		for lane := range lanes {
 			s.multipliers[row][lane] = multiplier{s.random.Uint64(), s.random.Uint64()}
 		}
 	}
 	s.mixer.reset(len(s.multipliers))
-	s.routes.forget()
+	s.grid.reset(s.mixing)
 }
 
 // Add adds points to the sum, and sets weights[i] to the weight of points[i]. A point
@@ -96,12 +95,13 @@ func (s *RandomSum) Add(points []Affine, weights []Weight) {
 		return
 	}
 	for len(points) > 0 {
-		if s.routes.exhausted() {
+		if s.grid.full() {
+			// Each grid has its own secrets, so the chance for any one with errors bounds the whole.
 			s.sumBins()
 			s.emptyBins()
 		}
 		n := min(lanes, len(points))
-		route := s.routes.draw(s.random)
+		route := s.grid.draw(s.random)
 		s.mixer.add(wholeVector(points[:n], &s.spare), route)
 		s.weigh(weights[:n], route)
 		points, weights = points[n:], weights[n:]
