@@ -1,6 +1,7 @@
 package modeltest
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -127,7 +128,10 @@ func (s *site) audit(a audit.Auditor) {
 // acceptableRuling returns a random ruling, without the slips for which a recovery refuses one.
 func (s *site) acceptableRuling() *audit.Draft {
 	r := s.ruling()
-	r.Stolen = slices.DeleteFunc(r.Stolen, func(t rules.Theft) bool { return slices.Contains(trusteeKeys, model.Key(t.Key)) })
+	r.Stolen = slices.DeleteFunc(r.Stolen, func(t rules.Theft) bool {
+		named := slices.ContainsFunc(s.logged, func(index uint64) bool { return bytes.Contains(s.Entries[index], t.Key[:]) })
+		return !named || slices.Contains(trusteeKeys, model.Key(t.Key))
+	})
 	for i, t := range r.Stolen {
 		r.Stolen[i].Except = slices.DeleteFunc(t.Except, func(index uint64) bool {
 			return !slices.Contains(model.ParseChange(s.Entries[index]).Signers(), model.Key(t.Key))
