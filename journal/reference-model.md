@@ -10,7 +10,8 @@ write a second verifier, or about whether the rules do what the design promises.
 
 `internal/drill/model` was written from `docs/entries.md`, `docs/rules.md` and the queries in
 `docs/state.md`, without reading the code of the rules or the replay. It has its own parser,
-signature rule and quarantine root, and a test keeps it from importing the product.
+signature rule and quarantine root, and a test keeps it from importing the product. The random
+histories and the comparison are in `modeltest`, so that each way to run a replay can be tested where it is built.
 
 The first plan was a map for each number, which limits ranges to a few numbers. The model cuts each
 space at the ends of every range in the log instead, and judges each piece. That is as plain, and
@@ -23,6 +24,8 @@ lets a mutated entry or a range over all of IPv6 through.
 | Real recoveries | Do audits, certificates and seeds agree, over three recoveries with real witnesses and shuffled true, stale, rewritten and overlong archives? |
 | Workers | Do they agree when the replay is spread over 1, 2 and 5 real workers on loopback? Falling back on the auditor fails the test. Half of the real recoveries use workers too. |
 | A real hole | When a second recovery gives up a tile before the first's head, does it refuse without the earlier quarantine, and agree with the model when given the certificate or the quarantine file? |
+| Duels | With orders delayed, shuffled and repeated against contacts who write with the highest valid stamps: is no order blocked, does a second copy change nothing, and does a held-back order undo no later one? |
+| Floods | Do they agree on each irregular change at the edge of each limit, and when a draft or a recovery voids them? |
 | Parsing | Do both parsers accept the same mutated entries? |
 | A corrupted live registry | With honest parties who pass the real admission and see only the corrupted state: is every forgery gone, is no honest change a root cause, and does each link lead to something that the change really used? |
 
@@ -52,12 +55,27 @@ The model took on version 2 from `docs/rules.md` alone. It keeps one whole set o
 recovery's head, as the page words it. Tangled histories draw each epoch's version from dice of their
 own, so a seed's entries stayed the same. The scenes caught all six one-line mutations of the new rules.
 
+It took on version 3 and irregular changes from the page too. A third of the tangled histories are now *contested*:
+about half their changes are orders, most on one contact at a time. With keys picked evenly, the duels found nothing;
+findings 10 and 11 appeared once the changes crowded on one contact. Below, O1 is drafted before O2 and logged after it.
+
+| | Found | Outcome |
+|---|---|---|
+| 10 | O1 adds a contact, and O2 sets its details. O1 did not prevail, but details no longer count towards being fresh, so it wiped them. 4 times in 72 duels. | An addition must be newer than every order on a part of the contact. |
+| 11 | O1 adds a contact, and O2 revokes one of its roles, which writes nothing while there is no contact. O1 then gave the role. Twice in the same duels. | The same fix. |
+| 12 | O1 replaces all contacts, and O2 removes or restrains a thief's key, which another manager adds again. O1 spared that key. Found by reading. | Only a later addition spares a key. |
+| 13 | O2 is an order only for a transfer's buyer, and O1 sells those numbers. O1 prevailed. Found by reading. | Such a transfer now writes the buyer's subject. |
+
+Each is now a scene. The only difference between model and product was the model's misreading of a withdrawal
+logged after the version had fallen from 3.
+
 The first draft of the comparison printed hashes cut to eight bytes, and mistook a mutated key for
 its original. That was the only false alarm.
 
 ## Runs
 
-All on a shared machine, with `go test ./internal/drill/model -run NAME -model.scale N`.
+All on a shared machine, with `go test ./internal/drill/model/modeltest -run NAME -model.scale N`
+(`OnWorkers` is in `internal/replay/worker`).
 `-model.seed` moves the first seed. `NoEntry` ran before fixes 5 and 6, and the rest after.
 
 | Name | N | Size | Differences |
@@ -96,6 +114,9 @@ On new seeds, from 10,000, 20,000, 30,000 and 40,000, with verdicts spilled to t
   on agreement with the model.
 - An entry in a version 1 recovery's head keeps that version's links, even if only a later ruling makes it fail.
 - The state root's bytes, and who last wrote each thing. Only the roots of the product's engines are compared with each other.
+- Lapsed transfers, which irregular changes are doubtful, and what `--irregular void` chooses. Real recoveries void by a stretch, and keep the rest.
+- Orders on one subject that arrive out of the order of drafting. The earlier has only its own stamp, so a contact can block it.
+- A contact who takes away what an order is about, by selling the numbers or deleting the record first.
 - Mirrors, workers that fail, and a recovery that gives up a branch.
 - An intruder who alters the live state without logging it, or logs what it does not apply. Nothing in
   the log accounts for an honest change that relied on that, so it can be called unauthorized.

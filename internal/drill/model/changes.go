@@ -168,6 +168,9 @@ func (s *State) mayAdd(a Act, seat Seat) Fault {
 	if s.stolen(seat.Key) {
 		return stolenKey
 	}
+	if a.rank.applies && !s.newer(a.Stamp, seat.parts()...) {
+		return superseded
+	}
 	if s.predatesReplacement(a, seat.Holder) || !s.Contacts[seat].fresh(a.rank.judged, s.Version) {
 		return superseded
 	}

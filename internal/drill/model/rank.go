@@ -32,7 +32,7 @@ func (s Seat) subject(kind byte, role ...byte) Hash {
 	return subject(kind, s.Holder, slices.Concat(s.Key[:], role)...)
 }
 
-// parts returns the further rivals of an order on a whole contact.
+// parts returns the subjects of a contact's details and roles.
 func (s Seat) parts() []Hash {
 	return []Hash{s.subject(ofDetails), s.subject(ofRole, RoleEdit), s.subject(ofRole, RoleTransfer), s.subject(ofRole, RoleManage)}
 }
@@ -44,7 +44,9 @@ func (c *Change) subjects() (written, further, noted []Hash) {
 		written = []Hash{subject(ofFields, c.Holder)}
 	case SetThreshold:
 		written = []Hash{subject(ofThreshold, c.Holder, c.Role)}
-	case AddContact, RemoveContact:
+	case RemoveContact:
+		written, further = c.Seat().parts(), []Hash{c.Seat().subject(ofContact)}
+	case AddContact:
 		written, further = []Hash{c.Seat().subject(ofContact)}, c.Seat().parts()
 	case SetRole:
 		written, further = []Hash{c.Seat().subject(ofRole, c.Role)}, []Hash{c.Seat().subject(ofContact)}
@@ -118,9 +120,24 @@ func (s *State) predatesReplacement(a Act, holder Hash) bool {
 
 // writeSubjects notes an order, if any of it was applied.
 func (s *State) writeSubjects(a Act, applied bool) {
-	if !a.rank.applies {
-		return
+	written, _, noted := a.subjects()
+	write := func(subjects []Hash) {
+		for _, h := range subjects {
+			if applied && s.newer(a.Stamp, h) {
+				s.Subjects[h] = a.Stamp
+			}
+		}
 	}
+	if a.rank.applies {
+		write(written)
+		s.meet(a, applied)
+	}
+	if a.rank.applies || a.Op == Move && s.Version >= Ranked && s.order(a.Buyer, a.Keys) {
+		write(noted)
+	}
+}
+
+func (s *State) meet(a Act, applied bool) {
 	if a.rank.prevails {
 		s.Met[Case{a.Op, "prevails"}]++
 	} else {
@@ -128,12 +145,6 @@ func (s *State) writeSubjects(a Act, applied bool) {
 	}
 	if applied && !a.rank.prevails {
 		s.Met[Case{a.Op, "applies with its own stamp"}]++
-	}
-	written, _, noted := a.subjects()
-	for _, h := range slices.Concat(written, noted) {
-		if applied && s.newer(a.Stamp, h) {
-			s.Subjects[h] = a.Stamp
-		}
 	}
 }
 
@@ -144,7 +155,7 @@ func (s *State) replace(a Act, holder Hash) {
 	for seat, c := range s.Contacts {
 		switch {
 		case seat.Holder != holder || !c.Live:
-		case s.newer(a.Stamp, append(seat.parts(), seat.subject(ofContact))...):
+		case s.newer(a.Stamp, seat.subject(ofContact)):
 			s.Contacts[seat] = Contact{Floor: Stamp{a.At, math.MaxUint64}}
 			s.Met[Case{What: "a contact replaced"}]++
 		default:

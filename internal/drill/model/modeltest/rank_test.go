@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 )
 
 // A duel sets the trustees' orders against contacts who always write with the
@@ -208,14 +209,14 @@ func TestAnOrderThatIsLoggedAgainChangesNothing(t *testing.T) {
 
 func TestAnOrderThatWasHeldBackUndoesNoLaterOne(t *testing.T) {
 	var seen tally
-	Seeds(t, 24, func(t *testing.T, seed uint64) {
+	Seeds(t, 32, func(t *testing.T, seed uint64) {
 		fight(t, &seen, seed, true, func(d *duel, b []byte) {
 			c := model.ParseChange(b)
 			standing := slices.DeleteFunc(slices.Clone(d.applied), func(o *model.Change) bool { return o.Stamp.Seq < c.Stamp.Seq || !d.stands(o) })
 			d.order(b)
 			for _, later := range standing {
 				seen.add(1, "overtaken %v", entry.Code(c.Op))
-				if !d.stands(later) && !wouldHaveFailed(later, c) && !readds(later, c) {
+				if !d.stands(later) && !wouldHaveFailed(later, c) {
 					t.Errorf("the %v at %d undid a later %v", entry.Code(c.Op), d.Size-1, entry.Code(later.Op))
 				}
 			}
@@ -224,18 +225,63 @@ func TestAnOrderThatWasHeldBackUndoesNoLaterOne(t *testing.T) {
 	seen.require(t, forEachRankedOp("overtaken %v")...)
 }
 
-// readds reports whether earlier adds the contact of which later writes a part.
-// The rules do not yet protect that part.
-func readds(later, earlier *model.Change) bool {
-	adds := earlier.Op == model.AddContact || earlier.Op == model.BindKeys
-	return adds && (later.Op == model.SetRole || later.Op == model.SetDetails)
-}
-
 // wouldHaveFailed reports whether earlier takes away what later is about: the
 // contact, or the numbers. In the order of drafting, later would have done nothing.
 func wouldHaveFailed(later, earlier *model.Change) bool {
-	if earlier.Op == model.RemoveContact {
-		return later.Op == model.SetDetails
+	if earlier.Op == model.RemoveContact || slices.Contains(earlier.Seats, model.Seat{Holder: later.Holder}) {
+		return later.Op == model.SetDetails || later.Op == model.SetRole && later.Flag
 	}
 	return earlier.Op == model.Move && later.Op != model.Move
+}
+
+func TestAHeldBackAdditionUndoesNoLaterOrderOnAPartOfTheContact(t *testing.T) {
+	trustee := trusteeKeys[:1]
+	for name, later := range map[string]entry.Op{
+		"details":    &entry.SetDetails{Key: sig.PublicKey(current), Details: entry.Hash{1}},
+		"revocation": roleChange(current, entry.RoleTransfer, false),
+	} {
+		s := newScene(registrar)
+		if name == "details" {
+			s.do(addition(current, entry.RoleEdit), registrar)
+		}
+		held := signed(s.draft(addition(current, entry.AllRoles)), trustee)
+		s.Size++
+		s.do(later, trustee...)
+		s.log(held)
+		q := agreed(t, name, model.Read(s.Entries), s.Job(s.Size, 1)).Quarantine
+		if len(q) != 1 || q[0].Index != s.Size-1 || q[0].Fault != rules.Superseded {
+			t.Errorf("after an order on the %s, the held-back addition gave %+v", name, q)
+		}
+	}
+}
+
+func TestAHeldBackReplacementSparesNoKeyThatALaterOrderOnlyRestrained(t *testing.T) {
+	for _, later := range []entry.Op{removal(outsider), roleChange(outsider, entry.RoleManage, false), &entry.SetDetails{Key: sig.PublicKey(outsider)}} {
+		s := newScene(registrar)
+		s.do(addition(outsider, entry.AllRoles), registrar)
+		held := signed(s.draft(&entry.BindKeys{Bindings: []entry.Binding{{}, {Key: sig.PublicKey(current)}}}), trusteeKeys[:1])
+		s.Size++
+		s.do(later, trusteeKeys[0])
+		s.do(addition(outsider, entry.AllRoles), registrar)
+		s.log(held)
+		got := agreed(t, "a held-back replacement", model.Read(s.Entries), s.Job(s.Size, 1))
+		if len(got.Quarantine) != 0 || got.State.Contact(entry.Pool, sig.PublicKey(outsider)).Live {
+			t.Errorf("after an order to %v, the key is still a contact, or something failed: %+v", later.Code(), got.Quarantine)
+		}
+	}
+}
+
+func TestAHeldBackTransferTakesNothingThatALaterOrderBought(t *testing.T) {
+	s, own, trustee := newScene(registrar), memberKeys[4], trusteeKeys[0]
+	one := theirRange(model.Range{Family: 1})
+	other := s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID
+	s.do(&entry.AddNumbers{Range: one}, registrar)
+	held := signed(s.draft(&entry.Transfer{To: other, Range: one, KeepAssignments: true}), []model.Key{trustee, own})
+	s.do(&entry.Transfer{To: other, Range: one}, registrar, own)
+	s.do(&entry.Transfer{From: other, Range: one}, own, trustee)
+	s.log(held)
+	q := agreed(t, "a held-back transfer", model.Read(s.Entries), s.Job(s.Size, 1)).Quarantine
+	if len(q) != 1 || q[0].Index != s.Size-1 || q[0].Fault != rules.Superseded {
+		t.Errorf("the scene gave %+v", q)
+	}
 }
