@@ -108,6 +108,16 @@ On new seeds, from 10,000, 20,000, 30,000 and 40,000, with verdicts spilled to t
 | `RecoveriesNever` | 88 | 0 |
 | `NoEntry` | 40 | 0 |
 
+With version 3, after fixes 10 to 13, on new seeds from 1,000:
+
+| Name | Seeds | Differences or failures |
+|---|---|---|
+| `TestAnOrder`, `TestNoContact` (the duels) | 780 | 0 |
+| `ReplayNever` | 180 | 0 |
+| `RecoveriesNever` | 12 | 0 |
+
+The new rules have not been put through one-line mutations.
+
 ## Not covered
 
 - Ground truth across recoveries. The corrupted live registry has one, so finding 8 rests on scenes and
