@@ -42,6 +42,8 @@ func benchRecoverCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "a directory that generate wrote")
 	cmd.Flags().BoolVar(&options.AuditFirst, "audit-first", false, "audit before the clock starts, to time only how long writes stop")
+	cmd.Flags().BoolVar(&options.MirrorsOnly, "mirrors-only", false, "recover from the mirrors' URLs, as if every replica and backup were lost")
+	cmd.Flags().StringVar(&options.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
 	command.Require(cmd, "dir")
 	return cmd
 }

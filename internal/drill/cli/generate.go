@@ -57,6 +57,7 @@ func generateCommand() *cobra.Command {
 	flags.StringVar(&options.Attack, "attack", history.Standard, "what the intruder does")
 	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same history")
 	flags.IntVar(&options.RecordFactor, "record-factor", 1, "multiply the number of records, by up to 10")
+	flags.Uint32Var(&options.Rules, "rules", 0, "the version of the rules, if not the newest; release 0.3.0 can recover version 2")
 	command.Require(cmd, "dir", "changes")
 	return cmd
 }

@@ -78,7 +78,7 @@ func findAttack(name string) (attack, error) {
 			a.shape = func(*random) shape { return shape{} }
 		}
 		if a.tamper == nil {
-			a.tamper = rewriteBackup
+			a.tamper = rewriteAndDamage
 		}
 		return a, nil
 	}

@@ -1,20 +1,17 @@
 package history
 
-import "meridian.example/cadastre/entry"
-
-// A moment is a change's place in the log: its index, and how far that is into
-// its batch. The zero moment is "never", and later moments are greater.
+// A moment is a change's place in the log: its index, and how far that is past the
+// checkpoint that its signer had seen. The zero moment is "never", and later
+// moments are greater.
 type moment uint64
 
-const offsetBits = 16
+const lagBits = 16
 
-func (m moment) index() uint64 { return uint64(m) >> offsetBits }
+func momentAt(index, seen uint64) moment { return moment(index<<lagBits | (index - seen)) }
 
-// stamp is what a signer who has seen the last seal gives the change.
-func (m moment) stamp() entry.Stamp {
-	offset := uint64(m) & (1<<offsetBits - 1)
-	return entry.Stamp{Seen: m.index() - offset, Seq: offset + 1}
-}
+func (m moment) index() uint64 { return uint64(m) >> lagBits }
+
+func (m moment) seen() uint64 { return m.index() - uint64(m)&(1<<lagBits-1) }
 
 // Batches hold 1 to 10 changes, and one in every 10,000 is a burst: 5.7 on average.
 const (
@@ -33,6 +30,8 @@ type cadence struct {
 	size    uint64 // entries so far
 	offset  uint64 // changes so far in the open batch
 	left    uint64 // changes that the open batch still takes
+	// sealed has the sizes of the latest checkpoints, newest first.
+	sealed [3]uint64
 }
 
 func newCadence(seed, founded, total uint64) cadence {
@@ -42,6 +41,7 @@ func newCadence(seed, founded, total uint64) cadence {
 }
 
 func (c *cadence) open() {
+	c.sealed = [...]uint64{c.size, c.sealed[0], c.sealed[1]}
 	c.offset, c.left = 0, uint64(c.random.between(1, largestBatch))
 	if c.batches%burstEvery == burstEvery-1 {
 		c.left = burstSize
@@ -64,7 +64,7 @@ func (c *cadence) seal() {
 
 // change passes the next change, and returns its place.
 func (c *cadence) change() moment {
-	m := moment(c.size<<offsetBits | c.offset)
+	m := momentAt(c.size, c.sealed[0])
 	c.skip(1)
 	return m
 }

@@ -27,7 +27,7 @@ type composer struct {
 // compose writes out m, which is not a step of the plot.
 func (c *composer) compose(m *move) {
 	c.signers, c.documents = c.signers[:0], c.documents[:0]
-	change := entry.Change{Context: c.context, Stamp: m.at.stamp()}
+	change := entry.Change{Context: c.context, Stamp: c.stamp(m.at)}
 	if m.kind <= moveSpoiled {
 		c.record.Holder, c.record.Name = c.members[m.holder].id, c.layout.name(c.layout.places[m.subject])
 		change.Op = c.recordOp(m.kind, m.at, m.fields)

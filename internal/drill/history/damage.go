@@ -72,36 +72,51 @@ func (s *scene) alter(name string, index uint64, rehash bool, change func(pair [
 	if err != nil {
 		return err
 	}
-	target, whole := index/segment.ChunkSize, uint64(len(skeleton.Chunks))
-	if target == whole {
+	target := index / segment.ChunkSize
+	if target == uint64(len(skeleton.Chunks)) {
 		change(skeleton.Tail[index%segment.ChunkSize:])
 		return skeleton.Write(dir)
 	}
-	w, err := segment.NewWriter(dir, index/segment.Size)
+	err = rewriteChunks(dir, target, func(chunk uint64, entries [][]byte, w *segment.Writer) (err error) {
+		if chunk == target {
+			change(entries[index%segment.ChunkSize:])
+		}
+		skeleton.Chunks[chunk], err = w.Add(chunk, entries, nil)
+		return err
+	})
+	if err != nil || !rehash {
+		return err
+	}
+	return skeleton.Write(dir)
+}
+
+// rewriteChunks replaces a segment of the log in dir. It keeps the chunks before
+// first, and has add store each of the others.
+func rewriteChunks(dir string, first uint64, add func(chunk uint64, entries [][]byte, w *segment.Writer) error) error {
+	log, err := logstore.OpenCopy(dir)
+	if err != nil {
+		return err
+	}
+	n := first / segment.Chunks
+	w, err := segment.NewWriter(dir, n)
 	if err != nil {
 		return err
 	}
 	defer w.Abort()
-	if err := w.Keep(target); err != nil {
+	if err := w.Keep(first); err != nil {
 		return err
 	}
 	var buf segment.Buffer
-	for chunk := target; chunk < whole && chunk/segment.Chunks == target/segment.Chunks; chunk++ {
+	for chunk := first; chunk < min(log.Size()/segment.ChunkSize, (n+1)*segment.Chunks); chunk++ {
 		entries, err := log.Read(chunk*segment.ChunkSize, segment.ChunkSize, &buf)
 		if err != nil {
 			return err
 		}
-		if chunk == target {
-			change(entries[index%segment.ChunkSize:])
-		}
-		if skeleton.Chunks[chunk], err = w.Add(chunk, entries, nil); err != nil {
+		if err := add(chunk, entries, w); err != nil {
 			return err
 		}
 	}
-	if err := w.Commit(); err != nil || !rehash {
-		return err
-	}
-	return skeleton.Write(dir)
+	return w.Commit()
 }
 
 // A breakage returns what becomes of a file. foreign is another registry's.

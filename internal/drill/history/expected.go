@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -70,6 +71,8 @@ type Source struct {
 	// Damaged says that it was broken rather than rewritten. Agreed is then not
 	// stated, and it may hold anything.
 	Damaged bool `json:"damaged,omitempty"`
+	// Altered are entries that it holds altered, under hashes that are still true.
+	Altered []uint64 `json:"altered_entries,omitempty"`
 }
 
 func newExpected(w *world) *Expected {
@@ -93,6 +96,13 @@ func (e *Expected) addVerdicts(more verdict.List) {
 	if e.Verdicts = append(e.Verdicts, more...); len(more) > 0 {
 		slices.SortFunc(e.Verdicts, func(a, b verdict.Verdict) int { return cmp.Compare(a.Index, b.Index) })
 	}
+}
+
+// KeepMirrors narrows the expectations to a recovery that has only the mirrors,
+// which hold nothing unwitnessed.
+func (e *Expected) KeepMirrors() {
+	e.Sources = slices.DeleteFunc(e.Sources, func(s Source) bool { return !strings.HasPrefix(s.Name, "mirror") })
+	e.Unwitnessed, e.Altered = nil, nil
 }
 
 func (e *Expected) save(dir Dir) error {

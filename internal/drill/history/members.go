@@ -1,10 +1,6 @@
 package history
 
-import (
-	"slices"
-
-	"meridian.example/cadastre/entry"
-)
+import "meridian.example/cadastre/entry"
 
 // A member is an everyday holder. Its owner key has every role and stays; its
 // staff key edits, and is replaced from time to time.
@@ -101,7 +97,7 @@ func (p *planner) trade(m *move) {
 func (p *planner) drop(n int32, into *[]int32) {
 	if int(n) < len(p.slots) && p.slots[n].signer != 0 {
 		s := &p.slots[n]
-		*s = slot{floor: max(s.floor, slices.Max(s.edited[:])), block: s.block}
+		*s = slot{floor: s.latest(), block: s.block}
 		*into = append(*into, n)
 	}
 }

@@ -27,6 +27,7 @@ type planner struct {
 	keys      uint32 // contact keys used so far
 	steps     int    // steps of the plot so far
 	spoilLeft int    // bad signatures left in this bunch
+	spoilNext int    // the first of world.spoilFrom that is still to come
 	last      moment // the latest change
 }
 
@@ -46,6 +47,9 @@ type slot struct {
 	signer uint32 // key of the last write; 0 if the record is not live
 	block  int32
 }
+
+// latest is the last write to the slot, which also has its highest stamp.
+func (s *slot) latest() moment { return max(s.floor, s.edited[0], s.edited[1], s.edited[2]) }
 
 func newPlanner(w *world) *planner {
 	return &planner{world: w, cadence: w.start, dice: newRandom(w.Seed, streamPlan, 0), keys: 1, busy: lookahead{skewed: true}}
@@ -110,6 +114,7 @@ func (p *planner) grow(m *move) {
 func (p *planner) write(m *move, kind moveKind, n int32) *slot {
 	s := &p.slots[n]
 	m.kind, m.subject, m.holder = kind, n, p.owners[s.block]
+	m.at = p.lag(m.at, s)
 	if m.key = p.members[m.holder].staff; p.shape.keyLife == 0 && p.dice.oneIn(4) {
 		m.key = p.members[m.holder].owner
 	}
@@ -181,6 +186,10 @@ func (p *planner) pick(l *lookahead) int32 {
 
 // spoils reports whether this edit gets a bad signature.
 func (p *planner) spoils() bool {
+	if p.spoilNext < len(p.spoilFrom) && p.changes > p.spoilFrom[p.spoilNext] {
+		p.spoilNext++
+		return true
+	}
 	if p.shape.bunch > 0 && p.spoilLeft == 0 && p.dice.oneIn(p.shape.bunch*editsPerBadSignature) {
 		p.spoilLeft = p.shape.bunch
 	}

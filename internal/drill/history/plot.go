@@ -89,7 +89,7 @@ func (p *plot) place() *step {
 	switch {
 	case p.act == actTail:
 		p.clock.seek(p.Changes)
-		s.at = moment((p.clock.size + 2*n) << offsetBits)
+		s.at = momentAt(p.clock.size+2*n, p.clock.size+2*n)
 		p.tail = append(p.tail, s)
 		return s
 	case w.steps > 0:
@@ -104,7 +104,7 @@ func (p *plot) place() *step {
 func (p *plot) do(op entry.Op, keys ...*fastsign.Key) *step { return p.sign(p.place(), op, keys) }
 
 func (p *plot) sign(s *step, op entry.Op, keys []*fastsign.Key) *step {
-	c := entry.Change{Context: p.context, Stamp: s.at.stamp(), Op: op}
+	c := entry.Change{Context: p.context, Stamp: p.stamp(s.at), Op: op}
 	body := c.AppendBody(nil)
 	s.act = &rules.Act{Index: s.at.index(), ID: entry.BodyID(body), Context: c.Context, Stamp: c.Stamp, Op: op}
 	var distinct []*fastsign.Key
@@ -129,7 +129,7 @@ func (p *plot) again(old *step) *step {
 	s, act := p.place(), *old.act
 	act.Index = s.at.index()
 	pretend := act
-	pretend.Stamp = s.at.stamp()
+	pretend.Stamp = p.stamp(s.at)
 	s.bytes, s.documents, s.act, s.pretend = old.bytes, old.documents, &act, &pretend
 	if _, ok := act.Op.(*entry.RecordOp); ok && act.Index-act.Stamp.Seen > rules.Window {
 		return s.is(verdict.Superseded, rules.Expired)

@@ -22,6 +22,8 @@ const (
 	streamShape
 	streamPlot
 	streamDamage
+	streamClock
+	streamSpoil
 )
 
 // newRandom returns the nth stream of one use of a seed.

@@ -50,7 +50,7 @@ func (r *restorer) holders() error {
 	byHolder := slices.Clone(r.removals)
 	slices.SortFunc(byHolder, func(a, b removal) int { return cmp.Compare(a.holder, b.holder) })
 	for _, gone := range byHolder {
-		r.store.PutContact(r.members[gone.holder].id, r.keyring.key(gone.key).Public, rules.Contact{Floor: gone.at.stamp()})
+		r.store.PutContact(r.members[gone.holder].id, r.keyring.key(gone.key).Public, rules.Contact{Floor: r.stamp(gone.at)})
 	}
 	return nil
 }
@@ -138,7 +138,7 @@ func (r *restorer) rebuild(s *slot) error {
 }
 
 func (r *restorer) redo(kind moveKind, at moment, fields fieldSet) error {
-	r.act.Index, r.act.Stamp, r.act.Context = at.index(), at.stamp(), r.context
+	r.act.Index, r.act.Stamp, r.act.Context = at.index(), r.stamp(at), r.context
 	rec, outcome := r.editor.Write(&r.permit, &r.act, r.recordOp(kind, at, fields), r.sofar)
 	r.sofar = append(r.sofar[:0], rec...)
 	return outcome.Err()

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -20,6 +21,9 @@ type Options struct {
 	Seed    uint64 `json:"seed"`
 	// RecordFactor multiplies the number of records, by up to 10.
 	RecordFactor int `json:"record_factor"`
+	// Rules is the version of the rules that the registry is founded with, or 0 for
+	// the newest. Release 0.3.0 can recover a history of version 2.
+	Rules uint32 `json:"rules,omitempty"`
 }
 
 // The limits of Options.Changes.
@@ -71,10 +75,12 @@ type world struct {
 
 	start, end cadence
 	growUntil  uint64 // the change by which every place has appeared
-	layout     *layout
-	plot       *plot
-	keyring    *keyring
-	words      *vocabulary
+	// spoilFrom are changes, in order. The next edit from each has a bad signature.
+	spoilFrom []uint64
+	layout    *layout
+	plot      *plot
+	keyring   *keyring
+	words     *vocabulary
 }
 
 // A mix weighs the kinds of move that are not growth.
@@ -87,6 +93,9 @@ func newWorld(o Options) (*world, error) {
 	}
 	if o.RecordFactor < 1 || o.RecordFactor > 10 {
 		return nil, fmt.Errorf("cannot multiply the records by %d: ask for 1 to 10", o.RecordFactor)
+	}
+	if o.Rules > rules.Version {
+		return nil, fmt.Errorf("there is no version %d of the rules: ask for 1 to %d", o.Rules, rules.Version)
 	}
 	attack, err := findAttack(o.Attack)
 	if err != nil {
@@ -105,6 +114,7 @@ func newWorld(o Options) (*world, error) {
 	changes := int(o.Changes)
 	holders := min(max(1000, changes/20_000), changes/50)
 	w.layout = newLayout(o.Seed, holders, changes*o.RecordFactor/150, w.shape)
+	w.spoilFrom = pickSpoiled(o)
 	w.growUntil = o.Changes * 95 / 100
 	// Growth is enrolments, allocations and creates, so each comes off its share.
 	share := func(percent, growth int) int { return max(changes*percent/100-growth, changes/1000) }
@@ -114,11 +124,23 @@ func newWorld(o Options) (*world, error) {
 	return w, err
 }
 
+// pickSpoiled picks a few places for bad signatures, anywhere in the history, so
+// that a recovery that leaves out any share of the checks is found out by some seed.
+func pickSpoiled(o Options) []uint64 {
+	dice := newRandom(o.Seed, streamSpoil, 0)
+	places := make([]uint64, dice.between(4, 8))
+	for i := range places {
+		places[i] = uint64(dice.below(int(o.Changes)))
+	}
+	slices.Sort(places)
+	return places
+}
+
 // found signs the founding record. It holds no addresses: whoever starts
 // the nodes adds them to a copy of the trust file.
 func (w *world) found() error {
 	config := trust.Config{
-		Rules: rules.Version, LogKey: w.Key(LogKey).Public(), TrusteeQuorum: TrusteeQuorum,
+		Rules: cmp.Or(w.Rules, rules.Version), LogKey: w.Key(LogKey).Public(), TrusteeQuorum: TrusteeQuorum,
 		Witnesses: w.group("witness", Witnesses, WitnessQuorum), Mirrors: w.group("mirror", Mirrors, Mirrors-1),
 	}
 	for i := range Trustees {

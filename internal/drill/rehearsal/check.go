@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
@@ -25,11 +26,20 @@ func (r *run) expect(ok bool, format string, args ...any) {
 // check compares all that the first recovery reported, signed and now serves
 // with what was planted.
 func (r *run) check(ctx context.Context, a *attempt) error {
+	e := r.expected
+	if err := r.checkServed(ctx, e.Holdings); err != nil {
+		return err
+	}
+	// The replicas are filling the disk with copies of the log. Only a second intrusion needs them.
+	if e.Attack != history.StolenKeys {
+		if err := r.cluster.Kill(r.cluster.Replicas...); err != nil {
+			return err
+		}
+	}
 	f, err := audit.ReadFindings(a.dir)
 	if err != nil {
 		return err
 	}
-	e := r.expected
 	r.result.Quarantined, r.result.Unwitnessed = len(f.Quarantine)+f.Unlisted, len(f.Unwitnessed)
 	r.expect(f.Head == e.Head, "the head has %d entries and root %s, but should have %d and %s", f.Head.Size, f.Head.Root, e.Head.Size, e.Head.Root)
 	r.checkSources(f)
@@ -40,7 +50,7 @@ func (r *run) check(ctx context.Context, a *attempt) error {
 	}
 	r.truth = truth.Begin()
 	r.checkOutcome(a, f, e.Verdicts)
-	return r.checkServed(ctx, a, e.Holdings)
+	return r.checkCertificate(ctx, a)
 }
 
 // checkOutcome compares a recovery's verdicts with those planted, and its state
@@ -67,6 +77,7 @@ func (r *run) checkSources(f *audit.Findings) {
 			continue
 		}
 		found := f.Sources[i]
+		r.checkDamage(planted, found)
 		r.expect(found.Exact && found.Agreed == planted.Agreed,
 			"%s agrees for exactly %d entries, but was found to for %d (exact: %t)", planted.Name, planted.Agreed, found.Agreed, found.Exact)
 		// One search among the witnesses' checkpoints, and one down the tree.
@@ -82,6 +93,18 @@ func (r *run) checkSources(f *audit.Findings) {
 	r.wrong = append(r.wrong, history.CompareUnwitnessed(r.expected.Unwitnessed, reported, intact)...)
 }
 
+// checkDamage checks that altered entries were noticed, in a source that gave most
+// of the log. A recovery need not read a source that it has no use for.
+func (r *run) checkDamage(planted history.Source, found audit.SourceFinding) {
+	if found.Used < r.expected.Head.Size/2 {
+		return
+	}
+	for _, index := range planted.Altered {
+		noticed := slices.ContainsFunc(found.Damaged, func(s stitch.Span) bool { return s.First <= index && index < s.End })
+		r.expect(noticed, "entry %d is altered in %s, and no damage was reported there", index, planted.Name)
+	}
+}
+
 func (r *run) checkDocuments(f *audit.Findings) {
 	r.expect(len(f.Documents.Missing) == 0, "%d documents were reported missing, and none is", len(f.Documents.Missing))
 	for _, index := range r.expected.Altered {
@@ -90,8 +113,8 @@ func (r *run) checkDocuments(f *audit.Findings) {
 	}
 }
 
-// checkServed looks up every disputed block, and checks the certificate offline.
-func (r *run) checkServed(ctx context.Context, a *attempt, holdings []history.Holding) error {
+// checkServed looks up every disputed block.
+func (r *run) checkServed(ctx context.Context, holdings []history.Holding) error {
 	queries := make([]state.Query, len(holdings))
 	for i, h := range holdings {
 		queries[i] = state.Query{Kind: state.QueryNumbers, Range: h.Range}
@@ -104,7 +127,12 @@ func (r *run) checkServed(ctx context.Context, a *attempt, holdings []history.Ho
 		holder := answers[i].Holder
 		r.expect(holder != nil && holder.ID == h.Holder, "a verified lookup of %s does not show its rightful holder, %s", h.Range, h.Handle)
 	}
-	_, err = r.cadastre(ctx, "verify", "--trust", r.Dir.Trust(), filepath.Join(a.dir, "certificate"))
+	return nil
+}
+
+// checkCertificate checks the certificate offline.
+func (r *run) checkCertificate(ctx context.Context, a *attempt) error {
+	_, err := r.cadastre(ctx, "verify", "--trust", r.Dir.Trust(), filepath.Join(a.dir, "certificate"))
 	r.expect(err == nil, "the certificate is not accepted: %v", err)
 	return ctx.Err()
 }

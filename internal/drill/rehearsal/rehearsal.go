@@ -27,6 +27,8 @@ type Options struct {
 	// AuditFirst runs `cadastre audit` before the clock starts, so the time is
 	// how long writes are stopped.
 	AuditFirst bool
+	// MirrorsOnly leaves the recovery no replica and no backup.
+	MirrorsOnly bool
 	// Reference is how long to time crypto/ed25519.Verify for.
 	Reference time.Duration
 	// Binary is the cadastre program. If it is empty, cluster.FindBinary finds it.
@@ -90,12 +92,21 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.MirrorsOnly {
+		expected.KeepMirrors()
+	}
 	r := &run{Options: o, expected: expected, result: &Result{
 		Changes: expected.Changes, Attack: expected.Attack, Seed: expected.Seed, Records: expected.Census.Records,
 		Cold: !o.AuditFirst && machine.CanEvict, Cores: runtime.GOMAXPROCS(0),
 	}}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	if err = r.setUp(ctx); err == nil {
+		go r.watchDisk(ctx, cancel)
 		err = r.perform(ctx)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
 	}
 	if err := errors.Join(err, r.tearDown()); err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ func (r *run) secondIntrusion(ctx context.Context, first *attempt) error {
 	// A skipped change still prunes the tombstones that have expired.
 	rules.Apply(r.truth, &rules.Act{Index: last, Op: &entry.RemoveContact{}})
 	r.checkOutcome(second, f, slices.Concat(r.expected.Verdicts, planted))
-	return r.checkServed(ctx, second, r.expected.Holdings)
+	return errors.Join(r.checkServed(ctx, r.expected.Holdings), r.checkCertificate(ctx, second))
 }
 
 // intrude forges a contact, returns one of the victim's blocks on the strength

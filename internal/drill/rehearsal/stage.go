@@ -47,6 +47,9 @@ func (r *run) setUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkRoom(); err != nil {
+		return err
+	}
 	if r.cluster, err = cluster.Adopt(cluster.Options{Dir: r.scratch(), Binary: r.Binary}, existing); err != nil {
 		return err
 	}
