@@ -20,7 +20,8 @@ func TestATrusteeSeesOfflineWhatARecordSetsAsideAndCannotBeToldALie(t *testing.T
 	shown := func() string { return must(ceremony.NewReview(record, s.chain)).String() }
 	victim := must(s.history.TrueState()).ShowHolder(s.Probe.Holder).Handle
 	for _, want := range []string{
-		"+ Registrar key:   " + s.options.Pool.Contacts[0].Key.String(), fmt.Sprintf("sets aside %d entries", len(s.Verdicts)), "2 unauthorized", fmt.Sprintf("%q", victim),
+		"+ Registrar key:   " + s.options.Pool.Contacts[0].Key.String(), fmt.Sprintf("sets aside %d entries", len(s.Verdicts)),
+		fmt.Sprintf("%d unauthorized", 2+s.Census.BadSignatures), fmt.Sprintf("%q", victim),
 	} {
 		if !strings.Contains(shown(), want) {
 			t.Errorf("%q is not in:\n%s", want, shown())

@@ -44,6 +44,7 @@ func benchRecoverCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.AuditFirst, "audit-first", false, "audit before the clock starts, to time only how long writes stop")
 	cmd.Flags().BoolVar(&options.MirrorsOnly, "mirrors-only", false, "recover from the mirrors' URLs, as if every replica and backup were lost")
 	cmd.Flags().StringVar(&options.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
+	cmd.Flags().StringVar(&options.Hints, "hints", rehearsal.HintsTrue, "what the intruder left of every copy's hints: true, deleted or false")
 	command.Require(cmd, "dir")
 	return cmd
 }

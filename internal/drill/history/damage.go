@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -41,7 +40,7 @@ func damageAll(ctx context.Context, s *scene) error {
 			own = pick(common-min(common/2, 4*segment.TileSize), common)
 		}
 		// The intruder can make a copy's stored hashes agree. Decay at a mirror does not.
-		rehash := !strings.HasPrefix(source.Name, "mirror") && !s.dice.oneIn(3)
+		rehash := !source.IsMirror() && !s.dice.oneIn(3)
 		err := s.alter(source.Name, own, rehash, [...]func([][]byte){flipBit, swapEntries}[s.dice.below(2)])
 		if err == nil && !slices.Contains(keepers, source.Name) {
 			err = s.alter(source.Name, common, rehash, flipBit)

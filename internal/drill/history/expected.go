@@ -75,6 +75,9 @@ type Source struct {
 	Altered []uint64 `json:"altered_entries,omitempty"`
 }
 
+// IsMirror reports whether a mirror serves the copy.
+func (s Source) IsMirror() bool { return strings.HasPrefix(s.Name, "mirror") }
+
 func newExpected(w *world) *Expected {
 	p := w.plot
 	e := &Expected{Version: expectedVersion, Options: w.Options, Ruling: p.ruling, Review: p.review, Holdings: p.holders, Probe: p.probe}
@@ -101,7 +104,7 @@ func (e *Expected) addVerdicts(more verdict.List) {
 // KeepMirrors narrows the expectations to a recovery that has only the mirrors,
 // which hold nothing unwitnessed.
 func (e *Expected) KeepMirrors() {
-	e.Sources = slices.DeleteFunc(e.Sources, func(s Source) bool { return !strings.HasPrefix(s.Name, "mirror") })
+	e.Sources = slices.DeleteFunc(e.Sources, func(s Source) bool { return !s.IsMirror() })
 	e.Unwitnessed, e.Altered = nil, nil
 }
 

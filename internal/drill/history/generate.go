@@ -61,9 +61,9 @@ func generate(ctx context.Context, dir Dir, w *world, workers int, log *progress
 // diskNeeded is a little more than the log, the documents, the witnesses' disks
 // and the states that a recovery adds.
 func (w *world) diskNeeded() uint64 {
-	perChange := uint64(100)
+	perChange := uint64(112)
 	if w.Attack != Standard {
-		perChange = 160 // rewritten copies, or longer changes
+		perChange = 175 // rewritten copies, or longer changes
 	}
 	return w.Changes*perChange + uint64(len(w.layout.places))*700 + 400<<20
 }

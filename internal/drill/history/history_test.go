@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/progress"
@@ -68,7 +69,7 @@ func TestRestoredStateAgreesOnceTombstonesExpire(t *testing.T) {
 	}
 }
 
-func TestHonestChangesAreSignedValidAndTrulySealed(t *testing.T) {
+func TestChangesAreSignedValidAndTrulySealed(t *testing.T) {
 	w := testWorld(t, Options{Changes: 8000, Seed: 7})
 	s, txn := scribeAt(t, w, 0), w.founded.Begin()
 	must(t, s.fillChunk(0, w.plot.forgery.at.index()))
@@ -82,14 +83,46 @@ func TestHonestChangesAreSignedValidAndTrulySealed(t *testing.T) {
 		c, err := entry.ParseChange(s.entries[index])
 		must(t, err)
 		act := rules.NewAct(uint64(index), c.ID(), c, func(i int) bool { return sig.Verify(c.Signatures[i].Key, c.ID(), c.Signatures[i].Value) })
-		if len(act.Signers) != len(c.Signatures) {
-			t.Fatalf("entry %d has a bad signature", index)
+		bad, planted := len(act.Signers) != len(c.Signatures), s.spoiled.Find(uint64(index)) != nil
+		if bad != planted {
+			t.Fatalf("entry %d has a bad signature: %t; one was planted there: %t", index, bad, planted)
+		}
+		if bad {
+			continue
 		}
 		// A leader would also refuse two keys' edits of one record in one batch.
 		if refusal, ok := errors.AsType[*rules.Refusal](rules.Admit(txn, act, endOfHistory)); ok && refusal.Code != rules.RefusedConflict {
 			t.Fatalf("a leader would refuse entry %d (%s): %v", index, c.Op, refusal)
 		}
 		must(t, applyClean(txn, act))
+	}
+}
+
+func TestStampsComeFromAClockAndACheckpointThatLags(t *testing.T) {
+	w := testWorld(t, Options{Changes: 8000, Seed: 7})
+	s := scribeAt(t, w, 0)
+	must(t, s.fillChunk(0, w.end.size))
+	checkpoints, lagging := []uint64{}, 0
+	for index, e := range s.entries {
+		if _, ok := entry.ParseSeal(e); ok {
+			checkpoints = append(checkpoints, uint64(index)+1)
+		}
+		c, err := entry.ParseChange(e)
+		if err != nil {
+			continue
+		}
+		if !slices.Contains(checkpoints, c.Stamp.Seen) {
+			t.Fatalf("entry %d has seen %d entries, which is no checkpoint before it", index, c.Stamp.Seen)
+		}
+		if c.Stamp.Seen != checkpoints[len(checkpoints)-1] {
+			lagging++
+		}
+		if off := time.UnixMicro(int64(c.Stamp.Seq)).Sub(w.sealTime(uint64(len(checkpoints)))); off.Abs() > 2*time.Minute {
+			t.Fatalf("the clock in entry %d is %v from its batch's time", index, off)
+		}
+	}
+	if lagging < 2000 || len(s.spoiled) < 4 {
+		t.Errorf("only %d changes lag, and %d have bad signatures", lagging, len(s.spoiled))
 	}
 }
 

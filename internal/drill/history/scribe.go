@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/internal/drill/fastsign"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/rules"
@@ -29,6 +30,7 @@ type scribe struct {
 	permit  permit
 	spoiled verdict.List
 	signer  *fastsign.Signer
+	hinter  batch.Hinter
 	arena   []byte
 	entries [][]byte
 	pack    []document.Document
@@ -69,7 +71,7 @@ func (s *scribe) writeSegment(ctx context.Context, first, end uint64) error {
 		}
 		if len(s.entries) < segment.ChunkSize {
 			s.skeleton.Tail = s.entries
-		} else if s.skeleton.Chunks[at/segment.ChunkSize], err = w.Add(at/segment.ChunkSize, s.entries, nil); err != nil {
+		} else if err = s.storeChunk(w, at/segment.ChunkSize); err != nil {
 			return err
 		}
 		s.meter.Add(uint64(len(s.entries)))
@@ -82,6 +84,16 @@ func (s *scribe) writeSegment(ctx context.Context, first, end uint64) error {
 		return err
 	}
 	return document.WritePack(archive.DocumentDir(s.dir), n, s.pack)
+}
+
+// storeChunk adds s.entries to a segment, with the hints that a replica would write.
+func (s *scribe) storeChunk(w *segment.Writer, chunk uint64) (err error) {
+	s.skeleton.Chunks[chunk], err = w.Add(chunk, s.entries, nil)
+	if err != nil {
+		return err
+	}
+	w.AddHints(chunk, s.hinter.Append(nil, s.entries))
+	return nil
 }
 
 // fillChunk makes the entries [first, end). Each chunk has its own nonces, so

@@ -8,10 +8,12 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
@@ -29,6 +31,8 @@ type Options struct {
 	AuditFirst bool
 	// MirrorsOnly leaves the recovery no replica and no backup.
 	MirrorsOnly bool
+	// Hints is HintsTrue, which is the default, HintsDeleted or HintsFalse.
+	Hints string
 	// Reference is how long to time crypto/ed25519.Verify for.
 	Reference time.Duration
 	// Binary is the cadastre program. If it is empty, cluster.FindBinary finds it.
@@ -88,6 +92,10 @@ const wrongShown = 20
 // Run rehearses the recovery of the history in o.Dir. A wrong outcome is in the
 // result, and is no error.
 func Run(ctx context.Context, o Options) (*Result, error) {
+	o.Hints = cmp.Or(o.Hints, HintsTrue)
+	if !slices.Contains([]string{HintsTrue, HintsDeleted, HintsFalse}, o.Hints) {
+		return nil, fmt.Errorf("the hints cannot be %.40q: use %s, %s or %s", o.Hints, HintsTrue, HintsDeleted, HintsFalse)
+	}
 	expected, err := o.Dir.Expected()
 	if err != nil {
 		return nil, err

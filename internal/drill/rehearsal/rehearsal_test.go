@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/cluster/clustertest"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/progress"
@@ -55,6 +57,25 @@ func TestNoAttackGetsAWrongVerdict(t *testing.T) {
 			expectRight(t, rehearse(t, generate(t, o)))
 		})
 	}
+}
+
+func TestSpoiledHintsAndLostDisksChangeNoVerdict(t *testing.T) {
+	t.Parallel()
+	o := generate(t, history.Options{Changes: 60_000, Seed: 2})
+	hints := func(dir string) []byte { return segment.ReadHints(archive.LogDir(dir), 0)[0].Bytes }
+	written := hints(o.Dir.Copy("replica0"))
+	for _, o.Hints = range []string{HintsDeleted, HintsFalse} {
+		expectRight(t, rehearse(t, o))
+		used := hints(filepath.Join(o.Dir.Scratch(), "copies", "replica0"))
+		if bytes.Equal(used, written) || (len(used) == 0) != (o.Hints == HintsDeleted) {
+			t.Errorf("with hints %s, the first source has %d bytes of them, of %d written", o.Hints, len(used), len(written))
+		}
+	}
+	if !bytes.Equal(hints(o.Dir.Copy("replica0")), written) {
+		t.Error("a rehearsal changed the history's own hints")
+	}
+	o.Hints, o.MirrorsOnly = HintsTrue, true
+	expectRight(t, rehearse(t, o))
 }
 
 func TestASecondRunStartsAfreshAndAWrongVerdictFailsIt(t *testing.T) {

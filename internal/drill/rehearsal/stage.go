@@ -50,6 +50,9 @@ func (r *run) setUp(ctx context.Context) error {
 	if err := r.checkRoom(); err != nil {
 		return err
 	}
+	if err := r.spoilHints(existing.MirrorDirs); err != nil {
+		return err
+	}
 	if r.cluster, err = cluster.Adopt(cluster.Options{Dir: r.scratch(), Binary: r.Binary}, existing); err != nil {
 		return err
 	}
@@ -125,7 +128,7 @@ func (r *run) location(name string) string {
 			return n.URL
 		}
 	}
-	return r.Dir.Copy(name)
+	return r.copyDir(name)
 }
 
 func (r *run) generatedSources() (sources []string) {
