@@ -103,21 +103,42 @@ func (e *Editor) writeWhole(a *Act, op *entry.RecordOp, old Record, order bool) 
 // written is the cell that op makes of old, or nil if op edits what is not
 // there. fresh is false if op's stamp is too low.
 func (e *Editor) written(a *Act, op *entry.RecordOp, old Cell, order bool) (cell Cell, fresh bool) {
-	floor, _, fields := old.parts()
+	if op.Action == entry.CodeEditRecord {
+		return e.edited(old, op.Fields, a.Stamp, a.write(order))
+	}
 	start := len(e.cells)
-	switch op.Action {
-	case entry.CodeEditRecord:
-		if fresh = floor.Less(a.Stamp); !fresh || !old.Live() {
-			return nil, fresh
-		}
-		e.cells, fresh = fields.appendEdited(appendLive(e.cells, floor, old.imported(), a.write(order)), op.Fields, a.Stamp)
-		return e.cells[start:], fresh
-	case entry.CodeCreateRecord:
+	if op.Action == entry.CodeCreateRecord {
 		e.cells = appendTable(appendLive(e.cells, a.Stamp, false, a.write(order)), op.Fields)
-	default:
+	} else {
 		e.cells = appendTombstone(e.cells, a.Stamp)
 	}
+	floor, _, fields := old.parts()
 	return e.cells[start:], fields.highest(floor).Less(a.Stamp)
+}
+
+// edited is written for an edit.
+func (e *Editor) edited(old Cell, edits entry.Fields, stamp entry.Stamp, w Write) (cell Cell, fresh bool) {
+	floor, _, fields := old.parts()
+	fresh = floor.Less(stamp)
+	if !fresh || !old.Live() {
+		return nil, fresh
+	}
+	start := len(e.cells)
+	e.cells, fresh = fields.appendEdited(appendLive(e.cells, floor, old.imported(), w), edits, stamp)
+	return e.cells[start:], fresh
+}
+
+// Redo is Write for edits that are known to succeed on all of a record that is Whole. A
+// caller may put those off, and then pass only the latest of each field, and the last write.
+func (e *Editor) Redo(old Record, edits []Field, last Write) Record {
+	cell := old.whole()
+	e.cells = e.cells[:0]
+	for _, f := range edits {
+		e.out = codec.AppendBytes(codec.AppendBytes(e.out[:0], f.Name), f.Value)
+		cell, _ = e.edited(cell, e.out, f.Stamp, last)
+	}
+	e.out = codec.AppendBytes(append(e.out[:0], 0), cell)
+	return e.out
 }
 
 // Drop removes a record from the addresses that the transfer at index moved.

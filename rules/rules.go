@@ -213,5 +213,8 @@ func (a *Act) addresses(r number.Range, dst []number.Range) []number.Range {
 }
 
 func (a *Act) write(order bool) Write {
-	return Write{a.Index, binary.BigEndian.Uint32(a.Signers[0][:]), order}
+	return Write{a.Index, SignerOf(a.Signers[0]), order}
 }
+
+// SignerOf is key as a Write names it.
+func SignerOf(key sig.PublicKey) uint32 { return binary.BigEndian.Uint32(key[:]) }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -146,6 +147,18 @@ func (f Finder) Find(index uint64) *Verdict {
 		return nil
 	}
 	return new(stored(f.cursor.Record))
+}
+
+// Next is the index of the first verdict at index or later, or else the highest number.
+func (f Finder) Next(index uint64) uint64 {
+	if f.cursor == nil {
+		return math.MaxUint64
+	}
+	f.cursor.Seek(index)
+	if f.cursor.Done() {
+		return math.MaxUint64
+	}
+	return f.cursor.Key
 }
 
 // From is the first verdict at index or later, or nil, and its place.

@@ -280,7 +280,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
 	}
 	if a.Pool != nil {
-		job.Spread = delegate(a.Pool, read, r.Copies)
+		a.Log.Printf("this build cannot use workers, and replays on this machine alone")
 	}
 	meter := a.Log.Meter("replay", job.Size)
 	defer meter.Stop()

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/sig"
 )
 
@@ -13,7 +14,10 @@ func appendAction(b, change []byte, signers []sig.PublicKey) []byte {
 	return appendKeys(codec.AppendBytes(b, change), signers)
 }
 
-func (a Action) append(b []byte) []byte {
+// Action is a change as a report shows it.
+type Action = stage.Action
+
+func appendWhole(b []byte, a Action) []byte {
 	if a.Change == nil {
 		return appendAction(b, nil, a.Signers)
 	}
@@ -43,7 +47,9 @@ func codeOf(action []byte) entry.Code {
 	return entry.CodeOf(r.Bytes())
 }
 
-func (a Action) op() entry.Op {
+// opOf is the operation of an encoded action, or nil. It may alias the action.
+func opOf(action []byte) entry.Op {
+	a := parseAction(0, action)
 	if a.Change == nil {
 		return nil
 	}

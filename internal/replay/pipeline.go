@@ -7,261 +7,182 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/state"
-	"meridian.example/cadastre/verdict"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/internal/replay/records"
+	"meridian.example/cadastre/internal/replay/scan"
+	"meridian.example/cadastre/internal/replay/stage"
 )
 
-// engine applies entries to a state. One goroutine calls it, in log order,
-// except that workers call laneCount.
-type engine interface {
-	// laneCount is 0 if record changes are to be applied in order with the rest.
-	laneCount() int
-
-	// base is the result that the engine adds to.
-	base() *Result
-	// directory is the state so far, with no records if there are lanes.
-	directory() rules.Directory
-	// expect says what apply will soon look up.
-	expect([]lookup)
-	openEpoch(e rules.Epoch)
-	apply(a *rules.Act) rules.Outcome
-	// other handles an entry that is not a change.
-	other(index uint64, b []byte) rules.Fault
-	// flush ends a chunk, and sends it to applied once all of it is. Chunks arrive in order.
-	flush(c *chunk, applied chan<- *chunk)
-	// stop ends the engine's goroutines. It is called once, before finish.
-	stop()
-	finish() (*state.State, error)
-}
-
-func newAction(a *rules.Act) Action {
-	change := &entry.Change{Context: a.Context, Stamp: a.Stamp, Op: detach(a.Op)}
-	return Action{a.Index, change, slices.Clone(a.Signers)}
-}
-
-// sequencer feeds an engine and gathers the result.
-type sequencer struct {
+// A pipeline runs the stages on this machine, each on goroutines of its own.
+type pipeline struct {
 	*run
-	engine engine
+	plan     *stage.Plan
+	sequence *holdings.Sequence
+	shards   []*records.Shard
+	judge    *judge
+
 	result Result
-	// A chunk goes from free to a worker, to the engine, to applied, and back by way of the court.
-	free, applied chan *chunk
-	// heard has the number of hearings in each chunk that the court is done with.
-	heard chan int
-	// unheard counts the flushed chunks not yet read from heard. flooded says that the last one read had many.
-	unheard  int
-	flooded  bool
-	hearings docket
-	// earlier looks in the earlier quarantine.
-	earlier verdict.Finder
-	// warmed only keeps the compiler from dropping warm's reads.
-	warmed byte
+	// lastChange is the index as of which tombstones are pruned in the end.
+	lastChange uint64
 }
 
-// play replays from start, where the engine's base ends.
-func (r *run) play(ctx context.Context, start uint64, e engine) (*Result, error) {
-	s := &sequencer{run: r, engine: e, result: *e.base(), earlier: r.earlier.Finder()}
-	s.free, s.applied, s.heard = make(chan *chunk, r.depth()), make(chan *chunk, r.depth()), make(chan int, r.depth())
-	s.result.Review, s.result.Erasures = slices.Clip(s.result.Review), slices.Clip(s.result.Erasures)
-	s.result.bad, s.result.disputes = slices.Clip(s.result.bad), slices.Clone(s.result.disputes)
-	if s.result.Ledger == nil {
-		s.result.Ledger = newLedger(r.Scratch)
+// newPipeline adds to base, whose state is the given one.
+func (r *run) newPipeline(base *Result, state holdings.State, shards int) *pipeline {
+	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals}
+	p := &pipeline{run: r, plan: plan.Prepare(), result: *base}
+	p.result.bad = slices.Clip(base.bad)
+	if base.Ledger == nil {
+		p.result.Ledger = newLedger(r.Scratch)
 	}
-	court := newCourt(r, s.result)
-	var judged sync.WaitGroup
-	defer judged.Wait()
-	judged.Go(func() { s.attend(court) })
-	err := s.pump(ctx, start)
-	if err == nil {
-		s.openEpochs(r.Size)
+	p.sequence, p.judge = holdings.NewSequence(plan, state, base.Tally), newJudge(r, p.result)
+	p.sequence.Progress = r.Progress
+	for n := range shards {
+		p.shards = append(p.shards, records.New(plan, n))
 	}
-	e.stop()
-	if close(s.applied); err != nil {
-		return nil, err
-	}
-	final, err := e.finish()
-	if judged.Wait(); err != nil {
-		return nil, err
-	}
-	if err := court.finish(&s.result); err != nil {
-		return nil, err
-	}
-	s.result.Size, s.result.State, s.result.FalseSeals = r.Size, final, e.base().FalseSeals
-	s.result.digest, s.result.given = r.digest(len(r.Epochs), r.Size, r.given), r.given
-	s.result.Review = s.result.Review[max(0, len(s.result.Review)-MaxReview):]
-	return &s.result, nil
+	return p
 }
 
-// attend takes each applied chunk to the court, and frees it.
-func (s *sequencer) attend(court *court) {
-	for c := range s.applied {
-		if s.heard <- court.hear(c); c.huge {
-			c = new(chunk)
-		}
-		s.free <- c
-	}
-	court.writing.drain()
-}
+// scannerMemory is the most that a scanner takes for one hostile chunk, unless it awaits its turn.
+const scannerMemory = 256 << 20
 
-// depth is the most chunks in flight. The spare ones keep workers busy while
-// one slow chunk holds up the rest.
-func (r *run) depth() int { return 2*r.Workers + 2 }
-
-// pump runs the workers, and consumes their chunks in order.
-func (s *sequencer) pump(ctx context.Context, start uint64) error {
-	if start == s.Size {
-		return nil
-	}
-	depth := s.depth()
-	free, tasks, pending := s.free, make(chan task), make(chan task, depth)
+// play passes the entries from start on through every stage.
+func (p *pipeline) play(ctx context.Context, start uint64) error {
+	allowed := int(min(memory.Allowed(), 1<<40))
+	scanners := max(1, min(p.Workers, allowed/2/scannerMemory))
+	// Each scanner holds a span until its signatures are settled. The spare half keeps
+	// them busy while one slow span holds up the rest.
+	longest := max(1, min(longestSpan, allowed/4/usualChunk*2/3/scanners))
+	chunks := scanners*longest*3/2 + 4
+	f := newFlight(start, chunks*usualChunk, p.reportDocuments)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer close(tasks)
-		defer close(pending)
-		for made := 0; start < s.Size; start = start&^(ChunkSize-1) + ChunkSize {
-			if len(free) == 0 && made < depth {
-				free <- new(chunk)
-				made++
-			}
-			t := task{start: start, turn: make(chan struct{}), done: make(chan *chunk, 1)}
-			select {
-			case t.chunk = <-free:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			select {
-			case tasks <- t:
-				pending <- t
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		return nil
-	})
-	for range s.Workers {
-		group.Go(func() error {
-			var w *worker
-			for t := range tasks {
-				if w == nil {
-					w = &worker{run: s.run, engine: s.engine, read: s.NewReader()}
-					w.change.Signatures = make([]entry.Signature, 0, 4) // whole cache lines, shared with no other core
-				}
-				if err := w.fill(context.WithValue(ctx, taskKey{}, t), t.chunk, t.start); err != nil {
-					return err
-				}
-				if t.chunk.huge {
-					w = nil // with all that points into the chunk
-				}
-				t.done <- t.chunk
-			}
-			return nil
-		})
+	defer context.AfterFunc(ctx, f.stop)()
+
+	spans := make(chan span, 2)
+	group.Go(func() error { return p.cut(ctx, start, scanners, longest, spans) })
+	for range scanners {
+		group.Go(func() error { return p.scan(ctx, spans, f) })
+	}
+	queues, applied := make([]chan *passage, len(p.shards)), make(chan *passage, chunks)
+	var shards sync.WaitGroup
+	for n := range queues {
+		queues[n] = make(chan *passage, chunks)
+		shards.Go(func() { p.applyShard(n, queues[n], applied, f) })
 	}
 	group.Go(func() error {
-		for t := range pending {
-			close(t.turn)
-			select {
-			case c := <-t.done:
-				s.consume(c)
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		err := p.applyOrdered(ctx, start, f, queues, applied)
+		for _, queue := range queues {
+			close(queue)
 		}
-		return nil
+		shards.Wait()
+		close(applied)
+		return err
 	})
+	for c := range applied {
+		p.judge.take(append(c.shardSkips, c.Skips))
+		clear(c.shardSkips)
+		f.finish(c)
+	}
 	return group.Wait()
 }
 
-// aheadSize is how many ordered entries are fetched from memory at once.
-const aheadSize = 32
+// longestSpan is the most chunks whose signatures are settled together. A longer span
+// sums each key's term less often, and holds more memory.
+const longestSpan = 8
 
-func (s *sequencer) consume(c *chunk) {
-	expected := 0
-	for i := range c.ordered {
-		it := &c.ordered[i]
-		if i%aheadSize == 0 {
-			ahead := c.ordered[i:min(i+aheadSize, len(c.ordered))]
-			s.warmed += warm(ahead)
-			s.engine.expect(c.lookups[expected:ahead[len(ahead)-1].lookups])
-			expected = ahead[len(ahead)-1].lookups
-			s.report(it.Index) // a chunk of an import takes seconds
+// A span is some entries of one segment.
+type span struct{ first, end uint64 }
+
+// cut sends the log's spans, in order. They are short at both ends of the log, so that
+// the later stages start early, and the scanners finish together.
+func (p *pipeline) cut(ctx context.Context, start uint64, scanners, longest int, spans chan<- span) error {
+	defer close(spans)
+	for first := start; first < p.Size; {
+		fromEnds := min(first-start, (p.Size-first)/2) / ChunkSize / uint64(scanners)
+		chunks := max(1, min(uint64(longest), fromEnds))
+		end := min(p.Size, (first/ChunkSize+chunks)*ChunkSize, first&^(segment.Size-1)+segment.Size)
+		if p.Stored != nil {
+			p.Stored.Expect(ctx, first/ChunkSize, end/ChunkSize)
 		}
-		s.openEpochs(it.Index)
-		if it.Op != nil {
-			s.change(it)
-		} else if fault := s.engine.other(it.Index, it.raw); fault != rules.None {
-			s.hearings = append(s.hearings, hearing{act: &it.Act, outcome: rules.Outcome{Fault: fault}})
+		select {
+		case spans <- span{first, end}:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
+		first = end
 	}
-	end, huge := c.end, c.huge
-	s.openEpochs(end)
-	s.result.Changes += c.changes
-	s.result.noteBad(c.bad)
-	c.hearings = s.hearings.take()
-	s.engine.flush(c, s.applied)
-	s.awaitCourt(huge)
-	s.report(end)
+	return nil
 }
 
-// awaitCourt follows a flush. It keeps a flood's hearings from piling up in
-// memory, and lets no chunk follow a huge one until that is heard.
-func (s *sequencer) awaitCourt(huge bool) {
-	const mostUnheard = 3
-	for s.unheard++; len(s.heard) > 0 || huge && s.unheard > 0 || s.flooded && s.unheard > mostUnheard; s.unheard-- {
-		s.flooded = <-s.heard > ChunkSize/16
+func (p *pipeline) scan(ctx context.Context, spans <-chan span, f *flight) error {
+	scanner := &scan.Scanner{Plan: p.plan, Stored: p.Stored, NewReader: p.NewReader}
+	if p.From != nil {
+		scanner.Checked = stage.Checked{Size: p.From.Size, Bad: p.From.bad}
 	}
-}
-
-func (s *sequencer) report(done uint64) {
-	if s.Progress != nil {
-		s.Progress(done)
-	}
-}
-
-// openEpochs applies the epochs that come before the entry at index.
-func (s *sequencer) openEpochs(index uint64) {
-	for next := &s.result.epochs; *next < len(s.Epochs) && s.Epochs[*next].Index <= index; *next++ {
-		s.engine.openEpoch(s.Epochs[*next])
-	}
-}
-
-func (s *sequencer) change(it *item) {
-	a, signers := &it.Act, it.Signers
-	held := s.settle(a, s.earlier)
-	why := s.examine(s.engine.directory(), a)
-	out := s.engine.apply(a)
-	a.Signers = signers
-	if held || !out.Clean() {
-		h := hearing{act: a, outcome: out}
-		if out.Fault == rules.Voided && !why.Voided {
-			h.unruled = new(rules.Try(s.engine.directory(), unruled(a)))
+	for s := range spans {
+		if err := scanner.Span(ctx, s.first, s.end, f); err != nil {
+			return err
 		}
-		s.hearings = append(s.hearings, h)
-		s.result.disputes.add(a.Op)
 	}
-	if out.Effect {
-		why.applied(a)
-	}
-	if why != (Reasons{}) {
-		s.hearings = append(s.hearings, hearing{act: a, remark: new(why)})
-	}
-	if !out.Effect {
-		return
-	}
-	if s.result.disputes.has(a.Op) {
-		s.hearings = append(s.hearings, hearing{act: a, repair: true})
-	}
-	if op, ok := a.Op.(*entry.Erase); ok {
-		s.result.Erasures = append(s.result.Erasures, rules.Erasure(op, out.Order))
-	}
-	if it.forPool && !out.Order {
-		review := &s.result.Review
-		if len(*review) >= 2*MaxReview {
-			*review = slices.Clone((*review)[MaxReview:])
+	return nil
+}
+
+// applyOrdered takes each chunk through the holdings, and hands it to the shards.
+func (p *pipeline) applyOrdered(ctx context.Context, start uint64, f *flight, queues []chan *passage, applied chan<- *passage) error {
+	for start < p.Size {
+		c := f.next()
+		if c == nil {
+			return ctx.Err()
 		}
-		*review = append(*review, newAction(a))
-		s.result.Reviewable++
+		start = c.End
+		p.count(&c.Chunk)
+		p.sequence.Apply(&c.Work)
+		if p.Progress != nil {
+			p.Progress(c.End)
+		}
+		c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
+		c.waiting.Store(int32(len(queues)))
+		for _, queue := range queues {
+			queue <- c
+		}
+		if len(queues) == 0 {
+			applied <- c
+		}
 	}
+	return nil
+}
+
+// count notes what the scan found in the next chunk.
+func (p *pipeline) count(c *stage.Chunk) {
+	p.result.Changes += c.Changes
+	p.lastChange = max(p.lastChange, c.LastChange)
+	p.result.noteBad(c.Bad)
+}
+
+func (p *pipeline) reportDocuments(c *stage.Chunk) {
+	if p.Documents != nil && (p.From == nil || p.From.Size < c.End) {
+		p.Documents(c.Index(0), c.Documents)
+	}
+}
+
+func (p *pipeline) applyShard(n int, queue <-chan *passage, applied chan<- *passage, f *flight) {
+	for c := range queue {
+		skips := p.shards[n].Apply(&c.Chunk, &c.Records[n], c.Effects)
+		c.shardSkips[n] = skips
+		if len(skips) > 0 {
+			f.chargeSkips(c, len(skips))
+		}
+		// The last shard to finish a chunk sends it before it starts the next, so they stay in order.
+		if c.waiting.Add(-1) == 0 {
+			applied <- c
+		}
+	}
+}
+
+// finish completes the result, but for its state.
+func (p *pipeline) finish() (*Result, error) {
+	p.result.Tally, p.result.Size = p.sequence.Finish(), p.Size
+	p.result.digest, p.result.given = p.digest(len(p.Epochs), p.Size, p.given), p.given
+	return &p.result, p.judge.finish(&p.result)
 }

@@ -1,20 +1,18 @@
 package replay
 
 import (
-	"hash/maphash"
 	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
 
 // lostFrom reports whether the earlier quarantine has a verdict that l lacks.
 func (r *run) lostFrom(l *Ledger) bool {
-	if r.earlier == nil || r.shares > 0 {
+	if r.earlier == nil {
 		return false
 	}
 	judged := l.Finder()
@@ -26,40 +24,37 @@ func (r *run) lostFrom(l *Ledger) bool {
 	return false
 }
 
-// scribe writes a ledger. Between the verdicts that it is given, it keeps the
+// ledgerWriter writes a ledger. Between the verdicts that it is given, it keeps the
 // earlier ones whose entries have become holes.
-type scribe struct {
+type ledgerWriter struct {
 	*Ledger
 	earlier verdict.Finder
 	next    *verdict.Verdict
 	size    uint64
 }
 
-func (r *run) newScribe() *scribe {
-	w := &scribe{Ledger: newLedger(r.Scratch), size: r.Size}
-	if r.shares == 0 { // to a share, the others' changes are holes too
-		w.earlier = r.earlier.Finder()
-		w.next, _ = w.earlier.From(0)
-	}
+func (r *run) newLedgerWriter() *ledgerWriter {
+	w := &ledgerWriter{Ledger: newLedger(r.Scratch), earlier: r.earlier.Finder(), size: r.Size}
+	w.next, _ = w.earlier.From(0)
 	return w
 }
 
-var noAction = Action{}.append(nil)
+var noAction = appendWhole(nil, Action{})
 
-func (w *scribe) write(v *verdict.Verdict, action []byte) {
+func (w *ledgerWriter) write(v *verdict.Verdict, action []byte) {
 	if w.keep(v.Index); w.next != nil && w.next.Index == v.Index {
 		w.next, _ = w.earlier.From(v.Index + 1)
 	}
 	w.add(v, action)
 }
 
-func (w *scribe) keep(end uint64) {
+func (w *ledgerWriter) keep(end uint64) {
 	for ; w.next != nil && w.next.Index < end; w.next, _ = w.earlier.From(w.next.Index + 1) {
 		w.add(w.next, noAction)
 	}
 }
 
-func (w *scribe) finish(into *Result) error {
+func (w *ledgerWriter) finish(into *Result) error {
 	w.keep(w.size)
 	return into.setLedger(w.Ledger)
 }
@@ -88,7 +83,7 @@ func (r *run) claimsOf(l *Ledger, repairs *spill.Tape, epoch int) *verdict.Judge
 	j, earlier, repair := new(verdict.Judge), r.earlier.Finder(), repairs.At(0)
 	reach := func(index uint64) {
 		for ; !repair.Done() && repair.Key < index; repair.Next() {
-			j.Lapse(parseAction(repair.Key, repair.Record).op())
+			j.Lapse(opOf(repair.Record))
 		}
 	}
 	since, place := r.Epochs[epoch].Index, 0
@@ -103,7 +98,7 @@ func (r *run) claimsOf(l *Ledger, repairs *spill.Tape, epoch int) *verdict.Judge
 		if line.Code() == 0 || undone != nil && !undone.Partly() {
 			continue
 		}
-		op := parseAction(line.Index, line.action).op()
+		op := opOf(line.action)
 		if undone != nil {
 			if line.Skipped = beyond(op, &line.Verdict, undone.Skipped); !line.Partly() {
 				continue
@@ -126,35 +121,4 @@ func beyond(op entry.Op, v *verdict.Verdict, some []number.Range) (rest []number
 		rest = append(rest, r.Without(some)...)
 	}
 	return rest
-}
-
-// disputes is a filter of the contacts and thresholds that skipped changes have
-// named. An applied change that names none of them ends no claim, and the rest
-// are kept as repairs.
-type disputes []uint64
-
-const disputeBits = 1 << 23
-
-var disputeSeed = maphash.MakeSeed()
-
-func (d *disputes) add(op entry.Op) {
-	eachSeat(op, func(bit uint64) {
-		if *d == nil {
-			*d = make(disputes, disputeBits/64)
-		}
-		(*d)[bit/64] |= 1 << (bit % 64)
-	})
-}
-
-func (d disputes) has(op entry.Op) (found bool) {
-	if d != nil {
-		eachSeat(op, func(bit uint64) { found = found || d[bit/64]>>(bit%64)&1 != 0 })
-	}
-	return found
-}
-
-func eachSeat(op entry.Op, visit func(bit uint64)) {
-	verdict.Seats(op, func(holder entry.HolderID, key sig.PublicKey) {
-		visit(maphash.Comparable(disputeSeed, contactKey{holder, key}) % disputeBits)
-	})
 }

@@ -50,7 +50,7 @@ func (s *script) checkEveryWay(pending rules.Ruling, want map[string]string) {
 	ways := map[string]func(*Job){
 		"in bulk":     func(j *Job) { j.Workers = 12 },
 		"on the trie": func(j *Job) { j.CheckSeals = true },
-		"in shares":   func(j *Job) { j.Spread = inShares(3) },
+		"in shards":   func(j *Job) { j.Shards = 3 },
 		"resumed": func(j *Job) {
 			var saved bytes.Buffer
 			if err := s.run(job(s.size() - 2)).Save(&saved); err != nil {

@@ -1,14 +1,13 @@
 // Package replay rebuilds the state from a log, checking every signature and
 // skipping what the rules refuse.
 //
-// Workers take chunks of the log in any order, and parse them and check their
-// signatures, which needs no state (chunk.go). The chunks then pass in order to
-// an engine. The bulk engine applies holders and holdings on one goroutine
-// (upper.go) and records in lanes chosen by name (lane.go), in hash maps, and
-// builds the Merkle trie once at the end. The incremental engine applies a
-// short tail to the trie of an earlier result, and can check seals (tail.go).
-// What either skips is judged meanwhile, chunk by chunk (court.go).
-// A long replay can also be cut into shares for other machines (table.go).
+// The log passes through stages, a chunk at a time (pipeline.go; package stage draws
+// them). Scanners prove chunks and check their signatures, on all cores and in any
+// order. Package holdings applies what must be applied in order, and package records
+// the rest, in shards. What either skips is judged meanwhile (judge.go).
+//
+// A whole log is replayed in hash tables (bulk.go). A short tail is added to the
+// Merkle trie of an earlier result instead, which can also check seals (tail.go).
 package replay
 
 import (
@@ -22,22 +21,31 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )
 
-// ChunkSize is how many entries a worker takes at once.
-const ChunkSize = 1 << 16
+// ChunkSize is how many entries a Reader gives at once.
+const ChunkSize = stage.ChunkSize
 
 // MaxReview is how many of the registrar's newest actions a Result lists.
-const MaxReview = 100_000
+const MaxReview = holdings.MaxReview
 
-// Reader returns count entries of the true log from first, a multiple of
-// ChunkSize. A nil entry is a hole. The entries must last until the next call.
-type Reader func(ctx context.Context, first, count uint64) ([][]byte, error)
+type (
+	// Reader gives proven entries.
+	Reader = stage.Reader
+	// Document is a document that a change names.
+	Document = stage.Document
+	// BadSignature is a signature that does not hold.
+	BadSignature = stage.BadSignature
+)
+
+// AwaitTurn is for a Reader to call, with its context, before it reads a chunk that may be huge.
+func AwaitTurn(ctx context.Context) { stage.AwaitTurn(ctx) }
 
 // Job is a log to replay.
 type Job struct {
@@ -59,10 +67,14 @@ type Job struct {
 	Certified *verdict.Store
 	// Scratch is the directory for long lists, or "" for the system's.
 	Scratch string
-	// NewReader is called once for each worker.
+	// Stored, if set, is asked first for each whole chunk. NewReader is called by
+	// each scanner that needs any other.
+	Stored    stage.Stored
 	NewReader func() Reader
 	// Workers is the number of cores to use, or 0 for all.
 	Workers int
+	// Shards is how many ways to split the records, or 0 for what suits the cores.
+	Shards int
 
 	// From is an earlier result for a prefix of the same log, or nil. Its
 	// signatures are not checked again, and unless a new ruling reaches into
@@ -72,36 +84,12 @@ type Job struct {
 	// costs a trie update for each batch, on one core.
 	CheckSeals bool
 
-	// Spread, if set, is offered each long replay, to run on other machines. If
-	// it returns no result and no error, the replay runs here.
-	Spread func(context.Context, *Table) (*Result, error)
 	// Documents, if set, is told the documents that a chunk's changes name,
-	// valid or not. Workers call it, once for each chunk, in any order. It
+	// valid or not. Scanners call it, once for each chunk, in any order. It
 	// does not hear of entries in From.
 	Documents func(first uint64, needed []Document)
 	// Progress, if set, is told how many entries are done.
 	Progress func(done uint64)
-}
-
-// Document is a document that the change at Index names.
-type Document struct {
-	Index uint64
-	entry.Attachment
-}
-
-// BadSignature is the Nth signature, from 0, of the change at Index.
-type BadSignature struct {
-	Index uint64
-	N     int
-}
-
-// Action is a change as a report shows it.
-type Action struct {
-	Index uint64
-	// Change has no Signatures. It is nil for an entry that is not a change, or is lost.
-	Change *entry.Change
-	// Signers are the keys whose signatures hold.
-	Signers []sig.PublicKey
 }
 
 // Result is the outcome of a replay. It depends only on the log and the epochs.
@@ -114,13 +102,7 @@ type Result struct {
 	Quarantine verdict.List
 	// Changes counts the well-formed changes, applied or not.
 	Changes uint64
-	// Review is the newest MaxReview of the Reviewable changes that were
-	// applied on the authority of the pool's contacts, in order. Transfers to
-	// the pool and the pool's records are not among them.
-	Review     []Action
-	Reviewable uint64
-	// Erasures are the marks of the valid Erase changes, in order.
-	Erasures []rules.Mark
+	holdings.Tally
 	// FalseSeals are those that this run's CheckSeals found. They are not saved.
 	FalseSeals FalseSeals
 
@@ -128,13 +110,11 @@ type Result struct {
 	bad    []BadSignature
 	forgot bool
 	// repairs has the action of each applied change that may have made a claim lapse.
-	repairs  *spill.Tape
-	disputes disputes
+	repairs *spill.Tape
 	// remarks has each Remark. unremarked says that an earlier release, which made none, saved the result.
 	remarks    *spill.Tape
 	unremarked bool
-	// epochs counts the epochs that were opened; see run.digest.
-	epochs int
+	// digest is as in run.digest.
 	digest entry.Hash
 	// given is the root of the earlier quarantine that digest covers. It is not saved.
 	given entry.Hash
@@ -158,7 +138,7 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 		return nil, err
 	}
 	if r.extends() {
-		return r.play(ctx, job.From.Size, newTail(job.From, job.From.Size))
+		return r.extend(ctx, job.From, job.From.Size)
 	}
 	var checked uint64
 	if job.From != nil {
@@ -171,14 +151,9 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 		return nil, err
 	}
 	if job.CheckSeals {
-		return r.play(ctx, 0, newTail(&Result{State: state.Empty()}, checked))
+		return r.extend(ctx, &Result{State: state.Empty()}, checked)
 	}
-	if job.Spread != nil {
-		if result, err := r.spread(ctx); result != nil || err != nil {
-			return result, err
-		}
-	}
-	return r.play(ctx, 0, newBulk(r))
+	return r.bulk(ctx)
 }
 
 // startOver goes on without From, but for leaving out the documents that it knew of.
@@ -196,13 +171,13 @@ func (r *run) startOver() {
 func newRun(job Job) (*run, error) {
 	job.Workers = cmp.Or(job.Workers, runtime.GOMAXPROCS(0))
 	ruled := append(slices.Clip(job.Epochs), rules.Epoch{Index: job.Size, Version: cmp.Or(job.Rules, rules.Version), Ruling: job.Pending})
-	r := &run{Job: job, ruled: ruled, rulings: rules.NewRulings(ruled), earlier: job.Certified, earlierFor: len(job.Epochs)}
+	r := &run{Job: job, ruled: ruled, earlier: job.Certified, earlierFor: len(job.Epochs)}
 	if job.Earlier != nil {
 		r.earlier = job.Earlier.Store()
 	}
 	if r.earlier != nil && r.earlier.Len() > 0 {
 		r.given = r.earlier.Root()
-	} else if r.earlier == nil && job.From != nil && job.From.epochs == len(job.Epochs) {
+	} else if r.earlier == nil && job.From != nil && job.From.Opened == len(job.Epochs) {
 		r.given = job.From.given // a tail goes on from the list that From kept
 	}
 	return r, job.check()
@@ -230,22 +205,19 @@ func (job *Job) check() error {
 type run struct {
 	Job
 	// ruled is Epochs, and then one that only carries Pending and Rules.
-	ruled   []rules.Epoch
-	rulings *rules.Rulings
+	ruled []rules.Epoch
 	// earlier is the quarantine that the run keeps, or nil. It stands for that of
 	// each recovery among the first earlierFor epochs.
 	earlier    *verdict.Store
 	earlierFor int
 	// given is the root of the job's earlier quarantine, or zero if that is empty.
 	given entry.Hash
-	// shares is not 0 if the run is of one share, whose signatures were checked.
-	share, shares int
 }
 
 // extends reports whether From can be extended, and whether that is quicker.
 func (r *run) extends() bool {
 	from := r.From
-	if from == nil || from.unremarked || from.epochs > len(r.Epochs) || !r.shapedLike(from) {
+	if from == nil || from.unremarked || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
 	if i := r.overruled(); i >= 0 && r.earlier == nil && r.Size > from.Size && r.rebuilt(from.Size) <= i {
@@ -257,12 +229,12 @@ func (r *run) extends() bool {
 
 // shapedLike reports whether from was replayed as this run would replay it.
 func (r *run) shapedLike(from *Result) bool {
-	if r.digest(from.epochs, from.Size, r.given) == from.digest {
+	if r.digest(from.Opened, from.Size, r.given) == from.digest {
 		return true
 	}
 	// A result from before the recovery, or of a release up to 0.3.0, names no
 	// quarantine. It will do if it came to the very same verdicts by itself.
-	if r.earlier == nil || r.digest(from.epochs, from.Size, entry.Hash{}) != from.digest {
+	if r.earlier == nil || r.digest(from.Opened, from.Size, entry.Hash{}) != from.digest {
 		return false
 	}
 	var judged uint64
@@ -327,7 +299,7 @@ func (r *run) recallQuarantine(ctx context.Context) error {
 	if i < 0 || r.earlier != nil {
 		return nil
 	}
-	job := Job{Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Spread: r.Spread, Scratch: r.Scratch}
+	job := Job{Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Stored: r.Stored, Scratch: r.Scratch}
 	if r.From != nil {
 		job.From = r.From.signaturesUpTo(job.Size)
 	}
@@ -336,16 +308,4 @@ func (r *run) recallQuarantine(ctx context.Context) error {
 		r.earlier, r.earlierFor = result.Ledger.Store, len(job.Epochs)
 	}
 	return err
-}
-
-// settle applies to a the rulings and the verdict of an earlier recovery. It
-// reports whether there is such a verdict, so that a is skipped in any case.
-func (r *run) settle(a *rules.Act, earlier verdict.Finder) (held bool) {
-	r.rulings.Discount(a)
-	v := earlier.Find(a.Index)
-	if v == nil {
-		return false
-	}
-	a.Barred, a.Voided = v.Skipped, a.Voided || !v.Partly()
-	return true
 }

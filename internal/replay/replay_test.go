@@ -58,8 +58,8 @@ func TestScenariosGiveOneResultHoweverTheyAreReplayed(t *testing.T) {
 			same("on one core", job)
 			job.CheckSeals = true
 			same("on the trie", job)
-			job.CheckSeals, job.Spread = false, inShares(3)
-			same("in shares", job)
+			job.CheckSeals, job.Shards = false, 3
+			same("in shards", job)
 			for _, index := range s.labels {
 				var saved bytes.Buffer
 				if err := s.run(s.job(index + 1)).Save(&saved); err != nil {
@@ -160,29 +160,6 @@ func TestADamagedSavedResultIsRefused(t *testing.T) {
 	}
 }
 
-// inShares spreads a replay as workers do, without the network.
-func inShares(n int) func(context.Context, *Table) (*Result, error) {
-	return func(ctx context.Context, t *Table) (*Result, error) {
-		dealt, read := make([][]Hand, t.Chunks()), t.NewReader()
-		for chunk := range t.Chunks() {
-			first := chunk * ChunkSize
-			bad, checked := t.Checked(chunk)
-			dealt[chunk] = make([]Hand, n)
-			t.Note(chunk, new(Dealer).Deal(first, must(read(ctx, first, min(ChunkSize, t.Size-first))), checked, bad, dealt[chunk]))
-		}
-		shares, plan := make([]*Result, n), t.Plan
-		for plan.Share, plan.Shares = 0, n; plan.Share < n; plan.Share++ {
-			shares[plan.Share] = must(plan.Play(ctx, func() Reader {
-				return func(_ context.Context, first, count uint64) ([][]byte, error) {
-					entries := make([][]byte, count)
-					return entries, dealt[first/ChunkSize][plan.Share].Spread(entries)
-				}
-			}, nil))
-		}
-		return t.Gather(shares)
-	}
-}
-
 func TestALaterHoleDoesNotReleaseAnEarlierQuarantine(t *testing.T) {
 	s := parseScript(t, `
 		a enrol alpha a old
@@ -195,7 +172,7 @@ func TestALaterHoleDoesNotReleaseAnEarlierQuarantine(t *testing.T) {
 	job.Earlier = s.run(job).Quarantine
 	for _, label := range []string{"lost", "forged"} {
 		s.log[s.labels[label]] = nil
-		for _, job.Spread = range []func(context.Context, *Table) (*Result, error){nil, inShares(2)} {
+		for _, job.Shards = range []int{1, 2} {
 			s.check(s.run(job))
 		}
 	}
@@ -248,16 +225,17 @@ func TestBadSignaturesAreFoundInEveryBatchOfAChunk(t *testing.T) {
 	s := parseScript(t, `
 		good: registrar+a+b+c+d+e+f+g add 10/8
 		bad: registrar+a+b+c+d+e+f+g! add 11/8`)
+	good, bad := s.log[s.labels["good"]], s.log[s.labels["bad"]]
 	var want []BadSignature
-	var k checker
-	for index := range uint64(ChunkSize / 8 * 9 / 4) {
-		b := s.log[s.labels["good"]]
-		if index%4000 == 0 {
-			b, want = s.log[s.labels["bad"]], append(want, BadSignature{index, 7})
+	s.log = s.log[:1]
+	for s.size() < ChunkSize/8*9/4 {
+		b := good
+		if s.size()%4000 == 1 {
+			b, want = bad, append(want, BadSignature{Index: s.size(), N: 7})
 		}
-		k.decode(index, b, true, false)
+		s.log = append(s.log, b)
 	}
-	if got := k.finish(nil); !slices.Equal(got, want) {
+	if got := s.run(s.job(s.size())).bad; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -34,7 +34,7 @@ func (r *Result) Save(w io.Writer) error {
 	}
 	root := r.State.Root()
 	b := append(root[:], r.digest[:]...)
-	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, 0, uint64(r.epochs), uint64(len(r.bad))} {
+	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, 0, uint64(r.Opened), uint64(len(r.bad))} {
 		b = binary.AppendUvarint(b, n)
 	}
 	for _, bad := range r.bad {
@@ -47,7 +47,7 @@ func (r *Result) Save(w io.Writer) error {
 	}
 	b = binary.AppendUvarint(codec.AppendBool(b, r.forgot), uint64(len(r.Review)))
 	for _, a := range r.Review {
-		b = a.append(binary.AppendUvarint(b, a.Index))
+		b = appendWhole(binary.AppendUvarint(b, a.Index), a)
 	}
 	sum := sha256.Sum256(b)
 	head := append(binary.BigEndian.AppendUint64([]byte(savedHeader), uint64(len(b))), sum[:]...)
@@ -91,11 +91,12 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 	}
 	r := codec.NewReader(b)
 	root := r.Hash()
-	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint(), Reviewable: r.Uint()}
+	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint()}
+	result.Reviewable = r.Uint()
 	r.Uint() // unused, and always 0
-	result.epochs = int(r.Uint())
+	result.Opened = int(r.Uint())
 	for range r.Count(2) {
-		result.bad = append(result.bad, BadSignature{r.Uint(), int(r.Byte())})
+		result.bad = append(result.bad, BadSignature{Index: r.Uint(), N: int(r.Byte())})
 	}
 	for range r.Count(66) {
 		result.Erasures = append(result.Erasures, rules.Mark{Kind: rules.MarkKind(r.Byte()), Holder: r.Hash(), Hash: r.Hash(), Index: r.Uint()})
@@ -114,7 +115,7 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 	}
 	for line := range result.Ledger.Lines(0) {
 		if code := line.Code(); code != 0 && code < entry.CodeAddNumbers {
-			result.disputes.add(parseAction(line.Index, line.action).op())
+			result.Disputes.Add(opOf(line.action))
 		}
 	}
 	if result.State, err = state.ReadSnapshot(in); err != nil {
@@ -140,11 +141,11 @@ func (r *Result) loadListsV1(summary *codec.Reader, scratch string) error {
 	verdicts, err := verdict.ParseList(summary.Bytes())
 	skipped, ledger := readActions(summary), newLedger(scratch)
 	for i := range min(len(verdicts), len(skipped)) {
-		ledger.add(&verdicts[i], skipped[i].append(nil))
+		ledger.add(&verdicts[i], appendWhole(nil, skipped[i]))
 	}
 	r.Review, r.repairs = readActions(summary), spill.New(scratch)
 	for _, a := range readActions(summary) {
-		r.repairs.Add(a.Index, a.append(nil))
+		r.repairs.Add(a.Index, appendWhole(nil, a))
 	}
 	return cmp.Or(err, r.repairs.Err(), r.setLedger(ledger))
 }

@@ -42,7 +42,7 @@ func (f *FalseSeals) Join(later FalseSeals) {
 // CheckSeals checks the seals from entry first up to job.Size. No recovery in
 // job.Epochs may begin after first, since replicas knew nothing of its ruling.
 //
-// Of the job it uses Size, Epochs, Certified, Scratch, NewReader, Workers and
+// Of the job it uses Size, Epochs, Certified, Scratch, Stored, NewReader, Workers and
 // Progress. Its From, which may be of any size, spares checking signatures again.
 // before, which may be nil, spares a replay if it is the result up to first.
 func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (FalseSeals, error) {
@@ -93,7 +93,7 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 // upTo is the replay of the first size entries, as replicas then saw them.
 func (job Job) upTo(size uint64) Job {
 	epochs := slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > size })
-	return Job{Size: size, Epochs: epochs, Certified: job.Certified, Scratch: job.Scratch, NewReader: job.NewReader, Workers: job.Workers}
+	return Job{Size: size, Epochs: epochs, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers}
 }
 
 // stateAt replays the first size entries, unless known has done just that.

@@ -1,45 +1,45 @@
 package replay
 
 import (
+	"cmp"
+	"context"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
-// tail is the engine that applies everything in order to the Merkle trie, as
-// a replica does.
+// extend adds the entries after base to its Merkle trie, in order, as a replica does.
+// If the job checks seals, those are the ones from index checked on.
+func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result, error) {
+	t := &tail{Txn: base.State.Begin(), checked: checked}
+	p := r.newPipeline(base, t, 0)
+	err := p.play(ctx, base.Size)
+	result, judged := p.finish()
+	if err := cmp.Or(err, judged); err != nil {
+		return nil, err
+	}
+	result.State, result.FalseSeals = t.Commit(), t.found
+	return result, nil
+}
+
+// tail is a holdings.State that has the records too.
 type tail struct {
-	from Result
-	txn  *state.Txn
-	// checked is where the seals to check begin.
+	*state.Txn
 	checked uint64
+	found   FalseSeals
 }
 
-func newTail(from *Result, checked uint64) *tail {
-	t := &tail{*from, from.State.Begin(), checked}
-	t.from.FalseSeals = FalseSeals{}
-	return t
-}
+func (t *tail) OpenEpoch(e rules.Epoch)          { rules.OpenEpoch(t.Txn, e) }
+func (t *tail) Apply(a *rules.Act) rules.Outcome { return rules.Apply(t.Txn, a) }
 
-func (*tail) laneCount() int                        { return 0 }
-func (t *tail) base() *Result                       { return &t.from }
-func (t *tail) openEpoch(e rules.Epoch)             { rules.OpenEpoch(t.txn, e) }
-func (t *tail) apply(a *rules.Act) rules.Outcome    { return rules.Apply(t.txn, a) }
-func (*tail) flush(c *chunk, applied chan<- *chunk) { applied <- c }
-func (*tail) stop()                                 {}
-func (t *tail) finish() (*state.State, error)       { return t.txn.Commit(), nil }
-
-func (*tail) expect([]lookup) {}
-
-func (t *tail) other(index uint64, b []byte) rules.Fault {
+func (t *tail) Other(index uint64, b []byte) rules.Fault {
 	root, seal := entry.ParseSeal(b)
 	if !seal {
-		return rules.Import(t.txn, index, b)
+		return rules.Import(t.Txn, index, b)
 	}
-	if index >= t.checked && root != entry.Hash(t.txn.Root()) {
-		t.from.FalseSeals.Join(FalseSeals{First: index, Last: index, Count: 1})
+	if index >= t.checked && root != entry.Hash(t.Root()) {
+		t.found.Join(FalseSeals{First: index, Last: index, Count: 1})
 	}
 	return rules.None
 }
-
-func (t *tail) directory() rules.Directory { return t.txn }

@@ -10,11 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/sig"
 )
 
@@ -31,10 +28,6 @@ type member struct {
 	*remote
 	cores int
 }
-
-// Packer reads a chunk as it is stored. It returns the root that the chunk must
-// have, and a function to call if it does. It reports false if it has no such chunk.
-type Packer func(chunk uint64, into *segment.Packed) (root entry.Hash, proven func(), ok bool)
 
 // Dial greets the workers as the holder of key. It leaves out those that do not
 // answer, and fails only if none does.
@@ -86,22 +79,4 @@ func (p *Pool) drop(err error) bool {
 	p.log.Printf("going on without it: %v", f)
 	p.workers = slices.DeleteFunc(p.workers, func(m member) bool { return m.Key == f.worker.Key })
 	return true
-}
-
-// Replay is a replay.Job.Spread. It returns nil if no worker is left.
-func (p *Pool) Replay(ctx context.Context, table *replay.Table, pack Packer) (*replay.Result, error) {
-	for len(p.workers) > 0 {
-		p.log.Printf("replaying on %d workers", len(p.workers))
-		result, err := newAttempt(p.workers, table, pack).run(ctx)
-		if err == nil || ctx.Err() != nil {
-			return result, err
-		}
-		// A worker often reports another's death, so the silent ones go first.
-		if p.greet(ctx) == nil && !p.drop(err) {
-			p.log.Printf("giving up on the workers: %v", err)
-			break
-		}
-	}
-	p.log.Printf("replaying on this machine alone")
-	return nil, ctx.Err()
 }

@@ -1,14 +1,4 @@
 // Package worker spreads an audit's replay over several machines.
-//
-// The auditor sends each chunk of the log, still compressed, to one worker,
-// with the root that it must have. That worker decodes it, hashes it, checks
-// its signatures, and deals its changes to all the workers by record. Each
-// worker replays its share of the records (server.go), and the auditor joins
-// the shares (attempt.go). It never decodes an ordinary chunk itself.
-//
-// A worker is trusted as the auditor's own machine is, so every link is
-// authenticated. If one dies or stalls, the others start again without it, and
-// keep the signature checks that were done (pool.go).
 package worker
 
 import (
@@ -21,10 +11,8 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/sig"
 )
 
@@ -33,9 +21,6 @@ import (
 const (
 	prefix    = "/worker/v2/"
 	helloPath = prefix + "hello" // answered with the number of cores
-	playPath  = prefix + "play"  // a setup; answered at once, and in the end with a saved replay
-	dealPath  = prefix + "deal/" // SESSION: an order, then the chunk; answered with a report
-	handPath  = prefix + "hand/" // SESSION/CHUNK: a hand, compressed
 )
 
 const (
@@ -46,34 +31,6 @@ const (
 	window     = 256
 	maxWorkers = 128
 )
-
-type setup struct {
-	Session string
-	Plan    replay.Plan
-	Workers []peer.Member
-}
-
-type order struct {
-	Chunk uint64
-	// Root is what a segment.Packed must hash to, whose first Words bytes are
-	// its words. If Root is zero, the chunk is a hand of proven entries.
-	Root  entry.Hash
-	Words int
-	Size  int
-	// Checked says that Bad is the chunk's bad signatures.
-	Checked bool
-	Bad     []replay.BadSignature
-}
-
-type report struct {
-	// Dealt is false if the chunk did not have the root.
-	Dealt  bool
-	Survey replay.Survey
-}
-
-// slotsFor is how many chunks a worker is given at once: enough that one is at
-// hand whenever a core comes free.
-func slotsFor(cores int) int { return 2*cores + 1 }
 
 // remote calls one worker.
 type remote struct {

@@ -2,9 +2,9 @@ package replay
 
 import "slices"
 
-// A stage does the last steps of a long job on other cores, to items in the
+// A relay does the last steps of a long job on other cores, to items in the
 // order that one goroutine fills them.
-type stage[T any] struct {
+type relay[T any] struct {
 	// prepare runs on many items at once, and then do on each in turn.
 	prepare, do func(*T)
 	// filling is the next batch to start, and started are the latest.
@@ -18,7 +18,7 @@ type batchOf[T any] struct {
 }
 
 // next returns an item to fill before the next call. It may have been used before.
-func (s *stage[T]) next() *T {
+func (s *relay[T]) next() *T {
 	const batchSize = 512
 	if len(s.filling) == batchSize {
 		s.start()
@@ -28,7 +28,7 @@ func (s *stage[T]) next() *T {
 	return &s.filling[n]
 }
 
-func (s *stage[T]) start() {
+func (s *relay[T]) start() {
 	const depth = 4
 	batch, earlier := batchOf[T]{s.filling, make(chan struct{})}, s.started
 	s.filling, s.started = nil, append(s.started, batch)
@@ -51,7 +51,7 @@ func (s *stage[T]) start() {
 }
 
 // drain returns once every item is done. More may follow.
-func (s *stage[T]) drain() {
+func (s *relay[T]) drain() {
 	s.start()
 	<-s.started[len(s.started)-1].done
 }

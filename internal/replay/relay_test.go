@@ -2,9 +2,9 @@ package replay
 
 import "testing"
 
-func TestAStageKeepsTheOrderAndIsDoneWhenDrained(t *testing.T) {
+func TestARelayKeepsTheOrderAndIsDoneWhenDrained(t *testing.T) {
 	done := 0
-	s := stage[int]{prepare: func(item *int) { *item = -*item }, do: func(item *int) {
+	s := relay[int]{prepare: func(item *int) { *item = -*item }, do: func(item *int) {
 		if done++; *item != done {
 			t.Errorf("item %d came in place %d", *item, done)
 		}

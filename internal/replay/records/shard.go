@@ -1,0 +1,316 @@
+// Package records is the stage of a replay that applies record changes.
+//
+// Records never depend on one another, so they are split into shards by name. A shard
+// takes its changes a group at a time, and first reads the memory that they will need,
+// so that the processor waits for many cache misses at once. An edit that is sure to
+// succeed is then only noted (edits.go). Every other change goes to the rules (write.go).
+package records
+
+import (
+	"math"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
+)
+
+const groupSize = 64
+
+// A Shard replays the records whose names fall to it, on one goroutine.
+type Shard struct {
+	plan   *stage.Plan
+	number int
+	upper  upper
+
+	table table
+	arena arena
+	names fieldNames
+	// odd has the ranges that have no shape, and oddNumbers their places in it.
+	odd        []number.Range
+	oddNumbers map[number.Range]uint64
+	// ragged has, by covering prefix, the names that are not prefixes.
+	ragged map[number.Range][]key
+
+	// signers remembers the editor of each of words, where it has been looked up.
+	words   []byte
+	signers []*editor
+
+	// The chunk in hand. effect is the next to follow, and effects those after it.
+	chunk   *stage.Chunk
+	effect  stage.Effect
+	effects stage.Effects
+	whole   stage.Entries
+	skips   []stage.Skip
+	// ordinaryUntil is an index before which tuples need no look at the effects, the
+	// bad signatures, the context or the earlier quarantine.
+	ordinaryUntil uint64
+	earlier       verdict.Finder
+
+	reader  reader
+	editor  rules.Editor
+	decoder entry.Decoder
+	change  entry.Change
+	op      entry.RecordOp
+	act     rules.Act
+	keys    []sig.PublicKey
+	// warmed only keeps the compiler from dropping the reads that warm the cache.
+	warmed uint64
+}
+
+// New returns the plan's nth shard, with no records.
+func New(plan *stage.Plan, n int) *Shard {
+	s := &Shard{plan: plan, number: n, earlier: plan.Earlier.Finder()}
+	s.upper = upper{plan: plan, numbers: map[entry.HolderID]uint32{}, editors: map[word]*editor{}, orders: map[rules.Subject]entry.Stamp{}}
+	// Small arrays would share their cache lines with those of other shards.
+	s.reader = reader{shard: s, near: make([]*title, 0, 32)}
+	s.keys = make([]sig.PublicKey, 0, 8)
+	s.reserve(0, 0)
+	return s
+}
+
+// Apply replays batch, which is the shard's part of the next chunk, under the effects of
+// that chunk. It reads only First, Bad, Context and Words of c, and its skips alias nothing.
+func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects) []stage.Skip {
+	s.chunk, s.effects, s.whole, s.ordinaryUntil = c, effects, batch.Whole, 0
+	s.nextEffect()
+	s.useWords(c.Words)
+	fields := batch.Fields
+	for group := range slices.Chunk(batch.Tuples, groupSize) {
+		fields = s.applyGroup(group, fields)
+	}
+	s.followUpTo(math.MaxUint64 - 1)
+	skips := s.skips
+	s.chunk, s.effects, s.whole, s.skips = nil, nil, nil, nil
+	return skips
+}
+
+func (s *Shard) nextEffect() {
+	if len(s.effects) == 0 {
+		s.effect = stage.Effect{Index: math.MaxUint64}
+		return
+	}
+	s.effects = s.effects.Cut(&s.effect)
+}
+
+func (s *Shard) followUpTo(index uint64) {
+	for ; s.effect.Index <= index; s.nextEffect() {
+		if s.effect.Kind == stage.Imported {
+			s.addImported(s.effect.Index, s.effect.Bytes)
+		} else {
+			s.upper.follow(&s.effect)
+		}
+	}
+}
+
+func (s *Shard) useWords(words []byte) {
+	if len(words) == 0 {
+		return
+	}
+	if len(s.words) == 0 || &s.words[0] != &words[0] {
+		clear(s.signers)
+		s.signers = s.signers[:0]
+	}
+	s.words = words
+	if n := len(words) / stage.WordSize; n > len(s.signers) {
+		s.signers = slices.Grow(s.signers, n-len(s.signers))[:n]
+	}
+}
+
+func (s *Shard) wordOf(t *stage.Tuple) *word { return (*word)(s.words[int(t.Word)*stage.WordSize:]) }
+
+// ordinarySigner returns the editor who signed t, if that is an ordinary one.
+func (s *Shard) ordinarySigner(t *stage.Tuple) *editor {
+	e := s.signers[t.Word]
+	if e == nil || !e.ordinary {
+		e = s.upper.editors[*s.wordOf(t)]
+		s.signers[t.Word] = e
+		if e == nil || !e.ordinary {
+			return nil
+		}
+	}
+	return e
+}
+
+// isOrdinary follows the effects up to the change at index. It reports whether its
+// signature holds, its context is right, and no earlier recovery skipped it.
+func (s *Shard) isOrdinary(index uint64) bool {
+	s.followUpTo(index)
+	special := uint64(math.MaxUint64)
+	if s.chunk.Context != s.upper.meta.Context {
+		special = index
+	}
+	if bad := (stage.Checked{Size: math.MaxUint64, Bad: s.chunk.Bad}).Within(index, math.MaxUint64); len(bad) > 0 {
+		special = min(special, bad[0].Index)
+	}
+	special = min(special, s.earlier.Next(index))
+	s.ordinaryUntil = min(special, s.effect.Index)
+	return index < special
+}
+
+// applyGroup returns the fields that are left for the next group.
+func (s *Shard) applyGroup(group []stage.Tuple, fields []byte) []byte {
+	base := s.chunk.Index(0)
+	s.reserve(len(group), base+uint64(group[0].Place))
+	var found [groupSize]*record
+	s.fetch(group, fields, &found)
+	table := &s.table.records[0]
+	for i := range group {
+		t, r := &group[i], found[i]
+		index := base + uint64(t.Place)
+		ordinary := index < s.ordinaryUntil || s.isOrdinary(index)
+		if table != &s.table.records[0] { // an import has moved the records
+			r = nil
+		}
+		if t.Shape == stage.NoShape {
+			s.writeWhole(index)
+			continue
+		}
+		own := entry.Fields(fields[:t.Length])
+		fields = fields[t.Length:]
+		if r == nil {
+			r = s.seek(key{t.Name, tagOf(t.Shape, t.Kind)})
+		}
+		if !ordinary || !s.tryQuick(t, index, r, own) {
+			s.writeTuple(t, index, r, own)
+		}
+	}
+	return fields
+}
+
+// tryQuick notes an edit that is sure to succeed, and reports whether it did.
+func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.Fields) bool {
+	if !r.isQuick() && !s.relocate(r) {
+		return false
+	}
+	e := s.ordinarySigner(t)
+	if e == nil || e.holder != r.title.Value.holder || t.Age > rules.Window {
+		return false
+	}
+	stamp := entry.Stamp{Seen: index - uint64(t.Age), Seq: t.Seq}
+	if t.Action != entry.CodeEditRecord {
+		// It replaces the whole record, so the pending edits need never be applied.
+		// One that is too large could yet be voided as irregular.
+		if len(fields) <= mostPacked && s.exceedsAll(r, stamp) {
+			s.dropEdits(r)
+		}
+		return false
+	}
+	if !s.note(r, stamp, fields) {
+		return false
+	}
+	r.last, r.signer = index, e.signer
+	return true
+}
+
+// relocate finds a whole record's title again, and reports whether the record is then quick.
+func (s *Shard) relocate(r *record) bool {
+	if !r.whole {
+		return false
+	}
+	s.nameOf(r, &s.op.Name)
+	s.reader.near = s.upper.locate(s.reader.near[:0], r, &s.op.Name.Range, &s.op.Name.Range)
+	return r.isQuick()
+}
+
+// fetch finds the records that exist for a group, and reads each cache line that its
+// changes are likely to need. Only in short loops do the misses overlap.
+func (s *Shard) fetch(group []stage.Tuple, fields []byte, found *[groupSize]*record) {
+	var homes [groupSize]int32
+	var sum uint64
+	for i := range group {
+		homes[i] = int32(s.home(group[i].Name, tagOf(group[i].Shape, group[i].Kind)))
+	}
+	records, last := s.table.records, int32(len(s.table.records)-1)
+	for _, home := range homes[:len(group)] {
+		sum += records[home].bits + records[min(home+1, last)].bits
+	}
+	var lines [groupSize]uint32
+	count := 0
+	for i := range group {
+		t := &group[i]
+		if t.Shape == stage.NoShape {
+			continue
+		}
+		own := fields
+		fields = fields[t.Length:]
+		r := s.table.seek(int(homes[i]), t.Name, tagOf(t.Shape, t.Kind))
+		if r.tag == 0 {
+			continue
+		}
+		found[i] = r
+		if t.Action == entry.CodeEditRecord && r.edited != 0 {
+			lines[count] = s.lineOf(r, s.names.bitOf(own))
+			count++
+		} else if r.size > 0 && r.packed&isLarge == 0 {
+			lines[count] = r.packed
+			count++
+		}
+	}
+	for _, n := range lines[:count] {
+		sum += uint64(s.arena.line(n)[0])
+	}
+	for i, r := range found[:len(group)] {
+		if r != nil && r.title != nil {
+			sum += uint64(r.title.Range.Family)
+		}
+		if group[i].Shape != stage.NoShape {
+			if e := s.signers[group[i].Word]; e != nil {
+				sum += uint64(e.holder)
+			}
+		}
+	}
+	s.warmed += sum
+}
+
+// Each gives visit the records in one of so many parts of the shard, as the state has
+// them after the change at index. Once the last chunk is applied, parts may run at once.
+func (s *Shard) Each(part, parts int, index uint64, visit func(entry.Name, rules.Record)) {
+	all := s.table.records
+	d := reader{shard: s}
+	var name entry.Name
+	var warmed uint64
+	for group := range slices.Chunk(all[len(all)*part/parts:len(all)*(part+1)/parts], 2*groupSize) {
+		for i := range group {
+			warmed += s.warm(&group[i])
+		}
+		for i := range group {
+			if r := &group[i]; r.size > 0 {
+				s.nameOf(r, &name)
+				if value := d.final(r, &name, index); len(value) > 0 {
+					visit(name, value)
+				}
+			}
+		}
+	}
+	keep(warmed)
+}
+
+// warm reads the start of all that r points to.
+func (s *Shard) warm(r *record) (sum uint64) {
+	if r.size > 0 && r.packed&isLarge == 0 {
+		sum += uint64(s.arena.line(r.packed)[0] + s.arena.line(r.packed + (r.size-1)/lineSize)[0])
+	}
+	if r.edited != 0 {
+		sum += uint64(s.arena.line(r.edits)[0] + s.arena.line(s.lineOf(r, 1<<31))[0])
+	}
+	if r.title != nil {
+		sum += uint64(r.title.Range.Family)
+	}
+	return sum
+}
+
+//go:noinline
+func keep(uint64) {}
+
+// EachOrder gives visit the stamp of the latest order on each of the shard's records.
+func (s *Shard) EachOrder(visit func(rules.Subject, entry.Stamp)) {
+	for subject, stamp := range s.upper.orders {
+		if subject != rules.Adoption { // the upper layers have that one
+			visit(subject, stamp)
+		}
+	}
+}

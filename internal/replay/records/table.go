@@ -1,0 +1,155 @@
+package records
+
+import (
+	"math/bits"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+)
+
+// A key is a record's name in few bytes.
+type key struct {
+	bits uint64
+	tag  tag
+}
+
+// A tag is a name's shape and kind. It is 0 only in an empty place of the table.
+type tag uint16
+
+// oddShape is for names that have no shape. Their bits are a number in Shard.odd.
+const oddShape stage.Shape = 255
+
+func tagOf(shape stage.Shape, kind entry.Kind) tag { return tag(shape)<<1 | tag(kind) }
+func (t tag) shape() stage.Shape                   { return stage.Shape(t >> 1) }
+func (t tag) kind() entry.Kind                     { return entry.Kind(t & 1) }
+
+// A record fills one cache line, and holds all that an ordinary edit must check.
+// Its value is the packed one with the pending edits applied (see edits.go).
+type record struct {
+	bits uint64
+	// title, if it is not nil and not stale, covers the whole name.
+	title *title
+	// floor is the highest stamp in the packed value. last and signer are of the latest write.
+	floor  entry.Stamp
+	last   uint64
+	signer uint32
+	// edited has a bit for each field with a pending edit, and edits a line for each.
+	edited, edits uint32
+	packed, size  uint32
+	tag           tag
+	// whole says that the packed value is live, small and not split. Only then do floor and last hold.
+	whole bool
+}
+
+// A table holds records in place, and is probed linearly.
+type table struct {
+	records []record
+	count   int
+}
+
+// home is where the search for a name begins. The shard was chosen by the hash's other half.
+func (s *Shard) home(nameBits uint64, t tag) int {
+	place, _ := bits.Mul64(s.plan.Hash(nameBits, uint64(t))<<32, uint64(len(s.table.records)))
+	return int(place)
+}
+
+// seek returns the record with this name, or else the empty place where it belongs.
+func (t *table) seek(home int, nameBits uint64, tag tag) *record {
+	for i := home; ; i++ {
+		if i == len(t.records) {
+			i = 0
+		}
+		if r := &t.records[i]; r.tag == 0 || r.bits == nameBits && r.tag == tag {
+			return r
+		}
+	}
+}
+
+func (s *Shard) seek(k key) *record { return s.table.seek(s.home(k.bits, k.tag), k.bits, k.tag) }
+
+// keyOf returns the key of any name. One that has no shape, and no record, gets a spare number.
+func (s *Shard) keyOf(name *entry.Name) key {
+	shape, nameBits := stage.ShapeOf(&name.Range)
+	if shape != stage.NoShape {
+		return key{nameBits, tagOf(shape, name.Kind)}
+	}
+	n, known := s.oddNumbers[name.Range]
+	if !known {
+		n = uint64(len(s.odd))
+	}
+	return key{n, tagOf(oddShape, name.Kind)}
+}
+
+// claim makes an empty place that of a name.
+func (s *Shard) claim(r *record, k key, name *entry.Name) {
+	r.bits, r.tag = k.bits, k.tag
+	s.table.count++
+	if k.tag.shape() == oddShape && k.bits == uint64(len(s.odd)) {
+		s.oddNumbers[name.Range], s.odd = k.bits, append(s.odd, name.Range)
+	}
+	s.noteRagged(k, &name.Range)
+}
+
+func (s *Shard) nameOf(r *record, name *entry.Name) {
+	name.Kind = r.tag.kind()
+	if shape := r.tag.shape(); shape == oddShape {
+		name.Range = s.odd[r.bits]
+	} else {
+		shape.Restore(r.bits, &name.Range)
+	}
+}
+
+// reserve makes room for n more records, so that none moves while those are added.
+// A full table first drops what is dead as of the change at index, which keeps the
+// shard's memory in step with the state.
+func (s *Shard) reserve(n int, index uint64) {
+	if 10*(s.table.count+n) < 7*len(s.table.records) {
+		return
+	}
+	old, live := s.table.records, 0
+	var name entry.Name
+	for i := range old {
+		if r := &old[i]; r.tag != 0 && !r.isQuick() {
+			s.nameOf(r, &name)
+			s.store(r, s.reader.final(r, &name, index))
+		}
+		if old[i].size > 0 {
+			live++
+		}
+	}
+	s.table = table{records: make([]record, max(1<<10, (live+n)*9/4)), count: live}
+	odd := s.odd
+	s.odd, s.oddNumbers, s.ragged = nil, map[number.Range]uint64{}, map[number.Range][]key{}
+	for i := range old {
+		r := &old[i]
+		if r.size == 0 {
+			continue
+		}
+		if r.tag.shape() == oddShape {
+			name.Range = odd[r.bits]
+			if _, known := s.oddNumbers[name.Range]; !known {
+				s.oddNumbers[name.Range], s.odd = uint64(len(s.odd)), append(s.odd, name.Range)
+			}
+			r.bits = s.oddNumbers[name.Range]
+		}
+		k := key{r.bits, r.tag}
+		*s.seek(k) = *r
+		s.nameOf(r, &name)
+		s.noteRagged(k, &name.Range)
+	}
+}
+
+// mostPacked is the largest value that takes pending edits. With mostEdited values of
+// up to longestValue, its table then stays within rules.MaxTable.
+const mostPacked = 8 << 10
+
+// store gives r a new value, which has its pending edits in it or has replaced them.
+func (s *Shard) store(r *record, value rules.Record) {
+	s.dropEdits(r)
+	r.packed, r.size = s.arena.resize(r.packed, int(r.size), len(value)), uint32(len(value))
+	copy(s.arena.bytes(r.packed, len(value)), value)
+	highest, last, whole := value.Whole()
+	r.floor, r.last, r.signer, r.whole = highest, last.Index, last.Signer, whole && len(value) <= mostPacked
+}

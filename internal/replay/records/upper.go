@@ -1,0 +1,160 @@
+package records
+
+import (
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// upper is all that records need of the holders and holdings. Each shard keeps its own
+// by following the effects, and so sees them as of each change without a lock.
+type upper struct {
+	plan   *stage.Plan
+	meta   rules.Meta
+	opened int
+	// holders are by their numbers.
+	holders []holder
+	numbers map[entry.HolderID]uint32
+	editors map[word]*editor
+	titles  spans.Map[holding]
+	orders  map[rules.Subject]entry.Stamp
+	// near is the titles over the addresses of the change in hand.
+	near []*title
+}
+
+type holder struct {
+	id         entry.HolderID
+	lastResort bool
+}
+
+// A word is a holder and a key.
+type word [stage.WordSize]byte
+
+func wordOf(id *entry.HolderID, key []byte) (w word) {
+	copy(w[copy(w[:], id[:]):], key)
+	return w
+}
+
+// An editor is a contact with the edit role.
+type editor struct {
+	holder uint32
+	// signer is as in rules.Write.
+	signer uint32
+	// ordinary says that its signature alone authorizes an edit, and makes no order.
+	// It is cleared when the role is taken, for those who still point here.
+	ordinary bool
+}
+
+// A holding is who holds some addresses, and the latest transfers that dropped each
+// kind of record from them.
+//
+// A transfer does not visit the records that it drops. It leaves its index on the
+// addresses, and a record catches up when it is next read.
+type holding struct {
+	holder  uint32
+	dropped [2]uint64
+}
+
+// A title is a holding and its addresses. It is stale once its Range is zero.
+type title = spans.Span[holding]
+
+// follow applies any effect but stage.Imported.
+func (u *upper) follow(e *stage.Effect) {
+	switch e.Kind {
+	case stage.Opened:
+		epoch := &u.plan.Epochs()[u.opened]
+		u.meta = rules.Meta{Version: epoch.Version, Context: epoch.Context, Trustees: epoch.Trustees}
+		u.opened++
+	case stage.Adopted:
+		r := codec.NewReader(e.Bytes)
+		u.orders[rules.Adoption] = entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}
+	case stage.Enrolled:
+		id := entry.HolderID(e.Bytes)
+		u.numbers[id], u.holders = e.Holder, append(u.holders, holder{id, e.Flag})
+	case stage.Edits:
+		w, key := wordOf(&u.holders[e.Holder].id, e.Bytes), sig.PublicKey(e.Bytes)
+		if e.Flag {
+			u.editors[w] = &editor{holder: e.Holder, signer: rules.SignerOf(key), ordinary: u.plan.IsOrdinary(key)}
+		} else {
+			u.editors[w].ordinary = false
+			delete(u.editors, w)
+		}
+	case stage.Added:
+		u.titles.Insert(e.Numbers, holding{holder: e.Holder})
+	case stage.Moved:
+		u.move(e)
+	}
+}
+
+func (u *upper) move(e *stage.Effect) {
+	u.near = u.titles.Carve(e.Numbers, u.near[:0])
+	alike := true
+	for _, t := range u.near {
+		t.Value.holder, t.Value.dropped[entry.KindHolding] = e.Holder, e.Index
+		if e.Flag {
+			t.Value.dropped[entry.KindAssignment] = e.Index
+		}
+		alike = alike && t.Value == u.near[0].Value
+	}
+	if alike && len(u.near) > 1 {
+		u.titles.Set(e.Numbers, u.near[0].Value)
+	}
+}
+
+// locate appends the titles over some of a record's addresses. If one covers its whole name, r keeps that.
+func (u *upper) locate(near []*title, r *record, name, addresses *number.Range) []*title {
+	if r.title != nil && r.title.Range.Family != 0 {
+		return append(near, r.title)
+	}
+	r.title = nil
+	for t := range u.titles.Overlapping(*addresses) {
+		near = append(near, t)
+		if t.Range.Contains(*name) {
+			r.title = t
+		}
+	}
+	return near
+}
+
+// isQuick reports whether r is live at its whole name, which one holder holds: r.title's.
+func (r *record) isQuick() bool {
+	t := r.title
+	return r.whole && t != nil && t.Range.Family != 0 && t.Value.dropped[r.tag&1] < r.last
+}
+
+// Meta implements rules.Upper.
+func (u *upper) Meta() *rules.Meta { return &u.meta }
+
+// Holder implements rules.Upper, as far as the edit role reads a holder.
+func (u *upper) Holder(id entry.HolderID) (rules.Holder, bool) {
+	n, exists := u.numbers[id]
+	return rules.Holder{LastResort: exists && u.holders[n].lastResort}, exists
+}
+
+// Roles implements rules.Upper for the edit role.
+func (u *upper) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
+	if u.editors[wordOf(&id, key[:])] != nil {
+		return entry.RoleEdit
+	}
+	return 0
+}
+
+// Held implements rules.Upper for the addresses of the change in hand.
+func (u *upper) Held(id entry.HolderID, _ number.Range, dst []number.Range) []number.Range {
+	for _, t := range u.near {
+		if u.holders[t.Value.holder].id == id {
+			dst = number.Extend(dst, t.Range)
+		}
+	}
+	return dst
+}
+
+// Ordered implements rules.Upper.
+func (u *upper) Ordered(s rules.Subject) entry.Stamp { return u.orders[s] }
+
+// PutOrdered implements rules.Upper.
+func (u *upper) PutOrdered(s rules.Subject, stamp entry.Stamp) { u.orders[s] = stamp }

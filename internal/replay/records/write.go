@@ -1,0 +1,99 @@
+package records
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
+)
+
+// writeTuple has the rules apply the change that t stands for. r is its record, or the place for one.
+func (s *Shard) writeTuple(t *stage.Tuple, index uint64, r *record, fields entry.Fields) {
+	op, w := &s.op, s.wordOf(t)
+	op.Action, op.Holder, op.Name.Kind, op.Fields = t.Action, entry.HolderID(w[:]), t.Kind, fields
+	t.Shape.Restore(t.Name, &op.Name.Range)
+	t.Shape.Restore(t.Name, &op.Addresses)
+	s.keys = s.chunk.AppendSigners(s.keys[:0], index, w[len(op.Holder):])
+	// No ruling voids a tuple, so its ID can wait until it is skipped.
+	s.act = rules.Act{Index: index, Context: s.chunk.Context, Stamp: entry.Stamp{Seen: index - uint64(t.Age), Seq: t.Seq}, Op: op, Signers: s.keys}
+	s.write(op, r, key{t.Name, tagOf(t.Shape, t.Kind)})
+}
+
+// writeWhole has the rules apply the next of the changes that no tuple stands for.
+func (s *Shard) writeWhole(index uint64) {
+	var e stage.Entry
+	s.whole = s.whole.Cut(&e)
+	if _, err := s.decoder.Decode(e.Bytes, &s.change); err != nil {
+		panic("records: the scan passed on a change that does not parse: " + err.Error())
+	}
+	op := s.change.Op.(*entry.RecordOp)
+	s.keys = s.chunk.AppendSigners(s.keys[:0], index, e.Keys)
+	s.act = rules.Act{Index: index, ID: e.ID, Context: s.change.Context, Stamp: s.change.Stamp, Op: op, Signers: s.keys}
+	k := s.keyOf(&op.Name)
+	s.write(op, s.seek(k), k)
+}
+
+func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
+	a := &s.act
+	held := s.plan.Settle(a, s.earlier)
+	was := s.reader.current(r, &op.Name, &op.Addresses)
+	s.upper.near = append(s.upper.near[:0], s.reader.near...)
+	is, out := s.editor.Write(&s.upper, a, op, was)
+	var why stage.Reasons
+	if rules.MayBeIrregular(op, is) {
+		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out}.Irregular(s.crowd(&op.Name))
+		why.Voided = why.Irregular != rules.Regular && s.plan.VoidsIrregular(a.Index)
+	}
+	if why.Voided {
+		out = rules.Outcome{Fault: rules.Voided}
+	}
+	if out.Effect {
+		if r.tag == 0 {
+			s.claim(r, k, &op.Name)
+		}
+		s.store(r, is)
+	} else if r.tag == 0 {
+		r.title = nil // the place is still anyone's
+	}
+	skipped := held || !out.Clean()
+	if !skipped && why.Irregular == rules.Regular {
+		return
+	}
+	kept := *a
+	kept.ID, kept.Op, kept.Signers = identify(a), stage.Detach(op), slices.Clone(s.keys)
+	if skipped {
+		skip := stage.Skip{Act: &kept, Outcome: out}
+		if out.Fault == rules.Voided && !why.Voided {
+			skip.Unruled = new(s.editor.Try(&s.upper, stage.Unruled(&kept), op, was))
+		}
+		s.skips = append(s.skips, skip)
+	}
+	if why.Irregular != rules.Regular {
+		s.skips = append(s.skips, stage.Skip{Act: &kept, Remark: new(why)})
+	}
+}
+
+// identify computes a change's ID again. So few need it that this is cheaper than passing it along.
+func identify(a *rules.Act) entry.ID {
+	var stack [256]byte
+	return entry.BodyID((&entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}).AppendBody(stack[:0]))
+}
+
+// addImported creates the shard's records among those of an import chunk.
+func (s *Shard) addImported(index uint64, chunk []byte) {
+	_, items, _ := entry.ParseImport(chunk) // it parsed when it was applied
+	for _, item := range items {
+		if item.What != entry.ImportRecord || s.plan.ShardOfRange(item.Name.Range) != s.number {
+			continue
+		}
+		s.reserve(1+groupSize, 0) // an import prunes nothing, and may come amid a group
+		k := s.keyOf(&item.Name)
+		r := s.seek(k)
+		value := s.editor.Import(item, s.reader.current(r, &item.Name, &item.Name.Range), index)
+		if r.tag == 0 {
+			s.claim(r, k, &item.Name)
+		}
+		s.store(r, value)
+	}
+}
