@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -99,4 +100,12 @@ func (c *Copy) Document(k document.Key) ([]byte, error) { return c.documents.Get
 // during its visit.
 func (c *Copy) ScanDocuments(first, end uint64, visit func(document.Key, []byte)) error {
 	return c.documents.Scan(first, end, visit)
+}
+
+// StoredSource returns the stored chunks of the archive in a directory or at a URL.
+func StoredSource(location string) *stored.Source {
+	if IsURL(location) {
+		return stored.Node(location, defaultClient)
+	}
+	return stored.Directory(LogDir(location))
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/sig"
 )
@@ -33,6 +34,7 @@ func (a *Archive) Handler(accepts func(sig.PublicKey) bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(logPrefix+"/", http.StripPrefix(logPrefix, log))
 	mux.Handle(checkpointPath, http.StripPrefix("/archive", log))
+	mux.Handle("GET "+stored.Path, stored.Handler(LogDir(a.Dir)))
 	mux.HandleFunc("GET "+recordsPath+"{number}", a.serveRecord)
 	mux.HandleFunc("GET "+quarantinePath+"{root}", a.serveQuarantine)
 	mux.HandleFunc("GET "+DocumentsPath, guard.Require(a.serveDocuments))

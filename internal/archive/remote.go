@@ -13,7 +13,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/sig"
 )
@@ -25,7 +25,7 @@ const (
 	scanTimeout = 5 * time.Minute
 )
 
-var defaultClient = direct.New(direct.Options{Connect: 3 * time.Second, Reply: 15 * time.Second, IdlePerHost: 4 * tiles.Parallel})
+var defaultClient = direct.New(direct.Options{Connect: 3 * time.Second, Reply: 15 * time.Second, IdlePerHost: 2 * stored.Parallel})
 
 // A Remote makes requests of another node, signing those that need it.
 type Remote struct {

@@ -173,7 +173,7 @@ func checkSeed(log *logstore.Copy, note []byte) error {
 }
 
 // Clone copies the archive in from, which nobody is writing, to a new directory.
-// The two share segments, packs and the state by hard link where they can.
+// The two share segments, hints, packs and the state by hard link where they can.
 func Clone(from, to string) error {
 	if err := Create(to); err != nil {
 		return err
@@ -185,7 +185,7 @@ func Clone(from, to string) error {
 		}
 		var names []string
 		for _, f := range files {
-			if name := f.Name(); strings.HasSuffix(name, ".seg") || strings.HasSuffix(name, ".pack") {
+			if name := f.Name(); slices.Contains([]string{".seg", ".hints", ".pack"}, filepath.Ext(name)) {
 				names = append(names, name)
 			} else if !strings.HasPrefix(name, ".") {
 				err = errors.Join(err, durable.Copy(filepath.Join(from, sub, name), filepath.Join(to, sub, name)))

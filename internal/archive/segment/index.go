@@ -101,3 +101,10 @@ func (x *Index) Packed(chunk uint64, b []byte) Packed {
 	s := x.slots[chunk%Chunks]
 	return Packed{Words: x.Words[:int(s.firstWord+s.wordCount)*wordLen], Tiles: b[:tilesLen], Blocks: b[tilesLen:]}
 }
+
+// IsSegmentOrHints reports whether a file begins as one of those does.
+func IsSegmentOrHints(f io.ReaderAt) bool {
+	var start [len(magic)]byte
+	_, _ = f.ReadAt(start[:], 0) // what is not read stays zero
+	return string(start[:]) == magic || string(start[:len(hintsMagic)]) == hintsMagic
+}

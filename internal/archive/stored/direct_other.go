@@ -1,0 +1,9 @@
+//go:build !linux
+
+package stored
+
+import "os"
+
+func setDirect(*os.File, bool) {}
+
+func adviseHuge([]byte) {}

@@ -1,0 +1,56 @@
+package stored
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"meridian.example/cadastre/internal/archive/segment"
+)
+
+// A directory is the path of some segments and hints.
+type directory string
+
+// Directory returns the source of the segments in a log's directory.
+func Directory(path string) *Source {
+	s := newSource(directory(path), false)
+	if info, err := os.Stat(path); err == nil {
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+			s.device = fmt.Sprint(stat.Dev)
+		}
+	}
+	return s
+}
+
+func (d directory) index(_ context.Context, n uint64) (*segment.Index, error) {
+	return segment.LoadIndex(string(d), n)
+}
+
+// read goes around the page cache. A replay reads each byte once, and filling the
+// cache can take a sixth as long as all its other work.
+func (d directory) read(_ context.Context, name string, at segment.Extent, buf []byte) ([]byte, error) {
+	f, _, err := segment.OpenRegular(filepath.Join(string(d), name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, segment.ErrAbsent
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	skip := int(at.Offset % align)
+	end := skip + at.Length
+	setDirect(f, true)
+	n, err := f.ReadAt(buf[:(end+align-1)/align*align], at.Offset-int64(skip))
+	if n < end && !errors.Is(err, io.EOF) { // this disk may want a larger alignment
+		setDirect(f, false)
+		n, err = f.ReadAt(buf[:end], at.Offset-int64(skip))
+	}
+	if n < end {
+		return nil, err
+	}
+	return buf[skip:end:end], nil
+}

@@ -1,0 +1,195 @@
+package stored
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/merkle"
+)
+
+const (
+	// mostMixed is how many damaged copies of a chunk are compared.
+	mostMixed = 4
+	// waryFor is how many chunks are compared before they are proven, after one that
+	// had to be mixed. A comparison costs far less than a proof that fails.
+	waryFor = 8
+)
+
+// A Fetcher gets stored chunks from its sources. It is safe for concurrent use, and
+// is a replay's stage.Stored.
+type Fetcher struct {
+	ctx           context.Context // for what the reads of a segment share
+	sources       []*Source
+	hash          func(chunk uint64) (merkle.Hash, bool)
+	chunks, hints buffers
+	// mostAhead is how many chunks are read ahead while they are distant, which is
+	// while the last came from a node. Disks get half as many.
+	mostAhead int
+	distant   atomic.Bool
+	wary      atomic.Int32
+	choosing  sync.Mutex
+
+	mu       sync.Mutex
+	recent   []*openSegment // the most recently used last
+	expected map[uint64]*expected
+	runs     []*run // those with reads yet to begin, the oldest first
+	ahead    int
+}
+
+// NewFetcher returns a fetcher that works until ctx ends. Hash gives a chunk's true
+// hash, or false for one that is not to be fetched. It may be slow.
+func NewFetcher(ctx context.Context, sources []*Source, hash func(chunk uint64) (merkle.Hash, bool)) *Fetcher {
+	return &Fetcher{
+		ctx: ctx, sources: sources, hash: hash, expected: map[uint64]*expected{},
+		chunks: buffers{unit: 2 << 20}, hints: buffers{unit: align},
+		mostAhead: int(min(uint64(2*runtime.GOMAXPROCS(0)+24), memory.Allowed()/16/usualChunk+1)),
+	}
+}
+
+// Found says where a proven chunk came from. Sources go by their positions.
+type Found struct {
+	// Packed lasts as long as the call that shows it.
+	*segment.Packed
+	// Source held it whole, or is -1 if its blocks came from several.
+	Source int
+	// Damaged sources were proven not to hold it whole. Doubted ones were passed over, and may.
+	Damaged, Doubted []int
+}
+
+// Offer shows prove the chunk of one source after another, with its true hash, and
+// then mixtures of them. It reports whether prove accepted one. The bytes last only
+// during that call, but for the words, which never change.
+func (f *Fetcher) Offer(ctx context.Context, chunk uint64, prove func(p *segment.Packed, want entry.Hash) bool) bool {
+	return f.Find(ctx, chunk, prove, func(Found) {})
+}
+
+// Find is Offer for a caller that wants to know what was accepted.
+func (f *Fetcher) Find(ctx context.Context, chunk uint64, prove func(p *segment.Packed, want entry.Hash) bool, use func(Found)) bool {
+	s := f.take(chunk, nil)
+	if s != nil && s.ctx.Err() != nil { // whoever expected it has gone
+		s.close()
+		s = nil
+	}
+	if s == nil {
+		s = f.newSearch(ctx, chunk)
+	}
+	if s == nil {
+		return false
+	}
+	defer s.close()
+	defer context.AfterFunc(ctx, s.cancel)()
+	hints := sync.OnceValue(func() []byte { return s.hints.wait() })
+	found, ok := s.prove(func(p *segment.Packed) bool {
+		p.Hints = hints()
+		return prove(p, entry.Hash(s.want))
+	})
+	if !ok {
+		return false
+	}
+	f.learn(found)
+	found.Doubted = append(found.Doubted, s.lacking...)
+	use(found)
+	return true
+}
+
+// prove tries each copy, and then their mixtures.
+func (s *search) prove(accepts func(*segment.Packed) bool) (Found, bool) {
+	wary := s.f.wary.Load() > 0
+	var kept []*copyOf
+	var doubted []int
+	for c := s.next(); c != nil; c = s.next() {
+		keep := len(kept) < mostMixed
+		if (!wary || !keep) && accepts(&c.Packed) {
+			return Found{Packed: &c.Packed, Source: c.source, Doubted: doubted}, true
+		}
+		doubted = append(doubted, c.source)
+		if keep {
+			kept = append(kept, c)
+		} else {
+			s.release(c)
+		}
+	}
+	if len(kept) == 0 || s.ctx.Err() != nil {
+		return Found{}, false
+	}
+	return s.mix(kept, doubted, wary, accepts)
+}
+
+// mix compares copies, which may be untried, and mends one from the others.
+func (s *search) mix(kept []*copyOf, doubted []int, untried bool, accepts func(*segment.Packed) bool) (Found, bool) {
+	var copies []*segment.Packed
+	for _, c := range kept {
+		copies = append(copies, &c.Packed)
+	}
+	compared := segment.Compare(copies, s.want)
+	found := Found{Source: -1}
+	for i, c := range kept {
+		if compared.Damaged(i) {
+			found.Damaged = append(found.Damaged, c.source)
+		} else if untried && accepts(&c.Packed) {
+			found.Packed, found.Source, doubted = &c.Packed, c.source, doubted[:i]
+			break
+		}
+	}
+	found.Doubted = slices.DeleteFunc(doubted, func(source int) bool { return slices.Contains(found.Damaged, source) })
+	if found.Packed != nil {
+		return found, true
+	}
+	mixture := &copyOf{buf: s.f.chunks.get(len(copies[0].Blocks))}
+	s.held = append(s.held, mixture)
+	var tried [][]byte
+	for i, c := range copies {
+		// Mixtures with the same dictionary have the same entries.
+		if slices.ContainsFunc(tried, func(words []byte) bool { return bytes.Equal(words, c.Words) }) {
+			continue
+		}
+		var ok bool
+		if mixture.Packed, ok = compared.Mend(i, mixture.buf); !ok {
+			continue
+		}
+		if accepts(&mixture.Packed) {
+			found.Packed = &mixture.Packed
+			return found, true
+		}
+		tried = append(tried, c.Words)
+	}
+	return Found{}, false
+}
+
+// learn draws on one chunk for how to get the next.
+func (f *Fetcher) learn(found Found) {
+	if found.Source < 0 {
+		f.wary.Store(waryFor)
+		return
+	}
+	if f.wary.Load() > 0 {
+		f.wary.Add(-1)
+	}
+	f.distant.Store(f.sources[found.Source].remote)
+	// A directory keeps its place, so that all its damage is found and reported.
+	for _, i := range slices.Concat(found.Damaged, found.Doubted) {
+		if f.sources[i].remote {
+			f.sources[i].fault(false)
+		}
+	}
+}
+
+// Holds reports whether a source stores a chunk as the very bytes of a proven one.
+// If not, it may still hold the same entries.
+func (f *Fetcher) Holds(ctx context.Context, source int, chunk uint64, proven *segment.Packed) bool {
+	s := f.newSearch(ctx, chunk)
+	if s == nil {
+		return false
+	}
+	defer s.close()
+	c := s.read(source)
+	defer s.release(c)
+	return c.err == nil && bytes.Equal(c.Blocks, proven.Blocks) && bytes.Equal(c.Words, proven.Words)
+}

@@ -1,0 +1,209 @@
+package stored
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/merkle"
+)
+
+// A second source is asked beside one that has taken this long, and also dragFactor
+// times as long as the second usually does. Without that factor a link that is
+// merely full would be asked for everything twice.
+const (
+	nodeDrags  = time.Second
+	diskDrags  = 5 * time.Second
+	dragFactor = 3
+)
+
+var errTooLarge = errors.New("too many large chunks are in memory")
+
+// A copyOf is one source's bytes of a chunk, or why there are none.
+type copyOf struct {
+	segment.Packed
+	source int
+	buf    []byte
+	err    error
+}
+
+// A search asks source after source for one chunk. One goroutine uses it at a time.
+type search struct {
+	f      *Fetcher
+	ctx    context.Context
+	cancel context.CancelFunc
+	chunk  uint64
+	want   merkle.Hash
+	seg    *openSegment
+	hints  *hintsRead
+
+	asked   []int
+	running []int // the oldest first
+	arrived chan *copyOf
+	// early are the copies that were read ahead, and held all that are still in memory.
+	early, held []*copyOf
+	// lacking are the directories that were asked in vain.
+	lacking []int
+}
+
+// newSearch returns nil for a chunk that has no known hash.
+func (f *Fetcher) newSearch(ctx context.Context, chunk uint64) *search {
+	want, ok := f.hash(chunk)
+	if !ok {
+		return nil
+	}
+	s := &search{f: f, chunk: chunk, want: want, seg: f.segment(chunk), arrived: make(chan *copyOf, len(f.sources))}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	return s
+}
+
+// best returns the source to ask next, or -1. Directories on one device are taken
+// in their order, and different devices and nodes share the work.
+func (s *search) best() int {
+	best, bestStanding, bestWait := -1, barred, time.Duration(0)
+	var devices []string
+	for _, i := range s.running {
+		devices = append(devices, s.f.sources[i].device)
+	}
+	for i, src := range s.f.sources {
+		if slices.Contains(s.asked, i) || slices.Contains(devices, src.device) {
+			continue
+		}
+		devices = append(devices, src.device)
+		standing, wait := src.rank()
+		if int(s.seg.home.Load()) == i {
+			wait /= 3
+		}
+		if standing < bestStanding || standing == bestStanding && wait < bestWait {
+			best, bestStanding, bestWait = i, standing, wait
+		}
+	}
+	return best
+}
+
+// askAnother starts a read from the best source that is left, if any.
+func (s *search) askAnother() {
+	// Choosing and counting are one step, or a burst of searches would all choose alike.
+	s.f.choosing.Lock()
+	defer s.f.choosing.Unlock()
+	i := s.best()
+	if i < 0 {
+		return
+	}
+	s.asked, s.running = append(s.asked, i), append(s.running, i)
+	s.seg.home.Store(int32(i))
+	end := s.f.sources[i].begin()
+	if s.hints == nil {
+		s.hints = s.readHints(i)
+	}
+	go func() {
+		c := s.read(i)
+		end(c.err == nil)
+		s.arrived <- c
+	}()
+}
+
+func (s *search) read(source int) *copyOf {
+	c := &copyOf{source: source}
+	x, err := s.seg.indexes[source]()
+	if err != nil {
+		c.err = err
+		return c
+	}
+	at, ok := x.Locate(s.chunk, s.want)
+	if !ok {
+		c.err = segment.ErrAbsent
+		return c
+	}
+	if c.buf = s.f.chunks.get(at.Length); c.buf == nil {
+		c.err = errTooLarge
+		return c
+	}
+	var b []byte
+	if b, c.err = s.f.sources[source].readInTurn(s.ctx, s.seg.n, at, c.buf); c.err != nil {
+		s.f.chunks.put(c.buf)
+		c.buf = nil
+		return c
+	}
+	c.Packed = x.Packed(s.chunk, b)
+	return c
+}
+
+// next returns a copy that it has not returned before, or nil if there are no more.
+func (s *search) next() *copyOf {
+	if len(s.early) == 0 {
+		return s.await()
+	}
+	c := s.early[0]
+	s.early = s.early[1:]
+	return c
+}
+
+func (s *search) await() *copyOf {
+	for s.ctx.Err() == nil {
+		s.askAnother()
+		if len(s.running) == 0 {
+			return nil
+		}
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(s.patience()):
+		case c := <-s.arrived:
+			if s.receive(c) {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
+// patience is how long to wait before asking yet another source.
+func (s *search) patience() time.Duration {
+	least := diskDrags
+	if s.f.sources[s.running[len(s.running)-1]].remote {
+		least = nodeDrags
+	}
+	if other := s.best(); other >= 0 {
+		return max(least, dragFactor*s.f.sources[other].usualTime())
+	}
+	return least
+}
+
+// receive takes note of a read that has ended, and reports whether it gave bytes.
+func (s *search) receive(c *copyOf) bool {
+	at := slices.Index(s.running, c.source)
+	if c.err == nil {
+		for _, overtaken := range s.running[:at] {
+			s.f.sources[overtaken].fault(false)
+		}
+		s.held = append(s.held, c)
+	} else if !s.f.sources[c.source].remote {
+		s.lacking = append(s.lacking, c.source)
+	}
+	s.running = slices.Delete(s.running, at, at+1)
+	return c.err == nil
+}
+
+func (s *search) release(c *copyOf) {
+	s.f.chunks.put(c.buf)
+	c.buf, c.Packed = nil, segment.Packed{}
+}
+
+// close stops the reads that are left, and gives back all memory.
+func (s *search) close() {
+	s.cancel()
+	for _, c := range s.held {
+		s.release(c)
+	}
+	go func() { // a disk's read cannot be stopped
+		for range s.running {
+			s.release(<-s.arrived)
+		}
+		if s.hints != nil {
+			<-s.hints.done
+			s.f.hints.put(s.hints.buf)
+		}
+	}()
+}

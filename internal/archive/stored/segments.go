@@ -1,0 +1,83 @@
+package stored
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"meridian.example/cadastre/internal/archive/segment"
+)
+
+// An openSegment is what the sources have said of one segment, each asked at most once.
+type openSegment struct {
+	n       uint64
+	indexes []func() (*segment.Index, error)
+	hints   []func() segment.HintsTable
+	// home is the source that was asked last, or -1. It has sent the dictionary already.
+	home atomic.Int32
+	// words is the first dictionary that came.
+	words atomic.Pointer[[]byte]
+}
+
+// segment returns what is known of the segment that holds a chunk.
+func (f *Fetcher) segment(chunk uint64) *openSegment {
+	n := chunk / segment.Chunks
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var seg *openSegment
+	if i := slices.IndexFunc(f.recent, func(s *openSegment) bool { return s.n == n }); i >= 0 {
+		seg = f.recent[i]
+		f.recent = slices.Delete(f.recent, i, i+1)
+	} else {
+		seg = openOnDemand(f.ctx, f.sources, n)
+	}
+	if len(f.recent) > f.mostAhead {
+		f.recent = slices.Delete(f.recent, 0, 1)
+	}
+	f.recent = append(f.recent, seg)
+	return seg
+}
+
+func openOnDemand(ctx context.Context, sources []*Source, n uint64) *openSegment {
+	seg := &openSegment{n: n}
+	seg.home.Store(-1)
+	for _, src := range sources {
+		seg.indexes = append(seg.indexes, sync.OnceValues(func() (*segment.Index, error) {
+			x, err := src.index(ctx, n)
+			if err == nil {
+				seg.shareWords(x)
+			}
+			return x, err
+		}))
+		seg.hints = append(seg.hints, sync.OnceValue(func() segment.HintsTable { return src.hintsTable(ctx, n) }))
+	}
+	return seg
+}
+
+// shareWords gives equal dictionaries one memory, so that a scan which has worked
+// out a dictionary's keys need not start again when the source changes.
+func (seg *openSegment) shareWords(x *segment.Index) {
+	words := x.Words
+	if !seg.words.CompareAndSwap(nil, &words) && bytes.Equal(*seg.words.Load(), words) {
+		x.Words = *seg.words.Load()
+	}
+}
+
+func (s *Source) index(ctx context.Context, n uint64) (x *segment.Index, err error) {
+	err = s.request(ctx, func(ctx context.Context) error {
+		x, err = s.files.index(ctx, n)
+		return err
+	})
+	return x, err
+}
+
+// hintsTable returns nil if there is none.
+func (s *Source) hintsTable(ctx context.Context, n uint64) segment.HintsTable {
+	table, err := s.read(ctx, segment.HintsName(n), segment.Extent{Length: segment.HintsTableLen}, make([]byte, align))
+	if err != nil {
+		return nil
+	}
+	return table
+}
