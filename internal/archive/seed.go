@@ -27,7 +27,8 @@ type Seed struct {
 	Checkpoint []byte
 	// Copies are the directories and URLs that hold the older entries and documents.
 	Copies []string
-	// Repaired holds, by number, whole chunks that no copy holds intact.
+	// Repaired holds, by number, whole chunks that no copy holds intact. They come
+	// after any that the directory has already.
 	Repaired map[uint64][][]byte
 	// Documents are those that the copies may not supply.
 	Documents []document.Document
@@ -85,6 +86,9 @@ func (s Seed) writeRepaired(dir string, chunks []uint64) error {
 		return err
 	}
 	defer w.Abort()
+	if err := w.Keep(chunks[0]); err != nil {
+		return err
+	}
 	for _, chunk := range chunks {
 		root, err := w.Add(chunk, s.Repaired[chunk], s.Holes)
 		if err != nil {

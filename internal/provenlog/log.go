@@ -27,6 +27,8 @@ type Log struct {
 	lost merkle.Holes
 	// ScanTo, for each source, is how far to check it even where another will do.
 	ScanTo []uint64
+	// Repairs, if not nil, takes the whole chunks that have to be pieced together.
+	Repairs *Repairs
 
 	mu       sync.Mutex
 	holes    merkle.Holes
@@ -59,6 +61,9 @@ func (l *Log) NewReader() replay.Reader {
 		}
 		l.note(n, c, failed)
 		l.lost.Clear(c.Entries, c.First)
+		if c.Source < 0 && len(c.Holes) == 0 && l.isWhole(n) {
+			l.Repairs.keepEntries(n, c.Entries)
+		}
 		return c.Entries[:count], nil
 	}
 }
@@ -81,6 +86,7 @@ func (l *Log) NewWholeReader() replay.Reader {
 	}
 }
 
+// note tallies a chunk. One that was proven as stored has no Entries.
 func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -89,7 +95,7 @@ func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
 	}
 	if c.Source >= 0 {
 		l.used[c.Source] += c.Len()
-	} else if slices.ContainsFunc(c.Entries, func(e []byte) bool { return e != nil }) {
+	} else if c.Entries == nil || slices.ContainsFunc(c.Entries, func(e []byte) bool { return e != nil }) {
 		l.repaired[n] = true
 	}
 	l.holes = append(l.holes, c.Holes...)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
@@ -72,7 +73,7 @@ func HashTiles(entries [][]byte, first uint64, holes merkle.Holes) []merkle.Hash
 }
 
 // Add stores one whole chunk, numbered from the start of the log, and returns
-// its hash. Chunks come in order. A nil entry is absent, as those in holes are.
+// its hash. A nil entry is absent, as those in holes are.
 func (w *Writer) Add(chunk uint64, entries [][]byte, holes merkle.Holes) (merkle.Hash, error) {
 	return w.AddHashed(chunk, entries, HashTiles(entries, chunk*ChunkSize, holes), holes)
 }
@@ -101,14 +102,40 @@ func (w *Writer) AddHashed(chunk uint64, entries [][]byte, tiles []merkle.Hash, 
 	for _, h := range pyramid.Row(TileLevel) {
 		hashes = append(hashes, h[:]...)
 	}
-	for _, part := range [][]byte{w.enc.words.from(int(s.firstWord)), hashes, table, w.blocks} {
+	return s.root, w.write(chunk, s, hashes, table, w.blocks)
+}
+
+// write appends a chunk's new words and its other parts, and then fills its slot.
+func (w *Writer) write(chunk uint64, s slot, parts ...[]byte) error {
+	for _, part := range slices.Insert(parts, 0, w.enc.words.from(int(s.firstWord))) {
 		if _, err := w.file.WriteAt(part, int64(s.offset+s.length)); err != nil {
-			return merkle.Hash{}, err
+			return err
 		}
 		s.length += uint64(len(part))
 	}
 	w.slots[chunk%Chunks], w.offset = s, w.offset+s.length
-	return s.root, nil
+	return nil
+}
+
+// Holds reports whether a chunk has been kept or added.
+func (w *Writer) Holds(chunk uint64) bool { return w.slots[chunk%Chunks].offset != 0 }
+
+// AddPacked is Add for a chunk that is proven to have this hash. Its bytes are
+// stored as they are, unless its dictionary is not this segment's.
+func (w *Writer) AddPacked(chunk uint64, root merkle.Hash, p *Packed) error {
+	ours := w.enc.words.from(0)
+	shared := min(len(ours), len(p.Words))
+	if chunk/Chunks != w.n || w.Holds(chunk) || rootOfTiles(p.Tiles) != root || !bytes.Equal(ours[:shared], p.Words[:shared]) {
+		entries, err := p.Decode(new(Buffer))
+		if err == nil {
+			_, err = w.Add(chunk, entries, nil)
+		}
+		return err
+	}
+	s := slot{offset: w.offset, firstWord: uint32(w.enc.words.count()), root: root}
+	w.enc.words.load(p.Words[shared:])
+	s.wordCount = uint32(w.enc.words.count()) - s.firstWord
+	return w.write(chunk, s, p.Tiles, p.Blocks)
 }
 
 // AddHints keeps the hints of a chunk that has been added, for Commit to store.

@@ -50,6 +50,9 @@ func (f *Fetcher) readAhead() {
 	if !f.distant.Load() {
 		room = (room + 1) / 2
 	}
+	if f.wary.Load() > 0 { // each takes several buffers
+		room = (room + 1) / 2
+	}
 	for f.ahead < room && len(f.runs) > 0 {
 		r := slices.MinFunc(f.runs, func(a, b *run) int { return a.ahead - b.ahead })
 		chunk := r.next

@@ -16,6 +16,9 @@ type Pool struct {
 	copies  cache[copyKey, *chunkCopy]
 	sheets  cache[uint64, *sheet]
 	memo    memo // guesses for chunks and larger nodes
+	// held maps a chunk to the sheet that a reader holds, with a place in holding.
+	held    sync.Map
+	holding chan struct{}
 
 	patience patience
 
@@ -45,9 +48,14 @@ func NewPool(ctx context.Context, sources ...Source) *Pool {
 	p := &Pool{ctx: ctx, sources: sources}
 	p.copies.limit = 3 * len(sources)
 	p.sheets.limit = 3
+	whole := 0
 	for _, src := range sources {
 		p.size = max(p.size, src.Size())
+		if _, sparse := src.(*Sparse); !sparse {
+			whole++
+		}
 	}
+	p.holding = make(chan struct{}, max(1, heldCopies/max(1, whole)))
 	return p
 }
 
@@ -57,6 +65,9 @@ func (p *Pool) Sources() []Source { return p.sources }
 func (p *Pool) copyOf(source int, chunk uint64) *chunkCopy {
 	if p.parent != nil {
 		return p.parent.copyOf(p.members[source], chunk)
+	}
+	if sh, ok := p.held.Load(chunk); ok {
+		return sh.(*sheet).copies[source]
 	}
 	return p.copies.get(copyKey{source, chunk}, func() *chunkCopy { return readCopy(p.sources[source], chunk) })
 }

@@ -62,8 +62,7 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 	// A source whose stored hash is wrong is unlikely to have the right entries.
 	for _, likely := range []bool{true, false} {
 		for i, src := range r.tree.pool.sources {
-			h := stored(src, c.Span)
-			if src.Size() < c.End || likely != (h == want || h == Hash{}) {
+			if src.Size() < c.End || likely != mayHold(src, s, want) {
 				continue
 			}
 			if entries, ok := r.from(i, c.Span, want); ok {
@@ -77,8 +76,23 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 		return again
 	}
 	c.Entries = make([][]byte, c.Len())
-	c.fill(r.tree, r.tree.pool.sheet(s.First/ChunkSize), c.Span, want)
+	sh, release := r.tree.pool.holdSheet(s.First / ChunkSize)
+	defer release()
+	c.fill(r.tree, sh, c.Span, want)
 	return c
+}
+
+// mayHold reports whether a source stores no other hash for a node.
+func mayHold(src Source, s Span, want Hash) bool {
+	h := stored(src, s)
+	return h == want || h == Hash{}
+}
+
+// Claims reports whether a source seems, by its size and hashes, to have the nth chunk.
+func (t *Tree) Claims(source int, n uint64) bool {
+	src, s := t.pool.sources[source], t.ChunkSpan(n)
+	want, _ := t.Node(s)
+	return src.Size() >= s.End && mayHold(src, s, want)
 }
 
 // from reads part of a chunk from one source, and reports whether it has this hash.

@@ -15,7 +15,25 @@ type sheet struct {
 	odd func() uint64
 }
 
+// heldCopies bounds the copies in the sheets that readers hold, at about 25 MB each.
+const heldCopies = 32
+
+// holdSheet returns a sheet that stays at hand until release. The cache has room for
+// only a few, so readers on many cores would keep putting each other's out.
+func (p *Pool) holdSheet(chunk uint64) (sh *sheet, release func()) {
+	p.holding <- struct{}{}
+	sh = p.sheet(chunk)
+	p.held.Store(chunk, sh)
+	return sh, func() {
+		p.held.CompareAndDelete(chunk, sh)
+		<-p.holding
+	}
+}
+
 func (p *Pool) sheet(chunk uint64) *sheet {
+	if sh, ok := p.held.Load(chunk); ok {
+		return sh.(*sheet)
+	}
 	return p.sheets.get(chunk, func() *sheet {
 		sh := &sheet{pool: p, copies: make([]*chunkCopy, len(p.sources))}
 		var wg sync.WaitGroup

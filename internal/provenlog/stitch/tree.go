@@ -52,6 +52,9 @@ func (p *Pool) Prove(size uint64, root Hash, effort Effort) *Tree {
 	return t
 }
 
+// Sources returns those of the tree's pool.
+func (t *Tree) Sources() []Source { return t.pool.sources }
+
 // Size is the number of entries in the tree.
 func (t *Tree) Size() uint64 { return t.size }
 
