@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,9 @@ type Auditor struct {
 	sealsBehind *atomic.Bool
 }
 
+// RepairsDir is where, in its directory, an audit keeps the chunks that it had to stitch.
+const RepairsDir = "stitched"
+
 // A Result is a finished audit.
 type Result struct {
 	*Standing
@@ -81,6 +85,8 @@ type Result struct {
 	Holes merkle.Holes
 	// Repaired lists the chunks that no one source holds whole.
 	Repaired []uint64
+	// Log is what the replay read.
+	Log *provenlog.Log
 
 	// job is what gave Replay.
 	job      replay.Job
@@ -232,6 +238,11 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if a.Scan {
 		read.ScanTo = agreed
 	}
+	if a.Dir != "" {
+		read.Repairs = provenlog.NewRepairs(filepath.Join(a.Dir, RepairsDir))
+	}
+	defer read.Repairs.Flush()
+	r.Log = read
 	certified, err := a.earlierQuarantine(ctx, s, records, adopted)
 	if err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 	group.Go(func() error { return durable.Stream(archive.StatePath(dir), 0o644, recovered.WriteSnapshot) })
 	group.Go(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
 	group.Go(func() error {
-		seed, err := seedLog(chain, result)
+		seed, err := seedLog(ctx, chain, result, dir)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -52,12 +52,12 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 		return errors.Join(fmt.Errorf("writing the seed: %w", err), os.RemoveAll(dir))
 	}
 	r.Log.Printf("wrote the seed")
-	return nil
+	return os.RemoveAll(r.path(audit.RepairsDir))
 }
 
-// seedLog gathers the head's proven hashes, the entries that no one copy holds
-// whole, and the tail with the record appended.
-func seedLog(chain *trust.Chain, result *audit.Result) (*archive.Seed, error) {
+// seedLog gathers the head's proven hashes, and the tail with the record appended.
+// The chunks that no one copy holds whole may be the whole log, so it writes those to dir.
+func seedLog(ctx context.Context, chain *trust.Chain, result *audit.Result, dir string) (*archive.Seed, error) {
 	tree := result.Head.Tree
 	seed := &archive.Seed{Copies: result.Copies.Locations(), Repaired: map[uint64][][]byte{}}
 	seed.Holes, seed.Records = provenlog.Lost(chain.Records(0)...), chain.Files()
@@ -66,24 +66,12 @@ func seedLog(chain *trust.Chain, result *audit.Result) (*archive.Seed, error) {
 		h, _ := tree.Hash(stitch.ChunkLevel, n) // there is none inside a hole
 		seed.Chunks = append(seed.Chunks, h)
 	}
-	read := func(n uint64) ([][]byte, error) {
-		c := tree.NewReader().Chunk(n)
-		for _, h := range c.Holes {
-			if lost, ok := seed.Holes.Covering(h.First()); !ok || lost.Level < h.Level {
-				return nil, fmt.Errorf("the audit read %s, but no source holds them now: restore the sources and run again", stitch.SpanOf(h))
-			}
-		}
-		seed.Holes.Clear(c.Entries, c.First)
-		return c.Entries, nil
-	}
-	var err error
-	for _, n := range result.Repaired {
-		if n < whole && err == nil {
-			seed.Repaired[n], err = read(n)
-		}
-	}
+	log := provenlog.NewLog(tree, seed.Holes)
+	log.Repairs = result.Log.Repairs
+	count, _ := slices.BinarySearch(result.Repaired, whole)
+	err := log.Deliver(ctx, result.Repaired[:count], archive.LogDir(dir))
 	if whole < tree.Chunks() && err == nil {
-		seed.Tail, err = read(whole)
+		seed.Tail, err = log.ProvenChunk(tree.NewReader(), whole)
 	}
 	seed.Tail = slices.Concat(seed.Tail, certificate.Entries(chain.Current().Record))
 	for len(seed.Tail) >= stitch.ChunkSize { // the record filled the last chunk
