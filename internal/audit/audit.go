@@ -284,7 +284,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 }
 
 func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *provenlog.Log, docs *documentCheck) (err error) {
-	job.NewReader, job.Documents, job.Workers = read.NewReader, docs.chunk, a.Workers
+	job.Stored, job.NewReader, job.Documents, job.Workers = read.Stored(), read.NewReader, docs.chunk, a.Workers
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
 		docs.resume(earlier.Documents, earlier.Tally)

@@ -65,7 +65,7 @@ type Earlier struct {
 	Adopted entry.Hash
 	// Held returns a stored list that claims this root, on so many entries, or nil.
 	Held func(root entry.Hash, entries uint64) *verdict.Store
-	// Job has the NewReader, Scratch and Workers with which to work a list out again.
+	// Job has the Stored, NewReader, Scratch and Workers with which to work a list out again.
 	Job replay.Job
 }
 

@@ -27,9 +27,8 @@ type Source struct {
 	*archive.Copy
 	sourceView
 	ctx context.Context // a stitch.Source's methods take none
-	// Remote is set for a node. Segments, which are unchecked, is set for a directory.
-	Remote   bool
-	Segments *segment.Dir
+	// Remote is set for a node.
+	Remote bool
 	// stalled is set once a node has hung, and slow once it has overrun a hasty
 	// read, so that each costs one timeout and not many.
 	stalled, slow, cut atomic.Bool
@@ -47,9 +46,6 @@ type sourceView struct {
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
 	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name)}
 	s.sourceView = s.view(true)
-	if !s.Remote {
-		s.Segments = segment.NewDir(archive.LogDir(c.Name))
-	}
 	return s
 }
 

@@ -37,16 +37,16 @@ func (l *Log) Took(n uint64, source int) {
 	l.note(n, stitch.Chunk{Span: l.Tree.ChunkSpan(n), Source: source}, nil)
 }
 
-// Stored returns the log's chunks as they are stored, for replays that end by the
-// time that ctx does. What they accept is tallied as if a reader had read it.
-func (l *Log) Stored(ctx context.Context) stage.Stored {
+// Stored returns the log's chunks as they are stored. What a replay accepts is
+// tallied as if a reader had read it.
+func (l *Log) Stored() stage.Stored {
 	var sources []*stored.Source
 	for _, src := range l.Tree.Sources() {
 		if src, ok := src.(*Source); ok { // these come first
 			sources = append(sources, archive.StoredSource(src.Name()))
 		}
 	}
-	s := &storedLog{log: l, fetcher: stored.NewFetcher(ctx, sources, l.ChunkHash)}
+	s := &storedLog{log: l, fetcher: stored.NewFetcher(sources, l.ChunkHash)}
 	s.readers.New = func() any { return l.Tree.NewReader() }
 	return s
 }
@@ -92,16 +92,4 @@ func (s *storedLog) failed(ctx context.Context, n uint64, found stored.Found) []
 		s.readers.Put(reader)
 	}
 	return failed
-}
-
-// Stored fills into with the nth chunk as it is stored, from the first directory that
-// claims this hash for it, and returns that source's position. The bytes are NOT
-// proven: hash them, and then call Took, or else fall back on a reader.
-func (c *Copies) Stored(n uint64, hash merkle.Hash, into *segment.Packed) (source int, ok bool) {
-	for i, src := range c.Opened {
-		if src.Segments != nil && src.Segments.Pack(n, hash, into) == nil {
-			return i, true
-		}
-	}
-	return 0, false
 }

@@ -68,14 +68,8 @@ func (c *Comparison) Mend(i int, room []byte) (Packed, bool) {
 
 // block returns the stored bytes of the ith block, or nil if the table is wrong.
 func (p *Packed) block(i int) []byte {
-	if len(p.Blocks) < tableLen {
-		return nil
-	}
-	from, to := binary.BigEndian.Uint64(p.Blocks[8*i:]), binary.BigEndian.Uint64(p.Blocks[8*i+8:])
-	if from > to || to > uint64(len(p.Blocks)-tableLen) {
-		return nil
-	}
-	return p.Blocks[tableLen:][from:to]
+	b, _ := blockAt(p.Blocks, i)
+	return b
 }
 
 func (p *Packed) blockIsTrue(i int, tiles []byte, buf *Buffer) bool {

@@ -1,9 +1,7 @@
 package segment
 
 import (
-	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
 
 	"meridian.example/cadastre/internal/merkle"
@@ -45,17 +43,13 @@ func (d *Dir) Pack(chunk uint64, root merkle.Hash, p *Packed) error {
 
 // Decode returns all ChunkSize entries, valid until buf is next used, or fails.
 func (p *Packed) Decode(buf *Buffer) ([][]byte, error) {
-	if len(p.Blocks) < tableLen {
-		return nil, io.ErrUnexpectedEOF
-	}
 	defer func(own []byte) { buf.stored = own }(buf.stored)
-	entries, blocks := buf.Reset(ChunkSize), p.Blocks[tableLen:]
+	entries := buf.Reset(ChunkSize)
 	for i := range blockCount {
-		from, to := binary.BigEndian.Uint64(p.Blocks[8*i:]), binary.BigEndian.Uint64(p.Blocks[8*i+8:])
-		if from > to || to > uint64(len(blocks)) {
-			return nil, io.ErrUnexpectedEOF
+		var err error
+		if buf.stored, err = blockAt(p.Blocks, i); err != nil {
+			return nil, err
 		}
-		buf.stored = blocks[from:to]
 		if err := decodeBlock(buf, p.Words, 0, entries[i*BlockSize:][:BlockSize]); err != nil {
 			return nil, err
 		}

@@ -25,7 +25,6 @@ const (
 // A Fetcher gets stored chunks from its sources. It is safe for concurrent use, and
 // is a replay's stage.Stored.
 type Fetcher struct {
-	ctx           context.Context // for what the reads of a segment share
 	sources       []*Source
 	hash          func(chunk uint64) (merkle.Hash, bool)
 	chunks, hints buffers
@@ -43,11 +42,11 @@ type Fetcher struct {
 	ahead    int
 }
 
-// NewFetcher returns a fetcher that works until ctx ends. Hash gives a chunk's true
+// NewFetcher returns a fetcher, which needs no closing. Hash gives a chunk's true
 // hash, or false for one that is not to be fetched. It may be slow.
-func NewFetcher(ctx context.Context, sources []*Source, hash func(chunk uint64) (merkle.Hash, bool)) *Fetcher {
+func NewFetcher(sources []*Source, hash func(chunk uint64) (merkle.Hash, bool)) *Fetcher {
 	return &Fetcher{
-		ctx: ctx, sources: sources, hash: hash, expected: map[uint64]*expected{},
+		sources: sources, hash: hash, expected: map[uint64]*expected{},
 		chunks: buffers{unit: 2 << 20}, hints: buffers{unit: align},
 		mostAhead: int(min(uint64(2*runtime.GOMAXPROCS(0)+24), memory.Allowed()/16/usualChunk+1)),
 	}

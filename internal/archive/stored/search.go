@@ -54,7 +54,7 @@ func (f *Fetcher) newSearch(ctx context.Context, chunk uint64) *search {
 	if !ok {
 		return nil
 	}
-	s := &search{f: f, chunk: chunk, want: want, seg: f.segment(chunk), arrived: make(chan *copyOf, len(f.sources))}
+	s := &search{f: f, chunk: chunk, want: want, seg: f.segment(ctx, chunk), arrived: make(chan *copyOf, len(f.sources))}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
 }

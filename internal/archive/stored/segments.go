@@ -22,7 +22,7 @@ type openSegment struct {
 }
 
 // segment returns what is known of the segment that holds a chunk.
-func (f *Fetcher) segment(chunk uint64) *openSegment {
+func (f *Fetcher) segment(ctx context.Context, chunk uint64) *openSegment {
 	n := chunk / segment.Chunks
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -31,9 +31,10 @@ func (f *Fetcher) segment(chunk uint64) *openSegment {
 		seg = f.recent[i]
 		f.recent = slices.Delete(f.recent, i, i+1)
 	} else {
-		seg = openOnDemand(f.ctx, f.sources, n)
+		// Other searches will share these requests, and each has its own time limit.
+		seg = openOnDemand(context.WithoutCancel(ctx), f.sources, n)
 	}
-	if len(f.recent) > f.mostAhead {
+	if len(f.recent) > f.mostAhead/2 {
 		f.recent = slices.Delete(f.recent, 0, 1)
 	}
 	f.recent = append(f.recent, seg)
