@@ -52,3 +52,9 @@ func Copy32(to, from []byte) {
 	*(*[16]byte)(t[:]) = [16]byte(f[:])
 	*(*[16]byte)(t[16:]) = [16]byte(f[16:])
 }
+
+// Equal32 compares the first 32 bytes of a and b, without a call.
+func Equal32(a, b []byte) bool {
+	x, y := (*[32]byte)(a), (*[32]byte)(b)
+	return [16]byte(x[:]) == [16]byte(y[:]) && [16]byte(x[16:]) == [16]byte(y[16:])
+}

@@ -6,7 +6,10 @@ package scan
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/replay/stage"
 )
 
@@ -32,32 +35,107 @@ type Scanner struct {
 	Stored    stage.Stored
 	NewReader func() stage.Reader
 
-	read  stage.Reader
-	plain plain
+	read   stage.Reader
+	sorter sorter
+	plain  *plain
+	packed *packed
+	// unsettled are filled chunks whose signatures' check is not finished. Each
+	// has its position here as its batch's id.
+	unsettled []*stage.Chunk
 }
 
 // Span scans the entries from first up to end, which lie in one segment.
 func (s *Scanner) Span(ctx context.Context, first, end uint64, sink Sink) error {
+	err := s.span(ctx, first, end, sink)
+	if err != nil { // or the next span would settle this one's batches
+		s.sorter, s.unsettled = sorter{}, nil
+	}
+	return err
+}
+
+func (s *Scanner) span(ctx context.Context, first, end uint64, sink Sink) error {
 	for first < end {
+		// Room comes only as chunks pass on, so never wait for it with some in hand.
+		if len(s.unsettled) > 0 && !sink.HasRoom(first) {
+			if err := s.settle(ctx, sink); err != nil {
+				return err
+			}
+		}
 		c, err := sink.Take(ctx, first)
 		if err != nil {
 			return err
 		}
-		c.Reset(s.Plan, first, min(end, first&^(stage.ChunkSize-1)+stage.ChunkSize))
+		c.First, c.End = first, min(end, first&^(stage.ChunkSize-1)+stage.ChunkSize)
 		first = c.End
-		if err := s.fromReader(ctx, c, sink); err != nil {
+		if err := s.fill(ctx, c, sink); err != nil {
 			return err
 		}
+	}
+	return s.settle(ctx, sink)
+}
+
+// fill scans c, and either leaves it unsettled or puts it.
+func (s *Scanner) fill(ctx context.Context, c *stage.Chunk, sink Sink) error {
+	deferChecks := func() []int { return s.sorter.verifier.Defer(len(s.unsettled)) }
+	if s.fromStored(ctx, c, deferChecks) {
+		s.unsettled = append(s.unsettled, c)
 		sink.Filled(c)
+		return nil
+	}
+	if err := s.settle(ctx, sink); err != nil {
+		return err
+	}
+	if err := s.fromReader(ctx, c, sink); err != nil {
+		return err
+	}
+	sink.Put(c)
+	return nil
+}
+
+// settle finishes the checks of the unsettled chunks, and puts them. Each key's
+// share of those checks costs the same for many chunks as for one.
+func (s *Scanner) settle(ctx context.Context, sink Sink) error {
+	if len(s.unsettled) == 0 {
+		return nil
+	}
+	failed := s.sorter.verifier.Settle()
+	for id, c := range s.unsettled {
+		// A chunk keeps no signatures, so one that holds more bad ones is scanned again.
+		if slices.Contains(failed, id) && !s.fromStored(ctx, c, func() []int { return s.sorter.verifier.Verify() }) {
+			if err := s.fromReader(ctx, c, sink); err != nil {
+				return err
+			}
+		}
 		sink.Put(c)
 	}
+	clear(s.unsettled)
+	s.unsettled = s.unsettled[:0]
 	return nil
+}
+
+// fromStored fills c from the first source that stores it truly, if there is one.
+// It calls endBatch, which returns the positions of bad signatures.
+func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, endBatch func() []int) bool {
+	if s.Stored == nil || c.End-c.First != stage.ChunkSize {
+		return false
+	}
+	if s.packed == nil {
+		s.packed = new(packed)
+	}
+	return s.Stored.Offer(ctx, c.First/stage.ChunkSize, func(p *segment.Packed, want entry.Hash) bool {
+		s.sorter.begin(s.Plan, s.Checked, c)
+		if !s.packed.scan(&s.sorter, p, want) {
+			return false
+		}
+		s.sorter.noteBad(endBatch()) // here, while the hints last
+		return true
+	})
 }
 
 // fromReader completes c from proven entries. The sink must have all the scanner's earlier chunks.
 func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) error {
 	if s.read == nil {
-		s.read = s.NewReader()
+		s.read, s.plain = s.NewReader(), new(plain)
 	}
 	first, huge := c.Index(0), false
 	entries, err := s.read(stage.WithTurn(ctx, func() {
@@ -70,9 +148,11 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 	if uint64(len(entries)) != c.End-first {
 		return fmt.Errorf("asked for entries %d to %d of the log, and got %d", first, c.End, len(entries))
 	}
-	s.plain.scan(s.Plan, s.Checked, c, entries)
+	s.sorter.begin(s.Plan, s.Checked, c)
+	s.plain.scan(&s.sorter, entries)
+	sink.Filled(c)
 	if huge { // let go of all that points into it
-		s.read, s.plain = nil, plain{}
+		s.read, s.plain, s.sorter = nil, nil, sorter{}
 	}
 	return nil
 }

@@ -1,0 +1,125 @@
+package scan
+
+import (
+	"math"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/batch"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/sig"
+)
+
+// A sorter puts each entry of a chunk where it belongs, and queues its signatures.
+// Both ways to scan go through it.
+type sorter struct {
+	plan    *stage.Plan
+	checked stage.Checked
+	chunk   *stage.Chunk
+	// mayVoid says that a ruling could name a change of the chunk.
+	mayVoid bool
+
+	verifier *batch.Verifier
+	// queued says where each signature in the verifier is from.
+	queued  []queued
+	decoder entry.Decoder
+	change  entry.Change
+}
+
+// queued is the nth signature of the change at a place.
+type queued struct{ place, n uint16 }
+
+// begin empties c, and makes it the chunk in hand.
+func (s *sorter) begin(plan *stage.Plan, checked stage.Checked, c *stage.Chunk) {
+	if s.verifier == nil {
+		s.verifier = batch.New()
+	}
+	c.Reset(plan, c.First, c.End)
+	c.Bad = append(c.Bad, checked.Within(c.First, c.End)...)
+	s.plan, s.checked, s.chunk, s.mayVoid = plan, checked, c, plan.MayVoid(c.End-1)
+}
+
+// isFresh reports whether the signatures at a place have yet to be checked.
+func (s *sorter) isFresh(place uint16) bool { return s.chunk.Index(place) >= s.checked.Size }
+
+// parse makes b the change in hand, and returns its body. If b is no well-formed
+// change, it adds the entry and returns nil.
+func (s *sorter) parse(place uint16, b []byte) (body []byte) {
+	if entry.TypeOf(b) == entry.TypeChange { // or else the error would cost more than the rest
+		if body, err := s.decoder.Decode(b, &s.change); err == nil {
+			return body
+		}
+	}
+	_, _, part := entry.ParseEpochPart(b)
+	_, seal := entry.ParseSeal(b)
+	if !part && (!seal || s.plan.Seals) {
+		s.chunk.Ordered = s.chunk.Ordered.AddOther(place, b)
+	}
+	return nil
+}
+
+// addWhole adds the change in hand, and queues its signatures.
+func (s *sorter) addWhole(place uint16, body []byte) {
+	c, id := s.chunk, entry.BodyID(body)
+	c.Changes, c.LastChange = c.Changes+1, c.Index(place)
+	list := &c.Ordered
+	if op, isRecord := s.change.Op.(*entry.RecordOp); isRecord && s.plan.Shards > 0 {
+		shard := &c.Records[s.plan.ShardOfRange(op.Name.Range)]
+		shard.Tuples, list = append(shard.Tuples, stage.Tuple{Place: place}), &shard.Whole
+	}
+	*list = list.AddChange(place, &id, body, len(s.change.Signatures))
+	for i := range s.change.Signatures {
+		*list = append(*list, s.change.Signatures[i].Key[:]...)
+	}
+	if !s.isFresh(place) {
+		return
+	}
+	for n := range s.change.Signatures {
+		signature := &s.change.Signatures[n]
+		*s.queue(place, n, batch.NoWord, &signature.Key, &signature.Value) = id
+	}
+	for _, document := range s.change.Documents() {
+		c.Documents = append(c.Documents, stage.Document{Index: c.Index(place), Attachment: document})
+	}
+}
+
+// addTuple adds a change to all of a record with one signature, if a tuple can stand
+// for it. It needs the id only if s.mayVoid, and leaves the signature to the caller.
+func (s *sorter) addTuple(place uint16, r *segment.Record, body []byte, id *entry.ID) bool {
+	c := s.chunk
+	index := c.Index(place)
+	shape, name := stage.ShapeOf(&r.Range)
+	age := index - r.Stamp.Seen
+	if shape == stage.NoShape || r.Stamp.Seen > index || age > math.MaxUint32 || !codec.Equal32(body[2:], c.Context[:]) {
+		return false
+	}
+	if s.mayVoid && s.plan.MayVoid(index) && s.plan.Voids(*id) {
+		return false
+	}
+	c.Changes, c.LastChange = c.Changes+1, index
+	shard := &c.Records[s.plan.ShardOf(shape, name)]
+	shard.Fields = append(shard.Fields, body[len(body)-int(r.FieldsLength):]...)
+	shard.Tuples = append(shard.Tuples, stage.Tuple{})
+	// Field by field: a processor stalls when it copies a struct that it has just written.
+	t := &shard.Tuples[len(shard.Tuples)-1]
+	t.Name, t.Seq, t.Age, t.Word, t.Place = name, r.Stamp.Seq, uint32(age), r.Word, place
+	t.Length, t.Shape, t.Kind, t.Action = r.FieldsLength, shape, r.Kind, r.Action
+	return true
+}
+
+// queue gives the verifier a signature, and returns the place for its digest.
+func (s *sorter) queue(place uint16, n int, word uint32, key *sig.PublicKey, value *sig.Signature) *[32]byte {
+	s.queued = append(s.queued, queued{place, uint16(n)})
+	return s.verifier.Next(word, key, value)
+}
+
+// noteBad takes the positions that the verifier returned as it ended a batch.
+func (s *sorter) noteBad(positions []int) {
+	c := s.chunk
+	for _, position := range positions {
+		q := s.queued[position]
+		c.Bad = append(c.Bad, stage.BadSignature{Index: c.Index(q.place), N: int(q.n)})
+	}
+	s.queued = s.queued[:0]
+}
