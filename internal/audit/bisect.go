@@ -67,7 +67,7 @@ func place(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tree, final
 			if f.Rewritten || f.Exact && final {
 				placeExactly(t.around(ctx, f.Agreed), tree, f)
 			} else {
-				placeByWitnesses(ctx, c, t, i, f)
+				placeByWitnesses(ctx, c, t, final, i, f)
 			}
 			if f.Agreed < f.Size {
 				f.Tainted = &stitch.Span{First: f.Agreed, End: f.Size}
@@ -87,7 +87,9 @@ func placeExactly(b brackets, tree *stitch.Tree, f *SourceFinding) {
 	}
 }
 
-func placeByWitnesses(ctx context.Context, c *Copies, t *timeline, source int, f *SourceFinding) {
+func placeByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, source int, f *SourceFinding) {
+	// Sharing a dead branch makes no source true. A head that is not final may end too soon.
+	mayBeTrue := func(p cosign.Point) bool { return t.inHead(p) || !final && p.Tree.Size > t.head.Size() }
 	var mu sync.Mutex // one probe at a time, since the witnesses mostly want the same ones
 	agrees := map[checkpoint.Tree]bool{}
 	b := t.search(ctx, func(p cosign.Point) bool {
@@ -95,7 +97,7 @@ func placeByWitnesses(ctx context.Context, c *Copies, t *timeline, source int, f
 		defer mu.Unlock()
 		if _, probed := agrees[p.Tree]; !probed {
 			root, ok := c.Pool.ClaimedRoot(source, p.Tree.Size)
-			agrees[p.Tree] = ok && root == p.Tree.Root
+			agrees[p.Tree] = ok && root == p.Tree.Root && mayBeTrue(p)
 		}
 		return agrees[p.Tree]
 	})

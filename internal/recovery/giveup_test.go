@@ -166,7 +166,7 @@ func TestADeadBranchDatesNoTheft(t *testing.T) {
 	time.Sleep(time.Until(since))
 	stolen := s.grow(base, "stolen", 100, s.witnesses[:30]...)
 	s.options.Sources.Locations = []string{stolen.dir}
-	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("any").Public(), Since: &since}}}
+	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("any").Public(), Since: &since, Unused: true}}}
 	if d := s.recover().Findings.Dates[0]; d.From != base.Size || d.Until != stolen.Size {
 		t.Fatalf("the theft lies between entries %d and %d, but got %+v", base.Size, stolen.Size, d)
 	}
