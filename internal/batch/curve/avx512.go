@@ -20,7 +20,7 @@ func (*avx512) signed(to, a *addend[avx512], signs *[lanes]int64) {
 
 func (*avx512) turned(to, a *addend[avx512], turn uint8) {
 	// Indexes from 8 to 15 pick from the second vector, which holds the negated points.
-	from := archsimd.LoadUint64x8(&wide.turns[turn%turns])
+	from := wide.turns[turn%turns]
 	var zero ints
 	for k := range a.sum {
 		sum, difference, product := a.sum[k], a.difference[k], a.product[k]
@@ -61,7 +61,7 @@ func (*avx512) scatter(p *vectorPoint[avx512], buckets []bucket, at *[lanes]uint
 
 // transpose8 swaps rows and columns: three perfect shuffles do that to 64 values.
 func transpose8(a, b, c, d, e, f, g, h ints) (_, _, _, _, _, _, _, _ ints) {
-	low, high := archsimd.LoadUint64x8(&wide.low), archsimd.LoadUint64x8(&wide.high)
+	low, high := wide.low, wide.high
 	a, b, c, d, e, f, g, h = a.ConcatPermute(e, low), a.ConcatPermute(e, high), b.ConcatPermute(f, low), b.ConcatPermute(f, high),
 		c.ConcatPermute(g, low), c.ConcatPermute(g, high), d.ConcatPermute(h, low), d.ConcatPermute(h, high)
 	a, b, c, d, e, f, g, h = a.ConcatPermute(e, low), a.ConcatPermute(e, high), b.ConcatPermute(f, low), b.ConcatPermute(f, high),
@@ -74,10 +74,10 @@ func transpose8(a, b, c, d, e, f, g, h ints) (_, _, _, _, _, _, _, _ ints) {
 func (z *avx512) load(from *[lanes]fp.Elt) {
 	pairs := (*[4]archsimd.Uint64x8)(unsafe.Pointer(from))
 	a, b, c, d := pairs[0], pairs[1], pairs[2], pairs[3]
-	evens, odds := archsimd.LoadUint64x8(&wide.evens), archsimd.LoadUint64x8(&wide.odds)
+	evens, odds := wide.evens, wide.odds
 	a, b, c, d = a.ConcatPermute(b, evens), c.ConcatPermute(d, evens), a.ConcatPermute(b, odds), c.ConcatPermute(d, odds)
 	a, b, c, d = a.ConcatPermute(b, evens), c.ConcatPermute(d, evens), a.ConcatPermute(b, odds), c.ConcatPermute(d, odds)
-	mask := archsimd.LoadInt64x8(&wide.mask)
+	mask := wide.mask
 	z[0] = a.AsInt64x8().And(mask)
 	z[1] = a.ShiftAllRight(51).AsInt64x8().Or(b.AsInt64x8().ShiftAllLeft(13)).And(mask)
 	z[2] = b.ShiftAllRight(38).AsInt64x8().Or(c.AsInt64x8().ShiftAllLeft(26)).And(mask)
@@ -88,18 +88,18 @@ func (z *avx512) load(from *[lanes]fp.Elt) {
 func (z *avx512) store(to *[lanes]fp.Elt) {
 	// Whole multiples of p bring the top limb to between 2^50 and 3*2^50, so that
 	// no carry can take the value below 0 or to 2^256.
-	multiples := z[4].Sub(archsimd.LoadInt64x8(&wide.half)).ShiftAllRight(51)
-	l0 := z[0].Add(multiples.Mul(archsimd.LoadInt64x8(&wide.nineteen)))
+	multiples := z[4].Sub(wide.half).ShiftAllRight(51)
+	l0 := z[0].Add(multiples.Mul(wide.nineteen))
 	l1 := z[1].Add(l0.ShiftAllRight(51))
 	l2 := z[2].Add(l1.ShiftAllRight(51))
 	l3 := z[3].Add(l2.ShiftAllRight(51))
 	l4 := z[4].Add(l3.ShiftAllRight(51)).Sub(multiples.ShiftAllLeft(51))
-	mask := archsimd.LoadInt64x8(&wide.mask)
+	mask := wide.mask
 	a := l0.And(mask).Or(l1.ShiftAllLeft(51))
 	b := l1.And(mask).ShiftAllRight(13).Or(l2.ShiftAllLeft(38))
 	c := l2.And(mask).ShiftAllRight(26).Or(l3.ShiftAllLeft(25))
 	d := l3.And(mask).ShiftAllRight(39).Or(l4.ShiftAllLeft(12))
-	low, high := archsimd.LoadUint64x8(&wide.low), archsimd.LoadUint64x8(&wide.high)
+	low, high := wide.low, wide.high
 	a, b, c, d = a.ConcatPermute(c, low), a.ConcatPermute(c, high), b.ConcatPermute(d, low), b.ConcatPermute(d, high)
 	pairs := (*[4]ints)(unsafe.Pointer(to))
 	pairs[0], pairs[1], pairs[2], pairs[3] = a.ConcatPermute(c, low), a.ConcatPermute(c, high), b.ConcatPermute(d, low), b.ConcatPermute(d, high)

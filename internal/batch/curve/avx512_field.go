@@ -19,25 +19,41 @@ type (
 type avx512 [5]ints
 
 type wideConstants struct {
-	nineteen, mask, half    [lanes]int64
-	roughNineteen, perCarry [lanes]float64
-	evens, odds, low, high  [lanes]uint64
-	turns                   [turns][lanes]uint64
+	nineteen, mask, half    ints
+	roughNineteen, perCarry estimates
+	evens, odds, low, high  archsimd.Uint64x8
+	turns                   [turns]archsimd.Uint64x8
 }
 
 // wide is on the heap, where it starts on a cache line. A global may not.
 var wide = func() *wideConstants {
-	c := new(wideConstants)
-	c.nineteen, c.mask, c.half = each[int64](19), each[int64](1<<51-1), each[int64](1<<50)
-	c.roughNineteen, c.perCarry = each(19.0), each(0x1p-51)
-	for i := range uint64(lanes) {
-		c.evens[i], c.odds[i], c.low[i], c.high[i] = 2*i, 2*i+1, i/2+i%2*8, 4+i/2+i%2*8
-		for turn := range uint64(turns) {
-			c.turns[turn][i] = (i - turn) % turns
-		}
+	if !archsimd.X86.AVX512() {
+		return nil
 	}
-	return c
+	return newWideConstants()
 }()
+
+func newWideConstants() *wideConstants {
+	c := new(wideConstants)
+	c.nineteen, c.mask, c.half = archsimd.BroadcastInt64x8(19), archsimd.BroadcastInt64x8(1<<51-1), archsimd.BroadcastInt64x8(1<<50)
+	c.roughNineteen, c.perCarry = archsimd.BroadcastFloat64x8(19), archsimd.BroadcastFloat64x8(0x1p-51)
+	indexes := func(of func(lane uint64) uint64) archsimd.Uint64x8 {
+		var v [lanes]uint64
+		for lane := range v {
+			v[lane] = of(uint64(lane))
+		}
+		return archsimd.LoadUint64x8(&v)
+	}
+	c.evens = indexes(func(i uint64) uint64 { return 2 * i })
+	c.odds = indexes(func(i uint64) uint64 { return 2*i + 1 })
+	c.low = indexes(func(i uint64) uint64 { return i/2 + i%2*8 })
+	c.high = indexes(func(i uint64) uint64 { return 4 + i/2 + i%2*8 })
+	for turn := range c.turns {
+		c.turns[turn] = indexes(func(i uint64) uint64 { return (i - uint64(turn)) % turns })
+	}
+	archsimd.ClearAVXUpperBits()
+	return c
+}
 
 func (z *avx512) add(a, b *avx512) {
 	z[0], z[1], z[2], z[3], z[4] = a[0].Add(b[0]), a[1].Add(b[1]), a[2].Add(b[2]), a[3].Add(b[3]), a[4].Add(b[4])
@@ -51,89 +67,78 @@ func (z *avx512) butterfly(difference, a, b *avx512) {
 	z[4], difference[4] = a[4].Add(b[4]), a[4].Sub(b[4])
 }
 
-func toCarry(column estimates) ints {
-	return column.Mul(archsimd.LoadFloat64x8(&wide.perCarry)).ConvertToInt64()
-}
-
-// rough5 estimates a column of a product, and low5 gives its low 64 bits.
-func rough5(a0, a1, a2, a3, a4, b0, b1, b2, b3, b4 estimates) estimates {
-	return a4.MulAdd(b4, a3.MulAdd(b3, a2.MulAdd(b2, a1.MulAdd(b1, a0.Mul(b0)))))
-}
-
-func low5(a0, a1, a2, a3, a4, b0, b1, b2, b3, b4 ints) ints {
-	return a0.Mul(b0).Add(a1.Mul(b1)).Add(a2.Mul(b2).Add(a3.Mul(b3))).Add(a4.Mul(b4))
-}
-
-// multiply keeps the estimated carries in z, and replaces them one by one. Storing
-// as it goes keeps the rest within the 15 registers that the compiler uses.
+// multiply finds the five columns side by side, a limb of a at a time, so that few
+// instructions wait on each other. It keeps the estimated carries in z meanwhile.
+//
+// The rows have no helper, because the compiler orders instructions by their place in
+// the source. Those of an inlined function would move, and overflow its 15 registers.
 func (z *avx512) multiply(a, b *avx512) {
-	wrap := archsimd.LoadFloat64x8(&wide.roughNineteen)
-	x0, x1, x2, x3, x4 := a[0].ConvertToFloat64(), a[1].ConvertToFloat64(), a[2].ConvertToFloat64(), a[3].ConvertToFloat64(), a[4].ConvertToFloat64()
+	c := wide
+	wrap := c.roughNineteen
 	y0, y1, y2, y3, y4 := b[0].ConvertToFloat64(), b[1].ConvertToFloat64(), b[2].ConvertToFloat64(), b[3].ConvertToFloat64(), b[4].ConvertToFloat64()
-	z[4] = toCarry(rough5(x0, x1, x2, x3, x4, y4, y3, y2, y1, y0))
-	y4 = y4.Mul(wrap)
-	z[3] = toCarry(rough5(x0, x1, x2, x3, x4, y3, y2, y1, y0, y4))
-	y3 = y3.Mul(wrap)
-	z[2] = toCarry(rough5(x0, x1, x2, x3, x4, y2, y1, y0, y4, y3))
-	y2 = y2.Mul(wrap)
-	z[1] = toCarry(rough5(x0, x1, x2, x3, x4, y1, y0, y4, y3, y2))
-	y1 = y1.Mul(wrap)
-	z[0] = toCarry(rough5(x0, x1, x2, x3, x4, y0, y4, y3, y2, y1))
+	x := a[0].ConvertToFloat64()
+	e0, e1, e2, e3, e4 := y0.Mul(x), y1.Mul(x), y2.Mul(x), y3.Mul(x), y4.Mul(x)
+	x, y4 = a[1].ConvertToFloat64(), y4.Mul(wrap)
+	e1, e2, e3, e4, e0 = y0.MulAdd(x, e1), y1.MulAdd(x, e2), y2.MulAdd(x, e3), y3.MulAdd(x, e4), x.MulAdd(y4, e0)
+	x, y3 = a[2].ConvertToFloat64(), y3.Mul(wrap)
+	e2, e3, e4, e1, e0 = y0.MulAdd(x, e2), y1.MulAdd(x, e3), y2.MulAdd(x, e4), y4.MulAdd(x, e1), x.MulAdd(y3, e0)
+	x, y2 = a[3].ConvertToFloat64(), y2.Mul(wrap)
+	e3, e4, e2, e1, e0 = y0.MulAdd(x, e3), y1.MulAdd(x, e4), y4.MulAdd(x, e2), y3.MulAdd(x, e1), x.MulAdd(y2, e0)
+	x, y1 = a[4].ConvertToFloat64(), y1.Mul(wrap)
+	e4, e3, e2, e1, e0 = y0.MulAdd(x, e4), y4.MulAdd(x, e3), y3.MulAdd(x, e2), y2.MulAdd(x, e1), y1.MulAdd(x, e0)
+	unit := c.perCarry
+	e4, e3, e2, e1, e0 = e4.Mul(unit), e3.Mul(unit), e2.Mul(unit), e1.Mul(unit), e0.Mul(unit)
+	z[4], z[3], z[2], z[1], z[0] = e4.ConvertToInt64(), e3.ConvertToInt64(), e2.ConvertToInt64(), e1.ConvertToInt64(), e0.ConvertToInt64()
 
-	nineteen := archsimd.LoadInt64x8(&wide.nineteen)
-	b0, b1, b2, b3, b4, top := b[0], b[1], b[2], b[3], b[4], z[4]
-	z[4] = rest(low5(a[0], a[1], a[2], a[3], a[4], b4, b3, b2, b1, b0), top, z[3])
-	b4 = b4.Mul(nineteen)
-	z[3] = rest(low5(a[0], a[1], a[2], a[3], a[4], b3, b2, b1, b0, b4), z[3], z[2])
-	b3 = b3.Mul(nineteen)
-	z[2] = rest(low5(a[0], a[1], a[2], a[3], a[4], b2, b1, b0, b4, b3), z[2], z[1])
-	b2 = b2.Mul(nineteen)
-	z[1] = rest(low5(a[0], a[1], a[2], a[3], a[4], b1, b0, b4, b3, b2), z[1], z[0])
-	b1 = b1.Mul(nineteen)
-	z[0] = rest(low5(a[0], a[1], a[2], a[3], a[4], b0, b4, b3, b2, b1), z[0], top.Mul(nineteen))
-	z[0], z[1], z[2], z[3], z[4] = tighten(z[0], z[1], z[2], z[3], z[4])
+	nineteen := c.nineteen
+	n, b0, b1, b2, b3, b4 := a[0], b[0], b[1], b[2], b[3], b[4]
+	l0, l1, l2, l3, l4 := b0.Mul(n), b1.Mul(n), b2.Mul(n), b3.Mul(n), b4.Mul(n)
+	n, b4 = a[1], b4.Mul(nineteen)
+	l1, l2, l3, l4, l0 = b0.Mul(n).Add(l1), b1.Mul(n).Add(l2), b2.Mul(n).Add(l3), b3.Mul(n).Add(l4), b4.Mul(n).Add(l0)
+	n, b3 = a[2], b3.Mul(nineteen)
+	l2, l3, l4, l1, l0 = b0.Mul(n).Add(l2), b1.Mul(n).Add(l3), b2.Mul(n).Add(l4), b4.Mul(n).Add(l1), b3.Mul(n).Add(l0)
+	n, b2 = a[3], b2.Mul(nineteen)
+	l3, l4, l2, l1, l0 = b0.Mul(n).Add(l3), b1.Mul(n).Add(l4), b4.Mul(n).Add(l2), b3.Mul(n).Add(l1), b2.Mul(n).Add(l0)
+	n, b1 = a[4], b1.Mul(nineteen)
+	l4, l3, l2, l1, l0 = b0.Mul(n).Add(l4), b4.Mul(n).Add(l3), b3.Mul(n).Add(l2), b2.Mul(n).Add(l1), b1.Mul(n).Add(l0)
+	z[0], z[1], z[2], z[3], z[4] = c.tighten(c.carry(z, l0, l1, l2, l3, l4))
 }
-
-// rest is what a column keeps, given its low 64 bits and the carries out and in.
-func rest(low, out, in ints) ints { return low.Add(in.Sub(out.ShiftAllLeft(51))) }
-
-// tighten carries once more, which leaves each limb within 2^17 of 0 to 2^51.
-func tighten(a, b, c, d, e ints) (_, _, _, _, _ ints) {
-	mask, nineteen := archsimd.LoadInt64x8(&wide.mask), archsimd.LoadInt64x8(&wide.nineteen)
-	return a.And(mask).Add(e.ShiftAllRight(51).Mul(nineteen)), b.And(mask).Add(a.ShiftAllRight(51)),
-		c.And(mask).Add(b.ShiftAllRight(51)), d.And(mask).Add(c.ShiftAllRight(51)), e.And(mask).Add(d.ShiftAllRight(51))
-}
-
-func rough3(a0, b0, a1, b1, a2, b2 estimates) estimates {
-	return a2.MulAdd(b2, a1.MulAdd(b1, a0.Mul(b0)))
-}
-
-func low3(a0, b0, a1, b1, a2, b2 ints) ints { return a0.Mul(b0).Add(a1.Mul(b1)).Add(a2.Mul(b2)) }
 
 // square is multiply, with each pair of equal products taken once and doubled.
 func (z *avx512) square(a *avx512) {
-	wrap := archsimd.LoadFloat64x8(&wide.roughNineteen)
+	c := wide
+	wrap := c.roughNineteen
 	x0, x1, x2, x3, x4 := a[0].ConvertToFloat64(), a[1].ConvertToFloat64(), a[2].ConvertToFloat64(), a[3].ConvertToFloat64(), a[4].ConvertToFloat64()
-	e0, e1 := x0.Add(x0), x1.Add(x1)
-	z[4] = toCarry(rough3(x2, x2, e0, x4, e1, x3))
-	y4 := x4.Mul(wrap)
-	z[3] = toCarry(rough3(e0, x3, e1, x2, x4, y4))
-	y4 = y4.Add(y4)
-	z[2] = toCarry(rough3(x1, x1, e0, x2, x3, y4))
-	y3 := x3.Mul(wrap)
-	z[1] = toCarry(rough3(e0, x1, x3, y3, x2, y4))
-	z[0] = toCarry(rough3(x0, x0, x1, y4, x2, y3.Add(y3)))
+	twice, y3, y4 := x0.Add(x0), x3.Mul(wrap), x4.Mul(wrap)
+	e0, e1, e2, e3, e4 := x0.Mul(x0), twice.Mul(x1), twice.Mul(x2), twice.Mul(x3), twice.Mul(x4)
+	e3, e1, twice, y4 = x4.MulAdd(y4, e3), x3.MulAdd(y3, e1), x1.Add(x1), y4.Add(y4)
+	e2, e0, e4, y3 = x1.MulAdd(x1, e2), x1.MulAdd(y4, e0), x2.MulAdd(x2, e4), y3.Add(y3)
+	e3, e1, e4, e2, e0 = x2.MulAdd(twice, e3), x2.MulAdd(y4, e1), twice.MulAdd(x3, e4), x3.MulAdd(y4, e2), y3.MulAdd(x2, e0)
+	unit := c.perCarry
+	e3, e1, e4, e2, e0 = e3.Mul(unit), e1.Mul(unit), e4.Mul(unit), e2.Mul(unit), e0.Mul(unit)
+	z[3], z[1], z[4], z[2], z[0] = e3.ConvertToInt64(), e1.ConvertToInt64(), e4.ConvertToInt64(), e2.ConvertToInt64(), e0.ConvertToInt64()
 
-	nineteen := archsimd.LoadInt64x8(&wide.nineteen)
-	a2, a3, a4, top := a[2], a[3], a[4], z[4]
-	d0, d1 := a[0].Add(a[0]), a[1].Add(a[1])
-	z[4] = rest(low3(a2, a2, d0, a4, d1, a3), top, z[3])
-	w4 := a4.Mul(nineteen)
-	z[3] = rest(low3(d0, a3, d1, a2, a4, w4), z[3], z[2])
-	w4 = w4.Add(w4)
-	z[2] = rest(low3(a[1], a[1], d0, a2, a3, w4), z[2], z[1])
-	w3 := a3.Mul(nineteen)
-	z[1] = rest(low3(d0, a[1], a3, w3, a2, w4), z[1], z[0])
-	z[0] = rest(low3(a[0], a[0], a[1], w4, a2, w3.Add(w3)), z[0], top.Mul(nineteen))
-	z[0], z[1], z[2], z[3], z[4] = tighten(z[0], z[1], z[2], z[3], z[4])
+	nineteen := c.nineteen
+	a0, a1, a2, a3, a4 := a[0], a[1], a[2], a[3], a[4]
+	d, w3, w4 := a0.Add(a0), a3.Mul(nineteen), a4.Mul(nineteen)
+	l0, l1, l2, l3, l4 := a0.Mul(a0), d.Mul(a1), d.Mul(a2), d.Mul(a3), d.Mul(a4)
+	l3, l1, d, w4 = a4.Mul(w4).Add(l3), a3.Mul(w3).Add(l1), a1.Add(a1), w4.Add(w4)
+	l2, l0, l4, w3 = a1.Mul(a1).Add(l2), a1.Mul(w4).Add(l0), a2.Mul(a2).Add(l4), w3.Add(w3)
+	l3, l1, l4, l2, l0 = a2.Mul(d).Add(l3), a2.Mul(w4).Add(l1), a3.Mul(d).Add(l4), a3.Mul(w4).Add(l2), a2.Mul(w3).Add(l0)
+	z[0], z[1], z[2], z[3], z[4] = c.tighten(c.carry(z, l0, l1, l2, l3, l4))
+}
+
+// carry returns what each column keeps, given its low 64 bits and the estimated carries.
+// It and tighten stay below their callers in this file, so that they are done last.
+func (c *wideConstants) carry(out *avx512, l0, l1, l2, l3, l4 ints) (_, _, _, _, _ ints) {
+	return out[4].Mul(c.nineteen).Sub(out[0].ShiftAllLeft(51)).Add(l0),
+		out[0].Sub(out[1].ShiftAllLeft(51)).Add(l1), out[1].Sub(out[2].ShiftAllLeft(51)).Add(l2),
+		out[2].Sub(out[3].ShiftAllLeft(51)).Add(l3), out[3].Sub(out[4].ShiftAllLeft(51)).Add(l4)
+}
+
+// tighten carries once more, which leaves each limb within 2^17 of 0 to 2^51.
+func (c *wideConstants) tighten(l0, l1, l2, l3, l4 ints) (_, _, _, _, _ ints) {
+	mask := c.mask
+	return l4.ShiftAllRight(51).Mul(c.nineteen).Add(l0.And(mask)), l0.ShiftAllRight(51).Add(l1.And(mask)),
+		l1.ShiftAllRight(51).Add(l2.And(mask)), l2.ShiftAllRight(51).Add(l3.And(mask)), l3.ShiftAllRight(51).Add(l4.And(mask))
 }

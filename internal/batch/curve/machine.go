@@ -78,14 +78,15 @@ func (m *machine[V, P]) add(p, q *vectorPoint[V]) {
 // the two Z coordinates.
 func (m *machine[V, P]) finishAdding(p *vectorPoint[V], zz *V) {
 	r := m.registers
+	// In this order, a step seldom waits for the one before it.
 	P(&p.y).butterfly(&p.x, &p.y, &p.x)
 	P(&r.f).multiply(&p.t, &r.product)
-	P(&r.e).multiply(&p.x, &r.difference)
-	P(&r.h).multiply(&p.y, &r.sum)
 	P(&r.g).add(zz, zz)
+	P(&r.e).multiply(&p.x, &r.difference)
 	P(&r.g).butterfly(&r.f, &r.g, &r.f)
-	P(&r.h).butterfly(&r.e, &r.h, &r.e)
+	P(&r.h).multiply(&p.y, &r.sum)
 	P(&p.z).multiply(&r.f, &r.g)
+	P(&r.h).butterfly(&r.e, &r.h, &r.e)
 	P(&p.x).multiply(&r.e, &r.f)
 	P(&p.y).multiply(&r.g, &r.h)
 	P(&p.t).multiply(&r.e, &r.h)
