@@ -3,38 +3,46 @@ package trie
 import (
 	"cmp"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
+	"sync/atomic"
 )
 
 // A Builder makes a Tree from keys added in any order, by any number of
 // goroutines. The zero Builder is ready to use.
 type Builder struct {
-	shards [64]struct {
-		sync.Mutex
-		items []item
-		_     [32]byte // one cache line each
-	}
+	shards [64]shard
+	// nearby tends to give each core the shard that it used last, which is in its cache.
+	nearby sync.Pool
+	turn   atomic.Uint32
 }
 
-// An item carries the start of its key, so that sorting seldom visits the node.
+// A shard keeps pairs in pages, encoded as in a snapshot.
+type shard struct {
+	sync.Mutex
+	page  []byte
+	items [][]item // by page
+	_     [72]byte // no two share a cache line
+}
+
+// Pages grow, so that a small tree takes little memory.
+const firstPage, largestPage = 1 << 10, 4 << 20
+
+// An item is an encoded pair. It carries the start of its key, so that sorting seldom visits the page.
 type item struct {
-	start uint64
-	n     *node
+	start   uint64
+	encoded string
 }
 
-func newItem(k Key, parts ...[]byte) item {
-	n := newLeaf(k, parts)
-	return item{n.keyWord(0), n}
+func (it item) pair() pair {
+	p, _, _ := cutPair(view(it.encoded))
+	return p
 }
 
-// keyWord is eight bytes of n's key, from the one at offset on, padded with zeros.
-func (n *node) keyWord(offset int) uint64 {
+// keyWord is eight bytes of a clean key, from the one at offset on, padded with zeros.
+func keyWord(k Key, offset int) uint64 {
 	var word [8]byte
-	key := n.key().Bytes
-	copy(word[:], key[min(offset, len(key)):])
+	copy(word[:], k.Bytes[min(offset, len(k.Bytes)):])
 	return binary.BigEndian.Uint64(word[:])
 }
 
@@ -42,16 +50,42 @@ func compareItems(a, b item) int {
 	if a.start != b.start {
 		return cmp.Compare(a.start, b.start)
 	}
-	return a.n.key().Compare(b.n.key())
+	return a.pair().key.Compare(b.pair().key)
 }
 
 // Add adds k with a copy of the parts, joined, as its value.
 func (b *Builder) Add(k Key, parts ...[]byte) {
-	it := newItem(k, parts...)
-	s := &b.shards[rand.N(len(b.shards))]
+	checkLength(k)
+	s, _ := b.nearby.Get().(*shard)
+	if s == nil {
+		s = &b.shards[int(b.turn.Add(1)%uint32(len(b.shards)))]
+	}
 	s.Lock()
-	s.items = append(s.items, it)
+	s.add(k, parts)
 	s.Unlock()
+	b.nearby.Put(s)
+}
+
+func (s *shard) add(k Key, parts [][]byte) {
+	size := 0
+	for _, p := range parts {
+		size += len(p)
+	}
+	if need := pairOverhead + byteLen(k.Bits) + size; cap(s.page)-len(s.page) < need {
+		const usualPair = 192
+		room := min(max(2*cap(s.page), firstPage), largestPage)
+		s.page = make([]byte, 0, max(room, need))
+		s.items = append(s.items, make([]item, 0, room/usualPair))
+	}
+	start := len(s.page)
+	s.page = appendPairHead(s.page, k, size)
+	for _, p := range parts {
+		s.page = append(s.page, p...)
+	}
+	it := item{encoded: freeze(s.page[start:])}
+	it.start = keyWord(it.pair().key, 0)
+	items := &s.items[len(s.items)-1]
+	*items = append(*items, it)
 }
 
 // A Merge gives the value of a key that was added more than once. It gets the
@@ -60,54 +94,80 @@ type Merge func(k Key, values [][]byte) ([]byte, error)
 
 // Build returns the tree and empties b. No Add may run meanwhile.
 func (b *Builder) Build(merge Merge) (Tree, error) {
-	runs := make([][]item, len(b.shards))
-	for i := range runs {
-		runs[i], b.shards[i].items = b.shards[i].items, nil
+	var pages [][]item
+	for i := range b.shards {
+		s := &b.shards[i]
+		pages = append(pages, s.items...)
+		s.page, s.items = nil, nil
 	}
-	root, err := assemble(sorted(runs), merge)
-	return Tree{root}, err
+	parts := partition(pages)
+	runs, errs := make([][]run, len(parts)), make([]error, len(parts))
+	parallel(len(parts), func(i int) {
+		sortItems(parts[i], 0)
+		runs[i], errs[i] = assemble(parts[i], merge)
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return Tree{}, err
+	}
+	return joinRuns(slices.Concat(runs...))
 }
 
-// sorted joins and sorts runs on all cores. Each run is a random sample of the
-// keys, so evenly spaced keys of one cut them all into parts of about one size.
-func sorted(runs [][]item) []item {
-	const mostParts, spacing = 1024, 16
-	sample := make([]item, min(len(runs[0]), mostParts*spacing))
-	for i := range sample {
-		sample[i] = runs[0][i*len(runs[0])/len(sample)]
+// chooseCuts returns ascending items that divide all of them into parts of about one size.
+func chooseCuts(pages [][]item, total int) (cuts []item) {
+	const mostParts, leastPart, samplesPerPart = 1024, 1024, 16
+	stride := max(total/mostParts, leastPart)/samplesPerPart + 1
+	var sample []item
+	next := 0
+	for _, page := range pages {
+		for ; next < len(page); next += stride {
+			sample = append(sample, page[next])
+		}
+		next -= len(page)
 	}
 	sortItems(sample, 0)
-	var cuts []item
-	for i := spacing; i < len(sample); i += spacing {
+	for i := samplesPerPart; i < len(sample); i += samplesPerPart {
 		cuts = append(cuts, sample[i])
 	}
-	// next[i][p] counts run i's items in part p, and then is where the next one goes.
-	partOf, next := make([][]uint16, len(runs)), make([][mostParts]int, len(runs))
-	parallel(len(runs), func(i int) {
-		partOf[i] = make([]uint16, len(runs[i]))
-		for j, it := range runs[i] {
-			p, _ := slices.BinarySearchFunc(cuts, it, compareItems)
+	return cuts
+}
+
+// partition divides items into ascending ranges of keys, on all cores. Equal keys get the same part.
+func partition(pages [][]item) [][]item {
+	total := 0
+	for _, page := range pages {
+		total += len(page)
+	}
+	cuts := chooseCuts(pages, total)
+	// next[i][p] counts page i's items in part p, and then is where the next one goes.
+	partOf, next := make([][]uint16, len(pages)), make([][]int, len(pages))
+	parallel(len(pages), func(i int) {
+		partOf[i], next[i] = make([]uint16, len(pages[i])), make([]int, len(cuts)+1)
+		p := 0
+		for j, it := range pages[i] {
+			// Neighbours are often added together.
+			if p == 0 || p == len(cuts) || it.start <= cuts[p-1].start || it.start >= cuts[p].start {
+				p, _ = slices.BinarySearchFunc(cuts, it, compareItems)
+			}
 			partOf[i][j] = uint16(p)
 			next[i][p]++
 		}
 	})
-	starts := make([]int, len(cuts)+2)
-	for p := range len(cuts) + 1 {
-		at := starts[p]
-		for i := range runs {
+	all, parts := make([]item, total), make([][]item, len(cuts)+1)
+	at := 0
+	for p := range parts {
+		start := at
+		for i := range pages {
 			next[i][p], at = at, at+next[i][p]
 		}
-		starts[p+1] = at
+		parts[p] = all[start:at]
 	}
-	all := make([]item, starts[len(cuts)+1])
-	parallel(len(runs), func(i int) {
+	parallel(len(pages), func(i int) {
 		for j, p := range partOf[i] {
-			all[next[i][p]] = runs[i][j]
+			all[next[i][p]] = pages[i][j]
 			next[i][p]++
 		}
 	})
-	parallel(len(cuts)+1, func(p int) { sortItems(all[starts[p]:starts[p+1]], 0) })
-	return all
+	return parts
 }
 
 // sortItems sorts keys that agree before offset, given that each start is the
@@ -125,7 +185,7 @@ func sortItems(items []item, offset int) {
 		}
 		if tied > 1 {
 			for i := range tied {
-				items[i].start = items[i].n.keyWord(offset + 8)
+				items[i].start = keyWord(items[i].pair().key, offset+8)
 			}
 			sortItems(items[:tied], offset+8)
 			for i := range tied {
@@ -136,63 +196,42 @@ func sortItems(items []item, offset int) {
 	}
 }
 
-// parallelItems is the size of a subtree that is worth its own goroutine.
-const parallelItems = 4096
-
-// assemble links and hashes sorted items.
-func assemble(items []item, merge Merge) (*node, error) {
-	if len(items) == 0 {
-		return nil, nil
-	}
-	n := items[0].n
-	k := n.key()
-	k.Bits = common(k, items[len(items)-1].n.key(), 0)
-	same := 0
-	for same < len(items) && int(items[same].n.bits) == k.Bits {
-		same++
-	}
-	if same == 0 {
-		n = newFork(k)
-	} else if same > 1 {
-		values := make([][]byte, same)
-		for i := range values {
-			values[i] = items[i].n.value()
+// assemble makes the tries of sorted items, a block at a time so that each stays in the cache.
+func assemble(items []item, merge Merge) (runs []run, err error) {
+	s := sketches.Get().(*sketch)
+	defer s.free()
+	size := 0
+	for len(items) > 0 {
+		same := 1
+		for same < len(items) && compareItems(items[0], items[same]) == 0 {
+			same++
 		}
-		value, err := merge(k, values)
+		p, err := mergeItems(items[:same], merge)
 		if err != nil {
 			return nil, err
 		}
-		n = newLeaf(k, [][]byte{value})
+		s.pairs, items = append(s.pairs, p), items[same:]
+		size += 2*nodeSize + len(p.value)
+		if size >= runWeight || len(items) == 0 {
+			r, err := s.finish()
+			if err != nil {
+				return nil, err
+			}
+			runs, size = append(runs, r), 0
+		}
 	}
-	if err := n.adopt(items[same:], merge); err != nil {
-		return nil, err
-	}
-	n.rehash()
-	n.flags |= shared
-	return n, nil
+	return runs, nil
 }
 
-// adopt makes n's children from the sorted items that extend its key.
-func (n *node) adopt(items []item, merge Merge) (err error) {
-	at := int(n.bits)
-	split := sort.Search(len(items), func(i int) bool {
-		if at < 64 {
-			return items[i].start<<at>>63 == 1
+// mergeItems returns the one pair for items that have the same key.
+func mergeItems(items []item, merge Merge) (p pair, err error) {
+	p = items[0].pair()
+	if len(items) > 1 {
+		values := make([][]byte, len(items))
+		for i, it := range items {
+			values[i] = it.pair().value
 		}
-		return items[i].n.key().bit(at) == 1
-	})
-	if len(items) < parallelItems {
-		if n.child[0], err = assemble(items[:split], merge); err == nil {
-			n.child[1], err = assemble(items[split:], merge)
-		}
-		return err
+		p.value, err = merge(p.key, values)
 	}
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		n.child[0], err = assemble(items[:split], merge)
-		done <- err
-	}()
-	n.child[1], err = assemble(items[split:], merge)
-	return cmp.Or(<-done, err)
+	return p, err
 }

@@ -1,7 +1,6 @@
 package trie
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math/bits"
@@ -72,6 +71,6 @@ func (k Key) appendTo(dst []byte) []byte {
 
 // clean reports whether k has no spare bytes and no spare bits set.
 func (k Key) clean() bool {
-	var buf [maxKeyBytes]byte
-	return bytes.Equal(k.appendTo(buf[:0]), k.Bytes)
+	spare := -k.Bits & 7
+	return len(k.Bytes) == byteLen(k.Bits) && (spare == 0 || k.Bytes[len(k.Bytes)-1]&(1<<spare-1) == 0)
 }

@@ -73,11 +73,15 @@ func newLeaf(k Key, parts [][]byte) *node {
 	return n
 }
 
-// setKey stores k in n, or else appends it to data.
-func (n *node) setKey(k Key, data []byte) []byte {
+func checkLength(k Key) {
 	if k.Bits > MaxKeyBits {
 		panic(fmt.Sprintf("trie: key of %d bits is longer than MaxKeyBits", k.Bits))
 	}
+}
+
+// setKey stores k in n, or else appends it to data.
+func (n *node) setKey(k Key, data []byte) []byte {
+	checkLength(k)
 	n.bits = uint16(k.Bits)
 	if k.Bits > 8*inlineKey {
 		return k.appendTo(data)
@@ -91,13 +95,8 @@ func (n *node) setValue(k Key, parts [][]byte) {
 	for _, p := range parts {
 		size += len(p)
 	}
-	n.setValueIn(make([]byte, 0, size), k, parts)
-}
-
-// setValueIn keeps n's data in room, which is empty and large enough.
-func (n *node) setValueIn(room []byte, k Key, parts [][]byte) {
 	start := spill(k.Bits) + sha256.Size
-	data := n.setKey(k, room)[:start]
+	data := n.setKey(k, make([]byte, 0, size))[:start]
 	for _, p := range parts {
 		data = append(data, p...)
 	}
@@ -142,38 +141,64 @@ func (n *node) warm() (b byte) {
 func freeze(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 func view(s string) []byte   { return unsafe.Slice(unsafe.StringData(s), len(s)) }
 
-// hashNode is the one definition of a node's hash. An absent part is empty,
-// and k is clean.
-func hashNode(k Key, valueHash, child0, child1 []byte) Hash {
-	var buf [3 + maxKeyBytes + 3*sha256.Size]byte
-	buf[1], buf[2] = byte(k.Bits>>8), byte(k.Bits)
-	end := 3 + copy(buf[3:], k.Bytes)
-	for i, part := range [...][]byte{valueHash, child0, child1} {
-		if len(part) != 0 {
-			buf[0] |= 1 << i
-			*(*Hash)(buf[end:]) = Hash(part)
-			end += sha256.Size
-		}
-	}
-	return sha256.Sum256(buf[:end])
+const maxMessage = 3 + maxKeyBytes + 3*sha256.Size
+
+// A message has room for the bytes that a node's hash is of.
+type message [maxMessage]byte
+
+// write is the one definition of those bytes, and returns their length. An
+// absent part is empty, and k is clean.
+func (m *message) write(k Key, valueHash, child0, child1 []byte) int {
+	m[0], m[1], m[2] = 0, byte(k.Bits>>8), byte(k.Bits)
+	end := 3 + copy(m[3:], k.Bytes)
+	end = m.writePart(end, 1, valueHash)
+	end = m.writePart(end, 2, child0)
+	return m.writePart(end, 4, child1)
 }
 
-// rehash brings the hashes of n and everything below it up to date.
-func (n *node) rehash() {
-	var sums [2][]byte
-	for i, c := range n.child {
-		if c != nil {
-			if c.flags&hashed == 0 {
-				c.rehash()
-			}
-			sums[i] = c.hash[:]
-		}
+func (m *message) writePart(end int, bit byte, part []byte) int {
+	if len(part) == 0 {
+		return end
 	}
+	m[0] |= bit
+	*(*Hash)(m[end:]) = Hash(part)
+	return end + sha256.Size
+}
+
+func hashNode(k Key, valueHash, child0, child1 []byte) Hash {
+	var m message
+	return sha256.Sum256(m[:m.write(k, valueHash, child0, child1)])
+}
+
+// writeMessage is message.write for a node whose children are hashed.
+func (n *node) writeMessage(m *message) int {
 	var valueHash []byte
 	if n.flags&valued != 0 {
 		valueHash = n.valueHash()
 	}
-	n.hash = hashNode(n.key(), valueHash, sums[0], sums[1])
+	return m.write(n.key(), valueHash, n.child[0].hashIfAny(), n.child[1].hashIfAny())
+}
+
+func (n *node) hashIfAny() []byte {
+	if n == nil {
+		return nil
+	}
+	return n.hash[:]
+}
+
+func (n *node) setHash(sum Hash) {
+	n.hash = sum
 	n.weigh()
 	n.flags |= hashed
+}
+
+// rehash brings the hashes of n and everything below it up to date.
+func (n *node) rehash() {
+	for _, c := range n.child {
+		if c != nil && c.flags&hashed == 0 {
+			c.rehash()
+		}
+	}
+	var m message
+	n.setHash(sha256.Sum256(m[:n.writeMessage(&m)]))
 }

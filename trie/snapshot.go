@@ -20,6 +20,9 @@ const (
 	snapshotMagic = "cadastre trie snapshot v1\n"
 	blockSize     = 1 << 18
 	maxBlockSize  = 1 << 30
+	pairOverhead  = 2 + 4
+	// runWeight is the memory that the nodes of one block should take.
+	runWeight = 2 * blockSize
 )
 
 // ErrSnapshot is wrapped by the errors that report a damaged snapshot.
@@ -69,7 +72,7 @@ func cut(root *node, block func([]piece)) {
 	var pieces []piece
 	var weight int
 	add := func(p piece, more int) {
-		if pieces, weight = append(pieces, p), weight+more; weight >= 2*blockSize {
+		if pieces, weight = append(pieces, p), weight+more; weight >= runWeight {
 			block(pieces)
 			pieces, weight = nil, 0
 		}
@@ -97,15 +100,54 @@ func encode(pieces []piece) *[]byte {
 	b := blocks.Get().(*[]byte)
 	*b = append((*b)[:0], 0, 0, 0, 0)
 	for _, p := range pieces {
-		r := Reader{root: p.n}
-		r.Scan(Key{}, Key{}, func(k Key, value []byte) bool {
-			*b = append(binary.BigEndian.AppendUint16(*b, uint16(k.Bits)), k.Bytes...)
-			*b = append(binary.BigEndian.AppendUint32(*b, uint32(len(value))), value...)
-			return !p.topOnly
-		})
+		if p.topOnly {
+			*b = p.n.appendPair(*b)
+		} else {
+			*b = p.n.appendSubtree(*b)
+		}
 	}
 	binary.BigEndian.PutUint32(*b, uint32(len(*b)-4))
 	return b
+}
+
+func (n *node) appendSubtree(b []byte) []byte {
+	for ; n != nil; n = n.child[1] {
+		if n.flags&valued != 0 {
+			b = n.appendPair(b)
+		}
+		if n.child[0] != nil {
+			b = n.child[0].appendSubtree(b)
+		}
+	}
+	return b
+}
+
+func (n *node) appendPair(b []byte) []byte {
+	value := n.value()
+	return append(appendPairHead(b, n.key(), len(value)), value...)
+}
+
+// appendPairHead appends the part of a pair that precedes its value.
+func appendPairHead(b []byte, k Key, valueSize int) []byte {
+	b = k.appendTo(binary.BigEndian.AppendUint16(b, uint16(k.Bits)))
+	return binary.BigEndian.AppendUint32(b, uint32(valueSize))
+}
+
+// cutPair returns the pair at the front of b, and the rest.
+func cutPair(b []byte) (p pair, rest []byte, ok bool) {
+	if len(b) < pairOverhead {
+		return pair{}, nil, false
+	}
+	bits := int(binary.BigEndian.Uint16(b))
+	end := 2 + byteLen(bits)
+	if bits > MaxKeyBits || len(b) < end+4 {
+		return pair{}, nil, false
+	}
+	size, rest := binary.BigEndian.Uint32(b[end:]), b[end+4:]
+	if uint64(size) > uint64(len(rest)) {
+		return pair{}, nil, false
+	}
+	return pair{Key{b[2:end], bits}, rest[:size]}, rest[size:], true
 }
 
 // ReadSnapshot reads one snapshot, and not a byte more. It recomputes every
@@ -123,14 +165,10 @@ func ReadSnapshot(r io.Reader) (Tree, error) {
 	if err != nil {
 		return Tree{}, err
 	}
-	var x Txn
-	for i, run := range runs {
-		if i > 0 && runs[i-1].last.Compare(run.first) >= 0 {
-			return Tree{}, errOrder
-		}
-		x.root = join(x.root, run.root)
+	t, err := joinRuns(runs)
+	if err != nil {
+		return Tree{}, err
 	}
-	t := x.Commit()
 	if want := Hash(head[len(snapshotMagic):]); t.Root() != want {
 		return Tree{}, fmt.Errorf("%w: it hashes to %x but claims %x", ErrSnapshot, t.Root(), want)
 	}
@@ -139,28 +177,32 @@ func ReadSnapshot(r io.Reader) (Tree, error) {
 
 var errOrder = fmt.Errorf("%w: its keys are out of order", ErrSnapshot)
 
-// A run is the trie of one block's pairs.
-type run struct {
-	root        *node
-	first, last Key
-}
-
-func readRuns(r io.Reader) ([]*run, error) {
+func readRuns(r io.Reader) ([]run, error) {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	var runs []*run
+	var decoded []*run
 	for {
 		b := blocks.Get().(*[]byte)
-		if err := readBlock(r, b); err != nil || len(*b) == 0 {
-			return runs, errors.Join(err, g.Wait())
+		if err := readBlock(r, b); err != nil {
+			return nil, errors.Join(err, g.Wait())
+		}
+		if len(*b) == 0 {
+			break
 		}
 		next := new(run)
-		runs = append(runs, next)
-		g.Go(func() error {
+		decoded = append(decoded, next)
+		g.Go(func() (err error) {
 			defer blocks.Put(b)
-			return next.decode(*b)
+			*next, err = decode(*b)
+			return err
 		})
 	}
+	err := g.Wait()
+	runs := make([]run, len(decoded))
+	for i, r := range decoded {
+		runs[i] = *r
+	}
+	return runs, err
 }
 
 func readBlock(r io.Reader, b *[]byte) error {
@@ -194,32 +236,18 @@ func readFull(r io.Reader, b []byte) error {
 
 var errBlock = fmt.Errorf("%w: a block is malformed", ErrSnapshot)
 
-func (r *run) decode(b []byte) error {
+func decode(b []byte) (run, error) {
 	s := sketches.Get().(*sketch)
-	defer sketches.Put(s)
-	s.reset()
+	defer s.free()
 	for len(b) > 0 {
-		if len(b) < 2 {
-			return errBlock
+		p, rest, ok := cutPair(b)
+		if !ok || !p.key.clean() {
+			return run{}, errBlock
 		}
-		bits := int(binary.BigEndian.Uint16(b))
-		end := 2 + byteLen(bits)
-		if bits > MaxKeyBits || len(b) < end+4 {
-			return errBlock
+		if len(s.pairs) > 0 && s.pairs[len(s.pairs)-1].key.Compare(p.key) >= 0 {
+			return run{}, errOrder
 		}
-		k, size, rest := Key{b[2:end], bits}, binary.BigEndian.Uint32(b[end:]), b[end+4:]
-		if !k.clean() || uint64(size) > uint64(len(rest)) {
-			return errBlock
-		}
-		if len(s.spine) == 0 {
-			r.first = k
-		} else if r.last.Compare(k) >= 0 {
-			return errOrder
-		}
-		s.add(k, rest[:size])
-		r.last, b = k, rest[size:]
+		s.pairs, b = append(s.pairs, p), rest
 	}
-	r.root = s.finish()
-	r.first.Bytes, r.last.Bytes = slices.Clone(r.first.Bytes), slices.Clone(r.last.Bytes)
-	return nil
+	return s.finish()
 }
