@@ -9,14 +9,14 @@
 // Each key appears once however often it signed, and one long sum costs far less
 // for each term than many short ones. The factor 8 leaves every error in the
 // group of prime order, so errors cancel only by guessing a weight: about one chance
-// in 2^127. When the sum fails, locate.go finds the culprits.
+// in 2^127. Several batches can share their keys' terms (settle.go). When a sum
+// fails, locate.go finds the culprits.
 //
 // A signature is accepted only by such a sum or by sig.Verify, and is refused
 // only by sig.Verify.
 package batch
 
 import (
-	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"slices"
 
@@ -26,62 +26,72 @@ import (
 )
 
 const (
-	weightBits = 127
 	// With fewer signatures than this, a sum saves little or nothing.
 	fewest = 8
+	// After this many searches, whatever is left is checked one by one.
+	maxSearches = 3
+
+	// NoWord stands for the word of a key that is in no dictionary.
+	NoWord = ^uint32(0)
 )
 
-// A Verifier collects signatures and checks them together. Keep one for each
-// goroutine and reuse it. It holds about 550 bytes for each signature of its
-// largest batch.
+// A Verifier collects a batch of signatures and checks them together. Keep one for
+// each goroutine and reuse it. It holds about 130 bytes for each signature of its
+// largest batch, or 270 if that had bad ones, and up to 50 MiB for keys and sums.
 type Verifier struct {
-	items    []*item
-	keys     []key
-	keyIndex []int32 // a hash table of positions in keys, plus one
-	bad      []int
-	hints    []byte
+	// The batch in hand.
+	pages  []*page
+	queued int
+	summed int // how many of them are in the sum that has begun
+	hints  []byte
+	bad    []int
 
-	random rand.Source
-	verify func(sig.PublicKey, [32]byte, sig.Signature) bool // sig.Verify; a test counts the calls
-	curve  curve.Workspace
-	hashes *multihash.Queue // owes some of the items their digests
+	keys    keyTable
+	ledger  ledger
+	nonces  *curve.RandomSum
+	current tally
 
-	// Working memory, kept between batches.
-	pending   []int32
-	weights   []weight
-	terms     []curve.Term
-	keySums   []accumulator
-	keysInSum []int32
-}
+	deferred []tally
+	failed   []int // ids for Settle to return
+	// wary counts the batches that are still to be searched before they are summed.
+	// proven is set once a batch has shown whether that is needed.
+	wary     int
+	proven   bool
+	rate     errorRate
+	lastSize int
 
-type item struct {
-	signature sig.Signature
-	digest    [32]byte
-	key       int32        // index in Verifier.keys
-	challenge [64]byte     // h, not reduced
-	nonce     curve.Affine // R
+	curve   curve.Workspace
+	decoder curve.HintedDecoder
+	hashes  *multihash.Queue // owes some of the pages their digests
+	hasher  *multihash.Hasher512
+	scratch *scratch
+	terms   []curve.Term
+
+	// Tests replace these.
+	probes rand.Source
+	verify func(sig.PublicKey, [32]byte, sig.Signature) bool
 }
 
 // New returns an empty Verifier.
 func New() *Verifier {
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // documented never to fail
-	return &Verifier{random: rand.NewChaCha8(seed), verify: sig.Verify, hashes: new(multihash.Queue)}
+	v := &Verifier{probes: rand.NewPCG(rand.Uint64(), rand.Uint64()), verify: sig.Verify, rate: plannedRate}
+	v.keys.reset()
+	return v
 }
 
 // Add queues one signature. It keeps none of the pointers.
 func (v *Verifier) Add(public *sig.PublicKey, digest *[32]byte, s *sig.Signature) {
-	v.add(public, s).digest = *digest
+	*v.Next(NoWord, public, s) = *digest
 }
 
 // AddMessage is Add for the digest that is the SHA-256 of prefix followed by data.
 // Hashing many messages together costs much less than hashing each.
 func (v *Verifier) AddMessage(public *sig.PublicKey, prefix string, data []byte, s *sig.Signature) {
-	v.hashes.Add(&v.add(public, s).digest, prefix, data)
+	if v.hashes == nil {
+		v.hashes = new(multihash.Queue)
+	}
+	v.hashes.Add(v.Next(NoWord, public, s), prefix, data)
 }
-
-// NoWord stands for the word of a key that is in no dictionary.
-const NoWord = ^uint32(0)
 
 // Next queues one signature, and returns the place for its digest. Fill that in
 // before the next call of Flush, Verify or Defer. It keeps none of the pointers.
@@ -89,11 +99,17 @@ const NoWord = ^uint32(0)
 // word is the key's number in a dictionary, or NoWord. It only makes the key quicker
 // to find, so dictionaries may change at any time.
 func (v *Verifier) Next(word uint32, public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
-	return &v.add(public, s).digest
+	if v.queued == len(v.pages)*pageSize {
+		v.pages = append(v.pages, new(page))
+	}
+	p, i := v.at(v.queued)
+	v.queued++
+	p.keys[i] = v.keys.find(word, public)
+	return p.set(i, public, s)
 }
 
 // Len returns how many signatures are queued.
-func (v *Verifier) Len() int { return len(v.items) }
+func (v *Verifier) Len() int { return v.queued }
 
 // UseHints offers hints, as a Hinter makes them, for the batch that is about to be
 // queued. They are not trusted, and must stay unchanged until the batch ends.
@@ -101,128 +117,116 @@ func (v *Verifier) UseHints(hints []byte) { v.hints = hints }
 
 // Flush says that every digest so far is filled in, so that work on them can start
 // while they are in the cache. It is optional.
-func (v *Verifier) Flush() { v.hashes.Flush() }
+func (v *Verifier) Flush() {
+	if v.wary == 0 && v.queued-v.summed >= pageSize {
+		v.flushDigests()
+		v.sumUpTo(v.queued/pageSize*pageSize, max(v.queued, v.lastSize), false)
+	}
+}
 
-// Discard ends the batch without checking it.
-func (v *Verifier) Discard() {
-	v.hashes.Flush()
-	v.items, v.keys, v.keyIndex, v.hints = v.items[:0], v.keys[:0], v.keyIndex[:0], nil
+func (v *Verifier) flushDigests() {
+	if v.hashes != nil {
+		v.hashes.Flush()
+	}
+}
+
+// Verify ends the batch. It returns the positions, in ascending order, of the queued
+// signatures that sig.Verify refuses.
+func (v *Verifier) Verify() (bad []int) {
+	v.check(false)
+	return v.end()
 }
 
 // Defer ends the batch as Verify does, but may leave part of the check to Settle,
 // which does it once for many batches. The signatures that it returns are bad. The
 // others are good only if Settle does not return id.
-func (v *Verifier) Defer(id int) (bad []int) { return v.Verify() }
-
-// Settle finishes the deferred checks. It returns the ids of the batches that hold
-// more bad signatures than Defer found. Queue each of them again, and Verify it.
-func (v *Verifier) Settle() (failed []int) { return nil }
-
-func (v *Verifier) add(public *sig.PublicKey, s *sig.Signature) *item {
-	if len(v.items) == cap(v.items) {
-		v.items = append(v.items, nil)[:len(v.items)]
+func (v *Verifier) Defer(id int) (bad []int) {
+	if v.check(v.proven) {
+		v.current.id = id
+		v.deferred = append(v.deferred, v.current)
 	}
-	v.items = v.items[:len(v.items)+1]
-	if v.items[len(v.items)-1] == nil {
-		v.items[len(v.items)-1] = new(item)
-	}
-	it := v.items[len(v.items)-1]
-	it.signature, it.key = *s, v.indexOf(public)
-	return it
+	return v.end()
 }
 
-// Verify returns the positions, in ascending order, of the queued signatures
-// that sig.Verify refuses, and empties the queue.
-func (v *Verifier) Verify() (bad []int) {
-	v.hashes.Flush()
-	if len(v.items) < fewest {
-		for id := range v.items {
-			v.checkAlone(int32(id))
-		}
-	} else {
-		v.decodeKeys()
-		v.decodeItems()
-		v.checkTogether()
-	}
+// Discard ends the batch without checking it.
+func (v *Verifier) Discard() {
+	v.flushDigests()
+	v.end()
+}
+
+func (v *Verifier) end() (bad []int) {
 	bad = v.bad
 	slices.Sort(bad)
-	v.bad = nil
-	v.Discard()
+	v.lastSize = max(v.queued, v.lastSize/2)
+	v.queued, v.summed, v.hints, v.bad = 0, 0, nil, nil
+	v.makeRoom()
 	return bad
 }
 
+// check judges the batch. If it may defer, it can instead leave v.current for Settle,
+// and then reports true.
+func (v *Verifier) check(mayDefer bool) (deferred bool) {
+	v.flushDigests()
+	if v.queued < fewest {
+		for id := range v.queued {
+			v.checkAlone(id)
+		}
+		return false
+	}
+	v.proven = true
+	if v.wary == 0 {
+		v.sumUpTo(v.queued, v.queued, false)
+		v.current.nonces = v.nonces.Finish()
+		if mayDefer || v.holds(v.current) {
+			return mayDefer
+		}
+	}
+	return v.searchAndSum(mayDefer)
+}
+
+// searchAndSum is check for a batch that is known or likely to hold errors. A search
+// can overlook some, so a sum of the rest with new secret weights has the last word.
+func (v *Verifier) searchAndSum(mayDefer bool) (deferred bool) {
+	v.bad = nil // decoding finds these again
+	v.decodeAndKeep()
+	for searches := range maxSearches {
+		found := v.locate(v.pending())
+		if searches == 0 {
+			v.learn(found > 0)
+		}
+		v.summed = 0
+		v.sumUpTo(v.queued, v.queued, true)
+		v.current.nonces = v.nonces.Finish()
+		if mayDefer || v.holds(v.current) {
+			return mayDefer
+		}
+	}
+	for _, id := range v.pending() {
+		v.checkAlone(int(id))
+	}
+	return false
+}
+
+// learn notes whether a batch held errors. Searching a clean batch wastes about a
+// third of what it costs to learn only from Settle that a batch failed. So searching
+// first pays when more than about one batch in three fails.
+func (v *Verifier) learn(failed bool) {
+	const gain, most = 2, 16
+	if failed {
+		v.wary = min(most, v.wary+gain)
+	} else {
+		v.wary = max(0, v.wary-1)
+	}
+}
+
 // checkAlone gives one signature its final verdict, and reports whether it is good.
-func (v *Verifier) checkAlone(id int32) bool {
-	it := v.items[id]
-	good := v.verify(v.keys[it.key].public, it.digest, it.signature)
+func (v *Verifier) checkAlone(id int) bool {
+	p, i := v.at(id)
+	good := v.verify(p.get(i))
 	if !good {
-		v.bad = append(v.bad, int(id))
+		v.bad = append(v.bad, id)
 	}
 	return good
-}
-
-// decodeItems finds every R and h. It lists in v.pending the signatures that are
-// well formed, and judges the others.
-func (v *Verifier) decodeItems() {
-	v.pending = v.pending[:0]
-	var (
-		encodings  [curve.Group][32]byte
-		nonces     [curve.Group]curve.Affine
-		messages   [curve.Group]multihash.Message
-		challenges [curve.Group][64]byte
-	)
-	for first := 0; first < len(v.items); first += curve.Group {
-		group := v.items[first:min(first+curve.Group, len(v.items))]
-		for i := range group {
-			it, message := group[i], &messages[i]
-			encodings[i] = [32]byte(it.signature[:32])
-			*(*[32]byte)(message[:]) = encodings[i]
-			*(*[32]byte)(message[32:]) = v.keys[it.key].public
-			*(*[32]byte)(message[64:]) = it.digest
-		}
-		v.curve.Decode(nonces[:], encodings[:len(group)])
-		multihash.Sum512(challenges[:], messages[:len(group)])
-		for i := range group {
-			it, id := group[i], int32(first+i)
-			it.nonce, it.challenge = nonces[i], challenges[i]
-			if it.nonce.Valid() && v.keys[it.key].point.Valid() && isCanonical(it.response()) {
-				v.pending = append(v.pending, id)
-			} else {
-				v.checkAlone(id)
-			}
-		}
-	}
-}
-
-func (it *item) response() *[32]byte { return (*[32]byte)(it.signature[32:]) }
-
-// checkTogether judges the signatures in v.pending.
-func (v *Verifier) checkTogether() {
-	v.weights = resize(v.weights, len(v.items))
-	for id := range v.weights {
-		v.weights[id] = weight{v.random.Uint64(), v.random.Uint64() >> (128 - weightBits)}
-	}
-	secret := func(_ int, id int32) weight { return v.weights[id] }
-	remainder := v.sumErrors(v.pending, secret, weightBits)
-
-	// The search draws its own short weights, so it can overlook an error but
-	// learns nothing of the secret ones. Those have the last word.
-	for searches := 0; !remainder.IsIdentity(); searches++ {
-		if searches == maxSearches {
-			for _, id := range v.pending {
-				v.checkAlone(id)
-			}
-			return
-		}
-		found := v.locate(v.pending)
-		explained := v.sumErrors(found, secret, weightBits)
-		remainder.Subtract(&explained)
-		slices.Sort(found)
-		v.pending = slices.DeleteFunc(v.pending, func(id int32) bool {
-			_, judged := slices.BinarySearch(found, id)
-			return judged
-		})
-	}
 }
 
 // resize returns s with length n. New elements hold whatever was there before.

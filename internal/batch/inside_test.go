@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/cadastre/internal/batch/curve"
 	"meridian.example/cadastre/internal/drill/fastsign"
 	"meridian.example/cadastre/sig"
 )
@@ -23,16 +24,21 @@ func TestAccumulatorLosesNoCarry(t *testing.T) {
 	var sum accumulator
 	want := new(big.Int)
 	for i := range 2000 {
-		z, n := weight{1<<64 - 1, 1<<64 - 1}, bytes.Repeat([]byte{0xff}, 32<<(i%2))
+		z := curve.Weight{Low: 1<<64 - 1, High: 1<<64 - 1, Top: 15}
+		n := bytes.Repeat([]byte{0xff}, 32<<(i%2))
 		if i%3 == 0 {
-			z = weight{random.Uint64(), random.Uint64()}
+			z = curve.Weight{Low: random.Uint64(), High: random.Uint64(), Top: random.Uint64() % 16}
 			_, _ = random.Read(n)
 		}
-		sum.addProduct(z, n)
-		product := new(big.Int).Lsh(new(big.Int).SetUint64(z.high), 64)
-		product.Add(product, new(big.Int).SetUint64(z.low))
+		z.Negative = i%40 >= 10 && i%40 < 30 // so that the sum often crosses zero
+		sum.addProduct(&z, n)
+		size := z.Term(curve.Base).Scalar
+		product := littleEndian(size[:])
+		if z.Negative {
+			product.Neg(product)
+		}
 		want.Add(want, product.Mul(product, littleEndian(n))).Mod(want, order)
-		if got := sum.reduce(); littleEndian(got.Bytes()).Cmp(want) != 0 {
+		if got := sum.reduce(); littleEndian(got[:]).Cmp(want) != 0 {
 			t.Fatalf("wrong sum after %d products", i+1)
 		}
 	}
@@ -71,7 +77,7 @@ func (v *Verifier) CountChecksAlone() *int {
 func TestGoodSignaturesAreSeldomCheckedAlone(t *testing.T) {
 	for _, badEvery := range []int{1 << 30, 333} {
 		v := New()
-		v.random = rand.NewChaCha8([32]byte{})
+		v.probes = rand.NewChaCha8([32]byte{})
 		alone := v.CountChecksAlone()
 		want := queue(v, 10000, badEvery)
 		if got := v.Verify(); !slices.Equal(got, want) || *alone > 2*len(want) {
@@ -80,23 +86,15 @@ func TestGoodSignaturesAreSeldomCheckedAlone(t *testing.T) {
 	}
 }
 
-// blind gives every weight at random, and then every probe the same value.
-type blind struct {
-	rand.Source
-	honest int
-}
+// blind gives every probe the same value.
+type blind struct{}
 
-func (b *blind) Uint64() uint64 {
-	if b.honest--; b.honest < 0 {
-		return 0
-	}
-	return b.Source.Uint64()
-}
+func (blind) Uint64() uint64 { return 0 }
 
 func TestErrorsThatEverySearchOverlooksAreStillFound(t *testing.T) {
 	const n = 100
 	v, signer := New(), fastsign.New([32]byte{8})
-	v.random = &blind{rand.NewChaCha8([32]byte{}), 2*n + 1}
+	v.probes = blind{}
 	key := signer.FreshKey()
 	for i := range n {
 		s := signer.Sign(&key, [32]byte{})

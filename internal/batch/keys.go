@@ -2,101 +2,97 @@ package batch
 
 import (
 	"hash/maphash"
-	"sync/atomic"
 
 	"meridian.example/cadastre/internal/batch/curve"
 	"meridian.example/cadastre/sig"
 )
 
-type key struct {
-	public sig.PublicKey
-	point  curve.Affine // not valid if public is no point, or is of small order
+const (
+	baseKey   = 0       // the base point is summed like a key
+	mostWords = 1 << 20 // bounds keyTable.byWord
+)
+
+// A keyTable numbers keys and decodes each once. It lasts from batch to batch.
+type keyTable struct {
+	publics []sig.PublicKey
+	points  []curve.Affine // of the first keys; decode catches up
+	usable  []bool         // false if the key is no point, or is of small order
+
+	byWord []int32 // guesses, which find checks
+	// byHash is a hash table, in which 0 is empty. A Go map would hold every key a
+	// second time, and miss the cache more.
+	byHash []int32
 }
 
-// indexOf returns the position of public in v.keys, adding it if need be. A Go
-// map would hold every key a second time, and miss the cache more.
-func (v *Verifier) indexOf(public *sig.PublicKey) int32 {
-	if 3*len(v.keys) >= len(v.keyIndex) {
-		v.keyIndex = resize(v.keyIndex, max(64, 4*len(v.keyIndex)))
-		clear(v.keyIndex)
-		for i := range v.keys {
-			*v.slotOf(&v.keys[i].public) = int32(i + 1)
+func (t *keyTable) reset() {
+	t.publics = append(t.publics[:0], sig.PublicKey{})
+	t.points = append(t.points[:0], curve.Base)
+	t.usable = append(t.usable[:0], true)
+	clear(t.byHash)
+}
+
+// find returns the number of public, adding it if need be.
+func (t *keyTable) find(word uint32, public *sig.PublicKey) int32 {
+	if uint(word) < uint(len(t.byWord)) {
+		if k := t.byWord[word]; k != baseKey && int(k) < len(t.publics) && same(&t.publics[k], public) {
+			return k
 		}
 	}
-	slot := v.slotOf(public)
+	k := t.findByHash(public)
+	if word < mostWords {
+		t.byWord = resize(t.byWord, max(len(t.byWord), int(word)+1))
+		t.byWord[word] = k
+	}
+	return k
+}
+
+// same is *a == *b without a call.
+func same(a, b *sig.PublicKey) bool {
+	return [16]byte(a[:]) == [16]byte(b[:]) && [16]byte(a[16:]) == [16]byte(b[16:])
+}
+
+func (t *keyTable) findByHash(public *sig.PublicKey) int32 {
+	if 2*len(t.publics) >= len(t.byHash) {
+		t.byHash = make([]int32, max(64, 2*len(t.byHash)))
+		for k := baseKey + 1; k < len(t.publics); k++ {
+			*t.slotOf(&t.publics[k]) = int32(k)
+		}
+	}
+	slot := t.slotOf(public)
 	if *slot == 0 {
-		v.keys = append(v.keys, key{public: *public})
-		*slot = int32(len(v.keys))
+		*slot = int32(len(t.publics))
+		t.publics = append(t.publics, *public)
 	}
-	return *slot - 1
-}
-
-// slotOf returns the slot of v.keyIndex that holds public, or else the empty one
-// where it belongs.
-func (v *Verifier) slotOf(public *sig.PublicKey) *int32 {
-	for i := hashOf(public); ; i++ {
-		slot := &v.keyIndex[i&uint64(len(v.keyIndex)-1)]
-		if *slot == 0 || v.keys[*slot-1].public == *public {
-			return slot
-		}
-	}
+	return *slot
 }
 
 // hashSeed is secret, so that nobody can choose keys that collide.
 var hashSeed = maphash.MakeSeed()
 
-func hashOf(public *sig.PublicKey) uint64 { return maphash.Bytes(hashSeed, public[:]) }
-
-// knownKeys saves decoding a key again in every batch. All Verifiers share it,
-// without locks. Each key has two places, and when both are taken a newcomer
-// replaces one, which bounds the cache at 26 MiB.
-var knownKeys [1 << 17][2]atomic.Pointer[key]
-
-func placesOf(public *sig.PublicKey) *[2]atomic.Pointer[key] {
-	return &knownKeys[hashOf(public)%uint64(len(knownKeys))]
-}
-
-func recall(k *key) bool {
-	places := placesOf(&k.public)
-	for i := range places {
-		if known := places[i].Load(); known != nil && known.public == k.public {
-			k.point = known.point
-			return true
+// slotOf returns the slot of t.byHash that holds public, or else the empty one
+// where it belongs.
+func (t *keyTable) slotOf(public *sig.PublicKey) *int32 {
+	for i := maphash.Bytes(hashSeed, public[:]); ; i++ {
+		slot := &t.byHash[i&uint64(len(t.byHash)-1)]
+		if *slot == 0 || same(&t.publics[*slot], public) {
+			return slot
 		}
 	}
-	return false
 }
 
-func remember(k key, coin uint64) {
-	places := placesOf(&k.public)
-	if !places[0].CompareAndSwap(nil, &k) && !places[1].CompareAndSwap(nil, &k) {
-		places[coin%2].Store(&k)
-	}
-}
-
-// decodeKeys fills in the point of each of v.keys.
-func (v *Verifier) decodeKeys() {
-	var (
-		missing   [curve.Group]*key
-		encodings [curve.Group][32]byte
-		points    [curve.Group]curve.Affine
-		n         int
-	)
-	for i := range v.keys {
-		if k := &v.keys[i]; !recall(k) {
-			missing[n], encodings[n] = k, k.public
-			n++
+// decode finds the points of the keys that are new.
+func (t *keyTable) decode(w *curve.Workspace) {
+	for len(t.points) < len(t.publics) {
+		first := len(t.points)
+		var encodings [curve.Group][32]byte
+		n := min(len(encodings), len(t.publics)-first)
+		for i := range n {
+			encodings[i] = t.publics[first+i]
 		}
-		if n < curve.Group && i < len(v.keys)-1 {
-			continue
+		t.points = resize(t.points, first+n)
+		w.Decode(t.points[first:], encodings[:n])
+		for _, p := range t.points[first:] {
+			t.usable = append(t.usable, p.Valid() && !p.SmallOrder())
 		}
-		v.curve.Decode(points[:], encodings[:n])
-		for j, k := range missing[:n] {
-			if !points[j].SmallOrder() {
-				k.point = points[j]
-			}
-			remember(*k, v.random.Uint64())
-		}
-		n = 0
 	}
 }

@@ -5,51 +5,84 @@ import (
 	"math/bits"
 
 	"filippo.io/edwards25519"
+
+	"meridian.example/cadastre/internal/batch/curve"
 )
 
-// A weight is how many times a signature counts in a sum.
-type weight struct{ low, high uint64 }
-
-// An accumulator sums products as a plain integer, so that a key pays for one
-// reduction modulo the group order however often it signed.
-type accumulator struct {
-	words    [11]uint64 // 512 + 128 bits for a product, and 64 to spare
-	products int
-}
+// An accumulator sums products as a plain integer in two's complement, so that a key
+// pays for one reduction modulo the group order however often it signed. A product
+// has up to 512 + 132 bits, which leaves 59 to spare.
+type accumulator [11]uint64
 
 // addProduct adds z times the little-endian number n, of 32 or 64 bytes.
-func (a *accumulator) addProduct(z weight, n []byte) {
-	a.products++
-	var owed0, owed1, carry uint64 // two words of the product still to be added
-	i := 0
-	for ; len(n) >= 8; i, n = i+1, n[8:] {
-		word := binary.LittleEndian.Uint64(n)
-		high0, low0 := bits.Mul64(word, z.low)
-		high1, low1 := bits.Mul64(word, z.high)
-		low0, carry = bits.Add64(low0, a.words[i], 0)
-		low1, carry = bits.Add64(low1, high0, carry)
-		high1, _ = bits.Add64(high1, 0, carry)
-		a.words[i], carry = bits.Add64(low0, owed0, 0)
-		owed0, carry = bits.Add64(low1, owed1, carry)
-		owed1, _ = bits.Add64(high1, 0, carry)
+func (a *accumulator) addProduct(z *curve.Weight, n []byte) {
+	// Subtracting is adding to the complement: a - x = ^(^a + x).
+	var flip uint64
+	if z.Negative {
+		flip = 1<<64 - 1
 	}
-	a.words[i], carry = bits.Add64(a.words[i], owed0, 0)
-	a.words[i+1], carry = bits.Add64(a.words[i+1], owed1, carry)
-	for i += 2; i < len(a.words); i++ {
-		a.words[i], carry = bits.Add64(a.words[i], 0, carry)
+	var owed0, owed1, owed2, carry uint64 // three words of the product still to be added
+	words := min(len(n)/8, 8)
+	for i := range words {
+		word := binary.LittleEndian.Uint64(n[8*i : 8*i+8])
+		high, low := bits.Mul64(word, z.Low)
+		low, carry = bits.Add64(low, a[i]^flip, 0)
+		high, _ = bits.Add64(high, 0, carry)
+		low, carry = bits.Add64(low, owed0, 0)
+		passed, _ := bits.Add64(high, 0, carry)
+		a[i] = low ^ flip
+		owed0, passed = multiplyAdd(word, z.High, owed1, passed)
+		owed1, owed2 = multiplyAdd(word, z.Top, owed2, passed)
+	}
+	carry = 0
+	for i := words; i < len(a); i++ {
+		owed0, carry = bits.Add64(a[i]^flip, owed0, carry)
+		a[i], owed0, owed1, owed2 = owed0^flip, owed1, owed2, 0
+	}
+}
+
+// multiplyAdd returns ab + c + d, which always fits in two words.
+func multiplyAdd(a, b, c, d uint64) (low, high uint64) {
+	high, low = bits.Mul64(a, b)
+	low, carry := bits.Add64(low, c, 0)
+	high, _ = bits.Add64(high, 0, carry)
+	low, carry = bits.Add64(low, d, 0)
+	high, _ = bits.Add64(high, 0, carry)
+	return low, high
+}
+
+func (a *accumulator) add(b *accumulator) {
+	var carry uint64
+	for i := range a {
+		a[i], carry = bits.Add64(a[i], b[i], carry)
+	}
+}
+
+func (a *accumulator) negate() {
+	var borrow uint64
+	for i := range a {
+		a[i], borrow = bits.Sub64(0, a[i], borrow)
 	}
 }
 
 // reduce returns the sum modulo the group order.
-func (a *accumulator) reduce() edwards25519.Scalar {
+func (a *accumulator) reduce() [32]byte {
+	size, negative := *a, int64(a[len(a)-1]) < 0
+	if negative {
+		size.negate()
+	}
 	var wide [96]byte
-	for i, word := range a.words {
+	for i, word := range size {
 		binary.LittleEndian.PutUint64(wide[8*i:], word)
 	}
 	var low, high edwards25519.Scalar
 	_, _ = low.SetUniformBytes(wide[:64])    // fails only on a wrong length
 	_, _ = high.SetCanonicalBytes(wide[64:]) // 192 bits are below the order
-	return *low.MultiplyAdd(&high, twoTo512, &low)
+	low.MultiplyAdd(&high, twoTo512, &low)
+	if negative {
+		low.Negate(&low)
+	}
+	return [32]byte(low.Bytes())
 }
 
 var twoTo512 = func() *edwards25519.Scalar {

@@ -12,9 +12,15 @@ import "crypto/sha512"
 // one block of SHA-512.
 type Message [96]byte
 
-// Sum512 sets sums[i] to the SHA-512 of messages[i].
-func Sum512(sums [][64]byte, messages []Message) {
-	for i := sum512Vectors(sums, messages); i < len(messages); i++ {
+// A Hasher512 computes SHA-512 hashes, for one goroutine. The zero value is ready to
+// use. Allocate it by itself, so that it starts on a cache line.
+type Hasher512 struct {
+	work workspace512
+}
+
+// Sum sets sums[i] to the SHA-512 of messages[i].
+func (h *Hasher512) Sum(sums [][64]byte, messages []Message) {
+	for i := h.work.sumVectors(sums, messages); i < len(messages); i++ {
 		sums[i] = sha512.Sum512(messages[i][:])
 	}
 }

@@ -13,7 +13,7 @@ func TestSum512AgreesWithTheStandardLibrary(t *testing.T) {
 		for i := range messages {
 			_, _ = random.Read(messages[i][:])
 		}
-		Sum512(sums, messages)
+		new(Hasher512).Sum(sums, messages)
 		for i := range messages {
 			if sums[i] != sha512.Sum512(messages[i][:]) {
 				t.Fatalf("message %d of %d has the wrong hash", i, n)
@@ -25,7 +25,8 @@ func TestSum512AgreesWithTheStandardLibrary(t *testing.T) {
 // BenchmarkSum512 hashes 32 messages.
 func BenchmarkSum512(b *testing.B) {
 	messages, sums := make([]Message, 32), make([][64]byte, 32)
+	h := new(Hasher512)
 	for b.Loop() {
-		Sum512(sums, messages)
+		h.Sum(sums, messages)
 	}
 }

@@ -12,4 +12,6 @@ func (*Hasher) sumVectors([][32]byte, string, []byte, []Extent, []int32) {
 
 func (*Hasher) climbVectors(nodes [][32]byte) [][32]byte { return nodes }
 
-func sum512Vectors([][64]byte, []Message) (done int) { return 0 }
+type workspace512 struct{}
+
+func (*workspace512) sumVectors([][64]byte, []Message) (done int) { return 0 }

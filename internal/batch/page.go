@@ -1,0 +1,105 @@
+package batch
+
+import (
+	"meridian.example/cadastre/internal/batch/curve"
+	"meridian.example/cadastre/internal/multihash"
+	"meridian.example/cadastre/sig"
+)
+
+const pageSize = curve.HintedRun
+
+// A page holds queued signatures. Pages never move, so a caller can keep the place
+// of a digest, and one page's work fits in a core's cache.
+type page struct {
+	messages  [pageSize]multihash.Message // R, the key and the digest
+	responses [pageSize][32]byte          // s
+	keys      [pageSize]int32             // in Verifier.keys
+	kept      *decoded                    // only a search needs this
+}
+
+// decoded is what a page's signatures put into a sum.
+type decoded struct {
+	nonces     [pageSize]curve.Affine // R; not valid once the signature has its verdict
+	challenges [pageSize][64]byte     // h, not reduced
+}
+
+// scratch is the working memory for one page.
+type scratch struct {
+	decoded
+	encodings [pageSize][32]byte
+	weights   [pageSize]curve.Weight
+}
+
+func (v *Verifier) at(id int) (p *page, i int) {
+	return v.pages[uint(id)/pageSize], int(uint(id) % pageSize)
+}
+
+func (p *page) set(i int, public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
+	// By way of variables, as the compiler would call memmove for a copy that may overlap.
+	nonce, response, key := [32]byte(s[:32]), [32]byte(s[32:]), *public
+	message := &p.messages[i]
+	*(*[32]byte)(message[:]), *(*[32]byte)(message[32:]), p.responses[i] = nonce, key, response
+	return (*[32]byte)(message[64:])
+}
+
+func (p *page) get(i int) (public sig.PublicKey, digest [32]byte, s sig.Signature) {
+	message := &p.messages[i]
+	copy(s[:32], message[:])
+	copy(s[32:], p.responses[i][:])
+	return sig.PublicKey(message[32:]), [32]byte(message[64:]), s
+}
+
+func (v *Verifier) prepare() {
+	if v.scratch == nil {
+		v.scratch, v.hasher, v.nonces = new(scratch), new(multihash.Hasher512), curve.NewRandomSum(&v.curve)
+	}
+	v.keys.decode(&v.curve)
+}
+
+// decode finds R and h for the n signatures of the page that starts at first. It
+// judges those that are not well formed.
+func (v *Verifier) decode(to *decoded, first, n int) {
+	p, _ := v.at(first)
+	encodings := v.scratch.encodings[:n]
+	for i := range encodings {
+		nonce := [32]byte(p.messages[i][:])
+		encodings[i] = nonce
+	}
+	v.hasher.Sum(to.challenges[:], p.messages[:n])
+
+	hints := v.hints[min(len(v.hints), first/curve.PerHint*curve.HintSize):]
+	// A hint saves about seven times what it costs to try.
+	if roots := v.decoder.Decode(&v.curve, to.nonces[:], encodings, hints); roots > pageSize*7/8 {
+		v.hints = v.hints[:len(v.hints)-len(hints)]
+	}
+
+	for i := range n {
+		if !to.nonces[i].Valid() || !v.keys.usable[p.keys[i]] || !isCanonical(&p.responses[i]) {
+			v.checkAlone(first + i)
+			to.nonces[i] = curve.Affine{}
+		}
+	}
+}
+
+// decodeAndKeep decodes the whole batch for a search.
+func (v *Verifier) decodeAndKeep() {
+	v.prepare()
+	for first := 0; first < v.queued; first += pageSize {
+		p, _ := v.at(first)
+		if p.kept == nil {
+			p.kept = new(decoded)
+		}
+		v.decode(p.kept, first, min(pageSize, v.queued-first))
+	}
+}
+
+// pending lists the kept signatures that have no verdict yet.
+func (v *Verifier) pending() []int32 {
+	ids := make([]int32, 0, v.queued)
+	for id := range v.queued {
+		if p, i := v.at(id); p.kept.nonces[i].Valid() {
+			ids = append(ids, int32(id))
+		}
+	}
+	return ids
+}

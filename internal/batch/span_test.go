@@ -1,0 +1,223 @@
+package batch_test
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/internal/batch"
+)
+
+// A chunk is a batch as a replay gives it.
+type chunk struct {
+	all   []signed
+	words []uint32
+	hints []byte
+	bad   []int
+}
+
+// A dictionary numbers keys in the order in which they first sign.
+type dictionary map[[32]byte]uint32
+
+func (d dictionary) chunkOf(all []signed, bad []int) *chunk {
+	c, nonces := &chunk{all: all, bad: bad}, make([][32]byte, len(all))
+	for i, s := range all {
+		if _, ok := d[s.key]; !ok {
+			d[s.key] = uint32(len(d))
+		}
+		c.words, nonces[i] = append(c.words, d[s.key]), [32]byte(s.sig[:32])
+	}
+	c.hints = new(batch.Hinter).AppendNonces(nil, nonces)
+	return c
+}
+
+func (c *chunk) queue(v *batch.Verifier) {
+	v.UseHints(c.hints)
+	for i := range c.all {
+		s := &c.all[i]
+		*v.Next(c.words[i], &s.key, &s.sig) = s.digest
+		if i%500 == 499 {
+			v.Flush()
+		}
+	}
+}
+
+// verifySpan returns each chunk's bad signatures, and the chunks that it queued twice.
+// It calls before ahead of each chunk.
+func verifySpan(v *batch.Verifier, span []*chunk, before func()) (bad [][]int, again []int) {
+	bad = make([][]int, len(span))
+	for id, c := range span {
+		before()
+		c.queue(v)
+		bad[id] = v.Defer(id)
+	}
+	again = v.Settle()
+	for _, id := range again {
+		span[id].queue(v)
+		bad[id] = v.Verify()
+	}
+	return bad, again
+}
+
+func checkSpan(t *testing.T, v *batch.Verifier, span []*chunk, before func()) (again []int) {
+	t.Helper()
+	bad, again := verifySpan(v, span, before)
+	for id, c := range span {
+		if !slices.Equal(bad[id], c.bad) {
+			t.Fatalf("chunk %d of %d: bad are %v, want %v", id, len(span), bad[id], c.bad)
+		}
+	}
+	return again
+}
+
+// spoiled returns a copy of c in which the given signatures are bad.
+func (c *chunk) spoiled(bad ...int) *chunk {
+	all := slices.Clone(c.all)
+	for _, i := range bad {
+		all[i].digest[0]++
+	}
+	return &chunk{all, c.words, c.hints, bad}
+}
+
+func cleanChunks(sizes ...int) (chunks []*chunk) {
+	d := dictionary{}
+	for seed, n := range sizes {
+		chunks = append(chunks, d.chunkOf(shape{keys: 300}.generate(uint64(seed), n)))
+	}
+	return chunks
+}
+
+func TestSpansGiveTheVerdictsOfSingleChecks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	clean := cleanChunks(0, 5, 9, 100, 700, 2048, 2049, 4500)
+	// Another dictionary gives the same words to other keys.
+	clean = append(clean, dictionary{}.chunkOf(shape{}.generate(20, 600)))
+	draw := func(oneIn int) *chunk {
+		c := clean[random.IntN(len(clean))]
+		var bad []int
+		if len(c.all) > 0 && random.IntN(oneIn) == 0 {
+			bad = random.Perm(len(c.all))[:1+random.IntN(5)]
+			slices.Sort(bad)
+		}
+		c = c.spoiled(bad...)
+		switch random.IntN(6) {
+		case 0:
+			c.hints = nil
+		case 1:
+			c.hints = clean[random.IntN(len(clean))].hints
+		}
+		return c
+	}
+	v := batch.New()
+	// Batches that are withdrawn or checked at once come between the deferred ones.
+	interrupt := func() {
+		switch c := draw(2); random.IntN(10) {
+		case 0:
+			c.queue(v)
+			v.Discard()
+		case 1:
+			c.queue(v)
+			if got := v.Verify(); !slices.Equal(got, c.bad) {
+				t.Fatalf("between deferred batches, bad are %v, want %v", got, c.bad)
+			}
+		}
+	}
+	for round := range 24 {
+		span := make([]*chunk, 1+random.IntN(16))
+		for i := range span {
+			span[i] = draw([]int{1 << 30, 12, 12, 2}[round%4])
+		}
+		checkSpan(t, v, span, interrupt)
+	}
+}
+
+func TestOnlyTheChunksThatFailAreQueuedAgain(t *testing.T) {
+	clean := cleanChunks(2500)[0]
+	for _, failing := range [][]int{nil, {1}, {4}, {6}, {2, 3, 6}} {
+		span, v := slices.Repeat([]*chunk{clean}, 7), batch.New()
+		for _, id := range failing {
+			span[id] = clean.spoiled(2400 - id)
+		}
+		withdraw := func() {
+			clean.spoiled(7).queue(v)
+			v.Discard()
+		}
+		for _, before := range []func(){func() {}, withdraw} {
+			v = batch.New()
+			if again := checkSpan(t, v, span, before); !slices.Equal(again, failing) {
+				t.Errorf("chunks %v were queued again, want %v", again, failing)
+			}
+		}
+	}
+}
+
+func TestErrorsInTwoChunksDoNotCancel(t *testing.T) {
+	clean := cleanChunks(100)[0]
+	span := []*chunk{clean, clean.spoiled(), clean.spoiled()}
+	for id, shift := range map[int]int64{1: 1, 2: -1} {
+		span[id].all[50], span[id].bad = shifted(clean.all[50], big.NewInt(shift)), []int{50}
+	}
+	checkSpan(t, batch.New(), span, func() {})
+}
+
+func TestALogThatIsBadThroughoutIsNotReadTwice(t *testing.T) {
+	span, v := slices.Repeat([]*chunk{cleanChunks(1000)[0].spoiled(5, 500)}, 6), batch.New()
+	for range 2 {
+		if again := checkSpan(t, v, span, func() {}); len(again) > 0 {
+			t.Errorf("chunks %v were queued again", again)
+		}
+	}
+}
+
+func TestAFailureOutlivesAnEarlySettling(t *testing.T) {
+	clean := cleanChunks(20)[0]
+	span := slices.Repeat([]*chunk{clean}, 200)
+	span[3], span[199] = clean.spoiled(1), clean.spoiled(2)
+	checkSpan(t, batch.New(), span, func() {})
+}
+
+// Keys that are no points are quick to make and to refuse.
+func TestAFloodOfKeysDoesNotConfuseDeferredChunks(t *testing.T) {
+	clean := cleanChunks(300)[0]
+	flood := &chunk{}
+	for i := range 140000 {
+		s := signed{key: [32]byte{byte(i), byte(i >> 8), byte(i >> 16)}}
+		s.sig[63] = 0xff
+		flood.all, flood.words, flood.bad = append(flood.all, s), append(flood.words, uint32(i)*10), append(flood.bad, i)
+	}
+	checkSpan(t, batch.New(), []*chunk{clean, clean.spoiled(9), flood, clean, clean.spoiled(8)}, func() {})
+}
+
+// BenchmarkSpan checks 16 chunks together, as a replay does.
+func BenchmarkSpan(b *testing.B) {
+	for _, s := range shapes {
+		if s.bad == 1 || s.keys == 1 {
+			continue
+		}
+		for _, hints := range []string{"true", "none", "false"} {
+			b.Run(fmt.Sprintf("%s/hints=%s", s.name, hints), func(b *testing.B) {
+				span, d, v := make([]*chunk, 16), dictionary{}, batch.New()
+				for i := range span {
+					span[i] = d.chunkOf(s.generate(uint64(i), replayBatch))
+					if hints == "none" {
+						span[i].hints = nil
+					} else if hints == "false" {
+						slices.Reverse(span[i].hints)
+					}
+				}
+				verifySpan(v, span, func() {})
+				least := int64(math.MaxInt64)
+				for b.Loop() {
+					start := processorTime(b)
+					verifySpan(v, span, func() {})
+					least = min(least, processorTime(b)-start)
+				}
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(float64(least)/float64(len(span)*replayBatch), "least-cpu-ns/sig")
+			})
+		}
+	}
+}
