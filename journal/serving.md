@@ -129,7 +129,7 @@ Waking writers in turn could have slowed them. At 10,000 updates a second on 6 s
 of 1,540 to 2,408 ms before and 1,540 to 2,392 after. The lookups beside them went from 52 to 116 ms, to 20 to 55.
 
 The raw calls were a close decision: 130 lines, for Linux only. They stay because they won all nine pairs that were run, five of
-capacity and four of latency, and because the spare cores are what drains a stall.
+capacity and four of latency, and because the spare cores are what drains a stall. They were [removed later](leading.md#raw-sockets).
 
 | Not kept | Why |
 |---|---|

@@ -54,6 +54,16 @@ func TestReadsGoOnWithoutMirrorsOrAMajority(t *testing.T) {
 	drill(t, small(t), 10, "long-mirror-loss", "three-down")
 }
 
+func TestDistantReplicasResumeWritesAfterARestart(t *testing.T) {
+	t.Parallel()
+	drill(t, small(t), 11, "distant-restart")
+}
+
+// It judges latency, so it does not share the processors with the other drills.
+func TestLimpingLeaderHandsOver(t *testing.T) {
+	drill(t, small(t), 12, "slow-leader")
+}
+
 func TestLeaderDyingMidRoundLeavesOneBranch(t *testing.T) {
 	t.Parallel()
 	if report := drill(t, small(t), 3, "leader-dies-each-step"); report.FaultsByKind["leader-dies"] == 0 {
