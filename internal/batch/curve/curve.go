@@ -38,7 +38,10 @@ type Affine struct {
 }
 
 // Valid reports whether p is a point. (0, 0) is not on the curve.
-func (p *Affine) Valid() bool { return *p != Affine{} }
+func (p *Affine) Valid() bool {
+	// The first word nearly always settles it, without a call.
+	return [8]byte(p.y[:]) != [8]byte{} || *p != Affine{}
+}
 
 // setSign negates x if need be, so that its lowest bit is sign.
 func (p *Affine) setSign(sign byte) {

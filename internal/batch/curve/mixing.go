@@ -79,6 +79,8 @@ type mixer interface {
 	// add adds the points, turned, to the row of each stop.
 	add(points *[lanes]Affine, route []stop)
 	row(i int) [lanes]Point
+	// copy returns a copy, in the memory of old if that is an earlier one and not nil.
+	copy(old mixer) mixer
 }
 
 // A grid hands out cells and turns.
@@ -90,22 +92,23 @@ type grid struct {
 
 type cell struct{ x, y uint16 }
 
-func (g *grid) reset(m mixing) {
+func (g *grid) reset(m mixing, random *rand.Rand) {
 	g.mixing, g.free = m, g.free[:0]
 	for x := range uint16(m.side) {
 		for y := range uint16(m.side) {
 			g.free = append(g.free, cell{x, y})
 		}
 	}
+	// Picking a cell in each draw would wait for the cache each time.
+	random.Shuffle(len(g.free), func(i, j int) { g.free[i], g.free[j] = g.free[j], g.free[i] })
 }
 
 func (g *grid) full() bool { return len(g.free) == 0 }
 
 // draw takes a free cell, and returns its stops, which are good until the next call.
 func (g *grid) draw(random *rand.Rand) []stop {
-	i, last := random.IntN(len(g.free)), len(g.free)-1
-	c := g.free[i]
-	g.free[i], g.free = g.free[last], g.free[:last]
+	c := g.free[len(g.free)-1]
+	g.free = g.free[:len(g.free)-1]
 
 	route, side, turnBits := g.route[:g.rounds], uint16(g.side), random.Uint64()
 	line := c.x

@@ -146,7 +146,7 @@ func TestAGridGivesEachCellOnceWithTheLinesThatTheProofAssumes(t *testing.T) {
 	for _, m := range mixings {
 		var g grid
 		seen := map[[2]int]bool{}
-		for g.reset(m); !g.full(); {
+		for g.reset(m, random); !g.full(); {
 			route := g.draw(random)
 			x := int(route[0].row)
 			y := (int(route[1].row) - x) % m.side
@@ -173,7 +173,7 @@ func TestCellsAndTurnsAreUniformAndIndependent(t *testing.T) {
 	}
 	var g grid
 	for range each * kinds {
-		g.reset(m)
+		g.reset(m, random)
 		for _, count := range counts {
 			count[[2]stop(g.draw(random))]++
 		}

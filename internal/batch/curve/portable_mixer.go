@@ -22,3 +22,12 @@ func (m *portableMixer) add(points *[lanes]Affine, route []stop) {
 }
 
 func (m *portableMixer) row(i int) [lanes]Point { return m.bins[i] }
+
+func (m *portableMixer) copy(old mixer) mixer {
+	to, ok := old.(*portableMixer)
+	if !ok {
+		to = new(portableMixer)
+	}
+	to.bins = append(to.bins[:0], m.bins...)
+	return to
+}

@@ -43,14 +43,19 @@ type RandomSum struct {
 	random    *rand.Rand
 
 	mixing mixing // has no rounds if the sum is too short to gain from it
-	mixer  mixer
 	grid   grid
-	// multipliers has one for each bin, by row and lane.
-	multipliers [][lanes]multiplier
+	now    Mark
 
 	spare [lanes]Affine
-	terms []Term
-	total Point
+	terms []Term // the points if there is no mixing, or else working memory
+}
+
+// A Mark is a RandomSum at one moment, in up to 1.7 MB. The zero value is ready to use.
+type Mark struct {
+	terms       int   // how many, if there is no mixing
+	fullGrids   Point // their sum
+	bins        mixer
+	multipliers [][lanes]multiplier // by row and lane
 }
 
 type multiplier struct{ low, high uint64 }
@@ -59,7 +64,7 @@ type multiplier struct{ low, high uint64 }
 func NewRandomSum(w *Workspace) *RandomSum {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
-	return &RandomSum{workspace: w, random: rand.New(rand.NewChaCha8(seed)), mixer: w.prepared().newMixer()}
+	return &RandomSum{workspace: w, random: rand.New(rand.NewChaCha8(seed)), now: Mark{bins: w.prepared().newMixer()}}
 }
 
 // Begin starts a sum with new secrets. A wrong guess of how many points it will
@@ -67,19 +72,20 @@ func NewRandomSum(w *Workspace) *RandomSum {
 func (s *RandomSum) Begin(expected int) { s.begin(cheapestMixing(expected)) }
 
 func (s *RandomSum) begin(m mixing) {
-	s.mixing, s.terms, s.total = m, s.terms[:0], Identity()
+	s.mixing, s.terms, s.now.fullGrids = m, s.terms[:0], Identity()
 	s.emptyBins()
 }
 
 func (s *RandomSum) emptyBins() {
-	s.multipliers = resize(s.multipliers, s.mixing.rows())
-	for row := range s.multipliers {
+	multipliers := resize(s.now.multipliers, s.mixing.rows())
+	for row := range multipliers {
 		for lane := range lanes {
-			s.multipliers[row][lane] = multiplier{s.random.Uint64(), s.random.Uint64()}
+			multipliers[row][lane] = multiplier{s.random.Uint64(), s.random.Uint64()}
 		}
 	}
-	s.mixer.reset(len(s.multipliers))
-	s.grid.reset(s.mixing)
+	s.now.multipliers = multipliers
+	s.now.bins.reset(len(multipliers))
+	s.grid.reset(s.mixing, s.random)
 }
 
 // Add adds points to the sum, and sets weights[i] to the weight of points[i]. A point
@@ -97,12 +103,12 @@ func (s *RandomSum) Add(points []Affine, weights []Weight) {
 	for len(points) > 0 {
 		if s.grid.full() {
 			// Each grid has its own secrets, so the chance for any one with errors bounds the whole.
-			s.sumBins()
+			s.now.fullGrids = s.SumAt(&s.now)
 			s.emptyBins()
 		}
 		n := min(lanes, len(points))
 		route := s.grid.draw(s.random)
-		s.mixer.add(wholeVector(points[:n], &s.spare), route)
+		s.now.bins.add(wholeVector(points[:n], &s.spare), route)
 		s.weigh(weights[:n], route)
 		points, weights = points[n:], weights[n:]
 	}
@@ -129,40 +135,61 @@ func wholeVector(points []Affine, spare *[lanes]Affine) *[lanes]Affine {
 
 // weigh gives each lane the signed sum of the multipliers along its route.
 func (s *RandomSum) weigh(weights []Weight, route []stop) {
+	multipliers := s.now.multipliers
 	for lane := range weights {
-		var low, high, top, carry uint64
+		var low, high, top, carry, negations uint64
 		for _, stop := range route {
 			to, negated := stop.lane(lane)
-			m, mask := s.multipliers[stop.row][to], -negated
-			low, carry = bits.Add64(low, m.low^mask, negated)
+			m, mask := &multipliers[stop.row][to], -negated
+			low, carry = bits.Add64(low, m.low^mask, 0)
 			high, carry = bits.Add64(high, m.high^mask, carry)
 			top, _ = bits.Add64(top, mask, carry)
+			negations += negated
 		}
-		negative := top >> 63
-		mask := -negative
-		low, carry = bits.Add64(low^mask, 0, negative)
-		high, carry = bits.Add64(high^mask, 0, carry)
-		weights[lane] = Weight{low, high, top ^ mask + carry, negative == 1}
+		// Each complement is one short of the negative.
+		low, carry = bits.Add64(low, negations, 0)
+		high, carry = bits.Add64(high, 0, carry)
+		top, _ = bits.Add64(top, 0, carry)
+		mask := -(top >> 63)
+		low, carry = bits.Sub64(low^mask, mask, 0)
+		high, carry = bits.Sub64(high^mask, mask, carry)
+		top, _ = bits.Sub64(top^mask, mask, carry)
+		weights[lane] = Weight{low, high, top, mask != 0}
 	}
 }
 
 // Finish returns the sum of the points times their weights.
 func (s *RandomSum) Finish() Point {
-	if s.mixing.rounds == 0 {
-		return s.workspace.Sum(s.terms, multiplierBits)
-	}
-	s.sumBins()
-	return s.total
+	s.now.terms = len(s.terms)
+	return s.SumAt(&s.now)
 }
 
-// sumBins adds each bin, times its multiplier, to s.total.
-func (s *RandomSum) sumBins() {
+// Mark records the sum so far in m, at the cost of a copy.
+func (s *RandomSum) Mark(m *Mark) {
+	m.terms, m.fullGrids = len(s.terms), s.now.fullGrids
+	m.multipliers = append(m.multipliers[:0], s.now.multipliers...)
+	m.bins = s.now.bins.copy(m.bins)
+}
+
+// SumAt returns what Finish would have when m was marked, which must be since Begin.
+func (s *RandomSum) SumAt(m *Mark) Point {
+	if s.mixing.rounds == 0 {
+		return s.workspace.Sum(s.terms[:m.terms], multiplierBits)
+	}
+	s.listBins(m)
+	sum := s.workspace.Sum(s.terms, multiplierBits)
+	sum.Add(&m.fullGrids)
+	return sum
+}
+
+// listBins sets s.terms to the bins and their multipliers.
+func (s *RandomSum) listBins(m *Mark) {
 	// A term must be affine. One inversion serves all: on the way up each point is
 	// scaled by the Zs before it, and on the way down divided by those and its own.
-	s.terms = resize(s.terms, lanes*len(s.multipliers))
+	s.terms = resize(s.terms, lanes*len(m.multipliers))
 	product := one
-	for row := range s.multipliers {
-		for lane, bin := range s.mixer.row(row) {
+	for row := range m.multipliers {
+		for lane, bin := range m.bins.row(row) {
 			term := &s.terms[lanes*row+lane]
 			fp.Mul(&term.Point.x, &bin.x, &product)
 			fp.Mul(&term.Point.y, &bin.y, &product)
@@ -172,12 +199,10 @@ func (s *RandomSum) sumBins() {
 	}
 	divisor := inverse(product)
 	for i := len(s.terms) - 1; i >= 0; i-- {
-		term, m := &s.terms[i], s.multipliers[i/lanes][i%lanes]
+		term, z := &s.terms[i], m.multipliers[i/lanes][i%lanes]
 		fp.Mul(&term.Point.x, &term.Point.x, &divisor)
 		fp.Mul(&term.Point.y, &term.Point.y, &divisor)
 		fp.Mul(&divisor, &divisor, (*fp.Elt)(&term.Scalar))
-		*term = Weight{Low: m.low, High: m.high}.Term(term.Point)
+		*term = Weight{Low: z.low, High: z.high}.Term(term.Point)
 	}
-	sum := s.workspace.Sum(s.terms, multiplierBits)
-	s.total.Add(&sum)
 }

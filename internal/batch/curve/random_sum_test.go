@@ -47,6 +47,32 @@ func TestRandomSumIsTheSumWithTheWeightsThatItGives(t *testing.T) {
 	})
 }
 
+func TestAMarkKeepsTheSumOfItsMoment(t *testing.T) {
+	const piece = 72
+	var marks [5]Mark
+	points := randomPoints(piece * len(marks))
+	eachPath(func(path string) {
+		s := seededSum()
+		for _, m := range []mixing{{rounds: 4, side: 5}, {}, mixings[2]} { // the first fills up
+			s.begin(m)
+			weights := make([]Weight, len(points))
+			for i := range marks {
+				s.Add(points[piece*i:][:piece], weights[piece*i:])
+				s.Mark(&marks[i])
+			}
+			for _, i := range []int{3, 0, 4, 1, 2} {
+				var terms []Term
+				for k, p := range points[:piece*(i+1)] {
+					terms = append(terms, weights[k].Term(p))
+				}
+				if got, want := s.SumAt(&marks[i]), workspace.Sum(terms, WeightBits); !got.Equal(&want) {
+					t.Errorf("%s, %v: wrong sum at mark %d", path, m, i)
+				}
+			}
+		}
+	})
+}
+
 func BenchmarkRandomSum(b *testing.B) {
 	points, weights := randomPoints(1024), make([]Weight, Group)
 	for _, n := range []int{4 << 10, 56 << 10, 888 << 10} {

@@ -38,3 +38,12 @@ func (m *vectorMixer[V, P]) add(points *[lanes]Affine, route []stop) {
 }
 
 func (m *vectorMixer[V, P]) row(i int) [lanes]Point { return m.points(&m.bins[i]) }
+
+func (m *vectorMixer[V, P]) copy(old mixer) mixer {
+	to, ok := old.(*vectorMixer[V, P])
+	if !ok {
+		to = new(vectorMixer[V, P])
+	}
+	to.machine, to.bins = m.machine, append(to.bins[:0], m.bins...)
+	return to
+}
