@@ -12,10 +12,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
@@ -65,12 +67,15 @@ type Archive struct {
 	locations   []string
 	directories func() []*Copy
 	peers       []*Remote
+	fetcher     func() *stored.Fetcher
+	// fetched has the time at which each full segment came whole from other copies.
+	fetched map[uint64]time.Time
 }
 
 // Open opens and locks the archive in dir, or starts an empty one.
 func Open(dir string, opts Options) (*Archive, error) {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
-	a := &Archive{Dir: dir, opts: opts, wake: make(chan struct{}, 1)}
+	a := &Archive{Dir: dir, opts: opts, fetched: map[uint64]time.Time{}, wake: make(chan struct{}, 1)}
 	err := durable.MkdirAll(dir, 0o755)
 	if err == nil {
 		a.lock, err = durable.Lock(dir)
@@ -92,7 +97,7 @@ func (a *Archive) open() (err error) {
 	if a.Documents, err = document.Open(DocumentDir(a.Dir)); err != nil {
 		return err
 	}
-	a.Log, err = logstore.Open(LogDir(a.Dir), logstore.Options{Directories: a.directoryLogs, Peers: a.peerLogs, Logger: a.opts.Logger})
+	a.Log, err = logstore.Open(LogDir(a.Dir), logstore.Options{Directories: a.directoryLogs, Peers: a.peerLogs, Stored: a.storedChunks, Logger: a.opts.Logger})
 	if err != nil {
 		return err
 	}
@@ -204,6 +209,24 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 			a.peers = append(a.peers, peer)
 		}
 	}
+	directories, peers := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL), a.peers
+	a.fetcher = sync.OnceValue(func() *stored.Fetcher {
+		var sources []*stored.Source
+		for _, dir := range directories {
+			sources = append(sources, StoredSource(dir))
+		}
+		for _, peer := range peers {
+			sources = append(sources, stored.Node(peer.URL, peer.client))
+		}
+		return stored.NewFetcher(sources, a.Log.StoredHash)
+	})
+}
+
+func (a *Archive) storedChunks() *stored.Fetcher {
+	a.mu.Lock()
+	fetcher := a.fetcher
+	a.mu.Unlock()
+	return fetcher()
 }
 
 func (a *Archive) others() ([]*Copy, []*Remote) {

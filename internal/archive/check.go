@@ -3,45 +3,104 @@ package archive
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
+	"sync"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
-// TakeAbsent takes the absent segments that directories on this machine have.
-func (a *Archive) TakeAbsent(ctx context.Context) error {
-	for _, n := range slices.Backward(a.Log.Absent()) {
-		if _, err := a.Log.Take(n); err != nil || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
+// FetchAbsent is Check for all the segments that the archive lacks, on all cores.
+func (a *Archive) FetchAbsent(ctx context.Context) (err error) {
+	absent := a.Log.Absent()
+	slices.Reverse(absent)
+	for some := range slices.Chunk(absent, runtime.GOMAXPROCS(0)) {
+		for _, c := range a.checkTogether(ctx, some) {
+			err = errors.Join(err, c.err)
 		}
 	}
-	return nil
+	return err
 }
 
 // Check checks the entries and documents in the range of segment n, and
 // fetches those that are absent or damaged. It returns the documents that no
 // copy has, and an error if that is so of any entry.
 func (a *Archive) Check(ctx context.Context, n uint64) (missing []document.Key, err error) {
-	var needed, erased []document.Key
-	logErr := a.Log.Check(ctx, n, func(first uint64, entries [][]byte) {
-		for i, e := range entries {
-			before := len(needed)
-			needed = document.Needed(needed, first+uint64(i), e)
-			if len(needed) > before && a.opts.Erased != nil {
-				erased = append(erased, slices.DeleteFunc(a.opts.Erased(first+uint64(i), e), a.Documents.Erased)...)
+	c := a.checkTogether(ctx, []uint64{n})[0]
+	return c.missing, c.err
+}
+
+// A check is what is known of one segment.
+type check struct {
+	n                       uint64
+	absent                  bool
+	needed, erased, missing []document.Key
+	err                     error
+}
+
+// checkTogether is Check for several segments at once. It fetches no document
+// until it has carried out the erasures in them all.
+func (a *Archive) checkTogether(ctx context.Context, segments []uint64) []*check {
+	var checks []*check
+	var wg sync.WaitGroup
+	for _, n := range segments {
+		c := &check{n: n, absent: a.Log.Lacks(n) && (n+1)*segment.Size <= a.Log.Size()}
+		checks = append(checks, c)
+		wg.Go(func() { a.checkEntries(ctx, c) })
+	}
+	wg.Wait()
+	failed := ctx.Err()
+	for _, c := range checks {
+		failed = errors.Join(failed, a.Documents.Erase(c.erased...))
+	}
+	for _, c := range checks {
+		wg.Go(func() {
+			err := errors.Join(failed, a.Documents.Tidy(c.n))
+			if err == nil {
+				c.missing, err = a.fetchDocuments(ctx, c.n, c.needed)
 			}
-			if k, c := Erasure(e); c != nil && a.opts.Erases != nil && !a.Documents.Erased(k) && a.opts.Erases(first+uint64(i), c) {
-				erased = append(erased, k)
+			c.err = errors.Join(c.err, err)
+			a.noteFetched(c)
+		})
+	}
+	wg.Wait()
+	return checks
+}
+
+func (a *Archive) checkEntries(ctx context.Context, c *check) {
+	c.err = a.Log.Check(ctx, c.n, func(first uint64, entries [][]byte) {
+		for i, e := range entries {
+			index, before := first+uint64(i), len(c.needed)
+			c.needed = document.Needed(c.needed, index, e)
+			if len(c.needed) > before && a.opts.Erased != nil {
+				c.erased = append(c.erased, slices.DeleteFunc(a.opts.Erased(index, e), a.Documents.Erased)...)
+			}
+			if k, change := Erasure(e); change != nil && a.opts.Erases != nil && !a.Documents.Erased(k) && a.opts.Erases(index, change) {
+				c.erased = append(c.erased, k)
 			}
 		}
 	})
-	if err := errors.Join(ctx.Err(), a.Documents.Erase(erased...), a.Documents.Tidy(n)); err != nil {
-		return nil, err
+}
+
+func (a *Archive) noteFetched(c *check) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.fetched, c.n)
+	if c.absent && c.err == nil && len(c.missing) == 0 {
+		a.fetched[c.n] = time.Now()
 	}
-	missing, err = a.fetchDocuments(ctx, n, needed)
-	return missing, errors.Join(logErr, err)
+}
+
+// justFetched reports whether segment n was proven on its way here within the last
+// hour. A node that is filling up is often told to check everything again.
+func (a *Archive) justFetched(n uint64) bool {
+	a.mu.Lock()
+	when := a.fetched[n]
+	a.mu.Unlock()
+	return time.Since(when) < time.Hour && !a.Log.Lacks(n)
 }
 
 // Erasure returns the change in e, and the document that it names, if it is an erasure.

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -35,14 +36,14 @@ func (a *Archive) Incomplete() uint64 { return a.incomplete.Load() }
 func (a *Archive) Complete() bool { return a.complete.Load() }
 
 // Maintain fetches what the archive lacks, checks all of it at the start and
-// daily, and repairs it from other copies. It returns when ctx ends.
+// daily, and repairs it from other copies. Then it mends its hints. It returns when ctx ends.
 func (a *Archive) Maintain(ctx context.Context) {
-	m := &maintenance{Archive: a, due: map[uint64]bool{}, failed: map[uint64]bool{}, pause: firstRetry}
+	m := &maintenance{Archive: a, due: map[uint64]bool{}, failed: map[uint64]bool{}, hints: map[uint64]bool{}, pause: firstRetry}
 	daily := time.NewTicker(checkEvery)
 	defer daily.Stop()
 	var rested <-chan time.Time
 	for a.Recheck(); ; {
-		if rested == nil && len(m.due) > 0 {
+		if rested == nil && len(m.due)+len(m.hints) > 0 {
 			rested = time.After(0)
 		}
 		select {
@@ -51,7 +52,7 @@ func (a *Archive) Maintain(ctx context.Context) {
 		case <-daily.C:
 			a.Recheck()
 		case <-a.wake:
-			m.startOver(ctx)
+			m.startOver()
 		case n := <-a.Log.Damaged():
 			if !m.failed[n] {
 				m.due[n] = true
@@ -60,8 +61,11 @@ func (a *Archive) Maintain(ctx context.Context) {
 			maps.Copy(m.due, m.failed)
 			m.retry, m.pause = nil, min(2*m.pause, lastRetry)
 		case <-rested:
-			if rested = nil; len(m.due) > 0 {
+			rested = nil
+			if len(m.due) > 0 {
 				rested = time.After(m.checkNext(ctx))
+			} else if len(m.hints) > 0 {
+				rested = time.After(m.mendNext(ctx))
 			}
 		}
 	}
@@ -72,38 +76,67 @@ type maintenance struct {
 	*Archive
 	due    map[uint64]bool // segments to check
 	failed map[uint64]bool // segments that their last check left incomplete
+	hints  map[uint64]bool // segments whose hints are to be checked
 	retry  <-chan time.Time
 	pause  time.Duration // before the next retry
 }
 
-func (m *maintenance) startOver(ctx context.Context) {
-	if err := m.TakeAbsent(ctx); err != nil && ctx.Err() == nil {
-		m.opts.Logger.Warn("taking segments from other directories failed", "error", err)
-	}
+func (m *maintenance) startOver() {
 	for n := uint64(0); n*segment.Size < m.Log.Size(); n++ {
-		m.due[n] = true
+		m.hints[n] = true
+		// The last is always checked, so that the archive is found complete.
+		if !m.justFetched(n) || (n+1)*segment.Size >= m.Log.Size() {
+			m.due[n] = true
+		}
 	}
 }
 
 // checkNext checks the newest segment that is due: erasures come after the
 // documents that they name. It returns how long to rest.
+//
+// The registry is a copy short until this one is whole, so absent segments are
+// fetched without rest, several at once. Most cores are still left for serving.
 func (m *maintenance) checkNext(ctx context.Context) time.Duration {
-	n := slices.Max(slices.Collect(maps.Keys(m.due)))
-	start, absent := time.Now(), m.Log.Lacks(n)
-	missing, err := m.Check(ctx, n)
+	due := slices.Sorted(maps.Keys(m.due))
+	slices.Reverse(due)
+	absent := 0
+	for absent < min(len(due), (runtime.GOMAXPROCS(0)+2)/3) && m.Log.Lacks(due[absent]) {
+		absent++
+	}
+	start := time.Now()
+	checks := m.checkTogether(ctx, due[:max(1, absent)])
 	if ctx.Err() != nil {
 		return 0 // the check was cut short, and proves nothing
 	}
-	if m.note(n, missing, err); absent && err == nil {
-		return 0 // the registry is a copy short until this one is whole
+	for _, c := range checks {
+		m.note(c.n, c.missing, c.err)
 	}
-	return min(restFactor*time.Since(start), longestRest)
+	if absent > 0 && checks[0].err == nil {
+		return 0
+	}
+	return restAfter(start)
+}
+
+func restAfter(start time.Time) time.Duration { return min(restFactor*time.Since(start), longestRest) }
+
+// mendNext mends the hints of one segment, and returns how long to rest.
+func (m *maintenance) mendNext(ctx context.Context) time.Duration {
+	n, start := slices.Max(slices.Collect(maps.Keys(m.hints))), time.Now()
+	delete(m.hints, n)
+	if m.failed[n] {
+		return 0
+	}
+	if err := m.Log.MendHints(ctx, n); err != nil && ctx.Err() == nil {
+		m.opts.Logger.Warn("storing hints failed, so audits of this copy will be slower", "dir", m.Dir, "segment", n, "error", err)
+	}
+	return restAfter(start)
 }
 
 // note records the outcome of checking segment n.
 func (m *maintenance) note(n uint64, missing []document.Key, err error) {
 	delete(m.due, n)
 	delete(m.failed, n)
+	m.hints[n] = true
 	if err != nil || len(missing) > 0 {
 		m.opts.Logger.Warn("the archive is incomplete; fetching will be retried",
 			"dir", m.Dir, "segment", n, "missing_documents", len(missing), "error", err)

@@ -38,7 +38,7 @@ func TestWritingToASuspectCopyAltersNothingThatWasTakenFromIt(t *testing.T) {
 	suspect := t.TempDir()
 	must(t, Clone(original.Dir, suspect))
 	a := open(t, t.TempDir(), Options{Seed: suspect})
-	must(t, a.TakeAbsent(t.Context()))
+	must(t, a.FetchAbsent(t.Context()))
 	if absent := a.Log.Absent(); len(absent) > 0 {
 		t.Fatalf("segments %v were not taken", absent)
 	}

@@ -155,14 +155,12 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, listed bool
 	}
 	var missing atomic.Int64
 	err = eachSegment(ctx, a.Log.Size(), func(ctx context.Context, n uint64) error {
-		if name := segment.Name(n); !archive.IsURL(from) && a.Log.Size()-n*segment.Size >= segment.ChunkSize {
-			if err := copyIfAny(filepath.Join(archive.LogDir(from), name), filepath.Join(archive.LogDir(to), name)); err != nil {
-				return err
-			}
-		}
 		keys, err := a.Check(ctx, n)
 		missing.Add(int64(len(keys)))
-		return err
+		if err != nil {
+			return err
+		}
+		return a.Log.MendHints(ctx, n)
 	})
 	return missing.Load(), errors.Join(err, a.SetCopies(nil), a.Close())
 }

@@ -1,6 +1,8 @@
 package batch
 
 import (
+	"slices"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/batch/curve"
 )
@@ -20,11 +22,33 @@ type Hinter struct {
 	decoder entry.Decoder
 	change  entry.Change
 	nonces  [][32]byte
+	hinted  curve.HintedDecoder
+	points  []curve.Affine
 }
 
 // Append appends the hints for a chunk of the log, given all its entries. They fit
 // a batch of every signature of every well-formed change, in the order of the log.
 func (h *Hinter) Append(hints []byte, entries [][]byte) []byte {
+	h.pickNonces(entries)
+	return h.AppendNonces(hints, h.nonces)
+}
+
+// Mend returns the hints for a chunk. If those given save every square root that
+// hints can, it returns them, in a fifth of the time that making them takes.
+func (h *Hinter) Mend(hints []byte, entries [][]byte) []byte {
+	h.pickNonces(entries)
+	nonces := h.nonces[:min(len(h.nonces), MostHinted)]
+	if len(hints) == len(nonces)/curve.PerHint*curve.HintSize {
+		size := len(nonces) + curve.Group
+		h.points = slices.Grow(h.points[:0], size)[:size]
+		if h.hinted.Decode(&h.curve, h.points, nonces, hints) == len(nonces)%curve.Group {
+			return hints
+		}
+	}
+	return h.AppendNonces(nil, nonces)
+}
+
+func (h *Hinter) pickNonces(entries [][]byte) {
 	h.nonces = h.nonces[:0]
 	for _, b := range entries {
 		if len(h.nonces) >= MostHinted {
@@ -40,7 +64,6 @@ func (h *Hinter) Append(hints []byte, entries [][]byte) []byte {
 			h.nonces = append(h.nonces, [32]byte(h.change.Signatures[i].Value[:32]))
 		}
 	}
-	return h.AppendNonces(hints, h.nonces)
 }
 
 // AppendNonces is Append for a caller that has already picked out the first half,

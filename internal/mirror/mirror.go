@@ -220,11 +220,7 @@ func (m *Mirror) refill() {
 // cosignature is true, or when ctx ends.
 func (m *Mirror) fetchSeed(ctx context.Context) {
 	for m.fetching.Load() && ctx.Err() == nil {
-		err := m.archive.TakeAbsent(ctx)
-		for _, n := range m.archive.Log.Absent() {
-			_, failed := m.archive.Check(ctx, n)
-			err = errors.Join(err, failed)
-		}
+		err := m.archive.FetchAbsent(ctx)
 		if len(m.archive.Log.Absent()) == 0 {
 			if err = durable.Remove(filepath.Join(m.config.Dir, fetchingFile)); err == nil {
 				m.fetching.Store(false)

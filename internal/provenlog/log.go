@@ -30,16 +30,18 @@ type Log struct {
 	// Repairs, if not nil, takes the whole chunks that have to be pieced together.
 	Repairs *Repairs
 
+	readers sync.Pool
+
 	mu       sync.Mutex
 	holes    merkle.Holes
 	repaired map[uint64]bool
-	used     map[int]uint64
+	used     map[uint64]int // the source of each chunk, which may be read more than once
 	damaged  map[int][]stitch.Span
 }
 
 // NewLog returns the log under a proven tree, less what the trustees gave up.
 func NewLog(tree *stitch.Tree, lost merkle.Holes) *Log {
-	return &Log{Tree: tree, lost: lost, repaired: map[uint64]bool{}, used: map[int]uint64{}, damaged: map[int][]stitch.Span{}}
+	return &Log{Tree: tree, lost: lost, repaired: map[uint64]bool{}, used: map[uint64]int{}, damaged: map[int][]stitch.Span{}}
 }
 
 // NewReader gives one of replay's workers its reader. The chunk is hashed here,
@@ -94,7 +96,7 @@ func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
 		l.damaged[source] = append(l.damaged[source], c.Span)
 	}
 	if c.Source >= 0 {
-		l.used[c.Source] += c.Len()
+		l.used[n] = c.Source
 	} else if c.Entries == nil || slices.ContainsFunc(c.Entries, func(e []byte) bool { return e != nil }) {
 		l.repaired[n] = true
 	}
@@ -154,7 +156,14 @@ func (l *Log) Skipped() merkle.Holes { return merkle.Outermost(l.holes, l.lost) 
 func (l *Log) Repaired() []uint64 { return slices.Sorted(maps.Keys(l.repaired)) }
 
 // Used counts the entries that were taken from a source in whole chunks.
-func (l *Log) Used(source int) uint64 { return l.used[source] }
+func (l *Log) Used(source int) (entries uint64) {
+	for n, from := range l.used {
+		if from == source {
+			entries += l.Tree.ChunkSpan(n).Len()
+		}
+	}
+	return entries
+}
 
 // Failed lists the chunks that were asked of a source, and did not come true.
 func (l *Log) Failed(source int) []stitch.Span { return slices.Clone(l.damaged[source]) }

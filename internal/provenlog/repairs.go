@@ -51,13 +51,7 @@ func (r *Repairs) keepEntries(chunk uint64, entries [][]byte) {
 }
 
 func (r *Repairs) keepPacked(chunk uint64, root merkle.Hash, p *segment.Packed) {
-	r.keep(chunk, func(w *segment.Writer) error {
-		err := w.AddPacked(chunk, root, p)
-		if err == nil && p.Hints != nil {
-			w.AddHints(chunk, p.Hints)
-		}
-		return err
-	})
+	r.keep(chunk, func(w *segment.Writer) error { return w.AddPacked(chunk, root, p) })
 }
 
 // keep adds a chunk if it can. A full disk must not end an audit.

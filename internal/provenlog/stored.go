@@ -3,7 +3,6 @@ package provenlog
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -32,9 +31,27 @@ func (l *Log) ChunkHash(n uint64) (merkle.Hash, bool) {
 	return l.Tree.Node(l.Tree.ChunkSpan(n))
 }
 
-// Took notes that a source's stored nth chunk has been proven.
-func (l *Log) Took(n uint64, source int) {
-	l.note(n, stitch.Chunk{Span: l.Tree.ChunkSpan(n), Source: source}, nil)
+// Took notes where the nth chunk came from, for one that was proven elsewhere as it
+// is stored. Sources go by their positions in Copies.Opened, and found needs no bytes.
+func (l *Log) Took(n uint64, found stored.Found) {
+	failed := slices.Clone(found.Damaged)
+	// That a fetch passed a source over proves nothing: it may have the chunk in a tail,
+	// or stored in a way that the scan leaves to a reader. So a reader has the last word.
+	for _, source := range found.Doubted {
+		if l.Tree.Claims(source, n) && !l.holds(source, n) {
+			failed = append(failed, source)
+		}
+	}
+	l.note(n, stitch.Chunk{Span: l.Tree.ChunkSpan(n), Source: found.Source, Failed: failed}, nil)
+}
+
+func (l *Log) holds(source int, n uint64) bool {
+	reader, ok := l.readers.Get().(*stitch.Reader)
+	if !ok {
+		reader = l.Tree.NewReader()
+	}
+	defer l.readers.Put(reader)
+	return reader.Holds(source, n)
 }
 
 // Stored returns the log's chunks as they are stored. What a replay accepts is
@@ -46,50 +63,31 @@ func (l *Log) Stored() stage.Stored {
 			sources = append(sources, archive.StoredSource(src.Name()))
 		}
 	}
-	s := &storedLog{log: l, fetcher: stored.NewFetcher(sources, l.ChunkHash)}
-	s.readers.New = func() any { return l.Tree.NewReader() }
-	return s
+	return &storedLog{stored.NewFetcher(sources, l.ChunkHash), l}
 }
 
 type storedLog struct {
-	log     *Log
-	fetcher *stored.Fetcher
-	readers sync.Pool
+	*stored.Fetcher
+	log *Log
 }
-
-// Expect implements stage.Stored.
-func (s *storedLog) Expect(ctx context.Context, first, end uint64) { s.fetcher.Expect(ctx, first, end) }
 
 // Offer implements stage.Stored.
 func (s *storedLog) Offer(ctx context.Context, n uint64, prove func(*segment.Packed, entry.Hash) bool) bool {
-	return s.fetcher.Find(ctx, n, prove, func(found stored.Found) {
-		c := stitch.Chunk{Span: s.log.Tree.ChunkSpan(n), Source: found.Source, Failed: s.failed(ctx, n, found)}
-		s.log.note(n, c, nil)
-		if root, _ := s.log.ChunkHash(n); found.Source < 0 {
-			s.log.Repairs.keepPacked(n, root, found.Packed)
+	l := s.log
+	return s.Find(ctx, n, prove, func(found stored.Found) {
+		for source, end := range l.ScanTo {
+			if l.Tree.ChunkSpan(n).End > end || source == found.Source || slices.Contains(found.Damaged, source) {
+				continue
+			}
+			found.Doubted = slices.DeleteFunc(found.Doubted, func(doubted int) bool { return doubted == source })
+			if !s.Holds(ctx, source, n, found.Packed) && !l.holds(source, n) {
+				found.Damaged = append(found.Damaged, source)
+			}
+		}
+		l.Took(n, found)
+		if found.Source < 0 {
+			root, _ := l.ChunkHash(n)
+			l.Repairs.keepPacked(n, root, found.Packed)
 		}
 	})
-}
-
-// failed returns the sources that are to be reported for not holding the nth chunk.
-// That a fetch passed one over proves nothing: it may have the chunk in a tail, or
-// stored in a way that the scan leaves to a reader. So a reader has the last word.
-func (s *storedLog) failed(ctx context.Context, n uint64, found stored.Found) []int {
-	tree := s.log.Tree
-	failed := slices.Clone(found.Damaged)
-	doubted := slices.DeleteFunc(slices.Clone(found.Doubted), func(source int) bool { return !tree.Claims(source, n) })
-	for source, end := range s.log.ScanTo {
-		settled := source == found.Source || slices.Contains(failed, source) || slices.Contains(doubted, source)
-		if tree.ChunkSpan(n).End <= end && !settled && !s.fetcher.Holds(ctx, source, n, found.Packed) {
-			doubted = append(doubted, source)
-		}
-	}
-	for _, source := range doubted {
-		reader := s.readers.Get().(*stitch.Reader)
-		if !reader.Holds(source, n) {
-			failed = append(failed, source)
-		}
-		s.readers.Put(reader)
-	}
-	return failed
 }

@@ -42,6 +42,7 @@ func (r *Replica) keepIndex(ctx context.Context) {
 func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
 	files := r.archiveHandler(r.serving.Load)
 	srv.HandleDisk("/log/", files)
+	srv.HandleStored(archive.LogDir(r.archive.Dir))
 	srv.HandleDisk("/archive/", files)
 	return srv.Serve(ctx, r.cfg.Public)
 }

@@ -82,6 +82,7 @@ func (l *Log) dropChunks(end uint64) error {
 	for _, f := range files {
 		if n, ok := segment.Number(f.Name()); ok && n*segment.Chunks >= end {
 			err = errors.Join(err, durable.Remove(filepath.Join(l.dir, f.Name())))
+			_ = os.Remove(filepath.Join(l.dir, segment.HintsName(n))) // Any that stay only take room.
 		}
 	}
 	if _, held, _ := l.segments.Roots(end / segment.Chunks); err != nil || !slices.Contains(held[end%segment.Chunks:], true) {

@@ -34,10 +34,7 @@ func TestLogWithAbsentSegmentsGrowsAndIsFilledIn(t *testing.T) {
 	must(t, l.Close())
 
 	l = open(t, dir, peer)
-	if taken, err := l.Take(0); err != nil || !taken {
-		t.Fatalf("segment 0 was not linked: %v", err)
-	}
-	must(t, errors.Join(l.Check(t.Context(), 1, nil), l.Close()))
+	must(t, errors.Join(l.Check(t.Context(), 0, nil), l.Check(t.Context(), 1, nil), l.Close()))
 	holds(t, openCopy(t, dir), entries, root)
 
 	// A log too far behind to copy every entry jumps, and keeps what it had.

@@ -21,6 +21,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 )
@@ -31,7 +32,9 @@ type Options struct {
 	// damaged here, on this machine and over the network. They are called at need.
 	Directories func() []*Copy
 	Peers       func() []Source
-	Logger      *slog.Logger
+	// Stored returns a fetcher of the same copies' chunks, by this log's StoredHash.
+	Stored func() *stored.Fetcher
+	Logger *slog.Logger
 }
 
 // A Log is safe for concurrent use. It is a Source that checks what it returns.

@@ -4,16 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
 )
 
 // Damaged yields the numbers of segments in which reads met faults, for Check.
@@ -71,55 +66,6 @@ func (l *Log) Absent() []uint64 {
 	}
 }
 
-// Take copies segment n, if there is no such file here, from a directory that
-// claims to have it. That is quick, and safe because every read is checked. It is
-// never a hard link, through which whoever can write to that directory could still
-// ruin the segment after it has been checked here.
-func (l *Log) Take(n uint64) (taken bool, err error) {
-	path := filepath.Join(l.dir, segment.Name(n))
-	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	for _, c := range l.directories() {
-		if !l.claims(c.segments, n) {
-			continue
-		}
-		from, info, err := segment.OpenRegular(filepath.Join(c.dir, segment.Name(n)))
-		if err != nil {
-			continue
-		}
-		taken, err := l.take(n, c, io.LimitReader(from, min(info.Size(), maxTaken)))
-		return taken, errors.Join(err, from.Close())
-	}
-	return false, nil
-}
-
-// maxTaken is as much of a suspect file as is copied unchecked. Check fetches the
-// rest of a true segment that is longer.
-const maxTaken = 1 << 30
-
-func (l *Log) take(n uint64, c *Copy, from io.Reader) (bool, error) {
-	path := filepath.Join(l.dir, segment.Name(n))
-	to, err := durable.Create(path, 0o644)
-	if err != nil {
-		return false, err
-	}
-	defer to.Abort()
-	if _, err := io.Copy(to, from); err != nil {
-		return false, err
-	}
-	// Sealing is held up only now, and may have written the segment meanwhile.
-	l.files.Lock()
-	defer l.files.Unlock()
-	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	if !l.claims(c.segments, n) { // the log has been cut back, or has grown
-		return false, nil
-	}
-	return true, to.Commit()
-}
-
 // Check reads all that the log has in the range of segment n, tails included,
 // and repairs it from other copies as far as they allow. It returns an error
 // if something is still missing. It shows visit, if not nil, the true entries
@@ -129,7 +75,16 @@ func (l *Log) Check(ctx context.Context, n uint64, visit func(first uint64, entr
 		visit = func(uint64, [][]byte) {}
 	}
 	first, sealed := l.sealedIn(n)
-	err := l.checkSealed(ctx, n, first, sealed, visit)
+	var err error
+	if !l.Lacks(n) {
+		err = l.checkSealed(ctx, n, first, sealed, visit)
+	} else if visited, done := l.refill(ctx, n, first, sealed, visit); !done {
+		err = l.checkSealed(ctx, n, first, sealed, func(first uint64, entries [][]byte) {
+			if first >= visited {
+				visit(first, entries)
+			}
+		})
+	}
 	from := max(sealed*segment.ChunkSize, n*segment.Size)
 	return errors.Join(err, l.checkTails(ctx, from, min(l.Size(), (n+1)*segment.Size), visit))
 }

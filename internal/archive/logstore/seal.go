@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 )
@@ -76,6 +77,7 @@ func (l *Log) sealChunks(first, end uint64) error {
 		return err
 	}
 	var buf segment.Buffer
+	var hinter batch.Hinter
 	for chunk := first; chunk < end; chunk++ {
 		entries, err := l.Read(chunk*segment.ChunkSize, segment.ChunkSize, &buf)
 		if err != nil {
@@ -84,6 +86,7 @@ func (l *Log) sealChunks(first, end uint64) error {
 		if err := l.addChunk(w, chunk, entries); err != nil {
 			return err
 		}
+		w.AddHints(chunk, hinter.Append(nil, entries))
 	}
 	if err := w.Commit(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -22,8 +23,6 @@ type Extent struct {
 type Index struct {
 	// Words is the dictionary.
 	Words []byte
-	// Size is the length of the file.
-	Size  uint64
 	slots [Chunks]slot
 }
 
@@ -34,56 +33,46 @@ func wordCount(slots *[Chunks]slot) (count uint32) {
 	return count
 }
 
-func checkIndexable(slots *[Chunks]slot) error {
-	if count := wordCount(slots); count > maxIndexWords {
-		return fmt.Errorf("a dictionary of %d words is too large for an index: %w", count, ErrAbsent)
-	}
-	return nil
-}
-
-// LoadIndex reads the index of segment n in dir.
-func LoadIndex(dir string, n uint64) (*Index, error) {
+// OpenIndex returns the index of segment n in dir as ReadIndex takes it, and its
+// length. It reads the file as it goes, so a slow reader holds no memory.
+func OpenIndex(dir string, n uint64) (index io.Reader, length int, file io.Closer, err error) {
 	f, err := open(dir, n)
 	if err != nil {
-		return nil, err
+		return nil, 0, nil, err
 	}
-	defer f.close()
-	if err := checkIndexable(&f.slots); err != nil {
-		return nil, err
+	head := appendHeader(binary.BigEndian.AppendUint64(nil, uint64(f.info.Size())), n, &f.slots)
+	parts, length := []io.Reader{bytes.NewReader(head)}, len(head)
+	for _, s := range f.slots {
+		parts = append(parts, io.NewSectionReader(f, int64(s.offset), int64(s.wordCount)*wordLen))
+		length += int(s.wordCount) * wordLen
 	}
-	return &Index{f.readWords(), uint64(f.info.Size()), f.slots}, nil
+	return io.MultiReader(parts...), length, f, nil
 }
 
-// Head returns what comes before the Words when the index of segment n is sent.
-func (x *Index) Head(n uint64) []byte {
-	return appendHeader(binary.BigEndian.AppendUint64(nil, x.Size), n, &x.slots)
-}
-
-// ReadIndex reads an index's Head and Words, and no further.
+// ReadIndex reads an index, and no further.
 func ReadIndex(r io.Reader) (*Index, error) {
 	var head [8 + headerLen]byte
 	if _, err := io.ReadFull(r, head[:]); err != nil {
 		return nil, err
 	}
-	x := &Index{Size: binary.BigEndian.Uint64(head[:]) & (1<<62 - 1)} // so that offsets cannot overflow
-	var err error
-	if x.slots, err = parseHeader(head[8:], x.Size); err != nil {
+	slots, err := parseHeader(head[8:], binary.BigEndian.Uint64(head[:])&(1<<62-1)) // so that offsets cannot overflow
+	if err != nil {
 		return nil, err
 	}
-	if err := checkIndexable(&x.slots); err != nil {
-		return nil, err
+	sent := 0
+	for _, s := range slots {
+		sent += int(s.wordCount)
 	}
-	x.Words = make([]byte, int(wordCount(&x.slots))*wordLen)
-	_, err = io.ReadFull(r, x.Words)
-	return x, err
-}
-
-// Roots returns the hashes that the file claims for its chunks, and which it holds.
-func (x *Index) Roots() (roots [Chunks]merkle.Hash, held [Chunks]bool) {
-	for i, s := range x.slots {
-		roots[i], held[i] = s.root, s.offset != 0
+	if count := max(sent, int(wordCount(&slots))); count > maxIndexWords {
+		return nil, fmt.Errorf("a dictionary of %d words is too large for an index: %w", count, ErrAbsent)
 	}
-	return roots, held
+	x := &Index{make([]byte, int(wordCount(&slots))*wordLen), slots}
+	for _, s := range slots {
+		if _, err := io.ReadFull(r, x.Words[int(s.firstWord)*wordLen:][:int(s.wordCount)*wordLen]); err != nil {
+			return nil, err
+		}
+	}
+	return x, nil
 }
 
 // Locate finds a chunk that claims this hash, and has at most MaxPacked bytes.

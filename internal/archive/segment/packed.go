@@ -46,6 +46,9 @@ func (p *Packed) Decode(buf *Buffer) ([][]byte, error) {
 	defer func(own []byte) { buf.stored = own }(buf.stored)
 	entries := buf.Reset(ChunkSize)
 	for i := range blockCount {
+		if buf.Full() {
+			return nil, ErrLimit
+		}
 		var err error
 		if buf.stored, err = blockAt(p.Blocks, i); err != nil {
 			return nil, err
@@ -58,4 +61,22 @@ func (p *Packed) Decode(buf *Buffer) ([][]byte, error) {
 		return nil, ErrAbsent
 	}
 	return entries, nil
+}
+
+// ProveTiles reports whether the entries that p decodes to have this hash. If so, it
+// makes p.Tiles true too.
+func (p *Packed) ProveTiles(entries [][]byte, root merkle.Hash) bool {
+	tiles := appendTiles(nil, HashTiles(entries, 0, nil))
+	if rootOfTiles(tiles) != root {
+		return false
+	}
+	p.Tiles = tiles
+	return true
+}
+
+func appendTiles(b []byte, tiles []merkle.Hash) []byte {
+	for _, h := range tiles {
+		b = append(b, h[:]...)
+	}
+	return b
 }

@@ -186,7 +186,9 @@ func (d *Dir) Roots(n uint64) (roots [Chunks]merkle.Hash, held [Chunks]bool, err
 		return roots, held, err
 	}
 	defer f.close()
-	roots, held = (&Index{slots: f.slots}).Roots()
+	for i, s := range f.slots {
+		roots[i], held[i] = s.root, s.offset != 0
+	}
 	return roots, held, nil
 }
 

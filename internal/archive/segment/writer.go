@@ -98,10 +98,7 @@ func (w *Writer) AddHashed(chunk uint64, entries [][]byte, tiles []merkle.Hash, 
 	s.wordCount = uint32(w.enc.words.count()) - s.firstWord
 	pyramid := merkle.NewPyramid(TileLevel, chunk*ChunkSize/TileSize, tiles, holes)
 	s.root = pyramid.Row(ChunkLevel)[0]
-	hashes := make([]byte, 0, tilesLen)
-	for _, h := range pyramid.Row(TileLevel) {
-		hashes = append(hashes, h[:]...)
-	}
+	hashes := appendTiles(nil, pyramid.Row(TileLevel))
 	return s.root, w.write(chunk, s, hashes, table, w.blocks)
 }
 
@@ -120,9 +117,12 @@ func (w *Writer) write(chunk uint64, s slot, parts ...[]byte) error {
 // Holds reports whether a chunk has been kept or added.
 func (w *Writer) Holds(chunk uint64) bool { return w.slots[chunk%Chunks].offset != 0 }
 
-// AddPacked is Add for a chunk that is proven to have this hash. Its bytes are
-// stored as they are, unless its dictionary is not this segment's.
+// AddPacked is Add for a chunk that is proven to have this hash. It keeps any hints.
+// Its bytes are stored as they are, unless its dictionary is not this segment's.
 func (w *Writer) AddPacked(chunk uint64, root merkle.Hash, p *Packed) error {
+	if p.Hints != nil {
+		w.hints = append(w.hints, Hints{chunk, root, bytes.Clone(p.Hints)})
+	}
 	ours := w.enc.words.from(0)
 	shared := min(len(ours), len(p.Words))
 	if chunk/Chunks != w.n || w.Holds(chunk) || rootOfTiles(p.Tiles) != root || !bytes.Equal(ours[:shared], p.Words[:shared]) {
@@ -151,7 +151,8 @@ func (w *Writer) Commit() error {
 	if err := w.file.Commit(); err != nil {
 		return err
 	}
-	return PutHints(w.dir, w.hints...)
+	_ = PutHints(w.dir, w.hints...) // Without them a segment is only slower to check.
+	return nil
 }
 
 // Abort discards the segment. It does nothing after Commit.

@@ -28,7 +28,12 @@ func Directory(path string) *Source {
 }
 
 func (d directory) index(_ context.Context, n uint64) (*segment.Index, error) {
-	return segment.LoadIndex(string(d), n)
+	index, _, file, err := segment.OpenIndex(string(d), n)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return segment.ReadIndex(index)
 }
 
 // read goes around the page cache. A replay reads each byte once, and filling the

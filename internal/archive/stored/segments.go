@@ -6,13 +6,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
+// indexLife is how long what a source said of a segment stands. Files are replaced,
+// and nodes come back.
+const indexLife = time.Minute
+
 // An openSegment is what the sources have said of one segment, each asked at most once.
 type openSegment struct {
 	n       uint64
+	opened  time.Time
 	indexes []func() (*segment.Index, error)
 	hints   []func() segment.HintsTable
 	// home is the source that was asked last, or -1. It has sent the dictionary already.
@@ -30,7 +36,8 @@ func (f *Fetcher) segment(ctx context.Context, chunk uint64) *openSegment {
 	if i := slices.IndexFunc(f.recent, func(s *openSegment) bool { return s.n == n }); i >= 0 {
 		seg = f.recent[i]
 		f.recent = slices.Delete(f.recent, i, i+1)
-	} else {
+	}
+	if seg == nil || time.Since(seg.opened) > indexLife {
 		// Other searches will share these requests, and each has its own time limit.
 		seg = openOnDemand(context.WithoutCancel(ctx), f.sources, n)
 	}
@@ -42,7 +49,7 @@ func (f *Fetcher) segment(ctx context.Context, chunk uint64) *openSegment {
 }
 
 func openOnDemand(ctx context.Context, sources []*Source, n uint64) *openSegment {
-	seg := &openSegment{n: n}
+	seg := &openSegment{n: n, opened: time.Now()}
 	seg.home.Store(-1)
 	for _, src := range sources {
 		seg.indexes = append(seg.indexes, sync.OnceValues(func() (*segment.Index, error) {

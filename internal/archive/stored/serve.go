@@ -1,13 +1,11 @@
 package stored
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -18,6 +16,9 @@ import (
 // Path is where a node serves its segments, their indexes and their hints.
 const Path = "/archive/segments/"
 
+// ErrNotHeld is the answer to a request for anything else that cannot be sent.
+var ErrNotHeld = errors.New("those bytes are not held here")
+
 // ErrBadRange is a request that does not say which bytes it wants.
 var ErrBadRange = fmt.Errorf("give the bytes as at=OFFSET&length=COUNT, at most %d at a time", segment.MaxPacked)
 
@@ -26,20 +27,12 @@ func indexName(n uint64) string { return fmt.Sprintf("%06d.index", n) }
 // A Reply is the bytes that a request asked for. It must be closed.
 type Reply struct {
 	io.Reader
+	io.Closer
 	Length int
-	file   *os.File
 }
 
 // WriteTo lets the kernel send a file to a socket, without copying it.
 func (r *Reply) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, r.Reader) }
-
-// Close implements io.Closer.
-func (r *Reply) Close() error {
-	if r.file == nil {
-		return nil
-	}
-	return r.file.Close()
-}
 
 // Open answers a request for a name under Path, from the log's directory. Nothing
 // is checked, since a reader proves it all anyway. An error other than ErrBadRange
@@ -49,12 +42,11 @@ func Open(dir, name string, query url.Values) (*Reply, error) {
 	n, _ := strconv.ParseUint(digits, 10, 32)
 	switch name {
 	case indexName(n):
-		x, err := segment.LoadIndex(dir, n)
+		index, length, file, err := segment.OpenIndex(dir, n)
 		if err != nil {
 			return nil, err
 		}
-		head := x.Head(n)
-		return &Reply{Reader: io.MultiReader(bytes.NewReader(head), bytes.NewReader(x.Words)), Length: len(head) + len(x.Words)}, nil
+		return &Reply{index, file, length}, nil
 	case segment.Name(n), segment.HintsName(n):
 		at, badAt := strconv.ParseUint(query.Get("at"), 10, 62)
 		length, badLength := strconv.ParseUint(query.Get("length"), 10, 32)
@@ -78,7 +70,7 @@ func openRange(path string, at, length int64) (*Reply, error) {
 	if _, err := f.Seek(at, io.SeekStart); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &Reply{io.LimitReader(f, length), int(length), f}, nil
+	return &Reply{io.LimitReader(f, length), f, int(length)}, nil
 }
 
 // Headers are those of every Reply.
@@ -92,7 +84,7 @@ func Handler(dir string) http.Handler {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		} else if err != nil {
-			http.Error(w, "those bytes are not held here", http.StatusNotFound)
+			http.Error(w, ErrNotHeld.Error(), http.StatusNotFound)
 			return
 		}
 		defer reply.Close()
