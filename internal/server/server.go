@@ -153,7 +153,7 @@ func (s *Server) Serve(ctx context.Context, ln net.Listener) error { return s.se
 // serve gives the requests that are under way when ctx ends a second to finish.
 func (s *Server) serve(ctx context.Context, web *fasthttp.Server, ln net.Listener) error {
 	go memory.ExpectFiles(s.limits.Connections)
-	if ln = s.Limit(ln); s.tls != nil {
+	if ln = s.Limit(sockets{ln}); s.tls != nil {
 		ln = tls.NewListener(ln, s.tls)
 	}
 	failed := make(chan error, 1)
@@ -168,6 +168,14 @@ func (s *Server) serve(ctx context.Context, web *fasthttp.Server, ln net.Listene
 	_ = web.ShutdownWithContext(grace) // slow clients are cut off
 	_ = ln.Close()                     // in case Serve had not begun
 	return nil
+}
+
+// sockets is a listener whose connections suit HTTP; see socket.
+type sockets struct{ net.Listener }
+
+func (l sockets) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return newSocket(c), err
 }
 
 func (s *Server) dispatch(ctx *fasthttp.RequestCtx) {
