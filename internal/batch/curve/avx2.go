@@ -90,6 +90,10 @@ func (t *quadTurn) join(to, a, b *quad, signA, signB int64) {
 	}
 }
 
+func (*avx2) weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop) {
+	weightsAlong(to, multipliers, route)
+}
+
 func transpose4(a, b, c, d archsimd.Int64x4) (_, _, _, _ archsimd.Int64x4) {
 	a, b, c, d = a.InterleaveLoGrouped(b), a.InterleaveHiGrouped(b), c.InterleaveLoGrouped(d), c.InterleaveHiGrouped(d)
 	return a.Select128FromPair(0, 2, c), b.Select128FromPair(0, 2, d), a.Select128FromPair(1, 3, c), b.Select128FromPair(1, 3, d)

@@ -29,6 +29,27 @@ func (*avx512) turned(to, a *addend[avx512], turn uint8) {
 	}
 }
 
+func (*avx512) weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop) {
+	var zero, a, b, c ints
+	for _, stop := range route {
+		row, back := (*[3]ints)(unsafe.Pointer(&multipliers[stop.row])), wide.turns[-stop.turn%turns]
+		a = a.Add(row[0].ConcatPermute(zero.Sub(row[0]), back))
+		b = b.Add(row[1].ConcatPermute(zero.Sub(row[1]), back))
+		c = c.Add(row[2].ConcatPermute(zero.Sub(row[2]), back))
+	}
+	// The rest follows weightOf.
+	sign := c.Add(b.Add(a.ShiftAllRight(partBits)).ShiftAllRight(partBits)).ShiftAllRight(63)
+	a = a.Xor(sign).Sub(sign)
+	b = b.Xor(sign).Sub(sign).Add(a.ShiftAllRight(partBits))
+	c = c.Xor(sign).Sub(sign).Add(b.ShiftAllRight(partBits))
+	mask := archsimd.BroadcastInt64x8(partMask)
+	low := a.And(mask).Or(b.ShiftAllLeft(partBits))
+	high := b.And(mask).ShiftAllRight(64 - partBits).Or(c.ShiftAllLeft(2*partBits - 64))
+	// A Weight is four words, of which the last holds a bool.
+	var _ [32]byte = [unsafe.Sizeof(to[0])]byte{}
+	storeWords((*[4]ints)(unsafe.Pointer(to)), low, high, c.ShiftAllRight(128-2*partBits), zero.Sub(sign))
+}
+
 // A point's twenty limbs move in blocks of eight, eight and four.
 type (
 	pointLimbs   [20]ints
@@ -99,9 +120,13 @@ func (z *avx512) store(to *[lanes]fp.Elt) {
 	b := l1.And(mask).ShiftAllRight(13).Or(l2.ShiftAllLeft(38))
 	c := l2.And(mask).ShiftAllRight(26).Or(l3.ShiftAllLeft(25))
 	d := l3.And(mask).ShiftAllRight(39).Or(l4.ShiftAllLeft(12))
+	storeWords((*[4]ints)(unsafe.Pointer(to)), a, b, c, d)
+}
+
+// storeWords stores each lane's four words together, and clears the registers' upper halves.
+func storeWords(pairs *[4]ints, a, b, c, d ints) {
 	low, high := wide.low, wide.high
 	a, b, c, d = a.ConcatPermute(c, low), a.ConcatPermute(c, high), b.ConcatPermute(d, low), b.ConcatPermute(d, high)
-	pairs := (*[4]ints)(unsafe.Pointer(to))
 	pairs[0], pairs[1], pairs[2], pairs[3] = a.ConcatPermute(c, low), a.ConcatPermute(c, high), b.ConcatPermute(d, low), b.ConcatPermute(d, high)
 	archsimd.ClearAVXUpperBits()
 }

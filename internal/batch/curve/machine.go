@@ -16,6 +16,8 @@ type summingVector[V any] interface {
 	signed(to, a *addend[V], signs *[lanes]int64)
 	// turned copies a, with its lanes moved and negated as a stop with that turn says.
 	turned(to, a *addend[V], turn uint8)
+	// weights does what weightsAlong does.
+	weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop)
 }
 
 // A machine is the engine for a processor's own vectors.

@@ -2,8 +2,6 @@ package curve
 
 import "math/rand/v2"
 
-const multiplierBits = 128
-
 // A mixing says how a RandomSum spreads its points over bins, eight to a row. Each
 // vector of eight points takes a free cell (x, y) of a square grid whose side is a
 // prime. In round j it is turned by one of 16 turns, and added to that round's row for
@@ -79,6 +77,8 @@ type mixer interface {
 	// add adds the points, turned, to the row of each stop.
 	add(points *[lanes]Affine, route []stop)
 	row(i int) [lanes]Point
+	// weights does what weightsAlong does.
+	weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop)
 	// copy returns a copy, in the memory of old if that is an earlier one and not nil.
 	copy(old mixer) mixer
 }

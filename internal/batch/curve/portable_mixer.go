@@ -21,6 +21,10 @@ func (m *portableMixer) add(points *[lanes]Affine, route []stop) {
 	}
 }
 
+func (*portableMixer) weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop) {
+	weightsAlong(to, multipliers, route)
+}
+
 func (m *portableMixer) row(i int) [lanes]Point { return m.bins[i] }
 
 func (m *portableMixer) copy(old mixer) mixer {

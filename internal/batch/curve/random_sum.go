@@ -2,33 +2,10 @@ package curve
 
 import (
 	cryptorand "crypto/rand"
-	"encoding/binary"
-	"math/bits"
 	"math/rand/v2"
 
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
-
-// WeightBits bounds the size of a Weight: a sum of at most 8 multipliers of 128 bits.
-const WeightBits = 131
-
-// A Weight is how many times a point counts in a RandomSum.
-type Weight struct {
-	Low, High, Top uint64 // the size, least significant word first
-	Negative       bool
-}
-
-// Term returns z times p, for a Sum of WeightBits bits.
-func (z Weight) Term(p Affine) Term {
-	term := Term{Point: p}
-	if z.Negative {
-		fp.Neg(&term.Point.x, &p.x)
-	}
-	binary.LittleEndian.PutUint64(term.Scalar[0:], z.Low)
-	binary.LittleEndian.PutUint64(term.Scalar[8:], z.High)
-	binary.LittleEndian.PutUint64(term.Scalar[16:], z.Top)
-	return term
-}
 
 // A RandomSum sums points with secret random weights, which it draws itself. Take any
 // errors in the group of prime order, one for each point, that are not all zero and do
@@ -46,8 +23,9 @@ type RandomSum struct {
 	grid   grid
 	now    Mark
 
-	spare [lanes]Affine
-	terms []Term // the points if there is no mixing, or else working memory
+	spare   [lanes]Affine
+	weights [lanes]Weight
+	terms   []Term // the points if there is no mixing, or else working memory
 }
 
 // A Mark is a RandomSum at one moment, in up to 1.7 MB. The zero value is ready to use.
@@ -55,10 +33,8 @@ type Mark struct {
 	terms       int   // how many, if there is no mixing
 	fullGrids   Point // their sum
 	bins        mixer
-	multipliers [][lanes]multiplier // by row and lane
+	multipliers []multiplierRow
 }
-
-type multiplier struct{ low, high uint64 }
 
 // NewRandomSum returns a sum for the goroutine that uses w. Call Begin first.
 func NewRandomSum(w *Workspace) *RandomSum {
@@ -79,9 +55,7 @@ func (s *RandomSum) begin(m mixing) {
 func (s *RandomSum) emptyBins() {
 	multipliers := resize(s.now.multipliers, s.mixing.rows())
 	for row := range multipliers {
-		for lane := range lanes {
-			multipliers[row][lane] = multiplier{s.random.Uint64(), s.random.Uint64()}
-		}
+		multipliers[row].draw(s.random)
 	}
 	s.now.multipliers = multipliers
 	s.now.bins.reset(len(multipliers))
@@ -109,7 +83,8 @@ func (s *RandomSum) Add(points []Affine, weights []Weight) {
 		n := min(lanes, len(points))
 		route := s.grid.draw(s.random)
 		s.now.bins.add(wholeVector(points[:n], &s.spare), route)
-		s.weigh(weights[:n], route)
+		s.now.bins.weights(&s.weights, s.now.multipliers, route)
+		copy(weights[:n], s.weights[:])
 		points, weights = points[n:], weights[n:]
 	}
 }
@@ -131,31 +106,6 @@ func wholeVector(points []Affine, spare *[lanes]Affine) *[lanes]Affine {
 		}
 	}
 	return spare
-}
-
-// weigh gives each lane the signed sum of the multipliers along its route.
-func (s *RandomSum) weigh(weights []Weight, route []stop) {
-	multipliers := s.now.multipliers
-	for lane := range weights {
-		var low, high, top, carry, negations uint64
-		for _, stop := range route {
-			to, negated := stop.lane(lane)
-			m, mask := &multipliers[stop.row][to], -negated
-			low, carry = bits.Add64(low, m.low^mask, 0)
-			high, carry = bits.Add64(high, m.high^mask, carry)
-			top, _ = bits.Add64(top, mask, carry)
-			negations += negated
-		}
-		// Each complement is one short of the negative.
-		low, carry = bits.Add64(low, negations, 0)
-		high, carry = bits.Add64(high, 0, carry)
-		top, _ = bits.Add64(top, 0, carry)
-		mask := -(top >> 63)
-		low, carry = bits.Sub64(low^mask, mask, 0)
-		high, carry = bits.Sub64(high^mask, mask, carry)
-		top, _ = bits.Sub64(top^mask, mask, carry)
-		weights[lane] = Weight{low, high, top, mask != 0}
-	}
 }
 
 // Finish returns the sum of the points times their weights.
@@ -199,10 +149,10 @@ func (s *RandomSum) listBins(m *Mark) {
 	}
 	divisor := inverse(product)
 	for i := len(s.terms) - 1; i >= 0; i-- {
-		term, z := &s.terms[i], m.multipliers[i/lanes][i%lanes]
+		term, row, lane := &s.terms[i], &m.multipliers[i/lanes], i%lanes
 		fp.Mul(&term.Point.x, &term.Point.x, &divisor)
 		fp.Mul(&term.Point.y, &term.Point.y, &divisor)
 		fp.Mul(&divisor, &divisor, (*fp.Elt)(&term.Scalar))
-		*term = Weight{Low: z.low, High: z.high}.Term(term.Point)
+		*term = weightOf(row[0][lane], row[1][lane], row[2][lane]).Term(term.Point)
 	}
 }

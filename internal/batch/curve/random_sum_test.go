@@ -47,6 +47,27 @@ func TestRandomSumIsTheSumWithTheWeightsThatItGives(t *testing.T) {
 	})
 }
 
+func TestMultipliersUseAllTheirBits(t *testing.T) {
+	const rows = 500
+	random := rand.New(rand.NewPCG(7, 8))
+	var set [256]int
+	for range rows {
+		var row multiplierRow
+		row.draw(random)
+		for lane := range lanes {
+			scalar := weightOf(row[0][lane], row[1][lane], row[2][lane]).Term(Base).Scalar
+			for bit := range set {
+				set[bit] += int(scalar[bit/8] >> (bit % 8) & 1)
+			}
+		}
+	}
+	for bit, n := range set {
+		if half := n > rows*lanes*45/100 && n < rows*lanes*55/100; bit < 128 && !half || bit >= 128 && n > 0 {
+			t.Errorf("bit %d is set in %d of %d multipliers", bit, n, rows*lanes)
+		}
+	}
+}
+
 func TestAMarkKeepsTheSumOfItsMoment(t *testing.T) {
 	const piece = 72
 	var marks [5]Mark

@@ -37,6 +37,10 @@ func (m *vectorMixer[V, P]) add(points *[lanes]Affine, route []stop) {
 	archsimd.ClearAVXUpperBits()
 }
 
+func (m *vectorMixer[V, P]) weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop) {
+	P(&m.e).weights(to, multipliers, route)
+}
+
 func (m *vectorMixer[V, P]) row(i int) [lanes]Point { return m.points(&m.bins[i]) }
 
 func (m *vectorMixer[V, P]) copy(old mixer) mixer {
