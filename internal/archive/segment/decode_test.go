@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -103,19 +104,23 @@ func longEdit(random *rand.Rand) []byte {
 	return c.Bytes()
 }
 
-func TestValidValuesAgreesWithTheParserOnEveryPairOfBytes(t *testing.T) {
+func TestValidValuesAgreesWithTheParser(t *testing.T) {
+	check := func(at int, part ...byte) {
+		text := bytes.Repeat([]byte("x"), 67)
+		copy(text[at:], part)
+		value := bytes.ReplaceAll(text, []byte{0}, []byte{' '})
+		if want := (entry.Fields{}).With("a", string(value)).Check() == nil; validValues(text) != want {
+			t.Fatalf("%x at %d should give %v", part, at, want)
+		}
+	}
 	for pair := range 1 << 16 {
-		for _, at := range []int{3, 7, 16} {
-			text := []byte("abcdefghijklmnopqr")
-			binary.BigEndian.PutUint16(text[at:], uint16(pair))
-			got := validValues(text)
-			for i := at; i < at+2; i++ {
-				if text[i] == 0 {
-					text[i] = ' '
-				}
-			}
-			if want := (entry.Fields{}).With("a", string(text)).Check() == nil; got != want {
-				t.Fatalf("%04x at %d: got %v", pair, at, got)
+		first, second := byte(pair>>8), byte(pair)
+		for _, at := range []int{3, 31, 63, 65} {
+			check(at, first, second)
+		}
+		if first >= 0xe0 {
+			for _, rest := range []string{"\x80", "\xbf\x80", "\x80\xc0", "\x80\x80\x80", "\x00\x80"} {
+				check(30, append([]byte{first, second}, rest...)...)
 			}
 		}
 	}

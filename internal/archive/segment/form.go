@@ -1,9 +1,6 @@
 package segment
 
 import (
-	"encoding/binary"
-	"unicode/utf8"
-
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
 )
@@ -62,32 +59,4 @@ func parseForm(definition []byte) *form {
 		_, f.isPlain = parsed.Op.(*entry.RecordOp)
 	}
 	return f
-}
-
-// validValues reports whether every value in a text column is one that entry.Fields
-// allows, but for its length. The zeros between them cannot lie inside a character.
-func validValues(text []byte) bool {
-	var all, control uint64
-	rest := text
-	for ; len(rest) >= 8; rest = rest[8:] {
-		w := binary.LittleEndian.Uint64(rest)
-		all, control = all|w, control|forbidden(w)
-	}
-	for _, c := range rest {
-		all, control = all|uint64(c), control|forbidden(uint64(c))
-	}
-	return control&highBits == 0 && (all&highBits == 0 || utf8.Valid(text))
-}
-
-const (
-	everyByte = 0x0101010101010101
-	highBits  = 0x80 * everyByte
-)
-
-// forbidden sets the high bit of each byte that is a control character, other than zero or a newline.
-func forbidden(w uint64) uint64 {
-	low := w &^ highBits
-	notZero, notNewline := low+0x7f*everyByte, (low^'\n'*everyByte)+0x7f*everyByte
-	printable, isDelete := low+0x60*everyByte, low+everyByte
-	return (notZero&notNewline&^printable | isDelete) &^ w
 }

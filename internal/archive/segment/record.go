@@ -67,11 +67,13 @@ func (d *blockDecoder) appendRecord(b []byte, f *form, r *Record) []byte {
 var prefixes = func() (table [256]struct {
 	family number.Family
 	host   uint8
+	wide   int16 // -1 for IPv6
 }) {
 	for shape := 1; shape < shapeLimit; shape++ {
 		family, base := number.IPv4, baseIPv4
 		if shape > baseIPv6 {
 			family, base = number.IPv6, baseIPv6
+			table[shape].wide = -1
 		} else if shape > baseASN {
 			family, base = number.ASN, baseASN
 		}
@@ -93,19 +95,18 @@ func (d *blockDecoder) putRange(to *row, n uint8, word uint32, r *number.Range) 
 	last := first | (1<<prefix.host - 1)
 	*previous = first
 
+	// Families come in no order, so a mask chooses between their forms, and not a branch.
+	wide := uint64(int64(prefix.wide))
+	narrow := ^wide & math.MaxUint32
+	r.Family = prefix.family
+	r.First.Hi, r.First.Lo, r.Last.Hi, r.Last.Lo = first&wide, first&narrow, last&wide, last&narrow|wide
 	be, wire := binary.BigEndian, (*[33]byte)(to[n:])
-	wire[0], r.Family = byte(prefix.family), prefix.family
-	if prefix.family == number.IPv6 {
-		r.First.Hi, r.First.Lo, r.Last.Hi, r.Last.Lo = first, 0, last, math.MaxUint64
-		be.PutUint64(wire[1:], first)
-		be.PutUint64(wire[9:], 0)
-		be.PutUint64(wire[17:], last)
-		be.PutUint64(wire[25:], math.MaxUint64)
-		return n + 33
-	}
-	r.First.Hi, r.First.Lo, r.Last.Hi, r.Last.Lo = 0, first&math.MaxUint32, 0, last&math.MaxUint32
-	be.PutUint64(wire[1:], first<<32|last&math.MaxUint32)
-	return n + 9
+	wire[0] = byte(prefix.family)
+	be.PutUint64(wire[1:], first&wide|first&narrow<<32|last&narrow)
+	be.PutUint64(wire[9:], 0)
+	be.PutUint64(wire[17:], last)
+	be.PutUint64(wire[25:], math.MaxUint64)
+	return n + 9 + 24&uint8(wide)
 }
 
 // putFields writes the fields of a change, after their length, at b[start:]. It returns
