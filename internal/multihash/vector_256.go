@@ -20,6 +20,7 @@ type vectorWorkspace struct {
 	schedule, round       [rounds256]words
 	scratch               [lanes]words
 	initial, state, after state
+	three, ten            archsimd.Uint32x16
 	// children holds the pair of nodes that is being made at each level of a tree.
 	children [mostLevels][lanes]words
 	rows     [2][(mostBlocks + 1) * block]byte // for sumInPairs
@@ -48,6 +49,7 @@ func (w *vectorWorkspace) prepare() {
 	for i := range w.initial {
 		w.initial[i] = archsimd.BroadcastInt32x16(int32(k.initial256[i]))
 	}
+	w.three, w.ten = archsimd.BroadcastUint32x16(3), archsimd.BroadcastUint32x16(10)
 	w.ready = true
 }
 

@@ -31,7 +31,7 @@ type blockDecoder struct {
 	kinds                 []byte
 	shapes, other, random codec.Reader
 	text                  []byte
-	textAt                int
+	kindAt, textAt        int
 	textIsValid           bool
 	// The columns of numbers are read ahead, each in a loop of its own.
 	stamps, numbers varints
@@ -92,7 +92,8 @@ func (d *blockDecoder) begin(stored, words []byte, limit uint64) (err error) {
 	}
 	d.model, d.words, d.forms = model{}, words, d.forms[:0]
 	d.head = [len(d.head)]byte{byte(entry.TypeChange)}
-	d.kinds, d.text, d.textAt, d.textIsValid = d.columns[colKind], d.columns[colText], 0, false
+	d.kinds, d.kindAt = d.columns[colKind], 0
+	d.text, d.textAt, d.textIsValid = d.columns[colText], 0, false
 	d.shapes.Reset(d.columns[colShape])
 	d.other.Reset(d.columns[colOther])
 	d.random.Reset(d.columns[colRandom])
@@ -130,7 +131,7 @@ func (d *blockDecoder) next(b []byte, r *Record) (_ []byte, present bool) {
 	kind, ok := d.nextKind()
 	start := len(b)
 	d.sinceSeal++
-	r.Action = 0
+	r.Action, r.IsSeal = 0, false
 	switch {
 	case !ok:
 		return nil, false
@@ -138,6 +139,7 @@ func (d *blockDecoder) next(b []byte, r *Record) (_ []byte, present bool) {
 		b = d.appendRecord(b, d.forms[kind-kindForm], r)
 	case kind == kindSeal:
 		d.seal()
+		r.IsSeal = d.random.Len() >= 32
 		b = append(append(b, byte(entry.TypeSeal)), d.random.Take(32)...)
 	case kind == kindChange:
 		b = d.appendOther(b)
@@ -156,14 +158,14 @@ func (d *blockDecoder) next(b []byte, r *Record) (_ []byte, present bool) {
 
 // nextKind returns the kind of the next entry, having handled the kinds that are not entries.
 func (d *blockDecoder) nextKind() (kind byte, ok bool) {
-	for i, kind := range d.kinds {
+	for i, kind := range d.kinds[d.kindAt:] {
 		switch {
 		case kind == kindContext:
 			*(*entry.Hash)(d.head[2:]) = d.random.Hash()
 		case kind == kindDefine && len(d.forms) < maxForms:
 			d.forms = append(d.forms, d.formOf(d.other.Bytes()))
 		default:
-			d.kinds = d.kinds[i+1:]
+			d.kindAt += i + 1
 			return kind, true
 		}
 	}

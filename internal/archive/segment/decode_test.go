@@ -42,6 +42,9 @@ func checkBlock(t *testing.T, buf *Buffer, stored, words []byte, count int) (des
 		if b == nil {
 			break
 		}
+		if _, seal := entry.ParseSeal(b); r.IsSeal && !seal {
+			t.Fatalf("%x is described as a seal", b)
+		}
 		if r.Action != 0 {
 			checkRecord(t, b, r, words)
 			described++

@@ -21,6 +21,8 @@ type Record struct {
 	FieldsLength uint16
 	Kind         entry.Kind
 	Action       entry.Code
+	// IsSeal says that the entry is surely a seal.
+	IsSeal bool
 }
 
 // SignedLength is that of a count of one, an algorithm, a key and a signature.

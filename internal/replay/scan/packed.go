@@ -16,6 +16,7 @@ import (
 type packed struct {
 	hasher multihash.Hasher
 	walker segment.Walker
+	wanted [segment.RunSize]uint16
 	// bodies and ids are those of a run's described entries, in turn.
 	bodies [segment.RunSize]multihash.Extent
 	ids    [segment.RunSize][32]byte
@@ -41,22 +42,18 @@ func (k *packed) scan(s *sorter, p *segment.Packed, want entry.Hash) bool {
 }
 
 func (k *packed) add(s *sorter, run *segment.Run) error {
+	wanted, described := k.sift(run, s.plan.Seals)
 	sharded := s.plan.Shards > 0
 	if sharded && (s.mayVoid || s.isFresh(uint16(run.Place+segment.RunSize-1))) {
-		k.identify(run)
+		k.hasher.Sum(k.ids[:], entry.ChangeDomain, run.Data, described)
 	}
-	described := 0
-	for i := range run.Records {
-		place, b, r := uint16(run.Place+i), run.Entry(i), &run.Records[i]
+	ids := k.ids[:]
+	for _, i := range wanted {
+		place, b, r := uint16(run.Place)+i, run.Entry(int(i)), &run.Records[i]
 		if sharded && r.Action != 0 {
-			id := &k.ids[described]
-			described++
-			if s.addTuple(place, r, b[:len(b)-segment.SignedLength], (*entry.ID)(id)) {
-				if s.isFresh(place) {
-					signed := b[len(b)-segment.SignedLength:]
-					digest := s.queue(place, 0, r.Word, (*sig.PublicKey)(signed[2:]), (*sig.Signature)(signed[34:]))
-					codec.Copy32(digest[:], id[:])
-				}
+			id := (*entry.ID)(&ids[0])
+			ids = ids[1:]
+			if addDescribed(s, place, b, r, id) {
 				continue
 			}
 		}
@@ -71,14 +68,36 @@ func (k *packed) add(s *sorter, run *segment.Run) error {
 	return nil
 }
 
-// identify sets k.ids.
-func (k *packed) identify(run *segment.Run) {
-	count := 0
-	for i, e := range &run.Entries {
-		k.bodies[count] = multihash.Extent{Start: e.Start, End: e.End - segment.SignedLength}
-		if run.Records[i].Action != 0 {
-			count++
-		}
+// addDescribed adds the entry b that r describes, if a tuple can stand for it.
+func addDescribed(s *sorter, place uint16, b []byte, r *segment.Record, id *entry.ID) bool {
+	body, signed := b[:len(b)-segment.SignedLength], (*[segment.SignedLength]byte)(b[len(b)-segment.SignedLength:])
+	if !s.addTuple(place, r, body, id) {
+		return false
 	}
-	k.hasher.Sum(k.ids[:], entry.ChangeDomain, run.Data, k.bodies[:count])
+	if s.isFresh(place) {
+		digest := s.queue(place, 0, r.Word, (*sig.PublicKey)(signed[2:]), (*sig.Signature)(signed[34:]))
+		codec.Copy32(digest[:], id[:])
+	}
+	return true
+}
+
+// sift lists the entries of a run that the scan wants, and the bodies of those that are
+// described. Seals come at random, and here passing over them takes no branch.
+func (k *packed) sift(run *segment.Run, seals bool) (wanted []uint16, described []multihash.Extent) {
+	kept, count := 0, 0
+	for i, e := range &run.Entries {
+		r := &run.Records[i]
+		k.wanted[kept] = uint16(i)
+		k.bodies[count] = multihash.Extent{Start: e.Start, End: e.End - segment.SignedLength}
+		kept += oneIf(!r.IsSeal) | oneIf(seals)
+		count += oneIf(r.Action != 0)
+	}
+	return k.wanted[:kept], k.bodies[:count]
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }

@@ -22,19 +22,23 @@ const (
 	ShapeIPv6
 )
 
-// ShapeOf returns r's shape and bits.
+// ShapeOf returns the shape and bits of a valid range. Families come in no order,
+// so it computes both cases and then chooses, which the compiler does without a branch.
 func ShapeOf(r *number.Range) (Shape, uint64) {
-	switch r.Family {
-	case number.ASN:
-		return ShapeASN, r.First.Lo<<32 | r.Last.Lo
-	case number.IPv4:
-		return ShapeIPv4, r.First.Lo<<32 | r.Last.Lo
-	}
 	host := r.First.Hi ^ r.Last.Hi
-	if r.First.Lo != 0 || r.Last.Lo != math.MaxUint64 || host&(host+1) != 0 || r.First.Hi&host != 0 {
-		return NoShape, 0
+	flaws := r.First.Lo | ^r.Last.Lo | host&(host+1) | r.First.Hi&host
+	shape, nameBits := uint64(ShapeIPv6)+uint64(bits.Len64(host)), r.First.Hi
+	if flaws != 0 {
+		shape, nameBits = uint64(NoShape), 0
 	}
-	return ShapeIPv6 + Shape(bits.Len64(host)), r.First.Hi
+	narrowShape, narrowBits := uint64(ShapeIPv4), r.First.Lo<<32|r.Last.Lo
+	if r.Family == number.ASN {
+		narrowShape = uint64(ShapeASN)
+	}
+	if r.Family != number.IPv6 {
+		shape, nameBits = narrowShape, narrowBits
+	}
+	return Shape(shape), nameBits
 }
 
 // Restore is the inverse of ShapeOf. It writes field by field, in place, because a
@@ -56,10 +60,9 @@ func (s Shape) Restore(nameBits uint64, r *number.Range) {
 // smallest covering prefix, since whether a record is one too many depends on the
 // others with the same.
 func (p *Plan) ShardOf(s Shape, nameBits uint64) int {
-	if s < ShapeIPv6 {
-		host := uint64(1)<<bits.Len32(uint32(nameBits>>32^nameBits)) - 1
-		nameBits = nameBits&^(host<<32) | host
-	}
+	narrow := uint64((int64(s) - int64(ShapeIPv6)) >> 63) // a mask, in place of a branch
+	host := (uint64(1)<<bits.Len32(uint32(nameBits>>32^nameBits)) - 1) & narrow
+	nameBits = nameBits&^(host<<32) | host
 	return int(p.Hash(nameBits, uint64(s)) >> 32 * uint64(p.Shards) >> 32)
 }
 
