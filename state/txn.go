@@ -16,6 +16,9 @@ type Txn struct {
 	// earliest is at most the earliest expiry of any record.
 	earliest uint64
 	buf      []byte
+	// heldBack has records that are not yet in their crowded buckets, in name order.
+	// An empty one is to be removed.
+	heldBack []item
 }
 
 var _ rules.Store = (*Txn)(nil)
@@ -24,10 +27,14 @@ var _ rules.Store = (*Txn)(nil)
 func (s *State) Begin() *Txn { return &Txn{view: s.view, txn: s.tree.Begin()} }
 
 // Root hashes what changed since it was last called, and returns the root.
-func (x *Txn) Root() [32]byte { return x.txn.Root() }
+func (x *Txn) Root() [32]byte {
+	x.writeHeldBack()
+	return x.txn.Root()
+}
 
 // Commit returns the state as it is now. The transaction can go on from there.
 func (x *Txn) Commit() *State {
+	x.writeHeldBack()
 	tree := x.txn.Commit()
 	x.reader = tree.Reader()
 	return &State{view{tree.Reader(), x.meta}, tree}
@@ -116,8 +123,8 @@ func (x *Txn) DeleteHolding(h rules.Holding) {
 // PutRecord implements rules.Store.
 func (x *Txn) PutRecord(name entry.Name, rec rules.Record) {
 	var key keyBuffer
-	old := x.putItem(item{name, rec})
-	if period, ok := rules.Record(old.body).Expiry(name); ok {
+	old := x.putRecord(name, rec)
+	if period, ok := old.Expiry(name); ok {
 		x.delete(key.expiry(period, name))
 	}
 	if period, ok := rec.Expiry(name); ok {
@@ -129,10 +136,15 @@ func (x *Txn) PutRecord(name entry.Name, rec rules.Record) {
 // putItem writes an item, or removes it if its body is empty, and returns the old one.
 func (x *Txn) putItem(it item) item {
 	var key keyBuffer
-	var head [maxItemHead]byte
 	k := key.numbers(it.Range)
 	b, _ := x.reader.Get(k)
-	before, old, after := bucket(b).find(it.Name)
+	return x.putItemIn(k, b, it)
+}
+
+// putItemIn is putItem, given the item's key and the bucket there.
+func (x *Txn) putItemIn(k trie.Key, b bucket, it item) item {
+	var head [maxItemHead]byte
+	before, old, after := b.find(it.Name)
 	switch {
 	case len(it.body) > 0:
 		x.put(k, before, it.appendHead(head[:0]), it.body, after)

@@ -200,8 +200,13 @@ func sortItems(items []item, offset int) {
 func assemble(items []item, merge Merge) (runs []run, err error) {
 	s := sketches.Get().(*sketch)
 	defer s.free()
-	size := 0
+	size, cold := 0, len(items)
 	for len(items) > 0 {
+		if len(items) <= cold {
+			next := items[:min(warmItems, len(items))]
+			s.warmth ^= warm(next)
+			cold = len(items) - len(next)
+		}
 		same := 1
 		for same < len(items) && compareItems(items[0], items[same]) == 0 {
 			same++
@@ -221,6 +226,23 @@ func assemble(items []item, merge Merge) (runs []run, err error) {
 		}
 	}
 	return runs, nil
+}
+
+// warmItems is how many items are fetched from memory together.
+const warmItems = 64
+
+// warm reads the start of each item, a cache line at a time. The pages are in no
+// order, and these reads overlap where those of parsing would each wait for the last.
+func warm(items []item) (b byte) {
+	const cacheLine, most = 64, 512
+	for _, it := range items {
+		end := min(len(it.encoded), most)
+		for i := 0; i < end; i += cacheLine {
+			b ^= it.encoded[i]
+		}
+		b ^= it.encoded[end-1]
+	}
+	return b
 }
 
 // mergeItems returns the one pair for items that have the same key.

@@ -39,6 +39,8 @@ type sketch struct {
 	messages []byte
 	extents  []multihash.Extent
 	sums     []Hash
+
+	warmth byte // see node.warm
 }
 
 // A branch is a node on the spine, and its height so far.
