@@ -1,7 +1,10 @@
 // Package cli is the command line of cadastre: one file for each command.
 package cli
 
-import "meridian.example/cadastre/internal/command"
+import (
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/memory"
+)
 
 var program = &command.Program{Name: "cadastre", Short: "A registry of Internet numbers that can be rebuilt, with proof, after its keys are stolen"}
 
@@ -13,4 +16,7 @@ var (
 )
 
 // Main runs the command line and returns the exit status.
-func Main() int { return program.Main() }
+func Main() int {
+	memory.Confine()
+	return program.Main()
+}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,24 +19,57 @@ func allowed() uint64 {
 	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
 		least = min(least, limit)
 	}
+	// The runtime reserves over a gigabyte of addresses that it never uses.
+	return min(least, addressLimit()/2)
+}
+
+func addressLimit() uint64 {
 	var addresses unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_AS, &addresses) == nil {
-		// The runtime and its threads reserve over a gigabyte that they never use.
-		least = min(least, addresses.Cur/2)
+	if unix.Getrlimit(unix.RLIMIT_AS, &addresses) != nil {
+		return unix.RLIM_INFINITY
 	}
-	return least
+	return addresses.Cur
+}
+
+func confine() {
+	// A core dump would hold private keys, and could fill a disk.
+	_ = unix.Setrlimit(unix.RLIMIT_CORE, &unix.Rlimit{})
+	if addressLimit() != unix.RLIM_INFINITY {
+		shrinkThreads()
+	}
+}
+
+// A plain `go build` links the C library, for looking up names. That reserves 8 MiB
+// of stack and a heap of 64 MiB for each thread, which on 32 cores is 3 GiB of
+// addresses. It reads both settings only at the start, so this starts again.
+func shrinkThreads() {
+	const heaps, stackSize = "MALLOC_ARENA_MAX", 1 << 20
+	self, err := os.Executable()
+	if err != nil || !builtWith("CGO_ENABLED", "1") || os.Getenv(heaps) != "" {
+		return
+	}
+	var stack unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_STACK, &stack) == nil {
+		stack.Cur = min(stack.Cur, stackSize)
+		_ = unix.Setrlimit(unix.RLIMIT_STACK, &stack)
+	}
+	_ = unix.Exec(self, os.Args, append(os.Environ(), heaps+"=1")) // else go on as we are
+}
+
+func builtWith(key, value string) bool {
+	build, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(build.Settings, debug.BuildSetting{Key: key, Value: value})
 }
 
 // Many systems give huge pages only to ranges that ask, and Go's heap does not.
 // So this has the heap map one large range, asks for that, and frees it
 // untouched. The advice stays with the addresses, which the heap then reuses.
 func expect(size uint64) {
-	var system unix.Sysinfo_t
-	// Under a limit, or with overcommit off, even addresses may be refused.
-	if unix.Sysinfo(&system) != nil || debug.SetMemoryLimit(-1) < 1<<62 {
+	// Under a limit on addresses, or with overcommit off, even those may be refused.
+	if addressLimit() != unix.RLIM_INFINITY {
 		return
 	}
-	size = min(size, uint64(system.Totalram)*uint64(system.Unit)/4) //nolint:unconvert // narrower on some systems
+	size = min(size, Allowed()/4)
 	probe, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return
