@@ -49,44 +49,39 @@ func (*avx2) signed(to, a *addend[avx2], signs *[lanes]int64) {
 	}
 }
 
-// A quadTurn fills one half of a turned vector. Counting the negated points as quads 2
-// and 3, it takes the top lanes of one quad and the bottom lanes of the next.
+// A quadTurn says how to fill one half of a turned vector. Each lane takes the low or
+// the high half of the source and may negate it, and then all lanes rotate.
 type quadTurn struct {
-	rotation [8]uint32
-	fromNext [4]int64
+	high, negated [4]int64 // -1 or 0
+	rotation      [8]uint32
 }
 
-var quadTurns = func() (t [4]quadTurn) {
-	for skipped := range t {
-		for i := range t[skipped].rotation {
-			t[skipped].rotation[i] = uint32(i+2*skipped) % 8
-		}
-		for lane := range skipped {
-			t[skipped].fromNext[lane] = -1
+var quadTurns = func() (t [turns][2]quadTurn) {
+	for turn := range t {
+		for from := range lanes {
+			to, negated := stop{turn: uint8(turn)}.lane(from)
+			q := &t[turn][to/4]
+			q.high[from%4], q.negated[from%4] = -int64(from/4), -int64(negated)
+			q.rotation[to%4*2], q.rotation[to%4*2+1] = uint32(from%4*2), uint32(from%4*2+1)
 		}
 	}
 	return t
 }()
 
 func (*avx2) turned(to, a *addend[avx2], turn uint8) {
-	// The negative of a point has sum and difference swapped, and the opposite product.
-	sums := [4]*quad{&a.sum[0], &a.sum[1], &a.difference[0], &a.difference[1]}
-	for half := range uint8(2) {
-		first := (4*half - turn) % turns
-		t, q, next := &quadTurns[first%4], first/4, (first/4+1)%4
-		t.join(&to.sum[half], sums[q], sums[next], 0, 0)
-		t.join(&to.difference[half], sums[q^2], sums[next^2], 0, 0)
-		t.join(&to.product[half], &a.product[q%2], &a.product[next%2], int64(q/2)<<63, int64(next/2)<<63)
-	}
-}
-
-// join also flips the floats' sign bits where signA and signB have them.
-func (t *quadTurn) join(to, a, b *quad, signA, signB int64) {
-	rotation, fromB := archsimd.LoadUint32x8(&t.rotation), archsimd.LoadInt64x4(&t.fromNext)
-	flip := archsimd.BroadcastInt64x4(signA ^ signB).And(fromB).Xor(archsimd.BroadcastInt64x4(signA))
-	for k := range to {
-		x, y := a[k].AsInt64x4(), b[k].AsInt64x4()
-		to[k] = x.Xor(y).And(fromB).Xor(x).Xor(flip).AsUint32x8().Permute(rotation).AsFloat64x4()
+	for half := range 2 {
+		t := &quadTurns[turn%turns][half]
+		high, negated := archsimd.LoadInt64x4(&t.high).ToMask(), archsimd.LoadInt64x4(&t.negated)
+		rotation, flip := archsimd.LoadUint32x8(&t.rotation), negated.ShiftAllLeft(63)
+		for k := range 6 {
+			sum := a.sum[1][k].Merge(a.sum[0][k], high).AsInt64x4()
+			difference := a.difference[1][k].Merge(a.difference[0][k], high).AsInt64x4()
+			product := a.product[1][k].Merge(a.product[0][k], high).AsInt64x4()
+			swap := sum.Xor(difference).And(negated)
+			to.sum[half][k] = sum.Xor(swap).AsUint32x8().Permute(rotation).AsFloat64x4()
+			to.difference[half][k] = difference.Xor(swap).AsUint32x8().Permute(rotation).AsFloat64x4()
+			to.product[half][k] = product.Xor(flip).AsUint32x8().Permute(rotation).AsFloat64x4()
+		}
 	}
 }
 

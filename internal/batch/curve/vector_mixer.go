@@ -21,6 +21,7 @@ func (m *vectorMixer[V, P]) reset(rows int) {
 	for i := range m.bins {
 		m.bins[i] = *identity
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 func (m *vectorMixer[V, P]) add(points *[lanes]Affine, route []stop) {
