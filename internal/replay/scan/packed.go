@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/multihash"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/sig"
 )
 
@@ -46,6 +47,9 @@ func (k *packed) add(s *sorter, run *segment.Run) error {
 	sharded := s.plan.Shards > 0
 	if sharded && (s.mayVoid || s.isFresh(uint16(run.Place+segment.RunSize-1))) {
 		k.hasher.Sum(k.ids[:], entry.ChangeDomain, run.Data, described)
+	}
+	if run.Place%segment.BlockSize == 0 {
+		warm(s.chunk.Records)
 	}
 	ids := k.ids[:]
 	for _, i := range wanted {
@@ -100,4 +104,15 @@ func oneIf(b bool) int {
 		return 1
 	}
 	return 0
+}
+
+// warm brings into the cache about the memory that a block will add to each batch.
+// A processor fetches ahead for a few streams of writes, but not for two a shard.
+func warm(batches []stage.Batch) {
+	const usualFields = 40
+	for i := range batches {
+		b, expected := &batches[i], segment.BlockSize/len(batches)
+		clear(b.Tuples[len(b.Tuples):min(cap(b.Tuples), len(b.Tuples)+expected)])
+		clear(b.Fields[len(b.Fields):min(cap(b.Fields), len(b.Fields)+usualFields*expected)])
+	}
 }
