@@ -37,28 +37,28 @@ const (
 
 // A Verifier collects a batch of signatures and checks them together. Keep one for
 // each goroutine and reuse it. It holds about 130 bytes for each signature of its
-// largest batch, or 270 if that had bad ones, and up to 50 MiB for keys and sums.
+// largest batch, or 270 if that had bad ones. Keys and deferred checks take about
+// 40 MiB more in a replay, and stay within the limits in settle.go.
 type Verifier struct {
 	// The batch in hand.
 	pages  []*page
 	queued int
-	summed int // how many of them are in the sum that has begun
+	summed int // how many of them are in the sum
 	hints  []byte
 	bad    []int
 
-	keys    keyTable
-	ledger  ledger
-	nonces  *curve.RandomSum
-	current tally
-
+	// One sum runs through the deferred batches and the one in hand.
+	nonces   *curve.RandomSum
+	ledger   ledger
 	deferred []tally
 	failed   []int // ids for Settle to return
-	// wary counts the batches that are still to be searched before they are summed.
-	// proven is set once a batch has shown whether that is needed.
-	wary     int
-	proven   bool
-	rate     errorRate
+
+	// What earlier batches taught.
+	keys     keyTable
 	lastSize int
+	defers   bool // Defer has been called
+	wary     int  // how many more batches to search before they are summed
+	rate     errorRate
 
 	curve   curve.Workspace
 	decoder curve.HintedDecoder
@@ -104,7 +104,6 @@ func (v *Verifier) Next(word uint32, public *sig.PublicKey, s *sig.Signature) (d
 	}
 	p, i := v.at(v.queued)
 	v.queued++
-	p.keys[i] = v.keys.find(word, public)
 	return p.set(i, public, s)
 }
 
@@ -120,7 +119,7 @@ func (v *Verifier) UseHints(hints []byte) { v.hints = hints }
 func (v *Verifier) Flush() {
 	if v.wary == 0 && v.queued-v.summed >= pageSize {
 		v.flushDigests()
-		v.sumUpTo(v.queued/pageSize*pageSize, max(v.queued, v.lastSize), false)
+		v.sumUpTo(v.queued/pageSize*pageSize, v.defers, false)
 	}
 }
 
@@ -132,25 +131,24 @@ func (v *Verifier) flushDigests() {
 
 // Verify ends the batch. It returns the positions, in ascending order, of the queued
 // signatures that sig.Verify refuses.
-func (v *Verifier) Verify() (bad []int) {
-	v.check(false)
-	return v.end()
-}
+func (v *Verifier) Verify() (bad []int) { return v.check(0, false) }
 
 // Defer ends the batch as Verify does, but may leave part of the check to Settle,
 // which does it once for many batches. The signatures that it returns are bad. The
 // others are good only if Settle does not return id.
 func (v *Verifier) Defer(id int) (bad []int) {
-	if v.check(v.proven) {
-		v.current.id = id
-		v.deferred = append(v.deferred, v.current)
-	}
-	return v.end()
+	// The first is not deferred, so that a log with errors everywhere is noticed at once.
+	bad = v.check(id, v.defers)
+	v.defers = true
+	return bad
 }
 
 // Discard ends the batch without checking it.
 func (v *Verifier) Discard() {
 	v.flushDigests()
+	if v.summed > 0 {
+		v.checkDeferred(false) // the sum cannot go on, with this batch in it
+	}
 	v.end()
 }
 
@@ -163,30 +161,29 @@ func (v *Verifier) end() (bad []int) {
 	return bad
 }
 
-// check judges the batch. If it may defer, it can instead leave v.current for Settle,
-// and then reports true.
-func (v *Verifier) check(mayDefer bool) (deferred bool) {
+func (v *Verifier) check(id int, mayDefer bool) (bad []int) {
 	v.flushDigests()
-	if v.queued < fewest {
-		for id := range v.queued {
-			v.checkAlone(id)
+	switch {
+	case v.queued < fewest:
+		for position := range v.queued {
+			v.checkAlone(position)
 		}
-		return false
+	case v.wary > 0 || !v.sumAll(id, mayDefer, false):
+		v.searchAndSum(id, mayDefer)
 	}
-	v.proven = true
-	if v.wary == 0 {
-		v.sumUpTo(v.queued, v.queued, false)
-		v.current.nonces = v.nonces.Finish()
-		if mayDefer || v.holds(v.current) {
-			return mayDefer
-		}
-	}
-	return v.searchAndSum(mayDefer)
+	return v.end()
 }
 
-// searchAndSum is check for a batch that is known or likely to hold errors. A search
-// can overlook some, so a sum of the rest with new secret weights has the last word.
-func (v *Verifier) searchAndSum(mayDefer bool) (deferred bool) {
+// sumAll sums the batch, and reports whether the sum holds or is left to Settle.
+func (v *Verifier) sumAll(id int, mayDefer, kept bool) bool {
+	v.sumUpTo(v.queued, mayDefer, kept)
+	v.endTally(id)
+	return mayDefer || v.checkDeferred(true)
+}
+
+// searchAndSum checks a batch that is known or likely to hold errors. A search can
+// overlook some, so a sum of the rest with new secret weights has the last word.
+func (v *Verifier) searchAndSum(id int, mayDefer bool) {
 	v.bad = nil // decoding finds these again
 	v.decodeAndKeep()
 	for searches := range maxSearches {
@@ -194,17 +191,13 @@ func (v *Verifier) searchAndSum(mayDefer bool) (deferred bool) {
 		if searches == 0 {
 			v.learn(found > 0)
 		}
-		v.summed = 0
-		v.sumUpTo(v.queued, v.queued, true)
-		v.current.nonces = v.nonces.Finish()
-		if mayDefer || v.holds(v.current) {
-			return mayDefer
+		if v.sumAll(id, mayDefer, true) {
+			return
 		}
 	}
-	for _, id := range v.pending() {
-		v.checkAlone(int(id))
+	for _, position := range v.pending() {
+		v.checkAlone(int(position))
 	}
-	return false
 }
 
 // learn notes whether a batch held errors. Searching a clean batch wastes about a

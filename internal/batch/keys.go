@@ -1,27 +1,29 @@
 package batch
 
 import (
+	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 
 	"meridian.example/cadastre/internal/batch/curve"
+	"meridian.example/cadastre/internal/multihash"
 	"meridian.example/cadastre/sig"
 )
 
-const (
-	baseKey   = 0       // the base point is summed like a key
-	mostWords = 1 << 20 // bounds keyTable.byWord
-)
+const baseKey = 0 // the base point is summed like a key
 
 // A keyTable numbers keys and decodes each once. It lasts from batch to batch.
 type keyTable struct {
 	publics []sig.PublicKey
-	points  []curve.Affine // of the first keys; decode catches up
-	usable  []bool         // false if the key is no point, or is of small order
+	points  []curve.Affine
+	usable  []bool // false if the key is no point, or is of small order
 
-	byWord []int32 // guesses, which find checks
 	// byHash is a hash table, in which 0 is empty. A Go map would hold every key a
 	// second time, and miss the cache more.
 	byHash []int32
+
+	hashes  []uint32
+	touched int32 // keeps the compiler from dropping reads
 }
 
 func (t *keyTable) reset() {
@@ -31,49 +33,66 @@ func (t *keyTable) reset() {
 	clear(t.byHash)
 }
 
-// find returns the number of public, adding it if need be.
-func (t *keyTable) find(word uint32, public *sig.PublicKey) int32 {
-	if uint(word) < uint(len(t.byWord)) {
-		if k := t.byWord[word]; k != baseKey && int(k) < len(t.publics) && same(&t.publics[k], public) {
-			return k
+// hashSeed is secret, so that nobody can choose keys that collide.
+var hashSeed = maphash.MakeSeed()
+
+func hashOf(public *sig.PublicKey) uint32 { return uint32(maphash.Bytes(hashSeed, public[:])) }
+
+// findAll sets keys[i] to the number of the key in messages[i], adding it if need be.
+func (t *keyTable) findAll(keys []int32, messages []multihash.Message, w *curve.Workspace) {
+	t.reserve(len(keys))
+	t.hashes = resize(t.hashes, len(keys))
+	for i := range messages {
+		t.hashes[i] = hashOf(keyOf(&messages[i]))
+	}
+	// Most keys have left the cache. Go has no prefetch instruction, and only in a
+	// tight loop do the misses overlap.
+	mask, touched := uint32(len(t.byHash)-1), int32(0)
+	for i, hash := range t.hashes {
+		keys[i] = t.byHash[hash&mask]
+	}
+	for _, k := range keys {
+		touched += int32(t.publics[k][0])
+	}
+	t.touched = touched
+	for i, k := range keys {
+		public := keyOf(&messages[i])
+		if k != baseKey && same(&t.publics[k], public) {
+			continue
 		}
+		slot := t.slotOf(t.hashes[i], public)
+		if *slot == 0 {
+			*slot = int32(len(t.publics))
+			t.publics = append(t.publics, *public)
+		}
+		keys[i] = *slot
 	}
-	k := t.findByHash(public)
-	if word < mostWords {
-		t.byWord = resize(t.byWord, max(len(t.byWord), int(word)+1))
-		t.byWord[word] = k
-	}
-	return k
+	t.decode(w)
 }
 
 // same is *a == *b without a call.
 func same(a, b *sig.PublicKey) bool {
-	return [16]byte(a[:]) == [16]byte(b[:]) && [16]byte(a[16:]) == [16]byte(b[16:])
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(a[i:]) ^ binary.LittleEndian.Uint64(b[i:]) }
+	return word(0)|word(8)|word(16)|word(24) == 0
 }
 
-func (t *keyTable) findByHash(public *sig.PublicKey) int32 {
-	if 2*len(t.publics) >= len(t.byHash) {
-		t.byHash = make([]int32, max(64, 2*len(t.byHash)))
-		for k := baseKey + 1; k < len(t.publics); k++ {
-			*t.slotOf(&t.publics[k]) = int32(k)
-		}
+// reserve makes room for n more keys. Few keys collide in a table that is mostly empty.
+func (t *keyTable) reserve(n int) {
+	size := 3 * (len(t.publics) + n)
+	if size <= len(t.byHash) {
+		return
 	}
-	slot := t.slotOf(public)
-	if *slot == 0 {
-		*slot = int32(len(t.publics))
-		t.publics = append(t.publics, *public)
+	t.byHash = make([]int32, 1<<bits.Len(uint(size)))
+	for k := baseKey + 1; k < len(t.publics); k++ {
+		*t.slotOf(hashOf(&t.publics[k]), &t.publics[k]) = int32(k)
 	}
-	return *slot
 }
-
-// hashSeed is secret, so that nobody can choose keys that collide.
-var hashSeed = maphash.MakeSeed()
 
 // slotOf returns the slot of t.byHash that holds public, or else the empty one
 // where it belongs.
-func (t *keyTable) slotOf(public *sig.PublicKey) *int32 {
-	for i := maphash.Bytes(hashSeed, public[:]); ; i++ {
-		slot := &t.byHash[i&uint64(len(t.byHash)-1)]
+func (t *keyTable) slotOf(hash uint32, public *sig.PublicKey) *int32 {
+	for i := hash; ; i++ {
+		slot := &t.byHash[i&uint32(len(t.byHash)-1)]
 		if *slot == 0 || same(&t.publics[*slot], public) {
 			return slot
 		}
@@ -91,8 +110,11 @@ func (t *keyTable) decode(w *curve.Workspace) {
 		}
 		t.points = resize(t.points, first+n)
 		w.Decode(t.points[first:], encodings[:n])
-		for _, p := range t.points[first:] {
-			t.usable = append(t.usable, p.Valid() && !p.SmallOrder())
+		for k := first; k < first+n; k++ {
+			t.usable = append(t.usable, t.points[k].Valid() && !t.points[k].SmallOrder())
+			if !t.usable[k] {
+				t.points[k] = curve.Base // it counts zero times, but a term needs a point
+			}
 		}
 	}
 }

@@ -13,7 +13,7 @@ const pageSize = curve.HintedRun
 type page struct {
 	messages  [pageSize]multihash.Message // R, the key and the digest
 	responses [pageSize][32]byte          // s
-	keys      [pageSize]int32             // in Verifier.keys
+	keys      [pageSize]int32             // in Verifier.keys, once the page is decoded
 	kept      *decoded                    // only a search needs this
 }
 
@@ -28,6 +28,7 @@ type scratch struct {
 	decoded
 	encodings [pageSize][32]byte
 	weights   [pageSize]curve.Weight
+	lines     [pageSize]int32
 }
 
 func (v *Verifier) at(id int) (p *page, i int) {
@@ -42,18 +43,19 @@ func (p *page) set(i int, public *sig.PublicKey, s *sig.Signature) (digest *[32]
 	return (*[32]byte)(message[64:])
 }
 
+func keyOf(message *multihash.Message) *sig.PublicKey { return (*sig.PublicKey)(message[32:]) }
+
 func (p *page) get(i int) (public sig.PublicKey, digest [32]byte, s sig.Signature) {
 	message := &p.messages[i]
 	copy(s[:32], message[:])
 	copy(s[32:], p.responses[i][:])
-	return sig.PublicKey(message[32:]), [32]byte(message[64:]), s
+	return *keyOf(message), [32]byte(message[64:]), s
 }
 
 func (v *Verifier) prepare() {
 	if v.scratch == nil {
 		v.scratch, v.hasher, v.nonces = new(scratch), new(multihash.Hasher512), curve.NewRandomSum(&v.curve)
 	}
-	v.keys.decode(&v.curve)
 }
 
 // decode finds R and h for the n signatures of the page that starts at first. It
@@ -65,6 +67,7 @@ func (v *Verifier) decode(to *decoded, first, n int) {
 		nonce := [32]byte(p.messages[i][:])
 		encodings[i] = nonce
 	}
+	v.keys.findAll(p.keys[:n], p.messages[:n], &v.curve)
 	v.hasher.Sum(to.challenges[:], p.messages[:n])
 
 	hints := v.hints[min(len(v.hints), first/curve.PerHint*curve.HintSize):]

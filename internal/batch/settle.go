@@ -7,7 +7,7 @@ import "meridian.example/cadastre/internal/batch/curve"
 const (
 	mostKeys     = 1 << 17
 	mostLines    = 1 << 18
-	mostDeferred = 64
+	mostDeferred = 16
 )
 
 // Settle finishes the deferred checks. It returns the ids of the batches that hold
@@ -15,7 +15,7 @@ const (
 // A batch that is in hand is discarded.
 func (v *Verifier) Settle() (failed []int) {
 	v.Discard()
-	v.checkDeferred()
+	v.checkDeferred(false)
 	failed, v.failed = v.failed, nil
 	if len(failed) > 0 {
 		v.wary = max(v.wary, 1) // a sum of the first would only fail again
@@ -25,53 +25,59 @@ func (v *Verifier) Settle() (failed []int) {
 
 // makeRoom runs between batches.
 func (v *Verifier) makeRoom() {
-	v.dropUndeferredLines()
 	tooManyKeys := len(v.keys.publics) > mostKeys
 	if tooManyKeys || len(v.ledger.lines) > mostLines || len(v.deferred) >= mostDeferred {
-		v.checkDeferred()
+		v.checkDeferred(false)
 	}
 	if tooManyKeys {
 		v.keys.reset()
 	}
 }
 
-func (v *Verifier) checkDeferred() {
-	if len(v.deferred) > 0 {
-		v.blame(v.deferred, v.errorOfAll(v.deferred))
-	}
-	v.deferred, v.ledger.lines = v.deferred[:0], v.ledger.lines[:0]
-}
-
-// blame notes which tallies fail, given the sum of all their errors. Their weights are
-// independent and still secret, so the errors of some cannot cancel those of others.
-func (v *Verifier) blame(tallies []tally, sum curve.Point) {
-	if sum.IsIdentity() {
-		return
-	}
-	if len(tallies) == 1 {
-		v.failed = append(v.failed, tallies[0].id)
-		return
-	}
-	half := len(tallies) / 2
-	left := v.errorOfAll(tallies[:half])
-	sum.Subtract(&left)
-	v.blame(tallies[:half], left)
-	v.blame(tallies[half:], sum)
-}
-
-// errorOfAll is the sum of errorOf over some tallies, with one term for each key.
-func (v *Verifier) errorOfAll(tallies []tally) curve.Point {
-	l := &v.ledger
-	joined := tally{nonces: curve.Identity(), from: len(l.lines)}
-	for _, t := range tallies {
-		joined.nonces.Add(&t.nonces)
-		for i := t.from; i < t.to; i++ {
-			times := l.of(l.lines[i].key, joined.from)
-			times.add(&l.lines[i].times)
+// checkDeferred ends the running sum, and notes for Settle which of its batches fail.
+// If the last of them is still in hand, it reports instead whether that one holds.
+func (v *Verifier) checkDeferred(lastInHand bool) (holds bool) {
+	n := len(v.deferred)
+	holds = true
+	for _, i := range v.blame(nil, 0, n, curve.Identity(), v.errorOfFirst(n)) {
+		if lastInHand && i == n-1 {
+			holds = false
+		} else {
+			v.failed = append(v.failed, v.deferred[i].id)
 		}
 	}
-	joined.to = len(l.lines)
-	sum := v.errorOf(joined)
-	l.lines = l.lines[:joined.from]
+	v.deferred, v.ledger.lines = v.deferred[:0], v.ledger.lines[:0]
+	return holds
+}
+
+// blame appends which of the tallies from to to fail, given the sums of all errors
+// before each of those two. The weights are still secret, so every range that it
+// tries is as sure a check as the whole.
+func (v *Verifier) blame(failing []int, from, to int, before, after curve.Point) []int {
+	if before.Equal(&after) {
+		return failing
+	}
+	if to-from == 1 {
+		return append(failing, from)
+	}
+	half := (from + to) / 2
+	between := v.errorOfFirst(half)
+	return v.blame(v.blame(failing, from, half, before, between), half, to, between, after)
+}
+
+// errorOfFirst returns the weighted sum of the errors in the first n tallies.
+func (v *Verifier) errorOfFirst(n int) curve.Point {
+	if n == 0 {
+		return curve.Identity()
+	}
+	last := &v.deferred[n-1]
+	lines := v.ledger.lines[:last.end]
+	if n > 1 {
+		lines = v.ledger.joined(last.end)
+	}
+	v.terms = v.appendKeyTerms(v.terms[:0], lines)
+	sum, nonces := v.curve.Sum(v.terms, scalarBits), v.nonces.SumAt(&last.nonces)
+	sum.Add(&nonces)
+	sum.Double(3)
 	return sum
 }
