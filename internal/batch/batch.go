@@ -30,9 +30,6 @@ const (
 	fewest = 8
 	// After this many searches, whatever is left is checked one by one.
 	maxSearches = 3
-
-	// NoWord stands for the word of a key that is in no dictionary.
-	NoWord = ^uint32(0)
 )
 
 // A Verifier collects a batch of signatures and checks them together. Keep one for
@@ -81,7 +78,7 @@ func New() *Verifier {
 
 // Add queues one signature. It keeps none of the pointers.
 func (v *Verifier) Add(public *sig.PublicKey, digest *[32]byte, s *sig.Signature) {
-	*v.Next(NoWord, public, s) = *digest
+	*v.Next(public, s) = *digest
 }
 
 // AddMessage is Add for the digest that is the SHA-256 of prefix followed by data.
@@ -90,15 +87,12 @@ func (v *Verifier) AddMessage(public *sig.PublicKey, prefix string, data []byte,
 	if v.hashes == nil {
 		v.hashes = new(multihash.Queue)
 	}
-	v.hashes.Add(v.Next(NoWord, public, s), prefix, data)
+	v.hashes.Add(v.Next(public, s), prefix, data)
 }
 
 // Next queues one signature, and returns the place for its digest. Fill that in
 // before the next call of Flush, Verify or Defer. It keeps none of the pointers.
-//
-// word is the key's number in a dictionary, or NoWord. It only makes the key quicker
-// to find, so dictionaries may change at any time.
-func (v *Verifier) Next(word uint32, public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
+func (v *Verifier) Next(public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
 	if v.queued == len(v.pages)*pageSize {
 		v.pages = append(v.pages, new(page))
 	}

@@ -14,21 +14,14 @@ import (
 // A chunk is a batch as a replay gives it.
 type chunk struct {
 	all   []signed
-	words []uint32
 	hints []byte
 	bad   []int
 }
 
-// A dictionary numbers keys in the order in which they first sign.
-type dictionary map[[32]byte]uint32
-
-func (d dictionary) chunkOf(all []signed, bad []int) *chunk {
+func chunkOf(all []signed, bad []int) *chunk {
 	c, nonces := &chunk{all: all, bad: bad}, make([][32]byte, len(all))
 	for i, s := range all {
-		if _, ok := d[s.key]; !ok {
-			d[s.key] = uint32(len(d))
-		}
-		c.words, nonces[i] = append(c.words, d[s.key]), [32]byte(s.sig[:32])
+		nonces[i] = [32]byte(s.sig[:32])
 	}
 	c.hints = new(batch.Hinter).AppendNonces(nil, nonces)
 	return c
@@ -38,7 +31,7 @@ func (c *chunk) queue(v *batch.Verifier) {
 	v.UseHints(c.hints)
 	for i := range c.all {
 		s := &c.all[i]
-		*v.Next(c.words[i], &s.key, &s.sig) = s.digest
+		*v.Next(&s.key, &s.sig) = s.digest
 		if i%500 == 499 {
 			v.Flush()
 		}
@@ -79,13 +72,12 @@ func (c *chunk) spoiled(bad ...int) *chunk {
 	for _, i := range bad {
 		all[i].digest[0]++
 	}
-	return &chunk{all, c.words, c.hints, bad}
+	return &chunk{all, c.hints, bad}
 }
 
 func cleanChunks(sizes ...int) (chunks []*chunk) {
-	d := dictionary{}
 	for seed, n := range sizes {
-		chunks = append(chunks, d.chunkOf(shape{keys: 300}.generate(uint64(seed), n)))
+		chunks = append(chunks, chunkOf(shape{keys: 300}.generate(uint64(seed), n)))
 	}
 	return chunks
 }
@@ -93,8 +85,7 @@ func cleanChunks(sizes ...int) (chunks []*chunk) {
 func TestSpansGiveTheVerdictsOfSingleChecks(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	clean := cleanChunks(0, 5, 9, 100, 700, 2048, 2049, 4500)
-	// Another dictionary gives the same words to other keys.
-	clean = append(clean, dictionary{}.chunkOf(shape{}.generate(20, 600)))
+	clean = append(clean, chunkOf(shape{}.generate(20, 600)))
 	draw := func(oneIn int) *chunk {
 		c := clean[random.IntN(len(clean))]
 		var bad []int
@@ -137,7 +128,8 @@ func TestSpansGiveTheVerdictsOfSingleChecks(t *testing.T) {
 func TestOnlyTheChunksThatFailAreQueuedAgain(t *testing.T) {
 	clean := cleanChunks(2500)[0]
 	for _, failing := range [][]int{nil, {1}, {4}, {6}, {2, 3, 6}} {
-		span, v := slices.Repeat([]*chunk{clean}, 7), batch.New()
+		span := slices.Repeat([]*chunk{clean}, 7)
+		var v *batch.Verifier
 		for _, id := range failing {
 			span[id] = clean.spoiled(2400 - id)
 		}
@@ -186,7 +178,7 @@ func TestAFloodOfKeysDoesNotConfuseDeferredChunks(t *testing.T) {
 	for i := range 140000 {
 		s := signed{key: [32]byte{byte(i), byte(i >> 8), byte(i >> 16)}}
 		s.sig[63] = 0xff
-		flood.all, flood.words, flood.bad = append(flood.all, s), append(flood.words, uint32(i)*10), append(flood.bad, i)
+		flood.all, flood.bad = append(flood.all, s), append(flood.bad, i)
 	}
 	checkSpan(t, batch.New(), []*chunk{clean, clean.spoiled(9), flood, clean, clean.spoiled(8)}, func() {})
 }
@@ -199,9 +191,9 @@ func BenchmarkSpan(b *testing.B) {
 		}
 		for _, hints := range []string{"true", "none", "false"} {
 			b.Run(fmt.Sprintf("%s/hints=%s", s.name, hints), func(b *testing.B) {
-				span, d, v := make([]*chunk, 16), dictionary{}, batch.New()
+				span, v := make([]*chunk, 16), batch.New()
 				for i := range span {
-					span[i] = d.chunkOf(s.generate(uint64(i), replayBatch))
+					span[i] = chunkOf(s.generate(uint64(i), replayBatch))
 					if hints == "none" {
 						span[i].hints = nil
 					} else if hints == "false" {

@@ -79,7 +79,7 @@ func addDescribed(s *sorter, place uint16, b []byte, r *segment.Record, id *entr
 		return false
 	}
 	if s.isFresh(place) {
-		digest := s.queue(place, 0, r.Word, (*sig.PublicKey)(signed[2:]), (*sig.Signature)(signed[34:]))
+		digest := s.queue(place, 0, (*sig.PublicKey)(signed[2:]), (*sig.Signature)(signed[34:]))
 		codec.Copy32(digest[:], id[:])
 	}
 	return true

@@ -77,7 +77,7 @@ func (s *sorter) addWhole(place uint16, body []byte) {
 	}
 	for n := range s.change.Signatures {
 		signature := &s.change.Signatures[n]
-		*s.queue(place, n, batch.NoWord, &signature.Key, &signature.Value) = id
+		*s.queue(place, n, &signature.Key, &signature.Value) = id
 	}
 	for _, document := range s.change.Documents() {
 		c.Documents = append(c.Documents, stage.Document{Index: c.Index(place), Attachment: document})
@@ -109,9 +109,9 @@ func (s *sorter) addTuple(place uint16, r *segment.Record, body []byte, id *entr
 }
 
 // queue gives the verifier a signature, and returns the place for its digest.
-func (s *sorter) queue(place uint16, n int, word uint32, key *sig.PublicKey, value *sig.Signature) *[32]byte {
+func (s *sorter) queue(place uint16, n int, key *sig.PublicKey, value *sig.Signature) *[32]byte {
 	s.queued = append(s.queued, queued{place, uint16(n)})
-	return s.verifier.Next(word, key, value)
+	return s.verifier.Next(key, value)
 }
 
 // noteBad takes the positions that the verifier returned as it ended a batch.
