@@ -2,7 +2,11 @@ package multihash
 
 import (
 	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
+	"hash"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -26,14 +30,16 @@ const (
 type Extent struct{ Start, End uint32 }
 
 // A Hasher computes SHA-256 hashes. The zero value is ready to use, by one
-// goroutine. It is 12 KiB, so keep it for reuse.
+// goroutine. It is some 30 KiB, so keep it for reuse.
 type Hasher struct {
 	// On the heap, a Hasher starts on a cache line, and so then does all of this.
 	work vectorWorkspace
 	// byBlocks lists the messages of a call by their length in blocks, less one.
 	byBlocks [mostBlocks][]int32
 	order    []int32
-	joined   []byte
+
+	alone      stateHash
+	row, saved []byte
 }
 
 func blocksOf(length int) int { return (length + padding + block - 1) / block }
@@ -61,22 +67,54 @@ func (h *Hasher) Sum(sums [][32]byte, prefix string, data []byte, messages []Ext
 	}
 }
 
+// A stateHash is a hash of the standard library, all of which can save their state.
+type stateHash interface {
+	hash.Hash
+	encoding.BinaryAppender
+}
+
+// sumAlone uses the standard library. It pads the message itself and reads the hash from
+// the saved state, which takes a quarter less time than sha256.Sum256 for a short message.
 func (h *Hasher) sumAlone(prefix string, data []byte) [32]byte {
-	// One pass over a copy is cheaper than a streaming hash.
-	h.joined = append(append(h.joined[:0], prefix...), data...)
-	return sha256.Sum256(h.joined)
+	if h.alone == nil {
+		h.alone = sha256.New().(stateHash)
+	}
+	length := len(prefix) + len(data)
+	if len(h.row) < length+2*block {
+		h.row = make([]byte, 2*length+2*block)
+	}
+	copy(h.row, prefix)
+	copy(h.row[len(prefix):], data)
+	h.alone.Reset()
+	h.alone.Write(h.row[:pad(h.row, length)*block])
+	h.saved, _ = h.alone.AppendBinary(h.saved[:0]) // never fails
+	const header = len("sha\x03")
+	return [32]byte(h.saved[header:])
+}
+
+// pad ends the message in row[:length], and returns its length in blocks. The row
+// must have two blocks to spare.
+func pad(row []byte, length int) (blocks int) {
+	blocks = blocksOf(length)
+	*(*[block]byte)(row[length+1:]) = [block]byte{}
+	row[length] = 0x80
+	binary.BigEndian.PutUint64(row[blocks*block-8:], 8*uint64(length))
+	return blocks
+}
+
+// pairAt is nodes i and i+1 as one block.
+func pairAt(nodes [][32]byte, i int) *[block]byte {
+	// Go cannot convert between these two arrays, which have the same bytes.
+	return (*[block]byte)(unsafe.Pointer((*[2][32]byte)(nodes[i : i+2])))
 }
 
 // Root returns the RFC 6962 hash of the tree over these nodes, whose number must
 // be a power of two. It overwrites them.
 func (h *Hasher) Root(nodes [][32]byte) [32]byte {
 	nodes = h.climbVectors(nodes)
-	var message [len(nodePrefix) + 64]byte
-	copy(message[:], nodePrefix)
 	for ; len(nodes) > 1; nodes = nodes[:len(nodes)/2] {
 		for i := range len(nodes) / 2 {
-			*(*[32]byte)(message[1:]), *(*[32]byte)(message[33:]) = nodes[2*i], nodes[2*i+1]
-			nodes[i] = sha256.Sum256(message[:])
+			nodes[i] = h.sumAlone(nodePrefix, pairAt(nodes, 2*i)[:])
 		}
 	}
 	return nodes[0]

@@ -23,7 +23,7 @@ type vectorWorkspace struct {
 	three, ten            archsimd.Uint32x16
 	// children holds the pair of nodes that is being made at each level of a tree.
 	children [mostLevels][lanes]words
-	rows     [2][(mostBlocks + 1) * block]byte // for sumInPairs
+	rows     [lanes]row // for sumInPairs
 	ready    bool
 }
 

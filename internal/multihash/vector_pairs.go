@@ -3,27 +3,35 @@
 package multihash
 
 import (
-	"encoding/binary"
 	"simd/archsimd"
+	"slices"
 )
 
 type four = archsimd.Uint32x4
+
+// A row holds a padded message.
+type row [(mostBlocks + 2) * block]byte
 
 // sumInPairs uses the processor's SHA instructions, as the standard library does.
 // But each waits for the last, which leaves time for a second message.
 func (w *vectorWorkspace) sumInPairs(sums [][32]byte, prefix string, data []byte, messages []Extent, order []int32) {
 	k := derive()
-	copy(w.rows[0][:], prefix)
-	copy(w.rows[1][:], prefix)
-	for len(order) > 0 {
-		i, j := order[0], order[min(1, len(order)-1)]
-		blocks := w.fillRow(0, len(prefix), data[messages[i].Start:messages[i].End])
-		if w.fillRow(1, len(prefix), data[messages[j].Start:messages[j].End]) == blocks {
-			w.sumRows(&sums[i], &sums[j], blocks, k)
-			order = order[min(2, len(order)):]
-		} else {
-			w.sumRows(&sums[i], new([32]byte), blocks, k)
-			order = order[1:]
+	for i := range w.rows {
+		copy(w.rows[i][:], prefix)
+	}
+	for group := range slices.Chunk(order, lanes) {
+		var blocks [lanes + 1]int
+		for lane, i := range group {
+			row := w.rows[lane][:]
+			blocks[lane] = pad(row, len(prefix)+copy(row[len(prefix):], data[messages[i].Start:messages[i].End]))
+		}
+		for lane := 0; lane < len(group); {
+			partner := lane
+			if blocks[lane+1] == blocks[lane] {
+				partner++
+			}
+			sumRows(&sums[group[lane]], &sums[group[partner]], &w.rows[lane], &w.rows[partner], blocks[lane], k)
+			lane = partner + 1
 		}
 	}
 }
@@ -32,35 +40,26 @@ func (w *vectorWorkspace) sumInPairs(sums [][32]byte, prefix string, data []byte
 func (w *vectorWorkspace) parentsInPairs(nodes [][32]byte) {
 	k := derive()
 	for i := range w.rows {
-		copy(w.rows[i][:], nodePrefix)
-		w.fillRow(i, len(nodePrefix), pairAt(nodes, 0)[:])
+		pad(w.rows[i][:], copy(w.rows[i][:], nodePrefix)+block)
 	}
-	for i := 0; i < len(nodes); i += 4 {
-		*(*[block]byte)(w.rows[0][len(nodePrefix):]) = *pairAt(nodes, i)
-		*(*[block]byte)(w.rows[1][len(nodePrefix):]) = *pairAt(nodes, i+2)
-		w.sumRows(&nodes[i/2], &nodes[i/2+1], 2, k)
+	for first := 0; first < len(nodes)/2; first += lanes {
+		for lane := range w.rows {
+			copy(w.rows[lane][len(nodePrefix):], pairAt(nodes, 2*(first+lane))[:])
+		}
+		for lane := 0; lane < lanes; lane += 2 {
+			sumRows(&nodes[first+lane], &nodes[first+lane+1], &w.rows[lane], &w.rows[lane+1], 2, k)
+		}
 	}
 }
 
-// fillRow puts data and its padding after a row's prefix, and returns its length in blocks.
-func (w *vectorWorkspace) fillRow(i, prefixLen int, data []byte) (blocks int) {
-	row := &w.rows[i]
-	length := prefixLen + copy(row[prefixLen:], data)
-	blocks = blocksOf(length)
-	*(*[block]byte)(row[length+1:]) = [block]byte{} // the row has a spare block for this
-	row[length] = 0x80
-	binary.BigEndian.PutUint64(row[blocks*block-8:], 8*uint64(length))
-	return blocks
-}
-
-func (w *vectorWorkspace) sumRows(first, second *[32]byte, blocks int, k *constants) {
+func sumRows(first, second *[32]byte, firstRow, secondRow *row, blocks int, k *constants) {
 	h, bigEndian := &k.initial256, archsimd.LoadInt8x16Slice(reversal[:])
 	// The instructions keep the state as (f, e, b, a) and (h, g, d, c).
 	left, right := archsimd.LoadUint32x4Slice(h[:]), archsimd.LoadUint32x4Slice(h[4:])
 	upper, lower := right.SelectFromPair(1, 0, 5, 4, left), right.SelectFromPair(3, 2, 7, 6, left)
 	state := [2][2]four{{upper, lower}, {upper, lower}}
 	for b := range blocks {
-		compressPair(&state, (*[block]byte)(w.rows[0][b*block:]), (*[block]byte)(w.rows[1][b*block:]), k)
+		compressPair(&state, (*[block]byte)(firstRow[b*block:]), (*[block]byte)(secondRow[b*block:]), k)
 	}
 	for i, sum := range [...]*[32]byte{first, second} {
 		upper, lower := state[i][0], state[i][1]
@@ -73,14 +72,24 @@ func compressPair(state *[2][2]four, first, second *[block]byte, k *constants) {
 	a0, b0, c0, d0 := swapped(first[0:]), swapped(first[16:]), swapped(first[32:]), swapped(first[48:])
 	a1, b1, c1, d1 := swapped(second[0:]), swapped(second[16:]), swapped(second[32:]), swapped(second[48:])
 	upper0, lower0, upper1, lower1 := state[0][0], state[0][1], state[1][0], state[1][1]
-	for t := 0; t < rounds256; t += 4 {
-		constants := (*[4]uint32)(k.round256[t:])
-		upper0, lower0 = fourRounds(upper0, lower0, a0.Add(archsimd.LoadUint32x4(constants)))
-		upper1, lower1 = fourRounds(upper1, lower1, a1.Add(archsimd.LoadUint32x4(constants)))
-		if t < rounds256-16 {
+	// Sixteen rounds are written out, so that no word has to move to another register.
+	for round := k.round256[:rounds256]; len(round) >= 16; round = round[16:] {
+		upper0, lower0 = fourRounds(upper0, lower0, a0.Add(archsimd.LoadUint32x4Slice(round[0:16])))
+		upper1, lower1 = fourRounds(upper1, lower1, a1.Add(archsimd.LoadUint32x4Slice(round[0:16])))
+		upper0, lower0 = fourRounds(upper0, lower0, b0.Add(archsimd.LoadUint32x4Slice(round[4:16])))
+		upper1, lower1 = fourRounds(upper1, lower1, b1.Add(archsimd.LoadUint32x4Slice(round[4:16])))
+		if len(round) > 16 {
 			a0, a1 = nextWords(a0, b0, c0, d0), nextWords(a1, b1, c1, d1)
+			b0, b1 = nextWords(b0, c0, d0, a0), nextWords(b1, c1, d1, a1)
 		}
-		a0, b0, c0, d0, a1, b1, c1, d1 = b0, c0, d0, a0, b1, c1, d1, a1
+		upper0, lower0 = fourRounds(upper0, lower0, c0.Add(archsimd.LoadUint32x4Slice(round[8:16])))
+		upper1, lower1 = fourRounds(upper1, lower1, c1.Add(archsimd.LoadUint32x4Slice(round[8:16])))
+		upper0, lower0 = fourRounds(upper0, lower0, d0.Add(archsimd.LoadUint32x4Slice(round[12:16])))
+		upper1, lower1 = fourRounds(upper1, lower1, d1.Add(archsimd.LoadUint32x4Slice(round[12:16])))
+		if len(round) > 16 {
+			c0, c1 = nextWords(c0, d0, a0, b0), nextWords(c1, d1, a1, b1)
+			d0, d1 = nextWords(d0, a0, b0, c0), nextWords(d1, a1, b1, c1)
+		}
 	}
 	state[0][0], state[0][1] = state[0][0].Add(upper0), state[0][1].Add(lower0)
 	state[1][0], state[1][1] = state[1][0].Add(upper1), state[1][1].Add(lower1)

@@ -5,23 +5,16 @@ package multihash
 import (
 	"math/bits"
 	"simd/archsimd"
-	"unsafe"
 )
 
 // mostLevels is how far a lane climbs at once: sixteen lanes then cover 2,048 nodes.
 const mostLevels = 7
 
-// pairAt is nodes i and i+1 as one block.
-func pairAt(nodes [][32]byte, i int) *[block]byte {
-	// Go cannot convert between these two arrays, which have the same bytes.
-	return (*[block]byte)(unsafe.Pointer((*[2][32]byte)(nodes[i:])))
-}
-
 // climbVectors replaces a level of a tree with a higher one, as far as vectors pay.
 func (h *Hasher) climbVectors(nodes [][32]byte) [][32]byte {
 	w := &h.work
 	if !wide {
-		for ; vectorized && len(nodes) >= 4; nodes = nodes[:len(nodes)/2] {
+		for ; vectorized && len(nodes) >= 2*lanes; nodes = nodes[:len(nodes)/2] {
 			w.parentsInPairs(nodes)
 		}
 		return nodes
