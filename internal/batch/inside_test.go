@@ -18,16 +18,17 @@ func littleEndian(b []byte) *big.Int {
 	return new(big.Int).SetBytes(b)
 }
 
+var bigOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+
 func TestAccumulatorLosesNoCarry(t *testing.T) {
-	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	random := rand.NewChaCha8([32]byte{})
 	var sum accumulator
 	want := new(big.Int)
 	for i := range 2000 {
-		z := curve.Weight{Low: 1<<64 - 1, High: 1<<64 - 1, Top: 15}
+		z := curve.Weight{Low: 1<<64 - 1, High: 1<<64 - 1, Top: 7}
 		n := bytes.Repeat([]byte{0xff}, 32<<(i%2))
 		if i%3 == 0 {
-			z = curve.Weight{Low: random.Uint64(), High: random.Uint64(), Top: random.Uint64() % 16}
+			z = curve.Weight{Low: random.Uint64(), High: random.Uint64(), Top: random.Uint64() % 8}
 			_, _ = random.Read(n)
 		}
 		z.Negative = i%40 >= 10 && i%40 < 30 // so that the sum often crosses zero
@@ -37,9 +38,35 @@ func TestAccumulatorLosesNoCarry(t *testing.T) {
 		if z.Negative {
 			product.Neg(product)
 		}
-		want.Add(want, product.Mul(product, littleEndian(n))).Mod(want, order)
-		if got := sum.reduce(); littleEndian(got[:]).Cmp(want) != 0 {
+		want.Add(want, product.Mul(product, littleEndian(n))).Mod(want, bigOrder)
+		if got := sum.reduce(); got[31] >= 0x20 || new(big.Int).Mod(littleEndian(got[:]), bigOrder).Cmp(want) != 0 {
 			t.Fatalf("wrong sum after %d products", i+1)
+		}
+	}
+}
+
+func TestReducingHoldsAtTheExtremesOfASum(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func() (sum partialSum, value *big.Int) {
+		value = new(big.Int)
+		for i := len(sum) - 1; i >= 0; i-- {
+			sum[i] = []uint64{0, 0, 1, 1 << 60, 1<<64 - 1, 1<<64 - 1, random.Uint64()}[random.IntN(7)]
+			next := new(big.Int).SetUint64(sum[i])
+			if i == len(sum)-1 {
+				sum[i] = uint64(int64(sum[i]) >> 1)
+				next.SetInt64(int64(sum[i]))
+			}
+			value.Lsh(value, 64).Add(value, next)
+		}
+		return sum, value
+	}
+	for range 20000 {
+		low, want := draw()
+		high, highValue := draw()
+		want.Add(want, highValue.Lsh(highValue, 256)).Mod(want, bigOrder)
+		got := (&accumulator{low, high}).reduce()
+		if got[31] >= 0x20 || new(big.Int).Mod(littleEndian(got[:]), bigOrder).Cmp(want) != 0 {
+			t.Fatalf("%x and %x reduce to %x, want %x", low, high, got, want)
 		}
 	}
 }

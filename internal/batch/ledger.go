@@ -18,6 +18,7 @@ type ledger struct {
 type line struct {
 	times accumulator
 	key   int32
+	_     [12]byte // up to two cache lines
 }
 
 func (l *ledger) beginRun() { l.before, l.runFrom = l.serial, len(l.lines) }
@@ -45,7 +46,7 @@ func (l *ledger) findAll(found, keys []int32, keyCount int) {
 	}
 	for _, at := range found {
 		times := &l.lines[at].times
-		touched += times[0] + times[len(times)-1]
+		touched += times.low[0] + times.high[len(times.high)-1]
 	}
 	l.touched = touched
 }

@@ -170,7 +170,7 @@ func (s *search) sumNonces(suspects []suspect, ranked bool, lines []line) (curve
 		lines[len(lines)-1].times.addProduct(&z, p.kept.challenges[i][:])
 	}
 	responses.negate()
-	return v.curve.Sum(v.terms, weightBits), append(lines, line{responses, baseKey})
+	return v.curve.Sum(v.terms, weightBits), append(lines, line{times: responses, key: baseKey})
 }
 
 // resolve judges the lone errors, and returns the groups that hold several.
