@@ -1,13 +1,8 @@
 package mirror
 
 import (
-	"bytes"
-	"compress/gzip"
-	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -30,17 +25,7 @@ func TestIdleSendersDoNotKeepAGzippedUploadOut(t *testing.T) {
 	must(t, f.pusher.addCheckpoint(t.Context(), f.round(), s))
 	body, _, _, err := f.pusher.pack(f.leader.Log, upload{s.Origin, 0, 600})
 	must(t, err)
-	var zipped bytes.Buffer
-	z := gzip.NewWriter(&zipped)
-	_, err = z.Write(body)
-	must(t, errors.Join(err, z.Close()))
-	req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+addEntriesPath, &zipped)
-	must(t, err)
-	req.Header.Set("Content-Encoding", "gzip")
-	resp, err := http.DefaultClient.Do(req)
-	must(t, err)
-	defer resp.Body.Close()
-	if reply, _ := io.ReadAll(resp.Body); resp.StatusCode != http.StatusOK {
-		t.Fatalf("%d %s", resp.StatusCode, reply)
+	if got := postGzipped(t, f.url, body); !strings.HasPrefix(got, "200 ") {
+		t.Fatal(got)
 	}
 }

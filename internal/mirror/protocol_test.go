@@ -22,6 +22,23 @@ import (
 
 // The replies that c2sp.org/tlog-mirror prescribes, to a client that knows
 // nothing of registries.
+// postGzipped returns the status, content type and body of the reply to an add-entries call.
+func postGzipped(t *testing.T, url string, body []byte) string {
+	t.Helper()
+	var zipped bytes.Buffer
+	z := gzip.NewWriter(&zipped)
+	_, err := z.Write(body)
+	must(t, errors.Join(err, z.Close()))
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+addEntriesPath, &zipped)
+	must(t, err)
+	req.Header.Set("Content-Encoding", "gzip")
+	resp, err := http.DefaultClient.Do(req)
+	must(t, err)
+	reply, err := io.ReadAll(resp.Body)
+	must(t, errors.Join(err, resp.Body.Close()))
+	return fmt.Sprintf("%d %s %s", resp.StatusCode, resp.Header.Get("Content-Type"), reply)
+}
+
 func TestAddEntriesAnswersAsSpecified(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
@@ -34,18 +51,7 @@ func TestAddEntriesAnswersAsSpecified(t *testing.T) {
 	}
 	post := func(body []byte, want string) {
 		t.Helper()
-		var zipped bytes.Buffer
-		z := gzip.NewWriter(&zipped)
-		_, err := z.Write(body)
-		must(t, errors.Join(err, z.Close()))
-		req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+addEntriesPath, &zipped)
-		must(t, err)
-		req.Header.Set("Content-Encoding", "gzip")
-		resp, err := http.DefaultClient.Do(req)
-		must(t, err)
-		reply, err := io.ReadAll(resp.Body)
-		must(t, errors.Join(err, resp.Body.Close()))
-		if got := fmt.Sprintf("%d %s %s", resp.StatusCode, resp.Header.Get("Content-Type"), reply); !strings.HasPrefix(got, want) {
+		if got := postGzipped(t, f.url, body); !strings.HasPrefix(got, want) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	}

@@ -219,6 +219,9 @@ func TestErasureReachesAReplicaThatWasAway(t *testing.T) {
 	g.eventually("the returning replica erases it", func() bool {
 		return g.at(2).archive.Documents.Erased(document.Key{Index: uint64(enrolment.index), Hash: details.Hash()})
 	})
+	if got, err := g.at(2).Document(enrolment.index, details.Hash()); err == nil {
+		t.Fatalf("it still serves %q", got)
+	}
 }
 
 func TestChangeIsNotBlamedForARivalThatWasLost(t *testing.T) {

@@ -14,7 +14,7 @@ func TestRestartedWitnessStillRefusesAnEarlierLeader(t *testing.T) {
 	n := nodes[0]
 	ask := func(term, size uint64) error {
 		req := request(chain, log, 10, size)
-		req.Term = gate.NewTerm(term, chain.Current().Origin, n.Cosigner.Key, tt.Key("log-1"))
+		req.Term = gate.NewTerm(term, chain.Current().Origin, n.Key, tt.Key("log-1"))
 		return add(t, n, req)
 	}
 	must(t, ask(7, 10))

@@ -274,7 +274,7 @@ func TestBadRequestsGetQuickRefusals(t *testing.T) {
 	}{
 		{"POST", "/add-checkpoint", string(request(chain, log, 0, 20).Marshal()), 409, "10\n"},
 		{"POST", "/add-checkpoint", "<script>", 400, "malformed"},
-		{"POST", "/add-checkpoint", strings.Repeat("x", gate.MaxRequestBytes+1), 413, "limit"},
+		{"POST", "/add-checkpoint", strings.Repeat("x", 128<<10+1), 413, "limit"},
 		{"POST", "/fence", "", 400, "no fence order"},
 		{"POST", "/fence", string(chain.Current().Fence("").Marshal()), 403, "not approved"},
 		{"POST", "/epochs", "cadastre record v2", 400, "version"},
