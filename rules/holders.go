@@ -172,7 +172,7 @@ func (u *update) bindKeys(op *entry.BindKeys) {
 	u.Effect, u.Order = true, true
 	for _, b := range op.Bindings {
 		if replaces(b) {
-			u.removeOthers(b.Holder)
+			removeOthers(u.s, b.Holder, u.rank.signed, u.a.Stamp)
 		}
 	}
 	for _, b := range op.Bindings {

@@ -11,7 +11,8 @@ import (
 // nobody holds the numbers. sift records the misses and returns the rest.
 func (u *update) sift(r number.Range, judge func(h *Holding) Fault) (valid []number.Range, holdings []Holding) {
 	holdings = u.s.Holdings(r, nil)
-	addresses := u.a.addresses(r, nil)
+	var one [1]number.Range
+	addresses := u.a.addresses(r, one[:0])
 	visit := func(run number.Range, fault Fault) {
 		for part, meant := range partition(run, addresses) {
 			if meant && fault == None {
@@ -48,9 +49,14 @@ func (u *update) heldBy(id entry.HolderID, h *Holding) Fault {
 	return None
 }
 
-// cut takes the parts within runs out of holdings, and returns them.
-func (u *update) cut(holdings []Holding, runs []number.Range) (taken []Holding) {
+// cut hands take the parts of holdings that lie within runs. The caller must put holdings
+// in their place: one that is a whole run is left for that to replace.
+func (u *update) cut(holdings []Holding, runs []number.Range, take func(Holding)) {
 	for _, h := range holdings {
+		if slices.Contains(runs, h.Range) {
+			take(h)
+			continue
+		}
 		if !slices.ContainsFunc(runs, h.Range.Overlaps) {
 			continue
 		}
@@ -58,13 +64,12 @@ func (u *update) cut(holdings []Holding, runs []number.Range) (taken []Holding) 
 		for part, inside := range partition(h.Range, runs) {
 			piece := h
 			if piece.Range = part; inside {
-				taken = append(taken, piece)
+				take(piece)
 			} else {
 				u.s.PutHolding(piece)
 			}
 		}
 	}
-	return taken
 }
 
 // give makes each moved run one holding.
@@ -102,7 +107,7 @@ func (u *update) transfer(op *entry.Transfer) {
 	}
 	moved, holdings := u.sift(op.Range, func(h *Holding) Fault { return u.heldBy(op.From, h) })
 	u.Moved = moved
-	u.cut(holdings, moved)
+	u.cut(holdings, moved, func(Holding) {})
 	u.give(op.To, op.Evidence)
 }
 
@@ -117,10 +122,10 @@ func (u *update) addEvidence(op *entry.AddEvidence) {
 		return u.heldBy(op.Holder, h)
 	})
 	// The holding's stamp stays, so that a transfer signed earlier remains valid.
-	for _, h := range u.cut(holdings, valid) {
+	u.cut(holdings, valid, func(h Holding) {
 		h.Evidence = append(slices.Clip(h.Evidence), DocumentRef{u.a.Index, op.Document})
 		u.s.PutHolding(h)
-	}
+	})
 }
 
 // withdrawnBy reports whether a party's withdrawal stops the transfer in hand.

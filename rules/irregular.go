@@ -202,18 +202,22 @@ func otherHolder(d Directory, id entry.HolderID, handle string) (entry.HolderID,
 // hasNoRoom reports whether key would be one contact too many for the holder.
 // A Reader with a ContactCount method is asked that, and not for the contacts.
 func hasNoRoom(r Reader, id entry.HolderID, key sig.PublicKey) bool {
-	count := 0
+	return countContacts(r, id) >= MaxContacts && !r.Contact(id, key).Live
+}
+
+// countContacts may stop at MaxContacts.
+func countContacts(r Reader, id entry.HolderID) int {
 	if counter, ok := r.(interface{ ContactCount(entry.HolderID) int }); ok {
-		count = counter.ContactCount(id)
-	} else {
-		for range r.Contacts(id) {
-			count++
-			if count == MaxContacts {
-				break
-			}
+		return counter.ContactCount(id)
+	}
+	count := 0
+	for range r.Contacts(id) {
+		count++
+		if count == MaxContacts {
+			break
 		}
 	}
-	return count >= MaxContacts && !r.Contact(id, key).Live
+	return count
 }
 
 // mayOutgrowTable reports whether writing fields could take a table of this size
@@ -238,7 +242,8 @@ func MayBeIrregular(op *entry.RecordOp, is Record) bool {
 }
 
 // Irregular is the function of that name for a record change. others must yield
-// every record with the same CoveringPrefix, each once, and may yield any others.
+// every record with the same CoveringPrefix, each once, and may yield any others. It
+// may be nil if there are fewer than MaxCrowd.
 func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularity {
 	if !w.Outcome.Effect || w.Outcome.Order {
 		return Regular
@@ -247,7 +252,7 @@ func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularit
 		switch {
 		case w.Op.Addresses != w.Op.Name.Range:
 			return PartOfName
-		case isCrowded(w.Op.Name, w.Act.Index, others):
+		case others != nil && isCrowded(w.Op.Name, w.Act.Index, others):
 			return Crowded
 		case !w.Outcome.Clean() || len(w.Act.Barred) > 0:
 			return PartOfName

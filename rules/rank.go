@@ -189,15 +189,16 @@ func (u *update) notAmended(id entry.HolderID, key sig.PublicKey) bool {
 	return len(u.rank.writes) == 0 || u.require(laterThan(u.s, u.rank.signed, partsOf(id, key)), Superseded)
 }
 
-// removeOthers removes the holder's contacts, but for those that a later order added.
-func (u *update) removeOthers(id entry.HolderID) {
+// removeOthers removes the holder's contacts, but for those that an order later than
+// signed added. Their tombstones get the floor.
+func removeOthers(s Store, id entry.HolderID, signed, floor entry.Stamp) {
 	var removed []sig.PublicKey
-	for key := range u.s.Contacts(id) {
-		if u.s.Ordered(subject(subjectContact, id, key[:]...)).Less(u.rank.signed) {
+	for key := range s.Contacts(id) {
+		if s.Ordered(subject(subjectContact, id, key[:]...)).Less(signed) {
 			removed = append(removed, key)
 		}
 	}
 	for _, key := range removed {
-		u.s.PutContact(id, key, Contact{Floor: u.a.Stamp})
+		s.PutContact(id, key, Contact{Floor: floor})
 	}
 }

@@ -19,7 +19,7 @@ func (r *run) bulk(ctx context.Context) (*Result, error) {
 		growHeap()
 	}
 	tables := holdings.NewTables()
-	p := r.newPipeline(new(Result), tables, cmp.Or(r.Shards, r.shardsNeeded()))
+	p := r.newPipeline(new(Result), cmp.Or(r.Shards, r.shardsNeeded()), tables.NewSequence)
 	err := p.play(ctx, 0)
 	result, judged := p.finish()
 	if err := cmp.Or(err, judged); err != nil {

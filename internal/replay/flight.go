@@ -26,6 +26,7 @@ type passage struct {
 // A flight is the chunks between the scan and the judge. It puts them in order, and
 // holds the scanners back when they take too much memory. It is a scan.Sink.
 type flight struct {
+	plan   *stage.Plan
 	budget int
 	// inspect sees each chunk on its scanner's goroutine.
 	inspect func(*stage.Chunk)
@@ -46,8 +47,8 @@ type flight struct {
 const usualChunk = 6 << 20
 
 // newFlight returns a flight from the entry at start, which lasts until stop is called.
-func newFlight(start uint64, budget int, inspect func(*stage.Chunk)) *flight {
-	f := &flight{budget: budget, inspect: inspect, ordered: start, done: start, taken: map[uint64]*passage{}, scanned: map[uint64]*passage{}}
+func newFlight(plan *stage.Plan, start uint64, budget int, inspect func(*stage.Chunk)) *flight {
+	f := &flight{plan: plan, budget: budget, inspect: inspect, ordered: start, done: start, taken: map[uint64]*passage{}, scanned: map[uint64]*passage{}}
 	f.changed = sync.NewCond(&f.mu)
 	return f
 }
@@ -146,7 +147,7 @@ func (f *flight) Put(c *stage.Chunk) {
 	delete(f.taken, c.First)
 	f.mu.Unlock()
 	f.inspect(c)
-	p.Prepare(c)
+	p.Prepare(f.plan, c)
 	f.update(func() { f.scanned[c.First] = p })
 }
 

@@ -28,15 +28,15 @@ type pipeline struct {
 	lastChange uint64
 }
 
-// newPipeline adds to base, whose state is the given one.
-func (r *run) newPipeline(base *Result, state holdings.State, shards int) *pipeline {
-	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals}
+// newPipeline adds to base, whose state the sequence goes on from.
+func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan) *holdings.Sequence) *pipeline {
+	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy}
 	p := &pipeline{run: r, plan: plan.Prepare(), result: *base}
 	p.result.bad = slices.Clip(base.bad)
 	if base.Ledger == nil {
 		p.result.Ledger = newLedger(r.Scratch)
 	}
-	p.sequence, p.judge = holdings.NewSequence(plan, state, base.Tally), newJudge(r, p.result)
+	p.sequence, p.judge = newSequence(plan), newJudge(r, p.result)
 	p.sequence.Progress = r.Progress
 	for n := range shards {
 		p.shards = append(p.shards, records.New(plan, n))
@@ -55,7 +55,7 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	// them busy while one slow span holds up the rest.
 	longest := max(1, min(longestSpan, allowed/4/usualChunk*2/3/scanners))
 	chunks := scanners*longest*3/2 + 4
-	f := newFlight(start, chunks*usualChunk, p.reportDocuments)
+	f := newFlight(p.plan, start, chunks*usualChunk, p.reportDocuments)
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, f.stop)()
 
@@ -130,6 +130,7 @@ func (p *pipeline) scan(ctx context.Context, spans <-chan span, f *flight) error
 
 // applyOrdered takes each chunk through the holdings, and hands it to the shards.
 func (p *pipeline) applyOrdered(ctx context.Context, start uint64, f *flight, queues []chan *passage, applied chan<- *passage) error {
+	defer p.sequence.Drain()
 	for start < p.Size {
 		c := f.next()
 		if c == nil {
@@ -137,20 +138,23 @@ func (p *pipeline) applyOrdered(ctx context.Context, start uint64, f *flight, qu
 		}
 		start = c.End
 		p.count(&c.Chunk)
-		p.sequence.Apply(&c.Work)
-		if p.Progress != nil {
-			p.Progress(c.End)
-		}
-		c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
-		c.waiting.Store(int32(len(queues)))
-		for _, queue := range queues {
-			queue <- c
-		}
-		if len(queues) == 0 {
-			applied <- c
-		}
+		p.sequence.Apply(&c.Work, func() { p.toShards(c, queues, applied) })
 	}
 	return nil
+}
+
+func (p *pipeline) toShards(c *passage, queues []chan *passage, applied chan<- *passage) {
+	if p.Progress != nil {
+		p.Progress(c.End)
+	}
+	c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
+	c.waiting.Store(int32(len(queues)))
+	for _, queue := range queues {
+		queue <- c
+	}
+	if len(queues) == 0 {
+		applied <- c
+	}
 }
 
 // count notes what the scan found in the next chunk.

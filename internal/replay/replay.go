@@ -65,6 +65,9 @@ type Job struct {
 	Earlier verdict.List
 	// Certified is the same as a store, which may be of any length. Set at most one.
 	Certified *verdict.Store
+	// SeenBy, as in stage.Plan, spares the remarks on transfers that cannot have lapsed.
+	// Nearly every transfer has an expiry, and there are millions.
+	SeenBy []int64
 	// Scratch is the directory for long lists, or "" for the system's.
 	Scratch string
 	// Stored, if set, is asked first for each whole chunk. NewReader is called by

@@ -73,6 +73,41 @@ func TestScenariosGiveOneResultHoweverTheyAreReplayed(t *testing.T) {
 	}
 }
 
+func TestScenariosGiveOneResultWhenTheHoldersAreSplit(t *testing.T) {
+	for _, path := range must(filepath.Glob("testdata/*.txt")) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			s := parseSpaced(t, string(must(os.ReadFile(path))), true)
+			job := s.job(s.size())
+			got := s.run(job)
+			s.check(got)
+			job.CheckSeals = true
+			want := s.run(job)
+			if got.State.Root() != want.State.Root() || got.Quarantine.Root() != want.Quarantine.Root() || got.Reviewable != want.Reviewable {
+				t.Error("the result differs from that on the trie")
+			}
+		})
+	}
+}
+
+func TestAHandleIsTakenAcrossShardsOfHolders(t *testing.T) {
+	var text string
+	for i := range 20 {
+		text += fmt.Sprintf("k%d+registrar enrol name%d k%d\n", i, i%10, i)
+	}
+	s := parseSpaced(t, text, true)
+	taken := 0
+	for remark := range s.run(s.job(s.size())).Remarks(0) {
+		first := must(entry.ParseChange(s.log[remark.Index-10])).ID()
+		if remark.Irregular != rules.TakenHandle || remark.Rival != first {
+			t.Errorf("entry %d: %+v", remark.Index, remark.Reasons)
+		}
+		taken++
+	}
+	if taken != 10 {
+		t.Errorf("%d of 10 second enrolments were remarked on", taken)
+	}
+}
+
 func TestARecoveryReusesAnAuditWithTheSameDraftRuling(t *testing.T) {
 	s := scenario(t, "rulings.txt")
 	recovery := s.epochs[1]

@@ -3,6 +3,7 @@ package replay
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,15 +39,29 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func parseScript(t *testing.T, text string) *script {
+func parseScript(t *testing.T, text string) *script { return parseSpaced(t, text, false) }
+
+// isShared reports whether the holdings stage can share out a chunk with this line in it.
+func isShared(words []string) bool {
+	line := " " + strings.Join(words, " ") + " "
+	return !regexp.MustCompile(`t[123]| (pool|junk|recover|upkeep|send|again) `).MatchString(line) || strings.Contains(line, " transfer pool ") && !strings.Contains(line, "t1")
+}
+
+// parseSpaced, if spaced is set, puts holes around each line that is not shared, so
+// that the others lie in chunks of their own.
+func parseSpaced(t *testing.T, text string, spaced bool) *script {
 	s := &script{t: t, holders: map[string]entry.HolderID{"pool": entry.Pool}, labels: map[string]uint64{}, want: map[uint64]string{}, drafts: map[string][]byte{}}
 	s.openEpoch("registrar")
+	wasShared := false
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
 		line, want, skipped := strings.Cut(line, "=>")
 		words := strings.Fields(line)
 		if len(words) == 0 {
 			continue
+		}
+		if shared := isShared(words); spaced && shared != wasShared {
+			s.log, wasShared = append(s.log, make([][]byte, ChunkSize+1-s.size()%ChunkSize)...), shared
 		}
 		if label, ok := strings.CutSuffix(words[0], ":"); ok {
 			s.labels[label], words = s.size(), words[1:]

@@ -5,6 +5,8 @@ import (
 	"context"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -13,7 +15,7 @@ import (
 // If the job checks seals, those are the ones from index checked on.
 func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result, error) {
 	t := &tail{Txn: base.State.Begin(), checked: checked}
-	p := r.newPipeline(base, t, 0)
+	p := r.newPipeline(base, 0, func(plan *stage.Plan) *holdings.Sequence { return holdings.NewSequence(plan, t, base.Tally) })
 	err := p.play(ctx, base.Size)
 	result, judged := p.finish()
 	if err := cmp.Or(err, judged); err != nil {

@@ -16,15 +16,27 @@ func examine(plan *stage.Plan, d rules.Directory, a *rules.Act) (why stage.Reaso
 		return why
 	}
 	if why.Irregular == rules.TakenHandle {
-		why.Rival = soleRival(d, a)
+		why.Rival, _ = rivalOf(d, a)
 	}
 	why.Voided = plan.VoidsIrregular(a.Index)
 	a.Voided = why.Voided
 	return why
 }
 
-// soleRival is the one other holder that has the handle which a gives, or zero.
-func soleRival(d rules.Directory, a *rules.Act) (rival entry.HolderID) {
+// checkHandle completes examine for an applied change whose shard could not see other holders' handles.
+func checkHandle(h handles, a *rules.Act, why *stage.Reasons) {
+	if why.Irregular == rules.BadHandle || !namesHandle(a.Op) {
+		return
+	}
+	if rival, taken := rivalOf(h, a); taken {
+		why.Irregular, why.Rival = rules.TakenHandle, rival
+	}
+}
+
+func namesHandle(op entry.Op) bool { return op.Code() != entry.CodeTransfer && rules.NeedsApproval(op) }
+
+// rivalOf reports whether other holders have the handle which a gives, and which if there is only one.
+func rivalOf(d interface{ HoldersByHandle(string) []entry.HolderID }, a *rules.Act) (rival entry.HolderID, taken bool) {
 	id, fields := a.ID, entry.Fields(nil)
 	switch op := a.Op.(type) {
 	case *entry.Enrol:
@@ -37,16 +49,16 @@ func soleRival(d rules.Directory, a *rules.Act) (rival entry.HolderID) {
 	if len(others) == 1 {
 		rival = others[0]
 	}
-	return rival
+	return rival, len(others) > 0
 }
 
 // applied adds the reasons that hold only for a change that had an effect.
-func applied(why *stage.Reasons, a *rules.Act) {
+func applied(plan *stage.Plan, why *stage.Reasons, a *rules.Act) {
 	switch op := a.Op.(type) {
 	case *entry.RecordOp:
 		return
 	case *entry.Transfer:
-		why.Expires = op.Expires != 0
+		why.Expires = plan.MayHaveLapsed(op, a.Index)
 	}
 	why.Stolen = len(a.Discounted) > 0
 }

@@ -1,32 +1,22 @@
-// Package holdings is the stage of a replay that applies entries in the log's order:
-// those about holders and holdings, or for a short replay all of them.
+// Package holdings is the stage of a replay that applies the entries about holders and
+// holdings, or for a short replay all of them.
+//
+// Each layer of the state reads only those above it, so a chunk takes three steps, each
+// on goroutines of its own. Shards of the holders apply their own changes, and write down
+// their consent to each transfer (consent.go). The holdings of each family of numbers then
+// move. Last, the results are joined in the log's order (tally.go).
+//
+// A few things touch every holder: an epoch, an import, an order, a change to the pool. A
+// chunk with one of those waits for the others, and is applied by one goroutine.
 package holdings
 
 import (
 	"slices"
+	"sync"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/verdict"
 )
-
-// MaxReview is how many of the registrar's newest actions a Tally lists.
-const MaxReview = 100_000
-
-// A Tally is what a replay gathers in order, besides the state and the skips.
-type Tally struct {
-	// Review is the newest MaxReview of the Reviewable changes that were
-	// applied on the authority of the pool's contacts, in order. Transfers to
-	// the pool and the pool's records are not among them.
-	Review     []stage.Action
-	Reviewable uint64
-	// Erasures are the marks of the valid Erase changes, in order.
-	Erasures []rules.Mark
-	// Opened counts the epochs that were opened.
-	Opened   int
-	Disputes Disputes
-}
 
 // A State is what a Sequence applies entries to.
 type State interface {
@@ -38,113 +28,159 @@ type State interface {
 	Other(index uint64, b []byte) rules.Fault
 }
 
-// A Sequence applies one chunk after another, on one goroutine.
+// A Sequence applies one chunk after another. One goroutine calls it, and must call Finish.
 type Sequence struct {
-	// Progress, if set, is told the index reached, since a chunk of an import takes seconds.
+	// Progress, if set, is told the index reached within a chunk, since one of an import takes seconds.
 	Progress func(done uint64)
 
 	plan  *stage.Plan
-	state State
-	// tables is the state, if that is what it is.
+	alone applier
+	tally Tally
+
+	// tables is nil if the state is not in tables. Otherwise queues feed the parts' goroutines.
 	tables  *Tables
-	tally   Tally
-	earlier verdict.Finder
-	// warmed only keeps the compiler from dropping warm's reads.
-	warmed byte
+	queues  [holderShards + families]chan *Work
+	joining chan *Work
+	// pending counts the works under way, and running the goroutines.
+	pending, running sync.WaitGroup
 }
 
 // NewSequence goes on from a state and its tally. It does not modify the tally.
 func NewSequence(plan *stage.Plan, state State, from Tally) *Sequence {
 	from.Review, from.Erasures, from.Disputes = slices.Clip(from.Review), slices.Clip(from.Erasures), slices.Clone(from.Disputes)
-	s := &Sequence{plan: plan, state: state, tally: from, earlier: plan.Earlier.Finder()}
-	s.tables, _ = state.(*Tables)
+	return &Sequence{plan: plan, alone: applier{plan: plan, state: state, earlier: plan.Earlier.Finder()}, tally: from}
+}
+
+// depth is how many works may wait for each goroutine.
+const depth = 64
+
+// NewSequence starts from the founding, in t, which must be empty. The plan must have shards.
+func (t *Tables) NewSequence(plan *stage.Plan) *Sequence {
+	newApplier := func(own int) *applier {
+		v := &view{tables: t, own: own}
+		return &applier{plan: plan, state: v, view: v, earlier: plan.Earlier.Finder()}
+	}
+	s := &Sequence{plan: plan, alone: *newApplier(poolShard), tables: t, joining: make(chan *Work, depth)}
+	s.alone.view.alone = true
+	for n := range s.queues {
+		s.queues[n] = make(chan *Work, depth)
+	}
+	for n := range s.queues {
+		s.running.Go(func() { s.serve(n, newApplier(min(n, poolShard))) })
+	}
+	s.running.Go(func() {
+		for w := range s.joining {
+			s.join(w)
+			w.done()
+			s.pending.Done()
+		}
+	})
 	return s
 }
 
-// aheadSize is how many entries are fetched from memory at once.
-const aheadSize = 32
-
-// Apply applies the next chunk, and the epochs that begin up to its end.
-func (s *Sequence) Apply(w *Work) {
-	if s.tables != nil {
-		s.tables.effects = w.Effects
+// Apply applies the next chunk, and the epochs that begin up to its end. It calls done once
+// w has its Effects and Skips: in order, and maybe later on another goroutine.
+func (s *Sequence) Apply(w *Work, done func()) {
+	if w.together {
+		s.Drain()
+		s.applyTogether(w)
+		done()
+		return
 	}
-	expected := 0
-	for ahead := range slices.Chunk(w.items, aheadSize) {
-		s.warmed += warm(ahead)
-		if s.tables != nil {
-			s.tables.warm(w.lookups[expected:ahead[len(ahead)-1].lookups])
-		}
-		expected = ahead[len(ahead)-1].lookups
-		if s.Progress != nil {
-			s.Progress(ahead[0].Index)
-		}
-		for i := range ahead {
-			it := &ahead[i]
-			s.openEpochs(it.Index)
-			if it.Op != nil {
-				s.change(w, it)
-			} else if fault := s.state.Other(it.Index, it.raw); fault != rules.None {
-				w.Skips = append(w.Skips, stage.Skip{Act: &it.Act, Outcome: rules.Outcome{Fault: fault}})
-			}
-		}
-	}
-	s.openEpochs(w.end)
-	if s.tables != nil {
-		w.Effects, s.tables.effects = s.tables.effects, nil
+	w.done = done
+	w.waiting.Store(holderShards)
+	s.pending.Add(1)
+	for _, queue := range s.queues[:holderShards] {
+		queue <- w
 	}
 }
 
-// Finish opens any epoch that no chunk has, and returns the tally.
-func (s *Sequence) Finish() Tally {
-	s.openEpochs(s.plan.Size)
-	s.tally.Review = s.tally.Review[max(0, len(s.tally.Review)-MaxReview):]
-	return s.tally
+// serve does the nth part of each work. Whoever is last in a step passes the work on before
+// it takes the next, so works stay in order.
+func (s *Sequence) serve(n int, ap *applier) {
+	for w := range s.queues[n] {
+		if n >= holderShards {
+			ap.doFamily(w, &w.parts[n])
+			if w.waiting.Add(-1) == 0 {
+				s.joining <- w
+			}
+			continue
+		}
+		ap.doHolders(s.tables.shards[n], &w.parts[n])
+		if w.waiting.Add(-1) == 0 {
+			w.waiting.Store(int32(families))
+			for _, queue := range s.queues[holderShards:] {
+				queue <- w
+			}
+		}
+	}
+}
+
+// join takes the parts' results in the log's order.
+func (s *Sequence) join(w *Work) {
+	var taken [len(w.parts)]struct{ results, effects, skips int32 }
+	for i, owner := range w.owners {
+		p, at, it := &w.parts[owner], &taken[owner], &w.items[i]
+		r := &p.results[at.results]
+		if !r.routine && r.applied {
+			checkHandle(s.tables.handles, &it.Act, &r.why)
+		}
+		if r.renamed != nil {
+			s.tables.handles.rename(r.renamed)
+		}
+		w.Effects = append(w.Effects, p.effects[at.effects:r.effects]...)
+		s.tally.add(w, it, r, p.skips[at.skips:r.skips])
+		at.results, at.effects, at.skips = at.results+1, r.effects, r.skips
+	}
+}
+
+func (s *Sequence) applyTogether(w *Work) {
+	v, p := s.alone.view, &w.parts[0]
+	if v != nil {
+		v.effects = w.Effects
+	}
+	for i := range w.items {
+		it := &w.items[i]
+		if s.Progress != nil && i%groupSize == 0 {
+			s.Progress(it.Index)
+		}
+		s.openEpochs(it.Index)
+		if it.Op != nil {
+			s.alone.apply(it, p)
+			s.tally.add(w, it, &p.results[0], p.skips)
+			p.results, p.skips = p.results[:0], p.skips[:0]
+		} else if fault := s.alone.state.Other(it.Index, it.raw); fault != rules.None {
+			w.Skips = append(w.Skips, stage.Skip{Act: &it.Act, Outcome: rules.Outcome{Fault: fault}})
+		}
+	}
+	s.openEpochs(w.end)
+	if v != nil {
+		w.Effects, v.effects = v.effects, nil
+	}
 }
 
 // openEpochs applies the epochs that come before the entry at index.
 func (s *Sequence) openEpochs(index uint64) {
 	epochs := s.plan.Epochs()
 	for ; s.tally.Opened < len(epochs) && epochs[s.tally.Opened].Index <= index; s.tally.Opened++ {
-		s.state.OpenEpoch(epochs[s.tally.Opened])
+		s.alone.state.OpenEpoch(epochs[s.tally.Opened])
 	}
 }
 
-func (s *Sequence) change(w *Work, it *item) {
-	a, signers := &it.Act, it.Signers
-	held := s.plan.Settle(a, s.earlier)
-	why := examine(s.plan, s.state, a)
-	out := s.state.Apply(a)
-	a.Signers = signers
-	if held || !out.Clean() {
-		skip := stage.Skip{Act: a, Outcome: out}
-		if out.Fault == rules.Voided && !why.Voided {
-			skip.Unruled = new(rules.Try(s.state, stage.Unruled(a)))
+// Drain waits until done has been called for every work.
+func (s *Sequence) Drain() { s.pending.Wait() }
+
+// Finish opens any epoch that no chunk has, ends the goroutines, and returns the tally.
+func (s *Sequence) Finish() Tally {
+	s.Drain()
+	if s.tables != nil {
+		for _, queue := range s.queues {
+			close(queue)
 		}
-		w.Skips = append(w.Skips, skip)
-		s.tally.Disputes.Add(a.Op)
+		close(s.joining)
+		s.running.Wait()
 	}
-	if out.Effect {
-		applied(&why, a)
-	}
-	if why != (stage.Reasons{}) {
-		w.Skips = append(w.Skips, stage.Skip{Act: a, Remark: new(why)})
-	}
-	if !out.Effect {
-		return
-	}
-	if s.tally.Disputes.has(a.Op) {
-		w.Skips = append(w.Skips, stage.Skip{Act: a, Repair: true})
-	}
-	if op, ok := a.Op.(*entry.Erase); ok {
-		s.tally.Erasures = append(s.tally.Erasures, rules.Erasure(op, out.Order))
-	}
-	if it.forPool && !out.Order {
-		review := &s.tally.Review
-		if len(*review) >= 2*MaxReview {
-			*review = slices.Clone((*review)[MaxReview:])
-		}
-		*review = append(*review, stage.NewAction(a))
-		s.tally.Reviewable++
-	}
+	s.openEpochs(s.plan.Size)
+	s.tally.Review = s.tally.Review[max(0, len(s.tally.Review)-MaxReview):]
+	return s.tally
 }

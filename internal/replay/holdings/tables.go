@@ -5,64 +5,117 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/replay/table"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
-// OpenEpoch implements State.
-func (u *Tables) OpenEpoch(e rules.Epoch) {
-	u.index = e.Index
-	u.note(stage.Effect{Kind: stage.Opened})
-	rules.OpenEpoch(u, e)
+const (
+	// holderShards is how many ways the holders are split. The pool has a shard besides,
+	// which any goroutine may read, since every transfer needs its approval.
+	holderShards = 8
+	poolShard    = holderShards
+	// families is how many ways the holdings are split.
+	families = len(number.Families)
+)
+
+// Tables hold the holders and holdings in hash maps and B-trees. They have no records.
+type Tables struct {
+	meta     *rules.Meta
+	orders   map[rules.Subject]entry.Stamp
+	shards   [holderShards + 1]*holderShard
+	holdings [families]*spans.Map[rules.Holding]
+	handles  handles
 }
 
-// Apply implements State, for any change but one to a record.
-func (u *Tables) Apply(a *rules.Act) rules.Outcome {
-	u.index = a.Index
-	out := rules.ApplyUpper(u, a)
-	for _, numbers := range out.Moved {
-		if op, ok := a.Op.(*entry.Transfer); ok {
-			u.note(stage.Effect{Kind: stage.Moved, Holder: u.numberOf(op.To), Numbers: numbers, Flag: rules.Drops(op, entry.KindAssignment)})
-		} else {
-			u.note(stage.Effect{Kind: stage.Added, Holder: u.numberOf(entry.Pool), Numbers: numbers})
+// A holderShard has all of some holders but their holdings.
+type holderShard struct {
+	holders table.Table[entry.HolderID, holder]
+	// contacts are the live ones, which fit in the cache however many are removed.
+	contacts table.Table[contactKey, rules.Contact]
+	// removed has the floor of each tombstone.
+	removed  table.Table[contactKey, entry.Stamp]
+	marks    map[rules.Mark]struct{}
+	enrolled uint32
+}
+
+type holder struct {
+	// number is that by which effects name it, and staff counts its live contacts.
+	number, staff uint32
+	rules.Holder
+}
+
+type contactKey struct {
+	holder entry.HolderID
+	key    sig.PublicKey
+}
+
+// NewTables returns the state before the founding.
+func NewTables() *Tables {
+	t := &Tables{meta: new(rules.Meta), orders: map[rules.Subject]entry.Stamp{}, handles: handles{}}
+	for i := range t.shards {
+		t.shards[i] = &holderShard{marks: map[rules.Mark]struct{}{}}
+	}
+	for i := range t.holdings {
+		t.holdings[i] = new(spans.Map[rules.Holding])
+	}
+	return t
+}
+
+// shardOf is the shard of a holder whose table.Hash is given.
+func shardOf(id *entry.HolderID, hash uint32) int {
+	if *id == entry.Pool {
+		return poolShard
+	}
+	return int(hash >> 16 * holderShards >> 16)
+}
+
+func familyOf(f number.Family) int { return slices.Index(number.Families[:], f) }
+
+// handles has the holders of each folded handle.
+type handles map[string]map[entry.HolderID]struct{}
+
+// A renaming is a holder's change of handle.
+type renaming struct {
+	id      entry.HolderID
+	was, is string
+}
+
+func (h handles) rename(r *renaming) {
+	was, is := rules.FoldHandle(r.was), rules.FoldHandle(r.is)
+	delete(h[was], r.id)
+	if len(h[was]) == 0 {
+		delete(h, was)
+	}
+	if h[is] == nil {
+		h[is] = map[entry.HolderID]struct{}{}
+	}
+	h[is][r.id] = struct{}{}
+}
+
+// HoldersByHandle is as in rules.Directory.
+func (h handles) HoldersByHandle(handle string) (holders []entry.HolderID) {
+	for id := range h[rules.FoldHandle(handle)] {
+		holders = append(holders, id)
+		if len(holders) == rules.EnoughNamesakes {
+			break
 		}
 	}
-	return out
-}
-
-// Other implements State.
-func (u *Tables) Other(index uint64, raw []byte) rules.Fault {
-	u.index, u.importing = index, true
-	fault := rules.ImportRuns(u, index, raw, func([]entry.Imported) {})
-	u.importing = false
-	if fault == rules.None {
-		u.note(stage.Effect{Kind: stage.Imported, Bytes: raw})
-	}
-	return fault
+	return holders
 }
 
 // Put gives the builder all that the tables hold, on many cores.
-func (u *Tables) Put(builder *state.Builder) {
+func (t *Tables) Put(builder *state.Builder) {
 	var wait sync.WaitGroup
 	defer wait.Wait()
-	for _, page := range u.contacts.Pages() {
-		wait.Go(func() {
-			for _, c := range page {
-				builder.PutContact(c.Key.holder, c.Key.key, c.Value)
-			}
-		})
+	for _, s := range t.shards {
+		s.put(builder, &wait)
 	}
-	for _, page := range u.removed.Pages() {
-		wait.Go(func() {
-			for _, c := range page {
-				builder.PutContact(c.Key.holder, c.Key.key, rules.Contact{Floor: c.Value})
-			}
-		})
-	}
-	for _, family := range number.Families {
-		for some := range slices.Chunk(slices.Collect(u.holdings.Overlapping(family.All())), 1<<10) {
+	for i, family := range number.Families {
+		for some := range slices.Chunk(slices.Collect(t.holdings[i].Overlapping(family.All())), 1<<10) {
 			wait.Go(func() {
 				for _, s := range some {
 					builder.PutHolding(s.Value)
@@ -70,14 +123,35 @@ func (u *Tables) Put(builder *state.Builder) {
 			})
 		}
 	}
-	builder.PutMeta(*u.meta)
-	for id, h := range u.Holders() {
-		builder.PutHolder(id, h)
-	}
-	for m := range u.marks {
-		builder.PutMark(m)
-	}
-	for s, stamp := range u.orders {
+	builder.PutMeta(*t.meta)
+	for s, stamp := range t.orders {
 		builder.PutOrdered(s, stamp)
 	}
+}
+
+func (s *holderShard) put(builder *state.Builder, wait *sync.WaitGroup) {
+	for _, page := range s.contacts.Pages() {
+		wait.Go(func() {
+			for _, c := range page {
+				builder.PutContact(c.Key.holder, c.Key.key, c.Value)
+			}
+		})
+	}
+	for _, page := range s.removed.Pages() {
+		wait.Go(func() {
+			for _, c := range page {
+				builder.PutContact(c.Key.holder, c.Key.key, rules.Contact{Floor: c.Value})
+			}
+		})
+	}
+	wait.Go(func() {
+		for _, page := range s.holders.Pages() {
+			for i := range page {
+				builder.PutHolder(page[i].Key, page[i].Value.Holder)
+			}
+		}
+		for m := range s.marks {
+			builder.PutMark(m)
+		}
+	})
 }

@@ -16,16 +16,16 @@ func (s *Shard) noteRagged(k key, name *number.Range) {
 	}
 }
 
-// crowd yields, up to date, the records with name's covering prefix. It yields
-// none if there are too few to matter.
+// crowd yields, up to date, the records with name's covering prefix. It is nil if there
+// are too few to matter.
 func (s *Shard) crowd(name *entry.Name) iter.Seq2[entry.Name, rules.Record] {
+	const kinds = 2
+	prefix := rules.CoveringPrefix(name.Range)
+	ragged := s.ragged[prefix]
+	if len(ragged)+kinds < rules.MaxCrowd {
+		return nil
+	}
 	return func(yield func(entry.Name, rules.Record) bool) {
-		const kinds = 2
-		prefix := rules.CoveringPrefix(name.Range)
-		ragged := s.ragged[prefix]
-		if len(ragged)+kinds < rules.MaxCrowd {
-			return
-		}
 		aligned := []key{s.keyOf(&entry.Name{Kind: entry.KindHolding, Range: prefix}), s.keyOf(&entry.Name{Kind: entry.KindAssignment, Range: prefix})}
 		others := reader{shard: s} // the shard's own holds the change in hand
 		var other entry.Name

@@ -56,6 +56,7 @@ type Shard struct {
 	change  entry.Change
 	op      entry.RecordOp
 	act     rules.Act
+	outcome rules.Outcome
 	keys    []sig.PublicKey
 	// warmed only keeps the compiler from dropping the reads that warm the cache.
 	warmed uint64

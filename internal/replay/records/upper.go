@@ -74,7 +74,10 @@ func (u *upper) follow(e *stage.Effect) {
 		u.orders[rules.Adoption] = entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}
 	case stage.Enrolled:
 		id := entry.HolderID(e.Bytes)
-		u.numbers[id], u.holders = e.Holder, append(u.holders, holder{id, e.Flag})
+		for len(u.holders) <= int(e.Holder) {
+			u.holders = append(u.holders, holder{})
+		}
+		u.numbers[id], u.holders[e.Holder] = e.Holder, holder{id, e.Flag}
 	case stage.Edits:
 		w, key := wordOf(&u.holders[e.Holder].id, e.Bytes), sig.PublicKey(e.Bytes)
 		if e.Flag {

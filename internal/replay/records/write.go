@@ -40,9 +40,10 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	was := s.reader.current(r, &op.Name, &op.Addresses)
 	s.upper.near = append(s.upper.near[:0], s.reader.near...)
 	is, out := s.editor.Write(&s.upper, a, op, was)
+	s.outcome = out // so that out stays off the heap
 	var why stage.Reasons
 	if rules.MayBeIrregular(op, is) {
-		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out}.Irregular(s.crowd(&op.Name))
+		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome}.Irregular(s.crowd(&op.Name))
 		why.Voided = why.Irregular != rules.Regular && s.plan.VoidsIrregular(a.Index)
 	}
 	if why.Voided {

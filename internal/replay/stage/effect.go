@@ -15,7 +15,7 @@ type Effects []byte
 type Effect struct {
 	Index uint64
 	Kind  EffectKind
-	// Holder is a number that stands for one. The first Enrolled gives 0, and so on.
+	// Holder is a number that stands for one. Enrolled gives it, and it is small.
 	Holder uint32
 	Flag   bool
 	// Numbers is for Added and Moved, and Bytes for the others.

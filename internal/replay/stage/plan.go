@@ -12,6 +12,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/rules"
@@ -32,15 +33,23 @@ type Plan struct {
 	Shards int
 	// Seals has seals Ordered too.
 	Seals bool
+	// SeenBy has, for each chunk, a Unix time by which it had been witnessed, or 0.
+	SeenBy []int64
 	// Seed is secret, so that no history can be shaped to crowd one shard.
 	Seed [2]uint64
 
-	rulings *rules.Rulings
+	rulings  *rules.Rulings
+	trustees []sig.PublicKey
 }
 
 // Prepare completes a plan whose exported fields are set. It draws a Seed if there is none.
 func (p *Plan) Prepare() *Plan {
 	p.rulings = rules.NewRulings(p.Ruled)
+	for _, e := range p.Ruled {
+		for _, key := range e.Trustees.Keys {
+			p.trustees = rules.AddSigner(p.trustees, key)
+		}
+	}
 	if p.Seed == [2]uint64{} {
 		p.Seed = [2]uint64{rand.Uint64(), rand.Uint64() | 1}
 	}
@@ -66,10 +75,34 @@ func (p *Plan) MayVoid(index uint64) bool { return p.rulings.MayVoid(index) }
 // Voids reports whether a ruling names the change with this ID.
 func (p *Plan) Voids(id entry.ID) bool { return p.rulings.Voids(id) }
 
+// IsTrustee reports whether key is a trustee's in any epoch.
+func (p *Plan) IsTrustee(key sig.PublicKey) bool { return slices.Contains(p.trustees, key) }
+
 // IsOrdinary reports whether key is never a trustee's, and is never ruled stolen.
 func (p *Plan) IsOrdinary(key sig.PublicKey) bool {
-	isTrustee := func(e rules.Epoch) bool { return slices.Contains(e.Trustees.Keys, key) }
-	return !p.rulings.Discounts(key) && !slices.ContainsFunc(p.Ruled, isTrustee)
+	return !p.rulings.Discounts(key) && !p.IsTrustee(key)
+}
+
+// RulesWithin reports whether an epoch begins from index first up to and including end,
+// or a ruling may void an irregular change there.
+func (p *Plan) RulesWithin(first, end uint64) bool {
+	for i := range p.Ruled {
+		e := &p.Ruled[i]
+		opens := i < len(p.Epochs()) && first <= e.Index && e.Index <= end
+		if voided := e.Ruling.VoidIrregular; opens || voided != nil && voided.First < end && first < voided.End {
+			return true
+		}
+	}
+	return false
+}
+
+// MayHaveLapsed reports whether the transfer at index has an expiry that SeenBy does not clear.
+func (p *Plan) MayHaveLapsed(op *entry.Transfer, index uint64) bool {
+	chunk := index / ChunkSize
+	if chunk >= uint64(len(p.SeenBy)) || p.SeenBy[chunk] == 0 {
+		return op.Expires != 0
+	}
+	return rules.HasLapsed(op, time.Unix(p.SeenBy[chunk], 0))
 }
 
 // Settle applies to a the rulings and the verdict of an earlier recovery. It

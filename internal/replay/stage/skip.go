@@ -32,7 +32,8 @@ type Reasons struct {
 	// Stolen says that a key which a ruling discounts signed it, and was not needed.
 	// It is never set for a record change, which takes nobody's approval.
 	Stolen bool
-	// Expires says that it is a transfer with an expiry, which a replay cannot check.
+	// Expires says that it is a transfer with an expiry, which a replay cannot check, and
+	// which Plan.SeenBy does not clear.
 	Expires bool
 	// Forged is set for a voided change that would be unauthorized even if no ruling
 	// touched it. It is the fault that it would then have.

@@ -1,0 +1,300 @@
+package holdings
+
+import (
+	"bytes"
+	"iter"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/replay/table"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// A view is one goroutine's rules.Store of the tables. It notes, as effects, each write
+// that the records can see.
+type view struct {
+	tables *Tables
+	// alone says that no other goroutine uses the tables. Otherwise the view keeps to its
+	// own shard or family, and leaves a renaming to whoever joins the results.
+	alone   bool
+	own     int
+	renamed *renaming
+	// consents, if not nil, stand in for the parties' shards. They are about signers.
+	consents []*consent
+	signers  []sig.PublicKey
+
+	// index is the entry being applied.
+	index     uint64
+	importing bool
+	effects   stage.Effects
+
+	// The holder that was last asked for. An entry asks again and again.
+	lastID     entry.HolderID
+	lastShard  int
+	lastHolder *holder
+	// found is what Holdings last returned, and span where the last of those is kept.
+	found []rules.Holding
+	span  *spans.Span[rules.Holding]
+}
+
+// find returns a holder's shard, and the holder if it exists.
+func (v *view) find(id *entry.HolderID) (*holderShard, *holder) {
+	if v.lastHolder == nil || v.lastID != *id {
+		hash := table.Hash(id)
+		v.lastID, v.lastShard, v.lastHolder = *id, shardOf(id, hash), nil
+		if !v.alone && v.lastShard != v.own && v.lastShard != poolShard {
+			panic("holdings: the rules read a holder that is another goroutine's")
+		}
+		if c := v.tables.shards[v.lastShard].holders.Find(hash, id); c != nil {
+			v.lastHolder = &c.Value
+		}
+	}
+	return v.tables.shards[v.lastShard], v.lastHolder
+}
+
+func (v *view) note(e stage.Effect) {
+	e.Index = v.index
+	v.effects = v.effects.Add(&e)
+}
+
+// numberOf is for a holder that exists.
+func (v *view) numberOf(id entry.HolderID) uint32 {
+	if c := v.consentOf(&id); c != nil {
+		return c.number
+	}
+	_, h := v.find(&id)
+	return h.number
+}
+
+// OpenEpoch implements State.
+func (v *view) OpenEpoch(e rules.Epoch) {
+	v.index = e.Index
+	v.note(stage.Effect{Kind: stage.Opened})
+	rules.OpenEpoch(v, e)
+}
+
+// Apply implements State, for any change but one to a record.
+func (v *view) Apply(a *rules.Act) rules.Outcome {
+	v.index = a.Index
+	out := rules.ApplyUpper(v, a)
+	for _, numbers := range out.Moved {
+		if op, ok := a.Op.(*entry.Transfer); ok {
+			v.note(stage.Effect{Kind: stage.Moved, Holder: v.numberOf(op.To), Numbers: numbers, Flag: rules.Drops(op, entry.KindAssignment)})
+		} else {
+			v.note(stage.Effect{Kind: stage.Added, Holder: v.numberOf(entry.Pool), Numbers: numbers})
+		}
+	}
+	return out
+}
+
+// Other implements State.
+func (v *view) Other(index uint64, raw []byte) rules.Fault {
+	v.index, v.importing = index, true
+	fault := rules.ImportRuns(v, index, raw, func([]entry.Imported) {})
+	v.importing = false
+	if fault == rules.None {
+		v.note(stage.Effect{Kind: stage.Imported, Bytes: raw})
+	}
+	return fault
+}
+
+func (v *view) Meta() *rules.Meta    { return v.tables.meta }
+func (v *view) PutMeta(m rules.Meta) { v.tables.meta = &m }
+
+func (v *view) Holder(id entry.HolderID) (rules.Holder, bool) {
+	if c := v.consentOf(&id); c != nil {
+		return rules.Holder{Transfer: rules.Threshold{Need: c.need}, LastResort: c.lastResort}, c.exists
+	}
+	if _, h := v.find(&id); h != nil {
+		return h.Holder, true
+	}
+	return rules.Holder{}, false
+}
+
+// Holders is for the opening of an epoch.
+func (v *view) Holders() iter.Seq2[entry.HolderID, rules.Holder] {
+	return func(yield func(entry.HolderID, rules.Holder) bool) {
+		for _, s := range v.tables.shards {
+			for _, page := range s.holders.Pages() {
+				for i := range page {
+					if !yield(page[i].Key, page[i].Value.Holder) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (v *view) PutHolder(id entry.HolderID, is rules.Holder) {
+	s, h := v.find(&id)
+	if h == nil { // no later change alters LastResort
+		h = &s.holders.Get(table.Hash(&id), &id).Value
+		h.number = s.enrolled*uint32(len(v.tables.shards)) + uint32(v.lastShard)
+		s.enrolled++
+		v.note(stage.Effect{Kind: stage.Enrolled, Holder: h.number, Bytes: id[:], Flag: is.LastResort})
+	}
+	if !bytes.Equal(h.Fields, is.Fields) {
+		v.rename(id, h.Handle(), is.Handle())
+	}
+	h.Holder = is
+}
+
+func (v *view) rename(id entry.HolderID, was, is string) {
+	switch {
+	case was == is:
+	case v.alone:
+		v.tables.handles.rename(&renaming{id, was, is})
+	default:
+		v.renamed = &renaming{id, was, is}
+	}
+}
+
+func (v *view) HoldersByHandle(handle string) []entry.HolderID {
+	if !v.alone {
+		return nil
+	}
+	return v.tables.handles.HoldersByHandle(handle)
+}
+
+// ContactCount spares the rules a scan of every contact.
+func (v *view) ContactCount(id entry.HolderID) int {
+	if _, h := v.find(&id); h != nil {
+		return int(h.staff)
+	}
+	return 0
+}
+
+// Roles spares the rules a whole Contact, and a search of the tombstones.
+func (v *view) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
+	if c := v.consentOf(&id); c != nil {
+		return c.rolesOf(v.signers, &key)
+	}
+	s := v.tables.shards[poolShard]
+	if id != entry.Pool {
+		s, _ = v.find(&id)
+	}
+	k := contactKey{id, key}
+	if c := s.contacts.Find(table.Hash(&k), &k); c != nil {
+		return c.Value.Roles
+	}
+	return 0
+}
+
+func (v *view) Contact(id entry.HolderID, key sig.PublicKey) rules.Contact {
+	if c := v.consentOf(&id); c != nil {
+		return rules.Contact{Roles: c.rolesOf(v.signers, &key)}
+	}
+	s, _ := v.find(&id)
+	k := contactKey{id, key}
+	hash := table.Hash(&k)
+	if c := s.contacts.Find(hash, &k); c != nil {
+		return c.Value
+	}
+	if c := s.removed.Find(hash, &k); c != nil {
+		return rules.Contact{Floor: c.Value}
+	}
+	return rules.Contact{}
+}
+
+// Contacts scans a whole shard. Only the trustees can cause that.
+func (v *view) Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, rules.Contact] {
+	s, _ := v.find(&id)
+	return func(yield func(sig.PublicKey, rules.Contact) bool) {
+		for _, page := range s.contacts.Pages() {
+			for i := range page {
+				if c := &page[i]; c.Key.holder == id && c.Value.Live && !yield(c.Key.key, c.Value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (v *view) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact) {
+	s, h := v.find(&id)
+	k := contactKey{id, key}
+	hash := table.Hash(&k)
+	was := &s.contacts.Get(hash, &k).Value
+	if (c.Roles^was.Roles)&entry.RoleEdit != 0 {
+		v.note(stage.Effect{Kind: stage.Edits, Holder: h.number, Bytes: key[:], Flag: c.Roles&entry.RoleEdit != 0})
+	}
+	if was.Live {
+		h.staff--
+	}
+	if c.Live {
+		*was = c
+		h.staff++
+		s.removed.Remove(hash, &k)
+	} else {
+		s.contacts.Remove(hash, &k)
+		s.removed.Get(hash, &k).Value = c.Floor
+	}
+}
+
+// Marked finds a stolen key's mark, which has no holder, in the pool's shard.
+func (v *view) Marked(m rules.Mark) bool {
+	if c := v.consentOf(&m.Holder); c != nil {
+		return c.withdrawn&(1<<m.Kind) != 0
+	}
+	s := v.tables.shards[poolShard]
+	if m.Holder != entry.Pool {
+		s, _ = v.find(&m.Holder)
+	}
+	_, ok := s.marks[m]
+	return ok
+}
+
+func (v *view) PutMark(m rules.Mark) {
+	s, _ := v.find(&m.Holder)
+	s.marks[m] = struct{}{}
+}
+
+func (v *view) Ordered(s rules.Subject) entry.Stamp { return v.tables.orders[s] }
+
+func (v *view) PutOrdered(s rules.Subject, stamp entry.Stamp) {
+	v.tables.orders[s] = stamp
+	if s == rules.Adoption {
+		v.note(stage.Effect{Kind: stage.Adopted, Bytes: stamp.Append(nil)})
+	}
+}
+
+// Holdings reuses its memory if it is given none. No operation keeps the result past the next call.
+func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
+	v.found, v.span = v.found[:0], nil
+	for s := range v.tables.holdings[familyOf(r.Family)].Overlapping(r) {
+		v.found, v.span = append(v.found, s.Value), s
+	}
+	if dst == nil {
+		return v.found
+	}
+	return append(dst, v.found...)
+}
+
+func (v *view) PutHolding(h rules.Holding) {
+	if v.span != nil && v.span.Range == h.Range { // as for most transfers, and without a second search
+		v.span.Value = h
+		return
+	}
+	v.tables.holdings[familyOf(h.Range.Family)].Insert(h.Range, h)
+	if v.importing {
+		v.note(stage.Effect{Kind: stage.Added, Holder: v.numberOf(h.Holder), Numbers: h.Range})
+	}
+}
+
+func (v *view) DeleteHolding(h rules.Holding) {
+	v.span = nil
+	v.tables.holdings[familyOf(h.Range.Family)].Remove(h.Range)
+}
+
+// ApplyUpper and ImportRuns touch no record, so these are never called.
+
+func (*view) Record(entry.Name) rules.Record                           { panic(noRecords) }
+func (*view) Records(number.Range) iter.Seq2[entry.Name, rules.Record] { panic(noRecords) }
+func (*view) Expired(uint64) []entry.Name                              { panic(noRecords) }
+func (*view) PutRecord(entry.Name, rules.Record)                       { panic(noRecords) }
+
+const noRecords = "holdings: the upper layers read a record"
