@@ -41,7 +41,7 @@ func (f *Fetcher) segment(ctx context.Context, chunk uint64) *openSegment {
 		// Other searches will share these requests, and each has its own time limit.
 		seg = openOnDemand(context.WithoutCancel(ctx), f.sources, n)
 	}
-	if len(f.recent) > f.mostAhead/2 {
+	if len(f.recent) > f.mostAhead*2/3 {
 		f.recent = slices.Delete(f.recent, 0, 1)
 	}
 	f.recent = append(f.recent, seg)

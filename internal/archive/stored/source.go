@@ -23,7 +23,7 @@ const (
 	// requestTime is how long a node gets for one request. It is asked for more at
 	// once while they take under quickTime, and for fewer if one takes over slowTime.
 	requestTime = 10 * time.Second
-	quickTime   = 1500 * time.Millisecond
+	quickTime   = time.Second
 	slowTime    = 3 * time.Second
 
 	// firstRest is how long a source is passed over after its first fault. Each
@@ -177,7 +177,7 @@ func (s *Source) adjustWindow(took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if took < quickTime {
-		s.weight = max(1, s.weight*3/4)
+		s.weight = max(1, s.weight/2)
 	} else if took > slowTime {
 		s.weight = min(Parallel, 2*s.weight)
 	}
