@@ -18,6 +18,10 @@ const (
 	// restFactor keeps checking to a quarter of one core, so that it does not slow serving.
 	restFactor  = 3
 	longestRest = 5 * time.Second
+	// A node with a largeLog rests first. Its first seconds decide when writes resume,
+	// and fetching gigabytes would take their cores and their disk.
+	largeLog  = 4 * segment.Size
+	firstRest = 3 * time.Second
 )
 
 // Recheck makes Maintain check everything again.
@@ -42,6 +46,9 @@ func (a *Archive) Maintain(ctx context.Context) {
 	daily := time.NewTicker(checkEvery)
 	defer daily.Stop()
 	var rested <-chan time.Time
+	if a.Log.Size() > largeLog {
+		rested = time.After(firstRest)
+	}
 	for a.Recheck(); ; {
 		if rested == nil && len(m.due)+len(m.hints) > 0 {
 			rested = time.After(0)
