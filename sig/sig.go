@@ -11,12 +11,10 @@ package sig
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
-	"slices"
 
-	"filippo.io/edwards25519"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // PublicKey is an Ed25519 public key, in the encoding of RFC 8032.
@@ -53,29 +51,16 @@ func (k *PrivateKey) Sign(digest [32]byte) Signature {
 	return Signature(ed25519.Sign(k.key, digest[:]))
 }
 
+// rule is ZIP 215, except that AllowSmallOrderA is left false.
+var rule = &voi.Options{Verify: &voi.VerifyOptions{
+	AllowSmallOrderR:   true,
+	AllowNonCanonicalA: true,
+	AllowNonCanonicalR: true,
+}}
+
 // Verify reports whether s is key's signature of digest.
 func Verify(key PublicKey, digest [32]byte, s Signature) bool {
-	// SetBytes accepts the encodings that ZIP 215 does.
-	public, err := new(edwards25519.Point).SetBytes(key[:])
-	if err != nil || smallOrder(public) {
-		return false
-	}
-	nonce, err := new(edwards25519.Point).SetBytes(s[:32])
-	if err != nil {
-		return false
-	}
-	response, err := new(edwards25519.Scalar).SetCanonicalBytes(s[32:])
-	if err != nil {
-		return false
-	}
-	hash := sha512.Sum512(slices.Concat(s[:32], key[:], digest[:]))
-	challenge, _ := new(edwards25519.Scalar).SetUniformBytes(hash[:]) // fails only on a wrong length
-	expected := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(challenge, public.Negate(public), response)
-	return smallOrder(expected.Subtract(expected, nonce))
-}
-
-func smallOrder(p *edwards25519.Point) bool {
-	return new(edwards25519.Point).MultByCofactor(p).Equal(edwards25519.NewIdentityPoint()) == 1
+	return voi.VerifyWithOptions(key[:], digest[:], s[:], rule)
 }
 
 // String returns the key as 64 hexadecimal digits.
