@@ -93,6 +93,13 @@ func blockAt(chunk []byte, i int) ([]byte, error) {
 // fill builds the block's next entries.
 func (d *blockDecoder) fill(run *Run) error {
 	data := slices.Grow(run.Data[:0], multihash.Margin+d.room+spare)[:multihash.Margin]
+	// The signatures come from main memory. In a loop of their own, the misses overlap.
+	const cacheLine = 64
+	signatures, touched := d.random.Rest(), byte(0)
+	for at := 0; at < min(len(signatures), RunSize*cacheLine); at += cacheLine {
+		touched += signatures[at]
+	}
+	d.touched = touched
 	for i := range run.Entries {
 		start, present := len(data), false
 		if data, present = d.next(data, &run.Records[i]); data == nil {

@@ -43,9 +43,11 @@ func BenchmarkScan(b *testing.B) {
 	roots, _, err := dir.Roots(n)
 	logtest.Must(b, err)
 	stored := &copies{packed: make([][]*segment.Packed, n*segment.Chunks), roots: make([]merkle.Hash, n*segment.Chunks)}
+	hints := segment.ReadHints(filepath.Dir(*benchSegment), n)
 	for i, root := range roots {
 		p := new(segment.Packed)
 		logtest.Must(b, dir.Pack(n*segment.Chunks+uint64(i), root, p))
+		p.Hints = hints[i].Bytes
 		stored.packed, stored.roots = append(stored.packed, []*segment.Packed{p}), append(stored.roots, root)
 	}
 	var buf segment.Buffer

@@ -48,9 +48,7 @@ func (k *packed) add(s *sorter, run *segment.Run) error {
 	if sharded && (s.mayVoid || s.isFresh(uint16(run.Place+segment.RunSize-1))) {
 		k.hasher.Sum(k.ids[:], entry.ChangeDomain, run.Data, described)
 	}
-	if run.Place%segment.BlockSize == 0 {
-		warm(s.chunk.Records)
-	}
+	warm(s.chunk.Records, run.Place/segment.RunSize)
 	ids := k.ids[:]
 	for _, i := range wanted {
 		place, b, r := uint16(run.Place)+i, run.Entry(int(i)), &run.Records[i]
@@ -106,13 +104,17 @@ func oneIf(b bool) int {
 	return 0
 }
 
-// warm brings into the cache about the memory that a block will add to each batch.
-// A processor fetches ahead for a few streams of writes, but not for two a shard.
-func warm(batches []stage.Batch) {
-	const usualFields = 40
+// warm brings into the cache about the memory that the next run will add to each batch,
+// going by the runs before. A processor fetches ahead for a few streams of writes, but
+// not for two a shard.
+func warm(batches []stage.Batch, runs int) {
 	for i := range batches {
-		b, expected := &batches[i], segment.BlockSize/len(batches)
-		clear(b.Tuples[len(b.Tuples):min(cap(b.Tuples), len(b.Tuples)+expected)])
-		clear(b.Fields[len(b.Fields):min(cap(b.Fields), len(b.Fields)+usualFields*expected)])
+		warmList(batches[i].Tuples, runs)
+		warmList(batches[i].Fields, runs)
 	}
+}
+
+func warmList[T any](list []T, runs int) {
+	expected := 2 * len(list) / (runs + 1)
+	clear(list[len(list):min(cap(list), len(list)+expected)])
 }

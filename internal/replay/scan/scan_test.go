@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -47,7 +48,8 @@ var someLog = sync.OnceValue(func() (l testLog) {
 		for n := range c.Signatures {
 			key := keys[random.IntN(len(keys))]
 			c.Signatures[n] = entry.Signature{Key: key.Public(), Value: key.Sign(c.ID())}
-			if index/stage.ChunkSize != 1 && random.IntN(400) == 0 {
+			// After a clean first chunk the verifier defers, so a bad signature shows only as the span settles.
+			if index >= stage.ChunkSize && random.IntN(400) == 0 {
 				c.Signatures[n].Value = key.Sign(entry.ID{})
 				l.bad = append(l.bad, stage.BadSignature{Index: uint64(index), N: n})
 			}
@@ -240,6 +242,31 @@ func TestAFalseCopyLeavesNoTrace(t *testing.T) {
 		read := checkAgainstPlain(t, Scanner{Plan: newPlan(3), Stored: stored}, l, 0, 16)
 		if !once && !slices.Equal(read, []uint64{1, logChunks}) {
 			t.Errorf("chunks %v were read", read)
+		}
+	}
+}
+
+func TestAFloodIsLeftToTheReaderWhichTakesItsTurn(t *testing.T) {
+	key := sig.KeyFromSeed([32]byte{})
+	crowded := entry.Change{Op: &entry.AddEvidence{Range: number.IPv4.All(), Document: entry.Hash{1}}}
+	crowded.Sign(key)
+	crowded.Signatures = slices.Repeat(crowded.Signatures, entry.MaxSignatures)
+	random := rand.NewChaCha8([32]byte{})
+	long := func() []byte { // stored in a sixteenth of its size
+		b := make([]byte, entry.MaxSize)
+		_, _ = random.Read(b[1:4096])
+		return b
+	}
+	for name, flood := range map[string]struct {
+		entry func() []byte
+		every int
+	}{"bytes": {long, 60}, "signatures": {crowded.Bytes, 30}} {
+		entries := logtest.Tiny(0, 0, stage.ChunkSize)
+		for i := 0; i < len(entries); i += flood.every {
+			entries[i] = flood.entry()
+		}
+		if _, read := scanAll(t, Scanner{Plan: newPlan(2), Stored: store(t, entries)}, entries, 0, 16); len(read) != 1 {
+			t.Errorf("a flood of %s was held in memory before it was proven", name)
 		}
 	}
 }
