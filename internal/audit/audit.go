@@ -254,6 +254,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed, earlier)
 	})
 	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
+	job.SeenBy = t.seenBy(ctx)
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}

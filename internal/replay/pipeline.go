@@ -30,7 +30,7 @@ type pipeline struct {
 
 // newPipeline adds to base, whose state the sequence goes on from.
 func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan) *holdings.Sequence) *pipeline {
-	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy}
+	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
 	p := &pipeline{run: r, plan: plan.Prepare(), result: *base}
 	p.result.bad = slices.Clip(base.bad)
 	if base.Ledger == nil {

@@ -67,7 +67,9 @@ type Job struct {
 	Certified *verdict.Store
 	// SeenBy, as in stage.Plan, spares the remarks on transfers that cannot have lapsed.
 	// Nearly every transfer has an expiry, and there are millions.
-	SeenBy []int64
+	// IgnoreExpiries spares them all, for a caller who will not ask what has lapsed.
+	SeenBy         []int64
+	IgnoreExpiries bool
 	// Scratch is the directory for long lists, or "" for the system's.
 	Scratch string
 	// Stored, if set, is asked first for each whole chunk. NewReader is called by
@@ -302,7 +304,7 @@ func (r *run) recallQuarantine(ctx context.Context) error {
 	if i < 0 || r.earlier != nil {
 		return nil
 	}
-	job := Job{Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Stored: r.Stored, Scratch: r.Scratch}
+	job := Job{IgnoreExpiries: true, Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Stored: r.Stored, Scratch: r.Scratch}
 	if r.From != nil {
 		job.From = r.From.signaturesUpTo(job.Size)
 	}

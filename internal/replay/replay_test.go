@@ -108,6 +108,26 @@ func TestAHandleIsTakenAcrossShardsOfHolders(t *testing.T) {
 	}
 }
 
+func TestOnlyTransfersThatMayHaveLapsedAreRemarkedOn(t *testing.T) {
+	s := parseScript(t, `
+		registrar add 10/8
+		a+registrar enrol alpha a
+		early: registrar+a transfer pool alpha 10.1/16 until 99
+		registrar+a transfer pool alpha 10.2/16 until 100
+		registrar+a transfer pool alpha 10.3/16
+		pass 65536
+		undated: registrar+a transfer pool alpha 10.4/16 until 1000`)
+	job := s.job(s.size())
+	job.SeenBy = []int64{100, 0}
+	var got []uint64
+	for remark := range s.run(job).Remarks(0) {
+		got = append(got, remark.Index)
+	}
+	if want := []uint64{s.labels["early"], s.labels["undated"]}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestARecoveryReusesAnAuditWithTheSameDraftRuling(t *testing.T) {
 	s := scenario(t, "rulings.txt")
 	recovery := s.epochs[1]

@@ -167,7 +167,11 @@ func (s *script) op(verb string, w []string) entry.Op {
 	case "add":
 		return &entry.AddNumbers{Range: must(number.Parse(w[0]))}
 	case "transfer":
-		return &entry.Transfer{From: holder, To: s.holders[w[1]], Range: must(number.Parse(w[2])), KeepAssignments: slices.Contains(w, "keep")}
+		var expires uint64
+		if i := slices.Index(w, "until"); i >= 0 {
+			expires = must(strconv.ParseUint(w[i+1], 10, 64))
+		}
+		return &entry.Transfer{Expires: expires, From: holder, To: s.holders[w[1]], Range: must(number.Parse(w[2])), KeepAssignments: slices.Contains(w, "keep")}
 	}
 	code, ok := map[string]entry.Code{"create": entry.CodeCreateRecord, "edit": entry.CodeEditRecord, "delete": entry.CodeDeleteRecord}[verb]
 	if !ok {

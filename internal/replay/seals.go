@@ -93,7 +93,7 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 // upTo is the replay of the first size entries, as replicas then saw them.
 func (job Job) upTo(size uint64) Job {
 	epochs := slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > size })
-	return Job{Size: size, Epochs: epochs, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers}
+	return Job{Size: size, Epochs: epochs, IgnoreExpiries: true, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers}
 }
 
 // stateAt replays the first size entries, unless known has done just that.

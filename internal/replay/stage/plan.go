@@ -34,7 +34,9 @@ type Plan struct {
 	// Seals has seals Ordered too.
 	Seals bool
 	// SeenBy has, for each chunk, a Unix time by which it had been witnessed, or 0.
-	SeenBy []int64
+	// IgnoreExpiries clears every transfer without that.
+	SeenBy         []int64
+	IgnoreExpiries bool
 	// Seed is secret, so that no history can be shaped to crowd one shard.
 	Seed [2]uint64
 
@@ -98,6 +100,9 @@ func (p *Plan) RulesWithin(first, end uint64) bool {
 
 // MayHaveLapsed reports whether the transfer at index has an expiry that SeenBy does not clear.
 func (p *Plan) MayHaveLapsed(op *entry.Transfer, index uint64) bool {
+	if p.IgnoreExpiries {
+		return false
+	}
 	chunk := index / ChunkSize
 	if chunk >= uint64(len(p.SeenBy)) || p.SeenBy[chunk] == 0 {
 		return op.Expires != 0

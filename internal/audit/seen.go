@@ -1,0 +1,57 @@
+package audit
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+// seenBy returns, for each chunk of the head, a Unix time by which an honest witness
+// had cosigned it, or 0. A transfer that expires later cannot have lapsed, and one
+// question to each witness so clears nearly all of them before the replay starts.
+func (t *timeline) seenBy(ctx context.Context) []int64 {
+	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) ([]cosign.Point, error) {
+		points, err := t.retained(ctx, w, 1, checkpoint.MaxSize, cosign.MaxRetained)
+		return t.keepInHead(points), err
+	})
+	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
+	seen := make([]int64, t.head.Chunks())
+	var times []int64
+	for chunk := range seen {
+		end := min(uint64(chunk+1)*replay.ChunkSize, t.head.Size())
+		times = times[:0]
+		for _, points := range poll.Replies {
+			if i := slices.IndexFunc(points, func(p cosign.Point) bool { return p.Tree.Size >= end }); i >= 0 {
+				times = append(times, points[i].Time.Unix())
+			}
+		}
+		if len(times) >= t.credible() {
+			slices.Sort(times)
+			seen[chunk] = times[t.credible()-1]
+		}
+	}
+	return seen
+}
+
+// keepInHead returns those of one witness's checkpoints that the head contains. An honest
+// witness's checkpoints of one epoch extend one another, so it seeks only the last in each.
+func (t *timeline) keepInHead(points []cosign.Point) (kept []cosign.Point) {
+	for len(points) > 0 {
+		n := slices.IndexFunc(points, func(p cosign.Point) bool { return p.Number.Epoch != points[0].Number.Epoch })
+		if n < 0 {
+			n = len(points)
+		}
+		inside := n
+		if !t.inHead(points[n-1]) {
+			inside = sort.Search(n-1, func(i int) bool { return !t.inHead(points[i]) })
+		}
+		kept, points = append(kept, points[:inside]...), points[n:]
+	}
+	return kept
+}
