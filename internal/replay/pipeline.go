@@ -59,7 +59,8 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, f.stop)()
 
-	spans := make(chan span, 2)
+	// The spans that wait here are being read ahead, which takes a distant source three round trips.
+	spans := make(chan span, 2+scanners/2)
 	group.Go(func() error { return p.cut(ctx, start, scanners, longest, spans) })
 	for range scanners {
 		group.Go(func() error { return p.scan(ctx, spans, f) })
