@@ -88,6 +88,9 @@ func TestHostileColumnsDecodePlainlyAndDescribeOnlyWhatParses(t *testing.T) {
 					with = slices.Repeat(with, random.IntN(12))
 				}
 				cut := min(at+random.IntN(2), len(columns[i]))
+				if random.IntN(8) == 0 {
+					cut = len(columns[i])
+				}
 				columns[i] = slices.Concat(columns[i][:at], with, columns[i][cut:])
 			}
 			checkBlock(t, buf, storedPlain(columns), e.words.data, count)

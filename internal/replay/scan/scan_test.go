@@ -191,6 +191,13 @@ func checkAgainstPlain(t *testing.T, s Scanner, l testLog, from uint64, room int
 	var bad []stage.BadSignature
 	for _, c := range got {
 		bad = append(bad, c.Bad...)
+		for _, e := range slices.Concat(c.shards...) {
+			change, err := entry.ParseChange(l.entries[c.Index(e.Place)])
+			logtest.Must(t, err)
+			if e.ID != change.ID() || e.isTuple && s.Plan.Voids(e.ID) {
+				t.Fatalf("entry %d became another change, or lost the ID that a ruling names", c.Index(e.Place))
+			}
+		}
 	}
 	size := uint64(len(l.entries))
 	if want := (stage.Checked{Size: size, Bad: l.bad}).Within(from, size); !slices.Equal(bad, want) {
@@ -217,6 +224,13 @@ func TestStoredChunksScanAsParsedOnesDo(t *testing.T) {
 			})
 		}
 	}
+	t.Run("from a source that is gone when a chunk is needed again", func(t *testing.T) {
+		stored.once = true
+		defer func(all [][]*segment.Packed) { stored.packed, stored.once = all, false }(slices.Clone(stored.packed))
+		if read := checkAgainstPlain(t, Scanner{Plan: newPlan(2), Stored: stored}, l, 0, 16); len(read) < 2 {
+			t.Errorf("only chunks %v were read", read)
+		}
+	})
 	t.Run("from inside a chunk, with little room", func(t *testing.T) {
 		checkAgainstPlain(t, Scanner{Plan: newPlan(2), Stored: stored}, l, 777, 1)
 	})
@@ -229,19 +243,31 @@ func TestAFalseCopyLeavesNoTrace(t *testing.T) {
 	for i, b := range logtest.Mixed(2, 600) {
 		forged[i*300] = b
 	}
-	for _, once := range []bool{false, true} {
-		stored, other := store(t, l.entries), store(t, forged)
-		stored.once = once
-		for chunk, list := range stored.packed {
-			p := list[0]
-			p.Hints = p.Blocks
-			short := &segment.Packed{Words: p.Words, Blocks: p.Blocks[:len(p.Blocks)/2]}
-			stored.packed[chunk] = []*segment.Packed{other.packed[chunk][0], short, {Blocks: p.Blocks}, {}, p}
-		}
-		stored.packed[1] = stored.packed[1][:4]
-		read := checkAgainstPlain(t, Scanner{Plan: newPlan(3), Stored: stored}, l, 0, 16)
-		if !once && !slices.Equal(read, []uint64{1, logChunks}) {
-			t.Errorf("chunks %v were read", read)
+	stored, other := store(t, l.entries), store(t, forged)
+	for chunk, list := range stored.packed {
+		p := list[0]
+		p.Hints = p.Blocks
+		short := &segment.Packed{Words: p.Words, Blocks: p.Blocks[:len(p.Blocks)/2]}
+		stored.packed[chunk] = []*segment.Packed{other.packed[chunk][0], short, {Blocks: p.Blocks}, {}, p}
+	}
+	stored.packed[1] = stored.packed[1][:4]
+	read := checkAgainstPlain(t, Scanner{Plan: newPlan(3), Stored: stored}, l, 0, 16)
+	if !slices.Equal(read, []uint64{1, logChunks}) {
+		t.Errorf("chunks %v were read", read)
+	}
+}
+
+func TestAStampTooOldForATupleIsKeptWhole(t *testing.T) {
+	const index = 1 << 33
+	op := &entry.RecordOp{Action: entry.CodeDeleteRecord, Name: entry.Name{Range: number.IPv4.All()}, Addresses: number.IPv4.All()}
+	for seen, fits := range map[uint64]bool{index - 1<<32: false, index - 1<<32 + 1: true, index: true, index + 1: false} {
+		change := entry.Change{Stamp: entry.Stamp{Seen: seen}, Op: op, Signatures: make([]entry.Signature, 1)}
+		var s sorter
+		c := &stage.Chunk{First: index, End: index + 1}
+		s.begin(newPlan(1), stage.Checked{}, c)
+		new(plain).scan(&s, [][]byte{change.Bytes()})
+		if got := spell(c, c.Records[0])[0]; got.ID != change.ID() || got.isTuple != fits {
+			t.Errorf("a change that saw %d became %+v", seen, got)
 		}
 	}
 }
