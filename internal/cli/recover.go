@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
 )
@@ -25,6 +26,7 @@ type recoverFlags struct {
 	auditFlags
 	logKey, roster, reason                  string
 	trusteeKeys, signed, poolKeys, replicas []string
+	deliver                                 []string
 	poolThreshold                           uint8
 	timeout                                 time.Duration
 }
@@ -57,6 +59,7 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	flags.StringArrayVar(&f.poolKeys, "pool-key", nil, "a new registrar's public `key`, or its key file (repeatable)")
 	flags.Uint8Var(&f.poolThreshold, "pool-threshold", 0, "how many registrar's keys must sign for the pool (default: as the trustees last set it)")
 	flags.StringArrayVar(&f.replicas, "replica", nil, "a new replica's `URL` (repeatable; default: the old ones)")
+	flags.StringArrayVar(&f.deliver, "deliver", nil, "send the seed to a new replica that runs with --await-seed, as `KEY@HOST:PORT` (repeatable)")
 	flags.StringVar(&f.roster, "roster", "", "a roster `file`, as for init, to change witnesses, mirrors or trustees too")
 	flags.StringArrayVar(&f.trusteeKeys, "trustee-key", nil, "the key `file` of a trustee who is at hand (repeatable)")
 	flags.StringArrayVar(&f.signed, "signed", nil, "a copy of DIR/fence or DIR/record that a trustee signed apart (repeatable)")
@@ -76,6 +79,9 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	o = recovery.Options{Auditor: *auditor, Ruling: ruling, Reason: f.reason, Replicas: f.replicas, Patience: f.timeout}
 	if o.LogKey, err = sig.ReadKeyFile(f.logKey); err != nil {
 		return o, err
+	}
+	if o.Deliver, err = each(f.deliver, peer.ParseMember); err != nil {
+		return o, fmt.Errorf("--deliver: %w", err)
 	}
 	if o.Signatures, err = readSignatures(f.trusteeKeys, f.signed); err != nil {
 		return o, err
@@ -127,10 +133,11 @@ type recoveryResult struct {
 	Findings       string     `json:"findings"`
 	Seed           string     `json:"seed,omitempty"`
 	Certificate    string     `json:"certificate,omitempty"`
+	Undelivered    []string   `json:"undelivered,omitempty"`
 }
 
 func printRecovery(cmd *cobra.Command, dir string, o *recovery.Outcome, failure error, took time.Duration) error {
-	result := recoveryResult{Status: "complete", Seconds: took.Seconds(), Findings: filepath.Join(dir, audit.FindingsFile)}
+	result := recoveryResult{Status: "complete", Seconds: took.Seconds(), Undelivered: o.Undelivered, Findings: filepath.Join(dir, audit.FindingsFile)}
 	if waiting, ok := errors.AsType[*ceremony.Waiting](failure); ok {
 		result.Status, result.Sign, result.Error = "waiting", waiting.File, failure.Error()
 	} else if result.Refusal, ok = errors.AsType[*audit.Refusal](failure); ok {
@@ -164,5 +171,8 @@ func printRecovery(cmd *cobra.Command, dir string, o *recovery.Outcome, failure 
 			publish += " with " + result.Certificate + certificate.VerdictsSuffix
 		}
 		fmt.Fprintf(w, "Publish %s, and start fresh replicas with the new log key and --seed %s\n", publish, result.Seed)
+		for _, address := range o.Undelivered {
+			fmt.Fprintf(w, "The replica at %s did not take the seed. Unless it has one, run this again, or copy the seed to it.\n", address)
+		}
 	}))
 }

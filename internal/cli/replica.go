@@ -28,6 +28,7 @@ type replicaFlags struct {
 	tlsCert, tlsKey                          string
 	logKeys, peers, operators, proxies       []string
 	dial, limits                             map[string]string
+	await                                    bool
 }
 
 func replicaCommand() *cobra.Command {
@@ -50,6 +51,13 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 			}
 			memory.Expect(8 << 30)
 			cfg.Logger = nodeLogger()
+			if f.await {
+				if err := f.awaitSeed(cmd.Context(), &cfg); cmd.Context().Err() != nil {
+					return nil
+				} else if err != nil {
+					return err
+				}
+			}
 			if err := f.listenAll(&cfg); err != nil {
 				return err
 			}
@@ -60,6 +68,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	flags.StringVar(&f.trust, "trust", "", "the trust `file`")
 	flags.StringVar(&f.dir, "dir", "", "the data `directory`")
 	flags.StringVar(&f.seed, "seed", "", "the `directory` that init or recover wrote; used if --dir is empty or of an older epoch")
+	flags.BoolVar(&f.await, "await-seed", false, "wait until a recovery with the first --log-key leaves its seed in --seed, or delivers it there")
 	flags.StringArrayVar(&f.logKeys, "log-key", nil, "a `file` that holds a log key, now or by the next epoch (repeatable)")
 	flags.StringVar(&f.key, "key", "", "the `file` with this replica's own key")
 	flags.StringArrayVar(&f.peers, "peer", nil, "a replica, as `KEY@HOST:PORT` (repeatable)")

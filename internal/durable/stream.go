@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"io"
 	"io/fs"
+	"os"
+	"sync/atomic"
 )
 
 // Stream replaces the file at path with what write produces, or leaves it as it was.
@@ -13,7 +15,7 @@ func Stream(path string, perm fs.FileMode, write func(io.Writer) error) error {
 		return err
 	}
 	defer f.Abort()
-	w := bufio.NewWriterSize(f, 1<<20)
+	w := bufio.NewWriterSize(&eagerWriter{file: f.File}, 1<<20)
 	if err := write(w); err != nil {
 		return err
 	}
@@ -21,4 +23,27 @@ func Stream(path string, perm fs.FileMode, write func(io.Writer) error) error {
 		return err
 	}
 	return f.Commit()
+}
+
+// An eagerWriter keeps the disk busy while a long file is written, so that
+// little is left for the fsync at its end.
+type eagerWriter struct {
+	file  *os.File
+	dirty int
+	// busy is set while the disk is being handed a stretch, which can block.
+	busy atomic.Bool
+}
+
+func (w *eagerWriter) Write(b []byte) (int, error) {
+	const stretch = 16 << 20
+	n, err := w.file.Write(b)
+	w.dirty += n
+	if w.dirty >= stretch && w.busy.CompareAndSwap(false, true) {
+		w.dirty = 0
+		go func() {
+			defer w.busy.Store(false)
+			startWriting(w.file)
+		}()
+	}
+	return n, err
 }

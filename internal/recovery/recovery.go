@@ -30,7 +30,9 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/report"
 	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -69,6 +71,8 @@ type Options struct {
 	Signatures ceremony.Signatures
 	// Patience is how long to wait for the new checkpoint's cosignatures.
 	Patience time.Duration
+	// Deliver are the new replicas that wait for the seed.
+	Deliver []peer.Member
 }
 
 // Outcome is how far a recovery has come.
@@ -80,11 +84,14 @@ type Outcome struct {
 	Verified *certificate.Verified
 	// Earlier is set if it was complete before this run.
 	Earlier bool
+	// Undelivered are the addresses in Deliver that did not take the seed.
+	Undelivered []string
 }
 
 type recovery struct {
 	Options
 	Outcome
+	sender *delivery.Sender
 }
 
 // Run takes a recovery as far as it can go. If that is not to the end, the error
@@ -96,6 +103,9 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		}
 	}()
 	r := &recovery{Options: options}
+	if r.LogKey == nil {
+		return &r.Outcome, errors.New("no new log key: make one with `cadastre key new` and give it with --log-key")
+	}
 	if err := durable.MkdirAll(r.Dir, 0o755); err != nil {
 		return &r.Outcome, err
 	}
@@ -108,14 +118,17 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		return &r.Outcome, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	r.sender = delivery.NewSender(ctx, r.LogKey, r.Deliver, r.Log)
+	defer r.sender.Wait()
 	defer cancel()
-	return &r.Outcome, r.run(ctx)
+	if err := r.run(ctx); err != nil {
+		return &r.Outcome, err
+	}
+	r.Undelivered = r.sender.Finish(ctx, r.path(audit.SeedDir), r.Record.StateRoot)
+	return &r.Outcome, nil
 }
 
 func (r *recovery) run(ctx context.Context) error {
-	if r.LogKey == nil {
-		return errors.New("no new log key: make one with `cadastre key new` and give it with --log-key")
-	}
 	c, err := durable.Load(r.path(CertificateFile), certificate.Parse)
 	if err != nil {
 		return err

@@ -29,6 +29,7 @@ const maxSeedDocuments = 256 << 20
 // writeSeed writes the archive from which the new epoch starts, under a name
 // that no replica is given until its checkpoint is cosigned.
 func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *audit.Result, recovered *state.State, opening checkpoint.Tree) error {
+	r.sender.StartState(ctx, recovered)
 	dir := r.path(partialSeed)
 	if err := errors.Join(os.RemoveAll(dir), archive.Create(dir)); err != nil {
 		return err

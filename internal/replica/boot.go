@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -93,6 +94,7 @@ func (r *Replica) boot(ctx context.Context) error {
 	r.advancing.Lock()
 	defer r.advancing.Unlock()
 	began := time.Now()
+	defer r.takeSeedState()
 	if r.leapAhead(ctx) {
 		r.log.Info("far behind; took a peer's state in place of the stored one")
 	} else if err := r.load(ctx); isFinal(err) {
@@ -147,7 +149,12 @@ func (r *Replica) load(ctx context.Context) error {
 		return err
 	}
 	var from uint64
-	p.state, from, err = readState(archive.StatePath(r.cfg.Dir), r.archive.Log, p.chain, p.size())
+	path, seedState := archive.StatePath(r.cfg.Dir), r.takeSeedState()
+	if seedState != nil && r.archive.Seeded {
+		p.state, from, err = placeState(seedState, path, r.archive.Log, p.chain, p.size())
+	} else {
+		p.state, from, err = readState(path, r.archive.Log, p.chain, p.size())
+	}
 	if err != nil && !isFinal(err) && r.cfg.Seed != "" {
 		r.log.Warn("the state file cannot be used; trying the seed's", "cause", err)
 		p.state, _, err = readState(archive.StatePath(r.cfg.Seed), r.archive.Log, p.chain, p.size())
@@ -158,6 +165,13 @@ func (r *Replica) load(ctx context.Context) error {
 	r.snapshotAt.Store(from)
 	r.recent.reset(p.size())
 	return r.publish(line{p})
+}
+
+func (r *Replica) takeSeedState() *state.State {
+	if r.cfg.SeedState == nil {
+		return nil
+	}
+	return r.cfg.SeedState.Swap(nil)
 }
 
 // opening returns the tree that ends with the first seal of a founding or

@@ -40,6 +40,7 @@ import (
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -50,6 +51,9 @@ type Config struct {
 	Dir string
 	// Seed is an archive to start from, if Dir is empty or of an older epoch.
 	Seed string
+	// SeedState, if set, has what the state file of Seed holds, and spares reading it.
+	// The replica empties it, so that the first state is not kept for ever.
+	SeedState *atomic.Pointer[state.State]
 	// LogKeys returns the log keys at hand. It is called again for each epoch.
 	LogKeys func() ([]*sig.PrivateKey, error)
 

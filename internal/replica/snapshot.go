@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -42,10 +43,17 @@ func readState(path string, log *logstore.Log, chain *trust.Chain, size uint64) 
 		return nil, 0, err
 	}
 	defer f.Close()
+	loaded := memory.Growing()
 	s, err := state.ReadSnapshot(f)
+	loaded()
 	if err != nil {
 		return nil, 0, fmt.Errorf("%s: %w", path, err)
 	}
+	return placeState(s, path, log, chain, size)
+}
+
+// placeState is readState for the file's state, once it is loaded.
+func placeState(s *state.State, path string, log *logstore.Log, chain *trust.Chain, size uint64) (*state.State, uint64, error) {
 	floor := size - min(size, maxSnapshotAge)
 	for _, e := range chain.Epochs() {
 		if e.Record.Kind != trust.Upkeep { // a replay cannot cross a recovery

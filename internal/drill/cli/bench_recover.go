@@ -45,6 +45,7 @@ func benchRecoverCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.MirrorsOnly, "mirrors-only", false, "recover from the mirrors' URLs, as if every replica and backup were lost")
 	cmd.Flags().StringVar(&options.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
 	cmd.Flags().StringVar(&options.Hints, "hints", rehearsal.HintsTrue, "what the intruder left of every copy's hints: true, deleted or false")
+	cmd.Flags().StringVar(&options.Replicas, "replicas", rehearsal.ReplicasAfter, "when the new replicas start: after the recovery, or before the clock, with the seed shared (waiting) or sent to each (delivered)")
 	command.Require(cmd, "dir")
 	return cmd
 }

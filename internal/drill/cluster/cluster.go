@@ -67,14 +67,16 @@ const (
 // A Node is one process. Read PID through Cluster.Running if other goroutines
 // start and stop nodes.
 type Node struct {
-	Name  string `json:"name"` // a cosigner's is its name in the trust file
-	Role  Role   `json:"role"`
-	PID   int    `json:"pid"` // of its last start
-	URL   string `json:"url"`
-	Dir   string `json:"dir"`
-	Key   string `json:"key"` // file
-	Log   string `json:"log"` // file
-	Seed  string `json:"seed,omitempty"`
+	Name string `json:"name"` // a cosigner's is its name in the trust file
+	Role Role   `json:"role"`
+	PID  int    `json:"pid"` // of its last start
+	URL  string `json:"url"`
+	Dir  string `json:"dir"`
+	Key  string `json:"key"` // file
+	Log  string `json:"log"` // file
+	Seed string `json:"seed,omitempty"`
+	// Await says that a replica may start before its seed exists.
+	Await bool   `json:"await_seed,omitempty"`
 	RDAP  string `json:"rdap,omitempty"`  // base URL
 	WHOIS string `json:"whois,omitempty"` // host:port
 	Peer  string `json:"peer,omitempty"`  // host:port of Raft and operator calls
@@ -208,6 +210,16 @@ func (c *Cluster) Down() error {
 // at the same addresses, with new directories, new identities and the given log
 // key. The old directories stay, as evidence. Follow it with WaitServing.
 func (c *Cluster) ReplaceReplicas(ctx context.Context, seed, logKeyFile string) error {
+	return c.replaceReplicas(ctx, seed, logKeyFile, false)
+}
+
+// ReplaceWithWaitingReplicas is ReplaceReplicas before the seed exists. If seed
+// is empty, each replica has a directory of its own for one to be delivered to.
+func (c *Cluster) ReplaceWithWaitingReplicas(ctx context.Context, seed, logKeyFile string) error {
+	return c.replaceReplicas(ctx, seed, logKeyFile, true)
+}
+
+func (c *Cluster) replaceReplicas(ctx context.Context, seed, logKeyFile string, await bool) error {
 	paths, err := absolute(seed, logKeyFile)
 	if err := errors.Join(err, c.Kill(c.Replicas...)); err != nil {
 		return err
@@ -219,7 +231,10 @@ func (c *Cluster) ReplaceReplicas(ctx context.Context, seed, logKeyFile string) 
 		for generation := 2; exists(c.keyFile(name)); generation++ {
 			name = fmt.Sprintf("%s.%d", n.Name, generation)
 		}
-		n.Dir, n.Seed = filepath.Join(c.Dir, "data", name), paths[0]
+		n.Dir, n.Seed, n.Await = filepath.Join(c.Dir, "data", name), paths[0], await
+		if await && seed == "" {
+			n.Seed = n.Dir + ".seed"
+		}
 		if n.Key, _, err = c.NewKey(name); err != nil {
 			break
 		}

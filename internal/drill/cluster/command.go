@@ -22,6 +22,9 @@ func (c *Cluster) arguments(n *Node) ([]string, error) {
 	if n.Seed != "" {
 		args = append(args, "--seed", n.Seed)
 	}
+	if n.Await {
+		args = append(args, "--await-seed")
+	}
 	if n.Role != Replica {
 		return args, nil
 	}

@@ -80,6 +80,11 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 		// Up to release 0.3.0, this history gave members handles that were taken.
 		flags = append(flags, "--irregular", "keep")
 	}
+	deliver, err := r.startWaitingReplicas(ctx, a)
+	if err != nil {
+		return err
+	}
+	flags = append(flags, deliver...)
 	last := time.Now()
 	lap := func() float64 {
 		start := last
@@ -96,8 +101,10 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := r.cluster.ReplaceReplicas(ctx, filepath.Join(a.dir, "seed"), a.logKeyFile); err != nil {
-		return err
+	if !r.replicasWait() {
+		if err := r.cluster.ReplaceReplicas(ctx, filepath.Join(a.dir, "seed"), a.logKeyFile); err != nil {
+			return err
+		}
 	}
 	if err := r.cluster.Wait(ctx, r.cluster.Replicas...); err != nil {
 		return err

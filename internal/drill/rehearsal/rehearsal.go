@@ -33,6 +33,8 @@ type Options struct {
 	MirrorsOnly bool
 	// Hints is HintsTrue, which is the default, HintsDeleted or HintsFalse.
 	Hints string
+	// Replicas is ReplicasAfter, which is the default, ReplicasWaiting or ReplicasDelivered.
+	Replicas string
 	// Reference is how long to time crypto/ed25519.Verify for.
 	Reference time.Duration
 	// Binary is the cadastre program. If it is empty, cluster.FindBinary finds it.

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+
+	"meridian.example/cadastre/internal/delivery"
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/replica"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+)
+
+// usualState is the memory that a state of 4 million records takes.
+const usualState = 2 << 30
+
+// awaitSeed returns once a replica has the seed of the epoch that its first log key signs for.
+func (f *replicaFlags) awaitSeed(ctx context.Context, cfg *replica.Config) error {
+	if cfg.Seed == "" {
+		return fmt.Errorf("--await-seed needs --seed, for the directory that will hold the seed of %s", cfg.Dir)
+	}
+	logKey, err := sig.ReadKeyFile(f.logKeys[0])
+	if err != nil {
+		return fmt.Errorf("--await-seed needs the new log key as the first --log-key: %w", err)
+	}
+	if delivery.Opened(cfg.Dir, logKey.Public()) || delivery.Opened(cfg.Seed, logKey.Public()) {
+		return nil
+	}
+	release := memory.Borrow(min(usualState, memory.Allowed()/8))
+	defer release()
+	l, err := net.Listen("tcp", f.peerListen)
+	if err != nil {
+		return fmt.Errorf("--peer-listen: %w", err)
+	}
+	cfg.Logger.Info("waiting for the seed", "seed", cfg.Seed, "log_key", logKey.Public())
+	receiver := delivery.Receiver{Seed: cfg.Seed, Key: cfg.Key, LogKey: logKey, Logger: cfg.Logger, Arriving: release}
+	loaded, err := receiver.Await(ctx, l)
+	if err != nil {
+		return err
+	}
+	cfg.SeedState = new(atomic.Pointer[state.State])
+	cfg.SeedState.Store(loaded)
+	return checkSeed(cfg.Seed, cfg.Trust)
+}
