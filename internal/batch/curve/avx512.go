@@ -45,8 +45,8 @@ func (*avx512) weights(to *[lanes]Weight, multipliers []multiplierRow, route []s
 	mask := archsimd.BroadcastInt64x8(partMask)
 	low := a.And(mask).Or(b.ShiftAllLeft(partBits))
 	high := b.And(mask).ShiftAllRight(64 - partBits).Or(c.ShiftAllLeft(2*partBits - 64))
-	// A Weight is four words, of which the last holds a bool.
-	var _ [32]byte = [unsafe.Sizeof(to[0])]byte{}
+	// A Weight is four words, of which the last holds a bool. Any other size fails to compile.
+	_ = [32]byte([unsafe.Sizeof(to[0])]byte{})
 	storeWords((*[4]ints)(unsafe.Pointer(to)), low, high, c.ShiftAllRight(128-2*partBits), zero.Sub(sign))
 }
 

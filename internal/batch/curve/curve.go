@@ -1,12 +1,12 @@
 // Package curve does the two costly steps of batch verification on edwards25519:
-// decoding many points, and summing many multiples of points. All its inputs are
-// public, so nothing here runs in constant time.
+// decoding many points, and summing many multiples of points. Nothing here runs in
+// constant time: points are public, and a RandomSum's secrets serve for one sum only.
 //
 // The work is done on vectors of eight field elements (vector.go). The portable
 // vector mostly uses CIRCL's field arithmetic, and sums one point at a time. A build
-// with GOEXPERIMENT=simd adds vectors for AVX2 and AVX-512, which share one way to
-// sum (buckets.go), and uses the best that the processor runs. CIRCL checks that
-// each sum lies on the curve.
+// with GOEXPERIMENT=simd adds vectors for AVX2 and AVX-512, which share their ways
+// to sum (buckets.go, vector_mixer.go), and uses the best that the processor runs.
+// CIRCL checks that each sum lies on the curve.
 package curve
 
 import (
