@@ -46,7 +46,7 @@ func (*avx512) weights(to *[lanes]Weight, multipliers []multiplierRow, route []s
 	low := a.And(mask).Or(b.ShiftAllLeft(partBits))
 	high := b.And(mask).ShiftAllRight(64 - partBits).Or(c.ShiftAllLeft(2*partBits - 64))
 	// A Weight is four words, of which the last holds a bool. Any other size fails to compile.
-	_ = [32]byte([unsafe.Sizeof(to[0])]byte{})
+	_ = [1]byte{}[unsafe.Sizeof(to[0])-32]
 	storeWords((*[4]ints)(unsafe.Pointer(to)), low, high, c.ShiftAllRight(128-2*partBits), zero.Sub(sign))
 }
 
