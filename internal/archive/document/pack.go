@@ -75,8 +75,11 @@ var (
 )
 
 func packPath(dir string, segment uint64) string {
-	return filepath.Join(dir, fmt.Sprintf("%06d.pack", segment))
+	return filepath.Join(dir, PackName(segment))
 }
+
+// PackName returns the name of the file that holds the documents of a segment.
+func PackName(segment uint64) string { return fmt.Sprintf("%06d.pack", segment) }
 
 func packNumber(name string) (uint64, bool) {
 	n, err := strconv.ParseUint(strings.TrimSuffix(name, ".pack"), 10, 32)

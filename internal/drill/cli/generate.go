@@ -19,6 +19,8 @@ func init() { register(generateCommand) }
 
 func generateCommand() *cobra.Command {
 	var dir string
+	var part string
+	var join bool
 	var options history.Options
 	cmd := &cobra.Command{
 		Use:   "generate --dir D --changes N [--attack NAME] [--seed S]",
@@ -31,7 +33,16 @@ func generateCommand() *cobra.Command {
 			machine.UseHugePages(min(options.Changes*200, memory.Allowed()*65/100))
 			debug.SetMemoryLimit(int64(memory.Allowed() * 65 / 100))
 			start := time.Now()
-			e, err := history.Generate(cmd.Context(), history.Dir(dir), options, progress.New(cmd.ErrOrStderr()))
+			if part != "" {
+				return generatePart(cmd, history.Dir(dir), options, part)
+			}
+			var e *history.Expected
+			var err error
+			if log := progress.New(cmd.ErrOrStderr()); join {
+				e, err = history.Join(cmd.Context(), history.Dir(dir), log)
+			} else {
+				e, err = history.Generate(cmd.Context(), history.Dir(dir), options, log)
+			}
 			if err != nil {
 				return err
 			}
@@ -58,6 +69,27 @@ func generateCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same history")
 	flags.IntVar(&options.RecordFactor, "record-factor", 1, "multiply the number of records, by up to 10")
 	flags.Uint32Var(&options.Rules, "rules", 0, "the version of the rules, if not the newest; release 0.3.0 can recover version 2")
-	command.Require(cmd, "dir", "changes")
+	flags.IntVar(&options.DocumentSize, "document-size", 0, "pad each document to this many bytes")
+	flags.StringVar(&part, "part", "", "write only part `K/N` of the log, counting from 1, so that N machines share the work")
+	flags.BoolVar(&join, "join", false, "finish the part in D, once D/parts has the summary of every part")
+	command.Require(cmd, "dir")
+	cmd.MarkFlagsOneRequired("changes", "join")
+	cmd.MarkFlagsMutuallyExclusive("changes", "join")
+	cmd.MarkFlagsMutuallyExclusive("part", "join")
 	return cmd
+}
+
+func generatePart(cmd *cobra.Command, dir history.Dir, options history.Options, text string) error {
+	var part history.Part
+	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &part.N, &part.Of); err != nil {
+		return fmt.Errorf("--part %.40q is not of the form 3/32", text)
+	}
+	summary, err := history.GeneratePart(cmd.Context(), dir, options, part, progress.New(cmd.ErrOrStderr()))
+	if err != nil {
+		return err
+	}
+	return output(cmd, map[string]string{"summary": summary}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote part %d of %d. Copy %s to the same place on the other machines.\n", part.N, part.Of, summary)
+		fmt.Fprintf(w, "Then, on each: cadastre-drill generate --dir %s --join\n", dir)
+	})
 }

@@ -12,13 +12,19 @@ type attack struct {
 	script      func(*plot)
 	shape       func(*random) shape
 	tamper      func(context.Context, *scene) error
+	// needsWholeLog is set if tamper cannot work on one part.
+	needsWholeLog bool
 }
 
 // A shape bends the everyday traffic to defeat batching, caching or sharding.
 type shape struct {
 	oneHolder, oneRecord bool
-	keyLife              int // changes that a key signs, on average
-	bunch                int // bad signatures in a row
+	// imported has ten times the records from the founding, and one edit in each batch.
+	imported bool
+	// resale has a transfer and a key change in every ten changes.
+	resale  bool
+	keyLife int // changes that a key signs, on average
+	bunch   int // bad signatures in a row
 }
 
 // editsPerBadSignature makes 0.3% of all changes bad.
@@ -29,7 +35,10 @@ const (
 	Standard       = "standard"
 	StolenKeys     = "stolen-keys"
 	LyingWitnesses = "lying-witnesses"
+	SecondRecovery = "second-recovery"
 )
+
+const everyChunkDamaged = "every-chunk-damaged"
 
 func attacks() []attack {
 	return []attack{
@@ -45,6 +54,10 @@ func attacks() []attack {
 		{name: "long-chains", about: "slow: 2% of the changes each depend on the one before", script: longChains},
 		{name: "bad-signatures-thin", about: "slow: 0.3% bad signatures, one at a time", shape: func(*random) shape { return shape{bunch: 1} }},
 		{name: "bad-signatures-bunched", about: "slow: 0.3% bad signatures, 50 to 500 in a row", shape: func(r *random) shape { return shape{bunch: r.between(50, 500)} }},
+		{name: "imported", about: "slow: a large imported registry, edited one change a batch", shape: func(*random) shape { return shape{imported: true} }},
+		{name: "resale", about: "slow: a tenth of the changes are sales, and a tenth key changes", shape: func(*random) shape { return shape{resale: true} }},
+		{name: SecondRecovery, about: "slow: a second recovery, after one with a dependent verdict in 150 changes", script: shorterChains},
+		{name: everyChunkDamaged, about: "slow: no copy has any chunk whole", tamper: damageEveryChunk},
 	}
 }
 
@@ -77,6 +90,7 @@ func findAttack(name string) (attack, error) {
 		if a.shape == nil {
 			a.shape = func(*random) shape { return shape{} }
 		}
+		a.needsWholeLog = a.tamper != nil
 		if a.tamper == nil {
 			a.tamper = rewriteAndDamage
 		}

@@ -5,10 +5,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 )
 
@@ -29,7 +27,7 @@ func BenchmarkFullSizeSlice(b *testing.B) {
 	scouted, dir := b.Elapsed(), b.TempDir()
 	meter := progress.New(io.Discard).Meter("", job.end)
 	defer meter.Stop()
-	writer := &scribe{dir: dir, meter: meter, skeleton: &logstore.Skeleton{Chunks: make([]merkle.Hash, job.end/segment.ChunkSize)}}
+	writer := &scribe{dir: dir, meter: meter}
 	if err := archive.Create(dir); err != nil {
 		b.Fatal(err)
 	}
@@ -37,8 +35,10 @@ func BenchmarkFullSizeSlice(b *testing.B) {
 		b.Fatal(err)
 	}
 	restored := b.Elapsed()
-	if err := writer.writeSlice(b.Context(), job); err != nil {
-		b.Fatal(err)
+	for first := job.first; first < job.end; first += segment.Size {
+		if err := writer.writeSegment(b.Context(), first, first+segment.Size); err != nil {
+			b.Fatal(err)
+		}
 	}
 	b.ReportMetric(float64(scouted.Nanoseconds())/float64(ahead.changes), "scout-ns/change")
 	b.ReportMetric((restored - scouted).Seconds(), "restore-s")

@@ -24,6 +24,7 @@ const (
 // are, so a plot can learn its steps' indexes before anything is generated.
 type cadence struct {
 	random  random
+	single  bool   // every batch is one change
 	total   uint64 // changes in the whole history
 	changes uint64 // changes so far
 	batches uint64 // seals so far, without the founding's
@@ -34,8 +35,8 @@ type cadence struct {
 	sealed [3]uint64
 }
 
-func newCadence(seed, founded, total uint64) cadence {
-	c := cadence{random: newRandom(seed, streamCadence, 0), total: total, size: founded}
+func newCadence(seed, founded, total uint64, single bool) cadence {
+	c := cadence{random: newRandom(seed, streamCadence, 0), single: single, total: total, size: founded}
 	c.open()
 	return c
 }
@@ -43,7 +44,9 @@ func newCadence(seed, founded, total uint64) cadence {
 func (c *cadence) open() {
 	c.sealed = [...]uint64{c.size, c.sealed[0], c.sealed[1]}
 	c.offset, c.left = 0, uint64(c.random.between(1, largestBatch))
-	if c.batches%burstEvery == burstEvery-1 {
+	if c.single {
+		c.left = 1
+	} else if c.batches%burstEvery == burstEvery-1 {
 		c.left = burstSize
 	}
 	c.left = min(c.left, c.total-c.changes)

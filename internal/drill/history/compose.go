@@ -2,7 +2,7 @@ package history
 
 import (
 	"encoding/binary"
-	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
@@ -86,11 +86,14 @@ func (c *composer) upperOp(m *move) entry.Op {
 	switch m.kind {
 	case moveEnrol:
 		c.signers = append(c.signers, registrar)
-		return enrolment(fmt.Sprintf("ORG-%d", m.holder+1), c.words.text(valueNumber(m.at, 0)),
+		return enrolment(handleOf(m.holder), c.words.text(valueNumber(m.at, 0)),
 			entry.Contact{Key: owner.Public, Roles: entry.AllRoles},
 			entry.Contact{Key: c.keyring.key(h.owner + 1).Public, Roles: entry.RoleEdit})
+	case moveBind:
+		c.signers = append(c.signers[:0], c.trustees[:]...)
+		return &entry.BindKeys{Bindings: []entry.Binding{{Holder: h.id, Key: owner.Public}, {Holder: h.id, Key: c.keyring.key(h.staff).Public}}}
 	case moveAllocate, moveTransfer:
-		op := &entry.Transfer{To: c.members[m.buyer].id, Range: c.layout.blocks[m.subject].Range, KeepAssignments: m.flag}
+		op := &entry.Transfer{To: c.members[m.buyer].id, Range: c.layout.blocks[m.subject].Range, KeepAssignments: m.flag, Expires: c.expiry(m.at)}
 		if op.From = h.id; m.kind == moveAllocate {
 			op.From, c.signers = entry.Pool, c.signers[:0]
 		}
@@ -121,7 +124,19 @@ func (w *world) document(at moment) entry.Document {
 	r := newRandom(w.Seed, streamSalt, at.index())
 	d := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 128), r.next()), r.next())
 	d = w.words.value(append(d, "Signed for "...), valueNumber(at, 0))
-	return w.words.value(append(d, " at "...), valueNumber(at, 1))
+	d = w.words.value(append(d, " at "...), valueNumber(at, 1))
+	// The rest is a scan, which does not compress.
+	size := max(len(d), w.DocumentSize)
+	for d = slices.Grow(d, size+8-len(d)); len(d) < size; {
+		d = binary.BigEndian.AppendUint64(d, r.next())
+	}
+	return d[:size]
+}
+
+// documentBytes is a little more than large documents add to so many changes.
+func (w *world) documentBytes(changes uint64) uint64 {
+	documents := changes*uint64(w.mix.trades+w.mix.contacts/10)/uint64(w.mix.total) + min(fullTheft, changes/40)
+	return documents * uint64(w.DocumentSize)
 }
 
 func enrolment(handle, name string, contacts ...entry.Contact) *entry.Enrol {

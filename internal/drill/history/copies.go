@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/durable"
 )
 
 // distribute turns the true log into what a recovery finds: the witnesses' disks,
@@ -63,7 +65,7 @@ func (s *scene) copyToReplicas() error {
 	err := s.addCopy(s.dir.master(), first, s.end.size)
 	if err == nil {
 		err = s.change(first, func(a *archive.Archive) error {
-			if err := errors.Join(a.Documents.Put(s.tail.documents...), a.Log.Append(s.tail.entries)); err != nil {
+			if err := errors.Join(a.Documents.Put(s.tail.Documents...), a.Log.Append(s.tail.Entries)); err != nil {
 				return err
 			}
 			return s.castWitnesses(a.Log)
@@ -76,7 +78,11 @@ func (s *scene) copyToReplicas() error {
 }
 
 // copyToBackups takes one backup just before the intrusion, and one during it.
+// A history in parts has none, since only one machine could tell where they end.
 func (s *scene) copyToBackups() error {
+	if s.spread {
+		return nil
+	}
 	intrusion := s.plot.windows[actIntrusion]
 	during := min(uint64(s.dice.between(1, int(intrusion.to-intrusion.from)/2)), segment.Size/4)
 	clock := s.start
@@ -118,19 +124,52 @@ func (s *scene) alterEvidence() error {
 	for range min(len(honest), 3) {
 		s.expected.Altered = append(s.expected.Altered, takeAt(&honest, s.dice.below(len(honest))))
 	}
-	for _, source := range s.expected.Sources[:Replicas+Backups] {
-		for _, index := range s.expected.Altered {
-			if err := s.alterDocument(source.Name, index); err != nil {
-				return err
-			}
+	var altered []string
+	for _, source := range s.expected.Sources {
+		if !source.IsMirror() {
+			altered = append(altered, archive.DocumentDir(s.dir.Copy(source.Name)))
+		}
+	}
+	for _, index := range s.expected.Altered {
+		if !s.holdsSegment(index) {
+			continue
+		}
+		err := alterShared(altered, document.PackName(index/segment.Size), func(dir string) error { return alterDocument(dir, index) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// alterShared has alter replace a file in each of dirs that has it. Those that shared
+// the file go on sharing it, which saves both time and disk.
+func alterShared(dirs []string, name string, alter func(dir string) error) error {
+	// All are looked at first, since a replaced file's identity can be given to another.
+	was := make([]os.FileInfo, len(dirs))
+	for i, dir := range dirs {
+		was[i], _ = os.Stat(filepath.Join(dir, name))
+	}
+	for i, dir := range dirs {
+		if was[i] == nil {
+			continue
+		}
+		var err error
+		if same := slices.IndexFunc(was[:i], func(f os.FileInfo) bool { return f != nil && os.SameFile(f, was[i]) }); same >= 0 {
+			err = durable.Link(filepath.Join(dirs[same], name), filepath.Join(dir, name))
+		} else {
+			err = alter(dir)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // alterDocument changes a letter in the documents of one entry of one copy.
-func (s *scene) alterDocument(name string, index uint64) error {
-	dir, n := archive.DocumentDir(s.dir.Copy(name)), index/segment.Size
+func alterDocument(dir string, index uint64) error {
+	n := index / segment.Size
 	var pack []document.Document
 	err := document.NewDir(dir).Scan(n*segment.Size, (n+1)*segment.Size, func(k document.Key, data []byte) {
 		if data = slices.Clone(data); k.Index == index {

@@ -211,8 +211,8 @@ func (s *scene) writeForeign(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	other := &scene{world: w, dir: Dir(s.dir.Copy("other")), log: progress.New(io.Discard), expected: newExpected(w)}
-	if err := other.writeLog(ctx, 1); err != nil {
+	other := newScene(w, Dir(s.dir.Copy("other")), progress.New(io.Discard))
+	if err := other.writeLog(ctx); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(other.dir.master(), s.dir.Copy(name)), os.RemoveAll(string(other.dir)))
@@ -223,7 +223,7 @@ func (s *scene) alterMirrorsEvidence() (err error) {
 	for i, index := range s.expected.Altered {
 		for m := range Mirrors {
 			if m != i%Mirrors {
-				err = errors.Join(err, s.alterDocument(Name("mirror", m), index))
+				err = errors.Join(err, alterDocument(archive.DocumentDir(s.dir.Copy(Name("mirror", m))), index))
 			}
 		}
 	}

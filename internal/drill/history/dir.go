@@ -32,6 +32,8 @@ func (d Dir) Disk(name string) string { return d.path("witnesses", name) }
 // Scratch is for whoever recovers the history. Nothing else may be changed.
 func (d Dir) Scratch() string { return d.path("run") }
 
+func (d Dir) summaries() string    { return d.path("parts") }
+func (d Dir) summary(n int) string { return d.path("parts", fmt.Sprintf("%03d.part", n)) }
 func (d Dir) master() string       { return d.path("copies", "true") }
 func (d Dir) expectations() string { return d.path("expected.json") }
 func (d Dir) state() string        { return d.path("expected.state") }
@@ -46,7 +48,7 @@ func (d Dir) prepare(bytes uint64) error {
 	if _, err := os.Stat(d.path(marker)); err != nil && len(files) > 0 {
 		return fmt.Errorf("%s holds files that are not a generated history: choose an empty directory", d)
 	}
-	for _, path := range []string{d.expectations(), d.state(), d.Trust(), d.path("copies"), d.path("witnesses"), d.Scratch()} {
+	for _, path := range []string{d.expectations(), d.state(), d.Trust(), d.path("copies"), d.path("witnesses"), d.summaries(), d.Scratch()} {
 		if err := os.RemoveAll(path); err != nil {
 			return err
 		}

@@ -101,6 +101,9 @@ func (e *Expected) addVerdicts(more verdict.List) {
 	}
 }
 
+// RecoversTwice reports whether a second intrusion and recovery follow the first.
+func (e *Expected) RecoversTwice() bool { return e.Attack == StolenKeys || e.Attack == SecondRecovery }
+
 // KeepMirrors narrows the expectations to a recovery that has only the mirrors,
 // which hold nothing unwitnessed.
 func (e *Expected) KeepMirrors() {

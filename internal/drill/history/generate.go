@@ -3,30 +3,35 @@ package history
 import (
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 )
 
 // A scene is a history as it is being laid out on disk.
 type scene struct {
 	*world
-	dir      Dir
-	log      *progress.Log
-	dice     random
-	skeleton logstore.Skeleton
-	tail     tail
-	// master is the true log, open until every copy has been made from it.
+	dir  Dir
+	log  *progress.Log
+	dice random
+	tail tail
+	// master is the true log, open until every copy has been made from it. If the
+	// history is spread over machines, it has only this machine's segments.
 	master   *archive.Archive
+	spread   bool
+	nodes    nodes
 	expected *Expected
+}
+
+func newScene(w *world, dir Dir, log *progress.Log) *scene {
+	return &scene{world: w, dir: dir, log: log, dice: newRandom(w.Seed, streamDamage, 0), expected: newExpected(w)}
 }
 
 // Generate writes a history into dir, which must be empty or hold an earlier
@@ -36,94 +41,131 @@ func Generate(ctx context.Context, dir Dir, o Options, log *progress.Log) (*Expe
 	if err != nil {
 		return nil, err
 	}
-	// Each scribe holds a whole state, of about 420 bytes a place, and the collector needs room.
-	perWorker := uint64(len(w.layout.places))*560 + 64<<20
-	return generate(ctx, dir, w, max(1, min(runtime.GOMAXPROCS(0), int(memory.Allowed()*3/4/perWorker))), log)
+	if err := dir.prepare(w.diskNeeded(1)); err != nil {
+		return nil, err
+	}
+	s := newScene(w, dir, log)
+	if err := s.writeLog(ctx); err != nil {
+		return nil, err
+	}
+	return s.finish(ctx)
 }
 
-func generate(ctx context.Context, dir Dir, w *world, workers int, log *progress.Log) (*Expected, error) {
-	if err := dir.prepare(w.diskNeeded()); err != nil {
-		return nil, err
-	}
-	s := &scene{world: w, dir: dir, log: log, dice: newRandom(w.Seed, streamDamage, 0), expected: newExpected(w)}
-	if err := s.writeLog(ctx, workers); err != nil {
-		return nil, err
-	}
+// finish makes everything else from the true archive.
+func (s *scene) finish(ctx context.Context) (*Expected, error) {
 	if err := s.distribute(ctx); err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(dir.Trust(), w.chain.Marshal(), 0o644); err != nil {
+	if err := durable.WriteFile(s.dir.Trust(), s.chain.Marshal(), 0o644); err != nil {
 		return nil, err
 	}
-	return s.expected, s.expected.save(dir)
+	return s.expected, s.expected.save(s.dir)
 }
 
-// diskNeeded is a little more than the log, the documents, the witnesses' disks
-// and the states that a recovery adds.
-func (w *world) diskNeeded() uint64 {
+// diskNeeded is a little more than one of so many parts of the log and the documents,
+// the witnesses' disks, and the states that a recovery adds.
+func (w *world) diskNeeded(parts int) uint64 {
 	perChange := uint64(112)
-	if w.Attack != Standard {
+	if w.Attack == everyChunkDamaged {
+		perChange *= 3 // the true log, and two damaged ones
+	} else if w.Attack != Standard {
 		perChange = 175 // rewritten copies, or longer changes
 	}
-	return w.Changes*perChange + uint64(len(w.layout.places))*700 + 400<<20
+	// Altering a document gives the replicas and backups a pack of their own.
+	altered := 3 * w.documentBytes(min(w.Changes, segment.Size))
+	return altered + (w.Changes*perChange+w.documentBytes(w.Changes))/uint64(parts) + uint64(len(w.layout.places))*700 + 400<<20
 }
 
-// writeLog writes the true archive, and the expected state.
-func (s *scene) writeLog(ctx context.Context, workers int) error {
-	if err := archive.Create(s.dir.master()); err != nil {
+// writeLog writes the whole true archive, and the expected state.
+func (s *scene) writeLog(ctx context.Context) error {
+	whole, err := s.writePart(ctx, Part{1, 1})
+	if err != nil {
 		return err
 	}
-	s.skeleton.Chunks = make([]merkle.Hash, s.end.size/segment.ChunkSize)
-	slices := cutSlices(s.end.size, workers)
-	meter := s.log.Meter("writing the log", s.end.size)
+	return s.assemble([]*summary{whole})
+}
+
+// workers is how many scribes fit. Each holds a whole state, of about 420 bytes a
+// place and 300 a removed key, and the collector needs room.
+func (w *world) workers() int {
+	var removed uint64
+	if w.shape.resale {
+		removed = w.Changes / 20
+	} else if w.shape.keyLife > 0 {
+		removed = w.Changes / uint64(w.shape.keyLife+2)
+	}
+	perWorker := uint64(len(w.layout.places))*560 + removed*400 + 64<<20 + w.documentBytes(segment.Size)*2
+	return max(1, min(runtime.GOMAXPROCS(0), int(memory.Allowed()*3/4/perWorker)))
+}
+
+// writePart writes the segments, hints and documents of a part of the log. The last
+// part also writes the expected state.
+func (s *scene) writePart(ctx context.Context, part Part) (*summary, error) {
+	if err := archive.Create(s.dir.master()); err != nil {
+		return nil, err
+	}
+	first, end := part.entries(s.end.size)
+	workers, sum := s.workers(), &summary{Options: s.Options, Part: part}
+	slices, witnessed := cutSlices(first, end, workers), s.retainedSizes()
+	meter := s.log.Meter("writing the log", end-first)
 	defer meter.Stop()
 
 	group, ctx := errgroup.WithContext(ctx)
 	ready := make(chan *slice, workers)
 	group.Go(func() error {
 		scout := &scout{planner: newPlanner(s.world)}
-		if err := scout.run(ctx, slices, ready); err != nil {
+		if err := scout.run(ctx, slices, ready); err != nil || end < s.end.size {
 			return err
 		}
-		return s.conclude(scout)
+		scout.advance(end)
+		sum.Census = takeCensus(scout)
+		return s.writeTrueState(scout)
 	})
 	for range workers {
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			for job := range ready {
-				writer := &scribe{dir: s.dir.master(), skeleton: &s.skeleton, meter: meter}
-				if err = writer.begin(job); err == nil {
-					err = writer.writeSlice(ctx, job)
-				}
-				if err == nil && job.end == s.end.size {
-					s.tail, err = writer.writeTail()
-				}
-				if err != nil {
-					break
+				writer := &scribe{dir: s.dir.master(), witnessed: witnessed, meter: meter}
+				if err := writer.writeSlice(ctx, job); err != nil {
+					return err
 				}
 			}
-			return err
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return nil, err
 	}
 	for _, job := range slices {
-		s.expected.addVerdicts(job.spoiled)
+		sum.Slices = append(sum.Slices, job.written)
 	}
-	for i, next := range slices[1:] {
-		if slices[i].after != next.before {
-			return fmt.Errorf("the state restored at entry %d is not the one that the entries before it lead to: the generator is at fault", next.first)
-		}
-	}
-	return archive.WriteSeed(s.dir.master(), archive.Seed{Skeleton: s.skeleton, Records: [][]byte{s.chain.Current().Record.Marshal()}})
+	return sum, nil
 }
 
-// conclude records what the scout learned by reaching the end.
-func (s *scene) conclude(scout *scout) error {
-	s.expected.Census = takeCensus(scout)
+// writeTrueState needs a scout that has reached the end.
+func (s *scene) writeTrueState(scout *scout) error {
 	truth, err := restore(scout.planner, (*step).stand)
 	if err != nil {
 		return fmt.Errorf("in the true state: %w", err)
 	}
 	return durable.Stream(s.dir.state(), 0o644, truth.Commit().WriteSnapshot)
+}
+
+// assemble gives the true archive its tree, from the summaries of all the parts in order.
+func (s *scene) assemble(parts []*summary) error {
+	seed := archive.Seed{Records: [][]byte{s.chain.Current().Record.Marshal()}}
+	s.nodes, s.expected.Census = nodes{}, parts[len(parts)-1].Census
+	var last *written
+	for _, part := range parts {
+		for _, next := range part.Slices {
+			if last != nil && last.After != next.Before {
+				return fmt.Errorf("the state restored at entry %d is not the one that the entries before it lead to: the generator is at fault",
+					len(seed.Chunks)*segment.ChunkSize)
+			}
+			seed.Chunks, last = append(seed.Chunks, next.Chunks...), next
+			s.expected.addVerdicts(next.Spoiled)
+			maps.Copy(s.nodes, next.Nodes)
+		}
+	}
+	seed.Tail, s.tail = last.Rest, last.Tail
+	return archive.WriteSeed(s.dir.master(), seed)
 }

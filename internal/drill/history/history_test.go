@@ -83,7 +83,7 @@ func TestChangesAreSignedValidAndTrulySealed(t *testing.T) {
 		c, err := entry.ParseChange(s.entries[index])
 		must(t, err)
 		act := rules.NewAct(uint64(index), c.ID(), c, func(i int) bool { return sig.Verify(c.Signatures[i].Key, c.ID(), c.Signatures[i].Value) })
-		bad, planted := len(act.Signers) != len(c.Signatures), s.spoiled.Find(uint64(index)) != nil
+		bad, planted := len(act.Signers) != len(c.Signatures), s.out.Spoiled.Find(uint64(index)) != nil
 		if bad != planted {
 			t.Fatalf("entry %d has a bad signature: %t; one was planted there: %t", index, bad, planted)
 		}
@@ -121,8 +121,8 @@ func TestStampsComeFromAClockAndACheckpointThatLags(t *testing.T) {
 			t.Fatalf("the clock in entry %d is %v from its batch's time", index, off)
 		}
 	}
-	if lagging < 2000 || len(s.spoiled) < 4 {
-		t.Errorf("only %d changes lag, and %d have bad signatures", lagging, len(s.spoiled))
+	if lagging < 2000 || len(s.out.Spoiled) < 4 {
+		t.Errorf("only %d changes lag, and %d have bad signatures", lagging, len(s.out.Spoiled))
 	}
 }
 
@@ -167,7 +167,7 @@ func TestSlicesCoverTheLogOnce(t *testing.T) {
 	for _, size := range []uint64{2370, 1 << 20, 7_053_358, 705_000_000} {
 		for _, workers := range []int{1, 2, 5, 32} {
 			at := uint64(0)
-			for _, s := range cutSlices(size, workers) {
+			for _, s := range cutSlices(0, size, workers) {
 				if s.first != at || s.end <= at {
 					t.Fatalf("%d entries, %d workers: slice %d to %d follows %d", size, workers, s.first, s.end, at)
 				}

@@ -32,7 +32,7 @@ func (p *planner) contact(m *move) {
 	}
 	m.key, m.flag = p.members[m.holder].staff, p.dice.oneIn(2)
 	switch roll := p.dice.below(100); {
-	case roll < 30:
+	case roll < 30 || p.shape.resale:
 		p.rotate(m, m.holder)
 	case roll < 85:
 		m.kind = moveSetRole

@@ -9,6 +9,7 @@ const (
 	moveSpoiled // an edit with a bad signature
 	movePlot
 	moveEnrol
+	moveBind
 	moveAllocate
 	moveTransfer
 	moveAddContact

@@ -52,7 +52,11 @@ type slot struct {
 func (s *slot) latest() moment { return max(s.floor, s.edited[0], s.edited[1], s.edited[2]) }
 
 func newPlanner(w *world) *planner {
-	return &planner{world: w, cadence: w.start, dice: newRandom(w.Seed, streamPlan, 0), keys: 1, busy: lookahead{skewed: true}}
+	p := &planner{world: w, cadence: w.start, dice: newRandom(w.Seed, streamPlan, 0), keys: 1, busy: lookahead{skewed: true}}
+	if w.shape.imported {
+		p.adoptImport()
+	}
+	return p
 }
 
 func (p *planner) clone() *planner {
@@ -70,6 +74,10 @@ func (p *planner) next(m *move) {
 	if p.steps < len(p.plot.steps) && p.plot.steps[p.steps].at == m.at {
 		m.kind, m.subject = movePlot, int32(p.steps)
 		p.steps++
+		return
+	}
+	if len(p.dossiers) < len(p.members) {
+		p.bind(m)
 		return
 	}
 	// Places appear at an even pace, the last of them just before the end.

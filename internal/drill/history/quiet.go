@@ -2,47 +2,82 @@ package history
 
 import (
 	"context"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
-// rewriteAndDamage rewrites a backup, and damages one chunk of the first source
-// if the log has a whole one.
+// Quiet damage spoils a change's signature in a copy, and leaves every stored hash
+// true. Only hashing the entries finds it, and a recovery that does not will
+// quarantine an innocent change.
+
+// rewriteAndDamage damages one chunk of the first source, if the log has a whole one,
+// and rewrites a backup.
 func rewriteAndDamage(ctx context.Context, s *scene) error {
-	if chunks := int(s.end.size / segment.ChunkSize); chunks > 0 {
-		chunk := uint64(s.dice.below(chunks))
-		if err := s.damageQuietly(&s.expected.Sources[0], chunk, 1); err != nil {
+	chunks, source := int(s.end.size/segment.ChunkSize), &s.expected.Sources[0]
+	if target := uint64(s.dice.below(chunks)); chunks > 0 && s.holdsSegment(target*segment.ChunkSize) {
+		err := damageQuietly(archive.LogDir(s.dir.Copy(source.Name)), target, func(chunk uint64, entries [][]byte) {
+			if chunk == target {
+				source.Altered = append(source.Altered, chunk*segment.ChunkSize+uint64(s.spoilOne(chunk, entries)))
+			}
+		})
+		if err != nil {
 			return err
 		}
+	}
+	if s.spread {
+		return nil
 	}
 	return rewriteBackup(ctx, s)
 }
 
-// damageQuietly spoils the signature of one change in each of count chunks of one
-// segment, and leaves every stored hash true. Only hashing the entries finds that,
-// and a recovery that does not will quarantine an innocent change.
-func (s *scene) damageQuietly(source *Source, first, count uint64) error {
-	return rewriteChunks(archive.LogDir(s.dir.Copy(source.Name)), first, func(chunk uint64, entries [][]byte, w *segment.Writer) error {
-		tiles := segment.HashTiles(entries, chunk*segment.ChunkSize, nil)
-		if chunk < first+count {
-			at := s.pickChange(entries)
-			entries[at] = slices.Clone(entries[at])
-			entries[at][len(entries[at])-32] ^= 1 // the lowest bit of the signature's scalar
-			source.Altered = append(source.Altered, chunk*segment.ChunkSize+uint64(at))
+// damageEveryChunk damages the first half of every chunk in every other copy, and
+// the second half in the rest.
+func damageEveryChunk(ctx context.Context, s *scene) error {
+	if err := rewriteBackup(ctx, s); err != nil {
+		return err
+	}
+	var halves [2][]string
+	for i, source := range s.expected.Sources {
+		halves[i%2] = append(halves[i%2], archive.LogDir(s.dir.Copy(source.Name)))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for n := uint64(0); n < segmentsIn(s.end.size) && ctx.Err() == nil; n++ {
+		for half, dirs := range halves {
+			spoil := func(chunk uint64, entries [][]byte) {
+				s.spoilOne(chunk, entries[half*len(entries)/2:][:len(entries)/2])
+			}
+			group.Go(func() error {
+				return alterShared(dirs, segment.Name(n), func(dir string) error { return damageQuietly(dir, n*segment.Chunks, spoil) })
+			})
 		}
+	}
+	return group.Wait()
+}
+
+// damageQuietly lets spoil change the chunks of the log in dir, from first to the end of its segment.
+func damageQuietly(dir string, first uint64, spoil func(chunk uint64, entries [][]byte)) error {
+	return rewriteChunks(dir, first, func(chunk uint64, entries [][]byte, w *segment.Writer) error {
+		tiles := segment.HashTiles(entries, chunk*segment.ChunkSize, nil)
+		spoil(chunk, entries)
 		_, err := w.AddHashed(chunk, entries, tiles, nil)
 		return err
 	})
 }
 
-// pickChange picks one of the entries that are signed changes.
-func (s *scene) pickChange(entries [][]byte) int {
-	for {
-		at := s.dice.below(len(entries))
+// spoilOne spoils the signature of one of a chunk's entries, and returns its place among them.
+func (w *world) spoilOne(chunk uint64, entries [][]byte) int {
+	for dice := newRandom(w.Seed, streamQuiet, chunk); ; {
+		at := dice.below(len(entries))
 		if c, err := entry.ParseChange(entries[at]); err == nil && len(c.Signatures) > 0 {
+			entries[at] = slices.Clone(entries[at])
+			entries[at][len(entries[at])-32] ^= 1 // the lowest bit of the signature's scalar
 			return at
 		}
 	}

@@ -24,6 +24,8 @@ const (
 	streamDamage
 	streamClock
 	streamSpoil
+	streamQuiet
+	streamImport
 )
 
 // newRandom returns the nth stream of one use of a seed.

@@ -114,13 +114,7 @@ func (r *restorer) rebuild(s *slot) error {
 	if s.signer == 0 {
 		return r.redo(moveDelete, s.floor, 0)
 	}
-	fields := createdFields
-	for field, at := range s.edited {
-		if at != 0 {
-			fields &^= 1 << field // no need to write what an edit replaces
-		}
-	}
-	err := r.redo(moveCreate, s.floor, fields)
+	err := r.recreate(s)
 	for done := s.floor; err == nil; {
 		next := -1
 		for field, at := range s.edited {
@@ -135,6 +129,21 @@ func (r *restorer) rebuild(s *slot) error {
 		err = r.redo(moveEdit, done, 1<<next)
 	}
 	return err
+}
+
+// recreate leaves in r.sofar a live record as it was before its edits.
+func (r *restorer) recreate(s *slot) error {
+	if r.shape.imported {
+		r.sofar = append(r.sofar, r.store.Record(r.record.Name)...)
+		return nil
+	}
+	fields := createdFields
+	for field, at := range s.edited {
+		if at != 0 {
+			fields &^= 1 << field // no need to write what an edit replaces
+		}
+	}
+	return r.redo(moveCreate, s.floor, fields)
 }
 
 func (r *restorer) redo(kind moveKind, at moment, fields fieldSet) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -11,10 +12,20 @@ import (
 type slice struct {
 	first, end uint64
 	planner    *planner // at first
+	written    *written
+}
 
-	// What the scribe found: the state's roots, and the edits with bad signatures.
-	before, after [32]byte
-	spoiled       verdict.List
+// written is what a scribe has to tell of its slice.
+type written struct {
+	// Before and After are the state's roots.
+	Before, After [32]byte
+	Chunks        []merkle.Hash
+	Nodes         nodes
+	// Spoiled are the edits with bad signatures.
+	Spoiled verdict.List
+	// The last slice also has the entries after its whole chunks, and the unwitnessed tail.
+	Rest [][]byte
+	Tail tail
 }
 
 // A scout runs the planner through the whole history, and writes nothing.
@@ -23,37 +34,40 @@ type scout struct {
 	moves [moveKinds]uint64
 }
 
-// cutSlices divides the log among workers. A scribe cannot start until the scout
-// has reached its slice, so the slices come in rounds, of which the first are short.
-func cutSlices(size uint64, workers int) []*slice {
-	segments := (size + segment.Size - 1) / segment.Size
+// cutSlices divides some whole segments among workers. A scribe cannot start until the
+// scout has reached its slice, so many segments come in rounds, of which the first are
+// short. For a few, restoring the state more often would cost more than the wait.
+func cutSlices(first, end uint64, workers int) []*slice {
+	segments, rounds := segmentsIn(end-first), []uint64{100}
+	if workers > 2 && segments > 9*uint64(workers) {
+		rounds = []uint64{12, 55, 100}
+	}
 	var slices []*slice
 	done := uint64(0)
-	for _, percent := range []uint64{12, 55, 100} {
+	for _, percent := range rounds {
 		until := segments * percent / 100
-		if percent < 100 && (workers <= 2 || until-done < uint64(workers)) {
-			continue
-		}
 		for left := min(uint64(workers), until-done); left > 0; left-- {
 			next := done + (until-done+left-1)/left
-			slices = append(slices, &slice{first: done * segment.Size, end: min(next*segment.Size, size)})
+			slices = append(slices, &slice{first: first + done*segment.Size, end: min(first+next*segment.Size, end)})
 			done = next
 		}
 	}
 	return slices
 }
 
-// run sends each slice as it reaches its start, and goes on to the end of the log.
+// run sends each slice as it reaches its start.
 func (s *scout) run(ctx context.Context, slices []*slice, ready chan<- *slice) error {
 	defer close(ready)
 	for _, next := range slices {
+		for s.size < next.first && ctx.Err() == nil {
+			s.advance(min(s.size+segment.Size, next.first))
+		}
 		next.planner = s.clone()
 		select {
 		case ready <- next:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		s.advance(next.end)
 	}
 	return nil
 }

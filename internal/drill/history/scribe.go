@@ -7,7 +7,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/internal/drill/fastsign"
@@ -21,14 +20,15 @@ import (
 // seals each batch with the state's root.
 type scribe struct {
 	composer
-	dir      string
-	skeleton *logstore.Skeleton // shared: each scribe fills in its own chunks
-	meter    *progress.Meter
+	dir string
+	// witnessed are the sizes of the checkpoints that witnesses retain.
+	witnessed []uint64
+	meter     *progress.Meter
 
 	txn     *state.Txn
 	editor  rules.Editor
 	permit  permit
-	spoiled verdict.List
+	out     written
 	signer  *fastsign.Signer
 	hinter  batch.Hinter
 	arena   []byte
@@ -43,18 +43,25 @@ func (s *scribe) begin(job *slice) (err error) {
 		return err
 	}
 	s.permit.Reader = s.txn
-	job.before = s.txn.Root()
+	s.out = written{Before: s.txn.Root(), Nodes: nodes{}}
 	return nil
 }
 
-func (s *scribe) writeSlice(ctx context.Context, job *slice) error {
+func (s *scribe) writeSlice(ctx context.Context, job *slice) (err error) {
+	if err := s.begin(job); err != nil {
+		return err
+	}
 	for first := job.first; first < job.end; first += segment.Size {
 		if err := s.writeSegment(ctx, first, min(first+segment.Size, job.end)); err != nil {
 			return err
 		}
 	}
-	job.after, job.spoiled = s.txn.Root(), s.spoiled
-	return nil
+	s.out.After = s.txn.Root()
+	if job.end == s.end.size {
+		s.out.Tail, err = s.writeTail()
+	}
+	job.written = new(s.out) // a copy, which lets go of the scribe's state
+	return err
 }
 
 func (s *scribe) writeSegment(ctx context.Context, first, end uint64) error {
@@ -70,7 +77,7 @@ func (s *scribe) writeSegment(ctx context.Context, first, end uint64) error {
 			return err
 		}
 		if len(s.entries) < segment.ChunkSize {
-			s.skeleton.Tail = s.entries
+			s.out.Rest = s.entries
 		} else if err = s.storeChunk(w, at/segment.ChunkSize); err != nil {
 			return err
 		}
@@ -87,11 +94,14 @@ func (s *scribe) writeSegment(ctx context.Context, first, end uint64) error {
 }
 
 // storeChunk adds s.entries to a segment, with the hints that a replica would write.
-func (s *scribe) storeChunk(w *segment.Writer, chunk uint64) (err error) {
-	s.skeleton.Chunks[chunk], err = w.Add(chunk, s.entries, nil)
+func (s *scribe) storeChunk(w *segment.Writer, chunk uint64) error {
+	tiles := segment.HashTiles(s.entries, chunk*segment.ChunkSize, nil)
+	root, err := w.AddHashed(chunk, s.entries, tiles, nil)
 	if err != nil {
 		return err
 	}
+	s.out.Chunks = append(s.out.Chunks, root)
+	s.out.Nodes.keep(chunk, s.entries, tiles, s.witnessed)
 	w.AddHints(chunk, s.hinter.Append(nil, s.entries))
 	return nil
 }
@@ -139,7 +149,7 @@ func (s *scribe) writeChange() error {
 		prune(s.txn, m.at)
 	}
 	if m.kind == moveSpoiled {
-		s.spoiled = append(s.spoiled, verdict.Verdict{Index: s.act.Index, ID: s.act.ID, Class: verdict.Unauthorized, Fault: rules.Unsigned})
+		s.out.Spoiled = append(s.out.Spoiled, verdict.Verdict{Index: s.act.Index, ID: s.act.ID, Class: verdict.Unauthorized, Fault: rules.Unsigned})
 		return nil
 	}
 	rec, outcome := s.editor.Write(&s.permit, &s.act, &s.record, s.txn.Record(s.record.Name))
@@ -156,8 +166,8 @@ func appendDocuments(pack []document.Document, at moment, documents []entry.Docu
 
 // A tail is what follows the last fully cosigned checkpoint on the replicas.
 type tail struct {
-	entries   [][]byte
-	documents []document.Document
+	Entries   [][]byte
+	Documents []document.Document
 }
 
 // writeTail goes on from the end of the last slice.
@@ -167,8 +177,8 @@ func (s *scribe) writeTail() (tail, error) {
 		if err := st.corrupt(s.txn); err != nil {
 			return t, fmt.Errorf("in the tail: %w", err)
 		}
-		t.entries = append(t.entries, st.bytes, entry.Seal(s.txn.Root()))
-		t.documents = appendDocuments(t.documents, st.at, st.documents)
+		t.Entries = append(t.Entries, st.bytes, entry.Seal(s.txn.Root()))
+		t.Documents = appendDocuments(t.Documents, st.at, st.documents)
 	}
 	return t, nil
 }

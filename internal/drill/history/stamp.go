@@ -6,18 +6,20 @@ import (
 	"meridian.example/cadastre/entry"
 )
 
-// entryInterval is the mean time between two entries: a batch is 5.7 changes and a seal.
-const entryInterval = uint64(batchInterval/time.Microsecond) * 10 / 67
-
 // stamp is what a client gives the change at a moment: the size of the checkpoint
 // that it had seen, and its clock in microseconds. It drafted the change about
 // midway between that checkpoint and the change's place in the log. So the clock
 // rises among changes that saw one checkpoint, and jumps back and forth in the log.
 func (w *world) stamp(m moment) entry.Stamp {
-	const half = entryInterval / 2
-	founded := uint64(endOfHistory.UnixMicro()) - w.end.size*entryInterval
+	half := w.entryMicros / 2
+	founded := uint64(endOfHistory.UnixMicro()) - w.end.size*w.entryMicros
 	jitter := newRandom(w.Seed, streamClock, m.index())
 	return entry.Stamp{Seen: m.seen(), Seq: founded + (m.seen()+m.index())*half + uint64(jitter.below(int(half)))}
+}
+
+// expiry is that of a transfer at a moment: 30 days on, as the command line sets it.
+func (w *world) expiry(m moment) uint64 {
+	return uint64(time.UnixMicro(int64(w.stamp(m).Seq)).Add(30 * 24 * time.Hour).Unix())
 }
 
 // lag makes a write to s lag by up to two checkpoints, since a client keeps its

@@ -95,11 +95,14 @@ func junk(t *theft) func() {
 	}
 }
 
-// longChains makes 2% of the history into a few chains in which each change
-// relies on the one before: a parcel resold, and a contact that adds the next.
-func longChains(p *plot) {
+func longChains(p *plot)    { tellChains(p, int(p.Changes)/50) }
+func shorterChains(p *plot) { tellChains(p, int(p.Changes)/150) }
+
+// tellChains makes so many changes into a few chains in which each relies on the
+// one before: a parcel resold, and a contact that adds the next.
+func tellChains(p *plot, changes int) {
 	chains := p.dice.between(1, 4)
-	length := int(p.Changes) / 100 / chains
+	length := changes / 2 / chains
 	tell(p, chains, func(t *theft) func() {
 		r := t.estate.take(0)
 		return func() {

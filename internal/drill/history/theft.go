@@ -55,7 +55,11 @@ const fullTheft = 5000
 // tell writes the theft, with each of stories told the given number of times.
 func tell(p *plot, times int, stories ...story) {
 	t := &theft{plot: p, estate: newParcels("10.0.0.0/10", 24), spare: newParcels("2001:db8::/32", 48)}
-	for _, r := range []number.Range{everydayIPv4, everydayIPv6, everydayASNs, t.estate.all, t.spare.all} {
+	added := []number.Range{t.estate.all, t.spare.all}
+	if !p.shape.imported {
+		added = append([]number.Range{everydayIPv4, everydayIPv6, everydayASNs}, added...)
+	}
+	for _, r := range added {
 		p.do(&entry.AddNumbers{Range: r}, p.pool().key)
 	}
 	p.act = actBefore

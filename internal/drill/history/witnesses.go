@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/gate"
 )
@@ -50,13 +51,20 @@ func (w *world) retained() []showing {
 	return list
 }
 
+func (w *world) retainedSizes() (sizes []uint64) {
+	for _, c := range w.retained() {
+		sizes = append(sizes, c.size)
+	}
+	return sizes
+}
+
 // request makes the log's request that a witness at old cosign size.
-func (w *world) request(signer *checkpoint.Signer, log *logstore.Log, old, size uint64) (gate.Request, error) {
-	root, err := log.Root(size)
+func (w *world) request(signer *checkpoint.Signer, log merkle.Tree, old, size uint64) (gate.Request, error) {
+	root, err := merkle.Root(log, size)
 	if err != nil {
 		return gate.Request{}, err
 	}
-	proof, err := log.ProveConsistency(old, size)
+	proof, err := merkle.ProveConsistency(log, old, size)
 	return gate.Request{Old: old, Proof: proof, Signed: signer.Sign(checkpoint.Tree{Size: size, Root: root})}, err
 }
 
@@ -87,7 +95,7 @@ func (s *scene) writeWitnesses(ctx context.Context) error {
 				old = list[i-1].size
 			}
 			if err = ctx.Err(); err == nil {
-				list[i].request, err = s.request(signer, s.master.Log, old, list[i].size)
+				list[i].request, err = s.request(signer, s, old, list[i].size)
 			}
 			return err
 		})

@@ -24,6 +24,8 @@ type Options struct {
 	// Rules is the version of the rules that the registry is founded with, or 0 for
 	// the newest. Release 0.3.0 can recover a history of version 2.
 	Rules uint32 `json:"rules,omitempty"`
+	// DocumentSize is the least that a document takes, in bytes.
+	DocumentSize int `json:"document_size,omitempty"`
 }
 
 // The limits of Options.Changes.
@@ -72,9 +74,12 @@ type world struct {
 	founded    *state.State
 	founding   [][]byte // the log's first entries
 	registrars [3]*fastsign.Key
+	trustees   [TrusteeQuorum]*fastsign.Key
 
 	start, end cadence
-	growUntil  uint64 // the change by which every place has appeared
+	// entryMicros is the mean time between two entries.
+	entryMicros uint64
+	growUntil   uint64 // the change by which every place has appeared
 	// spoilFrom are changes, in order. The next edit from each has a bad signature.
 	spoilFrom []uint64
 	layout    *layout
@@ -84,7 +89,7 @@ type world struct {
 }
 
 // A mix weighs the kinds of move that are not growth.
-type mix struct{ edits, churn, contacts, total int }
+type mix struct{ edits, churn, contacts, trades, total int }
 
 func newWorld(o Options) (*world, error) {
 	o.Attack, o.RecordFactor = cmp.Or(o.Attack, Standard), cmp.Or(o.RecordFactor, 1)
@@ -93,6 +98,9 @@ func newWorld(o Options) (*world, error) {
 	}
 	if o.RecordFactor < 1 || o.RecordFactor > 10 {
 		return nil, fmt.Errorf("cannot multiply the records by %d: ask for 1 to 10", o.RecordFactor)
+	}
+	if o.DocumentSize < 0 || o.DocumentSize > entry.MaxDocument {
+		return nil, fmt.Errorf("a document cannot have %d bytes: ask for at most %d", o.DocumentSize, entry.MaxDocument)
 	}
 	if o.Rules > rules.Version {
 		return nil, fmt.Errorf("there is no version %d of the rules: ask for 1 to %d", o.Rules, rules.Version)
@@ -104,24 +112,41 @@ func newWorld(o Options) (*world, error) {
 	dice := newRandom(o.Seed, streamShape, 0)
 	w := &world{Options: o, attack: attack, shape: attack.shape(&dice)}
 	w.words, w.keyring = newVocabulary(o.Seed), newKeyring(o.Seed, 2*o.Changes)
+	changes := int(o.Changes)
+	holders, records := min(max(1000, changes/20_000), changes/50), changes*o.RecordFactor/150
+	if w.shape.imported {
+		records = changes / 15
+	}
+	w.layout = newLayout(o.Seed, holders, records, w.shape)
 	if err := w.found(); err != nil {
 		return nil, err
 	}
-	w.start = newCadence(o.Seed, uint64(len(w.founding)), o.Changes)
+	w.start = newCadence(o.Seed, uint64(len(w.founding)), o.Changes, w.shape.imported)
 	w.end = w.start
 	w.end.seek(o.Changes)
-
-	changes := int(o.Changes)
-	holders := min(max(1000, changes/20_000), changes/50)
-	w.layout = newLayout(o.Seed, holders, changes*o.RecordFactor/150, w.shape)
-	w.spoilFrom = pickSpoiled(o)
-	w.growUntil = o.Changes * 95 / 100
-	// Growth is enrolments, allocations and creates, so each comes off its share.
-	share := func(percent, growth int) int { return max(changes*percent/100-growth, changes/1000) }
-	w.mix = mix{edits: share(90, 0), churn: share(8, len(w.layout.places)), contacts: share(1, holders)}
-	w.mix.total = w.mix.edits + w.mix.churn + w.mix.contacts + share(1, len(w.layout.blocks))
+	w.entryMicros = w.end.batches * uint64(batchInterval.Microseconds()) / w.end.size
+	w.spoilFrom, w.growUntil, w.mix = pickSpoiled(o), o.Changes*95/100, w.weighMoves()
 	w.plot, err = newPlot(w, attack.script)
 	return w, err
+}
+
+func (w *world) weighMoves() mix {
+	if w.shape.imported {
+		return mix{edits: 1, total: 1}
+	}
+	edits, upper := 90, 1
+	if w.shape.resale {
+		edits, upper = 72, 10
+	}
+	// Growth is enrolments, allocations and creates, so each comes off its share.
+	changes := int(w.Changes)
+	share := func(percent, growth int) int { return max(changes*percent/100-growth, changes/1000) }
+	m := mix{
+		edits: share(edits, 0), churn: share(8, len(w.layout.places)),
+		contacts: share(upper, w.layout.holders), trades: share(upper, len(w.layout.blocks)),
+	}
+	m.total = m.edits + m.churn + m.contacts + m.trades
+	return m
 }
 
 // pickSpoiled picks a few places for bad signatures, anywhere in the history, so
@@ -152,17 +177,39 @@ func (w *world) found() error {
 		w.registrars[i] = w.fastKey(Name("registrar", i))
 		record.Pool.Contacts = append(record.Pool.Contacts, entry.Contact{Key: w.registrars[i].Public, Roles: entry.AllRoles})
 	}
+	var imports [][]byte
+	var err error
+	if w.shape.imported {
+		record.Import, imports, err = w.manifest()
+		if err != nil {
+			return err
+		}
+	}
 	txn := state.Empty().Begin()
 	rules.OpenEpoch(txn, record.Effect())
+	// Imported data is stamped with its index, which depends on the signed record's length.
+	record.StateRoot = trust.Hash{1}
+	first := len(w.approve(record))
+	for i, chunk := range imports {
+		if fault := rules.Import(txn, uint64(first+i), chunk); fault != rules.None {
+			return fmt.Errorf("the generator's import chunk %d is %s", i, fault)
+		}
+	}
 	w.founded, w.context = txn.Commit(), record.Context()
 	record.StateRoot = w.founded.Root()
-	for i := range TrusteeQuorum {
-		record.Sign(w.Key(Name("trustee", i)))
-	}
-	w.founding = append(entry.EpochParts(record.Marshal()), entry.Seal(record.StateRoot))
-	var err error
+	w.founding = slices.Concat(w.approve(record), imports, [][]byte{entry.Seal(record.StateRoot)})
 	w.chain, err = trust.NewChain(record)
 	return err
+}
+
+// approve has a quorum of trustees sign the record afresh, and returns its entries.
+func (w *world) approve(record *trust.Record) [][]byte {
+	record.Signatures = nil
+	for i := range w.trustees {
+		w.trustees[i] = w.fastKey(Name("trustee", i))
+		record.Sign(w.Key(Name("trustee", i)))
+	}
+	return entry.EpochParts(record.Marshal())
 }
 
 func (w *world) group(kind string, members, quorum int) trust.Group {

@@ -30,11 +30,8 @@ func (r *run) check(ctx context.Context, a *attempt) error {
 	if err := r.checkServed(ctx, e.Holdings); err != nil {
 		return err
 	}
-	// The replicas are filling the disk with copies of the log. Only a second intrusion needs them.
-	if e.Attack != history.StolenKeys {
-		if err := r.cluster.Kill(r.cluster.Replicas...); err != nil {
-			return err
-		}
+	if err := r.stopReplicas(); err != nil {
+		return err
 	}
 	f, err := audit.ReadFindings(a.dir)
 	if err != nil {

@@ -35,6 +35,8 @@ func (r *run) checkRoom() error {
 	return nil
 }
 
+func (r *run) stopReplicas() error { return r.cluster.Stop(r.cluster.Replicas...) }
+
 // watchDisk cancels the rehearsal before its disk is full.
 func (r *run) watchDisk(ctx context.Context, cancel context.CancelCauseFunc) {
 	tick := time.NewTicker(100 * time.Millisecond)

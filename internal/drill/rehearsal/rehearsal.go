@@ -145,25 +145,32 @@ func (r *run) perform(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.measure(ctx, first); err != nil {
+		return err
+	}
+	if err := r.check(ctx, first); err != nil || !r.expected.RecoversTwice() {
+		return err
+	}
+	return r.secondIntrusion(ctx, first)
+}
+
+// measure runs a recovery from an empty cache, and makes its figures the result's.
+func (r *run) measure(ctx context.Context, a *attempt) error {
 	if r.AuditFirst {
 		start := time.Now()
-		if _, err := r.cadastre(ctx, "audit", first.auditFlags()...); err != nil {
+		if _, err := r.cadastre(ctx, "audit", a.auditFlags()...); err != nil {
 			return err
 		}
-		r.result.Phases.Audit = time.Since(start).Seconds()
+		a.phases.Audit = time.Since(start).Seconds()
 	}
 	if err := machine.Evict(string(r.Dir)); err != nil {
 		return fmt.Errorf("emptying the page cache: %w", err)
 	}
-	if err := r.recover(ctx, first); err != nil {
+	if err := r.recover(ctx, a); err != nil {
 		return err
 	}
-	first.phases.Audit = r.result.Phases.Audit
-	r.result.Phases, r.result.Usage = first.phases, first.usage
-	r.result.Seconds = first.phases.Recover + first.phases.FirstLookup + first.phases.FirstUpdate
+	r.result.Phases, r.result.Usage = a.phases, a.usage
+	r.result.Seconds = a.phases.Recover + a.phases.FirstLookup + a.phases.FirstUpdate
 	r.Log.Printf("serving again after %.2f s; comparing with what was planted", r.result.Seconds)
-	if err := r.check(ctx, first); err != nil || r.expected.Attack != history.StolenKeys {
-		return err
-	}
-	return r.secondIntrusion(ctx, first)
+	return nil
 }

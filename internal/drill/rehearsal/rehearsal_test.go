@@ -47,7 +47,7 @@ func TestNoAttackGetsAWrongVerdict(t *testing.T) {
 	for i, attack := range history.Attacks() {
 		o := history.Options{Changes: 4000, Attack: attack, Seed: uint64(i)}
 		switch attack {
-		case "no-good-copy":
+		case "no-good-copy", "every-chunk-damaged":
 			o.Changes = 60_000 // a whole chunk, so that there is a segment to damage
 		case "bad-signatures-bunched":
 			o.Changes = 20_000

@@ -25,9 +25,6 @@ func (r *run) secondIntrusion(ctx context.Context, first *attempt) error {
 	for _, n := range r.cluster.Replicas {
 		dirs = append(dirs, n.Dir)
 	}
-	if err := r.cluster.Stop(r.cluster.Replicas...); err != nil {
-		return err
-	}
 	planted, err := r.intrude(ctx, first, dirs)
 	if err != nil {
 		return fmt.Errorf("the second intrusion: %w", err)
@@ -35,11 +32,16 @@ func (r *run) secondIntrusion(ctx context.Context, first *attempt) error {
 	last := planted[len(planted)-1].Index
 	ruling := rules.Ruling{Stolen: []rules.Theft{{Key: first.poolKey.Public(), From: last}}}
 	second, err := r.newAttempt(ruling, append(dirs, first.sources...))
-	if err == nil {
+	if err == nil && r.expected.Attack == history.SecondRecovery {
+		err = r.measure(ctx, second)
+	} else if err == nil {
 		err = r.recover(ctx, second)
 	}
 	if err != nil {
 		return fmt.Errorf("the second recovery: %w", err)
+	}
+	if err := errors.Join(r.checkServed(ctx, r.expected.Holdings), r.stopReplicas()); err != nil {
+		return err
 	}
 	f, err := audit.ReadFindings(second.dir)
 	if err != nil {
@@ -49,7 +51,7 @@ func (r *run) secondIntrusion(ctx context.Context, first *attempt) error {
 	// A skipped change still prunes the tombstones that have expired.
 	rules.Apply(r.truth, &rules.Act{Index: last, Op: &entry.RemoveContact{}})
 	r.checkOutcome(second, f, slices.Concat(r.expected.Verdicts, planted))
-	return errors.Join(r.checkServed(ctx, r.expected.Holdings), r.checkCertificate(ctx, second))
+	return r.checkCertificate(ctx, second)
 }
 
 // intrude forges a contact, returns one of the victim's blocks on the strength
