@@ -21,6 +21,8 @@ type Packed struct {
 	Tiles []byte
 	// Hints are for package batch. They may be absent, false, or from another copy.
 	Hints []byte
+	// HintsFailed is for whoever used the hints to set, so that the next come from elsewhere.
+	HintsFailed bool
 }
 
 // Pack reads a chunk into p, reusing its memory, if the chunk claims this root.

@@ -93,6 +93,9 @@ func (f *Fetcher) Find(ctx context.Context, chunk uint64, prove func(p *segment.
 		return false
 	}
 	f.learn(found)
+	if found.HintsFailed && found.Hints != nil {
+		s.hints.asking.Load().demerit(falseHints)
+	}
 	found.Doubted = append(found.Doubted, s.lacking...)
 	use(found)
 	return true

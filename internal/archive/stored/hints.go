@@ -12,8 +12,9 @@ import (
 const (
 	// hintsWait is about what a chunk's hints save, and so the longest to wait for a node's.
 	hintsWait = 25 * time.Millisecond
-	// A node is asked last once its hints have been late this many times more than another's.
-	lateHintsAllowed = 16
+	// Sources are asked for hints in order of their demerits, counted in falseHints.
+	// That is what false hints earn, and late ones earn 1.
+	falseHints = 16
 )
 
 // A hintsRead looks for one chunk's hints, beside the search for the chunk.
@@ -51,7 +52,7 @@ func (s *search) readHints(home int) *hintsRead {
 }
 
 func (s *search) hintsOrder(home int) []int {
-	type candidate struct{ source, standing, late, away int }
+	type candidate struct{ source, standing, demerits, away int }
 	var all []candidate
 	for i, src := range s.f.sources {
 		standing, _ := src.rank()
@@ -59,10 +60,10 @@ func (s *search) hintsOrder(home int) []int {
 			continue
 		}
 		src.mu.Lock()
-		all = append(all, candidate{i, int(standing), src.lateHints / lateHintsAllowed, (i - home + len(s.f.sources)) % len(s.f.sources)})
+		all = append(all, candidate{i, int(standing), src.demerits / falseHints, (i - home + len(s.f.sources)) % len(s.f.sources)})
 		src.mu.Unlock()
 	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(a.standing-b.standing, a.late-b.late, a.away-b.away) })
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(a.demerits-b.demerits, a.standing-b.standing, a.away-b.away) })
 	order := make([]int, len(all))
 	for i, c := range all {
 		order[i] = c.source
@@ -79,11 +80,15 @@ func (h *hintsRead) wait() []byte {
 		case <-time.After(hintsWait):
 		}
 		if src := h.asking.Load(); src != nil && src.remote {
-			src.mu.Lock()
-			src.lateHints++
-			src.mu.Unlock()
+			src.demerit(1)
 			break
 		}
 	}
 	return nil
+}
+
+func (s *Source) demerit(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.demerits += n
 }

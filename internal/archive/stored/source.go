@@ -58,7 +58,7 @@ type Source struct {
 	// Before restsUntil it is asked last, and if it stalled, not at all.
 	restsUntil time.Time
 	stalled    bool
-	lateHints  int
+	demerits   int // of its hints
 }
 
 func newSource(f files, remote bool) *Source {

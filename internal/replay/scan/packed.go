@@ -37,6 +37,7 @@ func (k *packed) scan(s *sorter, p *segment.Packed, want entry.Hash) bool {
 		s.queued = s.queued[:0]
 		return false
 	}
+	p.HintsFailed = s.isFresh(0) && s.verifier.HintsKept() < len(p.Hints)
 	// The hash proves each word that a tuple names, since its entry was built from it.
 	s.chunk.Words = p.Words
 	return true
