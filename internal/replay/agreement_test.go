@@ -31,9 +31,14 @@ func TestTheFastReplayAgreesWithThePlainRules(t *testing.T) {
 			saved := compare(t, "midway", midway, replayPlainly(h.log, midway))
 			h.firstLost = math.MaxUint64
 
-			h.episode(0, 2000)
+			h.spoilNext = true // on the first entry that a resumed replay has to check
+			h.flawlessly(h.recordChange)
+
+			h.episode(0, 1500)
+			h.calmChunks(2, 1000)
 			if seed%2 == 1 { // until the first stamps and tombstones expire
-				h.episode(rules.Window/replay.ChunkSize-4, 1500)
+				h.episode(rules.Window/replay.ChunkSize-8, 1000)
+				h.edgeOdds = 4
 				h.episode(0, 1500)
 			}
 			h.episode(h.IntN(2), pick(h.dice, 10, 1500))
@@ -49,6 +54,23 @@ func TestTheFastReplayAgreesWithThePlainRules(t *testing.T) {
 				compare(t, "from the replay midway", job, want)
 			}
 		})
+	}
+}
+
+// A log with faults everywhere makes the replay wary, and so never sees it put off a check.
+func TestTheFastReplayFindsTheOneBadSignatureInACleanLog(t *testing.T) {
+	for seed := range uint64(2) {
+		h := newHistory(seed)
+		h.flawlessly(func() {
+			h.calmChunks(2, 300)
+			h.spoilNext = true
+			h.calmChunks(2, 300)
+			h.log.size = 40 * replay.ChunkSize // a long log is scanned many chunks at a time
+			h.log.append(filler)
+		})
+		job := h.job()
+		job.Workers, job.Stored = 1, h.log.store(t)
+		compare(t, "from stored segments", job, replayPlainly(h.log, job))
 	}
 }
 
@@ -93,6 +115,10 @@ func compare(t *testing.T, how string, job replay.Job, want outcome) *replay.Res
 	if got.Changes != want.changes || !slices.Equal(got.Erasures, want.erasures) {
 		t.Fatalf("%s: %d changes and %d erasures differ from %d and %d", how, got.Changes, len(got.Erasures), want.changes, len(want.erasures))
 	}
+	sameIndex := func(a replay.Action, index uint64) bool { return a.Index == index }
+	if !slices.EqualFunc(got.Review, want.review, sameIndex) {
+		t.Fatalf("%s: the %d changes to review differ from the %d expected", how, len(got.Review), len(want.review))
+	}
 	if want.documents != nil && !maps.Equal(documents, want.documents) {
 		t.Fatalf("%s: %d documents are named, which differ from the %d expected", how, len(documents), len(want.documents))
 	}
@@ -106,7 +132,6 @@ func compareRemarks(t *testing.T, how string, got *replay.Result, want map[uint6
 	t.Helper()
 	left := maps.Clone(want)
 	for remark := range got.Remarks(0) {
-		remark.Rival = entry.HolderID{} // the plain replay does not look for it
 		if remark.Reasons != left[remark.Index] {
 			t.Fatalf("%s: entry %d has the remark %+v, not %+v", how, remark.Index, remark.Reasons, left[remark.Index])
 		}

@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
@@ -17,6 +18,7 @@ type outcome struct {
 	changes   uint64
 	verdicts  verdict.List
 	remarks   map[uint64]replay.Reasons
+	review    []uint64
 	erasures  []rules.Mark
 	documents map[replay.Document]bool
 }
@@ -101,6 +103,9 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 		act.Barred, act.Voided = earlier.Skipped, act.Voided || !earlier.Partly()
 	}
 	why := replay.Reasons{Irregular: rules.Irregular(p.txn, act)}
+	if why.Irregular == rules.TakenHandle {
+		why.Rival = p.soleRival(act)
+	}
 	why.Voided = why.Irregular != rules.Regular && p.job.Pending.VoidIrregular.Contains(index)
 	act.Voided = act.Voided || why.Voided
 
@@ -137,9 +142,33 @@ func (p *plainReplay) applied(act *rules.Act, out *rules.Outcome, why *replay.Re
 	case *entry.Erase:
 		p.erasures = append(p.erasures, rules.Erasure(op, out.Order))
 	}
+	if parties := act.Op.Parties(); len(parties) > 0 && parties[0] == entry.Pool && !out.Order {
+		p.review = append(p.review, act.Index)
+	}
 	why.Stolen = len(act.Discounted) > 0
 	p.judge.Lapse(act.Op)
 	p.told = append(p.told, telling{op: act.Op})
+}
+
+// soleRival is the one other holder that has the handle which act gives, or zero.
+func (p *plainReplay) soleRival(act *rules.Act) entry.HolderID {
+	self, fields := act.ID, entry.Fields(nil)
+	switch op := act.Op.(type) {
+	case *entry.Enrol:
+		fields = op.Fields
+	case *entry.SetFields:
+		self, fields = op.Holder, op.Fields
+	}
+	var rivals []entry.HolderID
+	for id, holder := range p.txn.Holders() {
+		if id != self && strings.EqualFold(holder.Handle(), fields.Map()[entry.FieldHandle]) {
+			rivals = append(rivals, id)
+		}
+	}
+	if len(rivals) != 1 {
+		return entry.HolderID{}
+	}
+	return rivals[0]
 }
 
 // forgetUndone tells a new judge everything but what the earlier quarantine skipped,

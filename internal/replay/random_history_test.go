@@ -26,6 +26,7 @@ type history struct {
 	firstLost uint64
 
 	signer    *fastsign.Signer
+	spoilNext bool
 	keys      []*fastsign.Key
 	trustees  []*fastsign.Key
 	registrar *fastsign.Key
@@ -46,7 +47,24 @@ type temper struct {
 	stay, upperOdds, tradeOdds, faultOdds, partOdds, staleOdds, orderOdds int
 	// fieldNames is how many are in use, and bigNames how many records get long values.
 	fieldNames, bigNames int
+	// edgeOdds is that of a stamp at the edge of its window.
+	edgeOdds int
+	// calm leaves out all that makes the replay apply a chunk's holders and holdings on one core.
+	calm bool
 }
+
+const never = 1 << 30
+
+// flawlessly makes some changes with nothing odd about them.
+func (h *history) flawlessly(do func()) {
+	usual := h.temper
+	h.faultOdds, h.staleOdds, h.partOdds, h.orderOdds, h.edgeOdds = never/2, never, never, never, never
+	do()
+	h.temper = usual
+}
+
+// everTrustees is how many of the first keys can be trustees.
+const everTrustees = 5
 
 func newHistory(seed uint64) *history {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
@@ -56,13 +74,14 @@ func newHistory(seed uint64) *history {
 		temper: temper{
 			stay: pick(d, 1, 4, 12), upperOdds: pick(d, 12, 60), tradeOdds: pick(d, 15, 60, 300), faultOdds: pick(d, 25, 120),
 			partOdds: pick(d, 20, 200), staleOdds: pick(d, 4, 30), orderOdds: pick(d, 20, 200), fieldNames: pick(d, 3, 8, len(fieldNames)), bigNames: pick(d, 0, 4),
+			edgeOdds: 200,
 		},
 	}
 	for range 24 {
 		h.keys = append(h.keys, new(h.signer.FreshKey()))
 	}
 	// Trustees and registrars can be contacts too.
-	h.trustees, h.registrar = h.keys[:3], h.keys[3]
+	h.trustees, h.registrar = h.keys[:3], h.keys[everTrustees]
 	for range pick(d, 30, 400, 5000) {
 		h.names = append(h.names, d.name())
 	}
@@ -93,33 +112,35 @@ func (h *history) found() {
 	h.importMore()
 	h.holders = append(h.holders, imported)
 
-	usual := h.temper
-	h.faultOdds, h.staleOdds = 1000, 1000
-	for range 6 {
-		h.enrol()
-	}
-	for _, block := range blocks {
-		h.submit(&entry.AddNumbers{Range: block}, []*fastsign.Key{h.registrar})
-		h.transfer(&entry.Transfer{From: entry.Pool, To: pick(h.dice, h.holders...), Range: block})
-	}
-	h.temper = usual
+	h.flawlessly(func() {
+		for range 6 {
+			h.enrol()
+		}
+		for _, block := range blocks {
+			h.submit(&entry.AddNumbers{Range: block}, []*fastsign.Key{h.registrar})
+			h.transfer(&entry.Transfer{From: entry.Pool, To: pick(h.dice, h.holders...), Range: block})
+		}
+	})
 }
 
 // importMore logs the next chunk of the import, which a corrupt leader can put off.
 func (h *history) importMore() {
-	if len(h.imports) > 0 {
+	if len(h.imports) > 0 && !h.calm {
 		h.add(h.imports[0])
 		h.imports = h.imports[1:]
 	}
 }
 
 func (h *history) open(e rules.Epoch) {
-	e.Index, e.Trustees.Threshold = h.log.size, 2
+	e.Index, e.Trustees.Threshold = h.log.size, pick(h.dice, 1, 2, 2)
 	for _, key := range h.trustees {
 		e.Trustees.Keys = append(e.Trustees.Keys, key.Public)
 	}
 	h.epochs = append(h.epochs, e)
 	rules.OpenEpoch(h.txn, e)
+	if len(h.epochs) > 1 && h.oneIn(2) { // a replay does not count on the record being logged first
+		h.flawlessly(h.recordChange)
+	}
 	h.log.append(entry.EpochParts([]byte("record"))[0])
 }
 
@@ -149,8 +170,21 @@ func (h *history) episode(chunks, changes int) {
 	h.run(edge - before + uint64(changes))
 }
 
+// calmChunks logs so many calm chunks, with much trade and many changes to holders.
+func (h *history) calmChunks(chunks, changes int) {
+	usual := h.temper
+	h.calm, h.upperOdds, h.tradeOdds = true, pick(h.dice, 2, 6), pick(h.dice, 3, 8)
+	for range chunks {
+		h.log.size += replay.ChunkSize - h.log.size%replay.ChunkSize
+		h.run(h.log.size + uint64(changes))
+	}
+	h.log.size += replay.ChunkSize - h.log.size%replay.ChunkSize
+	h.log.append(filler)
+	h.temper = usual
+}
+
 func (h *history) upkeep() {
-	first := h.IntN(3)
+	first := h.IntN(everTrustees - 2)
 	h.trustees = h.keys[first : first+3]
 	h.open(rules.Epoch{Version: rules.Version, Context: h.epochs[len(h.epochs)-1].Context})
 }
@@ -197,7 +231,7 @@ func (h *history) ruling() (r rules.Ruling) {
 			r.Void = append(r.Void, rules.Void{Index: index, ID: c.ID()})
 		}
 	}
-	if h.oneIn(3) {
+	if h.oneIn(2) {
 		r.VoidIrregular = &rules.Stretch{First: some(), End: h.log.size}
 	}
 	return r

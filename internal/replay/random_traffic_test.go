@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/fastsign"
@@ -23,16 +24,41 @@ func (h *history) step() {
 		h.upperChange()
 	case h.oneIn(h.tradeOdds):
 		h.trade()
-	case h.oneIn(2 * h.faultOdds):
+	case h.oneIn(2*h.faultOdds) && !h.calm:
 		h.oddEntry()
+	case h.bigNames > 0 && h.oneIn(500):
+		h.flawlessly(h.overfill)
 	default:
 		h.recordChange()
 	}
 }
 
+func (h *history) recordOp(action entry.Code, fields entry.Fields) *entry.RecordOp {
+	return &entry.RecordOp{Action: action, Holder: h.holderAt(h.focus.Range), Name: h.focus, Addresses: h.focus.Range, Fields: fields}
+}
+
+func (h *history) write(action entry.Code, fields entry.Fields) {
+	op := h.recordOp(action, fields)
+	h.submit(op, h.signersFor(op.Holder, entry.RoleEdit))
+}
+
+// overfill makes the record in focus too large: bit by bit, or at once after an edit.
+func (h *history) overfill() {
+	h.write(entry.CodeCreateRecord, entry.Fields{}.With("descr", strings.Repeat("x", 7000)))
+	edits, length, all := pick(h.dice, 1, 32), pick(h.dice, 1024, 2000), map[string]string{}
+	for i, name := range fieldNames[:32] {
+		all[name] = strings.Repeat("y", 1100)
+		if i > 0 && i <= edits {
+			h.write(entry.CodeEditRecord, entry.Fields{}.With(name, strings.Repeat("y", length)))
+		}
+	}
+	if edits == 1 {
+		h.write(entry.CodeCreateRecord, entry.NewFields(all))
+	}
+}
+
 func (h *history) recordChange() {
-	name := h.focus
-	op := &entry.RecordOp{Action: entry.CodeEditRecord, Holder: h.holderAt(name.Range), Name: name, Addresses: name.Range}
+	name, op := h.focus, h.recordOp(entry.CodeEditRecord, nil)
 	live := false
 	for piece := range h.txn.Record(name).Pieces(name) {
 		live = live || piece.Cell.Live()
@@ -70,9 +96,9 @@ func (h *history) transfer(op *entry.Transfer) {
 	if !h.oneIn(10) {
 		keys = append(keys, h.registrar)
 	}
-	if h.oneIn(20) {
+	if party := pick(h.dice, op.From, op.To); h.oneIn(20) && party != entry.Pool {
 		c := h.draft(op)
-		h.submit(&entry.Withdraw{Holder: op.From, Transfer: c.ID()}, h.signersFor(op.From, entry.RoleTransfer))
+		h.submit(&entry.Withdraw{Holder: party, Transfer: c.ID()}, h.signersFor(party, entry.RoleTransfer))
 		h.signAndLog(c, keys)
 		return
 	}
@@ -111,6 +137,11 @@ func (h *history) upperChange() {
 		op, keys = &entry.AddNumbers{Range: h.around(h.focus.Range)}, h.signersFor(entry.Pool, entry.RoleTransfer)
 	default:
 		op = &entry.AddContact{Holder: holder, Contact: entry.Contact{Key: key, Roles: pick(h.dice, entry.AllRoles, entry.AllRoles, role)}}
+	}
+	_, binds := op.(*entry.BindKeys)
+	_, addsNumbers := op.(*entry.AddNumbers)
+	if h.calm && (binds || holder == entry.Pool && !addsNumbers) {
+		return
 	}
 	h.submit(op, keys)
 }
@@ -154,17 +185,21 @@ func (h *history) signersFor(holder entry.HolderID, role entry.Roles) (keys []*f
 		return []*fastsign.Key{pick(h.dice, h.keys...)}
 	}
 	for _, key := range h.keys {
-		if h.txn.Contact(holder, key.Public).Roles&role != 0 {
+		if h.txn.Contact(holder, key.Public).Roles&role != 0 && h.maySign(key) {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 0 || h.oneIn(h.orderOdds) {
+	if len(keys) == 0 || h.oneIn(h.orderOdds) && !h.calm {
 		return h.trustees[:pick(h.dice, 1, 2, 2)]
 	}
 	if role == entry.RoleEdit && !h.oneIn(h.faultOdds) {
 		return []*fastsign.Key{pick(h.dice, keys...)}
 	}
 	return keys[:min(len(keys), 2)]
+}
+
+func (h *history) maySign(key *fastsign.Key) bool {
+	return !h.calm || !slices.Contains(h.keys[:everTrustees], key)
 }
 
 // stamp is usually fresh. Otherwise it is at one of the edges that the rules have.
@@ -175,9 +210,11 @@ func (h *history) stamp() entry.Stamp {
 	if h.oneIn(h.staleOdds) && len(used) > 0 {
 		s = used[len(used)-1-h.skewed(len(used))]
 		s.Seq += pick[uint64](h.dice, 0, 0, 1, math.MaxUint64)
-	} else if h.oneIn(h.faultOdds) {
+	} else if h.oneIn(h.edgeOdds) {
 		edge := now - min(now, rules.Window)
-		s.Seen = pick(h.dice, now+1, now+1<<32, math.MaxUint64, 0, edge, max(edge, 1)-1, edge+1)
+		s.Seen = pick(h.dice, edge, max(edge, 1)-1, edge+1)
+	} else if h.oneIn(h.faultOdds) {
+		s.Seen = pick(h.dice, now+1, now+1<<32, math.MaxUint64, 0)
 	} else if h.oneIn(h.faultOdds) {
 		s.Seq = pick[uint64](h.dice, 0, math.MaxUint64)
 	}
@@ -197,11 +234,15 @@ func (h *history) submit(op entry.Op, keys []*fastsign.Key) { h.signAndLog(h.dra
 
 func (h *history) signAndLog(c *entry.Change, keys []*fastsign.Key) {
 	for i, key := range keys {
-		if slices.Contains(keys[:i], key) {
+		if slices.Contains(keys[:i], key) || !h.maySign(key) {
 			continue
 		}
 		s := entry.Signature{Key: key.Public, Value: h.signer.Sign(key, c.ID())}
-		if h.oneIn(2 * h.faultOdds) {
+		if h.spoilNext {
+			// A good signature of something else shows only in a sum, which may be put off.
+			s.Value, h.spoilNext = h.signer.Sign(key, entry.ID{}), false
+			h.log.spoiled[s.Value] = true
+		} else if h.oneIn(2 * h.faultOdds) {
 			s.Value[h.IntN(len(sig.Signature{}))] ^= 1 << h.IntN(8)
 			h.log.spoiled[s.Value] = true
 		}
