@@ -10,8 +10,11 @@ import (
 
 // Expect says that the heap may grow to about size bytes, and be read at random.
 // Such a heap spends much of its time on address translation, most of all in a
-// virtual machine. Expect reserves addresses only, and no memory. Call it early.
-func Expect(size uint64) { expect(size) }
+// virtual machine. Expect reserves addresses only, and no memory. Call it early:
+// it takes longer in a busy process. Only the first call counts.
+func Expect(size uint64) { expected.Do(func() { expect(size) }) }
+
+var expected sync.Once
 
 // Allowed is the bytes of memory that this process may use: the least of the
 // machine's, its control group's, its limit on addresses, and GOMEMLIMIT.

@@ -76,7 +76,7 @@ func expect(size uint64) {
 	}
 	supported := unix.Madvise(probe, unix.MADV_HUGEPAGE) == nil
 	if unix.Munmap(probe) == nil && supported {
-		defer debug.SetGCPercent(debug.SetGCPercent(-1))
+		defer Growing()()
 		advise(size)
 		runtime.GC()
 	}
