@@ -33,7 +33,7 @@ type Extent struct{ Start, End uint32 }
 // goroutine. It is some 30 KiB, so keep it for reuse.
 type Hasher struct {
 	// On the heap, a Hasher starts on a cache line, and so then does all of this.
-	work vectorWorkspace
+	work vectorWorkspace //nolint:unused,nolintlint // only the vector build uses it
 	// byBlocks lists the messages of a call by their length in blocks, less one.
 	byBlocks [mostBlocks][]int32
 	order    []int32

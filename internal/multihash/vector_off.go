@@ -4,7 +4,7 @@ package multihash
 
 const vectorized = false
 
-type vectorWorkspace struct{}
+type vectorWorkspace struct{} //nolint:unused // it stands in a Hasher
 
 func (*Hasher) sumVectors([][32]byte, string, []byte, []Extent, []int32) {
 	panic("multihash: no vector path")

@@ -74,8 +74,10 @@ func decodeBlock(buf *Buffer, words []byte, skip int, out [][]byte) error {
 	data := buf.Alloc(d.room + spare)[:0]
 	var unwanted Record
 	for i := -skip; i < len(out); i++ {
-		start, present := len(data), false
-		if data, present = d.next(data, &unwanted); data == nil {
+		start := len(data)
+		var present bool
+		data, present = d.next(data, &unwanted)
+		if data == nil {
 			return errBlock
 		}
 		if i >= 0 && present {

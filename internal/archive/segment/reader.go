@@ -25,11 +25,10 @@ type Buffer struct {
 	entries [][]byte
 	data    []byte
 	// Each read takes slabs in order, and data is the one that it is filling.
-	slabs   [][]byte
-	taken   int
-	stored  []byte
-	columns []byte
-	block   *blockDecoder
+	slabs  [][]byte
+	taken  int
+	stored []byte
+	block  *blockDecoder
 }
 
 // Reset empties b and returns room for count entries, all nil.

@@ -101,8 +101,10 @@ func (d *blockDecoder) fill(run *Run) error {
 	}
 	d.touched = touched
 	for i := range run.Entries {
-		start, present := len(data), false
-		if data, present = d.next(data, &run.Records[i]); data == nil {
+		start := len(data)
+		var present bool
+		data, present = d.next(data, &run.Records[i])
+		if data == nil {
 			return errBlock
 		}
 		if !present {
