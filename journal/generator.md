@@ -54,14 +54,41 @@ themselves that changes no verdict would not show here.
 The first run of `no-good-copy` at 2,000 changes found a wrong refusal in the stitching, and a later
 one found that a damaged mirror rehashed a whole chunk for each tile. Both were fixed there.
 
+## A benchmark that cannot flatter
+
+With record signatures unchecked, or chunks unhashed, the history of release 0.3.0 still gave no wrong
+verdict: its only bad signature was on a contact, and its first source was whole. It now has both faults, at
+places that the seed picks. At 6 million changes, with the check taken out of a build:
+
+| Taken out | Differences that `bench recover` reports |
+|---|---|
+| The signatures of record changes | 5: four edits stand, and the quarantine root differs |
+| The comparison of a stored chunk's hash | 3: an innocent change falls, the damage is not reported, and the root differs |
+
+The damaged chunk keeps its true stored hashes. Damage that changed them would be noticed without hashing anything.
+
+Stamps counted the changes in a batch, which is just what the segment's model predicts. With a clock and a lagging
+checkpoint the log takes 97.7 bytes a change without hints, against 93.2, at 3 million changes. A change lags only if it has still seen
+its record's last write, so stamps are out of order in the log and yet every change is valid. Letting all
+changes lag alike would have been simpler, and would have kept stamps in order, which no real log does.
+
+## Parts
+
+A scribe needs nothing from the entries before its slice, so slices can run on separate machines. What did need
+the whole log was the witnesses' disks: each retained checkpoint wants a root and a proof, from hashes inside a chunk.
+Reading those over the network would need a server on every machine. Instead each scribe keeps the
+17 or fewer hashes that a checkpoint in its chunk needs, and passes them on with the chunks' hashes. One machine takes the same path.
+
+At 2.6 million changes, three parts gave the same segments, hints, witnesses' disks and expected state as one machine.
+Each part still runs the planner from the start, so at full size the last waits for it, at about 100 ns a change.
+
 ## Choices that could flatter a figure
 
 - Edits favour older records mildly (a tenth on a hundredth). A Zipf law would put 7% on one record and
   make replay's caches look better.
 - Holders' changes are 15% additions and 15% removals of keys, so the full history has 964,000 keys.
 - Values come from 65,536 made-up words mixed with numbers. Real text may compress better or worse.
-- A stamp's second number is the change's place in its batch. A client that used a clock there would
-  cost some bytes a change.
+- A client's clock is never wrong, and no change is signed offline days before it is logged.
 - Traded blocks have at most 64 records and go back to their first holder, or six years of trade would
   even out the holdings.
 - One witness's store is filled and copied, since it holds nothing that depends on the key.
