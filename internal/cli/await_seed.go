@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"sync/atomic"
 
 	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replica"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/state"
 )
 
 // usualState is the memory that a state of 4 million records takes.
@@ -36,11 +34,8 @@ func (f *replicaFlags) awaitSeed(ctx context.Context, cfg *replica.Config) error
 	}
 	cfg.Logger.Info("waiting for the seed", "seed", cfg.Seed, "log_key", logKey.Public())
 	receiver := delivery.Receiver{Seed: cfg.Seed, Key: cfg.Key, LogKey: logKey, Logger: cfg.Logger, Arriving: release}
-	loaded, err := receiver.Await(ctx, l)
-	if err != nil {
+	if cfg.SeedState, err = receiver.Await(ctx, l); err != nil {
 		return err
 	}
-	cfg.SeedState = new(atomic.Pointer[state.State])
-	cfg.SeedState.Store(loaded)
 	return checkSeed(cfg.Seed, cfg.Trust)
 }

@@ -50,9 +50,9 @@ type Receiver struct {
 }
 
 // Await returns once the seed is in its directory, whether it was delivered on l
-// or put there by other means. It closes l. If the seed was delivered, Await also
-// returns what its state file holds, and the caller must check that state's root.
-func (r *Receiver) Await(ctx context.Context, l net.Listener) (*state.State, error) {
+// or put there by other means. It closes l. The channel, if any, yields what the
+// seed's state file holds, if that is a state. The caller must check its root.
+func (r *Receiver) Await(ctx context.Context, l net.Listener) (<-chan *state.State, error) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST "+readyPath, func(http.ResponseWriter, *http.Request) {})
 	routes.HandleFunc("POST "+statePath, r.handle(r.takeState))
@@ -63,8 +63,9 @@ func (r *Receiver) Await(ctx context.Context, l net.Listener) (*state.State, err
 		defer stop()
 		served <- peer.Serve(serving, l, r.Key, func(key sig.PublicKey) bool { return key == r.LogKey.Public() }, routes, r.Logger)
 	}()
+	var early earlyLoad
 	for !r.hasSeed() && sleep.For(serving, lookEvery) {
-		// There is nothing to do but look again.
+		early.follow(filepath.Clean(r.Seed)+PartialSuffix, r.arriving)
 	}
 	// The call that delivered the seed has been answered once it lets go.
 	r.mu.Lock()
@@ -74,9 +75,19 @@ func (r *Receiver) Await(ctx context.Context, l net.Listener) (*state.State, err
 		return nil, err
 	}
 	if !r.delivered {
-		return nil, nil
+		early.follow(r.Seed, r.arriving)
+		return early.result, nil
 	}
-	return r.state, nil
+	loaded := make(chan *state.State, 1)
+	loaded <- r.state
+	close(loaded)
+	return loaded, nil
+}
+
+func (r *Receiver) arriving() {
+	if r.Arriving != nil {
+		r.Arriving()
+	}
 }
 
 func (r *Receiver) hasSeed() bool { return Opened(r.Seed, r.LogKey.Public()) }
@@ -143,9 +154,7 @@ func (r *Receiver) takeState(req *http.Request, body io.Reader) error {
 	if err := errors.Join(os.RemoveAll(r.incoming()), archive.Create(r.incoming())); err != nil {
 		return err
 	}
-	if r.Arriving != nil {
-		r.Arriving()
-	}
+	r.arriving()
 	defer memory.Growing()()
 	var loaded *state.State
 	load := func(in io.Reader) (err error) {

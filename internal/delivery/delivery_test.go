@@ -81,8 +81,10 @@ func wait(t *testing.T) waiter {
 	go func() {
 		defer close(ended)
 		r := Receiver{Seed: w.seed, Key: key, LogKey: logKey, Logger: quiet}
-		s, _ := r.Await(t.Context(), l)
-		w.loaded <- s
+		defer close(w.loaded)
+		if loaded, err := r.Await(t.Context(), l); err == nil {
+			w.loaded <- <-loaded
+		}
 	}()
 	return w
 }
@@ -178,10 +180,21 @@ func TestOnlyTheNewLogKeyDeliversASeed(t *testing.T) {
 	}
 }
 
-func TestASeedThatAppearsByItselfEndsTheWait(t *testing.T) {
-	w := wait(t)
-	check(t, os.Rename(writeSeed(t, state.Empty()), w.seed))
-	if <-w.loaded != nil {
-		t.Error("a state was loaded from nowhere")
+func TestAnAbandonedPartialSeedIsNotTakenForTheOneThatAppears(t *testing.T) {
+	l, key, _ := listen(t)
+	seed, s, started := filepath.Join(t.TempDir(), "seed"), someState(t, 1), make(chan bool, 2)
+	complete := writeSeed(t, s)
+	check(t, os.Rename(writeSeed(t, state.Empty()), seed+PartialSuffix))
+	go func() {
+		<-started
+		if err := os.Rename(complete, seed); err != nil {
+			t.Error(err)
+		}
+	}()
+	r := Receiver{Seed: seed, Key: key, LogKey: logKey, Logger: quiet, Arriving: func() { started <- true }}
+	loaded, err := r.Await(t.Context(), l)
+	check(t, err)
+	if got := <-loaded; got == nil || got.Root() != s.Root() {
+		t.Error("the seed's state was not loaded")
 	}
 }

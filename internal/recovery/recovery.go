@@ -48,7 +48,7 @@ const (
 
 	answersFile  = "answers"
 	rulingFile   = "record.ruling"
-	partialSeed  = audit.SeedDir + ".partial"
+	partialSeed  = audit.SeedDir + delivery.PartialSuffix
 	unsignedFile = CertificateFile + ".partial"
 )
 

@@ -94,7 +94,7 @@ func (r *Replica) boot(ctx context.Context) error {
 	r.advancing.Lock()
 	defer r.advancing.Unlock()
 	began := time.Now()
-	defer r.takeSeedState()
+	defer r.takeSeedState() // if it goes unused, it must not stay in memory
 	if r.leapAhead(ctx) {
 		r.log.Info("far behind; took a peer's state in place of the stored one")
 	} else if err := r.load(ctx); isFinal(err) {
@@ -171,7 +171,7 @@ func (r *Replica) takeSeedState() *state.State {
 	if r.cfg.SeedState == nil {
 		return nil
 	}
-	return r.cfg.SeedState.Swap(nil)
+	return <-r.cfg.SeedState
 }
 
 // opening returns the tree that ends with the first seal of a founding or

@@ -51,9 +51,9 @@ type Config struct {
 	Dir string
 	// Seed is an archive to start from, if Dir is empty or of an older epoch.
 	Seed string
-	// SeedState, if set, has what the state file of Seed holds, and spares reading it.
-	// The replica empties it, so that the first state is not kept for ever.
-	SeedState *atomic.Pointer[state.State]
+	// SeedState, if set, yields what the state file of Seed holds, or is closed
+	// without. That spares reading the file. The replica checks it all the same.
+	SeedState <-chan *state.State
 	// LogKeys returns the log keys at hand. It is called again for each epoch.
 	LogKeys func() ([]*sig.PrivateKey, error)
 

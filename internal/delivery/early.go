@@ -1,0 +1,45 @@
+package delivery
+
+import (
+	"io/fs"
+	"os"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/state"
+)
+
+// PartialSuffix ends the name under which a recovery writes a seed, until it is cosigned.
+const PartialSuffix = ".partial"
+
+// An earlyLoad reads the state of a seed on the recovery's own machine, while
+// the recovery opens the epoch and the replica its archive.
+type earlyLoad struct {
+	file   fs.FileInfo
+	result chan *state.State
+}
+
+// follow starts loading the state in dir, unless it is the file that is loaded already.
+func (e *earlyLoad) follow(dir string, starting func()) {
+	f, err := os.Open(archive.StatePath(dir))
+	if err != nil {
+		return
+	}
+	info, err := f.Stat()
+	if err != nil || e.file != nil && os.SameFile(e.file, info) && e.file.ModTime().Equal(info.ModTime()) {
+		_ = f.Close() // it was only read
+		return
+	}
+	result := make(chan *state.State, 1)
+	e.file, e.result = info, result
+	go func() {
+		defer close(result)
+		defer f.Close()
+		starting()
+		defer memory.Growing()()
+		// After a failure the replica reads the file itself, and says what is wrong.
+		if s, err := state.ReadSnapshot(f); err == nil {
+			result <- s
+		}
+	}()
+}
