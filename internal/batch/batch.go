@@ -8,9 +8,9 @@
 //
 // Each key appears once however often it signed, and one long sum costs far less
 // for each term than many short ones. The factor 8 leaves every error in the
-// group of prime order, so errors cancel only by guessing a weight: about one chance
-// in 2^127. Several batches can share their keys' terms (settle.go). When a sum
-// fails, locate.go finds the culprits.
+// group of prime order, where any fixed errors cancel at most once in 2^127 sums:
+// see curve.RandomSum, which draws the weights. Several batches can share one sum
+// (settle.go). When a sum fails, locate.go finds the culprits.
 //
 // A signature is accepted only by such a sum or by sig.Verify, and is refused
 // only by sig.Verify.
@@ -35,7 +35,7 @@ const (
 // A Verifier collects a batch of signatures and checks them together. Keep one for
 // each goroutine and reuse it. It holds about 130 bytes for each signature of its
 // largest batch, or 270 if that had bad ones. Keys and deferred checks take about
-// 40 MiB more in a replay, and stay within the limits in settle.go.
+// 60 MiB more in a replay, and stay within the limits in settle.go.
 type Verifier struct {
 	// The batch in hand.
 	pages  []*page
@@ -55,11 +55,9 @@ type Verifier struct {
 	lastSize int
 	defers   bool // Defer has been called
 	wary     int  // how many more batches to search before they are summed
-	rate     errorRate
 
 	curve   curve.Workspace
 	decoder curve.HintedDecoder
-	hashes  *multihash.Queue // owes some of the pages their digests
 	hasher  *multihash.Hasher512
 	scratch *scratch
 	terms   []curve.Term
@@ -71,7 +69,7 @@ type Verifier struct {
 
 // New returns an empty Verifier.
 func New() *Verifier {
-	v := &Verifier{probes: rand.NewPCG(rand.Uint64(), rand.Uint64()), verify: sig.Verify, rate: plannedRate}
+	v := &Verifier{probes: rand.NewPCG(rand.Uint64(), rand.Uint64()), verify: sig.Verify}
 	v.keys.reset()
 	return v
 }
@@ -79,15 +77,6 @@ func New() *Verifier {
 // Add queues one signature. It keeps none of the pointers.
 func (v *Verifier) Add(public *sig.PublicKey, digest *[32]byte, s *sig.Signature) {
 	*v.Next(public, s) = *digest
-}
-
-// AddMessage is Add for the digest that is the SHA-256 of prefix followed by data.
-// Hashing many messages together costs much less than hashing each.
-func (v *Verifier) AddMessage(public *sig.PublicKey, prefix string, data []byte, s *sig.Signature) {
-	if v.hashes == nil {
-		v.hashes = new(multihash.Queue)
-	}
-	v.hashes.Add(v.Next(public, s), prefix, data)
 }
 
 // Next queues one signature, and returns the place for its digest. Fill that in
@@ -112,14 +101,8 @@ func (v *Verifier) UseHints(hints []byte) { v.hints = hints }
 // while they are in the cache. It is optional.
 func (v *Verifier) Flush() {
 	if v.wary == 0 && v.queued-v.summed >= pageSize {
-		v.flushDigests()
-		v.sumUpTo(v.queued/pageSize*pageSize, v.defers, false)
-	}
-}
-
-func (v *Verifier) flushDigests() {
-	if v.hashes != nil {
-		v.hashes.Flush()
+		const usual = 1 << 15 // at least, for a caller that has reason to flush
+		v.sumUpTo(v.queued/pageSize*pageSize, v.expected(max(usual, v.lastSize), v.defers), false)
 	}
 }
 
@@ -139,7 +122,6 @@ func (v *Verifier) Defer(id int) (bad []int) {
 
 // Discard ends the batch without checking it.
 func (v *Verifier) Discard() {
-	v.flushDigests()
 	if v.summed > 0 {
 		v.checkDeferred(false) // the sum cannot go on, with this batch in it
 	}
@@ -156,7 +138,6 @@ func (v *Verifier) end() (bad []int) {
 }
 
 func (v *Verifier) check(id int, mayDefer bool) (bad []int) {
-	v.flushDigests()
 	switch {
 	case v.queued < fewest:
 		for position := range v.queued {
@@ -170,7 +151,7 @@ func (v *Verifier) check(id int, mayDefer bool) (bad []int) {
 
 // sumAll sums the batch, and reports whether the sum holds or is left to Settle.
 func (v *Verifier) sumAll(id int, mayDefer, kept bool) bool {
-	v.sumUpTo(v.queued, mayDefer, kept)
+	v.sumUpTo(v.queued, v.expected(v.queued, mayDefer), kept)
 	v.endTally(id)
 	return mayDefer || v.checkDeferred(true)
 }
@@ -217,4 +198,12 @@ func (v *Verifier) checkAlone(id int) bool {
 }
 
 // resize returns s with length n. New elements hold whatever was there before.
-func resize[T any](s []T, n int) []T { return slices.Grow(s, max(0, n-len(s)))[:n] }
+func resize[T any](s []T, n int) []T { return room(s, n-len(s))[:n] }
+
+// room makes room for n more elements. Doubling leaves far less garbage than append's small steps.
+func room[T any](s []T, n int) []T {
+	if len(s)+n <= cap(s) {
+		return s
+	}
+	return slices.Grow(s, max(n, 2*cap(s)-len(s)))
+}

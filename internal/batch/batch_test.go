@@ -1,12 +1,10 @@
 package batch_test
 
 import (
-	"crypto/sha256"
 	"slices"
 	"testing"
 
 	"meridian.example/cadastre/internal/batch"
-	"meridian.example/cadastre/internal/drill/fastsign"
 )
 
 func TestEveryBadSignatureIsFoundAndNoOther(t *testing.T) {
@@ -28,18 +26,19 @@ func TestEveryBadSignatureIsFoundAndNoOther(t *testing.T) {
 	}
 }
 
-// The Verifier is new, so its memory moves several times while digests are owed.
-func TestMessagesAreJudgedByTheirDigests(t *testing.T) {
-	v, signer := batch.New(), fastsign.New([32]byte{3})
-	alone, key := v.CountChecksAlone(), signer.FreshKey()
-	data := make([]byte, 500)
-	for i := range data {
-		data[0] = byte(i) // the Verifier must not read data later
-		s := signer.Sign(&key, sha256.Sum256(append([]byte("prefix"), data[:i]...)))
-		if i == 300 {
-			data[299]++
-		}
-		v.AddMessage(&key.Public, "prefix", data[:i], &s)
+// The Verifier is new, so it grows several times while digests are owed.
+func TestDigestsCanBeFilledInLater(t *testing.T) {
+	all, _ := shapes[0].generate(3, 7000)
+	all[300].digest[0]++
+	v := batch.New()
+	alone, places := v.CountChecksAlone(), make([]*[32]byte, len(all))
+	var s signed // reused, so the Verifier must not read it later
+	for i := range all {
+		s = all[i]
+		places[i] = v.Next(&s.key, &s.sig)
+	}
+	for i, place := range places {
+		*place = all[i].digest
 	}
 	if got := v.Verify(); !slices.Equal(got, []int{300}) || *alone > 20 {
 		t.Errorf("%d checks alone found %v, want a few to find 300", *alone, got)

@@ -78,6 +78,7 @@ func same(a, b *sig.PublicKey) bool {
 
 // reserve makes room for n more keys. Few keys collide in a table that is mostly empty.
 func (t *keyTable) reserve(n int) {
+	t.publics = room(t.publics, n)
 	size := 3 * (len(t.publics) + n)
 	if size <= len(t.byHash) {
 		return

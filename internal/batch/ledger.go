@@ -36,6 +36,7 @@ func (l *ledger) find(key int32) int32 {
 // findAll is find for many keys, all below keyCount. It also brings their lines into the cache.
 func (l *ledger) findAll(found, keys []int32, keyCount int) {
 	l.latest = resize(l.latest, max(len(l.latest), keyCount))
+	l.lines = room(l.lines, len(keys))
 	// Only in tight loops do the misses overlap.
 	var touched uint64
 	for _, key := range keys {

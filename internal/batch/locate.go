@@ -41,6 +41,7 @@ type search struct {
 	v        *Verifier
 	suspects []suspect
 	found    int
+	rate     errorRate
 }
 
 type suspect struct {
@@ -56,7 +57,7 @@ type group struct {
 
 // locate judges the bad signatures that it finds among ids, and returns how many.
 func (v *Verifier) locate(ids []int32) int {
-	s := search{v: v, suspects: v.byKey(ids)}
+	s := search{v: v, suspects: v.byKey(ids), rate: plannedRate}
 	var failed []*group
 	for next := 0; next < len(ids); {
 		var groups []*group
@@ -64,9 +65,9 @@ func (v *Verifier) locate(ids []int32) int {
 		s.sum(groups, false)
 		for _, g := range groups {
 			if g.plain.IsIdentity() {
-				v.rate.note(0, g.to-g.from)
+				s.rate.note(0, g.to-g.from)
 			} else {
-				v.rate.note(1, g.to-g.from)
+				s.rate.note(1, g.to-g.from)
 				failed = append(failed, g)
 			}
 		}
@@ -101,11 +102,11 @@ func (v *Verifier) byKey(ids []int32) []suspect {
 // nextWave cuts groups from position from on, and returns where they end. It judges
 // at once those that are too small to sum.
 func (s *search) nextWave(from int) (groups []*group, end int) {
-	for len(groups) < wave && from < len(s.suspects) {
-		spacing := s.v.rate.seen / s.v.rate.errors
+	for limit := min(len(s.suspects), from+largestGroup); len(groups) < wave && from < limit; {
+		spacing := s.rate.seen / s.rate.errors
 		size := min(len(s.suspects)-from, largestGroup, max(fewest-1, int(errorsPerGroup*spacing)))
 		if size < fewest {
-			s.v.rate.note(s.checkEach(from, from+size), size)
+			s.rate.note(s.checkEach(from, from+size), size)
 			from += size
 			continue
 		}

@@ -11,14 +11,14 @@ type tally struct {
 	end    int        // of the batch's lines in the ledger
 }
 
-// sumUpTo adds the batch, up to position end, to the running sum. If kept is set, its
-// pages are already decoded.
-func (v *Verifier) sumUpTo(end int, mayDefer, kept bool) {
+// sumUpTo adds the batch, up to position end, to the running sum, which is expected to
+// reach so many signatures. If kept is set, the pages are already decoded.
+func (v *Verifier) sumUpTo(end, expected int, kept bool) {
 	v.prepare()
 	if v.summed == 0 {
 		v.ledger.beginRun()
 		if len(v.deferred) == 0 {
-			v.nonces.Begin(v.expected(end, mayDefer))
+			v.nonces.Begin(expected)
 		}
 	}
 	var responses accumulator
@@ -44,13 +44,10 @@ func (v *Verifier) sumUpTo(end int, mayDefer, kept bool) {
 	v.ledger.lines[base].times.add(&responses)
 }
 
-// expected guesses how many signatures the running sum will have, when it has n.
+// expected guesses how many signatures a sum will have, if its first batch has n.
 func (v *Verifier) expected(n int, mayDefer bool) int {
 	if mayDefer {
 		return mostDeferred * max(n, v.lastSize)
-	}
-	if n%pageSize == 0 { // a Flush
-		return max(n, v.lastSize, 1<<15)
 	}
 	return n
 }
@@ -61,10 +58,15 @@ func (v *Verifier) endTally(id int) {
 	t.id, t.end = id, len(v.ledger.lines)
 	v.nonces.Mark(&t.nonces)
 	v.summed = 0
+	if v.defers && len(v.deferred) == 2 {
+		// More batches like these will follow, and joining them takes a third more.
+		v.ledger.lines = room(v.ledger.lines, min(mostLines, t.end*mostDeferred*2/3)-t.end)
+	}
 }
 
 func (v *Verifier) appendKeyTerms(terms []curve.Term, lines []line) []curve.Term {
 	first := len(terms)
+	terms = room(terms, len(lines))
 	// In a loop of their own, the points' cache misses overlap.
 	for i := range lines {
 		terms = append(terms, curve.Term{Point: v.keys.points[lines[i].key]})
