@@ -66,7 +66,7 @@ func (f *Findings) addReplay(r *replay.Result, recovered uint64) {
 			for _, id := range c.Parties {
 				if _, done := f.Holders[id]; !done {
 					h, exists := legitimate.Holder(id)
-					f.Holders[id] = Holder{exists, h.Handle(), h.Fields.Get("name")}
+					f.Holders[id] = Holder{Exists: exists, Handle: h.Handle(), Name: h.Fields.Get("name")}
 				}
 			}
 		}
@@ -90,14 +90,27 @@ func (f *Findings) RootCauses() ([]*Change, map[uint64]int) {
 	}), dependents
 }
 
-// DateCauses asks the witnesses when the chief root causes were logged. It is
-// apart from Examine because a recovery need not wait for it.
-func (r *Result) DateCauses(ctx context.Context) {
-	const dated = 8
+// DateCauses asks the witnesses when the chief root causes were logged, and roughly
+// when every entry was. It is apart from Examine because a recovery need not wait for it.
+func (r *Result) DateCauses(ctx context.Context) { r.date(ctx, 0) }
+
+func (r *Result) date(ctx context.Context, closeUps int) {
+	const chief = 8
 	roots, _ := r.Findings.RootCauses()
+	dated := map[*Change]bool{}
+	for _, c := range roots[:min(len(roots), chief)] {
+		dated[c] = true
+	}
+	if roots = slices.DeleteFunc(roots, func(c *Change) bool { return c.Earlier }); len(roots) > 0 {
+		inOrder := func(a, b *Change) int { return cmp.Compare(a.Index, b.Index) }
+		dated[slices.MinFunc(roots, inOrder)], dated[slices.MaxFunc(roots, inOrder)] = true, true
+	}
 	var wg sync.WaitGroup
-	for _, c := range roots[:min(len(roots), dated)] {
+	for c := range dated {
 		wg.Go(func() { c.When = r.timeline.around(ctx, c.Index).period() })
+	}
+	if r.Findings.Replayed {
+		r.Findings.Calendar = r.timeline.calendar(ctx, closeUps)
 	}
 	wg.Wait()
 }

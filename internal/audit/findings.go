@@ -49,6 +49,12 @@ type Findings struct {
 	Holders   map[entry.HolderID]Holder `json:"holders"`
 	Documents Documents                 `json:"documents"`
 
+	// Owners says whose some keys are: the registrar's, the stolen ones, and those that signed a root cause.
+	Owners map[sig.PublicKey]entry.HolderID `json:"owners,omitempty"`
+	// Calendar dates the head's entries. Trust is the trust file that the audit went by.
+	Calendar Calendar `json:"calendar,omitempty"`
+	Trust    string   `json:"trust,omitempty"`
+
 	// Locations are the sources again, by absolute path or URL, and Lost is what
 	// earlier recoveries gave up. OpenLog needs both.
 	Locations []string     `json:"locations"`
@@ -208,7 +214,9 @@ type Change struct {
 	Decision  Decision           `json:"decision,omitempty"`
 	// StolenApproval says that a change under review was signed by a key ruled stolen.
 	StolenApproval bool `json:"stolen_approval,omitempty"`
-	// When is given for the root causes with the most dependents.
+	// Earlier says that an earlier recovery has set it aside already.
+	Earlier bool `json:"earlier,omitempty"`
+	// When is given for the first and last new root causes, and those with the most dependents.
 	When Period `json:"when,omitzero"`
 	// Sources are those that hold an unwitnessed change.
 	Sources []string `json:"sources,omitempty"`
@@ -231,6 +239,10 @@ type Holder struct {
 	Exists bool   `json:"exists"`
 	Handle string `json:"handle,omitempty"`
 	Name   string `json:"name,omitempty"`
+	// LostKeys counts its keys that the ruling removes, and Keyless says that too few are
+	// left to manage it. Both are given only if it loses a key or is party to a verdict.
+	LostKeys int  `json:"lost_keys,omitempty"`
+	Keyless  bool `json:"keyless,omitempty"`
 }
 
 // Documents is the state of the evidence and personal data that changes name.

@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+// A Calendar dates every entry of a head by the witnesses' clocks, with no network.
+type Calendar []Stretch
+
+// A Stretch is the entries from the End of the one before up to its own.
+type Stretch struct {
+	End uint64 `json:"end"`
+	Period
+}
+
+// When returns the period in which the entry at index was logged.
+func (c Calendar) When(index uint64) Period {
+	i := sort.Search(len(c), func(i int) bool { return c[i].End > index })
+	if i == len(c) {
+		return Period{}
+	}
+	return c[i].Period
+}
+
+// Between returns the entries that may have been logged from one time to another.
+// Either may be zero. It errs wide, by as much as the witnesses have thinned their history.
+func (c Calendar) Between(since, until time.Time) (first, end uint64) {
+	end = checkpoint.MaxSize
+	var start uint64
+	for _, s := range c {
+		// A timestamp is cut to the second, so one of that same second may be later.
+		if !s.Before.IsZero() && s.Before.Before(since.Truncate(time.Second)) {
+			first = s.End
+		}
+		if !until.IsZero() && s.After.After(until) {
+			end = min(end, start)
+		}
+		start = s.End
+	}
+	return first, end
+}
+
+// zoom is how much closer each further question looks at the end of the log.
+const zoom = 8
+
+// calendar asks each witness for a sample of its checkpoints, and then up to closeUps
+// times for more of the newest, where an incident most likely is. The first question
+// is the one that seenBy has asked already.
+func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
+	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (points []cosign.Point, err error) {
+		low := uint64(1)
+		for asked := 0; ; asked++ {
+			sample, err := t.retained(ctx, w, low, checkpoint.MaxSize, cosign.MaxRetained)
+			if err != nil {
+				return nil, err
+			}
+			if asked == closeUps || len(sample) < cosign.MaxRetained {
+				return t.keepInHead(append(points, sample...)), nil
+			}
+			older := len(sample) - len(sample)/zoom
+			points, low = append(points, sample[:older]...), sample[older].Tree.Size
+		}
+	})
+	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
+	return newCalendar(slices.Collect(maps.Values(poll.Replies)), t.credible(), t.head.Size())
+}
+
+// newCalendar dates size entries from each witness's checkpoints, oldest first.
+func newCalendar(witnesses [][]cosign.Point, credible int, size uint64) (c Calendar) {
+	ends := map[uint64]bool{size: true}
+	for _, points := range witnesses {
+		for _, p := range points {
+			ends[min(p.Tree.Size, size)] = true
+		}
+	}
+	for _, end := range slices.Sorted(maps.Keys(ends)) {
+		b := brackets{credible: credible}
+		for _, points := range witnesses {
+			i := sort.Search(len(points), func(i int) bool { return points[i].Tree.Size >= end })
+			// A liar's checkpoints may be in any order.
+			if i > 0 && points[i-1].Tree.Size < end {
+				b.last = append(b.last, points[i-1])
+			}
+			if i < len(points) {
+				b.next = append(b.next, points[i])
+			}
+		}
+		period := b.period()
+		if n := len(c); n > 0 && c[n-1].Period == period {
+			c = c[:n-1]
+		}
+		c = append(c, Stretch{end, period})
+	}
+	return c
+}

@@ -1,0 +1,94 @@
+package audit
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+// maxOwners bounds the signers that the findings name, since a flood may have a key for each entry.
+const maxOwners = 10_000
+
+// Chain returns the records that the audit went by, or nil for findings of release 0.3.0.
+func (f *Findings) Chain() *trust.Chain {
+	chain, err := trust.Parse([]byte(f.Trust))
+	if err != nil {
+		return nil
+	}
+	return chain
+}
+
+// addPeople adds what people ask first: which verdicts are new, whose the keys
+// are, and who is left without one. certified is the earlier quarantine, or nil.
+func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verdict.Store) {
+	f.Owners = map[sig.PublicKey]entry.HolderID{}
+	for _, e := range chain.Epochs() {
+		for _, c := range e.Record.Pool.Contacts {
+			f.Owners[c.Key] = entry.Pool
+		}
+	}
+	for key := range s.Contacts(entry.Pool) {
+		f.Owners[key] = entry.Pool
+	}
+	concerned := map[entry.HolderID]bool{}
+	for i := range f.Quarantine {
+		c := &f.Quarantine[i]
+		if certified != nil && c.Index < recovered(chain) {
+			was := certified.Find(c.Index)
+			c.Earlier = was != nil && slices.Equal(was.Skipped, c.Skipped)
+		}
+		for _, id := range c.Parties {
+			concerned[id] = true
+		}
+		if c.Class == verdict.Unauthorized || c.Class == verdict.Voided {
+			f.addOwners(s, c)
+		}
+	}
+	for _, theft := range f.Ruling.Stolen {
+		for id := range s.Holders() {
+			if s.Contact(id, theft.Key).Live {
+				concerned[id], f.Owners[theft.Key] = true, id
+			}
+		}
+	}
+	for id := range concerned {
+		if h, exists := s.Holder(id); exists {
+			f.Holders[id] = f.keysLeft(s, id, h)
+		}
+	}
+}
+
+// addOwners notes each signer of a change that is a contact of one of its parties.
+func (f *Findings) addOwners(s *state.State, c *Change) {
+	for _, key := range c.Signers {
+		if _, known := f.Owners[key]; known || len(f.Owners) >= maxOwners {
+			continue
+		}
+		for _, id := range c.Parties {
+			if s.Contact(id, key).Live {
+				f.Owners[key] = id
+			}
+		}
+	}
+}
+
+// keysLeft describes a holder as it will be once the ruling's stolen keys are removed.
+func (f *Findings) keysLeft(s *state.State, id entry.HolderID, h rules.Holder) Holder {
+	described := Holder{Exists: true, Handle: h.Handle(), Name: h.Fields.Get("name")}
+	managers := 0
+	for key, contact := range s.Contacts(id) {
+		if slices.ContainsFunc(f.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == key }) {
+			described.LostKeys++
+		} else if contact.Roles&entry.RoleManage != 0 {
+			managers++
+		}
+	}
+	// The record itself gives the pool its new keys.
+	described.Keyless = id != entry.Pool && managers < h.Need(entry.RoleManage)
+	return described
+}
