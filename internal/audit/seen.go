@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sort"
 
@@ -22,13 +23,18 @@ func (t *timeline) seenBy(ctx context.Context) []int64 {
 	})
 	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
 	seen := make([]int64, t.head.Chunks())
+	// later has each witness's checkpoints, less the first few that end before the chunk does.
+	later := slices.Collect(maps.Values(poll.Replies))
 	var times []int64
 	for chunk := range seen {
 		end := min(uint64(chunk+1)*replay.ChunkSize, t.head.Size())
 		times = times[:0]
-		for _, points := range poll.Replies {
-			if i := slices.IndexFunc(points, func(p cosign.Point) bool { return p.Tree.Size >= end }); i >= 0 {
-				times = append(times, points[i].Time.Unix())
+		for i := range later {
+			for len(later[i]) > 0 && later[i][0].Tree.Size < end {
+				later[i] = later[i][1:]
+			}
+			if len(later[i]) > 0 {
+				times = append(times, later[i][0].Time.Unix())
 			}
 		}
 		if len(times) >= t.credible() {

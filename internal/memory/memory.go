@@ -4,6 +4,7 @@
 package memory
 
 import (
+	"os"
 	"runtime/debug"
 	"sync"
 )
@@ -12,7 +13,21 @@ import (
 // Such a heap spends much of its time on address translation, most of all in a
 // virtual machine. Expect reserves addresses only, and no memory. Call it early:
 // it takes longer in a busy process. Only the first call counts.
-func Expect(size uint64) { expected.Do(func() { expect(size) }) }
+//
+// Unless a pace was chosen already, the collector then runs when the heap has grown
+// by half. Such a heap is mostly tables without pointers, which are cheaper to mark
+// again than fresh memory is to touch. See journal/finish.md.
+func Expect(size uint64) {
+	expected.Do(func() {
+		defer Growing()()
+		pause.Lock()
+		if pause.percent == 100 && os.Getenv("GOGC") == "" {
+			pause.percent = 50
+		}
+		pause.Unlock()
+		expect(size)
+	})
+}
 
 var expected sync.Once
 

@@ -76,7 +76,6 @@ func expect(size uint64) {
 	}
 	supported := unix.Madvise(probe, unix.MADV_HUGEPAGE) == nil
 	if unix.Munmap(probe) == nil && supported {
-		defer Growing()()
 		advise(size)
 		runtime.GC()
 	}

@@ -32,6 +32,7 @@ import (
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
@@ -157,6 +158,8 @@ func (r *recovery) run(ctx context.Context) error {
 // prepare does everything short of showing the record to a witness, and returns
 // a certificate that lacks only its cosignatures.
 func (r *recovery) prepare(ctx context.Context) (*certificate.Certificate, error) {
+	// The replay would ask too, but by then the process is busy, and that takes longer.
+	memory.Expect(16 << 30)
 	if err := r.Sources.Check(); err != nil {
 		return nil, err
 	}
