@@ -149,19 +149,23 @@ func toLimb(k int, bits archsimd.Uint64x4) floats {
 	return bits.And(archsimd.LoadUint64x4(&limbMasks[k])).Or(anchor).AsFloat64x4().Sub(anchor.AsFloat64x4())
 }
 
+func quadRight(w archsimd.Uint64x4, n int) archsimd.Uint64x4 {
+	return w.ShiftRight(archsimd.LoadUint64x4Slice(rightBy[n][:]))
+}
+
 func (z *avx2) load(from *[lanes]fp.Elt) {
 	for half := range z {
 		z, rows := &z[half], (*[4]archsimd.Int64x4)(unsafe.Pointer(&from[4*half]))
 		a, b, c, d := transpose4(rows[0], rows[1], rows[2], rows[3])
 		w0, w1, w2, w3 := a.AsUint64x4(), b.AsUint64x4(), c.AsUint64x4(), d.AsUint64x4()
 		// The bit for 2^255 goes to the bottom as 19.
-		top := w3.ShiftAllRight(63).AsUint32x8().MulEvenWiden(archsimd.BroadcastUint32x8(19))
+		top := quadRight(w3, 63).AsUint32x8().MulEvenWiden(archsimd.BroadcastUint32x8(19))
 		z[0] = toLimb(0, w0).Add(toLimb(0, top))
-		z[1] = toLimb(1, w0.ShiftAllRight(43).Or(w1.ShiftAllLeft(21)))
-		z[2] = toLimb(2, w1.ShiftAllRight(21))
+		z[1] = toLimb(1, quadRight(w0, 43).Or(w1.ShiftAllLeft(21)))
+		z[2] = toLimb(2, quadRight(w1, 21))
 		z[3] = toLimb(3, w2)
-		z[4] = toLimb(4, w2.ShiftAllRight(42).Or(w3.ShiftAllLeft(22)))
-		z[5] = toLimb(5, w3.ShiftAllRight(21))
+		z[4] = toLimb(4, quadRight(w2, 42).Or(w3.ShiftAllLeft(22)))
+		z[5] = toLimb(5, quadRight(w3, 21))
 	}
 }
 

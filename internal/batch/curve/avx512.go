@@ -92,6 +92,10 @@ func transpose8(a, b, c, d, e, f, g, h ints) (_, _, _, _, _, _, _, _ ints) {
 	return a, b, c, d, e, f, g, h
 }
 
+func wideRight(w archsimd.Uint64x8, n int) ints {
+	return w.ShiftRight(archsimd.LoadUint64x8(&rightBy[n])).AsInt64x8()
+}
+
 func (z *avx512) load(from *[lanes]fp.Elt) {
 	pairs := (*[4]archsimd.Uint64x8)(unsafe.Pointer(from))
 	a, b, c, d := pairs[0], pairs[1], pairs[2], pairs[3]
@@ -100,10 +104,10 @@ func (z *avx512) load(from *[lanes]fp.Elt) {
 	a, b, c, d = a.ConcatPermute(b, evens), c.ConcatPermute(d, evens), a.ConcatPermute(b, odds), c.ConcatPermute(d, odds)
 	mask := wide.mask
 	z[0] = a.AsInt64x8().And(mask)
-	z[1] = a.ShiftAllRight(51).AsInt64x8().Or(b.AsInt64x8().ShiftAllLeft(13)).And(mask)
-	z[2] = b.ShiftAllRight(38).AsInt64x8().Or(c.AsInt64x8().ShiftAllLeft(26)).And(mask)
-	z[3] = c.ShiftAllRight(25).AsInt64x8().Or(d.AsInt64x8().ShiftAllLeft(39)).And(mask)
-	z[4] = d.ShiftAllRight(12).AsInt64x8()
+	z[1] = wideRight(a, 51).Or(b.AsInt64x8().ShiftAllLeft(13)).And(mask)
+	z[2] = wideRight(b, 38).Or(c.AsInt64x8().ShiftAllLeft(26)).And(mask)
+	z[3] = wideRight(c, 25).Or(d.AsInt64x8().ShiftAllLeft(39)).And(mask)
+	z[4] = wideRight(d, 12)
 }
 
 func (z *avx512) store(to *[lanes]fp.Elt) {

@@ -76,6 +76,7 @@ func (m *machine[V, P]) prepare(terms []Term, p plan) {
 	}
 	padding, perPass := Term{Point: Base}, p.perPass()
 	for step := range m.addends {
+		beforeCopying()
 		for lane := range lanes {
 			term, i := &padding, step*p.abreast+lane&(p.abreast-1)
 			if i < len(terms) {

@@ -87,6 +87,7 @@ func (r *decoder[V, P]) takeRoots(points []Affine, encodings [][32]byte) {
 	vectors := divideUp(len(points), lanes)
 	for i := range vectors {
 		ys := &r.bytes[0]
+		beforeCopying()
 		for lane := range min(lanes, len(points)-lanes*i) {
 			setY(&ys[lane], &encodings[lanes*i+lane])
 		}
@@ -174,7 +175,7 @@ var rootChain = [...]link{{1, 0}, {1, 0}, {2, 1}, {5, 3}, {10, 4}, {5, 3}, {25, 
 // followChain fills in r.chain for its first vectors. Each squaring waits for the
 // last, so taking the vectors in turn keeps the multipliers busy.
 func (r *decoder[V, P]) followChain(vectors int) {
-	for step, link := range rootChain {
+	for step, link := range rootChain[:] {
 		from := &r.chain[step]
 		for turn := range link.squarings {
 			to := &r.squares[turn%2]

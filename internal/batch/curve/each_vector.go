@@ -61,6 +61,7 @@ func (m *machine[V, P]) fillTables(lists *[lanes][]Term, terms, size int) {
 	m.buckets = resize(m.buckets, terms*lanes*(size+1))
 	multiple, entry := &r.weighed, &r.next
 	for i := range terms {
+		beforeCopying()
 		for lane, list := range lists {
 			p := &Base
 			if i < len(list) {
@@ -77,6 +78,7 @@ func (m *machine[V, P]) fillTables(lists *[lanes][]Term, terms, size int) {
 			a := entry.addend()
 			P(&a.sum).butterfly(&a.difference, &multiple.y, &multiple.x)
 			P(&a.product).multiply(&multiple.t, &r.twoD)
+			beforeCopying()
 			entry.t = multiple.z
 			for lane := range r.at {
 				r.at[lane] = tableIndex(i, lane, size, k)
@@ -109,5 +111,6 @@ func (m *machine[V, P]) double(p *vectorPoint[V], n int) {
 }
 
 func (m *machine[V, P]) setIdentity(p *vectorPoint[V]) {
+	beforeCopying()
 	*p = vectorPoint[V]{y: m.decoder.one, z: m.decoder.one}
 }

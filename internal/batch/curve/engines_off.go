@@ -3,3 +3,5 @@
 package curve
 
 func processorEngines() []engineKind { return nil }
+
+func beforeCopying() {}

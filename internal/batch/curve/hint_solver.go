@@ -22,8 +22,8 @@ import fp "github.com/cloudflare/circl/math/fp25519"
 // a solver holds no pointers. Numbers in brackets are loosenesses.
 type solver[V any, P vector[V]] struct {
 	equation[V, P]
-	half, spare V
-	t           [8]V
+	zero, half, spare V
+	t                 [8]V
 
 	// For each hint.
 	s, e2, r, e3Top, e3Bottom [HintedRun / Group]V
@@ -31,7 +31,7 @@ type solver[V any, P vector[V]] struct {
 	u, v, top, bottom [HintedRun / lanes]V
 
 	products [HintedRun/lanes + 8]V // for invert: each level is half the last, rounded up
-	bytes    [2][lanes]fp.Elt
+	bytes    [PerHint + 1][lanes]fp.Elt
 }
 
 func (*decoder[V, P]) newSolver() hintSolver {
@@ -65,20 +65,21 @@ func four[V any](vectors *[HintedRun / lanes]V, g int) *[PerHint]V {
 
 func (h *solver[V, P]) load(g int, encodings *[Group][32]byte, hints []byte) {
 	u, v, a := four(&h.u, g), four(&h.v, g), four(&h.top, g)
-	for i := range PerHint {
-		ys := &h.bytes[0]
-		for lane := range ys {
-			setY(&ys[lane], &encodings[PerHint*lane+i])
+	ys, sums := h.bytes[:PerHint], &h.bytes[PerHint]
+	beforeCopying()
+	for lane := range lanes {
+		for i := range PerHint {
+			setY(&ys[i][lane], &encodings[PerHint*lane+i])
 		}
-		h.coefficients(&u[i], &v[i], ys)
+		sums[lane] = fp.Elt(hints[HintSize*lane:])
+	}
+	for i := range PerHint {
+		h.coefficients(&u[i], &v[i], &ys[i])
 	}
 	for i := range PerHint {
 		P(&a[i]).multiply(&u[i], &v[i])
 	}
-	for lane := range lanes {
-		h.bytes[1][lane] = fp.Elt(hints[HintSize*lane:])
-	}
-	P(&h.s[g]).load(&h.bytes[1])
+	P(&h.s[g]).load(sums)
 }
 
 // findCoefficients finds e₂, r, and e₃ as a fraction.
@@ -197,7 +198,7 @@ func (h *solver[V, P]) invertByHalves(values, spare []V) bool {
 		return false
 	}
 	for i := range pairs {
-		h.spare = values[2*i]
+		P(&h.spare).add(&values[2*i], &h.zero) // a copy, without beforeCopying
 		P(&values[2*i]).multiply(&products[i], &values[2*i+1])
 		P(&values[2*i+1]).multiply(&products[i], &h.spare)
 	}
