@@ -162,7 +162,7 @@ func (r *Receiver) takeState(req *http.Request, body io.Reader) error {
 		return err
 	}
 	store := func(in io.Reader) error { return durable.Stream(archive.StatePath(r.incoming()), 0o644, copyFrom(in)) }
-	expand := func(in io.Reader) error { return fanOut(copyFrom(s2.NewReader(in)), load, store) }
+	expand := func(in io.Reader) error { return fanOut(expanded(in), load, store) }
 	passOn := func(in io.Reader) error {
 		if len(chain) == 0 {
 			return nil
@@ -178,6 +178,15 @@ func (r *Receiver) takeState(req *http.Request, body io.Reader) error {
 	}
 	r.state = loaded
 	return nil
+}
+
+// expanded undoes compressed. One core would be slower than the network.
+func expanded(in io.Reader) func(io.Writer) error {
+	const cores = 4
+	return func(w io.Writer) error {
+		_, err := s2.NewReader(in).DecodeConcurrent(w, cores)
+		return err
+	}
 }
 
 // takeFiles completes the seed, and gives it its name.
