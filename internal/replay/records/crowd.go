@@ -13,6 +13,7 @@ import (
 func (s *Shard) noteRagged(k key, name *number.Range) {
 	if prefix := rules.CoveringPrefix(*name); prefix != *name {
 		s.ragged[prefix] = append(s.ragged[prefix], k)
+		s.mostRagged = max(s.mostRagged, len(s.ragged[prefix]))
 	}
 }
 
@@ -20,12 +21,15 @@ func (s *Shard) noteRagged(k key, name *number.Range) {
 // are too few to matter.
 func (s *Shard) crowd(name *entry.Name) iter.Seq2[entry.Name, rules.Record] {
 	const kinds = 2
-	prefix := rules.CoveringPrefix(name.Range)
-	ragged := s.ragged[prefix]
-	if len(ragged)+kinds < rules.MaxCrowd {
+	if s.mostRagged+kinds < rules.MaxCrowd {
 		return nil
 	}
 	return func(yield func(entry.Name, rules.Record) bool) {
+		prefix := rules.CoveringPrefix(name.Range)
+		ragged := s.ragged[prefix]
+		if len(ragged)+kinds < rules.MaxCrowd {
+			return
+		}
 		aligned := []key{s.keyOf(&entry.Name{Kind: entry.KindHolding, Range: prefix}), s.keyOf(&entry.Name{Kind: entry.KindAssignment, Range: prefix})}
 		others := reader{shard: s} // the shard's own holds the change in hand
 		var other entry.Name

@@ -26,18 +26,15 @@ type Shard struct {
 	number int
 	upper  upper
 
-	table table
+	table recordTable
 	arena arena
 	names fieldNames
 	// odd has the ranges that have no shape, and oddNumbers their places in it.
 	odd        []number.Range
 	oddNumbers map[number.Range]uint64
-	// ragged has, by covering prefix, the names that are not prefixes.
-	ragged map[number.Range][]key
-
-	// signers remembers the editor of each of words, where it has been looked up.
-	words   []byte
-	signers []*editor
+	// ragged has, by covering prefix, the names that are not prefixes. No list is longer than mostRagged.
+	ragged     map[number.Range][]key
+	mostRagged int
 
 	// The chunk in hand. effect is the next to follow, and effects those after it.
 	chunk   *stage.Chunk
@@ -65,7 +62,7 @@ type Shard struct {
 // New returns the plan's nth shard, with no records.
 func New(plan *stage.Plan, n int) *Shard {
 	s := &Shard{plan: plan, number: n, earlier: plan.Earlier.Finder()}
-	s.upper = upper{plan: plan, numbers: map[entry.HolderID]uint32{}, editors: map[word]*editor{}, orders: map[rules.Subject]entry.Stamp{}}
+	s.upper = upper{plan: plan, numbers: map[entry.HolderID]uint32{}, orders: map[rules.Subject]entry.Stamp{}}
 	// Small arrays would share their cache lines with those of other shards.
 	s.reader = reader{shard: s, near: make([]*title, 0, 32)}
 	s.keys = make([]sig.PublicKey, 0, 8)
@@ -78,7 +75,7 @@ func New(plan *stage.Plan, n int) *Shard {
 func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects) []stage.Skip {
 	s.chunk, s.effects, s.whole, s.ordinaryUntil = c, effects, batch.Whole, 0
 	s.nextEffect()
-	s.useWords(c.Words)
+	s.upper.editors.use(c.Words)
 	fields := batch.Fields
 	for group := range slices.Chunk(batch.Tuples, groupSize) {
 		fields = s.applyGroup(group, fields)
@@ -107,35 +104,6 @@ func (s *Shard) followUpTo(index uint64) {
 	}
 }
 
-func (s *Shard) useWords(words []byte) {
-	if len(words) == 0 {
-		return
-	}
-	if len(s.words) == 0 || &s.words[0] != &words[0] {
-		clear(s.signers)
-		s.signers = s.signers[:0]
-	}
-	s.words = words
-	if n := len(words) / stage.WordSize; n > len(s.signers) {
-		s.signers = slices.Grow(s.signers, n-len(s.signers))[:n]
-	}
-}
-
-func (s *Shard) wordOf(t *stage.Tuple) *word { return (*word)(s.words[int(t.Word)*stage.WordSize:]) }
-
-// ordinarySigner returns the editor who signed t, if that is an ordinary one.
-func (s *Shard) ordinarySigner(t *stage.Tuple) *editor {
-	e := s.signers[t.Word]
-	if e == nil || !e.ordinary {
-		e = s.upper.editors[*s.wordOf(t)]
-		s.signers[t.Word] = e
-		if e == nil || !e.ordinary {
-			return nil
-		}
-	}
-	return e
-}
-
 // isOrdinary follows the effects up to the change at index. It reports whether its
 // signature holds, its context is right, and no earlier recovery skipped it.
 func (s *Shard) isOrdinary(index uint64) bool {
@@ -158,12 +126,12 @@ func (s *Shard) applyGroup(group []stage.Tuple, fields []byte) []byte {
 	s.reserve(len(group), base+uint64(group[0].Place))
 	var found [groupSize]*record
 	s.fetch(group, fields, &found)
-	table := &s.table.records[0]
+	first := &s.table.records[0]
 	for i := range group {
 		t, r := &group[i], found[i]
 		index := base + uint64(t.Place)
 		ordinary := index < s.ordinaryUntil || s.isOrdinary(index)
-		if table != &s.table.records[0] { // an import has moved the records
+		if first != &s.table.records[0] { // an import has moved the records
 			r = nil
 		}
 		if t.Shape == stage.NoShape {
@@ -187,8 +155,8 @@ func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.F
 	if !r.isQuick() && !s.relocate(r) {
 		return false
 	}
-	e := s.ordinarySigner(t)
-	if e == nil || e.holder != r.title.Value.holder || t.Age > rules.Window {
+	e := s.upper.editors.numbered(t.Word)
+	if e == nil || !e.ordinary || e.holder != r.title.Value.holder || t.Age > rules.Window {
 		return false
 	}
 	stamp := entry.Stamp{Seen: index - uint64(t.Age), Seq: t.Seq}
@@ -221,7 +189,7 @@ func (s *Shard) relocate(r *record) bool {
 // changes are likely to need. Only in short loops do the misses overlap.
 func (s *Shard) fetch(group []stage.Tuple, fields []byte, found *[groupSize]*record) {
 	var homes [groupSize]int32
-	var sum uint64
+	sum := s.upper.editors.fetch(group)
 	for i := range group {
 		homes[i] = int32(s.home(group[i].Name, tagOf(group[i].Shape, group[i].Kind)))
 	}
@@ -254,14 +222,9 @@ func (s *Shard) fetch(group []stage.Tuple, fields []byte, found *[groupSize]*rec
 	for _, n := range lines[:count] {
 		sum += uint64(s.arena.line(n)[0])
 	}
-	for i, r := range found[:len(group)] {
+	for _, r := range found[:len(group)] {
 		if r != nil && r.title != nil {
 			sum += uint64(r.title.Range.Family)
-		}
-		if group[i].Shape != stage.NoShape {
-			if e := s.signers[group[i].Word]; e != nil {
-				sum += uint64(e.holder)
-			}
 		}
 	}
 	s.warmed += sum

@@ -43,8 +43,8 @@ type record struct {
 	whole bool
 }
 
-// A table holds records in place, and is probed linearly.
-type table struct {
+// A recordTable holds records in place, and is probed linearly.
+type recordTable struct {
 	records []record
 	count   int
 }
@@ -56,7 +56,7 @@ func (s *Shard) home(nameBits uint64, t tag) int {
 }
 
 // seek returns the record with this name, or else the empty place where it belongs.
-func (t *table) seek(home int, nameBits uint64, tag tag) *record {
+func (t *recordTable) seek(home int, nameBits uint64, tag tag) *record {
 	for i := home; ; i++ {
 		if i == len(t.records) {
 			i = 0
@@ -119,8 +119,9 @@ func (s *Shard) reserve(n int, index uint64) {
 			live++
 		}
 	}
-	s.table = table{records: make([]record, max(1<<10, (live+n)*9/4)), count: live}
+	s.table = recordTable{records: make([]record, max(1<<10, (live+n)*9/4)), count: live}
 	odd := s.odd
+	s.mostRagged = 0
 	s.odd, s.oddNumbers, s.ragged = nil, map[number.Range]uint64{}, map[number.Range][]key{}
 	for i := range old {
 		r := &old[i]

@@ -19,34 +19,17 @@ type upper struct {
 	// holders are by their numbers.
 	holders []holder
 	numbers map[entry.HolderID]uint32
-	editors map[word]*editor
+	editors editors
 	titles  spans.Map[holding]
 	orders  map[rules.Subject]entry.Stamp
-	// near is the titles over the addresses of the change in hand.
-	near []*title
+	// near is the titles over the addresses of the change in hand. signer, if not nil, is its only one.
+	signer *editor
+	near   []*title
 }
 
 type holder struct {
 	id         entry.HolderID
 	lastResort bool
-}
-
-// A word is a holder and a key.
-type word [stage.WordSize]byte
-
-func wordOf(id *entry.HolderID, key []byte) (w word) {
-	copy(w[copy(w[:], id[:]):], key)
-	return w
-}
-
-// An editor is a contact with the edit role.
-type editor struct {
-	holder uint32
-	// signer is as in rules.Write.
-	signer uint32
-	// ordinary says that its signature alone authorizes an edit, and makes no order.
-	// It is cleared when the role is taken, for those who still point here.
-	ordinary bool
 }
 
 // A holding is who holds some addresses, and the latest transfers that dropped each
@@ -81,10 +64,9 @@ func (u *upper) follow(e *stage.Effect) {
 	case stage.Edits:
 		w, key := wordOf(&u.holders[e.Holder].id, e.Bytes), sig.PublicKey(e.Bytes)
 		if e.Flag {
-			u.editors[w] = &editor{holder: e.Holder, signer: rules.SignerOf(key), ordinary: u.plan.IsOrdinary(key)}
+			u.editors.grant(&w, editor{holder: e.Holder, signer: rules.SignerOf(key), edits: true, ordinary: u.plan.IsOrdinary(key)})
 		} else {
-			u.editors[w].ordinary = false
-			delete(u.editors, w)
+			u.editors.revoke(&w)
 		}
 	case stage.Added:
 		u.titles.Insert(e.Numbers, holding{holder: e.Holder})
@@ -140,7 +122,11 @@ func (u *upper) Holder(id entry.HolderID) (rules.Holder, bool) {
 
 // Roles implements rules.Upper for the edit role.
 func (u *upper) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
-	if u.editors[wordOf(&id, key[:])] != nil {
+	e := u.signer
+	if e == nil {
+		e = u.editors.find(new(wordOf(&id, key[:])))
+	}
+	if e != nil && e.edits {
 		return entry.RoleEdit
 	}
 	return 0

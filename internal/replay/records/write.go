@@ -10,14 +10,23 @@ import (
 
 // writeTuple has the rules apply the change that t stands for. r is its record, or the place for one.
 func (s *Shard) writeTuple(t *stage.Tuple, index uint64, r *record, fields entry.Fields) {
-	op, w := &s.op, s.wordOf(t)
+	op, w := &s.op, s.upper.editors.word(t.Word)
 	op.Action, op.Holder, op.Name.Kind, op.Fields = t.Action, entry.HolderID(w[:]), t.Kind, fields
 	t.Shape.Restore(t.Name, &op.Name.Range)
 	t.Shape.Restore(t.Name, &op.Addresses)
 	s.keys = s.chunk.AppendSigners(s.keys[:0], index, w[len(op.Holder):])
 	// No ruling voids a tuple, so its ID can wait until it is skipped.
 	s.act = rules.Act{Index: index, Context: s.chunk.Context, Stamp: entry.Stamp{Seen: index - uint64(t.Age), Seq: t.Seq}, Op: op, Signers: s.keys}
+	e := s.upper.editors.numbered(t.Word)
+	if r.tag == 0 && e != nil && e.title != nil && e.title.Range.Contains(op.Name.Range) {
+		r.title = e.title
+	}
+	s.upper.signer = e
 	s.write(op, r, key{t.Name, tagOf(t.Shape, t.Kind)})
+	s.upper.signer = nil
+	if e != nil && t.Action == entry.CodeCreateRecord {
+		e.title = r.title
+	}
 }
 
 // writeWhole has the rules apply the next of the changes that no tuple stands for.
