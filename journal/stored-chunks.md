@@ -1,0 +1,85 @@
+# Moving chunks as they are stored
+
+**Problem.** A replay took entries from a reader that decoded and hashed them, and a node's came as tiles, which the node
+decoded, hashed and compressed again. With only mirrors left a recovery took 3.2 times as long. Stitched chunks were all
+held in memory until the seed was written, and a new replica took 73 times as long as the recovery to hold the log.
+
+**Design.** One fetcher (`internal/archive/stored`) gets stored bytes from directories and nodes for whoever proves them: the
+scan, or a node that refills. A node serves byte ranges of its files with `sendfile`. A source is only two calls, an index and a
+range, so disks and nodes share all the rest. An API by chunk would save a round trip a segment, but the dictionary and the chunk
+must come from one version of one file, and reading ahead hides that trip anyway.
+
+All figures are from a 32-core machine under a load of 40 to 130, so processor time is the measure, and wall times are rough.
+
+## Each lever by itself
+
+`verify --log` of 15 million changes, two runs in turn, in seconds of processor time. The reader rows have no hints.
+
+| Source and way | Verifier: user + system | Mirrors |
+|---|---|---|
+| Cold directory, by the reader | 44.2 + 3.1; 43.7 + 3.2 | |
+| Stored, without hints | 38.8 + 1.3; 38.4 + 0.8 | |
+| Stored, with hints, through the page cache | 31.3 + 2.5; 31.9 + 5.8 | |
+| The same by direct reads (kept) | 30.3 + 1.3; 32.0 + 6.1 | |
+| The same without asking for huge pages | 30.0 + 1.2; 32.1 + 4.7 | |
+| Three mirrors on loopback, by tiles | 57.8 + 12.6; 60.0 + 16.4 | 89.5; 83.8 |
+| The same as stored (kept) | 32.2 + 2.1; 32.0 + 5.3 | 1.3; 1.2 |
+| A directory without hints, and mirrors with them | 31.9 + 3.5; 31.4 + 2.1 | 0.3; 0.3 |
+| A directory with false hints | 38.5 + 3.7; 39.0 + 3.2 | |
+| The same, and mirrors with true ones | 32.5 + 3.5; 32.7 + 2.2 | 0.3; 0.2 |
+
+System time is mostly new pages, and its noise here is larger than the gain of direct reads. They are kept because earlier trials
+measured 7 ns a change against 11 to 185, and because they leave a replica's page cache alone. Advice on huge pages shows no gain,
+since a replay's heap already has it. It is there for nodes that refill.
+
+## The fetcher alone
+
+6.4 GB, with 32 takers that sleep 100 ms a chunk in spans of up to 8, so the floor is 3.2 s. A distant node sleeps 50 ms for a
+request, and 50 ms more for each 3 MiB.
+
+| Source | Seconds | Processor time an entry |
+|---|---|---|
+| Disk, with takers that do not sleep | 1.5 (4.4 GB/s) | 19 ns |
+| Disk, not read ahead; read ahead | 3.63; 3.36 | 29; 21 ns |
+| Three nodes on loopback | 3.48 | 110 ns, both ends |
+| Three distant nodes, not read ahead | 7.4 | |
+| The same, with 2; 10; 18 spans announced | 4.8; 4.2; 4.0 | |
+| One distant node, with 18 | 4.8 | |
+
+So the replay announces a span for every two scanners. We guessed that most of the 0.8 s that remains was the window opening too
+slowly, but opening it twice as fast changed nothing. With real processes on 8 cores, and a proxy that adds 50 ms and has a window of
+4 MiB, `verify --log` took 5.3 and 5.0 s from one mirror and 5.6 and 4.8 s from three, against 4.4 and 4.3 s from a directory.
+
+A second source is asked only after a multiple of its own usual time, because on a full link every request is slow, and a fixed
+timeout would ask for everything twice. A directory with damage keeps its place, so that the findings list all of it. A refusal by
+the scan is never called damage until a reader agrees, since the scan also declines true chunks that are very large.
+
+## Every copy is damaged
+
+`export` of 6 million changes from two copies, each with one flipped bit in every chunk: user seconds, and peak MiB.
+
+| Damage | 0.3.0 | The reader keeps its chunk's copies; blocks are mixed | Tiles and entries too, by the encoder | The same, stored whole (kept) |
+|---|---|---|---|---|
+| None | 25; 3,000 | 12.5; 2,000 | | |
+| In different blocks | 70; 9,900 | 18; 2,450 | | |
+| In the same block | 250; 12,100 | 45; 6,000 | 19.5; 4,030 | 19.3; 2,590 |
+
+The stitching reader cached three chunks' copies for 32 cores, so each core kept reading the others' out. It now holds its own.
+Comparing stored bytes is cheaper still, as only the disputed blocks are decoded. Encoding a stitched block properly meant loading
+the dictionary into maps for each chunk, whose garbage cost 1.4 GB. Damage to both dictionaries, or in one tile by turns, still takes the reader.
+
+Stitched chunks are written as they are proven, and linked into the seed. In a recovery of 6 million changes with damage in different
+blocks, the peak was 2,637 MiB against 2,272 for a clean one. For 0.3.0 it was 3,836 against 726.
+
+## Refilling
+
+A node used to copy a directory's file unchecked and check it later, at a quarter of one core, or to fetch tiles and encode them
+again under the lock that sealing needs. Now it proves each chunk on its way in, in one pass that also finds the documents, and takes
+the lock only to commit. A new replica held 15 million changes, with hints and documents, 9.1 s after its start on 32 cores and 11.3 s on 8,
+from three mirrors' URLs. That includes the 3 s for which it first rests. The recovery took 5.7 s. A fifth of its processor time is the
+kernel clearing pages for the page cache, which direct writes would save.
+
+At 30,000 lookups a second on 8 cores, p99 was 84 and 36 ms during the refill, and 12 to 41 ms after it. The machine's load was over 100,
+so that neither shows nor rules out a cost.
+
+The daily check mends hints by decoding with them, and makes them again only if that takes a square root too many.
