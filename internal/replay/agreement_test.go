@@ -74,6 +74,30 @@ func TestTheFastReplayFindsTheOneBadSignatureInACleanLog(t *testing.T) {
 	}
 }
 
+// These limits matter only to a record that nothing else has touched for a while.
+func TestTheFastReplayKeepsTheLimitsOnQuietRecords(t *testing.T) {
+	h := newHistory(1)
+	eachName := func(names []entry.Name, do func()) {
+		for _, h.focus = range names {
+			h.flawlessly(do)
+		}
+	}
+	names := make([]entry.Name, 100)
+	for i := range names {
+		names[i] = h.name()
+	}
+	eachName(names[:50], h.overfill)
+	eachName(names[50:], func() { h.write(entry.CodeCreateRecord, h.fields(3, false)) })
+	h.log.size += rules.Window + 10
+	eachName(names[50:], func() {
+		h.edgeOdds = 1
+		h.write(entry.CodeEditRecord, h.fields(3, false))
+	})
+	job := h.job()
+	job.Pending.VoidIrregular = &rules.Stretch{End: job.Size}
+	compareEveryWay(t, h, job, replayPlainly(h.log, job))
+}
+
 func compareEveryWay(t *testing.T, h *history, job replay.Job, want outcome) {
 	job.Workers, job.Shards = 1+h.IntN(4), pick(h.dice, 0, 1, 2, 3, 7, 64)
 	compare(t, "from entries", job, want)
