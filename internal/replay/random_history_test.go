@@ -50,7 +50,8 @@ type temper struct {
 	// edgeOdds is that of a stamp at the edge of its window.
 	edgeOdds int
 	// calm leaves out all that makes the replay apply a chunk's holders and holdings on one core.
-	calm bool
+	// ordersToo lets the trustees sign all the same.
+	calm, ordersToo bool
 }
 
 const never = 1 << 30
@@ -139,7 +140,7 @@ func (h *history) open(e rules.Epoch) {
 	h.epochs = append(h.epochs, e)
 	rules.OpenEpoch(h.txn, e)
 	if len(h.epochs) > 1 && h.oneIn(2) { // a replay does not count on the record being logged first
-		h.flawlessly(h.recordChange)
+		h.flawlessly(pick(h.dice, h.recordChange, h.upperChange))
 	}
 	h.log.append(entry.EpochParts([]byte("record"))[0])
 }
@@ -172,10 +173,13 @@ func (h *history) episode(chunks, changes int) {
 
 // calmChunks logs so many calm chunks, with much trade and many changes to holders.
 func (h *history) calmChunks(chunks, changes int) {
+	withdrawn := h.withdrawByOrder()
 	usual := h.temper
 	h.calm, h.upperOdds, h.tradeOdds = true, pick(h.dice, 2, 6), pick(h.dice, 3, 8)
-	for range chunks {
+	for n := range chunks {
 		h.log.size += replay.ChunkSize - h.log.size%replay.ChunkSize
+		h.ordersToo = n > 0 && h.oneIn(2)
+		h.signAndLog(withdrawn, h.partiesTo(withdrawn.Op.(*entry.Transfer)))
 		h.run(h.log.size + uint64(changes))
 	}
 	h.log.size += replay.ChunkSize - h.log.size%replay.ChunkSize

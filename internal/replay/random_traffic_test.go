@@ -91,8 +91,20 @@ func (h *history) trade() {
 	}
 }
 
+func (h *history) partiesTo(op *entry.Transfer) []*fastsign.Key {
+	return slices.Concat(h.signersFor(op.From, entry.RoleTransfer), h.signersFor(op.To, entry.RoleTransfer))
+}
+
+// withdrawByOrder returns a draft of a transfer that the trustees have withdrawn.
+func (h *history) withdrawByOrder() *entry.Change {
+	seller := h.holderAt(h.focus.Range)
+	c := h.draft(&entry.Transfer{From: seller, To: pick(h.dice, h.holders...), Range: h.focus.Range})
+	h.submit(&entry.Withdraw{Holder: seller, Transfer: c.ID()}, h.trustees[:2])
+	return c
+}
+
 func (h *history) transfer(op *entry.Transfer) {
-	keys := slices.Concat(h.signersFor(op.From, entry.RoleTransfer), h.signersFor(op.To, entry.RoleTransfer))
+	keys := h.partiesTo(op)
 	if !h.oneIn(10) {
 		keys = append(keys, h.registrar)
 	}
@@ -189,7 +201,7 @@ func (h *history) signersFor(holder entry.HolderID, role entry.Roles) (keys []*f
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 0 || h.oneIn(h.orderOdds) && !h.calm {
+	if len(keys) == 0 || h.oneIn(h.orderOdds) && h.maySign(h.trustees[0]) {
 		return h.trustees[:pick(h.dice, 1, 2, 2)]
 	}
 	if role == entry.RoleEdit && !h.oneIn(h.faultOdds) {
@@ -199,7 +211,7 @@ func (h *history) signersFor(holder entry.HolderID, role entry.Roles) (keys []*f
 }
 
 func (h *history) maySign(key *fastsign.Key) bool {
-	return !h.calm || !slices.Contains(h.keys[:everTrustees], key)
+	return !h.calm || h.ordersToo || !slices.Contains(h.keys[:everTrustees], key)
 }
 
 // stamp is usually fresh. Otherwise it is at one of the edges that the rules have.
@@ -233,6 +245,7 @@ func (h *history) draft(op entry.Op) *entry.Change {
 func (h *history) submit(op entry.Op, keys []*fastsign.Key) { h.signAndLog(h.draft(op), keys) }
 
 func (h *history) signAndLog(c *entry.Change, keys []*fastsign.Key) {
+	c.Signatures = nil
 	for i, key := range keys {
 		if slices.Contains(keys[:i], key) || !h.maySign(key) {
 			continue
