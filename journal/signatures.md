@@ -5,7 +5,8 @@
 Recovery checks every signature. 600 million changes in 120 s on 32 cores leave 6.4 µs of core time
 for each, and the checks may have about 3.5 of them. `crypto/ed25519.Verify` takes twenty times that.
 
-The sections up to "The second round" describe the code at 67fed57.
+The sections up to "The second round" describe the code at 67fed57, and that one describes 0.3.0.
+"The third round" describes today's, with `hints.md` and `sums.md`.
 
 ## What was tried
 
@@ -229,12 +230,122 @@ The search gained less than the first sum, so its ratio is now 2.2. Groups that 
 cost 1.03 and 1.06, paired. In a recovery shaped with `short-lived-keys`, the checks cost only about
 0.1 µs a change more than in the standard one; the rest of its delay is in applying the key changes in order.
 
+## The third round
+
+Of 0.3.0's 2,600 ns a change, decoding took 490, the sums 632, and SHA-512 and scalars 155. `hints.md`
+covers decoding and `sums.md` the sum over the points. This section covers the rest, and the whole.
+
+The Zen 5 machine had a load of 50 to 100 on 32 cores throughout. Figures are ns of processor time a
+signature on one thread. `BenchmarkShape` at 0.3.0 and `BenchmarkSpan` at 30b2fbb ran in turn, three times.
+The AVX2 figures are from before its SHA-512.
+
+| Median | AVX-512 | AVX2 | Plain build |
+|---|---|---|---|
+| 0.3.0 | 2,341 | 3,951 | 6,247 |
+| **With hints** | 613 | 1,671 | 2,115 |
+| Without | 1,243 | 2,850 | 4,992 |
+| 0.3% bad: 0.3.0; now | 5,039; 2,367 | 10,146; 4,922 | 11,376; 7,071 |
+| Keys used one to three times: 0.3.0; now | 2,905; 1,918 | 5,648; 3,438 | 8,635; 5,472 |
+
+Each lever was then switched off by itself in one program (ed614cb), and the variants ran in turn seven
+times. A span is 16 batches of 56,000, by 20,000 keys. The best run is near a core alone.
+
+| Best, median | AVX-512 | AVX2 | Plain build |
+|---|---|---|---|
+| **All levers** | 349, 542 | 796, 1,087 | 1,475, 1,677 |
+| No hints | 941, 1,238 | 1,958, 2,256 | 3,535, 4,287 |
+| Every hint false | 1,117, 1,242 | 1,986, 2,276 | 3,627, 4,362 |
+| Each batch summed by itself | 517, 742 | 1,287, 1,435 | 1,917, 2,616 |
+| No loops that only read keys ahead | 375, 540 | 895, 1,101 | 1,419, 2,074 |
+| **0.3% bad** | 1,589, 1,747 | 3,315, 3,633 | 4,730, 6,824 |
+| The same, with the search's sums taken one at a time | 2,343, 2,964 | 4,216, 5,114 | the same code |
+
+### One sum for a span
+
+A chunk has about 8,000 keys for 57,000 signatures, and a segment 34,000 for 910,000. The long sum is also
+cheaper the longer it is. But a span's sum that fails must lead to a few signatures among 910,000.
+
+| What a span keeps | Memory for each worker | A failure costs |
+|---|---|---|
+| Every signature (counted, not built) | 120 MB | a search |
+| Nothing (counted, not built) | none | the whole span again |
+| A finished sum of points for each chunk, and its keys' scalars (ebbb2b6) | 12 MB | one chunk again |
+| **A copy of the running sum's bins after each chunk, and its keys' scalars** | 40 MB | one chunk again |
+
+Finishing a sum for each chunk cost about 50 ns a signature (`sums.md`), and the copies cost about 4. On a
+failure, halving over those copies names the chunk, and the caller queues it again. A whole verifier holds 71 MiB.
+
+That would double the work on a log with errors in every chunk. So a failure makes the verifier search the next
+batches before it sums them, until they come clean, and its first batch is never deferred. A search that goes first
+also saves the first sum, which could only have failed.
+
+### Keys
+
+We expected a dictionary's word numbers to beat hashing each key. They did not matter (ebbb2b6): finding keys and
+their accumulators took 29% of the check, nearly all of it in cache misses, one after another. Now each step
+takes a page of 2,048 signatures in a tight loop, so that the misses overlap, and the same work takes 15%. The
+hash itself is about 1%, and needs no care when the dictionary changes. The extra loops that only read ahead
+gain little, as the table shows. Each verifier now keeps its own decoded keys, and the shared cache is gone.
+
+### SHA-512 and scalars
+
+| ns on a shared core, median of three | Before | After |
+|---|---|---|
+| SHA-512 with AVX2: the library's, and four lanes | 341 | 219 |
+| Weighing s and h: a loop over the words, and straight lines in two halves | 60 | 51 |
+| Reducing a key's sum: the library's Montgomery form, and folding | 302 | 143 |
+
+With AVX-512 the rounds are now written out and messages are transposed in registers. That is 46 ns at best,
+and was not timed against the old form. Four lanes at first gained nothing, for the reason below.
+
+### SSE instructions among vectors
+
+On Zen 3, loading field elements took 8.5% of a profile of a whole recovery. The compiler makes the count
+of an unsigned right shift with an SSE instruction, even for a constant, and copies arrays with others. We
+believe that each switch between those and AVX costs about 100 cycles there: that fits the count of them.
+Zen 5 does not show it in the field's code. Counts now come from memory, and `beforeCopying` precedes copies
+in loops. To check a build, look in its disassembly for `movq` or `movups` beside `ymm` registers.
+
+### The search
+
+Its sums of a few keys are mostly doublings, which one point cannot spread over lanes. Now eight groups take a
+lane each (`SumEach`), so the search goes level by level and not group by group. A group that fails is summed
+again, so groups of rare keys are cut shorter.
+
+| Paired, at 0.3% bad | Against the choice |
+|---|---|
+| Groups not cut by their keys | 1.16 |
+| Groups that expect 0.7 errors, not 0.4 | 1.01 |
+| Probes of 3 bits, not 7 | 0.97, but errors made to cancel pass 18 times as often |
+| The groups' points also summed side by side | 1.05 |
+
+A recovery of 12 million changes with 0.3% bad took 45 s of processor time, and 80 s with 0.3.0 (one run each).
+The check still takes three to five times as long as on a clean log. Each key in a batch needs about 60
+additions in a short sum, and we know no way around that.
+
+### The single check stays on curve25519-voi
+
+`sig.Verify` on `filippo.io/edwards25519` (51d3528) is 20 lines, on a library that is better kept. With 0.3% bad
+the difference was lost in the noise. But every refusal goes through `sig.Verify`, and whoever holds the log key
+can log as many bad signatures as they like. A batch of those took 77 µs each, against 48.
+
+### Roofline
+
+| ns a signature, AVX-512, a core alone | Floor | Now |
+|---|---|---|
+| Decoding with hints | 32 | 45 |
+| SHA-512 | 20 | 30 |
+| Weighing s and h | 12 | 30 |
+| Queueing, and finding keys and their accumulators | 10 | 70 |
+| Σ zR and the keys' terms (`sums.md`) | 54 | 175 |
+| **Total** | **128** | **349** |
+
+Only the total was timed. The split comes from profiles, and the floors from counts of operations.
+
 ## Not built
 
-- SHA-512 in four lanes for AVX2. The library's takes 5% of that path's check, and it would be a second copy.
+- Weighing s and h in vectors. By count it would save about 2% of a recovery, with AVX-512 only, for a second copy of the code.
 - Affine buckets that share one inversion. They save one multiplication in seven, but have exceptional cases.
-- Tables of multiples for busy keys, for the search. Sums of a few keys are 12% to 33% of a search.
+- Tables of multiples for busy keys, for the search. Rare keys are most of its cost.
 - A cached 2^128 multiple of each key. It halves the windows but doubles the terms, so it saves no additions.
-- Storing part of each x coordinate in the log, to avoid the square roots that are a third to a half of the
-  check's time. The log's size has a target too.
 - Weights shorter than 127 bits. They would be faster, but would weaken the check below the scheme itself.

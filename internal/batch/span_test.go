@@ -183,6 +183,27 @@ func TestAFloodOfKeysDoesNotConfuseDeferredChunks(t *testing.T) {
 	checkSpan(t, batch.New(), []*chunk{clean, clean.spoiled(9), flood, clean, clean.spoiled(8)}, func() {})
 }
 
+func TestHintsAreDroppedEarlyOnlyIfMostAreFalse(t *testing.T) {
+	c := cleanChunks(7000)[0]
+	right := c.hints
+	someFalse, allFalse := slices.Clone(right), slices.Clone(right)
+	for i := 0; i < len(right); i += 64 {
+		someFalse[i]++
+	}
+	slices.Reverse(allFalse)
+	for i, hints := range [][]byte{right, someFalse, allFalse} {
+		v := batch.New()
+		c.hints = hints
+		c.queue(v)
+		if want := []int{len(right), len(right), 0}[i]; v.HintsKept() != want {
+			t.Errorf("case %d: %d bytes of hints are kept, want %d", i, v.HintsKept(), want)
+		}
+		if bad := v.Verify(); len(bad) > 0 {
+			t.Errorf("case %d: %v are refused", i, bad)
+		}
+	}
+}
+
 // BenchmarkSpan checks 16 chunks together, as a replay does.
 func BenchmarkSpan(b *testing.B) {
 	for _, s := range shapes {
