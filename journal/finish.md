@@ -27,7 +27,7 @@ A key of 185 bytes costs about 7 blocks of SHA-256: four for its value, one for 
 that is 105 ns. Writing its 380 bytes of memory takes 15 ns if the pages are the process's already. So one build or load
 needs about 0.7 s of processor time, with parsing. It takes 2.6 s to load and 6.7 s to build from keys in random order.
 
-The guess was that hashing would dominate. It is a tenth of the profile. The rest is memory:
+The guess was that hashing would dominate. It is about a sixth of the profile. The rest is memory:
 
 - **The first touch of a page** costs 0.65 ms a megabyte here in small pages, and up to 2.2 ms in huge ones, which the
   host must supply. Five replicas touch 9 GB.

@@ -1,0 +1,51 @@
+package incidents
+
+import (
+	"bytes"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/sig"
+)
+
+func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
+	s := breakIn(t)
+	s.Check(s.ReplaceWithWaitingReplicas(s.Context(), "", s.NewLogKey))
+	s.Check(s.Kill(s.Replicas...))
+	replica := s.Replicas[0]
+	flags := []string{"--source", s.Disk, "--deliver", must(sig.ReadKeyFile(replica.Key)).Public().String() + "@" + replica.Peer}
+	missed := func() bool {
+		return bytes.Contains(s.Recover(0, flags...).All, []byte(`"undelivered":["`+replica.Peer))
+	}
+	if !missed() {
+		t.Fatal("a replica that is down is not reported")
+	}
+
+	s.Check(s.Start(s.Context(), s.Replicas...))
+	for {
+		if conn, err := net.Dial("tcp", replica.Peer); err == nil {
+			s.Check(conn.Close())
+			break
+		}
+		if !s.Running(replica) || !sleep.For(s.Context(), 20*time.Millisecond) {
+			t.Fatal("the replica does not wait:", replica.LogTail())
+		}
+	}
+	if missed() {
+		t.Fatal("the second run did not deliver the seed")
+	}
+	s.Check(s.WaitServing(s.Context()))
+	s.JSON(0, "pool", "add", "203.0.113.0/24", "--trust", s.Trust, "--key", s.NewPoolKey)
+
+	// With the same flags, and no seed left, it starts from its own directory.
+	s.Check(s.Kill(replica))
+	s.Check(os.RemoveAll(replica.Seed))
+	s.Check(s.Start(s.Context(), replica))
+	s.Check(s.WaitServing(s.Context()))
+	if answer := must(s.Client().Find(s.Context(), "203.0.113.0/24")); answer.Holder == nil {
+		t.Error("the saved change is gone")
+	}
+}
