@@ -215,9 +215,10 @@ func BenchmarkSpan(b *testing.B) {
 				span, v := make([]*chunk, 16), batch.New()
 				for i := range span {
 					span[i] = chunkOf(s.generate(uint64(i), replayBatch))
-					if hints == "none" {
+					switch hints {
+					case "none":
 						span[i].hints = nil
-					} else if hints == "false" {
+					case "false":
 						slices.Reverse(span[i].hints)
 					}
 				}
