@@ -291,9 +291,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 		docs.resume(earlier.Documents, earlier.Tally)
 		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
 	}
-	if a.Pool != nil {
-		a.Log.Printf("this build cannot use workers, and replays on this machine alone")
-	}
+	job.Fleet = a.Pool.For(read)
 	meter := a.Log.Meter("replay", job.Size)
 	defer meter.Stop()
 	job.Progress = meter.Set

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"net"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -17,9 +20,11 @@ func init() { register(workerCommand) }
 func workerCommand() *cobra.Command {
 	var keyFile, listen string
 	var auditors []string
+	var server worker.Server
+	var memoryMiB int64
 	cmd := &cobra.Command{
-		Use: "worker", Short: "Check hashes and signatures for an audit or a recovery on another machine", Args: cobra.NoArgs,
-		Long: `Check hashes and signatures for an audit or a recovery on another machine.
+		Use: "worker", Short: "Share the replay of an audit or a recovery on another machine", Args: cobra.NoArgs,
+		Long: `Share the replay of an audit or a recovery on another machine.
 The audit believes what a worker says, so run one only on a clean machine.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			key, err := sig.ReadKeyFile(keyFile)
@@ -30,21 +35,37 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 			if err != nil {
 				return err
 			}
+			if err := checkDirectories(server.Sources); err != nil {
+				return err
+			}
 			listener, err := net.Listen("tcp", listen)
 			if err != nil {
 				return err
 			}
 			log := nodeLogger()
 			log.Info("listening", "address", listener.Addr().String(), "key", key.Public())
-			return worker.Serve(cmd.Context(), listener, key, allowed, log)
+			server.Key, server.Auditors, server.Log, server.Memory = key, allowed, log, memoryMiB<<20
+			return server.ServeAsProcess(cmd.Context(), listener)
 		},
 	}
 	f := cmd.Flags()
 	f.StringVar(&keyFile, "key", "", "this worker's key `file`")
 	f.StringVar(&listen, "listen", "", "the `host:port` to serve on")
 	f.StringArrayVar(&auditors, "auditor", nil, "a public `key` that may send it work (repeatable)")
+	f.StringArrayVar(&server.Sources, "source", nil, "a `directory` here with a copy of the log, or any of its segments (repeatable)")
+	f.Int64Var(&memoryMiB, "memory", 0, "the `MiB` of finished work to keep in memory (default: a third of the machine's)")
+	f.StringVar(&server.Scratch, "dir", "", "the `directory` for finished work beyond that (default: the system's for temporary files)")
 	command.Require(cmd, "key", "listen", "auditor")
 	return cmd
+}
+
+func checkDirectories(paths []string) error {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil || !info.IsDir() {
+			return errors.Join(fmt.Errorf("--source: %s is not a directory; give URLs to the audit or recovery, which passes them on", path), err)
+		}
+	}
+	return nil
 }
 
 // workerFlags let an audit or a recovery use workers.

@@ -51,16 +51,21 @@ func newClient(cert tls.Certificate, to Member) *Client {
 	// Calls share one HTTP/2 connection, since thousands can wait for one round.
 	shared := c.tls.Clone()
 	shared.NextProtos = []string{"h2"}
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared) }
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared, dialTimeout) }
 	c.http = direct.New(direct.Options{DialTLS: dial, Multiplex: true})
 	return c
 }
 
 // Dial opens an authenticated connection of the caller's own, for HTTP/1.1.
-func (c *Client) Dial(ctx context.Context) (net.Conn, error) { return c.dial(ctx, c.tls) }
+func (c *Client) Dial(ctx context.Context) (net.Conn, error) { return c.dial(ctx, c.tls, dialTimeout) }
 
-func (c *Client) dial(ctx context.Context, config *tls.Config) (net.Conn, error) {
-	plain, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.Addr)
+// DialPatiently is Dial for a machine that may be very busy, and is watched in another way.
+func (c *Client) DialPatiently(ctx context.Context) (net.Conn, error) {
+	return c.dial(ctx, c.tls, handshakeTimeout)
+}
+
+func (c *Client) dial(ctx context.Context, config *tls.Config, patience time.Duration) (net.Conn, error) {
+	plain, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", c.Addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w to %s: %w", ErrUnreached, c.Addr, err)
 	}

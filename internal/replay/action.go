@@ -1,8 +1,6 @@
 package replay
 
 import (
-	"encoding/binary"
-
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -11,7 +9,7 @@ import (
 
 // appendAction encodes an Action but for its index. change is empty if there is none.
 func appendAction(b, change []byte, signers []sig.PublicKey) []byte {
-	return appendKeys(codec.AppendBytes(b, change), signers)
+	return stage.AppendKeys(codec.AppendBytes(b, change), signers)
 }
 
 // Action is a change as a report shows it.
@@ -31,7 +29,7 @@ func readAction(r *codec.Reader, index uint64) Action {
 		a.Change, err = entry.ParseChange(b)
 		r.Fail(err)
 	}
-	a.Signers = readKeys(r)
+	a.Signers = stage.ReadKeys(r)
 	return a
 }
 
@@ -54,19 +52,4 @@ func opOf(action []byte) entry.Op {
 		return nil
 	}
 	return a.Change.Op
-}
-
-func appendKeys(b []byte, keys []sig.PublicKey) []byte {
-	b = binary.AppendUvarint(b, uint64(len(keys)))
-	for i := range keys {
-		b = append(b, keys[i][:]...)
-	}
-	return b
-}
-
-func readKeys(r *codec.Reader) (keys []sig.PublicKey) {
-	for range r.Count(32) {
-		keys = append(keys, r.Hash())
-	}
-	return keys
 }

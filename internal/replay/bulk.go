@@ -15,14 +15,10 @@ var growHeap = sync.OnceFunc(func() { memory.Expect(16 << 30) })
 
 // bulk replays the whole log in hash tables, and builds the Merkle trie once at the end.
 func (r *run) bulk(ctx context.Context) (*Result, error) {
-	if r.Size >= 1<<20 {
-		growHeap()
-	}
 	tables := holdings.NewTables()
 	p := r.newPipeline(new(Result), cmp.Or(r.Shards, r.shardsNeeded()), tables.NewSequence)
-	err := p.play(ctx, 0)
-	result, judged := p.finish()
-	if err := cmp.Or(err, judged); err != nil {
+	result, err := p.complete(p.play(ctx, 0))
+	if err != nil {
 		return nil, err
 	}
 	builder := state.NewBuilder()

@@ -28,6 +28,8 @@ type passage struct {
 type flight struct {
 	plan   *stage.Plan
 	budget int
+	// least is how many of the oldest entries are admitted whatever they take.
+	least uint64
 	// inspect sees each chunk on its scanner's goroutine.
 	inspect func(*stage.Chunk)
 
@@ -48,7 +50,7 @@ const usualChunk = 6 << 20
 
 // newFlight returns a flight from the entry at start, which lasts until stop is called.
 func newFlight(plan *stage.Plan, start uint64, budget int, inspect func(*stage.Chunk)) *flight {
-	f := &flight{plan: plan, budget: budget, inspect: inspect, ordered: start, done: start, taken: map[uint64]*passage{}, scanned: map[uint64]*passage{}}
+	f := &flight{plan: plan, budget: budget, least: 1, inspect: inspect, ordered: start, done: start, taken: map[uint64]*passage{}, scanned: map[uint64]*passage{}}
 	f.changed = sync.NewCond(&f.mu)
 	return f
 }
@@ -72,7 +74,9 @@ func (f *flight) await(ready func() bool) bool {
 }
 
 // hasRoom always admits the oldest chunk, or nothing would ever make room.
-func (f *flight) hasRoom(first uint64) bool { return f.used+usualChunk <= f.budget || first == f.done }
+func (f *flight) hasRoom(first uint64) bool {
+	return f.used+usualChunk <= f.budget || first < f.done+f.least
+}
 
 // HasRoom implements scan.Sink. It reserves the room, or another scanner could take
 // it, and leave the caller waiting with the oldest chunk in its hands.

@@ -1,11 +1,10 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/memory"
@@ -15,32 +14,33 @@ import (
 	"meridian.example/cadastre/internal/replay/stage"
 )
 
-// A pipeline runs the stages on this machine, each on goroutines of its own.
+// A pipeline runs the stages, each on goroutines of its own.
 type pipeline struct {
 	*run
 	plan     *stage.Plan
 	sequence *holdings.Sequence
-	shards   []*records.Shard
 	judge    *judge
+	// It has either shards of its own, or a crew that runs them and the scan.
+	shards []*records.Shard
+	crew   Crew
 
 	result Result
 	// lastChange is the index as of which tombstones are pruned in the end.
 	lastChange uint64
+	// counted is the end of the chunks that result has heard of.
+	counted uint64
 }
 
 // newPipeline adds to base, whose state the sequence goes on from.
 func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan) *holdings.Sequence) *pipeline {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
-	p := &pipeline{run: r, plan: plan.Prepare(), result: *base}
+	p := &pipeline{run: r, plan: plan.Prepare(), result: *base, counted: base.Size}
 	p.result.bad = slices.Clip(base.bad)
 	if base.Ledger == nil {
 		p.result.Ledger = newLedger(r.Scratch)
 	}
 	p.sequence, p.judge = newSequence(plan), newJudge(r, p.result)
 	p.sequence.Progress = r.Progress
-	for n := range shards {
-		p.shards = append(p.shards, records.New(plan, n))
-	}
 	return p
 }
 
@@ -56,36 +56,70 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	longest := max(1, min(longestSpan, allowed/4/usualChunk*2/3/scanners))
 	chunks := scanners*longest*3/2 + 4
 	f := newFlight(p.plan, start, chunks*usualChunk, p.reportDocuments)
-	group, ctx := errgroup.WithContext(ctx)
-	defer context.AfterFunc(ctx, f.stop)()
-
-	// The spans that wait here are being read ahead, which takes a distant source three round trips.
-	spans := make(chan span, 2+scanners/2)
-	group.Go(func() error { return p.cut(ctx, start, scanners, longest, spans) })
+	var appliers []applier
+	for n := range p.plan.Shards {
+		shard := records.New(p.plan, n)
+		p.shards = append(p.shards, shard)
+		appliers = append(appliers, func(_ context.Context, c *passage) ([]stage.Skip, error) {
+			return shard.Apply(&c.Chunk, &c.Records[n], c.Effects), nil
+		})
+	}
+	spans := make(chan span, 2)
+	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, start, scanners, longest, spans) }}
 	for range scanners {
-		group.Go(func() error { return p.scan(ctx, spans, f) })
+		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, f) })
 	}
-	queues, applied := make([]chan *passage, len(p.shards)), make(chan *passage, chunks)
-	var shards sync.WaitGroup
-	for n := range queues {
-		queues[n] = make(chan *passage, chunks)
-		shards.Go(func() { p.applyShard(n, queues[n], applied, f) })
+	return p.drive(ctx, f, chunks, fillers, appliers)
+}
+
+// A filler helps to put every chunk in the flight.
+type filler func(context.Context) error
+
+// An applier returns what some shards skipped of each chunk in turn.
+type applier func(context.Context, *passage) ([]stage.Skip, error)
+
+// drive takes the chunks that the fillers put in f through the later stages. Each queue holds depth of them.
+func (p *pipeline) drive(ctx context.Context, f *flight, depth int, fillers []filler, appliers []applier) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	defer context.AfterFunc(ctx, f.stop)()
+	var filling, shards sync.WaitGroup
+	for _, fill := range fillers {
+		filling.Go(func() {
+			if err := fill(ctx); err != nil {
+				fail(err)
+			}
+		})
 	}
-	group.Go(func() error {
-		err := p.applyOrdered(ctx, start, f, queues, applied)
+	queues, applied := make([]chan *passage, len(appliers)), make(chan *passage, depth)
+	for n, apply := range appliers {
+		queues[n] = make(chan *passage, depth)
+		shards.Go(func() {
+			for c := range queues[n] {
+				skips, err := apply(ctx, c)
+				if err != nil {
+					fail(err)
+					continue
+				}
+				c.noteSkips(n, skips, applied, f)
+			}
+		})
+	}
+	go func() {
+		p.applyOrdered(f, queues, applied)
 		for _, queue := range queues {
 			close(queue)
 		}
 		shards.Wait()
 		close(applied)
-		return err
-	})
+	}()
 	for c := range applied {
 		p.judge.take(append(c.shardSkips, c.Skips))
 		clear(c.shardSkips)
 		f.finish(c)
 	}
-	return group.Wait()
+	filling.Wait()
+	return context.Cause(ctx)
 }
 
 // longestSpan is the most chunks whose signatures are settled together. A longer span
@@ -117,10 +151,7 @@ func (p *pipeline) cut(ctx context.Context, start uint64, scanners, longest int,
 }
 
 func (p *pipeline) scan(ctx context.Context, spans <-chan span, f *flight) error {
-	scanner := &scan.Scanner{Plan: p.plan, Stored: p.Stored, NewReader: p.NewReader}
-	if p.From != nil {
-		scanner.Checked = stage.Checked{Size: p.From.Size, Bad: p.From.bad}
-	}
+	scanner := &scan.Scanner{Plan: p.plan, Checked: p.checked(), Stored: p.Stored, NewReader: p.NewReader}
 	for s := range spans {
 		if err := scanner.Span(ctx, s.first, s.end, f); err != nil {
 			return err
@@ -129,24 +160,33 @@ func (p *pipeline) scan(ctx context.Context, spans <-chan span, f *flight) error
 	return nil
 }
 
+// checked is what From found of the signatures.
+func (r *run) checked() stage.Checked {
+	if r.From == nil {
+		return stage.Checked{}
+	}
+	return stage.Checked{Size: r.From.Size, Bad: r.From.bad}
+}
+
 // applyOrdered takes each chunk through the holdings, and hands it to the shards.
-func (p *pipeline) applyOrdered(ctx context.Context, start uint64, f *flight, queues []chan *passage, applied chan<- *passage) error {
+func (p *pipeline) applyOrdered(f *flight, queues []chan *passage, applied chan<- *passage) {
 	defer p.sequence.Drain()
-	for start < p.Size {
+	for p.counted < p.Size {
 		c := f.next()
 		if c == nil {
-			return ctx.Err()
+			return
 		}
-		start = c.End
 		p.count(&c.Chunk)
 		p.sequence.Apply(&c.Work, func() { p.toShards(c, queues, applied) })
 	}
-	return nil
 }
 
 func (p *pipeline) toShards(c *passage, queues []chan *passage, applied chan<- *passage) {
 	if p.Progress != nil {
 		p.Progress(c.End)
+	}
+	if p.crew != nil {
+		p.crew.Follow(&c.Chunk, c.Effects)
 	}
 	c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
 	c.waiting.Store(int32(len(queues)))
@@ -160,6 +200,7 @@ func (p *pipeline) toShards(c *passage, queues []chan *passage, applied chan<- *
 
 // count notes what the scan found in the next chunk.
 func (p *pipeline) count(c *stage.Chunk) {
+	p.counted = c.End
 	p.result.Changes += c.Changes
 	p.lastChange = max(p.lastChange, c.LastChange)
 	p.result.noteBad(c.Bad)
@@ -171,23 +212,21 @@ func (p *pipeline) reportDocuments(c *stage.Chunk) {
 	}
 }
 
-func (p *pipeline) applyShard(n int, queue <-chan *passage, applied chan<- *passage, f *flight) {
-	for c := range queue {
-		skips := p.shards[n].Apply(&c.Chunk, &c.Records[n], c.Effects)
-		c.shardSkips[n] = skips
-		if len(skips) > 0 {
-			f.chargeSkips(c, len(skips))
-		}
-		// The last shard to finish a chunk sends it before it starts the next, so they stay in order.
-		if c.waiting.Add(-1) == 0 {
-			applied <- c
-		}
+// noteSkips takes those of the nth applier.
+func (c *passage) noteSkips(n int, skips []stage.Skip, applied chan<- *passage, f *flight) {
+	c.shardSkips[n] = skips
+	if len(skips) > 0 {
+		f.chargeSkips(c, len(skips))
+	}
+	// The last shard to finish a chunk sends it before it starts the next, so they stay in order.
+	if c.waiting.Add(-1) == 0 {
+		applied <- c
 	}
 }
 
-// finish completes the result, but for its state.
-func (p *pipeline) finish() (*Result, error) {
+// complete returns the result, but for its state, given how the play ended.
+func (p *pipeline) complete(played error) (*Result, error) {
 	p.result.Tally, p.result.Size = p.sequence.Finish(), p.Size
 	p.result.digest, p.result.given = p.digest(len(p.Epochs), p.Size, p.given), p.given
-	return &p.result, p.judge.finish(&p.result)
+	return &p.result, cmp.Or(played, p.judge.finish(&p.result))
 }

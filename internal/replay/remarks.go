@@ -36,17 +36,11 @@ func (r *Result) Remarks(first uint64) iter.Seq[*Remark] {
 }
 
 func appendRemark(b []byte, why Reasons, a *rules.Act) []byte {
-	b = append(b, byte(why.Irregular), byte(why.Forged))
-	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, why.Voided), why.Stolen), why.Expires)
-	b = append(b, why.Rival[:]...)
-	return appendWhole(b, stage.NewAction(a))
+	return appendWhole(why.Append(b), stage.NewAction(a))
 }
 
 func readRemark(index uint64, b []byte) Remark {
 	r := codec.NewReader(b)
-	why := Reasons{
-		Irregular: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()),
-		Voided: r.Bool(), Stolen: r.Bool(), Expires: r.Bool(), Rival: r.Hash(),
-	}
+	why := stage.ReadReasons(&r)
 	return Remark{index, why, r.Rest()}
 }

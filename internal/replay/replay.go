@@ -80,6 +80,8 @@ type Job struct {
 	Workers int
 	// Shards is how many ways to split the records, or 0 for what suits the cores.
 	Shards int
+	// Fleet, if set, scans the log and applies its record changes, unless only a tail is added.
+	Fleet Fleet
 
 	// From is an earlier result for a prefix of the same log, or nil. Its
 	// signatures are not checked again, and unless a new ruling reaches into
@@ -157,6 +159,12 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	}
 	if job.CheckSeals {
 		return r.extend(ctx, &Result{State: state.Empty()}, checked)
+	}
+	if r.Size >= 1<<20 {
+		growHeap()
+	}
+	if r.Fleet != nil && r.Size > 0 {
+		return r.spread(ctx)
 	}
 	return r.bulk(ctx)
 }
@@ -304,7 +312,7 @@ func (r *run) recallQuarantine(ctx context.Context) error {
 	if i < 0 || r.earlier != nil {
 		return nil
 	}
-	job := Job{IgnoreExpiries: true, Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Stored: r.Stored, Scratch: r.Scratch}
+	job := Job{IgnoreExpiries: true, Size: r.ruled[i].Index, Epochs: r.Epochs[:i+1], NewReader: r.NewReader, Workers: r.Workers, Stored: r.Stored, Fleet: r.Fleet, Scratch: r.Scratch}
 	if r.From != nil {
 		job.From = r.From.signaturesUpTo(job.Size)
 	}

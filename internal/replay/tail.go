@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 
 	"meridian.example/cadastre/entry"
@@ -16,9 +15,8 @@ import (
 func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result, error) {
 	t := &tail{Txn: base.State.Begin(), checked: checked}
 	p := r.newPipeline(base, 0, func(plan *stage.Plan) *holdings.Sequence { return holdings.NewSequence(plan, t, base.Tally) })
-	err := p.play(ctx, base.Size)
-	result, judged := p.finish()
-	if err := cmp.Or(err, judged); err != nil {
+	result, err := p.complete(p.play(ctx, base.Size))
+	if err != nil {
 		return nil, err
 	}
 	result.State, result.FalseSeals = t.Commit(), t.found

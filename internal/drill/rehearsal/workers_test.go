@@ -52,7 +52,8 @@ func startWorker(t *testing.T, auditor sig.PublicKey, fail func(net.Conn)) peer.
 	}
 	key := sig.GenerateKey()
 	go func() {
-		_ = worker.Serve(t.Context(), &failing{Listener: l, fail: fail}, key, []sig.PublicKey{auditor}, slog.New(slog.DiscardHandler))
+		server := &worker.Server{Key: key, Auditors: []sig.PublicKey{auditor}, Cores: 2, Log: slog.New(slog.DiscardHandler)}
+		_ = server.Serve(t.Context(), &failing{Listener: l, fail: fail})
 	}()
 	return peer.Member{Key: key.Public(), Addr: l.Addr().String()}
 }

@@ -1,11 +1,12 @@
 package worker
 
 import (
+	"bytes"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
+	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -15,68 +16,95 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// helloPatience is how long a worker may be silent before it counts as stalled.
-const helloPatience = 5 * time.Second
+// The first worker gets helloPatience to answer, and the others stragglerPatience more.
+const (
+	helloPatience     = 30 * time.Second
+	stragglerPatience = 3 * time.Second
+)
 
-// Pool is the workers that have not failed.
+// A Pool is the workers that an auditor may use.
 type Pool struct {
 	log     *progress.Log
-	workers []member
+	members []*member
 }
 
+// A member is one worker of a pool.
 type member struct {
-	*remote
-	cores int
+	peer.Member
+	link
+	number int
+	dial   func(context.Context) (net.Conn, error)
+	// greeting is zero if it did not answer.
+	greeting
 }
 
-// Dial greets the workers as the holder of key. It leaves out those that do not
-// answer, and fails only if none does.
+// Dial greets the workers as the holder of key, and fails only if none answers. One
+// that comes up later still joins a replay, but its disks are not read.
 func Dial(ctx context.Context, key *sig.PrivateKey, workers []peer.Member, log *progress.Log) (*Pool, error) {
 	p := &Pool{log: log}
 	for i, m := range workers {
 		if i >= maxWorkers || slices.ContainsFunc(workers[:i], func(other peer.Member) bool { return other.Key == m.Key }) {
 			return nil, fmt.Errorf("name at most %d workers, each with its own key: %s is one too many", maxWorkers, m)
 		}
-		r, err := dial(key, m)
+		client, err := peer.NewClient(key, m)
 		if err != nil {
 			return nil, err
 		}
-		p.workers = append(p.workers, member{remote: r})
+		p.members = append(p.members, &member{Member: m, link: linkOver("https://"+m.Addr, client.DialPatiently), number: i, dial: client.DialPatiently})
 	}
-	if err := p.greet(ctx); len(p.workers) == 0 {
-		return nil, fmt.Errorf("no worker answers; check that each runs with --auditor %s: %w", key.Public(), err)
+	errs := p.greet(ctx)
+	if !slices.Contains(errs, nil) {
+		return nil, fmt.Errorf("no worker answers; check that each runs with --auditor %s: %w", key.Public(), errors.Join(errs...))
+	}
+	for _, err := range errs {
+		if err != nil {
+			log.Printf("going on without it: %v", err)
+		}
 	}
 	return p, nil
 }
 
-func (r *remote) hello(ctx context.Context) (cores int, err error) {
+func (p *Pool) greet(ctx context.Context) []error {
 	ctx, cancel := context.WithTimeout(ctx, helloPatience)
 	defer cancel()
-	err = r.call(ctx, helloPath, func(reply io.Reader) error { return gob.NewDecoder(reply).Decode(&cores) })
-	return cores, err
-}
-
-// greet drops the workers that do not answer, and says why.
-func (p *Pool) greet(ctx context.Context) error {
-	errs := make([]error, len(p.workers))
+	hurry := sync.OnceFunc(func() { time.AfterFunc(stragglerPatience, cancel) })
+	errs := make([]error, len(p.members))
 	var wait sync.WaitGroup
-	for i := range p.workers {
-		wait.Go(func() { p.workers[i].cores, errs[i] = p.workers[i].hello(ctx) })
+	for i, m := range p.members {
+		wait.Go(func() {
+			if err := m.hello(ctx); err != nil {
+				errs[i] = m.failure(err)
+				return
+			}
+			hurry()
+		})
 	}
 	wait.Wait()
-	for _, err := range errs {
-		p.drop(err)
-	}
-	return errors.Join(errs...)
+	return errs
 }
 
-// drop removes the worker that err blames, and reports whether there is one.
-func (p *Pool) drop(err error) bool {
-	var f *failure
-	if !errors.As(err, &f) {
-		return false
+func (m *member) hello(ctx context.Context) error {
+	b, err := m.call(ctx, helloPath, nil, nil)
+	if statusOf(err) == http.StatusNotFound {
+		return errors.New("it runs another release: workers need the same as this machine")
 	}
-	p.log.Printf("going on without it: %v", f)
-	p.workers = slices.DeleteFunc(p.workers, func(m member) bool { return m.Key == f.worker.Key })
-	return true
+	if err != nil {
+		return err
+	}
+	return decode(bytes.NewReader(b), &m.greeting)
+}
+
+func (m *member) failure(cause error) error {
+	return fmt.Errorf("the worker at %s failed: %w", m.Addr, cause)
+}
+
+// shards is how many ways to split the records. A shard does a twelfth of the work of
+// the scanners that feed it, but each follows all the effects, and gets its own words.
+func (p *Pool) shards() int {
+	const coresEach, most = 6, 32
+	workers, cores := 0, 0
+	for _, m := range p.members {
+		workers, cores = workers+min(1, m.Cores), cores+m.Cores
+	}
+	return min(most, max(min(workers, (cores+1)/2), cores/coresEach))
 }

@@ -1,113 +1,245 @@
-// Package worker spreads an audit's replay over several machines.
+// Package worker spreads a replay over several machines.
+//
+// The machine that runs the audit is the coordinator. It cuts the log into spans, and
+// keeps the holdings and the judge. Workers scan spans and run the shards of records:
+//
+//	sources ─ stored chunks ─ scanning worker ─ ordered entries ─ coordinator
+//	                            │          └──────── effects ────────┘ │
+//	                   batches and effects                             │
+//	                            └─ each shard's worker ─ skips and final records
+//
+// A worker keeps a span's batches until the replay ends, and shards fetch them from
+// it. Every step gives the same bytes wherever it runs, so a step that is lost or slow
+// is simply run again elsewhere (spans.go, shards.go), and the first result counts.
+//
+// pool.go and crew.go are the coordinator's side, and server.go and session.go a worker's.
 package worker
 
 import (
 	"bytes"
 	"context"
+	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
-	"sync"
+	"strconv"
 
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
-// The version in the paths covers the formats of segments and entries too.
-// Messages are in package gob's encoding.
+// The version in the paths covers the formats of entries and of package wire too.
 const (
-	prefix    = "/worker/v2/"
-	helloPath = prefix + "hello" // answered with the number of cores
+	prefix    = "/worker/v3/"
+	helloPath = prefix + "hello" // answered with a greeting
+	// A replay's calls are under its ID, and a disk's under its number.
+	replayPath = prefix + "replay/"
+	diskPath   = prefix + "disk/"
 )
 
 const (
-	// maxBody bounds a chunk or a hand, compressed or not. A log with a larger
-	// one is replayed by the auditor alone.
-	maxBody = 512 << 20
-	// window is how many chunks a worker holds hands for, ahead of its replay.
-	window     = 256
 	maxWorkers = 128
+	// maxBody bounds a message. A log that needs a longer one is replayed by the coordinator alone.
+	maxBody = 512 << 20
 )
 
-// remote calls one worker.
-type remote struct {
-	peer.Member
+// A greeting is what a worker says of itself.
+type greeting struct {
+	Cores int
+	Disks []diskInfo
+}
+
+// A briefing opens a replay on a worker.
+type briefing struct {
+	// Plan lacks its Earlier, which the worker fetches if HasEarlier.
+	Plan       plan
+	HasEarlier bool
+	// Workers are all of them, and Self is this one's place.
+	Workers []peer.Member
+	Self    int
+	Sources []source
+}
+
+// A plan is the plain part of a stage.Plan.
+type plan struct {
+	Size               uint64
+	SeenBy             []int64
+	IgnoreExpiries     bool
+	Ruled              []rules.Epoch
+	EarlierFor, Shards int
+	Seed               [2]uint64
+}
+
+func planOf(p *stage.Plan) plan {
+	return plan{Size: p.Size, SeenBy: p.SeenBy, IgnoreExpiries: p.IgnoreExpiries, Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed}
+}
+
+func (p plan) unprepared() *stage.Plan {
+	return &stage.Plan{Size: p.Size, SeenBy: p.SeenBy, IgnoreExpiries: p.IgnoreExpiries, Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed}
+}
+
+// A source is one of the audit's. It is at a URL, on some workers' disks, or else
+// on the coordinator's.
+type source struct {
+	URL   string
+	Disks []diskOf
+}
+
+// A diskOf is a disk by its worker's number and its own.
+type diskOf struct{ Worker, Disk int }
+
+// A scanOrder asks for a span to be scanned, and its batches kept. The reply is a
+// scanReport and then, unless Again is set, each chunk as from wire.AppendOrdered.
+type scanOrder struct {
+	Span       int
+	First, End uint64
+	// Hashes are the chunks' proven ones. The coordinator sends the entries of a chunk that has none.
+	Hashes map[uint64]merkle.Hash
+	// Sources are those that may hold the span.
+	Sources []int
+	Checked stage.Checked
+	// Part is how many chunks to give each core.
+	Part  uint64
+	Again bool
+}
+
+// A scanReport says where each chunk was found, by the numbers of the briefing's sources.
+type scanReport struct{ Found map[uint64]stored.Found }
+
+// A statusError is a reply other than 200.
+type statusError struct {
+	code   int
+	reason string
+}
+
+func (e *statusError) Error() string { return e.reason }
+
+// The statuses that a caller acts on.
+const (
+	// statusUnreachable says that a shard could not fetch its batches.
+	statusUnreachable = http.StatusBadGateway
+	// statusTooLarge says that no worker could do it either.
+	statusTooLarge = http.StatusRequestEntityTooLarge
+)
+
+var errTooLarge = &statusError{statusTooLarge, fmt.Sprintf("part of the log takes over %d MiB, which is too much to send", maxBody>>20)}
+
+func statusOf(err error) int {
+	if e, ok := errors.AsType[*statusError](err); ok {
+		return e.code
+	}
+	return http.StatusInternalServerError
+}
+
+// A link makes calls to one machine.
+type link struct {
+	base string
 	http *http.Client
 }
 
-func dial(key *sig.PrivateKey, to peer.Member) (*remote, error) {
+func newLink(key *sig.PrivateKey, to peer.Member) (link, error) {
 	client, err := peer.NewClient(key, to)
+	if err != nil {
+		return link{}, err
+	}
+	return linkOver("https://"+to.Addr, client.DialPatiently), nil
+}
+
+func linkOver(base string, dial func(context.Context) (net.Conn, error)) link {
+	connect := func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) }
+	return link{base, direct.New(direct.Options{DialTLS: connect, IdlePerHost: stored.Parallel})}
+}
+
+// open posts a request, which may be nil, and returns a good reply for the caller to close.
+func (l link) open(ctx context.Context, path string, request any) (*http.Response, error) {
+	var body []byte
+	if request != nil {
+		body = encode(request)
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, l.base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	connect := func(ctx context.Context, _, _ string) (net.Conn, error) { return client.Dial(ctx) }
-	return &remote{to, direct.New(direct.Options{DialTLS: connect, IdlePerHost: window, WriteBuffer: 64 << 10})}, nil
-}
-
-// failure is an error that one worker is taken to have caused.
-type failure struct {
-	worker peer.Member
-	cause  error
-}
-
-func (f *failure) Error() string {
-	return fmt.Sprintf("the worker at %s failed: %v", f.worker.Addr, f.cause)
-}
-func (f *failure) Unwrap() error { return f.cause }
-
-// call posts the parts of a body, which are not read after it returns, and
-// hands the reply to read.
-func (r *remote) call(ctx context.Context, path string, read func(io.Reader) error, parts ...[]byte) error {
-	if err := r.post(ctx, path, read, parts); err != nil {
-		return &failure{r.Member, err}
-	}
-	return nil
-}
-
-func (r *remote) post(ctx context.Context, path string, read func(io.Reader) error, parts [][]byte) error {
-	body := &parcel{parts: slices.Clone(parts)} // reading consumes the list
-	defer body.Close()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+r.Addr+path, body)
-	if err != nil {
-		return err
-	}
-	for _, part := range parts {
-		req.ContentLength += int64(len(part))
-	}
-	resp, err := r.http.Do(req)
-	if err != nil {
-		return err
+	req.Header["Idempotency-Key"] = nil // so that a connection that was closed while idle is replaced
+	resp, err := l.http.Do(req)
+	if err != nil || resp.StatusCode == http.StatusOK {
+		return resp, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 500))
-		return fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(reason))
+	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 500))
+	return nil, &statusError{resp.StatusCode, string(bytes.TrimSpace(reason))}
+}
+
+// call is open for a reply that fits in memory. It uses buf if that is large enough.
+func (l link) call(ctx context.Context, path string, request any, buf []byte) ([]byte, error) {
+	resp, err := l.open(ctx, path, request)
+	if err != nil {
+		return nil, err
 	}
-	if read != nil {
-		return read(resp.Body)
+	defer resp.Body.Close()
+	return readBody(resp.Body, resp.ContentLength, buf)
+}
+
+func readBody(body io.Reader, length int64, buf []byte) ([]byte, error) {
+	if length < 0 || length > maxBody {
+		return nil, errTooLarge
+	}
+	buf = slices.Grow(buf[:0], int(length))[:length]
+	_, err := io.ReadFull(body, buf)
+	return buf, err
+}
+
+func encode(v any) []byte {
+	var b bytes.Buffer
+	if err := gob.NewEncoder(&b).Encode(v); err != nil {
+		panic("worker: a message cannot be encoded: " + err.Error())
+	}
+	return b.Bytes()
+}
+
+func decode(from io.Reader, v any) error {
+	return gob.NewDecoder(io.LimitReader(from, maxBody)).Decode(v)
+}
+
+// reply sends the parts, joined.
+func reply(w http.ResponseWriter, parts ...[]byte) error {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	if length > maxBody {
+		return errTooLarge
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.Itoa(length))
+	for _, part := range parts {
+		_, _ = w.Write(part) // the caller notices a lost reply
 	}
 	return nil
 }
 
-// parcel is a request's body. The transport may go on reading one after a call
-// has failed, when its memory is in use again, so Close cuts it off.
-type parcel struct {
-	mu    sync.Mutex
-	parts net.Buffers
+// A handler answers a call, or returns why it cannot.
+type handler func(w http.ResponseWriter, r *http.Request) error
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := h(w, r); err != nil {
+		http.Error(w, err.Error(), statusOf(err))
+	}
 }
 
-func (p *parcel) Read(b []byte) (int, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.parts.Read(b)
-}
-
-func (p *parcel) Close() error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.parts = nil
-	return nil
+// number reads a path's value, which must be below limit.
+func number(r *http.Request, name string, limit int) (int, error) {
+	n, err := strconv.Atoi(r.PathValue(name))
+	if err != nil || n < 0 || n >= limit {
+		return 0, &statusError{http.StatusBadRequest, fmt.Sprintf("there is no %s %.20q", name, r.PathValue(name))}
+	}
+	return n, nil
 }

@@ -1,24 +1,148 @@
 package worker
 
 import (
+	"cmp"
 	"context"
-	"encoding/gob"
+	"encoding/binary"
 	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
 	"slices"
+	"sync"
 
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/sig"
 )
 
-// Serve answers the holders of the auditors' keys, until ctx ends.
-func Serve(ctx context.Context, l net.Listener, key *sig.PrivateKey, auditors []sig.PublicKey, log *slog.Logger) error {
+// A Server is a worker.
+type Server struct {
+	Key *sig.PrivateKey
+	// Auditors may give it work.
+	Auditors []sig.PublicKey
+	// Sources are directories with copies of the log, or of any part of it.
+	Sources []string
+	// Cores is how many spans' parts to scan at once, or 0 for one on each core.
+	Cores int
+	// Memory is how many bytes of a replay's batches to keep in memory, or 0 for a
+	// third of it. The rest go to the directory Scratch, or the system's.
+	Memory  int64
+	Scratch string
+	Log     *slog.Logger
+
+	ctx      context.Context // a session outlasts the request that opens it
+	mu       sync.Mutex
+	sessions map[string]*session
+}
+
+// ServeAsProcess is Serve for a process that does nothing else.
+func (s *Server) ServeAsProcess(ctx context.Context, l net.Listener) error {
+	// Go looks at the network only every 10 ms while all its threads are busy. With
+	// spare ones the system decides, and runs at once whoever has been waiting.
+	s.Cores = runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(2*s.Cores + 2)
+	memory.Expect(16 << 30)
+	return s.Serve(ctx, l)
+}
+
+// Serve answers calls on l until ctx ends.
+func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	s.ctx, s.sessions = ctx, map[string]*session{}
+	s.Cores = cmp.Or(s.Cores, runtime.GOMAXPROCS(0))
+	s.Memory = cmp.Or(s.Memory, int64(min(memory.Allowed()/3, 1<<40)))
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+helloPath, func(w http.ResponseWriter, r *http.Request) {
-		r.Body = http.MaxBytesReader(w, r.Body, maxBody)
-		_ = gob.NewEncoder(w).Encode(runtime.GOMAXPROCS(0)) // the caller notices a lost reply
+	mux.Handle("POST "+helloPath, s.forAuditors(s.hello))
+	mux.Handle("POST "+replayPath+"{id}/open", s.forAuditors(s.open))
+	for path, serve := range map[string]func(*session, http.ResponseWriter, *http.Request) error{
+		"beat":     (*session).beat,
+		"close":    (*session).close,
+		"callback": (*session).offerCallback,
+		"scan":     (*session).scan,
+		"shard/{shard}/apply/{span}/from/{worker}": (*session).apply,
+		"shard/{shard}/finish/{last}":              (*session).finish,
+	} {
+		mux.Handle("POST "+replayPath+"{id}/"+path, s.forAuditors(s.inSession(serve)))
+	}
+	mux.Handle("POST "+replayPath+"{id}/batches/{span}/{shard}", s.inSession((*session).serveBatches))
+	s.serveDisks(mux)
+	return peer.Serve(ctx, l, s.Key, s.knows, mux, s.Log)
+}
+
+// knows reports whether key is an auditor's, or a fellow worker's in a replay.
+func (s *Server) knows(key sig.PublicKey) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, open := range s.sessions {
+		if open.includes(key) {
+			return true
+		}
+	}
+	return slices.Contains(s.Auditors, key)
+}
+
+var (
+	errForbidden = &statusError{http.StatusForbidden, "only an auditor may call this: start the worker with --auditor KEY"}
+	errNoSession = &statusError{http.StatusGone, "it knows nothing of this replay, so it has been restarted or cut off"}
+)
+
+func (s *Server) forAuditors(serve handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if !slices.Contains(s.Auditors, peer.CallerKey(r)) {
+			return errForbidden
+		}
+		return serve(w, r)
+	}
+}
+
+func (s *Server) inSession(serve func(*session, http.ResponseWriter, *http.Request) error) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		s.mu.Lock()
+		open := s.sessions[r.PathValue("id")]
+		s.mu.Unlock()
+		if open == nil {
+			return errNoSession
+		}
+		// A connection can outlive the replay that let its caller in.
+		if key := peer.CallerKey(r); !open.includes(key) && !slices.Contains(s.Auditors, key) {
+			return errForbidden
+		}
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		defer context.AfterFunc(open.ctx, cancel)()
+		return serve(open, w, r.WithContext(ctx))
+	}
+}
+
+func (s *Server) hello(w http.ResponseWriter, _ *http.Request) error {
+	return reply(w, encode(greeting{Cores: s.Cores, Disks: s.describeDisks()}))
+}
+
+// open begins a session, in place of any with the same ID. It answers with the number of cores.
+func (s *Server) open(w http.ResponseWriter, r *http.Request) error {
+	var b briefing
+	if err := decode(r.Body, &b); err != nil {
+		return err
+	}
+	id := r.PathValue("id")
+	fresh, err := s.newSession(id, b)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	if old := s.sessions[id]; old != nil {
+		old.end()
+	}
+	s.sessions[id] = fresh
+	s.mu.Unlock()
+	s.Log.Info("a replay begins", "replay", id, "entries", b.Plan.Size, "workers", len(b.Workers))
+	context.AfterFunc(fresh.ctx, func() {
+		s.Log.Info("a replay has ended", "replay", id)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.sessions[id] == fresh {
+			delete(s.sessions, id)
+		}
 	})
-	return peer.Serve(ctx, l, key, func(key sig.PublicKey) bool { return slices.Contains(auditors, key) }, mux, log)
+	return reply(w, binary.AppendUvarint(nil, uint64(s.Cores)))
 }

@@ -30,7 +30,7 @@ func Start(t testing.TB, n int) *worker.Pool {
 		members = append(members, peer.Member{Key: key.Public(), Addr: l.Addr().String()})
 		running.Go(func() {
 			// A worker that stops early is missed by whoever needs it.
-			_ = worker.Serve(t.Context(), l, key, []sig.PublicKey{auditor.Public()}, slog.New(slog.DiscardHandler))
+			_ = (&worker.Server{Key: key, Auditors: []sig.PublicKey{auditor.Public()}, Cores: 2, Log: slog.New(slog.DiscardHandler)}).Serve(t.Context(), l)
 		})
 	}
 	pool, err := worker.Dial(t.Context(), auditor, members, nil)

@@ -1,0 +1,45 @@
+package provenlog
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/internal/archive/stored"
+)
+
+// Workers on other machines read chunks themselves, and say where they found each.
+
+// Locations returns the sources, in the order of Copies.Opened.
+func (l *Log) Locations() (locations []string) {
+	for _, src := range l.Tree.Sources() {
+		if src, ok := src.(*Source); ok { // these come first
+			locations = append(locations, src.Name())
+		}
+	}
+	return locations
+}
+
+// TookElsewhere is Took for a chunk that no other source was compared with. It has
+// the bytes only of a mixture.
+func (l *Log) TookElsewhere(n uint64, found stored.Found) {
+	for source, end := range l.ScanTo {
+		settled := source == found.Source || slices.Contains(found.Damaged, source) || slices.Contains(found.Doubted, source)
+		if l.Tree.ChunkSpan(n).End <= end && !settled && !l.holds(source, n) {
+			found.Damaged = append(found.Damaged, source)
+		}
+	}
+	l.Took(n, found)
+	if found.Source < 0 {
+		root, _ := l.ChunkHash(n)
+		l.Repairs.keepPacked(n, root, found.Packed)
+	}
+}
+
+// Forget drops the tallies, before the whole log is read again.
+func (l *Log) Forget() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holes = nil
+	clear(l.repaired)
+	clear(l.used)
+	clear(l.damaged)
+}

@@ -1,0 +1,139 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/state"
+)
+
+// A Fleet is other machines, which can take over the scan and the shards of records.
+type Fleet interface {
+	// Shards is how many the plan should have.
+	Shards() int
+	Start(ctx context.Context, task Task) Crew
+}
+
+// A Task is what a Fleet needs of a replay.
+type Task struct {
+	Plan      *stage.Plan
+	Checked   stage.Checked
+	NewReader func() Reader
+	Scratch   string
+}
+
+// A Crew is a Fleet at work on one replay. It is asked about each chunk in order,
+// except that Fill runs on many at once. It may hold back a chunk's skips until it has
+// the effects of the rest of the segment.
+type Crew interface {
+	// Await waits until the chunk that begins at first is scanned.
+	Await(ctx context.Context, first uint64) error
+	// Fill completes such a chunk, whose First and End are set, but for its records.
+	Fill(c *stage.Chunk) error
+	// Follow takes a chunk's effects, and Skips returns what all shards skipped of it.
+	Follow(c *stage.Chunk, effects stage.Effects)
+	Skips(ctx context.Context, c *stage.Chunk) ([]stage.Skip, error)
+	// Finish puts the records as they are after the last change.
+	Finish(ctx context.Context, lastChange uint64, into stage.Final) error
+	// Close must be called in any case. It returns where the first chunk with a hole began.
+	Close() (firstHoled uint64)
+}
+
+// ErrAlone is how a Crew leaves its replay to this machine.
+var ErrAlone = errors.New("replaying on this machine alone")
+
+// spread is bulk with a fleet's help, for as long as that lasts.
+func (r *run) spread(ctx context.Context) (*Result, error) {
+	r.reportOnce()
+	tables := holdings.NewTables()
+	p := r.newPipeline(new(Result), cmp.Or(r.Shards, r.Fleet.Shards()), tables.NewSequence)
+	p.crew = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
+	builder := state.NewBuilder()
+	result, err := p.complete(p.playWithCrew(ctx))
+	if err == nil {
+		var wait sync.WaitGroup
+		wait.Go(func() { tables.Put(builder) })
+		err = p.crew.Finish(ctx, p.lastChange, builder)
+		wait.Wait()
+	}
+	firstHoled := p.crew.Close()
+	if errors.Is(err, ErrAlone) {
+		// A hole may have been filled since, and its signatures were never checked.
+		if checked := min(p.counted, firstHoled); checked > r.checked().Size && !p.result.forgot {
+			r.From = &Result{Size: checked, bad: p.result.bad}
+		}
+		return r.bulk(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.State, err = builder.Build()
+	return result, err
+}
+
+// reportOnce keeps Documents from hearing of a chunk again if the replay starts over.
+func (r *run) reportOnce() {
+	report := r.Documents
+	if report == nil {
+		return
+	}
+	var reported sync.Map
+	r.Documents = func(first uint64, needed []Document) {
+		if _, again := reported.LoadOrStore(first, true); !again {
+			report(first, needed)
+		}
+	}
+}
+
+func (p *pipeline) playWithCrew(ctx context.Context) error {
+	// The chunks between the holdings and the judge cover the time that shards take to answer.
+	const mostInFlight = 1 << 30
+	f := newFlight(p.plan, 0, int(min(memory.Allowed()/4, mostInFlight)), p.reportDocuments)
+	f.least = segment.Size
+	taken := make(chan *stage.Chunk)
+	fillers := []filler{func(ctx context.Context) error { return p.admit(ctx, f, taken) }}
+	for range p.Workers {
+		fillers = append(fillers, func(context.Context) error { return p.receive(f, taken) })
+	}
+	skips := func(ctx context.Context, c *passage) ([]stage.Skip, error) { return p.crew.Skips(ctx, &c.Chunk) }
+	return p.drive(ctx, f, int(p.Size/ChunkSize)+1, fillers, []applier{skips})
+}
+
+// admit takes memory for each chunk in turn, once the crew has scanned it.
+func (p *pipeline) admit(ctx context.Context, f *flight, taken chan<- *stage.Chunk) error {
+	defer close(taken)
+	for first := uint64(0); first < p.Size; first += ChunkSize {
+		if err := p.crew.Await(ctx, first); err != nil {
+			return err
+		}
+		c, err := f.Take(ctx, first)
+		if err != nil {
+			return err
+		}
+		c.First, c.End = first, min(p.Size, first+ChunkSize)
+		select {
+		case taken <- c:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// receive takes the place of a scanner.
+func (p *pipeline) receive(f *flight, taken <-chan *stage.Chunk) error {
+	for c := range taken {
+		if err := p.crew.Fill(c); err != nil {
+			return err
+		}
+		f.Filled(c)
+		f.Put(c)
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package stage
+
+import (
+	"encoding/binary"
+
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// These encodings are part of an audit's saved progress.
+
+// Append appends the reasons.
+func (why *Reasons) Append(b []byte) []byte {
+	b = append(b, byte(why.Irregular), byte(why.Forged))
+	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, why.Voided), why.Stolen), why.Expires)
+	return append(b, why.Rival[:]...)
+}
+
+// ReadReasons reads what Append appended.
+func ReadReasons(r *codec.Reader) Reasons {
+	return Reasons{
+		Irregular: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()),
+		Voided: r.Bool(), Stolen: r.Bool(), Expires: r.Bool(), Rival: r.Hash(),
+	}
+}
+
+// AppendKeys appends a list of keys.
+func AppendKeys(b []byte, keys []sig.PublicKey) []byte {
+	b = binary.AppendUvarint(b, uint64(len(keys)))
+	for i := range keys {
+		b = append(b, keys[i][:]...)
+	}
+	return b
+}
+
+// ReadKeys reads what AppendKeys appended.
+func ReadKeys(r *codec.Reader) (keys []sig.PublicKey) {
+	for range r.Count(len(sig.PublicKey{})) {
+		keys = append(keys, r.Hash())
+	}
+	return keys
+}

@@ -1,0 +1,260 @@
+package worker
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/replay/worker/wire"
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// A Log is the proven log that workers replay. A provenlog.Log is one.
+type Log interface {
+	// Locations are its sources.
+	Locations() []string
+	// ChunkHash reports false for a chunk that must come through a reader.
+	ChunkHash(n uint64) (merkle.Hash, bool)
+	// TookElsewhere notes where a worker found a chunk, and Forget drops all notes.
+	TookElsewhere(n uint64, found stored.Found)
+	Forget()
+}
+
+// For returns the pool as a replay.Job's Fleet. The pool and the log may be nil.
+func (p *Pool) For(log Log) replay.Fleet {
+	if p == nil {
+		return nil
+	}
+	if log == nil {
+		log = onlyReader{}
+	}
+	return fleet{p, log}
+}
+
+// onlyReader is a log whose every chunk comes through the coordinator.
+type onlyReader struct{}
+
+func (onlyReader) Locations() []string                  { return nil }
+func (onlyReader) ChunkHash(uint64) (merkle.Hash, bool) { return merkle.Hash{}, false }
+func (onlyReader) TookElsewhere(uint64, stored.Found)   {}
+func (onlyReader) Forget()                              {}
+
+type fleet struct {
+	pool *Pool
+	log  Log
+}
+
+func (f fleet) Shards() int { return f.pool.shards() }
+
+// A crew is the coordinator's side of one replay. It is a replay.Crew.
+type crew struct {
+	fleet
+	replay.Task
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	running sync.WaitGroup
+	// noting is shared by those who tell the log of chunks.
+	noting  sync.RWMutex
+	path    string
+	began   time.Time
+	sources []source
+	keeper  *keeper
+	supply  *supply
+	traffic traffic
+	spans   []*span
+	// spanSize is how many entries each span has, but the last.
+	spanSize uint64
+
+	// effects are those of the span that the holdings are in, and skips those of the span being judged.
+	effects []byte
+	skips   []codec.Reader
+	// final is set before finishing is closed. finished counts the shards that have put their records.
+	final     final
+	finishing chan struct{}
+	finished  chan struct{}
+
+	mu sync.Mutex
+	// nodes has each member's, or nil. starting counts those that have yet to open or fail once.
+	nodes    []*node
+	starting int
+	cuts     []cut
+	shards   []*shard
+	// fresh is the first span that has not been handed out, and freshCount how many have not.
+	fresh, freshCount int
+	// chunkTime is a moving average of how long a core takes for a chunk.
+	chunkTime time.Duration
+	// lastStep is the delivery of the final records.
+	lastStep step
+}
+
+// traffic counts bytes: between workers, and to and from the coordinator.
+type traffic struct{ batches, ordered, effects, final atomic.Uint64 }
+
+// Start implements replay.Fleet.
+func (f fleet) Start(ctx context.Context, task replay.Task) replay.Crew {
+	c := &crew{
+		fleet: f, Task: task, path: replayPath + rand.Text() + "/", began: time.Now(), sources: f.pool.sourcesOf(f.log.Locations()),
+		keeper: &keeper{dir: task.Scratch, room: int64(min(memory.Allowed()/4, 1<<40))},
+		nodes:  make([]*node, len(f.pool.members)), starting: len(f.pool.members),
+		finishing: make(chan struct{}), finished: make(chan struct{}),
+	}
+	c.ctx, c.fail = context.WithCancelCause(ctx)
+	c.supply = newSupply(c)
+	c.cutSpans()
+	for n := range task.Plan.Shards {
+		c.shards = append(c.shards, &shard{number: n, has: map[int]bool{}})
+	}
+	for _, m := range f.pool.members {
+		c.running.Go(func() { c.employ(m) })
+	}
+	c.running.Go(c.watch)
+	return c
+}
+
+// watch acts on what only time shows, and reports progress.
+func (c *crew) watch() {
+	const tick, ticksEachReport = 50 * time.Millisecond, 40
+	for n := 1; sleep.For(c.ctx, tick); n++ {
+		c.update(func() {
+			if n%ticksEachReport == 0 {
+				c.report()
+			}
+		})
+	}
+}
+
+// update makes a change to what mu guards, and hands out whatever work that allows.
+func (c *crew) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	if c.ctx.Err() == nil && c.reviewNodes() {
+		c.assignShards()
+		c.assignSpans()
+	}
+}
+
+func (c *crew) report() {
+	var each []string
+	for i, n := range c.nodes {
+		each = append(each, c.pool.members[i].Addr+" "+n.describe(len(c.spans)))
+	}
+	c.pool.log.Printf("workers: %s", strings.Join(each, "; "))
+}
+
+// await waits for done, unless ctx or the crew ends.
+func (c *crew) await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.ctx.Done():
+		return context.Cause(c.ctx)
+	}
+}
+
+// giveUp leaves the replay to the coordinator.
+func (c *crew) giveUp(why error) { c.fail(fmt.Errorf("%w: %w", replay.ErrAlone, why)) }
+
+func (c *crew) spanOf(chunk *stage.Chunk) *span { return c.spans[chunk.First/c.spanSize] }
+
+// Await implements replay.Crew.
+func (c *crew) Await(ctx context.Context, first uint64) error {
+	return c.await(ctx, c.spans[first/c.spanSize].scanned)
+}
+
+// Fill implements replay.Crew.
+func (c *crew) Fill(chunk *stage.Chunk) error {
+	s := c.spanOf(chunk)
+	ordered := &s.ordered[(chunk.First-s.first)/stage.ChunkSize]
+	defer c.keeper.release(ordered)
+	b, err := ordered.read()
+	if err != nil {
+		return err
+	}
+	*chunk = stage.Chunk{First: chunk.First, End: chunk.End, Context: c.Plan.ContextAt(chunk.End - 1), Ordered: chunk.Ordered}
+	return wire.ReadOrdered(b, chunk)
+}
+
+// Follow implements replay.Crew.
+func (c *crew) Follow(chunk *stage.Chunk, effects stage.Effects) {
+	c.effects = codec.AppendBytes(c.effects, effects)
+	s := c.spanOf(chunk)
+	if chunk.End < s.end {
+		return
+	}
+	var err error
+	if s.effects, err = c.keeper.keep(c.effects); err != nil {
+		c.fail(err)
+		return
+	}
+	c.effects = make([]byte, 0, len(c.effects)*9/8)
+	close(s.followed)
+}
+
+// Skips implements replay.Crew.
+func (c *crew) Skips(ctx context.Context, chunk *stage.Chunk) (skips []stage.Skip, err error) {
+	if s := c.spanOf(chunk); chunk.First == s.first {
+		if err := c.await(ctx, s.applied); err != nil {
+			return nil, err
+		}
+		c.skips = c.skips[:0]
+		for i := range s.skips {
+			b, err := s.skips[i].read()
+			if err != nil {
+				return nil, err
+			}
+			c.skips = append(c.skips, codec.NewReader(b))
+			c.keeper.release(&s.skips[i])
+		}
+	}
+	for i := 0; i < len(c.skips) && err == nil; i++ {
+		skips, err = wire.ReadSkips(skips, c.skips[i].Bytes())
+	}
+	return skips, err
+}
+
+// Finish implements replay.Crew.
+func (c *crew) Finish(ctx context.Context, lastChange uint64, into stage.Final) error {
+	c.final = final{lastChange, into}
+	close(c.finishing)
+	if err := c.await(ctx, c.finished); err != nil {
+		return err
+	}
+	c.supply.stopReading()
+	c.noting.Lock()
+	defer c.noting.Unlock()
+	each := func(bytes *atomic.Uint64) float64 { return float64(bytes.Load()) / float64(c.Plan.Size) }
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.report()
+	t := &c.traffic
+	c.pool.log.Printf("bytes sent for each entry: %.1f between workers, %.1f of ordered entries, %.1f of effects, %.1f of final records",
+		each(&t.batches), each(&t.ordered), each(&t.effects), each(&t.final))
+	return context.Cause(c.ctx)
+}
+
+// Close implements replay.Crew.
+func (c *crew) Close() (firstHoled uint64) {
+	c.update(func() { c.fail(nil) })
+	c.running.Wait()
+	c.supply.stopReading()
+	c.keeper.close()
+	if cause := context.Cause(c.ctx); errors.Is(cause, replay.ErrAlone) {
+		c.pool.log.Printf("%v", cause)
+		c.log.Forget()
+	}
+	return c.supply.firstHoled()
+}

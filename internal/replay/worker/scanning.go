@@ -1,0 +1,275 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/replay/scan"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/replay/worker/wire"
+)
+
+// A scanJob is a span that a worker is scanning. It is its scanners' stage.Stored and scan.Sink.
+type scanJob struct {
+	scanOrder
+	plan    *stage.Plan
+	fetcher *stored.Fetcher
+	chunks  []*stage.Chunk
+
+	mu     sync.Mutex
+	report scanReport
+	// size is the bytes of entries that came through the coordinator.
+	size int
+}
+
+// A part is the entries of a job that one core scans.
+type part struct {
+	*scanJob
+	ctx        context.Context
+	first, end uint64
+	done       chan<- error
+}
+
+// A scannedSpan is what a worker keeps for the shards.
+type scannedSpan struct {
+	batches []kept
+	// effects fetches the span's once, and so spares the coordinator sending them to every shard.
+	effects func() ([]byte, error)
+}
+
+var (
+	spareChunks  = sync.Pool{New: func() any { return new(stage.Chunk) }}
+	sparePackers = sync.Pool{New: func() any { return new(packer) }}
+)
+
+type packer struct {
+	wire.Packer
+	buf []byte
+}
+
+func (s *session) scan(w http.ResponseWriter, r *http.Request) (err error) {
+	job := &scanJob{report: scanReport{Found: map[uint64]stored.Found{}}}
+	if err := decode(r.Body, &job.scanOrder); err != nil {
+		return err
+	}
+	if job.First >= job.End || job.End-job.First > segment.Size || job.Part == 0 {
+		return &statusError{http.StatusBadRequest, fmt.Sprintf("entries %d to %d are no span", job.First, job.End)}
+	}
+	if job.plan, err = s.plan(); err != nil {
+		return err
+	}
+	job.fetcher = s.fetcherFor(&job.scanOrder)
+	for first := job.First; first < job.End; first += stage.ChunkSize {
+		job.chunks = append(job.chunks, spareChunks.Get().(*stage.Chunk))
+	}
+	defer job.release()
+	if err := s.scanAll(r.Context(), job); err != nil {
+		return err
+	}
+	if err := s.keepBatches(job); err != nil {
+		return err
+	}
+	return reply(w, job.answer()...)
+}
+
+// fetcherFor returns one that asks only the order's sources, since most of a fleet's
+// disks may lack the span.
+func (s *session) fetcherFor(order *scanOrder) *stored.Fetcher {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for chunk, hash := range order.Hashes {
+		s.hashes[chunk] = hash
+	}
+	key := fmt.Sprint(order.Sources)
+	if s.fetchers[key] == nil {
+		var sources []*stored.Source
+		for _, i := range order.Sources {
+			sources = append(sources, s.sources[i])
+		}
+		s.fetchers[key] = stored.NewFetcher(sources, s.hashOf)
+	}
+	return s.fetchers[key]
+}
+
+func (s *session) hashOf(chunk uint64) (merkle.Hash, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hash, known := s.hashes[chunk]
+	return hash, known
+}
+
+// scanAll returns once no scanner has any part of the job.
+func (s *session) scanAll(ctx context.Context, job *scanJob) (err error) {
+	var parts []part
+	done := make(chan error, len(job.chunks))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for first := job.First; first < job.End; first += job.Part * stage.ChunkSize {
+		p := part{job, ctx, first, min(job.End, first+job.Part*stage.ChunkSize), done}
+		job.Expect(ctx, p.first/stage.ChunkSize, p.end/stage.ChunkSize)
+		parts = append(parts, p)
+	}
+	for _, p := range parts {
+		select {
+		case s.parts <- p:
+		case <-ctx.Done():
+			done <- ctx.Err()
+		}
+	}
+	for range parts {
+		err = errors.Join(err, <-done)
+	}
+	return err
+}
+
+func (s *session) scanParts() {
+	var p part
+	scanner := &scan.Scanner{NewReader: func() stage.Reader {
+		return func(ctx context.Context, first, _ uint64) ([][]byte, error) {
+			return s.readEntries(ctx, p.scanJob, first)
+		}
+	}}
+	for {
+		select {
+		case p = <-s.parts:
+			scanner.Plan, scanner.Checked, scanner.Stored = p.plan, p.Checked, p.scanJob
+			p.done <- scanner.Span(p.ctx, p.first, p.end, p.scanJob)
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// readEntries has the coordinator prove a chunk that no source gave whole.
+func (s *session) readEntries(ctx context.Context, job *scanJob, first uint64) ([][]byte, error) {
+	b, err := s.coordinator.call(ctx, fmt.Sprint(entriesPath, first/stage.ChunkSize), nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	job.mu.Lock()
+	job.size += len(b)
+	size := job.size
+	job.mu.Unlock()
+	if size > maxBody {
+		return nil, errTooLarge
+	}
+	return wire.ReadEntries(b)
+}
+
+func (s *session) keepBatches(job *scanJob) error {
+	span := &scannedSpan{batches: make([]kept, job.plan.Shards), effects: s.effectsOf(job.Span)}
+	errs := make([]error, len(span.batches))
+	var packing sync.WaitGroup
+	cores := min(len(span.batches), s.server.Cores)
+	for core := range cores {
+		packing.Go(func() {
+			p := sparePackers.Get().(*packer)
+			defer sparePackers.Put(p)
+			for shard := core; shard < len(span.batches); shard += cores {
+				p.buf = p.Append(p.buf[:0], job.chunks, shard)
+				span.batches[shard], errs[shard] = s.keeper.keep(bytes.Clone(p.buf))
+			}
+		})
+	}
+	packing.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.scanned[job.Span] = span
+	return nil
+}
+
+func (s *session) effectsOf(span int) func() ([]byte, error) {
+	fetch := sync.OnceValues(func() (kept, error) {
+		b, err := s.coordinator.call(s.ctx, fmt.Sprint(effectsPath, span), nil, nil)
+		if err != nil {
+			s.end() // the coordinator will open another session, if it can
+			return kept{}, err
+		}
+		return s.keeper.keep(b)
+	})
+	return func() ([]byte, error) {
+		effects, err := fetch()
+		if err != nil {
+			return nil, err
+		}
+		return effects.read()
+	}
+}
+
+func (j *scanJob) answer() [][]byte {
+	parts := [][]byte{codec.AppendBytes(nil, encode(j.report))}
+	if j.Again {
+		return parts
+	}
+	var ordered []byte
+	for _, c := range j.chunks {
+		ordered = wire.AppendOrdered(ordered[:0], c)
+		parts = append(parts, codec.AppendBytes(nil, ordered))
+	}
+	return parts
+}
+
+func (j *scanJob) release() {
+	const usual = 24 << 20
+	for _, c := range j.chunks {
+		if c.Words = nil; c.Memory() < usual {
+			spareChunks.Put(c)
+		}
+	}
+}
+
+// Expect implements stage.Stored.
+func (j *scanJob) Expect(ctx context.Context, first, end uint64) { j.fetcher.Expect(ctx, first, end) }
+
+// Offer implements stage.Stored.
+func (j *scanJob) Offer(ctx context.Context, chunk uint64, prove func(*segment.Packed, entry.Hash) bool) bool {
+	return j.fetcher.Find(ctx, chunk, prove, func(found stored.Found) {
+		noted := stored.Found{Source: -1, Damaged: j.renumber(found.Damaged), Doubted: j.renumber(found.Doubted)}
+		if found.Source >= 0 {
+			noted.Source = j.Sources[found.Source]
+		} else { // the seed needs a chunk that no one source holds
+			noted.Packed = &segment.Packed{Words: found.Words, Blocks: slices.Clone(found.Blocks), Tiles: slices.Clone(found.Tiles), Hints: slices.Clone(found.Hints)}
+		}
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.report.Found[chunk] = noted
+	})
+}
+
+// renumber turns places among the fetcher's sources into places among the briefing's.
+func (j *scanJob) renumber(places []int) (sources []int) {
+	for _, place := range places {
+		sources = append(sources, j.Sources[place])
+	}
+	return sources
+}
+
+// HasRoom implements scan.Sink. A job has memory for all its chunks.
+func (j *scanJob) HasRoom(uint64) bool { return true }
+
+// Take implements scan.Sink.
+func (j *scanJob) Take(ctx context.Context, first uint64) (*stage.Chunk, error) {
+	return j.chunks[(first-j.First)/stage.ChunkSize], ctx.Err()
+}
+
+// AwaitTurn implements scan.Sink. A huge chunk never reaches a worker.
+func (j *scanJob) AwaitTurn(context.Context, *stage.Chunk) {}
+
+// Filled implements scan.Sink.
+func (j *scanJob) Filled(*stage.Chunk) {}
+
+// Put implements scan.Sink.
+func (j *scanJob) Put(*stage.Chunk) {}

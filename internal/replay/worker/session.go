@@ -1,0 +1,133 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
+)
+
+// orphanTime is how long a session outlasts its coordinator's last heartbeat.
+const orphanTime = 30 * time.Second
+
+// A session is a worker's part in one replay.
+type session struct {
+	briefing
+	server *Server
+	ctx    context.Context
+	end    func()
+	orphan *time.Timer
+	// path is where its calls are, on every worker.
+	path        string
+	workers     []link
+	coordinator link
+	callbacks   chan net.Conn
+	plan        func() (*stage.Plan, error)
+	sources     []*stored.Source
+	parts       chan part
+	keeper      *keeper
+
+	mu       sync.Mutex
+	hashes   map[uint64]merkle.Hash
+	fetchers map[string]*stored.Fetcher
+	scanned  map[int]*scannedSpan
+	shards   map[int]*hostedShard
+}
+
+func (s *Server) newSession(id string, b briefing) (*session, error) {
+	n := &session{
+		briefing: b, server: s, path: replayPath + id + "/", callbacks: make(chan net.Conn), parts: make(chan part),
+		keeper: &keeper{dir: s.Scratch, room: s.Memory}, hashes: map[uint64]merkle.Hash{},
+		fetchers: map[string]*stored.Fetcher{}, scanned: map[int]*scannedSpan{}, shards: map[int]*hostedShard{},
+	}
+	links, err := newLinks(s.Key, b.Workers)
+	if err != nil {
+		return nil, err
+	}
+	n.workers, n.coordinator, n.plan = links, linkOver("https://coordinator.invalid", n.dialCoordinator), sync.OnceValues(n.preparePlan)
+	for i, src := range b.Sources {
+		n.sources = append(n.sources, n.reach(i, src))
+	}
+	n.ctx, n.end = context.WithCancel(s.ctx)
+	n.orphan = time.AfterFunc(orphanTime, n.end)
+	context.AfterFunc(n.ctx, n.release)
+	for range s.Cores {
+		go n.scanParts()
+	}
+	return n, nil
+}
+
+func newLinks(key *sig.PrivateKey, workers []peer.Member) (links []link, err error) {
+	links = make([]link, len(workers))
+	for i, m := range workers {
+		if links[i], err = newLink(key, m); err != nil {
+			return nil, err
+		}
+	}
+	return links, nil
+}
+
+// reach returns the shortest way to the ith source.
+func (s *session) reach(i int, src source) *stored.Source {
+	for _, d := range src.Disks {
+		if d.Worker == s.Self && d.Disk < len(s.server.Sources) {
+			return archive.StoredSource(s.server.Sources[d.Disk])
+		}
+	}
+	if len(src.Disks) > 0 {
+		d := src.Disks[s.Self%len(src.Disks)]
+		return stored.Node(fmt.Sprint(s.workers[d.Worker].base, diskPath, d.Disk), s.workers[d.Worker].http)
+	}
+	if src.URL != "" {
+		return archive.StoredSource(src.URL)
+	}
+	return stored.Node(fmt.Sprint(s.coordinator.base, sourcePath, i), s.coordinator.http)
+}
+
+func (s *session) preparePlan() (*stage.Plan, error) {
+	p := s.Plan.unprepared()
+	if !s.HasEarlier {
+		return p.Prepare(), nil
+	}
+	resp, err := s.coordinator.open(s.ctx, earlierPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	p.Earlier, err = verdict.ReadStore(resp.Body, s.server.Scratch)
+	return p.Prepare(), err
+}
+
+func (s *session) includes(key sig.PublicKey) bool {
+	return slices.ContainsFunc(s.Workers, func(m peer.Member) bool { return m.Key == key })
+}
+
+// beat takes no lock, so that a busy worker answers at once.
+func (s *session) beat(w http.ResponseWriter, _ *http.Request) error {
+	s.orphan.Reset(orphanTime)
+	return reply(w)
+}
+
+func (s *session) close(w http.ResponseWriter, _ *http.Request) error {
+	s.end()
+	return reply(w)
+}
+
+func (s *session) release() {
+	s.orphan.Stop()
+	s.keeper.close()
+	for _, l := range s.workers {
+		l.http.CloseIdleConnections()
+	}
+}

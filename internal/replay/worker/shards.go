@@ -1,0 +1,270 @@
+package worker
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/replay/worker/wire"
+	"meridian.example/cadastre/internal/sleep"
+)
+
+const (
+	// spansAhead is how many spans a shard fetches at once.
+	spansAhead = 4
+	// lagTime is how far a shard may trail the others before a second node runs it too.
+	lagTime = 1500 * time.Millisecond
+)
+
+// A shard is one of the plan's. The crew's mu guards it.
+type shard struct {
+	number  int
+	runners []*runner
+	// done is set once a runner has delivered its final records. delivered is how many
+	// spans that any runner has applied, and has says whose skips have come.
+	done      bool
+	delivered int
+	has       map[int]bool
+}
+
+// A runner takes a shard through the whole log, on one node.
+type runner struct {
+	shard  *shard
+	node   *node
+	cancel func()
+	// next is the first span that it has not applied. late says that it began after the others.
+	next int
+	late bool
+}
+
+// A step is something that every shard does: applying a span, or finishing.
+type step struct {
+	count int
+	// halfway is when half of them had.
+	halfway time.Time
+}
+
+// pass counts one more shard, and reports whether it is the last.
+func (s *step) pass(shards int) bool {
+	s.count++
+	if s.count == (shards+1)/2 {
+		s.halfway = time.Now()
+	}
+	return s.count == shards
+}
+
+// final is where the final records go, as of the last change.
+type final struct {
+	lastChange uint64
+	into       stage.Final
+}
+
+// firstNeeded is the first span that a shard has yet to apply.
+func (c *crew) firstNeeded() int {
+	first := len(c.spans)
+	for _, s := range c.shards {
+		for _, r := range s.runners {
+			if !s.done && r.node.usable() {
+				first = min(first, r.next)
+			}
+		}
+	}
+	return first
+}
+
+// assignShards starts each shard that runs nowhere, or too slowly.
+func (c *crew) assignShards() {
+	for _, s := range c.shards {
+		live := slices.DeleteFunc(slices.Clone(s.runners), func(r *runner) bool { return !r.node.usable() })
+		if s.done || len(live) > 1 || len(live) == 1 && (live[0].late || !c.lags(s)) {
+			continue
+		}
+		free := slices.DeleteFunc(c.usable(), func(n *node) bool { return len(live) == 1 && live[0].node == n })
+		if len(free) == 0 {
+			continue
+		}
+		// The one with the most cores to spare, and then the quickest so far.
+		n := slices.MinFunc(free, func(a, b *node) int {
+			return cmp.Or(cmp.Compare(a.rest, b.rest), (len(a.shards)+1)*b.cores-(len(b.shards)+1)*a.cores, b.scanned-a.scanned)
+		})
+		ctx, cancel := context.WithCancel(n.ctx)
+		r := &runner{shard: s, node: n, cancel: cancel, late: s.delivered > 0}
+		if len(s.runners) > 0 {
+			c.pool.log.Printf("rebuilding shard %d on the worker at %s", s.number, n.Addr)
+		}
+		s.runners, n.shards = append(s.runners, r), append(n.shards, r)
+		c.running.Go(func() {
+			defer cancel()
+			if err := c.run(ctx, r); err != nil && ctx.Err() == nil {
+				c.blame(n, err)
+			}
+		})
+	}
+}
+
+func (c *crew) lags(s *shard) bool {
+	next := &c.lastStep
+	if s.delivered < len(c.spans) {
+		next = &c.spans[s.delivered].step
+	}
+	return !next.halfway.IsZero() && time.Since(next.halfway) > lagTime
+}
+
+func (c *crew) run(ctx context.Context, r *runner) error {
+	group, applying := errgroup.WithContext(ctx)
+	group.SetLimit(spansAhead)
+	for _, s := range c.spans {
+		if c.await(applying, s.followed) != nil {
+			break
+		}
+		group.Go(func() error { return c.apply(applying, r, s) })
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	if err := c.await(ctx, c.finishing); err != nil {
+		return err
+	}
+	return c.collect(ctx, r)
+}
+
+// apply has r's node fetch and apply a span, from whichever node has it.
+func (c *crew) apply(ctx context.Context, r *runner, s *span) error {
+	for {
+		from, spell, err := c.awaitHolder(ctx, r, s)
+		if err != nil {
+			return err
+		}
+		calling, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(spell, cancel)
+		b, err := r.node.call(calling, fmt.Sprintf("%sshard/%d/apply/%d/from/%d", c.path, r.shard.number, s.number, from.number), nil, nil)
+		stop()
+		cancel()
+		switch {
+		case err == nil:
+			c.traffic.batches.Add(uvarint(&b))
+			return c.deliver(r, s, b)
+		case spell.Err() != nil:
+		case statusOf(err) == statusUnreachable && from != r.node:
+			c.update(func() { c.noteCut(r.node, from) })
+		default:
+			return err
+		}
+	}
+}
+
+func (c *crew) noteCut(ends ...*node) {
+	if !slices.ContainsFunc(c.cuts, func(k cut) bool { return k.ends == [2]*node(ends) }) {
+		c.cuts = append(c.cuts, cut{[2]*node(ends), time.Now().Add(cutTime)})
+	}
+}
+
+// awaitHolder waits only after a fault, so it may as well poll.
+func (c *crew) awaitHolder(ctx context.Context, r *runner, s *span) (from *node, spell context.Context, err error) {
+	const poll = 10 * time.Millisecond
+	for {
+		c.mu.Lock()
+		if i := slices.IndexFunc(s.holders, (*node).usable); i >= 0 && r.node.usable() {
+			from, spell = s.holders[i], s.holders[i].spell
+		}
+		c.mu.Unlock()
+		if from != nil {
+			return from, spell, nil
+		}
+		if !sleep.For(ctx, poll) {
+			return nil, nil, ctx.Err()
+		}
+	}
+}
+
+// deliver keeps the first skips to come of each shard and span.
+func (c *crew) deliver(r *runner, s *span, skips []byte) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shard := r.shard
+	r.next = max(r.next, s.number+1)
+	shard.delivered = max(shard.delivered, r.next)
+	if shard.has[s.number] {
+		return nil
+	}
+	if s.skips[shard.number], err = c.keeper.keep(skips); err != nil {
+		c.fail(err)
+		return err
+	}
+	shard.has[s.number] = true
+	r.late = r.late && !s.halfway.IsZero()
+	if s.pass(len(c.shards)) {
+		close(s.applied)
+	}
+	return nil
+}
+
+// collect takes all of a shard's final records before it puts any, since its node may fail midway.
+func (c *crew) collect(ctx context.Context, r *runner) error {
+	resp, err := r.node.open(ctx, fmt.Sprintf("%sshard/%d/finish/%d", c.path, r.shard.number, c.final.lastChange), nil)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	frames, err := readFrames(bufio.NewReader(resp.Body))
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	first := !r.shard.done
+	r.shard.done = true
+	for _, other := range r.shard.runners {
+		other.cancel()
+	}
+	c.mu.Unlock()
+	if !first {
+		return nil
+	}
+	var group errgroup.Group
+	for _, frame := range frames {
+		c.traffic.final.Add(uint64(len(frame)))
+		group.Go(func() error { return wire.ReadFinal(frame, c.final.into) })
+	}
+	if err := group.Wait(); err != nil {
+		c.giveUp(r.node.failure(err))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lastStep.pass(len(c.shards)) {
+		close(c.finished)
+	}
+	return nil
+}
+
+func readFrames(in *bufio.Reader) (frames [][]byte, err error) {
+	for {
+		length, err := binary.ReadUvarint(in)
+		if errors.Is(err, io.EOF) { // a reply that is cut short gives another error
+			return frames, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		frame, err := readBody(in, int64(length), nil)
+		if err != nil {
+			return nil, err
+		}
+		frames = append(frames, frame)
+	}
+}
+
+// uvarint cuts a number from the start of b.
+func uvarint(b *[]byte) uint64 {
+	v, n := binary.Uvarint(*b)
+	*b = (*b)[max(n, 0):]
+	return v
+}

@@ -1,0 +1,193 @@
+package worker
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/replay/worker/wire"
+)
+
+// The paths at which workers call the coordinator.
+const (
+	earlierPath = "/earlier"
+	effectsPath = "/effects/"
+	entriesPath = "/entries/"
+	sourcePath  = "/source/"
+)
+
+// A supply answers workers' calls to the coordinator.
+type supply struct {
+	*http.ServeMux
+	crew *crew
+	// reading ends when no more entries are to be read.
+	reading     context.Context
+	stopReading func()
+	reads       singleflight.Group
+	// readers has a place for each read that may run at once. huge is held for one that may be huge.
+	readers chan stage.Reader
+	huge    sync.Mutex
+
+	mu sync.Mutex
+	// holes has, for each chunk that has been read, a hash of the places that it lacks, or zero.
+	holes map[uint64]merkle.Hash
+}
+
+func newSupply(c *crew) *supply {
+	s := &supply{ServeMux: http.NewServeMux(), crew: c, readers: make(chan stage.Reader, runtime.GOMAXPROCS(0)), holes: map[uint64]merkle.Hash{}}
+	for range cap(s.readers) {
+		s.readers <- nil
+	}
+	reading, cancel := context.WithCancel(c.ctx)
+	s.reading, s.stopReading = reading, sync.OnceFunc(func() {
+		cancel()
+		for range cap(s.readers) {
+			<-s.readers
+		}
+	})
+	s.Handle("POST "+earlierPath, handler(s.serveEarlier))
+	s.Handle("POST "+effectsPath+"{span}", handler(s.serveEffects))
+	s.Handle("POST "+entriesPath+"{chunk}", handler(s.serveEntries))
+	for i, location := range c.log.Locations() {
+		if !archive.IsURL(location) {
+			base := fmt.Sprint(sourcePath, i)
+			s.Handle("GET "+base+stored.Path, http.StripPrefix(base, stored.Handler(archive.LogDir(location))))
+		}
+	}
+	return s
+}
+
+func (s *supply) serveEarlier(w http.ResponseWriter, _ *http.Request) error {
+	if _, err := s.crew.Plan.Earlier.WriteTo(w); err != nil {
+		panic(http.ErrAbortHandler) // so that a part does not pass for all
+	}
+	return nil
+}
+
+func (s *supply) serveEffects(w http.ResponseWriter, r *http.Request) error {
+	n, err := number(r, "span", len(s.crew.spans))
+	if err != nil {
+		return err
+	}
+	span := s.crew.spans[n]
+	if err := s.crew.await(r.Context(), span.followed); err != nil {
+		return err
+	}
+	b, err := span.effects.read()
+	if err != nil {
+		return err
+	}
+	s.crew.traffic.effects.Add(uint64(len(b)))
+	return s.send(w, b)
+}
+
+func (s *supply) send(w http.ResponseWriter, b []byte) error {
+	err := reply(w, b)
+	if err != nil {
+		s.crew.giveUp(err)
+	}
+	return err
+}
+
+func (s *supply) serveEntries(w http.ResponseWriter, r *http.Request) error {
+	n, err := number(r, "chunk", int((s.crew.Plan.Size+stage.ChunkSize-1)/stage.ChunkSize))
+	if err != nil {
+		return err
+	}
+	b, err, _ := s.reads.Do(fmt.Sprint(n), func() (any, error) { return s.read(uint64(n)) })
+	if err != nil {
+		return err
+	}
+	return s.send(w, b.([]byte))
+}
+
+// read proves a chunk here, from whatever parts of it the sources hold.
+func (s *supply) read(n uint64) ([]byte, error) {
+	var read stage.Reader
+	select {
+	case read = <-s.readers:
+	case <-s.reading.Done():
+		return nil, s.reading.Err()
+	}
+	if read == nil {
+		read = s.crew.NewReader()
+	}
+	huge := false
+	defer func() {
+		if huge {
+			read = nil // and its memory with it
+			s.huge.Unlock()
+		}
+		s.readers <- read
+	}()
+	first := n * stage.ChunkSize
+	count := min(stage.ChunkSize, s.crew.Plan.Size-first)
+	entries, err := read(stage.WithTurn(s.reading, sync.OnceFunc(func() {
+		s.huge.Lock()
+		huge = true
+	})), first, count)
+	if err == nil && uint64(len(entries)) != count {
+		err = fmt.Errorf("asked for entries %d to %d of the log, and got %d", first, first+count, len(entries))
+	}
+	if err != nil {
+		if s.reading.Err() == nil {
+			s.crew.fail(err)
+		}
+		return nil, err
+	}
+	var places []byte
+	size := 0
+	for place, e := range entries {
+		if size += len(e) + 4; e == nil {
+			places = binary.AppendUvarint(places, uint64(place))
+		}
+	}
+	if size > maxBody {
+		s.crew.giveUp(errTooLarge)
+		return nil, errTooLarge
+	}
+	s.note(n, places)
+	return wire.AppendEntries(make([]byte, 0, size), entries), nil
+}
+
+// note records the places that one read of a chunk lacked, and reports whether it was
+// the first. A replay must not mix two reads that differ, as they can if the only copy
+// of some entries comes or goes.
+func (s *supply) note(n uint64, places []byte) (first bool) {
+	var holes merkle.Hash
+	if len(places) > 0 {
+		holes = merkle.Leaf(places)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before, again := s.holes[n]
+	if again && before != holes {
+		s.crew.giveUp(fmt.Errorf("the only copy of some entries from %d on changed between two reads", n*stage.ChunkSize))
+	}
+	if before == (merkle.Hash{}) {
+		s.holes[n] = holes
+	}
+	return !again
+}
+
+// firstHoled is the first entry of the first chunk that lacked some.
+func (s *supply) firstHoled() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first := s.crew.Plan.Size
+	for n, holes := range s.holes {
+		if holes != (merkle.Hash{}) {
+			first = min(first, n*stage.ChunkSize)
+		}
+	}
+	return first
+}

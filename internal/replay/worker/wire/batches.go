@@ -1,0 +1,124 @@
+// Package wire encodes the values of package stage for the network. Both ends are
+// clean machines that know each other's keys, and run the same version.
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/replay/stage"
+)
+
+var le = binary.LittleEndian
+
+// A Packer encodes batches. It keeps its memory for the next.
+type Packer struct {
+	// numbers has, for each of a chunk's words that is in words, its place there plus one.
+	numbers []uint32
+	words   []byte
+	tuples  []byte
+}
+
+// Append appends one shard's batches in some chunks, with only the words that they use.
+func (p *Packer) Append(b []byte, chunks []*stage.Chunk, shard int) []byte {
+	b = binary.AppendUvarint(b, uint64(len(chunks)))
+	p.words = p.words[:0]
+	var numbered *byte
+	for _, c := range chunks {
+		if len(c.Words) > 0 && &c.Words[0] != numbered {
+			numbered, p.numbers = &c.Words[0], p.numbers[:0]
+		}
+		p.numbers = append(p.numbers, make([]uint32, max(0, len(c.Words)/stage.WordSize-len(p.numbers)))...)
+		batch := &c.Records[shard]
+		b = appendBad(append(binary.AppendUvarint(b, c.First), c.Context[:]...), c)
+		b = binary.AppendUvarint(b, uint64(len(batch.Tuples)))
+		b = codec.AppendBytes(b, p.pack(c, batch.Tuples))
+		b = codec.AppendBytes(codec.AppendBytes(b, batch.Fields), batch.Whole)
+	}
+	return codec.AppendBytes(b, p.words)
+}
+
+// number returns the place in p.words of one of c's words, which it adds if need be.
+func (p *Packer) number(c *stage.Chunk, word uint32) uint32 {
+	if p.numbers[word] == 0 {
+		p.words = append(p.words, c.Words[int(word)*stage.WordSize:][:stage.WordSize]...)
+		p.numbers[word] = uint32(len(p.words) / stage.WordSize)
+	}
+	return p.numbers[word] - 1
+}
+
+const tupleSize = 31
+
+func (p *Packer) pack(c *stage.Chunk, tuples []stage.Tuple) []byte {
+	p.tuples = slices.Grow(p.tuples[:0], tupleSize*len(tuples))[:tupleSize*len(tuples)]
+	for i := range tuples {
+		t, b := &tuples[i], p.tuples[i*tupleSize:][:tupleSize]
+		le.PutUint64(b, t.Name)
+		le.PutUint64(b[8:], t.Seq)
+		le.PutUint32(b[16:], t.Age)
+		if t.Shape != stage.NoShape {
+			le.PutUint32(b[20:], p.number(c, t.Word))
+		}
+		le.PutUint16(b[24:], t.Place)
+		le.PutUint16(b[26:], t.Length)
+		b[28], b[29], b[30] = byte(t.Shape), byte(t.Kind), byte(t.Action)
+	}
+	return p.tuples
+}
+
+func unpack(tuples []stage.Tuple, packed []byte) {
+	for i := range tuples {
+		t, b := &tuples[i], packed[i*tupleSize:][:tupleSize]
+		t.Name, t.Seq, t.Age, t.Word = le.Uint64(b), le.Uint64(b[8:]), le.Uint32(b[16:]), le.Uint32(b[20:])
+		t.Place, t.Length = le.Uint16(b[24:]), le.Uint16(b[26:])
+		t.Shape, t.Kind, t.Action = stage.Shape(b[28]), entry.Kind(b[29]), entry.Code(b[30])
+	}
+}
+
+// Batches are one shard's part of some chunks. Each chunk has what a shard reads of it.
+type Batches struct {
+	Chunks  []stage.Chunk
+	Batches []stage.Batch
+	tuples  []stage.Tuple
+}
+
+// Read reads what a Packer appended. It reuses its memory, and aliases b.
+func (s *Batches) Read(b []byte) error {
+	r := codec.NewReader(b)
+	s.Chunks, s.Batches, s.tuples = s.Chunks[:0], s.Batches[:0], s.tuples[:0]
+	for range r.Count(1) {
+		c := stage.Chunk{First: r.Uint(), Context: r.Hash()}
+		c.Bad = readBad(&r, c.First)
+		start, count := len(s.tuples), r.Count(1)
+		s.tuples = slices.Grow(s.tuples, count)[:start+count]
+		unpack(s.tuples[start:], r.Bytes())
+		s.Chunks = append(s.Chunks, c)
+		s.Batches = append(s.Batches, stage.Batch{Tuples: s.tuples[start:], Fields: r.Bytes(), Whole: r.Bytes()})
+	}
+	words := bytes.Clone(r.Bytes()) // a shard takes words at one address to be the same
+	for i := range s.Chunks {
+		s.Chunks[i].Words = words
+	}
+	return r.Finish()
+}
+
+func appendBad(b []byte, c *stage.Chunk) []byte {
+	b = binary.AppendUvarint(b, uint64(len(c.Bad)))
+	before := c.First
+	for _, bad := range c.Bad {
+		b = append(binary.AppendUvarint(b, bad.Index-before), byte(bad.N))
+		before = bad.Index
+	}
+	return b
+}
+
+func readBad(r *codec.Reader, index uint64) (bad []stage.BadSignature) {
+	for range r.Count(2) {
+		index += r.Uint()
+		bad = append(bad, stage.BadSignature{Index: index, N: int(r.Byte())})
+	}
+	return bad
+}
