@@ -98,6 +98,34 @@ func TestTheFastReplayKeepsTheLimitsOnQuietRecords(t *testing.T) {
 	compareEveryWay(t, h, job, replayPlainly(h.log, job))
 }
 
+func TestTheFastReplayImportsOverExpiredTombstonesOnly(t *testing.T) {
+	// Only a change prunes, so it matters whether one came first, and in which chunk.
+	for _, before := range []string{"no change", "a change in an earlier chunk", "a change in its chunk"} {
+		h := newHistory(1)
+		for seed := uint64(2); len(h.imports) == 0; seed++ {
+			h = newHistory(seed)
+		}
+		_, items, err := entry.ParseImport(h.imports[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, item := range items[:min(len(items), 40)] {
+			h.focus = item.Name
+			h.flawlessly(func() { h.write(entry.CodeDeleteRecord, nil) })
+		}
+		h.log.size += rules.Window + 3*replay.ChunkSize
+		if before != "no change" {
+			h.flawlessly(h.recordChange)
+		}
+		if before == "a change in an earlier chunk" {
+			h.log.size += replay.ChunkSize
+		}
+		h.importMore()
+		h.flawlessly(h.recordChange)
+		t.Run("after "+before, func(t *testing.T) { compareEveryWay(t, h, h.job(), replayPlainly(h.log, h.job())) })
+	}
+}
+
 func compareEveryWay(t *testing.T, h *history, job replay.Job, want outcome) {
 	job.Workers, job.Shards = 1+h.IntN(4), pick(h.dice, 0, 1, 2, 3, 7, 64)
 	compare(t, "from entries", job, want)

@@ -36,6 +36,8 @@ type Sequence struct {
 	plan  *stage.Plan
 	alone applier
 	tally Tally
+	// period is that of the last change in the chunks so far.
+	period uint64
 
 	// tables is nil if the state is not in tables. Otherwise queues feed the parts' goroutines.
 	tables  *Tables
@@ -81,9 +83,11 @@ func (t *Tables) NewSequence(plan *stage.Plan) *Sequence {
 // Apply applies the next chunk, and the epochs that begin up to its end. It calls done once
 // w has its Effects and Skips: in order, and maybe later on another goroutine.
 func (s *Sequence) Apply(w *Work, done func()) {
+	before := s.period
+	s.period = max(s.period, rules.Period(w.lastChange))
 	if w.together {
 		s.Drain()
-		s.applyTogether(w)
+		s.applyTogether(w, before)
 		done()
 		return
 	}
@@ -134,15 +138,19 @@ func (s *Sequence) join(w *Work) {
 	}
 }
 
-func (s *Sequence) applyTogether(w *Work) {
+// applyTogether is given the period of the last change before the chunk.
+func (s *Sequence) applyTogether(w *Work, before uint64) {
 	v, p := s.alone.view, &w.parts[0]
 	if v != nil {
-		v.effects = w.Effects
+		v.effects, v.period = w.Effects, before
 	}
 	for i := range w.items {
 		it := &w.items[i]
 		if s.Progress != nil && i%groupSize == 0 {
 			s.Progress(it.Index)
+		}
+		if v != nil && i == w.leading {
+			v.period = s.period
 		}
 		s.openEpochs(it.Index)
 		if it.Op != nil {

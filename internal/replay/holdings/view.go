@@ -29,7 +29,9 @@ type view struct {
 	// index is the entry being applied.
 	index     uint64
 	importing bool
-	effects   stage.Effects
+	// period is that of the last change, which only an import needs.
+	period  uint64
+	effects stage.Effects
 
 	// The holder that was last asked for. An entry asks again and again.
 	lastID     entry.HolderID
@@ -96,7 +98,7 @@ func (v *view) Other(index uint64, raw []byte) rules.Fault {
 	fault := rules.ImportRuns(v, index, raw, func([]entry.Imported) {})
 	v.importing = false
 	if fault == rules.None {
-		v.note(stage.Effect{Kind: stage.Imported, Bytes: raw})
+		v.note(stage.Effect{Kind: stage.Imported, Holder: uint32(v.period), Bytes: raw})
 	}
 	return fault
 }

@@ -21,6 +21,9 @@ type Work struct {
 
 	end   uint64
 	items []item
+	// leading and lastChange are as in the chunk.
+	leading    int
+	lastChange uint64
 	// keys backs the items' Signers.
 	keys []sig.PublicKey
 
@@ -105,6 +108,7 @@ func (w *Work) reset(c *stage.Chunk) {
 	clear(w.items)
 	clear(w.Skips)
 	w.Effects, w.Skips, w.end = w.Effects[:0], w.Skips[:0], c.End
+	w.leading, w.lastChange = c.Leading, c.LastChange
 	w.items, w.keys, w.owners = w.items[:0], w.keys[:0], w.owners[:0]
 	for i := range w.parts {
 		p := &w.parts[i]

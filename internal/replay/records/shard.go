@@ -97,7 +97,7 @@ func (s *Shard) nextEffect() {
 func (s *Shard) followUpTo(index uint64) {
 	for ; s.effect.Index <= index; s.nextEffect() {
 		if s.effect.Kind == stage.Imported {
-			s.addImported(s.effect.Index, s.effect.Bytes)
+			s.addImported(s.effect.Index, uint64(s.effect.Holder), s.effect.Bytes)
 		} else {
 			s.upper.follow(&s.effect)
 		}
@@ -123,6 +123,7 @@ func (s *Shard) isOrdinary(index uint64) bool {
 // applyGroup returns the fields that are left for the next group.
 func (s *Shard) applyGroup(group []stage.Tuple, fields []byte) []byte {
 	base := s.chunk.Index(0)
+	s.followUpTo(base + uint64(group[0].Place)) // an earlier import must not see what reserve prunes
 	s.reserve(len(group), base+uint64(group[0].Place))
 	var found [groupSize]*record
 	s.fetch(group, fields, &found)

@@ -90,8 +90,9 @@ func identify(a *rules.Act) entry.ID {
 	return entry.BodyID((&entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}).AppendBody(stack[:0]))
 }
 
-// addImported creates the shard's records among those of an import chunk.
-func (s *Shard) addImported(index uint64, chunk []byte) {
+// addImported creates the shard's records among those of an import chunk. It fills
+// the places of the tombstones that had expired by the period of the last change.
+func (s *Shard) addImported(index, period uint64, chunk []byte) {
 	_, items, _ := entry.ParseImport(chunk) // it parsed when it was applied
 	for _, item := range items {
 		if item.What != entry.ImportRecord || s.plan.ShardOfRange(item.Name.Range) != s.number {
@@ -100,7 +101,7 @@ func (s *Shard) addImported(index uint64, chunk []byte) {
 		s.reserve(1+groupSize, 0) // an import prunes nothing, and may come amid a group
 		k := s.keyOf(&item.Name)
 		r := s.seek(k)
-		value := s.editor.Import(item, s.reader.current(r, &item.Name, &item.Name.Range), index)
+		value := s.editor.Import(item, s.reader.final(r, &item.Name, period*stage.ChunkSize), index)
 		if r.tag == 0 {
 			s.claim(r, k, &item.Name)
 		}

@@ -55,6 +55,9 @@ func (s *sorter) parse(place uint16, b []byte) (body []byte) {
 	_, seal := entry.ParseSeal(b)
 	if !part && (!seal || s.plan.Seals) {
 		s.chunk.Ordered = s.chunk.Ordered.AddOther(place, b)
+		if s.chunk.Changes == 0 {
+			s.chunk.Leading++
+		}
 	}
 	return nil
 }

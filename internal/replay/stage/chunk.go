@@ -21,6 +21,8 @@ type Chunk struct {
 	First, End uint64
 	// Changes counts the well-formed changes, and LastChange is the index of the last.
 	Changes, LastChange uint64
+	// Leading counts the Ordered entries that come before every well-formed change.
+	Leading int
 	// Bad is the signatures that do not hold, in order.
 	Bad []BadSignature
 	// Documents are those that changes name, valid or not, unless their signatures were known.
