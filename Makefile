@@ -26,7 +26,7 @@ test:
 	@n=$$(ulimit -Hn); [ $$n = unlimited ] || [ $$n -ge 4096 ] || \
 		{ echo "The tests run whole clusters, and need 4096 open files. Your hard limit (ulimit -Hn) is $$n: raise nofile in /etc/security/limits.conf, or with a container's --ulimit." >&2; exit 1; }
 	go test -count=1 -p 2 -timeout 30m ./...
-	$(GO) test ./internal/batch/... ./internal/multihash ./internal/merkle ./internal/replay
+	$(GO) test ./internal/batch/... ./internal/multihash ./internal/merkle ./internal/archive/segment ./internal/replay/... ./trie
 	@if [ "$$(go env CGO_ENABLED)" = 1 ] && command -v "$$(go env CC)" >/dev/null; then set -x; \
 		$(GO) test -count=1 -race -run 'FastReplay|FailedRead|HugeChunks|EverySlice' ./internal/replay -histories 2; \
 	else echo "Skipping the race detector, which needs cgo and a C compiler."; fi

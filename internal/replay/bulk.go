@@ -7,24 +7,35 @@ import (
 
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/internal/replay/records"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/state"
 )
 
 // A log of a million entries or more has a heap that is worth huge pages.
 var growHeap = sync.OnceFunc(func() { memory.Expect(16 << 30) })
 
-// bulk replays the whole log in hash tables, and builds the Merkle trie once at the end.
-func (r *run) bulk(ctx context.Context) (*Result, error) {
+// bulk replays the log after base in hash tables, and builds the Merkle trie once at the end.
+func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	tables := holdings.NewTables()
-	p := r.newPipeline(new(Result), cmp.Or(r.Shards, r.shardsNeeded()), tables.NewSequence)
-	result, err := p.complete(p.play(ctx, 0))
+	effects := tables.Load(base.State, base.Opened)
+	p := r.newPipeline(base, cmp.Or(r.Shards, r.shardsNeeded()), func(plan *stage.Plan) *holdings.Sequence {
+		return tables.NewSequence(plan, base.Tally)
+	})
+	var wait sync.WaitGroup
+	for n := range p.plan.Shards {
+		shard := records.New(p.plan, n)
+		p.shards = append(p.shards, shard)
+		wait.Go(func() { shard.Load(base.State, effects) })
+	}
+	wait.Wait()
+	result, err := p.complete(p.play(ctx, base.Size))
 	if err != nil {
 		return nil, err
 	}
 	builder := state.NewBuilder()
-	var wait sync.WaitGroup
 	for _, shard := range p.shards {
-		shard.EachOrder(builder.PutOrdered)
+		shard.EachOrder(tables.PutOrdered)
 		parts := 2*r.Workers/len(p.shards) + 1
 		for part := range parts {
 			wait.Go(func() { shard.Each(part, parts, p.lastChange, builder.PutRecord) })
@@ -33,6 +44,7 @@ func (r *run) bulk(ctx context.Context) (*Result, error) {
 	tables.Put(builder)
 	wait.Wait()
 	p.shards = nil // the trie takes their place in memory
+	result.FalseSeals = FalseSeals{}
 	result.State, err = builder.Build()
 	return result, err
 }

@@ -52,7 +52,9 @@ var ErrAlone = errors.New("replaying on this machine alone")
 func (r *run) spread(ctx context.Context) (*Result, error) {
 	r.reportOnce()
 	tables := holdings.NewTables()
-	p := r.newPipeline(new(Result), cmp.Or(r.Shards, r.Fleet.Shards()), tables.NewSequence)
+	p := r.newPipeline(new(Result), cmp.Or(r.Shards, r.Fleet.Shards()), func(plan *stage.Plan) *holdings.Sequence {
+		return tables.NewSequence(plan, holdings.Tally{})
+	})
 	p.crew = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
 	builder := state.NewBuilder()
 	result, err := p.complete(p.playWithCrew(ctx))
@@ -68,7 +70,7 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 		if checked := min(p.counted, firstHoled); checked > r.checked().Size && !p.result.forgot {
 			r.From = &Result{Size: checked, bad: p.result.bad}
 		}
-		return r.bulk(ctx)
+		return r.bulk(ctx, nothingYet())
 	}
 	if err != nil {
 		return nil, err

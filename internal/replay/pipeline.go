@@ -57,14 +57,13 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	chunks := scanners*longest*3/2 + 4
 	f := newFlight(p.plan, start, chunks*usualChunk, p.reportDocuments)
 	var appliers []applier
-	for n := range p.plan.Shards {
-		shard := records.New(p.plan, n)
-		p.shards = append(p.shards, shard)
+	for n, shard := range p.shards {
 		appliers = append(appliers, func(_ context.Context, c *passage) ([]stage.Skip, error) {
 			return shard.Apply(&c.Chunk, &c.Records[n], c.Effects), nil
 		})
 	}
-	spans := make(chan span, 2)
+	// The spans that wait here are being read ahead, which takes a distant source three round trips.
+	spans := make(chan span, 2+scanners/2)
 	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, start, scanners, longest, spans) }}
 	for range scanners {
 		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, f) })

@@ -78,15 +78,18 @@ type Job struct {
 	NewReader func() Reader
 	// Workers is the number of cores to use, or 0 for all.
 	Workers int
-	// Shards is how many ways to split the records, or 0 for what suits the cores.
+	// Shards is how many ways to split the records, or 0 for what suits the cores. If it is
+	// set, even a short tail is replayed in shards.
 	Shards int
 	// Fleet, if set, scans the log and applies its record changes, unless only a tail is added.
 	Fleet Fleet
 
 	// From is an earlier result for a prefix of the same log, or nil. Its
 	// signatures are not checked again, and unless a new ruling reaches into
-	// it, a short tail is simply added to its state. From is not modified.
+	// it, the replay goes on from its state. From is not modified.
 	From *Result
+	// Waypoints, if set, stand in for From's state where a ruling does reach into it.
+	Waypoints Waypoints
 	// CheckSeals compares each seal after From with the replayed state. It
 	// costs a trie update for each batch, on one core.
 	CheckSeals bool
@@ -144,30 +147,41 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.extends() {
-		return r.extend(ctx, job.From, job.From.Size)
-	}
-	var checked uint64
-	if job.From != nil {
-		checked = job.From.Size
+	base, checked := r.base(), r.checked().Size
+	if base != nil && (r.CheckSeals || r.isShortTail(base)) {
+		return r.extend(ctx, base, checked)
 	}
 	if r.From != nil && r.From.forgot {
 		r.startOver()
 	}
-	if err := r.recallQuarantine(ctx); err != nil {
-		return nil, err
+	// A fleet starts from the founding, so it does not pay for the last part of a log.
+	if base != nil && r.Fleet != nil && r.Size-base.Size > r.Size/4 {
+		base = nil
 	}
-	if job.CheckSeals {
-		return r.extend(ctx, &Result{State: state.Empty()}, checked)
+	if base == nil {
+		base = nothingYet()
+		if err := r.recallQuarantine(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if r.CheckSeals {
+		return r.extend(ctx, base, checked)
 	}
 	if r.Size >= 1<<20 {
 		growHeap()
 	}
-	if r.Fleet != nil && r.Size > 0 {
+	if r.Fleet != nil && base.Size == 0 && r.Size > 0 {
 		return r.spread(ctx)
 	}
-	return r.bulk(ctx)
+	base, err = r.passWaypoints(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	return r.bulk(ctx, base)
 }
+
+// nothingYet is the result of replaying no entries, before the founding.
+func nothingYet() *Result { return &Result{State: state.Empty()} }
 
 // startOver goes on without From, but for leaving out the documents that it knew of.
 func (r *run) startOver() {
@@ -227,17 +241,20 @@ type run struct {
 	given entry.Hash
 }
 
-// extends reports whether From can be extended, and whether that is quicker.
-func (r *run) extends() bool {
-	from := r.From
-	if from == nil || from.unremarked || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
+// fits reports whether the run can go on from an earlier result.
+func (r *run) fits(from *Result) bool {
+	if from.unremarked || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
-	if i := r.overruled(); i >= 0 && r.earlier == nil && r.Size > from.Size && r.rebuilt(from.Size) <= i {
-		return false // the new entries need to know what that recovery quarantined
-	}
-	// One core on the trie does an entry in the time that one core in bulk does two.
-	return r.CheckSeals || r.Size-from.Size <= max(4*ChunkSize, from.Size/uint64(2*r.Workers))
+	// The new entries may need to know what an overruled recovery quarantined.
+	i := r.overruled()
+	return i < 0 || r.earlier != nil || r.Size == from.Size || r.rebuilt(from.Size) > i
+}
+
+// isShortTail reports whether the entries after base are quicker added to its trie, on one
+// core, than its whole state is taken apart and built again, on all.
+func (r *run) isShortTail(base *Result) bool {
+	return r.Shards == 0 && r.Size-base.Size <= max(ChunkSize, base.Size/uint64(64*r.Workers))
 }
 
 // shapedLike reports whether from was replayed as this run would replay it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,6 +69,8 @@ func TestScenariosGiveOneResultHoweverTheyAreReplayed(t *testing.T) {
 				job := s.job(s.size())
 				job.From = must(Load(&saved))
 				same("after resuming", job)
+				job.Shards = 2
+				same("after resuming in shards", job)
 			}
 		})
 	}
@@ -125,6 +128,60 @@ func TestOnlyTransfersThatMayHaveLapsedAreRemarkedOn(t *testing.T) {
 	}
 	if want := []uint64{s.labels["early"], s.labels["undated"]}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+// keptWaypoints saves and loads each, as an audit does.
+type keptWaypoints map[uint64][]byte
+
+func (k keptWaypoints) Sizes() []uint64          { return slices.Sorted(maps.Keys(k)) }
+func (k keptWaypoints) Load(size uint64) *Result { return must(Load(bytes.NewReader(k[size]))) }
+func (k keptWaypoints) Keeps() bool              { return true }
+
+func (k keptWaypoints) Keep(r *Result) {
+	var saved bytes.Buffer
+	must(0, r.Save(&saved))
+	k[r.Size] = saved.Bytes()
+}
+
+func TestARulingIsReplayedOnlyFromTheLastWaypointBeforeIt(t *testing.T) {
+	defer func(was uint64) { shortestWithWaypoints = was }(shortestWithWaypoints)
+	shortestWithWaypoints = 0
+	s := parseScript(t, `
+		registrar add 10/8
+		a+registrar enrol alpha a
+		first: registrar+a transfer pool alpha 10.0/16
+		a! create alpha 10.0.9/24 descr=forged
+		a create alpha 10.0.1/24 descr=first
+		pass 860000
+		middle: a edit alpha 10.0.1/24 descr=middle
+		a! edit alpha 10.0.9/24 descr=forged
+		pass 150000
+		last: a edit alpha 10.0.1/24 descr=last
+		a edit alpha 10.0.9/24 descr=dependent
+		pass 45000`)
+	job := s.job(s.size())
+	job.Waypoints = keptWaypoints{}
+	audited := s.run(job)
+	for label, from := range map[string]uint64{"first": 0, "middle": 12 * ChunkSize, "last": 15 * ChunkSize} {
+		afresh := s.job(s.size())
+		afresh.Pending.Void = []rules.Void{{Index: s.labels[label], ID: s.change(label).ID()}}
+		want, tried := s.run(afresh), afresh
+		tried.From, tried.Waypoints = audited, job.Waypoints
+		var chunks atomic.Uint64
+		tried.NewReader = func() Reader {
+			return func(ctx context.Context, first, count uint64) ([][]byte, error) {
+				chunks.Add(1)
+				return afresh.NewReader()(ctx, first, count)
+			}
+		}
+		got := s.run(tried)
+		if got.State.Root() != want.State.Root() || got.Quarantine.Root() != want.Quarantine.Root() || got.Changes != want.Changes || !slices.Equal(got.bad, want.bad) {
+			t.Errorf("voiding the %s change gives another result from a waypoint", label)
+		}
+		if read := chunks.Load(); read != (s.size()-from)/ChunkSize+1 {
+			t.Errorf("voiding the %s change read %d chunks, where those from entry %d would do", label, read, from)
+		}
 	}
 }
 

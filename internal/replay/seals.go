@@ -44,7 +44,7 @@ func (f *FalseSeals) Join(later FalseSeals) {
 //
 // Of the job it uses Size, Epochs, Certified, Scratch, Stored, NewReader, Workers and
 // Progress. Its From, which may be of any size, spares checking signatures again.
-// before, which may be nil, spares a replay if it is the result up to first.
+// before, which may be nil, spares most of a replay if it is a result up to at most first.
 func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (FalseSeals, error) {
 	r, err := newRun(Job{Size: job.Size, Epochs: job.Epochs, Workers: job.Workers})
 	if err != nil {
@@ -66,6 +66,7 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 			group.Go(func() error { return err })
 			break
 		}
+		before = base
 		slice, reported := job.upTo(end), start
 		slice.From, slice.Workers, slice.CheckSeals = base, 1, true
 		slice.Progress = func(index uint64) {
@@ -96,16 +97,24 @@ func (job Job) upTo(size uint64) Job {
 	return Job{Size: size, Epochs: epochs, IgnoreExpiries: true, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers}
 }
 
-// stateAt replays the first size entries, unless known has done just that.
+// stateAt replays the first size entries. It goes on from known, which may be nil, if it can.
 func (job Job) stateAt(ctx context.Context, size uint64, known *Result) (*Result, error) {
 	part := job.upTo(size)
-	if known != nil && known.Size == size {
-		part.From = known
-	} else if job.From != nil {
+	if job.From != nil {
 		part.From = job.From.signaturesUpTo(size)
+	}
+	if known != nil {
+		part.Waypoints = oneWaypoint{known}
 	}
 	return Run(ctx, part)
 }
+
+type oneWaypoint struct{ result *Result }
+
+func (w oneWaypoint) Sizes() []uint64     { return []uint64{w.result.Size} }
+func (w oneWaypoint) Load(uint64) *Result { return w.result }
+func (oneWaypoint) Keeps() bool           { return false }
+func (oneWaypoint) Keep(*Result)          {}
 
 // signaturesUpTo is a result that no replay extends. It only says which signatures are bad.
 func (r *Result) signaturesUpTo(size uint64) *Result {

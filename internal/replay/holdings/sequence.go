@@ -11,7 +11,6 @@
 package holdings
 
 import (
-	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/replay/stage"
@@ -49,20 +48,19 @@ type Sequence struct {
 
 // NewSequence goes on from a state and its tally. It does not modify the tally.
 func NewSequence(plan *stage.Plan, state State, from Tally) *Sequence {
-	from.Review, from.Erasures, from.Disputes = slices.Clip(from.Review), slices.Clip(from.Erasures), slices.Clone(from.Disputes)
-	return &Sequence{plan: plan, alone: applier{plan: plan, state: state, earlier: plan.Earlier.Finder()}, tally: from}
+	return &Sequence{plan: plan, alone: applier{plan: plan, state: state, earlier: plan.Earlier.Finder()}, tally: from.copy()}
 }
 
 // depth is how many works may wait for each goroutine.
 const depth = 64
 
-// NewSequence starts from the founding, in t, which must be empty. The plan must have shards.
-func (t *Tables) NewSequence(plan *stage.Plan) *Sequence {
+// NewSequence goes on from the tables and their tally. The plan must have shards.
+func (t *Tables) NewSequence(plan *stage.Plan, from Tally) *Sequence {
 	newApplier := func(own int) *applier {
 		v := &view{tables: t, own: own}
 		return &applier{plan: plan, state: v, view: v, earlier: plan.Earlier.Finder()}
 	}
-	s := &Sequence{plan: plan, alone: *newApplier(poolShard), tables: t, joining: make(chan *Work, depth)}
+	s := &Sequence{plan: plan, alone: *newApplier(poolShard), tally: from.copy(), tables: t, joining: make(chan *Work, depth)}
 	s.alone.view.alone = true
 	for n := range s.queues {
 		s.queues[n] = make(chan *Work, depth)

@@ -25,6 +25,12 @@ type Tally struct {
 	Disputes Disputes
 }
 
+// copy returns a tally that can be added to without changing t.
+func (t Tally) copy() Tally {
+	t.Review, t.Erasures, t.Disputes = slices.Clip(t.Review), slices.Clip(t.Erasures), slices.Clone(t.Disputes)
+	return t
+}
+
 // add takes in the result of the next change, and its skips. It appends to w.Skips all that the judge must see of it.
 func (t *Tally) add(w *Work, it *item, r *result, skips []stage.Skip) {
 	if r.routine && len(skips) == 0 && t.Disputes == nil {
