@@ -47,7 +47,8 @@ The guess was that hashing would dominate. It is about a sixth of the profile. T
 | Have them load the state while the epoch opens | 1.6 to 1.8 s | 1.1 s | The same, one run |
 | Start the disk on a long file while it is written | not measured alone | at most 0.2 s less | The fsync of 840 MB took 0.2 s |
 | Ask for huge pages before the fence, not in the replay | 0.7 s | 0.05 to 0.1 s | Wall time of that call |
-| Collect at 50% growth, not 100% | 8.1 to 8.4 GiB | 7.0 to 7.5 GiB | Peak of `recover` |
+| Collect at 50% growth, not 100% | 8,120 to 8,410 MiB | 7,510 MiB | Peak of `recover` |
+| Collect once before the build, and not during it | 7,510 MiB | 7,040 to 7,090 MiB | The same |
 | Hold back the records of a crowded bucket | 85 s | 0.4 s | 4,000 records of 8 KB under one prefix, and one root |
 
 `memory.Expect` stays. In two runs each, the replay took 165 and 172 s in user mode without huge pages, and 134 and 138 s

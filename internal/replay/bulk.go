@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"sync"
 
 	"meridian.example/cadastre/internal/memory"
@@ -32,6 +33,11 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	result, err := p.complete(p.play(ctx, base.Size))
 	if err != nil {
 		return nil, err
+	}
+	if r.Size-base.Size >= 1<<20 {
+		// The trie then reuses the memory of the work that was in flight.
+		runtime.GC()
+		defer memory.Growing()()
 	}
 	builder := state.NewBuilder()
 	for _, shard := range p.shards {
