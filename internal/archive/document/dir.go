@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
@@ -28,7 +29,17 @@ type Dir struct {
 type index struct {
 	of     fs.FileInfo
 	places map[Key]place
+	frames []frame // all of them, since a suspect pack may have a key twice
 	end    int64 // of the last whole frame
+}
+
+type frame struct {
+	key Key
+	place
+}
+
+func (x *index) add(f frame) {
+	x.places[f.key], x.frames, x.end = f.place, append(x.frames, f), f.offset+int64(f.length)
 }
 
 type place struct {
@@ -46,7 +57,7 @@ func (d *Dir) index(n uint64, f *os.File, info fs.FileInfo) (*index, error) {
 	}
 	x := &index{of: info, places: map[Key]place{}, end: min(info.Size(), int64(len(packHeader)))}
 	if err := scan(f, func(k Key, offset int64, data []byte) {
-		x.places[k], x.end = place{offset, len(data)}, offset+int64(len(data))
+		x.add(frame{k, place{offset, len(data)}})
 	}); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Name(), err)
 	}
@@ -90,20 +101,60 @@ func (d *Dir) Get(k Key) ([]byte, error) {
 }
 
 // Scan visits the documents of the entries [first, end), in no set order and
-// perhaps twice. It reads whole packs, so ask for whole segments. The data is
-// valid only during its visit. Scans may run in parallel.
+// perhaps twice. The data is valid only during its visit. Scans may run in parallel.
 func (d *Dir) Scan(first, end uint64, visit func(Key, []byte)) error {
 	packs, err := d.packs()
+	check := func(k Key, _ int64, data []byte) {
+		if k.Index >= first && k.Index < end && k.Matches(data) {
+			visit(k, data)
+		}
+	}
 	for _, n := range packs {
-		if n >= first/segment.Size && n*segment.Size < end {
-			err = errors.Join(err, d.scanPack(n, func(k Key, _ int64, data []byte) {
-				if k.Index >= first && k.Index < end && k.Matches(data) {
-					visit(k, data)
-				}
-			}))
+		switch {
+		case n < first/segment.Size || n*segment.Size >= end:
+		case end-first <= segment.ChunkSize:
+			err = errors.Join(err, d.scanPart(n, first, end, check))
+		default:
+			err = errors.Join(err, d.scanPack(n, check))
 		}
 	}
 	return err
+}
+
+// scanPart goes by the index, so that many short scans read a pack only twice.
+func (d *Dir) scanPart(n, first, end uint64, visit func(Key, int64, []byte)) error {
+	f, info, err := segment.OpenRegular(packPath(d.path, n))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	d.mu.Lock()
+	x, err := d.index(n, f, info)
+	var frames []frame
+	if err == nil {
+		frames = x.frames
+	}
+	d.mu.Unlock()
+	var data []byte
+	for _, at := range frames {
+		if at.key.Index < first || at.key.Index >= end {
+			continue
+		}
+		data = slices.Grow(data[:0], at.length)[:at.length]
+		if _, err := f.ReadAt(data, at.offset); err != nil {
+			return ignoreEnd(err)
+		}
+		visit(at.key, at.offset, data)
+	}
+	return err
+}
+
+// Stat describes the pack of segment n, or returns nil if it cannot.
+func (d *Dir) Stat(n uint64) fs.FileInfo {
+	info, _ := os.Stat(packPath(d.path, n)) // a scan says what is wrong
+	return info
 }
 
 func (d *Dir) scanPack(n uint64, visit func(Key, int64, []byte)) error {

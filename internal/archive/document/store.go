@@ -3,6 +3,7 @@ package document
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -130,12 +131,12 @@ func (s *Store) append(n uint64, docs []Document) (err error) {
 		return err
 	}
 	var frames []byte
-	added := map[Key]place{}
+	var added []frame
+	repeated := map[Key]bool{}
 	for _, d := range docs {
-		_, repeated := added[d.Key]
-		if _, held := x.read(f, d.Key); !held && !repeated && !s.erased[d.Key] {
-			frames = appendFrame(frames, d)
-			added[d.Key] = place{x.end + int64(len(frames)-len(d.Data)), len(d.Data)}
+		if _, held := x.read(f, d.Key); !held && !repeated[d.Key] && !s.erased[d.Key] {
+			frames, repeated[d.Key] = appendFrame(frames, d), true
+			added = append(added, frame{d.Key, place{x.end + int64(len(frames)-len(d.Data)), len(d.Data)}})
 		}
 	}
 	if info.Size() > x.end { // A torn frame would swallow the next ones.
@@ -148,7 +149,9 @@ func (s *Store) append(n uint64, docs []Document) (err error) {
 	}
 	durable.Sync(f) // Even with nothing new: an earlier process may not have got this far.
 	if info, err = f.Stat(); err == nil {
-		maps.Copy(x.places, added)
+		for _, at := range added {
+			x.add(at)
+		}
 		x.of, x.end = info, info.Size()
 	}
 	return err
@@ -251,6 +254,52 @@ func (s *Store) Merge(dir string) error {
 		return err
 	}
 	return s.Erase(erased...)
+}
+
+// Fill stores the documents of segment n that stream shows to add, which must match
+// their keys, as a Scan's do. A segment that has no pack yet is written in one pass,
+// and holds up no reader and no other writer.
+func (s *Store) Fill(n uint64, stream func(add func(Key, []byte))) error {
+	if s.dir.Stat(n) != nil {
+		batch := s.NewBatch()
+		stream(batch.Add)
+		return batch.Flush()
+	}
+	// Until it is whole the pack has a temporary name, so Open removes what a crash leaves.
+	f, err := os.CreateTemp(s.dir.path, durable.TempPattern)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	var keys []Key
+	w := NewWriter(f)
+	stream(func(k Key, data []byte) {
+		keys = append(keys, k)
+		w.Add(Document{k, data})
+	})
+	if err := w.Flush(); err != nil || len(keys) == 0 {
+		return err
+	}
+	durable.Sync(f)
+	if named, err := s.name(f.Name(), n, keys); named || err != nil {
+		return err
+	}
+	if _, err := f.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	batch := s.NewBatch()
+	return errors.Join(ReadPack(f, batch.Add), batch.Flush())
+}
+
+// name makes a file the pack of segment n, unless a Put or an Erase came first.
+func (s *Store) name(path string, n uint64, keys []Key) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.dir.Stat(n) != nil || slices.ContainsFunc(keys, func(k Key) bool { return s.erased[k] }) {
+		return false, nil
+	}
+	return true, durable.Rename(path, packPath(s.dir.path, n))
 }
 
 // A Batch puts a stream of documents with few fsyncs and bounded memory.

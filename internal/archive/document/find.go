@@ -1,0 +1,209 @@
+package document
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Source is somewhere to look for documents.
+type Source struct {
+	// Scan is as Dir.Scan, and ends with ctx.
+	Scan func(ctx context.Context, first, end uint64, visit func(Key, []byte)) error
+	// Local sources are never thought slow.
+	Local bool
+}
+
+const (
+	// A node keeps its turn while each window brings a turnShare of what is left. The
+	// window doubles with each round, so that an honest slow link is not cut for ever.
+	firstWindow = time.Second
+	turnShare   = 8
+	// A node has stalled if stallTime brings less than stallBytes. It is then not asked
+	// for stallMemory, so that it costs one wait and not one for each pack.
+	stallTime   = 8 * time.Second
+	stallBytes  = 16 << 10
+	stallMemory = time.Minute
+)
+
+var (
+	errOvertaken = errors.New("another source may be quicker")
+	errStalled   = errors.New("it stopped sending documents")
+)
+
+// A Finder streams documents from one source at a time, and turns to the next when
+// one drags, drips or floods. It is safe for concurrent use.
+type Finder struct {
+	sources []Source
+
+	mu      sync.Mutex
+	order   []int // the sources that were slow come last
+	stalled []time.Time
+}
+
+// NewFinder returns a Finder that prefers the earlier sources.
+func NewFinder(sources []Source) *Finder {
+	f := &Finder{sources: sources, stalled: make([]time.Time, len(sources))}
+	for i := range sources {
+		f.order = append(f.order, i)
+	}
+	return f
+}
+
+// Compare orders keys by index, and then by hash.
+func Compare(a, b Key) int {
+	return cmp.Or(cmp.Compare(a.Index, b.Index), bytes.Compare(a.Hash[:], b.Hash[:]))
+}
+
+// Sorted sorts keys in place, and drops repeats.
+func Sorted(keys []Key) []Key {
+	slices.SortFunc(keys, Compare)
+	return slices.Compact(keys)
+}
+
+// A Matcher finds positions in sorted keys, quickly if it is asked in order, as packs nearly are.
+type Matcher struct {
+	Keys []Key
+	next int
+}
+
+// Find returns the position of k.
+func (m *Matcher) Find(k Key) (i int, ok bool) {
+	i, ok = m.next, m.next < len(m.Keys) && m.Keys[m.next] == k
+	if !ok {
+		i, ok = slices.BinarySearchFunc(m.Keys, k, Compare)
+	}
+	m.next = i + 1
+	return i, ok
+}
+
+// An Answer is what one source gave. It is zero if the source was not heard out.
+type Answer struct {
+	// Lacks are the positions of the keys that it was asked for and did not send.
+	Lacks []int
+	// Err is why it could not be read to the end.
+	Err error
+}
+
+// Find looks for the keys that are not yet found, marks them, and shows each to visit
+// once. It returns an Answer for each source. The keys must be Sorted, and should be
+// most of those that the log names in their range: only they count as progress.
+func (f *Finder) Find(ctx context.Context, keys []Key, found []bool, visit func(Key, []byte)) []Answer {
+	f.mu.Lock()
+	queue := slices.Clone(f.order)
+	f.mu.Unlock()
+	answers, windows := make([]Answer, len(f.sources)), slices.Repeat([]time.Duration{firstWindow}, len(f.sources))
+	for from := 0; len(queue) > 0 && slices.Contains(found, false); {
+		source := queue[0]
+		queue = queue[1:]
+		t := turn{keys: keys[from:], found: found[from:], window: windows[source], last: len(queue) == 0}
+		err := f.ask(ctx, source, &t, visit)
+		if errors.Is(err, errOvertaken) {
+			queue, from = append(queue, source), slices.Index(found, false)
+			windows[source] = min(2*windows[source], stallTime)
+			continue
+		}
+		answers[source].Err = err
+		for i, sent := range t.sent {
+			if !sent {
+				answers[source].Lacks = append(answers[source].Lacks, from+i)
+			}
+		}
+	}
+	return answers
+}
+
+// ask gives a source one turn, and remembers if it was slow.
+func (f *Finder) ask(ctx context.Context, source int, t *turn, visit func(Key, []byte)) error {
+	t.sent = make([]bool, len(t.keys))
+	f.mu.Lock()
+	stalled := f.stalled[source]
+	f.mu.Unlock()
+	if time.Since(stalled) < stallMemory {
+		return errStalled
+	}
+	err := t.run(ctx, f.sources[source], visit)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if errors.Is(err, errStalled) {
+		f.stalled[source] = time.Now()
+	}
+	if errors.Is(err, errStalled) || errors.Is(err, errOvertaken) {
+		f.order = append(slices.DeleteFunc(f.order, func(s int) bool { return s == source }), source)
+	}
+	return err
+}
+
+// A turn is one request of one source.
+type turn struct {
+	keys          []Key
+	found, sent   []bool
+	window time.Duration
+	// last says that there is no other source to turn to.
+	last bool
+
+	count, bytes atomic.Int64
+	// visiting is set while the time goes to the caller, which is not the source's fault.
+	visiting atomic.Bool
+}
+
+func (t *turn) run(ctx context.Context, source Source, visit func(Key, []byte)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if !source.Local {
+		go t.watch(ctx, cancel)
+	}
+	matcher := Matcher{Keys: t.keys}
+	err := source.Scan(ctx, t.keys[0].Index, t.keys[len(t.keys)-1].Index+1, func(k Key, data []byte) {
+		i, ok := matcher.Find(k)
+		if !ok || t.sent[i] {
+			return
+		}
+		t.sent[i] = true
+		t.count.Add(1)
+		t.bytes.Add(int64(headLen + len(data)))
+		if !t.found[i] {
+			t.found[i] = true
+			t.visiting.Store(true)
+			visit(k, data)
+			t.visiting.Store(false)
+		}
+		if int(t.count.Load()) == len(t.keys) {
+			// Its reply should end now. If it does, the connection is kept.
+			time.AfterFunc(firstWindow/10, func() { cancel(nil) })
+		}
+	})
+	if int(t.count.Load()) == len(t.keys) {
+		return nil
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// watch ends a turn that brings too little.
+func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
+	window := t.window
+	if t.last {
+		window = stallTime
+	}
+	tick := time.NewTicker(window)
+	defer tick.Stop()
+	for count, bytes := int64(0), int64(0); ; count, bytes = t.count.Load(), t.bytes.Load() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		switch {
+		case t.visiting.Load():
+		case window == stallTime && t.bytes.Load()-bytes < stallBytes:
+			cancel(errStalled)
+		case !t.last && (t.count.Load()-count)*turnShare < int64(len(t.keys))-count:
+			cancel(errOvertaken)
+		}
+	}
+}
