@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/durable"
@@ -68,6 +69,7 @@ type Archive struct {
 	directories func() []*Copy
 	peers       []*Remote
 	fetcher     func() *stored.Fetcher
+	finder      func() *document.Finder
 	// fetched has the time at which each full segment came whole from other copies.
 	fetched map[uint64]time.Time
 }
@@ -210,6 +212,17 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 		}
 	}
 	directories, peers := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL), a.peers
+	copies := a.directories
+	a.finder = sync.OnceValue(func() *document.Finder {
+		var sources []document.Source
+		for _, c := range copies() {
+			sources = append(sources, c.DocumentSource())
+		}
+		for _, peer := range peers {
+			sources = append(sources, peer.documentSource())
+		}
+		return document.NewFinder(sources)
+	})
 	a.fetcher = sync.OnceValue(func() *stored.Fetcher {
 		var sources []*stored.Source
 		for _, dir := range directories {
@@ -277,6 +290,46 @@ func (a *Archive) Document(k document.Key) ([]byte, error) {
 		}
 	}
 	return nil, err
+}
+
+// GatherDocuments is Document for all those of some entries, with one request to a
+// copy for them all. It shows visit those that it finds, and may reorder keys.
+func (a *Archive) GatherDocuments(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
+	keys = document.Sorted(keys)
+	found, err := a.heldDocuments(keys, visit)
+	if err == nil {
+		a.findDocuments(ctx, keys, found, visit)
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// heldDocuments marks those of the Sorted keys that are here or were erased.
+func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []byte)) ([]bool, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	found, matcher := make([]bool, len(keys)), document.Matcher{Keys: keys}
+	for i, k := range keys {
+		found[i] = a.Documents.Erased(k)
+	}
+	return found, a.Documents.Scan(keys[0].Index, keys[len(keys)-1].Index+1, func(k document.Key, data []byte) {
+		if i, ok := matcher.Find(k); ok && !found[i] {
+			found[i] = true
+			visit(k, data)
+		}
+	})
+}
+
+// findDocuments looks in the other copies for those that are not found.
+func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found []bool, visit func(document.Key, []byte)) {
+	a.mu.Lock()
+	finder := a.finder
+	a.mu.Unlock()
+	for _, answer := range finder().Find(ctx, keys, found, visit) {
+		if answer.Err != nil && ctx.Err() == nil {
+			a.opts.Logger.Warn("a copy did not give its documents", "segment", keys[0].Index/segment.Size, "error", answer.Err)
+		}
+	}
 }
 
 // CatchUp extends the log, from the first copy that can, to the tree with that

@@ -114,30 +114,17 @@ func Erasure(e []byte) (document.Key, *entry.Change) {
 	return document.Key{}, nil
 }
 
-func (a *Archive) fetchDocuments(ctx context.Context, n uint64, needed []document.Key) ([]document.Key, error) {
-	missing := map[document.Key]bool{}
-	for _, k := range needed {
-		if !a.Documents.Erased(k) {
-			missing[k] = true
-		}
-	}
-	first, end := n*segment.Size, (n+1)*segment.Size
-	if err := a.Documents.Scan(first, end, func(k document.Key, _ []byte) { delete(missing, k) }); err != nil {
+func (a *Archive) fetchDocuments(ctx context.Context, n uint64, needed []document.Key) (missing []document.Key, err error) {
+	needed = document.Sorted(needed)
+	found, err := a.heldDocuments(needed, func(document.Key, []byte) {})
+	if err != nil || !slices.Contains(found, false) {
 		return nil, err
 	}
-	batch := a.Documents.NewBatch()
-	for _, src := range a.documentSources(ctx) {
-		if len(missing) == 0 {
-			break
-		}
-		if err := src.Scan(first, end, func(k document.Key, data []byte) {
-			if missing[k] {
-				delete(missing, k)
-				batch.Add(k, data)
-			}
-		}); err != nil && ctx.Err() == nil {
-			a.opts.Logger.Warn("a copy did not give its documents", "segment", n, "error", err)
+	err = a.Documents.Fill(n, func(add func(document.Key, []byte)) { a.findDocuments(ctx, needed, found, add) })
+	for i, k := range needed {
+		if !found[i] {
+			missing = append(missing, k)
 		}
 	}
-	return slices.DeleteFunc(needed, func(k document.Key) bool { return !missing[k] }), batch.Flush()
+	return missing, err
 }

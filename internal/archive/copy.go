@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/document"
@@ -100,6 +101,24 @@ func (c *Copy) Document(k document.Key) ([]byte, error) { return c.documents.Get
 // during its visit.
 func (c *Copy) ScanDocuments(first, end uint64, visit func(document.Key, []byte)) error {
 	return c.documents.Scan(first, end, visit)
+}
+
+// DocumentSource returns the copy's documents, for a document.Finder.
+func (c *Copy) DocumentSource() document.Source {
+	if node, ok := c.documents.(remoteDocuments); ok {
+		return node.documentSource()
+	}
+	return document.Source{Local: true, Scan: func(_ context.Context, first, end uint64, visit func(document.Key, []byte)) error {
+		return c.documents.Scan(first, end, visit)
+	}}
+}
+
+// StatPack describes the pack of segment n in a directory, or returns nil.
+func (c *Copy) StatPack(n uint64) fs.FileInfo {
+	if dir, ok := c.documents.(*document.Dir); ok {
+		return dir.Stat(n)
+	}
+	return nil
 }
 
 // StoredSource returns the stored chunks of the archive in a directory or at a URL.

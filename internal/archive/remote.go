@@ -133,6 +133,12 @@ func (r *Remote) records(ctx context.Context) (records [][]byte) {
 	return records
 }
 
+func (r *Remote) documentSource() document.Source {
+	return document.Source{Scan: func(ctx context.Context, first, end uint64, visit func(document.Key, []byte)) error {
+		return remoteDocuments{ctx, r}.Scan(first, end, visit)
+	}}
+}
+
 type remoteDocuments struct {
 	ctx context.Context // a Copy's methods take none
 	*Remote

@@ -89,9 +89,10 @@ type Result struct {
 	Log *provenlog.Log
 
 	// job is what gave Replay.
-	job      replay.Job
-	saved    *saved
-	timeline *timeline
+	job       replay.Job
+	saved     *saved
+	documents *documentCheck
+	timeline  *timeline
 	// undecided is Replay as it was before any irregular change was voided.
 	undecided *replay.Result
 	// certified is the earlier recovery's quarantine, or nil.
@@ -129,12 +130,13 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	r.DateCauses(ctx)
+	documentsErr := r.FinishDocuments(ctx)
 	// The replay is saved first, since checking seals may take long.
 	saveErr := r.Save(a.Dir)
 	if r.Replay != nil && !a.NoSeals {
 		err = a.checkSeals(ctx, r)
 	}
-	return r, errors.Join(saveErr, err, r.Findings.Write(a.Dir))
+	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir))
 }
 
 // Save keeps the replay, so that a later audit or recovery in dir starts from it.
@@ -196,7 +198,8 @@ func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
 }
 
 // Examine audits the log up to a settled head. If a record has been drafted for
-// that head, the entries that it gives up stay out. It writes nothing.
+// that head, the entries that it gives up stay out. It writes nothing, and may
+// leave documents for FinishDocuments.
 func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
 	r, err := a.examine(ctx, s, drafted)
 	_, refused := errors.AsType[*Refusal](err)
@@ -233,7 +236,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if drafted != nil {
 		records, adopted = append(records, drafted), drafted.Adopted
 	}
-	read, docs := provenlog.NewLog(tree, provenlog.Lost(records...)), newDocumentCheck(s.Copies, agreed)
+	read, docs := provenlog.NewLog(tree, provenlog.Lost(records...)), newDocumentCheck(s.Copies, f.Sources, tree.Size())
 	defer docs.wait()
 	if a.Scan {
 		read.ScanTo = agreed
@@ -288,7 +291,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	job.Stored, job.NewReader, job.Documents, job.Workers = read.Stored(), read.NewReader, docs.chunk, a.Workers
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
-		docs.resume(earlier.Documents, earlier.Tally)
+		docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
 		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
 	}
 	job.Fleet = a.Pool.For(read)
@@ -331,13 +334,10 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 	sealed, isSeal := entry.ParseSeal(read.Tree.NewReader().Entry(f.Head.Size - 1))
 	// An epoch that has yet to log anything has sealed nothing.
 	f.WrongSeal = isSeal && f.Head != chain.Current().Record.Head && sealed != f.HeadStateRoot
-	var tally documentTally
-	f.Documents, tally = docs.settle(erased)
-	f.DocumentsRestored, f.DocumentsMissing = tally.Restored, len(f.Documents.Missing)+tally.MoreMissing-tally.MoreUnread
-	f.DocumentsUnread = tally.unread + tally.MoreUnread
+	docs.report(f, erased)
 	for i := range f.Sources {
 		src := &f.Sources[i]
-		src.Used, src.BadDocuments = read.Used(i), tally.Bad[src.Name]
+		src.Used = read.Used(i)
 		damaged := slices.DeleteFunc(read.Failed(i), func(s stitch.Span) bool { return s.End > src.Agreed })
 		src.Damaged = slices.Concat(src.Damaged, damaged)
 		discount(r.Copies.Opened[i], src)
@@ -345,7 +345,9 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
 	}
 	f.Sources = append(f.Sources, unusable(r.Copies)...)
-	r.saved = &saved{chain.ID(), f.Head, read.Skipped(), r.Repaired, docs.found, docs.tally, found, r.Replay}
+	checked, tally := docs.progress()
+	r.documents = docs
+	r.saved = &saved{chain.ID(), f.Head, read.Skipped(), r.Repaired, checked, tally, found, r.Replay}
 }
 
 // covers reports whether every one of some spans lies within the named ones.

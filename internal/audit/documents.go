@@ -1,8 +1,8 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"runtime"
 	"slices"
@@ -24,194 +24,281 @@ import (
 const maxDocuments = 100_000
 
 // maxMissing is how many missing documents a check remembers. It is more than are
-// listed, since they may prove to be erased, or turn up in a later run.
+// listed, since they may prove to be erased, or turn up in a later run. Past it, the
+// next run checks whole segments again.
 const maxMissing = 1 << 20
 
-// A documentCheck looks for each document that the log names, a pack at a time,
-// as replay's workers come upon them. It keeps only the exceptions.
+// maxPutOff is how many keys wait in memory. Any more are read from the log again.
+const maxPutOff = 1 << 23
+
+// A documentCheck looks for each document that the log names, a pack at a time. It
+// keeps only the exceptions. Beside the replay it reads only small packs in directories.
+// The rest is put off, so that a recovery can let writes resume first (documents_later.go).
 type documentCheck struct {
 	copies *Copies
+	search *provenlog.Documents
+	// names and agreed are as in the findings on each source.
+	names  []string
 	agreed []uint64
+	// fresh is the entries whose documents the replay will name.
+	fresh stitch.Span
 	// checks run beside the replay, which would otherwise wait for the chunk that starts one.
 	checks errgroup.Group
 
 	mu      sync.Mutex
 	pending map[uint64]*wanted // by segment
+	putOff  []*wanted
+	held    int // the keys in putOff
 	found   Documents
 	tally   documentTally
+	// overflow counts what was found in the spans of tally.Again, and is never saved.
+	overflow documentTally
+	// overflowChecked is how many documents those spans name.
+	overflowChecked uint64
 }
 
+// wanted is the documents of some entries of one segment. It has the span, its keys or
+// both. Only the documents that an earlier run missed have no span.
 type wanted struct {
-	chunks int
+	span   stitch.Span
 	keys   []document.Key
+	chunks int
 }
 
 // A documentTally goes on counting after the lists are full.
 type documentTally struct {
 	Restored uint64            `json:"restored"`
 	Bad      map[string]uint64 `json:"bad"` // by source
-	// MoreMissing counts those that the list had no room for.
+	// MoreMissing counts those that the list had no room for. Only releases up to 0.3.0 saved any.
 	MoreMissing int `json:"more_missing,omitempty"`
 	// MoreUnread counts those of them that an unread source may hold.
 	MoreUnread int `json:"more_unread,omitempty"`
+	// Again is the entries whose documents are not counted here, and are for the next run to check.
+	Again []stitch.Span `json:"again,omitempty"`
 
 	// unread counts those that settle took out of the list for that reason.
 	unread int
 }
 
-func newDocumentCheck(c *Copies, agreed []uint64) *documentCheck {
+func newDocumentCheck(c *Copies, sources []SourceFinding, size uint64) *documentCheck {
 	d := &documentCheck{
-		copies: c, agreed: agreed, pending: map[uint64]*wanted{},
-		found: Documents{Unread: map[string]string{}}, tally: documentTally{Bad: map[string]uint64{}},
+		copies: c, search: c.Documents(), fresh: stitch.Span{End: size}, pending: map[uint64]*wanted{},
+		found: Documents{Unread: map[string]string{}},
+		tally: documentTally{Bad: map[string]uint64{}}, overflow: documentTally{Bad: map[string]uint64{}},
+	}
+	for _, src := range sources {
+		d.names, d.agreed = append(d.names, src.Name), append(d.agreed, src.Agreed)
 	}
 	d.checks.SetLimit(runtime.GOMAXPROCS(0)/4 + 1)
 	return d
 }
 
-// resume takes over an earlier run's results, and looks again for what it missed.
-func (d *documentCheck) resume(earlier Documents, tally documentTally) {
+// resume takes over an earlier run's results for the first size entries, and looks
+// again for what it missed.
+func (d *documentCheck) resume(earlier Documents, tally documentTally, size uint64) {
+	d.fresh.First = size
 	d.found.Checked, d.found.Restored = earlier.Checked-uint64(len(earlier.Missing)), earlier.Restored
 	d.tally.Restored = tally.Restored
 	maps.Copy(d.tally.Bad, tally.Bad)
+	missed := map[uint64][]document.Key{}
 	for _, doc := range earlier.Missing {
-		d.want(doc.Index).add(doc.Key())
+		n := doc.Index / segment.Size
+		missed[n] = append(missed[n], doc.Key())
 		for _, name := range doc.BadIn {
 			d.tally.Bad[name]--
 		}
+	}
+	for _, keys := range missed {
+		d.putOff = append(d.putOff, &wanted{keys: keys})
+	}
+	for _, span := range tally.Again {
+		d.putOff = append(d.putOff, &wanted{span: span})
 	}
 }
 
 // Key names the document to a store.
 func (doc Document) Key() document.Key { return document.Key{Index: doc.Index, Hash: doc.Hash} }
 
-func (w *wanted) add(k document.Key) { w.keys = append(w.keys, k) }
-
-func (d *documentCheck) want(index uint64) *wanted {
-	n := index / segment.Size
-	if d.pending[n] == nil {
-		d.pending[n] = new(wanted)
-	}
-	return d.pending[n]
-}
-
 // chunk is replay.Job.Documents.
 func (d *documentCheck) chunk(first uint64, needed []replay.Document) {
+	n := first / segment.Size
 	d.mu.Lock()
-	w := d.want(first)
+	w := d.pending[n]
+	if w == nil {
+		w = &wanted{span: stitch.Span{First: max(d.fresh.First, n*segment.Size), End: min(d.fresh.End, (n+1)*segment.Size)}}
+		d.pending[n] = w
+	}
 	for _, doc := range needed {
-		w.add(document.Key{Index: doc.Index, Hash: doc.Hash})
+		w.keys = append(w.keys, document.Key{Index: doc.Index, Hash: doc.Hash})
 	}
 	w.chunks++
 	whole := w.chunks == segment.Chunks
 	if whole {
-		delete(d.pending, first/segment.Size)
+		delete(d.pending, n)
 	}
 	d.mu.Unlock()
 	if whole {
-		d.start(first/segment.Size, w.keys)
+		d.start(w)
 	}
 }
 
-func (d *documentCheck) start(n uint64, keys []document.Key) {
+func (d *documentCheck) start(w *wanted) {
 	d.checks.Go(func() error {
-		d.check(n, keys)
+		if d.check(context.Background(), w, true) {
+			return nil
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.held += len(w.keys); d.held > maxPutOff {
+			w.keys = nil
+		}
+		d.putOff = append(d.putOff, w)
 		return nil
 	})
 }
 
 func (d *documentCheck) wait() { _ = d.checks.Wait() } // no check fails
 
-// flush checks the segments that replay did not read from end to end, and waits for all.
+// flush starts on the segments that replay did not read from end to end, and waits for all.
 func (d *documentCheck) flush() {
-	for n, w := range d.pending {
-		d.start(n, w.keys)
+	for _, w := range d.pending {
+		d.start(w)
 	}
 	clear(d.pending)
 	d.wait()
 }
 
-// check scans every directory, to say which copies were tampered with, and asks
-// a URL only for what no directory holds.
-func (d *documentCheck) check(n uint64, keys []document.Key) {
-	at := make(map[document.Key]int, len(keys))
-	keys = slices.DeleteFunc(keys, func(k document.Key) bool {
-		_, again := at[k]
-		if !again {
-			at[k] = len(at)
-		}
-		return again
-	})
-	if len(keys) == 0 {
-		return
+// check scans every directory, to say which copies were tampered with, and asks a URL
+// only for what no directory holds. It notes nothing, and reports false, if ctx ends,
+// or if it is hasty and would have to read much or to ask a URL.
+func (d *documentCheck) check(ctx context.Context, w *wanted, hasty bool) bool {
+	w.keys = document.Sorted(w.keys)
+	if len(w.keys) == 0 {
+		return true
 	}
-	optional := func(source int) bool {
-		src := d.copies.Opened[source]
-		return src.Remote || src.IsSeed() || d.agreed[source] <= n*segment.Size
+	n, found := w.keys[0].Index/segment.Size, make([]bool, len(w.keys))
+	if hasty && !d.search.Light(n) {
+		return false
 	}
-	scans := make([]func() ([]bool, error), len(d.copies.Opened))
-	for source, src := range d.copies.Opened {
-		scans[source] = sync.OnceValues(func() ([]bool, error) { return src.Holds(n, at) })
-		if !optional(source) {
-			go scans[source]() //nolint:errcheck // the loop below gets the error
-		}
-	}
-	found, badIn := make([]bool, len(keys)), map[int][]string{}
-	// A source that did not open may hold any of them.
-	unread := slices.Repeat([]bool{len(d.copies.Unopened) > 0}, len(keys))
-	for source, src := range d.copies.Opened {
-		if optional(source) && !slices.Contains(found, false) {
-			continue
-		}
-		here, err := scans[source]()
-		if err != nil {
-			d.mu.Lock()
-			d.found.Unread[src.Name()] = err.Error()
-			d.mu.Unlock()
-		}
-		failed := provenlog.LeavesUnread(src.Name(), err)
-		for i, k := range keys {
-			switch {
-			case here[i]:
-				found[i] = true
-			case failed:
-				unread[i] = true
-			case k.Index < d.agreed[source] && !src.IsSeed(): // a seed leaves them to the copies
-				badIn[i] = append(badIn[i], src.Name())
+	optional := func(source int) bool { return d.copies.Opened[source].IsSeed() || d.agreed[source] <= n*segment.Size }
+	answers := d.search.InDirectories(n, w.keys, found, func(source int) bool { return !optional(source) })
+	if slices.Contains(found, false) {
+		for source, answer := range d.search.InDirectories(n, w.keys, found, optional) {
+			if optional(source) {
+				answers[source] = answer
 			}
 		}
 	}
-	d.note(keys, found, unread, badIn)
+	if slices.Contains(found, false) && len(answers) < len(d.copies.Opened) {
+		if hasty {
+			return false
+		}
+		answers = append(answers, d.search.AtNodes(ctx, n, w.keys, found)...)
+	}
+	if ctx.Err() != nil {
+		return false
+	}
+	d.note(w, found, answers)
+	return true
 }
 
-func (d *documentCheck) note(keys []document.Key, found, unread []bool, badIn map[int][]string) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.found.Checked += uint64(len(keys))
-	for i, k := range keys {
-		doc := Document{Index: k.Index, Hash: k.Hash, BadIn: badIn[i], Unread: unread[i] && !found[i]}
-		for _, name := range doc.BadIn {
-			d.tally.Bad[name]++
+// exceptions returns the documents that some source lacks, or that none has, by position.
+func (d *documentCheck) exceptions(keys []document.Key, found []bool, answers []document.Answer) map[int]*Document {
+	docs := map[int]*Document{}
+	at := func(i int) *Document {
+		if docs[i] == nil {
+			docs[i] = &Document{Index: keys[i].Index, Hash: keys[i].Hash}
 		}
-		if !found[i] && len(d.found.Missing) >= maxMissing {
-			d.tally.MoreMissing++
-			if doc.Unread {
-				d.tally.MoreUnread++
-			}
-		} else if !found[i] {
-			d.found.Missing = append(d.found.Missing, doc)
-		} else if len(doc.BadIn) > 0 {
-			if d.tally.Restored++; len(d.found.Restored) < maxDocuments {
-				d.found.Restored = append(d.found.Restored, doc)
+		return docs[i]
+	}
+	for i := range keys {
+		if !found[i] {
+			at(i).Unread = len(d.copies.Unopened) > 0 // a source that did not open may hold any
+		}
+	}
+	for source, answer := range answers {
+		src := d.copies.Opened[source]
+		failed := provenlog.LeavesUnread(src.Name(), answer.Err)
+		for _, i := range answer.Lacks {
+			switch {
+			case failed && !found[i]:
+				at(i).Unread = true
+			case !failed && keys[i].Index < d.agreed[source] && !src.IsSeed(): // a seed leaves them to the copies
+				at(i).BadIn = append(at(i).BadIn, d.names[source])
 			}
 		}
 	}
+	return docs
+}
+
+func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer) {
+	docs, missing := d.exceptions(w.keys, found, answers), 0
+	for i := range docs {
+		if !found[i] {
+			missing++
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for source, answer := range answers {
+		if answer.Err != nil {
+			d.found.Unread[d.names[source]] = answer.Err.Error()
+		}
+	}
+	tally, checked := &d.tally, &d.found.Checked
+	overflows := missing > 0 && w.span.Len() > 0 && len(d.found.Missing)+missing > maxMissing
+	if overflows {
+		d.tally.Again = append(d.tally.Again, w.span)
+		tally, checked = &d.overflow, &d.overflowChecked
+	}
+	*checked += uint64(len(w.keys))
+	for _, i := range slices.Sorted(maps.Keys(docs)) {
+		doc := *docs[i]
+		for _, name := range doc.BadIn {
+			tally.Bad[name]++
+		}
+		switch {
+		case found[i]:
+			tally.Restored++
+			if !overflows && len(d.found.Restored) < maxDocuments {
+				d.found.Restored = append(d.found.Restored, doc)
+			}
+		case !overflows:
+			d.found.Missing = append(d.found.Missing, doc)
+		case doc.Unread:
+			tally.MoreMissing, tally.MoreUnread = tally.MoreMissing+1, tally.MoreUnread+1
+		default:
+			tally.MoreMissing++
+		}
+	}
+}
+
+// progress returns what to save, so that the next run does what this one has not.
+func (d *documentCheck) progress() (Documents, documentTally) {
+	docs, tally := d.found, d.tally
+	docs.Missing, tally.Again = slices.Clip(docs.Missing), slices.Clip(tally.Again)
+	for _, w := range d.putOff {
+		if w.span.Len() > 0 {
+			tally.Again = append(tally.Again, w.span)
+			continue
+		}
+		docs.Checked += uint64(len(w.keys))
+		for _, k := range w.keys {
+			docs.Missing = append(docs.Missing, Document{Index: k.Index, Hash: k.Hash})
+		}
+	}
+	return docs, tally
 }
 
 // settle returns the results less what was validly erased, which nobody should
 // hold. The check's own lists keep those, since a later ruling may void an erasure.
 func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 	docs, tally := d.found, d.tally
-	tally.Bad = maps.Clone(tally.Bad)
+	docs.Checked, tally.Restored = docs.Checked+d.overflowChecked, tally.Restored+d.overflow.Restored
+	tally.Bad, tally.MoreMissing, tally.MoreUnread = maps.Clone(tally.Bad), d.overflow.MoreMissing, d.overflow.MoreUnread
+	for name, count := range d.overflow.Bad {
+		tally.Bad[name] += count
+	}
 	gone := map[document.Key]bool{}
 	for _, doc := range erased {
 		gone[doc.Key()] = true
@@ -238,9 +325,20 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 	return docs, tally
 }
 
-func byKey(a, b Document) int {
-	return cmp.Or(cmp.Compare(a.Index, b.Index), bytes.Compare(a.Hash[:], b.Hash[:]))
+// report puts the results so far in the findings.
+func (d *documentCheck) report(f *Findings, erased []Document) {
+	var tally documentTally
+	f.Documents, tally = d.settle(erased)
+	f.DocumentsRestored, f.DocumentsMissing = tally.Restored, len(f.Documents.Missing)+tally.MoreMissing-tally.MoreUnread
+	f.DocumentsUnread, f.DocumentsPending = tally.unread+tally.MoreUnread, len(d.putOff) > 0
+	for i := range f.Sources {
+		if src := &f.Sources[i]; src.Error == "" {
+			src.BadDocuments = tally.Bad[src.Name]
+		}
+	}
 }
+
+func byKey(a, b Document) int { return document.Compare(a.Key(), b.Key()) }
 
 // erasedBy returns the documents that valid erasures remove. Whether one may
 // depends on the change that brought the document, so that is read again.

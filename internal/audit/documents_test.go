@@ -1,11 +1,14 @@
 package audit
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // lacking is a check that found none of n documents, those of changes 0 to n-1.
@@ -14,8 +17,8 @@ func lacking(n int) *documentCheck {
 	for i := range keys {
 		keys[i].Index = uint64(i)
 	}
-	d := newDocumentCheck(new(Copies), nil)
-	d.check(0, keys)
+	d := newDocumentCheck(new(Copies), nil, uint64(n))
+	d.check(context.Background(), &wanted{span: d.fresh, keys: keys}, false)
 	return d
 }
 
@@ -34,17 +37,34 @@ func TestErasedDocumentsAreNotMissingHoweverLongTheList(t *testing.T) {
 }
 
 func TestADocumentOnceMissedIsAlwaysLookedForAgain(t *testing.T) {
-	first, second := lacking(maxDocuments+1), newDocumentCheck(new(Copies), nil)
-	second.resume(first.found, first.tally)
-	wanted := 0
-	for _, w := range second.pending {
-		wanted += len(w.keys)
+	docs, tally := lacking(maxDocuments + 1).progress()
+	// The second run stops before it has looked, and the third must still do so.
+	for run := 2; run <= 3; run++ {
+		d := newDocumentCheck(new(Copies), nil, maxDocuments+1)
+		d.resume(docs, tally, maxDocuments+1)
+		if len(d.putOff) != 1 || len(d.putOff[0].keys) != maxDocuments+1 || d.found.Checked != 0 {
+			t.Fatalf("run %d does not look for all %d again", run, maxDocuments+1)
+		}
+		docs, tally = d.progress()
 	}
-	if wanted != maxDocuments+1 {
-		t.Errorf("a resumed audit looks for %d of %d", wanted, maxDocuments+1)
-	}
-	forgetful := saved{Registry: entry.Hash{1}, Tally: lacking(maxMissing + 1).tally}
+	forgetful := saved{Registry: entry.Hash{1}, Tally: documentTally{MoreMissing: 1}}
 	if err := forgetful.fits(entry.Hash{2}, nil); err == nil || !strings.Contains(err.Error(), "documents") {
-		t.Errorf("progress that forgot a missing document is not set aside for that: %v", err)
+		t.Errorf("progress of release 0.3.0 that forgot a missing document is not set aside for that: %v", err)
+	}
+}
+
+func TestAnAuditResumesWithMoreMissingDocumentsThanItRemembers(t *testing.T) {
+	const count = maxMissing + 1
+	first, f := lacking(count), new(Findings)
+	if first.report(f, nil); f.DocumentsMissing != count || f.Documents.Checked != count || f.DocumentsPending {
+		t.Errorf("%d of %d are missing (pending: %t), want all %d", f.DocumentsMissing, f.Documents.Checked, f.DocumentsPending, count)
+	}
+	docs, tally := first.progress()
+	if tally.MoreMissing != 0 || docs.Checked != 0 || !slices.Equal(tally.Again, []stitch.Span{{End: count}}) {
+		t.Fatalf("the progress counts %d checked, with %+v", docs.Checked, tally)
+	}
+	second := newDocumentCheck(new(Copies), nil, count)
+	if second.resume(docs, tally, count); len(second.putOff) != 1 || second.putOff[0].span != tally.Again[0] {
+		t.Errorf("the next run does not check those entries again")
 	}
 }

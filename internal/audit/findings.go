@@ -117,8 +117,10 @@ type Summary struct {
 	DocumentsRestored uint64 `json:"documents_restored"`
 	DocumentsMissing  int    `json:"documents_missing"`
 	// DocumentsUnread counts those that are in no source whose documents could be read.
-	DocumentsUnread int    `json:"documents_unread"`
-	Dates           []Date `json:"dates,omitempty"`
+	DocumentsUnread int `json:"documents_unread"`
+	// DocumentsPending says that some are not checked yet, so those counts are not final.
+	DocumentsPending bool   `json:"documents_pending,omitempty"`
+	Dates            []Date `json:"dates,omitempty"`
 }
 
 // Basis is what vouches for a head.

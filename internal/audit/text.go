@@ -139,6 +139,9 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 		fmt.Fprintf(w, "             and %d more\n", len(roots)-shown)
 	}
 	fmt.Fprintf(w, "Documents:   %d checked, %d restored, %d missing, %d erased\n", f.Documents.Checked, f.DocumentsRestored, f.DocumentsMissing, len(f.Documents.Erased))
+	if f.DocumentsPending {
+		fmt.Fprintln(w, "             not final: the rest are checked once writes have resumed")
+	}
 	if f.DocumentsUnread > 0 {
 		fmt.Fprintf(w, "             %d not readable, which may well be there\n", f.DocumentsUnread)
 	}

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,9 @@ type Round struct {
 	Log logstore.Source
 	// Documents returns a document, or an error that wraps document.ErrNotHeld.
 	Documents func(document.Key) ([]byte, error)
+	// Gather, if set, is used instead. It shows visit those of many documents that it
+	// can find, which takes fewer round trips where they are not at hand.
+	Gather func(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error
 	// Records are the files of every epoch's record, from the founding on.
 	Records [][]byte
 	// Checkpoint is the note, signed by the log.
@@ -180,26 +184,55 @@ func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, k
 	}
 }
 
-func (p *Pusher) addDocuments(ctx context.Context, r Round, keys []document.Key) error {
-	for len(keys) > 0 && r.Documents != nil {
-		var body bytes.Buffer
-		pack := document.NewWriter(&body)
-		for ; len(keys) > 0 && body.Len() < maxBody; keys = keys[1:] {
-			data, err := r.Documents(keys[0])
-			if err == nil {
-				pack.Add(document.Document{Key: keys[0], Data: data})
-			} else if !errors.Is(err, document.ErrNotHeld) { // The mirror says whether it can do without.
-				return err
-			}
-		}
-		if err := pack.Flush(); err != nil {
-			return err
-		}
-		if _, err := p.post(ctx, addDocumentsPath, body.Bytes()); err != nil {
+// gather leaves out what is not held. The mirror says whether it can do without.
+func (r Round) gather(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
+	if r.Gather != nil {
+		return r.Gather(ctx, keys, visit)
+	}
+	for i := 0; i < len(keys) && r.Documents != nil && ctx.Err() == nil; i++ {
+		data, err := r.Documents(keys[i])
+		if err == nil {
+			visit(keys[i], data)
+		} else if !errors.Is(err, document.ErrNotHeld) {
 			return err
 		}
 	}
-	return nil
+	return ctx.Err()
+}
+
+func (p *Pusher) addDocuments(ctx context.Context, r Round, keys []document.Key) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var docs []document.Document
+	size := 0
+	send := func() {
+		var body bytes.Buffer
+		pack := document.NewWriter(&body)
+		for _, doc := range docs {
+			pack.Add(doc)
+		}
+		err := pack.Flush()
+		if err == nil {
+			_, err = p.post(ctx, addDocumentsPath, body.Bytes())
+		}
+		if err != nil {
+			fail(err)
+		}
+		docs, size = nil, 0
+	}
+	err := r.gather(ctx, keys, func(k document.Key, data []byte) {
+		docs, size = append(docs, document.Document{Key: k, Data: bytes.Clone(data)}), size+document.FrameHead+len(data)
+		if size >= maxBody {
+			send()
+		}
+	})
+	if err == nil && len(docs) > 0 {
+		send()
+	}
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signed) error {

@@ -1,39 +1,117 @@
 package provenlog
 
 import (
+	"context"
+	"io/fs"
+	"os"
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
-// Holds reports which of segment n's documents s has, given the position of each.
-func (s *Source) Holds(n uint64, at map[document.Key]int) ([]bool, error) {
-	here := make([]bool, len(at))
-	return here, s.try(func() error {
-		return s.ScanDocuments(n*segment.Size, (n+1)*segment.Size, func(k document.Key, _ []byte) {
-			if i, ok := at[k]; ok {
-				here[i] = true
-			}
-		})
+// lightPack is the size up to which reading a pack costs little beside reading its segment.
+const lightPack = 4 << 20
+
+// Documents looks for documents in the copies. Sources go by their positions in
+// Copies.Opened. It is safe for concurrent use.
+type Documents struct {
+	sources []*Source
+	// dirs counts the directories, which come first. nodes has the rest.
+	dirs  int
+	nodes *document.Finder
+}
+
+// Documents starts a search that remembers which nodes were slow.
+func (c *Copies) Documents() *Documents {
+	d := &Documents{sources: c.Opened}
+	var nodes []document.Source
+	for _, src := range c.Opened {
+		if src.Remote {
+			nodes = append(nodes, src.DocumentSource())
+		} else {
+			d.dirs++
+		}
+	}
+	d.nodes = document.NewFinder(nodes)
+	return d
+}
+
+// Light reports whether every directory's pack of segment n is small.
+func (d *Documents) Light(n uint64) bool {
+	return !slices.ContainsFunc(d.sources[:d.dirs], func(src *Source) bool {
+		info := src.StatPack(n)
+		return info != nil && info.Size() > lightPack
 	})
 }
 
-// Fetch returns a document from any copy that holds it whole, other than those
-// named in skip, or nil.
-func (c *Copies) Fetch(k document.Key, skip []string) []byte {
-	for _, src := range c.Opened {
-		if slices.Contains(skip, src.Name()) {
+// InDirectories reads the pack of segment n in each directory that is wanted, all at
+// once, and marks the Sorted keys that it finds. Directories that share a pack by hard
+// link share the reading. It returns an answer for each directory.
+func (d *Documents) InDirectories(n uint64, keys []document.Key, found []bool, wanted func(source int) bool) []document.Answer {
+	answers, packs, reader := make([]document.Answer, d.dirs), make([]fs.FileInfo, d.dirs), make([]int, d.dirs)
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for source, src := range d.sources[:d.dirs] {
+		reader[source] = source
+		if !wanted(source) {
 			continue
 		}
-		var data []byte
-		err := src.try(func() (err error) {
-			data, err = src.Document(k)
-			return err
+		pack := src.StatPack(n)
+		same := slices.IndexFunc(packs, func(other fs.FileInfo) bool { return os.SameFile(pack, other) })
+		if same >= 0 {
+			reader[source] = same
+			continue
+		}
+		packs[source] = pack
+		wg.Go(func() {
+			here, matcher := make([]bool, len(keys)), document.Matcher{Keys: keys}
+			answers[source].Err = src.ScanDocuments(n*segment.Size, (n+1)*segment.Size, func(k document.Key, _ []byte) {
+				if i, ok := matcher.Find(k); ok {
+					here[i] = true
+				}
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			for i := range keys {
+				if here[i] {
+					found[i] = true
+				} else {
+					answers[source].Lacks = append(answers[source].Lacks, i)
+				}
+			}
 		})
-		if err == nil {
-			return data
+	}
+	wg.Wait()
+	for source := range answers {
+		answers[source] = answers[reader[source]]
+	}
+	return answers
+}
+
+// AtNodes looks for the keys of segment n that are not yet found, and returns an answer
+// for each node. It asks for a whole pack unless that is large and little of it is wanted.
+func (d *Documents) AtNodes(ctx context.Context, n uint64, keys []document.Key, found []bool) []document.Answer {
+	ignore := func(document.Key, []byte) {}
+	if d.Light(n) {
+		return d.nodes.Find(ctx, keys, found, ignore)
+	}
+	return d.nodes.FindScattered(ctx, keys, found, ignore)
+}
+
+// Fetch shows visit the Sorted keys' documents from any copies but the directories
+// that skip names. It asks nodes only if it may.
+func (d *Documents) Fetch(ctx context.Context, keys []document.Key, skip func(source int) bool, askNodes bool, visit func(document.Key, []byte)) {
+	var dirs []document.Source
+	for source, src := range d.sources[:d.dirs] {
+		if !skip(source) {
+			dirs = append(dirs, src.DocumentSource())
 		}
 	}
-	return nil
+	found := make([]bool, len(keys))
+	document.NewFinder(dirs).Find(ctx, keys, found, visit)
+	if askNodes {
+		d.nodes.FindScattered(ctx, keys, found, visit)
+	}
 }

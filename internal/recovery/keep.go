@@ -23,7 +23,7 @@ const keptPrefix = "epoch-"
 var (
 	findingsFiles = []string{report.File, audit.VerdictsFile, audit.FindingsFile}
 	recoveryFiles = []string{
-		TrustFile, FenceFile, answersFile, RecordFile, rulingFile, sumsFile,
+		documentsOwed, TrustFile, FenceFile, answersFile, RecordFile, rulingFile, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
 	}
 )

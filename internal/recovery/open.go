@@ -73,7 +73,7 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 	if root, err := seed.Log.Root(opening.Size); err != nil || root != opening.Root {
 		return nil, fmt.Errorf("%s is damaged: delete %s and run again to write it anew", dir, r.path(unsignedFile))
 	}
-	round := mirror.Round{Log: seed.Log, Documents: seed.Document, Records: seed.Records(), Verdicts: archive.QuarantinePath(seed.Dir)}
+	round := mirror.Round{Log: seed.Log, Gather: seed.GatherDocuments, Records: seed.Records(), Verdicts: archive.QuarantinePath(seed.Dir)}
 	collector := cosign.NewCollector(chain, cosign.Options{
 		Prove: seed.Log.ProveConsistency, Client: r.Client,
 		Push: mirror.Feed(r.LogKey, nil, func() mirror.Round { return round }),

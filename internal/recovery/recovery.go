@@ -9,6 +9,8 @@
 //	seed.partial   what the new replicas start from                 seed.go
 //	certificate    with the cosigned checkpoint; then seed appears  open.go
 //
+// Writes can then resume, while it checks the remaining documents (documents.go).
+//
 // Run does whichever steps are left, so the same call resumes after a crash, a
 // full disk or a week of waiting for signatures. Nothing is shown to a witness
 // before it is on disk here, and so a second run never contradicts the first.
@@ -93,6 +95,8 @@ type recovery struct {
 	Options
 	Outcome
 	sender *delivery.Sender
+	// examined is this run's audit, if it has led to a seed.
+	examined *audit.Result
 }
 
 // Run takes a recovery as far as it can go. If that is not to the end, the error
@@ -126,6 +130,9 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		return &r.Outcome, err
 	}
 	r.Undelivered = r.sender.Finish(ctx, r.path(audit.SeedDir), r.Record.StateRoot)
+	if err := r.finishDocuments(ctx); err != nil {
+		return &r.Outcome, fmt.Errorf("the seed is ready, but the report on documents is not final, so run the same command again: %w", err)
+	}
 	return &r.Outcome, nil
 }
 
@@ -193,16 +200,17 @@ func (r *recovery) prepare(ctx context.Context) (*certificate.Certificate, error
 	published := make(chan error, 1)
 	go func() {
 		result.DateCauses(ctx)
-		published <- r.publish(result.Findings)
+		published <- r.publish(r.Dir, result.Findings)
 	}()
 	c, err := r.certify(ctx, result, order)
 	if err != nil {
 		// The replay is worth keeping, now that this run will not finish.
-		return nil, errors.Join(err, <-published, result.Save(r.Dir))
+		return nil, errors.Join(err, <-published, r.leaveDocuments(ctx, result.Result), result.Save(r.Dir))
 	}
 	if err := <-published; err != nil {
 		return nil, err
 	}
+	r.examined = result.Result
 	return c, r.writePartial(c)
 }
 
@@ -225,7 +233,7 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	}
 	if s.Refusal != nil {
 		r.Findings = r.Survey(ctx, s).Findings
-		return nil, errors.Join(s.Refusal, r.publish(r.Findings))
+		return nil, errors.Join(s.Refusal, r.publish(r.Dir, r.Findings))
 	}
 	result, err := r.Examine(ctx, s, r.Record)
 	if err != nil {
@@ -241,15 +249,15 @@ type examined struct {
 	answers []trust.Answer
 }
 
-func (r *recovery) publish(f *audit.Findings) error {
+func (r *recovery) publish(dir string, f *audit.Findings) error {
 	var reported sync.WaitGroup
 	defer reported.Wait()
 	reported.Go(func() {
-		if err := report.Write(r.Dir, f); err != nil {
+		if err := report.Write(dir, f); err != nil {
 			r.Log.Printf("going on without the report, since writes are stopped: %v", err)
 		}
 	})
-	return f.Write(r.Dir)
+	return f.Write(dir)
 }
 
 func (r *recovery) path(name string) string { return filepath.Join(r.Dir, name) }

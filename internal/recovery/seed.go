@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
@@ -21,10 +20,6 @@ import (
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
-
-// maxSeedDocuments bounds the bytes of restored documents in a seed. Replicas
-// fetch any others from the copies, as they do all that were never in doubt.
-const maxSeedDocuments = 256 << 20
 
 // writeSeed writes the archive from which the new epoch starts, under a name
 // that no replica is given until its checkpoint is cosigned.
@@ -35,6 +30,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 		return err
 	}
 	var group errgroup.Group
+	group.Go(func() error { return r.write(documentsOwed, nil) })
 	group.Go(func() error { return durable.Stream(archive.StatePath(dir), 0o644, recovered.WriteSnapshot) })
 	group.Go(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
 	group.Go(func() error {
@@ -45,7 +41,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 		if seed.Root() != opening.Root {
 			return errors.New("a source changed after the audit read it: run the recovery again")
 		}
-		addDocuments(seed, result)
+		addDocuments(ctx, seed, result)
 		return archive.WriteSeed(dir, *seed)
 	})
 	if err := group.Wait(); err != nil {
@@ -81,19 +77,4 @@ func seedLog(ctx context.Context, chain *trust.Chain, result *audit.Result, dir 
 		seed.Repaired[n], seed.Tail = entries, seed.Tail[stitch.ChunkSize:]
 	}
 	return seed, err
-}
-
-func addDocuments(seed *archive.Seed, result *audit.Result) {
-	docs, size := result.Findings.Documents, 0
-	for _, doc := range docs.Erased {
-		seed.Erased = append(seed.Erased, doc.Key())
-	}
-	for _, doc := range docs.Restored {
-		if size > maxSeedDocuments {
-			break
-		}
-		if data := result.Copies.Fetch(doc.Key(), doc.BadIn); data != nil {
-			seed.Documents, size = append(seed.Documents, document.Document{Key: doc.Key(), Data: data}), size+len(data)
-		}
-	}
 }

@@ -30,7 +30,7 @@ type index struct {
 	of     fs.FileInfo
 	places map[Key]place
 	frames []frame // all of them, since a suspect pack may have a key twice
-	end    int64 // of the last whole frame
+	end    int64   // of the last whole frame
 }
 
 type frame struct {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A Source is somewhere to look for documents.
@@ -118,6 +120,45 @@ func (f *Finder) Find(ctx context.Context, keys []Key, found []bool, visit func(
 	return answers
 }
 
+// FindScattered is Find for when most keys are found already, or most are left out. It
+// asks only for the stretches that have some to find, several at a time.
+func (f *Finder) FindScattered(ctx context.Context, keys []Key, found []bool, visit func(Key, []byte)) []Answer {
+	// Across a wider gap, the documents between cost more than another request.
+	const widestGap, atOnce = 1 << 13, 8
+	answers := make([]Answer, len(f.sources))
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for end := 0; slices.Contains(found[end:], false); {
+		first := end + slices.Index(found[end:], false)
+		end = first + 1
+		for i := end; i < len(keys) && keys[i].Index-keys[end-1].Index <= widestGap; i++ {
+			if !found[i] {
+				end = i + 1
+			}
+		}
+		keys, found := keys[first:end], found[first:end]
+		group.Go(func() error {
+			some := f.Find(ctx, keys, found, func(k Key, data []byte) {
+				mu.Lock()
+				defer mu.Unlock()
+				visit(k, data)
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			for source, answer := range some {
+				answers[source].Err = cmp.Or(answers[source].Err, answer.Err)
+				for _, i := range answer.Lacks {
+					answers[source].Lacks = append(answers[source].Lacks, first+i)
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // failures are in the answers
+	return answers
+}
+
 // ask gives a source one turn, and remembers if it was slow.
 func (f *Finder) ask(ctx context.Context, source int, t *turn, visit func(Key, []byte)) error {
 	t.sent = make([]bool, len(t.keys))
@@ -141,9 +182,9 @@ func (f *Finder) ask(ctx context.Context, source int, t *turn, visit func(Key, [
 
 // A turn is one request of one source.
 type turn struct {
-	keys          []Key
-	found, sent   []bool
-	window time.Duration
+	keys        []Key
+	found, sent []bool
+	window      time.Duration
 	// last says that there is no other source to turn to.
 	last bool
 

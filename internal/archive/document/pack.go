@@ -63,6 +63,9 @@ func ParseUnlessRecord(e []byte) *entry.Change {
 	return c
 }
 
+// FrameHead is how many bytes a pack has before each document.
+const FrameHead = headLen
+
 const (
 	keyLen  = 8 + 32
 	headLen = keyLen + 4 + 4 // key, length, checksum of both

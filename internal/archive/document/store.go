@@ -265,13 +265,11 @@ func (s *Store) Fill(n uint64, stream func(add func(Key, []byte))) error {
 		stream(batch.Add)
 		return batch.Flush()
 	}
-	// Until it is whole the pack has a temporary name, so Open removes what a crash leaves.
-	f, err := os.CreateTemp(s.dir.path, durable.TempPattern)
+	f, err := durable.Create(packPath(s.dir.path, n), 0o600)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
-	defer f.Close()
+	defer f.Abort()
 	var keys []Key
 	w := NewWriter(f)
 	stream(func(k Key, data []byte) {
@@ -281,8 +279,8 @@ func (s *Store) Fill(n uint64, stream func(add func(Key, []byte))) error {
 	if err := w.Flush(); err != nil || len(keys) == 0 {
 		return err
 	}
-	durable.Sync(f)
-	if named, err := s.name(f.Name(), n, keys); named || err != nil {
+	durable.Sync(f.File) // before the lock is taken
+	if committed, err := s.commit(f, n, keys); committed || err != nil {
 		return err
 	}
 	if _, err := f.Seek(0, io.SeekStart); err != nil {
@@ -292,14 +290,14 @@ func (s *Store) Fill(n uint64, stream func(add func(Key, []byte))) error {
 	return errors.Join(ReadPack(f, batch.Add), batch.Flush())
 }
 
-// name makes a file the pack of segment n, unless a Put or an Erase came first.
-func (s *Store) name(path string, n uint64, keys []Key) (bool, error) {
+// commit makes f the pack of segment n, unless a Put or an Erase came first.
+func (s *Store) commit(f *durable.File, n uint64, keys []Key) (bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.dir.Stat(n) != nil || slices.ContainsFunc(keys, func(k Key) bool { return s.erased[k] }) {
 		return false, nil
 	}
-	return true, durable.Rename(path, packPath(s.dir.path, n))
+	return true, f.Commit()
 }
 
 // A Batch puts a stream of documents with few fsyncs and bounded memory.

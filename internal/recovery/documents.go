@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/trust"
+)
+
+// No verdict and no state depends on a document, and every node checks one against its
+// hash before it serves it. So writes resume first, and the documents come last.
+
+// documentsOwed is an empty file that is there from before the seed is written until
+// the report on documents is final, and the restored ones are in the seed.
+const documentsOwed = "documents.pending"
+
+const (
+	// maxSeedDocuments bounds the bytes of restored documents in a seed. Replicas
+	// fetch any others from the copies, as they do all that were never in doubt.
+	maxSeedDocuments = 256 << 20
+	// Before the seed is announced, it gets those that come within both of these.
+	hastyDocuments = 4 << 20
+	hastyTime      = 50 * time.Millisecond
+	// documentsGrace is what a run gives the documents if it must stop with writes stopped.
+	documentsGrace = 2 * time.Second
+)
+
+// addDocuments gives a new seed the erasures, and the restored documents that are at hand.
+func addDocuments(ctx context.Context, seed *archive.Seed, result *audit.Result) {
+	for _, doc := range result.Findings.Documents.Erased {
+		seed.Erased = append(seed.Erased, doc.Key())
+	}
+	ctx, cancel := context.WithTimeout(ctx, hastyTime)
+	defer cancel()
+	seed.Documents = result.FetchRestored(ctx, hastyDocuments, true)
+}
+
+// leaveDocuments checks what it quickly can, for a run that cannot go on.
+func (r *recovery) leaveDocuments(ctx context.Context, result *audit.Result) error {
+	if !result.Findings.DocumentsPending {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, documentsGrace)
+	defer cancel()
+	if err := result.FinishDocuments(ctx); err != nil {
+		r.Log.Printf("some documents are left to check once writes have resumed")
+	}
+	return r.publish(r.Dir, result.Findings)
+}
+
+// finishDocuments makes the report of a complete recovery final.
+func (r *recovery) finishDocuments(ctx context.Context) error {
+	if !r.has(documentsOwed) {
+		return nil
+	}
+	r.Earlier = false
+	result, dir, err := r.documentsToFinish(ctx)
+	if err != nil {
+		return err
+	}
+	f := result.Findings
+	if f.DocumentsPending {
+		r.Findings = f
+		r.Log.Printf("replicas can start from %s now; checking the remaining documents", r.path(audit.SeedDir))
+		if err := result.FinishDocuments(ctx); err != nil {
+			return err
+		}
+		if err := r.publish(dir, f); err != nil {
+			return err
+		}
+	}
+	restored := result.FetchRestored(ctx, maxSeedDocuments, false)
+	if err := errors.Join(ctx.Err(), r.addToSeed(restored)); err != nil {
+		return err
+	}
+	r.Log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
+	return durable.Remove(r.path(documentsOwed))
+}
+
+// documentsToFinish returns this run's audit or an earlier one's, and where its findings are.
+func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, string, error) {
+	chain, err := r.Chain.Extend(r.Record)
+	if err != nil {
+		return nil, "", err
+	}
+	sources, dir := r.Sources, r.Dir
+	// Mirrors now serve the new epoch's keys, and no longer those that it dropped.
+	dropped := sources.Key != nil && readsDocuments(&r.Chain.Current().Config, sources) && !readsDocuments(&r.Record.Config, sources)
+	if dropped {
+		sources.Key = r.LogKey
+	}
+	if r.examined != nil && !dropped {
+		return r.examined, dir, nil
+	}
+	kept := keptDir(r.Dir, &certificate.Certificate{Records: []*trust.Record{r.Record}})
+	if r.examined == nil && exists(kept, audit.FindingsFile) {
+		dir = kept
+	}
+	f, err := audit.ReadFindings(dir)
+	if err != nil {
+		return nil, "", fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.path(documentsOwed))
+	}
+	sources.Locations = append(slices.Clip(sources.Locations), r.path(audit.SeedDir))
+	result, err := audit.ReopenDocuments(ctx, chain, f, sources)
+	return result, dir, err
+}
+
+func readsDocuments(config *trust.Config, sources audit.Sources) bool {
+	key := sources.Key.Public()
+	return key == config.LogKey || slices.ContainsFunc(config.Trustees, func(t trust.Trustee) bool { return t.Key == key })
+}
+
+// addToSeed stores documents in a seed that replicas may be reading. Its packs have no
+// sums meanwhile, so that a crash does not make the seed look damaged.
+func (r *recovery) addToSeed(docs []document.Document) error {
+	dir := r.path(audit.SeedDir)
+	held := document.NewDir(archive.DocumentDir(dir))
+	docs = slices.DeleteFunc(docs, func(doc document.Document) bool {
+		_, err := held.Get(doc.Key)
+		return err == nil
+	})
+	if len(docs) == 0 {
+		return nil
+	}
+	sums, err := os.ReadFile(r.path(sumsFile))
+	if err != nil {
+		return err
+	}
+	lines := slices.DeleteFunc(slices.Collect(strings.Lines(string(sums))), func(line string) bool { return strings.HasSuffix(line, ".pack\n") })
+	if err := r.write(sumsFile, []byte(strings.Join(lines, ""))); err != nil {
+		return err
+	}
+	store, err := document.Open(archive.DocumentDir(dir))
+	if err != nil {
+		return err
+	}
+	if err := store.Put(docs...); err != nil {
+		return err
+	}
+	files, err := os.ReadDir(archive.DocumentDir(dir))
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if path.Ext(file.Name()) != ".pack" {
+			continue
+		}
+		line, err := sumLine(dir, path.Join(archive.DocumentDir(""), file.Name()))
+		if err != nil {
+			return err
+		}
+		lines = append(lines, line)
+	}
+	return r.write(sumsFile, []byte(strings.Join(lines, "")))
+}
