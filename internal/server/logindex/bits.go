@@ -13,12 +13,16 @@ type bitWriter struct {
 }
 
 func (w *bitWriter) code(n uint64, order int) {
-	for place := codeBits(n, order) - 1; place >= 0; place-- {
+	n += 1 << order
+	for left := 2*bits.Len64(n) - order - 1; left > 0; {
 		if w.used%8 == 0 {
 			w.bytes = append(w.bytes, 0)
 		}
-		w.bytes[w.used/8] |= byte((n+1<<order)>>place&1) << (7 - w.used%8)
-		w.used++
+		free := 8 - w.used%8
+		take := min(free, left)
+		left -= take
+		w.bytes[w.used/8] |= byte(n>>left) & (1<<take - 1) << (free - take)
+		w.used += take
 	}
 }
 

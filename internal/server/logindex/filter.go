@@ -1,11 +1,9 @@
 package logindex
 
 import (
-	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
-	"slices"
 	"sort"
 
 	"meridian.example/cadastre/history"
@@ -47,13 +45,17 @@ type span struct {
 func spanOf(s history.Subject) span {
 	switch r := s.Range; r.Family {
 	case 0:
-		key := binary.BigEndian.Uint64(s.Holder[:]) >> 2
-		return span{0, key, key}
+		return holderSpan(s.Holder[:])
 	case number.IPv6:
 		return span{byte(r.Family), r.First.Hi >> 2, r.Last.Hi >> 2}
 	default:
 		return span{byte(r.Family), r.First.Lo, r.Last.Lo}
 	}
+}
+
+func holderSpan(id []byte) span {
+	key := binary.BigEndian.Uint64(id) >> 2
+	return span{0, key, key}
 }
 
 // inBlock is s in the lane of its own that each of a chunk's log blocks has.
@@ -73,25 +75,6 @@ func appendHulls(hulls, block []span, index uint64) []span {
 		}
 	}
 	return hulls
-}
-
-// union sorts spans and joins those that touch.
-func union(spans []span) []span {
-	slices.SortFunc(spans, func(a, b span) int {
-		if a.lane != b.lane {
-			return cmp.Compare(a.lane, b.lane)
-		}
-		return cmp.Compare(a.first, b.first)
-	})
-	joined := spans[:0]
-	for _, s := range spans {
-		if n := len(joined) - 1; n >= 0 && joined[n].lane == s.lane && s.first <= joined[n].last+1 {
-			joined[n].last = max(joined[n].last, s.last)
-		} else {
-			joined = append(joined, s)
-		}
-	}
-	return joined
 }
 
 // encodeFilter takes a union, and the most bytes for its codes.

@@ -9,8 +9,6 @@
 package logindex
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,9 +18,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
@@ -38,6 +34,7 @@ type Log interface {
 type Index struct {
 	archive, dir string
 	log          Log
+	segments     *segment.Dir
 	idLists      sync.Map // by chunk
 
 	mu         sync.Mutex
@@ -48,7 +45,7 @@ type Index struct {
 
 // New returns the index of the archive in dir. It reads and writes nothing yet.
 func New(dir string, log Log) *Index {
-	return &Index{archive: dir, dir: filepath.Join(dir, "history"), log: log}
+	return &Index{archive: dir, dir: filepath.Join(dir, "history"), log: log, segments: segment.NewDir(archive.LogDir(dir))}
 }
 
 func (x *Index) path(chunk uint64) string {
@@ -73,76 +70,10 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// Maintain builds the filters that are absent, until ctx ends. Size is that of
-// the saved log, or 0 until it is served. It first waits a period, and uses half
-// a core at most, so that it slows neither a start nor a recovery.
-func (x *Index) Maintain(ctx context.Context, period time.Duration, size func() uint64, failed func(error)) {
-	rest := func(d time.Duration) bool { return sleep.For(ctx, d) }
-	for warned := false; rest(period); {
-		err := x.Build(size(), rest)
-		if err != nil && !warned {
-			failed(err)
-		}
-		warned = err != nil
-	}
-}
-
-// Build builds the absent filters of the first size entries, the newest first.
-// After each it calls rest with the time taken, and stops if that is false.
-func (x *Index) Build(size uint64, rest func(time.Duration) bool) (first error) {
-	var buf segment.Buffer
-	for chunk := size / segment.ChunkSize; chunk > 0; {
-		chunk--
-		_, listed := x.ids(chunk)
-		if listed && exists(x.path(chunk)) && exists(x.finePath(chunk)) || x.lost(chunk) {
-			continue
-		}
-		began := time.Now()
-		if err := x.build(chunk, &buf); err != nil && first == nil {
-			first = fmt.Errorf("indexing chunk %d for history: %w", chunk, err)
-		}
-		if !rest(time.Since(began)) {
-			break
-		}
-	}
-	return first
-}
-
 // lost reports whether a recovery gave up all of a chunk.
 func (x *Index) lost(chunk uint64) bool {
 	hole, ok := x.log.Holes().Covering(chunk * segment.ChunkSize)
 	return ok && hole.Level >= segment.ChunkLevel
-}
-
-func (x *Index) build(chunk uint64, buf *segment.Buffer) error {
-	hash, err := x.log.Hash(segment.ChunkLevel, chunk)
-	if err != nil {
-		return err
-	}
-	var scanner history.Scanner
-	var spans, hulls, fine []span
-	var ids idList
-	for first := chunk * segment.ChunkSize; first < (chunk+1)*segment.ChunkSize; first += segment.BlockSize {
-		entries, err := x.log.Read(first, segment.BlockSize, buf)
-		if err != nil {
-			return err
-		}
-		done := len(spans)
-		for _, e := range entries {
-			ids = ids.add(e)
-			for s := range scanner.Subjects(e) {
-				spans = append(spans, spanOf(s))
-			}
-		}
-		spans = spans[:done+len(union(spans[done:]))] // an import names a great many
-		hulls = appendHulls(hulls, spans[done:], first)
-		for _, s := range spans[done:] {
-			fine = append(fine, s.inBlock(first))
-		}
-	}
-	return errors.Join(durable.MkdirAll(x.dir, 0o755), durable.WriteFile(x.idsPath(chunk), ids.encode(hash), 0o644),
-		durable.WriteFile(x.finePath(chunk), encodeFilter(owner(x.finePath(chunk), hash), fine, fineBytes), 0o644),
-		durable.WriteFile(x.path(chunk), encodeFilter(hash, union(append(spans, hulls...)), filterBytes), 0o644))
 }
 
 // Verdicts returns a recovery's quarantine, or nil if the archive has no true copy.
