@@ -70,8 +70,10 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		return err
 	}
 	f := result.Findings
-	if f.DocumentsPending {
+	if r.examined != nil {
 		r.Findings = f
+	}
+	if f.DocumentsPending {
 		r.Log.Printf("replicas can start from %s now; checking the remaining documents", r.path(audit.SeedDir))
 		if err := result.FinishDocuments(ctx); err != nil {
 			return err
