@@ -24,8 +24,11 @@ func isSeed(dir string, size uint64) bool {
 // entries and documents to other copies. To lack them is then no damage.
 func (c *Copy) IsSeed() bool { return c.seed }
 
-// Defers reports whether the copy is a seed that does not claim to hold a chunk.
+// Defers reports whether the copy is a seed, or an Attached, that does not claim to hold a chunk.
 func (c *Copy) Defers(chunk uint64) bool {
+	if attached, ok := c.Log.(*attachedCopy); ok {
+		return attached.omits(chunk / segment.Chunks)
+	}
 	if !c.seed || chunk >= c.Log.Size()/segment.ChunkSize {
 		return false
 	}

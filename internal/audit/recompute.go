@@ -10,11 +10,17 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/worker"
 )
 
 // Recompute replays copies of the log and checks that both roots in a verified
 // certificate follow from it. It returns the number of changes replayed.
 func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, log *progress.Log) (uint64, error) {
+	return RecomputeOn(ctx, nil, v, sources, log)
+}
+
+// RecomputeOn is Recompute with the help of a pool, which may be nil.
+func RecomputeOn(ctx context.Context, pool *worker.Pool, v *certificate.Verified, sources Sources, log *progress.Log) (uint64, error) {
 	if err := sources.Check(); err != nil {
 		return 0, err
 	}
@@ -32,14 +38,14 @@ func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, lo
 	meter := log.Meter("replay", tree.Size())
 	defer meter.Stop()
 	records := v.Chain.Records(0)
-	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, replay.Job{IgnoreExpiries: true, Stored: read.Stored(), NewReader: read.NewReader})
+	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, replay.Job{IgnoreExpiries: true, Stored: read.Stored(), Fleet: pool.For(read), NewReader: read.NewReader})
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
 		return 0, copies.OrUnread(fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost))
 	}
 	if err != nil {
 		return 0, err
 	}
-	result, err := replay.Run(ctx, replay.Job{IgnoreExpiries: true, Size: tree.Size(), Epochs: v.Chain.Effects(), Certified: certified, Stored: read.Stored(), NewReader: read.NewReader, Progress: meter.Set})
+	result, err := replay.Run(ctx, replay.Job{IgnoreExpiries: true, Size: tree.Size(), Epochs: v.Chain.Effects(), Certified: certified, Stored: read.Stored(), Fleet: pool.For(read), NewReader: read.NewReader, Progress: meter.Set})
 	if err != nil {
 		return 0, err
 	}

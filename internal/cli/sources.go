@@ -84,6 +84,7 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 	if a.Pool, err = f.workers.dial(cmd, a.Log); err != nil {
 		return nil, nil, err
 	}
+	a.Sources.Attached = a.Pool.Attached(f.sources)
 	if f.ruling == "" {
 		return a, nil, nil
 	}

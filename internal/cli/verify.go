@@ -21,6 +21,7 @@ func verifyCommand() *cobra.Command {
 	var trustFile string
 	var logs []string
 	var earlier certificateFlag
+	var workers workerFlags
 	cmd := &cobra.Command{
 		Use: "verify --trust FILE FILE", Short: "Check a certificate, a receipt, a saved answer or the evidence of a fork, offline", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -31,9 +32,9 @@ func verifyCommand() *cobra.Command {
 			_, err = readText(args[0], maxEvidence, func(file []byte) (none struct{}, err error) {
 				verify := verifierOf(file)
 				if verify == nil {
-					return none, verifyCertificate(cmd, chain, args[0], file, logs, earlier)
+					return none, verifyCertificate(cmd, chain, args[0], file, logs, earlier, workers)
 				}
-				if len(logs) > 0 {
+				if len(logs)+len(workers.workers) > 0 {
 					return none, errors.New("--log is only for certificates, and this is not one")
 				}
 				known, err := readHindsight(chain, earlier)
@@ -47,6 +48,7 @@ func verifyCommand() *cobra.Command {
 	}
 	trustFlag(cmd, &trustFile)
 	earlier.add(cmd)
+	workers.add(cmd)
 	cmd.Flags().Lookup("certificate").Usage = "a recovery's certificate `file`: says whether it undid a receipt or an answer (exit status 4), and supplies earlier verdicts to --log"
 	cmd.Flags().StringArrayVar(&logs, "log", nil, "also recompute a certificate's roots from this copy of the log, a `directory` or URL (repeatable)")
 	return cmd
@@ -94,7 +96,7 @@ func verifyFork(cmd *cobra.Command, known hindsight, file []byte) error {
 	}{true, proven}, func(w io.Writer) { fmt.Fprint(w, proven.Describe()) })
 }
 
-func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file []byte, logs []string, earlier certificateFlag) error {
+func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file []byte, logs []string, earlier certificateFlag, workers workerFlags) error {
 	c, err := certificate.Parse(file)
 	if err != nil {
 		return fmt.Errorf("not a receipt, an answer with a proof, or a certificate that this release reads: %w", err)
@@ -104,14 +106,21 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file
 		return err
 	}
 	proven, notProven := v.Proven(), v.NotProven()
-	if len(logs) == 0 {
+	recompute := len(logs)+len(workers.workers) > 0
+	if !recompute {
 		notProven = append([]string{"That the verdicts and the state root follow from the log. To replay a copy of it, add --log."}, notProven...)
 	} else {
 		sources := audit.Sources{Locations: logs}
 		if err := earlier.read(&sources); err != nil {
 			return err
 		}
-		changes, err := audit.Recompute(cmd.Context(), v, sources, progress.New(cmd.ErrOrStderr()))
+		log := progress.New(cmd.ErrOrStderr())
+		pool, err := workers.dial(cmd, log)
+		if err != nil {
+			return err
+		}
+		sources.Attached = pool.Attached(logs)
+		changes, err := audit.RecomputeOn(cmd.Context(), pool, v, sources, log)
 		if err != nil {
 			return err
 		}
@@ -121,7 +130,7 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file
 	return output(cmd, map[string]any{
 		"valid": true, "kind": "certificate", "registry": chain.Name(), "epoch": r.Epoch, "head": r.Head, "checkpoint": v.Opening.Number,
 		"state_root": r.StateRoot, "quarantine_root": r.QuarantineRoot, "quarantined": v.Quarantined, "gives_up": r.GivesUp(),
-		"recomputed": len(logs) > 0, "proven": proven, "not_proven": notProven,
+		"recomputed": recompute, "proven": proven, "not_proven": notProven,
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "A valid certificate of the recovery that opened epoch %d of %s.\n\nProven:\n", r.Epoch, chain.Name())
 		for _, line := range proven {

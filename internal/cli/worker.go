@@ -35,6 +35,9 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 			if err != nil {
 				return err
 			}
+			if server.Cores < 0 || memoryMiB < 0 {
+				return errors.New("--cores and --memory cannot be negative")
+			}
 			if err := checkDirectories(server.Sources); err != nil {
 				return err
 			}
@@ -53,6 +56,7 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 	f.StringVar(&listen, "listen", "", "the `host:port` to serve on")
 	f.StringArrayVar(&auditors, "auditor", nil, "a public `key` that may send it work (repeatable)")
 	f.StringArrayVar(&server.Sources, "source", nil, "a `directory` here with a copy of the log, or any of its segments (repeatable)")
+	f.IntVar(&server.Cores, "cores", 0, "how many cores to scan on (default: all)")
 	f.Int64Var(&memoryMiB, "memory", 0, "the `MiB` of finished work to keep in memory (default: a third of the machine's)")
 	f.StringVar(&server.Scratch, "dir", "", "the `directory` for finished work beyond that (default: the system's for temporary files)")
 	command.Require(cmd, "key", "listen", "auditor")

@@ -27,7 +27,9 @@ type Sources struct {
 	// Locations are the directories of replicas, mirrors, backups and seeds, and
 	// the URLs of replicas and mirrors.
 	Locations []string
-	Receipts  []*receipt.Receipt
+	// Attached are directories on workers.
+	Attached []archive.Attached
+	Receipts []*receipt.Receipt
 	// Certificates are earlier recoveries', for what those quarantined.
 	Certificates []*certificate.Certificate
 	// Verdicts are the paths of the lists that such certificates leave out.
@@ -107,10 +109,16 @@ func (c *Copies) Prove(head checkpoint.Tree, lost merkle.Holes) *Log {
 func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Source) *Copies {
 	tails := s.takeTails()
 	var locations []string
+	attached := map[string]archive.Attached{}
 	for _, remote := range []bool{false, true} {
 		for _, location := range s.Locations {
 			if archive.IsURL(location) == remote && !slices.Contains(locations, location) {
 				locations = append(locations, location)
+			}
+		}
+		for _, a := range s.Attached {
+			if !remote {
+				locations, attached[a.Name] = append(locations, a.Name), a
 			}
 		}
 	}
@@ -122,6 +130,10 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	var wg sync.WaitGroup
 	for i, location := range locations {
 		wg.Go(func() {
+			if a, ok := attached[location]; ok { // its client knows a slow worker from a dead one
+				opened[i], errs[i] = a.Open(ctx)
+				return
+			}
 			ctx, cancel := context.WithCancelCause(ctx)
 			defer time.AfterFunc(timeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
 			opened[i], errs[i] = archive.OpenCopyOf(ctx, chain, location, s.Key)
@@ -160,6 +172,9 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 func (c *Copies) Locations() []string {
 	var all []string
 	for _, src := range c.Opened {
+		if src.IsAttached() { // only a worker can read it
+			continue
+		}
 		location := src.Name()
 		if path, err := filepath.Abs(location); err == nil && !src.Remote {
 			location = path

@@ -31,6 +31,15 @@ func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries ui
 			return list
 		}
 	}
+	for _, src := range c.Opened {
+		list, err := src.AttachedQuarantine(root, scratch)
+		if list != nil {
+			return list
+		}
+		if err != nil {
+			src.reads.note(request{what: "verdicts"}, err)
+		}
+	}
 	// A directory whose log is ruined may still have the list.
 	var locations []string
 	for _, location := range c.Given.Locations {

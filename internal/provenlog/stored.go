@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/merkle"
@@ -60,7 +59,7 @@ func (l *Log) Stored() stage.Stored {
 	var sources []*stored.Source
 	for _, src := range l.Tree.Sources() {
 		if src, ok := src.(*Source); ok { // these come first
-			sources = append(sources, archive.StoredSource(src.Name()))
+			sources = append(sources, src.Stored())
 		}
 	}
 	return &storedLog{stored.NewFetcher(sources, l.ChunkHash), l}

@@ -3,11 +3,9 @@ package provenlog
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
-	"syscall"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -52,10 +50,8 @@ func LeavesUnread(location string, err error) bool {
 	case archive.IsURL(location):
 		return !errors.Is(err, merkle.ErrHole) && !errors.Is(err, merkle.ErrBeyond)
 	}
-	return slices.ContainsFunc(accessErrors, func(e error) bool { return errors.Is(err, e) })
+	return archive.IsAccessError(err)
 }
-
-var accessErrors = []error{fs.ErrPermission, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ESTALE, syscall.ETIMEDOUT}
 
 // A request is one read of a source.
 type request struct {

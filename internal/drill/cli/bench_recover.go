@@ -46,6 +46,8 @@ func benchRecoverCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
 	cmd.Flags().StringVar(&options.Hints, "hints", rehearsal.HintsTrue, "what the intruder left of every copy's hints: true, deleted or false")
 	cmd.Flags().StringVar(&options.Replicas, "replicas", rehearsal.ReplicasAfter, "when the new replicas start: after the recovery, or before the clock, with the seed shared (waiting) or sent to each (delivered)")
+	cmd.Flags().IntVar(&options.Workers, "workers", 0, "start this many workers on this machine, and spread the recovery over them")
+	cmd.Flags().IntVar(&options.WorkerCores, "worker-cores", 0, "how many cores each worker scans on (default: an equal part of the machine's)")
 	command.Require(cmd, "dir")
 	return cmd
 }

@@ -42,11 +42,15 @@ func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
 }
 
 func (c *Cluster) start(ctx context.Context, n *Node) error {
-	binary, err := c.Binary(ctx)
+	args, err := c.arguments(n)
 	if err != nil {
 		return err
 	}
-	args, err := c.arguments(n)
+	return c.launch(ctx, n, args)
+}
+
+func (c *Cluster) launch(ctx context.Context, n *Node, args []string) error {
+	binary, err := c.Binary(ctx)
 	if err != nil {
 		return err
 	}

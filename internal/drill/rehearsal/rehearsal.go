@@ -35,6 +35,8 @@ type Options struct {
 	Hints string
 	// Replicas is ReplicasAfter, which is the default, ReplicasWaiting or ReplicasDelivered.
 	Replicas string
+	// Workers is how many to start, each with WorkerCores, or else an equal part of the machine's.
+	Workers, WorkerCores int
 	// Reference is how long to time crypto/ed25519.Verify for.
 	Reference time.Duration
 	// Binary is the cadastre program. If it is empty, cluster.FindBinary finds it.

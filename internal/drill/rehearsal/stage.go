@@ -70,6 +70,9 @@ func (r *run) setUp(ctx context.Context) error {
 	if err := r.cluster.Wait(ctx, honest...); err != nil {
 		return err
 	}
+	if err := r.startWorkers(ctx); err != nil {
+		return err
+	}
 	r.client, err = client.Open(r.cluster.Trust, client.Options{Dir: r.scratch("client")})
 	return err
 }

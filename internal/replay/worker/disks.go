@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/direct"
 )
 
 // A diskInfo describes one of a worker's sources.
@@ -23,7 +24,7 @@ type diskInfo struct {
 }
 
 func describeDisk(dir string) diskInfo {
-	d := diskInfo{Path: dir}
+	d := diskInfo{Path: dir, Segments: archive.Segments(dir)}
 	if path, err := filepath.Abs(dir); err == nil {
 		d.Path = path
 	}
@@ -31,15 +32,10 @@ func describeDisk(dir string) diskInfo {
 	fmt.Fprintln(hash, d.Path)
 	files, _ := os.ReadDir(archive.LogDir(dir)) // the audit reports one that does not open
 	for _, f := range files {
-		n, isSegment := segment.Number(f.Name())
-		if isSegment {
-			d.Segments = append(d.Segments, n)
-		}
 		if info, err := f.Info(); err == nil {
 			fmt.Fprintln(hash, f.Name(), info.Size(), info.ModTime().UnixNano(), inode(info))
 		}
 	}
-	slices.Sort(d.Segments)
 	d.Identity = string(hash.Sum(nil))
 	return d
 }
@@ -58,18 +54,60 @@ func (s *Server) describeDisks() (disks []diskInfo) {
 	return disks
 }
 
+// serveDisks gives fellow workers the stored chunks, and auditors everything.
 func (s *Server) serveDisks(mux *http.ServeMux) {
 	for i, dir := range s.Sources {
 		base := fmt.Sprint(diskPath, i)
-		mux.Handle("GET "+base+stored.Path, http.StripPrefix(base, stored.Handler(archive.LogDir(dir))))
+		segments, all := http.StripPrefix(base, stored.Handler(archive.LogDir(dir))), http.StripPrefix(base, archive.AttachedHandler(dir))
+		mux.Handle("GET "+base+stored.Path, segments)
+		mux.Handle("POST "+base+"/", s.forAuditors(func(w http.ResponseWriter, r *http.Request) error {
+			all.ServeHTTP(w, r)
+			return nil
+		}))
 	}
 }
 
+// Attached returns the workers' disks, as sources for an audit that has these locations
+// besides. Files that several machines share count once. The pool may be nil.
+func (p *Pool) Attached(locations []string) (disks []archive.Attached) {
+	if p == nil {
+		return nil
+	}
+	seen := map[string]bool{}
+	for _, location := range slices.DeleteFunc(slices.Clone(locations), archive.IsURL) {
+		seen[describeDisk(location).Identity] = true
+	}
+	for _, m := range p.members {
+		client := direct.Client(&watchedTransport{member: m})
+		for i, d := range m.Disks {
+			if !seen[d.Identity] {
+				disks = append(disks, archive.Attached{Name: m.nameOf(d), URL: fmt.Sprint(m.base, diskPath, i), Client: client})
+			}
+			seen[d.Identity] = true
+		}
+		if m.Cores == 0 {
+			// Its disks may hold anything, so they must count as unread.
+			disks = append(disks, archive.Attached{Name: "any disks of the worker at " + m.Addr, Client: direct.Client(ungreeted{})})
+		}
+	}
+	return disks
+}
+
+func (m *member) nameOf(d diskInfo) string { return m.Addr + ":" + d.Path }
+
 // sourcesOf says how workers reach each of a log's locations.
 func (p *Pool) sourcesOf(locations []string) []source {
+	identities := map[string]string{}
+	for _, m := range p.members {
+		for _, d := range m.Disks {
+			identities[m.nameOf(d)] = d.Identity
+		}
+	}
 	sources := make([]source, len(locations))
 	for i, location := range locations {
-		if archive.IsURL(location) {
+		if identity, attached := identities[location]; attached {
+			sources[i].Disks = p.disksLike(identity)
+		} else if archive.IsURL(location) {
 			sources[i].URL = location
 		} else {
 			sources[i].Disks = p.disksLike(describeDisk(location).Identity)

@@ -40,6 +40,7 @@ import (
 const (
 	prefix    = "/worker/v3/"
 	helloPath = prefix + "hello" // answered with a greeting
+	pingPath  = prefix + "ping"
 	// A replay's calls are under its ID, and a disk's under its number.
 	replayPath = prefix + "replay/"
 	diskPath   = prefix + "disk/"
@@ -87,7 +88,7 @@ func (p plan) unprepared() *stage.Plan {
 }
 
 // A source is one of the audit's. It is at a URL, on some workers' disks, or else
-// on the coordinator's.
+// on the coordinator's. Several workers have it if they share a file system.
 type source struct {
 	URL   string
 	Disks []diskOf

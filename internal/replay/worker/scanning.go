@@ -163,7 +163,7 @@ func (s *session) readEntries(ctx context.Context, job *scanJob, first uint64) (
 	if size > maxBody {
 		return nil, errTooLarge
 	}
-	return wire.ReadEntries(b)
+	return codec.ReadEntries(b)
 }
 
 func (s *session) keepBatches(job *scanJob) error {

@@ -40,7 +40,7 @@ type Server struct {
 func (s *Server) ServeAsProcess(ctx context.Context, l net.Listener) error {
 	// Go looks at the network only every 10 ms while all its threads are busy. With
 	// spare ones the system decides, and runs at once whoever has been waiting.
-	s.Cores = runtime.GOMAXPROCS(0)
+	s.Cores = cmp.Or(s.Cores, runtime.GOMAXPROCS(0))
 	runtime.GOMAXPROCS(2*s.Cores + 2)
 	memory.Expect(16 << 30)
 	return s.Serve(ctx, l)
@@ -53,6 +53,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	s.Memory = cmp.Or(s.Memory, int64(min(memory.Allowed()/3, 1<<40)))
 	mux := http.NewServeMux()
 	mux.Handle("POST "+helloPath, s.forAuditors(s.hello))
+	mux.Handle("POST "+pingPath, s.forAuditors(func(w http.ResponseWriter, _ *http.Request) error { return reply(w) }))
 	mux.Handle("POST "+replayPath+"{id}/open", s.forAuditors(s.open))
 	for path, serve := range map[string]func(*session, http.ResponseWriter, *http.Request) error{
 		"beat":     (*session).beat,

@@ -12,9 +12,9 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/replay/worker/wire"
 )
 
 // The paths at which workers call the coordinator.
@@ -58,7 +58,7 @@ func newSupply(c *crew) *supply {
 	s.Handle("POST "+effectsPath+"{span}", handler(s.serveEffects))
 	s.Handle("POST "+entriesPath+"{chunk}", handler(s.serveEntries))
 	for i, location := range c.log.Locations() {
-		if !archive.IsURL(location) {
+		if src := c.sources[i]; src.URL == "" && len(src.Disks) == 0 {
 			base := fmt.Sprint(sourcePath, i)
 			s.Handle("GET "+base+stored.Path, http.StripPrefix(base, stored.Handler(archive.LogDir(location))))
 		}
@@ -156,7 +156,7 @@ func (s *supply) read(n uint64) ([]byte, error) {
 		return nil, errTooLarge
 	}
 	s.note(n, places)
-	return wire.AppendEntries(make([]byte, 0, size), entries), nil
+	return codec.AppendEntries(make([]byte, 0, size), entries), nil
 }
 
 // note records the places that one read of a chunk lacked, and reports whether it was

@@ -16,7 +16,7 @@ func AppendOrdered(b []byte, c *stage.Chunk) []byte {
 		d := &c.Documents[i]
 		b = codec.AppendBool(append(le.AppendUint16(b, uint16(d.Index-c.First)), d.Hash[:]...), d.Personal)
 	}
-	return codec.AppendBytes(b, c.Ordered)
+	return codec.AppendBytes(binary.AppendUvarint(b, uint64(c.Leading)), c.Ordered)
 }
 
 // ReadOrdered completes a chunk whose First is set. The chunk does not alias b.
@@ -28,6 +28,7 @@ func ReadOrdered(b []byte, c *stage.Chunk) error {
 		index := c.First + uint64(r.Byte()) + uint64(r.Byte())<<8
 		c.Documents[i] = stage.Document{Index: index, Attachment: entry.Attachment{Hash: r.Hash(), Personal: r.Bool()}}
 	}
+	c.Leading = int(r.Uint())
 	c.Ordered = append(c.Ordered[:0], r.Bytes()...)
 	return r.Finish()
 }
@@ -38,27 +39,4 @@ func BadIn(b []byte, first uint64) []stage.BadSignature {
 	r.Uint()
 	r.Uint()
 	return readBad(&r, first)
-}
-
-// AppendEntries appends entries of the log, of which nil ones are holes.
-func AppendEntries(b []byte, entries [][]byte) []byte {
-	for _, e := range entries {
-		b = codec.AppendBytes(codec.AppendBool(b, e != nil), e)
-	}
-	return b
-}
-
-// ReadEntries reads what AppendEntries appended. The entries alias b.
-func ReadEntries(b []byte) (entries [][]byte, err error) {
-	r := codec.NewReader(b)
-	for r.Len() > 0 {
-		held, e := r.Bool(), r.Bytes()
-		if !held {
-			e = nil
-		} else if e == nil {
-			e = []byte{}
-		}
-		entries = append(entries, e)
-	}
-	return entries, r.Finish()
 }

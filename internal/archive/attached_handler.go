@@ -1,0 +1,209 @@
+package archive
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/merkle"
+)
+
+const (
+	attachedPath = "/attached/"
+	// statusSeen says that the directory was read, and lacks what was asked for.
+	statusSeen = http.StatusUnprocessableEntity
+	// mostAttachedRead bounds the bytes of entries in one reply.
+	mostAttachedRead = 512 << 20
+)
+
+var accessErrors = []error{ErrDetached, fs.ErrPermission, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ESTALE, syscall.ETIMEDOUT}
+
+// IsAccessError reports whether an error from a directory is the fault of the way to it.
+// Its other errors are damage that was seen.
+func IsAccessError(err error) bool {
+	return slices.ContainsFunc(accessErrors, func(e error) bool { return errors.Is(err, e) })
+}
+
+// attachedHead is what a directory shows on opening.
+type attachedHead struct {
+	Size                  uint64
+	Holes                 merkle.Holes
+	Records               [][]byte
+	Checkpoint, Witnessed []byte
+	Seed                  bool
+	Segments              []uint64
+}
+
+// Segments lists, in order, the segments of which the archive in dir has a file.
+func Segments(dir string) (numbers []uint64) {
+	files, _ := os.ReadDir(LogDir(dir)) // opening the copy says what is wrong
+	for _, f := range files {
+		if n, ok := segment.Number(f.Name()); ok {
+			numbers = append(numbers, n)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+type attachedHandler struct {
+	dir    string
+	opened atomic.Pointer[Copy]
+}
+
+// AttachedHandler serves a directory, documents included, for an Attached whose URL also
+// has a stored.Handler. The caller decides who may ask.
+func AttachedHandler(dir string) http.Handler {
+	h, mux := &attachedHandler{dir: dir}, http.NewServeMux()
+	for path, serve := range map[string]func(http.ResponseWriter, *http.Request, *Copy) error{
+		"open":                            h.serveHead,
+		"hashes/{level}/{first}/{count}":  serveHashes,
+		"entries/{first}/{count}/{limit}": serveEntries,
+		"documents/{first}/{end}":         servePack,
+		"keys/{segment}":                  serveKeys,
+		"quarantine/{root}":               serveVerdicts,
+	} {
+		mux.HandleFunc("POST "+attachedPath+path, func(w http.ResponseWriter, r *http.Request) {
+			c, err := h.open(path == "open")
+			if err == nil {
+				err = serve(w, r, c)
+			}
+			if IsAccessError(err) {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			} else if err != nil {
+				http.Error(w, err.Error(), statusSeen)
+			}
+		})
+	}
+	return mux
+}
+
+func (h *attachedHandler) open(afresh bool) (*Copy, error) {
+	if c := h.opened.Load(); c != nil && !afresh {
+		return c, nil
+	}
+	c, err := openDirectory(h.dir)
+	h.opened.Store(c)
+	return c, err
+}
+
+func (h *attachedHandler) serveHead(w http.ResponseWriter, _ *http.Request, c *Copy) error {
+	return gob.NewEncoder(w).Encode(attachedHead{c.Log.Size(), c.Log.Holes(), c.Records(), c.checkpoint, c.witnessed, c.seed, Segments(h.dir)})
+}
+
+// pathNumber is 0 for what is no number, and at most limit.
+func pathNumber(r *http.Request, name string, limit uint64) uint64 {
+	n, _ := strconv.ParseUint(r.PathValue(name), 10, 62)
+	return min(n, limit)
+}
+
+const (
+	anyNumber = 1 << 62
+	mostAsked = 1 << 20
+)
+
+func serveHashes(w http.ResponseWriter, r *http.Request, c *Copy) error {
+	hashes, err := c.Log.Hashes(int(pathNumber(r, "level", 64)), pathNumber(r, "first", anyNumber), int(pathNumber(r, "count", mostAsked)))
+	if err != nil {
+		return err
+	}
+	return binary.Write(w, binary.BigEndian, hashes)
+}
+
+func serveEntries(w http.ResponseWriter, r *http.Request, c *Copy) error {
+	buf := &segment.Buffer{Limit: int(pathNumber(r, "limit", mostAttachedRead))}
+	if buf.Limit == 0 {
+		buf.Limit = mostAttachedRead
+	}
+	entries, err := c.Log.Read(pathNumber(r, "first", anyNumber), int(pathNumber(r, "count", mostAsked)), buf)
+	if IsAccessError(err) {
+		return err
+	}
+	var fault string
+	if err != nil {
+		fault = err.Error()
+	}
+	_, err = w.Write(codec.AppendEntries(codec.AppendBytes(codec.AppendBool(nil, errors.Is(err, segment.ErrLimit)), fault), entries))
+	return err
+}
+
+func servePack(w http.ResponseWriter, r *http.Request, c *Copy) error {
+	pack := document.NewWriter(w)
+	err := c.ScanDocuments(pathNumber(r, "first", anyNumber), pathNumber(r, "end", anyNumber), func(k document.Key, data []byte) {
+		pack.Add(document.Document{Key: k, Data: data})
+	})
+	if pack.Flush() != nil || IsAccessError(err) {
+		panic(http.ErrAbortHandler) // so that a part does not pass for all
+	}
+	return nil
+}
+
+// serveKeys lists a segment's documents, unless they are just those whose digest is asked about.
+func serveKeys(w http.ResponseWriter, r *http.Request, c *Copy) error {
+	expected, err := io.ReadAll(io.LimitReader(r.Body, sha256.Size))
+	if err != nil {
+		return errors.Join(ErrDetached, err)
+	}
+	var keys []document.Key
+	err = c.ListDocuments(pathNumber(r, "segment", mostAsked), nil, func(k document.Key) { keys = append(keys, k) })
+	if IsAccessError(err) {
+		return err
+	}
+	keys = sortedKeys(keys)
+	same := slices.Equal(digestOf(keys), expected)
+	b := codec.AppendBool(nil, same)
+	if !same {
+		b = appendKeys(b, keys)
+	}
+	_, err = w.Write(b)
+	return err
+}
+
+func appendKeys(b []byte, keys []document.Key) []byte {
+	for i := range keys {
+		b = append(binary.AppendUvarint(b, keys[i].Index), keys[i].Hash[:]...)
+	}
+	return b
+}
+
+func digestOf(keys []document.Key) []byte {
+	digest := sha256.Sum256(appendKeys(make([]byte, 0, 40*len(keys)), keys))
+	return digest[:]
+}
+
+func serveVerdicts(w http.ResponseWriter, r *http.Request, c *Copy) error {
+	root, err := entry.ParseHash(r.PathValue("root"))
+	if err != nil {
+		return err
+	}
+	list, _ := FindQuarantine(r.Context(), []string{c.Name}, root, 0, "")
+	if list == nil {
+		return fmt.Errorf("it has no verdicts with root %s", root)
+	}
+	if _, err := list.WriteTo(w); err != nil {
+		panic(http.ErrAbortHandler) // so that a part does not pass for all
+	}
+	return nil
+}
+
+func sortedKeys(keys []document.Key) []document.Key {
+	slices.SortFunc(keys, func(a, b document.Key) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), slices.Compare(a.Hash[:], b.Hash[:]))
+	})
+	return slices.Compact(keys)
+}

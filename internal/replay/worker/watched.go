@@ -1,0 +1,64 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// A watchedTransport reads a worker's disks. A read may take any time while the worker
+// shows that it is alive, and fails soon if it does not.
+type watchedTransport struct {
+	*member
+	// silentUntil is a Unix time in nanoseconds. Before it, reads fail at once.
+	silentUntil atomic.Int64
+}
+
+func (t *watchedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	if time.Now().UnixNano() < t.silentUntil.Load() {
+		return nil, errQuiet
+	}
+	ctx, cancel := context.WithCancelCause(req.Context())
+	go t.watch(ctx, cancel)
+	resp, err := t.http.Transport.RoundTrip(req.WithContext(ctx))
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	resp.Body = watchedBody{resp.Body, cancel}
+	return resp, nil
+}
+
+func (t *watchedTransport) watch(ctx context.Context, cancel context.CancelCauseFunc) {
+	for sleep.For(ctx, beatEvery) {
+		pinging, stop := context.WithTimeout(ctx, 2*quietTime)
+		_, err := t.call(pinging, pingPath, nil, nil)
+		stop()
+		if err != nil && ctx.Err() == nil {
+			t.silentUntil.Store(time.Now().Add(deadTime).UnixNano())
+			cancel(errQuiet)
+		}
+	}
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b watchedBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
+
+// ungreeted stands for a worker that never said what disks it has.
+type ungreeted struct{}
+
+func (ungreeted) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, errors.New("it did not answer: start it, or leave out its --worker")
+}
