@@ -33,7 +33,7 @@ func Open(dir string) (Case, error) {
 	if err == nil && !f.Replayed {
 		err = fmt.Errorf("the audit in %s was refused before it judged any change: see its report", dir)
 	}
-	return Case{f}, err
+	return NewCase(f), err
 }
 
 // Ask answers a question: an entry's index, a change's ID, a resource or a
@@ -52,7 +52,7 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 	if !onlyHolder && len(question) >= shortestID {
 		answer.Changes, answer.More = c.WithID(question)
 	}
-	s, err := c.state(dir)
+	s, err := c.State(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -75,8 +75,8 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 	return answer, err
 }
 
-// state is the legitimate state: the audit's, or else that of the recovery's seed.
-func (c Case) state(dir string) (*state.State, error) {
+// State is the legitimate state: the audit's, or else that of the recovery's seed.
+func (c Case) State(dir string) (*state.State, error) {
 	saved, errSaved := audit.ReadReplay(dir)
 	if errSaved == nil && saved.Size == c.Head.Size && saved.State.Root() == c.HeadStateRoot {
 		return saved.State, nil

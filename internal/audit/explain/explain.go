@@ -7,33 +7,43 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
 // Case is an audit's findings, arranged for questions.
-type Case struct{ *audit.Findings }
+type Case struct {
+	*audit.Findings
+	chain func() *trust.Chain
+}
+
+// NewCase arranges findings for questions.
+func NewCase(f *audit.Findings) Case { return Case{f, sync.OnceValue(f.Chain)} }
 
 // Name is how a holder is shown: its handle, where it has one.
-func (c Case) Name(id entry.HolderID) string {
-	if h := c.Holders[id]; h.Handle != "" && id != entry.Pool {
-		return strconv.Quote(h.Handle)
-	}
-	return id.Short()
-}
+func (c Case) Name(id entry.HolderID) string { return nameOf(id, c.Holders[id].Handle) }
 
 // Says is what a change does, in words, with handles for its parties.
 func (c Case) Says(change *audit.Change) string {
-	says := cmp.Or(change.Says, "an entry that is not a change")
-	for _, id := range change.Parties {
-		says = strings.Replace(says, " "+id.Short(), " "+c.Name(id), 1)
+	return withNames(cmp.Or(change.Says, "an entry that is not a change"), change.Parties, c.Name)
+}
+
+func withNames(says string, parties []entry.HolderID, name func(entry.HolderID) string) string {
+	for _, id := range parties {
+		says = strings.Replace(says, " "+id.Short(), " "+name(id), 1)
 	}
 	return says
+}
+
+// When is the period in which a change of the head was logged.
+func (c Case) When(change *audit.Change) audit.Period {
+	return cmp.Or(change.When, c.Calendar.When(change.Index))
 }
 
 // Why is the ground of a change's verdict, in words.

@@ -1,10 +1,13 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
@@ -17,6 +20,8 @@ type Printer struct {
 	Case
 	W    io.Writer
 	Most int
+	// Rest says where to find what is left out.
+	Rest string
 }
 
 func (p Printer) printf(format string, args ...any) { fmt.Fprintf(p.W, format, args...) }
@@ -35,7 +40,7 @@ func list[T any](p Printer, items []T, show func(T)) {
 		case p.Most == 0 || len(items) <= p.Most || i < half || i >= len(items)-half:
 			show(item)
 		case i == half:
-			p.printf("  ... %d more; --all shows them\n", len(items)-2*half)
+			p.printf("  ... %d more; %s\n", len(items)-2*half, cmp.Or(p.Rest, "--all shows them"))
 		}
 	}
 }
@@ -46,7 +51,7 @@ func (p Printer) more(cut bool) {
 	}
 }
 
-const howToVoid = "To undo it, and all that relied on it, add {\"index\": %d} to \"void\" in a recovery's ruling.\n"
+const howToVoid = "To undo it, and all that relied on it, add {\"index\": %d} to \"void\" in a recovery's ruling, or ask about that index with --rule void.\n"
 
 // Story prints the answer about a change.
 func (p Printer) Story(s *Story) {
@@ -56,6 +61,9 @@ func (p Printer) Story(s *Story) {
 	}
 	p.printf("Change %s\n", s.Change.ID)
 	p.change(s.Change)
+	if when := During(p.When(s.Change)); when != "" && s.Change.Class != verdict.Unwitnessed {
+		p.printf("Logged %s.\n", when)
+	}
 	if s.Change.Class == 0 && p.questioned(s.Index) != nil {
 		p.printf(howToVoid, s.Index)
 	} else if s.Change.Class == 0 {
@@ -69,7 +77,7 @@ func (p Printer) Story(s *Story) {
 	}
 	if s.Change.Class != verdict.Dependent {
 		for _, key := range s.Change.Signers {
-			p.printf("Signed by %s\n", key)
+			p.printf("Signed by %s (%s)\n", key, p.Role(key))
 		}
 	}
 	if s.Dependents > 0 {
@@ -161,4 +169,61 @@ func (p Printer) Answer(a *Answer) {
 	if a.Title != nil {
 		p.Title(a.Title)
 	}
+}
+
+// During puts a period in words, or is "" if nothing is known of it.
+func During(p audit.Period) string {
+	after, before := p.After.UTC().Format(time.DateTime), p.Before.UTC().Format(time.DateTime)
+	switch {
+	case p.After.IsZero() && p.Before.IsZero():
+		return ""
+	case after == before:
+		return "at " + after + " UTC"
+	case p.After.IsZero():
+		return "by " + before + " UTC"
+	case p.Before.IsZero():
+		return "after " + after + " UTC"
+	case after[:len(time.DateOnly)] == before[:len(time.DateOnly)]:
+		before = before[len(time.DateOnly)+1:]
+	}
+	return "between " + after + " and " + before + " UTC"
+}
+
+// Act prints one change of a key, on one line.
+func (p Printer) Act(a *Act) {
+	standing := "stands"
+	if a.Partly {
+		standing = "partly " + a.Class.String()
+	} else if a.Class != 0 {
+		standing = a.Class.String()
+	}
+	p.printf("entry %d, %s, %s: %s\n", a.Index, cmp.Or(During(a.When), "undated"), standing, a.Says)
+}
+
+// Acts prints the sum of a key's changes.
+func (p Printer) Acts(a *Acts) {
+	p.printf("Selected: %s signed by %s (%s). %s stand in full.\n", Plural(a.Count, "change"), a.Key, a.Role, Commas(a.Stand))
+	for _, op := range slices.Sorted(maps.Keys(a.Ops)) {
+		p.printf("  %11s  %s\n", Commas(a.Ops[op]), op)
+	}
+	if a.FalselyNamed > 0 {
+		p.printf("%s more bear its name, with a signature that is not its own.\n", Commas(a.FalselyNamed))
+	}
+	if a.Unread {
+		p.printf("Some entries are in no source, and nobody can tell who signed those.\n")
+	}
+}
+
+// NamedKeys prints the keys that a question can name.
+func (p Printer) NamedKeys(keys []*NamedKey) {
+	list(p, keys, func(k *NamedKey) {
+		p.printf("%s%s  %s", KeyPrefix, k.Key, k.Role)
+		if k.Stolen {
+			p.printf(", ruled stolen")
+		}
+		if k.First != nil {
+			p.printf("; signed %s, the first at entry %d %s", Plural(k.Causes, "root cause"), k.First.Index, During(p.When(k.First)))
+		}
+		p.printf("\n")
+	})
 }

@@ -3,14 +3,11 @@ package explain
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
@@ -61,29 +58,14 @@ func (c Case) Title(ctx context.Context, s *state.State, newReader func() replay
 		holder, _ := s.Holder(id)
 		return Party{id, holder.Handle(), numbers}
 	}
-	chunks := make([][]Link, (c.Head.Size+replay.ChunkSize-1)/replay.ChunkSize)
-	var next atomic.Uint64
-	group, ctx := errgroup.WithContext(ctx)
-	for range min(runtime.GOMAXPROCS(0), len(chunks)) {
-		group.Go(func() error {
-			read := newReader()
-			for n := next.Add(1) - 1; n < uint64(len(chunks)) && ctx.Err() == nil; n = next.Add(1) - 1 {
-				first := n * replay.ChunkSize
-				log, err := read(ctx, first, min(replay.ChunkSize, c.Head.Size-first))
-				if err != nil {
-					return err
-				}
-				for i, b := range log {
-					chunks[n] = appendLinks(chunks[n], first+uint64(i), b, r, party)
-				}
-			}
-			return ctx.Err()
-		})
-	}
-	if err := group.Wait(); err != nil {
+	pick := func(links []Link, index uint64, b []byte) []Link { return appendLinks(links, index, b, r, party) }
+	err := scan(ctx, c, newReader, stitch.Span{End: c.Head.Size}, pick, func(links []Link) error {
+		t.Chain = append(t.Chain, links...)
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	t.Chain = slices.Concat(chunks...)
 	for i := range t.Chain {
 		link := &t.Chain[i]
 		link.Questioned = c.questioned(link.Index)

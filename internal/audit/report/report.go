@@ -100,7 +100,7 @@ type affected struct {
 }
 
 func newView(f *audit.Findings) *view {
-	v := &view{Case: explain.Case{Findings: f}, Longest: f.Head.Size}
+	v := &view{Case: explain.NewCase(f), Longest: f.Head.Size}
 	for _, s := range f.Sources {
 		v.Longest = max(v.Longest, s.Size)
 	}

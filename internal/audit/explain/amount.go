@@ -1,0 +1,78 @@
+package explain
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/number"
+)
+
+// An Amount is some ranges. Where they overlap, a number counts once.
+type Amount []number.Range
+
+// Count returns how many numbers of a family it has.
+func (a Amount) Count(family number.Family) *big.Int {
+	total := new(big.Int)
+	for _, r := range number.Union(slices.Clone(a)...) {
+		if r.Family == family {
+			span := r.Span()
+			n := new(big.Int).SetUint64(span.Hi)
+			n.Lsh(n, 64).Add(n, new(big.Int).SetUint64(span.Lo))
+			total.Add(total, n).Add(total, big.NewInt(1))
+		}
+	}
+	return total
+}
+
+// String counts IPv6 in /48s, as registries do, unless there is less than one.
+func (a Amount) String() string {
+	var parts []string
+	add := func(n *big.Int, one, many string) {
+		if n.Cmp(big.NewInt(1)) == 0 {
+			parts = append(parts, "1 "+one)
+		} else if n.Sign() > 0 {
+			parts = append(parts, Commas(n)+" "+many)
+		}
+	}
+	add(a.Count(number.IPv4), "IPv4 address", "IPv4 addresses")
+	v6 := a.Count(number.IPv6)
+	if sites := new(big.Int).Rsh(v6, 128-48); sites.Sign() > 0 {
+		add(sites, "IPv6 /48", "IPv6 /48s")
+	} else {
+		add(v6, "IPv6 address", "IPv6 addresses")
+	}
+	add(a.Count(number.ASN), "AS number", "AS numbers")
+	if n := len(parts); n > 1 {
+		return strings.Join(parts[:n-1], ", ") + " and " + parts[n-1]
+	}
+	return strings.Join(parts, "")
+}
+
+// MarshalJSON gives the count for each family. That of IPv6 addresses is text, since it can pass 2^53.
+func (a Amount) MarshalJSON() ([]byte, error) {
+	return fmt.Appendf(nil, `{"ipv4":%s,"ipv6":"%s","asn":%s}`, a.Count(number.IPv4), a.Count(number.IPv6), a.Count(number.ASN)), nil
+}
+
+// Commas writes a whole number in groups of three digits.
+func Commas(n any) string {
+	s := fmt.Sprint(n)
+	if strings.Trim(s, "0123456789") == "" {
+		for i := len(s) - 3; i > 0; i -= 3 {
+			s = s[:i] + "," + s[i:]
+		}
+	}
+	return s
+}
+
+// Plural counts things in words.
+func Plural(n int, thing string) string {
+	if n == 1 {
+		return "1 " + thing
+	}
+	if stem, ok := strings.CutSuffix(thing, "ry"); ok {
+		return Commas(n) + " " + stem + "ries"
+	}
+	return Commas(n) + " " + thing + "s"
+}

@@ -1,0 +1,250 @@
+package explain
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
+)
+
+// Impact is what the findings come to, in holders and numbers. It leaves out what
+// earlier recoveries set aside.
+type Impact struct {
+	// Proven counts the forgeries that the log itself proves, and Judged the changes that
+	// fall only by the ruling. Dependent ones relied on either.
+	Proven    int `json:"proven"`
+	Judged    int `json:"judged"`
+	Dependent int `json:"dependent"`
+	// Partial is set after a flood, when all but those three are of the listed verdicts only.
+	Partial bool `json:"partial,omitempty"`
+	// First and Last are root causes, and LastUndone is any change that falls.
+	First      *audit.Change `json:"-"`
+	Last       *audit.Change `json:"-"`
+	LastUndone *audit.Change `json:"-"`
+
+	// Returned is what undone transfers took from its rightful holders. Resold is the
+	// part that was passed on, and Edited is where records or evidence fall.
+	Returned Amount `json:"returned"`
+	Resold   Amount `json:"resold"`
+	Edited   Amount `json:"edited"`
+
+	// Each holder is in one of these. Victims lost numbers or had changes made in their name.
+	// Gainers got numbers straight from a victim, or were enrolled by a root cause. Caught
+	// are the rest, who only dealt in what was taken.
+	Victims []*Touched `json:"victims"`
+	Gainers []*Touched `json:"gainers"`
+	Caught  []*Touched `json:"caught"`
+	// Keyless are the holders, touched or not, that the ruling leaves with too few keys.
+	Keyless []*Touched `json:"keyless"`
+}
+
+// Touched is what the findings mean for one holder.
+type Touched struct {
+	ID entry.HolderID `json:"holder"`
+	audit.Holder
+	// Regains is what was taken from it, and Loses what it received by transfers that fall.
+	Regains Amount `json:"regains"`
+	Loses   Amount `json:"loses"`
+	Undone  int    `json:"undone"`
+
+	robbed, forged, gained bool
+}
+
+func isRootCause(c *audit.Change) bool {
+	return c.Class == verdict.Unauthorized || c.Class == verdict.Voided
+}
+
+// Impact works it out.
+func (c Case) Impact() *Impact {
+	im := &Impact{Partial: c.Unlisted > 0}
+	touched := map[entry.HolderID]*Touched{}
+	party := func(id entry.HolderID) *Touched {
+		if touched[id] == nil {
+			touched[id] = &Touched{ID: id, Holder: c.Holders[id]}
+		}
+		return touched[id]
+	}
+	for i := range c.Quarantine {
+		if change := &c.Quarantine[i]; !change.Earlier && change.Class != verdict.Superseded {
+			im.count(change)
+			im.add(change, party)
+		}
+	}
+	if im.Partial {
+		im.countUnlisted(c.Findings)
+	}
+	for id, h := range c.Holders {
+		if h.LostKeys > 0 {
+			party(id).forged = true
+		}
+	}
+	for _, t := range touched {
+		switch {
+		case t.robbed || t.forged && t.Exists && !t.gained:
+			im.Victims = append(im.Victims, t)
+		case t.gained:
+			im.Gainers = append(im.Gainers, t)
+		default:
+			im.Caught = append(im.Caught, t)
+		}
+		if t.Keyless && t.LostKeys > 0 {
+			im.Keyless = append(im.Keyless, t)
+		}
+	}
+	for _, list := range [][]*Touched{im.Victims, im.Gainers, im.Caught, im.Keyless} {
+		slices.SortFunc(list, func(a, b *Touched) int {
+			return cmp.Or(b.Undone-a.Undone, cmp.Compare(a.Handle, b.Handle), slices.Compare(a.ID[:], b.ID[:]))
+		})
+	}
+	return im
+}
+
+func (im *Impact) count(change *audit.Change) {
+	switch {
+	case change.Class == verdict.Dependent:
+		im.Dependent++
+	case change.Class == verdict.Voided && change.Forged == rules.None:
+		im.Judged++
+	default:
+		im.Proven++
+	}
+	if isRootCause(change) {
+		im.First, im.Last = cmp.Or(im.First, change), change
+	}
+	im.LastUndone = change
+}
+
+// countUnlisted takes the counts from those of all verdicts, less the listed ones of earlier recoveries.
+func (im *Impact) countUnlisted(f *audit.Findings) {
+	var earlier Impact
+	for i := range f.Quarantine {
+		if change := &f.Quarantine[i]; change.Earlier && change.Class != verdict.Superseded {
+			earlier.count(change)
+		}
+	}
+	im.Proven = f.Classes[verdict.Unauthorized] + f.Forged - earlier.Proven
+	im.Judged = f.Classes[verdict.Voided] - f.Forged - earlier.Judged
+	im.Dependent = f.Classes[verdict.Dependent] - earlier.Dependent
+}
+
+func (im *Impact) add(change *audit.Change, party func(entry.HolderID) *Touched) {
+	for _, id := range change.Parties {
+		party(id).Undone++
+	}
+	numbers := change.Skipped
+	if len(numbers) == 0 && change.Range != nil {
+		numbers = []number.Range{*change.Range}
+	}
+	if change.Op == entry.CodeTransfer.String() && len(change.Parties) == 2 {
+		im.addTransfer(change, numbers, party(change.Parties[0]), party(change.Parties[1]))
+		return
+	}
+	im.Edited = append(im.Edited, numbers...)
+	for _, id := range change.Parties {
+		switch {
+		case !isRootCause(change):
+		case change.Op == entry.CodeEnrol.String():
+			party(id).gained = true
+		default:
+			party(id).forged = true
+		}
+	}
+}
+
+func (im *Impact) addTransfer(change *audit.Change, numbers Amount, from, to *Touched) {
+	to.Loses = append(to.Loses, numbers...)
+	// A seller that does not exist, or does not hold the numbers, only passed them on.
+	if change.Fault == rules.NotHeld || !from.Exists {
+		im.Resold = append(im.Resold, numbers...)
+		return
+	}
+	im.Returned, from.Regains = append(im.Returned, numbers...), append(from.Regains, numbers...)
+	from.robbed = true
+	to.gained = to.gained || to.ID != entry.Pool
+}
+
+// Label is how the holder is shown.
+func (t *Touched) Label() string {
+	if t.ID == entry.Pool {
+		return "the registry's pool"
+	}
+	return nameOf(t.ID, t.Handle)
+}
+
+// IsEmpty reports whether nothing new falls and nobody loses a key.
+func (im *Impact) IsEmpty() bool {
+	return im.Proven+im.Judged+im.Dependent+len(im.Victims) == 0
+}
+
+// Sentences says what a recovery undoes.
+func (im *Impact) Sentences() []string {
+	if im.IsEmpty() {
+		return []string{"Nothing is undone, beyond what earlier recoveries did."}
+	}
+	sentences := []string{fmt.Sprintf("Undone: %s, %s by the trustees' ruling alone, and %s that relied on those.",
+		Plural(im.Proven, "proven forgery"), Plural(im.Judged, "change"), Plural(im.Dependent, "later change"))}
+	for _, part := range []struct {
+		words   string
+		numbers Amount
+	}{{"Back with their rightful holders", im.Returned}, {"Passed on meanwhile, so that later buyers lose them", im.Resold}, {"Records or other entries fall at", im.Edited}} {
+		if len(part.numbers) > 0 {
+			sentences = append(sentences, fmt.Sprintf("%s: %s.", part.words, part.numbers))
+		}
+	}
+	if im.Partial {
+		sentences = append(sentences, "The log was flooded, so there may be more numbers and holders than are counted here.")
+	}
+	return sentences
+}
+
+// WriteText says what is undone and for whom, naming up to most holders of each group, or all for 0.
+func (im *Impact) WriteText(w io.Writer, most int) {
+	fmt.Fprintln(w, strings.Join(im.Sentences(), "\n"))
+	for _, group := range []struct {
+		heading string
+		holders []*Touched
+	}{
+		{"Victims", im.Victims}, {"Gained by a forged or voided change", im.Gainers},
+		{"Only dealt in what was taken", im.Caught}, {"LEFT WITHOUT A KEY by the ruling", im.Keyless},
+	} {
+		if len(group.holders) > 0 {
+			fmt.Fprintf(w, "%s (%s):\n", group.heading, Commas(len(group.holders)))
+			list(Printer{W: w, Most: most, Rest: "the report has more"}, group.holders, func(t *Touched) { fmt.Fprintf(w, "  %s: %s\n", t.Label(), t.Outcome()) })
+		}
+	}
+}
+
+// Outcome says in words what becomes of the holder.
+func (t *Touched) Outcome() string {
+	parts := []string{Plural(t.Undone, "change") + " undone"}
+	if len(t.Regains) > 0 {
+		parts = append(parts, "gets back "+t.Regains.String())
+	}
+	if len(t.Loses) > 0 {
+		parts = append(parts, "gives up "+t.Loses.String())
+	}
+	if t.LostKeys > 0 {
+		parts = append(parts, "loses "+Plural(t.LostKeys, "key"))
+	}
+	if !t.Exists {
+		parts = append(parts, "is not enrolled")
+	} else if t.Keyless {
+		parts = append(parts, "has no key to manage with")
+	}
+	return strings.Join(parts, "; ")
+}
+
+func nameOf(id entry.HolderID, handle string) string {
+	if handle != "" && id != entry.Pool {
+		return strconv.Quote(handle)
+	}
+	return id.Short()
+}
