@@ -90,11 +90,20 @@ func (f *Findings) RootCauses() ([]*Change, map[uint64]int) {
 	}), dependents
 }
 
-// DateCauses asks the witnesses when the chief root causes were logged, and roughly
-// when every entry was. It is apart from Examine because a recovery need not wait for it.
-func (r *Result) DateCauses(ctx context.Context) { r.date(ctx, 0) }
-
-func (r *Result) date(ctx context.Context, closeUps int) {
+// DateCauses adds what people ask first: whose the keys are, and when, by the witnesses,
+// the chief root causes and roughly every other entry were logged. It is apart from
+// Examine because a recovery need not wait for it.
+func (r *Result) DateCauses(ctx context.Context) {
+	if r.Replay == nil {
+		return
+	}
+	r.Findings.Trust = string(r.timeline.chain.Marshal())
+	r.Findings.addPeople(r.timeline.chain, r.Replay.State, r.certified)
+	// Three date the newest days of ten years to the minute. A recovery spares the round trips.
+	closeUps := 3
+	if r.heard.Fenced {
+		closeUps = 0
+	}
 	const chief = 8
 	roots, _ := r.Findings.RootCauses()
 	dated := map[*Change]bool{}
@@ -109,8 +118,6 @@ func (r *Result) date(ctx context.Context, closeUps int) {
 	for c := range dated {
 		wg.Go(func() { c.When = r.timeline.around(ctx, c.Index).period() })
 	}
-	if r.Findings.Replayed {
-		r.Findings.Calendar = r.timeline.calendar(ctx, closeUps)
-	}
+	r.Findings.Calendar = r.timeline.calendar(ctx, closeUps)
 	wg.Wait()
 }

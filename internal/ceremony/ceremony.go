@@ -105,16 +105,31 @@ func (r *Review) Progress() string {
 
 // String is what a trustee reads before signing.
 func (r *Review) String() string {
+	record, ok := r.Statement.(*trust.Record)
+	if !ok || record.Kind != trust.Recovery {
+		return r.DescribeWith("")
+	}
+	effect, err := describeBriefing(record)
+	if err != nil {
+		effect = fmt.Sprintf("WARNING: what this copy says about the changes set aside is false or damaged (%v). Ask for another copy.\n", err)
+	}
+	return r.DescribeWith(effect + "The state root is the drafter's word, until `cadastre trustee check` has recomputed it.\n")
+}
+
+// DescribeWith is String with another account of what a recovery's roots stand for.
+func (r *Review) DescribeWith(effect string) string {
 	text := r.Statement.Describe()
 	if len(r.Changes) > 0 {
 		text += "\nChanged since the epoch before:\n" + strings.Join(r.Changes, "\n") + "\n"
 	}
-	if record, ok := r.Statement.(*trust.Record); ok && record.Kind == trust.Recovery {
-		effect, err := describeBriefing(record)
-		if err != nil {
-			effect = fmt.Sprintf("WARNING: what this copy says about the changes set aside is false or damaged (%v). Ask for another copy.\n", err)
+	order, err := describeOrder(r.Statement)
+	if err != nil {
+		order = fmt.Sprintf("WARNING: this copy has an order on members' keys that is false or damaged (%v). Ask for another copy.\n", err)
+	}
+	for _, part := range []string{effect, order} {
+		if part != "" {
+			text += "\n" + part
 		}
-		text += "\n" + effect
 	}
 	return fmt.Sprintf("%s\nDigest: %s\nCompare it with the other trustees, by a channel that the registry does not run.\n%s\n",
 		text, r.Statement.Digest(), r.Progress())

@@ -27,6 +27,8 @@ type Signatures struct {
 type Waiting struct {
 	File, Trust string
 	Have, Need  int
+
+	review *Review
 }
 
 func (w *Waiting) Error() string {
@@ -67,7 +69,7 @@ func (from Signatures) Gather(s trust.Statement, chain *trust.Chain, file, trust
 		return err
 	}
 	if review.Config.Approved(s) != nil {
-		return &Waiting{file, trustFile, len(review.Signers()), review.Config.TrusteeQuorum}
+		return &Waiting{file, trustFile, len(review.Signers()), review.Config.TrusteeQuorum, review}
 	}
 	return nil
 }

@@ -11,9 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/audit/report"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/recovery"
 )
 
 func init() { register(auditCommand) }
@@ -36,31 +35,19 @@ it found a forgery, an irregular change or a false seal that no recovery has dea
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(a.Sources.Check(), durable.MkdirAll(f.dir, 0o755)); err != nil {
-				return err
-			}
-			lock, err := durable.Lock(f.dir)
-			if err != nil {
-				return err
-			}
-			defer func() { _ = lock.Close() }()
-			if err := durable.RemoveTemps(f.dir); err != nil {
-				return err
-			}
-			if err := recovery.KeepIncident(a); err != nil {
-				return err
-			}
 			if follow {
+				lock, err := claimDir(a)
+				if err != nil {
+					return err
+				}
+				defer func() { _ = lock.Close() }()
 				return printAlarm(cmd, a.Follow(cmd.Context()))
 			}
-			result, err := a.Run(cmd.Context())
+			findings, err := auditInDir(cmd.Context(), a, a.Run)
 			if err != nil {
 				return err
 			}
-			if err := report.Write(f.dir, result.Findings); err != nil {
-				return err
-			}
-			return cmp.Or(printAudit(cmd, f.dir, result.Findings, time.Since(start)), result.Findings.Found(a.Chain))
+			return cmp.Or(printAudit(cmd, f.dir, findings, time.Since(start)), findings.Found(a.Chain))
 		},
 	}
 	f.add(cmd)
@@ -73,6 +60,12 @@ it found a forgery, an irregular change or a false seal that no recovery has dea
 
 func writeFindings(w io.Writer, dir string, f *audit.Findings) {
 	f.WriteText(w)
+	if impact := explain.NewCase(f).Impact(); !impact.IsEmpty() {
+		const holdersShown = 6
+		fmt.Fprintln(w)
+		impact.WriteText(w, holdersShown)
+		fmt.Fprintln(w)
+	}
 	fmt.Fprintf(w, "Report:      %s (as JSON: %s)\n", filepath.Join(dir, report.File), filepath.Join(dir, audit.FindingsFile))
 }
 

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,41 +14,100 @@ import (
 
 func init() { register(explainCommand) }
 
+type explainFlags struct {
+	dir     string
+	sources []string
+	all     bool
+
+	since, until string
+	from, to     uint64
+	ops, holders []string
+
+	rule, ruling string
+}
+
+// selectors are the flags that choose among a key's changes.
+var selectors = []string{"since", "until", "from", "to", "op", "holder"}
+
 func explainCommand() *cobra.Command {
-	var dir string
-	var sources []string
-	var all bool
+	var f explainFlags
 	cmd := &cobra.Command{
-		Use: "explain --dir DIR (INDEX | CHANGE-ID | RESOURCE | HOLDER)", Short: "Explain what an audit or a recovery decided",
+		Use: "explain --dir DIR (INDEX | CHANGE-ID | RESOURCE | HOLDER | key:KEY)", Short: "Explain what an audit or a recovery decided, and draft a ruling",
 		Long: `Explain what an audit or a recovery decided about:
 
   a change     by its entry's index, or at least 8 digits of its ID: the way back to its root cause
   a resource   such as 192.0.2.0/24 or AS64496: its chain of title
   a holder     by handle or identity: what was undone, why, and what can be signed again
+  a key        key:DIGITS, key:HANDLE or key:registrar: every change that it signed, dated by the witnesses
 
-A bare number is an index, so write AS64496, or holder:21461 for a numeric handle.`,
+A bare number is an index, so write AS64496, or holder:21461 for a numeric handle.
+"key:" by itself lists the keys that signed root causes, and the registrar's.
+
+--rule adds to the --ruling file, audits again under it, and shows the effect:
+
+  stolen   the key is stolen from the first selected change on
+  except   the selected changes are genuine, although the key is ruled stolen
+  void     the selected changes, or the one at INDEX, are undone, and the key stays good`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			c, err := explain.Open(dir)
-			if err != nil {
-				return err
-			}
-			answer, err := c.Ask(cmd.Context(), dir, sources, strings.TrimSpace(strings.Join(args, " ")))
-			if err != nil {
-				return err
-			}
-			return output(cmd, answer, func(w io.Writer) {
-				printer := explain.Printer{Case: c, W: w, Most: 20}
-				if all {
-					printer.Most = 0
-				}
-				printer.Answer(answer)
-			})
+			return f.run(cmd, strings.TrimSpace(strings.Join(args, " ")))
 		},
 	}
-	cmd.Flags().StringVar(&dir, "dir", "", "the audit's or the recovery's `directory`")
-	cmd.Flags().StringArrayVar(&sources, "source", nil, "another copy of the log, if the audit's have moved (repeatable)")
-	cmd.Flags().BoolVar(&all, "all", false, "do not shorten long lists")
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", "", "the audit's or the recovery's `directory`")
+	flags.StringArrayVar(&f.sources, "source", nil, "another copy of the log, if the audit's have moved (repeatable)")
+	flags.BoolVar(&f.all, "all", false, "do not shorten long lists")
+	flags.StringVar(&f.since, "since", "", "select a key's changes from this `time` or day on")
+	flags.StringVar(&f.until, "until", "", "select a key's changes up to this `time`, or the end of this day")
+	flags.Uint64Var(&f.from, "from", 0, "select a key's changes from this `index` on")
+	flags.Uint64Var(&f.to, "to", 0, "select a key's changes up to and with this `index`")
+	flags.StringSliceVar(&f.ops, "op", nil, "select a key's changes with this `operation`, such as transfer or enrol (repeatable)")
+	flags.StringArrayVar(&f.holders, "holder", nil, "select a key's changes to which this `holder` is a party (repeatable)")
+	flags.StringVar(&f.rule, "rule", "", "`stolen|except|void`: what the ruling is to say of the selection")
+	flags.StringVar(&f.ruling, "ruling", "", "the ruling's `file`, which --rule makes or adds to")
 	command.Require(cmd, "dir")
+	cmd.MarkFlagsRequiredTogether("rule", "ruling")
 	return cmd
+}
+
+func (f *explainFlags) printer(c explain.Case, w io.Writer) explain.Printer {
+	if f.all {
+		return explain.Printer{Case: c, W: w}
+	}
+	return explain.Printer{Case: c, W: w, Most: 20}
+}
+
+func (f *explainFlags) run(cmd *cobra.Command, question string) error {
+	if err := explain.Rule(f.rule).Check(); f.rule != "" && err != nil {
+		return err
+	}
+	c, err := explain.Open(f.dir)
+	if err != nil {
+		return err
+	}
+	key, isKey := strings.CutPrefix(question, explain.KeyPrefix)
+	if key = strings.TrimSpace(key); isKey && key != "" {
+		return f.explainKey(cmd, c, key)
+	}
+	for _, name := range selectors {
+		if cmd.Flags().Changed(name) {
+			return errors.New("--" + name + " selects among a key's changes: ask about key:KEY")
+		}
+	}
+	if f.rule != "" {
+		index, err := strconv.ParseUint(question, 10, 64)
+		if err != nil || explain.Rule(f.rule) != explain.Void {
+			return errors.New("--rule is for key:KEY, or with void for an entry's index")
+		}
+		return f.voidEntry(cmd, c, index)
+	}
+	if isKey {
+		keys := c.Keys()
+		return output(cmd, map[string]any{"keys": keys}, func(w io.Writer) { f.printer(c, w).NamedKeys(keys) })
+	}
+	answer, err := c.Ask(cmd.Context(), f.dir, f.sources, question)
+	if err != nil {
+		return err
+	}
+	return output(cmd, answer, func(w io.Writer) { f.printer(c, w).Answer(answer) })
 }

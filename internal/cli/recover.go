@@ -5,19 +5,21 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 func init() { register(recoverCommand) }
@@ -29,18 +31,24 @@ type recoverFlags struct {
 	deliver                                 []string
 	poolThreshold                           uint8
 	timeout                                 time.Duration
+
+	keyDir     string
+	wait       bool
+	memberKeys []string
+	members    []ceremony.MemberKey
 }
 
 func recoverCommand() *cobra.Command {
 	var f recoverFlags
 	cmd := &cobra.Command{
-		Use:   "recover --trust FILE --dir DIR --source DIR... --log-key FILE --pool-key KEY",
+		Use:   "recover --trust FILE --dir DIR --source DIR... (--new-keys DIR | --log-key FILE --pool-key KEY)",
 		Short: "Stop writes, rebuild the legitimate state and open the next epoch", Args: cobra.NoArgs,
 		Long: `Fence the witnesses and mirrors, which stops all writes, audit the log, and open
 the next epoch on the legitimate state. It leaves DIR/certificate, and DIR/seed for
 "cadastre replica --seed". Try "cadastre audit" with the same --dir first: it stops
 nothing, and makes this quick.
 
+At each stop it says what is done, who must act and the next command.
 Run it again, with the same --dir, to resume after any interruption. The exit status
 is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaited.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -49,8 +57,8 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 			if err != nil {
 				return err
 			}
-			outcome, err := recovery.Run(cmd.Context(), options)
-			return printRecovery(cmd, f.dir, outcome, err, time.Since(start))
+			reached := f.advance(cmd, options)
+			return printRecovery(cmd, f.dir, reached, time.Since(start))
 		},
 	}
 	f.add(cmd)
@@ -65,7 +73,11 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	flags.StringArrayVar(&f.signed, "signed", nil, "a copy of DIR/fence or DIR/record that a trustee signed apart (repeatable)")
 	flags.StringVar(&f.reason, "reason", "", "why, for the fence order")
 	flags.DurationVar(&f.timeout, "timeout", recovery.DefaultPatience, "how long to wait for the new checkpoint's cosignatures")
-	command.Require(cmd, "log-key")
+	flags.StringVar(&f.keyDir, "new-keys", "", "make the new log, registrar's, replicas' and operator's keys in this `directory`, or use those that it has")
+	flags.StringArrayVar(&f.memberKeys, "member-key", nil, "replace a member's keys, as `HOLDER=KEY`, by an order that trustees sign with the record (repeatable)")
+	flags.BoolVar(&f.wait, "wait", false, "do not exit for the trustees' signatures, but go on as their copies appear in DIR/"+inboxDir)
+	cmd.MarkFlagsOneRequired("log-key", "new-keys")
+	cmd.MarkFlagsMutuallyExclusive("roster", "new-keys")
 	cmd.MarkFlagsMutuallyExclusive("roster", "pool-key")
 	cmd.MarkFlagsMutuallyExclusive("roster", "pool-threshold")
 	return cmd
@@ -77,6 +89,14 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 		return o, err
 	}
 	o = recovery.Options{Auditor: *auditor, Ruling: ruling, Reason: f.reason, Replicas: f.replicas, Patience: f.timeout}
+	if f.members, err = each(f.memberKeys, parseMemberKey); err != nil {
+		return o, err
+	}
+	if f.keyDir != "" {
+		if err := f.makeKeys(o.Chain); err != nil {
+			return o, err
+		}
+	}
 	if o.LogKey, err = sig.ReadKeyFile(f.logKey); err != nil {
 		return o, err
 	}
@@ -89,10 +109,10 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	if o.Sources.Key == nil && len(o.Signatures.AtHand) > 0 {
 		o.Sources.Key = o.Signatures.AtHand[0].Key
 	}
-	return o, f.newKeys(&o)
+	return o, f.readNewKeys(&o)
 }
 
-func (f *recoverFlags) newKeys(o *recovery.Options) error {
+func (f *recoverFlags) readNewKeys(o *recovery.Options) error {
 	if f.roster != "" {
 		roster, err := found.ReadRoster(f.roster)
 		if err != nil {
@@ -115,10 +135,100 @@ func (f *recoverFlags) newKeys(o *recovery.Options) error {
 	return nil
 }
 
+// A stop is how far a recovery came. Its guide is nil after an ordinary failure.
+type stop struct {
+	*recovery.Outcome
+	guide *guide
+	err   error
+}
+
+// advance runs the recovery, and again whenever more signatures have come back.
+func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) stop {
+	inbox, given := filepath.Join(f.dir, inboxDir), options.Signatures.Copies
+	told := map[string]bool{}
+	for {
+		reached := f.runOnce(cmd, options)
+		waiting, ok := errors.AsType[*ceremony.Waiting](reached.err)
+		if !ok {
+			return reached
+		}
+		if err := durable.MkdirAll(inbox, 0o755); err != nil {
+			return stop{err: err}
+		}
+		for shown := false; ; shown = true {
+			copies, useless := waiting.Returned(inbox)
+			for _, why := range useless {
+				if !told[why] {
+					options.Log.Printf("%s", why)
+				}
+				told[why] = true
+			}
+			if options.Signatures.Copies = slices.Concat(given, copies); copies != nil {
+				break
+			}
+			if !f.wait {
+				return reached
+			}
+			if !shown {
+				reached.write(cmd.ErrOrStderr(), f.dir)
+			}
+			select {
+			case <-time.After(inboxPoll):
+			case <-cmd.Context().Done():
+				reached.guide = nil
+				return reached
+			}
+		}
+	}
+}
+
+// inboxPoll is how often --wait looks for signed copies.
+const inboxPoll = 500 * time.Millisecond
+
+func (f *recoverFlags) runOnce(cmd *cobra.Command, options recovery.Options) stop {
+	outcome, failure := recovery.Run(cmd.Context(), options)
+	waiting, waits := errors.AsType[*ceremony.Waiting](failure)
+	if refusal, refused := errors.AsType[*audit.Refusal](failure); refused {
+		return stop{outcome, f.refusalGuide(cmd, refusal), failure}
+	} else if failure != nil && !waits {
+		return stop{err: failure}
+	}
+	record, travelling := outcome.Record, ""
+	if waits {
+		record, _ = waiting.Statement().(*trust.Record)
+		travelling = waiting.File
+	}
+	var order *client.Change
+	var err error
+	if record != nil {
+		order, err = f.gatherOrder(record, options.Signatures, travelling)
+	}
+	switch {
+	case err != nil && waits:
+		return stop{err: fmt.Errorf("the record is drafted, but not the order on members' keys. Run again once this is put right: %w", err)}
+	case err != nil:
+		return stop{err: fmt.Errorf("epoch %d is open, but the order on members' keys is not drafted. Run again once this is put right: %w", record.Epoch, err)}
+	case waits:
+		return stop{outcome, f.waitingGuide(cmd, waiting, order), failure}
+	}
+	guide, err := f.finalGuide(outcome, order)
+	return stop{outcome, guide, err}
+}
+
+func (s stop) write(w io.Writer, dir string) {
+	if s.Findings != nil {
+		writeFindings(w, dir, s.Findings)
+	}
+	if s.guide != nil {
+		s.guide.write(w)
+	}
+}
+
 // recoveryResult is what recover prints under --json. Its own keys outrank the
 // summary's, which is absent if this run needed no audit.
 type recoveryResult struct {
 	*audit.Summary
+	*guide
 	Status  string         `json:"status"`
 	Error   string         `json:"error,omitempty"`
 	Refusal *audit.Refusal `json:"refusal,omitempty"`
@@ -136,8 +246,12 @@ type recoveryResult struct {
 	Undelivered    []string   `json:"undelivered,omitempty"`
 }
 
-func printRecovery(cmd *cobra.Command, dir string, o *recovery.Outcome, failure error, took time.Duration) error {
-	result := recoveryResult{Status: "complete", Seconds: took.Seconds(), Undelivered: o.Undelivered, Findings: filepath.Join(dir, audit.FindingsFile)}
+func printRecovery(cmd *cobra.Command, dir string, reached stop, took time.Duration) error {
+	o, failure := reached.Outcome, reached.err
+	if o == nil {
+		return failure
+	}
+	result := recoveryResult{Status: "complete", guide: reached.guide, Seconds: took.Seconds(), Undelivered: o.Undelivered, Findings: filepath.Join(dir, audit.FindingsFile)}
 	if waiting, ok := errors.AsType[*ceremony.Waiting](failure); ok {
 		result.Status, result.Sign, result.Error = "waiting", waiting.File, failure.Error()
 	} else if result.Refusal, ok = errors.AsType[*audit.Refusal](failure); ok {
@@ -154,25 +268,5 @@ func printRecovery(cmd *cobra.Command, dir string, o *recovery.Outcome, failure 
 	if o.Verified != nil {
 		result.Quarantined, result.Seed, result.Certificate = o.Verified.Quarantined, filepath.Join(dir, audit.SeedDir), filepath.Join(dir, recovery.CertificateFile)
 	}
-	return errors.Join(failure, output(cmd, result, func(w io.Writer) {
-		if o.Findings != nil {
-			writeFindings(w, dir, o.Findings)
-		}
-		switch {
-		case o.Verified == nil:
-			return
-		case o.Earlier:
-			fmt.Fprintf(w, "The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --log-key.\n", dir, result.Epoch)
-		default:
-			fmt.Fprintf(w, "\nEpoch %d is open, with state root %s.\n", result.Epoch, result.StateRoot)
-		}
-		publish := result.Certificate
-		if !o.Verified.Listed {
-			publish += " with " + result.Certificate + certificate.VerdictsSuffix
-		}
-		fmt.Fprintf(w, "Publish %s, and start fresh replicas with the new log key and --seed %s\n", publish, result.Seed)
-		for _, address := range o.Undelivered {
-			fmt.Fprintf(w, "The replica at %s did not take the seed. Unless it has one, run this again, or copy the seed to it.\n", address)
-		}
-	}))
+	return errors.Join(failure, output(cmd, result, func(w io.Writer) { reached.write(w, dir) }))
 }

@@ -20,8 +20,8 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		cmd := command.Group("trustee", "Read and sign the trustees' statements, offline",
-			trusteeShowCommand(), trusteeSignCommand(), trusteeMergeCommand(), trusteeFenceCommand())
+		cmd := command.Group("trustee", "Read, check and sign the trustees' statements",
+			trusteeShowCommand(), trusteeCheckCommand(), trusteeSignCommand(), trusteeMergeCommand(), trusteeFenceCommand())
 		for _, sub := range cmd.Commands() {
 			sub.Flags().String("trust", "", "the registry's trust `file` (a founding record needs none)")
 		}
@@ -54,7 +54,7 @@ func mergeStatements(s trust.Statement, paths []string) error {
 		if err != nil {
 			return err
 		}
-		if err := trust.Merge(s, other); err != nil {
+		if err := cmp.Or(trust.Merge(s, other), ceremony.MergeOrder(s, other)); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -70,10 +70,17 @@ func printReview(cmd *cobra.Command, r *ceremony.Review, file, text string) erro
 }
 
 func saveReview(cmd *cobra.Command, r *ceremony.Review, path string) error {
-	if err := outfile.Rewrite(path, trust.MarshalDraft(r.Statement), 0o644); err != nil {
+	wrote, err := writeReview(r, path)
+	if err != nil {
 		return err
 	}
-	return printReview(cmd, r, path, fmt.Sprintf("Wrote %s. %s\n", path, r.Progress()))
+	return printReview(cmd, r, path, wrote)
+}
+
+// writeReview saves a statement, and returns the line that says so.
+func writeReview(r *ceremony.Review, path string) (string, error) {
+	err := outfile.Rewrite(path, trust.MarshalDraft(r.Statement), 0o644)
+	return fmt.Sprintf("Wrote %s. %s\n", path, r.Progress()), err
 }
 
 func trusteeShowCommand() *cobra.Command {
@@ -89,43 +96,73 @@ func trusteeShowCommand() *cobra.Command {
 	}
 }
 
+// signingFlags are those of the commands with which a trustee signs.
+type signingFlags struct {
+	key, out, ledger string
+	yes, memberKeys  bool
+}
+
+func (f *signingFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.key, "key", "", "the trustee's key `file`")
+	cmd.Flags().StringVar(&f.out, "out", "", "write the signed copy to this `file` (default: in place)")
+	cmd.Flags().StringVar(&f.ledger, "ledger", "", "the `file` that lists the records this key has signed (default: beside the key)")
+	cmd.Flags().BoolVar(&f.yes, "yes", false, "sign without asking")
+	cmd.Flags().BoolVar(&f.memberKeys, "member-keys", false, "also sign the order on members' new keys that travels with a record")
+}
+
+// prepare reads the key, and refuses flags with which the statement in path could not be signed.
+func (f *signingFlags) prepare(cmd *cobra.Command, r *ceremony.Review, path string) (*sig.PrivateKey, error) {
+	if trustFile, _ := cmd.Flags().GetString("trust"); outfile.Same(f.out, trustFile) {
+		return nil, fmt.Errorf("%s is the trust file: choose another name for the signed copy", f.out)
+	}
+	if err := outfile.CheckRewrite(cmp.Or(f.out, path)); err != nil {
+		return nil, err
+	}
+	if err := r.CheckOrder(); f.memberKeys && err != nil {
+		return nil, err
+	}
+	return sig.ReadKeyFile(f.key)
+}
+
+// sign shows a description, signs and saves. It returns the line that says so.
+func (f *signingFlags) sign(cmd *cobra.Command, r *ceremony.Review, path, description string) (string, error) {
+	key, err := f.prepare(cmd, r, path)
+	if err != nil {
+		return "", err
+	}
+	err = r.Sign(key, cmp.Or(f.ledger, f.key+".ledger"), func() error {
+		fmt.Fprint(cmd.ErrOrStderr(), description)
+		if f.yes {
+			return nil
+		}
+		return askToSign(cmd)
+	})
+	if err == nil && f.memberKeys {
+		err = r.SignOrder(key)
+	}
+	if err != nil {
+		return "", err
+	}
+	return writeReview(r, cmp.Or(f.out, path))
+}
+
 func trusteeSignCommand() *cobra.Command {
-	var keyFile, out, ledger string
-	var yes bool
+	var f signingFlags
 	cmd := &cobra.Command{
-		Use: "sign FILE --key FILE", Short: "Check an epoch record or fence order, and sign it", Args: cobra.ExactArgs(1),
+		Use: "sign FILE --key FILE", Short: "Check an epoch record or fence order offline, and sign it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			r, err := reviewStatement(cmd, args[0])
 			if err != nil {
 				return err
 			}
-			if trustFile, _ := cmd.Flags().GetString("trust"); outfile.Same(out, trustFile) {
-				return fmt.Errorf("%s is the trust file: choose another name for the signed copy", out)
-			}
-			if err := outfile.CheckRewrite(cmp.Or(out, args[0])); err != nil {
-				return err
-			}
-			key, err := sig.ReadKeyFile(keyFile)
+			wrote, err := f.sign(cmd, r, args[0], r.String())
 			if err != nil {
 				return err
 			}
-			err = r.Sign(key, cmp.Or(ledger, keyFile+".ledger"), func() error {
-				fmt.Fprint(cmd.ErrOrStderr(), r)
-				if yes {
-					return nil
-				}
-				return askToSign(cmd)
-			})
-			if err != nil {
-				return err
-			}
-			return saveReview(cmd, r, cmp.Or(out, args[0]))
+			return printReview(cmd, r, cmp.Or(f.out, args[0]), wrote)
 		},
 	}
-	cmd.Flags().StringVar(&keyFile, "key", "", "the trustee's key `file`")
-	cmd.Flags().StringVar(&out, "out", "", "write the signed copy to this `file` (default: in place)")
-	cmd.Flags().StringVar(&ledger, "ledger", "", "the `file` that lists the records this key has signed (default: beside the key)")
-	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
+	f.add(cmd)
 	command.Require(cmd, "key")
 	return cmd
 }

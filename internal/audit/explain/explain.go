@@ -26,6 +26,9 @@ type Case struct {
 // NewCase arranges findings for questions.
 func NewCase(f *audit.Findings) Case { return Case{f, sync.OnceValue(f.Chain)} }
 
+// Chain is Findings.Chain, read once.
+func (c Case) Chain() *trust.Chain { return c.chain() }
+
 // Name is how a holder is shown: its handle, where it has one.
 func (c Case) Name(id entry.HolderID) string { return nameOf(id, c.Holders[id].Handle) }
 

@@ -4,18 +4,16 @@ package report
 
 import (
 	"bytes"
-	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
 	"path/filepath"
 	"slices"
-	"strconv"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -34,9 +32,10 @@ var source string
 
 func page() *template.Template {
 	return template.Must(template.New("report").Funcs(template.FuncMap{
-		"n":       commas,
+		"n":       explain.Commas,
+		"plural":  explain.Plural,
 		"why":     explain.Why,
-		"when":    when,
+		"when":    explain.During,
 		"percent": func(part, whole uint64) float64 { return 100 * float64(part) / float64(max(whole, 1)) },
 	}).Parse(source))
 }
@@ -56,7 +55,7 @@ type view struct {
 	Longest                   uint64
 	Causes                    []cause
 	MoreCauses                int
-	Affected                  capped[*affected]
+	Board                     *board
 	Repeated                  table
 	Unsaved                   table
 	ToReview                  table
@@ -72,7 +71,8 @@ type cause struct {
 
 type row struct {
 	*audit.Change
-	Words string
+	Words  string
+	Logged string
 }
 
 // capped is the first Rows of Total.
@@ -92,20 +92,15 @@ func (c *capped[T]) add(limit int, item func() T) {
 // More is how many rows are left out.
 func (c capped[T]) More() int { return c.Total - len(c.Rows) }
 
-type affected struct {
-	ID entry.HolderID
-	audit.Holder
-	// Sold counts the undone transfers from it, and Bought those to it.
-	Sold, Bought, Other int
-}
-
 func newView(f *audit.Findings) *view {
 	v := &view{Case: explain.NewCase(f), Longest: f.Head.Size}
 	for _, s := range f.Sources {
 		v.Longest = max(v.Longest, s.Size)
 	}
 	v.groupByCause()
-	v.tallyHolders()
+	if f.Replayed {
+		v.Board = newBoard(v.Case)
+	}
 	for i := range f.Unwitnessed {
 		v.list(&v.Unsaved, &f.Unwitnessed[i], maxRows)
 	}
@@ -126,8 +121,10 @@ func newView(f *audit.Findings) *view {
 }
 
 func (v *view) list(t *table, c *audit.Change, limit int) {
-	t.add(limit, func() row { return row{c, v.Says(c)} })
+	t.add(limit, func() row { return v.row(c) })
 }
+
+func (v *view) row(c *audit.Change) row { return row{c, v.Says(c), explain.During(v.When(c))} }
 
 // groupByCause lists each dependent change under every root cause that it has.
 func (v *view) groupByCause() {
@@ -151,39 +148,13 @@ func (v *view) groupByCause() {
 	v.MoreCauses = max(0, len(roots)-maxCauses)
 	room := maxDependents
 	for _, root := range roots[:len(roots)-v.MoreCauses] {
-		group := cause{Row: row{root, v.Says(root)}}
+		group := cause{Row: v.row(root)}
 		for _, c := range dependents[root.Index] {
 			v.list(&group.Dependents, c, max(room, 20))
 		}
 		room -= len(group.Dependents.Rows)
 		v.Causes = append(v.Causes, group)
 	}
-}
-
-func (v *view) tallyHolders() {
-	tally := map[entry.HolderID]*affected{}
-	var all []*affected
-	for i := range v.Quarantine {
-		c := &v.Quarantine[i]
-		for n, id := range c.Parties {
-			if tally[id] == nil {
-				tally[id] = &affected{ID: id, Holder: v.Holders[id]}
-				all = append(all, tally[id])
-			}
-			switch a := tally[id]; {
-			case c.Op != entry.CodeTransfer.String() || c.Class == verdict.Superseded:
-				a.Other++
-			case n == 0:
-				a.Sold++
-			default:
-				a.Bought++
-			}
-		}
-	}
-	slices.SortStableFunc(all, func(a, b *affected) int {
-		return cmp.Compare(b.Sold+b.Bought+b.Other, a.Sold+a.Bought+a.Other)
-	})
-	v.Affected = capped[*affected]{all[:min(maxRows, len(all))], len(all)}
 }
 
 // Count is how many changes are in the named class.
@@ -193,28 +164,5 @@ func (v *view) Count(name string) (int, error) {
 	return v.Classes[class], err
 }
 
-func commas(n any) string {
-	s := fmt.Sprint(n)
-	if _, err := strconv.ParseUint(s, 10, 64); err == nil {
-		for i := len(s) - 3; i > 0; i -= 3 {
-			s = s[:i] + "," + s[i:]
-		}
-	}
-	return s
-}
-
-func when(p audit.Period) string {
-	const layout = "2006-01-02 15:04:05"
-	after, before := p.After.UTC().Format(layout), p.Before.UTC().Format(layout)
-	switch {
-	case p.After.IsZero() && p.Before.IsZero():
-		return ""
-	case after == before:
-		return "at " + after + " UTC"
-	case p.After.IsZero():
-		return "before " + before + " UTC"
-	case p.Before.IsZero():
-		return "after " + after + " UTC"
-	}
-	return "between " + after + " and " + before + " UTC"
-}
+// KeyName is a key's role, and its first digits.
+func (v *view) KeyName(key sig.PublicKey) string { return keyName(v.Case, key) }

@@ -1,0 +1,77 @@
+package ceremony
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/trust"
+)
+
+// Returned looks for signatures that have come in since the wait began: on the
+// file itself, or on copies in the directory inbox. It returns every copy if any has a
+// new signature, and says which files seem to be meant for it and are of no use.
+func (w *Waiting) Returned(inbox string) (copies []trust.Statement, useless []string) {
+	paths := []string{w.File}
+	files, _ := os.ReadDir(inbox) // there need be none
+	for _, f := range files {
+		if !f.IsDir() && f.Name()[0] != '.' {
+			paths = append(paths, filepath.Join(inbox, f.Name()))
+		}
+	}
+	signed := map[string]bool{}
+	for _, path := range paths {
+		s, err := readCopy(path)
+		switch {
+		case err != nil:
+			useless = append(useless, fmt.Sprintf("%s is passed over: %v", path, err))
+		case s.Digest() == w.review.Statement.Digest():
+			copies = append(copies, s)
+			for _, t := range w.review.Config.Signers(s) {
+				signed[t.Name] = true
+			}
+		case isRecord(s) == isRecord(w.review.Statement) && epochOf(s) == epochOf(w.review.Statement):
+			useless = append(useless, fmt.Sprintf("%s is passed over, since it is of another draft. If a quorum has signed that one, give its copies with --signed", path))
+		}
+	}
+	for _, name := range w.review.Signers() {
+		delete(signed, name)
+	}
+	if len(signed) == 0 {
+		return nil, useless
+	}
+	return copies, useless
+}
+
+func readCopy(path string) (trust.Statement, error) {
+	file, err := bounded.ReadFile(path, trust.MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	return trust.ParseStatement(file)
+}
+
+func epochOf(s trust.Statement) uint64 {
+	if fence, ok := s.(*trust.Fence); ok {
+		return fence.Epoch
+	}
+	return s.(*trust.Record).Epoch
+}
+
+// Statement is what is to be signed.
+func (w *Waiting) Statement() trust.Statement { return w.review.Statement }
+
+// Unsigned names the trustees who have yet to sign.
+func (w *Waiting) Unsigned() (names []string) {
+	signed := map[string]bool{}
+	for _, name := range w.review.Signers() {
+		signed[name] = true
+	}
+	for _, t := range w.review.Config.Trustees {
+		if !signed[t.Name] {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}

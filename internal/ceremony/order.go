@@ -1,0 +1,177 @@
+package ceremony
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// An order that gives members new keys can travel in a recovery's briefing, so that
+// trustees sign both in one round. It is no part of the record: it is an ordinary
+// change of the next epoch, which is submitted once that epoch serves.
+
+// A MemberKey is a new key for the holder with this handle or identity.
+type MemberKey struct {
+	Holder string
+	Key    sig.PublicKey
+}
+
+// DraftOrder returns the order that replaces those holders' keys. recovered is the record's state.
+func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) (*client.Change, error) {
+	op, order := new(entry.BindKeys), new(client.Change)
+	for _, k := range keys {
+		id, holder, err := findHolder(recovered, k.Holder)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(record.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == k.Key }) {
+			return nil, fmt.Errorf("the key for %q is ruled stolen: have the member make a new one", k.Holder)
+		}
+		if removal := (entry.Binding{Holder: id}); !slices.Contains(op.Bindings, removal) {
+			op.Bindings, order.Handles = append(op.Bindings, removal), append(order.Handles, holder.Handle())
+		}
+		op.Bindings = append(op.Bindings, entry.Binding{Holder: id, Key: k.Key})
+	}
+	// The record's own entry comes first, and whatever it writes has the head's size as its stamp.
+	order.Change = &entry.Change{Context: record.Context(), Stamp: entry.Stamp{Seen: record.Head.Size + 1, Seq: 1}, Op: op}
+	return order, errors.Join(rules.CheckNewKeys(op), order.Check())
+}
+
+func findHolder(s *state.State, name string) (id entry.HolderID, holder rules.Holder, err error) {
+	ids := s.HoldersByHandle(name)
+	if id, err := entry.ParseHash(name); err == nil {
+		ids = []entry.HolderID{id}
+	}
+	if len(ids) > 1 {
+		return id, holder, fmt.Errorf("%d holders have the handle %q: give the identity, which `cadastre explain` shows", len(ids), name)
+	}
+	exists := false
+	if len(ids) == 1 && ids[0] != entry.Pool {
+		id = ids[0]
+		holder, exists = s.Holder(id)
+	}
+	switch {
+	case !exists:
+		err = fmt.Errorf("the recovered registry has no member %.80q: check the handle against the report", name)
+	case !holder.LastResort:
+		err = fmt.Errorf("%q has not let the trustees act for it, so no order can give it a key", name)
+	}
+	return id, holder, err
+}
+
+// Enclose puts an order in a record's briefing. If recovered is not nil, it adds
+// the proofs of the holders' handles.
+func Enclose(record *trust.Record, order *client.Change, recovered *state.State) (err error) {
+	var b briefing
+	if record.Briefing != nil {
+		if err := json.Unmarshal(record.Briefing, &b); err != nil {
+			return err
+		}
+	}
+	b.Order = order.Bytes()
+	if recovered != nil {
+		b.Members = map[entry.HolderID][]byte{}
+		for _, id := range order.Parties() {
+			b.Members[id] = recovered.AppendProof(nil, holderQuery(id))
+		}
+	}
+	record.Briefing, err = json.Marshal(b)
+	return err
+}
+
+// Enclosed returns the order that travels with a statement, or nil.
+func Enclosed(s trust.Statement) *client.Change {
+	order, _ := enclosed(s)
+	return order
+}
+
+func enclosed(s trust.Statement) (*client.Change, *briefing) {
+	record, ok := s.(*trust.Record)
+	var b briefing
+	if !ok || record.Kind != trust.Recovery || json.Unmarshal(record.Briefing, &b) != nil {
+		return nil, nil
+	}
+	change, err := entry.ParseChange(b.Order)
+	if err != nil || change.Op.Code() != entry.CodeBindKeys || change.Context != record.Context() {
+		return nil, nil
+	}
+	return &client.Change{Change: change}, &b
+}
+
+// OrderSigners counts the trustees of the record's epoch who have signed an order.
+func OrderSigners(record *trust.Record, order *client.Change) (count int) {
+	for _, s := range order.Signatures {
+		if signers.Trustees(&record.Config, s.Key) > 0 && sig.Verify(s.Key, order.ID(), s.Value) {
+			count++
+		}
+	}
+	return count
+}
+
+// describeOrder puts the enclosed order in plain words, with each holder as the
+// record's state root proves it. It is "" if there is none.
+func describeOrder(s trust.Statement) (string, error) {
+	order, b := enclosed(s)
+	if order == nil {
+		return "", nil
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "An ORDER travels with it, to give members new keys once the epoch is open. Only --member-keys signs that too.\n")
+	for _, binding := range order.Op.(*entry.BindKeys).Bindings {
+		answer, err := state.Verify(s.(*trust.Record).StateRoot, holderQuery(binding.Holder), b.Members[binding.Holder])
+		if err != nil || answer.Holder == nil {
+			return "", fmt.Errorf("it does not prove who holder %s is", binding.Holder.Short())
+		}
+		if binding.Replaces() {
+			fmt.Fprintf(&text, "  %q loses the %d key(s) that it still has\n", answer.Holder.Handle, len(answer.Holder.Contacts))
+		} else {
+			fmt.Fprintf(&text, "  %q gets the key %s, with every role\n", answer.Holder.Handle, binding.Key)
+		}
+	}
+	fmt.Fprintf(&text, "The record's digest does not cover the order, so compare its ID too: %s\n", order.ID())
+	return text.String(), nil
+}
+
+// CheckOrder says why the statement has no order that a trustee could sign, if it has none.
+func (r *Review) CheckOrder() error {
+	text, err := describeOrder(r.Statement)
+	if err != nil {
+		return fmt.Errorf("the order on members' keys is false or damaged, so ask for another copy: %w", err)
+	}
+	if text == "" {
+		return errors.New("this file has no order on members' keys: ask for the copy that has it, or leave out --member-keys")
+	}
+	return nil
+}
+
+// SignOrder signs the enclosed order.
+func (r *Review) SignOrder(key *sig.PrivateKey) error {
+	if err := r.CheckOrder(); err != nil {
+		return err
+	}
+	order := Enclosed(r.Statement)
+	order.Sign(key)
+	return Enclose(r.Statement.(*trust.Record), order, nil)
+}
+
+// MergeOrder adds to the order in s the signatures on the same order in a copy.
+func MergeOrder(s, other trust.Statement) error {
+	order, signed := Enclosed(s), Enclosed(other)
+	if order == nil || signed == nil || order.ID() != signed.ID() {
+		return nil
+	}
+	if err := order.Merge(signed); err != nil {
+		return err
+	}
+	return Enclose(s.(*trust.Record), order, nil)
+}

@@ -1,0 +1,228 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/trust"
+)
+
+// The files that recover adds to those of package recovery.
+const (
+	// inboxDir takes the copies that trustees have signed.
+	inboxDir = "signed"
+	// publicTrustFile is the trust file with the new record, for newcomers.
+	publicTrustFile = "public.trust"
+)
+
+// A guide tells people where a recovery stands, and what comes next.
+type guide struct {
+	Done  string `json:"done"`
+	Steps []step `json:"next"`
+}
+
+// A step is something that somebody must do.
+type step struct {
+	Who      string   `json:"who"`
+	What     string   `json:"what"`
+	Commands []string `json:"commands,omitempty"`
+}
+
+func (g *guide) add(who, what string, commands ...string) {
+	g.Steps = append(g.Steps, step{who, what, commands})
+}
+
+func (g *guide) write(w io.Writer) {
+	fmt.Fprintf(w, "\n%s\n", g.Done)
+	for i, s := range g.Steps {
+		fmt.Fprintf(w, "\n%d. %s: %s\n", i+1, s.Who, s.What)
+		for _, command := range s.Commands {
+			fmt.Fprintf(w, "\n     %s\n", command)
+		}
+	}
+}
+
+var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// quoteWord makes text one word for a POSIX shell.
+func quoteWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+func commandLine(words ...string) string {
+	line := "cadastre"
+	for _, word := range words {
+		line += " " + quoteWord(word)
+	}
+	return line
+}
+
+// sameCommand is the command that is running, without some flags.
+func sameCommand(cmd *cobra.Command, without ...string) string {
+	words := []string{cmd.Name()}
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		list, repeats := flag.Value.(pflag.SliceValue)
+		switch {
+		case slices.Contains(without, flag.Name):
+		case repeats:
+			for _, value := range list.GetSlice() {
+				words = append(words, "--"+flag.Name, value)
+			}
+		case flag.Value.Type() != "bool":
+			words = append(words, "--"+flag.Name, flag.Value.String())
+		case flag.Value.String() == "true":
+			words = append(words, "--"+flag.Name)
+		}
+	})
+	return commandLine(words...)
+}
+
+// waitingGuide is for the two stops at which the trustees sign. order may be nil.
+func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, order *client.Change) *guide {
+	g := new(guide)
+	name, inbox := filepath.Base(w.File), filepath.Join(f.dir, inboxDir)
+	words, does := []string{"trustee", "sign", name, "--trust", "trust", "--key", "mine.key"}, "signs it"
+	var closed uint64
+	switch s := w.Statement().(type) {
+	case *trust.Fence:
+		closed = s.Epoch
+		g.Done = fmt.Sprintf("The order to fence epoch %d is drafted. Nothing is stopped yet: writes stop once it is signed and sent.", closed)
+	case *trust.Record:
+		closed, words[1], does = s.Epoch-1, "check", "recomputes it from the log and signs it"
+		g.Done = fmt.Sprintf("Epoch %d is fenced, so writes are stopped, and reads go on. The record that opens epoch %d is drafted.", closed, s.Epoch)
+		if order != nil {
+			words = append(words, "--member-keys")
+		}
+	}
+	g.Done += fmt.Sprintf("\nIt has %d of the %d signatures that it needs. Its digest is %s", w.Have, w.Need, w.Statement().Digest())
+	send := fmt.Sprintf("send %s to a trustee, or a copy to each.", w.File)
+	if closed > 1 && words[1] == "sign" {
+		send += fmt.Sprintf(" One whose trust file ends before epoch %d needs %s too.", closed, w.Trust)
+	}
+	g.add("You", send)
+	g.add(fmt.Sprintf("%d of the trustees %s", w.Need-w.Have, strings.Join(w.Unsigned(), ", ")),
+		fmt.Sprintf("each %s, with their own trust file and key, and passes it on or sends it back.", does), commandLine(words...))
+	if f.wait {
+		g.add("You", fmt.Sprintf("put what comes back in %s, under any name. This command is waiting, and goes on by itself.", inbox))
+	} else {
+		g.add("You", fmt.Sprintf("put what comes back in %s, under any name, and run:", inbox), sameCommand(cmd, "signed"))
+	}
+	return g
+}
+
+func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *audit.Refusal) *guide {
+	g := &guide{Done: "The recovery is refused, and no epoch was opened. Nothing is fenced, and writes go on."}
+	order, _ := durable.Load(filepath.Join(f.dir, recovery.FenceFile), trust.ParseFence)
+	fenced, _ := durable.Load(filepath.Join(f.dir, recovery.TrustFile), trust.Parse)
+	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
+		g.Done = "The recovery is refused, and no epoch is open yet. The fence is signed, so take writes to be stopped."
+	}
+	if r.Cause == audit.UndecidedIrregular && f.irregular == "" {
+		again := sameCommand(cmd, "signed")
+		g.add("The trustees", "read the irregular changes in the report, and decide whether they fall or stand.")
+		g.add("You", "run one of:", again+" --irregular void", again+" --irregular keep")
+		return g
+	}
+	g.add("You", r.WayOn)
+	g.add("You", "then run this again, with any flag that the step above calls for:", sameCommand(cmd, "signed"))
+	return g
+}
+
+// finalGuide writes the files that the last steps need, and lists those steps. order may be nil.
+func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*guide, error) {
+	record, trustFile := o.Record, filepath.Join(f.dir, publicTrustFile)
+	g := &guide{Done: fmt.Sprintf("Epoch %d is open, with state root %s. Its certificate has been verified.", record.Epoch, record.StateRoot)}
+	if o.Earlier {
+		g.Done = fmt.Sprintf("The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --log-key, or a new directory for --new-keys.", f.dir, record.Epoch)
+	}
+	if err := durable.WriteFile(trustFile, o.Verified.Chain.Marshal(), 0o644); err != nil {
+		return nil, err
+	}
+	seed := filepath.Join(f.dir, audit.SeedDir)
+	var starts []string
+	if f.keyDir != "" && len(f.deliver) == 0 {
+		var err error
+		if starts, err = f.replicaCommands(record.Config.Replicas, trustFile, seed); err != nil {
+			return nil, err
+		}
+	}
+	g.add("Operations", fmt.Sprintf("take the old replicas off the network. Start fresh ones on clean machines, with the log key %s and --seed %s. Writes resume then.", f.logKey, seed), starts...)
+	for _, address := range o.Undelivered {
+		g.add("Operations", fmt.Sprintf("The replica at %s did not take the seed. Unless it has one, run this again, or copy the seed to it.", address))
+	}
+	if order != nil {
+		path := filepath.Join(f.dir, orderFile)
+		if lacks := record.Config.TrusteeQuorum - ceremony.OrderSigners(record, order); lacks > 0 {
+			g.add(fmt.Sprintf("%d more of the trustees", lacks), "sign the order on members' keys.", commandLine("change", "sign", path, "--key", "mine.key"))
+		}
+		g.add("You", "give the members their new keys, once the replicas serve.", commandLine("change", "submit", path, "--trust", trustFile))
+	}
+	publish := filepath.Join(f.dir, recovery.CertificateFile)
+	if !o.Verified.Listed {
+		publish += " with " + publish + certificate.VerdictsSuffix
+	}
+	g.add("You", fmt.Sprintf("Publish %s, and %s as the trust file for newcomers. Write to the holders on the report's first page.", publish, trustFile))
+	g.add("You", "start the monitor again.", commandLine("audit", "--follow", "--trust", trustFile, "--dir", f.dir))
+	return g, nil
+}
+
+// firstPeerPort is where a replica is told to listen for the others, as in the manual.
+const firstPeerPort = 7000
+
+// replicaCommands makes a key for the replica at each URL, and returns the commands that start them.
+func (f *recoverFlags) replicaCommands(urls []string, trustFile, seed string) (commands []string, err error) {
+	_, operator, err := keyDir(f.keyDir).key("operator")
+	if err != nil {
+		return nil, err
+	}
+	shared := []string{"--operator", operator.String()}
+	own, onHost := make([][]string, len(urls)), map[string]int{}
+	for i, text := range urls {
+		u, err := url.Parse(text)
+		if err != nil {
+			return nil, err
+		}
+		name := fmt.Sprint("replica-", i+1)
+		path, key, err := keyDir(f.keyDir).key(name)
+		if err != nil {
+			return nil, err
+		}
+		peerPort, local := strconv.Itoa(firstPeerPort+onHost[u.Hostname()]), ""
+		onHost[u.Hostname()]++
+		if ip := net.ParseIP(u.Hostname()); ip.IsLoopback() || u.Hostname() == "localhost" {
+			local = u.Hostname()
+		}
+		own[i] = []string{
+			"replica", "--trust", trustFile, "--seed", seed, "--log-key", f.logKey, "--key", path, "--dir", fmt.Sprintf("%s-data", name),
+			"--listen", net.JoinHostPort(local, cmp.Or(u.Port(), u.Scheme)), "--peer-listen", net.JoinHostPort(local, peerPort),
+		}
+		if u.Scheme == "https" {
+			own[i] = append(own[i], "--tls-cert", "cert.pem", "--tls-key", "key.pem")
+		}
+		shared = append(shared, "--peer", key.String()+"@"+net.JoinHostPort(u.Hostname(), peerPort))
+	}
+	for _, words := range own {
+		commands = append(commands, commandLine(slices.Concat(words, shared)...))
+	}
+	return commands, nil
+}

@@ -1,0 +1,191 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/explain"
+	"meridian.example/cadastre/internal/audit/report"
+	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+// A recordCheck is what a trustee's own machine makes of a record. Its roots are the recomputed ones.
+type recordCheck struct {
+	Valid          bool            `json:"valid"`
+	Wrong          []string        `json:"wrong,omitempty"`
+	Epoch          uint64          `json:"epoch"`
+	Digest         entry.Hash      `json:"digest"`
+	StateRoot      entry.Hash      `json:"state_root"`
+	QuarantineRoot entry.Hash      `json:"quarantine_root"`
+	Quarantined    int             `json:"quarantined"`
+	Effect         *explain.Impact `json:"effect"`
+	KeyChanges     []string        `json:"key_changes"`
+	Signers        []string        `json:"signers"`
+	Description    string          `json:"description"`
+}
+
+// wrongRecord ends a check that ran to its end.
+type wrongRecord struct{ reasons []string }
+
+func (w wrongRecord) Error() string {
+	return "the record is WRONG, so do not sign it: " + strings.Join(w.reasons, "; ")
+}
+
+func (wrongRecord) ExitCode() int { return 4 }
+
+func trusteeCheckCommand() *cobra.Command {
+	var a audit.Auditor
+	var signing signingFlags
+	var earlier certificateFlag
+	cmd := &cobra.Command{
+		Use: "check RECORD --trust FILE [--source DIR_OR_URL]... [--dir DIR] [--key FILE]", Short: "Recompute a recovery's record from the log, and say what it undoes", Args: cobra.ExactArgs(1),
+		Long: `Replay the log on this machine under the record's own ruling, and compare the roots with the
+record's. Then say what it undoes, for whom, and which keys it brings in. It reads from the
+mirrors and any --source, believes none of them, and stops nothing.
+
+With --key it goes on to sign a record that is right. The exit status is 4 for one that is wrong.`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := earlier.read(&a.Sources); err != nil {
+				return err
+			}
+			review, err := reviewOnline(cmd, &a, args[0])
+			if err != nil {
+				return err
+			}
+			if signing.key != "" { // a replay can take minutes, so slips are caught first
+				if _, err := signing.prepare(cmd, review, args[0]); err != nil {
+					return err
+				}
+			}
+			check, err := checkRecord(cmd.Context(), &a, review)
+			if err != nil {
+				return err
+			}
+			text := check.Description
+			if check.Valid && signing.key != "" {
+				if text, err = signing.sign(cmd, review, args[0], text); err != nil {
+					return err
+				}
+			}
+			check.Signers = review.Signers()
+			err = output(cmd, check, func(w io.Writer) { fmt.Fprint(w, text) })
+			if !check.Valid {
+				return errors.Join(wrongRecord{check.Wrong}, err)
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringArrayVar(&a.Sources.Locations, "source", nil, "a copy of the log, a `directory` or URL (repeatable; mirrors that answer are added)")
+	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
+	earlier.add(cmd)
+	signing.add(cmd)
+	return cmd
+}
+
+// reviewOnline reads a recovery's record, and sets the auditor's chain to end just before it.
+func reviewOnline(cmd *cobra.Command, a *audit.Auditor, path string) (*ceremony.Review, error) {
+	s, err := readStatement(path)
+	if err != nil {
+		return nil, err
+	}
+	record, ok := s.(*trust.Record)
+	if !ok || record.Kind != trust.Recovery {
+		return nil, fmt.Errorf("%s is not a recovery's record, so it has no state to recompute: `cadastre trustee show` checks all that it says", path)
+	}
+	trustFile, _ := cmd.Flags().GetString("trust")
+	if a.Chain, err = readTrust(trustFile); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(a.Sources.Check(), audit.CheckDir(a.Dir, a.Chain.ID())); err != nil {
+		return nil, err
+	}
+	a.Client, a.Log = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr())
+	a.Learn(cmd.Context())
+	review, err := ceremony.NewReview(record, a.Chain)
+	if err != nil {
+		return nil, err
+	}
+	a.Chain = a.Chain.UpTo(record.Epoch - 1)
+	return review, nil
+}
+
+func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review) (*recordCheck, error) {
+	record, kept := review.Statement.(*trust.Record), a.Dir != ""
+	if !kept {
+		var err error
+		if a.Dir, err = os.MkdirTemp("", "cadastre-check-"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(a.Dir)
+	}
+	var result *audit.Result
+	_, err := auditInDir(ctx, a, func(ctx context.Context) (_ *audit.Result, err error) {
+		if result, err = a.ExamineRecord(ctx, record); err != nil || !kept {
+			return result, err
+		}
+		return result, errors.Join(result.Save(a.Dir), result.Findings.Write(a.Dir))
+	})
+	if err != nil {
+		return nil, err
+	}
+	f := result.Findings
+	check := &recordCheck{
+		Epoch: record.Epoch, Digest: record.Digest(), Quarantined: f.Quarantined, KeyChanges: review.Changes,
+		StateRoot: audit.Recovered(result.Replay.State, record).Root(), QuarantineRoot: f.QuarantineRoot, Effect: explain.NewCase(f).Impact(),
+	}
+	if check.StateRoot != record.StateRoot {
+		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives the state root %s, and the record has %s", check.StateRoot, record.StateRoot))
+	}
+	if check.QuarantineRoot != record.QuarantineRoot {
+		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives %d verdicts with the root %s, and the record has %s", f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
+	}
+	check.Valid = len(check.Wrong) == 0
+
+	var text strings.Builder
+	writeRecomputed(&text, result, record, check)
+	if kept {
+		fmt.Fprintf(&text, "Your own report is %s\n", filepath.Join(a.Dir, report.File))
+	}
+	check.Description = review.DescribeWith(text.String())
+	return check, nil
+}
+
+func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, check *recordCheck) {
+	const holdersShown = 30
+	f, c := result.Findings, explain.NewCase(result.Findings)
+	if check.Valid {
+		fmt.Fprintf(w, "RECOMPUTED on this machine: the log's %s give the record's state root and quarantine root.\n", explain.Plural(int(f.Changes), "change"))
+	} else {
+		fmt.Fprintln(w, "WRONG: the record's roots do not follow from the log. A true record with its ruling would do this:")
+	}
+	if f.Resumed > 0 {
+		fmt.Fprintf(w, "The first %d entries are taken from the progress in --dir, which must be your own.\n", f.Resumed)
+	}
+	check.Effect.WriteText(w, holdersShown)
+	for _, theft := range record.Ruling.Stolen {
+		when := cmp.Or(explain.During(f.Calendar.When(theft.From)), "at no known time")
+		fmt.Fprintf(w, "The stolen key %s is %s. Entry %d, where its theft begins, was logged %s.\n", theft.Key, c.Role(theft.Key), theft.From, when)
+	}
+	if f.StolenApprovals > 0 {
+		fmt.Fprintf(w, "It lets %s stand that a stolen key approved.\n", explain.Plural(f.StolenApprovals, "change"))
+	}
+	if uint64(f.Irregulars.Kept) > record.KeptIrregular {
+		fmt.Fprintf(w, "WARNING: it lets %s stand, and admits to %d.\n", explain.Plural(f.Irregulars.Kept, "irregular change"), record.KeptIrregular)
+	}
+	for _, span := range result.StillHeld(record) {
+		fmt.Fprintf(w, "WARNING: it gives up %s as lost, and this machine could read some of them.\n", span)
+	}
+}
