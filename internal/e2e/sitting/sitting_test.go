@@ -77,10 +77,11 @@ func (s *theft) rule() string {
 func TestAKeysChangesAreListedDatedAndFilteredAndBecomeARuling(t *testing.T) {
 	s := newTheft(t)
 	alice, since := "key:"+s.key.Public().String(), s.since.Format(time.RFC3339)
+	registrar := "key:" + s.Registrar().Public().String()
 	for question, want := range map[string]int{
-		alice: 4, alice[:14]: 4, "key:alice": 4, "key:registrar": 7, "key:" + sig.GenerateKey().Public().String(): 0,
-		"key:registrar --op enrol": 3, "key:registrar --op enrol,add-numbers": 4, "key:registrar --holder SHELL": 3,
-		"key:registrar --holder SHELL --op transfer": 2, alice + " --since " + since: 2, alice + " --until 2001-01-01": 0,
+		alice: 4, alice[:14]: 4, "key:alice": 4, registrar: 7, "key:" + sig.GenerateKey().Public().String(): 0,
+		registrar + " --op enrol": 3, registrar + " --op enrol,add-numbers": 4, registrar + " --holder SHELL": 3,
+		registrar + " --holder SHELL --op transfer": 2, alice + " --since " + since: 2, alice + " --until 2001-01-01": 0,
 		fmt.Sprintf("%s --from %d --to %[2]d", alice, s.sale): 1,
 	} {
 		var got struct {
@@ -98,7 +99,7 @@ func TestAKeysChangesAreListedDatedAndFilteredAndBecomeARuling(t *testing.T) {
 		}
 	}
 	for question, words := range map[string]string{
-		"key:nobody": "names no key", alice + " --op sale": "no operation", alice + " --holder nobody": "no holder",
+		"key:nobody": "names no key", "key:registrar": registrar, alice + " --op sale": "no operation", alice + " --holder nobody": "no holder",
 		alice + " --since yesterday": "neither a day", alice + " --since 2999-01-01": "after the audit", "ALICE --op transfer": "key:KEY",
 	} {
 		s.says(1, s.explain(strings.Fields(question)...), words)
