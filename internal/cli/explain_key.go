@@ -205,7 +205,7 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, drafter *explai
 		fmt.Fprintf(w, "\nWrote %s. %s\n\nIts effect:\n", f.ruling, did)
 		impact.WriteText(w, printer.Most)
 		if n := findings.StolenApprovals; n > 0 {
-			fmt.Fprintf(w, "%s STAND, since a stolen key only approved them. Select any that must fall, and use --rule void.\n", explain.Plural(n, "change"))
+			fmt.Fprintf(w, "LEFT STANDING: %s that a stolen key only approved. Select any that must fall, and use --rule void.\n", explain.Plural(n, "change"))
 		}
 		if r := findings.Refusal; r != nil {
 			fmt.Fprintf(w, "A recovery now would be %v\n", r)

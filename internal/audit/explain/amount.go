@@ -76,3 +76,34 @@ func Plural(n int, thing string) string {
 	}
 	return Commas(n) + " " + thing + "s"
 }
+
+// A rangeSet grows a range at a time. It is sorted only now and then, since one thief may have 100,000.
+type rangeSet struct{ sorted, recent []number.Range }
+
+func (s *rangeSet) add(r number.Range) { s.recent = append(s.recent, r) }
+
+// without returns those of some numbers that are not in the set.
+func (s *rangeSet) without(numbers Amount) (rest Amount) {
+	const mostUnsorted = 1024
+	if len(s.recent) > mostUnsorted {
+		s.sorted, s.recent = number.Union(append(s.sorted, s.recent...)...), nil
+	}
+	for _, r := range numbers {
+		// The one range that starts before r may reach into it.
+		i, _ := slices.BinarySearchFunc(s.sorted, r, number.Range.Compare)
+		end := i
+		for end < len(s.sorted) && s.sorted[end].Overlaps(r) {
+			end++
+		}
+		var holes []number.Range
+		for _, list := range [][]number.Range{s.sorted[max(i-1, 0):end], s.recent} {
+			for _, have := range list {
+				if hole, ok := have.Intersect(r); ok {
+					holes = append(holes, hole)
+				}
+			}
+		}
+		rest = append(rest, r.Without(number.Union(holes...))...)
+	}
+	return rest
+}

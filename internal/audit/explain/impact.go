@@ -55,7 +55,9 @@ type Touched struct {
 	Loses   Amount `json:"loses"`
 	Undone  int    `json:"undone"`
 
-	robbed, forged, gained bool
+	// taken and received are Regains and Loses, arranged for questions.
+	taken, received rangeSet
+	forged, gained  bool
 }
 
 func isRootCause(c *audit.Change) bool {
@@ -88,7 +90,7 @@ func (c Case) Impact() *Impact {
 	}
 	for _, t := range touched {
 		switch {
-		case t.robbed || t.forged && t.Exists && !t.gained:
+		case len(t.Regains) > 0 || t.forged && t.Exists && !t.gained:
 			im.Victims = append(im.Victims, t)
 		case t.gained:
 			im.Gainers = append(im.Gainers, t)
@@ -160,15 +162,26 @@ func (im *Impact) add(change *audit.Change, party func(entry.HolderID) *Touched)
 }
 
 func (im *Impact) addTransfer(change *audit.Change, numbers Amount, from, to *Touched) {
-	to.Loses = append(to.Loses, numbers...)
-	// A seller that does not exist, or does not hold the numbers, only passed them on.
-	if change.Fault == rules.NotHeld || !from.Exists {
-		im.Resold = append(im.Resold, numbers...)
-		return
+	// A seller is robbed only of numbers that are its own, and not of those that it had
+	// from another transfer that falls. Once a thief's key is ruled stolen, the fault alone does not tell.
+	var own Amount
+	if change.Fault != rules.NotHeld && from.Exists {
+		own = from.received.without(numbers)
 	}
-	im.Returned, from.Regains = append(im.Returned, numbers...), append(from.Regains, numbers...)
-	from.robbed = true
-	to.gained = to.gained || to.ID != entry.Pool
+	for _, r := range numbers {
+		passedOn := r.Without(number.Union(slices.Clone(own)...))
+		im.Resold = append(im.Resold, passedOn...)
+	}
+	// Numbers that come back to where they were taken from are still that holder's own.
+	for _, r := range to.taken.without(numbers) {
+		to.Loses = append(to.Loses, r)
+		to.received.add(r)
+	}
+	for _, r := range own {
+		im.Returned, from.Regains = append(im.Returned, r), append(from.Regains, r)
+		from.taken.add(r)
+		to.gained = to.gained || to.ID != entry.Pool
+	}
 }
 
 // Label is how the holder is shown.
@@ -194,7 +207,7 @@ func (im *Impact) Sentences() []string {
 	for _, part := range []struct {
 		words   string
 		numbers Amount
-	}{{"Back with their rightful holders", im.Returned}, {"Passed on meanwhile, so that later buyers lose them", im.Resold}, {"Records or other entries fall at", im.Edited}} {
+	}{{"Back with their rightful holders", im.Returned}, {"Passed on meanwhile, so that later buyers lose them", im.Resold}, {"Numbers at which records, evidence or additions to the pool are undone", im.Edited}} {
 		if len(part.numbers) > 0 {
 			sentences = append(sentences, fmt.Sprintf("%s: %s.", part.words, part.numbers))
 		}
@@ -237,7 +250,7 @@ func (t *Touched) Outcome() string {
 	if !t.Exists {
 		parts = append(parts, "is not enrolled")
 	} else if t.Keyless {
-		parts = append(parts, "has no key to manage with")
+		parts = append(parts, "needs a key")
 	}
 	return strings.Join(parts, "; ")
 }

@@ -268,7 +268,7 @@ func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
 		return sig.PublicKey{}, fmt.Errorf("%.80q names no key: give its digits or at least the first %d, a handle, or \"registrar\"; %s by itself lists some", name, shortestID, KeyPrefix)
 	}
 	slices.Sort(choices)
-	return sig.PublicKey{}, fmt.Errorf("%.80q has %d keys, so choose one:\n  %s", name, len(choices), strings.Join(choices, "\n  "))
+	return sig.PublicKey{}, fmt.Errorf("%.80q has %d keys, so choose one, by its first %d digits or more:\n  %s", name, len(choices), shortestID, strings.Join(choices, "\n  "))
 }
 
 func (c Case) knownKeys(s *state.State) map[sig.PublicKey]bool {

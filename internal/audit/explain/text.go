@@ -202,7 +202,7 @@ func (p Printer) Act(a *Act) {
 
 // Acts prints the sum of a key's changes.
 func (p Printer) Acts(a *Acts) {
-	p.printf("Selected: %s signed by %s (%s). %s stand in full.\n", Plural(a.Count, "change"), a.Key, a.Role, Commas(a.Stand))
+	p.printf("Selected: %s signed by %s (%s). Standing in full: %s.\n", Plural(a.Count, "change"), a.Key, a.Role, Commas(a.Stand))
 	for _, op := range slices.Sorted(maps.Keys(a.Ops)) {
 		p.printf("  %11s  %s\n", Commas(a.Ops[op]), op)
 	}

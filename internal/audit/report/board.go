@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -17,6 +18,9 @@ const (
 	holdersOnFirstPage = 8
 	keysOnFirstPage    = 6
 )
+
+// longDigits is a key or a hash, of which the first page shows only the start.
+var longDigits = regexp.MustCompile(`\b([0-9a-f]{16})[0-9a-f]{48}\b`)
 
 // A board is the report's first page, for those who will read no other.
 type board struct {
@@ -103,7 +107,7 @@ func (b *board) addGroup(heading, advice string, holders []*explain.Touched) {
 // addTimeline goes by the order of the log, which is exact where the witnesses' times are not.
 func (b *board) addTimeline(c explain.Case) {
 	add := func(index uint64, when audit.Period, format string, args ...any) {
-		b.Timeline = append(b.Timeline, event{index, cmp.Or(explain.During(when), "undated"), fmt.Sprintf(format, args...)})
+		b.Timeline = append(b.Timeline, event{index, cmp.Or(explain.During(when), "undated"), longDigits.ReplaceAllString(fmt.Sprintf(format, args...), "$1…")})
 	}
 	for _, theft := range c.Ruling.Stolen {
 		add(theft.From, c.Calendar.When(theft.From), "From here on, the ruling takes %s to be stolen.", keyName(c, theft.Key))
