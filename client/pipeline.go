@@ -52,7 +52,8 @@ type lane struct {
 func (p *pipeline) get(target string, until time.Time) ([]byte, error) {
 	c := &call{target: target, until: until, done: make(chan error, 1)}
 	p.mu.Lock()
-	if p.waiting = append(p.waiting, c); p.busy < lanes {
+	p.waiting = append(p.waiting, c)
+	if p.busy < lanes {
 		p.busy++
 		go p.work()
 	}
@@ -72,7 +73,8 @@ func (p *pipeline) work() {
 	var l *lane
 	var burst []*call
 	for {
-		if burst, l = p.take(burst[:0], l); len(burst) == 0 {
+		burst, l = p.take(burst[:0], l)
+		if len(burst) == 0 {
 			return
 		}
 		var err error
@@ -109,13 +111,15 @@ func (p *pipeline) take(burst []*call, l *lane) ([]*call, *lane) {
 		p.waiting[0], p.waiting = nil, p.waiting[1:]
 	}
 	if len(burst) == 0 {
-		if p.busy--; l != nil {
+		p.busy--
+		if l != nil {
 			l.used, p.idle = now, append(p.idle, l)
 		}
 		return nil, nil
 	}
 	for l == nil && len(p.idle) > 0 {
-		if l, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]; now.Sub(l.used) > fasthttp.DefaultMaxIdleConnDuration {
+		l, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
+		if now.Sub(l.used) > fasthttp.DefaultMaxIdleConnDuration {
 			_, l = l.Close(), nil
 		}
 	}

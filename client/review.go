@@ -96,7 +96,8 @@ func (c *Change) Review() *Review {
 	}
 	for _, s := range c.Signatures {
 		signer := Signer{Key: s.Key, Good: sig.Verify(s.Key, r.ID, s.Value)}
-		if r.Signers = append(r.Signers, signer); !signer.Good {
+		r.Signers = append(r.Signers, signer)
+		if !signer.Good {
 			r.warn("the signature of %s is bad, so the change was altered after signing", s.Key)
 		}
 	}
@@ -208,7 +209,8 @@ func (r *Review) String() string {
 		fmt.Fprintf(&s, "binds     %d key(s) to %d holder(s)\n", len(r.Bindings), len(keys))
 	}
 	for _, party := range r.Parties {
-		if fmt.Fprintf(&s, "party     %s", party.ID); party.Handle != "" {
+		fmt.Fprintf(&s, "party     %s", party.ID)
+		if party.Handle != "" {
 			fmt.Fprintf(&s, "  %q", party.Handle)
 		}
 		s.WriteByte('\n')

@@ -177,7 +177,8 @@ func (c *Client) send(ctx context.Context, open []*write) {
 			if t.allPlain() {
 				patience = 0
 			}
-			if t.inDoubt = slices.ContainsFunc(open, func(w *write) bool { return w.doubt }); t.inDoubt {
+			t.inDoubt = slices.ContainsFunc(open, func(w *write) bool { return w.doubt })
+			if t.inDoubt {
 				patience = c.options.Timeout
 			}
 			if !t.again(ctx, patience) {
@@ -256,7 +257,8 @@ func (c *Client) attempt(ctx context.Context, t *tour, e *endpoint, open []*writ
 		case headErr != nil:
 			w.doubt, w.last = true, headErr
 		default:
-			if w.last = c.settle(w, head, r); w.last != nil {
+			w.last = c.settle(w, head, r)
+			if w.last != nil {
 				w.doubt, err = true, w.last
 			}
 		}

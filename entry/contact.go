@@ -157,7 +157,8 @@ func appendOptional(b []byte, h Hash) []byte {
 
 func readOptional(r *codec.Reader) (h Hash) {
 	if r.Bool() {
-		if h = r.Hash(); h.IsZero() {
+		h = r.Hash()
+		if h.IsZero() {
 			r.Fail(errors.New("a document's hash is zero"))
 		}
 	}

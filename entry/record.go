@@ -58,7 +58,8 @@ func (n Name) Compare(m Name) int {
 
 func (n *Name) read(r *codec.Reader) {
 	n.Kind = Kind(r.Byte())
-	if r.RangeInto(&n.Range); n.Kind > KindAssignment {
+	r.RangeInto(&n.Range)
+	if n.Kind > KindAssignment {
 		r.Fail(fmt.Errorf("unknown kind of record %d", byte(n.Kind)))
 	}
 }
@@ -95,7 +96,8 @@ func (o *RecordOp) read(r *codec.Reader) {
 	o.Name.read(r)
 	part := r.Bool()
 	if part {
-		if o.Addresses = r.Range(); o.Addresses == o.Name.Range || !o.Name.Range.Contains(o.Addresses) {
+		o.Addresses = r.Range()
+		if o.Addresses == o.Name.Range || !o.Name.Range.Contains(o.Addresses) {
 			r.Fail(fmt.Errorf("addresses %s are not a smaller part of %s", o.Addresses, o.Name))
 		}
 	}
@@ -115,7 +117,8 @@ func (o *RecordOp) String() string {
 	if o.Addresses != o.Name.Range {
 		s += " at " + o.Addresses.String()
 	}
-	if s += " for " + o.Holder.Short(); len(o.Fields) > 0 {
+	s += " for " + o.Holder.Short()
+	if len(o.Fields) > 0 {
 		s += ": " + o.Fields.String()
 	}
 	return s

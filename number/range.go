@@ -92,7 +92,8 @@ func (r Range) Without(holes []Range) []Range {
 			left = append(left, below)
 		}
 		var ok bool
-		if r, ok = r.Above(hole); !ok {
+		r, ok = r.Above(hole)
+		if !ok {
 			return left
 		}
 	}

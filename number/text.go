@@ -59,7 +59,8 @@ func (r Range) MarshalText() ([]byte, error) {
 
 // UnmarshalText reads what MarshalText writes.
 func (r *Range) UnmarshalText(text []byte) (err error) {
-	if *r = (Range{}); len(text) > 0 {
+	*r = (Range{})
+	if len(text) > 0 {
 		*r, err = Parse(string(text))
 	}
 	return err

@@ -106,7 +106,8 @@ func (r *Receipt) proveChange(p *Proven) error {
 		return fmt.Errorf("entry %d is in the log, but changes nothing: %w", r.Index, err)
 	}
 	p.Kind, p.Change, p.ID, p.Says = KindChange, change, change.ID(), change.Op.String()
-	if p.Signers = signers.Of(change); len(p.Signers) == 0 {
+	p.Signers = signers.Of(change)
+	if len(p.Signers) == 0 {
 		return fmt.Errorf("entry %d is in the log, but no signature on it is good", r.Index)
 	}
 	return nil

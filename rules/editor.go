@@ -66,7 +66,8 @@ func (e *Editor) writePermitted(a *Act, op *entry.RecordOp, old Record, out *Out
 
 // permit makes the checks that do not read the record, and sets e.held.
 func (e *Editor) permit(up Upper, a *Act, op *entry.RecordOp, out *Outcome) bool {
-	if out.Fault = a.screen(up.Meta()); out.Fault == None && late(a.Index, a.Stamp) {
+	out.Fault = a.screen(up.Meta())
+	if out.Fault == None && late(a.Index, a.Stamp) {
 		out.Fault = Expired
 	}
 	if out.Fault != None || !out.authorize(up, a, op.Holder, entry.RoleEdit) {
@@ -198,7 +199,8 @@ func (e *Editor) rewrite(name entry.Name, old Record, addresses []number.Range, 
 		if !p.Cell.Live() && p.Cell.expiry() <= Period(index) {
 			continue
 		}
-		if e.out = codec.AppendBool(e.out, p.Range != name.Range); p.Range != name.Range {
+		e.out = codec.AppendBool(e.out, p.Range != name.Range)
+		if p.Range != name.Range {
 			e.out = p.Range.Append(e.out)
 		}
 		e.out = codec.AppendBytes(e.out, p.Cell)
@@ -232,7 +234,8 @@ func partition(r number.Range, set []number.Range) iter.Seq2[number.Range, bool]
 			if below, ok := rest.Below(s); ok && !yield(below, false) {
 				return
 			}
-			if rest, ok = rest.Above(s); !yield(inside, true) || !ok {
+			rest, ok = rest.Above(s)
+			if !yield(inside, true) || !ok {
 				return
 			}
 		}

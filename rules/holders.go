@@ -24,7 +24,8 @@ func (u *update) enrol(op *entry.Enrol) {
 	}
 	barred := slices.ContainsFunc(op.Setup.Contacts, func(c entry.Contact) bool { return u.s.Marked(stolen(c.Key)) })
 	_, exists := u.s.Holder(u.a.ID)
-	if u.Effect = u.require(!barred, StolenKey) && u.require(!exists, Superseded); u.Effect {
+	u.Effect = u.require(!barred, StolenKey) && u.require(!exists, Superseded)
+	if u.Effect {
 		holder := Holder{Fields: appendTable(nil, op.Fields), Floor: u.a.Stamp, LastResort: op.LastResort}
 		setUp(u.s, u.a.ID, holder, op.Setup, u.a.Stamp, u.a.write(false))
 	}
@@ -45,7 +46,8 @@ func (u *update) setFields(op *entry.SetFields) {
 	}
 	h, _ := u.s.Holder(op.Holder)
 	fields, fresh := h.Fields.appendEdited(nil, op.Fields, u.a.Stamp)
-	if u.Effect = u.over(h.Floor) && u.require(fresh, Superseded); u.Effect {
+	u.Effect = u.over(h.Floor) && u.require(fresh, Superseded)
+	if u.Effect {
 		h.Fields, h.Last = fields, u.a.write(u.Order)
 		u.s.PutHolder(op.Holder, h)
 	}
@@ -60,7 +62,8 @@ func (u *update) setThreshold(op *entry.SetThreshold) {
 	if op.Role == entry.RoleTransfer {
 		threshold = &h.Transfer
 	}
-	if u.Effect = u.over(threshold.Stamp); u.Effect {
+	u.Effect = u.over(threshold.Stamp)
+	if u.Effect {
 		*threshold, h.Last = Threshold{op.Need, u.a.Stamp}, u.a.write(u.Order)
 		u.s.PutHolder(op.Holder, h)
 	}
@@ -103,7 +106,8 @@ func (u *update) add(id entry.HolderID, c entry.Contact) {
 }
 
 func (u *update) addContact(op *entry.AddContact) {
-	if u.Effect = u.allowed(op.Holder, entry.RoleManage) && u.addable(op.Holder, op.Contact.Key); u.Effect {
+	u.Effect = u.allowed(op.Holder, entry.RoleManage) && u.addable(op.Holder, op.Contact.Key)
+	if u.Effect {
 		u.add(op.Holder, op.Contact)
 	}
 }
@@ -128,7 +132,8 @@ func (u *update) setRole(op *entry.SetRole) {
 	// Revoking from an absent contact succeeds, so that a victim's repair stands.
 	u.Effect = u.notReplaced(op.Holder) && u.over(c.Floor.Max(*stamp)) && u.require(c.Live || !op.Grant, NoContact)
 	if u.Effect && c.Live {
-		if c.Roles &^= op.Role; op.Grant {
+		c.Roles &^= op.Role
+		if op.Grant {
 			c.Roles |= op.Role
 		}
 		*stamp, c.Last = u.a.Stamp, u.a.write(u.Order)
@@ -143,7 +148,8 @@ func (u *update) setDetails(op *entry.SetDetails) {
 		return
 	}
 	c := u.s.Contact(op.Holder, op.Key)
-	if u.Effect = u.over(c.Floor.Max(c.DetailsStamp)) && u.require(c.Live, NoContact); u.Effect {
+	u.Effect = u.over(c.Floor.Max(c.DetailsStamp)) && u.require(c.Live, NoContact)
+	if u.Effect {
 		c.Details, c.DetailsStamp, c.Last = refer(op.Details, u.a.Index), u.a.Stamp, u.a.write(u.Order)
 		u.s.PutContact(op.Holder, op.Key, c)
 	}

@@ -63,7 +63,8 @@ func (u *update) cut(holdings []Holding, runs []number.Range, take func(Holding)
 		u.s.DeleteHolding(h)
 		for part, inside := range partition(h.Range, runs) {
 			piece := h
-			if piece.Range = part; inside {
+			piece.Range = part
+			if inside {
 				take(piece)
 			} else {
 				u.s.PutHolding(piece)

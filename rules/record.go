@@ -40,7 +40,8 @@ func (rec Record) Pieces(name entry.Name) iter.Seq[Piece] {
 			if r.Bool() {
 				p.Range = r.Range()
 			}
-			if p.Cell = r.Bytes(); len(p.Cell) == 0 || !name.Range.Contains(p.Range) || !yield(p) {
+			p.Cell = r.Bytes()
+			if len(p.Cell) == 0 || !name.Range.Contains(p.Range) || !yield(p) {
 				return
 			}
 		}
@@ -111,7 +112,8 @@ func (c Cell) parts() (floor entry.Stamp, last Write, fields Table) {
 	floor, at := readStamp(c, 1)
 	if c.Live() {
 		last.Order = c[0]&cellOrder != 0
-		if last.Index, at = codec.UintAt(c, at); at+4 <= len(c) {
+		last.Index, at = codec.UintAt(c, at)
+		if at+4 <= len(c) {
 			last.Signer, fields = binary.BigEndian.Uint32(c[at:]), Table(c[at+4:])
 		}
 	}

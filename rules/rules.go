@@ -113,7 +113,8 @@ func Drops(op *entry.Transfer, kind entry.Kind) bool {
 // record: after a transfer, the caller drops records from Outcome.Moved.
 func ApplyUpper(s Store, a *Act) Outcome {
 	u := update{s: s, a: a}
-	if u.Fault = a.screen(s.Meta()); u.Fault != None {
+	u.Fault = a.screen(s.Meta())
+	if u.Fault != None {
 		return u.Outcome
 	}
 	u.rank, u.a = rankOf(authorityOf(s), s, a)
@@ -179,7 +180,8 @@ func (u *update) over(stamp entry.Stamp) bool { return u.require(stamp.Less(u.a.
 
 // mark puts m, unless an earlier copy of the change did.
 func (u *update) mark(m Mark) {
-	if u.Effect = u.require(!u.s.Marked(m), Superseded); u.Effect {
+	u.Effect = u.require(!u.s.Marked(m), Superseded)
+	if u.Effect {
 		u.s.PutMark(m)
 	}
 }

@@ -95,7 +95,8 @@ func (t Table) find(name []byte) (at, stampAt, end int) {
 	for ; at < len(t); at = end {
 		nameAt, nameEnd := codec.BytesAt(t, at)
 		_, stampAt = codec.BytesAt(t, nameEnd)
-		if end = codec.SkipPairAt(t, stampAt); end > len(t) {
+		end = codec.SkipPairAt(t, stampAt)
+		if end > len(t) {
 			break
 		}
 		if t[nameAt] < name[0] {

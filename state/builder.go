@@ -94,7 +94,8 @@ func (b *Builder) Build() (*State, error) {
 	var sorted sync.WaitGroup
 	sorted.Go(func() { slices.SortFunc(b.held, number.Range.Compare) })
 	tree, err := b.trie.Build(merge)
-	if sorted.Wait(); err != nil {
+	sorted.Wait()
+	if err != nil {
 		return nil, err
 	}
 	for i := 1; i < len(b.held); i++ {

@@ -54,7 +54,8 @@ func (e *evaluation) fits(value []byte, listed bool) bool {
 	if e.bytes >= pageBytes || listed && e.items == cmp.Or(e.q.Limit, DefaultLimit) {
 		return false
 	}
-	if e.bytes += len(value) + itemBytes; listed {
+	e.bytes += len(value) + itemBytes
+	if listed {
 		e.items++
 	}
 	return true
@@ -160,7 +161,8 @@ func (e *evaluation) inside() {
 			e.moreAfter(last)
 			return false
 		}
-		if last = it.Name; listed && e.out != nil {
+		last = it.Name
+		if listed && e.out != nil {
 			for extent := range extents(it) {
 				if r.Contains(extent) {
 					e.out.Records = appendPieces(e.out.Records, it, extent, r)
@@ -174,7 +176,8 @@ func (e *evaluation) inside() {
 // subject finds the holder that the query names.
 func (e *evaluation) subject() (id entry.HolderID, ok bool) {
 	var key keyBuffer
-	if id = e.q.Holder; e.q.Handle != "" {
+	id = e.q.Holder
+	if e.q.Handle != "" {
 		var buf [maxAmbiguous]entry.HolderID
 		found := buf[:0]
 		ids(e.Reader, key.handle(e.q.Handle, nil), trie.Key{}, func(id [32]byte, _ []byte) bool {
@@ -214,7 +217,8 @@ func (e *evaluation) contacts(id entry.HolderID) {
 			e.more(last[:])
 			return false
 		}
-		if last = public; e.out != nil {
+		last = public
+		if e.out != nil {
 			c, err := decodeContact(value, true)
 			e.decoded("a contact", err)
 			e.out.Holder.Contacts = append(e.out.Holder.Contacts, showContact(public, c))
@@ -248,7 +252,8 @@ func (e *evaluation) holdingsOf(id entry.HolderID) {
 		var holding item
 		last = heldName(r)
 		e.covering(r, func(it item) {
-			if e.bytes += len(it.body); it.Name == last {
+			e.bytes += len(it.body)
+			if it.Name == last {
 				holding = it
 			}
 		})

@@ -14,7 +14,8 @@ func (s *State) Lookup(q Query) (*Answer, error) {
 	}
 	w, answer := s.walker(), &Answer{Query: q}
 	defer w.free()
-	if evaluate(w, q, answer); w.err != nil {
+	evaluate(w, q, answer)
+	if w.err != nil {
 		return nil, fmt.Errorf("the state is malformed: %w", w.err)
 	}
 	return answer, nil
@@ -53,7 +54,8 @@ func Verify(root [32]byte, q Query, proof []byte) (*Answer, error) {
 	w, answer := walkers.Get().(*walker), &Answer{Query: q}
 	defer w.free()
 	w.Reader = r
-	if evaluate(w, q, answer); w.err != nil {
+	evaluate(w, q, answer)
+	if w.err != nil {
 		return nil, fmt.Errorf("%w: %w", trie.ErrProof, w.err)
 	}
 	if err := r.Finish(); err != nil {

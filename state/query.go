@@ -132,7 +132,8 @@ func (q *Query) cutPaging(text string) (string, error) {
 			return text, nil
 		case name == "after":
 			after, err := hex.DecodeString(value)
-			if q.After = string(after); err != nil {
+			q.After = string(after)
+			if err != nil {
 				return "", errAfter
 			}
 		case name == "limit":

@@ -270,7 +270,8 @@ func (v *view) expired(period uint64) (names []entry.Name, earliest uint64) {
 			return true
 		}
 		expiry := binary.BigEndian.Uint64(k.Bytes[1:])
-		if earliest = min(earliest, expiry); expiry <= period {
+		earliest = min(earliest, expiry)
+		if expiry <= period {
 			name, _ := decodeName(k.Bytes[9:])
 			names = append(names, name)
 		}

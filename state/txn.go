@@ -70,7 +70,8 @@ func (x *Txn) PutHolder(id entry.HolderID, h rules.Holder) {
 	var key keyBuffer
 	old, _ := x.Holder(id)
 	if was, is := old.Handle(), h.Handle(); was != is {
-		if x.delete(key.handle(was, id[:])); is != "" {
+		x.delete(key.handle(was, id[:]))
+		if is != "" {
 			x.put(key.handle(is, id[:]))
 		}
 	}

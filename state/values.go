@@ -55,7 +55,8 @@ func appendMeta(b []byte, m rules.Meta) []byte {
 func decodeMeta(b []byte) (*rules.Meta, error) {
 	r := codec.NewReader(b)
 	m := &rules.Meta{Version: r.Uint(), Context: r.Hash(), NextImport: r.Hash()}
-	if m.Trustees.Threshold = int(r.Uint()); m.Trustees.Threshold < 0 {
+	m.Trustees.Threshold = int(r.Uint())
+	if m.Trustees.Threshold < 0 {
 		r.Fail(errRange)
 	}
 	for range r.Count(len(sig.PublicKey{})) {
@@ -88,14 +89,16 @@ func decodeHolder(b []byte) (rules.Holder, error) {
 
 // appendContact leaves out Live, which the key's space says.
 func appendContact(b []byte, c rules.Contact) []byte {
-	if b = c.Floor.Append(b); !c.Live {
+	b = c.Floor.Append(b)
+	if !c.Live {
 		return b
 	}
 	b = append(b, byte(c.Roles))
 	for _, stamp := range c.RoleStamps {
 		b = stamp.Append(b)
 	}
-	if b = codec.AppendBool(b, c.Details != rules.DocumentRef{}); c.Details != (rules.DocumentRef{}) {
+	b = codec.AppendBool(b, c.Details != rules.DocumentRef{})
+	if c.Details != (rules.DocumentRef{}) {
 		b = appendDocument(b, c.Details)
 	}
 	return appendWrite(c.DetailsStamp.Append(b), c.Last)

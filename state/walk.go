@@ -40,7 +40,8 @@ func (w *walker) enter(n trie.Node, r number.Range) (at number.Range, b bucket, 
 	if !n.Exists() || w.err != nil {
 		return at, nil, holding, false
 	}
-	if at, ok = block(r.Family, n.Key()); !ok {
+	at, ok = block(r.Family, n.Key())
+	if !ok {
 		w.fail("a key is too long for %s", r.Family)
 	}
 	if !ok || !at.Overlaps(r) {

@@ -72,7 +72,8 @@ func cut(root *node, block func([]piece)) {
 	var pieces []piece
 	var weight int
 	add := func(p piece, more int) {
-		if pieces, weight = append(pieces, p), weight+more; weight >= runWeight {
+		pieces, weight = append(pieces, p), weight+more
+		if weight >= runWeight {
 			block(pieces)
 			pieces, weight = nil, 0
 		}
@@ -91,7 +92,8 @@ func cut(root *node, block func([]piece)) {
 			walk(n.child[1])
 		}
 	}
-	if walk(root); len(pieces) > 0 {
+	walk(root)
+	if len(pieces) > 0 {
 		block(pieces)
 	}
 }

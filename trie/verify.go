@@ -31,7 +31,8 @@ func (r *Reader) Open(root Hash, proof []byte) error {
 	var top *node
 	var sum Hash
 	if len(p.rest) > 0 {
-		if top = p.node(0); p.fault == "" {
+		top = p.node(0)
+		if p.fault == "" {
 			sum = top.hash
 		}
 	}
@@ -112,7 +113,8 @@ func (p *parser) uvarint() uint64 {
 // node parses a node whose key starts with the first known bits of p.path.
 // Keys grow at each level, so MaxKeyBits bounds the recursion.
 func (p *parser) node(known int) *node {
-	if p.nodes++; p.nodes > MaxProofNodes {
+	p.nodes++
+	if p.nodes > MaxProofNodes {
 		return p.fail("it has too many nodes")
 	}
 	head := p.take(1)
@@ -144,7 +146,8 @@ func (p *parser) node(known int) *node {
 		default:
 			mask := byte(0x80) >> (bits & 7)
 			p.path[bits>>3] = p.path[bits>>3]&^mask | mask*byte(i)
-			if n.child[i] = p.node(bits + 1); p.fault == "" {
+			n.child[i] = p.node(bits + 1)
+			if p.fault == "" {
 				sums[i] = n.child[i].hash[:]
 			}
 		}

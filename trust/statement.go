@@ -36,7 +36,8 @@ type Approvals []Approval
 // Add puts a signature in its place, replacing any by the same key.
 func (as *Approvals) Add(a Approval) {
 	i, found := slices.BinarySearchFunc(*as, a, func(x, y Approval) int { return bytes.Compare(x.Key[:], y.Key[:]) })
-	if *as = slices.Clone(*as); found {
+	*as = slices.Clone(*as)
+	if found {
 		(*as)[i] = a
 	} else {
 		*as = slices.Insert(*as, i, a)

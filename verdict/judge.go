@@ -81,7 +81,8 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 	case rules.NoContact:
 		explained = j.on(contactOf(s.Op), exists).link(v)
 	case rules.None:
-		if explained = j.explainMisses(s, v); v.Fault == rules.Superseded {
+		explained = j.explainMisses(s, v)
+		if v.Fault == rules.Superseded {
 			v.Class = Superseded
 			return
 		}

@@ -85,7 +85,8 @@ func scan(in io.Reader, out io.Writer, done func(index uint64) error) error {
 				s.Uint()
 			}
 		})
-		if next = index + 1; s.err == nil {
+		next = index + 1
+		if s.err == nil {
 			s.err = done(index)
 		}
 	}

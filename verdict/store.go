@@ -53,10 +53,12 @@ func (s *Store) Add(v *Verdict) {
 }
 
 func (s *Store) add(index uint64, b []byte) {
-	if s.tape.Add(index, b); s.Err() != nil {
+	s.tape.Add(index, b)
+	if s.Err() != nil {
 		return
 	}
-	if s.open.Append(merkle.Leaf(b)); s.open.Size() < 1<<keptLevel {
+	s.open.Append(merkle.Leaf(b))
+	if s.open.Size() < 1<<keptLevel {
 		return
 	}
 	h := s.open.Root()
@@ -66,7 +68,8 @@ func (s *Store) add(index uint64, b []byte) {
 			s.levels = append(s.levels, nil)
 		}
 		row := append(s.levels[level], h)
-		if s.levels[level] = row; len(row)%2 == 1 {
+		s.levels[level] = row
+		if len(row)%2 == 1 {
 			return
 		}
 		h = merkle.Node(row[len(row)-2], h)
@@ -166,7 +169,8 @@ func (f Finder) From(index uint64) (*Verdict, int) {
 	if f.cursor == nil {
 		return nil, 0
 	}
-	if f.cursor.Seek(index); f.cursor.Done() {
+	f.cursor.Seek(index)
+	if f.cursor.Done() {
 		return nil, f.cursor.Place
 	}
 	return new(stored(f.cursor.Record)), f.cursor.Place

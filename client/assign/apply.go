@@ -30,7 +30,8 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 		for i := range changes {
 			changes[i] = c.DraftAt(p.head, p.Steps[first+i].Op)
 		}
-		if first = end; alone {
+		first = end
+		if alone {
 			_ = parts.Wait()
 		}
 		parts.Go(func() error {

@@ -165,7 +165,8 @@ func checkRows(held []number.Range, rows []Row) error {
 				problems = append(problems, fmt.Errorf("%s partly overlaps %s; assignments must nest", row.describe(), outer.describe()))
 			}
 		}
-		if around = append(around, row); len(problems) >= mostProblems {
+		around = append(around, row)
+		if len(problems) >= mostProblems {
 			return errors.Join(append(problems, errors.New("(there may be more)"))...)
 		}
 	}

@@ -161,7 +161,8 @@ func (w *watcher) poll(ctx context.Context, mirror string) (events []Event, err 
 		events = w.follow(chain, verified.Tree)
 	}
 	more, err := w.advance(log, w.target)
-	if events = append(events, more...); err != nil || headErr != nil {
+	events = append(events, more...)
+	if err != nil || headErr != nil {
 		return events, errors.Join(err, headErr)
 	}
 	if verified.Tree.Size < w.next {

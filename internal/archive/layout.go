@@ -179,7 +179,8 @@ func readCopies(dir string) ([]string, error) {
 	}
 	var locations []string
 	for line := range strings.Lines(string(b)) {
-		if line = strings.TrimSpace(line); IsURL(line) || filepath.IsAbs(line) {
+		line = strings.TrimSpace(line)
+		if IsURL(line) || filepath.IsAbs(line) {
 			locations = append(locations, line)
 		}
 	}

@@ -147,7 +147,8 @@ func (m *maintenance) note(n uint64, missing []document.Key, err error) {
 	if err != nil || len(missing) > 0 {
 		m.opts.Logger.Warn("the archive is incomplete; fetching will be retried",
 			"dir", m.Dir, "segment", n, "missing_documents", len(missing), "error", err)
-		if m.failed[n] = true; m.retry == nil {
+		m.failed[n] = true
+		if m.retry == nil {
 			m.retry = time.After(m.pause)
 		}
 	}

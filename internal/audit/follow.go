@@ -282,7 +282,8 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	}
 	f.replayed = next
 	for _, e := range entries {
-		if f.edge.Append(merkle.Leaf(e)); entry.TypeOf(e) == entry.TypeSeal {
+		f.edge.Append(merkle.Leaf(e))
+		if entry.TypeOf(e) == entry.TypeSeal {
 			f.rounds[checkpoint.Tree{Size: f.edge.Size(), Root: f.edge.Root()}] = true
 		}
 	}

@@ -79,7 +79,8 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 		}
 	})
 	listed := slices.Concat(chosen...)
-	if f.Unlisted = ledger.Len() - len(listed); f.Unlisted > 0 {
+	f.Unlisted = ledger.Len() - len(listed)
+	if f.Unlisted > 0 {
 		f.ledger = ledger
 	}
 	f.Quarantine = make([]Change, len(listed))
@@ -145,7 +146,8 @@ func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] {
 		}
 		var c Change
 		for line := range f.ledger.Lines(0) {
-			if c = (Change{ID: line.ID}); line.Code() != 0 {
+			c = (Change{ID: line.ID})
+			if line.Code() != 0 {
 				c.place(line.Action().Change)
 			}
 			if match(&c) && !yield(new(describeLine(line))) {

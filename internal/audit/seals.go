@@ -63,7 +63,8 @@ func (f *Findings) firstFalseSeal(since uint64) uint64 {
 			known = append(known, alarm.Index)
 		}
 	}
-	if known = slices.DeleteFunc(known, func(index uint64) bool { return index < since }); len(known) > 0 {
+	known = slices.DeleteFunc(known, func(index uint64) bool { return index < since })
+	if len(known) > 0 {
 		return slices.Min(known)
 	}
 	return 0

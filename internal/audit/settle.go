@@ -62,7 +62,8 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 	var err error
 	for _, effort := range []stitch.Effort{stitch.Quick, stitch.Exhaustive} {
 		all := effort == stitch.Exhaustive
-		if s.heard = hear(all); s.heard.Fenced {
+		s.heard = hear(all)
+		if s.heard.Fenced {
 			s.Basis = Fenced
 		}
 		s.Copies = a.openCopies(ctx, s.heard, all)
@@ -101,7 +102,8 @@ func (a *Auditor) Pin(ctx context.Context, heard Heard, record *trust.Record) (*
 	var tree *stitch.Tree
 	for _, patient := range []bool{false, true} {
 		s.Copies = a.openCopies(ctx, heard, patient)
-		if tree = s.Copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive); tree != nil {
+		tree = s.Copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
+		if tree != nil {
 			break
 		}
 	}

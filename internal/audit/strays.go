@@ -40,7 +40,8 @@ func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *
 		}
 		if root, ok := c.Pool.ClaimedRoot(i, src.Size()); ok {
 			claim := checkpoint.Tree{Size: src.Size(), Root: root}
-			if now.Copies[src.Name()] = claim; earlier != nil && earlier.Strays.Copies[src.Name()] == claim {
+			now.Copies[src.Name()] = claim
+			if earlier != nil && earlier.Strays.Copies[src.Name()] == claim {
 				same.Copies[src.Name()], agreed[i] = claim, src.Size()
 			}
 		}

@@ -112,7 +112,8 @@ func (t *timeline) search(ctx context.Context, holds func(cosign.Point) bool) br
 func (t *timeline) bisect(ctx context.Context, w trust.Cosigner, low uint64, counts, holds func(cosign.Point) bool) (b bracket, err error) {
 	for high := uint64(checkpoint.MaxSize); b.rounds < maxRounds && low <= high; {
 		sample, err := t.retained(ctx, w, low, high, fanOut)
-		if b.rounds++; err != nil {
+		b.rounds++
+		if err != nil {
 			return b, err
 		}
 		points := slices.DeleteFunc(slices.Clone(sample), func(p cosign.Point) bool { return !counts(p) })
@@ -236,7 +237,8 @@ func (t *timeline) landmarks(ctx context.Context) []stitch.Landmark {
 	var all []stitch.Landmark
 	for _, trees := range poll.Replies {
 		for tree := range trees {
-			if votes[tree]++; votes[tree] == len(poll.Replies)/2+1 {
+			votes[tree]++
+			if votes[tree] == len(poll.Replies)/2+1 {
 				all = append(all, stitch.Landmark(tree))
 			}
 		}

@@ -170,7 +170,8 @@ func (d *differ) chunk(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
 			if _, here := extra[id]; here {
 				continue
 			}
-			if delete(d.extra, id); len(d.moved) < maxMoved {
+			delete(d.extra, id)
+			if len(d.moved) < maxMoved {
 				d.moved[id] = true
 			} else {
 				d.forgotten = true

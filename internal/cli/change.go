@@ -191,7 +191,8 @@ Whichever reaches the log first wins, so look the numbers up afterwards.`,
 	cmd.Flags().StringVar(&holder, "holder", "", "the party that withdraws (default: the one that --key is a contact of)")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		change, err := readChange(d.args[0])
-		if d.fail(err); err != nil {
+		d.fail(err)
+		if err != nil {
 			return nil
 		}
 		transfer, ok := change.Op.(*entry.Transfer)
@@ -216,7 +217,8 @@ func (d *drafting) signingParty(parties []entry.HolderID) entry.HolderID {
 	}
 	for _, id := range parties {
 		party, err := d.client.Holder(d.ctx, id.String())
-		if d.fail(err); err == nil && slices.ContainsFunc(party.Contacts, signs) {
+		d.fail(err)
+		if err == nil && slices.ContainsFunc(party.Contacts, signs) {
 			return id
 		}
 	}

@@ -44,7 +44,8 @@ func documentEraseCommand() *cobra.Command {
 	}, func(d *drafting) entry.Op {
 		holder := d.holder(d.args[0])
 		found, err := findDocument(d.ctx, d.client, d.args[1:])
-		if d.fail(err); d.err != nil {
+		d.fail(err)
+		if d.err != nil {
 			return nil
 		}
 		// The log would accept either of these, and erase nothing.

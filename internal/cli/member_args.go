@@ -24,7 +24,8 @@ func (d *drafting) holder(name string) entry.HolderID {
 		return entry.HolderID{}
 	}
 	answer, err := d.client.Holder(d.ctx, name)
-	if d.fail(err); err != nil {
+	d.fail(err)
+	if err != nil {
 		return entry.HolderID{}
 	}
 	d.handles = append(d.handles, answer.Handle)
@@ -45,7 +46,8 @@ func (d *drafting) holderOf(r number.Range, name string) entry.HolderID {
 func (d *drafting) contact(name, keyText string) (id entry.HolderID, contact state.Contact) {
 	key := d.publicKey(keyText)
 	holder, err := d.client.Holder(d.ctx, name)
-	if d.fail(err); d.err != nil {
+	d.fail(err)
+	if d.err != nil {
 		return id, contact
 	}
 	for _, contact := range holder.Contacts {

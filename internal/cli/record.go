@@ -36,7 +36,8 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		if holding {
 			op.Name.Kind = entry.KindHolding
 		}
-		if op.Addresses = op.Name.Range; at != "" {
+		op.Addresses = op.Name.Range
+		if at != "" {
 			op.Addresses = d.numbers(at)
 		}
 		op.Holder = d.holderOf(op.Addresses, holder)

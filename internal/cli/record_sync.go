@@ -111,8 +111,10 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 	receipts := map[string]func() []byte{}
 	for i, r := range plan.Apply(cmd.Context(), c, keys...) {
 		step := &result.Steps[i]
-		if step.Outcome = client.OutcomeOf(r.Err); r.Err != nil {
-			if step.Error = r.Err.Error(); client.OutcomeOf(worst) != api.Unknown {
+		step.Outcome = client.OutcomeOf(r.Err)
+		if r.Err != nil {
+			step.Error = r.Err.Error()
+			if client.OutcomeOf(worst) != api.Unknown {
 				worst = r.Err
 			}
 		} else {
@@ -133,7 +135,8 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 
 func (s *recordSync) print(w io.Writer, result syncResult) {
 	for _, step := range result.Steps {
-		if fmt.Fprintln(w, step.Says); step.Error != "" {
+		fmt.Fprintln(w, step.Says)
+		if step.Error != "" {
 			fmt.Fprintf(w, "  %s\n", step.Error)
 		}
 	}

@@ -137,7 +137,8 @@ func (h hindsight) fateOf(p *receipt.Proven) (f fate) {
 		return f
 	}
 	for _, origin := range originsOf(p.Answer) {
-		if f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, origin.Index, entry.ID{}); f.undone() {
+		f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, origin.Index, entry.ID{})
+		if f.undone() {
 			return f
 		}
 	}

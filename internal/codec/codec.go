@@ -83,7 +83,8 @@ func (r *Reader) Bool() bool {
 // Uint consumes an unsigned varint in its shortest form.
 func (r *Reader) Uint() uint64 {
 	v, next := UintAt(r.b, r.at)
-	if r.at = next; next > len(r.b) {
+	r.at = next
+	if next > len(r.b) {
 		r.at = len(r.b)
 		r.Fail(errNumber)
 	}
@@ -120,7 +121,8 @@ func (r *Reader) Range() (rng number.Range) {
 // RangeInto is Range without a copy; see number.DecodeInto.
 func (r *Reader) RangeInto(rng *number.Range) {
 	n := number.DecodeInto(rng, r.Rest())
-	if r.at += n; n == 0 {
+	r.at += n
+	if n == 0 {
 		r.Fail(errors.New("a range is cut short, reversed or of an unknown family"))
 	}
 }

@@ -119,7 +119,8 @@ func writeDifferences(w io.Writer, past Past, v View) (int, error) {
 	}
 	for _, f := range number.Families {
 		lines, err := writeAll(buffered, d.pairs(f), writeRecords)
-		if d.lines += lines; err != nil {
+		d.lines += lines
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -69,7 +69,8 @@ func (l *Log) survey(ctx context.Context, locations []string) error {
 	for i, location := range locations {
 		wg.Go(func() {
 			c, err := archive.OpenCopy(ctx, location, nil)
-			if errs[i] = err; err == nil {
+			errs[i] = err
+			if err == nil {
 				notes[i], files[i] = c.Checkpoints(), c.Records()
 			}
 		})

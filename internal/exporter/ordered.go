@@ -38,7 +38,8 @@ func writeAll[T any](w io.Writer, items iter.Seq[T], format func(io.Writer, []T)
 	}
 	batch := make([]T, 0, batchItems)
 	for item := range items {
-		if batch = append(batch, item); len(batch) == batchItems {
+		batch = append(batch, item)
+		if len(batch) == batchItems {
 			start(batch)
 			batch = make([]T, 0, batchItems)
 		}
@@ -62,14 +63,16 @@ type part struct {
 }
 
 func (p *part) Write(b []byte) (int, error) {
-	if p.held = append(p.held, b...); len(p.held) > batchBytes {
+	p.held = append(p.held, b...)
+	if len(p.held) > batchBytes {
 		p.flush()
 	}
 	return len(b), nil
 }
 
 func (p *part) flush() {
-	if <-p.turn; p.err == nil {
+	<-p.turn
+	if p.err == nil {
 		_, p.err = p.w.Write(p.held)
 	}
 	p.held = p.held[:0]

@@ -107,7 +107,8 @@ func (p *rpslWriter) organisations(v View) {
 	}
 	for id, h := range v.State.Holders() {
 		described := h.Fields.Get(rpsl.FieldOrganisation) != ""
-		if p.load(source{h.Fields, h.Imported}, entry.FieldHandle, rpsl.FieldOrganisation); len(p.attrs) > 0 || described || referred[id] {
+		p.load(source{h.Fields, h.Imported}, entry.FieldHandle, rpsl.FieldOrganisation)
+		if len(p.attrs) > 0 || described || referred[id] {
 			p.object("organisation", p.orgs[id])
 		}
 	}
@@ -124,12 +125,14 @@ func (p *rpslWriter) org(r row) string {
 
 func (p *rpslWriter) row(r row) {
 	if r.holder == entry.Pool {
-		if p.load(r.source); len(p.attrs) > 0 {
+		p.load(r.source)
+		if len(p.attrs) > 0 {
 			p.numbers(r.Range)
 		}
 		return
 	}
-	if p.load(r.source, "org"); namesHolder(r) {
+	p.load(r.source, "org")
+	if namesHolder(r) {
 		p.attrs = append(p.attrs, attr("org", p.org(r)))
 	}
 	if len(r.fields) == 0 {

@@ -233,7 +233,8 @@ func rowRange(typ, start, value string) (number.Range, error) {
 		return number.Parse(start + "/" + value)
 	}
 	count, err := strconv.ParseUint(value, 10, 33)
-	if r.Last = r.First.Add(number.From64(count - 1)); err != nil || count == 0 || !r.Valid() {
+	r.Last = r.First.Add(number.From64(count - 1))
+	if err != nil || count == 0 || !r.Valid() {
 		return r, fmt.Errorf("%.30q is not a possible count of numbers from %s", value, start)
 	}
 	return r, nil

@@ -28,7 +28,8 @@ func (r *Result) Save(path string) error {
 			return err
 		}
 		start, _ := bufio.NewReader(old).Peek(len(manifestKind))
-		if _ = old.Close(); len(start) > 0 && string(start) != manifestKind {
+		_ = old.Close()
+		if len(start) > 0 && string(start) != manifestKind {
 			return fmt.Errorf("%s exists and is not a manifest; choose another name", path)
 		}
 	}

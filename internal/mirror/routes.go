@@ -64,7 +64,8 @@ func (m *Mirror) Handler() http.Handler {
 // monitored returns the tiled log under /ORIGIN-HASH/, if path lies there.
 func (m *Mirror) monitored(path string) (prefix string, log http.Handler) {
 	for _, e := range m.store.Chain().Epochs() {
-		if prefix = "/" + witness.OriginHash(e.Origin); strings.HasPrefix(path, prefix+"/") {
+		prefix = "/" + witness.OriginHash(e.Origin)
+		if strings.HasPrefix(path, prefix+"/") {
 			return prefix, m.tiled(e.Origin)
 		}
 	}

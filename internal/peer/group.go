@@ -65,7 +65,8 @@ func NewGroup(key *sig.PrivateKey, members []Member, operators []sig.PublicKey) 
 		}
 		g.clients = append(g.clients, newClient(cert, m))
 	}
-	if g.self = g.Number(key.Public()); g.self == 0 {
+	g.self = g.Number(key.Public())
+	if g.self == 0 {
 		return nil, fmt.Errorf("this replica's key %s is not among the peers: list every replica, this one too", key.Public())
 	}
 	return g, nil

@@ -157,7 +157,8 @@ func (r *recovery) readDraft() error {
 		r.Ruling = cmp.Or(r.Ruling, &drafted)
 		r.Irregular = cmp.Or(r.Irregular, r.Ruling.Irregular, drafted.Irregular)
 	}
-	if r.Draft = (audit.Draft{}); r.Ruling != nil {
+	r.Draft = (audit.Draft{})
+	if r.Ruling != nil {
 		r.Draft = *r.Ruling
 	}
 	r.Draft.Irregular = cmp.Or(r.Irregular, r.Draft.Irregular)

@@ -39,7 +39,8 @@ type judgment struct {
 }
 
 func (j *judgment) encode() {
-	if j.body = j.body[:0]; j.change.Op != nil {
+	j.body = j.body[:0]
+	if j.change.Op != nil {
 		j.body = entry.AppendSignatures(j.change.AppendBody(j.body), nil)
 	}
 	j.action = appendAction(j.action[:0], j.body, j.signers)
@@ -115,7 +116,8 @@ func (c *judge) own(tape, base *spill.Tape) *spill.Tape {
 
 func (c *judge) repair(a *rules.Act) {
 	c.repairs = c.own(c.repairs, c.base.repairs)
-	if c.repairs.Add(a.Index, appendWhole(nil, stage.NewAction(a))); c.claims != nil {
+	c.repairs.Add(a.Index, appendWhole(nil, stage.NewAction(a)))
+	if c.claims != nil {
 		c.claims.Lapse(a.Op)
 	}
 }

@@ -101,7 +101,8 @@ func (l *Ledger) Between(place, end int) iter.Seq[*Line] {
 	return func(yield func(*Line) bool) {
 		var line Line
 		for c := l.lines.At(place); !c.Done() && c.Place < end; c.Next() {
-			if line = readLine(c.Record); !yield(&line) {
+			line = readLine(c.Record)
+			if !yield(&line) {
 				return
 			}
 		}

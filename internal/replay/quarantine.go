@@ -42,7 +42,8 @@ func (r *run) newLedgerWriter() *ledgerWriter {
 var noAction = appendWhole(nil, Action{})
 
 func (w *ledgerWriter) write(v *verdict.Verdict, action []byte) {
-	if w.keep(v.Index); w.next != nil && w.next.Index == v.Index {
+	w.keep(v.Index)
+	if w.next != nil && w.next.Index == v.Index {
 		w.next, _ = w.earlier.From(v.Index + 1)
 	}
 	w.add(v, action)
@@ -60,7 +61,8 @@ func (w *ledgerWriter) finish(into *Result) error {
 }
 
 func (r *Result) setLedger(l *Ledger) error {
-	if r.Ledger, r.Quarantine = l, nil; l.Len() <= verdict.MaxListed {
+	r.Ledger, r.Quarantine = l, nil
+	if l.Len() <= verdict.MaxListed {
 		r.Quarantine = l.List()
 	}
 	return l.Err()
@@ -100,7 +102,8 @@ func (r *run) claimsOf(l *Ledger, repairs *spill.Tape, epoch int) *verdict.Judge
 		}
 		op := opOf(line.action)
 		if undone != nil {
-			if line.Skipped = beyond(op, &line.Verdict, undone.Skipped); !line.Partly() {
+			line.Skipped = beyond(op, &line.Verdict, undone.Skipped)
+			if !line.Partly() {
 				continue
 			}
 		}

@@ -134,7 +134,8 @@ type Result struct {
 const maxBad = 1 << 22
 
 func (r *Result) noteBad(bad []BadSignature) {
-	if r.forgot = r.forgot || len(r.bad)+len(bad) > maxBad; r.forgot {
+	r.forgot = r.forgot || len(r.bad)+len(bad) > maxBad
+	if r.forgot {
 		r.bad = nil
 	} else {
 		r.bad = append(r.bad, bad...)
@@ -186,7 +187,8 @@ func nothingYet() *Result { return &Result{State: state.Empty()} }
 // startOver goes on without From, but for leaving out the documents that it knew of.
 func (r *run) startOver() {
 	known, documents := r.From.Size, r.Documents
-	if r.From = nil; documents != nil {
+	r.From = nil
+	if documents != nil {
 		r.Documents = func(first uint64, needed []Document) {
 			if min(first+ChunkSize, r.Size) > known {
 				documents(first, slices.DeleteFunc(needed, func(d Document) bool { return d.Index < known }))

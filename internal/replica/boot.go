@@ -193,7 +193,8 @@ func (r *Replica) opening(chain *trust.Chain) (tree checkpoint.Tree, err error) 
 			return tree, err
 		}
 		for _, b := range entries {
-			if at++; bytes.Equal(b, seal) {
+			at++
+			if bytes.Equal(b, seal) {
 				root, err := log.Root(at)
 				return checkpoint.Tree{Size: at, Root: root}, err
 			}

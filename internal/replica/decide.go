@@ -62,7 +62,8 @@ func prepare(s server.Submission) submission {
 	}
 	out.documents = map[entry.Hash][]byte{}
 	for _, d := range needed {
-		if out.documents[d.Hash] = sent[d.Hash]; sent[d.Hash] == nil {
+		out.documents[d.Hash] = sent[d.Hash]
+		if sent[d.Hash] == nil {
 			out.fault = documentFault("the change names document %s: send it along", d.Hash)
 		}
 	}

@@ -48,7 +48,8 @@ func (l *leader) reclaim(ahead ...trust.Cosigner) (moved bool, err error) {
 	}
 	for err == nil {
 		var p *point
-		if p, err = l.nextStray(s); p == nil {
+		p, err = l.nextStray(s)
+		if p == nil {
 			break
 		}
 		l.log.Warn("taking back a round that cosigners were shown", "from", p.round.from.Size, "to", p.size())

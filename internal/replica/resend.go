@@ -62,7 +62,8 @@ func (rc *recentChanges) find(id entry.ID) (index uint64, ok bool) {
 func (rc *recentChanges) search(id entry.ID) (index uint64, ok bool, from uint64) {
 	rc.mu.RLock()
 	defer rc.mu.RUnlock()
-	if index, ok = rc.young[[16]byte(id[:])]; !ok {
+	index, ok = rc.young[[16]byte(id[:])]
+	if !ok {
 		index, ok = rc.old[[16]byte(id[:])]
 	}
 	return index, ok, rc.from

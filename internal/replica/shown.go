@@ -106,7 +106,8 @@ func (s *shown) count(heard gate.Survey) {
 			sizes = append(sizes, tree.Size)
 		}
 	}
-	if slices.Sort(sizes); mirrors.Quorum > 0 && len(sizes) >= mirrors.Quorum {
+	slices.Sort(sizes)
+	if mirrors.Quorum > 0 && len(sizes) >= mirrors.Quorum {
 		s.floor = max(s.floor, sizes[len(sizes)-mirrors.Quorum])
 	}
 }
@@ -171,7 +172,8 @@ func (r *Replica) fetchStray(ctx context.Context, chain *trust.Chain, saved uint
 			}
 		})
 	}
-	if wg.Wait(); len(found) == 0 {
+	wg.Wait()
+	if len(found) == 0 {
 		if dropped := r.findDropped(outer, saved, tree); dropped != nil {
 			return dropped, nil
 		}

@@ -127,7 +127,8 @@ type pacedFile struct {
 }
 
 func (p *pacedFile) Write(b []byte) (int, error) {
-	if p.dirty += len(b); p.dirty > 8<<20 {
+	p.dirty += len(b)
+	if p.dirty > 8<<20 {
 		durable.Sync(p.file)
 		p.dirty = len(b)
 	}

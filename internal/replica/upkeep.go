@@ -47,7 +47,8 @@ func (l *leader) openEpoch(u upkeepRequest) error {
 	}
 	l.refuse(errors.New("the next epoch is being opened"))
 	err = l.propose(p)
-	if u.done <- err; err != nil {
+	u.done <- err
+	if err != nil {
 		return err
 	}
 	l.log.Info("opening an epoch", "epoch", u.record.Epoch)

@@ -53,7 +53,8 @@ func (d *Disclosure) Add(name, value string) (personal bool) {
 		d.fields[name] = field
 	}
 	field.Values++
-	if personal = Personal(name, value); personal {
+	personal = Personal(name, value)
+	if personal {
 		field.Personal++
 	}
 	return personal

@@ -93,7 +93,8 @@ func Remark(name, value string) string {
 
 func appendLine[T Text](b []byte, name, value T) []byte {
 	const padding = "               "
-	if b = append(append(b, name...), ':'); len(value) > 0 {
+	b = append(append(b, name...), ':')
+	if len(value) > 0 {
 		b = append(append(b, padding[min(len(name), len(padding)-1):]...), value...)
 	}
 	return append(b, '\n')

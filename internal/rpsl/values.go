@@ -31,7 +31,8 @@ func Word(value string) string {
 func Name(value string) string {
 	for line := range strings.SplitSeq(value, "\n") {
 		name, _, _ := strings.Cut(" "+line+" ", " # ")
-		if name = strings.TrimSpace(name); name != "" {
+		name = strings.TrimSpace(name)
+		if name != "" {
 			return name
 		}
 	}

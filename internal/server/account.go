@@ -71,7 +71,8 @@ func (l *ledger) close(address netip.Prefix, a *account) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.connections--
-	if a.connections--; a.connections > 0 {
+	a.connections--
+	if a.connections > 0 {
 		return
 	}
 	// The account outlives its connections until its rate has refilled, so

@@ -39,7 +39,8 @@ func (s *Server) Answer(c net.Conn, request string, long bool, write func(*readi
 	}
 	r := reading.Begin(v.head(), v.State, request)
 	defer r.Free()
-	if write(r); r.Err() != nil {
+	write(r)
+	if r.Err() != nil {
 		return s.public(request, r.Err())
 	}
 	if !Spend(c, r.Cost()) {

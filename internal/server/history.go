@@ -53,7 +53,8 @@ func historyRequest(ctx *fasthttp.RequestCtx) (q logindex.Request, err error) {
 	}
 	if ctx.QueryArgs().Has("limit") {
 		limit, err := intArg(ctx, "limit")
-		if q.Limit = int(limit); err != nil || limit == 0 || limit > history.MaxLimit {
+		q.Limit = int(limit)
+		if err != nil || limit == 0 || limit > history.MaxLimit {
 			return q, failure(api.CodeBadRequest, "limit must be 1 to %d", history.MaxLimit)
 		}
 	}

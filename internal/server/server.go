@@ -153,7 +153,8 @@ func (s *Server) Serve(ctx context.Context, ln net.Listener) error { return s.se
 // serve gives the requests that are under way when ctx ends a second to finish.
 func (s *Server) serve(ctx context.Context, web *fasthttp.Server, ln net.Listener) error {
 	go memory.ExpectFiles(s.limits.Connections)
-	if ln = s.Limit(sockets{ln}); s.tls != nil {
+	ln = s.Limit(sockets{ln})
+	if s.tls != nil {
 		ln = tls.NewListener(ln, s.tls)
 	}
 	failed := make(chan error, 1)

@@ -58,7 +58,8 @@ func newSocket(c net.Conn) net.Conn {
 func (t *transfer) call(trap, fd uintptr) syscall.Errno {
 	for {
 		n, _, errno := syscall.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)), syscall.MSG_NOSIGNAL, 0, 0)
-		if t.moved, t.errno = max(0, int(n)), errno; errno != syscall.EINTR {
+		t.moved, t.errno = max(0, int(n)), errno
+		if errno != syscall.EINTR {
 			return errno
 		}
 	}
@@ -91,10 +92,12 @@ func (s *socket) Write(b []byte) (sent int, err error) {
 	if len(b) <= smallReply {
 		s.out.buffer = b
 		err = s.raw.Write(s.out.try)
-		if s.out.buffer = nil; err != nil {
+		s.out.buffer = nil
+		if err != nil {
 			return 0, err
 		}
-		if sent = s.out.moved; sent == len(b) {
+		sent = s.out.moved
+		if sent == len(b) {
 			return sent, nil
 		}
 	}

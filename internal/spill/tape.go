@@ -160,7 +160,8 @@ func (t *Tape) At(place int) *Cursor {
 func (c *Cursor) Done() bool { return c.Place >= c.tape.Len() }
 
 func (c *Cursor) load(block int) {
-	if c.Place, c.floor = block*blockSize, ^uint64(0); !c.Done() {
+	c.Place, c.floor = block*blockSize, ^uint64(0)
+	if !c.Done() {
 		c.rest = c.tape.block(block, &c.buffer)
 		c.read()
 		c.floor = c.Key
@@ -179,7 +180,8 @@ func (c *Cursor) read() {
 // Next moves to the next record.
 func (c *Cursor) Next() {
 	floor := c.Key + 1
-	if c.Place++; len(c.rest) > 0 {
+	c.Place++
+	if len(c.rest) > 0 {
 		c.read()
 	} else if !c.Done() {
 		c.load(c.Place / blockSize)

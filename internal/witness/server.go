@@ -53,7 +53,8 @@ func (h *hostCounts) track(conn net.Conn, state http.ConnState) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if state == http.StateNew {
-		if h.open[host]++; h.open[host] > maxConnectionsPerHost {
+		h.open[host]++
+		if h.open[host] > maxConnectionsPerHost {
 			_ = conn.Close()
 		}
 	} else if h.open[host]--; h.open[host] == 0 {

@@ -201,7 +201,8 @@ func (w *Witness) latest(_ http.ResponseWriter, r *http.Request) (_ []byte, err 
 	if l := w.foreign[hash]; l != nil {
 		last = l.latest()
 	} else if w.store != nil {
-		if last = w.store.Latest(); last != nil && OriginHash(last.Origin) != hash {
+		last = w.store.Latest()
+		if last != nil && OriginHash(last.Origin) != hash {
 			if last, err = w.lastOfEarlierEpoch(r, hash); err != nil {
 				return nil, err
 			}

@@ -101,7 +101,8 @@ func (l *Log) load() error {
 			return err
 		}
 	}
-	if l.holes = holes.Within(0, l.size()); rebuilt || len(l.holes) != len(holes) {
+	l.holes = holes.Within(0, l.size())
+	if rebuilt || len(l.holes) != len(holes) {
 		return writeTree(l.dir, chunks, l.holes)
 	}
 	return nil

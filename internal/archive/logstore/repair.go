@@ -107,7 +107,8 @@ func (l *Log) checkSealed(ctx context.Context, n, first, end uint64, visit func(
 		rest := buf.Reset(int((chunk+1)*segment.ChunkSize - at))
 		borrowed, err := l.readChunk(at, rest, &buf)
 		visit(at, rest)
-		if fault = cmp.Or(fault, err); borrowed > 0 || err == nil {
+		fault = cmp.Or(fault, err)
+		if borrowed > 0 || err == nil {
 			if err := rewrite(); err != nil {
 				return err
 			}

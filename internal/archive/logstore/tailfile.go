@@ -127,7 +127,8 @@ func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
 		} else if err != nil {
 			return err
 		}
-		if skipped++; step > 1 {
+		skipped++
+		if step > 1 {
 			position, entry := int(binary.BigEndian.Uint16(b)), b[frameLen:]
 			visit(frame{position, offset, entry, crc32.Checksum(entry, castagnoli) == binary.BigEndian.Uint32(b[8:])})
 			next, skipped = position+1, 0

@@ -65,7 +65,8 @@ func someRange(r *rand.Rand) number.Range {
 func someRecordOp(r *rand.Rand, holder entry.HolderID) *entry.RecordOp {
 	op := &entry.RecordOp{Action: entry.CodeCreateRecord + entry.Code(r.IntN(3)), Holder: holder}
 	op.Name = entry.Name{Kind: entry.Kind(r.IntN(2)), Range: someRange(r)}
-	if op.Addresses = op.Name.Range; r.IntN(20) == 0 {
+	op.Addresses = op.Name.Range
+	if r.IntN(20) == 0 {
 		op.Addresses.Last = op.Addresses.First
 	}
 	if op.Action != entry.CodeDeleteRecord {

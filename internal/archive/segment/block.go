@@ -117,7 +117,8 @@ func appendColumn(dst, column []byte, compressors *sync.Pool, scratch *[]byte) [
 	if compressors != nil {
 		z := compressors.Get().(*zstd.Encoder)
 		defer compressors.Put(z)
-		if *scratch = z.EncodeAll(column, (*scratch)[:0]); len(*scratch) < len(column) {
+		*scratch = z.EncodeAll(column, (*scratch)[:0])
+		if len(*scratch) < len(column) {
 			stored = *scratch
 		}
 	}

@@ -191,7 +191,8 @@ func (e *blockEncoder) addOther(c *entry.Change, body []byte) {
 		if !ok && len(parties) > 0 && e.words.count() < maxWords {
 			word, ok = e.words.pair(parties[0], s.Key), true
 		}
-		if e.columns[colOther] = codec.AppendBool(e.columns[colOther], ok); ok {
+		e.columns[colOther] = codec.AppendBool(e.columns[colOther], ok)
+		if ok {
 			e.putWord(word)
 		} else {
 			e.put(colRandom, s.Key[:]...)

@@ -69,7 +69,8 @@ func (f *Fetcher) readAhead() {
 		e.done = make(chan struct{})
 		go func() {
 			defer close(e.done)
-			if e.search = f.newSearch(r.ctx, chunk); e.search != nil {
+			e.search = f.newSearch(r.ctx, chunk)
+			if e.search != nil {
 				e.search.readEarly()
 			}
 		}()

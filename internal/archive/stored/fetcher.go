@@ -153,7 +153,8 @@ func (s *search) mix(kept []*copyOf, doubted []int, untried bool, accepts func(*
 			continue
 		}
 		var ok bool
-		if mixture.Packed, ok = compared.Mend(i, mixture.buf); !ok {
+		mixture.Packed, ok = compared.Mend(i, mixture.buf)
+		if !ok {
 			continue
 		}
 		if accepts(&mixture.Packed) {

@@ -117,7 +117,8 @@ func (s *search) read(source int) *copyOf {
 		c.err = segment.ErrAbsent
 		return c
 	}
-	if c.buf = s.f.chunks.get(at.Length); c.buf == nil {
+	c.buf = s.f.chunks.get(at.Length)
+	if c.buf == nil {
 		c.err = errTooLarge
 		return c
 	}

@@ -107,7 +107,8 @@ func (c *blockCache) ask(hash merkle.Hash, read func() [][]byte) *block {
 		i, c.blocks = len(c.blocks), append(c.blocks, &block{hash: hash, bundles: sync.OnceValue(read)})
 	}
 	b := c.blocks[i]
-	if b.asked++; b.asked == blockTiles {
+	b.asked++
+	if b.asked == blockTiles {
 		c.blocks = slices.Delete(c.blocks, i, i+1)
 	}
 	return b

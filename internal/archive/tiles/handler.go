@@ -104,7 +104,8 @@ func (h handler) read(t tlog.Tile) (body []byte, err error) {
 		}
 		return body, err
 	}
-	if body = h.blocks.bundle(h.log, t); body != nil {
+	body = h.blocks.bundle(h.log, t)
+	if body != nil {
 		return body, nil
 	}
 	bundles, err := cut(h.log, first, t.W, maxBundle)

@@ -112,7 +112,8 @@ func Find(ev Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, error) {
 			if len(h.Within) < ev.Quorum || slices.ContainsFunc(h.Outside, func(b Branch) bool { return b.Cosigned }) {
 				continue
 			}
-			if excluded = ev.weigh(h, pool); !excluded {
+			excluded = ev.weigh(h, pool)
+			if !excluded {
 				return h, nil
 			}
 			break // A longer head would hold the same unwitnessed entries.

@@ -23,7 +23,8 @@ func demoCommand() *cobra.Command {
 			if options.Dir, err = freshDir(options.Dir); err != nil {
 				return err
 			}
-			if options.Narration = cmd.OutOrStdout(); command.WantsJSON(cmd) {
+			options.Narration = cmd.OutOrStdout()
+			if command.WantsJSON(cmd) {
 				options.Narration = cmd.ErrOrStderr()
 			}
 			r, err := demo.Run(cmd.Context(), options)

@@ -18,7 +18,8 @@ func portRange() (lowest, highest int) {
 	if setting, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		_, _ = fmt.Sscan(string(setting), &first, &last)
 	}
-	if lowest = 10000; 65535-last > max(first-lowest, 5000) {
+	lowest = 10000
+	if 65535-last > max(first-lowest, 5000) {
 		return last + 1, 65535
 	}
 	return lowest, max(first-1, lowest+5000)
@@ -43,7 +44,8 @@ func FreePorts(n int) ([]string, error) {
 	lowest, highest := portRange()
 	var free []string
 	for _, block := range rand.Perm((highest - lowest + 1) / blockSize) {
-		if free = append(free, claimBlock(lowest+block*blockSize)...); len(free) >= n {
+		free = append(free, claimBlock(lowest+block*blockSize)...)
+		if len(free) >= n {
 			return free[:n], nil
 		}
 	}

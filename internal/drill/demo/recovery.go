@@ -118,7 +118,8 @@ func (s *story) confirmOffline() error {
 	if err := errors.Join(errText, errJSON); err != nil {
 		return err
 	}
-	if s.quote(text); len(answer.Changes) != 1 || !slices.Equal(answer.Changes[0].Causes, []uint64{s.forgedContact}) {
+	s.quote(text)
+	if len(answer.Changes) != 1 || !slices.Equal(answer.Changes[0].Causes, []uint64{s.forgedContact}) {
 		return errors.New("explain does not lead back to the forged contact")
 	}
 	return nil

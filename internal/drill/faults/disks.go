@@ -34,7 +34,8 @@ func damage(do harm) func(*run) (blow, error) {
 		}
 		replicas = append(replicas, r.take(r.cluster.Replicas, min(room, 1+r.random.IntN(2))-len(replicas))...)
 		r.wounded = append(r.wounded, replicas...)
-		if nodes = append(replicas, nodes...); len(nodes) == 0 {
+		nodes = append(replicas, nodes...)
+		if len(nodes) == 0 {
 			return blow{}, noVictim
 		}
 		if err := r.crash(nodes...); err != nil {
@@ -212,7 +213,8 @@ func failingDisk(fail func(pid int) (mend func() error, err error)) func(*run) (
 			if err != nil {
 				return blow{}, errors.Join(err, lift())
 			}
-			if mends = append(mends, mend); n.Role != cluster.Replica {
+			mends = append(mends, mend)
+			if n.Role != cluster.Replica {
 				r.network.alter(func() { r.network.diskless[n] = r.network.asked })
 			}
 		}

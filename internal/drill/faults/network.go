@@ -161,7 +161,8 @@ func (n *network) join(p *pipe) {
 	}
 	defer end()
 	go func() {
-		if n.pump(p, way{p.to, p.from}, p.far, p.near); n.lateOf(p) == nil {
+		n.pump(p, way{p.to, p.from}, p.far, p.near)
+		if n.lateOf(p) == nil {
 			end()
 		}
 	}()
@@ -240,7 +241,8 @@ func (n *network) noteRound(from *cluster.Node, body []byte) (point promises.Poi
 	point = promises.Point{Node: from.Name, Epoch: trust.NumberOf(request.Signed.Checkpoint).Epoch, Tree: request.Signed.Tree}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.asker = from; from == n.muted {
+	n.asker = from
+	if from == n.muted {
 		n.strayed[point] = true
 	} else if !n.strayed[point] {
 		n.mustLast(point)

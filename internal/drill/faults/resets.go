@@ -106,7 +106,8 @@ func (r *run) resetsWithoutQuorum() (blow, error) {
 	last := make(chan struct{})
 	stop := r.keepResetting(last)
 	b, err := r.longQuorumLoss()
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		close(last)
 		return b, err
 	}

@@ -94,7 +94,8 @@ func (c *composer) upperOp(m *move) entry.Op {
 		return &entry.BindKeys{Bindings: []entry.Binding{{Holder: h.id, Key: owner.Public}, {Holder: h.id, Key: c.keyring.key(h.staff).Public}}}
 	case moveAllocate, moveTransfer:
 		op := &entry.Transfer{To: c.members[m.buyer].id, Range: c.layout.blocks[m.subject].Range, KeepAssignments: m.flag, Expires: c.expiry(m.at)}
-		if op.From = h.id; m.kind == moveAllocate {
+		op.From = h.id
+		if m.kind == moveAllocate {
 			op.From, c.signers = entry.Pool, c.signers[:0]
 		}
 		c.signers = append(c.signers, c.keyring.key(c.members[m.buyer].owner), registrar)

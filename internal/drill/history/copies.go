@@ -172,7 +172,8 @@ func alterDocument(dir string, index uint64) error {
 	n := index / segment.Size
 	var pack []document.Document
 	err := document.NewDir(dir).Scan(n*segment.Size, (n+1)*segment.Size, func(k document.Key, data []byte) {
-		if data = slices.Clone(data); k.Index == index {
+		data = slices.Clone(data)
+		if k.Index == index {
 			data[len(data)-1] ^= 1
 		}
 		pack = append(pack, document.Document{Key: k, Data: data})

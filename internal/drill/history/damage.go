@@ -45,7 +45,8 @@ func damageAll(ctx context.Context, s *scene) error {
 		if err == nil && !slices.Contains(keepers, source.Name) {
 			err = s.alter(source.Name, common, rehash, flipBit)
 		}
-		if source.Agreed, source.Damaged = 0, true; err != nil {
+		source.Agreed, source.Damaged = 0, true
+		if err != nil {
 			return err
 		}
 	}
@@ -53,7 +54,8 @@ func damageAll(ctx context.Context, s *scene) error {
 }
 
 func flipBit(pair [][]byte) {
-	if pair[0] = slices.Clone(pair[0]); len(pair[0]) > 0 {
+	pair[0] = slices.Clone(pair[0])
+	if len(pair[0]) > 0 {
 		pair[0][len(pair[0])/2] ^= 0x10
 	}
 }

@@ -96,7 +96,8 @@ func newExpected(w *world) *Expected {
 }
 
 func (e *Expected) addVerdicts(more verdict.List) {
-	if e.Verdicts = append(e.Verdicts, more...); len(more) > 0 {
+	e.Verdicts = append(e.Verdicts, more...)
+	if len(more) > 0 {
 		slices.SortFunc(e.Verdicts, func(a, b verdict.Verdict) int { return cmp.Compare(a.Index, b.Index) })
 	}
 }

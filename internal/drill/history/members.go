@@ -49,7 +49,8 @@ func (p *planner) contact(m *move) {
 // rotate adds a holder's next staff key, or removes the one that it replaced.
 func (p *planner) rotate(m *move, holder int32) {
 	h, d := &p.members[holder], &p.dossiers[holder]
-	if m.holder = holder; h.leaving != 0 {
+	m.holder = holder
+	if h.leaving != 0 {
 		m.kind, m.key, h.leaving = moveRemoveContact, h.leaving, 0
 		d.leaving, p.removals = contactMoves{}, append(p.removals, removal{m.at, holder, m.key})
 		return

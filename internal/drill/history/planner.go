@@ -123,7 +123,8 @@ func (p *planner) write(m *move, kind moveKind, n int32) *slot {
 	s := &p.slots[n]
 	m.kind, m.subject, m.holder = kind, n, p.owners[s.block]
 	m.at = p.lag(m.at, s)
-	if m.key = p.members[m.holder].staff; p.shape.keyLife == 0 && p.dice.oneIn(4) {
+	m.key = p.members[m.holder].staff
+	if p.shape.keyLife == 0 && p.dice.oneIn(4) {
 		m.key = p.members[m.holder].owner
 	}
 	return s
@@ -176,7 +177,8 @@ type lookahead struct {
 func (p *planner) pick(l *lookahead) int32 {
 	if l.left == 0 {
 		for i := range l.slots {
-			if l.slots[i] = int32(p.dice.below(len(p.slots))); l.skewed {
+			l.slots[i] = int32(p.dice.below(len(p.slots)))
+			if l.skewed {
 				l.slots[i] = int32(p.dice.skewed(len(p.slots)))
 			}
 		}

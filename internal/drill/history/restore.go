@@ -74,7 +74,8 @@ func (r *restorer) records() error {
 		// Gathering a block's slots first lets their fetches overlap.
 		slots = slots[:0]
 		for _, n := range r.layout.placesOf(block) {
-			if slots = append(slots, slot{}); int(n) < len(r.slots) {
+			slots = append(slots, slot{})
+			if int(n) < len(r.slots) {
 				slots[len(slots)-1] = r.slots[n]
 			}
 		}

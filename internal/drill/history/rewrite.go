@@ -46,7 +46,8 @@ func (s *scene) rewrite(ctx context.Context, name string, from uint64, insert bo
 		s.expected.Unwitnessed = append(s.expected.Unwitnessed, forgery.ID())
 	}
 	next, end := from+1, source.Agreed
-	if source.Agreed = from; insert {
+	source.Agreed = from
+	if insert {
 		next = from
 	}
 	err := s.change(name, func(a *archive.Archive) error {

@@ -129,7 +129,8 @@ func (s *scribe) fillChunk(first, end uint64) error {
 
 func (s *scribe) writeChange() error {
 	var m move
-	if s.next(&m); m.kind == movePlot {
+	s.next(&m)
+	if m.kind == movePlot {
 		st := s.plot.steps[m.subject]
 		s.arena, s.pack = append(s.arena, st.bytes...), appendDocuments(s.pack, m.at, st.documents)
 		return st.corrupt(s.txn)

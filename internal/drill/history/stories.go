@@ -126,7 +126,8 @@ func (p *plot) repeat(n int, part func(i int)) {
 	i := 0
 	var next func()
 	next = func() {
-		if part(i); i+1 < n {
+		part(i)
+		if i+1 < n {
 			i++
 			p.later(next)
 		}

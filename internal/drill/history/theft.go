@@ -145,7 +145,8 @@ func plainTheft(t *theft) func() {
 		keep := t.dice.oneIn(2)
 		stolen := t.steal(r, keep)
 		t.holds(t.victim, r)
-		if t.probe.Stolen = r; assigned && keep {
+		t.probe.Stolen = r
+		if assigned && keep {
 			t.later(func() { t.edit(t.thief, r, "descr").onBadTitle(stolen) })
 		}
 	}

@@ -39,7 +39,8 @@ type showing struct {
 func (w *world) retained() []showing {
 	list := []showing{{size: w.start.size, at: w.sealTime(0)}}
 	for c, next := w.start, uint64(0); !c.done(); {
-		if c.finishBatch(); c.batches < next && !c.done() {
+		c.finishBatch()
+		if c.batches < next && !c.done() {
 			continue
 		}
 		at := w.sealTime(c.batches)

@@ -72,7 +72,8 @@ func (l *liar) story(low, high uint64, limit int) ([]*checkpoint.Signed, error) 
 			trees = []checkpoint.Tree{l.invent(max(after+1, g.Last.Size))}
 		}
 	case Phantom:
-		if after = g.Last.Size; trees == nil {
+		after = g.Last.Size
+		if trees == nil {
 			trees = []checkpoint.Tree{l.invent(after + 1000)}
 		}
 	default:

@@ -52,7 +52,8 @@ func (r *run) prepareUpdates(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.authors.writable = r.writable(); len(r.authors.writable) == 0 {
+	r.authors.writable = r.writable()
+	if len(r.authors.writable) == 0 {
 		return errors.New("no holder for which the trustees may act holds any numbers: import some")
 	}
 	r.authors.busy = make([]atomic.Bool, len(r.authors.writable))
@@ -80,7 +81,8 @@ func (r *run) bindKeys(ctx context.Context) error {
 			continue
 		}
 		key := sig.KeyFromSeed(entry.Sum("cadastre/load-key/v1\n", slices.Concat(secret[:], a.Holder.ID[:])))
-		if r.authors.keys[i] = key; !slices.ContainsFunc(a.Holder.Contacts, func(c state.Contact) bool { return c.Key == key.Public() }) {
+		r.authors.keys[i] = key
+		if !slices.ContainsFunc(a.Holder.Contacts, func(c state.Contact) bool { return c.Key == key.Public() }) {
 			missing = append(missing, entry.Binding{Holder: a.Holder.ID, Key: key.Public()})
 		}
 	}

@@ -137,7 +137,8 @@ func (cat *catalog) parts() (parts []number.Range) {
 				continue
 			}
 			// Two holdings on each side keep a part from being one record's exact range.
-			if count++; count > size && i+1 < len(cat.holdings) && cat.holdings[i+1].Family == family &&
+			count++
+			if count > size && i+1 < len(cat.holdings) && cat.holdings[i+1].Family == family &&
 				(cat.holdings[i-1].holder != h.holder || !cat.holdings[i-1].Abuts(h.Range)) {
 				below, _ := rest.Below(h.Range)
 				parts, rest.First, count = append(parts, below), h.First, 1
@@ -154,7 +155,8 @@ func (cat *catalog) link() {
 		for r.outer = int32(i - 1); r.outer >= 0 && !cat.records[r.outer].Range.Overlaps(r.Range); {
 			r.outer = cat.records[r.outer].outer
 		}
-		if r.holder = -1; r.outer >= 0 && cat.records[r.outer].Range.Contains(r.Range) {
+		r.holder = -1
+		if r.outer >= 0 && cat.records[r.outer].Range.Contains(r.Range) {
 			r.holder = cat.records[r.outer].holder
 		} else if h := cat.holdingOf(r.Range); h != nil {
 			r.holder = h.holder

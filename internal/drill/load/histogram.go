@@ -33,7 +33,8 @@ func (h *histogram) total() (n int64) {
 func (h *histogram) quantile(q float64) float64 {
 	left := int64(math.Ceil(q * float64(h.total())))
 	for i := 0; left > 0; i++ {
-		if left -= h.counts[i].Load(); left <= 0 {
+		left -= h.counts[i].Load()
+		if left <= 0 {
 			shift := max(0, i>>precision-1)
 			return float64(uint64(i-shift<<precision+1)<<shift) / 1000
 		}

@@ -61,14 +61,16 @@ func (cat *catalog) judgeCovering(r number.Range, a *state.Answer, size uint64) 
 	shown := 0
 	for i := range a.Records {
 		if got := &a.Records[i]; !ignored(got) {
-			if shown++; !ignored(&a.Records[0]) && got.Range.Span().Less(a.Records[0].Range.Span()) {
+			shown++
+			if !ignored(&a.Records[0]) && got.Range.Span().Less(a.Records[0].Range.Span()) {
 				return fmt.Errorf("%s is more specific than its first record", got.Name)
 			}
 		}
 	}
 	for i := range cat.covering(r) {
 		at := slices.IndexFunc(a.Records, func(got state.Record) bool { return got.Name == cat.records[i].Name })
-		if shown--; at < 0 {
+		shown--
+		if at < 0 {
 			return fmt.Errorf("it lacks %s", cat.records[i].Name)
 		}
 		if err := cat.judgeRecord(int(i), &a.Records[at], size); err != nil {

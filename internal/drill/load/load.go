@@ -157,7 +157,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 func (r *run) fault(what fmt.Stringer, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.wrong++; len(r.samples) < maxWrong {
+	r.wrong++
+	if len(r.samples) < maxWrong {
 		r.samples = append(r.samples, fmt.Sprintf("%s: %v", what, err))
 	}
 }

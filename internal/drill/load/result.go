@@ -71,7 +71,8 @@ func (r *run) result(reads, writes *schedule, usage []Usage) *Result {
 		result.LookupMaxBySecond = append(result.LookupMaxBySecond, r.slowest[i].Load())
 	}
 	for _, u := range usage {
-		if result.Cores[u.Role] += u.Cores; u.Role == "replica" {
+		result.Cores[u.Role] += u.Cores
+		if u.Role == "replica" {
 			result.Replicas = append(result.Replicas, u)
 		}
 	}

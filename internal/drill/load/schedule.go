@@ -41,7 +41,8 @@ func (s *schedule) planned(n int64) time.Time {
 // claim takes the next request, if its time has come.
 func (s *schedule) claim() (n int64, ok bool) {
 	for now := time.Since(s.start); ; {
-		if n = s.next.Load(); n >= s.requests || float64(n)*s.gap > float64(now) {
+		n = s.next.Load()
+		if n >= s.requests || float64(n)*s.gap > float64(now) {
 			return 0, false
 		}
 		if s.next.CompareAndSwap(n, n+1) {

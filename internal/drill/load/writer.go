@@ -55,11 +55,13 @@ func (r *run) choose(d dice) update {
 		if try >= 4 {
 			slot = d.IntN(len(a.writable))
 		}
-		if u.record = a.writable[slot]; a.busy[slot].CompareAndSwap(false, true) {
+		u.record = a.writable[slot]
+		if a.busy[slot].CompareAndSwap(false, true) {
 			u.slot = slot
 		}
 	}
-	if u.name = r.catalog.records[u.record].Name; share >= 8 {
+	u.name = r.catalog.records[u.record].Name
+	if share >= 8 {
 		return u
 	}
 	name := entry.Name{Kind: entry.KindAssignment, Range: someNumber(d, u.name.Range)}
@@ -98,7 +100,8 @@ func (r *run) settle(u update, result client.Result, took time.Duration) {
 		r.unknown.Add(1)
 		took = max(took, r.Timeout)
 	}
-	if r.updates.add(took, 1); isFork(result.Err) {
+	r.updates.add(took, 1)
+	if isFork(result.Err) {
 		r.fault(u.name, result.Err)
 	} else if result.Err != nil {
 		r.note(result.Err, 1)

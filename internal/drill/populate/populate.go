@@ -103,7 +103,8 @@ func (w *writer) block(id entry.HolderID, family number.Family, children int) {
 	}
 	width := max(least, slot+bits.Len(uint(children)))
 	whole := number.Prefix(family, w.next[family].Add(number.Ones(width)), family.Bits()-width)
-	if w.next[family] = whole.Last.Next(); w.random.IntN(4) == 0 { // a gap
+	w.next[family] = whole.Last.Next()
+	if w.random.IntN(4) == 0 { // a gap
 		w.next[family] = w.next[family].Add(number.Ones(least)).Next()
 	}
 	w.add(entry.Imported{What: entry.ImportHolding, Holder: id, Name: entry.Name{Range: whole}})

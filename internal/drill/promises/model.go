@@ -59,7 +59,8 @@ func (w world) applyAt(op entry.Op, n number.Number) bool {
 		if !w.holds(op.From, n) {
 			return false
 		}
-		if w.holder[n] = op.To; !op.KeepAssignments {
+		w.holder[n] = op.To
+		if !op.KeepAssignments {
 			delete(w.fields, n)
 		}
 	case *entry.RecordOp:
@@ -71,7 +72,8 @@ func (w world) applyAt(op entry.Op, n number.Number) bool {
 			maps.Copy(written, w.fields[n])
 		}
 		maps.Copy(written, op.Fields.Map())
-		if w.fields[n] = written; op.Action == entry.CodeDeleteRecord {
+		w.fields[n] = written
+		if op.Action == entry.CodeDeleteRecord {
 			delete(w.fields, n)
 		}
 	}
@@ -132,7 +134,8 @@ func (p *replayer) open(r *trust.Record) {
 			change, err := entry.ParseChange(p.Log[i])
 			return err != nil || !p.inArena(change)
 		})
-		if p.report.Quarantined = len(ours); !slices.Equal(ours, p.skipped) {
+		p.report.Quarantined = len(ours)
+		if !slices.Equal(ours, p.skipped) {
 			p.broke(P3, "the recovery of epoch %d quarantined entries %v, and a replay skips %v", r.Epoch, ours, p.skipped)
 		}
 	}

@@ -63,7 +63,8 @@ func (c *checker) checkReadsDuring(o Outage, during string) {
 		case !r.within(o.Span):
 		case r.Failure == "":
 			// Cosignatures count whole seconds, and clocks differ a little.
-			if answered++; o.Alone && r.Cosigned > o.Began+int64(time.Second) {
+			answered++
+			if o.Alone && r.Cosigned > o.Began+int64(time.Second) {
 				c.broke(P4, "%s was shown an answer as fresh as %s, %s", r.Client, clock(r.Cosigned), during)
 			}
 		case o.Alone:

@@ -70,7 +70,8 @@ func (r *run) checkSources(f *audit.Findings) {
 			return s.Name == r.location(planted.Name) || filepath.Base(s.Name) == planted.Name
 		})
 		r.expect(i >= 0, "source %s is not in the findings", planted.Name)
-		if intact = intact && !planted.Damaged; i < 0 || planted.Damaged {
+		intact = intact && !planted.Damaged
+		if i < 0 || planted.Damaged {
 			continue
 		}
 		found := f.Sources[i]

@@ -51,7 +51,8 @@ func (s *Site) JSON(status int, args ...string) (r Reply) {
 	if err := json.Unmarshal(stdout.Bytes(), &r); err != nil || cmd.ProcessState.ExitCode() != status {
 		s.Fatalf("%v: status %d, want %d; %v\n%.2000s\n%s", args, cmd.ProcessState.ExitCode(), status, err, &stdout, &stderr)
 	}
-	if r.All = stdout.Bytes(); r.Error != "" {
+	r.All = stdout.Bytes()
+	if r.Error != "" {
 		s.Log(r.Error)
 	}
 	return r

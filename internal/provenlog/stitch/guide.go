@@ -57,7 +57,8 @@ func (p *Pool) searchGuided(s Span, want Hash) (children [2]Hash, crowded Span, 
 		}
 	}
 	for ; len(g.ahead) > 0 && g.ahead[0].Size < s.End && g.missed < maxMissed; g.ahead = g.ahead[1:] {
-		if g.missed++; g.pool.pin(g.ahead[0]) {
+		g.missed++
+		if g.pool.pin(g.ahead[0]) {
 			g.met, g.missed = append(g.met, g.ahead[0].Size), 0
 		}
 	}
@@ -68,7 +69,8 @@ func (p *Pool) searchGuided(s Span, want Hash) (children [2]Hash, crowded Span, 
 		return children, crowded, false // nothing is pinned in it, so nothing is gained
 	}
 	g.engaged.Store(true)
-	if children, ok = g.pool.search(s, want, Exhaustive); !ok && !g.pool.cuts.overlap(crowded, s) {
+	children, ok = g.pool.search(s, want, Exhaustive)
+	if !ok && !g.pool.cuts.overlap(crowded, s) {
 		crowded = Span{}
 	}
 	return children, crowded, ok
@@ -105,7 +107,8 @@ func (c *cuts) add(s Span) { c.m.Store(s, nil) }
 func (c *cuts) overlap(part, node Span) (found bool) {
 	for key := range c.m.Range {
 		s := key.(Span)
-		if found = s != node && node.Contains(s) && s.First < part.End && part.First < s.End; found {
+		found = s != node && node.Contains(s) && s.First < part.End && part.First < s.End
+		if found {
 			break
 		}
 	}

@@ -67,7 +67,8 @@ func (sh *sheet) findOdd(chunk uint64) (odd uint64) {
 		most := slices.MaxFunc(found, func(a, b guess) int { return bits.OnesCount64(a.sources) - bits.OnesCount64(b.sources) })
 		for rest := all &^ most.sources; rest != 0; rest &= rest - 1 {
 			source := bits.TrailingZeros64(rest)
-			if differences[source]++; differences[source] > scattered {
+			differences[source]++
+			if differences[source] > scattered {
 				odd |= 1 << source
 			}
 		}

@@ -10,16 +10,19 @@ import (
 // split searches for the two children of a node whose hash is proven.
 func (p *Pool) split(s Span, want Hash, limit Effort) (children [2]Hash, ok bool) {
 	if p.guide.engaged.Load() { // it helped before, and failing without it is slow
-		if children, _, ok = p.searchGuided(s, want); ok {
+		children, _, ok = p.searchGuided(s, want)
+		if ok {
 			return children, true
 		}
 	}
-	if children, ok = p.search(s, want, limit); ok || limit < Exhaustive || p.pins != nil {
+	children, ok = p.search(s, want, limit)
+	if ok || limit < Exhaustive || p.pins != nil {
 		return children, ok
 	}
 	searched := p
 	if patient := p.patient(); patient != nil {
-		if children, ok = patient.search(s, want, limit); ok {
+		children, ok = patient.search(s, want, limit)
+		if ok {
 			return children, true
 		}
 		searched = patient
@@ -39,7 +42,8 @@ func (p *Pool) search(s Span, want Hash, limit Effort) (children [2]Hash, ok boo
 	// Usually the first source will do, and the others need not be read at all.
 	if first := slices.IndexFunc(p.sources, func(src Source) bool { return src.Size() >= s.End }); first >= 0 {
 		left, right := s.children()
-		if children = [2]Hash{p.claim(first, left), p.claim(first, right)}; parent(children[0], children[1]) == want && want != (Hash{}) {
+		children = [2]Hash{p.claim(first, left), p.claim(first, right)}
+		if parent(children[0], children[1]) == want && want != (Hash{}) {
 			return children, true
 		}
 	}
@@ -47,7 +51,8 @@ func (p *Pool) search(s Span, want Hash, limit Effort) (children [2]Hash, ok boo
 		limit = min(limit, mixAll) // more effort only reads other chunks
 	}
 	for effort := Quick; effort <= limit; effort++ {
-		if children, ok = p.match(s, want, effort); ok {
+		children, ok = p.match(s, want, effort)
+		if ok {
 			return children, true
 		}
 		if effort != mix {
@@ -56,7 +61,8 @@ func (p *Pool) search(s Span, want Hash, limit Effort) (children [2]Hash, ok boo
 		// Among many copies, each one's noise crowds out the true mixture. Between
 		// two good ones there are few enough mixtures to try them all.
 		for _, pair := range p.pairs() {
-			if children, ok = pair.matchCheaply(s, want); ok {
+			children, ok = pair.matchCheaply(s, want)
+			if ok {
 				pair.wins.Add(1)
 				return children, true
 			}

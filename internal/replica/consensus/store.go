@@ -53,7 +53,8 @@ func openStore(cfg Config) (*store, error) {
 		first.Metadata.ConfState.Voters = append(first.Metadata.ConfState.Voters, id+1)
 	}
 	if len(records) > 0 {
-		if first = records[0].GetSnapshot(); len(first.GetMetadata().GetConfState().GetVoters()) != cfg.Group.Size() {
+		first = records[0].GetSnapshot()
+		if len(first.GetMetadata().GetConfState().GetVoters()) != cfg.Group.Size() {
 			return nil, fatal{fmt.Errorf("%s was written for another number of replicas than %d: list them all", s.path, cfg.Group.Size())}
 		}
 	}

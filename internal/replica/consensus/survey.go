@@ -92,7 +92,8 @@ func (s *session) survey() (term uint64, floor position, err error) {
 		// The wait outlasts any lease that this node's former self gave a leader,
 		// and the calls made under it. It also lets replicas that start together meet.
 		if len(reports)+1 >= majority(size) && time.Since(began) > 2*s.lease() {
-			if why = s.askWitnesses(max(best.Last.Mark, best.Held)); why == nil {
+			why = s.askWitnesses(max(best.Last.Mark, best.Held))
+			if why == nil {
 				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports))
 				return leap(best.Term, rand.Uint64()), best.Last, nil
 			}
@@ -137,7 +138,8 @@ func (s *session) askPeers() (reports []report) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if reports = append(reports, r); conclusive(reports, s.Group.Size()) {
+			reports = append(reports, r)
+			if conclusive(reports, s.Group.Size()) {
 				cancel()
 			}
 		})

@@ -50,7 +50,8 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 	full := func() bool { return len(page.Entries) == q.Limit || size > maxBytes }
 	for started := false; page.Next > 0 && !full() && (!started || read < maxRead && time.Since(began) < maxPeriod); started = true {
 		if chunk := (page.Next - 1) / segment.ChunkSize; chunk != passed {
-			if mayName = x.filter(x.path(chunk), chunk, at.Size, s.filter[:]); !mayName(wanted) {
+			mayName = x.filter(x.path(chunk), chunk, at.Size, s.filter[:])
+			if !mayName(wanted) {
 				page.Next = chunk * segment.ChunkSize
 				continue
 			}
@@ -62,7 +63,8 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 			continue
 		}
 		entries, err := x.log.Read(first, int(page.Next-first), &s.buf)
-		if read += len(entries); err != nil {
+		read += len(entries)
+		if err != nil {
 			return nil, read, err // never skipped in silence
 		}
 		for ; page.Next > first && !full(); page.Next-- {

@@ -38,7 +38,8 @@ func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
 	}
 	arguments, _ := url.ParseQuery(query) // RFC 7480, 4.3: unknown parameters are ignored
 	after, err := hex.DecodeString(arguments.Get("cursor"))
-	if q.After = string(after); err != nil || q.Check() != nil {
+	q.After = string(after)
+	if err != nil || q.Check() != nil {
 		return http.StatusBadRequest, "The cursor must come from the previous page's next link."
 	}
 	a := r.Ask(q)
@@ -152,7 +153,8 @@ func (w *writer) entity(h *state.Holder, abuse bool, next *state.Query) {
 	name, self := reading.Party{ID: h.ID, Handle: h.Handle}.Name(), entityPath(h.ID)
 	w.member("objectClassName", "entity")
 	w.member("handle", name)
-	if w.raw(`,"roles":["registrant"`); abuse && h.Fields[abuseField] != "" {
+	w.raw(`,"roles":["registrant"`)
+	if abuse && h.Fields[abuseField] != "" {
 		w.raw(`,"abuse"`)
 	}
 	w.raw(`],"links":[`)

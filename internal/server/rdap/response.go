@@ -126,7 +126,8 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 
 func (w *writer) numbers(r *reading.Reading, kind, key string) (int, string) {
 	if address, zone, ok := strings.Cut(key, "%"); ok && strings.Contains(address, ":") { // RFC 9082, 3.1.1: a zone is ignored
-		if key = address; strings.Contains(zone, "/") {
+		key = address
+		if strings.Contains(zone, "/") {
 			key += zone[strings.Index(zone, "/"):]
 		}
 	}

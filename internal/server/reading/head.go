@@ -92,7 +92,8 @@ func unpack(packed string) (seal *receipt.Receipt, serviceProof []byte, err erro
 	}
 	r := codec.NewReader(b)
 	seal, err = receipt.Parse(r.Bytes())
-	if serviceProof = r.Bytes(); err != nil || r.Len() == 0 {
+	serviceProof = r.Bytes()
+	if err != nil || r.Len() == 0 {
 		return seal, serviceProof, err
 	}
 	bundle, err := trust.ParseBundle(r.Rest())

@@ -92,7 +92,8 @@ func (r *Reading) Held(q state.Query) ([]Object, *state.Answer) {
 		if own := slices.IndexFunc(covering, func(c Object) bool { return c.Name.Kind == entry.KindHolding }); own >= 0 {
 			o.Fields, o.Origin = covering[own].Fields, covering[own].Origin
 		}
-		if objects = append(objects, o); r.full() && i < len(a.Holdings)-1 {
+		objects = append(objects, o)
+		if r.full() && i < len(a.Holdings)-1 {
 			a.Next = &state.Query{Kind: q.Kind, Holder: a.Holder.ID, Limit: q.Limit, After: string(o.Name.Append(nil))}
 			break
 		}
@@ -141,13 +142,15 @@ func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
 	if q.After != "" && after == lastName(after.Range) {
 		// Nothing else starts there, and its holding must not fill the page again.
 		var more bool
-		if rest, more = rest.Above(after.Range); !more {
+		rest, more = rest.Above(after.Range)
+		if !more {
 			return nil, nil
 		}
 	}
 	records := r.Ask(q)
 	var end entry.Name
-	if next = records.Next; next != nil {
+	next = records.Next
+	if next != nil {
 		end = cursor(next.After)
 	}
 	held := r.Ask(state.Query{Kind: state.QueryNumbers, Range: rest, Limit: q.Limit})
@@ -190,7 +193,8 @@ func holderOf(holdings []state.Holding, numbers number.Range) (party *Party) {
 		}
 		party = &Party{h.Holder, h.Handle}
 		var more bool
-		if numbers, more = numbers.Above(h.Range); !more {
+		numbers, more = numbers.Above(h.Range)
+		if !more {
 			return party
 		}
 	}

@@ -21,7 +21,8 @@ func Front(t testing.TB, backend server.Backend, limits server.Limits, frontend 
 	done := make(chan error)
 	go func() { done <- frontend(ln)(ctx, s) }()
 	t.Cleanup(func() {
-		if stop(); <-done != nil {
+		stop()
+		if <-done != nil {
 			t.Error("the frontend failed")
 		}
 	})

@@ -78,7 +78,8 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 	case state.QueryHolder:
 		q.After, q.Limit = "", 1 // its contacts are not shown
 		a := r.Ask(q)
-		if p.ambiguous(a); a.Holder != nil && p.wants("organisation") {
+		p.ambiguous(a)
+		if a.Holder != nil && p.wants("organisation") {
 			p.organisation(a.Holder)
 		}
 	default:

@@ -58,8 +58,10 @@ func parse(line string) (q query) {
 		}
 		for letters != "" {
 			flag, value := letters[0], ""
-			if letters = letters[1:]; strings.IndexByte("TiVs", flag) >= 0 {
-				if value, letters = letters, ""; value == "" && i+1 < len(words) {
+			letters = letters[1:]
+			if strings.IndexByte("TiVs", flag) >= 0 {
+				value, letters = letters, ""
+				if value == "" && i+1 < len(words) {
 					i++
 					value = words[i]
 				}
@@ -96,12 +98,14 @@ func (q *query) set(flag byte, value string) {
 	case 'T':
 		for name := range strings.SplitSeq(value, ",") {
 			class, known := classNames[name]
-			if q.classes = append(q.classes, class); !known {
+			q.classes = append(q.classes, class)
+			if !known {
 				q.fail("103: unknown object type", "%.40q is not inetnum, inet6num, aut-num, as-block or organisation.", name)
 			}
 		}
 	case 'i':
-		if q.inverse = true; value != "org" && value != "og" {
+		q.inverse = true
+		if value != "org" && value != "og" {
 			q.fail("105: attribute is not searchable", "The only inverse query is -i org HANDLE.")
 		}
 	case 'G', 'a', 'R', 'V', 's': // clients send these by habit, and there is one source
@@ -114,7 +118,8 @@ func (q *query) readKey() {
 	if q.key == "" && q.fault.code == "" {
 		q.fault = errNoKey
 	}
-	if q.help = !q.inverse && strings.EqualFold(q.key, "help"); q.fault.code != "" || q.help {
+	q.help = !q.inverse && strings.EqualFold(q.key, "help")
+	if q.fault.code != "" || q.help {
 		return
 	}
 	text := q.key

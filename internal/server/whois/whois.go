@@ -69,7 +69,8 @@ func converse(s *server.Server, c net.Conn) {
 		if kept && (bare || text == "") {
 			return
 		}
-		if kept = kept || q.keep; bare {
+		kept = kept || q.keep
+		if bare {
 			continue
 		}
 		if !answer(s, c, text, q) || !kept {

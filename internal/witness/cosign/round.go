@@ -86,7 +86,8 @@ func (r *Round) add(line checkpoint.Signature, mirror bool) {
 			r.releaseStock()
 		}
 	case !mirror && len(r.witnesses) < r.needWitnesses:
-		if r.witnesses = append(r.witnesses, line); len(r.witnesses) == r.needWitnesses {
+		r.witnesses = append(r.witnesses, line)
+		if len(r.witnesses) == r.needWitnesses {
 			close(r.witnessed)
 			r.noteTimely()
 		}
@@ -161,7 +162,8 @@ func (r *Round) awaitTimely(ctx context.Context) {
 func (r *Round) noteTried() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.untried--; r.untried == 0 {
+	r.untried--
+	if r.untried == 0 {
 		close(r.allTried)
 	}
 }

@@ -156,7 +156,8 @@ func (s *surveyor) take(r reply) {
 	if r.err == nil {
 		s.heard[r.from.Key] = r.status
 		// The count only says when to look: the answer may be from an earlier epoch's witness.
-		if s.short--; s.short == 0 {
+		s.short--
+		if s.short == 0 {
 			s.short = s.heard.Short(s.epoch)
 		}
 	} else if w, role := s.epoch.CosignerByKey(r.from.Key); role == trust.Witness && !w.Stock {
@@ -185,7 +186,8 @@ func (s *surveyor) follow() (moved bool) {
 		return false
 	}
 	chain := s.node.Chain()
-	if moved = chain.Current().Number > s.known.Chain.Current().Number; moved {
+	moved = chain.Current().Number > s.known.Chain.Current().Number
+	if moved {
 		s.known = gate.New(sig.PublicKey{}, chain)
 	}
 	return moved
@@ -207,7 +209,8 @@ func (s *surveyor) catchUp(ctx context.Context, w trust.Cosigner, claim gate.Sta
 	if err == nil {
 		err = s.learn(b)
 	}
-	if known = s.snapshot(); known.Covers(claim) {
+	known = s.snapshot()
+	if known.Covers(claim) {
 		return nil
 	}
 	return cmp.Or(err, errors.New("it claims statements that it does not hand over"))

@@ -85,7 +85,8 @@ func (g *Gate) Learn(b trust.Bundle) (changed bool, err error) {
 // Adopt is the second half of Learn, for what a copy of g has already verified:
 // a chain that is or extends g's, and the order that closes it, or nil.
 func (g *Gate) Adopt(chain *trust.Chain, fence *trust.Fence) (changed bool) {
-	if changed = chain != g.Chain; changed {
+	changed = chain != g.Chain
+	if changed {
 		ready := g.ready
 		*g = New(g.Key, chain)
 		g.ready = ready
@@ -157,7 +158,8 @@ func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.extends = slices.Compact(append(a.extends, tree)); len(a.extends) > maxPending {
+	a.extends = slices.Compact(append(a.extends, tree))
+	if len(a.extends) > maxPending {
 		a.extends = slices.Delete(a.extends, 1, 2)
 	}
 	return a, nil

@@ -110,7 +110,8 @@ func (l *Load) draftSales(ctx context.Context, u *user, random *rand.Rand, n int
 		}
 		goods.Last = h.Range.Last
 	}
-	if goods, _ = goods.Intersect(block); random.IntN(8) == 0 {
+	goods, _ = goods.Intersect(block)
+	if random.IntN(8) == 0 {
 		goods.Last = goods.First.Add(number.From64(goods.Span().Lo / 2))
 	}
 	for _, i := range random.Perm(members) {

@@ -167,7 +167,8 @@ func (l *Load) readCopy(ctx context.Context, patience time.Duration, url string,
 		held.Failure = failure.Error()
 	}
 	l.recorder.With(func(r *promises.Record) {
-		if r.Copies = append(r.Copies, held); len(log) > len(r.Log) {
+		r.Copies = append(r.Copies, held)
+		if len(log) > len(r.Log) {
 			r.Log = log
 		}
 	})
