@@ -43,6 +43,7 @@ func benchRecoverCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "dir", "", "a directory that generate wrote")
 	cmd.Flags().BoolVar(&options.AuditFirst, "audit-first", false, "audit before the clock starts, to time only how long writes stop")
 	cmd.Flags().BoolVar(&options.MirrorsOnly, "mirrors-only", false, "recover from the mirrors' URLs, as if every replica and backup were lost")
+	cmd.Flags().BoolVar(&options.UntilWhole, "until-whole", false, "also time how replicas and a wiped mirror fill up, which needs room for six copies")
 	cmd.Flags().StringVar(&options.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
 	cmd.Flags().StringVar(&options.Hints, "hints", rehearsal.HintsTrue, "what the intruder left of every copy's hints: true, deleted or false")
 	cmd.Flags().StringVar(&options.Replicas, "replicas", rehearsal.ReplicasAfter, "when the new replicas start: after the recovery, or before the clock, with the seed shared (waiting) or sent to each (delivered)")
@@ -60,6 +61,12 @@ func describeRehearsal(w io.Writer, r *rehearsal.Result) {
 	fmt.Fprintf(w, "  recover           %.2f s, %.1f s of CPU, peak memory %d MiB, %d MiB read from disk\n",
 		r.Phases.Recover, r.CPUSeconds, r.PeakMemory>>20, r.DiskRead>>20)
 	fmt.Fprintf(w, "  first lookup      %.2f s later\n  first update      %.2f s later\n", r.Phases.FirstLookup, r.Phases.FirstUpdate)
+	fmt.Fprintf(w, "  documents final   %.2f s from the start\n", r.DocumentsFinal)
+	if whole := r.Whole; whole != nil {
+		fmt.Fprintf(w, "  replicas whole    %.2f s after the first update, all five at once\n", whole.Replicas)
+		fmt.Fprintf(w, "  whole from URLs   %.2f s for a new replica, %.2f s for a wiped mirror\n", whole.Replica, whole.Mirror)
+		fmt.Fprintf(w, "  lookup p99        %.2f ms on that replica meanwhile, %.2f ms afterwards\n", whole.LookupFilling, whole.LookupWhole)
+	}
 	fmt.Fprintf(w, "  rate              %.0f changes/s, %.2f times crypto/ed25519.Verify (%.0f/s)\n", r.ChangesPerSecond, r.Ratio, r.VerifyPerSecond)
 	fmt.Fprintf(w, "  log on disk       %.1f B a change, %.1f B with documents\n", r.LogBytesPerChange, r.DiskBytesPerChange)
 	fmt.Fprintf(w, "  verdicts          %d quarantined, %d unwitnessed, %d wrong\n", r.Quarantined, r.Unwitnessed, r.WrongVerdicts)

@@ -14,9 +14,11 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -32,6 +34,9 @@ type attempt struct {
 	usage  Usage
 	lookup *client.Answer
 	update *rules.Act
+	// updated is when the update was saved, and documents how many seconds the command ran.
+	updated   time.Time
+	documents float64
 }
 
 // newAttempt makes the new keys and writes down the ruling.
@@ -91,14 +96,33 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 		last = time.Now()
 		return last.Sub(start).Seconds()
 	}
-	process, err := r.cadastre(ctx, "recover", flags...)
-	if err != nil {
-		return err
+	// The command goes on with the documents once its seed is there.
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	ended, start := make(chan error, 1), last
+	go func() {
+		defer stop()
+		process, err := r.cadastre(running, "recover", flags...)
+		if err == nil {
+			a.documents = time.Since(start).Seconds()
+			a.usage.PeakMemory, a.usage.DiskRead = machine.Usage(process)
+			a.usage.CPUSeconds = (process.UserTime() + process.SystemTime()).Seconds()
+		}
+		ended <- err
+	}()
+	seed := filepath.Join(a.dir, audit.SeedDir)
+	for !archive.Exists(seed) && sleep.For(running, 2*time.Millisecond) {
+	}
+	if !archive.Exists(seed) {
+		return errors.Join(<-ended, errors.New("the recovery left no seed"))
 	}
 	a.phases.Recover = lap()
-	a.usage.PeakMemory, a.usage.DiskRead = machine.Usage(process)
-	a.usage.CPUSeconds = (process.UserTime() + process.SystemTime()).Seconds()
+	err = r.serveAgain(ctx, a, lap)
+	return errors.Join(err, <-ended)
+}
 
+// serveAgain starts the replicas, and times their first lookup and update.
+func (r *run) serveAgain(ctx context.Context, a *attempt, lap func() float64) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if !r.replicasWait() {
@@ -125,7 +149,7 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 	if err != nil {
 		return fmt.Errorf("the first update: %w", err)
 	}
-	a.phases.FirstUpdate = lap()
+	a.phases.FirstUpdate, a.updated = lap(), time.Now()
 	a.update = rules.NewAct(receipt.Index, change.ID(), change.Change, func(int) bool { return true })
 	return nil
 }

@@ -22,6 +22,9 @@ const (
 // checkRoom refuses a disk that has no room for the seed, the replicas' states
 // and their first copying.
 func (r *run) checkRoom() error {
+	if r.UntilWhole {
+		return r.checkRoomForWhole()
+	}
 	log, err := machine.DiskUsed(archive.LogDir(r.Dir.Copy(history.Name("mirror", 0))))
 	if err != nil {
 		return err

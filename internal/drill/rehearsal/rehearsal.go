@@ -31,6 +31,8 @@ type Options struct {
 	AuditFirst bool
 	// MirrorsOnly leaves the recovery no replica and no backup.
 	MirrorsOnly bool
+	// UntilWhole goes on to time how nodes fill up.
+	UntilWhole bool
 	// Hints is HintsTrue, which is the default, HintsDeleted or HintsFalse.
 	Hints string
 	// Replicas is ReplicasAfter, which is the default, ReplicasWaiting or ReplicasDelivered.
@@ -63,6 +65,9 @@ type Result struct {
 	MostProbes  int    `json:"most_probes"`
 
 	Phases Phases `json:"phases"`
+	// DocumentsFinal is when `cadastre recover` ended, with its report on documents final.
+	DocumentsFinal float64 `json:"documents_final_s"`
+	Whole          *Whole  `json:"until_whole,omitempty"`
 	// Cold says that no audit came first and the page cache was emptied.
 	Cold bool `json:"cold"`
 	Usage
@@ -150,6 +155,11 @@ func (r *run) perform(ctx context.Context) error {
 	if err := r.measure(ctx, first); err != nil {
 		return err
 	}
+	if r.UntilWhole {
+		if err := r.measureWhole(ctx, first); err != nil {
+			return err
+		}
+	}
 	if err := r.check(ctx, first); err != nil || !r.expected.RecoversTwice() {
 		return err
 	}
@@ -171,7 +181,7 @@ func (r *run) measure(ctx context.Context, a *attempt) error {
 	if err := r.recover(ctx, a); err != nil {
 		return err
 	}
-	r.result.Phases, r.result.Usage = a.phases, a.usage
+	r.result.Phases, r.result.Usage, r.result.DocumentsFinal = a.phases, a.usage, a.documents
 	r.result.Seconds = a.phases.Recover + a.phases.FirstLookup + a.phases.FirstUpdate
 	r.Log.Printf("serving again after %.2f s; comparing with what was planted", r.result.Seconds)
 	return nil
