@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/provenlog"
@@ -76,17 +77,7 @@ func namedIn(ctx context.Context, log *provenlog.Log, span stitch.Span) (keys []
 func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *Findings, more Sources) (*Result, error) {
 	more.Locations, more.Patient = slices.Concat(f.Locations, more.Locations), true
 	copies := more.Open(ctx, chain)
-	var sources []SourceFinding
-	for i, location := range copies.Locations() {
-		src := SourceFinding{Name: copies.Opened[i].Name()}
-		if at := slices.Index(f.Locations, location); at >= 0 && at < len(f.Sources) {
-			src = f.Sources[at]
-		}
-		if slices.Index(copies.Locations(), location) < i {
-			src.Agreed = 0 // it was named twice, and must not count twice
-		}
-		sources = append(sources, src)
-	}
+	sources := f.findingsOn(copies)
 	r := &Result{Findings: f, documents: newDocumentCheck(copies, sources, f.Head.Size), saved: new(saved)}
 	if !f.DocumentsPending {
 		return r, nil
@@ -99,6 +90,28 @@ func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *Findings, more 
 		r.documents.putOff = append(r.documents.putOff, &wanted{span: stitch.Span{First: first, End: min(first+segment.Size, f.Head.Size)}})
 	}
 	return r, nil
+}
+
+// findingsOn returns what the findings say of each of the copies, which are opened anew.
+// Their sources that are not among those are noted as unopened, since they may hold anything.
+func (f *Findings) findingsOn(copies *Copies) []SourceFinding {
+	sources := make([]SourceFinding, len(copies.Opened))
+	for i, src := range copies.Opened {
+		sources[i].Name = src.Name()
+	}
+	for i, found := range f.Sources {
+		name := found.Name
+		if i < len(f.Locations) && !archive.IsURL(f.Locations[i]) { // directories come first in both
+			name = f.Locations[i]
+		}
+		at := slices.IndexFunc(copies.Opened, func(src *provenlog.Source) bool { return src.Name() == name })
+		if at >= 0 {
+			sources[at] = found
+		} else if found.Error == "" {
+			copies.Unopened = append(copies.Unopened, provenlog.Failure{Name: name, Reason: "it could not be opened again"})
+		}
+	}
+	return sources
 }
 
 // FetchRestored returns the documents that the findings list as restored, up to about

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/segment"
 )
 
 // lightPack is the size up to which reading a pack costs little beside reading its segment.
@@ -38,11 +37,11 @@ func (c *Copies) Documents() *Documents {
 	return d
 }
 
-// Light reports whether every directory's pack of segment n is small.
+// Light reports whether every directory's pack of segment n is on this machine, and small.
 func (d *Documents) Light(n uint64) bool {
 	return !slices.ContainsFunc(d.sources[:d.dirs], func(src *Source) bool {
 		info := src.StatPack(n)
-		return info != nil && info.Size() > lightPack
+		return info != nil && info.Size() > lightPack || src.IsAttached() && !src.Omits(n)
 	})
 }
 
@@ -55,7 +54,7 @@ func (d *Documents) InDirectories(n uint64, keys []document.Key, found []bool, w
 	var wg sync.WaitGroup
 	for source, src := range d.sources[:d.dirs] {
 		reader[source] = source
-		if !wanted(source) {
+		if !wanted(source) || src.Omits(n) {
 			continue
 		}
 		pack := src.StatPack(n)
@@ -67,7 +66,7 @@ func (d *Documents) InDirectories(n uint64, keys []document.Key, found []bool, w
 		packs[source] = pack
 		wg.Go(func() {
 			here, matcher := make([]bool, len(keys)), document.Matcher{Keys: keys}
-			answers[source].Err = src.ScanDocuments(n*segment.Size, (n+1)*segment.Size, func(k document.Key, _ []byte) {
+			answers[source].Err = src.ListDocuments(n, keys, func(k document.Key) {
 				if i, ok := matcher.Find(k); ok {
 					here[i] = true
 				}
