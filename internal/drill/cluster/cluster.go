@@ -40,6 +40,8 @@ type Options struct {
 	Replicas, Witnesses, Quorum, Mirrors int
 	Imports                              []string
 	ImportOptions                        importer.Options
+	// Rules is the version of the rules that a new cluster is founded with. Zero means the newest.
+	Rules uint32
 
 	// Binary is the cadastre program. If it is empty, FindBinary is used.
 	Binary string

@@ -92,7 +92,7 @@ func (c *Cluster) roster() (r *found.Roster, err error) {
 		return g
 	}
 	r = &found.Roster{Registry: RegistryName, Pool: entry.Setup{TransferThreshold: 1, ManageThreshold: 1}, Config: trust.Config{
-		Rules: rules.Version, LogKey: public(c.Keys.Log), TrusteeQuorum: trusteeQuorum, Replicas: c.ReplicaURLs(),
+		Rules: cmp.Or(c.options.Rules, rules.Version), LogKey: public(c.Keys.Log), TrusteeQuorum: trusteeQuorum, Replicas: c.ReplicaURLs(),
 		Witnesses: group(c.Witnesses, c.Quorum), Mirrors: group(c.Mirrors, len(c.Mirrors)/2+1),
 	}}
 	for i, file := range c.Keys.Trustees {

@@ -18,8 +18,11 @@ var errStuck = errors.New("the cluster did not heal")
 
 func (r *run) episodes(deck []kind) error {
 	var hand []kind
-	end, deals, goneFor := time.Now().Add(r.Duration), 0, 0
 	var err error
+	if r.UpgradeFrom != "" {
+		err = r.upgrade()
+	}
+	end, deals, goneFor := time.Now().Add(r.Duration), 0, 0
 	for err == nil && (time.Now().Before(end) || len(r.Kinds) > 0 && (deals == 0 || deals == 1 && len(hand) > 0)) {
 		if len(hand) == 0 {
 			hand, deals = slices.Clone(deck), deals+1

@@ -41,6 +41,9 @@ type Options struct {
 	// once, however long that takes.
 	Kinds []string
 	Rate  int
+	// UpgradeFrom, if given, is the cadastre program that every node starts with.
+	// The run then begins with a rolling upgrade, and the move to the newest rules.
+	UpgradeFrom string
 	// Narration hears of each fault.
 	Narration io.Writer
 }
@@ -69,6 +72,8 @@ type run struct {
 	gone []*cluster.Node
 	// liars have cosigned without looking.
 	liars []string
+	// upgraded nodes no longer run UpgradeFrom.
+	upgraded map[*cluster.Node]bool
 }
 
 // Run drills the cluster, making it if need be. Afterwards, the nodes that were
@@ -80,7 +85,7 @@ func Run(ctx context.Context, o Options) (report *promises.Report, err error) {
 	}
 	r := &run{
 		Options: o, ctx: ctx, random: rand.New(rand.NewPCG(o.Seed, 0)), recorder: promises.NewRecorder(),
-		busy: map[*cluster.Node]bool{},
+		busy: map[*cluster.Node]bool{}, upgraded: map[*cluster.Node]bool{},
 	}
 	restore, err := setAside(o.Cluster)
 	if err != nil {
@@ -136,6 +141,9 @@ func setAside(o cluster.Options) (restore func(context.Context) error, _ error) 
 }
 
 func (r *run) prepare(n *cluster.Node, cmd *exec.Cmd) {
+	if r.UpgradeFrom != "" && !r.upgraded[n] {
+		cmd.Path, cmd.Args[0] = r.UpgradeFrom, r.UpgradeFrom
+	}
 	if n.Role == cluster.Replica {
 		cmd.Args = append(cmd.Args, "--log-key", r.nextLogKey())
 	}

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster/clustertest"
 	"meridian.example/cadastre/internal/drill/faults"
 	"meridian.example/cadastre/internal/drill/promises"
+	"meridian.example/cadastre/rules"
 )
 
 var binary string
@@ -91,6 +92,32 @@ func TestLiesAreRejected(t *testing.T) {
 func TestWrongClocksDoNotDateAnAnswer(t *testing.T) {
 	t.Parallel()
 	drill(t, small(t), 8, "wrong-clocks")
+}
+
+func TestABrokenHandoverLosesNothing(t *testing.T) {
+	t.Parallel()
+	drill(t, small(t), 13, "broken-handover")
+}
+
+func TestLiarsMoveNoNewEpochsHead(t *testing.T) {
+	t.Parallel()
+	if report := drill(t, small(t), 14, "upkeep-among-liars", "recovery-on-workers"); report.Quarantined == 0 {
+		t.Error("the recovery set nothing aside")
+	}
+}
+
+// No earlier release is at hand here, so only the rules are old.
+func TestRollingRestartAndNewRulesLoseNothing(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	c.Rules = rules.Version - 1
+	report, err := faults.Run(t.Context(), faults.Options{Cluster: c, Seed: 15, Rate: 40, UpgradeFrom: binary, Narration: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Describe(t.Output()); report.Violations > 0 || report.FaultsByKind["new-rules"] != 1 {
+		t.Fatal("a promise was broken, or the rules stayed")
+	}
 }
 
 func TestUpkeepUnderLoadLeavesTheClusterRunning(t *testing.T) {

@@ -64,6 +64,9 @@ var kinds = []kind{
 	{name: "three-down", strike: (*run).threeDown, alone: true},
 	{name: "distant-restart", strike: (*run).distantRestart, alone: true},
 	{name: "slow-leader", strike: (*run).slowLeader, alone: true},
+	{name: "broken-handover", strike: (*run).brokenHandover, alone: true},
+	{name: "upkeep-among-liars", strike: (*run).upkeepAmongLiars, alone: true},
+	{name: "recovery-on-workers", strike: (*run).recoveryOnWorkers, alone: true},
 }
 
 // Kinds lists the kinds of fault.

@@ -12,16 +12,26 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/liar"
 	"meridian.example/cadastre/internal/witness"
+	"meridian.example/cadastre/sig"
 )
 
 // A quirk is how a witness departs from the program.
 type quirk struct {
 	lie   liar.Mode // or none
 	clock time.Duration
+	// logKey lets a liar sign what it invents. That is an intrusion, which only a recovery need survive.
+	logKey *sig.PrivateKey
 }
 
 func (r *run) badWitnesses() (blow, error) {
 	return r.standIn(func() quirk { return quirk{lie: liar.Modes[r.random.IntN(len(liar.Modes))]} })
+}
+
+// falseHistories has the suspects lie about where the log ends.
+func (r *run) falseHistories(logKey *sig.PrivateKey) (blow, error) {
+	modes := []liar.Mode{liar.Stale, liar.Phantom, liar.Forked}
+	mode := modes[r.random.IntN(len(modes))] // Liars that agree weigh the most.
+	return r.standIn(func() quirk { return quirk{lie: mode, logKey: logKey} })
 }
 
 // wrongClocks is for witnesses only: a process cannot be given a clock of its own from outside.
@@ -61,8 +71,7 @@ func (r *run) standIn(next func() quirk) (blow, error) {
 	return blow{strings.Join(details, ", "), lift}, nil
 }
 
-// serveAs serves in a dead witness's place, from this process. It has no log key,
-// since with one a liar is an intrusion, which only a recovery need survive.
+// serveAs serves in a dead witness's place, from this process.
 func (r *run) serveAs(n *cluster.Node, q quirk) (stop func() error, _ error) {
 	chain, errTrust := r.cluster.Chain()
 	keys, errKey := cluster.ReadKeys(n.Key)
@@ -75,7 +84,7 @@ func (r *run) serveAs(n *cluster.Node, q quirk) (stop func() error, _ error) {
 	}
 	handler := w.Handler()
 	if q.lie != "" {
-		handler, err = liar.Handler(w, liar.Config{Mode: q.lie, Key: keys[0], Delay: r.upTo(3 * time.Second), Seed: r.Seed})
+		handler, err = liar.Handler(w, liar.Config{Mode: q.lie, Key: keys[0], LogKey: q.logKey, Delay: r.upTo(3 * time.Second), Seed: r.Seed})
 	}
 	if err != nil {
 		return nil, errors.Join(err, w.Close())

@@ -18,10 +18,36 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// recovery stages an intrusion, lets the load trade what was stolen, and recovers.
-// The first attempt has too few witnesses, the second is killed, and the third has
-// a bare quorum.
-func (r *run) recovery() (blow, error) {
+func (r *run) recovery() (blow, error) { return r.intrudeAndRecover(r.withFewWitnesses) }
+
+// withFewWitnesses runs recover three times. The first attempt has too few
+// witnesses, the second is killed, and the third has a bare quorum.
+func (r *run) withFewWitnesses(args []string) (began int64, _ blow, _ error) {
+	var down []*cluster.Node
+	loss, err := r.outage(false, func(nodes []*cluster.Node) (blow, error) {
+		down = nodes
+		return blow{lift: r.starter(nodes[0])}, r.crash(nodes...)
+	})
+	if err != nil {
+		return 0, blow{}, err
+	}
+	began = r.recorder.Now()
+	r.noteRecovery(promises.Recovery{Complete: r.cadastre(20*time.Second, args...) == nil}, began)
+	if err := errors.Join(loss.lift(), r.cluster.Wait(r.ctx, down[0])); err != nil {
+		return 0, blow{}, err
+	}
+	began = r.recorder.Now()
+	_ = r.cadastre(r.upTo(500*time.Millisecond), args...) // killed at any step
+	if err := r.must(args...); err != nil {
+		return 0, blow{}, errors.Join(err, r.starter(down...)())
+	}
+	return began, blow{"with a bare quorum", r.starter(down...)}, nil
+}
+
+// intrudeAndRecover stages an intrusion, lets the load trade what was stolen, and
+// has attempts run the recover command to its end. The hardship under which it did
+// so lasts until the new replicas have saved a change.
+func (r *run) intrudeAndRecover(attempts func(args []string) (began int64, hardship blow, err error)) (blow, error) {
 	c := r.cluster
 	name, logKey, _, errLog := r.newKey("log")
 	_, registrarFile, registrar, errRegistrar := r.newKey("registrar")
@@ -44,23 +70,9 @@ func (r *run) recovery() (blow, error) {
 		args = append(args, "--source", n.Dir)
 	}
 	args = append(args, r.trusteeFlags()...)
-	var down []*cluster.Node
-	loss, err := r.outage(false, func(nodes []*cluster.Node) (blow, error) {
-		down = nodes
-		return blow{lift: r.starter(nodes[0])}, r.crash(nodes...)
-	})
+	began, hardship, err := attempts(args)
 	if err != nil {
 		return blow{}, err
-	}
-	began := r.recorder.Now()
-	r.noteRecovery(promises.Recovery{Complete: r.cadastre(20*time.Second, args...) == nil}, began)
-	if err := errors.Join(loss.lift(), c.Wait(r.ctx, down[0])); err != nil {
-		return blow{}, err
-	}
-	began = r.recorder.Now()
-	_ = r.cadastre(r.upTo(500*time.Millisecond), args...) // killed at any step
-	if err := r.must(args...); err != nil {
-		return blow{}, errors.Join(err, r.starter(down...)())
 	}
 	findings, err := audit.ReadFindings(dir)
 	if err != nil {
@@ -77,8 +89,8 @@ func (r *run) recovery() (blow, error) {
 	if err := c.ReplaceReplicas(r.ctx, filepath.Join(dir, "seed"), logKey); err != nil {
 		return blow{}, err
 	}
-	return blow{fmt.Sprintf("epoch %d, %d quarantined", done.Epoch, len(done.Quarantined)), func() error {
-		return errors.Join(r.heal(), r.starter(down...)(), r.keepOldDisks())
+	return blow{fmt.Sprintf("epoch %d, %d quarantined, %s", done.Epoch, len(done.Quarantined), hardship.detail), func() error {
+		return errors.Join(r.heal(), hardship.lift(), r.keepOldDisks())
 	}}, nil
 }
 

@@ -75,6 +75,33 @@ func (r *run) slowLeader() (blow, error) {
 	return blow{detail: disk + "; " + cut}, err
 }
 
+// brokenHandover gives the leader cause to hand over, and silences it or two
+// followers at about the moment when it does.
+func (r *run) brokenHandover() (blow, error) {
+	if err := errors.Join(r.bringBack(), r.heal()); err != nil {
+		return blow{}, err
+	}
+	c, leader := r.cluster, r.leader()
+	if leader == nil || len(c.Replicas) < 3 {
+		return blow{}, noVictim
+	}
+	reconnect := r.sever(leader, c.Witnesses)
+	r.sleep(300*time.Millisecond + r.upTo(1200*time.Millisecond))
+	victims := leader
+	if r.random.IntN(2) == 0 {
+		victims = r.some(without(c.Replicas, leader), (len(c.Replicas)-1)/2)
+	}
+	silenced, err := r.silence(r.take(victims, all))
+	if err != nil {
+		return blow{}, errors.Join(err, reconnect())
+	}
+	return blow{fmt.Sprintf("%s leads; %s", leader[0].Name, silenced.detail), func() error {
+		// A majority can still reach the witnesses, so writes are owed before anything is mended.
+		r.load.Calm(r.ctx)
+		return errors.Join(reconnect(), silenced.lift())
+	}}, nil
+}
+
 // limp gives the leader of a healthy cluster a handicap, and judges the updates that follow.
 func (r *run) limp(handicap string, give func(leader *cluster.Node) (mend func() error, err error)) (detail string, _ error) {
 	if err := errors.Join(r.bringBack(), r.heal()); err != nil {

@@ -108,19 +108,23 @@ func (r *run) nextLogKey() string { return filepath.Join(r.scratch, "next-log.ke
 
 // upkeep opens an epoch, and returns the trust file that has it.
 func (r *run) upkeep(name string, change ...string) (string, error) {
-	flags, err := r.operatorFlags()
+	args, err := r.upkeepArguments(name, change...)
 	if err != nil {
 		return "", err
 	}
-	dir := filepath.Join(r.scratch, name)
-	args := slices.Concat([]string{"operator", "upkeep", "--trust", r.cluster.Trust, "--dir", dir, "--reason", "a drill"}, change, flags, r.trusteeFlags())
-	trustFile := filepath.Join(dir, upkeep.TrustFile)
+	trustFile := filepath.Join(r.scratch, name, upkeep.TrustFile)
 	if r.random.IntN(2) == 0 {
 		if done, err := r.interrupt(args); done || err != nil {
 			return trustFile, err
 		}
 	}
 	return trustFile, r.must(args...)
+}
+
+func (r *run) upkeepArguments(name string, change ...string) ([]string, error) {
+	flags, err := r.operatorFlags()
+	command := []string{"operator", "upkeep", "--trust", r.cluster.Trust, "--dir", filepath.Join(r.scratch, name), "--reason", "a drill"}
+	return slices.Concat(command, change, flags, r.trusteeFlags()), err
 }
 
 // interrupt restarts the leader while a command runs, and may kill the command too.
@@ -151,6 +155,25 @@ func (r *run) rotateLogKey() (blow, error) {
 	}
 	r.cluster.Keys.Log = file
 	return blow{detail: name}, r.starter()() // which saves the cluster's file
+}
+
+// upkeepAmongLiars opens an epoch while the suspects lie about the log's end and
+// a mirror is down. The head must still hold every change that was saved.
+func (r *run) upkeepAmongLiars() (blow, error) {
+	lies, err := r.falseHistories(nil)
+	if err != nil {
+		return blow{}, err
+	}
+	mirrors := r.take(without(r.suspects, r.cluster.Witnesses), all)
+	lift := func() error { return errors.Join(lies.lift(), r.starter(mirrors...)()) }
+	if err := r.crash(mirrors...); err != nil {
+		return blow{}, errors.Join(err, lift())
+	}
+	r.sleep(time.Second + r.upTo(time.Second))
+	if _, err := r.rotateLogKey(); err != nil {
+		return blow{}, errors.Join(err, lift())
+	}
+	return blow{fmt.Sprintf("%s; down: %s", lies.detail, names(mirrors)), lift}, nil
 }
 
 // changeWitness gives a witness's seat to a new key and disk, which start only afterwards.

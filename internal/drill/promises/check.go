@@ -44,6 +44,8 @@ type Report struct {
 	Saved       int `json:"saved"`
 	Refused     int `json:"refused"`
 	Unknown     int `json:"unknown"`
+	// Final counts the refusals in which an honest replica settled earlier submissions too.
+	Final int `json:"final"`
 	// Replies counts what honest replicas sent, and BadReplies those among them
 	// that a client had to reject. Each of those is a violation too.
 	Replies     int `json:"replies"`
@@ -63,7 +65,7 @@ func (r *Report) Describe(w io.Writer) {
 	fmt.Fprintf(w, "%d operations, %d faults, %d violations.\n", r.Operations, r.Faults, r.Violations)
 	fmt.Fprintf(w, "  reads    %d answered, %d not\n", r.Reads-r.FailedReads, r.FailedReads)
 	fmt.Fprintf(w, "  writes   %d saved, %d refused, %d unknown\n", r.Saved, r.Refused, r.Unknown)
-	fmt.Fprintf(w, "  replies  %d from honest replicas, of which %d were bad; %d from a hostile one\n", r.Replies, r.BadReplies, r.Lies)
+	fmt.Fprintf(w, "  replies  %d from honest replicas, of which %d were bad and %d were final refusals; %d from a hostile one\n", r.Replies, r.BadReplies, r.Final, r.Lies)
 	fmt.Fprintf(w, "  log      %d entries, %d quarantined\n", r.Entries, r.Quarantined)
 	if r.Faults > 0 {
 		fmt.Fprint(w, "  faults  ")
@@ -133,6 +135,11 @@ func (c *checker) count() {
 	for _, read := range c.Reads {
 		if read.Failure != "" {
 			r.FailedReads++
+		}
+	}
+	for _, s := range c.Submissions {
+		if s.Result.Final {
+			r.Final++
 		}
 	}
 	for _, w := range c.Writes {

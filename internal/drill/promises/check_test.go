@@ -76,6 +76,7 @@ var breakages = []breakage{
 	{"reads stop without a quorum", P4, "could not read", func(s spoiler) { s.readInOutage().Failure = "timeout" }},
 	{"an answer hides its age", P4, "as fresh as", func(s spoiler) { s.readInOutage().Cosigned += int64(time.Minute) }},
 	{"an answer is from the future", P4, "from the future", func(s spoiler) { s.read(anyRead).Cosigned += int64(time.Hour) }},
+	{"a few witnesses make an answer look fresh", P4, "a quorum of witnesses dates it", func(s spoiler) { s.read(anyRead).Cosigned += int64(time.Second) }},
 	{"refusals are slow", P4, "did not refuse", func(s spoiler) {
 		for i := range s.Submissions {
 			s.Submissions[i].Ended += int64(Quickly)
@@ -116,6 +117,11 @@ var breakages = []breakage{
 	{"a resent change is refused", Outcomes, "for good", func(s spoiler) {
 		first := s.saved()
 		s.Writes = append(s.Writes, Write{Span: Span{first.Ended + 1, first.Ended + 2}, Entry: first.Entry, Result: api.Result{Outcome: api.Refused}})
+	}},
+	{"a final refusal ends the doubt about a change that is saved", Outcomes, "called that final", func(s spoiler) {
+		during := *find(s, s.Submissions, func(x Submission) bool { return x.Result.Outcome == api.Saved })
+		during.Result = api.Result{Outcome: api.Refused, Final: true}
+		s.Submissions = append(s.Submissions, during)
 	}},
 	{"a resent change is logged again", Outcomes, "logged twice", func(s spoiler) { s.Log = append(s.Log, s.saved().Entry) }},
 	{"writes do not resume", Progress, "no new change", func(s spoiler) { s.Calms = append(s.Calms, s.outage().Span) }},

@@ -70,7 +70,9 @@ func (c *checker) indexLog() {
 type head struct {
 	number checkpoint.Number
 	tree   checkpoint.Tree
-	flaw   error
+	// witnessed is the latest time, in Unix seconds, at or after which a quorum of witnesses cosigned it.
+	witnessed int64
+	flaw      error
 }
 
 func (c *checker) head(id HeadID) head {
@@ -81,7 +83,8 @@ func (c *checker) head(id HeadID) head {
 	if signed := c.Heads[id].Checkpoint; signed == nil {
 		h.flaw = errors.New("there is no checkpoint")
 	} else {
-		h = head{trust.NumberOf(signed.Checkpoint), signed.Tree, c.cosigned(signed)}
+		h = head{number: trust.NumberOf(signed.Checkpoint), tree: signed.Tree}
+		h.witnessed, h.flaw = c.cosigned(signed)
 		if h.flaw == nil && !c.onLog(h.tree) {
 			h.flaw = fmt.Errorf("checkpoint %s with root %s is no part of the final log of %d entries", h.number, h.tree.Root, len(c.Log))
 		}
@@ -90,30 +93,41 @@ func (c *checker) head(id HeadID) head {
 	return h
 }
 
-// cosigned counts signatures as c2sp.org/tlog-cosignature defines them.
-func (c *checker) cosigned(s *checkpoint.Signed) error {
+// cosigned demands both quorums, and returns the oldest time among the newest quorum of witnesses.
+func (c *checker) cosigned(s *checkpoint.Signed) (witnessed int64, _ error) {
 	epoch, err := c.chain.EpochOf(s.Origin)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	for _, group := range []trust.Group{epoch.Config.Witnesses, epoch.Config.Mirrors} {
-		good := 0
-		for _, member := range group.Members {
-			if slices.ContainsFunc(s.Signatures, func(line checkpoint.Signature) bool {
-				if line.Name != member.Name || len(line.Data) != 8+ed25519.SignatureSize {
-					return false
-				}
-				message := fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", binary.BigEndian.Uint64(line.Data), s.Text())
-				return ed25519.Verify(member.Key[:], message, line.Data[8:])
-			}) {
-				good++
+	for i, group := range []trust.Group{epoch.Config.Witnesses, epoch.Config.Mirrors} {
+		times := cosignatureTimes(s, group)
+		if len(times) < group.Quorum {
+			return 0, fmt.Errorf("checkpoint %d:%d has %d good cosignatures where %d are needed", epoch.Number, s.Size, len(times), group.Quorum)
+		}
+		if i == 0 {
+			witnessed = times[len(times)-group.Quorum]
+		}
+	}
+	return witnessed, nil
+}
+
+// cosignatureTimes returns, in order, the time of each member's good signature, as
+// c2sp.org/tlog-cosignature defines those.
+func cosignatureTimes(s *checkpoint.Signed, group trust.Group) (times []int64) {
+	for _, member := range group.Members {
+		for _, line := range s.Signatures {
+			if line.Name != member.Name || len(line.Data) != 8+ed25519.SignatureSize {
+				continue
+			}
+			at := binary.BigEndian.Uint64(line.Data)
+			if ed25519.Verify(member.Key[:], fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", at, s.Text()), line.Data[8:]) {
+				times = append(times, int64(at))
+				break
 			}
 		}
-		if good < group.Quorum {
-			return fmt.Errorf("checkpoint %d:%d has %d good cosignatures where %d are needed", epoch.Number, s.Size, good, group.Quorum)
-		}
 	}
-	return nil
+	slices.Sort(times)
+	return times
 }
 
 func (c *checker) checkCopies() {

@@ -49,6 +49,9 @@ func (c *checker) checkReads() (claims []claim) {
 		if r.Cosigned > r.Ended+int64(time.Minute) {
 			c.broke(P4, "%s was shown an answer from the future, %s, which hides its age", who, clock(r.Cosigned))
 		}
+		if witnessed := h.witnessed * int64(time.Second); r.Cosigned != witnessed {
+			c.broke(P4, "%s was shown an answer as of %s, and a quorum of witnesses dates it %s", who, clock(r.Cosigned), clock(witnessed))
+		}
 		if view, err := c.proven(h.number, r.Query, r.Proof); err != nil {
 			c.broke(P2, "%s accepted an answer though %v", who, err)
 		} else if !reflect.DeepEqual(view, r.Told) {

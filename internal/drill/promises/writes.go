@@ -101,7 +101,9 @@ func (c *checker) checkOutcomes(attempts []attempt, broke func(who, what string)
 			continue
 		}
 		refusal := fmt.Sprintf("reported change %s as refused at %s (%s)", a.id.Short(), clock(a.Ended), a.result.Reason)
-		if since, may := mayHaveLanded[a.id]; !may {
+		if a.result.Final {
+			broke(a.who, fmt.Sprintf("%s, and called that final, yet it is entry %d", refusal, index))
+		} else if since, may := mayHaveLanded[a.id]; !may {
 			broke(a.who, fmt.Sprintf("%s, as did every other attempt, yet it is entry %d", refusal, index))
 		} else if at, known := seen[a.id]; known && at < since {
 			broke(a.who, fmt.Sprintf("%s, yet it was entry %d before any attempt that was not refused began", refusal, index))

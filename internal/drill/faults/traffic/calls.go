@@ -55,9 +55,11 @@ func (l *Load) submit(ctx context.Context, u *user, changes ...*client.Change) [
 
 func (l *Load) deliver(ctx context.Context, u *user, batch ...*sent) (results []api.Result) {
 	var changes []*client.Change
+	var inDoubt []bool
 	l.mu.Lock()
 	for _, s := range batch {
 		changes = append(changes, new(s.Change))
+		inDoubt = append(inDoubt, s.InDoubt)
 	}
 	l.mu.Unlock()
 	c, began := u.client.Load(), l.recorder.Now()
@@ -65,6 +67,8 @@ func (l *Load) deliver(ctx context.Context, u *user, batch ...*sent) (results []
 	span := l.recorder.Since(began)
 	for i, end := range ends {
 		w := promises.Write{Span: span, Client: u.name, Entry: changes[i].Bytes(), Result: resultOf(end)}
+		// The library ends a doubt with a refusal only if the change can never be saved.
+		w.Result.Final = inDoubt[i] && w.Result.Outcome == api.Refused
 		l.noteFork(u, end.Err)
 		l.recorder.With(func(r *promises.Record) {
 			if end.Receipt != nil {
