@@ -43,7 +43,7 @@ func TestRedoingTheLatestEditsGivesWhatWritingThemAllDoes(t *testing.T) {
 	name := entry.Name{Kind: entry.KindAssignment, Range: whole}
 	var e Editor
 	base := slices.Clone(e.Import(entry.Imported{Name: name, Fields: entry.Fields{}.With("a", "x")}, nil, 1))
-	want, latest := base, map[string]Field{}
+	want, latest, compared := base, map[string]Field{}, 0
 	for index := uint64(10); index < 10_000; index++ {
 		fields := map[string]string{}
 		for range 1 + dice.IntN(3) {
@@ -62,8 +62,12 @@ func TestRedoingTheLatestEditsGivesWhatWritingThemAllDoes(t *testing.T) {
 		if got := e.Redo(base, slices.Collect(maps.Values(latest)), a.write(false)); !bytes.Equal(got, want) {
 			t.Fatalf("after entry %d the record is %q, not %q", index, got, want)
 		}
+		compared++
 		if dice.IntN(20) == 0 {
 			base, latest = want, map[string]Field{}
 		}
+	}
+	if compared < 5000 {
+		t.Fatalf("only %d edits were clean enough to compare", compared)
 	}
 }

@@ -62,6 +62,11 @@ func TestLiarsCannotMoveACheckpointsTime(t *testing.T) {
 		if err != nil || v.Age(now.Add(time.Minute)) != time.Minute {
 			t.Errorf("nine clocks off by %v, beside an honest quorum: %v, %v", skew, v, err)
 		}
+		// Within a bare quorum they can make it look older, and never fresher.
+		v, err = e.Verify(tt.Cosign(cosigned(e, 9, 25, 2), now.Add(skew), e.Config.Witnesses.Members[:9]...))
+		if err != nil || v.Age(now.Add(time.Minute)) != time.Minute-min(0, skew) {
+			t.Errorf("nine clocks off by %v, within the quorum: %v, %v", skew, v, err)
+		}
 	}
 }
 

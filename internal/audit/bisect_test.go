@@ -119,7 +119,7 @@ func bisectFirst(t testing.TB, witnesses *timeline, head checkpoint.Tree, logs .
 	c.Pool = stitch.NewPool(t.Context(), sources...)
 	tree := c.Pool.Prove(head.Size, head.Root, stitch.Quick)
 	found := bisect(c, tree)
-	place(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses}, tree, true, found)
+	place(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses, head: tree}, tree, true, found)
 	return found[0]
 }
 
@@ -142,6 +142,23 @@ func TestWithNoTrueHashesTheWitnessesStillPlaceARewrite(t *testing.T) {
 	witnesses.witnesses = witnesses.witnesses[:9]
 	if f = bisectFirst(t, witnesses, truth.head(), rewritten); f.Agreed != 0 {
 		t.Errorf("nine witnesses were believed: %+v", f)
+	}
+}
+
+// Ten witnesses include an honest one, but honest witnesses cosign rounds that are never saved.
+func TestASourceOnADeadBranchThatTenWitnessesRetainIsNotTrue(t *testing.T) {
+	const size, at = 40*segment.ChunkSize + 100, 20*segment.ChunkSize + 7
+	// The true entries around the fork are unreadable, so hashes alone cannot place it exactly.
+	truth, dead := newSketch(size, size, segment.ChunkSize), newSketch(size-100, at, segment.ChunkSize)
+	witnesses := slowWitnesses(t, dead, 0)
+	witnesses.witnesses = witnesses.witnesses[:10]
+	f := bisectFirst(t, witnesses, truth.head(), dead, truth)
+	const lastTrue = 21 * segment.ChunkSize // A sketch hashes only the first entry of such a chunk.
+	if f.Exact || f.LastAgreed == nil {
+		t.Fatalf("the witnesses did not place it: %+v", f)
+	}
+	if f.Agreed != lastTrue || f.LastAgreed.Size != lastTrue || f.Tainted == nil || *f.Tainted != (stitch.Span{First: lastTrue, End: dead.size}) {
+		t.Errorf("it is true up to entry %d, but got %+v", lastTrue, f)
 	}
 }
 

@@ -162,6 +162,15 @@ func TestOnlyARulingThatNamesTheBranchesGetsPastScatteredWitnesses(t *testing.T)
 	if !errors.As(err, &stuck) || len(stuck.Branches) != 3 || len(stuck.Options) != 2 || stuck.Missing != nil {
 		t.Fatalf("got %v", err)
 	}
+	offers := func(want ...checkpoint.Tree) {
+		t.Helper()
+		for i, option := range stuck.Options {
+			if option.Tree.Root() != want[i].Root || (option.Doubt == nil) != (want[i] == saved.tree()) {
+				t.Fatalf("option %d has %d entries, and the doubt %+v; want %v", i, option.Tree.Size(), option.Doubt, want[i])
+			}
+		}
+	}
+	offers(saved.tree(), round.tree())
 	if stuck.Settle(*ev, []checkpoint.Tree{x.tree()}) != nil {
 		t.Fatal("settled with 14 answers accounted for")
 	}
@@ -176,6 +185,7 @@ func TestOnlyARulingThatNamesTheBranchesGetsPastScatteredWitnesses(t *testing.T)
 	if !errors.As(err, &stuck) || len(stuck.Options) != 3 || stuck.Settle(*ev, []checkpoint.Tree{y.tree()}) != nil {
 		t.Fatalf("got %v", err)
 	}
+	offers(x.tree(), saved.tree(), round.tree()) // 14 witnesses and a mirror signed x
 	if h = stuck.Settle(*ev, []checkpoint.Tree{x.tree(), y.tree()}); h == nil || h.Tree.Root() != round.tree().Root {
 		t.Fatalf("got %+v", h)
 	}
