@@ -19,7 +19,8 @@ times are single runs that are too long by an unknown factor, and choices were m
 | To the first lookup on five replicas | 4.5 | 1.1 to 2.0 | 0.25 |
 | To the first update | 0.2 | 0.1 | |
 
-The first row grew because the replay now needs the witnesses' dates before it starts: 14,000 signatures.
+The first row grew because the replay now needs the witnesses' dates before it starts: 14,000 signatures. They are
+fetched while the sources are bisected, which was not timed: in the table the two ran in turn, at 0.2 to 0.6 s each.
 
 ## The roofline
 

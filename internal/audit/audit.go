@@ -176,7 +176,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 		f.Unproven = s.Head.Unproven
 		f.Witnesses.Within, f.Witnesses.Outside = s.Head.Within, s.Head.Outside
 	}
-	f.Sources, f.Locations = bisect(s.Copies, tree), s.Copies.Locations()
+	f.Locations = s.Copies.Locations()
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}
@@ -192,6 +192,7 @@ func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
 	if s.Head != nil {
 		tree = s.Head.Tree
 	}
+	r.Findings.Sources = bisect(s.Copies, tree)
 	place(ctx, s.Copies, t, tree, false, r.Findings.Sources)
 	r.Findings.Sources = append(r.Findings.Sources, unusable(s.Copies)...)
 	return r
@@ -216,6 +217,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	defer cancel()
 	r, t := a.begin(s)
 	f, tree := r.Findings, s.Head.Tree
+	// The replay waits for both of these, and neither needs the other.
+	seenBy := make(chan []int64, 1)
+	beside.Go(func() { seenBy <- t.seenBy(ctx) })
+	f.Sources = bisect(s.Copies, tree)
 	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
 	agreed := make([]uint64, len(f.Sources))
 	for i, src := range f.Sources {
@@ -257,7 +262,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed, earlier)
 	})
 	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
-	job.SeenBy = t.seenBy(ctx)
+	job.SeenBy = <-seenBy
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}
