@@ -41,7 +41,7 @@ func ReadStore(in io.Reader, dir string) (*Store, error) {
 		return s.Err()
 	})
 	if err != nil {
-		s.tape.Discard()
+		s.list.Discard()
 		return nil, err
 	}
 	return s, nil

@@ -25,7 +25,7 @@ const keptLevel = 6
 // with under 2 bytes of memory for each verdict. Any number of goroutines may
 // read it while none adds to it.
 type Store struct {
-	tape *spill.Tape
+	list *spill.List
 	// levels[i] holds the hashes of level keptLevel+i, and open the leaves after them.
 	levels [][]merkle.Hash
 	open   merkle.Edge
@@ -34,12 +34,12 @@ type Store struct {
 
 // NewStore returns an empty store that overflows into dir, or the system's
 // temporary directory if that is "".
-func NewStore(dir string) *Store { return &Store{tape: spill.New(dir)} }
+func NewStore(dir string) *Store { return &Store{list: spill.New(dir)} }
 
 // Store returns the list as a store. It stays in memory, as the list does, so
 // that a full disk cannot cut it short.
 func (l List) Store() *Store {
-	s := &Store{tape: spill.InMemory()}
+	s := &Store{list: spill.InMemory()}
 	for i := range l {
 		s.Add(&l[i])
 	}
@@ -53,7 +53,7 @@ func (s *Store) Add(v *Verdict) {
 }
 
 func (s *Store) add(index uint64, b []byte) {
-	s.tape.Add(index, b)
+	s.list.Add(index, b)
 	if s.Err() != nil {
 		return
 	}
@@ -77,10 +77,10 @@ func (s *Store) add(index uint64, b []byte) {
 }
 
 // Err is why verdicts could not be added.
-func (s *Store) Err() error { return s.tape.Err() }
+func (s *Store) Err() error { return s.list.Err() }
 
 // Len is the number of verdicts.
-func (s *Store) Len() int { return s.tape.Len() }
+func (s *Store) Len() int { return s.list.Len() }
 
 // Root is the quarantine root, as List.Root gives it.
 func (s *Store) Root() entry.Hash {
@@ -91,7 +91,7 @@ func (s *Store) Root() entry.Hash {
 // Prove returns the verdict at a place, counting from 0, and its audit path.
 func (s *Store) Prove(place int) (Verdict, []merkle.Hash) {
 	proof, _ := merkle.ProveInclusion(hashes{s}, uint64(place), uint64(s.Len()))
-	return stored(s.tape.At(place).Record), proof
+	return stored(s.list.At(place).Record), proof
 }
 
 type hashes struct{ *Store }
@@ -101,7 +101,7 @@ func (h hashes) Hash(level int, n uint64) (merkle.Hash, error) {
 		return h.levels[level-keptLevel][n], nil
 	}
 	var edge merkle.Edge
-	for c := h.tape.At(int(n << level)); edge.Size() < 1<<level; c.Next() {
+	for c := h.list.At(int(n << level)); edge.Size() < 1<<level; c.Next() {
 		edge.Append(merkle.Leaf(c.Record))
 	}
 	return edge.Root(), nil
@@ -115,7 +115,7 @@ func stored(b []byte) Verdict {
 // All yields the verdicts in order.
 func (s *Store) All() iter.Seq[Verdict] {
 	return func(yield func(Verdict) bool) {
-		for c := s.tape.At(0); !c.Done() && yield(stored(c.Record)); {
+		for c := s.list.At(0); !c.Done() && yield(stored(c.Record)); {
 			c.Next()
 		}
 	}
@@ -126,7 +126,7 @@ func (s *Store) List() List { return slices.AppendSeq(slices.Grow(List(nil), s.L
 
 // Find is the verdict on the entry at index, or nil.
 func (s *Store) Find(index uint64) *Verdict {
-	if b, found := s.tape.Find(index); found {
+	if b, found := s.list.Find(index); found {
 		return new(stored(b))
 	}
 	return nil
@@ -141,7 +141,7 @@ func (s *Store) Finder() Finder {
 	if s == nil || s.Len() == 0 {
 		return Finder{}
 	}
-	return Finder{s.tape.At(0)}
+	return Finder{s.list.At(0)}
 }
 
 // Find is the verdict on the entry at index, or nil.
@@ -180,7 +180,7 @@ func (f Finder) From(index uint64) (*Verdict, int) {
 func (s *Store) WriteTo(w io.Writer) (int64, error) {
 	out := bufio.NewWriter(w)
 	total, _ := out.Write(binary.AppendUvarint(nil, uint64(s.Len()))) // Flush reports errors
-	for c := s.tape.At(0); !c.Done(); c.Next() {
+	for c := s.list.At(0); !c.Done(); c.Next() {
 		n, _ := out.Write(c.Record)
 		total += n
 	}

@@ -89,10 +89,10 @@ func placeExactly(b brackets, tree *stitch.Tree, f *SourceFinding) {
 
 func placeByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, source int, f *SourceFinding) {
 	// Sharing a dead branch makes no source true. A head that is not final may end too soon.
-	mayBeTrue := func(p cosign.Point) bool { return t.inHead(p) || !final && p.Tree.Size > t.head.Size() }
+	mayBeTrue := func(p cosign.Retained) bool { return t.inHead(p) || !final && p.Tree.Size > t.head.Size() }
 	var mu sync.Mutex // one probe at a time, since the witnesses mostly want the same ones
 	agrees := map[checkpoint.Tree]bool{}
-	b := t.search(ctx, func(p cosign.Point) bool {
+	b := t.search(ctx, func(p cosign.Retained) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		if _, probed := agrees[p.Tree]; !probed {

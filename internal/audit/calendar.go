@@ -56,7 +56,7 @@ const zoom = 8
 // times for more of the newest, where an incident most likely is. The first question
 // is the one that seenBy has asked already.
 func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
-	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (points []cosign.Point, err error) {
+	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (checkpoints []cosign.Retained, err error) {
 		low := uint64(1)
 		for asked := 0; ; asked++ {
 			sample, err := t.retained(ctx, w, low, checkpoint.MaxSize, cosign.MaxRetained)
@@ -64,10 +64,10 @@ func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
 				return nil, err
 			}
 			if asked == closeUps || len(sample) < cosign.MaxRetained {
-				return t.keepInHead(append(points, sample...)), nil
+				return t.keepInHead(append(checkpoints, sample...)), nil
 			}
 			older := len(sample) - len(sample)/zoom
-			points, low = append(points, sample[:older]...), sample[older].Tree.Size
+			checkpoints, low = append(checkpoints, sample[:older]...), sample[older].Tree.Size
 		}
 	})
 	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
@@ -75,23 +75,23 @@ func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
 }
 
 // newCalendar dates size entries from each witness's checkpoints, oldest first.
-func newCalendar(witnesses [][]cosign.Point, credible int, size uint64) (c Calendar) {
+func newCalendar(witnesses [][]cosign.Retained, credible int, size uint64) (c Calendar) {
 	ends := map[uint64]bool{size: true}
-	for _, points := range witnesses {
-		for _, p := range points {
+	for _, checkpoints := range witnesses {
+		for _, p := range checkpoints {
 			ends[min(p.Tree.Size, size)] = true
 		}
 	}
 	for _, end := range slices.Sorted(maps.Keys(ends)) {
 		b := brackets{credible: credible}
-		for _, points := range witnesses {
-			i := sort.Search(len(points), func(i int) bool { return points[i].Tree.Size >= end })
+		for _, checkpoints := range witnesses {
+			i := sort.Search(len(checkpoints), func(i int) bool { return checkpoints[i].Tree.Size >= end })
 			// A liar's checkpoints may be in any order.
-			if i > 0 && points[i-1].Tree.Size < end {
-				b.last = append(b.last, points[i-1])
+			if i > 0 && checkpoints[i-1].Tree.Size < end {
+				b.last = append(b.last, checkpoints[i-1])
 			}
-			if i < len(points) {
-				b.next = append(b.next, points[i])
+			if i < len(checkpoints) {
+				b.next = append(b.next, checkpoints[i])
 			}
 		}
 		period := b.period()

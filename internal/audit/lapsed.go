@@ -77,7 +77,7 @@ func (t *timeline) firstSeen(ctx context.Context, index uint64) time.Time {
 		}
 		return b, err
 	})
-	slices.SortFunc(b.next, func(x, y cosign.Point) int { return y.Time.Compare(x.Time) })
+	slices.SortFunc(b.next, func(x, y cosign.Retained) int { return y.Time.Compare(x.Time) })
 	seen, _ := b.vouched(b.next)
 	return seen.Time
 }

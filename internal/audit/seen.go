@@ -17,9 +17,9 @@ import (
 // had cosigned it, or 0. A transfer that expires later cannot have lapsed, and one
 // question to each witness so clears nearly all of them before the replay starts.
 func (t *timeline) seenBy(ctx context.Context) []int64 {
-	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) ([]cosign.Point, error) {
-		points, err := t.retained(ctx, w, 1, checkpoint.MaxSize, cosign.MaxRetained)
-		return t.keepInHead(points), err
+	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) ([]cosign.Retained, error) {
+		checkpoints, err := t.retained(ctx, w, 1, checkpoint.MaxSize, cosign.MaxRetained)
+		return t.keepInHead(checkpoints), err
 	})
 	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
 	seen := make([]int64, t.head.Chunks())
@@ -47,17 +47,17 @@ func (t *timeline) seenBy(ctx context.Context) []int64 {
 
 // keepInHead returns those of one witness's checkpoints that the head contains. An honest
 // witness's checkpoints of one epoch extend one another, so it seeks only the last in each.
-func (t *timeline) keepInHead(points []cosign.Point) (kept []cosign.Point) {
-	for len(points) > 0 {
-		n := slices.IndexFunc(points, func(p cosign.Point) bool { return p.Number.Epoch != points[0].Number.Epoch })
+func (t *timeline) keepInHead(checkpoints []cosign.Retained) (kept []cosign.Retained) {
+	for len(checkpoints) > 0 {
+		n := slices.IndexFunc(checkpoints, func(p cosign.Retained) bool { return p.Number.Epoch != checkpoints[0].Number.Epoch })
 		if n < 0 {
-			n = len(points)
+			n = len(checkpoints)
 		}
 		inside := n
-		if !t.inHead(points[n-1]) {
-			inside = sort.Search(n-1, func(i int) bool { return !t.inHead(points[i]) })
+		if !t.inHead(checkpoints[n-1]) {
+			inside = sort.Search(n-1, func(i int) bool { return !t.inHead(checkpoints[i]) })
 		}
-		kept, points = append(kept, points[:inside]...), points[n:]
+		kept, checkpoints = append(kept, checkpoints[:inside]...), checkpoints[n:]
 	}
 	return kept
 }

@@ -48,7 +48,7 @@ func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *
 	}
 	changes, more = unwitnessed(ctx, c, chain, tree, agreed)
 	if len(same.Copies) > 0 {
-		changes = mergeStrays(changes, stillUnwitnessed(ctx, c, chain, tree, earlier.Tree.Size, same.within(earlier.Strays.Changes)))
+		changes = mergeUnwitnessed(changes, stillUnwitnessed(ctx, c, chain, tree, earlier.Tree.Size, same.within(earlier.Strays.Changes)))
 	}
 	if more {
 		return changes, true, strays{}
@@ -61,13 +61,13 @@ func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *
 func stillUnwitnessed(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, first uint64, changes []Change) []Change {
 	d := newDiffer(c, chain, tree, nil)
 	for _, change := range changes {
-		d.extra[change.ID] = new(stray)
+		d.extra[change.ID] = new(extraChange)
 	}
 	d.each(ctx, first, tree.Size(), d.strikeAll)
 	return slices.DeleteFunc(changes, func(change Change) bool { return d.extra[change.ID] == nil })
 }
 
-func mergeStrays(fresh, remembered []Change) []Change {
+func mergeUnwitnessed(fresh, remembered []Change) []Change {
 	at := make(map[[32]byte]int, len(fresh))
 	for i, c := range fresh {
 		at[c.ID] = i

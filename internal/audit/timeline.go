@@ -32,7 +32,7 @@ type timeline struct {
 	chain     *trust.Chain
 	witnesses []trust.Cosigner // those known to be up
 	head      *stitch.Tree     // if known; only checkpoints inside it date anything
-	asked     sync.Map         // question to func() ([]cosign.Point, error)
+	asked     sync.Map         // question to func() ([]cosign.Retained, error)
 }
 
 type question struct {
@@ -44,23 +44,23 @@ type question struct {
 // A bracket is one witness's last checkpoint on one side of something, and its
 // first on the other. Either may be nil.
 type bracket struct {
-	last, next *cosign.Point
+	last, next *cosign.Retained
 	rounds     int
 }
 
 // retained asks each question once, since sources tend to part at the same place.
-func (t *timeline) retained(ctx context.Context, w trust.Cosigner, low, high uint64, limit int) ([]cosign.Point, error) {
-	ask, _ := t.asked.LoadOrStore(question{w.Name, low, high, limit}, sync.OnceValues(func() ([]cosign.Point, error) {
+func (t *timeline) retained(ctx context.Context, w trust.Cosigner, low, high uint64, limit int) ([]cosign.Retained, error) {
+	ask, _ := t.asked.LoadOrStore(question{w.Name, low, high, limit}, sync.OnceValues(func() ([]cosign.Retained, error) {
 		return t.client.Retained(ctx, w, t.chain, low, high, limit)
 	}))
-	return ask.(func() ([]cosign.Point, error))()
+	return ask.(func() ([]cosign.Retained, error))()
 }
 
 func (t *timeline) credible() int { return t.chain.Current().Config.Witnesses.Credible() }
 
 // inHead reports whether a checkpoint can date entries of the head. The times on a
 // dead branch say nothing about the entries that have the same indexes in the head.
-func (t *timeline) inHead(p cosign.Point) bool {
+func (t *timeline) inHead(p cosign.Retained) bool {
 	return t.head == nil || t.head.Contains(p.Tree.Size, p.Tree.Root)
 }
 
@@ -77,8 +77,8 @@ func (t *timeline) poll(ctx context.Context, ask func(context.Context, trust.Cos
 			all.next = append(all.next, *b.next)
 		}
 	}
-	slices.SortFunc(all.last, func(a, b cosign.Point) int { return cmp.Compare(b.Tree.Size, a.Tree.Size) })
-	slices.SortFunc(all.next, func(a, b cosign.Point) int { return cmp.Compare(a.Tree.Size, b.Tree.Size) })
+	slices.SortFunc(all.last, func(a, b cosign.Retained) int { return cmp.Compare(b.Tree.Size, a.Tree.Size) })
+	slices.SortFunc(all.next, func(a, b cosign.Retained) int { return cmp.Compare(a.Tree.Size, b.Tree.Size) })
 	return all
 }
 
@@ -102,31 +102,31 @@ func (t *timeline) around(ctx context.Context, index uint64) brackets {
 }
 
 // search bisects each witness's checkpoints for where holds stops being true.
-func (t *timeline) search(ctx context.Context, holds func(cosign.Point) bool) brackets {
+func (t *timeline) search(ctx context.Context, holds func(cosign.Retained) bool) brackets {
 	return t.poll(ctx, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
-		return t.bisect(ctx, w, 0, func(cosign.Point) bool { return true }, holds)
+		return t.bisect(ctx, w, 0, func(cosign.Retained) bool { return true }, holds)
 	})
 }
 
 // bisect searches those of one witness's checkpoints, from size low on, that count.
-func (t *timeline) bisect(ctx context.Context, w trust.Cosigner, low uint64, counts, holds func(cosign.Point) bool) (b bracket, err error) {
+func (t *timeline) bisect(ctx context.Context, w trust.Cosigner, low uint64, counts, holds func(cosign.Retained) bool) (b bracket, err error) {
 	for high := uint64(checkpoint.MaxSize); b.rounds < maxRounds && low <= high; {
 		sample, err := t.retained(ctx, w, low, high, fanOut)
 		b.rounds++
 		if err != nil {
 			return b, err
 		}
-		points := slices.DeleteFunc(slices.Clone(sample), func(p cosign.Point) bool { return !counts(p) })
-		i := sort.Search(len(points), func(i int) bool { return !holds(points[i]) })
+		checkpoints := slices.DeleteFunc(slices.Clone(sample), func(p cosign.Retained) bool { return !counts(p) })
+		i := sort.Search(len(checkpoints), func(i int) bool { return !holds(checkpoints[i]) })
 		if i > 0 {
-			b.last, low = &points[i-1], points[i-1].Tree.Size+1
+			b.last, low = &checkpoints[i-1], checkpoints[i-1].Tree.Size+1
 		}
-		if i < len(points) {
-			b.next, high = &points[i], points[i].Tree.Size-1
+		if i < len(checkpoints) {
+			b.next, high = &checkpoints[i], checkpoints[i].Tree.Size-1
 		}
 		// A sample has both ends of its range, so nothing lies beyond them.
-		atAnEnd := len(points) == len(sample) && (i == 0 || i == len(points))
-		if len(sample) < fanOut || len(points) == 0 || atAnEnd {
+		atAnEnd := len(checkpoints) == len(sample) && (i == 0 || i == len(checkpoints))
+		if len(sample) < fanOut || len(checkpoints) == 0 || atAnEnd {
 			break
 		}
 	}
@@ -138,12 +138,12 @@ func (t *timeline) bisect(ctx context.Context, w trust.Cosigner, low uint64, cou
 func (t *timeline) lastHeld(ctx context.Context, pool *stitch.Pool) []head.Answer {
 	e := t.chain.Current()
 	var proofs sync.Map // checkpoint.Tree to func() bool
-	held := func(p cosign.Point) bool {
+	held := func(p cosign.Retained) bool {
 		prove, _ := proofs.LoadOrStore(p.Tree, sync.OnceValue(func() bool { return pool.Prove(p.Tree.Size, p.Tree.Root, stitch.Exhaustive) != nil }))
 		return prove.(func() bool)()
 	}
 	// A witness may have been on another branch in an earlier epoch, and be honest.
-	current := func(p cosign.Point) bool { return p.Number.Epoch == e.Number }
+	current := func(p cosign.Retained) bool { return p.Number.Epoch == e.Number }
 	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
 		b, _ := t.bisect(ctx, w, e.Record.Head.Size+1, current, held) // What it showed before it failed still counts.
 		return b, nil
@@ -151,7 +151,7 @@ func (t *timeline) lastHeld(ctx context.Context, pool *stitch.Pool) []head.Answe
 	poll.Wait(func() bool { return len(poll.Replies) >= len(t.witnesses)-e.Config.Witnesses.Liars() }, lastWitnessesWait)
 	var all []head.Answer
 	for name, b := range poll.Replies {
-		for _, p := range []*cosign.Point{b.last, b.next} {
+		for _, p := range []*cosign.Retained{b.last, b.next} {
 			if p != nil {
 				all = append(all, head.Answer{Name: name, Tree: p.Tree})
 			}
@@ -162,22 +162,22 @@ func (t *timeline) lastHeld(ctx context.Context, pool *stitch.Pool) []head.Answe
 
 // brackets are many witnesses' brackets, the tightest first.
 type brackets struct {
-	last, next       []cosign.Point
+	last, next       []cosign.Retained
 	rounds, credible int
 }
 
-// vouched returns the first point that an honest witness must match or outdo.
-func (b brackets) vouched(points []cosign.Point) (cosign.Point, bool) {
-	if len(points) < b.credible {
-		return cosign.Point{}, false
+// vouched returns the first checkpoint that an honest witness must match or outdo.
+func (b brackets) vouched(checkpoints []cosign.Retained) (cosign.Retained, bool) {
+	if len(checkpoints) < b.credible {
+		return cosign.Retained{}, false
 	}
-	return points[b.credible-1], true
+	return checkpoints[b.credible-1], true
 }
 
 func (b brackets) period() Period {
-	byTime := func(x, y cosign.Point) int { return x.Time.Compare(y.Time) }
+	byTime := func(x, y cosign.Retained) int { return x.Time.Compare(y.Time) }
 	last, next := slices.Clone(b.last), slices.Clone(b.next)
-	slices.SortFunc(last, func(x, y cosign.Point) int { return byTime(y, x) })
+	slices.SortFunc(last, func(x, y cosign.Retained) int { return byTime(y, x) })
 	slices.SortFunc(next, byTime)
 	after, _ := b.vouched(last)
 	before, _ := b.vouched(next)
@@ -188,7 +188,7 @@ func (b brackets) period() Period {
 // It errs early, by as much as the witnesses have thinned their history.
 func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (from, until uint64, err error) {
 	// A timestamp is cut to the second, so one of that same second may be later.
-	before := func(p cosign.Point) bool { return p.Time.Before(since.Truncate(time.Second)) }
+	before := func(p cosign.Retained) bool { return p.Time.Before(since.Truncate(time.Second)) }
 	b := t.poll(ctx, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
 		return t.bisect(ctx, w, 0, t.inHead, before)
 	})
@@ -218,15 +218,15 @@ func (t *timeline) landmarks(ctx context.Context) []stitch.Landmark {
 		trees, ranges := map[checkpoint.Tree]bool{}, [][2]uint64{{1, checkpoint.MaxSize}}
 		for asked := 0; asked < min(len(ranges), maxQuestions); asked++ {
 			low, high := ranges[asked][0], ranges[asked][1]
-			points, err := t.client.Retained(ctx, w, t.chain, low, high, cosign.MaxRetained)
+			checkpoints, err := t.client.Retained(ctx, w, t.chain, low, high, cosign.MaxRetained)
 			if err != nil {
 				return nil, err
 			}
-			for _, p := range points {
+			for _, p := range checkpoints {
 				trees[p.Tree] = true
 			}
-			if len(points) == cosign.MaxRetained { // there may be more between them
-				middle := points[len(points)/2].Tree.Size
+			if len(checkpoints) == cosign.MaxRetained { // there may be more between them
+				middle := checkpoints[len(checkpoints)/2].Tree.Size
 				ranges = append(ranges, [2]uint64{low, middle - 1}, [2]uint64{middle + 1, high})
 			}
 		}

@@ -22,9 +22,9 @@ import (
 const (
 	// maxUnwitnessed bounds the list, since an intruder can write any number.
 	maxUnwitnessed = 1 << 20
-	// maxStrayChunks is how far past the head a source is read, and how far past
+	// maxExtraChunks is how far past the head a source is read, and how far past
 	// its departure a node is. A node can invent entries for ever.
-	maxStrayChunks = maxUnwitnessed / stitch.ChunkSize
+	maxExtraChunks = maxUnwitnessed / stitch.ChunkSize
 	// maxMoved bounds the IDs remembered from the head. A short copy that forked
 	// early lacks nearly all of them.
 	maxMoved = 1 << 20
@@ -40,7 +40,7 @@ type differ struct {
 	contexts map[entry.Hash]bool // of this registry
 
 	mu    sync.Mutex
-	extra map[entry.ID]*stray
+	extra map[entry.ID]*extraChange
 	moved map[entry.ID]bool // in the head, where some source has something else
 	more  bool
 	// forgotten is set if moved is incomplete, so that extra may hold changes of the head.
@@ -50,14 +50,14 @@ type differ struct {
 }
 
 func newDiffer(c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) *differ {
-	d := &differ{copies: c, tree: tree, agreed: agreed, contexts: map[entry.Hash]bool{}, extra: map[entry.ID]*stray{}, moved: map[entry.ID]bool{}}
+	d := &differ{copies: c, tree: tree, agreed: agreed, contexts: map[entry.Hash]bool{}, extra: map[entry.ID]*extraChange{}, moved: map[entry.ID]bool{}}
 	for _, e := range chain.Epochs() {
 		d.contexts[e.Context] = true
 	}
 	return d
 }
 
-type stray struct {
+type extraChange struct {
 	index   uint64 // in the first of sources
 	entry   []byte
 	sources []int
@@ -71,7 +71,7 @@ func unwitnessed(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitc
 		if src.Remote {
 			from = agreed[i]
 		}
-		d.ends = append(d.ends, min(src.Size(), (from/stitch.ChunkSize+1+maxStrayChunks)*stitch.ChunkSize))
+		d.ends = append(d.ends, min(src.Size(), (from/stitch.ChunkSize+1+maxExtraChunks)*stitch.ChunkSize))
 		if agreed[i] < src.Size() {
 			first, end = min(first, agreed[i]), max(end, d.ends[i], tree.Size())
 		}
@@ -212,7 +212,7 @@ func (d *differ) add(id entry.ID, index uint64, b []byte, sources []int) {
 			d.more = true
 			return
 		}
-		s = new(stray)
+		s = new(extraChange)
 		d.extra[id] = s
 	}
 	if s.entry == nil || cmp.Or(cmp.Compare(sources[0], s.sources[0]), cmp.Compare(index, s.index)) < 0 {

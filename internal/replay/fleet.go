@@ -96,25 +96,25 @@ func (r *run) reportOnce() {
 func (p *pipeline) playWithCrew(ctx context.Context) error {
 	// The chunks between the holdings and the judge cover the time that shards take to answer.
 	const mostInFlight = 1 << 30
-	f := newFlight(p.plan, 0, int(min(memory.Allowed()/4, mostInFlight)), p.reportDocuments)
-	f.least = segment.Size
+	q := newChunkQueue(p.plan, 0, int(min(memory.Allowed()/4, mostInFlight)), p.reportDocuments)
+	q.least = segment.Size
 	taken := make(chan *stage.Chunk)
-	fillers := []filler{func(ctx context.Context) error { return p.admit(ctx, f, taken) }}
+	fillers := []filler{func(ctx context.Context) error { return p.admit(ctx, q, taken) }}
 	for range p.Workers {
-		fillers = append(fillers, func(context.Context) error { return p.receive(f, taken) })
+		fillers = append(fillers, func(context.Context) error { return p.receive(q, taken) })
 	}
-	skips := func(ctx context.Context, c *passage) ([]stage.Skip, error) { return p.crew.Skips(ctx, &c.Chunk) }
-	return p.drive(ctx, f, int(p.Size/ChunkSize)+1, fillers, []applier{skips})
+	skips := func(ctx context.Context, c *pendingChunk) ([]stage.Skip, error) { return p.crew.Skips(ctx, &c.Chunk) }
+	return p.drive(ctx, q, int(p.Size/ChunkSize)+1, fillers, []applier{skips})
 }
 
 // admit takes memory for each chunk in turn, once the crew has scanned it.
-func (p *pipeline) admit(ctx context.Context, f *flight, taken chan<- *stage.Chunk) error {
+func (p *pipeline) admit(ctx context.Context, q *chunkQueue, taken chan<- *stage.Chunk) error {
 	defer close(taken)
 	for first := uint64(0); first < p.Size; first += ChunkSize {
 		if err := p.crew.Await(ctx, first); err != nil {
 			return err
 		}
-		c, err := f.Take(ctx, first)
+		c, err := q.Take(ctx, first)
 		if err != nil {
 			return err
 		}
@@ -129,13 +129,13 @@ func (p *pipeline) admit(ctx context.Context, f *flight, taken chan<- *stage.Chu
 }
 
 // receive takes the place of a scanner.
-func (p *pipeline) receive(f *flight, taken <-chan *stage.Chunk) error {
+func (p *pipeline) receive(q *chunkQueue, taken <-chan *stage.Chunk) error {
 	for c := range taken {
 		if err := p.crew.Fill(c); err != nil {
 			return err
 		}
-		f.Filled(c)
-		f.Put(c)
+		q.Filled(c)
+		q.Put(c)
 	}
 	return nil
 }

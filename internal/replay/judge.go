@@ -18,8 +18,8 @@ type judge struct {
 	*run
 	// base is the result that is added to, whose ledger, repairs and remarks must not change.
 	base    Result
-	repairs *spill.Tape
-	remarks *spill.Tape
+	repairs *spill.List
+	remarks *spill.List
 	earlier verdict.Finder
 	// writer and claims are nil before the first skip.
 	writer  *ledgerWriter
@@ -102,16 +102,16 @@ func (c *judge) try(h *stage.Skip) {
 	j.change, j.signers = entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}, append(j.signers[:0], a.Signers...)
 }
 
-// own returns a tape that may be added to: this one, or a copy if it is still the base's.
-func (c *judge) own(tape, base *spill.Tape) *spill.Tape {
-	if tape != base {
-		return tape
+// own returns a list that may be added to: this one, or a copy if it is still the base's.
+func (c *judge) own(list, base *spill.List) *spill.List {
+	if list != base {
+		return list
 	}
-	tape = spill.New(c.Scratch)
+	list = spill.New(c.Scratch)
 	for _, old := range spill.Merge(base) {
-		tape.Add(old.Key, old.Record)
+		list.Add(old.Key, old.Record)
 	}
-	return tape
+	return list
 }
 
 func (c *judge) repair(a *rules.Act) {

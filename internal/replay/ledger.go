@@ -19,7 +19,7 @@ import (
 type Ledger struct {
 	*verdict.Store
 	// lines has, for each verdict, its causes, itself and its action.
-	lines *spill.Tape
+	lines *spill.List
 	b     []byte
 	// recent has the causes of some of the latest verdicts, which most links lead to.
 	recent [1 << 10]struct {

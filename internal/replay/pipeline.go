@@ -55,10 +55,10 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	// them busy while one slow span holds up the rest.
 	longest := max(1, min(longestSpan, allowed/4/usualChunk*2/3/scanners))
 	chunks := scanners*longest*3/2 + 4
-	f := newFlight(p.plan, start, chunks*usualChunk, p.reportDocuments)
+	q := newChunkQueue(p.plan, start, chunks*usualChunk, p.reportDocuments)
 	var appliers []applier
 	for n, shard := range p.shards {
-		appliers = append(appliers, func(_ context.Context, c *passage) ([]stage.Skip, error) {
+		appliers = append(appliers, func(_ context.Context, c *pendingChunk) ([]stage.Skip, error) {
 			return shard.Apply(&c.Chunk, &c.Records[n], c.Effects), nil
 		})
 	}
@@ -66,22 +66,22 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	spans := make(chan span, 2+scanners/2)
 	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, start, scanners, longest, spans) }}
 	for range scanners {
-		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, f) })
+		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, q) })
 	}
-	return p.drive(ctx, f, chunks, fillers, appliers)
+	return p.drive(ctx, q, chunks, fillers, appliers)
 }
 
-// A filler helps to put every chunk in the flight.
+// A filler helps to put every chunk in the queue.
 type filler func(context.Context) error
 
 // An applier returns what some shards skipped of each chunk in turn.
-type applier func(context.Context, *passage) ([]stage.Skip, error)
+type applier func(context.Context, *pendingChunk) ([]stage.Skip, error)
 
 // drive takes the chunks that the fillers put in f through the later stages. Each queue holds depth of them.
-func (p *pipeline) drive(ctx context.Context, f *flight, depth int, fillers []filler, appliers []applier) error {
+func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers []filler, appliers []applier) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	defer context.AfterFunc(ctx, f.stop)()
+	defer context.AfterFunc(ctx, q.stop)()
 	var filling, shards sync.WaitGroup
 	for _, fill := range fillers {
 		filling.Go(func() {
@@ -90,9 +90,9 @@ func (p *pipeline) drive(ctx context.Context, f *flight, depth int, fillers []fi
 			}
 		})
 	}
-	queues, applied := make([]chan *passage, len(appliers)), make(chan *passage, depth)
+	queues, applied := make([]chan *pendingChunk, len(appliers)), make(chan *pendingChunk, depth)
 	for n, apply := range appliers {
-		queues[n] = make(chan *passage, depth)
+		queues[n] = make(chan *pendingChunk, depth)
 		shards.Go(func() {
 			for c := range queues[n] {
 				skips, err := apply(ctx, c)
@@ -100,12 +100,12 @@ func (p *pipeline) drive(ctx context.Context, f *flight, depth int, fillers []fi
 					fail(err)
 					continue
 				}
-				c.noteSkips(n, skips, applied, f)
+				c.noteSkips(n, skips, applied, q)
 			}
 		})
 	}
 	go func() {
-		p.applyOrdered(f, queues, applied)
+		p.applyOrdered(q, queues, applied)
 		for _, queue := range queues {
 			close(queue)
 		}
@@ -115,7 +115,7 @@ func (p *pipeline) drive(ctx context.Context, f *flight, depth int, fillers []fi
 	for c := range applied {
 		p.judge.take(append(c.shardSkips, c.Skips))
 		clear(c.shardSkips)
-		f.finish(c)
+		q.finish(c)
 	}
 	filling.Wait()
 	return context.Cause(ctx)
@@ -149,10 +149,10 @@ func (p *pipeline) cut(ctx context.Context, start uint64, scanners, longest int,
 	return nil
 }
 
-func (p *pipeline) scan(ctx context.Context, spans <-chan span, f *flight) error {
+func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue) error {
 	scanner := &scan.Scanner{Plan: p.plan, Checked: p.checked(), Stored: p.Stored, NewReader: p.NewReader}
 	for s := range spans {
-		if err := scanner.Span(ctx, s.first, s.end, f); err != nil {
+		if err := scanner.Span(ctx, s.first, s.end, q); err != nil {
 			return err
 		}
 	}
@@ -168,10 +168,10 @@ func (r *run) checked() stage.Checked {
 }
 
 // applyOrdered takes each chunk through the holdings, and hands it to the shards.
-func (p *pipeline) applyOrdered(f *flight, queues []chan *passage, applied chan<- *passage) {
+func (p *pipeline) applyOrdered(q *chunkQueue, queues []chan *pendingChunk, applied chan<- *pendingChunk) {
 	defer p.sequence.Drain()
 	for p.counted < p.Size {
-		c := f.next()
+		c := q.next()
 		if c == nil {
 			return
 		}
@@ -180,7 +180,7 @@ func (p *pipeline) applyOrdered(f *flight, queues []chan *passage, applied chan<
 	}
 }
 
-func (p *pipeline) toShards(c *passage, queues []chan *passage, applied chan<- *passage) {
+func (p *pipeline) toShards(c *pendingChunk, queues []chan *pendingChunk, applied chan<- *pendingChunk) {
 	if p.Progress != nil {
 		p.Progress(c.End)
 	}
@@ -212,10 +212,10 @@ func (p *pipeline) reportDocuments(c *stage.Chunk) {
 }
 
 // noteSkips takes those of the nth applier.
-func (c *passage) noteSkips(n int, skips []stage.Skip, applied chan<- *passage, f *flight) {
+func (c *pendingChunk) noteSkips(n int, skips []stage.Skip, applied chan<- *pendingChunk, q *chunkQueue) {
 	c.shardSkips[n] = skips
 	if len(skips) > 0 {
-		f.chargeSkips(c, len(skips))
+		q.chargeSkips(c, len(skips))
 	}
 	// The last shard to finish a chunk sends it before it starts the next, so they stay in order.
 	if c.waiting.Add(-1) == 0 {

@@ -175,7 +175,7 @@ func TestProgressWithoutRemarksOpensAndHidesNoIrregularChange(t *testing.T) {
 	if err := errors.Join(old.Save(&saved), old.remarks.Save(&none)); err != nil {
 		t.Fatal(err)
 	}
-	// Version 2 is the same but for its header and the tape before the snapshot.
+	// Version 2 is the same but for its header and the list before the snapshot.
 	var snapshot bytes.Buffer
 	if err := old.State.WriteSnapshot(&snapshot); err != nil {
 		t.Fatal(err)

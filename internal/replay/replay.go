@@ -120,9 +120,9 @@ type Result struct {
 	bad    []BadSignature
 	forgot bool
 	// repairs has the action of each applied change that may have made a claim lapse.
-	repairs *spill.Tape
+	repairs *spill.List
 	// remarks has each Remark. unremarked says that an earlier release, which made none, saved the result.
-	remarks    *spill.Tape
+	remarks    *spill.List
 	unremarked bool
 	// digest is as in run.digest.
 	digest entry.Hash

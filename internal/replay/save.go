@@ -18,8 +18,8 @@ import (
 )
 
 // A saved result is this line, the 8-byte length and the SHA-256 of a summary,
-// the summary, the tapes of the ledger, the repairs and the remarks, and a state
-// snapshot. Version 2 had no remarks. Version 1 had no tapes, and held the other
+// the summary, the lists of the ledger, the repairs and the remarks, and a state
+// snapshot. Version 2 had no remarks. Version 1 had no lists, and held the other
 // lists in its summary.
 const (
 	savedHeader   = "cadastre replay 3\n"

@@ -11,9 +11,9 @@ import (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Save writes the tape for Load: the number of records; each one's key, length
+// Save writes the list for Load: the number of records; each one's key, length
 // and bytes; and the CRC-32C of the keys and records. Numbers are varints.
-func (t *Tape) Save(w io.Writer) error {
+func (t *List) Save(w io.Writer) error {
 	out, sum := bufio.NewWriter(w), uint32(0)
 	b := binary.AppendUvarint(nil, uint64(t.Len()))
 	_, _ = out.Write(b) // Flush reports errors
@@ -27,7 +27,7 @@ func (t *Tape) Save(w io.Writer) error {
 }
 
 // Load reads what Save wrote, and no further. It notices damage, but trusts the writer.
-func Load(in *bufio.Reader, dir string) (*Tape, error) {
+func Load(in *bufio.Reader, dir string) (*List, error) {
 	t, sum := New(dir), uint32(0)
 	var record bytes.Buffer
 	var head []byte

@@ -35,11 +35,11 @@ func BenchmarkLocate(b *testing.B) {
 	calls, target := 0, size/3
 	for b.Loop() {
 		for low, high := uint64(0), uint64(checkpoint.MaxSize); high-low > 1; calls++ {
-			points, err := client.Retained(b.Context(), nodes[0].Cosigner, chain, low, high, 32)
-			if err != nil || len(points) < 3 {
-				b.Fatal(points, err)
+			checkpoints, err := client.Retained(b.Context(), nodes[0].Cosigner, chain, low, high, 32)
+			if err != nil || len(checkpoints) < 3 {
+				b.Fatal(checkpoints, err)
 			}
-			for _, p := range points {
+			for _, p := range checkpoints {
 				if p.Tree.Size <= target {
 					low = p.Tree.Size
 				} else {

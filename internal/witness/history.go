@@ -45,34 +45,34 @@ func Spacing(age time.Duration) time.Duration {
 	return time.Duration(tiers[len(tiers)-1].period) * time.Second
 }
 
-// A point is a retained checkpoint. The witness's own cosignature is not stored:
+// retained is a checkpoint as a witness keeps it. The witness's own cosignature is not stored:
 // Ed25519 is deterministic, so signing again at the stored time gives it back.
-type point struct {
+type retained struct {
 	epoch        uint64
 	tree         checkpoint.Tree
 	time         int64
 	logSignature sig.Signature
 }
 
-const pointSize = 4 + 8 + 8 + 32 + 64 + 4
+const slotSize = 4 + 8 + 8 + 32 + 64 + 4
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (p point) number() checkpoint.Number {
+func (p retained) number() checkpoint.Number {
 	return checkpoint.Number{Epoch: p.epoch, Size: p.tree.Size}
 }
 
-func (p point) encode() []byte {
-	b := binary.BigEndian.AppendUint32(make([]byte, 0, pointSize), uint32(p.epoch))
+func (p retained) encode() []byte {
+	b := binary.BigEndian.AppendUint32(make([]byte, 0, slotSize), uint32(p.epoch))
 	b = binary.BigEndian.AppendUint64(b, p.tree.Size)
 	b = binary.BigEndian.AppendUint64(b, uint64(p.time))
 	b = append(append(b, p.tree.Root[:]...), p.logSignature[:]...)
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
-// decodePoint fails on a slot that is empty, torn or damaged.
-func decodePoint(b *[pointSize]byte) (point, bool) {
-	return point{
+// decodeSlot fails on a slot that is empty, torn or damaged.
+func decodeSlot(b *[slotSize]byte) (retained, bool) {
+	return retained{
 		epoch:        uint64(binary.BigEndian.Uint32(b[:])),
 		tree:         checkpoint.Tree{Size: binary.BigEndian.Uint64(b[4:]), Root: checkpoint.Hash(b[20:52])},
 		time:         int64(binary.BigEndian.Uint64(b[12:])),
@@ -86,31 +86,31 @@ type ring struct {
 	tier
 	file *os.File
 	next int64
-	last point
+	last retained
 }
 
 // scan visits the good slots. It may run beside a write: that slot fails its CRC.
-func (r *ring) scan(visit func(slot int64, p point)) error {
+func (r *ring) scan(visit func(slot int64, p retained)) error {
 	in := bufio.NewReaderSize(io.NewSectionReader(r.file, 0, math.MaxInt64), 64<<10)
-	var b [pointSize]byte
+	var b [slotSize]byte
 	for slot := int64(0); ; slot++ {
 		if _, err := io.ReadFull(in, b[:]); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if p, ok := decodePoint(&b); ok {
+		if p, ok := decodeSlot(&b); ok {
 			visit(slot, p)
 		}
 	}
 }
 
-func (r *ring) read(slot int64) (point, bool) {
-	var b [pointSize]byte
-	if _, err := r.file.ReadAt(b[:], slot*pointSize); err != nil {
-		return point{}, false
+func (r *ring) read(slot int64) (retained, bool) {
+	var b [slotSize]byte
+	if _, err := r.file.ReadAt(b[:], slot*slotSize); err != nil {
+		return retained{}, false
 	}
-	return decodePoint(&b)
+	return decodeSlot(&b)
 }
 
 // A history is the thinned record of what a witness cosigned.
@@ -129,7 +129,7 @@ func openHistory(dir string, simulated bool) (*history, error) {
 		r.tier = t
 		var err error
 		if r.file, err = durable.OpenFile(filepath.Join(dir, t.name), 0o644); err == nil {
-			err = r.scan(func(slot int64, p point) {
+			err = r.scan(func(slot int64, p retained) {
 				if r.last.number().Less(p.number()) {
 					r.last, r.next = p, (slot+1)%r.slots
 				}
@@ -158,8 +158,8 @@ func (h *history) close() error {
 	return err
 }
 
-// newest returns the point with the highest number, whose epoch is 0 if there is none.
-func (h *history) newest() point {
+// newest returns the checkpoint with the highest number, whose epoch is 0 if there is none.
+func (h *history) newest() retained {
 	return slices.MaxFunc(h.rings[:], func(a, b ring) int { return a.last.number().Compare(b.last.number()) }).last
 }
 
@@ -175,13 +175,13 @@ func (h *history) recent(epoch uint64, n int64) []checkpoint.Tree {
 	return trees
 }
 
-// add stores p durably as the newest point.
-func (h *history) add(p point) error { return h.write(&h.rings[0], p) }
+// add stores p durably as the newest checkpoint.
+func (h *history) add(p retained) error { return h.write(&h.rings[0], p) }
 
-// thin copies a point that add has stored to each tier in which it starts a new
+// thin copies a checkpoint that add has stored to each tier in which it starts a new
 // period. Periods are compared for equality, so a clock that jumps ahead and
 // back does not stop the history.
-func (h *history) thin(p point) error {
+func (h *history) thin(p retained) error {
 	var err error
 	for i := 1; i < len(h.rings); i++ {
 		if r := &h.rings[i]; p.epoch != r.last.epoch || p.time/r.period != r.last.time/r.period {
@@ -191,7 +191,7 @@ func (h *history) thin(p point) error {
 	return err
 }
 
-// keepNewest keeps the newest point for ever. It is called as its epoch ends.
+// keepNewest keeps the newest checkpoint for ever. It is called as its epoch ends.
 func (h *history) keepNewest() error {
 	r := &h.rings[len(h.rings)-1]
 	if p := h.newest(); p != r.last {
@@ -200,8 +200,8 @@ func (h *history) keepNewest() error {
 	return nil
 }
 
-func (h *history) write(r *ring, p point) error {
-	if _, err := r.file.WriteAt(p.encode(), r.next*pointSize); err != nil {
+func (h *history) write(r *ring, p retained) error {
+	if _, err := r.file.WriteAt(p.encode(), r.next*slotSize); err != nil {
 		return fmt.Errorf("storing checkpoint %s: %w", p.number(), err)
 	}
 	if !h.simulated {
@@ -211,7 +211,7 @@ func (h *history) write(r *ring, p point) error {
 	return nil
 }
 
-// A place is where a point lies. A search holds one for every point, so it is small.
+// A place is where a checkpoint lies. A search holds one for every checkpoint, so it is small.
 type place struct {
 	size  uint64
 	epoch uint32
@@ -222,9 +222,9 @@ func (p place) number() checkpoint.Number {
 	return checkpoint.Number{Epoch: uint64(p.epoch), Size: p.size}
 }
 
-// sample returns up to limit evenly spread points among those that match, oldest
+// sample returns up to limit evenly spread checkpoints among those that match, oldest
 // first. It reads the files and nothing that add changes.
-func (h *history) sample(match func(checkpoint.Number) bool, limit int) ([]point, error) {
+func (h *history) sample(match func(checkpoint.Number) bool, limit int) ([]retained, error) {
 	h.sampling.Lock()
 	defer h.sampling.Unlock()
 	if h.places == nil {
@@ -232,7 +232,7 @@ func (h *history) sample(match func(checkpoint.Number) bool, limit int) ([]point
 	}
 	places := h.places[:0]
 	for i := range h.rings {
-		err := h.rings[i].scan(func(slot int64, p point) {
+		err := h.rings[i].scan(func(slot int64, p retained) {
 			if match(p.number()) {
 				places = append(places, place{p.tree.Size, uint32(p.epoch), uint32(int(slot)*len(tiers) + i)})
 			}
@@ -245,12 +245,12 @@ func (h *history) sample(match func(checkpoint.Number) bool, limit int) ([]point
 	slices.SortFunc(places, func(a, b place) int { return a.number().Compare(b.number()) })
 	places = slices.CompactFunc(places, func(a, b place) bool { return a.number() == b.number() })
 	n := min(limit, len(places))
-	points := make([]point, 0, n)
+	checkpoints := make([]retained, 0, n)
 	for back := n - 1; back >= 0; back-- {
 		at := places[len(places)-1-back*(len(places)-1)/max(n-1, 1)]
 		if p, ok := h.rings[int(at.where)%len(tiers)].read(int64(int(at.where) / len(tiers))); ok && p.number() == at.number() {
-			points = append(points, p)
+			checkpoints = append(checkpoints, p)
 		}
 	}
-	return points, nil
+	return checkpoints, nil
 }

@@ -33,7 +33,7 @@ func newHistory(t *testing.T, dir string) *history {
 // checkpoint's size is its second.
 func drive(t *testing.T, h *history, from, to, clock int64) {
 	for second := from; second < to; second++ {
-		p := point{epoch: 1, tree: checkpoint.Tree{Size: uint64(second)}, time: clock + second}
+		p := retained{epoch: 1, tree: checkpoint.Tree{Size: uint64(second)}, time: clock + second}
 		if err := h.add(p); err != nil {
 			t.Fatal(err)
 		}
@@ -43,21 +43,21 @@ func drive(t *testing.T, h *history, from, to, clock int64) {
 	}
 }
 
-func everything(t *testing.T, h *history) []point {
-	points, err := h.sample(func(checkpoint.Number) bool { return true }, 1<<30)
+func everything(t *testing.T, h *history) []retained {
+	checkpoints, err := h.sample(func(checkpoint.Number) bool { return true }, 1<<30)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return points
+	return checkpoints
 }
 
 // checkSpacing fails if a rewrite of any age could be located less closely than
 // Spacing promises, and returns the widest gap found for each promise.
-func checkSpacing(t *testing.T, points []point, now int64) map[time.Duration]time.Duration {
+func checkSpacing(t *testing.T, checkpoints []retained, now int64) map[time.Duration]time.Duration {
 	widest := map[time.Duration]time.Duration{}
-	for i, p := range points[1:] {
-		gap := time.Duration(p.time-points[i].time) * time.Second
-		promised := Spacing(time.Duration(now-points[i].time) * time.Second)
+	for i, p := range checkpoints[1:] {
+		gap := time.Duration(p.time-checkpoints[i].time) * time.Second
+		promised := Spacing(time.Duration(now-checkpoints[i].time) * time.Second)
 		if widest[promised] = max(widest[promised], gap); gap > promised {
 			t.Fatalf("a gap of %v at age %d s, where %v is promised", gap, now-p.time, promised)
 		}
@@ -82,10 +82,10 @@ func TestHistoryThinsWithoutGapsAcrossRestarts(t *testing.T) {
 		drive(t, newHistory(t, dir), 1+d*day, 1+(d+1)*day, start)
 	}
 	h := newHistory(t, dir)
-	points := everything(t, h)
-	checkSpacing(t, points, start+3*day)
-	if points[0].tree.Size != 1 || h.newest().tree.Size != 3*day || diskUse(t, dir) > 1<<20 {
-		t.Errorf("from %v to %v in %d bytes", points[0].number(), h.newest().number(), diskUse(t, dir))
+	checkpoints := everything(t, h)
+	checkSpacing(t, checkpoints, start+3*day)
+	if checkpoints[0].tree.Size != 1 || h.newest().tree.Size != 3*day || diskUse(t, dir) > 1<<20 {
+		t.Errorf("from %v to %v in %d bytes", checkpoints[0].number(), h.newest().number(), diskUse(t, dir))
 	}
 }
 
@@ -118,7 +118,7 @@ func TestDamageLosesOnlyItsOwnSlot(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	file[4*pointSize+9] ^= 0x40 // a size that would be the highest
+	file[4*slotSize+9] ^= 0x40 // a size that would be the highest
 	if err := os.WriteFile(path, file[:len(file)-30], 0o644); err != nil {
 		t.Fatal(err)
 	}
@@ -146,9 +146,9 @@ func TestYearsOfOneCheckpointASecond(t *testing.T) {
 		t.Logf("year %d: %.2f MiB on disk, %d KiB of heap", y+1, float64(diskUse(t, dir))/(1<<20), memory.HeapAlloc>>10)
 	}
 	began := time.Now()
-	points := everything(t, newHistory(t, dir))
+	checkpoints := everything(t, newHistory(t, dir))
 	t.Logf("%d checkpoints retained, opened and read in %v; widest gap by tier: %v",
-		len(points), time.Since(began), checkSpacing(t, points, start+int64(*years)*year))
+		len(checkpoints), time.Since(began), checkSpacing(t, checkpoints, start+int64(*years)*year))
 	if *years <= 6 && diskUse(t, dir) > 8<<20 {
 		t.Error("over 8 MiB")
 	}

@@ -39,7 +39,7 @@ type Store struct {
 	gate    gate.Gate
 	term    heardTerm // as on the disk
 	recent  []checkpoint.Tree
-	latest  point                         // with the time of its last cosignature, where the history has its first
+	latest  retained                      // with the time of its last cosignature, where the history has its first
 	signers map[string]*checkpoint.Signer // by name, which an epoch may change
 }
 
@@ -130,7 +130,7 @@ func (s *Store) Commit(a *gate.Approval, now time.Time) (checkpoint.Signature, e
 	if err != nil {
 		return checkpoint.Signature{}, err
 	}
-	p := point{next.Chain.Current().Number, next.Last, now.Unix(), next.LogSignature}
+	p := retained{next.Chain.Current().Number, next.Last, now.Unix(), next.LogSignature}
 	if next.Last != s.gate.Last {
 		if err := s.history.add(p); err != nil {
 			return checkpoint.Signature{}, err
@@ -219,11 +219,11 @@ func (s *Store) Status(nonce trust.Hash) gate.Status {
 // high] and epochs up to maxEpoch, oldest first, each with the cosignature that
 // it was first given.
 func (s *Store) Retained(low, high, maxEpoch uint64, limit int) ([]*checkpoint.Signed, error) {
-	points, err := s.history.sample(func(n checkpoint.Number) bool {
+	checkpoints, err := s.history.sample(func(n checkpoint.Number) bool {
 		return low <= n.Size && n.Size <= high && n.Epoch <= maxEpoch
 	}, limit)
-	notes := make([]*checkpoint.Signed, 0, len(points))
-	for _, p := range points {
+	notes := make([]*checkpoint.Signed, 0, len(checkpoints))
+	for _, p := range checkpoints {
 		if note := s.note(p); note != nil {
 			notes = append(notes, note)
 		}
@@ -245,7 +245,7 @@ func (s *Store) Latest() *checkpoint.Signed {
 
 // note rebuilds a retained checkpoint. It checks the log's signature first, so
 // that a damaged disk is never cosigned.
-func (s *Store) note(p point) *checkpoint.Signed {
+func (s *Store) note(p retained) *checkpoint.Signed {
 	e := s.Chain().Epoch(p.epoch)
 	if e == nil {
 		return nil

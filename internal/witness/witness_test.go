@@ -207,11 +207,11 @@ func TestRetainedCheckpointsKeepTheirFirstCosignature(t *testing.T) {
 		limit, want int
 		first, last string
 	}{{next, 256, 21 + 31, "1:30", "2:60"}, {next, 5, 5, "1:30", "2:60"}, {next, 1, 1, "2:60", "2:60"}, {chain, 256, 21, "1:30", "1:50"}} {
-		points, err := client.Retained(t.Context(), nodes[0].Cosigner, c.chain, 30, 60, c.limit)
-		if err != nil || len(points) != c.want || points[0].Number.String() != c.first || points[c.want-1].Number.String() != c.last {
-			t.Fatalf("limit %d: %v, %v", c.limit, points, err)
+		checkpoints, err := client.Retained(t.Context(), nodes[0].Cosigner, c.chain, 30, 60, c.limit)
+		if err != nil || len(checkpoints) != c.want || checkpoints[0].Number.String() != c.first || checkpoints[c.want-1].Number.String() != c.last {
+			t.Fatalf("limit %d: %v, %v", c.limit, checkpoints, err)
 		}
-		for _, p := range points {
+		for _, p := range checkpoints {
 			if !bytes.Equal(p.Signed.Bytes(), given[p.Number]) {
 				t.Errorf("checkpoint %s has changed", p.Number)
 			}

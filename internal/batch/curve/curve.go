@@ -86,7 +86,6 @@ func plus(a, b fp.Elt) (z fp.Elt)  { fp.Add(&z, &a, &b); return z }
 func minus(a, b fp.Elt) (z fp.Elt) { fp.Sub(&z, &a, &b); return z }
 func times(a, b fp.Elt) (z fp.Elt) { fp.Mul(&z, &a, &b); return z }
 func inverse(a fp.Elt) (z fp.Elt)  { fp.Inv(&z, &a); return z }
-func reduced(a fp.Elt) fp.Elt      { fp.Modp(&a); return a }
 func isZero(a fp.Elt) bool         { return fp.IsZero(&a) }
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

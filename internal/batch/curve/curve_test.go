@@ -190,3 +190,8 @@ func TestSumOfEqualTermsLosesNone(t *testing.T) {
 		}
 	})
 }
+
+func reduced(a fp.Elt) fp.Elt {
+	fp.Modp(&a)
+	return a
+}

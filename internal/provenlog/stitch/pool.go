@@ -10,13 +10,13 @@ import (
 // A Pool is a set of sources and what has been learned from reading them.
 // It is safe for concurrent use.
 type Pool struct {
-	ctx     context.Context
-	sources []Source
-	size    uint64 // the largest that any source claims
-	copies  cache[copyKey, *chunkCopy]
-	sheets  cache[uint64, *sheet]
-	memo    memo // guesses for chunks and larger nodes
-	// held maps a chunk to the sheet that a reader holds, with a place in holding.
+	ctx      context.Context
+	sources  []Source
+	size     uint64 // the largest that any source claims
+	copies   cache[copyKey, *chunkCopy]
+	copySets cache[uint64, *copySet]
+	memo     memo // guesses for chunks and larger nodes
+	// held maps a chunk to the copySet that a reader holds, with a place in holding.
 	held    sync.Map
 	holding chan struct{}
 
@@ -47,7 +47,7 @@ type copyKey struct {
 func NewPool(ctx context.Context, sources ...Source) *Pool {
 	p := &Pool{ctx: ctx, sources: sources}
 	p.copies.limit = 3 * len(sources)
-	p.sheets.limit = 3
+	p.copySets.limit = 3
 	whole := 0
 	for _, src := range sources {
 		p.size = max(p.size, src.Size())
@@ -66,8 +66,8 @@ func (p *Pool) copyOf(source int, chunk uint64) *chunkCopy {
 	if p.parent != nil {
 		return p.parent.copyOf(p.members[source], chunk)
 	}
-	if sh, ok := p.held.Load(chunk); ok {
-		return sh.(*sheet).copies[source]
+	if set, ok := p.held.Load(chunk); ok {
+		return set.(*copySet).copies[source]
 	}
 	return p.copies.get(copyKey{source, chunk}, func() *chunkCopy { return readCopy(p.sources[source], chunk) })
 }
@@ -81,7 +81,7 @@ func (p *Pool) guesses(s Span, effort Effort) []guess {
 		if s.First >= p.size {
 			return nil
 		}
-		return p.sheet(s.First/ChunkSize).guesses(s, effort)
+		return p.copySet(s.First/ChunkSize).guesses(s, effort)
 	}
 	return p.memo.get(s, effort, func() []guess {
 		if s.First >= p.size || p.ctx.Err() != nil {
@@ -129,14 +129,14 @@ func (p *Pool) chunkGuesses(s Span, effort Effort) []guess {
 // readGuesses mixes in copies that differ all over only where there are landmarks.
 // That is slow, and hopeless without a hash to aim at, and a rewrite has thousands.
 func (p *Pool) readGuesses(s Span, effort Effort) []guess {
-	sh := p.sheet(s.First / ChunkSize)
+	set := p.copySet(s.First / ChunkSize)
 	if p.pins != nil && effort >= readDisputed {
-		return sh.guesses(s, effort)
+		return set.guesses(s, effort)
 	}
-	if effort == Exhaustive && sh.odd() != 0 {
+	if effort == Exhaustive && set.odd() != 0 {
 		p.cuts.add(s)
 	}
-	return sh.guesses(s, min(effort, mix))
+	return set.guesses(s, min(effort, mix))
 }
 
 // A memo remembers guesses. Two goroutines may compute the same ones.

@@ -76,9 +76,9 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 		return again
 	}
 	c.Entries = make([][]byte, c.Len())
-	sh, release := r.tree.pool.holdSheet(s.First / ChunkSize)
+	set, release := r.tree.pool.holdCopySet(s.First / ChunkSize)
 	defer release()
-	c.fill(r.tree, sh, c.Span, want)
+	c.fill(r.tree, set, c.Span, want)
 	return c
 }
 
@@ -106,16 +106,16 @@ func (r *Reader) from(source int, s Span, want Hash) ([][]byte, bool) {
 }
 
 // fill pieces together a node of the chunk whose hash is proven.
-func (c *Chunk) fill(t *Tree, sh *sheet, s Span, want Hash) {
+func (c *Chunk) fill(t *Tree, set *copySet, s Span, want Hash) {
 	from, to := s.First-c.First, s.End-c.First
-	if i := slices.IndexFunc(sh.copies, func(cc *chunkCopy) bool { return cc.hash(s) == want }); i >= 0 {
-		copy(c.Entries[from:to], sh.copies[i].entries[from:to])
+	if i := slices.IndexFunc(set.copies, func(cc *chunkCopy) bool { return cc.hash(s) == want }); i >= 0 {
+		copy(c.Entries[from:to], set.copies[i].entries[from:to])
 		return
 	}
 	var children [2]Hash
 	if _, _, complete := s.complete(); !complete {
 		children = t.children(s, want) // the edge was proven with the root
-	} else if s.Len() > 1 && slices.ContainsFunc(sh.copies, func(cc *chunkCopy) bool { return cc.holdsAny(s) }) {
+	} else if s.Len() > 1 && slices.ContainsFunc(set.copies, func(cc *chunkCopy) bool { return cc.holdsAny(s) }) {
 		children, _ = t.pool.split(s, want, Exhaustive)
 	}
 	if children[0] == (Hash{}) {
@@ -123,8 +123,8 @@ func (c *Chunk) fill(t *Tree, sh *sheet, s Span, want Hash) {
 		return
 	}
 	leftSpan, rightSpan := s.children()
-	c.fill(t, sh, leftSpan, children[0])
-	c.fill(t, sh, rightSpan, children[1])
+	c.fill(t, set, leftSpan, children[0])
+	c.fill(t, set, rightSpan, children[1])
 }
 
 func (c *Chunk) addHole(s Span, h Hash) {

@@ -14,9 +14,9 @@ import (
 // MaxRetained is the most checkpoints that one call returns.
 const MaxRetained = 256
 
-// A Point is a checkpoint that one witness retained. Its signatures have been
+// Retained is a checkpoint that one witness retained. Its signatures have been
 // verified, which says nothing of whether any other witness saw it.
-type Point struct {
+type Retained struct {
 	Number checkpoint.Number
 	Tree   checkpoint.Tree
 	Time   time.Time          // when the witness first cosigned it
@@ -26,7 +26,7 @@ type Point struct {
 // Retained returns up to limit of a witness's checkpoints whose sizes are in
 // [low, high], from every epoch in chain, oldest first. If it holds more, they
 // are evenly spread and include the first and the last. A limit of 1 gives the last.
-func (c *Client) Retained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int) ([]Point, error) {
+func (c *Client) Retained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int) ([]Retained, error) {
 	limit = min(limit, MaxRetained)
 	path := fmt.Sprintf("/retained?low=%d&high=%d&limit=%d&epoch=%d", low, min(high, checkpoint.MaxSize), limit, chain.Current().Number)
 	reply, err := c.do(ctx, from, call{path: path, limit: MaxRetained << 11})
@@ -37,35 +37,35 @@ func (c *Client) Retained(ctx context.Context, from trust.Cosigner, chain *trust
 	if json.Unmarshal(reply, &notes) != nil || len(notes) > limit {
 		return nil, errors.New("its list of checkpoints is garbage")
 	}
-	points := make([]Point, len(notes))
+	checkpoints := make([]Retained, len(notes))
 	for i, s := range notes {
-		if points[i], err = verifyPoint(from, chain, s); err != nil {
+		if checkpoints[i], err = verifyRetained(from, chain, s); err != nil {
 			return nil, err
 		}
-		if s.Size < low || s.Size > high || i > 0 && !points[i-1].Number.Less(points[i].Number) {
+		if s.Size < low || s.Size > high || i > 0 && !checkpoints[i-1].Number.Less(checkpoints[i].Number) {
 			return nil, errors.New("its checkpoints are out of order, or not those asked for")
 		}
 	}
-	return points, nil
+	return checkpoints, nil
 }
 
-func verifyPoint(from trust.Cosigner, chain *trust.Chain, s *checkpoint.Signed) (Point, error) {
+func verifyRetained(from trust.Cosigner, chain *trust.Chain, s *checkpoint.Signed) (Retained, error) {
 	if s == nil {
-		return Point{}, errors.New("its list of checkpoints has a gap")
+		return Retained{}, errors.New("its list of checkpoints has a gap")
 	}
 	e, err := chain.EpochOf(s.Origin)
 	if err != nil {
-		return Point{}, err
+		return Retained{}, err
 	}
 	if _, err := e.CheckLog(s); err != nil {
-		return Point{}, err
+		return Retained{}, err
 	}
 	if then, role := e.CosignerByKey(from.Key); role != trust.NoRole {
 		from = then // it may have had another name
 	}
 	line, ok := from.NoteKey().Find(s.Checkpoint, s.Signatures)
 	if !ok {
-		return Point{}, fmt.Errorf("its cosignature on the checkpoint of size %d is bad", s.Size)
+		return Retained{}, fmt.Errorf("its cosignature on the checkpoint of size %d is bad", s.Size)
 	}
-	return Point{trust.NumberOf(s.Checkpoint), s.Tree, line.Time(), s}, nil
+	return Retained{trust.NumberOf(s.Checkpoint), s.Tree, line.Time(), s}, nil
 }

@@ -1,7 +1,7 @@
 // Package spill holds lists whose length an intruder chooses.
 //
 // Whoever has the log key can get any amount of junk witnessed, and every junk
-// entry needs a verdict. A Tape keeps such records in memory while they are few,
+// entry needs a verdict. A List keeps such records in memory while they are few,
 // and then moves them to a file that has no name, so that no crash leaves one behind.
 package spill
 
@@ -18,20 +18,20 @@ import (
 const (
 	// blockSize is how many records are read at once.
 	blockSize = 64
-	// inMemory is how many bytes a tape holds before it writes them out.
+	// inMemory is how many bytes a list holds before it writes them out.
 	inMemory = 16 << 20
 )
 
-// A Tape is a list of records in ascending order of a key, such as a log index.
-// Any number of goroutines may read it while none adds to it. A nil Tape is empty.
-type Tape struct {
+// A List is a list of records in ascending order of a key, such as a log index.
+// Any number of goroutines may read it while none adds to it. A nil List is empty.
+type List struct {
 	dir    string
 	stays  bool // in memory, however long
 	count  int
 	last   uint64
 	blocks []block
 
-	// The tape is the first written bytes of file, and then tail.
+	// The list is the first written bytes of file, and then tail.
 	file    *os.File
 	written int64
 	tail    []byte
@@ -43,15 +43,15 @@ type block struct {
 	offset int64
 }
 
-// New returns an empty tape that overflows into dir, or the system's temporary
+// New returns an empty list that overflows into dir, or the system's temporary
 // directory if that is "".
-func New(dir string) *Tape { return &Tape{dir: dir} }
+func New(dir string) *List { return &List{dir: dir} }
 
-// InMemory returns an empty tape that never overflows, and so needs no disk.
-func InMemory() *Tape { return &Tape{stays: true} }
+// InMemory returns an empty list that never overflows, and so needs no disk.
+func InMemory() *List { return &List{stays: true} }
 
 // Len is the number of records.
-func (t *Tape) Len() int {
+func (t *List) Len() int {
 	if t == nil {
 		return 0
 	}
@@ -59,7 +59,7 @@ func (t *Tape) Len() int {
 }
 
 // Err is why records have been dropped since some point. Check it after the last Add.
-func (t *Tape) Err() error {
+func (t *List) Err() error {
 	if t == nil {
 		return nil
 	}
@@ -68,7 +68,7 @@ func (t *Tape) Err() error {
 
 // Add appends a record, whose key must exceed the last. It ends the use of
 // earlier cursors, and of the records that they and Find returned.
-func (t *Tape) Add(key uint64, record []byte) {
+func (t *List) Add(key uint64, record []byte) {
 	if t.err == nil && t.count > 0 && key <= t.last {
 		t.err = fmt.Errorf("entry %d is listed after entry %d", key, t.last)
 	}
@@ -90,7 +90,7 @@ func (t *Tape) Add(key uint64, record []byte) {
 	t.count, t.last = t.count+1, key
 }
 
-func (t *Tape) flush() (err error) {
+func (t *List) flush() (err error) {
 	if t.file == nil {
 		if t.file, err = os.CreateTemp(t.dir, ".spill-*"); err != nil {
 			return err
@@ -106,16 +106,16 @@ func (t *Tape) flush() (err error) {
 	return nil
 }
 
-// Discard empties the tape and frees its disk now, as garbage collection would later.
-func (t *Tape) Discard() {
+// Discard empties the list and frees its disk now, as garbage collection would later.
+func (t *List) Discard() {
 	if t.file != nil {
 		_ = t.file.Close() // nothing in it is wanted
 	}
-	*t = Tape{dir: t.dir, err: errors.New("the list was discarded")}
+	*t = List{dir: t.dir, err: errors.New("the list was discarded")}
 }
 
 // block returns the nth block, using buffer if it is on disk.
-func (t *Tape) block(n int, buffer *[]byte) []byte {
+func (t *List) block(n int, buffer *[]byte) []byte {
 	from, to := t.blocks[n].offset, t.written+int64(len(t.tail))
 	if n+1 < len(t.blocks) {
 		to = t.blocks[n+1].offset
@@ -134,35 +134,36 @@ func (t *Tape) block(n int, buffer *[]byte) []byte {
 	return b
 }
 
-// A Cursor is a place on a tape, for one goroutine.
+// A Cursor is a place in a list, for one goroutine.
 type Cursor struct {
 	// Key and Record are those at Place, unless Done. Record lasts until the cursor moves.
 	Key    uint64
 	Record []byte
 	Place  int
 
-	tape *Tape
-	// floor is a key from which the tape has no record before Place.
+	list *List
+	// floor is a key from which the list has no record before Place.
 	floor        uint64
 	rest, buffer []byte
 }
 
 // At returns a cursor on the record at place, counting from 0.
-func (t *Tape) At(place int) *Cursor {
-	c := &Cursor{tape: t}
-	for c.load(place / blockSize); c.Place < place && !c.Done(); {
+func (t *List) At(place int) *Cursor {
+	c := &Cursor{list: t}
+	c.load(place / blockSize)
+	for c.Place < place && !c.Done() {
 		c.Next()
 	}
 	return c
 }
 
 // Done reports whether the cursor is past the last record.
-func (c *Cursor) Done() bool { return c.Place >= c.tape.Len() }
+func (c *Cursor) Done() bool { return c.Place >= c.list.Len() }
 
 func (c *Cursor) load(block int) {
 	c.Place, c.floor = block*blockSize, ^uint64(0)
 	if !c.Done() {
-		c.rest = c.tape.block(block, &c.buffer)
+		c.rest = c.list.block(block, &c.buffer)
 		c.read()
 		c.floor = c.Key
 	}
@@ -192,15 +193,15 @@ func (c *Cursor) Next() {
 // Seek moves to the first record whose key is at least key, and reports whether
 // it is key. It is quickest for keys that rise.
 func (c *Cursor) Seek(key uint64) bool {
-	if c.tape.Len() == 0 {
+	if c.list.Len() == 0 {
 		return false
 	}
 	if key >= c.floor && (c.Done() || key <= c.Key) {
 		return !c.Done() && key == c.Key
 	}
-	blocks := c.tape.blocks
+	blocks := c.list.blocks
 	if next := c.Place/blockSize + 1; key < c.floor || next < len(blocks) && blocks[next].first <= key {
-		c.load(c.tape.blockOf(key))
+		c.load(c.list.blockOf(key))
 	}
 	for !c.Done() && c.Key < key {
 		c.Next()
@@ -208,12 +209,12 @@ func (c *Cursor) Seek(key uint64) bool {
 	return !c.Done() && key == c.Key
 }
 
-func (t *Tape) blockOf(key uint64) int {
+func (t *List) blockOf(key uint64) int {
 	return max(0, sort.Search(len(t.blocks), func(n int) bool { return t.blocks[n].first > key })-1)
 }
 
 // Find returns the record with this key, if there is one.
-func (t *Tape) Find(key uint64) ([]byte, bool) {
+func (t *List) Find(key uint64) ([]byte, bool) {
 	if t.Len() == 0 {
 		return nil, false
 	}
@@ -222,12 +223,12 @@ func (t *Tape) Find(key uint64) ([]byte, bool) {
 	return c.Record, found
 }
 
-// Merge yields the records of all the tapes in order of key, with the position
-// of the tape that each is from. Equal keys come in the order of their tapes.
-func Merge(tapes ...*Tape) iter.Seq2[int, *Cursor] {
+// Merge yields the records of all the lists in order of key, with the position
+// of the list that each is from. Equal keys come in the order of their lists.
+func Merge(lists ...*List) iter.Seq2[int, *Cursor] {
 	return func(yield func(int, *Cursor) bool) {
-		cursors := make([]*Cursor, len(tapes))
-		for i, t := range tapes {
+		cursors := make([]*Cursor, len(lists))
+		for i, t := range lists {
 			cursors[i] = t.At(0)
 		}
 		for {

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// A sheet is every source's version of one chunk, side by side.
-type sheet struct {
+// A copySet is every source's version of one chunk, side by side.
+type copySet struct {
 	pool   *Pool
 	copies []*chunkCopy
 	memo   memo
@@ -15,46 +15,46 @@ type sheet struct {
 	odd func() uint64
 }
 
-// heldCopies bounds the copies in the sheets that readers hold, at about 25 MB each.
+// heldCopies bounds the copies in the copySets that readers hold, at about 25 MB each.
 const heldCopies = 32
 
-// holdSheet returns a sheet that stays at hand until release. The cache has room for
+// holdCopySet returns a copySet that stays at hand until release. The cache has room for
 // only a few, so readers on many cores would keep putting each other's out.
-func (p *Pool) holdSheet(chunk uint64) (sh *sheet, release func()) {
+func (p *Pool) holdCopySet(chunk uint64) (set *copySet, release func()) {
 	p.holding <- struct{}{}
-	sh = p.sheet(chunk)
-	p.held.Store(chunk, sh)
-	return sh, func() {
-		p.held.CompareAndDelete(chunk, sh)
+	set = p.copySet(chunk)
+	p.held.Store(chunk, set)
+	return set, func() {
+		p.held.CompareAndDelete(chunk, set)
 		<-p.holding
 	}
 }
 
-func (p *Pool) sheet(chunk uint64) *sheet {
-	if sh, ok := p.held.Load(chunk); ok {
-		return sh.(*sheet)
+func (p *Pool) copySet(chunk uint64) *copySet {
+	if set, ok := p.held.Load(chunk); ok {
+		return set.(*copySet)
 	}
-	return p.sheets.get(chunk, func() *sheet {
-		sh := &sheet{pool: p, copies: make([]*chunkCopy, len(p.sources))}
+	return p.copySets.get(chunk, func() *copySet {
+		set := &copySet{pool: p, copies: make([]*chunkCopy, len(p.sources))}
 		var wg sync.WaitGroup
 		for i := range p.sources {
-			wg.Go(func() { sh.copies[i] = p.copyOf(i, chunk) })
+			wg.Go(func() { set.copies[i] = p.copyOf(i, chunk) })
 		}
 		wg.Wait()
-		sh.odd = sync.OnceValue(func() uint64 { return sh.findOdd(chunk) })
-		return sh
+		set.odd = sync.OnceValue(func() uint64 { return set.findOdd(chunk) })
+		return set
 	})
 }
 
 // findOdd picks out the copies that are of some other history, rather than
 // damaged here and there. One of them may well be the true one.
-func (sh *sheet) findOdd(chunk uint64) (odd uint64) {
+func (set *copySet) findOdd(chunk uint64) (odd uint64) {
 	const scattered = 64
 	differences := make([]int, sourceLabels)
 	var found []guess
-	for i := chunk * ChunkSize; i < min((chunk+1)*ChunkSize, sh.pool.size); i++ {
+	for i := chunk * ChunkSize; i < min((chunk+1)*ChunkSize, set.pool.size); i++ {
 		found = found[:0]
-		for source, c := range sh.copies {
+		for source, c := range set.copies {
 			found = addGuess(found, c.hash(Span{i, i + 1}), source)
 		}
 		if len(found) < 2 {
@@ -77,22 +77,22 @@ func (sh *sheet) findOdd(chunk uint64) (odd uint64) {
 }
 
 // guesses is Pool.guesses for a node within this chunk.
-func (sh *sheet) guesses(s Span, effort Effort) []guess {
-	if pinned := sh.pool.pinned(s); pinned != nil {
+func (set *copySet) guesses(s Span, effort Effort) []guess {
+	if pinned := set.pool.pinned(s); pinned != nil {
 		return pinned
 	}
 	effort = min(effort, mixAll) // the entries have been read already
-	return sh.memo.get(s, effort, func() []guess {
+	return set.memo.get(s, effort, func() []guess {
 		var found []guess
-		for i, c := range sh.copies {
+		for i, c := range set.copies {
 			found = addGuess(found, c.hash(s), i)
 		}
-		deeper := s.Len() > 1 && (len(found) == 0 || effort > Quick && sh.worthMixing(s, effort))
-		for i, src := range sh.pool.sources {
+		deeper := s.Len() > 1 && (len(found) == 0 || effort > Quick && set.worthMixing(s, effort))
+		for i, src := range set.pool.sources {
 			found = addGuess(found, stored(src, s), i)
 		}
 		if deeper {
-			found = append(found, sh.pool.fromChildren(s, effort, sh.guesses)...)
+			found = append(found, set.pool.fromChildren(s, effort, set.guesses)...)
 		}
 		return settle(found)
 	})
@@ -100,16 +100,16 @@ func (sh *sheet) guesses(s Span, effort Effort) []guess {
 
 // worthMixing reports whether a node's parts may add up to a hash that no one
 // copy has for it.
-func (sh *sheet) worthMixing(s Span, effort Effort) bool {
+func (set *copySet) worthMixing(s Span, effort Effort) bool {
 	if _, _, complete := s.complete(); !complete {
 		return true // its parts may have stored hashes, though it has none
 	}
 	var agreed Hash
-	for i, c := range sh.copies {
-		if sparse, ok := sh.pool.sources[i].(*Sparse); ok && sparse.above[s] {
+	for i, c := range set.copies {
+		if sparse, ok := set.pool.sources[i].(*Sparse); ok && sparse.above[s] {
 			return true
 		}
-		if !c.holdsAny(s) || effort < mixAll && sh.odd()&label(i) != 0 {
+		if !c.holdsAny(s) || effort < mixAll && set.odd()&label(i) != 0 {
 			continue
 		}
 		h := c.hash(s)

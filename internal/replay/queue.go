@@ -1,0 +1,180 @@
+package replay
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/internal/replay/stage"
+)
+
+// A pendingChunk is one chunk on its way through the stages. It is used again afterwards.
+type pendingChunk struct {
+	stage.Chunk
+	holdings.Work
+	// shardSkips has those of each shard, and waiting counts the shards still at work on it.
+	shardSkips [][]stage.Skip
+	waiting    atomic.Int32
+	// charged is the memory that the queue has counted for it.
+	charged int
+	// huge says that it was read without a limit.
+	huge bool
+}
+
+// A chunkQueue is the chunks between the scan and the judge. It puts them in order, and
+// holds the scanners back when they take too much memory. It is a scan.Sink.
+type chunkQueue struct {
+	plan   *stage.Plan
+	budget int
+	// least is how many of the oldest entries are admitted whatever they take.
+	least uint64
+	// inspect sees each chunk on its scanner's goroutine.
+	inspect func(*stage.Chunk)
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	// used is the memory of the chunks in flight, and of the skips that they gave.
+	used int
+	// Entries before ordered have gone on to the holdings, and those before done have passed every stage.
+	ordered, done uint64
+	taken         map[uint64]*pendingChunk
+	scanned       map[uint64]*pendingChunk
+	free          []*pendingChunk
+	stopped       bool
+}
+
+// usualChunk is about the memory of a chunk of ordinary changes.
+const usualChunk = 6 << 20
+
+// newChunkQueue returns a chunkQueue from the entry at start, which lasts until stop is called.
+func newChunkQueue(plan *stage.Plan, start uint64, budget int, inspect func(*stage.Chunk)) *chunkQueue {
+	q := &chunkQueue{plan: plan, budget: budget, least: 1, inspect: inspect, ordered: start, done: start, taken: map[uint64]*pendingChunk{}, scanned: map[uint64]*pendingChunk{}}
+	q.changed = sync.NewCond(&q.mu)
+	return q
+}
+
+func (q *chunkQueue) update(change func()) {
+	q.mu.Lock()
+	change()
+	q.mu.Unlock()
+	q.changed.Broadcast()
+}
+
+// stop ends every wait.
+func (q *chunkQueue) stop() { q.update(func() { q.stopped = true }) }
+
+// await waits, with q.mu held, until ready. It reports false if the queue was stopped.
+func (q *chunkQueue) await(ready func() bool) bool {
+	for !q.stopped && !ready() {
+		q.changed.Wait()
+	}
+	return !q.stopped
+}
+
+// hasRoom always admits the oldest chunk, or nothing would ever make room.
+func (q *chunkQueue) hasRoom(first uint64) bool {
+	return q.used+usualChunk <= q.budget || first < q.done+q.least
+}
+
+// HasRoom implements scan.Sink. It reserves the room, or another scanner could take
+// it, and leave the caller waiting with the oldest chunk in its hands.
+func (q *chunkQueue) HasRoom(first uint64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.hasRoom(first) {
+		return false
+	}
+	q.reserve(first)
+	return true
+}
+
+func (q *chunkQueue) reserve(first uint64) {
+	if q.taken[first] != nil {
+		return
+	}
+	p := new(pendingChunk)
+	if n := len(q.free) - 1; n >= 0 {
+		p, q.free = q.free[n], q.free[:n]
+	}
+	p.charged, p.huge = usualChunk, false
+	q.used += p.charged
+	q.taken[first] = p
+}
+
+// Take implements scan.Sink.
+func (q *chunkQueue) Take(_ context.Context, first uint64) (*stage.Chunk, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.await(func() bool { return q.taken[first] != nil || q.hasRoom(first) }) {
+		return nil, context.Canceled
+	}
+	q.reserve(first)
+	return &q.taken[first].Chunk, nil
+}
+
+// AwaitTurn implements scan.Sink.
+func (q *chunkQueue) AwaitTurn(_ context.Context, c *stage.Chunk) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.taken[c.First].huge = true
+	q.await(func() bool { return q.done == c.First })
+}
+
+// Filled implements scan.Sink.
+func (q *chunkQueue) Filled(c *stage.Chunk) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	// Ordered entries are parsed, and any change may become a skip.
+	const parsed = 3
+	q.charge(q.taken[c.First], c.Memory()+parsed*len(c.Ordered))
+}
+
+func (q *chunkQueue) charge(p *pendingChunk, size int) {
+	q.used += size - p.charged
+	p.charged = size
+}
+
+// chargeSkips counts the skips that a shard made of p, which a flood makes larger than the chunk.
+func (q *chunkQueue) chargeSkips(p *pendingChunk, count int) {
+	const skipSize = int(unsafe.Sizeof(stage.Skip{})) + 512
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.charge(p, p.charged+count*skipSize)
+}
+
+// Put implements scan.Sink.
+func (q *chunkQueue) Put(c *stage.Chunk) {
+	q.mu.Lock()
+	p := q.taken[c.First]
+	delete(q.taken, c.First)
+	q.mu.Unlock()
+	q.inspect(c)
+	p.Prepare(q.plan, c)
+	q.update(func() { q.scanned[c.First] = p })
+}
+
+// next returns the next chunk in order, or nil if the queue was stopped.
+func (q *chunkQueue) next() *pendingChunk {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.await(func() bool { return q.scanned[q.ordered] != nil }) {
+		return nil
+	}
+	p := q.scanned[q.ordered]
+	delete(q.scanned, q.ordered)
+	q.ordered = p.End
+	return p
+}
+
+// finish takes back the oldest chunk, which has passed every stage.
+func (q *chunkQueue) finish(p *pendingChunk) {
+	q.update(func() {
+		q.used, q.done = q.used-p.charged, p.End
+		if !p.huge && p.charged < 4*usualChunk {
+			p.Words = nil
+			q.free = append(q.free, p)
+		}
+	})
+}
