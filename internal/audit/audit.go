@@ -66,6 +66,8 @@ type Auditor struct {
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
 	NoSeals bool
 
+	// keepsWaypoints is set by Run.
+	keepsWaypoints bool
 	// allSeals has Run check seals however many there are. sealsBehind asks a
 	// monitor's other auditor to do that.
 	allSeals    bool
@@ -107,7 +109,7 @@ func (a *Auditor) Learn(ctx context.Context) {
 // Prepare starts to load any saved progress in the background.
 func (a *Auditor) Prepare() {
 	if a.progress == nil {
-		load := sync.OnceValues(func() (*saved, error) { return readSaved(a.Dir) })
+		load := sync.OnceValues(func() (*saved, error) { return readSaved(a.Dir, ProgressFile) })
 		a.progress = load
 		go load() //nolint:errcheck // resume gets the error
 	}
@@ -117,6 +119,8 @@ func (a *Auditor) Prepare() {
 // If the witnesses settle no head it audits what the sources prove, and the
 // findings hold the refusal that a recovery would meet.
 func (a *Auditor) Run(ctx context.Context) (*Result, error) {
+	a.keepsWaypoints = true
+	defer func() { a.keepsWaypoints = false }()
 	a.Prepare()
 	a.Learn(ctx)
 	s, err := a.Settle(ctx, a.askLive(ctx))
@@ -150,7 +154,7 @@ func (r *Result) Save(dir string) error {
 			return err
 		}
 	}
-	return r.saved.write(dir)
+	return r.saved.write(dir, ProgressFile)
 }
 
 // Tree returns the head's size and root.
@@ -303,6 +307,9 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	meter := a.Log.Meter("replay", job.Size)
 	defer meter.Stop()
 	job.Progress = meter.Set
+	kept := &waypoints{Auditor: a, log: read}
+	defer kept.writing.Wait()
+	job.Waypoints = kept
 	r.job = job
 	if r.Replay, err = replay.Run(ctx, job); err != nil {
 		return fmt.Errorf("replaying the log: %w", err)

@@ -31,7 +31,7 @@ func OpenLog(ctx context.Context, dir string, f *Findings, more ...string) (func
 // ReadReplay returns the replay saved in dir. A recovery that runs straight
 // through saves none: its state is in its seed.
 func ReadReplay(dir string) (*replay.Result, error) {
-	s, err := readSaved(dir)
+	s, err := readSaved(dir, ProgressFile)
 	if err != nil {
 		return nil, err
 	}

@@ -39,12 +39,12 @@ type saved struct {
 	replay *replay.Result
 }
 
-func (s *saved) write(dir string) error {
+func (s *saved) write(dir, name string) error {
 	line, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
-	return durable.Stream(filepath.Join(dir, ProgressFile), 0o644, func(w io.Writer) error {
+	return durable.Stream(filepath.Join(dir, name), 0o644, func(w io.Writer) error {
 		_, err := io.WriteString(w, progressHeader+durable.Stamp(string(line)))
 		return errors.Join(err, s.replay.Save(w))
 	})
@@ -82,8 +82,8 @@ func CheckDir(dir string, registry entry.Hash) error {
 	return nil
 }
 
-func readSaved(dir string) (*saved, error) {
-	f, err := os.Open(filepath.Join(dir, ProgressFile))
+func readSaved(dir, name string) (*saved, error) {
+	f, err := os.Open(filepath.Join(dir, name))
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,84 @@
+package audit
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/replay"
+)
+
+// waypointPrefix and a size name the progress that an audit had made at that size.
+const waypointPrefix = ProgressFile + "-"
+
+// mostWaypoints bounds the disk that they take, which is a state's each.
+const mostWaypoints = 3
+
+// waypoints are the replay.Waypoints in an audit's directory. They only save time, so a
+// failure to read or write one is logged and no more.
+type waypoints struct {
+	*Auditor
+	log *provenlog.Log
+	// writing runs beside the rest of the replay.
+	writing sync.WaitGroup
+}
+
+func waypointName(size uint64) string { return waypointPrefix + strconv.FormatUint(size, 10) }
+
+func (w *waypoints) Sizes() (sizes []uint64) {
+	files, _ := os.ReadDir(w.Dir) // then there are none
+	for _, file := range files {
+		if rest, ok := strings.CutPrefix(file.Name(), waypointPrefix); ok {
+			if size, err := strconv.ParseUint(rest, 10, 64); err == nil {
+				sizes = append(sizes, size)
+			}
+		}
+	}
+	slices.Sort(sizes)
+	return sizes
+}
+
+// Load is called before anything is read, when the log knows the holes that the progress had.
+func (w *waypoints) Load(size uint64) *replay.Result {
+	s, err := readSaved(w.Dir, waypointName(size))
+	if err != nil {
+		w.Log.Printf("%s is of no use: %v", waypointName(size), err)
+		return nil
+	}
+	sameLog := s.Registry == w.Chain.ID() && s.Tree.Size == size && w.log.Tree.Contains(size, s.Tree.Root)
+	if !sameLog || !slices.Equal(s.Skipped, w.log.Skipped().Within(0, size)) {
+		return nil
+	}
+	return s.replay
+}
+
+// Keeps is false in a recovery, which waits for nothing that it does not need.
+func (w *waypoints) Keeps() bool { return w.keepsWaypoints }
+
+func (w *waypoints) Keep(r *replay.Result) {
+	root, proven := w.log.Tree.RootAt(r.Size)
+	if !proven {
+		return
+	}
+	s := &saved{Registry: w.Chain.ID(), Tree: checkpoint.Tree{Size: r.Size, Root: root}, Skipped: w.log.Skipped().Within(0, r.Size), replay: r}
+	w.writing.Wait()
+	w.writing.Go(func() {
+		err := s.write(w.Dir, waypointName(r.Size))
+		for sizes := w.Sizes(); err == nil && len(sizes) > mostWaypoints; sizes = sizes[1:] {
+			err = os.Remove(filepath.Join(w.Dir, waypointName(sizes[0])))
+		}
+		if err != nil {
+			w.Log.Printf("trying a ruling will take longer, since %s could not be kept: %v", waypointName(r.Size), err)
+		}
+	})
+}
+
+// unkept uses waypoints, and adds none.
+type unkept struct{ replay.Waypoints }
+
+func (unkept) Keeps() bool { return false }
