@@ -22,7 +22,7 @@ func (r *run) recovery() (blow, error) { return r.intrudeAndRecover(r.withFewWit
 
 // withFewWitnesses runs recover three times. The first attempt has too few
 // witnesses, the second is killed, and the third has a bare quorum.
-func (r *run) withFewWitnesses(args []string) (began int64, _ blow, _ error) {
+func (r *run) withFewWitnesses(_ string, args []string) (began int64, _ blow, _ error) {
 	var down []*cluster.Node
 	loss, err := r.outage(false, func(nodes []*cluster.Node) (blow, error) {
 		down = nodes
@@ -47,7 +47,7 @@ func (r *run) withFewWitnesses(args []string) (began int64, _ blow, _ error) {
 // intrudeAndRecover stages an intrusion, lets the load trade what was stolen, and
 // has attempts run the recover command to its end. The hardship under which it did
 // so lasts until the new replicas have saved a change.
-func (r *run) intrudeAndRecover(attempts func(args []string) (began int64, hardship blow, err error)) (blow, error) {
+func (r *run) intrudeAndRecover(attempts func(dir string, args []string) (began int64, hardship blow, err error)) (blow, error) {
 	c := r.cluster
 	name, logKey, _, errLog := r.newKey("log")
 	_, registrarFile, registrar, errRegistrar := r.newKey("registrar")
@@ -70,7 +70,7 @@ func (r *run) intrudeAndRecover(attempts func(args []string) (began int64, hards
 		args = append(args, "--source", n.Dir)
 	}
 	args = append(args, r.trusteeFlags()...)
-	began, hardship, err := attempts(args)
+	began, hardship, err := attempts(dir, args)
 	if err != nil {
 		return blow{}, err
 	}
