@@ -55,16 +55,18 @@ func (r *registry) audit(sources audit.Sources) *audit.Findings {
 
 func TestANodeThatFailsIsUnreadAndNothingIsOfferedToBeGivenUp(t *testing.T) {
 	r, whole, other := long(t)
-	url := r.serve(whole, func(path string) bool { return strings.HasPrefix(path, "/log/tile") })
+	url := r.serve(whole, func(path string) bool {
+		return strings.HasPrefix(path, "/log/tile") || strings.HasPrefix(path, "/archive/segments/")
+	})
 	if s := r.audit(from(other, url)).Sources[1]; s.Rewritten || len(s.Damaged) > 0 || !strings.Contains(s.Describe(), "UNREAD") {
 		t.Errorf("a node that answers 503: %s", s.Describe())
 	}
 
 	loseSegment(other)
-	if refusal := r.audit(from(other, url)).Refusal; refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, url) {
+	if refusal := r.audit(from(other, url)).Refusal; refusal == nil || refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, url) {
 		t.Errorf("with that node unread: %v", refusal)
 	}
-	if refusal := r.audit(from(other)).Refusal; refusal.GiveUp == nil {
+	if refusal := r.audit(from(other)).Refusal; refusal == nil || refusal.GiveUp == nil {
 		t.Errorf("with that node left out: %v", refusal)
 	}
 }
