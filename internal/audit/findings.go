@@ -2,10 +2,7 @@ package audit
 
 import (
 	"cmp"
-	"encoding/json"
-	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -60,8 +57,12 @@ type Findings struct {
 	Locations []string     `json:"locations"`
 	Lost      []trust.Hole `json:"lost,omitempty"`
 
-	// ledger is every verdict. It is set only if some are Unlisted.
+	// ledger is every verdict, to be written, and lines is the same to be read. They
+	// are set only if the verdicts are many.
 	ledger *replay.Ledger
+	lines  replay.Lines
+	// These stand for Quarantine and Review in findings that were skimmed.
+	foldedQuarantine, foldedReview foldedList
 }
 
 // Summary is the part of the findings that a command prints.
@@ -283,21 +284,4 @@ func (f *Findings) Write(dir string) error {
 		return cmp.Or(codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine), ledger())
 	})
 	return cmp.Or(ledger(), err, f.noteIrregular(dir))
-}
-
-// ReadFindings reads what the last audit or recovery in dir found.
-func ReadFindings(dir string) (*Findings, error) {
-	path := filepath.Join(dir, FindingsFile)
-	b, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("no findings: run cadastre audit with --dir %s first: %w", dir, err)
-	}
-	f := new(Findings)
-	if err := json.Unmarshal(b, f); err != nil {
-		return nil, fmt.Errorf("%s is damaged, so run the audit again: %w", path, err)
-	}
-	if f.Version != findingsVersion {
-		return nil, fmt.Errorf("%s is of version %d, and this release reads %d: run the audit again", path, f.Version, findingsVersion)
-	}
-	return f, f.readLedger(dir)
 }

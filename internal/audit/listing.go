@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sort"
 	"sync"
 
 	"meridian.example/cadastre/entry"
@@ -21,10 +20,14 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// VerdictsFile, in an audit's directory, has every verdict if the findings do not.
+// VerdictsFile, in an audit's directory, has every verdict if there are more than
+// fewVerdicts, or the findings leave some out. Its header ends with the quarantine root.
 const (
 	VerdictsFile   = "verdicts"
-	verdictsHeader = "cadastre audit verdicts 1\n"
+	verdictsHeader = "cadastre audit verdicts 2 %s\n"
+	fewVerdicts    = 10_000
+	// rootlessHeader is that of release 0.3.0.
+	rootlessHeader = "cadastre audit verdicts 1\n"
 )
 
 // A verdict weighs one for each weightBytes or part of it, so that a list of
@@ -80,8 +83,8 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 	})
 	listed := slices.Concat(chosen...)
 	f.Unlisted = ledger.Len() - len(listed)
-	if f.Unlisted > 0 {
-		f.ledger = ledger
+	if f.Unlisted > 0 || ledger.Len() > fewVerdicts {
+		f.ledger, f.lines = ledger, ledger
 	}
 	f.Quarantine = make([]Change, len(listed))
 	inParts(len(listed), len(parts), func(_, from, to int) {
@@ -121,22 +124,23 @@ func shareOf(demands []int, room int) int {
 
 // Skipped is the quarantined change at index, listed or not, or nil.
 func (f *Findings) Skipped(index uint64) *Change {
-	if i := sort.Search(len(f.Quarantine), func(i int) bool { return f.Quarantine[i].Index >= index }); i < len(f.Quarantine) && f.Quarantine[i].Index == index {
-		return &f.Quarantine[i]
+	if f.foldedQuarantine != nil && f.lines != nil && f.lines.LineFinder()(index) == nil {
+		return nil // which is quicker to learn than by decoding
 	}
-	if f.ledger != nil {
-		if line := f.ledger.LineFinder()(index); line != nil {
-			return new(describeLine(line))
-		}
+	if c := findIn(f.Quarantine, f.foldedQuarantine, index); c != nil || f.Unlisted == 0 || f.lines == nil {
+		return c
+	}
+	if line := f.lines.LineFinder()(index); line != nil {
+		return new(describeLine(line))
 	}
 	return nil
 }
 
 // Where yields the quarantined changes that match, listed or not, in order. Of a
-// change, match may read only its ID, Parties and Range.
+// change, match may read only its ID, Parties and Range. All cores call it at once.
 func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] {
 	return func(yield func(*Change) bool) {
-		if f.ledger == nil {
+		if f.lines == nil {
 			for i := range f.Quarantine {
 				if c := &f.Quarantine[i]; match(c) && !yield(c) {
 					return
@@ -144,25 +148,46 @@ func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] {
 			}
 			return
 		}
-		var c Change
-		for line := range f.ledger.Lines(0) {
-			c = (Change{ID: line.ID})
-			if line.Code() != 0 {
-				c.place(line.Action().Change)
-			}
-			if match(&c) && !yield(new(describeLine(line))) {
+		matches := f.indexesWhere(match)
+		// Past a few, decoding the list whole is quicker than searching it for each.
+		if len(matches) > 1000 {
+			_ = unfoldInto(&f.Quarantine, &f.foldedQuarantine) // the lines stand in for a damaged list
+		}
+		for _, index := range matches {
+			if c := f.Skipped(index); c != nil && !yield(c) {
 				return
 			}
 		}
 	}
 }
 
+func (f *Findings) indexesWhere(match func(*Change) bool) []uint64 {
+	parts := make([][]uint64, runtime.GOMAXPROCS(0))
+	inParts(f.Quarantined, len(parts), func(n, from, to int) {
+		var c Change
+		for line := range f.lines.Between(from, to) {
+			if c = (Change{ID: line.ID}); line.Code() != 0 {
+				c.place(line.Action().Change)
+			}
+			if match(&c) {
+				parts[n] = append(parts[n], line.Index)
+			}
+		}
+	})
+	return slices.Concat(parts...)
+}
+
 // All yields every verdict, in the form that the quarantine root commits to.
 func (f *Findings) All() iter.Seq[verdict.Verdict] {
-	if f.ledger != nil {
-		return f.ledger.All()
-	}
 	return func(yield func(verdict.Verdict) bool) {
+		if f.lines != nil {
+			for line := range f.lines.Lines(0) {
+				if !yield(line.Verdict) {
+					return
+				}
+			}
+			return
+		}
 		for i := range f.Quarantine {
 			c := &f.Quarantine[i]
 			if !yield(verdict.Verdict{Index: c.Index, ID: c.ID, Class: c.Class, Fault: c.Fault, Skipped: c.Skipped, ReliedOn: c.ReliedOn}) {
@@ -177,33 +202,48 @@ func (f *Findings) Verdicts() verdict.List { return slices.Collect(f.All()) }
 
 func (f *Findings) writeLedger(dir string) error {
 	path := filepath.Join(dir, VerdictsFile)
+	if f.ledger == nil && f.lines != nil {
+		return nil // these findings were read from dir, and its file is theirs
+	}
 	if f.ledger == nil {
 		return durable.Remove(path)
 	}
 	return durable.Stream(path, 0o644, func(w io.Writer) error {
-		if _, err := io.WriteString(w, verdictsHeader); err != nil {
+		if _, err := fmt.Fprintf(w, verdictsHeader, f.QuarantineRoot); err != nil {
 			return err
 		}
 		return f.ledger.Save(w)
 	})
 }
 
+// readLedger opens VerdictsFile. Findings that list every verdict can do without it.
 func (f *Findings) readLedger(dir string) error {
-	if f.Unlisted == 0 {
-		return nil
-	}
 	file, err := os.Open(filepath.Join(dir, VerdictsFile))
 	if err == nil {
-		defer file.Close()
-		in := bufio.NewReaderSize(file, 1<<20)
-		if header, _ := in.ReadSlice('\n'); string(header) != verdictsHeader {
-			err = fmt.Errorf("it does not begin with %q", verdictsHeader)
-		} else if f.ledger, err = replay.LoadLedger(in, dir); err == nil && f.ledger.Root() != f.QuarantineRoot {
-			err = errors.New("it is of other findings")
-		}
+		f.lines, err = openLedger(file, f.QuarantineRoot, dir)
 	}
-	if err != nil {
+	if err != nil && f.Unlisted > 0 {
 		return fmt.Errorf("the findings in %s need its file %q, so run the audit again: %w", dir, VerdictsFile, err)
 	}
 	return nil
+}
+
+// openLedger takes over the file.
+func openLedger(file *os.File, root entry.Hash, scratch string) (replay.Lines, error) {
+	in := bufio.NewReaderSize(file, 1<<20)
+	header, _ := in.ReadSlice('\n')
+	if string(header) == fmt.Sprintf(verdictsHeader, root) {
+		return replay.OpenLines(file, int64(len(header)))
+	}
+	defer file.Close()
+	if string(header) == rootlessHeader {
+		ledger, err := replay.LoadLedger(in, scratch)
+		if err != nil {
+			return nil, err
+		}
+		if ledger.Root() == root {
+			return ledger, nil
+		}
+	}
+	return nil, errors.New("it is of other findings")
 }

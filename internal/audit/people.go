@@ -45,6 +45,9 @@ func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verd
 		for _, id := range c.Parties {
 			concerned[id] = true
 		}
+		if c.Op == entry.CodeEnrol.String() {
+			f.nameUnenrolled(c)
+		}
 		if c.Class == verdict.Unauthorized || c.Class == verdict.Voided {
 			f.addOwners(s, c)
 		}
@@ -60,6 +63,17 @@ func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verd
 		if h, exists := s.Holder(id); exists {
 			f.Holders[id] = f.keysLeft(s, id, h)
 		}
+	}
+}
+
+// nameUnenrolled gives a holder whose enrolment fell the handle that people knew it by.
+func (f *Findings) nameUnenrolled(c *Change) {
+	change, err := entry.ParseChange(c.Unsigned)
+	if err != nil || f.Holders[c.ID].Exists {
+		return
+	}
+	if enrol, ok := change.Op.(*entry.Enrol); ok {
+		f.Holders[c.ID] = Holder{Handle: enrol.Fields.Map()[entry.FieldHandle]}
 	}
 }
 

@@ -132,10 +132,10 @@ func describeOrder(s trust.Statement) (string, error) {
 		if err != nil || answer.Holder == nil {
 			return "", fmt.Errorf("it does not prove who holder %s is", binding.Holder.Short())
 		}
-		if binding.Replaces() {
-			fmt.Fprintf(&text, "  %q loses the %d key(s) that it still has\n", answer.Holder.Handle, len(answer.Holder.Contacts))
-		} else {
+		if !binding.Replaces() {
 			fmt.Fprintf(&text, "  %q gets the key %s, with every role\n", answer.Holder.Handle, binding.Key)
+		} else if left := len(answer.Holder.Contacts); left > 0 {
+			fmt.Fprintf(&text, "  %q LOSES the %d key(s) that it still has\n", answer.Holder.Handle, left)
 		}
 	}
 	fmt.Fprintf(&text, "The record's digest does not cover the order, so compare its ID too: %s\n", order.ID())

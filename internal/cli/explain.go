@@ -86,6 +86,11 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 		return err
 	}
 	key, isKey := strings.CutPrefix(question, explain.KeyPrefix)
+	if isKey {
+		if err := c.Unfold(); err != nil {
+			return err
+		}
+	}
 	if key = strings.TrimSpace(key); isKey && key != "" {
 		return f.explainKey(cmd, c, key)
 	}

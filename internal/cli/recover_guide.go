@@ -120,7 +120,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, ord
 		send += fmt.Sprintf(" One whose trust file ends before epoch %d needs %s too.", closed, w.Trust)
 	}
 	g.add("You", send)
-	g.add(fmt.Sprintf("%d of the trustees %s", w.Need-w.Have, strings.Join(w.Unsigned(), ", ")),
+	g.add(fmt.Sprintf("%d of the trustees (%s)", w.Need-w.Have, strings.Join(w.Unsigned(), ", ")),
 		fmt.Sprintf("each %s, with their own trust file and key, and passes it on or sends it back.", does), commandLine(words...))
 	if f.wait {
 		g.add("You", fmt.Sprintf("put what comes back in %s, under any name. This command is waiting, and goes on by itself.", inbox))
@@ -162,7 +162,7 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 	var starts []string
 	if f.keyDir != "" && len(f.deliver) == 0 {
 		var err error
-		if starts, err = f.replicaCommands(record.Config.Replicas, trustFile, seed); err != nil {
+		if starts, err = f.replicaCommands(record, trustFile, seed); err != nil {
 			return nil, err
 		}
 	}
@@ -189,12 +189,13 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 // firstPeerPort is where a replica is told to listen for the others, as in the manual.
 const firstPeerPort = 7000
 
-// replicaCommands makes a key for the replica at each URL, and returns the commands that start them.
-func (f *recoverFlags) replicaCommands(urls []string, trustFile, seed string) (commands []string, err error) {
+// replicaCommands makes a key for the replica at each of a record's URLs, and returns the commands that start them.
+func (f *recoverFlags) replicaCommands(record *trust.Record, trustFile, seed string) (commands []string, err error) {
 	_, operator, err := keyDir(f.keyDir).key("operator")
 	if err != nil {
 		return nil, err
 	}
+	urls := record.Config.Replicas
 	shared := []string{"--operator", operator.String()}
 	own, onHost := make([][]string, len(urls)), map[string]int{}
 	for i, text := range urls {
@@ -213,7 +214,7 @@ func (f *recoverFlags) replicaCommands(urls []string, trustFile, seed string) (c
 			local = u.Hostname()
 		}
 		own[i] = []string{
-			"replica", "--trust", trustFile, "--seed", seed, "--log-key", f.logKey, "--key", path, "--dir", fmt.Sprintf("%s-data", name),
+			"replica", "--trust", trustFile, "--seed", seed, "--log-key", f.logKey, "--key", path, "--dir", fmt.Sprintf("%s-epoch-%d", name, record.Epoch),
 			"--listen", net.JoinHostPort(local, cmp.Or(u.Port(), u.Scheme)), "--peer-listen", net.JoinHostPort(local, peerPort),
 		}
 		if u.Scheme == "https" {

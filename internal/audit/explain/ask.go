@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/number"
@@ -27,9 +29,10 @@ type Answer struct {
 	Holders []*Account `json:"holders,omitempty"`
 }
 
-// Open reads the findings in an audit's or a recovery's directory.
+// Open reads the findings in an audit's or a recovery's directory. Ask needs no
+// more, but Impact and Keys need them unfolded.
 func Open(dir string) (Case, error) {
-	f, err := audit.ReadFindings(dir)
+	f, err := audit.SkimFindings(dir)
 	if err == nil && !f.Replayed {
 		err = fmt.Errorf("the audit in %s was refused before it judged any change: see its report", dir)
 	}
@@ -50,7 +53,14 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 	answer := new(Answer)
 	name, onlyHolder := strings.CutPrefix(question, "holder:")
 	if !onlyHolder && len(question) >= shortestID {
+		if err := c.UnfoldReview(); err != nil {
+			return nil, err
+		}
 		answer.Changes, answer.More = c.WithID(question)
+	}
+	// Only an enrolment's ID can name a holder too, and the state can take long to load.
+	if len(answer.Changes) > 0 && !slices.ContainsFunc(answer.Changes, func(s *Story) bool { return s.Change.Op == entry.CodeEnrol.String() }) {
+		return answer, nil
 	}
 	s, err := c.State(dir)
 	if err != nil {

@@ -94,7 +94,7 @@ func (c Case) questioned(index uint64) *audit.Change {
 	if change := find(c.Irregular, index); change != nil && change.Decision != audit.Void {
 		return change
 	}
-	if change := find(c.Review, index); change != nil && change.StolenApproval {
+	if change := c.Reviewed(index); change != nil && change.StolenApproval {
 		return change
 	}
 	return nil
@@ -144,12 +144,11 @@ func (c Case) Entry(index uint64) (*Story, error) {
 	if change := c.questioned(index); change != nil {
 		return c.story(change), nil
 	}
-	others := c.Review
-	if index >= c.Head.Size {
-		others = c.Unwitnessed
+	if change := c.Reviewed(index); change != nil {
+		return c.story(change), nil
 	}
-	if i := slices.IndexFunc(others, func(change audit.Change) bool { return change.Index == index }); i >= 0 {
-		return c.story(&others[i]), nil
+	if i := slices.IndexFunc(c.Unwitnessed, func(change audit.Change) bool { return change.Index == index }); i >= 0 && index >= c.Head.Size {
+		return c.story(&c.Unwitnessed[i]), nil
 	}
 	if index >= c.Head.Size {
 		return nil, fmt.Errorf("the audited log has %d entries, and no source had a change at %d", c.Head.Size, index)
@@ -193,6 +192,9 @@ func (c Case) WithID(prefix string) (stories []*Story, more bool) {
 	return stories, more
 }
 
+// longPath is the length from which decoding all the findings is quicker than searching them for each link.
+const longPath = 1000
+
 func (c Case) story(change *audit.Change) *Story {
 	s := &Story{Index: change.Index, Change: change, Causes: change.Causes}
 	if change.Class == verdict.Unwitnessed {
@@ -202,6 +204,9 @@ func (c Case) story(change *audit.Change) *Story {
 	for links := slices.Clone(change.ReliedOn); len(links) > 0; {
 		if s.More = len(s.Path) == verdict.MaxListed; s.More {
 			break
+		}
+		if len(s.Path) == longPath {
+			_ = c.Unfold() // which only saves time
 		}
 		earlier := c.Skipped(links[len(links)-1])
 		if links = links[:len(links)-1]; earlier == nil {
