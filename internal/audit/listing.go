@@ -138,7 +138,12 @@ func (f *Findings) Skipped(index uint64) *Change {
 
 // Where yields the quarantined changes that match, listed or not, in order. Of a
 // change, match may read only its ID, Parties and Range. All cores call it at once.
-func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] {
+func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] { return f.where(match, true) }
+
+// WhereID is Where for a match that reads only the ID, which spares parsing every change.
+func (f *Findings) WhereID(match func(*Change) bool) iter.Seq[*Change] { return f.where(match, false) }
+
+func (f *Findings) where(match func(*Change) bool, parse bool) iter.Seq[*Change] {
 	return func(yield func(*Change) bool) {
 		if f.lines == nil {
 			for i := range f.Quarantine {
@@ -148,7 +153,7 @@ func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] {
 			}
 			return
 		}
-		matches := f.indexesWhere(match)
+		matches := f.indexesWhere(match, parse)
 		// Past a few, decoding the list whole is quicker than searching it for each.
 		if len(matches) > 1000 {
 			_ = unfoldInto(&f.Quarantine, &f.foldedQuarantine) // the lines stand in for a damaged list
@@ -161,12 +166,13 @@ func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] {
 	}
 }
 
-func (f *Findings) indexesWhere(match func(*Change) bool) []uint64 {
+func (f *Findings) indexesWhere(match func(*Change) bool, parse bool) []uint64 {
 	parts := make([][]uint64, runtime.GOMAXPROCS(0))
 	inParts(f.Quarantined, len(parts), func(n, from, to int) {
 		var c Change
 		for line := range f.lines.Between(from, to) {
-			if c = (Change{ID: line.ID}); line.Code() != 0 {
+			c = Change{ID: line.ID}
+			if parse && line.Code() != 0 {
 				c.place(line.Action().Change)
 			}
 			if match(&c) {

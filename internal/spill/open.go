@@ -12,8 +12,8 @@ import (
 )
 
 // Open is Load without the copy: it checks what Save wrote at an offset in file,
-// and then reads it from there. The tape owns the file, and cannot be added to.
-func Open(file *os.File, offset int64) (*Tape, error) {
+// and then reads it from there. The list owns the file, and cannot be added to.
+func Open(file *os.File, offset int64) (*List, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -23,7 +23,7 @@ func Open(file *os.File, offset int64) (*Tape, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tape{file: file, written: offset + int64(len(binary.AppendUvarint(nil, count)))}
+	t := &List{file: file, written: offset + int64(len(binary.AppendUvarint(nil, count)))}
 	var sum uint32
 	var record []byte
 	for ; uint64(t.count) < count; t.count++ {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -158,8 +159,8 @@ func (c Case) Entry(index uint64) (*Story, error) {
 
 // matching returns the findings that match: the quarantined, and then those in
 // the other lists. It stops after most, and reports whether there are more.
-func (c Case) matching(most int, match func(*audit.Change) bool, others ...[]audit.Change) (found []*audit.Change, more bool) {
-	for change := range c.Where(match) {
+func matching(where func(func(*audit.Change) bool) iter.Seq[*audit.Change], most int, match func(*audit.Change) bool, others ...[]audit.Change) (found []*audit.Change, more bool) {
+	for change := range where(match) {
 		if more = len(found) == most; more {
 			break
 		}
@@ -185,7 +186,7 @@ func (c Case) WithID(prefix string) (stories []*Story, more bool) {
 		return nil, false
 	}
 	prefix = strings.ToLower(prefix)
-	found, more := c.matching(mostCopies, func(change *audit.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) }, c.Unwitnessed, c.Irregular, c.Review)
+	found, more := matching(c.WhereID, mostCopies, func(change *audit.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) }, c.Unwitnessed, c.Irregular, c.Review)
 	for _, change := range found {
 		stories = append(stories, c.story(change))
 	}

@@ -62,7 +62,7 @@ func (c Case) Holder(s *state.State, id entry.HolderID) *Account {
 	a := &Account{Holder: id}
 	_, a.Exists = s.Holder(id)
 	var undone []*audit.Change
-	undone, a.More = c.matching(verdict.MaxListed, func(change *audit.Change) bool { return slices.Contains(change.Parties, id) }, c.Unwitnessed)
+	undone, a.More = matching(c.Where, verdict.MaxListed, func(change *audit.Change) bool { return slices.Contains(change.Parties, id) }, c.Unwitnessed)
 	for _, change := range undone {
 		a.Undone = append(a.Undone, Undone{change, c.remedy(s, change)})
 	}

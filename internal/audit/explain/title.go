@@ -79,7 +79,7 @@ func (c Case) Title(ctx context.Context, s *state.State, newReader func() replay
 	for _, h := range s.Holdings(r, nil) {
 		t.Holders = append(t.Holders, party(h.Holder, h.Range))
 	}
-	t.Undone, t.More = c.matching(verdict.MaxListed, func(change *audit.Change) bool { return change.Range != nil && change.Range.Overlaps(r) }, c.Unwitnessed)
+	t.Undone, t.More = matching(c.Where, verdict.MaxListed, func(change *audit.Change) bool { return change.Range != nil && change.Range.Overlaps(r) }, c.Unwitnessed)
 	t.Undone = slices.DeleteFunc(t.Undone, func(change *audit.Change) bool {
 		_, inChain := slices.BinarySearchFunc(t.Chain, change.Index, func(link Link, index uint64) int { return cmp.Compare(link.Index, index) })
 		return inChain && change.Class != verdict.Unwitnessed
