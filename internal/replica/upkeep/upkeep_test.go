@@ -1,0 +1,192 @@
+package upkeep
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/witnesstest"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// Upkeeps that run to the end need real replicas, and are tested in internal/e2e/upkeep.
+// These tests cover what must be caught before the fence, or before a record is drafted.
+
+var (
+	oldLogKey = trusttest.Key("log-1").Public()
+	newLogKey = trusttest.Key("log-2").Public()
+)
+
+// dialReplica returns a client of a replica that gives report, and knows the rules up to report.Rules.
+func dialReplica(t *testing.T, report operator.Report) *operator.Client {
+	t.Helper()
+	mux := http.NewServeMux()
+	mux.HandleFunc(operator.PathReport, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(report) })
+	mux.HandleFunc(operator.PathRules, func(w http.ResponseWriter, _ *http.Request) {
+		if report.Rules < rules.Version {
+			http.Error(w, "a replica is not upgraded", http.StatusConflict)
+		}
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := trusttest.Key("replica")
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() {
+		_ = peer.Serve(t.Context(), listener, key, func(sig.PublicKey) bool { return true }, mux, slog.New(slog.DiscardHandler))
+	})
+	client, err := operator.Dial(trusttest.Key("operator"), peer.Member{Key: key.Public(), Addr: listener.Addr().String()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client
+}
+
+// keyRotation returns a job that replaces the log key, and its five witnesses, of which four are a quorum.
+func keyRotation(t *testing.T, version uint32, report operator.Report) (Job, []*witnesstest.Node) {
+	t.Helper()
+	founding := trusttest.Founding(5, 4, 0)
+	founding.Config.Rules = version
+	chain, witnesses := witnesstest.New(t, trusttest.Found(t, founding))
+	witnesstest.Start(witnesses...)
+	witnesstest.Wait(witnesses...)
+	job := Job{
+		Dir: t.TempDir(), Chain: chain, Replica: dialReplica(t, report), Log: progress.New(io.Discard),
+		Edit: func(c *trust.Config) { c.LogKey = newLogKey },
+	}
+	for _, trustee := range founding.Config.Trustees {
+		job.Trustees.AtHand = append(job.Trustees.AtHand, ceremony.Trustee{Key: trusttest.Key(trustee.Name), Ledger: job.path(trustee.Name)})
+	}
+	return job, witnesses
+}
+
+func TestUpkeepThatCouldNotFinishFencesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*Job, []*witnesstest.Node)
+		want  string
+	}{
+		"no change": {
+			func(j *Job, _ []*witnesstest.Node) { j.Edit = func(*trust.Config) {} },
+			"nothing would change",
+		},
+		"a log key that the replica lacks": {
+			func(j *Job, _ []*witnesstest.Node) {
+				j.Edit = func(c *trust.Config) { c.LogKey = trusttest.Key("elsewhere").Public() }
+			},
+			"cannot read the log key",
+		},
+		"a quorum of under half": {
+			func(j *Job, _ []*witnesstest.Node) { j.Edit = func(c *trust.Config) { c.Witnesses.Quorum = 2 } },
+			"quorum",
+		},
+		"too few witnesses up": {
+			func(_ *Job, witnesses []*witnesstest.Node) {
+				witnesses[3].Stop()
+				witnesses[4].Stop()
+			},
+			"3 of the 4 cosigners",
+		},
+		"witnesses listed with the wrong keys": {
+			func(j *Job, _ []*witnesstest.Node) {
+				j.Edit = func(c *trust.Config) {
+					members := c.Witnesses.Members
+					members[3].Key, members[4].Key = members[4].Key, members[3].Key
+				}
+			},
+			"3 of the 4 cosigners",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			job, witnesses := keyRotation(t, rules.Version, operator.Report{LogKeys: []sig.PublicKey{oldLogKey, newLogKey}})
+			c.spoil(&job, witnesses)
+			if _, err := Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), c.want) {
+				t.Errorf("got %v, want an error about %q", err, c.want)
+			}
+			if _, err := os.Stat(job.path(fenceFile)); !errors.Is(err, os.ErrNotExist) {
+				t.Errorf("a fence order was drafted: %v", err)
+			}
+		})
+	}
+}
+
+func TestNewestRulesAreNamedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
+	const older = rules.Version - 1
+	for _, known := range []uint32{older, rules.Version} {
+		job, _ := keyRotation(t, older, operator.Report{Rules: known})
+		if named, err := job.rulesToName(t.Context()); named != known || err != nil {
+			t.Errorf("the replicas know version %d, and the record would name %d: %v", known, named, err)
+		}
+		job.NewestRules = true
+		if _, err := job.rulesToName(t.Context()); (err == nil) != (known == rules.Version) {
+			t.Errorf("the replicas know version %d, and insisting on the newest gives %v", known, err)
+		}
+	}
+}
+
+func TestWitnessThatMovedIsFencedAtItsNewURL(t *testing.T) {
+	job, witnesses := keyRotation(t, rules.Version, operator.Report{})
+	next := job.Chain.Current().Config.Clone()
+	// Only the next roster says where four of the five are.
+	job.Chain = job.Chain.WithAddresses(trust.Addresses{})
+	for i, w := range witnesses {
+		next.Witnesses.Members[i].URL = w.URL
+	}
+	witnesses[4].Stop()
+	client := cosign.NewClient(nil)
+	defer client.Close()
+	reached, err := job.rollCall(t.Context(), client, &next)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, w := range witnesses[:4] {
+		if got := reached.Addresses().Cosigners[w.Name]; got != w.URL {
+			t.Errorf("%s would be fenced at %q, and is at %s", w.Name, got, w.URL)
+		}
+	}
+}
+
+func TestReplicaOnAnotherBranchThanTheWitnessesIsNotUsed(t *testing.T) {
+	witnessed, forked := trusttest.NewLog(20, 20).Tree(20), trusttest.NewLog(20, 10).Tree(20)
+	job := Job{Replica: dialReplica(t, operator.Report{Line: []checkpoint.Tree{forked}})}
+	if err := job.awaitReplica(t.Context(), witnessed); err == nil || !strings.Contains(err.Error(), "cadastre recover") {
+		t.Errorf("a replica with another root at the same size: %v", err)
+	}
+	if err := job.awaitReplica(t.Context(), forked); err != nil {
+		t.Errorf("a replica that holds the head: %v", err)
+	}
+}
+
+func TestDirectoryOfAnotherChangeIsNotResumed(t *testing.T) {
+	job, _ := keyRotation(t, rules.Version, operator.Report{})
+	epoch := job.Chain.Current()
+	record := epoch.Draft(trust.Upkeep, epoch.Record.Head, epoch.Fence("upkeep"), nil)
+	record.Config = epoch.Config.Clone()
+	job.Edit(&record.Config)
+	if err := job.resume(record); err != nil {
+		t.Errorf("the same change: %v", err)
+	}
+	job.Edit = func(c *trust.Config) { c.LogKey = trusttest.Key("log-3").Public() }
+	if err := job.resume(record); err == nil || !strings.Contains(err.Error(), "another change") {
+		t.Errorf("another change: %v", err)
+	}
+}
