@@ -67,6 +67,9 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	flags.StringArrayVar(&f.poolKeys, "pool-key", nil, "a new registrar's public `key`, or its key file (repeatable)")
 	flags.Uint8Var(&f.poolThreshold, "pool-threshold", 0, "how many registrar's keys must sign for the pool (default: as the trustees last set it)")
 	flags.StringArrayVar(&f.replicas, "replica", nil, "a new replica's `URL` (repeatable; default: the old ones)")
+	// --deliver saves copying the seed by hand, and sends the state while the epoch opens. It is off
+	// because the trust file has no replica's key or private address. Turn it on for each new replica
+	// that waits on another machine. See journal/finish.md.
 	flags.StringArrayVar(&f.deliver, "deliver", nil, "send the seed to a new replica that runs with --await-seed, as `KEY@HOST:PORT` (repeatable)")
 	flags.StringVar(&f.roster, "roster", "", "a roster `file`, as for init, to change witnesses, mirrors or trustees too")
 	flags.StringArrayVar(&f.trusteeKeys, "trustee-key", nil, "the key `file` of a trustee who is at hand (repeatable)")

@@ -68,6 +68,9 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	flags.StringVar(&f.trust, "trust", "", "the trust `file`")
 	flags.StringVar(&f.dir, "dir", "", "the data `directory`")
 	flags.StringVar(&f.seed, "seed", "", "the `directory` that init or recover wrote; used if --dir is empty or of an older epoch")
+	// --await-seed has the state loaded while the epoch opens, which saves some seconds on a large
+	// registry. It is off so that a mistyped --seed is an error, and not a replica that waits for
+	// ever. Turn it on for new machines that are ready before a recovery. See journal/finish.md.
 	flags.BoolVar(&f.await, "await-seed", false, "wait until a recovery with the first --log-key leaves its seed in --seed, or delivers it there")
 	flags.StringArrayVar(&f.logKeys, "log-key", nil, "a `file` that holds a log key, now or by the next epoch (repeatable)")
 	flags.StringVar(&f.key, "key", "", "the `file` with this replica's own key")
@@ -77,6 +80,8 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	flags.StringVar(&f.listen, "listen", "", "`address` of the public API")
 	flags.StringToStringVar(&f.limits, "limit", nil, "change one of the public API's limits, as `NAME=VALUE` (repeatable; see docs/api.md)")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "`address` for replicas and operators, with mutual TLS")
+	// --metrics-listen lets Prometheus scrape without an operator's key. It is off because whoever
+	// reaches it can read the metrics. Turn it on at an address that only the monitoring can reach.
 	flags.StringVar(&f.metrics, "metrics-listen", "", "`address` at which to serve Prometheus metrics without authentication")
 	flags.StringVar(&f.rdap, "rdap", "", "`address` of the RDAP service")
 	flags.StringVar(&f.whois, "whois", "", "`address` of the WHOIS service")

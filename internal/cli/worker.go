@@ -79,6 +79,9 @@ type workerFlags struct {
 }
 
 func (f *workerFlags) add(cmd *cobra.Command) {
+	// --worker adds other machines' cores and memory to a replay. It is off because a worker is
+	// believed, and so must be as clean as this machine. Turn it on where several small clean
+	// machines are at hand and no large one. See journal/workers.md.
 	cmd.Flags().StringArrayVar(&f.workers, "worker", nil, "a machine that runs cadastre worker, as `KEY@HOST:PORT` (repeatable)")
 	cmd.Flags().StringVar(&f.keyFile, "auditor-key", "", "the key `file` by which workers know this machine")
 	cmd.MarkFlagsRequiredTogether("worker", "auditor-key")

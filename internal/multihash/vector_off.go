@@ -2,6 +2,8 @@
 
 package multihash
 
+// Without GOEXPERIMENT=simd, messages are hashed one at a time, where AVX-512 takes 16.
+// The Makefile sets it and says why a plain build does not. See journal/scan.md.
 const vectorized = false
 
 type vectorWorkspace struct{} //nolint:unused // it stands in a Hasher
