@@ -1,10 +1,15 @@
-# GOEXPERIMENT=simd compiles the AVX-512 and AVX2 paths for signatures and hashes.
-# The programs fall back at run time on other processors.
+# GOEXPERIMENT=simd compiles the AVX-512 and AVX2 paths for signatures and hashes, which
+# check a signature in a third of the time with AVX-512, and two thirds with AVX2. A plain
+# `go build` leaves them out only because Go's simd package is still an experiment. Set it
+# in every build: the programs fall back at run time on other processors, and give the
+# same results. See journal/signatures.md and journal/sums.md.
 GO      := GOEXPERIMENT=simd go
 VERSION := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/command/version.go)
 COMMIT  := $(shell test -e .git && git describe --always --dirty --abbrev=12 --exclude '*' 2>/dev/null)
 LDFLAGS := -X meridian.example/cadastre/internal/command.commit=$(COMMIT)
 RELEASE  = cadastre-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+# The manual's tests check that its links stay within these.
+MANUAL  := README.md CHANGELOG.md LICENSE docs journal examples api/*.json
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
@@ -39,10 +44,11 @@ lint:
 	$(GO) vet ./...
 	$(LINT) ./...
 	GOEXPERIMENT=simd $(LINT) ./...
-	cd interop && go vet ./... && $(LINT) ./...
+	go mod tidy -diff
+	cd interop && go mod tidy -diff && go vet ./... && $(LINT) ./...
 
 dist:
 	rm -rf dist/$(RELEASE)
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '$(LDFLAGS)' -o dist/$(RELEASE)/ ./cmd/...
-	cp -r --parents README.md CHANGELOG.md LICENSE docs examples api/*.json dist/$(RELEASE)/
+	cp -r --parents $(MANUAL) dist/$(RELEASE)/
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit f0f8fe5: the first on which the demo told the whole story and
+The baseline is commit f0f8fe5: the first on which the demo told the whole story and
 `cadastre-drill generate` and `bench recover` both worked. It already had batched signature checks
 with the vector path, replay on all cores and the segment format, so it is not a naive version.
 

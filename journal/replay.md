@@ -26,7 +26,7 @@ a shared machine. CPU time for each change, three runs:
 
 | Version | ns |
 |---|---|
-| First version (`baseline`) | 2,319, 2,563, 2,591 |
+| First version (f0f8fe5) | 2,319, 2,563, 2,591 |
 | Hand-over between cores cut from about 330 to 175 bytes; lanes fetch 32 records before using them | 1,727, 1,816, 1,894 |
 | Also a hand-written skip over a record's fields | 1,730, 1,870 (two runs) |
 
@@ -172,7 +172,7 @@ has 81. Of about 16 s, the replay takes 11, building the trie 1, the seed 0.5, a
 | Lanes remove an editor at once, where they used to sweep: all lanes, in the same two runs | 38.8 s | 33.5 |
 | A snapshot is cut by weight, so that one holder's subtree is not left to one core: writing the seed | 2.0 s | 0.3 to 0.5 |
 | The trie's keys are dealt into parts and sorted once, a word at a time: core time | 14.1 s | 6.6 |
-| Dropped: workers find each tombstone's place, under locks (the tag `reserved-tombstones`): the ordered core | 9.45 s | 9.24, and 9% more in all |
+| Dropped: workers find each tombstone's place, under locks (its tag, `reserved-tombstones`, is lost): the ordered core | 9.45 s | 9.24, and 9% more in all |
 
 What is left on the ordered core is many short steps. Sharing holders out over cores was not built. A transfer reads two
 of them, and a binding of keys any number, so the shares would have to wait for each other, and it would not help one busy holder. All cores

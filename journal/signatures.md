@@ -150,7 +150,7 @@ additions.
 | **Eight terms abreast in one 12-bit window**: 11 additions; lanes that want one bucket take turns | 1 |
 | The same with windows of 10, 11 and 13 bits | 1.02, 1.04, 1.01; on 32 cores 1.05, 1.05, 1.02 |
 | Two or three windows for each reading of the points | 1.02 to 1.04 |
-| Terms sorted by digit and added to one running sum, with no buckets (the tag `sorted-sum`) | 1.21; 1.15 |
+| Terms sorted by digit and added to one running sum, with no buckets (its tag, `sorted-sum`, is lost) | 1.21; 1.15 |
 | No reading ahead; one step's points at a time; 8 steps'; 128 steps' (32 is kept) | 1.26, 1.20, 1.06, 1.01 |
 | Decoding 16 or 64 points together (32 is kept) | 1.05, 1.03 |
 | Direct calls in place of generic ones | 1.01 |

@@ -36,12 +36,42 @@ var (
 	punctuation = regexp.MustCompile(`[^\w -]`)
 )
 
+func journal(t *testing.T) []string {
+	t.Helper()
+	entries, err := filepath.Glob(root + "/journal/*.md")
+	if err != nil || len(entries) == 0 {
+		t.Fatal("no journal:", err)
+	}
+	return entries
+}
+
+// packed returns the files and folders that `make dist` copies.
+func packed(t *testing.T) (paths []string) {
+	t.Helper()
+	line := regexp.MustCompile(`(?m)^MANUAL +:= (.*)`).FindStringSubmatch(read(t, root+"/Makefile"))
+	if line == nil {
+		t.Fatal("the Makefile does not set MANUAL")
+	}
+	for pattern := range strings.FieldsSeq(line[1]) {
+		matches, err := filepath.Glob(filepath.Join(root, pattern))
+		if err != nil || len(matches) == 0 {
+			t.Fatalf("the Makefile packs %s, which matches nothing: %v", pattern, err)
+		}
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
 func TestNoLinkIsBroken(t *testing.T) {
-	for _, page := range pages(t) {
+	inPack := packed(t)
+	for _, page := range append(pages(t), journal(t)...) {
 		for _, m := range link.FindAllStringSubmatch(read(t, page), -1) {
 			target, anchor := page, m[2]
 			if m[1] != "" {
 				target = filepath.Join(filepath.Dir(page), m[1])
+			}
+			if !slices.ContainsFunc(inPack, func(p string) bool { return strings.HasPrefix(target+"/", p+"/") }) {
+				t.Errorf("%s links to %s, which the packed manual lacks", page, target)
 			}
 			isAnchor := func(h []string) bool {
 				return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-") == anchor
@@ -60,6 +90,15 @@ func TestEveryPageIsInTheReadme(t *testing.T) {
 	for _, page := range pages(t) {
 		if name, isDoc := strings.CutPrefix(page, root+"/docs/"); isDoc && !strings.Contains(readme, "(docs/"+name+")") {
 			t.Errorf("nothing leads a reader to %s", name)
+		}
+	}
+}
+
+func TestEveryJournalEntryIsInItsIndex(t *testing.T) {
+	index := read(t, root+"/journal/README.md")
+	for _, entry := range journal(t) {
+		if name := filepath.Base(entry); name != "README.md" && !strings.Contains(index, "]("+name+")") {
+			t.Errorf("add %s to journal/README.md", name)
 		}
 	}
 }

@@ -1,0 +1,72 @@
+# Journal
+
+Each entry records a design decision: the problem, the options tried with their figures, and why one was chosen.
+An entry describes the code of its day, under the names of its day. The [manual](../README.md#documentation) describes the product now.
+
+Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experiments were kept only under the tags `sorted-sum` and
+`reserved-tombstones`, which are lost, so their figures in [signatures](signatures.md) and [replay](replay.md) cannot be reproduced.
+"The design" is the plan from which the first version was built. It is not in the repository, and an entry that departs from it says what it asked.
+
+## Rules and state
+
+- [The shape of the rules](rules.md)
+- [Rank: version 3 of the rules](rank.md)
+- [Irregular changes](irregular.md)
+- [The state is its own Merkle trie](state-trie.md)
+- [Judging the verdicts with a reference model](reference-model.md)
+
+## Trust and evidence
+
+- [The trust file, and what keeps an old epoch closed](trust-file.md)
+- [The witness: history, relearning and slow peers](witness.md)
+- [What a mirror demands, and how it leaves a dead branch](mirror.md)
+- [An upkeep's head](upkeep.md)
+- [What a give-up keeps](give-up.md)
+- [Unread is not absent](unread.md)
+- [An earlier quarantine counts only by its root](quarantine.md)
+- [Which seals were checked](seals.md)
+- [Simulating the rules of evidence](simulation.md)
+- [Review against the threat model](review.md)
+- [Reading the code against its standards](standards.md)
+
+## Audit and recovery
+
+- [Decisions in audit and recovery](recovery.md)
+- [Stitching a log from copies that are all wrong somewhere](stitching.md)
+- [Resuming a recovery, and using its directory again](ceremony.md)
+- [Recovering from a flood](flood.md)
+
+## Recovery's speed
+
+- [The baseline](baseline.md)
+- [Checking 600 million signatures](signatures.md)
+- [The sum over the signatures' points](sums.md)
+- [Hints in place of square roots](hints.md)
+- [The segment format](segment-format.md)
+- [Moving chunks as they are stored](stored-chunks.md)
+- [The scan: one pass over a stored chunk](scan.md)
+- [Replaying on all cores](replay.md)
+- [The time before and after the scan](finish.md)
+- [Spreading a recovery over small machines](workers.md)
+
+## Replication and serving
+
+- [The write path](write-path.md)
+- [Raft on disks that may be old](consensus.md)
+- [Distant replicas, and a leader that limps](leading.md)
+- [Serving: the benchmark, and what it changed](serving.md)
+- [Documents and plain HTTP](plain-http.md)
+
+## Members, readers and data
+
+- [The public API and the client](client.md)
+- [Safe defaults in members' commands](safe-defaults.md)
+- [Proving RDAP, WHOIS and history](reading.md)
+- [An RDAP object that shares its range](rdap-same-range.md)
+- [An import stops until each loss and each personal field is named](import-consent.md)
+- [Exports replay the log](export.md)
+
+## Drills
+
+- [The history generator](generator.md)
+- [What the fault drills found](fault-drills.md)
