@@ -26,6 +26,9 @@ type explainFlags struct {
 	rule, ruling string
 }
 
+// allHolders is the question about every holder that the findings touch.
+const allHolders = "holder:"
+
 // selectors are the flags that choose among a key's changes.
 var selectors = []string{"since", "until", "from", "to", "op", "holder"}
 
@@ -42,6 +45,7 @@ func explainCommand() *cobra.Command {
 
 A bare number is an index, so write AS64496, or holder:21461 for a numeric handle.
 "key:" by itself lists the keys that signed root causes, and the registrar's.
+"holder:" by itself lists the holders that are touched, and what each gets back or gives up.
 
 --rule adds to the --ruling file, audits again under it, and shows the effect:
 
@@ -86,7 +90,7 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 		return err
 	}
 	key, isKey := strings.CutPrefix(question, explain.KeyPrefix)
-	if isKey {
+	if isKey || question == allHolders {
 		if err := c.Unfold(); err != nil {
 			return err
 		}
@@ -109,6 +113,10 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 	if isKey {
 		keys := c.Keys()
 		return output(cmd, map[string]any{"keys": keys}, func(w io.Writer) { f.printer(c, w).NamedKeys(keys) })
+	}
+	if question == allHolders {
+		impact := c.Impact()
+		return output(cmd, impact, func(w io.Writer) { impact.WriteText(w, f.printer(c, w).Most) })
 	}
 	answer, err := c.Ask(cmd.Context(), f.dir, f.sources, question)
 	if err != nil {

@@ -42,12 +42,7 @@ func (f *explainFlags) explainKey(cmd *cobra.Command, c explain.Case, name strin
 	}
 	switch {
 	case f.rule != "":
-		drafter := &explain.Drafter{Rule: explain.Rule(f.rule)}
-		acts, err := search(drafter.Add)
-		if err != nil {
-			return err
-		}
-		return f.amend(cmd, c, drafter, acts)
+		return f.amend(cmd, c, search)
 	case command.WantsJSON(cmd):
 		return writeActsJSON(cmd.OutOrStdout(), search)
 	}
@@ -140,15 +135,11 @@ func (f *explainFlags) voidEntry(cmd *cobra.Command, c explain.Case, index uint6
 	if skipped := c.Skipped(index); skipped != nil {
 		act.Class, act.Partly = skipped.Class, len(skipped.Skipped) > 0
 	}
-	drafter := &explain.Drafter{Rule: explain.Void}
-	if err := drafter.Add(act); err != nil {
-		return err
-	}
-	return f.amend(cmd, c, drafter, nil)
+	return f.amend(cmd, c, func(take func(*explain.Act) error) (*explain.Acts, error) { return nil, take(act) })
 }
 
-// amend adds to the ruling, and audits again under it. acts is nil if no key was asked about.
-func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, drafter *explain.Drafter, acts *explain.Acts) error {
+// amend adds to the ruling, and audits again under it. The search sums up nothing if no key was asked about.
+func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearch) error {
 	chain := c.Chain()
 	if chain == nil {
 		return fmt.Errorf("the findings in %s are of an earlier release: run the audit again first", f.dir)
@@ -160,11 +151,16 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, drafter *explai
 	if err := outfile.Check(f.ruling); err != nil {
 		return err
 	}
+	drafter := c.NewDrafter(explain.Rule(f.rule), &ruling)
+	acts, err := search(drafter.Add)
+	if err != nil {
+		return err
+	}
 	var key sig.PublicKey
 	if acts != nil {
 		key = acts.Key
 	}
-	did, err := drafter.Amend(&ruling, key, c.Head.Size)
+	did, err := drafter.Amend(key)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -212,7 +213,8 @@ func (f *recoverFlags) runOnce(cmd *cobra.Command, options recovery.Options) sto
 	case err != nil:
 		return stop{err: fmt.Errorf("epoch %d is open, but the order on members' keys is not drafted. Run again once this is put right: %w", record.Epoch, err)}
 	case waits:
-		return stop{outcome, f.waitingGuide(cmd, waiting, order), failure}
+		guide, err := f.waitingGuide(cmd, waiting, order)
+		return stop{outcome, guide, cmp.Or(err, failure)}
 	}
 	guide, err := f.finalGuide(outcome, order)
 	return stop{outcome, guide, err}

@@ -98,7 +98,7 @@ func sameCommand(cmd *cobra.Command, without ...string) string {
 }
 
 // waitingGuide is for the two stops at which the trustees sign. order may be nil.
-func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, order *client.Change) *guide {
+func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, order *client.Change) (*guide, error) {
 	g := new(guide)
 	name, inbox := filepath.Base(w.File), filepath.Join(f.dir, inboxDir)
 	words, does := []string{"trustee", "sign", name, "--trust", "trust", "--key", "mine.key"}, "signs it"
@@ -127,7 +127,16 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, ord
 	} else {
 		g.add("You", fmt.Sprintf("put what comes back in %s, under any name, and run:", inbox), sameCommand(cmd, "signed"))
 	}
-	return g
+	record, drafted := w.Statement().(*trust.Record)
+	if !drafted {
+		return g, nil
+	}
+	// The seed appears before the command ends, so these are needed beforehand.
+	starts, err := f.replicaCommands(record)
+	if len(starts) > 0 {
+		g.add("Operations", `ready a clean machine for each of these, and run it there once the recovery says "replicas can start".`, starts...)
+	}
+	return g, err
 }
 
 func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *audit.Refusal) *guide {
@@ -159,12 +168,9 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 		return nil, err
 	}
 	seed := filepath.Join(f.dir, audit.SeedDir)
-	var starts []string
-	if f.keyDir != "" && len(f.deliver) == 0 {
-		var err error
-		if starts, err = f.replicaCommands(record, trustFile, seed); err != nil {
-			return nil, err
-		}
+	starts, err := f.replicaCommands(record)
+	if err != nil {
+		return nil, err
 	}
 	g.add("Operations", fmt.Sprintf("take the old replicas off the network. Start fresh ones on clean machines, with the log key %s and --seed %s. Writes resume then.", f.logKey, seed), starts...)
 	for _, address := range o.Undelivered {
@@ -189,8 +195,12 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 // firstPeerPort is where a replica is told to listen for the others, as in the manual.
 const firstPeerPort = 7000
 
-// replicaCommands makes a key for the replica at each of a record's URLs, and returns the commands that start them.
-func (f *recoverFlags) replicaCommands(record *trust.Record, trustFile, seed string) (commands []string, err error) {
+// replicaCommands makes a key for the replica at each of a record's URLs, and returns the commands that
+// start them. It returns none if the replicas have keys of their own.
+func (f *recoverFlags) replicaCommands(record *trust.Record) (commands []string, err error) {
+	if f.keyDir == "" || len(f.deliver) > 0 {
+		return nil, nil
+	}
 	_, operator, err := keyDir(f.keyDir).key("operator")
 	if err != nil {
 		return nil, err
@@ -214,7 +224,7 @@ func (f *recoverFlags) replicaCommands(record *trust.Record, trustFile, seed str
 			local = u.Hostname()
 		}
 		own[i] = []string{
-			"replica", "--trust", trustFile, "--seed", seed, "--log-key", f.logKey, "--key", path, "--dir", fmt.Sprintf("%s-epoch-%d", name, record.Epoch),
+			"replica", "--trust", f.trust, "--seed", filepath.Join(f.dir, audit.SeedDir), "--log-key", f.logKey, "--key", path, "--dir", fmt.Sprintf("%s-epoch-%d", name, record.Epoch),
 			"--listen", net.JoinHostPort(local, cmp.Or(u.Port(), u.Scheme)), "--peer-listen", net.JoinHostPort(local, peerPort),
 		}
 		if u.Scheme == "https" {

@@ -149,7 +149,7 @@ func TestARangeSetAgreesWithABitmap(t *testing.T) {
 }
 
 func TestASelectionTooLongForARecordIsRefusedAndNotCutShort(t *testing.T) {
-	d := Drafter{Rule: Void}
+	d := Drafter{rule: Void}
 	for i := range uint64(mostNamed) {
 		if err := d.Add(&Act{Index: i}); err != nil {
 			t.Fatal(err)

@@ -230,7 +230,7 @@ func (im *Impact) WriteText(w io.Writer, most int) {
 	} {
 		if len(group.holders) > 0 {
 			fmt.Fprintf(w, "%s (%s):\n", group.heading, Commas(len(group.holders)))
-			list(Printer{W: w, Most: most, Rest: "the report has more"}, group.holders, func(t *Touched) { fmt.Fprintf(w, "  %s: %s\n", t.Label(), t.Outcome()) })
+			list(Printer{W: w, Most: most, Rest: "`cadastre explain holder: --all` lists them"}, group.holders, func(t *Touched) { fmt.Fprintf(w, "  %s: %s\n", t.Label(), t.Outcome()) })
 		}
 	}
 }

@@ -27,8 +27,35 @@ const mostNamed = 10_000
 
 // A Drafter adds what a rule says of some changes to a ruling.
 type Drafter struct {
-	Rule Rule
-	acts []*Act
+	rule   Rule
+	ruling *audit.Draft
+	size   uint64
+	// settled says that what falls in the findings falls under the ruling too. They may be of another.
+	settled bool
+	acts    []*Act
+}
+
+// NewDrafter returns one that amends ruling.
+func (c Case) NewDrafter(rule Rule, ruling *audit.Draft) *Drafter {
+	d := &Drafter{rule: rule, ruling: ruling, size: c.Head.Size, settled: c.Ruling.VoidIrregular == nil}
+	for _, theft := range c.Ruling.Stolen {
+		d.settled = d.settled && slices.ContainsFunc(ruling.Stolen, func(t audit.DraftTheft) bool {
+			return t.Key == theft.Key && t.From != nil && *t.From == theft.From && slices.Equal(t.Except, theft.Except)
+		})
+	}
+	named := voided(ruling)
+	for _, void := range c.Ruling.Void {
+		d.settled = d.settled && named[void.Index]
+	}
+	return d
+}
+
+func voided(ruling *audit.Draft) map[uint64]bool {
+	named := map[uint64]bool{}
+	for _, void := range ruling.Void {
+		named[*void.Index] = true
+	}
+	return named
 }
 
 // Check refuses an unknown rule.
@@ -41,7 +68,7 @@ func (r Rule) Check() error {
 
 // Add selects one more change. They must come in order.
 func (d *Drafter) Add(act *Act) error {
-	if d.Rule == Stolen && len(d.acts) > 0 || d.Rule == Void && act.Class != 0 && !act.Partly {
+	if d.rule == Stolen && len(d.acts) > 0 || d.rule == Void && d.settled && act.Class != 0 && !act.Partly {
 		return nil
 	}
 	if len(d.acts) == mostNamed {
@@ -51,13 +78,14 @@ func (d *Drafter) Add(act *Act) error {
 	return nil
 }
 
-// Amend changes the ruling, and says in words how. size is the audited log's.
-func (d *Drafter) Amend(ruling *audit.Draft, key sig.PublicKey, size uint64) (string, error) {
-	if d.Rule == Void {
+// Amend changes the ruling, and says in words how.
+func (d *Drafter) Amend(key sig.PublicKey) (string, error) {
+	ruling := d.ruling
+	if d.rule == Void {
 		return d.void(ruling)
 	}
 	i := slices.IndexFunc(ruling.Stolen, func(t audit.DraftTheft) bool { return t.Key == key })
-	if d.Rule == Except {
+	if d.rule == Except {
 		if i < 0 {
 			return "", errors.New("the ruling does not have this key as stolen, so there is nothing to except: use --rule stolen first")
 		}
@@ -67,7 +95,7 @@ func (d *Drafter) Amend(ruling *audit.Draft, key sig.PublicKey, size uint64) (st
 		i, ruling.Stolen = len(ruling.Stolen), append(ruling.Stolen, audit.DraftTheft{Key: key})
 	}
 	// A key that has signed nothing since the theft is barred from now on.
-	from := size
+	from := d.size
 	if len(d.acts) > 0 {
 		from = d.acts[0].Index
 	}
@@ -99,10 +127,7 @@ func (d *Drafter) void(ruling *audit.Draft) (string, error) {
 	if len(d.acts) == 0 {
 		return "", errors.New("no selected change stands, so the ruling is unchanged")
 	}
-	named := map[uint64]bool{}
-	for _, void := range ruling.Void {
-		named[*void.Index] = true
-	}
+	named := voided(ruling)
 	for _, act := range d.acts {
 		if !named[act.Index] {
 			ruling.Void = append(ruling.Void, audit.DraftVoid{Index: &act.Index, ID: act.ID})

@@ -109,12 +109,15 @@ func TestAKeysChangesAreListedDatedAndFilteredAndBecomeARuling(t *testing.T) {
 	if _, err := os.Stat(mistyped); err == nil {
 		t.Error("a ruling on a key that the log never names was written")
 	}
+	s.says(0, s.explain("key:SHELL", "--op", "enrol", "--rule", "void", "--ruling", filepath.Join(s.TempDir(), "shell.json")), `"SHELL": 3 changes undone`, "is not enrolled")
+	// The sale falls in the findings now, but only under that other ruling.
 	s.says(0, s.explain(fmt.Sprint(s.sale), "--rule", "void", "--ruling", mistyped), "rightful holders: 256 IPv4 addresses")
 
 	ruling := site.Must(audit.ParseDraft(site.Must(os.ReadFile(s.rule()))))
 	if got := ruling.Stolen; len(got) != 1 || got[0].Key != s.key.Public() || *got[0].From != s.sale || !slices.Equal(got[0].Except, []uint64{s.genuine}) {
 		t.Errorf("the ruling is %+v", got)
 	}
+	s.says(0, s.explain("holder:"), `"BUYER": 1 change undone; gives up 128 IPv4 addresses`)
 	page := string(site.Must(os.ReadFile(filepath.Join(s.AuditDir, "report.html"))))
 	first, _, _ := strings.Cut(page, `<h1 class="details">`)
 	for _, words := range []string{"it began <b>", "256 IPv4 addresses", "a key of &#34;ALICE&#34;", "Left without a key (1)", "Victims (1)", "voided change (1)"} {

@@ -1,0 +1,62 @@
+# From suspicion to serving
+
+A trial incident on the LACNIC files took 26 commands and 18 file hand-offs, though no command ran for
+2 s. The ruling was hand-written JSON, a trustee could check the state root only after signing, and the report
+listed the thief among the victims.
+
+## Commands and hand-offs
+
+With one stolen key, three trustees apart and five replicas:
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Audit, and try the ruling | 2, and the JSON | 2 |
+| Make keys | 8 | 0 |
+| `recover` | 3 | 1 with `--wait` |
+| Trustees | 6 | 6, which now recompute |
+| Start replicas | 5 | 5 |
+| Verify, and make the public trust file | 2 | 0 |
+| Commands | 26 | 14 |
+| Files handed over | 18: two out and one back, for each trustee, twice | 8: one file passes round, twice |
+
+Eleven of the 14 are run by other people on other machines. Passing one file round is slower than three
+copies if a trustee is away; copies take 12 hand-offs. The rehearsal itself took four `--rule` runs: two keys, an exception
+and the thief's enrolment.
+
+Not chosen, and not built:
+- One signature for fence and record. The record names the answers to the fence, so it cannot exist before it.
+- Remembering `recover`'s flags in its directory. A stale ruling would then apply unseen. Printing the whole command costs nothing.
+- Members' keys inside the record. Cosigners of 0.3.0 refuse a line that they do not know. So an ordinary order travels
+  in the draft's briefing. The record's digest does not cover it, which is why signing it takes a flag of its own.
+
+## What a key signed
+
+The findings hold the newest 100,000 of the registrar's actions, in 63 MB at full size, and a member's key may have signed
+millions. An index by key would be written by every recovery and read by few. So `explain` reads the proven log again, with
+a byte search for the key before any parsing, and streams the answer in order. It checks each signature, since anyone can
+put a key's name on a change.
+
+Asking the witnesses about each change would be 140,000 rounds. The audit already fetches 256 checkpoints from each, so
+those became a calendar. An even sample of six years is 8 days wide, so a plain audit asks up to three more times, each
+for the newest eighth. A fenced run does not.
+
+## Who is the thief
+
+The first rule was by fault: a seller whose transfer failed as `not-held` passed numbers on, and any other was robbed.
+That is wrong once the thief's own key is ruled stolen: its sales are then `voided`, and it would be listed as a victim.
+Now numbers are followed through the undone transfers in order. The page still says "gained", since an honest member whose
+allocation is voided looks the same.
+
+## Explain with a million verdicts
+
+After a flood of 1,000,000 forged edits the findings are 131 MB and the verdicts 167 MB. On a loaded 32-core machine:
+
+| Question | Decoding all, and copying and hashing the verdicts | Skimming |
+|---|---|---|
+| An index | 3.1 s | 0.35 to 0.45 s |
+| An ID | 4.4 s | 0.45 s |
+| A holder that is party to all of them | not measured | 1.6 s |
+
+The JSON lists are now searched by bisection where they lie, and the verdicts are read in place, with their root in the
+header. A second, binary form of the findings would be plainer to read, but every recovery would pay to write it. A question
+about a holder, a resource or a key still loads the whole state.
