@@ -190,9 +190,12 @@ func (c *Client) send(ctx context.Context, open []*write) {
 		open = slices.DeleteFunc(open, func(w *write) bool { return *w.result != Result{} })
 		if err != nil {
 			t.fail(e, err)
-		} else if t.succeed(e); len(open) > 0 {
-			// It works, but cannot take writes just now, which is no reason to shun it.
-			t.failed = append(t.failed, failure{e, open[0].last})
+		} else {
+			t.succeed(e)
+			if len(open) > 0 {
+				// It works, but cannot take writes just now, which is no reason to shun it.
+				t.failed = append(t.failed, failure{e, open[0].last})
+			}
 		}
 		if fatal(err) {
 			for _, w := range open {

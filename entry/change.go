@@ -146,7 +146,10 @@ func (d *Decoder) Decode(b []byte, c *Change) (body []byte, err error) {
 	code := Code(r.Byte())
 	if code >= CodeCreateRecord && code <= CodeDeleteRecord {
 		d.record.Action, c.Op = code, &d.record
-	} else if c.Op = newOp(code); c.Op == nil {
+	} else {
+		c.Op = newOp(code)
+	}
+	if c.Op == nil {
 		return nil, fmt.Errorf("malformed change: unknown operation %d", code)
 	}
 	c.Context = r.Hash()

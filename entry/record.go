@@ -103,7 +103,10 @@ func (o *RecordOp) read(r *codec.Reader) {
 	}
 	if o.Action == CodeEditRecord {
 		o.Fields = readEdits(r)
-	} else if o.Fields = readFields(r); o.Action == CodeDeleteRecord && len(o.Fields) > 0 {
+	} else {
+		o.Fields = readFields(r)
+	}
+	if o.Action == CodeDeleteRecord && len(o.Fields) > 0 {
 		r.Fail(errors.New("a delete carries no fields"))
 	}
 	if !part {

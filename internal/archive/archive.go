@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,11 +16,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/sig"
 )
 
@@ -170,189 +166,4 @@ func (a *Archive) Freshen(note []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.checkpoint = note
-}
-
-func (a *Archive) loadCopies() error {
-	locations, err := readCopies(a.Dir)
-	a.mu.Lock()
-	a.locations = locations
-	a.directories = sync.OnceValue(func() (copies []*Copy) {
-		for _, l := range slices.DeleteFunc(slices.Clone(locations), IsURL) {
-			if c, err := openDirectory(l); err == nil {
-				copies = append(copies, c)
-			}
-		}
-		return copies
-	})
-	peers, key := a.opts.Peers, a.opts.Key
-	a.mu.Unlock()
-	a.SetPeers(peers, key)
-	return err
-}
-
-// SetCopies durably replaces the directories and URLs to fetch from.
-func (a *Archive) SetCopies(locations []string) error {
-	return errors.Join(writeCopies(a.Dir, locations), a.loadCopies())
-}
-
-// SetPeers replaces Options.Peers and Options.Key, as a new epoch may require.
-func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.opts.Peers, a.opts.Key, a.peers = urls, key, nil
-	all := slices.Concat(urls, a.locations)
-	for i, url := range all {
-		if i == len(urls) {
-			key = nil // a seed's copies are suspect, and could relay a signed request
-		}
-		if IsURL(url) && slices.Index(all, url) == i {
-			peer := NewRemote(url, key, a.opts.Client)
-			peer.unlisted = a.opts.Unlisted
-			a.peers = append(a.peers, peer)
-		}
-	}
-	directories, peers := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL), a.peers
-	copies := a.directories
-	a.finder = sync.OnceValue(func() *document.Finder {
-		var sources []document.Source
-		for _, c := range copies() {
-			sources = append(sources, c.DocumentSource())
-		}
-		for _, peer := range peers {
-			sources = append(sources, peer.documentSource())
-		}
-		return document.NewFinder(sources)
-	})
-	a.fetcher = sync.OnceValue(func() *stored.Fetcher {
-		var sources []*stored.Source
-		for _, dir := range directories {
-			sources = append(sources, StoredSource(dir))
-		}
-		for _, peer := range peers {
-			sources = append(sources, stored.Node(peer.URL, peer.client))
-		}
-		return stored.NewFetcher(sources, a.Log.StoredHash)
-	})
-}
-
-func (a *Archive) storedChunks() *stored.Fetcher {
-	a.mu.Lock()
-	fetcher := a.fetcher
-	a.mu.Unlock()
-	return fetcher()
-}
-
-func (a *Archive) others() ([]*Copy, []*Remote) {
-	a.mu.Lock()
-	directories, peers := a.directories, a.peers
-	a.mu.Unlock()
-	return directories(), peers
-}
-
-func (a *Archive) directoryLogs() (logs []*logstore.Copy) {
-	directories, _ := a.others()
-	for _, c := range directories {
-		logs = append(logs, c.Log.(*logstore.Copy))
-	}
-	return logs
-}
-
-func (a *Archive) peerLogs() (logs []logstore.Source) {
-	_, peers := a.others()
-	for _, p := range peers {
-		logs = append(logs, tiles.NewClient(a.ctx, p.URL+logPrefix, p.client))
-	}
-	return logs
-}
-
-// documentSources returns the other copies' documents, nearest first.
-func (a *Archive) documentSources(ctx context.Context) (sources []documents) {
-	directories, peers := a.others()
-	for _, c := range directories {
-		sources = append(sources, c.documents)
-	}
-	for _, p := range peers {
-		sources = append(sources, remoteDocuments{ctx, p})
-	}
-	return sources
-}
-
-// Document returns a document from here or, unless it was erased, from another
-// copy. If no copy has it, the error wraps document.ErrNotHeld.
-func (a *Archive) Document(k document.Key) ([]byte, error) {
-	data, err := a.Documents.Get(k)
-	if err == nil || a.Documents.Erased(k) {
-		return data, err
-	}
-	for _, src := range a.documentSources(a.ctx) {
-		if data, err := src.Get(k); err == nil {
-			return data, nil
-		}
-	}
-	return nil, err
-}
-
-// GatherDocuments is Document for all those of some entries, with one request to a
-// copy for them all. It shows visit those that it finds, and may reorder keys.
-func (a *Archive) GatherDocuments(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
-	keys = document.Sorted(keys)
-	found, err := a.heldDocuments(keys, visit)
-	if err == nil {
-		a.findDocuments(ctx, keys, found, visit)
-	}
-	return cmp.Or(err, ctx.Err())
-}
-
-// heldDocuments marks those of the Sorted keys that are here or were erased.
-func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []byte)) ([]bool, error) {
-	if len(keys) == 0 {
-		return nil, nil
-	}
-	found, matcher := make([]bool, len(keys)), document.Matcher{Keys: keys}
-	for i, k := range keys {
-		found[i] = a.Documents.Erased(k)
-	}
-	return found, a.Documents.Scan(keys[0].Index, keys[len(keys)-1].Index+1, func(k document.Key, data []byte) {
-		if i, ok := matcher.Find(k); ok && !found[i] {
-			found[i] = true
-			visit(k, data)
-		}
-	})
-}
-
-// findDocuments looks in the other copies for those that are not found.
-func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found []bool, visit func(document.Key, []byte)) {
-	a.mu.Lock()
-	finder := a.finder
-	a.mu.Unlock()
-	for _, answer := range finder().Find(ctx, keys, found, visit) {
-		if answer.Err != nil && ctx.Err() == nil {
-			a.opts.Logger.Warn("a copy did not give its documents", "segment", keys[0].Index/segment.Size, "error", answer.Err)
-		}
-	}
-}
-
-// CatchUp extends the log, from the first copy that can, to the tree with that
-// size and root. The caller trusts those and the holes. Maintain then fetches
-// the documents and whatever entries were jumped over.
-func (a *Archive) CatchUp(size uint64, root merkle.Hash, holes merkle.Holes) error {
-	if a.Log.Size() >= size {
-		return a.Log.CatchUp(a.Log, size, root, holes)
-	}
-	defer a.Recheck()
-	sources := a.peerLogs()
-	for _, c := range a.directoryLogs() {
-		if c.Size() >= size {
-			sources = slices.Insert(sources, 0, logstore.Source(c))
-		}
-	}
-	faults := fmt.Errorf("no copy can bring the log from %d to %d entries", a.Log.Size(), size)
-	for _, src := range sources {
-		err := a.Log.CatchUp(src, size, root, holes)
-		if err == nil || errors.Is(err, logstore.ErrDiverged) {
-			return err
-		}
-		faults = errors.Join(faults, err)
-	}
-	return faults
 }

@@ -110,7 +110,8 @@ func (r *Result) DateCauses(ctx context.Context) {
 	for _, c := range roots[:min(len(roots), chief)] {
 		dated[c] = true
 	}
-	if roots = slices.DeleteFunc(roots, func(c *Change) bool { return c.Earlier }); len(roots) > 0 {
+	roots = slices.DeleteFunc(roots, func(c *Change) bool { return c.Earlier })
+	if len(roots) > 0 {
 		inOrder := func(a, b *Change) int { return cmp.Compare(a.Index, b.Index) }
 		dated[slices.MinFunc(roots, inOrder)], dated[slices.MaxFunc(roots, inOrder)] = true, true
 	}

@@ -30,11 +30,11 @@ type saved struct {
 	Registry entry.Hash      `json:"registry"`
 	Tree     checkpoint.Tree `json:"tree"`
 	// Skipped is every subtree that the replay went without.
-	Skipped   merkle.Holes  `json:"skipped"`
-	Repaired  []uint64      `json:"repaired"`
-	Documents Documents     `json:"documents"`
-	Tally     documentTally `json:"tally"`
-	Strays    strays        `json:"strays"`
+	Skipped     merkle.Holes     `json:"skipped"`
+	Repaired    []uint64         `json:"repaired"`
+	Documents   Documents        `json:"documents"`
+	Tally       documentTally    `json:"tally"`
+	Unwitnessed knownUnwitnessed `json:"strays"`
 
 	replay *replay.Result
 }

@@ -259,8 +259,8 @@ func printRecovery(cmd *cobra.Command, dir string, reached stop, took time.Durat
 	result := recoveryResult{Status: "complete", guide: reached.guide, Seconds: took.Seconds(), Undelivered: o.Undelivered, Findings: filepath.Join(dir, audit.FindingsFile)}
 	if waiting, ok := errors.AsType[*ceremony.Waiting](failure); ok {
 		result.Status, result.Sign, result.Error = "waiting", waiting.File, failure.Error()
-	} else if result.Refusal, ok = errors.AsType[*audit.Refusal](failure); ok {
-		result.Status, result.Error = "refused", failure.Error()
+	} else if refusal, ok := errors.AsType[*audit.Refusal](failure); ok {
+		result.Status, result.Refusal, result.Error = "refused", refusal, failure.Error()
 	} else if failure != nil {
 		return failure
 	}

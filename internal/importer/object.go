@@ -127,7 +127,9 @@ func (l *loader) trim(values map[string]string, at Place) entry.Fields {
 			if len(v) > limit {
 				if end := strings.LastIndexByte(v[:limit+1], '\n'); end > 0 {
 					kept[name] = v[:end]
-				} else if kept[name] = strings.ToValidUTF8(v[:limit], ""); kept[name] == "" {
+				} else if cut := strings.ToValidUTF8(v[:limit], ""); cut != "" {
+					kept[name] = cut
+				} else {
 					delete(kept, name)
 				}
 			}

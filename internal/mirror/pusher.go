@@ -159,7 +159,8 @@ func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, k
 			return body, at, keys, nil
 		}
 		next := u.next(at, holes)
-		if at = next.end; next.lost {
+		at = next.end
+		if next.lost {
 			ahead = nil
 			continue
 		}

@@ -13,8 +13,6 @@ package replay
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
@@ -243,59 +241,10 @@ type run struct {
 	given entry.Hash
 }
 
-// fits reports whether the run can go on from an earlier result.
-func (r *run) fits(from *Result) bool {
-	if from.unremarked || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
-		return false
-	}
-	// The new entries may need to know what an overruled recovery quarantined.
-	i := r.overruled()
-	return i < 0 || r.earlier != nil || r.Size == from.Size || r.rebuilt(from.Size) > i
-}
-
 // isShortTail reports whether the entries after base are quicker added to its trie, on one
 // core, than its whole state is taken apart and built again, on all.
 func (r *run) isShortTail(base *Result) bool {
 	return r.Shards == 0 && r.Size-base.Size <= max(ChunkSize, base.Size/uint64(64*r.Workers))
-}
-
-// shapedLike reports whether from was replayed as this run would replay it.
-func (r *run) shapedLike(from *Result) bool {
-	if r.digest(from.Opened, from.Size, r.given) == from.digest {
-		return true
-	}
-	// A result from before the recovery, or of a release up to 0.3.0, names no
-	// quarantine. It will do if it came to the very same verdicts by itself.
-	if r.earlier == nil || r.digest(from.Opened, from.Size, entry.Hash{}) != from.digest {
-		return false
-	}
-	var judged uint64
-	for _, e := range r.Epochs {
-		if e.IsRecovery() {
-			judged = min(e.Index, from.Size)
-		}
-	}
-	return from.Ledger.RootBefore(judged) == r.earlier.RootBefore(judged)
-}
-
-// digest identifies all that shapes a replay of size entries which opened so
-// many epochs: those epochs, the root of the earlier quarantine that it kept, and
-// whatever else reaches into it.
-func (r *run) digest(opened int, size uint64, quarantine entry.Hash) entry.Hash {
-	shape := []any{r.ruled[:opened]}
-	if !quarantine.IsZero() {
-		shape = append(shape, quarantine)
-	}
-	for _, e := range r.ruled[opened:] {
-		if min(e.Index, e.Ruling.Reach()) < size {
-			shape = append(shape, e.Ruling)
-		}
-	}
-	if first, last := r.version(r.ruled[max(opened, 1)-1].Index), r.version(max(size, 1)-1); first+last > 2 {
-		shape = append(shape, first, last) // results of version 1 were saved without
-	}
-	b, _ := json.Marshal(shape) // plain data, which cannot fail
-	return sha256.Sum256(b)
 }
 
 // version is that of the rules by which the entry at index is judged: those of

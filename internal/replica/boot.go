@@ -142,8 +142,11 @@ func (r *Replica) load(ctx context.Context) error {
 	var err error
 	if own.note == nil {
 		p.tree, err = r.opening(own.chain)
-	} else if p.tree = own.note.Tree; !r.holds(p.tree) {
-		err = r.fetchLog(ctx, nil, &offer{cosigned: *own})
+	} else {
+		p.tree = own.note.Tree
+		if !r.holds(p.tree) {
+			err = r.fetchLog(ctx, nil, &offer{cosigned: *own})
+		}
 	}
 	if err != nil {
 		return err

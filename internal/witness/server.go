@@ -57,7 +57,10 @@ func (h *hostCounts) track(conn net.Conn, state http.ConnState) {
 		if h.open[host] > maxConnectionsPerHost {
 			_ = conn.Close()
 		}
-	} else if h.open[host]--; h.open[host] == 0 {
+		return
+	}
+	h.open[host]--
+	if h.open[host] == 0 {
 		delete(h.open, host)
 	}
 }

@@ -314,7 +314,8 @@ func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
 // Add copies a document into the batch.
 func (b *Batch) Add(k Key, data []byte) {
 	b.docs = append(b.docs, Document{k, slices.Clone(data)})
-	if b.bytes += headLen + len(data); b.bytes > 16<<20 {
+	b.bytes += headLen + len(data)
+	if b.bytes > 16<<20 {
 		_ = b.Flush() // The last Flush reports it.
 	}
 }

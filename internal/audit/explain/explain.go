@@ -161,7 +161,8 @@ func (c Case) Entry(index uint64) (*Story, error) {
 // the other lists. It stops after most, and reports whether there are more.
 func matching(where func(func(*audit.Change) bool) iter.Seq[*audit.Change], most int, match func(*audit.Change) bool, others ...[]audit.Change) (found []*audit.Change, more bool) {
 	for change := range where(match) {
-		if more = len(found) == most; more {
+		more = len(found) == most
+		if more {
 			break
 		}
 		found = append(found, change)
@@ -203,14 +204,16 @@ func (c Case) story(change *audit.Change) *Story {
 	}
 	// Links only point back, so the newest is always the one to follow next.
 	for links := slices.Clone(change.ReliedOn); len(links) > 0; {
-		if s.More = len(s.Path) == verdict.MaxListed; s.More {
+		s.More = len(s.Path) == verdict.MaxListed
+		if s.More {
 			break
 		}
 		if len(s.Path) == longPath {
 			_ = c.Unfold() // which only saves time
 		}
 		earlier := c.Skipped(links[len(links)-1])
-		if links = links[:len(links)-1]; earlier == nil {
+		links = links[:len(links)-1]
+		if earlier == nil {
 			continue
 		}
 		s.Path = append(s.Path, earlier)

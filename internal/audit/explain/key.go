@@ -212,7 +212,8 @@ func (c Case) Keys() []*NamedKey {
 		if change := &c.Quarantine[i]; isRootCause(change) && !change.Earlier {
 			for _, key := range change.Signers {
 				k := named(key)
-				if k.Causes++; k.First == nil {
+				k.Causes++
+				if k.First == nil {
 					k.First = change
 				}
 			}

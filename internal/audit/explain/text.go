@@ -128,7 +128,8 @@ func (p Printer) Title(t *Title) {
 		if link.From != nil {
 			p.printf(" from %s", p.party(*link.From))
 		}
-		if p.printf(" to %s\n", p.party(link.To)); link.Verdict != nil {
+		p.printf(" to %s\n", p.party(link.To))
+		if link.Verdict != nil {
 			p.printf("      %s: %s\n", link.Verdict.Class, Why(link.Verdict))
 		}
 		if link.Questioned != nil {

@@ -69,9 +69,11 @@ func (c Case) Title(ctx context.Context, s *state.State, newReader func() replay
 	for i := range t.Chain {
 		link := &t.Chain[i]
 		link.Questioned = c.questioned(link.Index)
-		if link.Verdict = c.Skipped(link.Index); link.Verdict == nil || len(link.Verdict.Skipped) > 0 {
+		link.Verdict = c.Skipped(link.Index)
+		if link.Verdict == nil || len(link.Verdict.Skipped) > 0 {
 			asked, _ := link.To.Range.Intersect(r)
-			if link.Stands = []number.Range{asked}; link.Verdict != nil {
+			link.Stands = []number.Range{asked}
+			if link.Verdict != nil {
 				link.Stands = asked.Without(link.Verdict.Skipped)
 			}
 		}

@@ -84,7 +84,8 @@ type capped[T any] struct {
 type table = capped[row]
 
 func (c *capped[T]) add(limit int, item func() T) {
-	if c.Total++; len(c.Rows) < limit {
+	c.Total++
+	if len(c.Rows) < limit {
 		c.Rows = append(c.Rows, item())
 	}
 }

@@ -79,7 +79,8 @@ func (c *Cluster) found(options importer.Options) error {
 func (c *Cluster) roster() (r *found.Roster, err error) {
 	public := func(file string) sig.PublicKey {
 		key, failure := sig.ReadKeyFile(file)
-		if err = errors.Join(err, failure); failure != nil {
+		err = errors.Join(err, failure)
+		if failure != nil {
 			return sig.PublicKey{}
 		}
 		return key.Public()

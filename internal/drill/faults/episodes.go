@@ -34,7 +34,8 @@ func (r *run) episodes(deck []kind) error {
 		var again []kind
 		again, err = r.episode(hand[:n])
 		hand = append(hand[n:], again...)
-		if goneFor++; len(r.gone) == 0 {
+		goneFor++
+		if len(r.gone) == 0 {
 			goneFor = 0
 		} else if goneFor > 4 && err == nil {
 			err = r.bringBack()
@@ -68,7 +69,8 @@ func (r *run) episode(hand []kind) (again []kind, err error) {
 		b, failure := k.strike(r)
 		if reason, ok := errors.AsType[skipped](failure); ok {
 			r.say("%s: skipped: %s", k.name, reason)
-			if k.skips++; k.skips < 4 {
+			k.skips++
+			if k.skips < 4 {
 				again = append(again, k)
 			}
 			continue

@@ -102,7 +102,8 @@ func Run(ctx context.Context, o Options) (report *promises.Report, err error) {
 		return nil, errors.Join(err, r.network.err())
 	}
 	defer func() { err = errors.Join(err, r.cluster.Down(), os.RemoveAll(r.scratch)) }()
-	if report, err = r.drill(deck); ctx.Err() != nil {
+	report, err = r.drill(deck)
+	if ctx.Err() != nil {
 		return nil, fmt.Errorf("the drill was interrupted, and nothing was checked: %w", ctx.Err())
 	}
 	return report, err

@@ -211,7 +211,8 @@ func (r *run) writeRoster(path string, changed *cluster.Node, keyFile string) (e
 	}
 	public := func(file string) (key sig.PublicKey) {
 		private, failure := sig.ReadKeyFile(file)
-		if err = errors.Join(err, failure); failure == nil {
+		err = errors.Join(err, failure)
+		if failure == nil {
 			key = private.Public()
 		}
 		return key

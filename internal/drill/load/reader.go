@@ -40,10 +40,13 @@ func (r *run) newReader() sender {
 		if err == nil {
 			r.answered.Add(int64(len(answers)))
 			r.proofBytes.Add(int64(bytes))
-		} else if took = max(took, r.Timeout); errors.Is(err, trie.ErrProof) || isFork(err) {
-			r.fault(questions[0], err)
 		} else {
-			r.note(err, len(queries))
+			took = max(took, r.Timeout)
+			if errors.Is(err, trie.ErrProof) || isFork(err) {
+				r.fault(questions[0], err)
+			} else {
+				r.note(err, len(queries))
+			}
 		}
 		r.lookups.add(took, len(queries))
 		raise(&r.slowest[planned.Sub(r.began)/time.Second], uint64(took.Milliseconds()))

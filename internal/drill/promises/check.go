@@ -157,7 +157,8 @@ func (c *checker) count() {
 func (c *checker) broke(p Promise, format string, args ...any) {
 	const examples = 6
 	c.report.Violations++
-	if c.report.Broken[p]++; c.report.Broken[p] <= examples {
+	c.report.Broken[p]++
+	if c.report.Broken[p] <= examples {
 		c.report.Examples = append(c.report.Examples, Violation{p, fmt.Sprintf(format, args...)})
 	}
 }

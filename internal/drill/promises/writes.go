@@ -139,7 +139,8 @@ func (c *checker) firstSeen() map[entry.ID]int64 {
 // asideFlaw demands that a receipt say so exactly when a recovery before it undid the change.
 func (c *checker) asideFlaw(sent []byte, r api.Result, at checkpoint.Number) error {
 	epoch, undone := c.setAside[idOf(sent)]
-	if undone = undone && epoch <= at.Epoch; undone != r.SetAside {
+	undone = undone && epoch <= at.Epoch
+	if undone != r.SetAside {
 		return fmt.Errorf("entry %d is set aside at %s: %t; a replay says %t", r.Index, at, r.SetAside, undone)
 	}
 	return nil

@@ -210,7 +210,8 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 			const frameSize = 1 << 20
 			var frame []byte
 			shard.records.Each(part, s.server.Cores, uint64(last), func(name entry.Name, value rules.Record) {
-				if frame = wire.AppendRecord(frame, name, value); len(frame) >= frameSize {
+				frame = wire.AppendRecord(frame, name, value)
+				if len(frame) >= frameSize {
 					frame = send(frame)
 				}
 			})

@@ -75,7 +75,8 @@ func (c *crew) employ(m *member) {
 	for sessions := 0; sessions < mostSessions; {
 		n, err := c.open(m)
 		c.update(func() {
-			if c.nodes[m.number] = n; !started {
+			c.nodes[m.number] = n
+			if !started {
 				c.starting--
 			}
 		})

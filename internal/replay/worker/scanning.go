@@ -225,7 +225,8 @@ func (j *scanJob) answer() [][]byte {
 func (j *scanJob) release() {
 	const usual = 24 << 20
 	for _, c := range j.chunks {
-		if c.Words = nil; c.Memory() < usual {
+		c.Words = nil
+		if c.Memory() < usual {
 			spareChunks.Put(c)
 		}
 	}

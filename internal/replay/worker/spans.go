@@ -198,7 +198,8 @@ func (c *crew) startScan(n *node, s *span, cores int) {
 	}
 	part = floorPowerOfTwo(part, min(longestPart, each))
 	order.Part = uint64(part)
-	if order.Again = s.checked != nil; order.Again && s.checked.Size > 0 {
+	order.Again = s.checked != nil
+	if order.Again && s.checked.Size > 0 {
 		order.Checked = *s.checked
 	}
 	order.Checked.Bad = order.Checked.Within(s.first, s.end)
@@ -287,7 +288,8 @@ func (c *crew) scan(ctx context.Context, a *attempt, order scanOrder) error {
 // accept notes a finished scan, and reports whether it is the span's first.
 func (c *crew) accept(a *attempt, checked *stage.Checked) (first bool) {
 	s, n := a.span, a.node
-	if first = s.checked == nil; first {
+	first = s.checked == nil
+	if first {
 		s.checked = checked
 		const weight = 8
 		took := time.Duration(float64(time.Since(a.began)) / a.turns)

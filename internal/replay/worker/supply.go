@@ -147,7 +147,8 @@ func (s *supply) read(n uint64) ([]byte, error) {
 	var places []byte
 	size := 0
 	for place, e := range entries {
-		if size += len(e) + 4; e == nil {
+		size += len(e) + 4
+		if e == nil {
 			places = binary.AppendUvarint(places, uint64(place))
 		}
 	}

@@ -144,7 +144,8 @@ func probe(filter []byte, chunk merkle.Hash, s span) (may, sound bool) {
 		from, to := (max(s.first, first)-first)>>shift, (s.last-first)>>shift
 		for end := uint64(0); end <= to && end <= width>>shift; {
 			start := end + codes.code(order)
-			if end = start + codes.code(0) + 1; codes.overrun {
+			end = start + codes.code(0) + 1
+			if codes.overrun {
 				return true, false
 			}
 			if start <= to && end > from {

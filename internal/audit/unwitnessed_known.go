@@ -10,16 +10,16 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// strays remembers the unwitnessed changes of copies that no longer grow. A
+// knownUnwitnessed remembers the unwitnessed changes of copies that no longer grow. A
 // backup that was rewritten months back takes many seconds to compare.
-type strays struct {
+type knownUnwitnessed struct {
 	// Copies gives the tree that each claimed, by name.
 	Copies  map[string]checkpoint.Tree `json:"copies,omitempty"`
 	Changes []Change                   `json:"changes,omitempty"`
 }
 
 // within returns those of changes that the copies hold, with only those as sources.
-func (s strays) within(changes []Change) (held []Change) {
+func (s knownUnwitnessed) within(changes []Change) (held []Change) {
 	for _, c := range changes {
 		c.Sources = slices.DeleteFunc(slices.Clone(c.Sources), func(name string) bool { return s.Copies[name].Size == 0 })
 		if len(c.Sources) > 0 {
@@ -31,8 +31,8 @@ func (s strays) within(changes []Change) (held []Change) {
 
 // unwitnessedSince is unwitnessed, but takes an earlier audit's word for the
 // copies that claim the same tree as then. earlier may be nil.
-func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier *saved) (changes []Change, more bool, now strays) {
-	same := strays{Copies: map[string]checkpoint.Tree{}}
+func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier *saved) (changes []Change, more bool, now knownUnwitnessed) {
+	same := knownUnwitnessed{Copies: map[string]checkpoint.Tree{}}
 	now.Copies, agreed = map[string]checkpoint.Tree{}, slices.Clone(agreed)
 	for i, src := range c.Opened {
 		if src.Remote || agreed[i] == src.Size() || src.Size() > tree.Size() {
@@ -41,17 +41,17 @@ func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *
 		if root, ok := c.Pool.ClaimedRoot(i, src.Size()); ok {
 			claim := checkpoint.Tree{Size: src.Size(), Root: root}
 			now.Copies[src.Name()] = claim
-			if earlier != nil && earlier.Strays.Copies[src.Name()] == claim {
+			if earlier != nil && earlier.Unwitnessed.Copies[src.Name()] == claim {
 				same.Copies[src.Name()], agreed[i] = claim, src.Size()
 			}
 		}
 	}
 	changes, more = unwitnessed(ctx, c, chain, tree, agreed)
 	if len(same.Copies) > 0 {
-		changes = mergeUnwitnessed(changes, stillUnwitnessed(ctx, c, chain, tree, earlier.Tree.Size, same.within(earlier.Strays.Changes)))
+		changes = mergeUnwitnessed(changes, stillUnwitnessed(ctx, c, chain, tree, earlier.Tree.Size, same.within(earlier.Unwitnessed.Changes)))
 	}
 	if more {
-		return changes, true, strays{}
+		return changes, true, knownUnwitnessed{}
 	}
 	now.Changes = now.within(changes)
 	return changes, false, now

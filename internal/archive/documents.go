@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/segment"
+)
+
+// documentSources returns the other copies' documents, nearest first.
+func (a *Archive) documentSources(ctx context.Context) (sources []documents) {
+	directories, peers := a.others()
+	for _, c := range directories {
+		sources = append(sources, c.documents)
+	}
+	for _, p := range peers {
+		sources = append(sources, remoteDocuments{ctx, p})
+	}
+	return sources
+}
+
+// Document returns a document from here or, unless it was erased, from another
+// copy. If no copy has it, the error wraps document.ErrNotHeld.
+func (a *Archive) Document(k document.Key) ([]byte, error) {
+	data, err := a.Documents.Get(k)
+	if err == nil || a.Documents.Erased(k) {
+		return data, err
+	}
+	for _, src := range a.documentSources(a.ctx) {
+		if data, err := src.Get(k); err == nil {
+			return data, nil
+		}
+	}
+	return nil, err
+}
+
+// GatherDocuments is Document for all those of some entries, with one request to a
+// copy for them all. It shows visit those that it finds, and may reorder keys.
+func (a *Archive) GatherDocuments(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
+	keys = document.Sorted(keys)
+	found, err := a.heldDocuments(keys, visit)
+	if err == nil {
+		a.findDocuments(ctx, keys, found, visit)
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// heldDocuments marks those of the Sorted keys that are here or were erased.
+func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []byte)) ([]bool, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	found, matcher := make([]bool, len(keys)), document.Matcher{Keys: keys}
+	for i, k := range keys {
+		found[i] = a.Documents.Erased(k)
+	}
+	return found, a.Documents.Scan(keys[0].Index, keys[len(keys)-1].Index+1, func(k document.Key, data []byte) {
+		if i, ok := matcher.Find(k); ok && !found[i] {
+			found[i] = true
+			visit(k, data)
+		}
+	})
+}
+
+// findDocuments looks in the other copies for those that are not found.
+func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found []bool, visit func(document.Key, []byte)) {
+	a.mu.Lock()
+	finder := a.finder
+	a.mu.Unlock()
+	for _, answer := range finder().Find(ctx, keys, found, visit) {
+		if answer.Err != nil && ctx.Err() == nil {
+			a.opts.Logger.Warn("a copy did not give its documents", "segment", keys[0].Index/segment.Size, "error", answer.Err)
+		}
+	}
+}

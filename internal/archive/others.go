@@ -1,0 +1,136 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/sig"
+)
+
+// An archive takes what it lacks from other copies: the directories and URLs that its
+// seed listed, and its peers. It checks all that they give against its own hashes.
+
+func (a *Archive) loadCopies() error {
+	locations, err := readCopies(a.Dir)
+	a.mu.Lock()
+	a.locations = locations
+	a.directories = sync.OnceValue(func() (copies []*Copy) {
+		for _, l := range slices.DeleteFunc(slices.Clone(locations), IsURL) {
+			if c, err := openDirectory(l); err == nil {
+				copies = append(copies, c)
+			}
+		}
+		return copies
+	})
+	peers, key := a.opts.Peers, a.opts.Key
+	a.mu.Unlock()
+	a.SetPeers(peers, key)
+	return err
+}
+
+// SetCopies durably replaces the directories and URLs to fetch from.
+func (a *Archive) SetCopies(locations []string) error {
+	return errors.Join(writeCopies(a.Dir, locations), a.loadCopies())
+}
+
+// SetPeers replaces Options.Peers and Options.Key, as a new epoch may require.
+func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.opts.Peers, a.opts.Key, a.peers = urls, key, nil
+	all := slices.Concat(urls, a.locations)
+	for i, url := range all {
+		if i == len(urls) {
+			key = nil // a seed's copies are suspect, and could relay a signed request
+		}
+		if IsURL(url) && slices.Index(all, url) == i {
+			peer := NewRemote(url, key, a.opts.Client)
+			peer.unlisted = a.opts.Unlisted
+			a.peers = append(a.peers, peer)
+		}
+	}
+	directories, peers := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL), a.peers
+	copies := a.directories
+	a.finder = sync.OnceValue(func() *document.Finder {
+		var sources []document.Source
+		for _, c := range copies() {
+			sources = append(sources, c.DocumentSource())
+		}
+		for _, peer := range peers {
+			sources = append(sources, peer.documentSource())
+		}
+		return document.NewFinder(sources)
+	})
+	a.fetcher = sync.OnceValue(func() *stored.Fetcher {
+		var sources []*stored.Source
+		for _, dir := range directories {
+			sources = append(sources, StoredSource(dir))
+		}
+		for _, peer := range peers {
+			sources = append(sources, stored.Node(peer.URL, peer.client))
+		}
+		return stored.NewFetcher(sources, a.Log.StoredHash)
+	})
+}
+
+func (a *Archive) storedChunks() *stored.Fetcher {
+	a.mu.Lock()
+	fetcher := a.fetcher
+	a.mu.Unlock()
+	return fetcher()
+}
+
+func (a *Archive) others() ([]*Copy, []*Remote) {
+	a.mu.Lock()
+	directories, peers := a.directories, a.peers
+	a.mu.Unlock()
+	return directories(), peers
+}
+
+func (a *Archive) directoryLogs() (logs []*logstore.Copy) {
+	directories, _ := a.others()
+	for _, c := range directories {
+		logs = append(logs, c.Log.(*logstore.Copy))
+	}
+	return logs
+}
+
+func (a *Archive) peerLogs() (logs []logstore.Source) {
+	_, peers := a.others()
+	for _, p := range peers {
+		logs = append(logs, tiles.NewClient(a.ctx, p.URL+logPrefix, p.client))
+	}
+	return logs
+}
+
+// CatchUp extends the log, from the first copy that can, to the tree with that
+// size and root. The caller trusts those and the holes. Maintain then fetches
+// the documents and whatever entries were jumped over.
+func (a *Archive) CatchUp(size uint64, root merkle.Hash, holes merkle.Holes) error {
+	if a.Log.Size() >= size {
+		return a.Log.CatchUp(a.Log, size, root, holes)
+	}
+	defer a.Recheck()
+	sources := a.peerLogs()
+	for _, c := range a.directoryLogs() {
+		if c.Size() >= size {
+			sources = slices.Insert(sources, 0, logstore.Source(c))
+		}
+	}
+	faults := fmt.Errorf("no copy can bring the log from %d to %d entries", a.Log.Size(), size)
+	for _, src := range sources {
+		err := a.Log.CatchUp(src, size, root, holes)
+		if err == nil || errors.Is(err, logstore.ErrDiverged) {
+			return err
+		}
+		faults = errors.Join(faults, err)
+	}
+	return faults
+}

@@ -1,0 +1,187 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/trust"
+)
+
+// Examine audits the log up to a settled head. If a record has been drafted for
+// that head, the entries that it gives up stay out. It writes nothing, and may
+// leave documents for FinishDocuments.
+func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
+	r, err := a.examine(ctx, s, drafted)
+	_, refused := errors.AsType[*Refusal](err)
+	if (refused || err == nil && len(r.Holes) > 0) && a.widen(ctx, s) {
+		return a.examine(ctx, s, drafted)
+	}
+	return r, err
+}
+
+func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	defer cancel()
+	r, t := a.begin(s)
+	f, tree := r.Findings, s.Head.Tree
+	// The replay waits for both of these, and neither needs the other.
+	seenBy := make(chan []int64, 1)
+	beside.Go(func() { seenBy <- t.seenBy(ctx) })
+	f.Sources = bisect(s.Copies, tree)
+	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
+	agreed := make([]uint64, len(f.Sources))
+	for i, src := range f.Sources {
+		agreed[i] = src.Agreed
+		a.Log.Printf("source %s", src.Describe())
+	}
+	var err error
+	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, t, tree); err != nil {
+		return nil, err
+	}
+	if err := a.Draft.checkIndexes(tree); err != nil && drafted == nil {
+		return nil, err
+	}
+	beside.Go(func() { place(ctx, s.Copies, t, tree, s.Refusal == nil, f.Sources) })
+
+	records := a.Chain.Records(0)
+	adopted := a.Draft.AdoptQuarantine
+	if drafted != nil {
+		records, adopted = append(records, drafted), drafted.Adopted
+	}
+	read, docs := provenlog.NewLog(tree, provenlog.Lost(records...)), newDocumentCheck(s.Copies, f.Sources, tree.Size())
+	defer docs.wait()
+	if a.Scan {
+		read.ScanTo = agreed
+	}
+	if a.Dir != "" {
+		read.Repairs = provenlog.NewRepairs(filepath.Join(a.Dir, RepairsDir))
+	}
+	defer read.Repairs.Flush()
+	r.Log = read
+	certified, err := a.earlierQuarantine(ctx, s, records, adopted)
+	if err != nil {
+		return nil, err
+	}
+	r.certified = certified
+	earlier := a.resume(read)
+	var found knownUnwitnessed
+	beside.Go(func() {
+		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed, earlier)
+	})
+	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
+	job.SeenBy = <-seenBy
+	if drafted != nil {
+		job.Rules = uint64(drafted.Config.Rules)
+	}
+	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
+		return nil, err
+	}
+	undecided, err := a.decide(ctx, r, drafted != nil)
+	if err != nil {
+		return nil, err
+	}
+	docs.flush()
+	erased := erasedBy(tree, r.Replay.Erasures)
+	beside.Wait()
+	r.conclude(a.Chain, read, docs, erased, found)
+	a.recallSeals(r)
+	if f.Refusal == nil && !covers(a.Draft.GiveUp.Entries, f.Missing) {
+		f.Refusal = a.refuseHoles(r)
+		withholdGiveUp(f.Refusal, s.Copies)
+	}
+	if f.Refusal == nil {
+		f.Refusal = a.checkUpkeeps(tree, drafted)
+	}
+	if f.Refusal == nil && drafted == nil {
+		f.Refusal = a.Draft.refuseUnknownKeys(a.Chain, r.Replay)
+	}
+	f.Refusal = cmp.Or(f.Refusal, undecided)
+	return r, ctx.Err()
+}
+
+func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *provenlog.Log, docs *documentCheck) (err error) {
+	job.Stored, job.NewReader, job.Documents, job.Workers = read.Stored(), read.NewReader, docs.chunk, a.Workers
+	if earlier != nil {
+		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
+		docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
+		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
+	}
+	job.Fleet = a.Pool.For(read)
+	meter := a.Log.Meter("replay", job.Size)
+	defer meter.Stop()
+	job.Progress = meter.Set
+	kept := &waypoints{Auditor: a, log: read}
+	defer kept.writing.Wait()
+	job.Waypoints = kept
+	r.job = job
+	if r.Replay, err = replay.Run(ctx, job); err != nil {
+		return fmt.Errorf("replaying the log: %w", err)
+	}
+	a.Log.Printf("replayed %d changes: %d quarantined", r.Replay.Changes, r.Replay.Ledger.Len())
+	return nil
+}
+
+// resume returns the saved progress, if there is any that can be built on.
+func (a *Auditor) resume(read *provenlog.Log) *saved {
+	if a.Scan {
+		return nil
+	}
+	a.Prepare()
+	s, err := a.progress()
+	a.progress = nil // a later audit must read what this one saves
+	if err == nil {
+		err = s.fits(a.Chain.ID(), read)
+	}
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			a.Log.Printf("starting afresh, since the saved progress is of no use: %v", err)
+		}
+		return nil
+	}
+	return s
+}
+
+// conclude gathers what the replay and the checks beside it found.
+func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documentCheck, erased []Document, found knownUnwitnessed) {
+	f := r.Findings
+	r.Holes, r.Repaired = read.NewHoles(), read.Repaired()
+	f.Missing = provenlog.SpansOf(r.Holes)
+	f.addReplay(r.Replay, recovered(chain))
+	sealed, isSeal := entry.ParseSeal(read.Tree.NewReader().Entry(f.Head.Size - 1))
+	// An epoch that has yet to log anything has sealed nothing.
+	f.WrongSeal = isSeal && f.Head != chain.Current().Record.Head && sealed != f.HeadStateRoot
+	docs.report(f, erased)
+	for i := range f.Sources {
+		src := &f.Sources[i]
+		src.Used = read.Used(i)
+		damaged := slices.DeleteFunc(read.Failed(i), func(s stitch.Span) bool { return s.End > src.Agreed })
+		src.Damaged = slices.Concat(src.Damaged, damaged)
+		discount(r.Copies.Opened[i], src)
+		src.Damaged = stitch.Join(src.Damaged)
+		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
+	}
+	f.Sources = append(f.Sources, unusable(r.Copies)...)
+	checked, tally := docs.progress()
+	r.documents = docs
+	r.saved = &saved{chain.ID(), f.Head, read.Skipped(), r.Repaired, checked, tally, found, r.Replay}
+}
+
+// covers reports whether every one of some spans lies within the named ones.
+func covers(named, spans []stitch.Span) bool {
+	named = stitch.Join(named)
+	return !slices.ContainsFunc(spans, func(s stitch.Span) bool {
+		return !slices.ContainsFunc(named, func(n stitch.Span) bool { return n.Contains(s) })
+	})
+}

@@ -1,0 +1,117 @@
+package rules
+
+import (
+	"iter"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+)
+
+// A RecordWrite is a record change with what Editor.Write made of it.
+type RecordWrite struct {
+	Act     *Act
+	Op      *entry.RecordOp
+	Was, Is Record
+	Outcome *Outcome
+}
+
+// MayBeIrregular is all that a replay need ask about an ordinary edit. is is the
+// record that op leaves.
+func MayBeIrregular(op *entry.RecordOp, is Record) bool {
+	return op.Action != entry.CodeEditRecord || len(is) > MaxTable
+}
+
+// Irregular is the function of that name for a record change. others must yield
+// every record with the same CoveringPrefix, each once, and may yield any others. It
+// may be nil if there are fewer than MaxCrowd.
+func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularity {
+	if !w.Outcome.Effect || w.Outcome.Order {
+		return Regular
+	}
+	if !isLive(w.Op, w.Was) {
+		switch {
+		case w.Op.Addresses != w.Op.Name.Range:
+			return PartOfName
+		case others != nil && isCrowded(w.Op.Name, w.Act.Index, others):
+			return Crowded
+		case !w.Outcome.Clean() || len(w.Act.Barred) > 0:
+			return PartOfName
+		}
+	}
+	if recordOutgrows(w.Op, w.Was, w.Is) {
+		return TooLarge
+	}
+	return Regular
+}
+
+func irregularInState(r Reader, a *Act, op *entry.RecordOp) Irregularity {
+	was := r.Record(op.Name)
+	if op.Action == entry.CodeEditRecord && !mayOutgrowTable(len(was), op.Fields) {
+		return Regular
+	}
+	e := editors.Get().(*Editor)
+	defer editors.Put(e)
+	is, out := e.Write(upper{&trial{Reader: r, act: a}}, a, op, was)
+	return RecordWrite{a, op, was, is, &out}.Irregular(crowdOf(r, op.Name))
+}
+
+// isLive reports whether rec exists at any of op's addresses.
+func isLive(op *entry.RecordOp, rec Record) bool {
+	for p := range rec.Pieces(op.Name) {
+		if p.Cell.Live() && p.Range.Overlaps(op.Addresses) {
+			return true
+		}
+	}
+	return false
+}
+
+// recordOutgrows compares the largest tables that a record has at op's addresses.
+func recordOutgrows(op *entry.RecordOp, was, is Record) bool {
+	largest := func(rec Record) (size int) {
+		for p := range rec.Pieces(op.Name) {
+			if p.Range.Overlaps(op.Addresses) {
+				size = max(size, len(p.Cell.Open().Fields))
+			}
+		}
+		return size
+	}
+	return len(is) > MaxTable && outgrows(largest(was), largest(is))
+}
+
+// CoveringPrefix is the smallest aligned block that contains r.
+func CoveringPrefix(r number.Range) number.Range {
+	return number.Prefix(r.Family, r.First, r.CommonBits())
+}
+
+// crowdOf yields, among a few others, the records with name's covering prefix.
+// Each of them has the first number of that prefix's upper half.
+func crowdOf(r Reader, name entry.Name) iter.Seq2[entry.Name, Record] {
+	whole := name.Range
+	middle := number.Prefix(whole.Family, whole.Last, min(whole.CommonBits()+1, whole.Family.Bits())).First
+	return r.Records(number.Single(whole.Family, middle))
+}
+
+// isCrowded reports whether MaxCrowd other records with name's covering prefix
+// have a cell, live or not, as of the change at index.
+func isCrowded(name entry.Name, index uint64, others iter.Seq2[entry.Name, Record]) bool {
+	prefix, crowd := CoveringPrefix(name.Range), 0
+	for other, rec := range others {
+		if other != name && CoveringPrefix(other.Range) == prefix && rec.hasCell(other, index) {
+			crowd++
+		}
+		if crowd == MaxCrowd {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCell reports whether anything is left of rec once it is pruned as of index.
+func (rec Record) hasCell(name entry.Name, index uint64) bool {
+	for p := range rec.Pieces(name) {
+		if p.Cell.Live() || p.Cell.expiry() > Period(index) {
+			return true
+		}
+	}
+	return false
+}
