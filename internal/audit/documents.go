@@ -181,9 +181,9 @@ func (d *documentCheck) check(ctx context.Context, w *wanted, hasty bool) bool {
 		return false
 	}
 	optional := func(source int) bool { return d.copies.Opened[source].IsSeed() || d.agreed[source] <= n*segment.Size }
-	answers := d.search.InDirectories(n, w.keys, found, func(source int) bool { return !optional(source) })
+	answers := d.search.InDirectories(ctx, n, w.keys, found, func(source int) bool { return !optional(source) })
 	if slices.Contains(found, false) {
-		for source, answer := range d.search.InDirectories(n, w.keys, found, optional) {
+		for source, answer := range d.search.InDirectories(ctx, n, w.keys, found, optional) {
 			if optional(source) {
 				answers[source] = answer
 			}

@@ -32,6 +32,13 @@ func (r *Result) FinishDocuments(ctx context.Context) error {
 	return err
 }
 
+// DocumentsAreHeavy reports whether FinishDocuments will keep this machine's disks busy.
+func (r *Result) DocumentsAreHeavy() bool {
+	return slices.ContainsFunc(r.documents.putOff, func(w *wanted) bool {
+		return w.span.Len() > 0 && r.documents.search.Heavy(w.span.First/segment.Size)
+	})
+}
+
 // finish checks what was put off, and leaves there whatever it could not.
 func (d *documentCheck) finish(ctx context.Context, log *provenlog.Log) error {
 	work := d.putOff

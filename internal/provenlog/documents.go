@@ -13,6 +13,10 @@ import (
 // lightPack is the size up to which reading a pack costs little beside reading its segment.
 const lightPack = 4 << 20
 
+// heavyAtOnce is how many larger packs are read at once. That hashes as fast as a good disk
+// reads. More would only fill its queue, and hold up a replica that flushes to the same disk.
+const heavyAtOnce = 4
+
 // Documents looks for documents in the copies. Sources go by their positions in
 // Copies.Opened. It is safe for concurrent use.
 type Documents struct {
@@ -20,11 +24,12 @@ type Documents struct {
 	// dirs counts the directories, which come first. nodes has the rest.
 	dirs  int
 	nodes *document.Finder
+	heavy chan struct{}
 }
 
 // Documents starts a search that remembers which nodes were slow.
 func (c *Copies) Documents() *Documents {
-	d := &Documents{sources: c.Opened}
+	d := &Documents{sources: c.Opened, heavy: make(chan struct{}, heavyAtOnce)}
 	var nodes []document.Source
 	for _, src := range c.Opened {
 		if src.Remote {
@@ -37,18 +42,22 @@ func (c *Copies) Documents() *Documents {
 	return d
 }
 
+func isHeavy(pack fs.FileInfo) bool { return pack != nil && pack.Size() > lightPack }
+
+// Heavy reports whether a directory on this machine has a large pack of segment n.
+func (d *Documents) Heavy(n uint64) bool {
+	return slices.ContainsFunc(d.sources[:d.dirs], func(src *Source) bool { return isHeavy(src.StatPack(n)) })
+}
+
 // Light reports whether every directory's pack of segment n is on this machine, and small.
 func (d *Documents) Light(n uint64) bool {
-	return !slices.ContainsFunc(d.sources[:d.dirs], func(src *Source) bool {
-		info := src.StatPack(n)
-		return info != nil && info.Size() > lightPack || src.IsAttached() && !src.Omits(n)
-	})
+	return !d.Heavy(n) && !slices.ContainsFunc(d.sources[:d.dirs], func(src *Source) bool { return src.IsAttached() && !src.Omits(n) })
 }
 
 // InDirectories reads the pack of segment n in each directory that is wanted, all at
 // once, and marks the Sorted keys that it finds. Directories that share a pack by hard
-// link share the reading. It returns an answer for each directory.
-func (d *Documents) InDirectories(n uint64, keys []document.Key, found []bool, wanted func(source int) bool) []document.Answer {
+// link share the reading. It returns an answer for each directory, unless ctx ends.
+func (d *Documents) InDirectories(ctx context.Context, n uint64, keys []document.Key, found []bool, wanted func(source int) bool) []document.Answer {
 	answers, packs, reader := make([]document.Answer, d.dirs), make([]fs.FileInfo, d.dirs), make([]int, d.dirs)
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -65,6 +74,13 @@ func (d *Documents) InDirectories(n uint64, keys []document.Key, found []bool, w
 		}
 		packs[source] = pack
 		wg.Go(func() {
+			if isHeavy(pack) {
+				d.heavy <- struct{}{}
+				defer func() { <-d.heavy }()
+			}
+			if ctx.Err() != nil {
+				return
+			}
 			here, matcher := make([]bool, len(keys)), document.Matcher{Keys: keys}
 			answers[source].Err = src.ListDocuments(n, keys, func(k document.Key) {
 				if i, ok := matcher.Find(k); ok {

@@ -66,7 +66,11 @@ func TestASourceThatDragsDripsOrFloodsCostsSeconds(t *testing.T) {
 				}
 				finder := NewFinder(sources)
 				// The second search must not pay for the slow source again.
-				for _, within := range []time.Duration{c.within, max(time.Second, c.within/time.Minute*c.within)} {
+				again := time.Second
+				if c.within > time.Minute { // unless all are slow
+					again = c.within
+				}
+				for _, within := range []time.Duration{c.within, again} {
 					start, visited := time.Now(), 0
 					answers := finder.Find(t.Context(), keys, make([]bool, count), func(Key, []byte) { visited++ })
 					failed := len(slices.DeleteFunc(answers, func(a Answer) bool { return !errors.Is(a.Err, errStalled) }))
