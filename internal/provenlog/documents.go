@@ -15,7 +15,7 @@ const lightPack = 4 << 20
 
 // heavyAtOnce is how many larger packs are read at once. That hashes as fast as a good disk
 // reads. More would only fill its queue, and hold up a replica that flushes to the same disk.
-const heavyAtOnce = 4
+const heavyAtOnce = 8
 
 // Documents looks for documents in the copies. Sources go by their positions in
 // Copies.Opened. It is safe for concurrent use.

@@ -17,6 +17,7 @@ import (
 	"hash/crc32"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -156,11 +157,11 @@ func ReadPack(r io.Reader, visit func(Key, []byte)) error {
 
 // scan visits each whole frame with the offset of its data.
 func scan(in io.Reader, visit func(k Key, offset int64, data []byte)) error {
-	r := bufio.NewReaderSize(in, 1<<16)
+	r := bufio.NewReaderSize(in, 1<<18)
 	if b, _ := r.Peek(len(packHeader)); durable.OtherStamp(b, packHeader) {
 		return errors.New("the documents have an unknown version; use the release that wrote them")
 	}
-	var data []byte
+	var large []byte
 	var offset int64
 	for skipped := 0; skipped < maxSkip; {
 		head, err := r.Peek(headLen)
@@ -175,13 +176,19 @@ func scan(in io.Reader, visit func(k Key, offset int64, data []byte)) error {
 		}
 		key := parseKey(head)
 		_, _ = r.Discard(headLen)
-		if cap(data) < int(length) {
-			data = make([]byte, length)
+		var data []byte
+		if int(length) <= r.Size() { // then it need not be copied
+			data, err = r.Peek(int(length))
+			_, _ = r.Discard(len(data))
+		} else {
+			large = slices.Grow(large[:0], int(length))[:length]
+			data = large
+			_, err = io.ReadFull(r, data)
 		}
-		if _, err := io.ReadFull(r, data[:length]); err != nil {
+		if err != nil {
 			return ignoreEnd(err)
 		}
-		visit(key, offset+headLen, data[:length])
+		visit(key, offset+headLen, data)
 		offset, skipped = offset+headLen+int64(length), 0
 	}
 	return nil
