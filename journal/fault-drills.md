@@ -158,6 +158,65 @@ all for the open round beyond the end of a log that had stopped. They stay viola
 while the mirror was still copying its seed, so the mirror exited and named the path, and the script's two waits failed. It was started
 by hand before the load ended, and the record passed. A run of its own then placed the directory after the start.
 
+## Counts of release 0.3.0
+
+All with 5 replicas and 3 mirrors. No honest replica sent a bad reply, and no saved change was lost.
+
+**On one machine**, at commit 34c5fd9: `cadastre-drill faults --seed S --witnesses W --duration 240s`,
+up to five runs at once, each on 6 cores of an AMD EPYC (8 for seed 43). The last three used the drill of cf73cd8. In all there were 898,164 operations,
+1,656 faults and no violation. `lost-round` struck 91 times. "First 29" is `--only` with the kinds from `kill` to `recovery`,
+in the order of `--help`. [An earlier section](#mixed-versions-long-logs-and-sockets) has the other runs of that commit, two of which failed: both met a bug in the drill, and one had starved processors too.
+
+| Seed | Witnesses | Kinds | Operations | Saved | Refused | Unknown | Faults | Honest replies | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 30 | 40 | first 29 | 38,649 | 8,676 | 6,958 | 726 | 95 | 81,229 | 0 |
+| 31 | 40 | first 29 | 36,325 | 8,138 | 6,474 | 829 | 91 | 74,019 | 0 |
+| 32 | 16 | first 29 | 38,281 | 8,529 | 7,085 | 604 | 108 | 85,572 | 0 |
+| 33 | 16 | first 29 | 37,586 | 8,680 | 7,001 | 535 | 115 | 72,708 | 0 |
+| 34 | 16 | `lost-round` | 37,492 | 6,813 | 6,588 | 2,644 | 36 | 85,601 | 0 |
+| 36 | 8 | all, at `--rate 300` | 115,387 | 19,779 | 27,062 | 2,408 | 81 | 268,308 | 0 |
+| 37 | 40 | all | 39,368 | 6,916 | 8,864 | 915 | 81 | 101,638 | 0 |
+| 38 | 16 | all | 37,220 | 6,307 | 8,853 | 575 | 92 | 88,613 | 0 |
+| 39 | 40 | all | 36,939 | 7,112 | 7,962 | 488 | 86 | 80,771 | 0 |
+| 41 | 16 | `resets`, `resets-without-quorum` | 37,720 | 4,881 | 10,927 | 385 | 40 | 139,337 | 0 |
+| 42 | 16 | `lost-round`, `two-down`, `most-disks-lost`, `restart`, `cut-leader` | 36,835 | 8,024 | 6,306 | 885 | 73 | 74,822 | 0 |
+| 43 | 40 | all | 38,847 | 7,771 | 8,338 | 389 | 86 | 90,053 | 0 |
+| 44 | 40 | all | 37,243 | 6,945 | 8,152 | 678 | 87 | 85,076 | 0 |
+| 45 | 16 | `lost-round`, `two-down`, `most-disks-lost`, `resets`, `resets-without-quorum`, `leader-dies` | 36,160 | 5,595 | 8,171 | 1,308 | 54 | 90,820 | 0 |
+| 46 | 8 | all, at `--rate 300` | 105,769 | 17,690 | 26,023 | 1,531 | 88 | 238,434 | 0 |
+| 47 | 16 | all | 38,320 | 7,427 | 8,356 | 582 | 86 | 91,475 | 0 |
+| 48 | 16 | all | 36,543 | 6,957 | 7,861 | 527 | 88 | 86,510 | 0 |
+| 49 | 16 | all | 36,227 | 6,754 | 7,947 | 484 | 89 | 86,277 | 0 |
+| 53 | 40 | all | 38,636 | 7,351 | 8,568 | 641 | 87 | 90,107 | 0 |
+| 54 | 16 | all | 38,617 | 7,578 | 8,332 | 688 | 93 | 95,437 | 0 |
+
+**Mixed versions, long logs and sockets**, on the same machine and commit. The second and third rows are `cadastre-drill faults`. The others are
+`cadastre-drill traffic`, with faults from scripts that are not in the repository. None had a violation.
+
+| Run | What happened | Operations |
+|---|---|---|
+| Rolling upgrade from 0.2.0, 16 witnesses | One node at a time, with clients of both versions. While the versions were mixed, each one led, refilled an empty replica and mirror of the other, and made the term leap. One replica went back to 0.2.0. | 29,417 |
+| Both versions, seed 52, 16 witnesses | 90 faults of all kinds. Each start of a node, of upkeep or of a recovery drew 0.2.0 or this commit at random. | 35,867 |
+| 2.5 million entries, seed 51, 8 witnesses | 31 faults in 120 s: `kill`, `restart-all`, `empty-disk`, `old-disk`, `torn-write`, `flipped-bit`, and `recovery` four times. | 20,521 |
+| The same log, upgraded from 0.2.0 | Kills while indexing and while refilling a replica and a mirror, flipped bits in a segment, and 38 damaged `.fine` files. All 1,731 histories and 4,875 tiles that were served matched those of 0.2.0. | 13,493 |
+| The same, at the later commit fab33bb | The same faults on replicas only, and each chunk's two filters swapped. All 835 histories and 2,553 tiles matched. | 6,092 |
+| The same log, and a mirror that cannot seal | Its feed stopped at 33 chunks. It cosigned again 15 s after sealing could go on. | 7,535 |
+| Bad connections | 5,766 were half closed, reset, cut short, or slow to write or read, and each pipeline that was read to its end was right. Stalled ones were closed within 33 s, and an idle one after 2 minutes. No descriptor leaked. | 12,644 |
+| No descriptors | Three nodes, and then all 16, could open nothing for 5 s. None exited. | 1,974 |
+
+**With full disks**, on the same machine, at the earlier commit b724879: 115 s of `cadastre-drill traffic --rate 30`, with the data on
+small `tmpfs` mounts. The witnesses' were filled for 40 s, then the mirrors' for 15 s, then the replicas' for 15 s. All 48 nodes
+met `ENOSPC`, none exited, and writes resumed. There were 5,979 operations, 863 saved changes and no violation.
+
+**On nine one-core virtual machines**, at commit b724879. Five ran a
+replica each, three ran a mirror and 9, 15 and 16 witnesses, and one ran `cadastre-drill traffic --rate 60`.
+A power loss drops the writes that were not synced. `cadastre-drill check` judged the two records together.
+
+| Load | Faults | Operations | Saved | Refused | Unknown | Honest replies | Violations |
+|---|---|---|---|---|---|---|---|
+| 215 s | 5 power losses, 2 of them of all eight servers; 3 partitions, one of them one-way and one leaving 24 witnesses for 18 s; a pause; `ENOSPC` on four replicas and 31 cosigners; for 60 s, a replica and a cosigners' machine an hour ahead, and a replica an hour behind | 20,629 | 4,219 | 4,200 | 102 | 51,565 | 0 |
+| 145 s | 10 power losses, 3 of them of all eight servers; 14 partitions, 4 of them one-way; a pause; throughout, 25 to 50 ms of delay and 0.5% loss on what each server sends | 14,302 | 3,897 | 1,687 | 235 | 22,982 | 0 |
+
 ## Does the drill have teeth?
 
 Besides the spoiled records in the tests, four bugs were planted in a copy of the product, one at a
