@@ -123,7 +123,8 @@ func (r *run) limp(handicap string, give func(leader *cluster.Node) (mend func()
 	if err := r.heal(); err != nil { // which also lets the slowest updates end
 		return "", err
 	}
-	took := r.updateTimes(promises.Span{Began: began + int64(handOverWithin), Ended: began + int64(limpFor)})
+	var took []time.Duration
+	r.recorder.With(func(record *promises.Record) { took = updateTimes(record.Writes, began, r.load.Roams) })
 	if len(took) == 0 {
 		return "", skipped("the load sent no update")
 	}
@@ -134,21 +135,27 @@ func (r *run) limp(handicap string, give func(leader *cluster.Node) (mend func()
 	return fmt.Sprintf("%s with %s: p99 %v", leader[0].Name, handicap, p99), nil
 }
 
-// updateTimes returns, in order, the times of the updates that began in a span, by
-// clients that may ask any replica. One that got no firm answer counts as too slow.
-func (r *run) updateTimes(in promises.Span) (took []time.Duration) {
-	r.recorder.With(func(record *promises.Record) {
-		for _, w := range record.Writes {
-			if w.Began < in.Began || w.Began > in.Ended || !r.load.Roams(w.Client) {
-				continue
-			}
-			d := time.Duration(w.Ended - w.Began)
-			if w.Result.Retry || w.Result.Outcome == api.Unknown {
-				d = max(d, promptly)
-			}
-			took = append(took, d)
+// updateTimes returns, in order, the times of the updates that are judged after a
+// leader got a handicap, by clients that may ask any replica. One that got no firm
+// answer counts as too slow, unless it fell into doubt before the judged time: the
+// rules may refuse such a change at once, and its outcome rightly stays unknown.
+func updateTimes(writes []promises.Write, handicapped int64, roams func(client string) bool) (took []time.Duration) {
+	inDoubt := map[string]bool{}
+	for _, w := range writes {
+		if time.Duration(w.Began-handicapped) < handOverWithin && w.Result.Outcome == api.Unknown {
+			inDoubt[string(w.Entry)] = true
 		}
-	})
+	}
+	for _, w := range writes {
+		if after := time.Duration(w.Began - handicapped); after < handOverWithin || after > limpFor || !roams(w.Client) {
+			continue
+		}
+		d := time.Duration(w.Ended - w.Began)
+		if w.Result.Retry || w.Result.Outcome == api.Unknown && !inDoubt[string(w.Entry)] {
+			d = max(d, promptly)
+		}
+		took = append(took, d)
+	}
 	slices.Sort(took)
 	return took
 }
