@@ -48,6 +48,8 @@ type Findings struct {
 
 	// Owners says whose some keys are: the registrar's, the stolen ones, and those that signed a root cause.
 	Owners map[sig.PublicKey]entry.HolderID `json:"owners,omitempty"`
+	// EarlierClasses counts the verdicts of the latest recovery, if some verdicts are Unlisted.
+	EarlierClasses map[verdict.Class]int `json:"earlier_classes,omitempty"`
 	// Calendar dates the head's entries. Trust is the trust file that the audit went by.
 	Calendar Calendar `json:"calendar,omitempty"`
 	Trust    string   `json:"trust,omitempty"`

@@ -35,6 +35,12 @@ func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verd
 	for key := range s.Contacts(entry.Pool) {
 		f.Owners[key] = entry.Pool
 	}
+	if certified != nil && f.Unlisted > 0 {
+		f.EarlierClasses = map[verdict.Class]int{}
+		for v := range certified.All() {
+			f.EarlierClasses[v.Class]++
+		}
+	}
 	concerned := map[entry.HolderID]bool{}
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]

@@ -159,3 +159,16 @@ func TestASelectionTooLongForARecordIsRefusedAndNotCutShort(t *testing.T) {
 		t.Error("one more was taken")
 	}
 }
+
+func TestAFloodThatAnEarlierRecoverySetAsideIsNoNewIncident(t *testing.T) {
+	c, _ := caseOf(nil)
+	c.Quarantine, c.Unlisted = []audit.Change{{Class: verdict.Unauthorized, Earlier: true}}, 999
+	c.Classes, c.EarlierClasses = map[verdict.Class]int{verdict.Unauthorized: 1000}, map[verdict.Class]int{verdict.Unauthorized: 1000}
+	if impact := c.Impact(); !impact.IsEmpty() {
+		t.Error(impact.Sentences())
+	}
+	c.Classes[verdict.Unauthorized] += 500
+	if impact := c.Impact(); impact.Proven != 500 || impact.Judged != 0 {
+		t.Error(impact.Sentences())
+	}
+}

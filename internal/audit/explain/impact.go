@@ -124,17 +124,20 @@ func (im *Impact) count(change *audit.Change) {
 	im.LastUndone = change
 }
 
-// countUnlisted takes the counts from those of all verdicts, less the listed ones of earlier recoveries.
+// countUnlisted raises the counts to those of all the verdicts that no earlier recovery gave.
 func (im *Impact) countUnlisted(f *audit.Findings) {
-	var earlier Impact
+	fresh := func(class verdict.Class) int { return f.Classes[class] - f.EarlierClasses[class] }
+	// Only listed changes say whether they are forged as well as voided, so the rest count as judged.
+	all := max(im.Proven+im.Judged, fresh(verdict.Unauthorized)+fresh(verdict.Voided))
+	forged := 0
 	for i := range f.Quarantine {
-		if change := &f.Quarantine[i]; change.Earlier && change.Class != verdict.Superseded {
-			earlier.count(change)
+		if change := &f.Quarantine[i]; !change.Earlier && change.Forged != rules.None {
+			forged++
 		}
 	}
-	im.Proven = f.Classes[verdict.Unauthorized] + f.Forged - earlier.Proven
-	im.Judged = f.Classes[verdict.Voided] - f.Forged - earlier.Judged
-	im.Dependent = f.Classes[verdict.Dependent] - earlier.Dependent
+	im.Proven = max(im.Proven, fresh(verdict.Unauthorized)+forged)
+	im.Judged = max(0, all-im.Proven)
+	im.Dependent = max(im.Dependent, fresh(verdict.Dependent))
 }
 
 func (im *Impact) add(change *audit.Change, party func(entry.HolderID) *Touched) {
