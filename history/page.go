@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -47,6 +48,8 @@ const (
 	SetAside  Standing = "set-aside"
 	// Unknown means that a recovery came after it, and the replica did not show its verdicts.
 	Unknown Standing = "unknown"
+	// LeftOut is an entry of a branch that is not in the recovered log. No page has one.
+	LeftOut Standing = "left-out"
 )
 
 // An Item is a log entry, proven.
@@ -63,6 +66,12 @@ type Item struct {
 	Imported bool             `json:"imported,omitempty"`
 	Standing Standing         `json:"standing"`
 	Verdict  *verdict.Verdict `json:"verdict,omitempty"`
+	// Stolen are the keys that a recovery ruled stolen, among those that signed the
+	// change or that it makes the subject's contacts.
+	Stolen []sig.PublicKey `json:"stolen,omitempty"`
+	// Causes are the root causes of a change that relied on others. A page has none:
+	// see FindCauses.
+	Causes []Item `json:"causes,omitempty"`
 
 	// Change is nil for an import.
 	Change *entry.Change `json:"-"`
@@ -87,27 +96,37 @@ func (p *Page) Check(chain *trust.Chain, at *trust.Verified, s Subject, before u
 		return nil, fmt.Errorf("the page is not one of checkpoint %s below entry %d", at.Number, before)
 	}
 	var scanner Scanner
-	recovery, items := LatestRecovery(chain, at.Number.Epoch), make([]Item, 0, len(p.Entries))
+	items := make([]Item, 0, len(p.Entries))
 	for _, l := range p.Entries {
 		if l.Index >= before || l.Index < p.Next {
 			return nil, fmt.Errorf("entry %d is out of order", l.Index)
 		}
 		before = l.Index
-		if err := at.Tree.Includes(l.Index, l.Entry, l.Proof); err != nil {
-			return nil, fmt.Errorf("entry %d: %w", l.Index, err)
+		item, err := l.Check(chain, at.Number.Epoch, at.Tree, s)
+		if err != nil {
+			return nil, err
 		}
 		if !scanner.Concerns(l.Entry, s) {
 			return nil, fmt.Errorf("entry %d is not about %s", l.Index, s)
 		}
-		item := describe(chain, l, s)
-		if recovery != nil && l.Index < recovery.Head.Size {
-			if err := item.judge(l.Quarantine, recovery.QuarantineRoot); err != nil {
-				return nil, fmt.Errorf("entry %d: %w", l.Index, err)
-			}
-		}
 		items = append(items, item)
 	}
 	return items, nil
+}
+
+// Check proves one entry in a tree that the trustees or cosigners of an epoch vouch
+// for, and describes it for a history of s.
+func (l Logged) Check(chain *trust.Chain, epoch uint64, tree checkpoint.Tree, s Subject) (Item, error) {
+	if err := tree.Includes(l.Index, l.Entry, l.Proof); err != nil {
+		return Item{}, fmt.Errorf("entry %d: %w", l.Index, err)
+	}
+	item := describe(chain, l, s)
+	if recovery := LatestRecovery(chain, epoch); recovery != nil && l.Index < recovery.Head.Size {
+		if err := item.judge(l.Quarantine, recovery.QuarantineRoot); err != nil {
+			return Item{}, fmt.Errorf("entry %d: %w", l.Index, err)
+		}
+	}
+	return item, nil
 }
 
 func (item *Item) judge(n *Neighbours, root entry.Hash) (err error) {
@@ -136,6 +155,7 @@ func describe(chain *trust.Chain, l Logged, s Subject) Item {
 	item.Change, item.Op, item.ID, item.Says = change, change.Op.Code().String(), change.ID(), change.Op.String()
 	item.Signers = signers.Of(change)
 	item.Order = signers.Order(signers.EpochAt(chain, l.Index), item.Signers)
+	item.Stolen = ruledStolen(chain, slices.Concat(item.Signers, KeysGiven(change, s.Holder)))
 	return item
 }
 

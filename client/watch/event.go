@@ -1,17 +1,16 @@
 package watch
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -24,52 +23,60 @@ type Event struct {
 	Says     string   `json:"says"`
 	// Signers are the keys whose signatures are good.
 	Signers []sig.PublicKey `json:"signers,omitempty"`
-	// Foreign means that no signer was a contact of the holder when the watch began.
+	// Foreign means that no signer was a contact of the holder at that entry. A key
+	// counts only if the holder's own manager or the trustees added it.
 	Foreign bool `json:"foreign,omitempty"`
+	// Revised means that the change came before the recovery last reported, and is
+	// reported again since it does not stand.
+	Revised bool `json:"revised,omitempty"`
+	// LostKeys are the holder's keys that a recovery removed as stolen.
+	LostKeys []sig.PublicKey `json:"lost_keys,omitempty"`
 	// Standing is what a later recovery made of the change, and empty if none came
 	// after it. Verdict is set if that set it aside, wholly or in part.
 	Standing history.Standing `json:"standing,omitempty"`
 	Verdict  *verdict.Verdict `json:"verdict,omitempty"`
+	// Causes are the root causes of a change that relied on others.
+	Causes []history.Item `json:"causes,omitempty"`
 
 	// about is a subject in whose history the change is.
 	about history.Subject
+	// An event has a change, which may be an order, or else a recovery's record.
+	change *entry.Change
+	order  bool
+	record *trust.Record
 }
 
 func (e Event) String() string {
 	text := fmt.Sprintf("entry %d: %s", e.Index, e.Says)
+	if e.Revised {
+		text = "REVISED " + text
+	}
+	for _, key := range e.LostKeys {
+		text += "\n  LOST KEY: the trustees ruled " + key.String() + " stolen, and it is no longer a contact"
+	}
 	for _, key := range e.Signers {
 		text += "\n  signed by " + key.String()
 	}
 	if e.Foreign {
-		text += "\n  NOT signed by any key that was a contact when this watch began"
+		text += "\n  NOT signed by any contact that the holder or the trustees had added"
 	}
-	return text + e.standingLine()
+	text += e.standingLine()
+	for _, cause := range e.Causes {
+		text += "\n  " + cause.AsCause()
+	}
+	return text
 }
 
 // A subject is the holder being watched.
 type subject struct {
-	id       entry.HolderID
-	contacts map[sig.PublicKey]bool
+	id entry.HolderID
 	// numbers only ever grow, so that stolen ones are followed as they are resold.
 	// The slice is replaced, never changed, so a subject can be copied.
 	numbers []number.Range
 }
 
-func newSubject(ctx context.Context, c *client.Client, name string) (*subject, error) {
-	holder, err := c.Holder(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	s := &subject{id: holder.ID, contacts: map[sig.PublicKey]bool{}}
-	for _, contact := range holder.Contacts {
-		s.contacts[contact.Key] = true
-	}
-	s.numbers, err = c.Held(ctx, holder.ID)
-	return s, err
-}
-
 // see returns the event for a log entry, if it concerns the subject.
-func (s *subject) see(index uint64, logged []byte) (Event, bool) {
+func (s *subject) see(chain *trust.Chain, index uint64, logged []byte) (Event, bool) {
 	if entry.TypeOf(logged) != entry.TypeChange {
 		return Event{}, false
 	}
@@ -84,11 +91,12 @@ func (s *subject) see(index uint64, logged []byte) (Event, bool) {
 	if change.Op.Code() == entry.CodeTransfer {
 		s.numbers = number.Union(append(slices.Clone(s.numbers), r)...)
 	}
+	change, _ = entry.ParseChange(slices.Clone(logged)) // the event outlives the read's buffer
 	event := Event{Index: index, ID: change.ID(), Says: change.Op.String(), Signers: signers.Of(change)}
 	event.about = history.Subject{Holder: s.id}
 	if !slices.Contains(change.Parties(), s.id) {
 		event.about = history.Subject{Range: r}
 	}
-	event.Foreign = !slices.ContainsFunc(event.Signers, func(key sig.PublicKey) bool { return s.contacts[key] })
+	event.change, event.order = change, signers.Order(signers.EpochAt(chain, index), event.Signers)
 	return event, true
 }

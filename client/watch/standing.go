@@ -11,11 +11,12 @@ import (
 
 // judge marks each event that came before the latest recovery with what that made
 // of it. Replicas supply the verdicts, proven against the root that the trustees
-// signed. One that they do not show is marked as unknown.
-func (w *watcher) judge(ctx context.Context, c *client.Client, events []Event) {
+// signed. One that they do not show is marked as unknown. It reports
+// whether the replicas answered.
+func (w *watcher) judge(ctx context.Context, c *client.Client, events []Event) (answering bool) {
 	recovery := history.LatestRecovery(w.chain, w.chain.Current().Number)
 	if recovery == nil {
-		return
+		return true
 	}
 	// A page runs backwards from an entry, so going backwards finds most events in one already fetched.
 	shown, answering := map[uint64]history.Item{}, true
@@ -26,7 +27,7 @@ func (w *watcher) judge(ctx context.Context, c *client.Client, events []Event) {
 		}
 		if _, ok := shown[e.Index]; !ok && answering {
 			clear(shown)
-			h, err := c.History(ctx, e.about, e.Index+1, min(i+1, history.MaxLimit))
+			h, err := page(ctx, c, e.about, e.Index+1, min(i+1, history.MaxLimit))
 			answering = err == nil && h.Checkpoint.Epoch >= recovery.Epoch
 			if answering {
 				for _, item := range h.Items {
@@ -39,6 +40,7 @@ func (w *watcher) judge(ctx context.Context, c *client.Client, events []Event) {
 			e.Standing, e.Verdict = item.Standing, item.Verdict
 		}
 	}
+	return answering
 }
 
 // standingLine is what Event.String says of a recovery's verdict.
@@ -48,6 +50,8 @@ func (e Event) standingLine() string {
 		return fmt.Sprintf("\n  QUARANTINED: set aside by a recovery (%s, %s), so it has no effect", v.Class, v.Fault)
 	case history.Partly:
 		return fmt.Sprintf("\n  QUARANTINED IN PART: set aside by a recovery at %v (%s, %s)", v.Skipped, v.Class, v.Fault)
+	case history.LeftOut:
+		return "\n  LEFT OUT: it was on a branch that a recovery gave up, so it has no effect"
 	case history.Unknown:
 		return "\n  MAY have been set aside: no replica showed the recovery's verdict on it"
 	case history.Kept, history.Unaudited:

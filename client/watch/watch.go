@@ -8,7 +8,6 @@
 package watch
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -49,7 +48,7 @@ type Options struct {
 	// Once stops the watch when it reaches the present.
 	Once bool
 	TLS  *tls.Config
-	// Trouble, if set, hears when the watch is not keeping up. It goes on trying.
+	// Trouble, if set, hears when the watch is not keeping up, or lacks an answer from the replicas. It goes on trying.
 	Trouble func(error)
 }
 
@@ -66,6 +65,9 @@ type watcher struct {
 	edge *merkle.Edge
 	// missed are the recoveries from before the start that are yet to be reported.
 	missed []Event
+
+	contacts *contacts
+	reported reported
 }
 
 // Run is Follow for a caller that keeps only the entry to resume from.
@@ -75,13 +77,20 @@ func Run(ctx context.Context, c *client.Client, holder string, options Options, 
 }
 
 // Follow reports events in log order until ctx ends or report fails, and returns
-// the position to resume from. It asks the replicas only what the holder holds at
-// the start.
+// the position to resume from. Events come from the mirrors. The replicas are asked
+// only for the holder's past, and for what a recovery made of a change.
 func Follow(ctx context.Context, c *client.Client, holder string, options Options, report func(Event) error) (Position, error) {
 	from := Position{options.Epoch, options.From}
-	subject, err := newSubject(ctx, c, holder)
+	found, err := c.Holder(ctx, holder)
 	if err != nil {
 		return from, err
+	}
+	subject := &subject{id: found.ID}
+	if subject.numbers, err = c.Held(ctx, found.ID); err != nil {
+		return from, err
+	}
+	if options.Trouble == nil {
+		options.Trouble = func(error) {}
 	}
 	head := c.Head()
 	w := &watcher{
@@ -93,6 +102,10 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 		w.next = min(from.start(w.chain), w.next)
 		w.missed = recoveries(w.chain.Records(1), w.next)
 	}
+	w.contacts = newContacts(ctx, c, found, w.next, options.From > 0)
+	if options.From > 0 {
+		w.reported.before = w.next
+	}
 	complained := time.Now()
 	for turn := 0; ; turn++ {
 		mirrors := w.mirrors(options)
@@ -101,8 +114,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 		}
 		mirror := mirrors[turn%len(mirrors)]
 		events, pollErr := w.poll(ctx, mirror)
-		events = w.inOrder(events)
-		w.judge(ctx, c, events)
+		events = w.annotate(ctx, c, w.inOrder(events), options.Trouble)
 		for _, event := range events {
 			if err := report(event); err != nil {
 				return w.at(min(event.Index, w.next)), err
@@ -113,7 +125,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 			return w.at(w.next), ctx.Err()
 		case options.Once && (pollErr == nil || turn >= 2*len(mirrors)):
 			return w.at(w.next), pollErr
-		case options.Trouble != nil && time.Since(complained) > quietAfter && (w.next < w.target.Size || time.Since(w.cosigned) > quietAfter):
+		case time.Since(complained) > quietAfter && (w.next < w.target.Size || time.Since(w.cosigned) > quietAfter):
 			complained = time.Now()
 			options.Trouble(errors.Join(fmt.Errorf("no entry from %d on has been seen; the newest checkpoint is %s old", w.next, time.Since(w.cosigned).Round(time.Second)), pollErr))
 		}
@@ -128,7 +140,7 @@ func (w *watcher) inOrder(events []Event) []Event {
 	for len(w.missed) > 0 && w.missed[0].Index < w.next {
 		events, w.missed = append(events, w.missed[0]), w.missed[1:]
 	}
-	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Index, b.Index) })
+	slices.SortStableFunc(events, byIndex)
 	return events
 }
 
@@ -240,7 +252,7 @@ func (w *watcher) advance(log *tiles.Client, tree checkpoint.Tree) (events []Eve
 		}
 		for i, logged := range entries {
 			edge.Append(merkle.Leaf(logged))
-			if event, ok := subject.see(first+uint64(i), logged); ok {
+			if event, ok := subject.see(w.chain, first+uint64(i), logged); ok {
 				events = append(events, event)
 			}
 		}

@@ -57,6 +57,7 @@ That none was left out is not proven.`,
 			if err != nil {
 				return err
 			}
+			addCauses(cmd, c.NewTracer(), h)
 			file, err := h.Marshal()
 			if err == nil {
 				err = outfile.Write(save, file, 0o644)
@@ -96,12 +97,13 @@ func checkIsHolder(ctx context.Context, c *client.Client, subject history.Subjec
 // listHistory asks for a page at a time and drops its proofs, which are most
 // of its size. Text is printed as it comes, so a history may be of any length.
 func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, before uint64, limit int) error {
-	items := []history.Item{}
+	items, tracer := []history.Item{}, c.NewTracer()
 	for listed := 0; ; {
 		h, err := c.History(cmd.Context(), subject, before, min(limit-listed, history.MaxLimit))
 		if err != nil {
 			return err
 		}
+		addCauses(cmd, tracer, h)
 		first := listed == 0
 		before, listed = h.Next, listed+len(h.Items)
 		last := before == 0 || listed >= limit
@@ -121,6 +123,18 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 	}
 }
 
+// addCauses follows each change that relied on others back to its root causes.
+func addCauses(cmd *cobra.Command, tracer *client.Tracer, h *history.History) {
+	for i := range h.Items {
+		item := &h.Items[i]
+		var err error
+		if item.Causes, err = tracer.Causes(cmd.Context(), item.Verdict); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the root causes of entry %d and older ones are not shown: %s\n", item.Index, shown(err.Error()))
+			return
+		}
+	}
+}
+
 func printHistory(w io.Writer, h *history.History) { printHistoryPart(w, h, true, true) }
 
 func printHistoryPart(w io.Writer, h *history.History, first, last bool) {
@@ -128,13 +142,7 @@ func printHistoryPart(w io.Writer, h *history.History, first, last bool) {
 		fmt.Fprintf(w, "History of %s\n\n", h.Subject)
 	}
 	for _, item := range h.Items {
-		fmt.Fprintf(w, "entry %d%s\n", item.Index, historyMarks(item))
-		for line := range strings.SplitSeq(item.Says, "\n") {
-			fmt.Fprintf(w, "  %s\n", shown(line))
-		}
-		for _, key := range item.Signers {
-			fmt.Fprintf(w, "  signed by %s\n", key)
-		}
+		printItem(w, item)
 	}
 	if !last {
 		return
@@ -147,6 +155,22 @@ func printHistoryPart(w io.Writer, h *history.History, first, last bool) {
 	fmt.Fprintf(w, "\nProven: each entry shown is in the log, at checkpoint %s.\nNot proven:\n", h.Checkpoint)
 	for _, line := range h.NotProven {
 		fmt.Fprintln(w, "  -", line)
+	}
+}
+
+func printItem(w io.Writer, item history.Item) {
+	fmt.Fprintf(w, "entry %d%s\n", item.Index, historyMarks(item))
+	for line := range strings.SplitSeq(item.Says, "\n") {
+		fmt.Fprintf(w, "  %s\n", shown(line))
+	}
+	for _, key := range item.Signers {
+		fmt.Fprintf(w, "  signed by %s\n", key)
+	}
+	for _, key := range item.Stolen {
+		fmt.Fprintf(w, "  the trustees ruled %s STOLEN, and it can sign no more\n", key)
+	}
+	for _, cause := range item.Causes {
+		fmt.Fprintf(w, "  %s\n", shown(cause.AsCause()))
 	}
 }
 
@@ -168,7 +192,7 @@ func historyMarks(item history.Item) (marks string) {
 		marks += "  [kept by a recovery]"
 	case history.Unknown:
 		marks += "  [MAY have been set aside: this replica did not show the recovery's verdicts]"
-	case history.Unaudited:
+	case history.Unaudited, history.LeftOut:
 	}
 	return marks
 }

@@ -25,13 +25,9 @@ type hindsight struct {
 	verdicts *verdict.Store
 }
 
-// The standings that only a certificate and a receipt together can show.
-const (
-	// leftOut is an entry of a branch that is not in the recovered log.
-	leftOut history.Standing = "left-out"
-	// givenUp is an entry in a range that the trustees went on without.
-	givenUp history.Standing = "given-up"
-)
+// givenUp is an entry in a range that the trustees went on without. Only a
+// certificate and a receipt together can show it.
+const givenUp history.Standing = "given-up"
 
 // undoneError ends a verification whose proof is sound, but of something that a recovery undid.
 type undoneError struct{ epoch uint64 }
@@ -97,7 +93,7 @@ func (h hindsight) standing(epoch, index uint64, id entry.ID) (history.Standing,
 			return givenUp, nil
 		}
 		if record.Epoch > epoch && index >= record.Head.Size {
-			return leftOut, nil
+			return history.LeftOut, nil
 		}
 		unsure = unsure || record.Epoch > epoch && len(record.Abandoned) > 0
 	}
@@ -109,7 +105,7 @@ func (h hindsight) standing(epoch, index uint64, id entry.ID) (history.Standing,
 	case v == nil:
 		return history.Kept, nil
 	case id != entry.ID{} && v.ID != id:
-		return leftOut, nil
+		return history.LeftOut, nil
 	case v.Partly():
 		return history.Partly, v
 	default:
@@ -124,7 +120,7 @@ type fate struct {
 }
 
 func (f fate) undone() bool {
-	return slices.Contains([]history.Standing{history.SetAside, history.Partly, leftOut, givenUp}, f.Standing)
+	return slices.Contains([]history.Standing{history.SetAside, history.Partly, history.LeftOut, givenUp}, f.Standing)
 }
 
 // fateOf judges a receipt's change, or the changes that an answer names as its origins.
@@ -176,7 +172,7 @@ func (h hindsight) describe(f fate, p *receipt.Proven) string {
 		return fmt.Sprintf("QUARANTINED: the certificate of epoch %d sets aside %s, entry %d (%s, %s). It has no effect.\n", h.recovery.Epoch, what, v.Index, v.Class, v.Fault)
 	case history.Partly:
 		return fmt.Sprintf("QUARANTINED IN PART: the certificate of epoch %d sets aside %s, entry %d, at %v (%s, %s).\n", h.recovery.Epoch, what, v.Index, v.Skipped, v.Class, v.Fault)
-	case leftOut:
+	case history.LeftOut:
 		return fmt.Sprintf("LEFT OUT: %s is on a branch that is not in the log of epoch %d. It has no effect.\n", what, h.recovery.Epoch)
 	case givenUp:
 		return fmt.Sprintf("GIVEN UP: %s is among the entries that the trustees went on without. It has no effect.\n", what)

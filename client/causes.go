@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/verdict"
+)
+
+// A Tracer finds why a recovery set changes aside. It remembers what it has
+// fetched, so use it in one goroutine, and for one recovery.
+type Tracer struct {
+	client *Client
+	items  map[uint64]*history.Item
+}
+
+// NewTracer returns a tracer that asks c's replicas.
+func (c *Client) NewTracer() *Tracer { return &Tracer{c, map[uint64]*history.Item{}} }
+
+// Causes returns the root causes of a verdict, proven, as history.FindCauses does. v may be nil.
+func (t *Tracer) Causes(ctx context.Context, v *verdict.Verdict) ([]history.Item, error) {
+	return history.FindCauses(v, func(index uint64) (_ *history.Item, err error) {
+		if t.items[index] == nil {
+			t.items[index], err = t.fetch(ctx, index)
+		}
+		return t.items[index], err
+	})
+}
+
+// fetch reads an entry only to learn in whose history it is. That history proves it, and its verdict.
+func (t *Tracer) fetch(ctx context.Context, index uint64) (*history.Item, error) {
+	var hint api.Entry
+	err := t.client.read(ctx, func(e *endpoint, floor *Head) (*Head, error) {
+		if err := e.getJSON(ctx, fmt.Sprintf("%s?index=%d&%s", api.PathEntry, index, floor.floor()), &hint); err != nil {
+			return nil, err
+		}
+		return t.client.resolve(ctx, e, floor, hint.Checkpoint, 0)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for subject := range new(history.Scanner).Subjects(hint.Entry) {
+		h, err := t.client.History(ctx, subject, index+1, 1)
+		if err != nil {
+			return nil, err
+		}
+		if len(h.Items) == 1 && h.Items[0].Index == index {
+			return &h.Items[0], nil
+		}
+	}
+	return nil, fmt.Errorf("the replicas did not show entry %d", index)
+}
