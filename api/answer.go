@@ -33,6 +33,8 @@ type ReadableAnswer struct {
 	Cosigned   time.Time         `json:"cosigned"`
 	Answer     *state.Answer     `json:"answer"`
 	Proof      []byte            `json:"proof"`
+	// Warning is set if the epoch is fenced.
+	Warning string `json:"warning,omitempty"`
 }
 
 // AppendAnswerHeader starts an answer.

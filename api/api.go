@@ -14,6 +14,7 @@ const (
 	PathHead        = "/v1/head"        // GET ?at=: a Head
 	PathConsistency = "/v1/consistency" // GET ?from=&to=: a Consistency
 	PathEpochs      = "/v1/epochs"      // GET ?after=: a trust.Bundle
+	PathFence       = "/v1/fence"       // GET ?epoch=: a trust.Fence
 	PathEntry       = "/v1/entry"       // GET ?index=&min=: an Entry
 	PathHistory     = "/v1/history"     // GET ?q=&before=&limit=&min=: a history.Page
 	PathSubmit      = "/v1/submit"      // POST a SubmitRequest: a SubmitReply
@@ -21,6 +22,10 @@ const (
 	PathStatus      = "/v1/status"      // GET: a Status
 	PathHealth      = "/healthz"
 )
+
+// HeaderFenced is on the reply to a lookup whose epoch the trustees have closed. Its
+// value is the epoch's number, and PathFence gives the order that proves it.
+const HeaderFenced = "Cadastre-Fenced"
 
 // Limits that are part of the protocol, because clients must know them.
 const (

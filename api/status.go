@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -20,6 +21,8 @@ type Status struct {
 	Pending int `json:"pending"`
 	// Problem says why writes are being refused, if they are.
 	Problem string `json:"problem,omitempty"`
+	// Paused is set while the operators hold transfers back.
+	Paused *Pause `json:"paused,omitempty"`
 
 	// Serving tells whether the replica answers reads. If so, it answers at
 	// Checkpoint, which a quorum had cosigned by Cosigned.
@@ -41,4 +44,19 @@ type Cosigner struct {
 	// Size is the largest tree that it has cosigned.
 	Size  int64  `json:"size"`
 	Error string `json:"error,omitempty"`
+}
+
+// A Pause is the operators' hold on transfers. It ends with its epoch at the latest.
+type Pause struct {
+	Epoch  uint64    `json:"epoch"`
+	Since  time.Time `json:"since"`
+	Reason string    `json:"reason,omitempty"`
+}
+
+func (p *Pause) String() string {
+	text := "the operators paused transfers at " + p.Since.UTC().Format(time.RFC3339)
+	if p.Reason != "" {
+		text += fmt.Sprintf(" (%.200q)", p.Reason)
+	}
+	return text
 }

@@ -74,6 +74,7 @@ type Client struct {
 	recent  recentHeads
 	fetches singleflight.Group
 	checks  singleflight.Group
+	fence   atomic.Pointer[trust.Fence] // see fenceOf
 
 	replicas  atomic.Pointer[[]*endpoint]
 	turn      atomic.Uint32

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 // An Answer is what the registry held at Head, proven.
@@ -18,6 +19,9 @@ type Answer struct {
 	Head *Head
 	// Replica is the URL that answered.
 	Replica string
+	// Fence is the trustees' order that closed Head's epoch, verified. A recovery may then
+	// undo the answer. Nil proves nothing, since an intruder's replica would not tell.
+	Fence *trust.Fence
 
 	proof []byte
 }
@@ -145,7 +149,7 @@ func (c *Client) LookupAll(ctx context.Context, q state.Query) (*Answer, error) 
 			all.Holder.Contacts = append(all.Holder.Contacts, page.Holder.Contacts...)
 		}
 		all.Records, all.Holdings = append(all.Records, page.Records...), append(all.Holdings, page.Holdings...)
-		all.Head, all.Next, all.proof = page.Head, nil, nil
+		all.Head, all.Fence, all.Next, all.proof = page.Head, page.Fence, nil, nil
 	}
 	return all, nil
 }
@@ -156,7 +160,10 @@ func (c *Client) openAnswer(ctx context.Context, e *endpoint, floor *Head, body 
 		return reply, nil, err
 	}
 	head, err := c.resolveWithin(ctx, e, floor, reply.Checkpoint, reply.Cosigned, patience)
-	return reply, head, err
+	if err != nil {
+		return reply, nil, err
+	}
+	return reply, head, c.checkFenceClaim(ctx, e, head)
 }
 
 func (c *Client) nextAnswer(ctx context.Context, reply *api.Answer, e *endpoint, head *Head, q state.Query) (*Answer, error) {
@@ -173,5 +180,5 @@ func (c *Client) nextAnswer(ctx context.Context, reply *api.Answer, e *endpoint,
 		}
 		return nil, fmt.Errorf("its answer to %s is not proven at checkpoint %s: %w", q, head.Number, err)
 	}
-	return &Answer{Answer: found, Head: head, Replica: e.url, proof: proof}, nil
+	return &Answer{Answer: found, Head: head, Replica: e.url, Fence: c.fenceOf(head), proof: proof}, nil
 }

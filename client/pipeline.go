@@ -24,7 +24,8 @@ const (
 // of a lookup's cost at both ends is system calls, which a burst shares. Unlike
 // fasthttp.PipelineClient, it limits the size of a reply.
 type pipeline struct {
-	pool *fasthttp.HostClient // for its address and settings
+	pool   *fasthttp.HostClient // for its address and settings
+	fenced *fenceClaim
 	// head and tail go around a request's target.
 	head, tail string
 
@@ -162,6 +163,7 @@ func (p *pipeline) send(l *lane, burst []*call) ([]*call, error) {
 		if err := resp.ReadLimitBody(l.replies, p.pool.MaxResponseBodySize); err != nil {
 			return burst[i:], err
 		}
+		p.fenced.note(resp)
 		c.done <- readReply(resp, func(body []byte) error { c.body = append([]byte(nil), body...); return nil })
 		if resp.ConnectionClose() {
 			return burst[i+1:], fasthttp.ErrConnectionClosed

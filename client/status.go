@@ -21,6 +21,8 @@ type Status struct {
 	Witnesses  Margin            `json:"witnesses"`
 	Mirrors    Margin            `json:"mirrors"`
 	Nodes      []Node            `json:"nodes"`
+	// Paused is set while the operators hold transfers back.
+	Paused *api.Pause `json:"paused,omitempty"`
 	// Problem says why the registry cannot be read or written, if it cannot.
 	Problem string `json:"problem,omitempty"`
 }
@@ -84,7 +86,7 @@ func (c *Client) Status(ctx context.Context) *Status {
 	}
 	if leader != nil {
 		config := c.Chain().Current().Config
-		s.Leader = leader.Name
+		s.Leader, s.Paused = leader.Name, leader.Paused
 		s.Mirrors, s.Witnesses = s.addGroup("mirror", config.Mirrors, leader.Mirrors), s.addGroup("witness", config.Witnesses, leader.Witnesses)
 	}
 	switch {

@@ -36,6 +36,7 @@ type endpoint struct {
 	usual atomic.Int64
 	// shunned is when, in Unix nanoseconds, a node that failed is next in turn.
 	shunned atomic.Int64
+	fenced  fenceClaim
 }
 
 func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
@@ -72,7 +73,7 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 			return conn, nil
 		}
 	}
-	e.pipeline = &pipeline{pool: e.reads, head: "GET " + strings.TrimSuffix(u.EscapedPath(), "/"), tail: " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n"}
+	e.pipeline = &pipeline{pool: e.reads, fenced: &e.fenced, head: "GET " + strings.TrimSuffix(u.EscapedPath(), "/"), tail: " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n"}
 	return e, nil
 }
 
@@ -171,6 +172,7 @@ func (e *endpoint) exchange(pool *fasthttp.HostClient, target string, body []byt
 		}
 		return err
 	}
+	e.fenced.note(resp)
 	return readReply(resp, use)
 }
 

@@ -49,6 +49,9 @@ type lookupResult struct {
 	Witnesses  int               `json:"witnesses"`
 	Mirrors    int               `json:"mirrors"`
 	Answer     *state.Answer     `json:"answer"`
+	// Fenced says that the trustees have closed the answer's epoch, and Warning what that means.
+	Fenced  bool   `json:"fenced,omitempty"`
+	Warning string `json:"warning,omitempty"`
 }
 
 func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
@@ -85,6 +88,9 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 			}
 		}
 		err = output(cmd, newLookupResult(answer), func(w io.Writer) {
+			if answer.Fence != nil {
+				fmt.Fprintf(w, "WARNING: %s\n\n", answer.Fence.Warning())
+			}
 			printAnswer(w, answer.Answer)
 			fmt.Fprintf(w, "\nProven at checkpoint %s, %s old, cosigned by %d witnesses and %d mirrors.\n",
 				answer.Head.Number, roundAge(answer.Head.Age(time.Now())), len(answer.Head.Witnesses), len(answer.Head.Mirrors))
@@ -104,6 +110,9 @@ func newLookupResult(a *client.Answer) lookupResult {
 	result := lookupResult{
 		Checkpoint: a.Head.Number, Cosigned: a.Head.Time.UTC(), AgeSeconds: roundAge(a.Head.Age(time.Now())).Seconds(),
 		Witnesses: len(a.Head.Witnesses), Mirrors: len(a.Head.Mirrors), Answer: a.Answer,
+	}
+	if a.Fence != nil {
+		result.Fenced, result.Warning = true, a.Fence.Warning()
 	}
 	if a.Holder != nil {
 		result.Holder = &a.Holder.Handle

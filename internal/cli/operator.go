@@ -17,8 +17,8 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		return command.Group("operator", "Inspect, replace and reconfigure running replicas",
-			reportCommand(), metricsCommand(), profileCommand(), replaceCommand(), upkeepCommand())
+		return command.Group("operator", "Inspect, pause, replace and reconfigure running replicas",
+			reportCommand(), metricsCommand(), profileCommand(), pauseCommand(), resumeCommand(), replaceCommand(), upkeepCommand())
 	})
 }
 

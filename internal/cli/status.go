@@ -55,6 +55,9 @@ func printStatus(w io.Writer, s *client.Status, all bool) {
 	} else {
 		fmt.Fprintf(table, "leader\t%s\nwitnesses\t%s\nmirrors\t%s\n", shown(s.Leader), s.Witnesses, s.Mirrors)
 	}
+	if s.Paused != nil {
+		fmt.Fprintf(table, "paused\t%s\n", s.Paused)
+	}
 	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tLAG\tNOTE")
 	for _, node := range s.Nodes {
 		if node.Kind == "witness" && node.Up && !all {

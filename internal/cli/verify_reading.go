@@ -41,6 +41,9 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 		return output(cmd, result, func(w io.Writer) {
 			for _, a := range answers {
 				fmt.Fprintf(w, "Proven: this was the whole answer to %q at checkpoint %s of %s, cosigned as of %s.\n", a.Request, a.Checkpoint, a.Registry, a.Cosigned)
+				if a.Warning != "" {
+					fmt.Fprintln(w, "WARNING:", a.Warning)
+				}
 				if a.LaterRecovery != 0 {
 					fmt.Fprintf(w, "The recovery that opened epoch %d came later. Its certificate says what it set aside.\n", a.LaterRecovery)
 				}

@@ -130,6 +130,7 @@ func (r *Replica) Status() api.Status {
 	}
 	if known := r.known.Load(); r.View() != nil {
 		s.Serving, s.Checkpoint, s.Cosigned = true, known.number(), known.chain.Current().ClaimedTime(known.note)
+		s.Paused = r.paused(s.Checkpoint.Epoch)
 	}
 	if trouble := r.trouble.Load(); trouble != nil {
 		s.Problem = *trouble

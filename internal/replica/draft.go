@@ -104,6 +104,9 @@ func (l *leader) admit(c logged, s submission) (place, error) {
 	if err := rules.Admit(l.txn, act, time.Now()); err != nil {
 		return place{}, l.blame(act, err)
 	}
+	if err := l.heldBack(act); err != nil {
+		return place{}, &fault{err, l.run, 1}
+	}
 	// This costs a multiplication for each key, so only an authorized change gets here.
 	if err := rules.CheckNewKeys(act.Op); err != nil {
 		return place{}, &fault{err, l.run, 1}

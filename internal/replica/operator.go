@@ -48,6 +48,13 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 		}
 		return l.raft.Replace(change.Old, change.New)
 	})))
+	mux.Handle("POST "+operator.PathPause, g.ForOperators(r.atLeader(func(ctx context.Context, l *leader, body []byte) error {
+		var request operator.Pausing
+		if err := json.Unmarshal(body, &request); err != nil {
+			return err
+		}
+		return l.setPause(ctx, request)
+	})))
 	mux.Handle("POST "+operator.PathUpkeep, g.ForOperators(r.atLeader(func(ctx context.Context, l *leader, body []byte) error {
 		record, err := trust.ParseRecord(body)
 		if err != nil {

@@ -30,6 +30,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/direct"
@@ -101,7 +102,9 @@ type Replica struct {
 	view      atomic.Pointer[server.View]
 	published atomic.Pointer[publication]
 	serving   atomic.Bool
-	trouble   atomic.Pointer[string] // why the line cannot advance, if it cannot
+	trouble   atomic.Pointer[string]      // why the line cannot advance, if it cannot
+	fence     atomic.Pointer[trust.Fence] // see fenceOf
+	pause     atomic.Pointer[api.Pause]   // see paused
 
 	node   atomic.Pointer[consensus.Node]
 	leader atomic.Pointer[leader]
@@ -185,6 +188,7 @@ func openReplica(cfg Config) (*Replica, error) {
 
 // takePart loads the state, then follows or leads until ctx ends.
 func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
+	r.loadFence()
 	if err := r.boot(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -208,6 +212,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { return r.keepUp(working) })
 	tasks.Go(func() error { r.keepPersisting(working); return nil })
 	tasks.Go(func() error { r.serveOnceCurrent(working); return nil })
+	tasks.Go(func() error { r.watchForFence(working); return nil })
 	tasks.Go(func() error { r.keepWarm(working); return nil })
 	tasks.Go(func() error { r.repairQuarantine(working); return nil })
 	tasks.Go(func() error { r.keepSnapshots(working); return nil })

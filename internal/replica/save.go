@@ -49,7 +49,7 @@ func (r *Replica) publish(l line) error {
 	}
 	r.view.Store(&server.View{
 		Epoch: p.epoch().Number, Tree: tlog.Tree{N: int64(p.size()), Hash: p.tree.Root}, Checkpoint: p.note.Bytes(),
-		Seal: entry.Seal(p.state.Root()), SealProof: proof, State: p.state, Chain: p.chain,
+		Seal: entry.Seal(p.state.Root()), SealProof: proof, State: p.state, Chain: p.chain, Fence: r.fenceOf(p.epoch()),
 	})
 	if old := r.known.Swap(&cosigned{p.note, p.chain}); old.chain.Current().Number != p.epoch().Number {
 		r.meetPeers(p.chain)

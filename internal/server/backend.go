@@ -28,6 +28,8 @@ type View struct {
 	State *state.State
 	// Chain holds the epoch records up to Epoch.
 	Chain *trust.Chain
+	// Fence is the trustees' order that closed Epoch, verified, or nil.
+	Fence *trust.Fence
 }
 
 // A Submission is a change with the documents that it needs. The server has

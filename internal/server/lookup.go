@@ -39,6 +39,7 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
+	v.markFenced(ctx)
 	if format := ctx.QueryArgs().Peek("format"); len(format) > 0 {
 		return OnCore(ctx.Conn(), func() error { return s.lookupAs(ctx, string(format), v, q) })
 	}
@@ -74,7 +75,11 @@ func (s *Server) lookupAs(ctx *fasthttp.RequestCtx, format string, v *Served, q 
 		if err != nil {
 			return err
 		}
-		return writeJSON(ctx, api.ReadableAnswer{Checkpoint: v.Number, Cosigned: v.Cosigned.UTC(), Answer: answer, Proof: v.State.AppendProof(nil, q)})
+		reply := api.ReadableAnswer{Checkpoint: v.Number, Cosigned: v.Cosigned.UTC(), Answer: answer, Proof: v.State.AppendProof(nil, q)}
+		if v.Fence != nil {
+			reply.Warning = v.Fence.Warning()
+		}
+		return writeJSON(ctx, reply)
 	}
 	return failure(api.CodeBadRequest, "format=%q is unknown; use json or receipt, or leave it out", format)
 }
@@ -86,6 +91,7 @@ func (s *Server) lookups(ctx *fasthttp.RequestCtx) error {
 		if err != nil {
 			return err
 		}
+		v.markFenced(ctx)
 		return OnCore(ctx.Conn(), func() error {
 			queries, err := parseQueries(body)
 			if err != nil {

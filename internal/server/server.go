@@ -88,6 +88,7 @@ func New(backend Backend, config Config) *Server {
 		api.PathHead:        {fasthttp.MethodGet, s.head},
 		api.PathConsistency: {fasthttp.MethodGet, s.consistency},
 		api.PathEpochs:      {fasthttp.MethodGet, s.epochs},
+		api.PathFence:       {fasthttp.MethodGet, s.fence},
 		api.PathEntry:       {fasthttp.MethodGet, s.entry},
 		api.PathHistory:     {fasthttp.MethodGet, s.history},
 		api.PathSubmit:      {fasthttp.MethodPost, s.submit},

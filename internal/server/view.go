@@ -81,7 +81,9 @@ func (h *heads) add(view *View) (*Served, error) {
 	v := &Served{View: view, Number: trust.NumberOf(signed.Checkpoint), Cosigned: epoch.ClaimedTime(signed), signed: signed}
 	v.number = v.Number.String()
 	v.header = api.AppendAnswerHeader(nil, v.Number, v.Cosigned.Unix())
-	v.head = sync.OnceValue(func() *reading.Head { return reading.NewHead(v.Chain.Name(), v.Cosigned, *v.Receipt("", nil), v.State) })
+	v.head = sync.OnceValue(func() *reading.Head {
+		return reading.NewHead(v.Chain.Name(), v.Cosigned, *v.Receipt("", nil), v.State, v.Fence)
+	})
 	encoded, err := json.Marshal(api.Head{Checkpoint: signed, Seal: view.Seal, SealProof: view.SealProof})
 	if err != nil {
 		return nil, err

@@ -1,5 +1,5 @@
 // Package operator is the calls that an operator makes on a replica's private
-// listener. Any replica passes a replacement or an upkeep record on to the leader.
+// listener. Any replica passes a replacement, a pause or an upkeep record on to the leader.
 package operator
 
 import (
@@ -19,6 +19,7 @@ const (
 	PathReport  = "/operator/report"  // returns a Report
 	PathReplace = "/operator/replace" // takes a Replacement
 	PathUpkeep  = "/operator/upkeep"  // takes a signed upkeep record
+	PathPause   = "/operator/pause"   // takes a Pausing
 	PathRules   = "/operator/rules"   // takes a version of the rules, and fails unless every replica knows it
 	PathMetrics = "/operator/metrics" // returns Prometheus text
 	PathProfile = "/operator/profile" // returns a CPU profile, of ?seconds=
@@ -43,6 +44,15 @@ type Report struct {
 type Replacement struct {
 	Old sig.PublicKey `json:"old"`
 	New peer.Member   `json:"new"`
+}
+
+// MaxReason is the most bytes in the reason for a pause.
+const MaxReason = 200
+
+// A Pausing pauses or resumes transfers.
+type Pausing struct {
+	Paused bool   `json:"paused"`
+	Reason string `json:"reason,omitempty"`
 }
 
 // A Client makes the calls on one replica.
@@ -72,9 +82,18 @@ func (c *Client) AllKnowRules(ctx context.Context, version uint32) error {
 
 // Replace returns once the replacement is committed. Repeating it is harmless.
 func (c *Client) Replace(ctx context.Context, r Replacement) error {
-	body, err := json.Marshal(r)
+	return c.send(ctx, PathReplace, r)
+}
+
+// Pause returns once the request is committed. Repeating it is harmless.
+func (c *Client) Pause(ctx context.Context, p Pausing) error {
+	return c.send(ctx, PathPause, p)
+}
+
+func (c *Client) send(ctx context.Context, path string, request any) error {
+	body, err := json.Marshal(request)
 	if err == nil {
-		_, err = c.Call(ctx, PathReplace, body)
+		_, err = c.Call(ctx, path, body)
 	}
 	return err
 }

@@ -35,6 +35,11 @@ func appendResponse(b []byte, r *reading.Reading) (_ []byte, status int) {
 	}
 	w.service(r.Service)
 	w.raw(`,{"title":"Checkpoint","description":["Proven at checkpoint `, r.Checkpoint, `, cosigned `, r.Cosigned, `."]}`)
+	if r.Warning != "" {
+		w.raw(`,{"title":"Registry Fenced"`)
+		w.lines("description", r.Warning)
+		w.raw("}")
+	}
 	if w.truncated { // NRO profile, 8
 		w.raw(`,{"title":"More Holdings","type":"object truncated due to excessive load",`,
 			`"description":["This is one page of what the holder holds. Every page but the last has a next link."]}`)

@@ -32,26 +32,32 @@ type Head struct {
 	Service Service
 	// Packed is the receipt for its seal and the proof of Service, compressed, in base64.
 	Packed string
+	// Warning is empty unless Packed also holds the order that fenced the checkpoint's epoch.
+	Warning string
 }
 
-func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *state.Answer, packed string) *Head {
-	return &Head{registry, n.String(), cosigned.UTC().Format(time.RFC3339), serviceOf(pool), packed}
+func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *state.Answer, packed string, fence *trust.Fence) *Head {
+	h := &Head{Registry: registry, Checkpoint: n.String(), Cosigned: cosigned.UTC().Format(time.RFC3339), Service: serviceOf(pool), Packed: packed}
+	if fence != nil {
+		h.Warning = fence.Warning()
+	}
+	return h
 }
 
-// NewHead packs the receipt for a checkpoint's seal. The state must be the sealed one.
-func NewHead(registry string, cosigned time.Time, seal receipt.Receipt, s *state.State) *Head {
+// NewHead packs the receipt for a checkpoint's seal. The state must be the sealed one, and fence may be nil.
+func NewHead(registry string, cosigned time.Time, seal receipt.Receipt, s *state.State, fence *trust.Fence) *Head {
 	// Apart from the receipt, where they would be base64, the records compress well.
-	records := trust.Bundle{Records: seal.Records}.Marshal()
+	records := trust.Bundle{Records: seal.Records, Fence: fence}.Marshal()
 	seal.Records = nil
 	pool, _ := s.Lookup(serviceQuery) // a malformed state fails the verifier too
 	file := codec.AppendBytes(codec.AppendBytes(nil, seal.Marshal()), s.AppendProof(nil, serviceQuery))
-	packed := pack(file, nil)
+	packed := pack(file, trust.Bundle{Fence: fence}.Marshal())
 	if len(records) > 0 && len(records) < maxUnpacked/2 {
 		if whole := pack(file, records); len(whole) <= len(packed)+maxRecords {
 			packed = whole
 		}
 	}
-	return newHead(registry, trust.NumberOf(seal.Checkpoint.Checkpoint), cosigned, pool, packed)
+	return newHead(registry, trust.NumberOf(seal.Checkpoint.Checkpoint), cosigned, pool, packed, fence)
 }
 
 func pack(file, records []byte) string {
@@ -64,7 +70,7 @@ func pack(file, records []byte) string {
 }
 
 func openHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, err error) {
-	seal, serviceProof, err := unpack(packed)
+	seal, serviceProof, fence, err := unpack(packed)
 	if err != nil {
 		return nil, root, err
 	}
@@ -78,27 +84,46 @@ func openHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, err er
 	if root, err = receipt.StateRoot(seal.Checkpoint.Tree, seal.Entry, seal.Proof); err != nil {
 		return nil, root, err
 	}
+	if err := checkFence(chain, seal, fence); err != nil {
+		return nil, root, err
+	}
 	pool, err := state.Verify(root, serviceQuery, serviceProof)
-	return newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed), root, err
+	return newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed, fence), root, err
 }
 
-func unpack(packed string) (seal *receipt.Receipt, serviceProof []byte, err error) {
+// checkFence accepts no order, or one that closed the epoch of a verified seal.
+func checkFence(chain *trust.Chain, seal *receipt.Receipt, fence *trust.Fence) error {
+	if fence == nil {
+		return nil
+	}
+	chain, err := chain.Extend(seal.Records...)
+	if err != nil {
+		return err
+	}
+	epoch, err := chain.EpochOf(seal.Checkpoint.Origin)
+	if err != nil {
+		return err
+	}
+	return epoch.CheckFence(fence)
+}
+
+func unpack(packed string) (seal *receipt.Receipt, serviceProof []byte, fence *trust.Fence, err error) {
 	_, b, err := decode(packed, headVersion)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if b, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(b)), maxUnpacked)); err != nil {
-		return nil, nil, fmt.Errorf("its proof is damaged: %w", err)
+		return nil, nil, nil, fmt.Errorf("its proof is damaged: %w", err)
 	}
 	r := codec.NewReader(b)
 	seal, err = receipt.Parse(r.Bytes())
 	serviceProof = r.Bytes()
 	if err != nil || r.Len() == 0 {
-		return seal, serviceProof, err
+		return seal, serviceProof, nil, err
 	}
 	bundle, err := trust.ParseBundle(r.Rest())
 	seal.Records = bundle.Records
-	return seal, serviceProof, err
+	return seal, serviceProof, bundle.Fence, err
 }
 
 // Proven is what a saved answer was found to prove.
@@ -109,11 +134,13 @@ type Proven struct {
 	Request    string `json:"request"`
 	// LaterRecovery is the epoch of a later recovery that the verifier knows of, or 0.
 	LaterRecovery uint64 `json:"later_recovery,omitempty"`
+	// Warning is set if the answer proves that its epoch was fenced.
+	Warning string `json:"warning,omitempty"`
 }
 
 // Proven describes a verifier's reading, once its answer has been compared.
 func (r *Reading) Proven(chain *trust.Chain) Proven {
-	p := Proven{Registry: r.Registry, Checkpoint: r.Checkpoint, Cosigned: r.Cosigned, Request: r.Request}
+	p := Proven{Registry: r.Registry, Checkpoint: r.Checkpoint, Cosigned: r.Cosigned, Request: r.Request, Warning: r.Warning}
 	n, _ := checkpoint.ParseNumber(r.Checkpoint) // newHead wrote it
 	for _, record := range chain.Records(n.Epoch) {
 		if record.Kind == trust.Recovery {

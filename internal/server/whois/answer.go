@@ -37,6 +37,9 @@ var errNotFound = fault{"101: no entries found", "That there are none is proven 
 func appendAnswer(b []byte, r *reading.Reading, q query) []byte {
 	p := printer{b: b, query: q, source: strings.ToUpper(r.Registry)}
 	p.raw(banner, r.Registry, "\n% Checkpoint ", r.Checkpoint, ", cosigned ", r.Cosigned, "\n\n")
+	if r.Warning != "" {
+		p.raw("% WARNING: ", r.Warning, "\n\n")
+	}
 	switch {
 	case q.fault.code != "":
 		p.b = appendError(p.b, q.fault)

@@ -162,11 +162,7 @@ func (w *worker) checkFence(ctx context.Context) {
 	}
 	w.fenceChecked = time.Now()
 	b, err := c.options.Client.Epochs(ctx, w.to, c.epoch.Number)
-	order := b.Fence
-	if len(b.Records) > 0 {
-		order = b.Records[0].Fence
-	}
-	if err == nil && order != nil && c.epoch.CheckFence(order) == nil {
+	if order := b.FenceOf(c.epoch); err == nil && order != nil {
 		c.setFence(order)
 	}
 }

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/valyala/fasthttp"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/trust"
+)
+
+// A fenceClaim is the epoch that a replica last said was fenced, or 0.
+type fenceClaim struct{ epoch atomic.Uint64 }
+
+func (f *fenceClaim) note(resp *fasthttp.Response) {
+	if value := resp.Header.Peek(api.HeaderFenced); len(value) > 0 {
+		epoch, _ := strconv.ParseUint(string(value), 10, 64) // nonsense claims nothing
+		f.epoch.Store(epoch)
+	}
+}
+
+// fenceOf returns the order that closed head's epoch, if some replica has shown it.
+func (c *Client) fenceOf(head *Head) *trust.Fence {
+	if order := c.fence.Load(); order != nil && order.Epoch == head.Number.Epoch {
+		return order
+	}
+	return nil
+}
+
+// checkFenceClaim has a replica prove what it said of head's epoch. Only the trustees
+// can cast doubt on the registry, so a claim without their order is a bad reply.
+func (c *Client) checkFenceClaim(ctx context.Context, e *endpoint, head *Head) error {
+	epoch := head.Number.Epoch
+	if e.fenced.epoch.Load() != epoch || c.fenceOf(head) != nil {
+		return nil
+	}
+	err := e.get(ctx, fmt.Sprintf("%s?epoch=%d", api.PathFence, epoch), func(body []byte) error {
+		order, err := trust.ParseFence(append([]byte(nil), body...))
+		if err != nil {
+			return err
+		}
+		if err := head.chain.Epoch(epoch).CheckFence(order); err != nil {
+			return err
+		}
+		c.fence.Store(order)
+		return nil
+	})
+	if err != nil {
+		e.fenced.epoch.Store(0) // until it says so again
+		return fmt.Errorf("it says that epoch %d is fenced, and does not prove it: %w", epoch, err)
+	}
+	return nil
+}
