@@ -25,10 +25,11 @@ func QuarantinePath(dir string) string { return filepath.Join(dir, quarantineNam
 // PutQuarantine durably stores a recovery's verdicts, a verdict.List or Store,
 // from which replicas prove what it set aside.
 func PutQuarantine(dir string, verdicts io.WriterTo) error {
-	return writeQuarantine(QuarantinePath(dir), verdicts)
+	return WriteQuarantine(QuarantinePath(dir), verdicts)
 }
 
-func writeQuarantine(path string, verdicts io.WriterTo) error {
+// WriteQuarantine is PutQuarantine for a file of any name.
+func WriteQuarantine(path string, verdicts io.WriterTo) error {
 	return durable.Stream(path, 0o644, func(w io.Writer) error {
 		if _, err := w.Write(quarantineHeader); err != nil {
 			return err

@@ -36,7 +36,7 @@ func KeptQuarantinePath(dir string, root entry.Hash) string {
 
 // KeepQuarantine durably stores verdicts under their root.
 func KeepQuarantine(dir string, list *verdict.Store) error {
-	return writeQuarantine(KeptQuarantinePath(dir, list.Root()), list)
+	return WriteQuarantine(KeptQuarantinePath(dir, list.Root()), list)
 }
 
 // KeepsQuarantine reports whether dir keeps the verdicts with this root, intact.

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/server/rdap"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/whois"
+	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
@@ -21,6 +22,8 @@ func verifierOf(file []byte) func(*cobra.Command, hindsight, []byte) error {
 		return verifyReceipt
 	case receipt.IsFork(file):
 		return verifyFork
+	case notice.Is(file):
+		return verifyNotice
 	case whois.Is(file):
 		return verifyReading("whois", whois.Verify)
 	case rdap.Is(file):

@@ -188,6 +188,7 @@ func (m *Mirror) Run(ctx context.Context) {
 		m.archive.Maintain(ctx)
 	})
 	wg.Go(func() { m.keepVerdicts(ctx) })
+	wg.Go(func() { m.keepCertificates(ctx) })
 	client := cosign.NewClient(m.config.Dial)
 	defer client.Close()
 	if m.store.Relearn(ctx, client) == nil {

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/certificates"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/signers"
@@ -41,11 +42,13 @@ func (m *Mirror) Handler() http.Handler {
 	mux.Handle("POST "+addCosignedPath, m.storing(m.serveAddCosigned))
 	mux.Handle("POST "+addDocumentsPath, logKey.Require(m.storing(m.serveAddDocuments).ServeHTTP))
 	mux.Handle("POST "+addVerdictsPath, logKey.Require(m.storing(m.serveAddVerdicts).ServeHTTP))
+	mux.Handle("POST "+certificates.AddPath, logKey.Require(m.storing(m.serveAddCertificate).ServeHTTP))
 	mux.Handle("POST "+rewindPath, logKey.Require(m.storing(m.serveRewind).ServeHTTP))
 	mux.HandleFunc("POST "+addEntriesPath, func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
 	mux.HandleFunc("GET "+archive.WitnessedPath, m.archive.ServeWitnessed)
+	mux.Handle("GET "+certificates.Path, certificates.Handler(m.config.Dir, m.store.Chain))
 	mux.Handle("/log/", held)
 	mux.Handle("/archive/", held)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -112,6 +112,7 @@ func (r *recovery) finish(c *certificate.Certificate) (err error) {
 	if r.Verified, err = c.VerifyApart(r.Chain, nil); err != nil {
 		return err
 	}
+	r.certificate = c
 	if _, err := os.Stat(r.path(partialSeed)); !errors.Is(err, fs.ErrNotExist) {
 		if err := durable.Rename(r.path(partialSeed), r.path(audit.SeedDir)); err != nil {
 			return err

@@ -95,6 +95,8 @@ type recovery struct {
 	Options
 	Outcome
 	sender *delivery.Sender
+	// certificate is set once the recovery is complete.
+	certificate *certificate.Certificate
 	// examined is this run's audit, if it has led to a seed.
 	examined *audit.Result
 }
@@ -130,6 +132,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		return &r.Outcome, err
 	}
 	r.Undelivered = r.sender.Finish(ctx, r.path(audit.SeedDir), r.Record.StateRoot)
+	r.shareCertificate(ctx)
 	if err := r.finishDocuments(ctx); err != nil {
 		return &r.Outcome, fmt.Errorf("the seed is ready, but the report on documents is not final, so run the same command again: %w", err)
 	}

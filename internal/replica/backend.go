@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/certificates"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/server"
@@ -44,6 +45,7 @@ func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
 	srv.HandleDisk("/log/", files)
 	srv.HandleStored(archive.LogDir(r.archive.Dir))
 	srv.HandleDisk("/archive/", files)
+	srv.HandleDisk(certificates.Path, certificates.Handler(r.cfg.Dir, r.knownChain))
 	return srv.Serve(ctx, r.cfg.Public)
 }
 

@@ -1,0 +1,108 @@
+package certificates
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+// Fetch returns the first valid certificate of an epoch that any of the nodes sends.
+// Its verdicts are unlisted, and their count is unchecked.
+func Fetch(ctx context.Context, chain *trust.Chain, epoch uint64, nodes []string) (*certificate.Certificate, *certificate.Verified, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		c   *certificate.Certificate
+		v   *certificate.Verified
+		err error
+	}
+	replies := make(chan reply, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			c, v, err := fetchFrom(ctx, chain, epoch, node)
+			if err != nil {
+				err = fmt.Errorf("%s: %w", node, err)
+			}
+			replies <- reply{c, v, err}
+		}()
+	}
+	failures := []error{fmt.Errorf("no replica or mirror has sent the certificate of epoch %d", epoch)}
+	for range nodes {
+		r := <-replies
+		if r.err == nil {
+			return r.c, r.v, nil
+		}
+		failures = append(failures, r.err)
+	}
+	return nil, nil, errors.Join(failures...)
+}
+
+func fetchFrom(ctx context.Context, chain *trust.Chain, epoch uint64, node string) (*certificate.Certificate, *certificate.Verified, error) {
+	file, err := archive.NewRemote(node, nil, nil).Get(ctx, fmt.Sprint(Path, epoch), maxBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, v, err := check(chain, file)
+	if err == nil && v.Record.Epoch != epoch {
+		err = fmt.Errorf("it sent that of epoch %d", v.Record.Epoch)
+	}
+	return c, v, err
+}
+
+// Verdicts returns a recovery's verdicts from any of the nodes. A long list overflows into the directory scratch.
+func Verdicts(ctx context.Context, recovery *trust.Record, nodes []string, scratch string) (*verdict.Store, error) {
+	list, unread := archive.FindQuarantine(ctx, nodes, recovery.QuarantineRoot, recovery.Head.Size, scratch)
+	if list != nil {
+		return list, nil
+	}
+	failures := []error{fmt.Errorf("no replica or mirror has sent the verdicts of epoch %d", recovery.Epoch)}
+	for node, err := range unread {
+		failures = append(failures, fmt.Errorf("%s: %w", node, err))
+	}
+	return nil, errors.Join(failures...)
+}
+
+// Publish sends a certificate to the mirrors of chain's newest epoch, whose log key is
+// key. Every other node fetches it from them. It returns the names of those that took it, and why the others did not.
+func Publish(ctx context.Context, chain *trust.Chain, c *certificate.Certificate, key *sig.PrivateKey) (took []string, err error) {
+	file, err := Apart(c)
+	if err != nil {
+		return nil, err
+	}
+	mirrors := chain.Current().Config.Mirrors.Members
+	failures := make([]error, len(mirrors))
+	var wg sync.WaitGroup
+	for i, m := range mirrors {
+		wg.Go(func() { _, failures[i] = archive.NewRemote(m.URL, key, nil).Post(ctx, AddPath, file) })
+	}
+	wg.Wait()
+	for i, m := range mirrors {
+		if failures[i] == nil {
+			took = append(took, m.Name)
+		} else {
+			failures[i] = fmt.Errorf("%s: %w", m.Name, failures[i])
+		}
+	}
+	return took, errors.Join(failures...)
+}
+
+// Follow extends chain with as many good records as a node has.
+func Follow(ctx context.Context, chain *trust.Chain, node string) *trust.Chain {
+	held, err := archive.OpenCopy(ctx, node, nil)
+	if err != nil {
+		return chain
+	}
+	for _, file := range held.Records() {
+		if record, err := trust.ParseRecord(file); err == nil {
+			chain, _ = chain.Salvage(record) // a bad record adds nothing
+		}
+	}
+	return chain
+}

@@ -1,0 +1,171 @@
+// Package notices writes, from a finished recovery, a notice for each holder that it affects.
+package notices
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/verdict"
+)
+
+// maxUndone is the most changes of its holder's that one notice lists.
+const maxUndone = 10_000
+
+// A Recovery is a finished one, with all that its notices are made from.
+type Recovery struct {
+	*certificate.Verified
+	bare     *certificate.Certificate
+	verdicts *history.Quarantine
+	state    *state.State
+	tree     *stitch.Tree
+	reader   *stitch.Reader
+	// earlier holds the indexes of the verdicts that an earlier recovery's notices told of.
+	earlier map[uint64]bool
+}
+
+// A Letter is one holder's notice, with the changes that it offers for signing.
+type Letter struct {
+	*notice.Notice
+	File   []byte
+	Drafts []*entry.Change
+}
+
+// a tally is what one pass over the verdicts finds.
+type tally struct {
+	undone map[entry.HolderID][]uint64
+	more   map[entry.HolderID]bool
+	// forgers are the keys that signed an unauthorized change.
+	forgers map[sig.PublicKey]bool
+}
+
+// Write calls send with each affected holder's letter, in order of id. It has checked each as its reader will.
+func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
+	t, err := r.count(ctx)
+	if err != nil {
+		return err
+	}
+	drafted, err := r.redraft(t)
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(t.undone), func(a, b entry.HolderID) int { return slices.Compare(a[:], b[:]) }) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		letter, err := r.letter(id, t, drafted)
+		if err != nil {
+			return fmt.Errorf("the notice for holder %s: %w", id, err)
+		}
+		if err := send(letter); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Recovery) count(ctx context.Context) (*tally, error) {
+	t := &tally{map[entry.HolderID][]uint64{}, map[entry.HolderID]bool{}, map[sig.PublicKey]bool{}}
+	for v := range r.verdicts.All() {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if r.earlier[v.Index] {
+			continue
+		}
+		change, err := r.change(v.Index)
+		if err != nil {
+			return nil, err
+		}
+		if change != nil {
+			t.add(change, &v)
+		}
+	}
+	removal := entry.Stamp{Seen: r.Record.Head.Size}
+	for id := range r.state.Holders() {
+		for _, theft := range r.Record.Ruling.Stolen {
+			if c := r.state.Contact(id, theft.Key); !c.Live && c.Floor == removal && t.undone[id] == nil {
+				t.undone[id] = []uint64{}
+			}
+		}
+	}
+	return t, r.verdicts.Err()
+}
+
+func (t *tally) add(change *entry.Change, v *verdict.Verdict) {
+	for _, id := range change.Parties() {
+		list := t.undone[id]
+		if len(list) == maxUndone {
+			t.more[id] = true
+		} else if len(list) == 0 || list[len(list)-1] != v.Index { // a change may name a holder twice
+			t.undone[id] = append(list, v.Index)
+		}
+	}
+	if v.Class == verdict.Unauthorized {
+		for _, key := range signers.Of(change) {
+			t.forgers[key] = true
+		}
+	}
+}
+
+// change returns nil for an entry that is no change, or that the trustees gave up.
+func (r *Recovery) change(index uint64) (*entry.Change, error) {
+	logged := r.reader.Entry(index)
+	if logged == nil && !r.isLost(index) {
+		return nil, fmt.Errorf("no source holds entry %d any more: name a copy of the log with --source", index)
+	}
+	change, _ := entry.ParseChange(logged) // junk names no holder
+	return change, nil
+}
+
+func (r *Recovery) isLost(index uint64) bool {
+	for _, record := range r.Chain.Records(1) {
+		for _, hole := range record.Lost {
+			if hole.First <= index && index < hole.End {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *Recovery) letter(id entry.HolderID, t *tally, drafted map[uint64][]*entry.Change) (_ *Letter, err error) {
+	f := &notice.File{Format: notice.Format, Holder: id, Certificate: r.bare, Roster: r.state.ProveRoster(id), More: t.more[id]}
+	letter, needed := new(Letter), map[uint64]bool{}
+	need := func(index uint64) (*history.Item, error) {
+		if r.isLost(index) {
+			return nil, nil
+		}
+		needed[index] = true
+		return &history.Item{Index: index, Verdict: r.verdicts.Find(index)}, nil
+	}
+	for _, index := range t.undone[id] {
+		needed[index] = true
+		_, _ = history.FindCauses(r.verdicts.Find(index), need) // need never fails
+		if drafts := drafted[index]; drafts != nil {
+			f.Drafted, letter.Drafts = append(f.Drafted, index), append(letter.Drafts, drafts...)
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(needed)) {
+		proof, err := merkle.ProveInclusion(r.tree, index, r.tree.Size())
+		if err != nil {
+			return nil, fmt.Errorf("proving entry %d: %w", index, err)
+		}
+		f.Entries = append(f.Entries, history.Logged{Index: index, Entry: r.reader.Entry(index), Proof: proof, Quarantine: r.verdicts.Around(index)})
+	}
+	if letter.Notice, err = f.Check(r.Verified); err != nil {
+		return nil, err
+	}
+	letter.File, err = f.Marshal()
+	return letter, err
+}

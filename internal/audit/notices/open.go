@@ -1,0 +1,68 @@
+package notices
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// Open reads the recovery whose certificate is c, from the directory that it was made
+// in. sources are further copies of the log.
+func Open(ctx context.Context, dir string, c *certificate.Certificate, sources []string) (*Recovery, error) {
+	findings, err := audit.ReadFindings(dir)
+	if err != nil {
+		return nil, err
+	}
+	seed := filepath.Join(dir, audit.SeedDir)
+	records := archive.ReadRecords(seed)
+	if len(records) == 0 {
+		return nil, fmt.Errorf("%s is gone, and notices need its state: run the same cadastre recover again, which writes it anew", seed)
+	}
+	// The seed's founding record is taken on trust. Each reader checks a notice with its own.
+	founding, err := trust.Parse(records[0])
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", seed, err)
+	}
+	r := &Recovery{bare: c.WithoutVerdicts(), earlier: map[uint64]bool{}}
+	if r.Verified, err = r.bare.VerifyRecord(founding); err != nil {
+		return nil, err
+	}
+	r.verdicts = &history.Quarantine{Store: archive.LoadQuarantine(archive.QuarantinePath(seed), os.TempDir(), r.Record.QuarantineRoot)}
+	r.state, err = readState(archive.StatePath(seed))
+	if err != nil || r.state.Root() != r.Record.StateRoot || r.verdicts.Root() != r.Record.QuarantineRoot {
+		return nil, errors.Join(fmt.Errorf("%s is damaged: run the same cadastre recover again, which writes it anew", seed), err)
+	}
+	for _, change := range findings.Quarantine {
+		if change.Earlier && findings.Head == r.Record.Head {
+			r.earlier[change.Index] = true
+		}
+	}
+	lost := provenlog.Lost(r.Chain.Records(0)...)
+	locations := slices.Concat(sources, findings.Locations, []string{seed}, archive.Nodes(r.Chain))
+	log := audit.Sources{Locations: locations}.OpenAround(ctx, lost).Prove(r.Record.Head, lost)
+	if log == nil {
+		return nil, errors.Join(ctx.Err(), fmt.Errorf("no source holds the %d recovered entries any more: name a copy of the log with --source", r.Record.Head.Size))
+	}
+	r.tree, r.reader = log.Tree, log.Tree.NewReader()
+	return r, nil
+}
+
+func readState(path string) (*state.State, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return state.ReadSnapshot(f)
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/verdict"
+)
+
+func verifyNotice(cmd *cobra.Command, known hindsight, file []byte) error {
+	n, err := notice.Verify(known.chain, file)
+	if err != nil {
+		return err
+	}
+	return output(cmd, struct {
+		Valid bool   `json:"valid"`
+		Kind  string `json:"kind"`
+		*notice.Notice
+	}{true, "notice", n}, func(w io.Writer) { printNotice(w, n) })
+}
+
+func printNotice(w io.Writer, n *notice.Notice) {
+	fmt.Fprintf(w, "A valid notice of the recovery that opened epoch %d of %s.\nIt is for holder %s", n.Epoch, n.Registry, n.Holder)
+	if n.Exists {
+		fmt.Fprintf(w, ", %q.\n", n.Handle)
+	} else {
+		fmt.Fprintln(w, ", which does NOT EXIST in the recovered registry.")
+	}
+	for _, key := range n.LostKeys {
+		fmt.Fprintf(w, "LOST KEY: the trustees ruled %s stolen, and it is no longer a contact.\n", key)
+	}
+	if n.Keyless {
+		fmt.Fprintln(w, "The recovered registry has too few keys for this holder to manage it. Ask the registry for an order that gives it one.")
+	}
+	for _, u := range n.Undone {
+		fmt.Fprintln(w)
+		printItem(w, u.Item)
+		fmt.Fprintf(w, "  why: %s\n", u.Verdict.Fault.Meaning())
+		for _, id := range u.Drafts {
+			fmt.Fprintf(w, "  TO SIGN AGAIN: the file that ends in .%s.change, whose change is %s\n", id.Short(), id)
+		}
+		if len(u.Drafts) == 0 {
+			fmt.Fprintf(w, "  %s\n", noDraft(u))
+		}
+	}
+	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.\nNot proven:")
+	for _, line := range n.NotProven {
+		fmt.Fprintln(w, "  -", line)
+	}
+}
+
+func noDraft(u notice.Undone) string {
+	switch {
+	case !u.Own:
+		return "No key that is now this holder's signed it. If it was yours all the same, make it afresh."
+	case u.Verdict.Class == verdict.Dependent:
+		return "This holder signed it, and no draft is offered: signing it again does not bring back what it relied on."
+	}
+	return "This holder signed it, and no draft is offered."
+}

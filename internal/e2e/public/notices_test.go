@@ -1,0 +1,136 @@
+package public
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/sig"
+)
+
+func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
+	t.Parallel()
+	r := newScene(site.FoundSmall(t))
+	r.Enrol(r.c, "BYSTANDER")
+	_, lostKey := r.Enrol(r.c, "CARE.LESS")
+	planted, sold := r.rob()
+	bought := r.do(&entry.Transfer{From: r.thief.id, To: r.buyer.id, Range: site.Block("100.71.0.0/17")}, r.thief.key, r.buyer.key, r.Registrar())
+	// The registrar's key is stolen from here on, which voids an honest allocation and the record in it.
+	block := site.Block("100.73.0.0/16")
+	allocated := r.Allocate(r.c, r.buyer.id, r.buyer.key, "100.73.0.0/16").Index
+	described := r.do(&entry.RecordOp{
+		Action: entry.CodeCreateRecord, Holder: r.buyer.id, Name: entry.Name{Range: block}, Addresses: block, Fields: entry.Fields{}.With("netname", "HONEST"),
+	}, r.buyer.key)
+	grabbed := r.Allocate(r.c, r.thief.id, r.thief.key, "100.74.0.0/16").Index
+	out := r.TempDir()
+	r.JSON(1, "notices", "--dir", r.TempDir(), "--out", out)
+	r.recover("--ruling", r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}, {"key": "%s", "from": %[2]d}]}`, r.Registrar().Public(), allocated, lostKey.Public())))
+	r.JSON(0, "notices", "--dir", r.AuditDir, "--out", out)
+
+	got, files := map[string]string{}, map[string]string{}
+	for _, path := range site.Must(filepath.Glob(filepath.Join(out, "*.notice"))) {
+		n := decode[notice.Notice](r.JSON(0, "verify", "--trust", r.Trust, path).All)
+		files[n.Handle], got[n.Handle] = path, fmt.Sprintf("lost %d keyless %t", len(n.LostKeys), n.Keyless)
+		for _, u := range n.Undone {
+			got[n.Handle] += fmt.Sprint(", ", u.Index)
+			for _, cause := range u.Causes {
+				got[n.Handle] += fmt.Sprint(" for ", cause.Index)
+			}
+			if len(u.Drafts) > 0 {
+				got[n.Handle] += " again"
+			}
+		}
+	}
+	want := map[string]string{
+		"VICTIM":      fmt.Sprintf("lost 0 keyless false, %d, %d for %[1]d", planted, sold),
+		"THIEF":       fmt.Sprintf("lost 0 keyless false, %d for %d, %d for %[2]d, %[4]d", sold, planted, bought, grabbed),
+		"BUYER":       fmt.Sprintf("lost 0 keyless false, %d for %d, %d again, %d for %[3]d again", bought, planted, allocated, described),
+		"POOL":        fmt.Sprintf("lost 1 keyless false, %d again, %d", allocated, grabbed),
+		"CARE.LESS": "lost 1 keyless true",
+	}
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Fatalf("the notices say\n%v, want\n%v", got, want)
+	}
+	r.says(0, []string{"verify", files["BUYER"]}, "TO SIGN AGAIN", fmt.Sprintf("root cause: entry %d,", planted))
+
+	for _, u := range decode[notice.Notice](r.JSON(0, "verify", "--trust", r.Trust, files["BUYER"]).All).Undone[1:] {
+		path := site.Must(filepath.Glob(filepath.Join(out, "BUYER-*."+u.Drafts[0].Short()+".change")))[0]
+		draft := site.Must(client.ParseChange(site.Must(os.ReadFile(path))))
+		draft.Sign(r.buyer.key)
+		if u.Index == allocated {
+			draft.Sign(site.Must(sig.ReadKeyFile(r.NewPoolKey)))
+		}
+		r.says(0, []string{"change", "submit", r.file("signed", draft.Marshal())})
+	}
+	r.says(0, []string{"lookup", "100.73.0.1"}, "BUYER", "HONEST")
+
+	victim, buyer := site.Must(os.ReadFile(files["VICTIM"])), decode[notice.File](site.Must(os.ReadFile(files["BUYER"])))
+	for name, alter := range map[string]func(*notice.File){
+		"another holder":           func(f *notice.File) { f.Holder = r.thief.id },
+		"another's keys":           func(f *notice.File) { f.Roster = buyer.Roster },
+		"a draft of the theft":     func(f *notice.File) { f.Drafted = []uint64{sold} },
+		"a draft of nothing":       func(f *notice.File) { f.Drafted = []uint64{sold + 1000} },
+		"another verdict":          func(f *notice.File) { f.Entries[1].Quarantine.Verdicts[0].ReliedOn[0]-- },
+		"no verdict":               func(f *notice.File) { f.Entries[0].Quarantine = nil },
+		"another entry":            func(f *notice.File) { f.Entries[0].Entry[40]++ },
+		"a repeated entry":         func(f *notice.File) { f.Entries = slices.Repeat(f.Entries, 2) },
+		"no entry":                 func(f *notice.File) { f.Entries = nil },
+		"no certificate":           func(f *notice.File) { f.Certificate = nil },
+		"an uncosigned checkpoint": func(f *notice.File) { f.Certificate.Checkpoint = site.Bare(f.Certificate.Checkpoint) },
+	} {
+		f := decode[notice.File](victim)
+		alter(&f)
+		if _, err := notice.Verify(r.Founding, site.Must(f.Marshal())); err == nil {
+			t.Errorf("a notice with %s is accepted", name)
+		}
+	}
+}
+
+func TestEveryNodeServesEachCertificate(t *testing.T) {
+	t.Parallel()
+	r := newScene(site.FoundSmall(t))
+	founding, out := r.file("trust", site.Must(os.ReadFile(r.Trust))), filepath.Join(r.TempDir(), "certificate")
+	r.says(1, []string{"certificate", "get", "--out", out}, "no certificate")
+	r.rob()
+	r.Check(r.Stop(r.Mirrors[2]))
+	r.recover()
+	first := site.Must(os.ReadFile(filepath.Join(r.AuditDir, "certificate")))
+	r.Check(r.Start(t.Context(), r.Mirrors[2]))
+
+	stolen := site.Must(sig.ReadKeyFile(r.NewPoolKey)).Public()
+	r.NewAttempt("second")
+	r.StopReplicas()
+	r.Recover(0, "--source", r.Replicas[0].Dir, "--ruling", r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": 1}]}`, stolen)))
+	r.Serve()
+	latest := filepath.Join(r.AuditDir, "certificate")
+	for want, more := range map[string][]string{string(first): {"--epoch", "2"}, string(site.Must(os.ReadFile(latest))): nil} {
+		r.JSON(0, append([]string{"certificate", "get", "--trust", founding, "--out", out}, more...)...)
+		if !bytes.Equal(site.Must(os.ReadFile(out)), []byte(want)) {
+			t.Errorf("with %v, the file is not the one that the recovery wrote", more)
+		}
+	}
+	for _, node := range slices.Concat(r.Mirrors, r.Replicas) {
+		for _, epoch := range []string{"2", "3"} {
+			for _, suffix := range []string{"", ".verdicts"} {
+				r.eventually(node.Name+" serves "+epoch+suffix, func() bool {
+					body, status := r.get(node.URL + "/certificates/" + epoch + suffix)
+					r.Check(os.WriteFile(out+suffix, body, 0o600))
+					return status == http.StatusOK
+				})
+			}
+			r.JSON(0, "verify", "--trust", founding, out)
+		}
+	}
+	liar := r.Mock("127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(first) })
+	r.says(0, []string{"certificate", "get", "--out", out, "--from", liar}, "epoch 3")
+	r.says(1, []string{"certificate", "publish", latest, "--log-key", r.NewPoolKey}, "no mirror took")
+	r.says(0, []string{"certificate", "publish", latest, "--log-key", r.NewLogKey})
+}

@@ -1,0 +1,32 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"meridian.example/cadastre/internal/archive/certificates"
+	"meridian.example/cadastre/internal/witness/gate"
+)
+
+func (m *Mirror) serveAddCertificate(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+	file, err := io.ReadAll(r.Body) // the guard has bounded it
+	if err != nil {
+		return nil, err
+	}
+	err = certificates.Put(m.config.Dir, m.store.Chain(), file)
+	if errors.Is(err, certificates.ErrInvalid) {
+		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
+	}
+	return nil, err
+}
+
+func (m *Mirror) keepCertificates(ctx context.Context) {
+	peers := func() []string {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return m.peers()
+	}
+	certificates.Keep(ctx, m.config.Dir, m.store.Chain, peers, m.config.Logger)
+}

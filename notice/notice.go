@@ -1,0 +1,204 @@
+// Package notice is what one holder is told after a recovery, in a file that anyone
+// with the trust file can check offline. docs/members.md describes it.
+//
+// The file holds evidence and no prose. Every statement is worked out from it by
+// Verify, so none can be made that the trustees' signed roots do not bear out.
+//
+// This package does no I/O and reads no clock.
+package notice
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	formatKind = "cadastre notice "
+	// Format is the value of a notice's "format" key.
+	Format = formatKind + "1"
+)
+
+// A File is a notice, unchecked.
+type File struct {
+	Format string         `json:"format"`
+	Holder entry.HolderID `json:"holder"`
+	// Certificate is the recovery's, without its verdicts or their count.
+	Certificate *certificate.Certificate `json:"certificate"`
+	// Roster proves the holder's keys in the recovered state.
+	Roster []byte `json:"roster"`
+	// Entries are the holder's changes that were set aside, and those that they
+	// relied on, in order of index. Their proofs are to the recovery's head.
+	Entries []history.Logged `json:"entries"`
+	// Drafted are the indexes of those that the writer found could stand if signed again.
+	Drafted []uint64 `json:"drafted,omitempty"`
+	// More says that the writer left changes out, since there were too many.
+	More bool `json:"more,omitempty"`
+}
+
+// Marshal returns the notice's file.
+func (f *File) Marshal() ([]byte, error) {
+	b, err := json.Marshal(f)
+	return append(b, '\n'), err
+}
+
+// Is reports whether b claims to be a notice, of any version.
+func Is(b []byte) bool { return strings.HasPrefix(codec.FormatOf(b), formatKind) }
+
+// A Notice is what a file was found to prove.
+type Notice struct {
+	Registry string `json:"registry"`
+	// Epoch is the one that the recovery opened.
+	Epoch  uint64         `json:"epoch"`
+	Holder entry.HolderID `json:"holder"`
+	// Exists is false for a holder whose enrolment was set aside. It then has no Handle.
+	Exists bool   `json:"exists"`
+	Handle string `json:"handle,omitempty"`
+	// LostKeys are the contacts that this recovery removed as stolen. Keyless says that
+	// too few are left to manage the holder, or that it never had enough.
+	LostKeys []sig.PublicKey `json:"lost_keys"`
+	Keyless  bool            `json:"keyless"`
+	Undone   []Undone        `json:"undone"`
+
+	NotProven []string `json:"not_proven"`
+}
+
+// Undone is a change that names the holder, and that was set aside.
+type Undone struct {
+	history.Item
+	// Own says that a key which is still the holder's contact signed it.
+	Own bool `json:"own"`
+	// Drafts are the IDs of the changes that would do it again, if the writer offered any.
+	Drafts []entry.ID `json:"drafts,omitempty"`
+}
+
+// Verify checks a notice against the chain from a trust file.
+func Verify(trusted *trust.Chain, b []byte) (*Notice, error) {
+	var f File
+	if err := codec.VersionedJSON(b, Format, &f); err != nil {
+		return nil, fmt.Errorf("reading the notice: %w", err)
+	}
+	if f.Certificate == nil {
+		return nil, errors.New("malformed notice: it has no certificate")
+	}
+	v, err := f.Certificate.VerifyRecord(trusted)
+	if err != nil {
+		return nil, err
+	}
+	n, err := f.Check(v)
+	if err != nil {
+		return nil, fmt.Errorf("the notice is not valid: %w", err)
+	}
+	if later := history.LatestRecovery(trusted, trusted.Current().Number); later != nil && later.Epoch > n.Epoch {
+		n.NotProven = append(n.NotProven, fmt.Sprintf("What the LATER recovery, of epoch %d, set aside. These drafts can no longer be saved.", later.Epoch))
+	}
+	return n, nil
+}
+
+// Check is Verify for a file whose certificate is known to prove v.
+func (f *File) Check(v *certificate.Verified) (*Notice, error) {
+	roster, err := state.VerifyRoster(v.Record.StateRoot, f.Holder, f.Roster)
+	if err != nil {
+		return nil, fmt.Errorf("the holder's keys are not proven: %w", err)
+	}
+	n := &Notice{
+		Registry: v.Chain.Name(), Epoch: v.Record.Epoch, Holder: f.Holder, Exists: roster.Exists, Handle: roster.Holder.Handle(),
+		LostKeys: lostKeys(v.Record, roster), Keyless: isKeyless(roster), Undone: []Undone{}, NotProven: f.caveats(v),
+	}
+	items := map[uint64]*history.Item{}
+	for i, logged := range f.Entries {
+		if i > 0 && logged.Index <= f.Entries[i-1].Index {
+			return nil, fmt.Errorf("entry %d is out of order", logged.Index)
+		}
+		item, err := logged.Check(v.Chain, v.Record.Epoch, v.Record.Head, history.Subject{Holder: f.Holder})
+		if err != nil {
+			return nil, err
+		}
+		if item.Verdict == nil || item.Change == nil {
+			return nil, fmt.Errorf("entry %d is not proven to be a change that was set aside", logged.Index)
+		}
+		items[item.Index] = &item
+		if slices.Contains(item.Change.Parties(), f.Holder) {
+			own := slices.ContainsFunc(item.Signers, func(key sig.PublicKey) bool { return roster.Live[key].Live })
+			n.Undone = append(n.Undone, Undone{Item: item, Own: own})
+		}
+	}
+	if len(n.Undone) == 0 && len(n.LostKeys) == 0 {
+		return nil, errors.New("it shows nothing that happened to its holder")
+	}
+	for i := range n.Undone { // links lead only backwards, so every item is there by now
+		u := &n.Undone[i]
+		u.Causes, _ = history.FindCauses(u.Verdict, func(index uint64) (*history.Item, error) { return items[index], nil })
+	}
+	return n, n.addDrafts(v, f.Drafted)
+}
+
+func (n *Notice) addDrafts(v *certificate.Verified, drafted []uint64) error {
+	for i := range n.Undone {
+		u := &n.Undone[i]
+		if len(drafted) == 0 || drafted[0] != u.Index {
+			continue
+		}
+		for _, draft := range Redraft(v, u.Change, u.Verdict) {
+			u.Drafts = append(u.Drafts, draft.ID())
+		}
+		// Otherwise a notice could ask a victim to sign its own robbery.
+		if len(u.Drafts) == 0 || !u.Own && n.Holder != entry.Pool {
+			break
+		}
+		drafted = drafted[1:]
+	}
+	if len(drafted) > 0 {
+		return fmt.Errorf("it offers a draft of entry %d, which is not an innocent change that the holder signed", drafted[0])
+	}
+	return nil
+}
+
+func lostKeys(recovery *trust.Record, roster *state.Roster) []sig.PublicKey {
+	lost := []sig.PublicKey{}
+	for _, theft := range recovery.Ruling.Stolen {
+		// No logged change can leave this floor, since none has seen the head.
+		if c, removed := roster.Removed[theft.Key]; removed && c.Floor == (entry.Stamp{Seen: recovery.Head.Size}) {
+			lost = append(lost, theft.Key)
+		}
+	}
+	return lost
+}
+
+func isKeyless(roster *state.Roster) bool {
+	managers := 0
+	for _, c := range roster.Live {
+		if c.Roles&entry.RoleManage != 0 {
+			managers++
+		}
+	}
+	return roster.Exists && managers < roster.Holder.Need(entry.RoleManage)
+}
+
+func (f *File) caveats(v *certificate.Verified) []string {
+	lines := []string{
+		"That the list of changes is complete. Compare it with cadastre history, or cadastre watch --from 0.",
+		"That the verdicts follow from the log. The trustees signed them, and cadastre verify --log checks a certificate's.",
+		"That a ruling is just, or who was behind any key. That is the trustees' judgement.",
+	}
+	if f.More {
+		lines[0] = "What else was undone. The writer says that there were too many changes to list: use cadastre history --all."
+	}
+	if len(f.Drafted) > 0 {
+		lines = append(lines, "That a draft will be admitted, or is still wanted. Read it with cadastre change show before you sign.")
+	}
+	if v.Record.GivesUp() {
+		lines = append(lines, "What was in the entries that this recovery GAVE UP. Check that your recent changes are still there.")
+	}
+	return lines
+}
