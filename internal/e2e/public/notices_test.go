@@ -50,10 +50,10 @@ func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
 		}
 	}
 	want := map[string]string{
-		"VICTIM":      fmt.Sprintf("lost 0 keyless false, %d, %d for %[1]d", planted, sold),
-		"THIEF":       fmt.Sprintf("lost 0 keyless false, %d for %d, %d for %[2]d, %[4]d", sold, planted, bought, grabbed),
-		"BUYER":       fmt.Sprintf("lost 0 keyless false, %d for %d, %d again, %d for %[3]d again", bought, planted, allocated, described),
-		"POOL":        fmt.Sprintf("lost 1 keyless false, %d again, %d", allocated, grabbed),
+		"VICTIM":    fmt.Sprintf("lost 0 keyless false, %d, %d for %[1]d", planted, sold),
+		"THIEF":     fmt.Sprintf("lost 0 keyless false, %d for %d, %d for %[2]d, %[4]d", sold, planted, bought, grabbed),
+		"BUYER":     fmt.Sprintf("lost 0 keyless false, %d for %d, %d again, %d for %[3]d again", bought, planted, allocated, described),
+		"POOL":      fmt.Sprintf("lost 1 keyless false, %d again, %d", allocated, grabbed),
 		"CARE.LESS": "lost 1 keyless true",
 	}
 	if fmt.Sprint(got) != fmt.Sprint(want) {
