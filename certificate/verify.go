@@ -91,7 +91,8 @@ func (c *Certificate) verify(trusted *trust.Chain) (*Verified, error) {
 
 func (c *Certificate) checkVerdicts(v *Verified, apart io.Reader) (err error) {
 	root := c.Quarantine.Root()
-	switch v.Quarantined = len(c.Quarantine); {
+	v.Quarantined = len(c.Quarantine)
+	switch {
 	case c.Unlisted > 0 && apart == nil:
 		v.Quarantined = c.Unlisted
 		return nil

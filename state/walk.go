@@ -57,7 +57,8 @@ func (w *walker) check(at number.Range, b bucket) (holding item) {
 	var previous item
 	for first := true; (first || len(b) > 0) && w.err == nil; first = false {
 		var it item
-		switch it, b = b.cut(); {
+		it, b = b.cut()
+		switch {
 		case len(it.body) == 0 || !first && previous.Compare(it.Name) >= 0:
 			w.fail("the bucket of %s is malformed", at)
 		case !at.Contains(it.Range) || it.Range.CommonBits() != at.CommonBits():

@@ -66,7 +66,8 @@ func (j *Judge) Proves(s *Skip) rules.Fault {
 
 func (j *Judge) classify(s *Skip, v *Verdict) {
 	explained := false
-	switch v.Fault = s.Outcome.Fault; v.Fault {
+	v.Fault = s.Outcome.Fault
+	switch v.Fault {
 	case rules.Voided:
 		v.Class = Voided
 		return

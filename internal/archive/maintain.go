@@ -49,7 +49,8 @@ func (a *Archive) Maintain(ctx context.Context) {
 	if a.Log.Size() > largeLog {
 		rested = time.After(firstRest)
 	}
-	for a.Recheck(); ; {
+	a.Recheck()
+	for {
 		if rested == nil && len(m.due)+len(m.hints) > 0 {
 			rested = time.After(0)
 		}

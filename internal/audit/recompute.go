@@ -38,14 +38,16 @@ func RecomputeOn(ctx context.Context, pool *worker.Pool, v *certificate.Verified
 	meter := log.Meter("replay", tree.Size())
 	defer meter.Stop()
 	records := v.Chain.Records(0)
-	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, replay.Job{IgnoreExpiries: true, Stored: read.Stored(), Fleet: pool.For(read), NewReader: read.NewReader})
+	job := replay.Job{IgnoreExpiries: true, Stored: read.Stored(), Fleet: pool.For(read), NewReader: read.NewReader}
+	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, job)
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
 		return 0, copies.OrUnread(fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost))
 	}
 	if err != nil {
 		return 0, err
 	}
-	result, err := replay.Run(ctx, replay.Job{IgnoreExpiries: true, Size: tree.Size(), Epochs: v.Chain.Effects(), Certified: certified, Stored: read.Stored(), Fleet: pool.For(read), NewReader: read.NewReader, Progress: meter.Set})
+	job.Size, job.Epochs, job.Certified, job.Progress = tree.Size(), v.Chain.Effects(), certified, meter.Set
+	result, err := replay.Run(ctx, job)
 	if err != nil {
 		return 0, err
 	}

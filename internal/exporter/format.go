@@ -21,7 +21,8 @@ type Format struct {
 
 // ParseFormat returns the format with this name, or the usual one if it is empty.
 func ParseFormat(name string, differences bool) (Format, error) {
-	switch name = strings.ToLower(name); {
+	name = strings.ToLower(name)
+	switch {
 	case name == "jsonl" || name == "" && differences:
 		return Format{"jsonl", "differences", writeDifferences}, nil
 	case differences:

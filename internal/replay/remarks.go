@@ -27,7 +27,8 @@ func (r *Remark) Action() Action { return parseAction(r.Index, bytes.Clone(r.act
 func (r *Result) Remarks(first uint64) iter.Seq[*Remark] {
 	return func(yield func(*Remark) bool) {
 		c := r.remarks.At(0)
-		for c.Seek(first); !c.Done(); c.Next() {
+		c.Seek(first)
+		for ; !c.Done(); c.Next() {
 			if !yield(new(readRemark(c.Key, c.Record))) {
 				return
 			}

@@ -75,7 +75,8 @@ func (s *socket) Read(b []byte) (int, error) {
 	}
 	s.in.buffer = b
 	err := s.raw.Read(s.in.try)
-	switch s.in.buffer = nil; {
+	s.in.buffer = nil
+	switch {
 	case err != nil:
 		return 0, err
 	case s.in.errno != 0:

@@ -11,15 +11,15 @@ type copySet struct {
 	pool   *Pool
 	copies []*chunkCopy
 	memo   memo
-	// odd has a bit for each source that differs from most others all over.
-	odd func() uint64
+	// foreign has a bit for each source that differs from most others all over.
+	foreign func() uint64
 }
 
 // heldCopies bounds the copies in the copySets that readers hold, at about 25 MB each.
 const heldCopies = 32
 
-// holdCopySet returns a copySet that stays at hand until release. The cache has room for
-// only a few, so readers on many cores would keep putting each other's out.
+// holdCopySet returns a copySet that stays in memory until release. The cache has room
+// for only a few, so without this, readers on many cores would keep evicting each other's.
 func (p *Pool) holdCopySet(chunk uint64) (set *copySet, release func()) {
 	p.holding <- struct{}{}
 	set = p.copySet(chunk)
@@ -41,16 +41,17 @@ func (p *Pool) copySet(chunk uint64) *copySet {
 			wg.Go(func() { set.copies[i] = p.copyOf(i, chunk) })
 		}
 		wg.Wait()
-		set.odd = sync.OnceValue(func() uint64 { return set.findOdd(chunk) })
+		set.foreign = sync.OnceValue(func() uint64 { return set.findForeign(chunk) })
 		return set
 	})
 }
 
-// findOdd picks out the copies that are of some other history, rather than
+// findForeign picks out the copies that are of some other history, rather than
 // damaged here and there. One of them may well be the true one.
-func (set *copySet) findOdd(chunk uint64) (odd uint64) {
+func (set *copySet) findForeign(chunk uint64) (foreign uint64) {
+	// A copy that departs from the majority in more entries than this is foreign.
 	const scattered = 64
-	differences := make([]int, sourceLabels)
+	differences := make([]int, sourceBits)
 	var found []guess
 	for i := chunk * ChunkSize; i < min((chunk+1)*ChunkSize, set.pool.size); i++ {
 		found = found[:0]
@@ -69,11 +70,11 @@ func (set *copySet) findOdd(chunk uint64) (odd uint64) {
 			source := bits.TrailingZeros64(rest)
 			differences[source]++
 			if differences[source] > scattered {
-				odd |= 1 << source
+				foreign |= 1 << source
 			}
 		}
 	}
-	return odd
+	return foreign
 }
 
 // guesses is Pool.guesses for a node within this chunk.
@@ -109,7 +110,7 @@ func (set *copySet) worthMixing(s Span, effort Effort) bool {
 		if sparse, ok := set.pool.sources[i].(*Sparse); ok && sparse.above[s] {
 			return true
 		}
-		if !c.holdsAny(s) || effort < mixAll && set.odd()&label(i) != 0 {
+		if !c.holdsAny(s) || effort < mixAll && set.foreign()&sourceBit(i) != 0 {
 			continue
 		}
 		h := c.hash(s)

@@ -25,11 +25,11 @@ const (
 // Mixtures grow exponentially with the number of places where the sources differ.
 // A node keeps all of them up to maxGuesses, and past that the likeliest few.
 const (
-	maxGuesses   = 1024
-	keptGuesses  = 128
-	everySource  = ^uint64(0)
-	uncounted    = -1
-	sourceLabels = 64
+	maxGuesses  = 1024
+	keptGuesses = 128
+	everySource = ^uint64(0)
+	uncounted   = -1
+	sourceBits  = 64
 )
 
 // A guess is a possible hash of a tree node. Its other fields only order the
@@ -43,14 +43,15 @@ type guess struct {
 	left, right int32 // which guesses for its children it pairs
 }
 
-func label(source int) uint64 { return 1 << (source % sourceLabels) }
+// Sources 64 apart share a bit. That is safe, since the bits only steer the search.
+func sourceBit(source int) uint64 { return 1 << (source % sourceBits) }
 
 // addGuess notes that a source suggests h, unless h is unknown.
 func addGuess(found []guess, h Hash, source int) []guess {
 	if h == (Hash{}) {
 		return found
 	}
-	bit := label(source)
+	bit := sourceBit(source)
 	for i := range found {
 		if found[i].hash == h {
 			found[i].sources |= bit
@@ -70,7 +71,7 @@ func (p *Pool) fromChildren(s Span, effort Effort, guesses func(Span, Effort) []
 	right := guesses(rightSpan, effort)
 	crowded := len(left)*len(right) > maxGuesses
 	if crowded && effort > Quick {
-		p.cuts.add(s)
+		p.pruned.add(s)
 	}
 	var found []guess
 	for i, l := range left {
@@ -122,6 +123,7 @@ func settle(found []guess) []guess {
 	return rank(found, len(found))
 }
 
+// normalize counts dissent from the guess that has the least.
 func normalize(found []guess) {
 	least := math.MaxInt
 	for _, g := range found {

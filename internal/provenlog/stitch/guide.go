@@ -70,7 +70,7 @@ func (p *Pool) searchGuided(s Span, want Hash) (children [2]Hash, crowded Span, 
 	}
 	g.engaged.Store(true)
 	children, ok = g.pool.search(s, want, Exhaustive)
-	if !ok && !g.pool.cuts.overlap(crowded, s) {
+	if !ok && !g.pool.pruned.overlap(crowded, s) {
 		crowded = Span{}
 	}
 	return children, crowded, ok
@@ -98,13 +98,13 @@ func (p *Pool) pinned(s Span) []guess {
 	return nil
 }
 
-// cuts is the nodes for which a search kept only some of the mixtures.
-type cuts struct{ m sync.Map }
+// prunedNodes is the nodes for which a search kept only some of the mixtures.
+type prunedNodes struct{ m sync.Map }
 
-func (c *cuts) add(s Span) { c.m.Store(s, nil) }
+func (c *prunedNodes) add(s Span) { c.m.Store(s, nil) }
 
 // overlap reports whether any of them lies within node and has entries in part.
-func (c *cuts) overlap(part, node Span) (found bool) {
+func (c *prunedNodes) overlap(part, node Span) (found bool) {
 	for key := range c.m.Range {
 		s := key.(Span)
 		found = s != node && node.Contains(s) && s.First < part.End && part.First < s.End

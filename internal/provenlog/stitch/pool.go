@@ -16,7 +16,8 @@ type Pool struct {
 	copies   cache[copyKey, *chunkCopy]
 	copySets cache[uint64, *copySet]
 	memo     memo // guesses for chunks and larger nodes
-	// held maps a chunk to the copySet that a reader holds, with a place in holding.
+	// held maps a chunk to the copySet that a reader holds. Each takes a place in holding,
+	// which bounds their memory.
 	held    sync.Map
 	holding chan struct{}
 
@@ -25,7 +26,7 @@ type Pool struct {
 	guide guide
 	// pins is set only in a guide's pool and its pairs. It maps a Span to its Hash.
 	pins      *sync.Map
-	cuts      cuts
+	pruned    prunedNodes
 	undecided sync.Map // Hash to Span
 
 	pairing sync.Once
@@ -133,8 +134,8 @@ func (p *Pool) readGuesses(s Span, effort Effort) []guess {
 	if p.pins != nil && effort >= readDisputed {
 		return set.guesses(s, effort)
 	}
-	if effort == Exhaustive && set.odd() != 0 {
-		p.cuts.add(s)
+	if effort == Exhaustive && set.foreign() != 0 {
+		p.pruned.add(s)
 	}
 	return set.guesses(s, min(effort, mix))
 }

@@ -7,7 +7,10 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 )
 
-// split searches for the two children of a node whose hash is proven.
+// split searches for the two children of a node whose hash is proven. It tries the
+// cheapest way first: the plain search, then the same with slow sources read to the end,
+// and last the search between landmarks. However they are found, the children must hash
+// to want, so the order costs only time.
 func (p *Pool) split(s Span, want Hash, limit Effort) (children [2]Hash, ok bool) {
 	if p.guide.engaged.Load() { // it helped before, and failing without it is slow
 		children, _, ok = p.searchGuided(s, want)
@@ -28,11 +31,12 @@ func (p *Pool) split(s Span, want Hash, limit Effort) (children [2]Hash, ok bool
 		searched = patient
 	}
 	left, right := s.children()
-	if !searched.cuts.overlap(s, s) || len(searched.guesses(right, limit)) == 0 || len(searched.guesses(left, limit)) == 0 {
+	if !searched.pruned.overlap(s, s) || len(searched.guesses(right, limit)) == 0 || len(searched.guesses(left, limit)) == 0 {
 		return children, false // every mixture was tried, or there is none
 	}
 	children, crowded, ok := p.searchGuided(s, want)
 	if !ok && crowded != (Span{}) {
+		// Some mixture went untried, so nobody may be told that these entries are missing.
 		p.undecided.Store(want, crowded)
 	}
 	return children, ok
@@ -73,7 +77,7 @@ func (p *Pool) search(s Span, want Hash, limit Effort) (children [2]Hash, ok boo
 
 func (p *Pool) match(s Span, want Hash, effort Effort) ([2]Hash, bool) {
 	leftSpan, rightSpan := s.children()
-	// The right side first: it is the smaller, and a phantom has none.
+	// The right side first: it is the smaller, and a tree that no source holds has no guesses there.
 	rights := p.guesses(rightSpan, effort)
 	if len(rights) == 0 {
 		return [2]Hash{}, false

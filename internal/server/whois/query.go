@@ -131,7 +131,8 @@ func (q *query) readKey() {
 		text = "holder:" + text // so that a numeric handle is not an AS number
 	}
 	var err error
-	switch q.Query, err = state.ParseQuery(text); {
+	q.Query, err = state.ParseQuery(text)
+	switch {
 	case err != nil:
 		q.fail("115: invalid search key", "%v", err)
 	case text == q.key && q.Kind != state.QueryNumbers && q.Kind != state.QueryHolder:
