@@ -106,6 +106,11 @@ func TestLiarsMoveNoNewEpochsHead(t *testing.T) {
 	}
 }
 
+func TestTheRulingOnOfferAfterAnOpenRoundKeepsAllThatWasSaved(t *testing.T) {
+	t.Parallel()
+	drill(t, small(t), 16, "recovery-mid-round")
+}
+
 // No earlier release is at hand here, so only the rules are old.
 func TestRollingRestartAndNewRulesLoseNothing(t *testing.T) {
 	t.Parallel()

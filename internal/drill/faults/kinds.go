@@ -67,6 +67,7 @@ var kinds = []kind{
 	{name: "broken-handover", strike: (*run).brokenHandover, alone: true},
 	{name: "upkeep-among-liars", strike: (*run).upkeepAmongLiars, alone: true},
 	{name: "recovery-on-workers", strike: (*run).recoveryOnWorkers, alone: true},
+	{name: "recovery-mid-round", strike: (*run).recoveryMidRound, alone: true},
 }
 
 // Kinds lists the kinds of fault.

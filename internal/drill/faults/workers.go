@@ -3,12 +3,9 @@ package faults
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/promises"
 	"meridian.example/cadastre/sig"
@@ -61,36 +57,6 @@ func (r *run) onFailingWorkers(dir string, args []string) (began int64, _ blow, 
 	}
 	took := time.Duration(r.recorder.Now() - began).Round(time.Millisecond)
 	return began, blow{fmt.Sprintf("in %v on failing workers; %s", took, lies.detail), lies.lift}, nil
-}
-
-// recoverAmongLiars allows for one refusal. If the fence cuts a round short, the
-// liars' forks can leave too few answers for the head before that round, and prove
-// that the round itself was never saved. The trustees then take the offered ruling
-// unread, so the checker's P1 also judges what that ruling keeps.
-func (r *run) recoverAmongLiars(dir string, args []string) error {
-	failure := r.cadastre(3*time.Minute, args...)
-	if failure == nil {
-		return nil
-	}
-	findings, err := audit.ReadFindings(dir)
-	if err != nil || !onlyEndsUnsaved(findings.Refusal) {
-		r.recorder.Saw(promises.Progress, "%v", failure)
-		return errStuck
-	}
-	r.say("recovery: taking the ruling on offer, as %s", findings.Refusal.Reason)
-	ruling, err := json.Marshal(audit.Draft{GiveUp: *findings.Refusal.GiveUp})
-	if err != nil {
-		return err
-	}
-	file := filepath.Join(r.scratch, "ruling.json")
-	if err := os.WriteFile(file, ruling, 0o644); err != nil {
-		return err
-	}
-	return r.must(append(args, "--ruling", file)...)
-}
-
-func onlyEndsUnsaved(refusal *audit.Refusal) bool {
-	return refusal != nil && refusal.GiveUp != nil && len(refusal.Choices) == 0 && strings.Contains(refusal.Reason, "provably never cosigned")
 }
 
 // workers are the processes of one recovery.

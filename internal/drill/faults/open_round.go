@@ -1,0 +1,68 @@
+package faults
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/liar"
+	"meridian.example/cadastre/internal/drill/promises"
+)
+
+func (r *run) recoveryMidRound() (blow, error) { return r.intrudeAndRecover(r.withARoundOpen) }
+
+// withARoundOpen runs recover while the leader's last round is one witness short
+// of its quorum, and the suspects sign a fork with the stolen log key.
+func (r *run) withARoundOpen(dir string, args []string) (began int64, _ blow, _ error) {
+	c := r.cluster
+	stolen, err := cluster.ReadKeys(c.Keys.Log)
+	if err != nil {
+		return 0, blow{}, err
+	}
+	lies, err := r.standIn(func() quirk { return quirk{lie: liar.Forked, logKey: stolen[0]} })
+	if err != nil {
+		return 0, blow{}, err
+	}
+	reconnect := r.sever(c.Replicas, r.take(c.Witnesses, len(c.Witnesses)-c.Quorum+1))
+	r.sleep(time.Second)
+	began = r.recorder.Now()
+	if err := errors.Join(r.recoverAmongLiars(dir, args), reconnect()); err != nil {
+		return 0, blow{}, errors.Join(err, lies.lift())
+	}
+	return began, lies, nil
+}
+
+// recoverAmongLiars allows for one refusal. If the fence cuts a round short, the
+// liars' forks can leave too few answers for the head before that round, and prove
+// that the round itself was never saved. The trustees then take the offered ruling
+// unread, so the checker's P1 also judges what that ruling keeps.
+func (r *run) recoverAmongLiars(dir string, args []string) error {
+	failure := r.cadastre(3*time.Minute, args...)
+	if failure == nil {
+		return nil
+	}
+	findings, err := audit.ReadFindings(dir)
+	if err != nil || !onlyEndsUnsaved(findings.Refusal) {
+		r.recorder.Saw(promises.Progress, "%v", failure)
+		return errStuck
+	}
+	r.say("recovery: taking the ruling on offer, as %s", findings.Refusal.Reason)
+	ruling, err := json.Marshal(audit.Draft{GiveUp: *findings.Refusal.GiveUp})
+	if err != nil {
+		return err
+	}
+	file := filepath.Join(r.scratch, "ruling.json")
+	if err := os.WriteFile(file, ruling, 0o644); err != nil {
+		return err
+	}
+	return r.must(append(args, "--ruling", file)...)
+}
+
+func onlyEndsUnsaved(refusal *audit.Refusal) bool {
+	return refusal != nil && refusal.GiveUp != nil && len(refusal.Choices) == 0 && strings.Contains(refusal.Reason, "provably never cosigned")
+}
