@@ -152,6 +152,7 @@ func (p *pipeline) cut(ctx context.Context, start uint64, scanners, longest int,
 func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue) error {
 	scanner := &scan.Scanner{Plan: p.plan, Checked: p.checked(), Stored: p.Stored, NewReader: p.NewReader}
 	for s := range spans {
+		q.awaitBacklog(p.Workers + 2*longestSpan)
 		if err := scanner.Span(ctx, s.first, s.end, q); err != nil {
 			return err
 		}

@@ -103,6 +103,14 @@ func (q *chunkQueue) reserve(first uint64) {
 	q.taken[first] = p
 }
 
+// awaitBacklog waits until no more than so many chunks are in the later stages. Those have
+// no priority over the scanners, and would otherwise run late, in memory and in time.
+func (q *chunkQueue) awaitBacklog(chunks int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.await(func() bool { return q.ordered-q.done <= uint64(chunks)*ChunkSize })
+}
+
 // Take implements scan.Sink.
 func (q *chunkQueue) Take(_ context.Context, first uint64) (*stage.Chunk, error) {
 	q.mu.Lock()
