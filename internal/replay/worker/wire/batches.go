@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/stage"
 )
@@ -50,34 +49,6 @@ func (p *Packer) number(c *stage.Chunk, word uint32) uint32 {
 	return p.numbers[word] - 1
 }
 
-const tupleSize = 31
-
-func (p *Packer) pack(c *stage.Chunk, tuples []stage.Tuple) []byte {
-	p.tuples = slices.Grow(p.tuples[:0], tupleSize*len(tuples))[:tupleSize*len(tuples)]
-	for i := range tuples {
-		t, b := &tuples[i], p.tuples[i*tupleSize:][:tupleSize]
-		le.PutUint64(b, t.Name)
-		le.PutUint64(b[8:], t.Seq)
-		le.PutUint32(b[16:], t.Age)
-		if t.Shape != stage.NoShape {
-			le.PutUint32(b[20:], p.number(c, t.Word))
-		}
-		le.PutUint16(b[24:], t.Place)
-		le.PutUint16(b[26:], t.Length)
-		b[28], b[29], b[30] = byte(t.Shape), byte(t.Kind), byte(t.Action)
-	}
-	return p.tuples
-}
-
-func unpack(tuples []stage.Tuple, packed []byte) {
-	for i := range tuples {
-		t, b := &tuples[i], packed[i*tupleSize:][:tupleSize]
-		t.Name, t.Seq, t.Age, t.Word = le.Uint64(b), le.Uint64(b[8:]), le.Uint32(b[16:]), le.Uint32(b[20:])
-		t.Place, t.Length = le.Uint16(b[24:]), le.Uint16(b[26:])
-		t.Shape, t.Kind, t.Action = stage.Shape(b[28]), entry.Kind(b[29]), entry.Code(b[30])
-	}
-}
-
 // Batches are one shard's part of some chunks. Each chunk has what a shard reads of it.
 type Batches struct {
 	Chunks  []stage.Chunk
@@ -94,7 +65,7 @@ func (s *Batches) Read(b []byte) error {
 		c.Bad = readBad(&r, c.First)
 		start, count := len(s.tuples), r.Count(1)
 		s.tuples = slices.Grow(s.tuples, count)[:start+count]
-		unpack(s.tuples[start:], r.Bytes())
+		r.Fail(unpack(s.tuples[start:], r.Bytes()))
 		s.Chunks = append(s.Chunks, c)
 		s.Batches = append(s.Batches, stage.Batch{Tuples: s.tuples[start:], Fields: r.Bytes(), Whole: r.Bytes()})
 	}
