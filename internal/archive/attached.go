@@ -53,7 +53,7 @@ func (a Attached) Open(ctx context.Context) (*Copy, error) {
 
 // call gives read the reply. An error is ErrDetached, unless the other machine saw what is wrong.
 func (c *attachedCopy) call(path string, request []byte, read func(io.Reader) error) error {
-	resp, err := NewRemote(c.URL+attachedPath, nil, c.Client).Do(c.ctx, http.MethodPost, path, request)
+	resp, err := NewRemote(c.URL, nil, c.Client).Do(c.ctx, http.MethodPost, attachedPath+path, request)
 	if err == nil {
 		defer resp.Body.Close()
 		if resp.StatusCode == http.StatusOK {
