@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"runtime"
@@ -10,13 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/rules"
 )
 
 // maxDocuments bounds the lists of restored and of missing documents. A copy may
@@ -149,7 +146,8 @@ func (d *documentCheck) start(w *wanted) {
 		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.held += len(w.keys); d.held > maxPutOff {
+		d.held += len(w.keys)
+		if d.held > maxPutOff {
 			w.keys = nil
 		}
 		d.putOff = append(d.putOff, w)
@@ -271,97 +269,4 @@ func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer)
 			tally.MoreMissing++
 		}
 	}
-}
-
-// progress returns what to save, so that the next run does what this one has not.
-func (d *documentCheck) progress() (Documents, documentTally) {
-	docs, tally := d.found, d.tally
-	docs.Missing, tally.Again = slices.Clip(docs.Missing), slices.Clip(tally.Again)
-	for _, w := range d.putOff {
-		if w.span.Len() > 0 {
-			tally.Again = append(tally.Again, w.span)
-			continue
-		}
-		docs.Checked += uint64(len(w.keys))
-		for _, k := range w.keys {
-			docs.Missing = append(docs.Missing, Document{Index: k.Index, Hash: k.Hash})
-		}
-	}
-	return docs, tally
-}
-
-// settle returns the results less what was validly erased, which nobody should
-// hold. The check's own lists keep those, since a later ruling may void an erasure.
-func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
-	docs, tally := d.found, d.tally
-	docs.Checked, tally.Restored = docs.Checked+d.overflowChecked, tally.Restored+d.overflow.Restored
-	tally.Bad, tally.MoreMissing, tally.MoreUnread = maps.Clone(tally.Bad), d.overflow.MoreMissing, d.overflow.MoreUnread
-	for name, count := range d.overflow.Bad {
-		tally.Bad[name] += count
-	}
-	gone := map[document.Key]bool{}
-	for _, doc := range erased {
-		gone[doc.Key()] = true
-	}
-	without := func(list []Document) []Document {
-		list = slices.DeleteFunc(slices.Clone(list), func(doc Document) bool {
-			if gone[doc.Key()] {
-				for _, name := range doc.BadIn {
-					tally.Bad[name]--
-				}
-			}
-			return gone[doc.Key()]
-		})
-		slices.SortFunc(list, byKey)
-		return list
-	}
-	docs.Erased, docs.Missing, docs.Restored = erased, without(docs.Missing), without(docs.Restored)
-	tally.Restored -= uint64(len(d.found.Restored) - len(docs.Restored))
-	absent := len(docs.Missing)
-	docs.Missing = slices.DeleteFunc(docs.Missing, func(doc Document) bool { return doc.Unread })
-	tally.unread = absent - len(docs.Missing)
-	listed := min(len(docs.Missing), maxDocuments)
-	docs.Missing, tally.MoreMissing = docs.Missing[:listed], tally.MoreMissing+len(docs.Missing)-listed
-	return docs, tally
-}
-
-// report puts the results so far in the findings.
-func (d *documentCheck) report(f *Findings, erased []Document) {
-	var tally documentTally
-	f.Documents, tally = d.settle(erased)
-	f.DocumentsRestored, f.DocumentsMissing = tally.Restored, len(f.Documents.Missing)+tally.MoreMissing-tally.MoreUnread
-	f.DocumentsUnread, f.DocumentsPending = tally.unread+tally.MoreUnread, len(d.putOff) > 0
-	for i := range f.Sources {
-		if src := &f.Sources[i]; src.Error == "" {
-			src.BadDocuments = tally.Bad[src.Name]
-		}
-	}
-}
-
-func byKey(a, b Document) int { return document.Compare(a.Key(), b.Key()) }
-
-// erasedBy returns the documents that valid erasures remove. Whether one may
-// depends on the change that brought the document, so that is read again.
-func erasedBy(tree *stitch.Tree, marks []rules.Mark) []Document {
-	marks = slices.SortedFunc(slices.Values(marks), func(a, b rules.Mark) int { return cmp.Compare(a.Index, b.Index) })
-	var mu sync.Mutex
-	var erased []Document
-	var wg sync.WaitGroup
-	const workers = 16
-	for part := range slices.Chunk(marks, len(marks)/workers+1) {
-		wg.Go(func() {
-			reader := tree.NewReader()
-			for _, m := range part {
-				change := document.ParseUnlessRecord(reader.Entry(m.Index))
-				if change != nil && slices.ContainsFunc(change.Documents(), func(a entry.Attachment) bool { return m.Erases(m.Index, change, a) }) {
-					mu.Lock()
-					erased = append(erased, Document{Index: m.Index, Hash: m.Hash})
-					mu.Unlock()
-				}
-			}
-		})
-	}
-	wg.Wait()
-	slices.SortFunc(erased, byKey)
-	return slices.CompactFunc(erased, func(a, b Document) bool { return byKey(a, b) == 0 })
 }

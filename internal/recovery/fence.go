@@ -13,10 +13,10 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// order returns the signed fence order, and sets Chain to end at its epoch. Once
+// signedOrder returns the signed fence order, and sets Chain to end at its epoch. Once
 // that is signed the chain is fixed, or a resumed run would learn of its own
 // record and fence the epoch that it is opening.
-func (r *recovery) order(ctx context.Context) (*trust.Fence, error) {
+func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	order, err := durable.Load(r.path(FenceFile), trust.ParseFence)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func (r *recovery) order(ctx context.Context) (*trust.Fence, error) {
 	r.Learn(ctx)
 	e := r.Chain.Current()
 	// A fence cannot be undone, so first catch what would stop the record.
-	if _, _, err := r.plan(nil); err != nil {
+	if _, _, err := r.checkNewKeys(nil); err != nil {
 		return nil, err
 	}
 	if err := r.decideBeforeFence(ctx); err != nil {

@@ -100,14 +100,14 @@ func linkPresent(from, to string, names []string) error {
 	return nil
 }
 
-// makeWay clears the directory of a complete recovery for the next one. Only the
+// clearForNext clears the directory of a complete recovery for the next one. Only the
 // audit's progress stays.
-func (r *recovery) makeWay(c *certificate.Certificate) (err error) {
+func (r *recovery) clearForNext(c *certificate.Certificate) (err error) {
 	// Even with no witness in reach, the next fence must not be of the epoch that c closed.
 	if r.Chain, err = r.Chain.Extend(c.Records...); err != nil {
 		return fmt.Errorf("%s does not follow from the trust file: %w", r.path(CertificateFile), err)
 	}
-	if _, _, err := r.plan(nil); err != nil {
+	if _, _, err := r.checkNewKeys(nil); err != nil {
 		return err
 	}
 	if err := keep(r.Dir, c); err != nil {

@@ -149,7 +149,7 @@ func (r *recovery) run(ctx context.Context) error {
 		if recordOf(c).Config.LogKey == r.LogKey.Public() {
 			return r.resumeComplete(ctx, c)
 		}
-		if err := r.makeWay(c); err != nil {
+		if err := r.clearForNext(c); err != nil {
 			return err
 		}
 	}
@@ -182,7 +182,7 @@ func (r *recovery) prepare(ctx context.Context) (*certificate.Certificate, error
 	if err := r.checkStillOpen(ctx); err != nil {
 		return nil, err
 	}
-	order, err := r.order(ctx)
+	order, err := r.signedOrder(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func (r *recovery) readPartial() (*certificate.Certificate, error) {
 
 // resumeOpening offers a record to the cosigners again.
 func (r *recovery) resumeOpening(ctx context.Context, c *certificate.Certificate) error {
-	if err := r.takeUp(c); err != nil {
+	if err := r.resumeFrom(c); err != nil {
 		return err
 	}
 	err := r.open(ctx, c)
@@ -60,8 +60,8 @@ func (r *recovery) resumeOpening(ctx context.Context, c *certificate.Certificate
 	return err
 }
 
-// takeUp sets Record from a certificate, and mends the files that led to it.
-func (r *recovery) takeUp(c *certificate.Certificate) (err error) {
+// resumeFrom sets Record from a certificate, and mends the files that led to it.
+func (r *recovery) resumeFrom(c *certificate.Certificate) (err error) {
 	r.Record = recordOf(c)
 	if err := r.checkNoRival(r.Record.Epoch-1, r.Record); err != nil {
 		return err
@@ -80,7 +80,7 @@ func (r *recovery) resumeComplete(ctx context.Context, c *certificate.Certificat
 	if _, err := c.VerifyApart(r.Chain, nil); err != nil {
 		return fmt.Errorf("%s is damaged: put back a copy of it, or delete it and run again: %w", r.path(CertificateFile), err)
 	}
-	if err := r.takeUp(c); err != nil {
+	if err := r.resumeFrom(c); err != nil {
 		return err
 	}
 	damage := r.checkComplete(c)

@@ -133,7 +133,7 @@ func (r *recovery) adoptSigned(ctx context.Context) error {
 func (r *recovery) wantedAgain(own *trust.Record, records []*trust.Record) (int, error) {
 	if own != nil {
 		signed := len(own.Signatures) > 0 || slices.ContainsFunc(records, func(s *trust.Record) bool { return s.Digest() == own.Digest() })
-		if what, err := r.differs(own); signed || what == "" {
+		if what, err := r.changedOption(own); signed || what == "" {
 			return -1, err
 		}
 	}
