@@ -12,9 +12,9 @@ import (
 
 const (
 	// A lookup has a connection to itself unless pipelineAfter others to the same
-	// replica are under way. Then it goes down one of lanes shared connections.
+	// replica are under way. Then it goes down one of maxPipelines shared connections.
 	pipelineAfter = 4
-	lanes         = 12
+	maxPipelines  = 12
 	// A burst is written before any reply is read, so it must fit a socket's buffer.
 	burstRequests = 64
 	burstBytes    = 16 << 10
@@ -32,7 +32,7 @@ type pipeline struct {
 	mu      sync.Mutex
 	waiting []*call
 	busy    int
-	idle    []*lane
+	idle    []*pipelinedConn
 }
 
 type call struct {
@@ -42,7 +42,7 @@ type call struct {
 	done   chan error
 }
 
-type lane struct {
+type pipelinedConn struct {
 	net.Conn
 	replies  *bufio.Reader
 	requests []byte
@@ -54,7 +54,7 @@ func (p *pipeline) get(target string, until time.Time) ([]byte, error) {
 	c := &call{target: target, until: until, done: make(chan error, 1)}
 	p.mu.Lock()
 	p.waiting = append(p.waiting, c)
-	if p.busy < lanes {
+	if p.busy < maxPipelines {
 		p.busy++
 		go p.work()
 	}
@@ -71,7 +71,7 @@ func (p *pipeline) get(target string, until time.Time) ([]byte, error) {
 
 // work sends bursts down one connection until no call waits.
 func (p *pipeline) work() {
-	var l *lane
+	var l *pipelinedConn
 	var burst []*call
 	for {
 		burst, l = p.take(burst[:0], l)
@@ -99,9 +99,9 @@ func (p *pipeline) work() {
 	}
 }
 
-// take returns the next burst, and l or an idle lane to send it on. If there is
+// take returns the next burst, and l or an idle connection to send it on. If there is
 // no burst, it keeps l and counts the worker as gone.
-func (p *pipeline) take(burst []*call, l *lane) ([]*call, *lane) {
+func (p *pipeline) take(burst []*call, l *pipelinedConn) ([]*call, *pipelinedConn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -127,7 +127,7 @@ func (p *pipeline) take(burst []*call, l *lane) ([]*call, *lane) {
 	return burst, l
 }
 
-func (p *pipeline) dial() (*lane, error) {
+func (p *pipeline) dial() (*pipelinedConn, error) {
 	conn, err := dial(p.pool.Addr, readAttempt)
 	if err != nil {
 		return nil, err
@@ -142,11 +142,11 @@ func (p *pipeline) dial() (*lane, error) {
 		}
 		conn = tls.Client(conn, config)
 	}
-	return &lane{Conn: conn, replies: bufio.NewReaderSize(conn, 32<<10)}, nil
+	return &pipelinedConn{Conn: conn, replies: bufio.NewReaderSize(conn, 32<<10)}, nil
 }
 
 // send answers the calls in order. On an error it returns those that are left.
-func (p *pipeline) send(l *lane, burst []*call) ([]*call, error) {
+func (p *pipeline) send(l *pipelinedConn, burst []*call) ([]*call, error) {
 	l.requests = l.requests[:0]
 	for _, c := range burst {
 		l.requests = append(append(append(l.requests, p.head...), c.target...), p.tail...)

@@ -134,7 +134,8 @@ func (item *Item) judge(n *Neighbours, root entry.Hash) (err error) {
 		item.Standing = Unknown
 		return nil
 	}
-	switch item.Verdict, err = n.Find(root, item.Index); {
+	item.Verdict, err = n.Find(root, item.Index)
+	switch {
 	case item.Verdict == nil:
 		item.Standing = Kept
 	case item.Verdict.Partly():

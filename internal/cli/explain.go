@@ -95,7 +95,8 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 			return err
 		}
 	}
-	if key = strings.TrimSpace(key); isKey && key != "" {
+	key = strings.TrimSpace(key)
+	if isKey && key != "" {
 		return f.explainKey(cmd, c, key)
 	}
 	for _, name := range selectors {

@@ -167,7 +167,8 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 				}
 				told[why] = true
 			}
-			if options.Signatures.Copies = slices.Concat(given, copies); copies != nil {
+			options.Signatures.Copies = slices.Concat(given, copies)
+			if copies != nil {
 				break
 			}
 			if !f.wait {

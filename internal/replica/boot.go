@@ -95,7 +95,7 @@ func (r *Replica) boot(ctx context.Context) error {
 	defer r.advancing.Unlock()
 	began := time.Now()
 	defer r.takeSeedState() // if it goes unused, it must not stay in memory
-	if r.leapAhead(ctx) {
+	if r.fetchStateIfQuicker(ctx) {
 		r.log.Info("far behind; took a peer's state in place of the stored one")
 	} else if err := r.load(ctx); isFinal(err) {
 		return err
@@ -127,9 +127,9 @@ func (r *Replica) boot(ctx context.Context) error {
 	}
 }
 
-// leapAhead fetches a peer's state if that is quicker than a replay, and reports
+// fetchStateIfQuicker fetches a peer's state if that is quicker than a replay, and reports
 // whether it did. Loading the stored state first would hold two in memory.
-func (r *Replica) leapAhead(ctx context.Context) bool {
+func (r *Replica) fetchStateIfQuicker(ctx context.Context) bool {
 	o := r.newest(ctx, nil)
 	return o != nil && o.note.Size > r.archive.Log.Size()+snapshotEvery &&
 		o.chain.Current().Context == r.known.Load().chain.Current().Context && r.advance(ctx, o) == nil
@@ -138,7 +138,7 @@ func (r *Replica) leapAhead(ctx context.Context) bool {
 // load sets the line from the archive alone, as far as it can.
 func (r *Replica) load(ctx context.Context) error {
 	own := r.known.Load()
-	p := &point{chain: own.chain, note: own.note}
+	p := &sealedState{chain: own.chain, note: own.note}
 	var err error
 	if own.note == nil {
 		p.tree, err = r.opening(own.chain)

@@ -54,7 +54,7 @@ func (r *Replica) take(ctx context.Context, o *offer) error {
 	return r.advance(ctx, o)
 }
 
-// advance makes an offer the saved point, if it is newer. The caller holds r.advancing.
+// advance makes an offer the saved state, if it is newer. The caller holds r.advancing.
 func (r *Replica) advance(ctx context.Context, o *offer) (err error) {
 	var l line
 	if loaded := r.line.Load(); loaded != nil {
@@ -88,7 +88,7 @@ func (r *Replica) advance(ctx context.Context, o *offer) (err error) {
 	if err != nil {
 		return err
 	}
-	p := &point{chain: o.chain, tree: o.note.Tree, state: s, note: o.note}
+	p := &sealedState{chain: o.chain, tree: o.note.Tree, state: s, note: o.note}
 	r.recent.reset(p.size())
 	if err := r.publish(line{p}); err != nil {
 		return err
@@ -136,7 +136,7 @@ func (r *Replica) fetchLog(ctx context.Context, l line, o *offer) error {
 	return err
 }
 
-// serveState sends the saved point: its claim on one line, then its state.
+// serveState sends the saved state: its claim on one line, then its state.
 func (r *Replica) serveState(w http.ResponseWriter, _ *http.Request) {
 	l := r.line.Load()
 	if l == nil || l.base().note == nil {

@@ -71,7 +71,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 
 // collect returns tip's fully cosigned checkpoint. While there is no quorum it
 // refuses writes, and returns early if an upkeep record arrives.
-func (l *leader) collect(tip *point) (*checkpoint.Signed, *upkeepRequest, error) {
+func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, error) {
 	a, err := l.askerFor(tip.chain)
 	if err != nil {
 		l.refuse(err)

@@ -121,9 +121,9 @@ func (l *leader) admit(c logged, s submission) (place, error) {
 	return place{index: c.index, draft: d, own: true}, nil
 }
 
-// seal closes the draft, and returns it with the point that it makes. An empty
+// seal closes the draft, and returns it with the sealed state that it makes. An empty
 // draft gives nil, unless a round is needed to shut out one that this leader lacks.
-func (l *leader) seal() (*draft, *point, error) {
+func (l *leader) seal() (*draft, *sealedState, error) {
 	defer l.metrics.time("seal")()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -140,14 +140,14 @@ func (l *leader) seal() (*draft, *point, error) {
 	if rd.to, err = grow(l.archive.Log, from.size(), rd.entries); err != nil {
 		return nil, nil, err
 	}
-	l.sealed = &point{chain: from.chain, tree: rd.to, state: l.txn.Commit(), round: rd, changes: d.changes}
+	l.sealed = &sealedState{chain: from.chain, tree: rd.to, state: l.txn.Commit(), round: rd, changes: d.changes}
 	l.last, l.next = d, newDraft()
 	return d, l.sealed, nil
 }
 
 // restart drops the draft, for the given reason, and goes on from p. Unless the
 // leader is new, the caller holds l.mu.
-func (l *leader) restart(p *point, why error) {
+func (l *leader) restart(p *sealedState, why error) {
 	if l.next != nil {
 		l.next.end(why)
 	}
@@ -170,7 +170,7 @@ func (l *leader) refuse(why error) {
 }
 
 // accept notes a round that had its quorum.
-func (l *leader) accept(saved *point) {
+func (l *leader) accept(saved *sealedState) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.problem != nil {

@@ -29,7 +29,7 @@ const (
 func (r *Replica) keepDropped(size uint64) error {
 	log := r.archive.Log
 	end := log.Size()
-	if end <= size || end-size > maxStray {
+	if end <= size || end-size > maxLostEntries {
 		return nil
 	}
 	from, errFrom := log.Root(size)
@@ -83,7 +83,7 @@ func (r *Replica) serveDropped(w http.ResponseWriter, _ *http.Request) {
 
 // findDropped returns the entries that take the log from a saved size to tree,
 // and any documents, if a replica has dropped them.
-func (r *Replica) findDropped(ctx context.Context, saved uint64, tree checkpoint.Tree) *stray {
+func (r *Replica) findDropped(ctx context.Context, saved uint64, tree checkpoint.Tree) *lostRound {
 	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(surveyTimeout))
 	defer cancel()
 	others := r.group.Others()
@@ -106,7 +106,7 @@ func (r *Replica) findDropped(ctx context.Context, saved uint64, tree checkpoint
 			}
 			entries := rd.entries[saved-rd.from.Size : tree.Size-rd.from.Size]
 			if got, err := grow(r.archive.Log, saved, entries); err == nil && got == tree {
-				return &stray{entries, slices.DeleteFunc(rd.documents, func(d document.Document) bool { return !d.Matches(d.Data) })}
+				return &lostRound{entries, slices.DeleteFunc(rd.documents, func(d document.Document) bool { return !d.Matches(d.Data) })}
 			}
 		}
 	}

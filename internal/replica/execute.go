@@ -104,8 +104,8 @@ func execute(txn *state.Txn, chain *trust.Chain, first uint64, entries [][]byte)
 	return changes, nil
 }
 
-// follow checks a leader's round against the point before it, and returns the point after.
-func follow(from *point, chain *trust.Chain, rd *round) (*point, error) {
+// follow checks a leader's round against the sealed state before it, and returns the sealed state after.
+func follow(from *sealedState, chain *trust.Chain, rd *round) (*sealedState, error) {
 	txn := from.state.Begin()
 	changes, err := execute(txn, chain, from.size(), rd.entries)
 	if err != nil {
@@ -118,7 +118,7 @@ func follow(from *point, chain *trust.Chain, rd *round) (*point, error) {
 	if !slices.EqualFunc(rd.entries[len(changes):], want, bytes.Equal) {
 		return nil, invalid(rd.to.Size-1, "the round does not end in the seal of the state that its changes give")
 	}
-	p := &point{chain: chain, tree: rd.to, state: txn.Commit(), round: rd, changes: make(map[entry.ID]uint64, len(changes))}
+	p := &sealedState{chain: chain, tree: rd.to, state: txn.Commit(), round: rd, changes: make(map[entry.ID]uint64, len(changes))}
 	brought := map[document.Key]bool{}
 	for _, d := range rd.documents {
 		brought[d.Key] = entry.Document(d.Data).Hash() == d.Hash

@@ -50,7 +50,8 @@ func (r *Replica) watchForFence(ctx context.Context) {
 			r.seekFence(ctx, epoch, turn)
 		}
 		marked := *view
-		if marked.Fence = r.fenceOf(epoch); marked.Fence != nil {
+		marked.Fence = r.fenceOf(epoch)
+		if marked.Fence != nil {
 			r.view.CompareAndSwap(view, &marked) // a newer view is marked as it is published, or next time
 		}
 	}

@@ -14,7 +14,7 @@ func TestRefusalIsFinalOnlyOnceSavedHistoryHasPassedTheStampsLastIndex(t *testin
 	const seen = 100
 	const lastValid = seen + rules.Window
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
-	at := func(size uint64) *point { return &point{chain: chain, tree: checkpoint.Tree{Size: size}} }
+	at := func(size uint64) *sealedState { return &sealedState{chain: chain, tree: checkpoint.Tree{Size: size}} }
 	for name, c := range map[string]struct {
 		line  line
 		op    entry.Op

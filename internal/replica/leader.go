@@ -40,10 +40,10 @@ type leader struct {
 	watch    *lead.Watch // belongs to the goroutine that runs the rounds
 
 	mu      sync.Mutex
-	sealed  *point     // the newest point that this leader sealed or inherited
-	txn     *state.Txn // the state after sealed and next
-	next    *draft     // admitted, not sealed
-	last    *draft     // sealed, and perhaps not yet on the line
+	sealed  *sealedState // the newest state that this leader sealed or inherited
+	txn     *state.Txn   // the state after sealed and next
+	next    *draft       // admitted, not sealed
+	last    *draft       // sealed, and perhaps not yet on the line
 	run     *run
 	problem error // why changes are refused, if they are
 }
@@ -133,7 +133,7 @@ func (l *leader) awaken() {
 }
 
 // propose commits the round that makes p.
-func (l *leader) propose(p *point) error {
+func (l *leader) propose(p *sealedState) error {
 	defer l.metrics.time("commit_round")()
 	l.proposed.Store(p)
 	defer l.proposed.Store(nil)

@@ -80,11 +80,11 @@ func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
 	check(t, err)
 	defer func() { check(t, r.close()) }()
 	check(t, r.boot(t.Context()))
-	apply := func(from *point, entries ...[]byte) error {
+	apply := func(from *sealedState, entries ...[]byte) error {
 		rd := &round{from: from.tree, entries: entries}
 		rd.to, err = grow(r.archive.Log, from.size(), entries)
 		check(t, err)
-		r.proposed.Store(&point{chain: from.chain, tree: rd.to, state: from.state, round: rd}) // so that it is believed
+		r.proposed.Store(&sealedState{chain: from.chain, tree: rd.to, state: from.state, round: rd}) // so that it is believed
 		return r.apply(t.Context(), rd.command())
 	}
 	base := r.line.Load().tip()

@@ -126,8 +126,10 @@ func (r *Replica) atLeader(do func(context.Context, *leader, []byte) error) http
 			status := r.raftStatus()
 			if l := r.leader.Load(); l != nil {
 				err = do(ctx, l, body)
-			} else if err = errNotLeading; status.Leader != 0 && status.Leader != r.group.Self() {
+			} else if status.Leader != 0 && status.Leader != r.group.Self() {
 				_, err = r.group.Client(status.Leader).Call(ctx, req.URL.Path, body)
+			} else {
+				err = errNotLeading
 			}
 			moved := errors.Is(err, errNotLeading) || errors.Is(err, consensus.ErrNotProposed) || err != nil && status.Reign.Err() != nil
 			again = moved && sleep.For(ctx, retryPause)

@@ -34,7 +34,7 @@ func (r *Replica) keepPersisting(ctx context.Context) {
 }
 
 // persist makes the archive durable up to p.
-func (r *Replica) persist(p *point) error {
+func (r *Replica) persist(p *sealedState) error {
 	r.persisting.Lock()
 	defer r.persisting.Unlock()
 	if p.note == nil || p.number().Less(r.persisted) {

@@ -28,7 +28,7 @@ func (l *leader) settleDoubt() (moved bool) {
 	ahead := l.asking.Load().AwaitTries(ctx)
 	for {
 		moved, err := l.reclaim(ahead...)
-		if moved || err == nil || !lead.AwaitsStray(l.age()) || !sleep.For(l.ctx, retryPause) {
+		if moved || err == nil || !lead.AwaitsLostRound(l.age()) || !sleep.For(l.ctx, retryPause) {
 			return moved
 		}
 	}
@@ -43,12 +43,12 @@ func (l *leader) reclaim(ahead ...trust.Cosigner) (moved bool, err error) {
 	if err != nil {
 		return false, nil // the stalled round reports this
 	}
-	if s.chain.Current().Number != l.line.Load().tip().epoch().Number || len(l.strays(s)) > 0 {
+	if s.chain.Current().Number != l.line.Load().tip().epoch().Number || len(l.missingTrees(s)) > 0 {
 		err = l.take(l.ctx, l.newestAtMirrors(l.ctx, s.chain))
 	}
 	for err == nil {
-		var p *point
-		p, err = l.nextStray(s)
+		var p *sealedState
+		p, err = l.nextLostRound(s)
 		if p == nil {
 			break
 		}
@@ -62,8 +62,8 @@ func (l *leader) reclaim(ahead ...trust.Cosigner) (moved bool, err error) {
 	return l.line.Load().tip().tree != before, err
 }
 
-// strays returns the shown trees that the line lacks.
-func (l *leader) strays(s *shown) (trees []checkpoint.Tree) {
+// missingTrees returns the shown trees that the line lacks.
+func (l *leader) missingTrees(s *shown) (trees []checkpoint.Tree) {
 	now := l.line.Load()
 	for _, tree := range s.beyond(now.base().size()) {
 		if now.find(tree) < 0 {
@@ -73,17 +73,17 @@ func (l *leader) strays(s *shown) (trees []checkpoint.Tree) {
 	return trees
 }
 
-// nextStray returns the next round towards what was shown, or nil if there is none.
-func (l *leader) nextStray(s *shown) (*point, error) {
+// nextLostRound returns the next round towards what was shown, or nil if there is none.
+func (l *leader) nextLostRound(s *shown) (*sealedState, error) {
 	now := l.line.Load()
 	if next := s.chain.Epoch(now.tip().epoch().Number + 1); next != nil {
 		if now.find(next.Record.Head) >= 0 {
-			return l.upkeepPoint(next.Record)
+			return l.stateAfterUpkeep(next.Record)
 		}
 		return l.roundTowards(s, next.Record.Head, true)
 	}
 	var failures error
-	for _, tree := range l.strays(s) {
+	for _, tree := range l.missingTrees(s) {
 		p, err := l.roundTowards(s, tree, s.witnesses[tree] >= s.chain.Current().Config.Witnesses.Quorum)
 		if p != nil {
 			return p, nil
@@ -96,9 +96,9 @@ func (l *leader) nextStray(s *shown) (*point, error) {
 // roundTowards returns the first round on the way to tree that the line lacks.
 // It takes an open round's place only if tree has prevailed, so that the open
 // one can never be saved.
-func (l *leader) roundTowards(s *shown, tree checkpoint.Tree, prevailed bool) (*point, error) {
+func (l *leader) roundTowards(s *shown, tree checkpoint.Tree, prevailed bool) (*sealedState, error) {
 	now := *l.line.Load()
-	found, err := l.fetchStray(l.ctx, s.chain, now.base().size(), tree)
+	found, err := l.fetchLostRound(l.ctx, s.chain, now.base().size(), tree)
 	if err != nil {
 		return nil, err
 	}

@@ -108,8 +108,8 @@ type Replica struct {
 
 	node   atomic.Pointer[consensus.Node]
 	leader atomic.Pointer[leader]
-	// proposed is the point that this replica last proposed, so that it need not compute it twice.
-	proposed atomic.Pointer[point]
+	// proposed is the sealed state that this replica last proposed, so that it need not compute it twice.
+	proposed atomic.Pointer[sealedState]
 	// savedIn is the openedIn of the newest round that was saved here.
 	savedIn atomic.Pointer[lead.Moment]
 	// sender and lostRequests go into each [attempt].

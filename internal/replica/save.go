@@ -12,7 +12,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 )
 
-// save makes the point at place i of l the saved one. The caller holds r.advancing.
+// save makes the sealed state at place i of l the saved one. The caller holds r.advancing.
 func (r *Replica) save(l line, i int, note *checkpoint.Signed) error {
 	p := l[i]
 	if p.note != nil && p.epoch().ClaimedTime(note).Before(p.epoch().ClaimedTime(p.note)) {
@@ -31,11 +31,11 @@ func (r *Replica) save(l line, i int, note *checkpoint.Signed) error {
 	if i > 0 {
 		r.savedIn.Store(new(p.openedIn))
 	}
-	saved := &point{chain: p.chain, tree: p.tree, state: p.state, note: note}
+	saved := &sealedState{chain: p.chain, tree: p.tree, state: p.state, note: note}
 	return r.publish(slices.Concat(line{saved}, l[i+1:]))
 }
 
-// publish stores a new line, and shows its saved point to readers.
+// publish stores a new line, and shows its saved state to readers.
 func (r *Replica) publish(l line) error {
 	p := l.base()
 	if p.note == nil {

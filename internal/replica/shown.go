@@ -23,9 +23,9 @@ const (
 	fetchTimeout  = 5 * time.Second
 	// currentPatience bounds the wait for what witnesses have seen, which may never be saved.
 	currentPatience = 5 * time.Second
-	// maxStray bounds the entries beyond the newest checkpoint that any copy
+	// maxLostEntries bounds the entries beyond the newest checkpoint that any copy
 	// proves saved. A mirror is at most two rounds beyond its own.
-	maxStray = 4 * maxRoundChanges
+	maxLostEntries = 4 * maxRoundChanges
 )
 
 // shown is what the cosigners have been shown, by this replica or any other.
@@ -140,16 +140,16 @@ func (r *Replica) beginServing() {
 	r.log.Info("serving", "checkpoint", r.line.Load().base().number(), "after", time.Since(r.started))
 }
 
-// A stray is entries that cosigners were shown, with any documents that came along.
-type stray struct {
+// A lostRound is entries that cosigners were shown, with any documents that came along.
+type lostRound struct {
 	entries   [][]byte
 	documents []document.Document
 }
 
-// fetchStray returns the entries that take the log from a saved size to tree,
+// fetchLostRound returns the entries that take the log from a saved size to tree,
 // from the first peer or mirror whose copy hashes to it, or who has dropped them.
-func (r *Replica) fetchStray(ctx context.Context, chain *trust.Chain, saved uint64, tree checkpoint.Tree) (*stray, error) {
-	if tree.Size <= saved || tree.Size-saved > maxStray {
+func (r *Replica) fetchLostRound(ctx context.Context, chain *trust.Chain, saved uint64, tree checkpoint.Tree) (*lostRound, error) {
+	if tree.Size <= saved || tree.Size-saved > maxLostEntries {
 		return nil, fmt.Errorf("cosigners are at size %d, and no copy proves more than %d saved", tree.Size, saved)
 	}
 	var wg sync.WaitGroup
@@ -179,7 +179,7 @@ func (r *Replica) fetchStray(ctx context.Context, chain *trust.Chain, saved uint
 		}
 		return nil, fmt.Errorf("cosigners are at size %d, and no replica or mirror that answers has those entries", tree.Size)
 	}
-	return &stray{entries: <-found}, nil
+	return &lostRound{entries: <-found}, nil
 }
 
 // Witnessed returns the largest size that cosigners have seen and that no copy
@@ -195,7 +195,7 @@ func (m machine) Witnessed(ctx context.Context) (uint64, error) {
 		trees = append(trees, head)
 	}
 	for _, tree := range trees {
-		if _, err := m.fetchStray(ctx, s.chain, held, tree); err != nil {
+		if _, err := m.fetchLostRound(ctx, s.chain, held, tree); err != nil {
 			largest = max(largest, tree.Size)
 		}
 	}

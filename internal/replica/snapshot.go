@@ -93,7 +93,7 @@ func (r *Replica) keepSnapshots(ctx context.Context) {
 }
 
 // writeSnapshot reports whether it worked. Without one, a restart is only slower.
-func (r *Replica) writeSnapshot(p *point) bool {
+func (r *Replica) writeSnapshot(p *sealedState) bool {
 	defer r.metrics.time("snapshot")()
 	// A state that is newer than the archive's checkpoint would be of no use at a restart.
 	err := r.persist(p)

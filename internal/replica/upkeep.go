@@ -37,7 +37,7 @@ func (l *leader) submitUpkeep(ctx context.Context, record *trust.Record) error {
 // openEpoch commits an upkeep record as a round. A record that does not fit is
 // its sender's error, not the leader's.
 func (l *leader) openEpoch(u upkeepRequest) error {
-	p, err := l.upkeepPoint(u.record)
+	p, err := l.stateAfterUpkeep(u.record)
 	if p != nil {
 		_, err = l.logKey(&u.record.Config)
 	}
@@ -58,11 +58,11 @@ func (l *leader) openEpoch(u upkeepRequest) error {
 	return nil
 }
 
-// upkeepPoint returns the point that record leads to, or nil if it is already on the line.
+// stateAfterUpkeep returns the sealed state that record leads to, or nil if it is already on the line.
 //
 // The record's head may leave out the open round. That round was sealed after
 // the fence, so it can never be saved, and the record takes its place.
-func (l *leader) upkeepPoint(record *trust.Record) (*point, error) {
+func (l *leader) stateAfterUpkeep(record *trust.Record) (*sealedState, error) {
 	now := *l.line.Load()
 	if e := now.tip().chain.Epoch(record.Epoch); e != nil && e.Digest == record.Digest() {
 		return nil, nil
@@ -84,5 +84,5 @@ func (l *leader) upkeepPoint(record *trust.Record) (*point, error) {
 	if rd.to, err = grow(l.archive.Log, rd.from.Size, rd.entries); err != nil {
 		return nil, err
 	}
-	return &point{chain: chain, tree: rd.to, state: txn.Commit(), round: rd}, nil
+	return &sealedState{chain: chain, tree: rd.to, state: txn.Commit(), round: rd}, nil
 }

@@ -115,7 +115,7 @@ func (m *mix) aboutHolder(d dice, q *question, kind state.QueryKind) {
 		return
 	}
 	q.holder = &m.holders[h.holder]
-	q.Query = (state.Query{Kind: kind, Handle: q.holder.handle})
+	q.Query = state.Query{Kind: kind, Handle: q.holder.handle}
 	if q.Handle == "" || d.IntN(4) == 0 {
 		q.Handle, q.Holder = "", q.holder.id
 	}

@@ -67,9 +67,9 @@ func (o Outlook) Order(saved uint64) Order {
 	return StockLast
 }
 
-// strayPatience is how long a leader that could go on waits for a copy of a lost round.
-const strayPatience = 5 * time.Second
+// lostRoundPatience is how long a leader that could go on waits for a copy of a lost round.
+const lostRoundPatience = 5 * time.Second
 
-// AwaitsStray reports whether to keep looking for a round that a few cosigners
+// AwaitsLostRound reports whether to keep looking for a round that a few cosigners
 // have signed. Going on without it strands them until the next epoch.
-func AwaitsStray(now time.Duration) bool { return now <= strayPatience }
+func AwaitsLostRound(now time.Duration) bool { return now <= lostRoundPatience }
