@@ -1,5 +1,7 @@
 # Replaying on all cores
 
+This is the engine of 0.1.0 to 0.3.0. [The stages](stages.md) replaced it.
+
 ## Problem
 
 Signatures parallelize freely, but the rules are sequential. At 600M changes in 120 s there are
