@@ -62,6 +62,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 
 - [The public API and the client](client.md)
 - [Safe defaults in members' commands](safe-defaults.md)
+- [Telling members and the public of an incident](telling.md)
 - [Proving RDAP, WHOIS and history](reading.md)
 - [An RDAP object that shares its range](rdap-same-range.md)
 - [An import stops until each loss and each personal field is named](import-consent.md)

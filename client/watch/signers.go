@@ -31,12 +31,17 @@ type contacts struct {
 }
 
 // newContacts takes the registry's word for a watch that starts now. For one that
-// catches up, it takes only the keys that no intruder could have added: those of
-// the enrolment, and those that the trustees signed for.
+// catches up, it takes only the keys whose last write shows that no intruder added them.
 func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, start uint64, catchingUp bool) *contacts {
 	k := &contacts{start: start, atStart: newKeyring(holder.ID), whole: !catchingUp}
-	for _, contact := range holder.Contacts {
-		if !catchingUp || contact.Index < start && vouchedFor(ctx, c, holder.ID, contact) {
+	if catchingUp {
+		for _, step := range recordsBefore(c.Chain(), start) {
+			k.atStart.open(step.record)
+		}
+	}
+	// The oldest come first, since they may have added the others.
+	for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }) {
+		if !catchingUp || contact.Index < start && k.vouchedFor(ctx, c, contact) {
 			k.atStart.seats[contact.Key] = seat{live: true, roles: contact.Roles}
 		}
 	}
@@ -44,13 +49,16 @@ func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, st
 	return k
 }
 
-func vouchedFor(ctx context.Context, c *client.Client, holder entry.HolderID, contact state.Contact) bool {
+// vouchedFor reports whether a contact came with the enrolment, or from an order or a known manager.
+func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact state.Contact) bool {
+	holder := k.atStart.holder
 	h, err := page(ctx, c, history.Subject{Holder: holder}, contact.Index+1, 1)
-	if err != nil || len(h.Items) == 0 {
+	if err != nil || len(h.Items) == 0 || h.Items[0].Change == nil {
 		return false
 	}
 	item := h.Items[0]
-	return (item.ID == holder || item.Order) && item.Change != nil && slices.Contains(history.KeysGiven(item.Change, holder), contact.Key)
+	rightful := item.ID == holder || item.Order || k.atStart.has(item.Signers, entry.RoleManage)
+	return rightful && item.Verdict == nil && slices.Contains(history.KeysGiven(item.Change, holder), contact.Key)
 }
 
 func page(ctx context.Context, c *client.Client, s history.Subject, before uint64, limit int) (*history.History, error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 )
 
 // Describe says in a line how far the source can be believed.
@@ -100,8 +101,25 @@ func (f *Findings) WriteText(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
+	f.writeRecoveries(w)
 	if f.Replayed {
 		f.writeVerdicts(w)
+	}
+}
+
+// writeRecoveries keeps an outsider from taking an old incident's verdicts for news.
+func (f *Findings) writeRecoveries(w io.Writer) {
+	chain := f.Chain()
+	if chain == nil {
+		return
+	}
+	for _, r := range chain.UpTo(f.Audited).Records(1) {
+		if r.Kind != trust.Recovery {
+			continue
+		}
+		fmt.Fprintf(w, "Recovered:   after %d entries, opening epoch %d, for the reason %.200q; its ruling names %d stolen keys and voids %d changes\n",
+			r.Head.Size, r.Epoch, r.Fence.Reason, len(r.Ruling.Stolen), len(r.Ruling.Void))
+		fmt.Fprintf(w, "             what it set aside is counted below; for its proof, run cadastre certificate get --epoch %d\n", r.Epoch)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/sig"
 )
 
@@ -79,6 +80,7 @@ func TestAnswersFromAFencedEpochSaySo(t *testing.T) {
 		r.says(1, []string{"verify", r.file("answer", bytes.Replace(answer, []byte("break-in"), []byte("drill"), 1))}, "altered")
 	}
 	r.Serve()
+	r.says(0, []string{"audit", "--dir", t.TempDir()}, "Recovered:", "break-in")
 	if r.warnings(r.Replicas[0]) != 0 || site.Must(r.c.Find(t.Context(), "100.71.0.1")).Fence != nil {
 		t.Error("the next epoch is marked")
 	}
@@ -133,4 +135,40 @@ func TestAPauseHoldsBackOnlyTransfersAndOnlyInItsEpoch(t *testing.T) {
 	r.Serve()
 	registrar = site.Must(sig.ReadKeyFile(r.NewPoolKey))
 	r.Check(sell(r.victim.key, r.buyer.key))
+}
+
+func TestAnUpkeepEndsAPauseAndARestartKeepsItsFence(t *testing.T) {
+	t.Parallel()
+	r := newScene(site.FoundSmall(t))
+	replica := r.Replicas[0]
+	r.operator(replica, "pause")
+	order := r.Founding.Current().Fence("upkeep")
+	for _, key := range r.Trustees() {
+		order.Sign(key)
+	}
+	asker := cosign.NewClient(nil)
+	defer asker.Close()
+	for _, c := range r.Founding.Current().Config.Cosigners() {
+		site.Must(asker.Fence(t.Context(), c, r.Founding, order))
+	}
+	r.eventually("a warning", func() bool { return r.warnings(replica) == 3 })
+	r.StopReplicas()
+	r.Check(r.Start(t.Context(), replica))
+	r.Check(r.Wait(t.Context(), replica))
+	if r.warnings(replica) != 3 {
+		t.Error("the first answers after a restart are not marked")
+	}
+
+	_, next, err := r.NewKey("next-log")
+	r.Check(err)
+	upkeep := []string{"upkeep", "--trust", r.Trust, "--dir", t.TempDir(), "--log-key", next.Public().String()}
+	for _, key := range r.Keys.Trustees[:3] {
+		upkeep = append(upkeep, "--trustee-key", key)
+	}
+	r.operator(replica, upkeep...)
+	r.c = r.Client()
+	r.Allocate(r.c, r.buyer.id, r.buyer.key, "100.73.0.0/16")
+	if r.warnings(replica) != 0 {
+		t.Error("the next epoch is marked")
+	}
 }

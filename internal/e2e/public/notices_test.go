@@ -11,9 +11,11 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
 )
 
 func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
@@ -133,4 +135,26 @@ func TestEveryNodeServesEachCertificate(t *testing.T) {
 	r.says(0, []string{"certificate", "get", "--out", out, "--from", liar}, "epoch 3")
 	r.says(1, []string{"certificate", "publish", latest, "--log-key", r.NewPoolKey}, "no mirror took")
 	r.says(0, []string{"certificate", "publish", latest, "--log-key", r.NewLogKey})
+}
+
+func TestAFloodsCertificateComesWithItsFileOfVerdicts(t *testing.T) {
+	t.Parallel()
+	r := newScene(site.FoundSmall(t))
+	r.rob()
+	r.StopReplicas()
+	r.Forge(r.Disk, true, func(in *intruder.Intruder) {
+		r.Check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, verdict.MaxListed)...))
+	})
+	r.Recover(0, "--source", r.Disk)
+	out := filepath.Join(r.TempDir(), "certificate")
+	r.says(0, []string{"certificate", "get", "--out", out}, "certificate.verdicts")
+	for _, suffix := range []string{"", ".verdicts"} {
+		if !bytes.Equal(site.Must(os.ReadFile(out+suffix)), site.Must(os.ReadFile(filepath.Join(r.AuditDir, "certificate"+suffix)))) {
+			t.Errorf("certificate%s is not the file that the recovery wrote", suffix)
+		}
+	}
+	written := decode[struct{ Count int }](r.JSON(0, "notices", "--dir", r.AuditDir, "--out", r.TempDir()).All)
+	if written.Count != 2 {
+		t.Errorf("%d notices, want the victim's and the thief's", written.Count)
+	}
 }

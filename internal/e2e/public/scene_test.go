@@ -89,7 +89,8 @@ func (r *scene) file(name string, content []byte) string {
 }
 
 func (r *scene) get(url string) (body []byte, status int) {
-	resp := site.Must(http.DefaultClient.Do(site.Must(http.NewRequestWithContext(r.Context(), http.MethodGet, url, nil))))
+	resp, err := http.DefaultClient.Do(site.Must(http.NewRequestWithContext(r.Context(), http.MethodGet, url, nil)))
+	r.Check(err)
 	defer resp.Body.Close()
 	return site.Must(io.ReadAll(resp.Body)), resp.StatusCode
 }

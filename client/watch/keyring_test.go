@@ -1,0 +1,49 @@
+package watch
+
+import (
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
+)
+
+func TestOnlyAManagerOrAnOrderMakesAKeyTheHoldersOwn(t *testing.T) {
+	holder, other := entry.HolderID{1}, entry.HolderID{2}
+	manager, clerk, key := sig.PublicKey{1}, sig.PublicKey{2}, sig.PublicKey{3}
+	by := func(signer sig.PublicKey, seen uint64, op entry.Op) Event {
+		return Event{Index: seen, Signers: []sig.PublicKey{signer}, change: &entry.Change{Stamp: entry.Stamp{Seen: seen}, Op: op}}
+	}
+	add := &entry.AddContact{Holder: holder, Contact: entry.Contact{Key: key, Roles: entry.AllRoles}}
+	bind := &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder, Key: key}}}
+	ordered, replacing, voided := by(sig.PublicKey{9}, 5, bind), by(sig.PublicKey{9}, 6, &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder}}}), by(manager, 5, add)
+	ordered.order, replacing.order, voided.Verdict = true, true, &verdict.Verdict{}
+	promote := &entry.SetRole{Holder: holder, Key: clerk, Role: entry.RoleManage, Grant: true}
+
+	for name, c := range map[string]struct {
+		steps []Event
+		own   bool
+	}{
+		"added by a manager":            {[]Event{by(manager, 5, add)}, true},
+		"added by an editor":            {[]Event{by(clerk, 5, add)}, false},
+		"added by itself":               {[]Event{by(key, 5, add)}, false},
+		"added to another holder":       {[]Event{by(manager, 5, &entry.AddContact{Holder: other, Contact: add.Contact})}, false},
+		"added by a new manager":        {[]Event{by(manager, 4, promote), by(clerk, 5, add)}, true},
+		"added by a self-made manager":  {[]Event{by(clerk, 4, promote), by(clerk, 5, add)}, false},
+		"added, and set aside":          {[]Event{voided}, false},
+		"added again by a replay":       {[]Event{by(manager, 5, add), by(manager, 6, &entry.RemoveContact{Holder: holder, Key: key}), by(manager, 5, add)}, false},
+		"removed by a stranger":         {[]Event{by(manager, 5, add), by(sig.PublicKey{9}, 6, &entry.RemoveContact{Holder: holder, Key: key})}, true},
+		"bound by an order":             {[]Event{ordered}, true},
+		"bound without an order":        {[]Event{by(manager, 5, bind)}, false},
+		"bound, and replaced by order ": {[]Event{ordered, replacing}, false},
+	} {
+		k := newKeyring(holder)
+		k.seats[manager], k.seats[clerk] = seat{live: true, roles: entry.AllRoles}, seat{live: true, roles: entry.RoleEdit}
+		for _, step := range c.steps {
+			k.take(&step)
+		}
+		if got := k.has([]sig.PublicKey{key}, 0); got != c.own {
+			t.Errorf("a key %s counts: %t", name, got)
+		}
+	}
+}
