@@ -15,7 +15,6 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
@@ -35,8 +34,6 @@ const (
 	hastyTime      = 50 * time.Millisecond
 	// documentsGrace is what a run gives the documents if it must stop with writes stopped.
 	documentsGrace = 2 * time.Second
-	// headStart is how long replicas on this machine have its disk to themselves.
-	headStart = 600 * time.Millisecond
 )
 
 // addDocuments gives a new seed the erasures, and the restored documents that are at hand.
@@ -79,7 +76,7 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	if f.DocumentsPending {
 		r.Log.Printf("replicas can start from %s now; checking the remaining documents", r.path(audit.SeedDir))
 		if result.DocumentsAreHeavy() {
-			sleep.For(ctx, headStart)
+			yieldToReplicas(ctx, r.Record.Config.Replicas)
 		}
 		if err := result.FinishDocuments(ctx); err != nil {
 			return err
