@@ -45,6 +45,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Hints in place of square roots](hints.md)
 - [The segment format](segment-format.md)
 - [Moving chunks as they are stored](stored-chunks.md)
+- [Documents after writes resume, and time until whole](documents.md)
 - [The scan: one pass over a stored chunk](scan.md)
 - [Replaying on all cores](replay.md)
 - [The time before and after the scan](finish.md)
