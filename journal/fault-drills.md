@@ -217,6 +217,41 @@ A power loss drops the writes that were not synced. `cadastre-drill check` judge
 | 215 s | 5 power losses, 2 of them of all eight servers; 3 partitions, one of them one-way and one leaving 24 witnesses for 18 s; a pause; `ENOSPC` on four replicas and 31 cosigners; for 60 s, a replica and a cosigners' machine an hour ahead, and a replica an hour behind | 20,629 | 4,219 | 4,200 | 102 | 51,565 | 0 |
 | 145 s | 10 power losses, 3 of them of all eight servers; 14 partitions, 4 of them one-way; a pause; throughout, 25 to 50 ms of delay and 0.5% loss on what each server sends | 14,302 | 3,897 | 1,687 | 235 | 22,982 | 0 |
 
+## The check of release 0.4.0
+
+All on one 32-core machine that other work shared. "The three runs" are those in
+[docs/promises.md](../docs/promises.md#results). No run gave a wrong answer or lost a saved change.
+
+| Code | Run | Load average | Result |
+|---|---|---|---|
+| 3369dd1 | Seed 60, 16 witnesses, 200 s of all kinds | 21 to 65 | Passed: 31,834 operations, 55 faults. |
+| 1eaa2a7, with the drill of 7fc1a0d | The three runs | 148 to 433 | Seeds 62 and 63 passed. **Seed 61 failed**: a recovery refused. |
+| 5ad4208 | The three runs | 64 to 107 | Seeds 61 and 63 passed. **Seed 62 failed**: `slow-leader`. |
+| 5ad4208 | Seed 64, 40 witnesses, `--rate 200`, 14 times `recovery-on-workers` | 56 to 173 | Passed: 74,876 operations. |
+| efe180e | Seed 62, with the deck that had failed | 104 to 155 | Passed: 37,935 operations. The slow disk's p99 was 1.6 s. |
+| 8a2d419 | The three runs, with `recovery-mid-round` added to the deck of seed 62 | 102 to 198 | Passed. |
+
+**The recovery that refused.** The fence cut a round short: 10 honest witnesses had signed it, and 21 had not.
+The 9 liars answered with forks. So the saved head contained only 21 answers, and the open round, which contained 31,
+was excluded by 30. The drill's other three violations followed from the epoch staying fenced. The refusal is safe, and the manual
+describes it, so the drill was wrong to demand that one run complete. It now takes the ruling on offer for exactly this refusal, and P1 judges
+what the ruling keeps. Chance brought the case about only that once, so `recovery-mid-round` stages it.
+It still costs a ruling, and a certificate that gives branches up, although nothing is in doubt. To avoid that, a record
+would have to name a head that is a proven prefix of the tree that holds the answers. That changes the trust format, and was not tried.
+
+**The slow leader that was not slow.** The lead moved within a second. But three of 163 updates were resends of changes that had
+fallen into doubt earlier, two of them in the fault before. The rules refused each within 55 ms, and the client rightly went on calling them
+unknown, which the drill counted as 2 s. A change that fell into doubt before the judged time now counts with its real time.
+Any other unknown outcome still counts as too slow, and the limits are unchanged.
+
+**The short set on starved processors.** In one run of the whole suite, at load averages over 60, three tests of `faults` missed
+time limits: the load's setup, `distant-restart` and quick refusals. Even calm writes took 3 to 15 s then. The cause was not shown.
+
+**The batch verifier's secrets** were read against the proof in `curve/mixing.go`. Cells, turns and multipliers come from ChaCha8, seeded by
+`crypto/rand`, through unbiased draws, and are drawn again for each grid and each sum. The search for bad signatures has weights of its own, and accepts nothing.
+Weights are used again only to find which deferred batch failed. No batch joins that sum afterwards, and a bad batch lies in at most five of the ranges
+that are tried, so it passes at most five times in 2^127. `TestNoSumReusesAWeight` now guards the freshness.
+
 ## Does the drill have teeth?
 
 Besides the spoiled records in the tests, four bugs were planted in a copy of the product, one at a
