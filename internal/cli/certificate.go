@@ -142,9 +142,6 @@ itself. Use this if no mirror took it then, or for a recovery made by release 0.
 			if err != nil {
 				return err
 			}
-			if v.Record.Epoch > chain.Current().Number {
-				chain = v.Chain
-			}
 			chain = newestChain(cmd.Context(), chain, nil)
 			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 			defer cancel()

@@ -69,9 +69,14 @@ func Verdicts(ctx context.Context, recovery *trust.Record, nodes []string, scrat
 	return nil, errors.Join(failures...)
 }
 
-// Publish sends a certificate to the mirrors of chain's newest epoch, whose log key is
+// Publish sends a certificate to the mirrors of the newest epoch that it or chain knows, whose log key is
 // key. Every other node fetches it from them. It returns the names of those that took it, and why the others did not.
 func Publish(ctx context.Context, chain *trust.Chain, c *certificate.Certificate, key *sig.PrivateKey) (took []string, err error) {
+	// The certificate's own chain would lack the addresses that a trust file adds.
+	chain, err = chain.Extend(c.Records...)
+	if err != nil {
+		return nil, err
+	}
 	file, err := Apart(c)
 	if err != nil {
 		return nil, err

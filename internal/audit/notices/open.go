@@ -49,13 +49,26 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 		}
 	}
 	lost := provenlog.Lost(r.Chain.Records(0)...)
-	locations := slices.Concat(sources, findings.Locations, []string{seed}, archive.Nodes(r.Chain))
+	locations := slices.Concat(sources, findings.Locations, []string{seed}, nodesOf(findings, c))
 	log := audit.Sources{Locations: locations}.OpenAround(ctx, lost).Prove(r.Record.Head, lost)
 	if log == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("no source holds the %d recovered entries any more: name a copy of the log with --source", r.Record.Head.Size))
 	}
 	r.tree, r.reader = log.Tree, log.Tree.NewReader()
 	return r, nil
+}
+
+// nodesOf returns the recovered registry's URLs, with those that the operators' trust file adds.
+func nodesOf(findings *audit.Findings, c *certificate.Certificate) []string {
+	chain := findings.Chain()
+	if chain == nil {
+		return nil
+	}
+	chain, err := chain.Extend(c.Records...)
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(archive.Nodes(chain), func(url string) bool { return url == "" })
 }
 
 func readState(path string) (*state.State, error) {

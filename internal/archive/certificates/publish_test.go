@@ -1,0 +1,29 @@
+package certificates
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/trust"
+)
+
+func TestACertificateGoesToTheAddressThatTheTrustFileGives(t *testing.T) {
+	r := servertest.New(t)
+	mirror := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer mirror.Close()
+	name := r.Trust.Current().Config.Mirrors.Members[0].Name
+	chain := r.Trust.WithAddresses(trust.Addresses{Cosigners: map[string]string{name: mirror.URL}})
+	tree := r.View().Tree
+	record := trusttest.Recovery(chain.Current(), checkpoint.Tree{Size: uint64(tree.N), Root: tree.Hash})
+	recovered := trusttest.Extend(t, r.Trust, record)
+	took, err := Publish(t.Context(), chain, &certificate.Certificate{Records: recovered.Records(1)}, nil)
+	if !slices.Equal(took, []string{name}) {
+		t.Errorf("it reached %v: %v", took, err)
+	}
+}
