@@ -58,6 +58,20 @@ Finding lapsed transfers needed the time of each, on the ordered path. Nearly al
 
 The holdings run on the coordinator even when there are workers. They are the next bound on many machines.
 
+## Transfers, in every shard
+
+At 600 million changes on 32 machines the scan took 8 s and the replay 31. Each shard of the records spent 11 s following effects, 9 of them in the B-tree of
+140,000 titles, and the IPv4 goroutine was bound in the same way. We had missed it because a tenth of the history has a tenth of the holdings, and those fit in the cache.
+
+| Finding a whole holding (`BenchmarkWholeHoldings` in `internal/spans`) | ns |
+|---|---|
+| The B-tree | 1,628 |
+| A hash table of the spans that were asked for before, which may forget | 408 |
+| **The same, fetched 32 at a time** | **175** |
+
+A transfer of part of a holding still searches the tree, but each makes another holding, so they cannot be most of a long log unless numbers are split and joined in turn.
+Sharding records by block of addresses would let a shard skip most transfers altogether. It was not built, since one busy block would then fill one shard.
+
 ## Memory
 
 Scanners had run ahead by as many chunks as there were buffers. Holding them back while later stages are behind (7f9ec7e) took the peak at 60 million changes from 5.3 to 4.85 GiB.

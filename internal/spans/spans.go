@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/number"
 )
 
-// Span is a range and its value. When Carve or Set splits or replaces one, its
+// Span is a range and its value. When one is split, replaced or removed, its
 // Range becomes zero, so a caller may keep a pointer as a cache.
 type Span[V any] struct {
 	Range number.Range
@@ -22,6 +22,9 @@ type Map[V any] struct {
 	// family, keep a search to a few cache lines.
 	narrow [2]btree.Map[uint32, *Span[V]]
 	wide   *btree.BTreeG[wideItem[V]]
+	count  int
+	// remembered has a power of two of buckets, or none (exact.go).
+	remembered []bucket[V]
 }
 
 type wideItem[V any] struct {
@@ -54,23 +57,36 @@ func (m *Map[V]) Overlapping(r number.Range) iter.Seq[*Span[V]] {
 // Insert adds a span that overlaps none, or replaces the one with the same range.
 func (m *Map[V]) Insert(r number.Range, value V) {
 	s := &Span[V]{r, value}
+	m.count++
 	if r.Family != number.IPv6 {
-		m.narrowTree(r.Family).Set(uint32(r.Last.Lo), s)
+		replaced, _ := m.narrowTree(r.Family).Set(uint32(r.Last.Lo), s)
+		m.retire(replaced)
 		return
 	}
 	if m.wide == nil {
 		less := func(a, b wideItem[V]) bool { return a.last.Less(b.last) }
 		m.wide = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
 	}
-	m.wide.Set(wideItem[V]{r.Last, s})
+	replaced, _ := m.wide.Set(wideItem[V]{r.Last, s})
+	m.retire(replaced.span)
+}
+
+// retire is for a span that has left the trees, or nil.
+func (m *Map[V]) retire(s *Span[V]) {
+	if s != nil {
+		s.Range = number.Range{}
+		m.count--
+	}
 }
 
 // Remove removes the span whose range is r.
 func (m *Map[V]) Remove(r number.Range) {
 	if r.Family != number.IPv6 {
-		m.narrowTree(r.Family).Delete(uint32(r.Last.Lo))
+		removed, _ := m.narrowTree(r.Family).Delete(uint32(r.Last.Lo))
+		m.retire(removed)
 	} else if m.wide != nil {
-		m.wide.Delete(wideItem[V]{last: r.Last})
+		removed, _ := m.wide.Delete(wideItem[V]{last: r.Last})
+		m.retire(removed.span)
 	}
 }
 
@@ -78,9 +94,7 @@ func (m *Map[V]) Remove(r number.Range) {
 // values. It appends the spans that then make up r to dst, in order.
 func (m *Map[V]) Carve(r number.Range, dst []*Span[V]) []*Span[V] {
 	start := len(dst)
-	for s := range m.Overlapping(r) {
-		dst = append(dst, s)
-	}
+	dst = m.Find(r, dst)
 	if len(dst) == start+1 && dst[start].Range == r {
 		return dst
 	}
@@ -95,7 +109,6 @@ func (m *Map[V]) Carve(r number.Range, dst []*Span[V]) []*Span[V] {
 		if r.Contains(was.Range) {
 			continue
 		}
-		s.Range = number.Range{}
 		inside, _ := was.Range.Intersect(r)
 		m.Insert(inside, was.Value)
 		if below, ok := was.Range.Below(r); ok {
@@ -108,18 +121,13 @@ func (m *Map[V]) Carve(r number.Range, dst []*Span[V]) []*Span[V] {
 	if more {
 		m.Insert(rest, zero)
 	}
-	dst = dst[:start]
-	for s := range m.Overlapping(r) {
-		dst = append(dst, s)
-	}
-	return dst
+	return m.Find(r, dst[:start])
 }
 
 // Set gives every number of r the same value.
 func (m *Map[V]) Set(r number.Range, value V) {
 	for _, s := range m.Carve(r, nil) {
 		m.Remove(s.Range)
-		s.Range = number.Range{}
 	}
 	m.Insert(r, value)
 }

@@ -5,6 +5,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
@@ -94,11 +96,11 @@ func (ap *applier) doHolders(s *holderShard, p *part) {
 }
 
 // doFamily does a family's part, once every holder shard has done its own.
-func (ap *applier) doFamily(w *Work, p *part) {
+func (ap *applier) doFamily(w *Work, held *spans.Map[rules.Holding], p *part) {
 	v := ap.view
 	v.effects = p.effects
 	for group := range slices.Chunk(p.tasks, groupSize) {
-		ap.warmed += warmItems(group)
+		ap.warmed += warmItems(group) + warmHoldings(held, group)
 		for i := range group {
 			for n := range group[i].count {
 				ap.warmed += w.parts[group[i].shards[n]].consents[group[i].places[n]].number
@@ -140,6 +142,17 @@ func warmItems(group []task) uint32 {
 		}
 	}
 	return uint32(sum)
+}
+
+// warmHoldings fetches the holdings that these tasks transfer.
+func warmHoldings(held *spans.Map[rules.Holding], group []task) uint32 {
+	ranges := make([]number.Range, 0, groupSize)
+	for i := range group {
+		if op, ok := group[i].item.Op.(*entry.Transfer); ok {
+			ranges = append(ranges, op.Range)
+		}
+	}
+	return uint32(held.Warm(ranges))
 }
 
 // warm fetches what these tasks will read of the shard.

@@ -102,7 +102,7 @@ func (s *Sequence) Apply(w *Work, done func()) {
 func (s *Sequence) serve(n int, ap *applier) {
 	for w := range s.queues[n] {
 		if n >= holderShards {
-			ap.doFamily(w, &w.parts[n])
+			ap.doFamily(w, s.tables.holdings[n-holderShards], &w.parts[n])
 			if w.waiting.Add(-1) == 0 {
 				s.joining <- w
 			}

@@ -37,9 +37,9 @@ type view struct {
 	lastID     entry.HolderID
 	lastShard  int
 	lastHolder *holder
-	// found is what Holdings last returned, and span where the last of those is kept.
+	// found is what Holdings last returned, and kept where those are.
 	found []rules.Holding
-	span  *spans.Span[rules.Holding]
+	kept  []*spans.Span[rules.Holding]
 }
 
 // find returns a holder's shard, and the holder if it exists.
@@ -266,9 +266,9 @@ func (v *view) PutOrdered(s rules.Subject, stamp entry.Stamp) {
 
 // Holdings reuses its memory if it is given none. No operation keeps the result past the next call.
 func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
-	v.found, v.span = v.found[:0], nil
-	for s := range v.tables.holdings[familyOf(r.Family)].Overlapping(r) {
-		v.found, v.span = append(v.found, s.Value), s
+	v.found, v.kept = v.found[:0], v.tables.holdings[familyOf(r.Family)].Find(r, v.kept[:0])
+	for _, s := range v.kept {
+		v.found = append(v.found, s.Value)
 	}
 	if dst == nil {
 		return v.found
@@ -277,8 +277,8 @@ func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 }
 
 func (v *view) PutHolding(h rules.Holding) {
-	if v.span != nil && v.span.Range == h.Range { // as for most transfers, and without a second search
-		v.span.Value = h
+	if len(v.kept) > 0 && v.kept[0].Range == h.Range { // as for most transfers, and without a second search
+		v.kept[0].Value = h
 		return
 	}
 	v.tables.holdings[familyOf(h.Range.Family)].Insert(h.Range, h)
@@ -288,7 +288,6 @@ func (v *view) PutHolding(h rules.Holding) {
 }
 
 func (v *view) DeleteHolding(h rules.Holding) {
-	v.span = nil
 	v.tables.holdings[familyOf(h.Range.Family)].Remove(h.Range)
 }
 

@@ -36,10 +36,12 @@ type Shard struct {
 	ragged     map[number.Range][]key
 	mostRagged int
 
-	// The chunk in hand. effect is the next to follow, and effects those after it.
+	// The chunk in hand. effect is the next to follow, and effects those after it, of
+	// which cold have not been warmed.
 	chunk   *stage.Chunk
 	effect  stage.Effect
 	effects stage.Effects
+	cold    stage.Effects
 	whole   stage.Entries
 	skips   []stage.Skip
 	// ordinaryUntil is an index before which tuples need no look at the effects, the
@@ -73,7 +75,7 @@ func New(plan *stage.Plan, n int) *Shard {
 // Apply replays batch, which is the shard's part of the next chunk, under the effects of
 // that chunk. It reads only First, Bad, Context and Words of c, and its skips alias nothing.
 func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects) []stage.Skip {
-	s.chunk, s.effects, s.whole, s.ordinaryUntil = c, effects, batch.Whole, 0
+	s.chunk, s.effects, s.cold, s.whole, s.ordinaryUntil = c, effects, effects, batch.Whole, 0
 	s.nextEffect()
 	s.upper.editors.use(c.Words)
 	fields := batch.Fields
@@ -82,7 +84,7 @@ func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects)
 	}
 	s.followUpTo(math.MaxUint64 - 1)
 	skips := s.skips
-	s.chunk, s.effects, s.whole, s.skips = nil, nil, nil, nil
+	s.chunk, s.effects, s.cold, s.whole, s.skips = nil, nil, nil, nil, nil
 	return skips
 }
 
@@ -90,6 +92,9 @@ func (s *Shard) nextEffect() {
 	if len(s.effects) == 0 {
 		s.effect = stage.Effect{Index: math.MaxUint64}
 		return
+	}
+	if len(s.effects) == len(s.cold) {
+		s.cold = s.upper.warm(s.cold)
 	}
 	s.effects = s.effects.Cut(&s.effect)
 }

@@ -25,6 +25,8 @@ type upper struct {
 	// near is the titles over the addresses of the change in hand. signer, if not nil, is its only one.
 	signer *editor
 	near   []*title
+	// warmed only keeps the compiler from dropping the reads that warm the cache.
+	warmed uint64
 }
 
 type holder struct {
