@@ -24,7 +24,7 @@ func bisect(c *Copies, tree *stitch.Tree) []SourceFinding {
 		}
 		wg.Go(func() {
 			d := tree.Departure(i)
-			f.Agreed, f.Exact, f.Probes, f.Damaged = d.Agreed, d.Exact, d.Probes, d.FalseHashes
+			f.Agreed, f.Exact, f.Probes, f.Damaged = d.Agreed, d.Exact, d.Probes, d.Damaged
 			f.Rewritten = d.Exact && d.Agreed < min(f.Size, tree.Size())
 			f.Unchecked = f.Agreed > 0
 			discount(src, f)

@@ -51,7 +51,10 @@ func damageEveryChunk(ctx context.Context, s *scene) error {
 	for n := uint64(0); n < segmentsIn(s.end.size) && ctx.Err() == nil; n++ {
 		for half, dirs := range halves {
 			spoil := func(chunk uint64, entries [][]byte) {
-				s.spoilOne(chunk, entries[half*len(entries)/2:][:len(entries)/2])
+				first := half * len(entries) / 2
+				part := s.withoutDepartures(chunk*segment.ChunkSize+uint64(first), entries[first:][:len(entries)/2])
+				at := s.spoilOne(chunk, part)
+				entries[first+at] = part[at]
 			}
 			group.Go(func() error {
 				return alterShared(dirs, segment.Name(n), func(dir string) error { return damageQuietly(dir, n*segment.Chunks, spoil) })
@@ -59,6 +62,19 @@ func damageEveryChunk(ctx context.Context, s *scene) error {
 		}
 	}
 	return group.Wait()
+}
+
+// withoutDepartures returns entries, from index first on, with nil in each tile where a
+// copy leaves the true log. No stored hash is finer than a tile, so damage there would
+// be a departure too, and earlier than the one that is expected.
+func (s *scene) withoutDepartures(first uint64, entries [][]byte) [][]byte {
+	entries = slices.Clone(entries)
+	for _, source := range s.expected.Sources {
+		if source.Agreed >= first && source.Agreed < first+uint64(len(entries)) {
+			clear(entries[(source.Agreed-first)/segment.TileSize*segment.TileSize:][:segment.TileSize])
+		}
+	}
+	return entries
 }
 
 // damageQuietly lets spoil change the chunks of the log in dir, from first to the end of its segment.

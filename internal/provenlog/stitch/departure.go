@@ -1,5 +1,7 @@
 package stitch
 
+import "slices"
+
 // A Departure says where the history that a source claims leaves a Tree.
 type Departure struct {
 	// Agreed is the number of leading entries on which both have the same hashes.
@@ -8,16 +10,17 @@ type Departure struct {
 	Exact bool
 	// Probes counts the hashes compared.
 	Probes int
-	// FalseHashes lists chunks whose entries agree though their stored hash does not.
-	FalseHashes []Span
+	// Damaged lists the chunks that were passed because either their entries or their
+	// stored hashes agree, though the others do not.
+	Damaged []Span
 }
 
-// maxFalseHashes stops a search that would otherwise read a whole source.
-const maxFalseHashes = 16
+// maxDamaged stops a search that would otherwise read a whole source.
+const maxDamaged = 16
 
 // Departure bisects one source against the tree. It goes by the source's stored
 // hashes and reads only the chunk where they part, so it finds where the source
-// was rewritten. Damage under a true stored hash shows when the chunk is read.
+// was rewritten. Damage under a true stored hash is no departure, in that chunk too.
 func (t *Tree) Departure(source int) Departure {
 	d := &Departure{Agreed: min(t.size, t.pool.sources[source].Size()), Exact: true}
 	if d.Agreed > 0 {
@@ -32,10 +35,15 @@ func (t *Tree) Departure(source int) Departure {
 // firstDifference reports whether the search ends within s. Without probe, s is
 // assumed to differ, as it must if its parent does and its left sibling does not.
 func (t *Tree) firstDifference(d *Departure, source int, s Span, probe bool) bool {
-	if probe || s.Len() == 1 {
+	// Damage can make a parent differ, so the lowest stored hashes are always asked.
+	if probe || s.Len() == 1 || s.Len() == 1<<tileLevel {
 		d.Probes++
 		truth, known := t.Node(s)
 		if known && t.pool.claim(source, s) == truth {
+			return false
+		}
+		if known && stored(t.pool.sources[source], s) == truth {
+			d.noteDamage(t.ChunkSpan(s.First / ChunkSize))
 			return false
 		}
 		if !known && !t.holdsStartOf(s) || s.Len() == 1 {
@@ -48,13 +56,19 @@ func (t *Tree) firstDifference(d *Departure, source int, s Span, probe bool) boo
 		return true
 	}
 	if s.Len() == ChunkSize {
-		d.FalseHashes = append(d.FalseHashes, s)
-		if len(d.FalseHashes) == maxFalseHashes {
+		d.noteDamage(s)
+		if len(d.Damaged) >= maxDamaged {
 			d.Agreed, d.Exact = s.End, false
 			return true
 		}
 	}
 	return false
+}
+
+func (d *Departure) noteDamage(chunk Span) {
+	if !slices.Contains(d.Damaged, chunk) {
+		d.Damaged = append(d.Damaged, chunk)
+	}
 }
 
 // holdsStartOf reports whether any hash at the start of s is proven.

@@ -270,7 +270,34 @@ func TestDepartureIsExactInLogarithmicProbes(t *testing.T) {
 	misfiled := copyOf(log[:len(log)-5])
 	misfiled.hashes[1] = Hash{1}
 	d := prove(t, log, misfiled, truth).Departure(0)
-	if d.Agreed != misfiled.Size() || !d.Exact || len(d.FalseHashes) != 1 {
+	if d.Agreed != misfiled.Size() || !d.Exact || len(d.Damaged) != 1 {
 		t.Errorf("true entries under a false stored hash: got %+v", d)
+	}
+}
+
+// A tiled source also stores the hashes between tiles and chunks, as an archive does.
+type tiled struct {
+	*memory
+	hashed [][]byte
+}
+
+func (s tiled) Hash(level int, index uint64) (Hash, bool) {
+	if level < tileLevel || level > ChunkLevel || (index+1)<<level > uint64(len(s.hashed)) {
+		return Hash{}, false
+	}
+	return merkle.RootOf(s.hashed[index<<level:][:1<<level], 0, nil), true
+}
+
+func TestDamageUnderTrueHashesIsNotTakenForTheRewrite(t *testing.T) {
+	log := makeLog(2 * ChunkSize)
+	const head, rewritten = 2*ChunkSize - 1000, ChunkSize + 40_000
+	for _, damaged := range []int{ChunkSize, ChunkSize + 300, ChunkSize + 32_767, rewritten - 256} {
+		for want, hashed := range map[uint64]*memory{rewritten: copyOf(log).forge(rewritten), head: copyOf(log)} {
+			source := tiled{copyOf(hashed.entries).forge(damaged), hashed.entries}
+			d := prove(t, log[:head], source, copyOf(log)).Departure(0)
+			if d.Agreed != want || !d.Exact || !slices.Equal(d.Damaged, []Span{{ChunkSize, head}}) {
+				t.Errorf("true up to %d, and damaged at %d: got %+v", want, damaged, d)
+			}
+		}
 	}
 }
