@@ -80,7 +80,7 @@ type Result struct {
 	Replay *replay.Result
 	// Holes are the witnessed subtrees that this audit found in no source.
 	Holes merkle.Holes
-	// Repaired lists the chunks that no one source holds whole.
+	// Repaired lists the chunks that were pieced together from several sources.
 	Repaired []uint64
 	// Log is what the replay read.
 	Log *provenlog.Log

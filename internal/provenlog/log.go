@@ -152,7 +152,7 @@ func (l *Log) probe(size uint64) {
 // Skipped returns every subtree that readers have gone without, given up or not.
 func (l *Log) Skipped() merkle.Holes { return merkle.Outermost(l.holes, l.lost) }
 
-// Repaired lists the chunks read so far that no one source holds whole.
+// Repaired lists the chunks read so far that were pieced together.
 func (l *Log) Repaired() []uint64 { return slices.Sorted(maps.Keys(l.repaired)) }
 
 // Used counts the entries that were taken from a source in whole chunks.

@@ -82,3 +82,18 @@ func appendTiles(b []byte, tiles []merkle.Hash) []byte {
 	}
 	return b
 }
+
+func rootOfTiles(b []byte) merkle.Hash {
+	if len(b) != tilesLen {
+		return merkle.Hash{}
+	}
+	return parseTiles(b).root()
+}
+
+func parseTiles(b []byte) *hashRow {
+	var tiles hashRow
+	for i := range min(len(tiles), len(b)/32) {
+		tiles[i] = merkle.Hash(b[i*32:])
+	}
+	return &tiles
+}

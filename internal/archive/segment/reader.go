@@ -202,7 +202,7 @@ func (d *Dir) Tiles(chunk uint64) ([]merkle.Hash, error) {
 	if _, err := f.ReadAt(raw[:], int64(s.tiles())); err != nil {
 		return nil, fmt.Errorf("%s: hashes of chunk %d: %w", f.Name(), chunk, err)
 	}
-	return parseTiles(raw[:]), nil
+	return parseTiles(raw[:])[:], nil
 }
 
 // Read fills out with the entries from index first on, which must lie in one

@@ -50,7 +50,7 @@ func (f *Fetcher) readAhead() {
 	if !f.distant.Load() {
 		room = (room + 1) / 2
 	}
-	if f.wary.Load() > 0 { // each takes several buffers
+	if f.helpers.Load() != nil { // each takes several buffers
 		room = (room + 1) / 2
 	}
 	for f.ahead < room && len(f.runs) > 0 {
@@ -79,7 +79,11 @@ func (f *Fetcher) readAhead() {
 
 // readEarly reads as many copies as the chunk is likely to take.
 func (s *search) readEarly() {
-	for len(s.early) == 0 || len(s.early) < mostMixed && s.f.wary.Load() > 0 {
+	copies := 1
+	if helpers := s.helpers(); helpers != nil {
+		copies = min(len(*helpers), mostEarly)
+	}
+	for range copies {
 		c := s.await()
 		if c == nil {
 			return

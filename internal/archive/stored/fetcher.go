@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,14 +11,6 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/merkle"
-)
-
-const (
-	// mostMixed is how many damaged copies of a chunk are compared.
-	mostMixed = 4
-	// waryFor is how many chunks are compared before they are proven, after one that
-	// had to be mixed. A comparison costs far less than a proof that fails.
-	waryFor = 8
 )
 
 // A Fetcher gets stored chunks from its sources. It is safe for concurrent use, and
@@ -33,6 +24,7 @@ type Fetcher struct {
 	mostAhead int
 	distant   atomic.Bool
 	wary      atomic.Int32
+	helpers   atomic.Pointer[[]int]
 	choosing  sync.Mutex
 
 	mu       sync.Mutex
@@ -92,96 +84,12 @@ func (f *Fetcher) Find(ctx context.Context, chunk uint64, prove func(p *segment.
 	if !ok {
 		return false
 	}
-	f.learn(found)
 	if found.HintsFailed && found.Hints != nil {
 		s.hints.asking.Load().demerit(falseHints)
 	}
 	found.Doubted = append(found.Doubted, s.lacking...)
 	use(found)
 	return true
-}
-
-// prove tries each copy, and then their mixtures.
-func (s *search) prove(accepts func(*segment.Packed) bool) (Found, bool) {
-	wary := s.f.wary.Load() > 0
-	var kept []*copyOf
-	var doubted []int
-	for c := s.next(); c != nil; c = s.next() {
-		keep := len(kept) < mostMixed
-		if (!wary || !keep) && accepts(&c.Packed) {
-			return Found{Packed: &c.Packed, Source: c.source, Doubted: doubted}, true
-		}
-		doubted = append(doubted, c.source)
-		if keep {
-			kept = append(kept, c)
-		} else {
-			s.release(c)
-		}
-	}
-	if len(kept) == 0 || s.ctx.Err() != nil {
-		return Found{}, false
-	}
-	return s.mix(kept, doubted, wary, accepts)
-}
-
-// mix compares copies, which may be untried, and mends one from the others.
-func (s *search) mix(kept []*copyOf, doubted []int, untried bool, accepts func(*segment.Packed) bool) (Found, bool) {
-	var copies []*segment.Packed
-	for _, c := range kept {
-		copies = append(copies, &c.Packed)
-	}
-	compared := segment.Compare(copies, s.want)
-	found := Found{Source: -1}
-	for i, c := range kept {
-		if compared.Damaged(i) {
-			found.Damaged = append(found.Damaged, c.source)
-		} else if untried && accepts(&c.Packed) {
-			found.Packed, found.Source, doubted = &c.Packed, c.source, doubted[:i]
-			break
-		}
-	}
-	found.Doubted = slices.DeleteFunc(doubted, func(source int) bool { return slices.Contains(found.Damaged, source) })
-	if found.Packed != nil {
-		return found, true
-	}
-	mixture := &copyOf{buf: s.f.chunks.get(len(copies[0].Blocks))}
-	s.held = append(s.held, mixture)
-	var tried [][]byte
-	for i, c := range copies {
-		// Mixtures with the same dictionary have the same entries.
-		if slices.ContainsFunc(tried, func(words []byte) bool { return bytes.Equal(words, c.Words) }) {
-			continue
-		}
-		var ok bool
-		mixture.Packed, ok = compared.Mend(i, mixture.buf)
-		if !ok {
-			continue
-		}
-		if accepts(&mixture.Packed) {
-			found.Packed = &mixture.Packed
-			return found, true
-		}
-		tried = append(tried, c.Words)
-	}
-	return Found{}, false
-}
-
-// learn draws on one chunk for how to get the next.
-func (f *Fetcher) learn(found Found) {
-	if found.Source < 0 {
-		f.wary.Store(waryFor)
-		return
-	}
-	if f.wary.Load() > 0 {
-		f.wary.Add(-1)
-	}
-	f.distant.Store(f.sources[found.Source].remote)
-	// A directory keeps its place, so that all its damage is found and reported.
-	for _, i := range slices.Concat(found.Damaged, found.Doubted) {
-		if f.sources[i].remote {
-			f.sources[i].fault(false)
-		}
-	}
 }
 
 // Holds reports whether a source stores a chunk as the very bytes of a proven one.

@@ -62,6 +62,9 @@ func (f *Fetcher) newSearch(ctx context.Context, chunk uint64) *search {
 // best returns the source to ask next, or -1. Directories on one device are taken
 // in their order, and different devices and nodes share the work.
 func (s *search) best() int {
+	if helper := s.nextHelper(); helper >= 0 {
+		return helper
+	}
 	best, bestStanding, bestWait := -1, barred, time.Duration(0)
 	var devices []string
 	for _, i := range s.running {
@@ -81,6 +84,20 @@ func (s *search) best() int {
 		}
 	}
 	return best
+}
+
+// nextHelper returns a source that helped to mend an earlier chunk, or -1.
+func (s *search) nextHelper() int {
+	helpers := s.helpers()
+	if helpers == nil || len(s.running) > 0 { // one that drags is raced by the best of all
+		return -1
+	}
+	for _, i := range *helpers {
+		if standing, _ := s.f.sources[i].rank(); standing < resting && !slices.Contains(s.asked, i) {
+			return i
+		}
+	}
+	return -1
 }
 
 // askAnother starts a read from the best source that is left, if any.
