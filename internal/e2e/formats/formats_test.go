@@ -2,6 +2,7 @@ package formats
 
 import (
 	"bytes"
+	"encoding/json"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/mod/semver"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
@@ -62,6 +65,9 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 			t.Run("witness", func(t *testing.T) { openWitness(t, founded) })
 			t.Run("member", func(t *testing.T) { openMember(t) })
 			t.Run("stripped certificate", func(t *testing.T) { refuseStrippedCertificate(t, binary) })
+			if semver.Compare(set.Name(), "v0.4.0") >= 0 {
+				t.Run("files since 0.4.0", func(t *testing.T) { openNewerFiles(t, binary) })
+			}
 		})
 	}
 }
@@ -80,6 +86,27 @@ func openByCommand(t *testing.T, binary string) {
 		if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), want) {
 			t.Errorf("%s: %v, and no %q in\n%s", line, err, want, out)
 		}
+	}
+}
+
+func openNewerFiles(t *testing.T, binary string) {
+	notice := must(filepath.Glob("notices/MEMBER-*.notice"))[0]
+	out, err := exec.CommandContext(t.Context(), binary, "verify", "--trust", "trust", notice).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "198.51.100.128/25") {
+		t.Errorf("the notice does not name what was undone: %v\n%s", err, out)
+	}
+	// A node keeps a certificate's verdicts apart, as its quarantine.
+	kept, whole := must(certificate.Parse(must(os.ReadFile("replica/certificate-2")))), must(certificate.Parse(must(os.ReadFile("audit/certificate"))))
+	if kept.Checkpoint.Checkpoint != whole.Checkpoint.Checkpoint || kept.Unlisted != 2 {
+		t.Errorf("the replica's certificate is of %v, with %d verdicts", kept.Checkpoint.Checkpoint, kept.Unlisted)
+	}
+	var seals audit.Seals
+	check(t, json.Unmarshal(must(os.ReadFile(filepath.Join("audit", audit.SealsFile))), &seals))
+	if head := must(audit.ReadReplay("audit")).Size; seals.Checked.Size != head {
+		t.Errorf("the seals of %d entries were checked, of %d", seals.Checked.Size, head)
+	}
+	if hints := segment.ReadHints("sealed", 0)[0]; len(hints.Bytes) == 0 {
+		t.Error("the sealed chunk has no hints")
 	}
 }
 

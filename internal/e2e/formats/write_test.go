@@ -61,8 +61,9 @@ func TestWrite(t *testing.T) {
 	run("recover --dir audit --document-key %s --ruling ruling.json --log-key log.key --pool-key registrar.key --trustee-key %s",
 		c.Keys.Operator, strings.Join(trustees[:3], " --trustee-key "))
 	check(t, c.ReplaceReplicas(t.Context(), filepath.Join(work, "audit", "seed"), filepath.Join(work, "log.key")))
+	run("notices --dir audit --out notices")
 	run("holder set MEMBER country=NL --key member.key")
-	run("transfer 198.51.100.0/25 --to IMPORTED --evidence contract --key member.key --out change")
+	run("transfer 198.51.100.0/25 --to IMPORTED --drop-assignments --evidence contract --key member.key --out change")
 	run("lookup 198.51.100.1 --save answer")
 	run("history 198.51.100.129 --save history")
 	run("audit --dir audit --document-key %s", c.Keys.Operator)
@@ -75,14 +76,14 @@ func TestWrite(t *testing.T) {
 	entries := must(a.Log.Read(0, int(a.Log.Size()), new(segment.Buffer)))
 	check(t, errors.Join(a.SetCopies(nil), a.Close()))
 	log := must(logstore.Open(filepath.Join(set, "sealed"), logstore.Options{}))
-	check(t, errors.Join(log.Append(fillChunk(entries)), log.Seal(), log.Close()))
+	check(t, errors.Join(log.Append(fillChunk(entries)), log.Seal(), log.MendHints(t.Context(), 0), log.Close()))
 
 	keep := map[string]string{
 		"trust": c.Trust, "replica": c.Replicas[0].Dir, "witness": c.Witnesses[0].Dir, "witness.key": c.Witnesses[0].Key,
 		"trustee.key": trustees[0], "trustee.key.ledger": trustees[0] + ".ledger",
 	}
-	for _, name := range strings.Fields(`manifest member.key receipt change answer history memory export backup
-		audit/fence audit/record audit/answers audit/progress audit/findings.json audit/certificate`) {
+	for _, name := range strings.Fields(`manifest member.key receipt change answer history memory export backup notices
+		audit/fence audit/record audit/answers audit/progress audit/findings.json audit/seals.json audit/certificate`) {
 		keep[name] = filepath.Join(work, name)
 	}
 	for name, from := range keep {
