@@ -3,8 +3,10 @@ package faults
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/liar"
 	"meridian.example/cadastre/internal/drill/promises"
+	"meridian.example/cadastre/internal/witness/cosign"
 )
 
 func (r *run) recoveryMidRound() (blow, error) { return r.intrudeAndRecover(r.withARoundOpen) }
@@ -51,6 +54,10 @@ func (r *run) recoverAmongLiars(dir string, args []string) error {
 		r.recorder.Saw(promises.Progress, "%v", failure)
 		return errStuck
 	}
+	if err := r.confirmOpenRound(findings.Refusal.GiveUp.KeepAtLeast); err != nil {
+		r.recorder.Saw(promises.Progress, "a recovery asked for a ruling, but %v: %v", err, failure)
+		return errStuck
+	}
 	r.say("recovery: taking the ruling on offer, as %s", findings.Refusal.Reason)
 	ruling, err := json.Marshal(audit.Draft{GiveUp: *findings.Refusal.GiveUp})
 	if err != nil {
@@ -64,5 +71,38 @@ func (r *run) recoverAmongLiars(dir string, args []string) error {
 }
 
 func onlyEndsUnsaved(refusal *audit.Refusal) bool {
-	return refusal != nil && refusal.GiveUp != nil && len(refusal.Choices) == 0 && strings.Contains(refusal.Reason, "provably never cosigned")
+	if refusal == nil || refusal.GiveUp == nil {
+		return false
+	}
+	return len(refusal.GiveUp.Entries) == 0 && len(refusal.Choices) == 0 && strings.Contains(refusal.Reason, "provably never cosigned")
+}
+
+// confirmOpenRound does not take the refusal's word. By the honest witnesses' own, a
+// round beyond the kept entries must have left neither side of it with a quorum.
+func (r *run) confirmOpenRound(kept uint64) error {
+	chain, _, err := r.lookAround()
+	if err != nil {
+		return err
+	}
+	caller := cosign.NewClient(nil)
+	defer caller.Close()
+	witnesses, within, beyond := chain.Current().Config.Witnesses, 0, 0
+	for _, witness := range witnesses.Members {
+		if slices.Contains(r.liars, witness.Name) {
+			continue
+		}
+		status, err := caller.Status(r.ctx, witness, chain)
+		if err != nil {
+			return fmt.Errorf("%s does not say what it cosigned (%w)", witness.Name, err)
+		}
+		if n := len(status.Recent); n > 0 && status.Recent[n-1].Size > kept {
+			beyond++
+		} else {
+			within++
+		}
+	}
+	if beyond == 0 || max(within, beyond) >= witnesses.Quorum {
+		return fmt.Errorf("%d honest witnesses are within the %d entries that it keeps, and %d beyond", within, kept, beyond)
+	}
+	return nil
 }

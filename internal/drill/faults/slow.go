@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -124,7 +125,7 @@ func (r *run) limp(handicap string, give func(leader *cluster.Node) (mend func()
 		return "", err
 	}
 	var took []time.Duration
-	r.recorder.With(func(record *promises.Record) { took = updateTimes(record.Writes, began, r.load.Roams) })
+	r.recorder.With(func(record *promises.Record) { took = updateTimes(record, began, r.load.Roams) })
 	if len(took) == 0 {
 		return "", skipped("the load sent no update")
 	}
@@ -137,25 +138,34 @@ func (r *run) limp(handicap string, give func(leader *cluster.Node) (mend func()
 
 // updateTimes returns, in order, the times of the updates that are judged after a
 // leader got a handicap, by clients that may ask any replica. One that got no firm
-// answer counts as too slow, unless it fell into doubt before the judged time: the
-// rules may refuse such a change at once, and its outcome rightly stays unknown.
-func updateTimes(writes []promises.Write, handicapped int64, roams func(client string) bool) (took []time.Duration) {
+// answer counts as too slow. A change that fell into doubt before the judged time
+// rightly stays unknown when the rules refuse it, so that refusal is a firm answer.
+func updateTimes(record *promises.Record, handicapped int64, roams func(client string) bool) (took []time.Duration) {
 	inDoubt := map[string]bool{}
-	for _, w := range writes {
+	for _, w := range record.Writes {
 		if time.Duration(w.Began-handicapped) < handOverWithin && w.Result.Outcome == api.Unknown {
 			inDoubt[string(w.Entry)] = true
 		}
 	}
-	for _, w := range writes {
+	for _, w := range record.Writes {
 		if after := time.Duration(w.Began - handicapped); after < handOverWithin || after > limpFor || !roams(w.Client) {
 			continue
 		}
 		d := time.Duration(w.Ended - w.Began)
-		if w.Result.Retry || w.Result.Outcome == api.Unknown && !inDoubt[string(w.Entry)] {
+		firm := w.Result.Outcome != api.Unknown || inDoubt[string(w.Entry)] && refusedByTheRules(record, w)
+		if w.Result.Retry || !firm {
 			d = max(d, promptly)
 		}
 		took = append(took, d)
 	}
 	slices.Sort(took)
 	return took
+}
+
+// refusedByTheRules reports whether a replica refused w's change, without retry, during that call.
+func refusedByTheRules(record *promises.Record, w promises.Write) bool {
+	return slices.ContainsFunc(record.Submissions, func(s promises.Submission) bool {
+		during := w.Began <= s.Began && s.Began <= w.Ended
+		return during && bytes.Equal(s.Entry, w.Entry) && s.Result.Outcome == api.Refused && !s.Result.Retry
+	})
 }
