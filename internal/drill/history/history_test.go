@@ -58,6 +58,20 @@ func TestBytesDoNotDependOnWhereASliceStarts(t *testing.T) {
 	}
 }
 
+func TestAFoundingMayBeLongerThanAChunk(t *testing.T) {
+	// A real one takes 9 million changes, so the cuts are made closer instead.
+	w := testWorld(t, Options{Changes: 9000, Attack: "imported", Seed: 1})
+	cut, end := uint64(len(w.founding)/2), uint64(len(w.founding)+100)
+	whole, early, late := scribeAt(t, w, 0), scribeAt(t, w, 0), scribeAt(t, w, cut)
+	must(t, whole.fillChunk(0, end))
+	must(t, early.fillChunk(0, cut))
+	must(t, late.fillChunk(cut, end))
+	got, founded := slices.Concat(early.entries, late.entries), len(w.founding)
+	if len(got) != len(whole.entries) || !slices.EqualFunc(got[:founded], w.founding, bytes.Equal) || late.txn.Root() != whole.txn.Root() {
+		t.Errorf("cut inside the founding, the first %d entries come out as %d, or as others", end, len(got))
+	}
+}
+
 func TestRestoredStateAgreesOnceTombstonesExpire(t *testing.T) {
 	w := testWorld(t, Options{Changes: 8_000_000, Seed: 3})
 	// The plot's and the rarely used places' tombstones are the first to go.

@@ -111,8 +111,8 @@ func (s *scribe) storeChunk(w *segment.Writer, chunk uint64) error {
 func (s *scribe) fillChunk(first, end uint64) error {
 	s.signer = fastsign.New(secret(s.Seed, "nonces", first))
 	s.arena, s.entries = s.arena[:0], s.entries[:0]
-	if first == 0 {
-		s.entries = append(s.entries, s.founding...)
+	if founded := uint64(len(s.founding)); first < founded { // a large import fills many chunks
+		s.entries = append(s.entries, s.founding[first:min(end, founded)]...)
 	}
 	for s.size < end {
 		start := len(s.arena)
