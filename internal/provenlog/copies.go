@@ -165,6 +165,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 		c.Notes = append(c.Notes, r.Checkpoint)
 	}
 	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), known})...)
+	c.Pool.NewMender = newMenders(ctx, pool)
 	return c
 }
 

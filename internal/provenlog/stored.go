@@ -56,13 +56,7 @@ func (l *Log) holds(source int, n uint64) bool {
 // Stored returns the log's chunks as they are stored. What a replay accepts is
 // tallied as if a reader had read it.
 func (l *Log) Stored() stage.Stored {
-	var sources []*stored.Source
-	for _, src := range l.Tree.Sources() {
-		if src, ok := src.(*Source); ok { // these come first
-			sources = append(sources, src.Stored())
-		}
-	}
-	return &storedLog{stored.NewFetcher(sources, l.ChunkHash), l}
+	return &storedLog{stored.NewFetcher(storedSources(l.Tree.Sources()), l.ChunkHash), l}
 }
 
 type storedLog struct {

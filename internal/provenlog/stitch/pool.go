@@ -10,6 +10,10 @@ import (
 // A Pool is a set of sources and what has been learned from reading them.
 // It is safe for concurrent use.
 type Pool struct {
+	// NewMender, if set before the pool is used, gives each reader a quicker way to
+	// piece a whole chunk together.
+	NewMender func() MendFunc
+
 	ctx      context.Context
 	sources  []Source
 	size     uint64 // the largest that any source claims

@@ -19,6 +19,14 @@ type Chunk struct {
 	Failed []int
 }
 
+// A MendFunc tries to return the whole chunk with this proven hash, valid until the
+// next call. It must have checked the entries against that hash.
+type MendFunc func(s Span, want Hash) (Chunk, bool)
+
+// mendAfter is how many sources fail before a reader tries its MendFunc. Usually
+// only one is damaged, and the next is the quickest way.
+const mendAfter = 2
+
 // A Reader reads proven chunks. Each goroutine needs its own.
 type Reader struct {
 	// BeforePatience, if set, is called before a chunk is read without haste.
@@ -26,6 +34,7 @@ type Reader struct {
 
 	tree *Tree
 	read []ReadFunc
+	mend MendFunc
 	// The entries that Entry read last.
 	near        Span
 	nearEntries [][]byte
@@ -70,6 +79,13 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 				return c
 			}
 			c.Failed = append(c.Failed, i)
+			if len(c.Failed) != mendAfter {
+				continue
+			}
+			if mended, ok := r.mended(s, want); ok {
+				mended.Failed = slices.Compact(slices.Sorted(slices.Values(append(mended.Failed, c.Failed...))))
+				return mended
+			}
 		}
 	}
 	if again, tried := r.patientChunk(s, want); tried {
@@ -80,6 +96,17 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 	defer release()
 	c.fill(r.tree, set, c.Span, want)
 	return c
+}
+
+func (r *Reader) mended(s Span, want Hash) (Chunk, bool) {
+	newMender := r.tree.pool.NewMender
+	if newMender == nil || s.Len() != ChunkSize {
+		return Chunk{}, false
+	}
+	if r.mend == nil {
+		r.mend = newMender()
+	}
+	return r.mend(s, want)
 }
 
 // mayHold reports whether a source stores no other hash for a node.

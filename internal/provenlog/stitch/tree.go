@@ -107,13 +107,32 @@ func (t *Tree) children(node Span, h Hash) [2]Hash {
 	find := t.splits[node]
 	if find == nil {
 		find = sync.OnceValue(func() [2]Hash {
-			children, _ := t.pool.split(node, h, Exhaustive)
+			children, ok := t.pool.storedChildren(node, h)
+			if !ok {
+				children, _ = t.pool.split(node, h, Exhaustive)
+			}
 			return children
 		})
 		t.splits[node] = find
 	}
 	t.mu.Unlock()
 	return find()
+}
+
+// storedChildren looks for the children of a node inside a chunk among the stored hashes.
+// They outlive damage to the entries, and a search would read every copy of the chunk.
+func (p *Pool) storedChildren(node Span, want Hash) ([2]Hash, bool) {
+	if level, _, complete := node.complete(); !complete || level <= tileLevel || level > ChunkLevel {
+		return [2]Hash{}, false
+	}
+	left, right := node.children()
+	for _, src := range p.sources {
+		children := [2]Hash{stored(src, left), stored(src, right)}
+		if parent(children[0], children[1]) == want && want != (Hash{}) {
+			return children, true
+		}
+	}
+	return [2]Hash{}, false
 }
 
 // RootAt returns the root that the tree had at an earlier size.
