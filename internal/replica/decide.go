@@ -25,13 +25,16 @@ type decision struct {
 	Final bool `json:"-"`
 	// Again means that the leader changed, and the next one should be asked.
 	Again bool `json:"again,omitempty"`
+	// Starting comes with Again. It means that the same leader is worth asking, once it has had a quorum.
+	Starting bool `json:"starting,omitempty"`
 }
 
 // undone is the decision on a change that did not enter the log, because of err.
 func undone(err error) decision {
 	_, atFault := errors.AsType[*rules.Refusal](err)
-	again := errors.Is(err, errNotLeading) || errors.Is(err, consensus.ErrNotProposed)
-	return decision{Outcome: api.Refused, Reason: err.Error(), Retry: !atFault, Busy: errors.Is(err, errOverloaded), Again: again}
+	starting := errors.Is(err, errStarting)
+	again := starting || errors.Is(err, errNotLeading) || errors.Is(err, consensus.ErrNotProposed)
+	return decision{Outcome: api.Refused, Reason: err.Error(), Retry: !atFault, Busy: errors.Is(err, errOverloaded), Again: again, Starting: starting}
 }
 
 // inDoubt is the decision on a change that may be in the log.

@@ -18,6 +18,7 @@ const (
 
 var (
 	errNotLeading = errors.New("the leader changed")
+	errStarting   = errors.New("the new leader has no quorum of witnesses and mirrors yet: send the change again in a moment")
 	errOverloaded = errors.New("the next round is full: send the change again in a moment")
 )
 
@@ -177,5 +178,6 @@ func (l *leader) accept(saved *sealedState) {
 		l.log.Info("accepting writes again")
 	}
 	l.problem = nil
+	l.proven.Store(true)
 	l.run.reach(saved.size())
 }

@@ -50,21 +50,21 @@ func (s *senders) note(a attempt) bool {
 	return a.lost == s.lost[a.sender]
 }
 
-// ask puts a batch to the leader of one term.
-func (r *Replica) ask(caller context.Context, status consensus.Status, batch []server.Submission) []decision {
+// ask puts a batch to the leader of one term. Patience bounds only the wait before the batch is sent.
+func (r *Replica) ask(caller context.Context, status consensus.Status, batch []server.Submission, patience time.Duration) []decision {
 	a := attempt{status.Term, r.sender, r.lostRequests.Load()}
-	if status.Leader == r.group.Self() {
-		return r.decideIn(caller, a, batch)
-	}
 	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	defer context.AfterFunc(status.Reign, cancel)()
-	if refusal := r.askIfClosed(ctx, status.Leader); refusal != nil {
+	if refusal := r.askIfClosed(ctx, status.Leader, patience); refusal != nil {
 		decisions := make([]decision, len(batch))
 		for i, s := range batch {
 			decisions[i] = r.unlessSaved(caller, logged{Change: s.Change, id: s.Change.ID()}, *refusal)
 		}
 		return decisions
+	}
+	if status.Leader == r.group.Self() {
+		return r.decideIn(caller, a, batch)
 	}
 	reply, err := r.group.Client(status.Leader).Call(ctx, submitPath, appendForward(a, batch))
 	var decisions []decision
@@ -83,10 +83,18 @@ func (r *Replica) ask(caller context.Context, status consensus.Status, batch []s
 // askIfClosed returns the leader's refusal of all changes, or nil. In an outage
 // leaders take turns, and a change that was sent to one as it left could only be
 // called unknown. So once checkpoints have stopped, the question goes first, alone.
-func (r *Replica) askIfClosed(ctx context.Context, leader uint64) (refusal *decision) {
+func (r *Replica) askIfClosed(ctx context.Context, leader uint64, patience time.Duration) (refusal *decision) {
 	if time.Since(r.published.Load().at) < quietAfter {
 		return nil
 	}
+	if leader == r.group.Self() {
+		if refusal = r.refusalOfAll(); refusal != nil && refusal.Starting {
+			return refusal
+		}
+		return nil // no request can be lost on the way, so each change gets its own answer
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	reply, err := r.group.Client(leader).Call(ctx, closedPath, nil)
 	if errors.Is(err, peer.ErrNoSuchCall) { // the leader is not upgraded yet
 		return nil
@@ -98,15 +106,24 @@ func (r *Replica) askIfClosed(ctx context.Context, leader uint64) (refusal *deci
 }
 
 func (r *Replica) serveClosed(w http.ResponseWriter, _ *http.Request) {
-	why := errNotLeading
-	if l := r.leader.Load(); l != nil {
-		why = l.closedTo(nil)
+	writeJSON(w, r.refusalOfAll())
+}
+
+// refusalOfAll is this replica's answer to askIfClosed.
+func (r *Replica) refusalOfAll() *decision {
+	l := r.leader.Load()
+	if l == nil {
+		return new(undone(errNotLeading))
 	}
-	var refusal *decision
-	if why != nil {
-		refusal = new(undone(why))
+	if why := l.closedTo(nil); why != nil {
+		return new(undone(why))
 	}
-	writeJSON(w, refusal)
+	// It could not seal a change yet. One that stays with its sender meanwhile can
+	// be refused on time, and does not fall into doubt if this leader is toppled.
+	if !l.proven.Load() {
+		return new(undone(errStarting))
+	}
+	return nil
 }
 
 // decideIn decides only if this replica leads in the attempt's term.

@@ -52,7 +52,7 @@ func TestFollowerThatGivesUpOnARequestVoidsItWithTheNext(t *testing.T) {
 	status, lost := follower.raftStatus(), follower.lostRequests.Load()
 	ask := func(status consensus.Status, s server.Submission) <-chan decision {
 		reply := make(chan decision, 1)
-		go func() { reply <- follower.ask(t.Context(), status, []server.Submission{s})[0] }()
+		go func() { reply <- follower.ask(t.Context(), status, []server.Submission{s}, submitTimeout)[0] }()
 		return reply
 	}
 

@@ -35,6 +35,7 @@ type leader struct {
 	upkeeps  chan upkeepRequest
 	asking   atomic.Pointer[asker]
 	stopping atomic.Bool
+	proven   atomic.Bool // it has had a quorum
 	began    time.Time
 	outlook  lead.Outlook
 	watch    *lead.Watch // belongs to the goroutine that runs the rounds
@@ -60,11 +61,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	if l.outlook.OwesRound(l.sealed.size()) {
 		l.awaken()
 	}
-	var quiet time.Duration
-	if at := r.published.Load().at; !at.IsZero() {
-		quiet = time.Since(at)
-	}
-	l.watch = lead.NewWatch(quiet)
+	l.watch = lead.NewWatch(r.quiet())
 	if l.watch.StartsStalled() {
 		l.problem = stalled(cosign.ErrNoQuorum)
 	}
@@ -89,6 +86,15 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 			return err
 		}
 	}
+}
+
+// quiet returns how long this replica has had no checkpoint, or 0 before its first.
+func (r *Replica) quiet() time.Duration {
+	at := r.published.Load().at
+	if at.IsZero() {
+		return 0
+	}
+	return time.Since(at)
 }
 
 // age is the time as package lead counts it.

@@ -146,7 +146,7 @@ func TestFollowerKeepsAChangeFromALeaderThatIsRefusingWrites(t *testing.T) {
 	defer end()
 	status.Reign = reign
 	l.mu.Lock()
-	d := follower.ask(t.Context(), status, []server.Submission{change})[0]
+	d := follower.ask(t.Context(), status, []server.Submission{change}, submitTimeout)[0]
 	l.mu.Unlock()
 	if d.Outcome != api.Refused {
 		t.Fatalf("a handover left the change in doubt: %+v", d)

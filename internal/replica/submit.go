@@ -17,9 +17,7 @@ import (
 const (
 	// submitTimeout is the longest that a submission waits for its outcome.
 	submitTimeout = 8 * time.Second
-	// electionPatience is how long the replicas may lack a leader before writes are refused.
-	electionPatience = 2 * time.Second
-	resendPause      = 10 * time.Millisecond
+	resendPause   = 10 * time.Millisecond
 )
 
 var (
@@ -69,15 +67,16 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 		}
 	}
 	for began := time.Now(); len(waiting) > 0; {
-		status := r.raftStatus()
+		status, starting := r.raftStatus(), false
 		if status.Leader != 0 {
 			part := make([]server.Submission, len(waiting))
 			for j, i := range waiting {
 				part[j] = batch[i]
 			}
-			for j, d := range r.ask(ctx, status, part) {
+			for j, d := range r.ask(ctx, status, part, r.patience(began, true)) {
 				i := waiting[j]
 				decisions[i] = weigh(&doubts[i], d)
+				starting = starting || d.Starting
 				if d.Outcome == api.Unknown && d.Again {
 					began = time.Now()
 				}
@@ -87,7 +86,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 		if status.Leader == 0 && status.Since.Before(began) {
 			began = status.Since
 		}
-		if len(waiting) == 0 || time.Since(began) > r.group.Patience(electionPatience) || !sleep.For(ctx, resendPause) {
+		if len(waiting) == 0 || !sleep.For(ctx, resendPause) || r.patience(began, starting) <= 0 {
 			break
 		}
 	}
@@ -95,10 +94,17 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 		refusal := undone(errNoLeader)
 		if doubts[i] {
 			refusal = inDoubt(errLeaderLost)
+		} else if decisions[i].Starting {
+			refusal.Reason = decisions[i].Reason
 		}
 		decisions[i] = r.unlessSaved(ctx, logged{Change: batch[i].Change, id: batch[i].Change.ID()}, refusal)
 	}
 	return decisions
+}
+
+// patience returns how much longer a change may wait for a leader that takes it.
+func (r *Replica) patience(began time.Time, starting bool) time.Duration {
+	return lead.Search{Waited: time.Since(began), Quiet: r.quiet(), RoundTrip: r.group.RoundTrip(), Starting: starting}.Left()
 }
 
 func (r *Replica) raftStatus() consensus.Status {

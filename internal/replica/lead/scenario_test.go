@@ -117,6 +117,9 @@ func (s *scene) do(command string, words []string) string {
 		return ""
 	case "seal":
 		return those(map[string]bool{"recheck": s.watch.QuorumIsStale(a.time("at"))})
+	case "search":
+		search := lead.Search{Waited: a.time("waited"), Quiet: a.time("quiet"), RoundTrip: a.time("trip"), Starting: slices.Contains(words, "starting")}
+		return search.Left().String()
 	case "disk":
 		own := lead.Disk{Previous: a.time("previous"), Last: a.time("last"), Open: a.time("open")}
 		return those(map[string]bool{"yield": own.YieldsTo(lead.Disk{Last: a.time("other")})})

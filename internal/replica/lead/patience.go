@@ -1,0 +1,38 @@
+package lead
+
+import "time"
+
+const (
+	// electionPatience is how long the replicas may lack a leader before writes are refused.
+	electionPatience = 2 * time.Second
+	// outageAfter is how long without a checkpoint makes an outage, whoever has led meanwhile.
+	outageAfter = 5 * time.Second
+	// outagePatience is all that a change waits in an outage. The leader that it waits for would refuse it.
+	outagePatience = 750 * time.Millisecond
+	// callTrips are the round trips that it takes to connect and call.
+	callTrips = 4
+)
+
+// A Search is a replica's search for a leader that takes a change.
+type Search struct {
+	// Waited is how long it has lasted.
+	Waited time.Duration
+	// Quiet is how long this replica has had no checkpoint.
+	Quiet time.Duration
+	// RoundTrip is the time to a majority of the replicas and back.
+	RoundTrip time.Duration
+	// Starting means that there is a leader, and it awaits its first quorum.
+	Starting bool
+}
+
+// Left returns how much longer the search may go on before the change is refused.
+//
+// It counts from the last checkpoint, and not from an election, so that a run of
+// short leaderships cannot put a refusal off.
+func (s Search) Left() time.Duration {
+	left := max(outageAfter-s.Quiet, outagePatience-s.Waited)
+	if !s.Starting {
+		left = min(left, electionPatience-s.Waited)
+	}
+	return left + callTrips*s.RoundTrip
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/server"
+)
+
+// backdate makes r's last checkpoint so old, unless another comes meanwhile.
+func (r *running) backdate(age time.Duration) {
+	old := r.published.Load()
+	r.published.CompareAndSwap(old, &publication{at: time.Now().Add(-age), next: old.next})
+}
+
+// The witnesses hang, so the new leader has no error to go by, and its own wait for them has only begun.
+func TestLeaderElectedInAnOutageIsGivenNoChange(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	change, first := g.fresh(), g.leading()
+	over := make(chan struct{})
+	defer close(over)
+	g.intercept.Store(new(func(string, *http.Request) bool { <-over; return false }))
+	g.kill(first)
+	leader, follower := g.at(g.leading()), g.at(3-first-g.leading())
+	l := leader.leader.Load()
+	leader.backdate(time.Minute)
+	if leader.askIfClosed(t.Context(), leader.group.Self(), submitTimeout) == nil && l.closedTo(nil) == nil {
+		t.Error("a leader with no quorum takes its own replica's changes")
+	}
+	follower.backdate(time.Minute)
+	if result := follower.Submit(t.Context(), []server.Submission{change})[0]; result.Outcome != api.Refused || !result.Retry {
+		t.Errorf("in an outage: %+v", result)
+	}
+	l.senders.mu.Lock()
+	defer l.senders.mu.Unlock()
+	if len(l.senders.lost) > 0 {
+		t.Error("a leader with no quorum was given a change, which it would hold for 2 s or leave in doubt")
+	}
+}
+
+func TestChangeThatWaitsForALeadersFirstQuorumIsSaved(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	for _, r := range []*running{g.at(g.leading()), g.at(g.follower())} {
+		change, l := g.fresh(), g.at(g.leading()).leader.Load()
+		l.proven.Store(false)
+		r.backdate(quietAfter)
+		time.AfterFunc(100*time.Millisecond, l.awaken) // it gathers a quorum
+		if result := r.Submit(t.Context(), []server.Submission{change})[0]; result.Outcome != api.Saved {
+			t.Fatalf("%+v", result)
+		}
+	}
+}
+
+func TestLeaderThatHangsInAnOutageDoesNotHoldARefusalUp(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	change := g.fresh()
+	g.silence("w1", "w2")
+	follower, l := g.at(g.follower()), g.at(g.leading()).leader.Load()
+	g.eventually("the outage shows", func() bool { return l.closedTo(nil) != nil && follower.quiet() > quietAfter })
+	follower.backdate(time.Minute)
+	l.mu.Lock() // The follower's question waits here.
+	defer l.mu.Unlock()
+	began := time.Now()
+	if result := follower.Submit(t.Context(), []server.Submission{change})[0]; result.Outcome != api.Refused || !result.Retry {
+		t.Fatalf("in an outage: %+v", result)
+	}
+	if time.Since(began) >= submitTimeout {
+		t.Error("the refusal came only when the submission's time ran out")
+	}
+}
