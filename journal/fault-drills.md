@@ -244,6 +244,16 @@ fallen into doubt earlier, two of them in the fault before. The rules refused ea
 unknown, which the drill counted as 2 s. A change that fell into doubt before the judged time now counts with its real time.
 Any other unknown outcome still counts as too slow, and the limits are unchanged.
 
+**Both changes excused too much.** A second reading agreed that each test had demanded more than the promises say, and found each replacement looser than its reason.
+The record of the slow leader's run was gone by then, so its three resends were not counted again.
+
+| Excused | Hole | Since 2d66ca7 |
+|---|---|---|
+| A ruling among liars | The drill believed the refusal's text. A planted bug that made every recovery ask for that ruling passed `recovery-on-workers`. | The drill asks the honest witnesses. Some must be beyond what the ruling keeps, with a quorum on neither side, and no entries may be given up. The planted bug fails. |
+| An earlier doubt | Any prompt unknown passed, even if the replica had failed too. | A tap must have seen a replica refuse the change, without `retry`, during that call. |
+
+The ruling is a cost of this release: the programs of 0.3.0 completed one run of `recovery-mid-round` without it.
+
 **The short set on starved processors.** In one run of the whole suite, at load averages over 60, three tests of `faults` missed
 time limits: the load's setup, `distant-restart` and quick refusals. Even calm writes took 3 to 15 s then. The cause was not shown.
 
