@@ -84,7 +84,8 @@ func (r *Replica) ask(caller context.Context, status consensus.Status, batch []s
 // leaders take turns, and a change that was sent to one as it left could only be
 // called unknown. So once checkpoints have stopped, the question goes first, alone.
 func (r *Replica) askIfClosed(ctx context.Context, leader uint64, patience time.Duration) (refusal *decision) {
-	if time.Since(r.published.Load().at) < quietAfter {
+	last := r.published.Load()
+	if time.Since(last.at) < quietAfter {
 		return nil
 	}
 	if leader == r.group.Self() {
@@ -101,6 +102,9 @@ func (r *Replica) askIfClosed(ctx context.Context, leader uint64, patience time.
 	}
 	if err != nil || json.Unmarshal(reply, &refusal) != nil {
 		return new(undone(errNotLeading))
+	}
+	if refusal != nil && !refusal.Again && !refusal.Busy {
+		last.stopped.Store(refusal)
 	}
 	return refusal
 }

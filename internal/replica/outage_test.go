@@ -63,11 +63,15 @@ func TestLeaderThatHangsInAnOutageDoesNotHoldARefusalUp(t *testing.T) {
 	follower, l := g.at(g.follower()), g.at(g.leading()).leader.Load()
 	g.eventually("the outage shows", func() bool { return l.closedTo(nil) != nil && follower.quiet() > quietAfter })
 	follower.backdate(time.Minute)
+	told := follower.Submit(t.Context(), []server.Submission{change})[0]
 	l.mu.Lock() // The follower's question waits here.
 	defer l.mu.Unlock()
 	began := time.Now()
 	if result := follower.Submit(t.Context(), []server.Submission{change})[0]; result.Outcome != api.Refused || !result.Retry {
 		t.Fatalf("in an outage: %+v", result)
+	}
+	if told.Reason != errNoLeader.Error() && follower.published.Load().stopped.Load() == nil {
+		t.Errorf("the follower has forgotten that %s", told.Reason)
 	}
 	if time.Since(began) >= submitTimeout {
 		t.Error("the refusal came only when the submission's time ran out")

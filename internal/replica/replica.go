@@ -132,6 +132,8 @@ type cosigned struct {
 type publication struct {
 	at   time.Time
 	next relay // starts at the next
+	// stopped is a leader's refusal of all changes, if one has been heard since.
+	stopped atomic.Pointer[decision]
 }
 
 // Run serves until ctx ends, or until the replica meets something that it must

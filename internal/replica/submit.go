@@ -94,6 +94,8 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 		refusal := undone(errNoLeader)
 		if doubts[i] {
 			refusal = inDoubt(errLeaderLost)
+		} else if stopped := r.published.Load().stopped.Load(); stopped != nil && r.raftStatus().Leader != 0 {
+			refusal.Reason = stopped.Reason
 		} else if decisions[i].Starting {
 			refusal.Reason = decisions[i].Reason
 		}
@@ -104,7 +106,11 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 
 // patience returns how much longer a change may wait for a leader that takes it.
 func (r *Replica) patience(began time.Time, starting bool) time.Duration {
-	return lead.Search{Waited: time.Since(began), Quiet: r.quiet(), RoundTrip: r.group.RoundTrip(), Starting: starting}.Left()
+	search := lead.Search{
+		Waited: time.Since(began), Quiet: r.quiet(), RoundTrip: r.group.RoundTrip(),
+		Starting: starting, Stopped: r.published.Load().stopped.Load() != nil,
+	}
+	return search.Left()
 }
 
 func (r *Replica) raftStatus() consensus.Status {

@@ -23,6 +23,8 @@ type Search struct {
 	RoundTrip time.Duration
 	// Starting means that there is a leader, and it awaits its first quorum.
 	Starting bool
+	// Stopped means that since the last checkpoint a leader has said that it refuses all changes.
+	Stopped bool
 }
 
 // Left returns how much longer the search may go on before the change is refused.
@@ -30,9 +32,13 @@ type Search struct {
 // It counts from the last checkpoint, and not from an election, so that a run of
 // short leaderships cannot put a refusal off.
 func (s Search) Left() time.Duration {
-	left := max(outageAfter-s.Quiet, outagePatience-s.Waited)
-	if !s.Starting {
-		left = min(left, electionPatience-s.Waited)
+	call, least := callTrips*s.RoundTrip, outagePatience
+	if !s.Stopped { // rounds may only be slow, so the leader must get the time to answer
+		least = max(least, call)
 	}
-	return left + callTrips*s.RoundTrip
+	left := max(outageAfter-s.Quiet, least-s.Waited)
+	if s.Starting {
+		return left
+	}
+	return min(left, electionPatience+call-s.Waited)
 }

@@ -118,7 +118,10 @@ func (s *scene) do(command string, words []string) string {
 	case "seal":
 		return those(map[string]bool{"recheck": s.watch.QuorumIsStale(a.time("at"))})
 	case "search":
-		search := lead.Search{Waited: a.time("waited"), Quiet: a.time("quiet"), RoundTrip: a.time("trip"), Starting: slices.Contains(words, "starting")}
+		search := lead.Search{
+			Waited: a.time("waited"), Quiet: a.time("quiet"), RoundTrip: a.time("trip"),
+			Starting: slices.Contains(words, "starting"), Stopped: slices.Contains(words, "stopped"),
+		}
 		return search.Left().String()
 	case "disk":
 		own := lead.Disk{Previous: a.time("previous"), Last: a.time("last"), Open: a.time("open")}
