@@ -8,8 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/state"
@@ -43,20 +46,30 @@ func (r *recovery) writeSums() error {
 	if err != nil {
 		return err
 	}
-	var sums strings.Builder
-	sums.WriteString(first)
+	var names []string
 	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
-		if err != nil || d.IsDir() || slices.Contains(unlisted, name) {
-			return err
+		if err == nil && !d.IsDir() && !slices.Contains(unlisted, name) {
+			names = append(names, name)
 		}
-		line, err := sumLine(dir, name)
-		sums.WriteString(line)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return r.write(sumsFile, []byte(sums.String()))
+	// With every copy damaged, the seed holds the whole log, and writes are still stopped.
+	lines := make([]string, len(names))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, name := range names {
+		group.Go(func() (err error) {
+			lines[i], err = sumLine(dir, name)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.write(sumsFile, []byte(first+strings.Join(lines, "")))
 }
 
 // checkPartialSum says why the uncosigned certificate is not the one that was written.
