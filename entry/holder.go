@@ -100,6 +100,8 @@ func (o *Enrol) String() string {
 	fmt.Fprintf(&s, "; %d must sign a transfer and %d a contact change", o.Setup.TransferThreshold, o.Setup.ManageThreshold)
 	if o.LastResort {
 		s.WriteString("; the trustees are its last resort")
+	} else {
+		s.WriteString("; no order of the trustees can act for it")
 	}
 	return s.String()
 }

@@ -43,6 +43,15 @@ func (c Class) String() string {
 	return classNames[c]
 }
 
+// Reason is what a fault means in a verdict of this class.
+func (c Class) Reason(fault rules.Fault) string {
+	// The fault's own words would tell an innocent buyer that its signature was lacking.
+	if c == Dependent && fault == rules.NoAuthority {
+		return "one party's signers lose their authority"
+	}
+	return fault.Meaning()
+}
+
 // MarshalText writes the class's name.
 func (c Class) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
@@ -181,4 +190,12 @@ func (v *Verdict) Causes(of func(index uint64) []uint64) (all []uint64) {
 		}
 	}
 	return all
+}
+
+// Grounds names the verdict's class, and its fault if that says more.
+func (v *Verdict) Grounds() string {
+	if v.Class.String() == v.Fault.String() {
+		return v.Class.String()
+	}
+	return v.Class.String() + ", " + v.Fault.String()
 }

@@ -47,9 +47,9 @@ func (w *watcher) judge(ctx context.Context, c *client.Client, events []Event) (
 func (e Event) standingLine() string {
 	switch v := e.Verdict; e.Standing {
 	case history.SetAside:
-		return fmt.Sprintf("\n  QUARANTINED: set aside by a recovery (%s, %s), so it has no effect", v.Class, v.Fault)
+		return fmt.Sprintf("\n  QUARANTINED: set aside by a recovery (%s), so it has no effect", v.Grounds())
 	case history.Partly:
-		return fmt.Sprintf("\n  QUARANTINED IN PART: set aside by a recovery at %v (%s, %s)", v.Skipped, v.Class, v.Fault)
+		return fmt.Sprintf("\n  QUARANTINED IN PART: set aside by a recovery at %v (%s)", v.Skipped, v.Grounds())
 	case history.LeftOut:
 		return "\n  LEFT OUT: it was on a branch that a recovery gave up, so it has no effect"
 	case history.Unknown:

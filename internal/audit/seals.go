@@ -150,7 +150,15 @@ func (f *Findings) writeSeals(w io.Writer) {
 		fmt.Fprintf(w, "; those of %d entries cannot be, since entries before them are lost", f.Seals.Unknowable)
 	}
 	fmt.Fprintln(w)
+	var dealtWith uint64
+	if chain := f.Chain(); chain != nil {
+		dealtWith = recovered(chain.UpTo(f.Audited))
+	}
 	for _, stretch := range f.Seals.False {
+		if stretch.Last < dealtWith {
+			fmt.Fprintf(w, "             %d, from entry %d to entry %d, held a false state, which a recovery has since replaced\n", stretch.Count, stretch.First, stretch.Last)
+			continue
+		}
 		fmt.Fprintf(w, "FALSE SEALS: %d, from entry %d to entry %d, hold a state that the log does not lead to; lookups under them may be false\n", stretch.Count, stretch.First, stretch.Last)
 	}
 	for _, alarm := range f.Alarms {

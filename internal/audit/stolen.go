@@ -55,7 +55,7 @@ func (f *Findings) writeStolen(w io.Writer) {
 		fmt.Fprintf(w, "Forged:      %d of the voided changes are proven forgeries, which would be unauthorized without any ruling\n", f.Forged)
 	}
 	if f.StolenApprovals > 0 {
-		fmt.Fprintf(w, "REVIEW:      %d changes STAND although a key ruled stolen approved them; to undo one, put its index under \"void\" in the ruling\n", f.StolenApprovals)
+		fmt.Fprintf(w, "REVIEW:      %d changes STAND although a key ruled stolen approved them; a ruling can undo one, by cadastre explain INDEX --rule void\n", f.StolenApprovals)
 	}
 	const most = 5
 	shown := 0

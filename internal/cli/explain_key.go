@@ -186,7 +186,8 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if err := outfile.Write(f.ruling, append(file, '\n'), 0o644); err != nil {
 		return err
 	}
-	impact := explain.NewCase(findings).Impact()
+	c = explain.NewCase(findings)
+	impact := c.Impact()
 	return output(cmd, struct {
 		*explain.Acts
 		Ruling          string          `json:"ruling"`
@@ -201,7 +202,8 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 		fmt.Fprintf(w, "\nWrote %s. %s\n\nIts effect:\n", f.ruling, did)
 		impact.WriteText(w, printer.Most)
 		if n := findings.StolenApprovals; n > 0 {
-			fmt.Fprintf(w, "LEFT STANDING: %s that a stolen key only approved. Select any that must fall, and use --rule void.\n", explain.Plural(n, "change"))
+			fmt.Fprintf(w, "LEFT STANDING: %s that a stolen key only approved. If one must fall, ask about its index with --rule void.\n", explain.Plural(n, "change"))
+			printer.Brief(c.LeftStanding())
 		}
 		if r := findings.Refusal; r != nil {
 			fmt.Fprintf(w, "A recovery now would be %v\n", r)

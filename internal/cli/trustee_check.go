@@ -164,7 +164,7 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 }
 
 func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, check *recordCheck) {
-	const holdersShown = 30
+	const mostShown = 30
 	f, c := result.Findings, explain.NewCase(result.Findings)
 	if check.Valid {
 		fmt.Fprintf(w, "RECOMPUTED on this machine: the log's %s give the record's state root and quarantine root.\n", explain.Plural(int(f.Changes), "change"))
@@ -174,13 +174,25 @@ func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, ch
 	if f.Resumed > 0 {
 		fmt.Fprintf(w, "The first %d entries are taken from the progress in --dir, which must be your own.\n", f.Resumed)
 	}
-	check.Effect.WriteText(w, holdersShown)
+	check.Effect.WriteText(w, mostShown)
 	for _, theft := range record.Ruling.Stolen {
 		when := cmp.Or(explain.During(f.Calendar.When(theft.From)), "at no known time")
 		fmt.Fprintf(w, "The stolen key %s is %s. Entry %d, where its theft begins, was logged %s.\n", theft.Key, c.Role(theft.Key), theft.From, when)
 	}
+	printer := explain.Printer{Case: c, W: w, Most: mostShown, Rest: "the report that --dir gives has more"}
+	var voided []*audit.Change
+	for _, void := range record.Ruling.Void {
+		if change := f.Skipped(void.Index); change != nil {
+			voided = append(voided, change)
+		}
+	}
+	if len(voided) > 0 {
+		fmt.Fprintf(w, "It voids %s by name:\n", explain.Plural(len(voided), "change"))
+		printer.Brief(voided)
+	}
 	if f.StolenApprovals > 0 {
-		fmt.Fprintf(w, "It lets %s stand that a stolen key approved.\n", explain.Plural(f.StolenApprovals, "change"))
+		fmt.Fprintf(w, "It lets %s stand that a stolen key approved:\n", explain.Plural(f.StolenApprovals, "change"))
+		printer.Brief(c.LeftStanding())
 	}
 	if uint64(f.Irregulars.Kept) > record.KeptIrregular {
 		fmt.Fprintf(w, "WARNING: it lets %s stand, and admits to %d.\n", explain.Plural(f.Irregulars.Kept, "irregular change"), record.KeptIrregular)

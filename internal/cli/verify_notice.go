@@ -33,12 +33,12 @@ func printNotice(w io.Writer, n *notice.Notice) {
 		fmt.Fprintf(w, "LOST KEY: the trustees ruled %s stolen, and it is no longer a contact.\n", key)
 	}
 	if n.Keyless {
-		fmt.Fprintln(w, "The recovered registry has too few keys for this holder to manage it. Ask the registry for an order that gives it one.")
+		fmt.Fprintln(w, "At the recovery, this holder had too few keys to manage itself. Unless cadastre lookup now shows a new one, ask the registry for an order that gives it one.")
 	}
 	for _, u := range n.Undone {
 		fmt.Fprintln(w)
 		printItem(w, u.Item)
-		fmt.Fprintf(w, "  why: %s\n", u.Verdict.Fault.Meaning())
+		fmt.Fprintf(w, "  why: %s\n", whyUndone(u.Verdict))
 		for _, id := range u.Drafts {
 			fmt.Fprintf(w, "  TO SIGN AGAIN: the file that ends in .%s.change, whose change is %s\n", id.Short(), id)
 		}
@@ -50,6 +50,13 @@ func printNotice(w io.Writer, n *notice.Notice) {
 	for _, line := range n.NotProven {
 		fmt.Fprintln(w, "  -", line)
 	}
+}
+
+func whyUndone(v *verdict.Verdict) string {
+	if v.Class == verdict.Dependent {
+		return "it relied on a change that is set aside, and without that, " + v.Class.Reason(v.Fault)
+	}
+	return v.Class.Reason(v.Fault)
 }
 
 func noDraft(u notice.Undone) string {

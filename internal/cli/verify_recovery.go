@@ -169,9 +169,9 @@ func (h hindsight) describe(f fate, p *receipt.Proven) string {
 	}
 	switch v := f.Verdict; f.Standing {
 	case history.SetAside:
-		return fmt.Sprintf("QUARANTINED: the certificate of epoch %d sets aside %s, entry %d (%s, %s). It has no effect.\n", h.recovery.Epoch, what, v.Index, v.Class, v.Fault)
+		return fmt.Sprintf("QUARANTINED: the certificate of epoch %d sets aside %s, entry %d (%s). It has no effect.\n", h.recovery.Epoch, what, v.Index, v.Grounds())
 	case history.Partly:
-		return fmt.Sprintf("QUARANTINED IN PART: the certificate of epoch %d sets aside %s, entry %d, at %v (%s, %s).\n", h.recovery.Epoch, what, v.Index, v.Skipped, v.Class, v.Fault)
+		return fmt.Sprintf("QUARANTINED IN PART: the certificate of epoch %d sets aside %s, entry %d, at %v (%s).\n", h.recovery.Epoch, what, v.Index, v.Skipped, v.Grounds())
 	case history.LeftOut:
 		return fmt.Sprintf("LEFT OUT: %s is on a branch that is not in the log of epoch %d. It has no effect.\n", what, h.recovery.Epoch)
 	case givenUp:

@@ -51,8 +51,7 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 		return &Answer{Changes: []*Story{story}}, nil
 	}
 	answer := new(Answer)
-	name, onlyHolder := strings.CutPrefix(question, "holder:")
-	if !onlyHolder && len(question) >= shortestID {
+	if !strings.HasPrefix(question, "holder:") && len(question) >= shortestID {
 		if err := c.UnfoldReview(); err != nil {
 			return nil, err
 		}
@@ -67,7 +66,10 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 		return nil, err
 	}
 	// A holder's identity is the ID of its enrolment, so a question can be both.
-	for _, id := range c.Named(s, name) {
+	for _, id := range c.Named(s, question) {
+		if err := c.UnfoldReview(); err != nil {
+			return nil, err
+		}
 		answer.Holders = append(answer.Holders, c.Holder(s, id))
 	}
 	if answer.Changes != nil || answer.Holders != nil {

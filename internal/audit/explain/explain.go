@@ -55,7 +55,7 @@ func Why(change *audit.Change) string {
 	if change.Irregular != rules.Regular {
 		return whyIrregular(change)
 	}
-	why := change.Fault.Meaning()
+	why := change.Class.Reason(change.Fault)
 	if change.Forged != rules.None {
 		why += ", and it is a proven forgery even without the ruling: " + change.Forged.Meaning()
 	}

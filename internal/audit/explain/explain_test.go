@@ -172,3 +172,12 @@ func TestAFloodThatAnEarlierRecoverySetAsideIsNoNewIncident(t *testing.T) {
 		t.Error(impact.Sentences())
 	}
 }
+
+func TestAHolderThatNeverHadAKeyIsNotSaidToNeedANewOne(t *testing.T) {
+	for lost, want := range []string{"had no key to begin with", "needs a new key"} {
+		touched := Touched{Holder: audit.Holder{Exists: true, Keyless: true, LostKeys: lost}}
+		if got := touched.Outcome(); !strings.HasSuffix(got, want) {
+			t.Errorf("with %d keys lost: %s", lost, got)
+		}
+	}
+}

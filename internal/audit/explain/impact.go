@@ -250,10 +250,13 @@ func (t *Touched) Outcome() string {
 	if t.LostKeys > 0 {
 		parts = append(parts, "loses "+Plural(t.LostKeys, "key"))
 	}
-	if !t.Exists {
+	switch {
+	case !t.Exists:
 		parts = append(parts, "is not enrolled")
-	} else if t.Keyless {
-		parts = append(parts, "needs a key")
+	case t.Keyless && t.LostKeys > 0:
+		parts = append(parts, "needs a new key")
+	case t.Keyless: // as are all imported holders, until the trustees bind one
+		parts = append(parts, "had no key to begin with")
 	}
 	return strings.Join(parts, "; ")
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
@@ -94,7 +96,7 @@ func (c Case) Signed(ctx context.Context, s *state.State, newReader func() repla
 	if err != nil {
 		return nil, err
 	}
-	acts := &Acts{Key: selection.Key, Role: c.Role(selection.Key), Ops: map[string]int{}, Unread: len(c.Missing)+len(c.Lost) > 0}
+	acts := &Acts{Key: selection.Key, Role: c.roleIn(s, selection.Key), Ops: map[string]int{}, Unread: len(c.Missing)+len(c.Lost) > 0}
 	// The list has nil for a false signature.
 	pick := func(list []*Act, index uint64, b []byte) []*Act {
 		change, signature := selection.match(b)
@@ -173,7 +175,7 @@ func (c Case) act(s *state.State, index uint64, change *entry.Change) *Act {
 // Role says in words whose a key is, as far as the findings know.
 func (c Case) Role(key sig.PublicKey) string {
 	if owner, known := c.Owners[key]; known && owner == entry.Pool {
-		return "the registrar's key"
+		return registrarsKey
 	} else if known {
 		return "a key of " + c.Name(owner)
 	}
@@ -184,7 +186,48 @@ func (c Case) Role(key sig.PublicKey) string {
 			}
 		}
 	}
-	return "another key"
+	return otherKey
+}
+
+const (
+	registrarsKey = "the registrar's key"
+	otherKey      = "another key"
+)
+
+// roleIn is Role for any holder's key. The findings know only those near the incident.
+func (c Case) roleIn(s *state.State, key sig.PublicKey) string {
+	if role := c.Role(key); role != otherKey {
+		return role
+	}
+	for id, h := range s.Holders() {
+		switch {
+		case !c.wasContact(s.Contact(id, key)):
+		case id == entry.Pool:
+			return registrarsKey
+		default:
+			return "a key of " + nameOf(id, h.Handle())
+		}
+	}
+	return otherKey
+}
+
+// wasContact reports whether a key was a contact at the audited head. In a recovery's
+// directory the state may be the seed's, which has the new registrar's keys and lacks the stolen ones.
+func (c Case) wasContact(contact rules.Contact) bool {
+	byRecovery := contact.Floor == entry.Stamp{Seen: c.Head.Size}
+	return contact.Live != byRecovery
+}
+
+// keysAtHead returns a holder's contacts at the audited head.
+func (c Case) keysAtHead(s *state.State, id entry.HolderID) (keys []sig.PublicKey) {
+	for _, contacts := range []iter.Seq2[sig.PublicKey, rules.Contact]{s.Contacts(id), s.Tombstones(id)} {
+		for key, contact := range contacts {
+			if c.wasContact(contact) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
 }
 
 // A NamedKey is a key that a question can name.
@@ -247,7 +290,7 @@ func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
 		holders = []entry.HolderID{entry.Pool}
 	}
 	for _, id := range holders {
-		for key := range s.Contacts(id) {
+		for _, key := range c.keysAtHead(s, id) {
 			found[key] = true
 		}
 	}
@@ -278,7 +321,7 @@ func (c Case) knownKeys(s *state.State) map[sig.PublicKey]bool {
 		known[k.Key] = true
 	}
 	for id := range s.Holders() {
-		for key := range s.Contacts(id) {
+		for _, key := range c.keysAtHead(s, id) {
 			known[key] = true
 		}
 	}

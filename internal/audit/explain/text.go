@@ -91,26 +91,44 @@ func (p Printer) Account(a *Account) {
 	if !a.Exists {
 		p.printf("It does not exist in the legitimate registry, and would have to enrol again.\n")
 	}
-	for _, group := range []struct {
-		remedy  Remedy
-		heading string
-	}{
-		{SignAgain, "Valid if their signers sign them again"},
-		{NeedsTitle, "Properly signed, but they need numbers or a record that the signer does not have"},
-		{NoRemedy, "Forged, voided or repeated"},
-	} {
-		var changes []*audit.Change
-		for _, u := range a.Undone {
-			if u.Remedy == group.remedy {
-				changes = append(changes, u.Change)
-			}
-		}
-		if len(changes) > 0 {
-			p.printf("%s (%d):\n", group.heading, len(changes))
+	groups := map[string][]*audit.Change{}
+	for _, u := range a.Undone {
+		groups[u.heading()] = append(groups[u.heading()], u.Change)
+	}
+	groups[headingStanding] = a.LeftStanding
+	for _, heading := range []string{headingSignAgain, headingNeedsTitle, headingRelied, headingForged, headingStanding} {
+		if changes := groups[heading]; len(changes) > 0 {
+			p.printf("%s (%d):\n", heading, len(changes))
 			list(p, changes, p.change)
 		}
 	}
 	p.more(a.More)
+}
+
+// The groups of a holder's changes.
+const (
+	headingSignAgain  = "Valid if signed again, in this order; the registrar must judge a transfer afresh"
+	headingNeedsTitle = "Properly signed, but they need numbers or a record that the signer does not have"
+	headingRelied     = "They relied on a change that fell, which signing again does not bring back"
+	headingForged     = "Forged, voided or repeated"
+	headingStanding   = "STANDING, although a key ruled stolen approved them; --rule void undoes one"
+)
+
+func (u Undone) heading() string {
+	switch {
+	case u.Remedy == SignAgain:
+		return headingSignAgain
+	case u.Remedy == NeedsTitle:
+		return headingNeedsTitle
+	case u.Class == verdict.Dependent:
+		return headingRelied
+	}
+	return headingForged
+}
+
+// Brief prints changes, each on one line.
+func (p Printer) Brief(changes []*audit.Change) {
+	list(p, changes, func(c *audit.Change) { p.printf("  entry %d: %s\n", c.Index, p.Says(c)) })
 }
 
 func (p Printer) party(party Party) string {

@@ -32,6 +32,8 @@ type Recovery struct {
 	reader   *stitch.Reader
 	// earlier holds the indexes of the verdicts that an earlier recovery's notices told of.
 	earlier map[uint64]bool
+	// forgers are those that the findings list. After a flood, the verdicts show more.
+	forgers map[sig.PublicKey]bool
 }
 
 // A Letter is one holder's notice, with the changes that it offers for signing.
@@ -45,7 +47,7 @@ type Letter struct {
 type tally struct {
 	undone map[entry.HolderID][]uint64
 	more   map[entry.HolderID]bool
-	// forgers are the keys that signed an unauthorized change.
+	// forgers are the keys that signed a proven forgery.
 	forgers map[sig.PublicKey]bool
 }
 
@@ -75,7 +77,7 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 }
 
 func (r *Recovery) count(ctx context.Context) (*tally, error) {
-	t := &tally{map[entry.HolderID][]uint64{}, map[entry.HolderID]bool{}, map[sig.PublicKey]bool{}}
+	t := &tally{map[entry.HolderID][]uint64{}, map[entry.HolderID]bool{}, maps.Clone(r.forgers)}
 	for v := range r.verdicts.All() {
 		if err := ctx.Err(); err != nil {
 			return nil, err

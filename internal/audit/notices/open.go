@@ -34,7 +34,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", seed, err)
 	}
-	r := &Recovery{bare: c.WithoutVerdicts(), earlier: map[uint64]bool{}}
+	r := &Recovery{bare: c.WithoutVerdicts(), earlier: map[uint64]bool{}, forgers: Forgers(findings.Quarantine)}
 	if r.Verified, err = r.bare.VerifyRecord(founding); err != nil {
 		return nil, err
 	}

@@ -3,14 +3,17 @@ package public
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/notice"
@@ -94,6 +97,80 @@ func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
 			t.Errorf("a notice with %s is accepted", name)
 		}
 	}
+}
+
+// explains fails unless explain, in the recovery's directory, prints all the words.
+func (r *scene) explains(question string, words ...string) string {
+	r.Helper()
+	out, status := r.Text("explain", "--dir", r.AuditDir, question)
+	if status != 0 || slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(out, word) }) {
+		r.Fatalf("explain %s exited with %d, and should say %q:\n%s", question, status, words, out)
+	}
+	return out
+}
+
+func TestExplainAndTheNoticesOfferTheSameChangesAndNeverAForgers(t *testing.T) {
+	t.Parallel()
+	r := newScene(site.FoundSmall(t))
+	// The stolen key signs the forgery too, which is then only voided.
+	var planted uint64
+	r.StopReplicas()
+	r.Forge(r.Disk, true, func(in *intruder.Intruder) {
+		planted = in.AddMole(r.victim.id, r.mole.Public(), site.Keys{r.thief.key, r.Registrar()}).Index
+	})
+	r.StartReplicas()
+	grabbed := r.Allocate(r.c, r.thief.id, r.thief.key, "100.74.0.0/16").Index
+	allocated, block := r.Allocate(r.c, r.buyer.id, r.buyer.key, "100.73.0.0/16").Index, site.Block("100.73.0.0/16")
+	described := r.do(&entry.RecordOp{
+		Action: entry.CodeCreateRecord, Holder: r.buyer.id, Name: entry.Name{Range: block}, Addresses: block, Fields: entry.Fields{}.With("netname", "HONEST"),
+	}, r.buyer.key)
+	bought := r.do(&entry.Transfer{From: r.victim.id, To: r.buyer.id, Range: site.Block("100.71.0.0/17")}, r.mole, r.buyer.key, r.Registrar())
+	ruling := r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, r.Registrar().Public(), planted))
+
+	want := map[string]map[uint64]bool{"THIEF": {grabbed: false}, "BUYER": {allocated: true, described: true, bought: false}}
+	checkExplain := func(when string) {
+		for handle, offered := range want {
+			answer := decode[explain.Answer](r.JSON(0, "explain", "--dir", r.AuditDir, handle).All)
+			got := map[uint64]bool{}
+			for _, u := range answer.Holders[0].Undone {
+				got[u.Index] = u.Remedy == explain.SignAgain
+			}
+			if !maps.Equal(got, offered) {
+				t.Errorf("%s, explain offers %s %v, want %v", when, handle, got, offered)
+			}
+		}
+		if out := r.explains("BUYER", "They relied on a change that fell"); strings.Contains(out, "Forged") || strings.Contains(out, "too few") {
+			t.Errorf("%s, an innocent purchase is blamed:\n%s", when, out)
+		}
+		r.explains("key:holder:BUYER", `(a key of "BUYER")`)
+		r.explains("key:VICTIM", `(a key of "VICTIM")`)
+	}
+	r.JSON(4, "audit", "--trust", r.Trust, "--dir", r.AuditDir, "--ruling", ruling)
+	checkExplain("after an audit")
+	r.recover("--ruling", ruling)
+	r.Check(os.Remove(filepath.Join(r.AuditDir, "progress"))) // so that the state is the seed's
+	checkExplain("after the recovery")
+	// The seed has the new registrar's key alone, which has signed nothing.
+	if out, _ := r.Text("explain", "--dir", r.AuditDir, "key:registrar"); !strings.Contains(out, r.Registrar().Public().String()) {
+		t.Errorf("the registrar's key is not that of the audited epoch:\n%s", out)
+	}
+
+	out := r.TempDir()
+	r.JSON(0, "notices", "--dir", r.AuditDir, "--out", out)
+	for handle, offered := range want {
+		path := site.Must(filepath.Glob(filepath.Join(out, handle+"-*.notice")))[0]
+		got := map[uint64]bool{}
+		for _, u := range decode[notice.Notice](r.JSON(0, "verify", "--trust", r.Trust, path).All).Undone {
+			got[u.Index] = len(u.Drafts) > 0
+		}
+		if !maps.Equal(got, offered) {
+			t.Errorf("the notice offers %s %v, want %v", handle, got, offered)
+		}
+		if text := r.says(0, []string{"verify", path}, "by a recovery: voided]"); strings.Contains(text, "why: too few") {
+			t.Errorf("the notice blames its holder's signature:\n%s", text)
+		}
+	}
+	r.says(0, []string{"audit", "--dir", t.TempDir()}, "which a recovery has since replaced")
 }
 
 func TestEveryNodeServesEachCertificate(t *testing.T) {
