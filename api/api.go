@@ -23,7 +23,7 @@ const (
 	PathHealth      = "/healthz"
 )
 
-// HeaderFenced is on the reply to a lookup whose epoch the trustees have closed. Its
+// HeaderFenced is on the reply to a lookup or a history whose epoch the trustees have closed. Its
 // value is the epoch's number, and PathFence gives the order that proves it.
 const HeaderFenced = "Cadastre-Fenced"
 

@@ -22,6 +22,14 @@ func (f *fenceClaim) note(resp *fasthttp.Response) {
 	}
 }
 
+// Fence returns the trustees' order that closed the epoch of Head, if a replica has shown one.
+func (c *Client) Fence() *trust.Fence {
+	if head := c.Head(); head != nil {
+		return c.fenceOf(head)
+	}
+	return nil
+}
+
 // fenceOf returns the order that closed head's epoch, if some replica has shown it.
 func (c *Client) fenceOf(head *Head) *trust.Fence {
 	if order := c.fence.Load(); order != nil && order.Epoch == head.Number.Epoch {

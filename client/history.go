@@ -47,6 +47,12 @@ func (c *Client) History(ctx context.Context, s history.Subject, before uint64, 
 				return nil, err
 			}
 			longer = *h // the same page may be asked for again, at a fresher checkpoint
+			if err := c.checkFenceClaim(ctx, e, head); err != nil {
+				return nil, err
+			}
+			if order := c.fenceOf(head); order != nil {
+				longer.Fenced, longer.Warning = true, order.Warning()
+			}
 			return head, longer.Add(head.chain, head.Verified, page)
 		})
 		if err != nil {

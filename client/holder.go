@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
@@ -10,8 +11,9 @@ import (
 )
 
 // Holder returns the one holder with this handle or id, and its contacts.
+// The name may begin with "holder:", as a numeric handle must in a lookup.
 func (c *Client) Holder(ctx context.Context, name string) (*state.Holder, error) {
-	q, err := state.ParseQuery("holder:" + name)
+	q, err := state.ParseQuery("holder:" + strings.TrimPrefix(name, "holder:"))
 	if err != nil {
 		return nil, err
 	}

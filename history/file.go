@@ -31,6 +31,10 @@ type History struct {
 	// Next is the bound from which to ask for more, and 0 if there is no more.
 	Next      uint64   `json:"next"`
 	NotProven []string `json:"not_proven"`
+	// Fenced says that the trustees have closed Checkpoint's epoch, and Warning what that
+	// means. A client sets them from the trustees' order. A saved history has neither.
+	Fenced  bool   `json:"fenced,omitempty"`
+	Warning string `json:"warning,omitempty"`
 
 	file file
 }

@@ -13,6 +13,9 @@ import (
 type keyring struct {
 	holder entry.HolderID
 	seats  map[sig.PublicKey]seat
+	// need is how many managers must sign a change of contacts, and needStamp that of its last write.
+	need      int
+	needStamp entry.Stamp
 }
 
 // A seat is a key's place in a keyring. A removed key keeps one, so that logging
@@ -24,14 +27,29 @@ type seat struct {
 }
 
 func newKeyring(holder entry.HolderID) *keyring {
-	return &keyring{holder, map[sig.PublicKey]seat{}}
+	return &keyring{holder: holder, seats: map[sig.PublicKey]seat{}, need: 1}
 }
 
-// has reports whether one of the keys is a contact with all of these roles.
-func (k *keyring) has(keys []sig.PublicKey, roles entry.Roles) bool {
-	return slices.ContainsFunc(keys, func(key sig.PublicKey) bool {
-		return k.seats[key].live && k.seats[key].roles&roles == roles
-	})
+// has reports whether one of the keys is a contact.
+func (k *keyring) has(keys []sig.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key sig.PublicKey) bool { return k.seats[key].live })
+}
+
+// managedBy reports whether the keys, which differ, include enough managers to change the contacts.
+func (k *keyring) managedBy(keys []sig.PublicKey) bool {
+	managers := 0
+	for _, key := range keys {
+		if s := k.seats[key]; s.live && s.roles&entry.RoleManage != 0 {
+			managers++
+		}
+	}
+	return managers >= max(k.need, 1)
+}
+
+func (k *keyring) setNeed(need uint8, stamp entry.Stamp) {
+	if !stamp.Less(k.needStamp) {
+		k.need, k.needStamp = int(need), stamp
+	}
 }
 
 func (k *keyring) put(key sig.PublicKey, s seat) {
@@ -51,9 +69,10 @@ func (k *keyring) take(e *Event) (own bool) {
 		for _, c := range op.Setup.Contacts {
 			k.put(c.Key, seat{true, c.Roles, stamp})
 		}
+		k.setNeed(op.Setup.ManageThreshold, stamp)
 	}
-	own = k.has(e.Signers, 0)
-	if e.Verdict != nil || !e.order && !k.has(e.Signers, entry.RoleManage) {
+	own = k.has(e.Signers)
+	if e.Verdict != nil || !e.order && !k.managedBy(e.Signers) {
 		return own
 	}
 	if e.order { // it outranks whatever the holder's keys wrote while it was being signed
@@ -73,6 +92,10 @@ func (k *keyring) manage(op entry.Op, stamp entry.Stamp) {
 		k.put(op.Contact.Key, seat{true, op.Contact.Roles, stamp})
 	case *entry.RemoveContact:
 		k.put(op.Key, seat{stamp: stamp})
+	case *entry.SetThreshold:
+		if op.Role == entry.RoleManage {
+			k.setNeed(op.Need, stamp)
+		}
 	case *entry.SetRole:
 		s := k.seats[op.Key]
 		s.roles &^= op.Role
@@ -112,6 +135,7 @@ func (k *keyring) open(r *trust.Record) {
 		return
 	}
 	k.removeAll(stamp)
+	k.setNeed(r.Pool.ManageThreshold, stamp)
 	for _, c := range r.Pool.Contacts {
 		k.seats[c.Key] = seat{true, c.Roles, stamp}
 	}

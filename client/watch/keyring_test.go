@@ -19,6 +19,9 @@ func TestOnlyAManagerOrAnOrderMakesAKeyTheHoldersOwn(t *testing.T) {
 	ordered, replacing, voided := by(sig.PublicKey{9}, 5, bind), by(sig.PublicKey{9}, 6, &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder}}}), by(manager, 5, add)
 	ordered.order, replacing.order, voided.Verdict = true, true, &verdict.Verdict{}
 	promote := &entry.SetRole{Holder: holder, Key: clerk, Role: entry.RoleManage, Grant: true}
+	need := func(n uint8) entry.Op { return &entry.SetThreshold{Holder: holder, Role: entry.RoleManage, Need: n} }
+	promoted, raised, byBoth := by(manager, 2, promote), by(manager, 3, need(2)), by(manager, 5, add)
+	byBoth.Signers = append(byBoth.Signers, clerk)
 
 	for name, c := range map[string]struct {
 		steps []Event
@@ -33,6 +36,10 @@ func TestOnlyAManagerOrAnOrderMakesAKeyTheHoldersOwn(t *testing.T) {
 		"added, and set aside":          {[]Event{voided}, false},
 		"added again by a replay":       {[]Event{by(manager, 5, add), by(manager, 6, &entry.RemoveContact{Holder: holder, Key: key}), by(manager, 5, add)}, false},
 		"removed by a stranger":         {[]Event{by(manager, 5, add), by(sig.PublicKey{9}, 6, &entry.RemoveContact{Holder: holder, Key: key})}, true},
+		"added by one of two needed":    {[]Event{promoted, raised, by(manager, 5, add)}, false},
+		"added by both that are needed": {[]Event{promoted, raised, byBoth}, true},
+		"added after one lowered that":  {[]Event{promoted, raised, by(manager, 4, need(1)), by(manager, 5, add)}, false},
+		"added after a stranger raised": {[]Event{by(key, 3, need(2)), by(manager, 5, add)}, true},
 		"bound by an order":             {[]Event{ordered}, true},
 		"bound without an order":        {[]Event{by(manager, 5, bind)}, false},
 		"bound, and replaced by order ": {[]Event{ordered, replacing}, false},
@@ -42,7 +49,7 @@ func TestOnlyAManagerOrAnOrderMakesAKeyTheHoldersOwn(t *testing.T) {
 		for _, step := range c.steps {
 			k.take(&step)
 		}
-		if got := k.has([]sig.PublicKey{key}, 0); got != c.own {
+		if got := k.has([]sig.PublicKey{key}); got != c.own {
 			t.Errorf("a key %s counts: %t", name, got)
 		}
 	}

@@ -39,6 +39,7 @@ func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, st
 			k.atStart.open(step.record)
 		}
 	}
+	k.atStart.need = holder.ManageThreshold
 	// The oldest come first, since they may have added the others.
 	for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }) {
 		if !catchingUp || contact.Index < start && k.vouchedFor(ctx, c, contact) {
@@ -49,7 +50,7 @@ func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, st
 	return k
 }
 
-// vouchedFor reports whether a contact came with the enrolment, or from an order or a known manager.
+// vouchedFor reports whether a contact came with the enrolment, or from an order or enough known managers.
 func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact state.Contact) bool {
 	holder := k.atStart.holder
 	h, err := page(ctx, c, history.Subject{Holder: holder}, contact.Index+1, 1)
@@ -57,7 +58,7 @@ func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact sta
 		return false
 	}
 	item := h.Items[0]
-	rightful := item.ID == holder || item.Order || k.atStart.has(item.Signers, entry.RoleManage)
+	rightful := item.ID == holder || item.Order || k.atStart.managedBy(item.Signers)
 	return rightful && item.Verdict == nil && slices.Contains(history.KeysGiven(item.Change, holder), contact.Key)
 }
 
@@ -105,7 +106,7 @@ func bearsOnContacts(e *Event) bool {
 		return true
 	}
 	switch e.change.Op.(type) {
-	case *entry.Enrol, *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.BindKeys:
+	case *entry.Enrol, *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetThreshold, *entry.BindKeys:
 		return true
 	}
 	return false
@@ -114,7 +115,9 @@ func bearsOnContacts(e *Event) bool {
 func byIndex(a, b Event) int { return cmp.Compare(a.Index, b.Index) }
 
 func (k *contacts) replay() {
-	k.now = &keyring{k.atStart.holder, maps.Clone(k.atStart.seats)}
+	now := *k.atStart
+	now.seats = maps.Clone(now.seats)
+	k.now = &now
 	for i := range k.steps {
 		k.now.take(&k.steps[i])
 	}
@@ -163,9 +166,9 @@ func (k *contacts) knows(e *Event) bool {
 	case e.record != nil:
 		return len(e.record.Ruling.Stolen) == 0
 	case bearsOnContacts(e):
-		return k.now.has(e.Signers, entry.RoleManage)
+		return false // only the history shows the threshold of that day
 	}
-	return k.now.has(e.Signers, 0)
+	return k.now.has(e.Signers)
 }
 
 func (k *contacts) lostTo(recovery *trust.Record) (lost []sig.PublicKey) {

@@ -48,7 +48,8 @@ type Options struct {
 	// Once stops the watch when it reaches the present.
 	Once bool
 	TLS  *tls.Config
-	// Trouble, if set, hears when the watch is not keeping up, or lacks an answer from the replicas. It goes on trying.
+	// Trouble, if set, hears when the watch starts in a fenced epoch, is not keeping up,
+	// or lacks an answer from the replicas. It goes on trying.
 	Trouble func(error)
 }
 
@@ -91,6 +92,9 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 	}
 	if options.Trouble == nil {
 		options.Trouble = func(error) {}
+	}
+	if order := c.Fence(); order != nil {
+		options.Trouble(errors.New(order.Warning()))
 	}
 	head := c.Head()
 	w := &watcher{

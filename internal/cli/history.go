@@ -138,6 +138,9 @@ func addCauses(cmd *cobra.Command, tracer *client.Tracer, h *history.History) {
 func printHistory(w io.Writer, h *history.History) { printHistoryPart(w, h, true, true) }
 
 func printHistoryPart(w io.Writer, h *history.History, first, last bool) {
+	if first && h.Fenced {
+		fmt.Fprintf(w, "WARNING: %s\n\n", h.Warning)
+	}
 	if first {
 		fmt.Fprintf(w, "History of %s\n\n", h.Subject)
 	}
@@ -185,9 +188,9 @@ func historyMarks(item history.Item) (marks string) {
 	}
 	switch v := item.Verdict; item.Standing {
 	case history.SetAside:
-		marks += fmt.Sprintf("  [SET ASIDE by a recovery: %s, %s]", v.Class, v.Fault)
+		marks += fmt.Sprintf("  [SET ASIDE by a recovery: %s]", v.Grounds())
 	case history.Partly:
-		marks += fmt.Sprintf("  [SET ASIDE by a recovery at %v: %s, %s]", v.Skipped, v.Class, v.Fault)
+		marks += fmt.Sprintf("  [SET ASIDE by a recovery at %v: %s]", v.Skipped, v.Grounds())
 	case history.Kept:
 		marks += "  [kept by a recovery]"
 	case history.Unknown:

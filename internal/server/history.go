@@ -37,6 +37,7 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 		if !Spend(ctx.Conn(), read/entriesPerLookup+len(page.Entries)*costSlow) {
 			return errRate
 		}
+		v.markFenced(ctx)
 		return writeJSON(ctx, page)
 	})
 }

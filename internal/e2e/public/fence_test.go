@@ -75,12 +75,18 @@ func TestAnswersFromAFencedEpochSaySo(t *testing.T) {
 		r.says(0, []string{"lookup", "100.71.0.1", "--replica", n.URL}, warning, "break-in", "VICTIM")
 	}
 	r.says(0, []string{"lookup", "100.71.0.1", "--json"}, `"fenced":true`)
+	r.says(0, []string{"history", "100.71.0.1", "--json"}, `"fenced":true`)
+	r.says(0, []string{"history", "VICTIM"}, warning)
+	r.says(0, []string{"watch", "holder:VICTIM", "--once"}, warning)
 	for _, answer := range r.readings(r.Replicas[0])[1:] {
 		r.says(0, []string{"verify", r.file("answer", answer)}, warning)
 		r.says(1, []string{"verify", r.file("answer", bytes.Replace(answer, []byte("break-in"), []byte("drill"), 1))}, "altered")
 	}
 	r.Serve()
 	r.says(0, []string{"audit", "--dir", t.TempDir()}, "Recovered:", "break-in")
+	if strings.Contains(r.says(0, []string{"history", "VICTIM"}), "WARNING") {
+		t.Error("a history of the next epoch is marked")
+	}
 	if r.warnings(r.Replicas[0]) != 0 || site.Must(r.c.Find(t.Context(), "100.71.0.1")).Fence != nil {
 		t.Error("the next epoch is marked")
 	}

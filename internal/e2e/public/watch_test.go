@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/sig"
 )
@@ -47,6 +48,28 @@ func TestAWatchTrustsOnlyTheKeysThatTheHolderAdded(t *testing.T) {
 			if e, listed := events[index]; listed != (index >= from) || listed && e.Foreign != foreign {
 				t.Errorf("from %d: entry %d is listed: %t, and foreign: %t", from, index, listed, e.Foreign)
 			}
+		}
+	}
+}
+
+func TestAWatchDoesNotTrustAKeyThatTooFewManagersAdded(t *testing.T) {
+	t.Parallel()
+	r := newScene(site.FoundSmall(t))
+	partner, clerk := sig.GenerateKey(), sig.GenerateKey()
+	r.do(&entry.AddContact{Holder: r.victim.id, Contact: entry.Contact{Key: partner.Public(), Roles: entry.AllRoles}}, r.victim.key)
+	r.do(&entry.SetThreshold{Holder: r.victim.id, Role: entry.RoleManage, Need: 2}, r.victim.key)
+	r.do(&entry.AddContact{Holder: r.victim.id, Contact: entry.Contact{Key: clerk.Public(), Roles: entry.RoleEdit}}, r.victim.key, partner)
+	var planted uint64
+	r.StopReplicas()
+	r.Forge(r.Disk, true, func(in *intruder.Intruder) {
+		planted = in.AddMole(r.victim.id, r.mole.Public(), site.Keys{partner}).Index
+	})
+	r.StartReplicas()
+	byMole := r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("name", "mole")}, r.mole)
+	byClerk := r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("name", "clerk")}, clerk)
+	for _, from := range []uint64{0, planted, byMole} {
+		if events := r.catchUp("VICTIM", from); !events[byMole].Foreign || events[byClerk].Foreign {
+			t.Errorf("from %d, the mole's edit is %v\nand the clerk's is %v", from, events[byMole], events[byClerk])
 		}
 	}
 }
