@@ -27,6 +27,9 @@ func (w *Waiting) Returned(inbox string) (copies []trust.Statement, useless []st
 		case err != nil:
 			useless = append(useless, fmt.Sprintf("%s is passed over: %v", path, err))
 		case s.Digest() == w.review.Statement.Digest():
+			if path != w.File && len(w.review.Config.Signers(s)) == 0 {
+				useless = append(useless, fmt.Sprintf("%s has no trustee's signature: the copy to send back is the one that the trustee's command wrote", path))
+			}
 			copies = append(copies, s)
 			for _, t := range w.review.Config.Signers(s) {
 				signed[t.Name] = true

@@ -187,7 +187,9 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 	if !o.Verified.Listed {
 		publish += " with " + publish + certificate.VerdictsSuffix
 	}
-	g.add("You", fmt.Sprintf("Publish %s, and %s as the trust file for newcomers. Write to the holders on the report's first page.", publish, trustFile))
+	g.add("You", fmt.Sprintf("publish %s, and %s as the trust file for newcomers.", publish, trustFile))
+	g.add("You", "write the notices, and send each holder its own. The report's first page tells victims from those who gained.",
+		commandLine("notices", "--dir", f.dir, "--out", filepath.Join(f.dir, fmt.Sprint("notices-", record.Epoch))))
 	g.add("You", "start the monitor again.", commandLine("audit", "--follow", "--trust", trustFile, "--dir", f.dir))
 	return g, nil
 }

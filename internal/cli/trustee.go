@@ -181,7 +181,7 @@ func askToSign(cmd *cobra.Command) error {
 		}
 	case <-cmd.Context().Done():
 	}
-	return errors.New("nothing was signed")
+	return errors.New("nothing was signed, since the answer was not yes; a script can give --yes")
 }
 
 func trusteeMergeCommand() *cobra.Command {

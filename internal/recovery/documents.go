@@ -73,8 +73,10 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	if r.examined != nil {
 		r.Findings = f
 	}
+	// Operations wait for these words, whether or not any document is left.
+	r.Log.Printf("replicas can start from %s now", r.path(audit.SeedDir))
 	if f.DocumentsPending {
-		r.Log.Printf("replicas can start from %s now; checking the remaining documents", r.path(audit.SeedDir))
+		r.Log.Printf("checking the remaining documents")
 		if result.DocumentsAreHeavy() {
 			yieldToReplicas(ctx, r.Record.Config.Replicas)
 		}

@@ -103,7 +103,11 @@ func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, err
 	if r.Record != nil {
 		earlier = r.Record.Answers
 	}
-	r.Log.Printf("fencing epoch %d: writes stop now", r.Chain.Current().Number)
+	if len(earlier) == 0 {
+		r.Log.Printf("fencing epoch %d: writes stop now", r.Chain.Current().Number)
+	} else {
+		r.Log.Printf("fencing epoch %d again, for any that have not answered", r.Chain.Current().Number)
+	}
 	fencing := cosigners.Fence(ctx, r.Client, r.Chain, order, earlier)
 	fencing.Closed = r.Record != nil
 	return &answers{r: r, fencing: fencing}, nil

@@ -110,6 +110,9 @@ func TestAKeysChangesAreListedDatedAndFilteredAndBecomeARuling(t *testing.T) {
 		t.Error("a ruling on a key that the log never names was written")
 	}
 	s.says(0, s.explain("key:SHELL", "--op", "enrol", "--rule", "void", "--ruling", filepath.Join(s.TempDir(), "shell.json")), `"SHELL": 3 changes undone`, "is not enrolled")
+	enrolled := `: enrol a holder (handle="SHELL")`
+	s.says(0, s.explain(registrar, "--holder", "holder:SHELL", "--rule", "stolen", "--ruling", filepath.Join(s.TempDir(), "registrar.json")), "LEFT STANDING", enrolled)
+	s.says(0, s.explain("SHELL"), "STANDING, although a key ruled stolen approved them", enrolled)
 	// The sale falls in the findings now, but only under that other ruling.
 	s.says(0, s.explain(fmt.Sprint(s.sale), "--rule", "void", "--ruling", mistyped), "rightful holders: 256 IPv4 addresses")
 
@@ -151,6 +154,20 @@ func (s *theft) relay(printed []string, words ...string) {
 	s.Check(os.Rename(mailed, filepath.Join(s.AuditDir, "signed", printed[2])))
 }
 
+func TestATrusteeIsToldWhatARulingVoidsByNameAndWhatItLeavesStanding(t *testing.T) {
+	s := newTheft(t)
+	ruling := s.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}], "void": [{"index": %d}]}`, s.Registrar().Public(), s.sale, s.genuine))
+	commands := s.next(3, "recover", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", ruling, "--new-keys", s.TempDir())
+	unsigned := filepath.Join(s.AuditDir, "signed", "unsigned")
+	s.Check(os.WriteFile(unsigned, site.Must(os.ReadFile(filepath.Join(s.AuditDir, "fence"))), 0o644))
+	s.says(3, commands[1], unsigned+" has no trustee's signature")
+	s.relay(commands[0])
+	s.next(3, commands[1]...)
+	s.says(0, []string{"trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust},
+		fmt.Sprintf("by name:\n  entry %d: set name=\"Alice Ltd\" on \"ALICE\"", s.genuine),
+		fmt.Sprintf("stolen key approved:\n  entry %d: transfer 100.64.1.0/24 from \"ALICE\" to \"SHELL\"", s.sale))
+}
+
 func TestThePrintedCommandsLeadFromARulingToAMembersNewKey(t *testing.T) {
 	s := newTheft(t)
 	keys, newKey := filepath.Join(s.TempDir(), "keys"), sig.GenerateKey()
@@ -174,7 +191,7 @@ func TestThePrintedCommandsLeadFromARulingToAMembersNewKey(t *testing.T) {
 	// From here on the command waits, and needs no further run.
 	waiting := s.Command(append(commands[1], "--wait")...)
 	var out bytes.Buffer
-	waiting.Stdout = &out
+	waiting.Stdout, waiting.Stderr = &out, &out
 	s.Check(waiting.Start())
 	registrar := site.Must(sig.ReadKeyFile(filepath.Join(keys, "registrar-1.key")))
 	s.relay(commands[0], "RECOMPUTED", `"ALICE": 1 change undone; gets back 256 IPv4 addresses`, `"ALICE" gets the key `+newKey.Public().String(), registrar.Public().String())
@@ -185,7 +202,11 @@ func TestThePrintedCommandsLeadFromARulingToAMembersNewKey(t *testing.T) {
 	if !strings.Contains(out.String(), "cadastre replica --trust") || strings.Contains(out.String(), "more of the trustees") {
 		t.Errorf("the last steps are:\n%s", &out)
 	}
+	if !strings.Contains(out.String(), "replicas can start from") || strings.Contains(out.String(), "writes stop now") {
+		t.Errorf("it never says that replicas can start, or says that writes stop only now:\n%s", &out)
+	}
 	commands = s.next(0, commands[1]...)
+	s.says(0, commands[slices.IndexFunc(commands, func(words []string) bool { return words[0] == "notices" })], "ALICE-")
 	s.JSON(0, commands[slices.IndexFunc(commands, func(words []string) bool { return words[0] == "change" })]...)
 	edit := &entry.SetFields{Holder: s.alice, Fields: entry.NewFields(map[string]string{"name": "Alice again"})}
 	site.Must(s.Client().Do(s.Context(), edit, site.Keys{newKey}))
