@@ -257,11 +257,11 @@ The ruling is a cost of this release: the programs of 0.3.0 completed one run of
 **The short set on starved processors.** In one run of the whole suite, at load averages over 60, three tests of `faults` missed
 time limits: the load's setup, `distant-restart` and quick refusals. Even calm writes took 3 to 15 s then. The cause was not shown.
 
-**Slow refusals under resets, still open.** `TestBrokenConnectionsLogNothingThatWasRefused` failed again on two busy cores. Its drill was then run
+**Slow refusals under resets.** `TestBrokenConnectionsLogNothingThatWasRefused` failed again on two busy cores. Its drill was then run
 four times each with this code and with 0.3.0, all at once, at load averages of 92 to 149. This code failed three times (1, 24 and 82 violations of P4),
 and 0.3.0 twice (4 and 28). The violations shown were refusals after 2.1 to 3.1 s or, with this code only, prompt unknowns. The resets toppled a leader every 2 to 4 s.
 In one run the leader elected 3.4 s into the outage logged that it refused writes only 2.05 s later. So it seems that a new leader starts the wait for a quorum afresh,
-and takes changes meanwhile. A leader that finds the last checkpoint already old could refuse until its own has a quorum. That was not tried, and the test is unchanged.
+and takes changes meanwhile. That was one of [three causes](leading.md#refusals-while-leaders-change), now fixed. The test is unchanged.
 
 **The batch verifier's secrets** were read against the proof in `curve/mixing.go`. Cells, turns and multipliers come from ChaCha8, seeded by
 `crypto/rand`, through unbiased draws, and are drawn again for each grid and each sum. The search for bad signatures has weights of its own, and accepts nothing.

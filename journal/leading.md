@@ -28,6 +28,37 @@ needs a factor of four. Blind resignation remains for faults that neither measur
 The lead leaves a slow disk in under a second, but updates that the old leader already holds still take up to 2.7 s, since it must store a round before it
 can prove one. Batching the Raft log's syncs and pausing between the archive's did not change that (2.8 s before the pause).
 
+## Refusals while leaders change
+
+With witnesses paused and connections between replicas reset, changes were refused after 2 to 3 s, or ended as unknown.
+The guess was that each new leader waits its own 2 s for a quorum. The reasons in the drill's records showed three causes:
+
+| Cause | Now |
+|---|---|
+| A leader elected less than 4 s after the last checkpoint took changes for 2 s. They fell into doubt when their connection broke. | Once the checkpoint is 2.5 s old, a change stays with its sender until the leader has had a quorum. |
+| A replica that could not get through to a leader waited 2 s for one, which is the whole of the promised time. One run failed this way with no election. | It waits 750 ms once the checkpoint is 5 s old, and that limit also ends a question that hangs. |
+| Four round trips were added to that wait, and under resets and load they came to a second or more. | They replace the 750 ms only if they are longer, and not at all once a leader has said that writes have stopped. |
+
+A leader that starts closed whenever the checkpoint is 2.5 s old was not built. An idle checkpoint is up to 2 s old, so an ordinary
+failover would refuse updates, and the other two causes would remain.
+
+`cadastre-drill faults --seed 9 --witnesses 8 --rate 40 --duration 0s --only resets,resets-without-quorum`, on 8 cores of a machine
+with load averages of 117 to 134. The runs of one batch ran side by side.
+
+| Batch | Code | Violations of P4 in each run |
+|---|---|---|
+| 1 | Before | 16, 41, 20, 39 |
+| 1 | The first two causes fixed (c93f0f4) | 0, 3, 0, 2 |
+| 2 | Before | 0, 45, 44, 119 |
+| 2 | All three (d536a28) | 0, 0, 0, 0 |
+| 3 | All three | 0, 0, 0, 0 |
+
+Two runs each of `leader-dies-each-step`, `restart-all` and `distant-restart`, before and after, had no violation. In the first two kinds no
+change was refused for want of a quorum. Distant replicas resumed in 9.6 and 10.2 s before, and in 9.3 and 9.9 s after.
+
+The 5 s count from when a replica got the checkpoint, because clocks are not trusted. An election can deliver one late, and
+one that is 2 s late would use up the margin.
+
 ## Leaving a silent replica
 
 A second request beside the first would need a goroutine or a timer for each lookup, so it was not built. The client shortens the first
