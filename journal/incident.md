@@ -29,6 +29,38 @@ Not chosen, and not built:
 - Members' keys inside the record. Cosigners of 0.3.0 refuse a line that they do not know. So an ordinary order travels
   in the draft's briefing. The record's digest does not cover it, which is why signing it takes a flag of its own.
 
+## The runbook, followed cold
+
+A second trial went by the manual alone: the LACNIC files, 7 witnesses, 3 replicas and trustees apart. Ten holders were robbed, and
+both registrar's keys and one member's were stolen. From the pause to serving took 16 commands: the pause, an audit, four `--rule` runs,
+`recover`, six by trustees and three replicas. Questions to `explain` were extra. Files changed hands 8 times. The member's key,
+the notices and the monitor took one command each.
+
+| Who | Asks | Answered by | Answer |
+|---|---|---|---|
+| The board | When did it start, and what was touched? | The report's first page | The second of the first voided change; 22,016 IPv4 addresses, 393,234 IPv6 /48s and 7 AS numbers |
+| Operations | Which keys, since when, with which exceptions? | `explain key:`, `key:KEY`, `--rule` | 3 keys, each from a dated entry, with no JSON typed |
+| Operations | Whom do we write to, and who has no key left? | The first page, `explain holder:`, `notices` | 12 victims with the pool, 1 later buyer, 3 that gained; 1 left without a key |
+| A trustee | Is the state root right? | `trustee check` | Recomputed from the mirrors before signing |
+| A member | Was my purchase undone, why, and what do I sign again? | `verify` of its notice; `watch`, `history` | Yes, with the root cause. An honest allocation and its record came as drafts, and both were saved. |
+| The public | Is this answer in doubt? | `lookup`, RDAP, WHOIS | A warning with the trustees' reason. A sale during the pause was refused. |
+| An outsider | Where is the certificate? | `certificate get`, `audit` | Fetched from the nodes; the report names the recovery and its ruling |
+
+Each part had passed its own tests. The faults were where two parts met, or showed only in a ruling on several keys:
+
+| Fault | Cause |
+|---|---|
+| `explain` listed an innocent purchase as "forged, voided or repeated", and its notice said that too few contacts had signed | The seller's enrolment was voided, so the fault is `no-authority`, whose words fit only a root cause |
+| `explain` offered no voided allocation for signing again, and the notices did | Two rules for one question. Both now use `notices.Innocence`. |
+| A notice could offer a forger its allocation again (found by reading) | Forgers were known by the class `unauthorized`, which a ruling on a co-signer turns into `voided` |
+| The runbook said to wait for "replicas can start", which never came | It was printed only while documents were left to check |
+| The last line of `recover` told trustees to `sign`, under steps that said `check` | The error had advice of its own |
+| `history` and `watch` gave no warning in a fenced epoch | Only lookups were marked |
+| "4 changes left standing", and to a trustee "VOIDS change 5050…", without saying which | Counts and IDs were all that was printed |
+
+Still unanswered: `history` finds a holder whose enrolment fell only by its id. `watch`, `history` and notices name parties by id, not
+by handle. A `watch --from` that starts before a purchase flags the earlier holder's changes to those numbers as foreign.
+
 ## What a key signed
 
 The findings hold the newest 100,000 of the registrar's actions, in 63 MB at full size, and a member's key may have signed

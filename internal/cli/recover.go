@@ -215,7 +215,7 @@ func (f *recoverFlags) runOnce(cmd *cobra.Command, options recovery.Options) sto
 		return stop{err: fmt.Errorf("epoch %d is open, but the order on members' keys is not drafted. Run again once this is put right: %w", record.Epoch, err)}
 	case waits:
 		guide, err := f.waitingGuide(cmd, waiting, order)
-		return stop{outcome, guide, cmp.Or(err, failure)}
+		return stop{outcome, guide, cmp.Or[error](err, guidedWait{waiting})}
 	}
 	guide, err := f.finalGuide(outcome, order)
 	return stop{outcome, guide, err}

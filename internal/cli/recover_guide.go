@@ -97,6 +97,16 @@ func sameCommand(cmd *cobra.Command, without ...string) string {
 	return commandLine(words...)
 }
 
+// A guidedWait leaves the next commands to the guide. A Waiting's own words would
+// have the trustees sign a record without recomputing it.
+type guidedWait struct{ *ceremony.Waiting }
+
+func (w guidedWait) Error() string {
+	return fmt.Sprintf("waiting for the trustees: %s has %d of the %d signatures that it needs, so follow the steps listed", w.File, w.Have, w.Need)
+}
+
+func (w guidedWait) Unwrap() error { return w.Waiting }
+
 // waitingGuide is for the two stops at which the trustees sign. order may be nil.
 func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, order *client.Change) (*guide, error) {
 	g := new(guide)

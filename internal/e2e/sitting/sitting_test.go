@@ -162,7 +162,9 @@ func TestATrusteeIsToldWhatARulingVoidsByNameAndWhatItLeavesStanding(t *testing.
 	s.Check(os.WriteFile(unsigned, site.Must(os.ReadFile(filepath.Join(s.AuditDir, "fence"))), 0o644))
 	s.says(3, commands[1], unsigned+" has no trustee's signature")
 	s.relay(commands[0])
-	s.next(3, commands[1]...)
+	if out := s.says(3, commands[1], "trustee check record"); strings.Contains(out, "trustee sign") {
+		t.Errorf("the trustees are also told to sign without checking:\n%s", out)
+	}
 	s.says(0, []string{"trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust},
 		fmt.Sprintf("by name:\n  entry %d: set name=\"Alice Ltd\" on \"ALICE\"", s.genuine),
 		fmt.Sprintf("stolen key approved:\n  entry %d: transfer 100.64.1.0/24 from \"ALICE\" to \"SHELL\"", s.sale))
