@@ -52,7 +52,7 @@ Each part had passed its own tests. The faults were where two parts met, or show
 |---|---|
 | `explain` listed an innocent purchase as "forged, voided or repeated", and its notice said that too few contacts had signed | The seller's enrolment was voided, so the fault is `no-authority`, whose words fit only a root cause |
 | `explain` offered no voided allocation for signing again, and the notices did | Two rules for one question. Both now use `notices.Innocence`. |
-| A notice could offer a forger its allocation again (found by reading) | Forgers were known by the class `unauthorized`, which a ruling on a co-signer turns into `voided` |
+| A notice could offer a forger its allocation again (found by reading) | Forgers were known by the class `unauthorized`, which becomes `voided` once a ruling names the forgery |
 | The runbook said to wait for "replicas can start", which never came | It was printed only while documents were left to check |
 | The last line of `recover` told trustees to `sign`, under steps that said `check` | The error had advice of its own |
 | `history` and `watch` gave no warning in a fenced epoch | Only lookups were marked |

@@ -21,7 +21,7 @@ type Innocence struct {
 }
 
 // Forgers returns the keys that signed the proven forgeries among changes. A forgery
-// that a stolen key signed too is only voided, so its class does not tell.
+// that a ruling names is only voided, so its class does not tell.
 func Forgers(changes []audit.Change) map[sig.PublicKey]bool {
 	forgers := map[sig.PublicKey]bool{}
 	for i := range changes {

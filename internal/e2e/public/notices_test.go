@@ -112,7 +112,6 @@ func (r *scene) explains(question string, words ...string) string {
 func TestExplainAndTheNoticesOfferTheSameChangesAndNeverAForgers(t *testing.T) {
 	t.Parallel()
 	r := newScene(site.FoundSmall(t))
-	// The stolen key signs the forgery too, which is then only voided.
 	var planted uint64
 	r.StopReplicas()
 	r.Forge(r.Disk, true, func(in *intruder.Intruder) {
@@ -125,7 +124,8 @@ func TestExplainAndTheNoticesOfferTheSameChangesAndNeverAForgers(t *testing.T) {
 		Action: entry.CodeCreateRecord, Holder: r.buyer.id, Name: entry.Name{Range: block}, Addresses: block, Fields: entry.Fields{}.With("netname", "HONEST"),
 	}, r.buyer.key)
 	bought := r.do(&entry.Transfer{From: r.victim.id, To: r.buyer.id, Range: site.Block("100.71.0.0/17")}, r.mole, r.buyer.key, r.Registrar())
-	ruling := r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, r.Registrar().Public(), planted))
+	// The ruling names the forgery too, whose class is then only voided.
+	ruling := r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}], "void": [{"index": %[2]d}]}`, r.Registrar().Public(), planted))
 
 	want := map[string]map[uint64]bool{"THIEF": {grabbed: false}, "BUYER": {allocated: true, described: true, bought: false}}
 	checkExplain := func(when string) {
