@@ -94,6 +94,9 @@ func (c *attachedCopy) Hash(level int, n uint64) (merkle.Hash, error) {
 }
 
 func (c *attachedCopy) Hashes(level int, first uint64, count int) ([]merkle.Hash, error) {
+	if level < segment.ChunkLevel && c.omitsAll(first<<level, (first+uint64(count))<<level) {
+		return nil, segment.ErrAbsent
+	}
 	b, err := c.get(fmt.Sprintf("hashes/%d/%d/%d", level, first, count), nil)
 	if err != nil {
 		return nil, err
@@ -107,6 +110,9 @@ func (c *attachedCopy) Hashes(level int, first uint64, count int) ([]merkle.Hash
 
 func (c *attachedCopy) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
 	out := buf.Reset(count)
+	if c.omitsAll(first, first+uint64(count)) {
+		return out, segment.ErrAbsent
+	}
 	b, err := c.get(fmt.Sprintf("entries/%d/%d/%d", first, count, buf.Limit), nil)
 	if err != nil {
 		return out, err
@@ -142,7 +148,7 @@ func (c *attachedCopy) Get(k document.Key) (data []byte, err error) {
 }
 
 func (c *attachedCopy) Scan(first, end uint64, visit func(document.Key, []byte)) error {
-	if c.omits(first/segment.Size) && end-first <= segment.Size-first%segment.Size {
+	if c.omitsAll(first, end) {
 		return nil
 	}
 	return c.call(fmt.Sprintf("documents/%d/%d", first, end), nil, func(body io.Reader) error { return document.ReadPack(body, visit) })
@@ -150,7 +156,11 @@ func (c *attachedCopy) Scan(first, end uint64, visit func(document.Key, []byte))
 
 func (c *attachedCopy) omits(n uint64) bool {
 	_, listed := slices.BinarySearch(c.head.Segments, n)
-	return !listed && (n+1)*segment.Size <= c.head.Size
+	return !listed && n*segment.Size < c.head.Size
+}
+
+func (c *attachedCopy) omitsAll(first, end uint64) bool {
+	return c.omits(first/segment.Size) && end-first <= segment.Size-first%segment.Size
 }
 
 // IsAttached reports whether the copy is an Attached.

@@ -18,6 +18,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/merkle"
@@ -46,7 +47,8 @@ type attachedHead struct {
 	Records               [][]byte
 	Checkpoint, Witnessed []byte
 	Seed                  bool
-	Segments              []uint64
+	// Segments are those of which it has anything.
+	Segments []uint64
 }
 
 // Segments lists, in order, the segments of which the archive in dir has a file.
@@ -59,6 +61,16 @@ func Segments(dir string) (numbers []uint64) {
 	}
 	slices.Sort(numbers)
 	return numbers
+}
+
+// touchedSegments adds those of which dir has only a tail, or documents.
+func touchedSegments(dir string) []uint64 {
+	numbers := slices.Concat(Segments(dir), document.NewDir(DocumentDir(dir)).Segments())
+	for _, chunk := range logstore.Tails(LogDir(dir)) {
+		numbers = append(numbers, chunk/segment.Chunks)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
 type attachedHandler struct {
@@ -103,7 +115,7 @@ func (h *attachedHandler) open(afresh bool) (*Copy, error) {
 }
 
 func (h *attachedHandler) serveHead(w http.ResponseWriter, _ *http.Request, c *Copy) error {
-	return gob.NewEncoder(w).Encode(attachedHead{c.Log.Size(), c.Log.Holes(), c.Records(), c.checkpoint, c.witnessed, c.seed, Segments(h.dir)})
+	return gob.NewEncoder(w).Encode(attachedHead{c.Log.Size(), c.Log.Holes(), c.Records(), c.checkpoint, c.witnessed, c.seed, touchedSegments(h.dir)})
 }
 
 // pathNumber is 0 for what is no number, and at most limit.
@@ -122,7 +134,12 @@ func serveHashes(w http.ResponseWriter, r *http.Request, c *Copy) error {
 	if err != nil {
 		return err
 	}
-	return binary.Write(w, binary.BigEndian, hashes)
+	b := make([]byte, 0, len(hashes)*len(merkle.Hash{}))
+	for i := range hashes {
+		b = append(b, hashes[i][:]...)
+	}
+	_, err = w.Write(b)
+	return err
 }
 
 func serveEntries(w http.ResponseWriter, r *http.Request, c *Copy) error {

@@ -58,6 +58,9 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 	p.crew = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
 	builder := state.NewBuilder()
 	result, err := p.complete(p.playWithCrew(ctx))
+	if r.Size >= 1<<20 {
+		defer memory.Growing()()
+	}
 	if err == nil {
 		var wait sync.WaitGroup
 		wait.Go(func() { tables.Put(builder) })

@@ -44,7 +44,7 @@ func (p *Pool) split(s Span, want Hash, limit Effort) (children [2]Hash, ok bool
 
 func (p *Pool) search(s Span, want Hash, limit Effort) (children [2]Hash, ok bool) {
 	// Usually the first source will do, and the others need not be read at all.
-	if first := slices.IndexFunc(p.sources, func(src Source) bool { return src.Size() >= s.End }); first >= 0 {
+	if first := slices.IndexFunc(p.sources, func(src Source) bool { return covers(src, s) }); first >= 0 {
 		left, right := s.children()
 		children = [2]Hash{p.claim(first, left), p.claim(first, right)}
 		if parent(children[0], children[1]) == want && want != (Hash{}) {
@@ -73,6 +73,12 @@ func (p *Pool) search(s Span, want Hash, limit Effort) (children [2]Hash, ok boo
 		}
 	}
 	return [2]Hash{}, false
+}
+
+// covers is false of a source that is too short, or that leaves the chunk of s to others.
+func covers(src Source, s Span) bool {
+	partial, ok := src.(interface{ Defers(chunk uint64) bool })
+	return src.Size() >= s.End && (!ok || s.Len() > ChunkSize || !partial.Defers(s.First/ChunkSize))
 }
 
 func (p *Pool) match(s Span, want Hash, effort Effort) ([2]Hash, bool) {

@@ -18,7 +18,7 @@ const (
 	beatEvery = 200 * time.Millisecond
 	// A worker's work is done again elsewhere once it has been silent for quietTime while
 	// others answer. It loses nothing by that. Only after deadTime is its session ended.
-	quietTime = 1200 * time.Millisecond
+	quietTime = 2 * time.Second
 	deadTime  = 10 * time.Second
 	// cutTime is how long two workers are taken to be cut off from each other.
 	cutTime = time.Minute

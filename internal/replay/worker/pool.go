@@ -98,13 +98,17 @@ func (m *member) failure(cause error) error {
 	return fmt.Errorf("the worker at %s failed: %w", m.Addr, cause)
 }
 
-// shards is how many ways to split the records. A shard does a twelfth of the work of
-// the scanners that feed it, but each follows all the effects, and gets its own words.
+// shards is how many ways to split the records. A shard keeps up with about three
+// scanners, but each follows all the effects, and gets its own words.
 func (p *Pool) shards() int {
-	const coresEach, most = 6, 32
+	const coresEach, most = 3, 64
 	workers, cores := 0, 0
 	for _, m := range p.members {
 		workers, cores = workers+min(1, m.Cores), cores+m.Cores
 	}
-	return min(most, max(min(workers, (cores+1)/2), cores/coresEach))
+	shards := (cores + coresEach - 1) / coresEach
+	if shards > workers { // as many for each
+		shards = (shards + workers/2) / workers * workers
+	}
+	return min(most, shards)
 }

@@ -36,7 +36,7 @@ func (t *watchedTransport) RoundTrip(req *http.Request) (*http.Response, error) 
 
 func (t *watchedTransport) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	for sleep.For(ctx, beatEvery) {
-		pinging, stop := context.WithTimeout(ctx, 2*quietTime)
+		pinging, stop := context.WithTimeout(ctx, quietTime+time.Second)
 		_, err := t.call(pinging, pingPath, nil, nil)
 		stop()
 		if err != nil && ctx.Err() == nil {
