@@ -48,6 +48,10 @@ func (s *Server) ServeAsProcess(ctx context.Context, l net.Listener) error {
 
 // Serve answers calls on l until ctx ends.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	return peer.Serve(ctx, l, s.Key, s.knows, s.routes(ctx), s.Log)
+}
+
+func (s *Server) routes(ctx context.Context) http.Handler {
 	s.ctx, s.sessions = ctx, map[string]*session{}
 	s.Cores = cmp.Or(s.Cores, runtime.GOMAXPROCS(0))
 	s.Memory = cmp.Or(s.Memory, int64(min(memory.Allowed()/3, 1<<40)))
@@ -67,7 +71,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 	mux.Handle("POST "+replayPath+"{id}/batches/{span}/{shard}", s.inSession((*session).serveBatches))
 	s.serveDisks(mux)
-	return peer.Serve(ctx, l, s.Key, s.knows, mux, s.Log)
+	return mux
 }
 
 // knows reports whether key is an auditor's, or a fellow worker's in a replay.

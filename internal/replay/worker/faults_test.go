@@ -1,0 +1,285 @@
+package worker_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/peer"
+)
+
+const spans = 9
+
+// moments are the calls at which a fault can begin.
+var moments = []string{"open", "scan", "batches", "apply", "finish"}
+
+// at returns a hook that runs fault once, at the first such call to the worker with this number.
+func at(number int, moment string, fault func(*machine)) func(*machine, *http.Request) {
+	var once sync.Once
+	return func(m *machine, r *http.Request) {
+		if m.number == number && is(r, moment) {
+			once.Do(func() { fault(m) })
+		}
+	}
+}
+
+func TestAnyNumberOfWorkersGivesTheSameRoots(t *testing.T) {
+	for _, count := range []int{1, 3, 16, 64} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			s := newScene(t)
+			s.locations = []string{shared.Copy("replica0"), shared.Copy("mirror0")}
+			s.add(count)
+			s.expectRight()
+		})
+	}
+}
+
+func TestKilledWorkerCostsOnlyItsOwnWork(t *testing.T) {
+	for _, moment := range moments {
+		t.Run(moment, func(t *testing.T) {
+			s := newScene(t)
+			s.before = at(0, moment, func(m *machine) { m.stop() })
+			s.locations = []string{shared.Copy("mirror0")}
+			s.add(4, s.locations...)
+			s.expectRight(s.machines[0].Addr + " failed")
+		})
+	}
+}
+
+func TestShardLostAtTheEndIsRebuiltFromKeptBatches(t *testing.T) {
+	s := newScene(t)
+	var before, its atomic.Int32
+	kill := at(0, "finish", func(m *machine) {
+		before.Store(s.scans.Load())
+		m.stop()
+	})
+	s.before = func(m *machine, r *http.Request) {
+		if m.number == 0 && is(r, "scan") {
+			its.Add(1)
+		}
+		kill(m, r)
+	}
+	s.locations = []string{shared.Copy("mirror0")}
+	s.add(4, s.locations...)
+	s.expectRight("rebuilding shard")
+	// Each of its spans may be tried by all three others, if they seem slow.
+	if again := s.scans.Load() - before.Load(); again == 0 || again > 3*its.Load() || its.Load() >= spans {
+		t.Errorf("%d spans were scanned again, and the lost worker had %d of %d", again, its.Load(), spans)
+	}
+}
+
+func TestFrozenWorkerIsPassedOverAndUsedAgainWhenItWakes(t *testing.T) {
+	for _, moment := range moments[1:] {
+		t.Run(moment, func(t *testing.T) {
+			s := newScene(t)
+			var frozen atomic.Bool
+			wake := make(chan struct{})
+			freeze := at(0, moment, func(*machine) { frozen.Store(true) })
+			s.before = func(m *machine, r *http.Request) {
+				freeze(m, r)
+				if m.number == 0 && frozen.Load() {
+					hang(r, wake)
+				}
+				// The replay must last until the worker has been missed, and has come back.
+				for is(r, "finish") && frozen.Load() && !strings.Contains(s.text(), "is back") && r.Context().Err() == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+			go func() {
+				defer close(wake)
+				for !strings.Contains(s.text(), "stopped answering") && t.Context().Err() == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}()
+			s.locations = []string{shared.Copy("mirror0")}
+			s.add(3, s.locations...)
+			s.expectRight("stopped answering", "is back")
+		})
+	}
+}
+
+func TestWorkerThatAnswersButNeverFinishesHasItsWorkDuplicated(t *testing.T) {
+	for _, moment := range []string{"scan", "apply", "finish"} {
+		t.Run(moment, func(t *testing.T) {
+			s := newScene(t)
+			s.before = func(m *machine, r *http.Request) {
+				if m.number == 0 && is(r, moment) {
+					_, _ = r.Body.Read(make([]byte, 1<<16)) // or the server would not see its caller leave
+					hang(r, nil)
+				}
+			}
+			s.locations = []string{shared.Copy("mirror0")}
+			s.add(3, s.locations...)
+			s.expectRight()
+		})
+	}
+}
+
+func TestBusyWorkerIsNotTakenForDead(t *testing.T) {
+	s := newScene(t)
+	s.before = at(0, "scan", func(*machine) { time.Sleep(4 * time.Second) })
+	s.locations = []string{shared.Copy("mirror0")}
+	s.add(1, s.locations...)
+	s.expectRight()
+	if strings.Contains(s.text(), "failed") {
+		t.Error(s.text())
+	}
+}
+
+func TestWorkerRestartedEmptyJoinsAgain(t *testing.T) {
+	s := newScene(t)
+	var opened atomic.Int32
+	restart := at(0, "apply", func(m *machine) {
+		m.stop()
+		s.start(m)
+	})
+	s.before = func(m *machine, r *http.Request) {
+		if m.number == 0 && is(r, "open") && is(r, "replay") {
+			opened.Add(1)
+		}
+		restart(m, r)
+		for is(r, "finish") && opened.Load() < 2 && r.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	s.locations = []string{shared.Copy("mirror0")}
+	s.add(3, s.locations...)
+	s.expectRight(s.machines[0].Addr + " failed")
+}
+
+func TestWorkerCutOffFromItsFellowsOneWayIsSetAside(t *testing.T) {
+	for _, way := range []string{"inwards", "outwards"} {
+		t.Run(way, func(t *testing.T) {
+			s := newScene(t)
+			s.before = func(m *machine, r *http.Request) {
+				if is(r, "batches") && (way == "inwards" && m.number == 0 || way == "outwards" && peer.CallerKey(r) == s.machines[0].Key) {
+					hang(r, nil)
+				}
+			}
+			s.locations = []string{shared.Copy("mirror0")}
+			s.add(4, s.locations...)
+			s.expectRight()
+		})
+	}
+}
+
+func TestReplayFinishesAloneWhenNoWorkerIsLeft(t *testing.T) {
+	for _, moment := range []string{"scan", "apply", "finish"} {
+		t.Run(moment, func(t *testing.T) {
+			s := newScene(t)
+			s.before = at(0, moment, func(*machine) {
+				s.machines[1].stop()
+				s.machines[0].stop()
+			})
+			s.locations = []string{shared.Copy("mirror0")}
+			s.add(2)
+			s.expectRight("alone: no worker is left")
+		})
+	}
+}
+
+func TestWorkersServeACoordinatorThatStartsAgain(t *testing.T) {
+	s := newScene(t)
+	ctx, cut := context.WithCancel(t.Context())
+	stop := at(0, "apply", func(*machine) { cut() })
+	s.before = func(m *machine, r *http.Request) {
+		if stop(m, r); is(r, "close") { // one that loses power says no goodbye
+			panic(http.ErrAbortHandler)
+		}
+	}
+	s.add(3, shared.Copy("mirror0"))
+	if _, err := s.replay(ctx); err == nil {
+		t.Fatal("the first replay was not cut short")
+	}
+	s.expectRight()
+}
+
+// spoil replaces the first segment of a private copy with one whose bytes are wrong throughout.
+func spoil(dir string) {
+	path := filepath.Join(archive.LogDir(dir), segment.Name(0))
+	b := must(os.ReadFile(path))
+	for i := len(b) / 100; i < len(b); i += 50_000 {
+		b[i]++
+	}
+	must(0, os.WriteFile(path+".new", b, 0o644))
+	must(0, os.Rename(path+".new", path))
+}
+
+func TestSourceThatDiesOrChangesBetweenReadsChangesNoVerdict(t *testing.T) {
+	for name, fault := range map[string]func(dir string){
+		"dies":    func(dir string) { must(0, os.RemoveAll(dir)) },
+		"changes": spoil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			dir := s.copyOf("mirror0")
+			// The loss of a worker has its spans read a second time.
+			s.before = at(0, "finish", func(m *machine) {
+				fault(dir)
+				m.stop()
+			})
+			s.locations = []string{shared.Copy("mirror1")}
+			s.add(3, dir)
+			s.expectRight("rebuilding shard")
+		})
+	}
+}
+
+func TestOnlyCopyThatChangesBetweenReadsIsNeverMixed(t *testing.T) {
+	s := newScene(t)
+	s.locations = []string{s.copyOf("mirror0")}
+	s.before = at(0, "finish", func(m *machine) {
+		spoil(s.locations[0])
+		m.stop()
+	})
+	s.add(2, s.locations...)
+	got := must(s.replay(t.Context()))
+	s.machines = nil
+	want := must(s.replay(t.Context()))
+	if len(want.log.NewHoles()) == 0 || !strings.Contains(s.text(), "changed between two reads") {
+		t.Fatalf("the damage went unseen:\n%s", s.text())
+	}
+	if got.State.Root() != want.State.Root() || got.Ledger.Root() != want.Ledger.Root() || len(got.log.NewHoles()) != len(want.log.NewHoles()) {
+		t.Error("the result is not that of the copy as it is now")
+	}
+}
+
+func TestCoordinatorNeedsNoCopyOfItsOwn(t *testing.T) {
+	s := newScene(t)
+	// One disk has only the segment, which is damaged, one only the tail, and one a good segment.
+	without := func(dir, pattern string) string {
+		for _, path := range must(filepath.Glob(filepath.Join(dir, pattern))) {
+			must(0, os.Remove(path))
+		}
+		return dir
+	}
+	s.add(1, without(s.copyOf("replica0"), "log/*.tail"))
+	s.add(1, without(s.copyOf("mirror0"), "log/*.seg"))
+	s.add(1, without(s.copyOf("mirror1"), "log/*.tail"))
+	s.add(2)
+	got := s.expectRight()
+	if len(got.copies.Opened) != 3 || len(got.copies.Unread()) > 0 || len(got.copies.Locations()) > 0 {
+		t.Errorf("%d disks opened; unread: %v; named for replicas: %v", len(got.copies.Opened), got.copies.Unread(), got.copies.Locations())
+	}
+	if len(got.log.Failed(2)) > 0 || got.log.Used(0)+got.log.Used(2) == 0 {
+		t.Errorf("the good disk failed at %v, and gave %d entries", got.log.Failed(2), got.log.Used(2))
+	}
+}
+
+func TestDisksOfASilentWorkerCountAsUnread(t *testing.T) {
+	s := newScene(t)
+	s.add(2, shared.Copy("mirror0"))
+	s.machines[1].stop()
+	if unread := s.expectRight().copies.Unread(); len(unread) != 1 || !strings.Contains(unread[0].Name, s.machines[1].Addr) {
+		t.Errorf("unread: %v", unread)
+	}
+}

@@ -1,0 +1,220 @@
+package worker_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/worker"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// The history that the tests share has nine chunks, and so nine spans.
+var (
+	shared   history.Dir
+	generate = sync.OnceValues(func() (*history.Expected, error) {
+		return history.Generate(context.Background(), shared, history.Options{Changes: 480_000, Seed: 3}, progress.New(io.Discard))
+	})
+)
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "workers")
+	if err != nil {
+		panic(err)
+	}
+	shared = history.Dir(dir)
+	defer os.RemoveAll(dir)
+	m.Run()
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A scene is a coordinator and its workers.
+type scene struct {
+	*testing.T
+	expected *history.Expected
+	chain    *trust.Chain
+	machines []*machine
+	// locations are the coordinator's own sources.
+	locations []string
+	// before, if set, sees each call to a worker first.
+	before func(to *machine, r *http.Request)
+	scans  atomic.Int32
+
+	mu   sync.Mutex
+	said strings.Builder
+}
+
+// A machine is a worker that can be stopped and started at one address.
+type machine struct {
+	peer.Member
+	number  int
+	sources []string
+	memory  int64
+	stop    func()
+}
+
+func newScene(t *testing.T) *scene {
+	t.Parallel()
+	return &scene{T: t, expected: must(generate()), chain: must(trust.Parse(must(os.ReadFile(shared.Trust()))))}
+}
+
+// copyOf returns a private copy, whose files are links to the shared ones.
+func (s *scene) copyOf(name string) string {
+	dir := s.TempDir() + "/" + name
+	if err := archive.Clone(shared.Copy(name), dir); err != nil {
+		s.Fatal(err)
+	}
+	return dir
+}
+
+func (s *scene) add(count int, sources ...string) {
+	for range count {
+		m := &machine{Member: peer.Member{Addr: "127.0.0.1:0"}, number: len(s.machines), sources: sources}
+		if m.number%2 == 1 {
+			m.memory = 1 // so that it keeps its work on disk
+		}
+		s.machines = append(s.machines, m)
+		s.start(m)
+	}
+}
+
+func (s *scene) start(m *machine) {
+	key := trusttest.Key(fmt.Sprint("worker-", m.number))
+	l := must(net.Listen("tcp", m.Addr))
+	if m.Key != key.Public() {
+		m.Member = peer.Member{Key: key.Public(), Addr: l.Addr().String()}
+	}
+	ctx, cancel := context.WithCancel(s.Context())
+	server := &worker.Server{
+		Key: key, Auditors: []sig.PublicKey{trusttest.Key("auditor").Public()}, Sources: m.sources,
+		Cores: 3, Memory: m.memory, Log: slog.New(slog.DiscardHandler),
+	}
+	stopped := make(chan struct{})
+	m.stop = func() {
+		cancel()
+		<-stopped
+	}
+	go func() {
+		defer close(stopped)
+		_ = server.ServeBehind(ctx, l, func(r *http.Request) { // one that stops early is missed
+			if is(r, "scan") {
+				s.scans.Add(1)
+			}
+			if s.before != nil {
+				s.before(m, r)
+			}
+		})
+	}()
+}
+
+// is reports whether r is a call of this kind.
+func is(r *http.Request, kind string) bool { return strings.Contains(r.URL.Path+"/", "/"+kind+"/") }
+
+// hang makes a call wait until its caller gives up, or until wake is closed.
+func hang(r *http.Request, wake <-chan struct{}) {
+	select {
+	case <-wake:
+	case <-r.Context().Done():
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (s *scene) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.said.Write(b)
+}
+
+func (s *scene) text() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.said.String()
+}
+
+// An outcome is a replay, and the log as it was read.
+type outcome struct {
+	*replay.Result
+	log    *provenlog.Log
+	copies *provenlog.Copies
+	// documents counts those that were named.
+	documents atomic.Int64
+}
+
+func (s *scene) replay(ctx context.Context) (*outcome, error) {
+	var members []peer.Member
+	for _, m := range s.machines {
+		members = append(members, m.Member)
+	}
+	var pool *worker.Pool
+	if len(members) > 0 {
+		pool = must(worker.Dial(ctx, trusttest.Key("auditor"), members, progress.New(s)))
+	}
+	o := &outcome{copies: provenlog.Sources{Locations: s.locations, Attached: pool.Attached(s.locations)}.Open(ctx, s.chain)}
+	if o.log = o.copies.Prove(s.expected.Head, nil); o.log == nil {
+		return nil, errors.New("the sources do not prove the head")
+	}
+	var err error
+	o.Result, err = replay.Run(ctx, replay.Job{
+		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Stored: o.log.Stored(), NewReader: o.log.NewReader, Fleet: pool.For(o.log),
+		Documents: func(_ uint64, named []replay.Document) { o.documents.Add(int64(len(named))) },
+	})
+	return o, err
+}
+
+// alone is the replay with no workers.
+var alone = sync.OnceValue(func() *outcome {
+	s := &scene{expected: must(generate()), chain: must(trust.Parse(must(os.ReadFile(shared.Trust())))), locations: []string{shared.Copy("mirror0")}}
+	return must(s.replay(context.Background()))
+})
+
+// expectRight replays, and wants the planted verdicts, the true state, and these words said.
+func (s *scene) expectRight(words ...string) *outcome {
+	s.Helper()
+	got, err := s.replay(s.Context())
+	if err != nil {
+		s.Fatalf("%v\n%s", err, s.text())
+	}
+	want := alone()
+	if got.Ledger.Root() != s.expected.Verdicts.Root() || got.State.Root() != want.State.Root() || got.Changes != want.Changes {
+		s.Errorf("%d verdicts of %d changes, for %d of %d; same state: %t", got.Ledger.Len(), got.Changes, want.Ledger.Len(), want.Changes, got.State.Root() == want.State.Root())
+	}
+	if got.documents.Load() != want.documents.Load() || len(got.log.NewHoles()) > 0 {
+		s.Errorf("%d documents were named, for %d; holes: %v", got.documents.Load(), want.documents.Load(), got.log.NewHoles())
+	}
+	text := s.text()
+	for _, word := range words {
+		if !strings.Contains(text, word) {
+			s.Errorf("it never said %q", word)
+		}
+	}
+	if strings.Contains(text, "alone") != strings.Contains(strings.Join(words, " "), "alone") {
+		s.Error("the workers were given up")
+	}
+	if s.Failed() {
+		s.Log(text)
+	}
+	return got
+}
