@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
@@ -59,6 +60,7 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 	builder := state.NewBuilder()
 	result, err := p.complete(p.playWithCrew(ctx))
 	if r.Size >= 1<<20 {
+		runtime.GC() // as in bulk
 		defer memory.Growing()()
 	}
 	if err == nil {

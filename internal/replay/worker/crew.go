@@ -79,6 +79,8 @@ type crew struct {
 	// effects are those of the span that the holdings are in, and skips those of the span being judged.
 	effects []byte
 	skips   []codec.Reader
+	// followed counts the spans whose effects are known.
+	followed atomic.Int64
 	// final is set before finishing is closed. finished counts the shards that have put their records.
 	final     final
 	finishing chan struct{}
@@ -202,6 +204,7 @@ func (c *crew) Follow(chunk *stage.Chunk, effects stage.Effects) {
 	}
 	c.effects = make([]byte, 0, len(c.effects)*9/8)
 	close(s.followed)
+	c.followed.Add(1)
 }
 
 // Skips implements replay.Crew.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -31,6 +32,9 @@ type Server struct {
 	Scratch string
 	Log     *slog.Logger
 
+	// alone says that it has the process to itself. release then frees the memory reserved for a replay.
+	alone    bool
+	release  func()
 	ctx      context.Context // a session outlasts the request that opens it
 	mu       sync.Mutex
 	sessions map[string]*session
@@ -42,9 +46,17 @@ func (s *Server) ServeAsProcess(ctx context.Context, l net.Listener) error {
 	// spare ones the system decides, and runs at once whoever has been waiting.
 	s.Cores = cmp.Or(s.Cores, runtime.GOMAXPROCS(0))
 	runtime.GOMAXPROCS(2*s.Cores + 2)
+	s.alone = true
+	s.Memory = cmp.Or(s.Memory, defaultMemory())
+	// New memory is dear, and collecting is cheap in a heap that is mostly plain bytes.
+	const garbagePercent, reservedEach, mostReserved = 40, 640 << 20, 5 << 30
+	debug.SetGCPercent(garbagePercent)
 	memory.Expect(16 << 30)
+	s.release = memory.Reserve(uint64(min(int64(s.Cores)*reservedEach, mostReserved, s.Memory)))
 	return s.Serve(ctx, l)
 }
+
+func defaultMemory() int64 { return int64(min(memory.Allowed()/3, 1<<40)) }
 
 // Serve answers calls on l until ctx ends.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
@@ -54,7 +66,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 func (s *Server) routes(ctx context.Context) http.Handler {
 	s.ctx, s.sessions = ctx, map[string]*session{}
 	s.Cores = cmp.Or(s.Cores, runtime.GOMAXPROCS(0))
-	s.Memory = cmp.Or(s.Memory, int64(min(memory.Allowed()/3, 1<<40)))
+	s.Memory = cmp.Or(s.Memory, defaultMemory())
 	mux := http.NewServeMux()
 	mux.Handle("POST "+helloPath, s.forAuditors(s.hello))
 	mux.Handle("POST "+pingPath, s.forAuditors(func(w http.ResponseWriter, _ *http.Request) error { return reply(w) }))
@@ -128,6 +140,9 @@ func (s *Server) open(w http.ResponseWriter, r *http.Request) error {
 	var b briefing
 	if err := decode(r.Body, &b); err != nil {
 		return err
+	}
+	if s.alone {
+		s.release()
 	}
 	id := r.PathValue("id")
 	fresh, err := s.newSession(id, b)

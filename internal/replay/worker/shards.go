@@ -22,6 +22,7 @@ const (
 	// spansAhead is how many spans a shard fetches at once.
 	spansAhead = 4
 	// lagTime is how far a shard may trail the others before a second node runs it too.
+	// That one starts from the beginning, so it takes more lag the later it is.
 	lagTime = 1500 * time.Millisecond
 )
 
@@ -116,7 +117,7 @@ func (c *crew) lags(s *shard) bool {
 	if s.delivered < len(c.spans) {
 		next = &c.spans[s.delivered].step
 	}
-	return !next.halfway.IsZero() && time.Since(next.halfway) > lagTime
+	return !next.halfway.IsZero() && time.Since(next.halfway) > lagTime+time.Since(c.began)/4
 }
 
 func (c *crew) run(ctx context.Context, r *runner) error {

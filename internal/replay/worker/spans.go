@@ -147,7 +147,7 @@ func (c *crew) chooseFresh(n *node, parts int) *span {
 	for c.fresh < len(c.spans) && c.spans[c.fresh].started {
 		c.fresh++
 	}
-	if c.fresh == len(c.spans) {
+	if c.fresh == len(c.spans) || c.holdingsHaveEnough() {
 		return nil
 	}
 	oldest := c.spans[c.fresh]
@@ -162,6 +162,15 @@ func (c *crew) chooseFresh(n *node, parts int) *span {
 		return nil // its owner may be free sooner
 	}
 	return oldest
+}
+
+// holdingsHaveEnough reports whether they have so many spans in hand that scanning
+// more would only fill this machine's memory, and take cores from the shards.
+func (c *crew) holdingsHaveEnough() bool {
+	const least = 24
+	next := int(c.followed.Load())
+	end := next + max(least, 2*len(c.nodes))
+	return end <= len(c.spans) && !slices.ContainsFunc(c.spans[next:end], func(s *span) bool { return s.checked == nil })
 }
 
 // mostBorrowed is how many spans of a disk others scan at once while they have their own.
