@@ -29,6 +29,11 @@ type hostedShard struct {
 	// skips has those of each span that is applied. advanced is closed when there is another.
 	skips    []kept
 	advanced chan struct{}
+
+	fetchMu  sync.Mutex
+	fetching map[int]*fetching
+	// asked is the latest span that it has been asked to apply.
+	asked int
 }
 
 // A delivery is a shard's part of a span. It is used again afterwards.
@@ -52,7 +57,7 @@ func (s *session) shardOf(r *http.Request) (int, *hostedShard, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.shards[n] == nil {
-		s.shards[n] = &hostedShard{records: records.New(plan, n), advanced: make(chan struct{})}
+		s.shards[n] = &hostedShard{records: records.New(plan, n), advanced: make(chan struct{}), fetching: map[int]*fetching{}}
 	}
 	return n, s.shards[n], nil
 }
@@ -65,11 +70,12 @@ func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	if err := errors.Join(badShard, badSpan, badWorker); err != nil {
 		return err
 	}
-	d := spareDeliveries.Get().(*delivery)
-	defer spareDeliveries.Put(d)
-	if err := s.fetch(r.Context(), d, span, n, from); err != nil {
+	s.prefetch(n, shard, r.URL.Query().Get("next"))
+	d, err := s.deliveryOf(r.Context(), n, shard, holding{span, from})
+	if err != nil {
 		return &statusError{statusUnreachable, err.Error()}
 	}
+	defer spareDeliveries.Put(d)
 	skips, err := shard.applyInTurn(r.Context(), span, d, s.keeper)
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// spansAhead is how many spans a shard fetches at once.
+	// spansAhead is how many spans a shard is asked to apply at once.
 	spansAhead = 4
 	// lagTime is how far a shard may trail the others before a second node runs it too.
 	// That one starts from the beginning, so it takes more lag the later it is.
@@ -45,6 +45,8 @@ type runner struct {
 	// next is the first span that it has not applied. late says that it began after the others.
 	next int
 	late bool
+	// told is the first span whose holder its node has not been told in advance.
+	told int
 }
 
 // A step is something that every shard does: applying a span, or finishing.
@@ -147,7 +149,8 @@ func (c *crew) apply(ctx context.Context, r *runner, s *span) error {
 		}
 		calling, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(spell, cancel)
-		b, err := r.node.call(calling, fmt.Sprintf("%sshard/%d/apply/%d/from/%d", c.path, r.shard.number, s.number, from.number), nil, nil)
+		path := fmt.Sprintf("%sshard/%d/apply/%d/from/%d?next=%s", c.path, r.shard.number, s.number, from.number, c.upcoming(r, s))
+		b, err := r.node.call(calling, path, nil, nil)
 		stop()
 		cancel()
 		switch {
