@@ -18,8 +18,9 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// stallTime is how long a shard waits for the next byte from another worker.
-const stallTime = 3 * time.Second
+// A shard waits stallTime for the next byte from another worker, and tries so many times.
+// After a few lost packets, a new connection is much quicker than TCP's own retries.
+const stallTime, fetchTries = time.Second, 5
 
 // A hostedShard is a shard of records on a worker. Its spans are fetched side by side,
 // and applied in order. Any may be asked for twice.
@@ -102,7 +103,17 @@ func (s *session) fetch(ctx context.Context, d *delivery, span, shard, from int)
 	return d.Read(batches)
 }
 
-func (s *session) fetchFrom(ctx context.Context, buf []byte, span, shard, from int) ([]byte, error) {
+func (s *session) fetchFrom(ctx context.Context, buf []byte, span, shard, from int) (_ []byte, err error) {
+	for range fetchTries {
+		buf, err = s.tryFetch(ctx, buf, span, shard, from)
+		if err == nil {
+			break
+		}
+	}
+	return buf, err
+}
+
+func (s *session) tryFetch(ctx context.Context, buf []byte, span, shard, from int) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(stallTime, func() { cancel(fmt.Errorf("nothing came for %v", stallTime)) })

@@ -3,12 +3,16 @@ package worker
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 )
 
 // Every shard wants a span from the same worker at about the same time. If each fetched
 // only the next few, only those few workers would be sending. So a call to apply one
-// span names the holders of many that follow, and the shard fetches them all at once.
+// span names the holders of many that follow, and the shard fetches them in any order.
+
+// mostAhead is how many a worker fetches in advance at once. Many more overflow the network's queues.
+const mostAhead = 3
 
 // A holding is a span and a worker that has it, by their numbers.
 type holding struct{ span, worker int }
@@ -36,16 +40,24 @@ type fetching struct {
 	*delivery
 	from   int
 	cancel func()
+	// wanted is closed when the shard is waiting for it.
+	wanted chan struct{}
 	done   chan struct{}
 	err    error
 }
 
 func (s *session) startFetch(shard int, h holding) *fetching {
 	ctx, cancel := context.WithCancel(s.ctx)
-	f := &fetching{delivery: spareDeliveries.Get().(*delivery), from: h.worker, cancel: cancel, done: make(chan struct{})}
+	f := &fetching{delivery: spareDeliveries.Get().(*delivery), from: h.worker, cancel: cancel, wanted: make(chan struct{}), done: make(chan struct{})}
 	go func() {
 		defer close(f.done)
 		defer cancel()
+		select {
+		case s.fetchTurns <- struct{}{}:
+			defer func() { <-s.fetchTurns }()
+		case <-f.wanted:
+		case <-ctx.Done():
+		}
 		f.err = s.fetch(ctx, f.delivery, h.span, shard, h.worker)
 	}()
 	return f
@@ -55,7 +67,9 @@ func (s *session) startFetch(shard int, h holding) *fetching {
 func (s *session) prefetch(n int, shard *hostedShard, list string) {
 	shard.fetchMu.Lock()
 	defer shard.fetchMu.Unlock()
-	for item := range strings.SplitSeq(list, ".") {
+	items := strings.Split(list, ".")
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	for _, item := range items {
 		var h holding
 		_, err := fmt.Sscanf(item, "%d-%d", &h.span, &h.worker)
 		if err == nil && h.worker >= 0 && h.worker < len(s.workers) && h.span > shard.asked && shard.fetching[h.span] == nil {
@@ -78,6 +92,7 @@ func (s *session) deliveryOf(ctx context.Context, n int, shard *hostedShard, h h
 	if f == nil {
 		f = s.startFetch(n, h)
 	}
+	close(f.wanted)
 	select {
 	case <-f.done:
 		return f.delivery, f.err

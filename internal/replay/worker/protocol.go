@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -153,8 +154,9 @@ func newLink(key *sig.PrivateKey, to peer.Member) (link, error) {
 	return linkOver("https://"+to.Addr, client.DialPatiently), nil
 }
 
-func linkOver(base string, dial dialFunc) link {
-	return link{base, direct.New(direct.Options{DialTLS: dial.widely, IdlePerHost: stored.Parallel})}
+func linkOver(base string, dial func(context.Context) (net.Conn, error)) link {
+	connect := func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) }
+	return link{base, direct.New(direct.Options{DialTLS: connect, IdlePerHost: stored.Parallel})}
 }
 
 // open posts a request, which may be nil, and returns a good reply for the caller to close.

@@ -37,6 +37,7 @@ type session struct {
 	sources     []*stored.Source
 	parts       chan part
 	keeper      *keeper
+	fetchTurns  chan struct{}
 
 	mu       sync.Mutex
 	hashes   map[uint64]merkle.Hash
@@ -47,7 +48,7 @@ type session struct {
 
 func (s *Server) newSession(id string, b briefing) (*session, error) {
 	n := &session{
-		briefing: b, server: s, path: replayPath + id + "/", callbacks: make(chan net.Conn), parts: make(chan part),
+		briefing: b, server: s, path: replayPath + id + "/", callbacks: make(chan net.Conn), parts: make(chan part), fetchTurns: make(chan struct{}, mostAhead),
 		keeper: &keeper{dir: s.Scratch, room: s.Memory}, hashes: map[uint64]merkle.Hash{},
 		fetchers: map[string]*stored.Fetcher{}, scanned: map[int]*scannedSpan{}, shards: map[int]*hostedShard{},
 	}
