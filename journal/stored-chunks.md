@@ -58,7 +58,7 @@ the scan is never called damage until a reader agrees, since the scan also decli
 
 `export` of 6 million changes from two copies, each with one flipped bit in every chunk: user seconds, and peak MiB.
 
-| Damage | 0.3.0 | The reader keeps its chunk's copies; blocks are mixed | Tiles and entries too, by the encoder | The same, stored whole (kept) |
+| Damage | 0.3.0 | The reader keeps its chunk's copies; blocks are mixed | Tiles and entries too, by the encoder | The same, stored whole |
 |---|---|---|---|---|
 | None | 25; 3,000 | 12.5; 2,000 | | |
 | In different blocks | 70; 9,900 | 18; 2,450 | | |
@@ -66,10 +66,50 @@ the scan is never called damage until a reader agrees, since the scan also decli
 
 The stitching reader cached three chunks' copies for 32 cores, so each core kept reading the others' out. It now holds its own.
 Comparing stored bytes is cheaper still, as only the disputed blocks are decoded. Encoding a stitched block properly meant loading
-the dictionary into maps for each chunk, whose garbage cost 1.4 GB. Damage to both dictionaries, or in one tile by turns, still takes the reader.
+the dictionary into maps for each chunk, whose garbage cost 1.4 GB.
 
 Stitched chunks are written as they are proven, and linked into the seed. In a recovery of 6 million changes with damage in different
 blocks, the peak was 2,637 MiB against 2,272 for a clean one. For 0.3.0 it was 3,836 against 726.
+
+### With ten copies, and other damage
+
+Those trials had two copies. The drill's `every-chunk-damaged` has ten, and took 8 times as long as the standard history. We guessed
+that its damage was of a kind that the comparison could not mend. It was not: only four copies were compared, and each of the other six
+cost a proof that failed, and then a reader to confirm the damage.
+
+So comparison gave way to hashing the first copy, which costs about a tenth of a proof, and finds its wrong tiles whatever the others
+hold. Each further copy is shown once and let go. `recover` of 20 million changes, each step added to the last:
+
+| Step | Processor seconds | Peak GiB |
+|---|---|---|
+| Before | 571 | 13.7 |
+| Gaps are filled copy by copy, from the sources that helped last time | 187 | 7.2 |
+| Readers mend that way too, and nodes inside a chunk are proven by stored hashes | 111 | 3.0 |
+| The seed's files are hashed on all cores, which cut that wait from 1.9 s to 0.2 or 0.3 | 114; 118 | 3.0; 3.1 |
+| The standard history | 87; 90 | 2.8; 2.7 |
+
+Asking every source for every chunk would keep the list of damage complete, and stitch no chunk that some source holds whole. But it read
+13.8 GB against 5.2, and `--scan` gives that list.
+
+Other damage, to 4 million changes, half of the copies in one place and half in another. The first two columns are the replay of an `export`
+from two copies, in user seconds. The others are `recover` from ten, in processor seconds and peak MiB. One run each.
+
+| Damage | Compared | Hashed and filled | `recover` | Also tiles from mended chunks, and no second encoding (kept) |
+|---|---|---|---|---|
+| None | 17 | 17 | 32; 1,925 | 30; 1,882 |
+| A flipped bit in every other block | 29 | 23 | 41; 2,401 | 38; 2,204 |
+| Eight entries of a tile, by turns | 62 | 26 | 36; 2,280 | 40; 2,255 |
+| Scattered words of the dictionary | 61 | 29 | 68; 3,151 | 51; 2,872 |
+| Its first words | 200 | 25 | 130; 2,599 | 47; 2,212 |
+| A sector of it | 180 | 30 | 131; 3,095 | 52; 2,223 |
+
+Only the words that a chunk uses get mended, so the chunks of one segment disagree on the rest, and most were encoded again to be stored.
+Now only the blocks that would read differently are. And one proof inside a tile, for a witness, still took the stitching search, which
+then asked the witnesses for landmarks.
+
+The same drill found a false point of departure. Within the chunk where a copy departs, bisection hashed entries and ignored the stored
+hashes of tiles, so a flipped bit 7,974 entries earlier was named as the rewrite. Smaller drills had missed it by luck. Damage in the very
+tile of a rewrite still cannot be told from it, since no stored hash is finer.
 
 ## Refilling
 

@@ -149,9 +149,14 @@ func (m *Mender) Mend(room []byte) (Packed, bool) {
 		if len(b) > MaxPacked {
 			return Packed{}, false
 		}
-		binary.BigEndian.PutUint64(b[8*block+8:], uint64(len(b)-tableLen))
+		endBlock(b, block)
 	}
 	return Packed{Words: m.words, Blocks: b, Tiles: appendTiles(nil, m.tiles[:])}, true
+}
+
+// endBlock notes in the table at the start of b that a block ends where b does.
+func endBlock(b []byte, block int) {
+	binary.BigEndian.PutUint64(b[8*block+8:], uint64(len(b)-tableLen))
 }
 
 // appendWholeBlock stores entries as they are. That takes twice the room, and spares
@@ -171,11 +176,13 @@ func appendWholeBlock(dst []byte, entries [][]byte) []byte {
 	return dst
 }
 
-// decode returns a block's entries until the next call, with nil for those after a fault.
-func (m *Mender) decode(stored, words []byte) [][]byte {
-	entries := m.buf.Reset(BlockSize)
-	m.buf.stored = stored
-	_ = decodeBlock(m.buf, words, 0, entries) // those before a fault may be true
+func (m *Mender) decode(stored, words []byte) [][]byte { return decodeLoosely(m.buf, stored, words) }
+
+// decodeLoosely returns a block's entries until buf is next used, with nil for those after a fault.
+func decodeLoosely(buf *Buffer, stored, words []byte) [][]byte {
+	entries := buf.Reset(BlockSize)
+	buf.stored = stored
+	_ = decodeBlock(buf, words, 0, entries) // those before a fault may be true
 	return entries
 }
 

@@ -97,3 +97,31 @@ func TestDamageThatLeavesEachEntryInSomeCopyIsMended(t *testing.T) {
 		}
 	}
 }
+
+func TestAChunkIsStoredTrueBesideOneWithAnotherDictionary(t *testing.T) {
+	t.Parallel()
+	for _, blocksWithWords := range []int{2, blockCount} {
+		entries := logtest.Tiny(0, 0, ChunkSize)
+		for block := range blocksWithWords {
+			copy(entries[block*BlockSize:], logtest.Mixed(3, 100))
+		}
+		// The first chunk uses no words, so it is true whatever its dictionary holds.
+		wordless := logtest.Tiny(1, 0, ChunkSize)
+		first, second := packOf(t, wordless, nil), packOf(t, entries, nil)
+		first.Words = spoiled(second, func(p *Packed) { clear(p.Words[:wordLen]) }).Words
+		if _, fits := second.blocksFor(first.Words); fits != (blocksWithWords <= maxRestored) {
+			t.Errorf("with %d blocks to store again, the others are kept: %v", blocksWithWords, fits)
+		}
+		dir := t.TempDir()
+		w, err := NewWriter(dir, 0)
+		logtest.Must(t, err)
+		logtest.Must(t, w.AddPacked(0, merkle.RootOf(wordless, 0, nil), first))
+		logtest.Must(t, w.AddPacked(1, merkle.RootOf(entries, 0, nil), second))
+		logtest.Must(t, w.Commit())
+		got := make([][]byte, ChunkSize)
+		logtest.Must(t, NewDir(dir).Read(ChunkSize, got, new(Buffer)))
+		if !slices.EqualFunc(got, entries, bytes.Equal) {
+			t.Errorf("with words in %d blocks, the chunk reads back as another", blocksWithWords)
+		}
+	}
+}

@@ -118,3 +118,29 @@ func copyRuns(to, from []byte, runs []wordRun) {
 		copy(to[r.first*wordLen:r.end*wordLen], from[r.first*wordLen:])
 	}
 }
+
+// maxRestored is how many of a chunk's blocks may be stored whole, at twice the room,
+// to spare encoding it again.
+const maxRestored = blockCount / 4
+
+// blocksFor returns the chunk's table and blocks for a dictionary that differs in a few
+// words, as those of mended chunks do: only the words that a chunk uses are mended.
+func (p *Packed) blocksFor(words []byte) ([]byte, bool) {
+	var own, other Buffer
+	b, restored := make([]byte, tableLen, len(p.Blocks)), 0
+	for block := range blockCount {
+		stored := p.block(block)
+		entries := decodeLoosely(&own, stored, p.Words)
+		if slices.EqualFunc(entries, decodeLoosely(&other, stored, words), bytes.Equal) {
+			b = append(b, stored...)
+		} else {
+			b = appendWholeBlock(b, entries)
+			restored++
+		}
+		if restored > maxRestored || len(b) > MaxPacked {
+			return nil, false
+		}
+		endBlock(b, block)
+	}
+	return b, true
+}

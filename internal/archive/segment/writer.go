@@ -125,7 +125,11 @@ func (w *Writer) AddPacked(chunk uint64, root merkle.Hash, p *Packed) error {
 	}
 	ours := w.enc.words.from(0)
 	shared := min(len(ours), len(p.Words))
-	if chunk/Chunks != w.n || w.Holds(chunk) || rootOfTiles(p.Tiles) != root || !bytes.Equal(ours[:shared], p.Words[:shared]) {
+	blocks, fits := p.Blocks, chunk/Chunks == w.n && !w.Holds(chunk) && rootOfTiles(p.Tiles) == root
+	if fits && !bytes.Equal(ours[:shared], p.Words[:shared]) {
+		blocks, fits = p.blocksFor(slices.Concat(ours, p.Words[shared:]))
+	}
+	if !fits {
 		entries, err := p.Decode(new(Buffer))
 		if err == nil {
 			_, err = w.Add(chunk, entries, nil)
@@ -135,7 +139,7 @@ func (w *Writer) AddPacked(chunk uint64, root merkle.Hash, p *Packed) error {
 	s := slot{offset: w.offset, firstWord: uint32(w.enc.words.count()), root: root}
 	w.enc.words.load(p.Words[shared:])
 	s.wordCount = uint32(w.enc.words.count()) - s.firstWord
-	return w.write(chunk, s, p.Tiles, p.Blocks)
+	return w.write(chunk, s, p.Tiles, blocks)
 }
 
 // AddHints keeps the hints of a chunk that has been added, for Commit to store.

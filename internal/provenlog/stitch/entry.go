@@ -23,17 +23,30 @@ func (r *Reader) Entry(index uint64) []byte {
 
 func (r *Reader) around(index uint64) (Span, [][]byte) {
 	chunk := r.tree.ChunkSpan(index / ChunkSize)
-	tile := Span{index >> tileLevel << tileLevel, (index>>tileLevel + 1) << tileLevel}
+	tile := tileOf(index)
 	if node, want := r.tree.descend(chunk); node == chunk && chunk.Len() == ChunkSize {
-		for i, src := range r.tree.pool.sources {
-			if h := stored(src, tile); h != (Hash{}) && climb(src, tile, h) == want {
-				if entries, ok := r.from(i, tile, h); ok {
-					return tile, entries
-				}
-			}
+		if entries, ok := r.tile(tile, want); ok {
+			return tile, entries
 		}
 	}
 	return chunk, r.Chunk(index / ChunkSize).Entries
+}
+
+func tileOf(index uint64) Span {
+	first := index >> tileLevel << tileLevel
+	return Span{first, first + 1<<tileLevel}
+}
+
+// tile reads a tile from the first source whose stored hashes prove it, given its chunk's hash.
+func (r *Reader) tile(tile Span, chunk Hash) ([][]byte, bool) {
+	for i, src := range r.tree.pool.sources {
+		if h := stored(src, tile); h != (Hash{}) && climb(src, tile, h) == chunk {
+			if entries, ok := r.from(i, tile, h); ok {
+				return entries, true
+			}
+		}
+	}
+	return nil, false
 }
 
 // climb hashes a subtree up to its chunk, with a source's stored siblings.

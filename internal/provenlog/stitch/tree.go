@@ -15,6 +15,8 @@ type Tree struct {
 
 	mu     sync.Mutex
 	splits map[Span]func() [2]Hash // a node's proven children, zero if none was found
+
+	tiles cache[Span, [][]byte]
 }
 
 // maxSize keeps index arithmetic within what package tlog can count.
@@ -24,6 +26,7 @@ const maxSize = 1 << 61
 // root: the hashes that it takes to append to it. It returns nil if it finds none.
 func (p *Pool) Prove(size uint64, root Hash, effort Effort) *Tree {
 	t := &Tree{pool: p, size: size, root: root, splits: map[Span]func() [2]Hash{}}
+	t.tiles.limit = 3 // each may hold on to a whole chunk
 	if size == 0 && root == emptyRoot {
 		return t
 	}
@@ -107,7 +110,7 @@ func (t *Tree) children(node Span, h Hash) [2]Hash {
 	find := t.splits[node]
 	if find == nil {
 		find = sync.OnceValue(func() [2]Hash {
-			children, ok := t.pool.storedChildren(node, h)
+			children, ok := t.childrenInside(node, h)
 			if !ok {
 				children, _ = t.pool.split(node, h, Exhaustive)
 			}
@@ -117,22 +120,6 @@ func (t *Tree) children(node Span, h Hash) [2]Hash {
 	}
 	t.mu.Unlock()
 	return find()
-}
-
-// storedChildren looks for the children of a node inside a chunk among the stored hashes.
-// They outlive damage to the entries, and a search would read every copy of the chunk.
-func (p *Pool) storedChildren(node Span, want Hash) ([2]Hash, bool) {
-	if level, _, complete := node.complete(); !complete || level <= tileLevel || level > ChunkLevel {
-		return [2]Hash{}, false
-	}
-	left, right := node.children()
-	for _, src := range p.sources {
-		children := [2]Hash{stored(src, left), stored(src, right)}
-		if parent(children[0], children[1]) == want && want != (Hash{}) {
-			return children, true
-		}
-	}
-	return [2]Hash{}, false
 }
 
 // RootAt returns the root that the tree had at an earlier size.

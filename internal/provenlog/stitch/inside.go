@@ -1,0 +1,51 @@
+package stitch
+
+import "meridian.example/cadastre/internal/merkle"
+
+// A search for a node inside a chunk reads every copy of that chunk, and mixes them.
+// The ways here come first, since they cost about the same however the copies are damaged.
+
+// childrenInside looks for the children of a complete node of at most a chunk.
+func (t *Tree) childrenInside(node Span, want Hash) (children [2]Hash, ok bool) {
+	level, _, complete := node.complete()
+	if !complete || level > ChunkLevel || want == (Hash{}) {
+		return children, false
+	}
+	left, right := node.children()
+	if level > tileLevel {
+		for _, src := range t.pool.sources {
+			children = [2]Hash{stored(src, left), stored(src, right)}
+			if parent(children[0], children[1]) == want {
+				return children, true
+			}
+		}
+		return [2]Hash{}, false
+	}
+	tile := tileOf(node.First)
+	entries := t.tiles.get(tile, func() [][]byte { return t.provenTile(tile) })
+	if entries == nil {
+		return children, false
+	}
+	for i, s := range []Span{left, right} {
+		children[i] = merkle.RootOf(entries[s.First-tile.First:][:s.Len()], s.First, nil)
+	}
+	return children, parent(children[0], children[1]) == want
+}
+
+// provenTile returns a tile of a whole chunk, from one source or mended, or nil.
+func (t *Tree) provenTile(tile Span) [][]byte {
+	chunk := t.ChunkSpan(tile.First / ChunkSize)
+	if chunk.Len() != ChunkSize {
+		return nil
+	}
+	r := t.NewReader()
+	want, _ := t.Node(chunk)
+	if entries, ok := r.tile(tile, want); ok {
+		return entries
+	}
+	c, ok := r.mended(chunk, want)
+	if !ok {
+		return nil
+	}
+	return c.Entries[tile.First-chunk.First:][:tile.Len()]
+}
