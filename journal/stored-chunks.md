@@ -102,6 +102,7 @@ from two copies, in user seconds. The others are `recover` from ten, in processo
 | Scattered words of the dictionary | 61 | 29 | 68; 3,151 | 51; 2,872 |
 | Its first words | 200 | 25 | 130; 2,599 | 47; 2,212 |
 | A sector of it | 180 | 30 | 131; 3,095 | 52; 2,223 |
+| A tile's hash, and a block | 63 | 26 | 47; 2,341 | 49; 2,219 |
 
 Only the words that a chunk uses get mended, so the chunks of one segment disagree on the rest, and most were encoded again to be stored.
 Now only the blocks that would read differently are. And one proof inside a tile, for a witness, still took the stitching search, which

@@ -19,33 +19,38 @@ func (t *Tree) childrenInside(node Span, want Hash) (children [2]Hash, ok bool) 
 				return children, true
 			}
 		}
-		return [2]Hash{}, false
 	}
-	tile := tileOf(node.First)
-	entries := t.tiles.get(tile, func() [][]byte { return t.provenTile(tile) })
+	// One part serves all the nodes in it: a tile if that will do, or else the chunk.
+	part := tileOf(node.First)
+	if level > tileLevel {
+		part = t.ChunkSpan(node.First / ChunkSize)
+	}
+	entries := t.parts.get(part, func() [][]byte { return t.provenPart(part) })
 	if entries == nil {
 		return children, false
 	}
 	for i, s := range []Span{left, right} {
-		children[i] = merkle.RootOf(entries[s.First-tile.First:][:s.Len()], s.First, nil)
+		children[i] = merkle.RootOf(entries[s.First-part.First:][:s.Len()], s.First, nil)
 	}
 	return children, parent(children[0], children[1]) == want
 }
 
-// provenTile returns a tile of a whole chunk, from one source or mended, or nil.
-func (t *Tree) provenTile(tile Span) [][]byte {
-	chunk := t.ChunkSpan(tile.First / ChunkSize)
+// provenPart returns a whole chunk or one of its tiles, from one source or mended, or nil.
+func (t *Tree) provenPart(part Span) [][]byte {
+	chunk := t.ChunkSpan(part.First / ChunkSize)
 	if chunk.Len() != ChunkSize {
 		return nil
 	}
 	r := t.NewReader()
 	want, _ := t.Node(chunk)
-	if entries, ok := r.tile(tile, want); ok {
-		return entries
+	if part != chunk {
+		if entries, ok := r.tile(part, want); ok {
+			return entries
+		}
 	}
 	c, ok := r.mended(chunk, want)
 	if !ok {
 		return nil
 	}
-	return c.Entries[tile.First-chunk.First:][:tile.Len()]
+	return c.Entries[part.First-chunk.First:][:part.Len()]
 }

@@ -16,7 +16,7 @@ type Tree struct {
 	mu     sync.Mutex
 	splits map[Span]func() [2]Hash // a node's proven children, zero if none was found
 
-	tiles cache[Span, [][]byte]
+	parts cache[Span, [][]byte]
 }
 
 // maxSize keeps index arithmetic within what package tlog can count.
@@ -26,7 +26,7 @@ const maxSize = 1 << 61
 // root: the hashes that it takes to append to it. It returns nil if it finds none.
 func (p *Pool) Prove(size uint64, root Hash, effort Effort) *Tree {
 	t := &Tree{pool: p, size: size, root: root, splits: map[Span]func() [2]Hash{}}
-	t.tiles.limit = 3 // each may hold on to a whole chunk
+	t.parts.limit = 3 // each may hold on to a whole chunk
 	if size == 0 && root == emptyRoot {
 		return t
 	}
