@@ -123,8 +123,14 @@ func TestADirectoryOfAClosedEpochSaysSoAndFencesNothing(t *testing.T) {
 			s.options = s.attempt("elsewhere", stale.Sources.Locations...)
 			s.recover()
 			_, err := recovery.Run(t.Context(), stale)
-			if err == nil || !strings.Contains(err.Error(), "is in epoch 2") || !strings.Contains(err.Error(), "new --dir") || s.fenced() > 0 {
-				t.Fatalf("%d fenced: %v", s.fenced(), err)
+			if err == nil || !strings.Contains(err.Error(), "is in epoch 2") || !strings.Contains(err.Error(), "new --dir") {
+				t.Fatalf("the stale directory gave: %v", err)
+			}
+			// A recovery waits only for a quorum, so a slow witness may still be in the fenced epoch 1.
+			for i, n := range s.witnesses {
+				if fence := n.witness.Store().State().Fence; fence != nil && fence.Epoch != 1 {
+					t.Errorf("witness %d is fenced in epoch %d", i, fence.Epoch)
+				}
 			}
 		})
 	}
