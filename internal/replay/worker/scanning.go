@@ -133,9 +133,6 @@ func (s *session) scanAll(ctx context.Context, job *scanJob) (err error) {
 }
 
 func (s *session) scanParts() {
-	if s.server.alone {
-		yield()
-	}
 	var p part
 	scanner := &scan.Scanner{NewReader: func() stage.Reader {
 		return func(ctx context.Context, first, _ uint64) ([][]byte, error) {

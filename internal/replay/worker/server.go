@@ -32,8 +32,7 @@ type Server struct {
 	Scratch string
 	Log     *slog.Logger
 
-	// alone says that it has the process to itself. release then frees the memory reserved for a replay.
-	alone    bool
+	// release, if set, frees the memory that was reserved for a replay.
 	release  func()
 	ctx      context.Context // a session outlasts the request that opens it
 	mu       sync.Mutex
@@ -46,7 +45,6 @@ func (s *Server) ServeAsProcess(ctx context.Context, l net.Listener) error {
 	// spare ones the system decides, and runs at once whoever has been waiting.
 	s.Cores = cmp.Or(s.Cores, runtime.GOMAXPROCS(0))
 	runtime.GOMAXPROCS(2*s.Cores + 2)
-	s.alone = true
 	s.Memory = cmp.Or(s.Memory, defaultMemory())
 	// New memory is dear, and collecting is cheap in a heap that is mostly plain bytes.
 	const garbagePercent, reservedEach, mostReserved = 40, 640 << 20, 5 << 30
@@ -141,7 +139,7 @@ func (s *Server) open(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(r.Body, &b); err != nil {
 		return err
 	}
-	if s.alone {
+	if s.release != nil {
 		s.release()
 	}
 	id := r.PathValue("id")
