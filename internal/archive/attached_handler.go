@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/gob"
@@ -181,7 +180,7 @@ func serveKeys(w http.ResponseWriter, r *http.Request, c *Copy) error {
 	if IsAccessError(err) {
 		return err
 	}
-	keys = sortedKeys(keys)
+	keys = document.Sorted(keys)
 	same := slices.Equal(digestOf(keys), expected)
 	b := codec.AppendBool(nil, same)
 	if !same {
@@ -216,11 +215,4 @@ func serveVerdicts(w http.ResponseWriter, r *http.Request, c *Copy) error {
 		panic(http.ErrAbortHandler) // so that a part does not pass for all
 	}
 	return nil
-}
-
-func sortedKeys(keys []document.Key) []document.Key {
-	slices.SortFunc(keys, func(a, b document.Key) int {
-		return cmp.Or(cmp.Compare(a.Index, b.Index), slices.Compare(a.Hash[:], b.Hash[:]))
-	})
-	return slices.Compact(keys)
 }

@@ -57,17 +57,9 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 		return tables.NewSequence(plan, holdings.Tally{})
 	})
 	p.crew = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
-	builder := state.NewBuilder()
 	result, err := p.complete(p.playWithCrew(ctx))
-	if r.Size >= 1<<20 {
-		runtime.GC() // as in bulk
-		defer memory.Growing()()
-	}
 	if err == nil {
-		var wait sync.WaitGroup
-		wait.Go(func() { tables.Put(builder) })
-		err = p.crew.Finish(ctx, p.lastChange, builder)
-		wait.Wait()
+		result.State, err = p.gather(ctx, tables)
 	}
 	firstHoled := p.crew.Close()
 	if errors.Is(err, ErrAlone) {
@@ -80,8 +72,24 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result.State, err = builder.Build()
-	return result, err
+	return result, nil
+}
+
+// gather builds the state from the tables and the crew's records.
+func (p *pipeline) gather(ctx context.Context, tables *holdings.Tables) (*state.State, error) {
+	if p.Size >= 1<<20 {
+		runtime.GC() // as in bulk
+		defer memory.Growing()()
+	}
+	builder := state.NewBuilder()
+	var wait sync.WaitGroup
+	wait.Go(func() { tables.Put(builder) })
+	err := p.crew.Finish(ctx, p.lastChange, builder)
+	wait.Wait()
+	if err != nil {
+		return nil, err
+	}
+	return builder.Build()
 }
 
 // reportOnce keeps Documents from hearing of a chunk again if the replay starts over.
