@@ -136,8 +136,12 @@ func (p *Pool) holds(d diskOf, index uint64) bool {
 // sourcesFor returns those that a scan of s should ask. The coordinator's own disks are
 // among them only if no worker's will do, since everything else waits for that machine.
 func (c *crew) sourcesFor(s *span) (sources []int) {
-	serves := func(d diskOf) bool { return c.nodes[d.Worker].usable() && c.pool.holds(d, s.first) }
-	onWorkers := slices.ContainsFunc(c.sources, func(src source) bool { return slices.ContainsFunc(src.Disks, serves) })
+	onWorkers := slices.ContainsFunc(s.owners, func(worker int) bool { return c.nodes[worker].usable() })
+	works := (*node).usable
+	if !onWorkers {
+		works = func(n *node) bool { return n != nil } // one that was set aside may only be busy sending
+	}
+	serves := func(d diskOf) bool { return works(c.nodes[d.Worker]) && c.pool.holds(d, s.first) }
 	for i, src := range c.sources {
 		if src.URL != "" || slices.ContainsFunc(src.Disks, serves) || len(src.Disks) == 0 && !onWorkers {
 			sources = append(sources, i)

@@ -132,6 +132,9 @@ func (c *crew) choose(n *node, again *[]*span) *span {
 	if len(n.scans) >= 2 && 2*parts >= 3*n.cores || time.Now().Before(n.restsUntil) {
 		return nil
 	}
+	if c.borrowedFrom([]int{n.number}) > 2*mostBorrowed {
+		return nil // its link is full of stored chunks, and its batches would wait behind them
+	}
 	for i, s := range *again {
 		if !slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.node == n }) && !slices.Contains(s.holders, n) {
 			*again = slices.Delete(*again, i, i+1)
@@ -160,6 +163,8 @@ func (c *crew) chooseFresh(n *node, parts int) *span {
 		return c.spans[c.fresh+own]
 	case own < 0 && parts >= n.cores:
 		return nil // its owner may be free sooner
+	case c.borrowedFrom(oldest.owners) >= mostLent*len(oldest.owners) && len(oldest.owners) > 0:
+		return nil
 	}
 	return oldest
 }
@@ -173,8 +178,9 @@ func (c *crew) holdingsHaveEnough() bool {
 	return end <= len(c.spans) && !slices.ContainsFunc(c.spans[next:end], func(s *span) bool { return s.checked == nil })
 }
 
-// mostBorrowed is how many spans of a disk others scan at once while they have their own.
-const mostBorrowed = 4
+// mostBorrowed is how many spans of a disk others scan at once while they have their own,
+// and mostLent how many in any case. That fills 10 Gbit/s, and more only wait until they time out.
+const mostBorrowed, mostLent = 4, 16
 
 func (c *crew) works(worker int) bool {
 	n := c.nodes[worker]
