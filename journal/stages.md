@@ -74,7 +74,17 @@ Sharding records by block of addresses would let a shard skip most transfers alt
 
 ## Memory
 
-Scanners had run ahead by as many chunks as there were buffers. Holding them back while later stages are behind (7f9ec7e) took the peak at 60 million changes from 5.3 to 4.85 GiB.
+Scanners finish their spans at about the same time, so hundreds of chunks reach the later stages at once, and those have no priority. Holding every scanner back
+until they caught up (7f9ec7e) took the peak at 60 million changes from 5.3 to 4.85 GiB on the loaded machine. That was a wrong guess: processor time hid its price. On a quieter
+machine a fifth of the scanners' time went on that wait, with the cores idle.
+
+| 60 million changes, in turn, on a lightly shared machine | Seconds | Peak GiB |
+|---|---|---|
+| Every scanner waits | 8.8, 8.0, 7.4 | 4.6 to 5.1 |
+| None waits | 7.6, 8.6, 7.8 | 4.7 to 5.3 |
+| **One waits for each shard** | **7.0, 6.7, 6.9** | 4.8 to 4.9 |
+
+Collecting when the heap has grown by a quarter, in place of a half, changed nothing with 4.4 million records: 6.4 to 7.0 GiB against 6.6 to 7.1. The peak there comes while the trie is built.
 Spans of 4 chunks in place of 8 gave 4.2 GiB in the same processor time there. They stay at 8, because each key's term is summed once a span, and a full-size log has more keys in each.
 
 ## Trying a ruling

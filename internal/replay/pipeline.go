@@ -65,8 +65,10 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	// The spans that wait here are being read ahead, which takes a distant source three round trips.
 	spans := make(chan span, 2+scanners/2)
 	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, start, scanners, longest, spans) }}
-	for range scanners {
-		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, q) })
+	for n := range scanners {
+		// One scanner for each shard gives way to it. If all did, the other cores would stand idle.
+		givesWay := n < len(p.shards)
+		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, q, givesWay) })
 	}
 	return p.drive(ctx, q, chunks, fillers, appliers)
 }
@@ -149,12 +151,14 @@ func (p *pipeline) cut(ctx context.Context, start uint64, scanners, longest int,
 	return nil
 }
 
-func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue) error {
+func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue, givesWay bool) error {
 	scanner := &scan.Scanner{Plan: p.plan, Checked: p.checked(), Stored: p.Stored, NewReader: p.NewReader}
 	for s := range spans {
-		q.awaitBacklog(p.Workers + 2*longestSpan)
 		if err := scanner.Span(ctx, s.first, s.end, q); err != nil {
 			return err
+		}
+		if givesWay {
+			q.awaitBacklog(p.Workers + 2*longestSpan)
 		}
 	}
 	return nil
