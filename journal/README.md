@@ -74,3 +74,4 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 
 - [The history generator](generator.md)
 - [What the fault drills found](fault-drills.md)
+- [Figures of earlier builds](figures.md)

@@ -1,0 +1,96 @@
+# Figures of earlier builds
+
+Current figures are in [figures](../docs/figures.md).
+
+## Measuring 0.4.0
+
+The 600 million runs are of efab55e, and the smaller Zen 3 runs of 7051a11. For the former, the drill's check for free disk
+was lowered from 8 GiB to 2. The latter build could leave scanners idle, which f3190e1 mended; the Zen 3 runs were not repeated after that.
+
+An earlier survey at 20 million changes (3ab7c4b, Zen 3, one run each) found that `every-chunk-damaged` took 32 s and 13 GiB, and had one
+wrong verdict. [Stitching](stitching.md) was mended. The other ratios to 0.3.0 were: standard 0.60, `one-holder` 0.68, `one-record` 0.75,
+`short-lived-keys` 0.77, `long-chains` 0.89, thin and bunched bad signatures 0.77 and 0.67, `resale` 0.58 and `second-recovery` 0.80.
+Why the last is now 0.97, and why an audit takes longer than a recovery, is not known.
+
+## Recovery in 0.3.0
+
+"Ratio" is to `crypto/ed25519.Verify` alone on all cores in the same run.
+
+| 600 million changes, Zen 5, 2025a63: every run | Seconds | Ratio | Peak memory |
+|---|---|---|---|
+| 32 cores | 112.6, 104.5, 100.7 | 12.7, 12.5, 11.8 | 9.4 GiB |
+| 32 cores, a plain `go build` without `GOEXPERIMENT=simd` | 176.8 | 6.7 | 9.4 GiB |
+| Two cores (`taskset`) while the others were busy, memory not capped; 30% of the reads came from the page cache (70e4faf) | 1,270 | 10.8 | 4.8 GiB |
+| After an audit (`--audit-first`): how long writes stop | 4.7 | | 2.7 GiB |
+
+The processor is the limit, at 4.5 to 5.1 µs of core time a change. In the fastest run, 6 s were spent at the end, building
+the trie, writing it and loading it into the replicas. Straight after those runs, the best library's batch verifier,
+curve25519-voi's, took 18.1 to 18.7 µs a signature with all cores busy. That projects to 339 s or more for the signatures
+alone, or three times the whole recovery. Our check took 2.5 µs
+(`go test -run - -bench 'Shape/standard|Rival/voi-batch' -cpu 32 ./internal/batch`).
+
+The log takes 94.8 bytes a change, with its seals and hashes. Generated stamps compress better than
+real ones would.
+
+| Smaller histories: every run | Seconds | Peak memory |
+|---|---|---|
+| 6 million, Zen 5, 70e4faf | 3.5, 3.2, 3.2 | 3.4 GiB |
+| 60 million, Zen 5, 70e4faf | 10.3, 11.2 | 4.9 GiB |
+| 60 million with `--record-factor 10` (4.4 million records), Zen 5, 51b2c17 | 14.9, 14.2 | |
+| The same on Zen 3, 959a840. The second run met a 5 s stall that is now fixed. | 16.8, 22.5, 17.1 | |
+| The same on Zen 3 with release 0.1.0, in turn with those | 25.2, 25.8, 26.3 | |
+
+On Zen 3, f0f8fe5 takes 5.2 to 5.5 s for 6 million changes, and 24.0 to 26.1 s for 60 million.
+
+| Shaped to be slow: 60 million, Zen 5, 7c2a2fd | Seconds | Against the standard run that followed |
+|---|---|---|
+| `one-record` | 10.5, 11.3, 13.7 | 1.1, 0.9, 1.1 |
+| `long-chains` (1.2 million verdicts; 0fa3026) | 12.0, 15.4, 19.3 | 1.2, 1.2, 1.4 |
+| `bad-signatures-thin` | 15.0, 17.0, 15.2 | 1.6, 1.6, 1.5 |
+| `short-lived-keys` | 17.2, 19.1, 18.4 | 1.6, 1.9, 2.0 |
+| `one-holder` (70e4faf) | 9.6, 9.4 | 0.9 |
+| `bad-signatures-bunched` (70e4faf) | 15.5, 16.3 | 1.5 |
+
+`short-lived-keys` is bound by the one core that applies key changes in order, and peaks at 7.4 GiB.
+
+## Data in and out in 0.3.0
+
+On six cores of the Zen 5 machine, which the command shares with its whole cluster (`cadastre-drill up`), while other work ran
+(c38693a and 5ee1ed5). Times are seconds. Where there are three, the runs alternated with release 0.2.0's, and gave the same result.
+
+| | LACNIC: 80,457 rows and 467,667 objects | 4 million records (`populate --seed 77`) | The same, with 0.2.0 |
+|---|---|---|---|
+| `import` of a delegated file and a dump | 2.9 | 20, 3.0 GiB (dry run, b24df54) | |
+| Founding it and serving | 5.2 | 42, 5.7 GiB (b24df54) | |
+| `export --format delegated` | 3.1 | 10.6, 10.7, 10.0; 4.6 GiB | 17.1, 17.3, 17.2; 6.0 GiB |
+| `export --format rpsl` | 2.9, 2.8, 2.8 | 12.5, 14.2, 13.7; 5.2 GiB | 24.8, 25.9, 23.6; 6.0 GiB |
+| `export --format jsonl` | | 15.3, 16.7, 19.0; 4.6 GiB | 38.7, 41.9, 34.1; 6.1 GiB |
+| `export --since`, 300,000 changes ago, without `--dir` | | 25; 7.6 GiB | 37; 8.7 GiB |
+| `export --since --dir`, with nothing new | | 7.2; 1.9 GiB (b24df54) | |
+| `record sync` of 45,000 rows | | 4.9, 4.0, 3.2 | 13.3, 12.3, 12.6 |
+| `record sync --receipts` of 5,000 rows | | 4.0, 4.2, 4.0 | 7.9, 19.6, 10.8 |
+| `backup` from a directory; `backup check` | 0.5; 0.3 | 3.3; 2.4 (b24df54) | |
+| `backup` from a URL | | 11.1, 10.9, 14.5 | 16.6, 16.6, 15.6 |
+| `holdings` of LACNIC's largest holder, who has 283 | 0.04 | | |
+| `lookup inside:RANGE --all`, 45,000 records | | 0.7 (b24df54) | |
+
+These use a registry recovered from `cadastre-drill generate`, and restarted with `up --dir D/run`.
+
+| | Changes | Seconds | With 0.2.0 |
+|---|---|---|---|
+| `history` of a record: the median of 15 drawn evenly (`--record-factor 10 --seed 9`) | 30 million | 0.12, 0.14, 0.17 | 0.44, 0.53, 0.60 |
+| `history --all` of one of those, 593 entries | 30 million | 2.3, 2.2, 2.8 | 12.5, 12.6, 14.1 |
+| `history` of a quiet block, straight after a recovery, with no [index](../docs/reading.md#the-index) yet | 30 million | 20 | |
+| `history --limit 50000` of a very busy record (`--attack one-record`) | 20 million | 5.6, 6.4, 5.8; 55 MiB | 8.8, 8.8, 10.1; 284 MiB |
+| `history --limit 300000` of its holder | 20 million | 43; 56 MiB | |
+| `explain` a change; a holder; a resource, which reads the whole log | 30 million | 0.2; 1.2; 4.5 | |
+| `export --format rpsl`, from the mirrors | 30 million | 68; 2.3 GiB | |
+| `watch --from 0 --once` (`--seed 5`) | 6 million | 18, 22, 23 | 36, 28, 33 |
+| A wiped replica with no seed: until it serves | 6 million | 7.0, 5.5, 6.0 | 5.8, 5.4, 7.3 |
+| The same: until its archive is complete | 6 million | 51, 41, 48 | 87, 88, 89 |
+| A wiped mirror with no seed: until it holds every entry | 6 million | 31, 32, 32 | 24, 24, 29 |
+| The same | 20 million | 94; 0.8 GiB | 63; 1.8 GiB, and growing with the log |
+
+The index takes 2.5 bytes a change, and about two minutes to build for 30 million. With 10,000 lookups a second at one replica, four
+callers who ask it for history without pause raise the lookups' p99 from under 4.1 ms to about 9 ms. Lookups from
+those callers' own address wait their [turn](../docs/api.md#limits), at a p99 of 250 ms. None of this was run on 600 million changes.
