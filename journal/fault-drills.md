@@ -219,7 +219,7 @@ A power loss drops the writes that were not synced. `cadastre-drill check` judge
 
 ## The check of release 0.4.0
 
-All on one 32-core machine that other work shared. "The three runs" are those in
+Unless said otherwise, all on one 32-core machine that other work shared. "The three runs" are those in
 [docs/promises.md](../docs/promises.md#results). No run gave a wrong answer or lost a saved change.
 
 | Code | Run | Load average | Result |
@@ -229,7 +229,23 @@ All on one 32-core machine that other work shared. "The three runs" are those in
 | 5ad4208 | The three runs | 64 to 107 | Seeds 61 and 63 passed. **Seed 62 failed**: `slow-leader`. |
 | 5ad4208 | Seed 64, 40 witnesses, `--rate 200`, 14 times `recovery-on-workers` | 56 to 173 | Passed: 74,876 operations. |
 | efe180e | Seed 62, with the deck that had failed | 104 to 155 | Passed: 37,935 operations. The slow disk's p99 was 1.6 s. |
-| 8a2d419 | The three runs, with `recovery-mid-round` added to the deck of seed 62 | 102 to 198 | Passed. |
+| 8a2d419 | The three runs, with `recovery-mid-round` added to the deck of seed 62 | 102 to 198 | Passed, with the counts below. |
+| d15a7ac | The ten machines' script, rehearsed on one | About 70 | **Failed**: three new replicas got no seed. Its two loads had no violation. |
+| d15a7ac | The same, once it waited for the new replicas | About 30 | Passed: 10,402 operations. |
+| 8924194 | Ten machines | | Passed at the first try. |
+| 99d2422 | The three runs | 22 to 68 | Passed. |
+
+The counts at 8a2d419, with 1,924 final refusals:
+
+| Run | Seed | Witnesses | Operations | Saved | Refused | Unknown | Faults | Honest replies | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| Every kind once | 62 | 40 | 40,560 | 8,353 | 7,734 | 1,211 | 50 | 99,814 | 0 |
+| Founded by 0.3.0, upgraded, moved to version 3 of the rules; then both `recovery` and `recovery-on-workers`, `kill`, `empty-disk`, `cut-leader` and `bad-witnesses` | 61 | 40 | 17,936 | 4,273 | 3,145 | 122 | 55 | 32,266 | 0 |
+| 200 s of `broken-handover`, `upkeep-among-liars`, `recovery-on-workers`, `wrong-clocks`, `lost-round`, `most-disks-lost` and `resets` | 63 | 16 | 32,806 | 6,700 | 5,757 | 1,201 | 34 | 67,633 | 0 |
+
+**The replicas that got no seed.** The script began the recovery as soon as it had started them. A replica with `--await-seed`
+touches 2 GiB before it listens, which took over 4 s, and the whole recovery took 3.8 s. It named the three that it had missed, and said to run it
+again, as the manual describes. The script now waits until each logs `waiting for the seed`.
 
 **The recovery that refused.** The fence cut a round short: 10 honest witnesses had signed it, and 21 had not.
 The 9 liars answered with forks. So the saved head contained only 21 answers, and the open round, which contained 31,
