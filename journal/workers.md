@@ -128,3 +128,9 @@ third row is no quicker than the first. It is kept because the first, once worke
 With 29 empty workers and three that held the log, one of the three was so busy sending that it seemed cut off. Its disk was then passed over,
 and the replay stood still for a minute. Reading it anyway cut that to about 17 s. A disk now also lends at most 16 spans at once, which
 has not been measured on separate machines.
+
+## A wrong state, when a worker died as it finished
+
+`TestKilledWorkerCostsOnlyItsOwnWork/finish` once gave the right verdicts and a wrong state. The coordinator took `io.EOF` for the end of a shard's final records.
+But a call to a worker that is found dead ends with that finding as its error, and the finding can wrap an `io.EOF` of another connection. The shard then counted as done, with
+some or none of its records. The records now end with a closing mark and the number of spans applied, and any error before that is a failure. Every other reply of a worker has a stated length.

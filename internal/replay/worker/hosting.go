@@ -22,6 +22,8 @@ import (
 // After a few lost packets, a new connection is much quicker than TCP's own retries.
 const stallTime, fetchTries = time.Second, 5
 
+var errShardFailed = errors.New("the shard has failed")
+
 // A hostedShard is a shard of records on a worker. Its spans are fetched side by side,
 // and applied in order. Any may be asked for twice.
 type hostedShard struct {
@@ -181,7 +183,7 @@ func (h *hostedShard) applyInTurn(ctx context.Context, span int, d *delivery, k 
 		return h.skips[span].read()
 	}
 	if h.records == nil {
-		return nil, errors.New("the shard has failed")
+		return nil, errShardFailed
 	}
 	// Until the span is noted as applied, the records are not to be used again.
 	shard := h.records
@@ -201,7 +203,8 @@ func (h *hostedShard) applyInTurn(ctx context.Context, span int, d *delivery, k 
 	return all, nil
 }
 
-// finish streams the shard's final records in frames, each after its length.
+// finish streams the shard's final records in frames, each after its length. It closes
+// with a length of 0, and the number of spans that the shard has applied.
 func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	_, shard, badShard := s.shardOf(r)
 	last, badLast := number(r, "last", math.MaxInt)
@@ -210,8 +213,14 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	}
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
+	if shard.records == nil {
+		return errShardFailed
+	}
 	var sending sync.Mutex
 	send := func(frame []byte) []byte {
+		if len(frame) == 0 {
+			return frame
+		}
 		sending.Lock()
 		defer sending.Unlock()
 		_, _ = w.Write(binary.AppendUvarint(nil, uint64(len(frame)))) // the caller notices a lost reply
@@ -236,5 +245,6 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 		})
 	}
 	parts.Wait()
+	_, _ = w.Write(binary.AppendUvarint([]byte{0}, uint64(len(shard.skips)))) // as above
 	return nil
 }

@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -219,7 +217,7 @@ func (c *crew) collect(ctx context.Context, r *runner) error {
 		return err
 	}
 	defer resp.Body.Close()
-	frames, err := readFrames(bufio.NewReader(resp.Body))
+	frames, err := readFrames(bufio.NewReader(resp.Body), len(c.spans))
 	if err != nil {
 		return err
 	}
@@ -249,14 +247,16 @@ func (c *crew) collect(ctx context.Context, r *runner) error {
 	return nil
 }
 
-func readFrames(in *bufio.Reader) (frames [][]byte, err error) {
+// readFrames reads a shard's final records, which must be as of so many spans. Only the
+// closing mark shows that they are whole: a call that is cut off can end in an io.EOF too.
+func readFrames(in *bufio.Reader, spans int) (frames [][]byte, err error) {
 	for {
 		length, err := binary.ReadUvarint(in)
-		if errors.Is(err, io.EOF) { // a reply that is cut short gives another error
-			return frames, nil
-		}
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("its final records are cut short: %w", err)
+		}
+		if length == 0 {
+			break
 		}
 		frame, err := readBody(in, int64(length), nil)
 		if err != nil {
@@ -264,6 +264,14 @@ func readFrames(in *bufio.Reader) (frames [][]byte, err error) {
 		}
 		frames = append(frames, frame)
 	}
+	applied, err := binary.ReadUvarint(in)
+	if err != nil {
+		return nil, fmt.Errorf("its final records are cut short: %w", err)
+	}
+	if applied != uint64(spans) {
+		return nil, fmt.Errorf("its final records are as of %d spans, of %d", applied, spans)
+	}
+	return frames, nil
 }
 
 // uvarint cuts a number from the start of b.

@@ -1,0 +1,32 @@
+package worker
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+	"testing/iotest"
+)
+
+// A call to a worker that was found dead ends with that finding, which can wrap io.EOF.
+func TestFinalRecordsThatAreCutShortOrStaleAreNeverTaken(t *testing.T) {
+	const applied = 9
+	whole := []byte{2, 'a', 'b', 1, 'c', 0, applied}
+	read := func(b []byte, end error, spans int) ([][]byte, error) {
+		return readFrames(bufio.NewReader(io.MultiReader(bytes.NewReader(b), iotest.ErrReader(end))), spans)
+	}
+	if frames, err := read(whole, io.EOF, applied); err != nil || fmt.Sprintf("%s", frames) != "[ab c]" {
+		t.Errorf("the whole reply gives %q: %v", frames, err)
+	}
+	if frames, err := read(whole, io.EOF, applied+1); err == nil {
+		t.Errorf("a shard that lacks a span gives %q", frames)
+	}
+	for _, end := range []error{io.EOF, fmt.Errorf("the worker failed: %w", io.EOF)} {
+		for n := range whole {
+			if frames, err := read(whole[:n], end, applied); err == nil {
+				t.Errorf("%d bytes and then %q give %q", n, end, frames)
+			}
+		}
+	}
+}
