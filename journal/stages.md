@@ -29,7 +29,7 @@ Nine changes in ten edit a record, and nearly every edit is overwritten before a
 |---|---|
 | Decode, edit and encode the record each time, as 0.3.0 did for all but busy records | 440 ns a change on a quiet core |
 | Keep every record unpacked, as the trials did | 88 ns in the trial. Not built: it states the rules for a record a second time, over another layout, and splits and tombstones with them. |
-| **Note an edit that is sure to succeed, and let the rules apply what is left when the record is next read** | **Chosen.** A field's latest value and stamp take one cache line. Of about 9.2 million edits, 235 went to the rules at once. The stage fell from 24% of the processor time to 8.6% of a smaller whole. |
+| **Note an edit that is sure to succeed, and let the rules apply what is left when the record is next read** | **Chosen.** A field's latest value and stamp take one cache line. Of about 9.2 million edits, 235 went to the rules at once. The stage fell from 24% of the processor time to 8.6% of a smaller whole, together with the tuples; neither was measured alone. |
 | Fold a chunk's edits in the scanners | Not built. A fold that proves wrong needs a way back, and on the standard history a record is seldom edited twice in a chunk. |
 | Send the shards positions in the chunk, not tuples | Not built. A shard on another machine has no chunk. |
 
@@ -69,7 +69,7 @@ At 600 million changes on 32 machines the scan took 8 s and the replay 31. Each 
 | A hash table of the spans that were asked for before, which may forget | 408 |
 | **The same, fetched 32 at a time** | **175** |
 
-A transfer of part of a holding still searches the tree, but each makes another holding, so they cannot be most of a long log unless numbers are split and joined in turn.
+Fetching the effects on editors ahead came in the same commit, and was not measured by itself. A transfer of part of a holding still searches the tree, but each makes another holding, so they cannot be most of a long log unless numbers are split and joined in turn.
 Sharding records by block of addresses would let a shard skip most transfers altogether. It was not built, since one busy block would then fill one shard.
 
 ## Memory
@@ -84,7 +84,7 @@ machine a fifth of the scanners' time went on that wait, with the cores idle.
 | None waits | 7.6, 8.6, 7.8 | 4.7 to 5.3 |
 | **One waits for each shard** | **7.0, 6.7, 6.9** | 4.8 to 4.9 |
 
-Collecting when the heap has grown by a quarter, in place of a half, changed nothing with 4.4 million records: 6.4 to 7.0 GiB against 6.6 to 7.1. The peak there comes while the trie is built.
+Collecting when the heap has grown by a quarter, in place of a half, changed nothing with 4.4 million records: 6.4 to 7.0 GiB against 6.6 to 7.1. We did not find out why.
 Spans of 4 chunks in place of 8 gave 4.2 GiB in the same processor time there. They stay at 8, because each key's term is summed once a span, and a full-size log has more keys in each.
 
 ## Trying a ruling
@@ -95,7 +95,7 @@ Undoing changes backwards was not built: it needs every overwritten value, which
 
 ## Roofline by stage
 
-Shares of a recovery's processor time at 60 million changes, with AVX-512 and hints. The floors are operation counts at measured throughput, in ns a change on a whole core,
+Shares of a recovery's processor time at 60 million changes, with AVX-512 and hints. The columns for 0.3.0 and the floor come from earlier trials, and were not measured again. The floors are operation counts at measured throughput, in ns a change on a whole core,
 and assume IFMA, which Go cannot emit.
 
 | Stage | 0.3.0, ns | Floor, ns | Share now | What is left |
