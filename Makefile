@@ -8,8 +8,11 @@ VERSION := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/command/ve
 COMMIT  := $(shell test -e .git && git describe --always --dirty --abbrev=12 --exclude '*' 2>/dev/null)
 LDFLAGS := -X meridian.example/cadastre/internal/command.commit=$(COMMIT)
 RELEASE  = cadastre-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
-# The manual's tests check that its links stay within these.
-MANUAL  := README.md CHANGELOG.md LICENSE docs journal examples api/*.json
+# What a release holds beside the programs. It is a list, so that stray files such as keys
+# are never packed. The manual's tests check that it lacks no package and no link's target.
+SOURCE  := README.md CHANGELOG.md LICENSE Makefile go.mod go.sum .ci .gitattributes .gitignore .golangci.yml \
+	docs journal examples cmd internal interop \
+	api certificate checkpoint client entry history notice number receipt rules sig state trie trust verdict
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
@@ -50,5 +53,5 @@ lint:
 dist:
 	rm -rf dist/$(RELEASE)
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '$(LDFLAGS)' -o dist/$(RELEASE)/ ./cmd/...
-	cp -r --parents $(MANUAL) dist/$(RELEASE)/
+	cp -r $(SOURCE) dist/$(RELEASE)/
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)

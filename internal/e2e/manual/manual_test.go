@@ -48,9 +48,10 @@ func journal(t *testing.T) []string {
 // packed returns the files and folders that `make dist` copies.
 func packed(t *testing.T) (paths []string) {
 	t.Helper()
-	line := regexp.MustCompile(`(?m)^MANUAL +:= (.*)`).FindStringSubmatch(read(t, root+"/Makefile"))
+	makefile := strings.ReplaceAll(read(t, root+"/Makefile"), "\\\n", " ")
+	line := regexp.MustCompile(`(?m)^SOURCE +:= (.*)`).FindStringSubmatch(makefile)
 	if line == nil {
-		t.Fatal("the Makefile does not set MANUAL")
+		t.Fatal("the Makefile does not set SOURCE")
 	}
 	for pattern := range strings.FieldsSeq(line[1]) {
 		matches, err := filepath.Glob(filepath.Join(root, pattern))
@@ -62,6 +63,24 @@ func packed(t *testing.T) (paths []string) {
 	return paths
 }
 
+// isIn reports whether path is one of paths, or lies under one.
+func isIn(path string, paths []string) bool {
+	return slices.ContainsFunc(paths, func(p string) bool { return strings.HasPrefix(path+"/", p+"/") })
+}
+
+func TestReleaseLacksNoPackage(t *testing.T) {
+	inPack := packed(t)
+	sources, err := filepath.Glob(root + "/*/*.go")
+	if err != nil || len(sources) == 0 {
+		t.Fatal("no sources:", err)
+	}
+	for _, path := range append(sources, root+"/cmd", root+"/internal", root+"/go.mod", root+"/go.sum", root+"/Makefile") {
+		if !isIn(path, inPack) {
+			t.Errorf("a release could not be built or tested without %s: add it to SOURCE in the Makefile", path)
+		}
+	}
+}
+
 func TestNoLinkIsBroken(t *testing.T) {
 	inPack := packed(t)
 	for _, page := range append(pages(t), journal(t)...) {
@@ -70,7 +89,7 @@ func TestNoLinkIsBroken(t *testing.T) {
 			if m[1] != "" {
 				target = filepath.Join(filepath.Dir(page), m[1])
 			}
-			if !slices.ContainsFunc(inPack, func(p string) bool { return strings.HasPrefix(target+"/", p+"/") }) {
+			if !isIn(target, inPack) {
 				t.Errorf("%s links to %s, which the packed manual lacks", page, target)
 			}
 			isAnchor := func(h []string) bool {
