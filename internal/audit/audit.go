@@ -61,8 +61,6 @@ type Auditor struct {
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
 	NoSeals bool
 
-	// keepsWaypoints is set by Run.
-	keepsWaypoints bool
 	// allSeals has Run check seals however many there are. sealsBehind asks a
 	// monitor's other auditor to do that.
 	allSeals    bool
@@ -114,8 +112,6 @@ func (a *Auditor) Prepare() {
 // If the witnesses settle no head it audits what the sources prove, and the
 // findings hold the refusal that a recovery would meet.
 func (a *Auditor) Run(ctx context.Context) (*Result, error) {
-	a.keepsWaypoints = true
-	defer func() { a.keepsWaypoints = false }()
 	a.Prepare()
 	a.Learn(ctx)
 	s, err := a.Settle(ctx, a.askLive(ctx))
@@ -125,7 +121,7 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	var r *Result
 	if s.Head == nil || s.Head.Tree.Size() == 0 || s.Refusal != nil && s.Refusal.Cause == TooManyLiars {
 		r = a.Survey(ctx, s)
-	} else if r, err = a.Examine(ctx, s, nil); err != nil {
+	} else if r, err = a.examineWidely(ctx, s, nil, true); err != nil {
 		return nil, err
 	}
 	r.DateCauses(ctx)

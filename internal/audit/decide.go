@@ -152,7 +152,6 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
 	job := r.job
 	job.Pending, job.Documents = r.Findings.Ruling, nil
-	job.Waypoints = unkept{job.Waypoints}
 	// Recent progress may be of an audit that voided the same changes, and then only needs extending.
 	if job.From == nil || job.Size-job.From.Size > replay.ChunkSize {
 		job.From = r.undecided

@@ -21,15 +21,21 @@ import (
 // that head, the entries that it gives up stay out. It writes nothing, and may
 // leave documents for FinishDocuments.
 func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
-	r, err := a.examine(ctx, s, drafted)
+	return a.examineWidely(ctx, s, drafted, false)
+}
+
+// examineWidely tries again with more sources if some entries are in none. Only an audit
+// keeps waypoints: a recovery waits for nothing that it does not need.
+func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
+	r, err := a.examine(ctx, s, drafted, keepWaypoints)
 	_, refused := errors.AsType[*Refusal](err)
 	if (refused || err == nil && len(r.Holes) > 0) && a.widen(ctx, s) {
-		return a.examine(ctx, s, drafted)
+		return a.examine(ctx, s, drafted, keepWaypoints)
 	}
 	return r, err
 }
 
-func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
+func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
@@ -85,6 +91,12 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}
+	kept := &waypoints{Auditor: a, log: read}
+	defer kept.writing.Wait()
+	job.Waypoints = kept
+	if keepWaypoints {
+		job.KeepWaypoint = kept.keep
+	}
 	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
 		return nil, err
 	}
@@ -122,10 +134,8 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	meter := a.Log.Meter("replay", job.Size)
 	defer meter.Stop()
 	job.Progress = meter.Set
-	kept := &waypoints{Auditor: a, log: read}
-	defer kept.writing.Wait()
-	job.Waypoints = kept
 	r.job = job
+	r.job.KeepWaypoint = nil // it is for this replay alone
 	if r.Replay, err = replay.Run(ctx, job); err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
 	}

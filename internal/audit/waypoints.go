@@ -57,10 +57,7 @@ func (w *waypoints) Load(size uint64) *replay.Result {
 	return s.replay
 }
 
-// Keeps is false in a recovery, which waits for nothing that it does not need.
-func (w *waypoints) Keeps() bool { return w.keepsWaypoints }
-
-func (w *waypoints) Keep(r *replay.Result) {
+func (w *waypoints) keep(r *replay.Result) {
 	root, proven := w.log.Tree.RootAt(r.Size)
 	if !proven {
 		return
@@ -77,8 +74,3 @@ func (w *waypoints) Keep(r *replay.Result) {
 		}
 	})
 }
-
-// unkept uses waypoints, and adds none.
-type unkept struct{ replay.Waypoints }
-
-func (unkept) Keeps() bool { return false }

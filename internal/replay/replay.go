@@ -88,6 +88,8 @@ type Job struct {
 	From *Result
 	// Waypoints, if set, stand in for From's state where a ruling does reach into it.
 	Waypoints Waypoints
+	// KeepWaypoint, if set, is given new ones as the replay passes them.
+	KeepWaypoint func(*Result)
 	// CheckSeals compares each seal after From with the replayed state. It
 	// costs a trie update for each batch, on one core.
 	CheckSeals bool

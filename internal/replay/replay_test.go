@@ -136,9 +136,8 @@ type keptWaypoints map[uint64][]byte
 
 func (k keptWaypoints) Sizes() []uint64          { return slices.Sorted(maps.Keys(k)) }
 func (k keptWaypoints) Load(size uint64) *Result { return must(Load(bytes.NewReader(k[size]))) }
-func (k keptWaypoints) Keeps() bool              { return true }
 
-func (k keptWaypoints) Keep(r *Result) {
+func (k keptWaypoints) keep(r *Result) {
 	var saved bytes.Buffer
 	must(0, r.Save(&saved))
 	k[r.Size] = saved.Bytes()
@@ -161,13 +160,14 @@ func TestARulingIsReplayedOnlyFromTheLastWaypointBeforeIt(t *testing.T) {
 		a edit alpha 10.0.9/24 descr=dependent
 		pass 45000`)
 	job := s.job(s.size())
-	job.Waypoints = keptWaypoints{}
+	kept := keptWaypoints{}
+	job.KeepWaypoint = kept.keep
 	audited := s.run(job)
 	for label, from := range map[string]uint64{"first": 0, "middle": 12 * ChunkSize, "last": 15 * ChunkSize} {
 		afresh := s.job(s.size())
 		afresh.Pending.Void = []rules.Void{{Index: s.labels[label], ID: s.change(label).ID()}}
 		want, tried := s.run(afresh), afresh
-		tried.From, tried.Waypoints = audited, job.Waypoints
+		tried.From, tried.Waypoints = audited, kept
 		var chunks atomic.Uint64
 		tried.NewReader = func() Reader {
 			return func(ctx context.Context, first, count uint64) ([][]byte, error) {

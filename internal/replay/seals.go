@@ -113,8 +113,6 @@ type oneWaypoint struct{ result *Result }
 
 func (w oneWaypoint) Sizes() []uint64     { return []uint64{w.result.Size} }
 func (w oneWaypoint) Load(uint64) *Result { return w.result }
-func (oneWaypoint) Keeps() bool           { return false }
-func (oneWaypoint) Keep(*Result)          {}
 
 // signaturesUpTo is a result that no replay extends. It only says which signatures are bad.
 func (r *Result) signaturesUpTo(size uint64) *Result {

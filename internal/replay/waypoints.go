@@ -14,9 +14,6 @@ type Waypoints interface {
 	Sizes() []uint64
 	// Load returns nil if that one cannot be used.
 	Load(size uint64) *Result
-	// Keeps reports whether new ones are wanted, and Keep takes one.
-	Keeps() bool
-	Keep(*Result)
 }
 
 // shortestWithWaypoints is the size below which a whole replay takes no longer than a waypoint.
@@ -44,7 +41,7 @@ func (r *run) base() *Result {
 // passWaypoints goes on from base to each waypoint that is worth keeping, and returns the last.
 // A theft is usually noticed within months, so they lie towards the end of the log.
 func (r *run) passWaypoints(ctx context.Context, base *Result) (*Result, error) {
-	if r.Waypoints == nil || !r.Waypoints.Keeps() || r.Size < shortestWithWaypoints {
+	if r.KeepWaypoint == nil || r.Size < shortestWithWaypoints {
 		return base, nil
 	}
 	for _, left := range []uint64{r.Size / 4, r.Size / 16} {
@@ -66,7 +63,7 @@ func (r *run) passWaypoints(ctx context.Context, base *Result) (*Result, error) 
 		if err != nil {
 			return nil, err
 		}
-		r.Waypoints.Keep(base)
+		r.KeepWaypoint(base)
 	}
 	return base, nil
 }
