@@ -18,7 +18,7 @@ import (
 type Fleet interface {
 	// Shards is how many the plan should have.
 	Shards() int
-	Start(ctx context.Context, task Task) Crew
+	Start(ctx context.Context, task Task) Coordinator
 }
 
 // A Task is what a Fleet needs of a replay.
@@ -29,10 +29,10 @@ type Task struct {
 	Scratch   string
 }
 
-// A Crew is a Fleet at work on one replay. It is asked about each chunk in order,
+// A Coordinator is a Fleet at work on one replay. It is asked about each chunk in order,
 // except that Fill runs on many at once. It may hold back a chunk's skips until it has
 // the effects of the rest of the segment.
-type Crew interface {
+type Coordinator interface {
 	// Await waits until the chunk that begins at first is scanned.
 	Await(ctx context.Context, first uint64) error
 	// Fill completes such a chunk, whose First and End are set, but for its records.
@@ -46,7 +46,7 @@ type Crew interface {
 	Close() (firstHoled uint64)
 }
 
-// ErrAlone is how a Crew leaves its replay to this machine.
+// ErrAlone is how a Coordinator leaves its replay to this machine.
 var ErrAlone = errors.New("replaying on this machine alone")
 
 // spread is bulk with a fleet's help, for as long as that lasts.
@@ -56,12 +56,12 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 	p := r.newPipeline(new(Result), cmp.Or(r.Shards, r.Fleet.Shards()), func(plan *stage.Plan) *holdings.Sequence {
 		return tables.NewSequence(plan, holdings.Tally{})
 	})
-	p.crew = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
-	result, err := p.complete(p.playWithCrew(ctx))
+	p.coordinator = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
+	result, err := p.complete(p.playRemotely(ctx))
 	if err == nil {
 		result.State, err = p.gather(ctx, tables)
 	}
-	firstHoled := p.crew.Close()
+	firstHoled := p.coordinator.Close()
 	if errors.Is(err, ErrAlone) {
 		// A hole may have been filled since, and its signatures were never checked.
 		if checked := min(p.counted, firstHoled); checked > r.checked().Size && !p.result.forgot {
@@ -75,7 +75,7 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 	return result, nil
 }
 
-// gather builds the state from the tables and the crew's records.
+// gather builds the state from the tables and the workers' records.
 func (p *pipeline) gather(ctx context.Context, tables *holdings.Tables) (*state.State, error) {
 	if p.Size >= 1<<20 {
 		runtime.GC() // as in bulk
@@ -84,7 +84,7 @@ func (p *pipeline) gather(ctx context.Context, tables *holdings.Tables) (*state.
 	builder := state.NewBuilder()
 	var wait sync.WaitGroup
 	wait.Go(func() { tables.Put(builder) })
-	err := p.crew.Finish(ctx, p.lastChange, builder)
+	err := p.coordinator.Finish(ctx, p.lastChange, builder)
 	wait.Wait()
 	if err != nil {
 		return nil, err
@@ -106,7 +106,7 @@ func (r *run) reportOnce() {
 	}
 }
 
-func (p *pipeline) playWithCrew(ctx context.Context) error {
+func (p *pipeline) playRemotely(ctx context.Context) error {
 	// The chunks between the holdings and the judge cover the time that shards take to answer.
 	const mostInFlight = 1 << 30
 	q := newChunkQueue(p.plan, 0, int(min(memory.Allowed()/4, mostInFlight)), p.reportDocuments)
@@ -116,15 +116,17 @@ func (p *pipeline) playWithCrew(ctx context.Context) error {
 	for range p.Workers {
 		fillers = append(fillers, func(context.Context) error { return p.receive(q, taken) })
 	}
-	skips := func(ctx context.Context, c *pendingChunk) ([]stage.Skip, error) { return p.crew.Skips(ctx, &c.Chunk) }
+	skips := func(ctx context.Context, c *pendingChunk) ([]stage.Skip, error) {
+		return p.coordinator.Skips(ctx, &c.Chunk)
+	}
 	return p.drive(ctx, q, int(p.Size/ChunkSize)+1, fillers, []applier{skips})
 }
 
-// admit takes memory for each chunk in turn, once the crew has scanned it.
+// admit takes memory for each chunk in turn, once a worker has scanned it.
 func (p *pipeline) admit(ctx context.Context, q *chunkQueue, taken chan<- *stage.Chunk) error {
 	defer close(taken)
 	for first := uint64(0); first < p.Size; first += ChunkSize {
-		if err := p.crew.Await(ctx, first); err != nil {
+		if err := p.coordinator.Await(ctx, first); err != nil {
 			return err
 		}
 		c, err := q.Take(ctx, first)
@@ -144,7 +146,7 @@ func (p *pipeline) admit(ctx context.Context, q *chunkQueue, taken chan<- *stage
 // receive takes the place of a scanner.
 func (p *pipeline) receive(q *chunkQueue, taken <-chan *stage.Chunk) error {
 	for c := range taken {
-		if err := p.crew.Fill(c); err != nil {
+		if err := p.coordinator.Fill(c); err != nil {
 			return err
 		}
 		q.Filled(c)

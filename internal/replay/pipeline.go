@@ -20,9 +20,9 @@ type pipeline struct {
 	plan     *stage.Plan
 	sequence *holdings.Sequence
 	judge    *judge
-	// It has either shards of its own, or a crew that runs them and the scan.
-	shards []*records.Shard
-	crew   Crew
+	// It has either shards of its own, or a coordinator that runs them and the scan.
+	shards      []*records.Shard
+	coordinator Coordinator
 
 	result Result
 	// lastChange is the index as of which tombstones are pruned in the end.
@@ -189,8 +189,8 @@ func (p *pipeline) toShards(c *pendingChunk, queues []chan *pendingChunk, applie
 	if p.Progress != nil {
 		p.Progress(c.End)
 	}
-	if p.crew != nil {
-		p.crew.Follow(&c.Chunk, c.Effects)
+	if p.coordinator != nil {
+		p.coordinator.Follow(&c.Chunk, c.Effects)
 	}
 	c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
 	c.waiting.Store(int32(len(queues)))

@@ -33,12 +33,12 @@ func (r *run) onFailingWorkers(dir string, args []string) (began int64, _ blow, 
 		return 0, blow{}, err
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
-	crew := new(workers)
-	defer crew.running.Wait()
+	started := new(workers)
+	defer started.running.Wait()
 	defer cancel()
 	args = append(slices.Clone(args), "--auditor-key", auditorFile)
 	for i, fate := range fates {
-		member, err := r.startWorker(ctx, crew, addresses[i], auditor.Public(), fate)
+		member, err := r.startWorker(ctx, started, addresses[i], auditor.Public(), fate)
 		if err != nil {
 			return 0, blow{}, err
 		}
@@ -52,7 +52,7 @@ func (r *run) onFailingWorkers(dir string, args []string) (began int64, _ blow, 
 	if err := r.recoverAmongLiars(dir, args); err != nil {
 		return 0, blow{}, errors.Join(err, lies.lift())
 	}
-	if used := int(crew.used.Load()); used < len(fates) {
+	if used := int(started.used.Load()); used < len(fates) {
 		r.recorder.Saw(promises.Progress, "the recovery gave work to only %d of %d workers", used, len(fates))
 	}
 	took := time.Duration(r.recorder.Now() - began).Round(time.Millisecond)
@@ -66,7 +66,7 @@ type workers struct {
 }
 
 // startWorker returns KEY@HOST:PORT once the worker listens. It ends with ctx.
-func (r *run) startWorker(ctx context.Context, crew *workers, address string, auditor sig.PublicKey, fate syscall.Signal) (string, error) {
+func (r *run) startWorker(ctx context.Context, started *workers, address string, auditor sig.PublicKey, fate syscall.Signal) (string, error) {
 	binary, errBinary := r.cluster.Binary(ctx)
 	_, keyFile, key, errKey := r.newKey("worker." + address[strings.LastIndex(address, ":")+1:])
 	if err := errors.Join(errBinary, errKey); err != nil {
@@ -92,9 +92,9 @@ func (r *run) startWorker(ctx context.Context, crew *workers, address string, au
 	if !await("listening") {
 		return "", errors.Join(fmt.Errorf("the worker for %s did not start", address), cmd.Wait())
 	}
-	crew.running.Go(func() {
+	started.running.Go(func() {
 		if await("a replay begins") {
-			crew.used.Add(1)
+			started.used.Add(1)
 			_ = cmd.Process.Signal(fate) // It may have been ended meanwhile.
 		}
 		for lines.Scan() { // A full pipe would stop the worker.

@@ -20,17 +20,17 @@ type watchedFleet struct {
 }
 
 type watchedCrew struct {
-	replay.Crew
+	replay.Coordinator
 	of *watchedFleet
 }
 
-func (f *watchedFleet) Start(ctx context.Context, task replay.Task) replay.Crew {
+func (f *watchedFleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
 	f.started++
 	return watchedCrew{f.Fleet.Start(ctx, task), f}
 }
 
 func (c watchedCrew) Finish(ctx context.Context, lastChange uint64, into stage.Final) error {
-	err := c.Crew.Finish(ctx, lastChange, into)
+	err := c.Coordinator.Finish(ctx, lastChange, into)
 	if err == nil {
 		c.of.finished++
 	}

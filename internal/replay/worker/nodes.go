@@ -26,7 +26,7 @@ const (
 	mostSessions = 4
 )
 
-// A node is a worker's session, as the coordinator sees it. The crew's mu guards it.
+// A node is a worker's session, as the coordinator sees it. The coordinator's mu guards it.
 type node struct {
 	*member
 	cores int
@@ -70,7 +70,7 @@ type cut struct {
 }
 
 // employ keeps a session open on one worker, for as long as the replay lasts.
-func (c *crew) employ(m *member) {
+func (c *coordinator) employ(m *member) {
 	started := false
 	for sessions := 0; sessions < mostSessions; {
 		n, err := c.open(m)
@@ -93,7 +93,7 @@ func (c *crew) employ(m *member) {
 	}
 }
 
-func (c *crew) open(m *member) (*node, error) {
+func (c *coordinator) open(m *member) (*node, error) {
 	b := briefing{Plan: planOf(c.Plan), HasEarlier: c.Plan.Earlier != nil, Self: m.number, Sources: c.sources}
 	for _, other := range c.pool.members {
 		b.Workers = append(b.Workers, other.Member)
@@ -110,7 +110,7 @@ func (c *crew) open(m *member) (*node, error) {
 }
 
 // attend answers a node's calls and listens to its heart, until it fails or the replay ends.
-func (c *crew) attend(n *node) {
+func (c *coordinator) attend(n *node) {
 	server := &http.Server{Handler: c.supply, ReadHeaderTimeout: time.Hour, ErrorLog: log.New(io.Discard, "", 0)}
 	defer server.Close()
 	go func() { n.drop(server.Serve(callbackListener{n.ctx, n.base + c.path + "callback", n.dial})) }()
@@ -141,12 +141,12 @@ func (c *crew) attend(n *node) {
 	}
 }
 
-func (c *crew) usable() []*node {
+func (c *coordinator) usable() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.usable() })
 }
 
 // reviewNodes decides which are usable, and reports whether work can be handed out.
-func (c *crew) reviewNodes() bool {
+func (c *coordinator) reviewNodes() bool {
 	open := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == nil || n.ctx.Err() != nil })
 	if c.starting > 0 && (len(open) == 0 || time.Since(c.began) < quietTime) {
 		return false // or the first to answer would get every shard
@@ -191,7 +191,7 @@ var (
 
 // blameCuts adds faults until the other nodes all reach each other. It takes the node
 // with the most cuts first, so that one that is cut off costs only itself.
-func (c *crew) blameCuts(faults map[*node]error) {
+func (c *coordinator) blameCuts(faults map[*node]error) {
 	faulty := func(k cut) bool {
 		return slices.ContainsFunc(k.ends[:], func(n *node) bool { return faults[n] != nil || n.ctx.Err() != nil })
 	}

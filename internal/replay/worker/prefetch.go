@@ -18,7 +18,7 @@ const mostAhead = 3
 type holding struct{ span, worker int }
 
 // upcoming lists, for a query, the spans after s that r's node has not been told of.
-func (c *crew) upcoming(r *runner, s *span) string {
+func (c *coordinator) upcoming(r *runner, s *span) string {
 	const least, most = 6, 32
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -12,7 +12,7 @@
 // it. Every step gives the same bytes wherever it runs, so a step that is lost or slow
 // is simply run again elsewhere (spans.go, shards.go), and the first result counts.
 //
-// pool.go and crew.go are the coordinator's side, and server.go and session.go a worker's.
+// pool.go and coordinator.go are the coordinator's side, and server.go and session.go a worker's.
 package worker
 
 import (

@@ -24,7 +24,7 @@ const (
 	lagTime = 1500 * time.Millisecond
 )
 
-// A shard is one of the plan's. The crew's mu guards it.
+// A shard is one of the plan's. The coordinator's mu guards it.
 type shard struct {
 	number  int
 	runners []*runner
@@ -70,7 +70,7 @@ type final struct {
 }
 
 // firstNeeded is the first span that a shard has yet to apply.
-func (c *crew) firstNeeded() int {
+func (c *coordinator) firstNeeded() int {
 	first := len(c.spans)
 	for _, s := range c.shards {
 		for _, r := range s.runners {
@@ -83,7 +83,7 @@ func (c *crew) firstNeeded() int {
 }
 
 // assignShards starts each shard that runs nowhere, or too slowly.
-func (c *crew) assignShards() {
+func (c *coordinator) assignShards() {
 	for _, s := range c.shards {
 		live := slices.DeleteFunc(slices.Clone(s.runners), func(r *runner) bool { return !r.node.usable() })
 		if s.done || len(live) > 1 || len(live) == 1 && (live[0].late || !c.lags(s)) {
@@ -112,7 +112,7 @@ func (c *crew) assignShards() {
 	}
 }
 
-func (c *crew) lags(s *shard) bool {
+func (c *coordinator) lags(s *shard) bool {
 	next := &c.lastStep
 	if s.delivered < len(c.spans) {
 		next = &c.spans[s.delivered].step
@@ -120,7 +120,7 @@ func (c *crew) lags(s *shard) bool {
 	return !next.halfway.IsZero() && time.Since(next.halfway) > lagTime+time.Since(c.began)/4
 }
 
-func (c *crew) run(ctx context.Context, r *runner) error {
+func (c *coordinator) run(ctx context.Context, r *runner) error {
 	group, applying := errgroup.WithContext(ctx)
 	group.SetLimit(spansAhead)
 	for _, s := range c.spans {
@@ -139,7 +139,7 @@ func (c *crew) run(ctx context.Context, r *runner) error {
 }
 
 // apply has r's node fetch and apply a span, from whichever node has it.
-func (c *crew) apply(ctx context.Context, r *runner, s *span) error {
+func (c *coordinator) apply(ctx context.Context, r *runner, s *span) error {
 	for {
 		from, spell, err := c.awaitHolder(ctx, r, s)
 		if err != nil {
@@ -164,14 +164,14 @@ func (c *crew) apply(ctx context.Context, r *runner, s *span) error {
 	}
 }
 
-func (c *crew) noteCut(ends ...*node) {
+func (c *coordinator) noteCut(ends ...*node) {
 	if !slices.ContainsFunc(c.cuts, func(k cut) bool { return k.ends == [2]*node(ends) }) {
 		c.cuts = append(c.cuts, cut{[2]*node(ends), time.Now().Add(cutTime)})
 	}
 }
 
 // awaitHolder waits only after a fault, so it may as well poll.
-func (c *crew) awaitHolder(ctx context.Context, r *runner, s *span) (from *node, spell context.Context, err error) {
+func (c *coordinator) awaitHolder(ctx context.Context, r *runner, s *span) (from *node, spell context.Context, err error) {
 	const poll = 10 * time.Millisecond
 	for {
 		c.mu.Lock()
@@ -189,7 +189,7 @@ func (c *crew) awaitHolder(ctx context.Context, r *runner, s *span) (from *node,
 }
 
 // deliver keeps the first skips to come of each shard and span.
-func (c *crew) deliver(r *runner, s *span, skips []byte) (err error) {
+func (c *coordinator) deliver(r *runner, s *span, skips []byte) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	shard := r.shard
@@ -211,7 +211,7 @@ func (c *crew) deliver(r *runner, s *span, skips []byte) (err error) {
 }
 
 // collect takes all of a shard's final records before it puts any, since its node may fail midway.
-func (c *crew) collect(ctx context.Context, r *runner) error {
+func (c *coordinator) collect(ctx context.Context, r *runner) error {
 	resp, err := r.node.open(ctx, fmt.Sprintf("%sshard/%d/finish/%d", c.path, r.shard.number, c.final.lastChange), nil)
 	if err != nil {
 		return err

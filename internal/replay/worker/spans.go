@@ -33,7 +33,7 @@ type span struct {
 	applied  chan struct{}
 	skips    []kept
 
-	// The crew's mu guards the rest.
+	// The coordinator's mu guards the rest.
 	step
 	started  bool
 	attempts []*attempt
@@ -59,7 +59,7 @@ func floorPowerOfTwo(n, most int) int { return 1 << (bits.Len(uint(min(max(n, 1)
 
 // cutSpans makes them as long as leaves each worker several. A shard gets each word
 // once a span, so longer ones send less.
-func (c *crew) cutSpans() {
+func (c *coordinator) cutSpans() {
 	const leastEach = 6
 	chunks := int(c.Plan.Size / stage.ChunkSize)
 	c.spanSize = uint64(floorPowerOfTwo(chunks/leastEach/len(c.nodes), segment.Chunks)) * stage.ChunkSize
@@ -81,7 +81,7 @@ func (c *crew) cutSpans() {
 }
 
 // assignSpans gives out one span at a time to each node that has room.
-func (c *crew) assignSpans() {
+func (c *coordinator) assignSpans() {
 	nodes := c.usable()
 	cores := 0
 	for _, n := range nodes {
@@ -100,7 +100,7 @@ func (c *crew) assignSpans() {
 }
 
 // wantedAgain returns the spans whose batches are lost and needed, or whose scans are all overdue.
-func (c *crew) wantedAgain() (wanted []*span) {
+func (c *coordinator) wantedAgain() (wanted []*span) {
 	const mostAttempts = 3
 	lateness := 2.5
 	if c.freshCount == 0 {
@@ -123,7 +123,7 @@ func (c *crew) wantedAgain() (wanted []*span) {
 }
 
 // choose returns the span that n should scan now, or nil.
-func (c *crew) choose(n *node, again *[]*span) *span {
+func (c *coordinator) choose(n *node, again *[]*span) *span {
 	parts := 0
 	for _, a := range n.scans {
 		parts += a.parts
@@ -146,7 +146,7 @@ func (c *crew) choose(n *node, again *[]*span) *span {
 
 // chooseFresh prefers a span on n's own disk, unless the holdings would then wait
 // long for an earlier one, whose owner is slow.
-func (c *crew) chooseFresh(n *node, parts int) *span {
+func (c *coordinator) chooseFresh(n *node, parts int) *span {
 	for c.fresh < len(c.spans) && c.spans[c.fresh].started {
 		c.fresh++
 	}
@@ -171,7 +171,7 @@ func (c *crew) chooseFresh(n *node, parts int) *span {
 
 // holdingsHaveEnough reports whether they have so many spans in hand that scanning
 // more would only fill this machine's memory, and take cores from the shards.
-func (c *crew) holdingsHaveEnough() bool {
+func (c *coordinator) holdingsHaveEnough() bool {
 	const least = 24
 	next := int(c.followed.Load())
 	end := next + max(least, 2*len(c.nodes))
@@ -182,12 +182,12 @@ func (c *crew) holdingsHaveEnough() bool {
 // and mostLent how many in any case. That fills 10 Gbit/s, and more only wait until they time out.
 const mostBorrowed, mostLent = 4, 16
 
-func (c *crew) works(worker int) bool {
+func (c *coordinator) works(worker int) bool {
 	n := c.nodes[worker]
 	return n.usable() && !time.Now().Before(n.restsUntil)
 }
 
-func (c *crew) borrowedFrom(owners []int) (count int) {
+func (c *coordinator) borrowedFrom(owners []int) (count int) {
 	for _, n := range c.usable() {
 		for _, a := range n.scans {
 			if slices.Equal(a.span.owners, owners) && !slices.Contains(owners, n.number) {
@@ -198,7 +198,7 @@ func (c *crew) borrowedFrom(owners []int) (count int) {
 	return count
 }
 
-func (c *crew) startScan(n *node, s *span, cores int) {
+func (c *coordinator) startScan(n *node, s *span, cores int) {
 	order := scanOrder{Span: s.number, First: s.first, End: s.end, Sources: c.sourcesFor(s), Checked: c.Checked}
 	// A longer part sums each key's term less often. Short ones at both ends of the log let
 	// the holdings start early and the workers finish together, and others wait for a repeat.
@@ -243,7 +243,7 @@ func (a *attempt) end() {
 }
 
 // blame acts on a call to n that failed.
-func (c *crew) blame(n *node, err error) {
+func (c *coordinator) blame(n *node, err error) {
 	if statusOf(err) == statusTooLarge {
 		c.giveUp(err)
 		return
@@ -251,7 +251,7 @@ func (c *crew) blame(n *node, err error) {
 	n.drop(err)
 }
 
-func (c *crew) hashesOf(s *span) map[uint64]merkle.Hash {
+func (c *coordinator) hashesOf(s *span) map[uint64]merkle.Hash {
 	hashes := map[uint64]merkle.Hash{}
 	for n := s.first / stage.ChunkSize; n < s.end/stage.ChunkSize; n++ {
 		if hash, known := c.log.ChunkHash(n); known {
@@ -261,7 +261,7 @@ func (c *crew) hashesOf(s *span) map[uint64]merkle.Hash {
 	return hashes
 }
 
-func (c *crew) scan(ctx context.Context, a *attempt, order scanOrder) error {
+func (c *coordinator) scan(ctx context.Context, a *attempt, order scanOrder) error {
 	b, err := a.node.call(ctx, c.path+"scan", order, nil)
 	if err != nil {
 		return err
@@ -301,7 +301,7 @@ func (c *crew) scan(ctx context.Context, a *attempt, order scanOrder) error {
 }
 
 // accept notes a finished scan, and reports whether it is the span's first.
-func (c *crew) accept(a *attempt, checked *stage.Checked) (first bool) {
+func (c *coordinator) accept(a *attempt, checked *stage.Checked) (first bool) {
 	s, n := a.span, a.node
 	first = s.checked == nil
 	if first {
@@ -327,7 +327,7 @@ func (c *crew) accept(a *attempt, checked *stage.Checked) (first bool) {
 }
 
 // publish gives a span's ordered entries to the holdings.
-func (c *crew) publish(s *span, ordered [][]byte) {
+func (c *coordinator) publish(s *span, ordered [][]byte) {
 	errs := make([]error, len(ordered))
 	s.ordered = make([]kept, len(ordered))
 	for i, b := range ordered {

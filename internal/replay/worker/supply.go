@@ -28,7 +28,7 @@ const (
 // A supply answers workers' calls to the coordinator.
 type supply struct {
 	*http.ServeMux
-	crew *crew
+	coordinator *coordinator
 	// reading ends when no more entries are to be read.
 	reading     context.Context
 	stopReading func()
@@ -42,8 +42,8 @@ type supply struct {
 	holes map[uint64]merkle.Hash
 }
 
-func newSupply(c *crew) *supply {
-	s := &supply{ServeMux: http.NewServeMux(), crew: c, readers: make(chan stage.Reader, runtime.GOMAXPROCS(0)), holes: map[uint64]merkle.Hash{}}
+func newSupply(c *coordinator) *supply {
+	s := &supply{ServeMux: http.NewServeMux(), coordinator: c, readers: make(chan stage.Reader, runtime.GOMAXPROCS(0)), holes: map[uint64]merkle.Hash{}}
 	for range cap(s.readers) {
 		s.readers <- nil
 	}
@@ -67,39 +67,39 @@ func newSupply(c *crew) *supply {
 }
 
 func (s *supply) serveEarlier(w http.ResponseWriter, _ *http.Request) error {
-	if _, err := s.crew.Plan.Earlier.WriteTo(w); err != nil {
+	if _, err := s.coordinator.Plan.Earlier.WriteTo(w); err != nil {
 		panic(http.ErrAbortHandler) // so that a part does not pass for all
 	}
 	return nil
 }
 
 func (s *supply) serveEffects(w http.ResponseWriter, r *http.Request) error {
-	n, err := number(r, "span", len(s.crew.spans))
+	n, err := number(r, "span", len(s.coordinator.spans))
 	if err != nil {
 		return err
 	}
-	span := s.crew.spans[n]
-	if err := s.crew.await(r.Context(), span.followed); err != nil {
+	span := s.coordinator.spans[n]
+	if err := s.coordinator.await(r.Context(), span.followed); err != nil {
 		return err
 	}
 	b, err := span.effects.read()
 	if err != nil {
 		return err
 	}
-	s.crew.traffic.effects.Add(uint64(len(b)))
+	s.coordinator.traffic.effects.Add(uint64(len(b)))
 	return s.send(w, b)
 }
 
 func (s *supply) send(w http.ResponseWriter, b []byte) error {
 	err := reply(w, b)
 	if err != nil {
-		s.crew.giveUp(err)
+		s.coordinator.giveUp(err)
 	}
 	return err
 }
 
 func (s *supply) serveEntries(w http.ResponseWriter, r *http.Request) error {
-	n, err := number(r, "chunk", int((s.crew.Plan.Size+stage.ChunkSize-1)/stage.ChunkSize))
+	n, err := number(r, "chunk", int((s.coordinator.Plan.Size+stage.ChunkSize-1)/stage.ChunkSize))
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (s *supply) read(n uint64) ([]byte, error) {
 		return nil, s.reading.Err()
 	}
 	if read == nil {
-		read = s.crew.NewReader()
+		read = s.coordinator.NewReader()
 	}
 	huge := false
 	defer func() {
@@ -130,7 +130,7 @@ func (s *supply) read(n uint64) ([]byte, error) {
 		s.readers <- read
 	}()
 	first := n * stage.ChunkSize
-	count := min(stage.ChunkSize, s.crew.Plan.Size-first)
+	count := min(stage.ChunkSize, s.coordinator.Plan.Size-first)
 	entries, err := read(stage.WithTurn(s.reading, sync.OnceFunc(func() {
 		s.huge.Lock()
 		huge = true
@@ -140,7 +140,7 @@ func (s *supply) read(n uint64) ([]byte, error) {
 	}
 	if err != nil {
 		if s.reading.Err() == nil {
-			s.crew.fail(err)
+			s.coordinator.fail(err)
 		}
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func (s *supply) read(n uint64) ([]byte, error) {
 		}
 	}
 	if size > maxBody {
-		s.crew.giveUp(errTooLarge)
+		s.coordinator.giveUp(errTooLarge)
 		return nil, errTooLarge
 	}
 	s.note(n, places)
@@ -172,7 +172,7 @@ func (s *supply) note(n uint64, places []byte) (first bool) {
 	defer s.mu.Unlock()
 	before, again := s.holes[n]
 	if again && before != holes {
-		s.crew.giveUp(fmt.Errorf("the only copy of some entries from %d on changed between two reads", n*stage.ChunkSize))
+		s.coordinator.giveUp(fmt.Errorf("the only copy of some entries from %d on changed between two reads", n*stage.ChunkSize))
 	}
 	if before == (merkle.Hash{}) {
 		s.holes[n] = holes
@@ -184,7 +184,7 @@ func (s *supply) note(n uint64, places []byte) (first bool) {
 func (s *supply) firstHoled() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	first := s.crew.Plan.Size
+	first := s.coordinator.Plan.Size
 	for n, holes := range s.holes {
 		if holes != (merkle.Hash{}) {
 			first = min(first, n*stage.ChunkSize)

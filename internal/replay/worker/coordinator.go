@@ -57,8 +57,8 @@ type fleet struct {
 
 func (f fleet) Shards() int { return f.pool.shards() }
 
-// A crew is the coordinator's side of one replay. It is a replay.Crew.
-type crew struct {
+// A coordinator is the coordinator's side of one replay. It is a replay.Coordinator.
+type coordinator struct {
 	fleet
 	replay.Task
 	ctx     context.Context
@@ -104,8 +104,8 @@ type crew struct {
 type traffic struct{ batches, ordered, effects, final atomic.Uint64 }
 
 // Start implements replay.Fleet.
-func (f fleet) Start(ctx context.Context, task replay.Task) replay.Crew {
-	c := &crew{
+func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
+	c := &coordinator{
 		fleet: f, Task: task, path: replayPath + rand.Text() + "/", began: time.Now(), sources: f.pool.sourcesOf(f.log.Locations()),
 		keeper: &keeper{dir: task.Scratch, room: int64(min(memory.Allowed()/4, 1<<40))},
 		nodes:  make([]*node, len(f.pool.members)), starting: len(f.pool.members),
@@ -125,7 +125,7 @@ func (f fleet) Start(ctx context.Context, task replay.Task) replay.Crew {
 }
 
 // watch acts on what only time shows, and reports progress.
-func (c *crew) watch() {
+func (c *coordinator) watch() {
 	const tick, ticksEachReport = 50 * time.Millisecond, 40
 	for n := 1; sleep.For(c.ctx, tick); n++ {
 		c.update(func() {
@@ -137,7 +137,7 @@ func (c *crew) watch() {
 }
 
 // update makes a change to what mu guards, and hands out whatever work that allows.
-func (c *crew) update(change func()) {
+func (c *coordinator) update(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change()
@@ -147,7 +147,7 @@ func (c *crew) update(change func()) {
 	}
 }
 
-func (c *crew) report() {
+func (c *coordinator) report() {
 	var each []string
 	for i, n := range c.nodes {
 		each = append(each, c.pool.members[i].Addr+" "+n.describe(len(c.spans)))
@@ -155,8 +155,8 @@ func (c *crew) report() {
 	c.pool.log.Printf("workers: %s", strings.Join(each, "; "))
 }
 
-// await waits for done, unless ctx or the crew ends.
-func (c *crew) await(ctx context.Context, done <-chan struct{}) error {
+// await waits for done, unless ctx or the coordinator ends.
+func (c *coordinator) await(ctx context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
@@ -168,17 +168,17 @@ func (c *crew) await(ctx context.Context, done <-chan struct{}) error {
 }
 
 // giveUp leaves the replay to the coordinator.
-func (c *crew) giveUp(why error) { c.fail(fmt.Errorf("%w: %w", replay.ErrAlone, why)) }
+func (c *coordinator) giveUp(why error) { c.fail(fmt.Errorf("%w: %w", replay.ErrAlone, why)) }
 
-func (c *crew) spanOf(chunk *stage.Chunk) *span { return c.spans[chunk.First/c.spanSize] }
+func (c *coordinator) spanOf(chunk *stage.Chunk) *span { return c.spans[chunk.First/c.spanSize] }
 
-// Await implements replay.Crew.
-func (c *crew) Await(ctx context.Context, first uint64) error {
+// Await implements replay.Coordinator.
+func (c *coordinator) Await(ctx context.Context, first uint64) error {
 	return c.await(ctx, c.spans[first/c.spanSize].scanned)
 }
 
-// Fill implements replay.Crew.
-func (c *crew) Fill(chunk *stage.Chunk) error {
+// Fill implements replay.Coordinator.
+func (c *coordinator) Fill(chunk *stage.Chunk) error {
 	s := c.spanOf(chunk)
 	ordered := &s.ordered[(chunk.First-s.first)/stage.ChunkSize]
 	defer c.keeper.release(ordered)
@@ -190,8 +190,8 @@ func (c *crew) Fill(chunk *stage.Chunk) error {
 	return wire.ReadOrdered(b, chunk)
 }
 
-// Follow implements replay.Crew.
-func (c *crew) Follow(chunk *stage.Chunk, effects stage.Effects) {
+// Follow implements replay.Coordinator.
+func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
 	c.effects = codec.AppendBytes(c.effects, effects)
 	s := c.spanOf(chunk)
 	if chunk.End < s.end {
@@ -207,8 +207,8 @@ func (c *crew) Follow(chunk *stage.Chunk, effects stage.Effects) {
 	c.followed.Add(1)
 }
 
-// Skips implements replay.Crew.
-func (c *crew) Skips(ctx context.Context, chunk *stage.Chunk) (skips []stage.Skip, err error) {
+// Skips implements replay.Coordinator.
+func (c *coordinator) Skips(ctx context.Context, chunk *stage.Chunk) (skips []stage.Skip, err error) {
 	if s := c.spanOf(chunk); chunk.First == s.first {
 		if err := c.await(ctx, s.applied); err != nil {
 			return nil, err
@@ -229,8 +229,8 @@ func (c *crew) Skips(ctx context.Context, chunk *stage.Chunk) (skips []stage.Ski
 	return skips, err
 }
 
-// Finish implements replay.Crew.
-func (c *crew) Finish(ctx context.Context, lastChange uint64, into stage.Final) error {
+// Finish implements replay.Coordinator.
+func (c *coordinator) Finish(ctx context.Context, lastChange uint64, into stage.Final) error {
 	c.final = final{lastChange, into}
 	close(c.finishing)
 	if err := c.await(ctx, c.finished); err != nil {
@@ -249,8 +249,8 @@ func (c *crew) Finish(ctx context.Context, lastChange uint64, into stage.Final) 
 	return context.Cause(c.ctx)
 }
 
-// Close implements replay.Crew.
-func (c *crew) Close() (firstHoled uint64) {
+// Close implements replay.Coordinator.
+func (c *coordinator) Close() (firstHoled uint64) {
 	c.update(func() { c.fail(nil) })
 	c.running.Wait()
 	c.supply.stopReading()
