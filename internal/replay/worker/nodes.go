@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	beatEvery = 200 * time.Millisecond
 	// A worker's work is done again elsewhere once it has been silent for quietTime while
 	// others answer. It loses nothing by that. Only after deadTime is its session ended.
 	quietTime = 2 * time.Second
@@ -94,7 +93,7 @@ func (c *coordinator) employ(m *member) {
 }
 
 func (c *coordinator) open(m *member) (*node, error) {
-	b := briefing{Plan: planOf(c.Plan), HasEarlier: c.Plan.Earlier != nil, Self: m.number, Sources: c.sources}
+	b := briefing{Plan: planOf(c.Plan), HasEarlier: c.Plan.Earlier != nil, Spans: len(c.spans), Self: m.number, Sources: c.sources}
 	for _, other := range c.pool.members {
 		b.Workers = append(b.Workers, other.Member)
 	}
@@ -109,23 +108,12 @@ func (c *coordinator) open(m *member) (*node, error) {
 	return n, nil
 }
 
-// attend answers a node's calls and listens to its heart, until it fails or the replay ends.
+// attend answers a node's calls and sends it the news, until it fails or the replay ends.
 func (c *coordinator) attend(n *node) {
 	server := &http.Server{Handler: c.supply, ReadHeaderTimeout: time.Hour, ErrorLog: log.New(io.Discard, "", 0)}
 	defer server.Close()
 	go func() { n.drop(server.Serve(callbackListener{n.ctx, n.base + c.path + "callback", n.dial})) }()
-	for sleep.For(n.ctx, beatEvery) {
-		ctx, cancel := context.WithTimeoutCause(n.ctx, deadTime, fmt.Errorf("it was silent for %v", deadTime))
-		_, err := n.call(ctx, c.path+"beat", nil, nil)
-		cancel()
-		if err != nil {
-			n.drop(err)
-			break
-		}
-		c.mu.Lock()
-		n.heard = time.Now()
-		c.mu.Unlock()
-	}
+	n.drop(c.inform(n))
 	c.update(func() {
 		c.nodes[n.number] = nil
 		if c.ctx.Err() == nil {

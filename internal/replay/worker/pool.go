@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -84,14 +83,11 @@ func (p *Pool) greet(ctx context.Context) []error {
 }
 
 func (m *member) hello(ctx context.Context) error {
-	b, err := m.call(ctx, helloPath, nil, nil)
+	err := m.ask(ctx, helloPath, nil, &m.greeting)
 	if statusOf(err) == http.StatusNotFound {
 		return errors.New("it runs another release: workers need the same as this machine")
 	}
-	if err != nil {
-		return err
-	}
-	return decode(bytes.NewReader(b), &m.greeting)
+	return err
 }
 
 func (m *member) failure(cause error) error {

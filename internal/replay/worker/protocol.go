@@ -63,6 +63,7 @@ type briefing struct {
 	// Plan lacks its Earlier, which the worker fetches if HasEarlier.
 	Plan       plan
 	HasEarlier bool
+	Spans      int
 	// Workers are all of them, and Self is this one's place.
 	Workers []peer.Member
 	Self    int
@@ -123,13 +124,8 @@ type statusError struct {
 
 func (e *statusError) Error() string { return e.reason }
 
-// The statuses that a caller acts on.
-const (
-	// statusUnreachable says that a shard could not fetch its batches.
-	statusUnreachable = http.StatusBadGateway
-	// statusTooLarge says that no worker could do it either.
-	statusTooLarge = http.StatusRequestEntityTooLarge
-)
+// statusTooLarge says that no worker could do it either.
+const statusTooLarge = http.StatusRequestEntityTooLarge
 
 var errTooLarge = &statusError{statusTooLarge, fmt.Sprintf("part of the log takes over %d MiB, which is too much to send", maxBody>>20)}
 
@@ -187,6 +183,15 @@ func (l link) call(ctx context.Context, path string, request any, buf []byte) ([
 	}
 	defer resp.Body.Close()
 	return readBody(resp.Body, resp.ContentLength, buf)
+}
+
+// ask is call for a reply that is encoded as the request is.
+func (l link) ask(ctx context.Context, path string, request, reply any) error {
+	b, err := l.call(ctx, path, request, nil)
+	if err != nil {
+		return err
+	}
+	return decode(bytes.NewReader(b), reply)
 }
 
 func readBody(body io.Reader, length int64, buf []byte) ([]byte, error) {

@@ -40,13 +40,6 @@ type part struct {
 	done       chan<- error
 }
 
-// A scannedSpan is what a worker keeps for the shards.
-type scannedSpan struct {
-	batches []kept
-	// effects fetches the span's once, and so spares the coordinator sending them to every shard.
-	effects func() ([]byte, error)
-}
-
 var (
 	spareChunks  = sync.Pool{New: func() any { return new(stage.Chunk) }}
 	sparePackers = sync.Pool{New: func() any { return new(packer) }}
@@ -167,17 +160,17 @@ func (s *session) readEntries(ctx context.Context, job *scanJob, first uint64) (
 }
 
 func (s *session) keepBatches(job *scanJob) error {
-	span := &scannedSpan{batches: make([]kept, job.plan.Shards), effects: s.effectsOf(job.Span)}
-	errs := make([]error, len(span.batches))
+	batches := make([]kept, job.plan.Shards)
+	errs := make([]error, len(batches))
 	var packing sync.WaitGroup
-	cores := min(len(span.batches), s.server.Cores)
+	cores := min(len(batches), s.server.Cores)
 	for core := range cores {
 		packing.Go(func() {
 			p := sparePackers.Get().(*packer)
 			defer sparePackers.Put(p)
-			for shard := core; shard < len(span.batches); shard += cores {
+			for shard := core; shard < len(batches); shard += cores {
 				p.buf = p.Append(p.buf[:0], job.chunks, shard)
-				span.batches[shard], errs[shard] = s.keeper.keep(bytes.Clone(p.buf))
+				batches[shard], errs[shard] = s.keeper.keep(bytes.Clone(p.buf))
 			}
 		})
 	}
@@ -187,26 +180,8 @@ func (s *session) keepBatches(job *scanJob) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.scanned[job.Span] = span
+	s.scanned[job.Span] = batches
 	return nil
-}
-
-func (s *session) effectsOf(span int) func() ([]byte, error) {
-	fetch := sync.OnceValues(func() (kept, error) {
-		b, err := s.coordinator.call(s.ctx, fmt.Sprint(effectsPath, span), nil, nil)
-		if err != nil {
-			s.end() // the coordinator will open another session, if it can
-			return kept{}, err
-		}
-		return s.keeper.keep(b)
-	})
-	return func() ([]byte, error) {
-		effects, err := fetch()
-		if err != nil {
-			return nil, err
-		}
-		return effects.read()
-	}
 }
 
 func (j *scanJob) answer() [][]byte {

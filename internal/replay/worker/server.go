@@ -70,16 +70,17 @@ func (s *Server) routes(ctx context.Context) http.Handler {
 	mux.Handle("POST "+pingPath, s.forAuditors(func(w http.ResponseWriter, _ *http.Request) error { return reply(w) }))
 	mux.Handle("POST "+replayPath+"{id}/open", s.forAuditors(s.open))
 	for path, serve := range map[string]func(*session, http.ResponseWriter, *http.Request) error{
-		"beat":     (*session).beat,
-		"close":    (*session).close,
-		"callback": (*session).offerCallback,
-		"scan":     (*session).scan,
-		"shard/{shard}/apply/{span}/from/{worker}": (*session).apply,
-		"shard/{shard}/finish/{last}":              (*session).finish,
+		"news":                        (*session).takeNews,
+		"close":                       (*session).close,
+		"callback":                    (*session).offerCallback,
+		"scan":                        (*session).scan,
+		"shard/{shard}/apply":         (*session).apply,
+		"shard/{shard}/finish/{last}": (*session).finish,
 	} {
 		mux.Handle("POST "+replayPath+"{id}/"+path, s.forAuditors(s.inSession(serve)))
 	}
 	mux.Handle("POST "+replayPath+"{id}/batches/{span}/{shard}", s.inSession((*session).serveBatches))
+	mux.Handle("POST "+replayPath+"{id}/effects/{span}", s.inSession((*session).serveEffects))
 	s.serveDisks(mux)
 	return mux
 }

@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
@@ -37,20 +39,28 @@ type session struct {
 	sources     []*stored.Source
 	parts       chan part
 	keeper      *keeper
+	board       *board
+	effects     []spanEffects
 	fetchTurns  chan struct{}
+	// fetchedAhead is the bytes of batches that wait for their shards, and fetched those of
+	// effects from other workers that the coordinator has not been told of.
+	fetchedAhead atomic.Int64
+	fetched      atomic.Uint64
 
 	mu       sync.Mutex
 	hashes   map[uint64]merkle.Hash
 	fetchers map[string]*stored.Fetcher
-	scanned  map[int]*scannedSpan
-	shards   map[int]*hostedShard
+	// scanned has each shard's batches of the spans that were scanned here.
+	scanned map[int][]kept
+	// applied has the shards that have been through the whole log.
+	applied map[int]*records.Shard
 }
 
 func (s *Server) newSession(id string, b briefing) (*session, error) {
 	n := &session{
 		briefing: b, server: s, path: replayPath + id + "/", callbacks: make(chan net.Conn), parts: make(chan part), fetchTurns: make(chan struct{}, mostAhead),
 		keeper: &keeper{dir: s.Scratch, room: s.Memory}, hashes: map[uint64]merkle.Hash{},
-		fetchers: map[string]*stored.Fetcher{}, scanned: map[int]*scannedSpan{}, shards: map[int]*hostedShard{},
+		fetchers: map[string]*stored.Fetcher{}, scanned: map[int][]kept{}, applied: map[int]*records.Shard{}, board: newBoard(b.Spans),
 	}
 	links, err := newLinks(s.Key, b.Workers)
 	if err != nil {
@@ -63,6 +73,10 @@ func (s *Server) newSession(id string, b briefing) (*session, error) {
 	n.ctx, n.end = context.WithCancel(s.ctx)
 	n.orphan = time.AfterFunc(orphanTime, n.end)
 	context.AfterFunc(n.ctx, n.release)
+	for span := range b.Spans {
+		n.effects = append(n.effects, n.newSpanEffects(span))
+	}
+	go n.fetchEffects()
 	for range s.Cores {
 		go n.scanParts()
 	}
@@ -112,12 +126,6 @@ func (s *session) preparePlan() (*stage.Plan, error) {
 
 func (s *session) includes(key sig.PublicKey) bool {
 	return slices.ContainsFunc(s.Workers, func(m peer.Member) bool { return m.Key == key })
-}
-
-// beat takes no lock, so that a busy worker answers at once.
-func (s *session) beat(w http.ResponseWriter, _ *http.Request) error {
-	s.orphan.Reset(orphanTime)
-	return reply(w)
 }
 
 func (s *session) close(w http.ResponseWriter, _ *http.Request) error {

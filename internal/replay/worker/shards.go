@@ -9,20 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/replay/worker/wire"
-	"meridian.example/cadastre/internal/sleep"
 )
 
-const (
-	// spansAhead is how many spans a shard is asked to apply at once.
-	spansAhead = 4
-	// lagTime is how far a shard may trail the others before a second node runs it too.
-	// That one starts from the beginning, so it takes more lag the later it is.
-	lagTime = 1500 * time.Millisecond
-)
+// lagTime is how far a shard may trail the others before a second node runs it too.
+// That one starts from the beginning, so it takes more lag the later it is.
+const lagTime = 1500 * time.Millisecond
 
 // A shard is one of the plan's. The coordinator's mu guards it.
 type shard struct {
@@ -43,8 +35,6 @@ type runner struct {
 	// next is the first span that it has not applied. late says that it began after the others.
 	next int
 	late bool
-	// told is the first span whose holder its node has not been told in advance.
-	told int
 }
 
 // A step is something that every shard does: applying a span, or finishing.
@@ -120,17 +110,23 @@ func (c *coordinator) lags(s *shard) bool {
 	return !next.halfway.IsZero() && time.Since(next.halfway) > lagTime+time.Since(c.began)/4
 }
 
+// run takes the skips of every span from r's node, and then its final records.
 func (c *coordinator) run(ctx context.Context, r *runner) error {
-	group, applying := errgroup.WithContext(ctx)
-	group.SetLimit(spansAhead)
-	for _, s := range c.spans {
-		if c.await(applying, s.followed) != nil {
-			break
-		}
-		group.Go(func() error { return c.apply(applying, r, s) })
-	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+	resp, err := r.node.open(ctx, fmt.Sprintf("%sshard/%d/apply", c.path, r.shard.number), nil)
+	if err != nil {
 		return err
+	}
+	defer resp.Body.Close()
+	in := bufio.NewReader(resp.Body)
+	for _, s := range c.spans {
+		frame, err := readSpanFrame(in)
+		if err != nil {
+			return err
+		}
+		c.traffic.batches.Add(uvarint(&frame))
+		if err := c.deliver(r, s, frame); err != nil {
+			return err
+		}
 	}
 	if err := c.await(ctx, c.finishing); err != nil {
 		return err
@@ -138,30 +134,13 @@ func (c *coordinator) run(ctx context.Context, r *runner) error {
 	return c.collect(ctx, r)
 }
 
-// apply has r's node fetch and apply a span, from whichever node has it.
-func (c *coordinator) apply(ctx context.Context, r *runner, s *span) error {
-	for {
-		from, spell, err := c.awaitHolder(ctx, r, s)
-		if err != nil {
-			return err
-		}
-		calling, cancel := context.WithCancel(ctx)
-		stop := context.AfterFunc(spell, cancel)
-		path := fmt.Sprintf("%sshard/%d/apply/%d/from/%d?next=%s", c.path, r.shard.number, s.number, from.number, c.upcoming(r, s))
-		b, err := r.node.call(calling, path, nil, nil)
-		stop()
-		cancel()
-		switch {
-		case err == nil:
-			c.traffic.batches.Add(uvarint(&b))
-			return c.deliver(r, s, b)
-		case spell.Err() != nil:
-		case statusOf(err) == statusUnreachable && from != r.node:
-			c.update(func() { c.noteCut(r.node, from) })
-		default:
-			return err
-		}
+// readSpanFrame reads what a shard sends for each span.
+func readSpanFrame(in *bufio.Reader) ([]byte, error) {
+	length, err := binary.ReadUvarint(in)
+	if err != nil {
+		return nil, fmt.Errorf("its shard has stopped: %w", err)
 	}
+	return readBody(in, int64(length), nil)
 }
 
 func (c *coordinator) noteCut(ends ...*node) {
@@ -170,30 +149,12 @@ func (c *coordinator) noteCut(ends ...*node) {
 	}
 }
 
-// awaitHolder waits only after a fault, so it may as well poll.
-func (c *coordinator) awaitHolder(ctx context.Context, r *runner, s *span) (from *node, spell context.Context, err error) {
-	const poll = 10 * time.Millisecond
-	for {
-		c.mu.Lock()
-		if i := slices.IndexFunc(s.holders, (*node).usable); i >= 0 && r.node.usable() {
-			from, spell = s.holders[i], s.holders[i].spell
-		}
-		c.mu.Unlock()
-		if from != nil {
-			return from, spell, nil
-		}
-		if !sleep.For(ctx, poll) {
-			return nil, nil, ctx.Err()
-		}
-	}
-}
-
 // deliver keeps the first skips to come of each shard and span.
 func (c *coordinator) deliver(r *runner, s *span, skips []byte) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	shard := r.shard
-	r.next = max(r.next, s.number+1)
+	r.next, r.node.heard = s.number+1, time.Now()
 	shard.delivered = max(shard.delivered, r.next)
 	if shard.has[s.number] {
 		return nil
@@ -208,70 +169,6 @@ func (c *coordinator) deliver(r *runner, s *span, skips []byte) (err error) {
 		close(s.applied)
 	}
 	return nil
-}
-
-// collect takes all of a shard's final records before it puts any, since its node may fail midway.
-func (c *coordinator) collect(ctx context.Context, r *runner) error {
-	resp, err := r.node.open(ctx, fmt.Sprintf("%sshard/%d/finish/%d", c.path, r.shard.number, c.final.lastChange), nil)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	frames, err := readFrames(bufio.NewReader(resp.Body), len(c.spans))
-	if err != nil {
-		return err
-	}
-	c.mu.Lock()
-	first := !r.shard.done
-	r.shard.done = true
-	for _, other := range r.shard.runners {
-		other.cancel()
-	}
-	c.mu.Unlock()
-	if !first {
-		return nil
-	}
-	var group errgroup.Group
-	for _, frame := range frames {
-		c.traffic.final.Add(uint64(len(frame)))
-		group.Go(func() error { return wire.ReadFinal(frame, c.final.into) })
-	}
-	if err := group.Wait(); err != nil {
-		c.giveUp(r.node.failure(err))
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.lastStep.pass(len(c.shards)) {
-		close(c.finished)
-	}
-	return nil
-}
-
-// readFrames reads a shard's final records, which must be as of so many spans. Only the
-// closing mark shows that they are whole: a call that is cut off can end in an io.EOF too.
-func readFrames(in *bufio.Reader, spans int) (frames [][]byte, err error) {
-	for {
-		length, err := binary.ReadUvarint(in)
-		if err != nil {
-			return nil, fmt.Errorf("its final records are cut short: %w", err)
-		}
-		if length == 0 {
-			break
-		}
-		frame, err := readBody(in, int64(length), nil)
-		if err != nil {
-			return nil, err
-		}
-		frames = append(frames, frame)
-	}
-	applied, err := binary.ReadUvarint(in)
-	if err != nil {
-		return nil, fmt.Errorf("its final records are cut short: %w", err)
-	}
-	if applied != uint64(spans) {
-		return nil, fmt.Errorf("its final records are as of %d spans, of %d", applied, spans)
-	}
-	return frames, nil
 }
 
 // uvarint cuts a number from the start of b.

@@ -1,0 +1,171 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// A shard fetches its part of each span as soon as that is scanned, without waiting for
+// the holdings. So the network is in even use from the start, and a slow span holds up
+// no bytes but its own.
+
+const (
+	// A worker waits stallTime for the next byte from another, and reports it after so many tries.
+	// After a few lost packets, a new connection is much quicker than TCP's own retries.
+	stallTime  = time.Second
+	fetchTries = 5
+	// mostAhead is how many fetches a worker makes in advance at once. Many more overflow the network's queues.
+	mostAhead = 4
+)
+
+// A fetch is a shard's part of a span, on its way. The rest is set before done is closed.
+type fetch struct {
+	// wanted is closed when the shard is waiting for it.
+	wanted, done chan struct{}
+	batches      []byte
+	// buf is the memory of batches that came from another worker.
+	buf *[]byte
+	err error
+}
+
+var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *session) startFetch(ctx context.Context, span, shard int) *fetch {
+	f := &fetch{wanted: make(chan struct{}), done: make(chan struct{})}
+	go func() {
+		defer close(f.done)
+		for {
+			holder, stint := s.board.holderOf(span)
+			asking, cancel := context.WithCancel(ctx)
+			stop := context.AfterFunc(stint, cancel)
+			f.err = s.fetchFrom(asking, f, span, shard, holder)
+			stop()
+			cancel()
+			if f.err == nil || stint.Err() == nil {
+				return
+			}
+		}
+	}()
+	return f
+}
+
+// fetchFrom goes on trying until ctx ends. It is for the coordinator to name another holder.
+func (s *session) fetchFrom(ctx context.Context, f *fetch, span, shard, holder int) (err error) {
+	switch holder {
+	case -1:
+		<-ctx.Done()
+		return ctx.Err()
+	case s.Self:
+		if err := await(ctx, f.wanted); err != nil { // they may be on disk
+			return err
+		}
+		f.batches, err = s.batchesOf(span, shard)
+		return err
+	}
+	defer s.awaitTurn(ctx, f)()
+	buf := spareBuffers.Get().(*[]byte)
+	for tries := 1; ; tries++ {
+		if *buf, err = s.tryFetch(ctx, holder, fmt.Sprintf("batches/%d/%d", span, shard), *buf); err == nil {
+			f.batches, f.buf = *buf, buf
+			s.fetchedAhead.Add(int64(len(*buf)))
+			return nil
+		}
+		if statusOf(err) == statusTooLarge {
+			return err
+		}
+		if tries >= fetchTries {
+			s.board.noteUnreached(ctx, holder)
+		}
+		if !sleep.For(ctx, stallTime/10) {
+			return ctx.Err()
+		}
+	}
+}
+
+// awaitTurn holds back a fetch that no shard is waiting for, while the network or the memory is busy.
+func (s *session) awaitTurn(ctx context.Context, f *fetch) (release func()) {
+	select {
+	case s.fetchTurns <- struct{}{}:
+		if s.fetchedAhead.Load() < s.server.Memory/4 {
+			return func() { <-s.fetchTurns }
+		}
+		<-s.fetchTurns
+		_ = await(ctx, f.wanted) // the fetch notices
+	case <-f.wanted:
+	case <-ctx.Done():
+	}
+	return func() {}
+}
+
+// discard gives back the memory of a fetch that is done.
+func (s *session) discard(f *fetch) {
+	if f.buf != nil {
+		s.fetchedAhead.Add(-int64(len(*f.buf)))
+		spareBuffers.Put(f.buf)
+	}
+}
+
+// tryFetch makes one call to another worker. It uses buf if that is large enough.
+func (s *session) tryFetch(ctx context.Context, worker int, path string, buf []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(stallTime, func() { cancel(fmt.Errorf("nothing came for %v", stallTime)) })
+	defer stall.Stop()
+	resp, err := s.workers[worker].open(ctx, s.path+path, nil)
+	if err != nil {
+		return buf, err
+	}
+	defer resp.Body.Close()
+	return readBody(watchedReader{resp.Body, stall}, resp.ContentLength, buf)
+}
+
+// A watchedReader postpones a timer while bytes come.
+type watchedReader struct {
+	io.Reader
+	stall *time.Timer
+}
+
+func (r watchedReader) Read(b []byte) (int, error) {
+	r.stall.Reset(stallTime)
+	return r.Reader.Read(b)
+}
+
+func (s *session) batchesOf(span, shard int) ([]byte, error) {
+	s.mu.Lock()
+	batches := s.scanned[span]
+	s.mu.Unlock()
+	if batches == nil {
+		return nil, errNoSession
+	}
+	return batches[shard].read()
+}
+
+func (s *session) serveBatches(w http.ResponseWriter, r *http.Request) error {
+	span, badSpan := number(r, "span", s.Spans)
+	shard, badShard := number(r, "shard", s.Plan.Shards)
+	if err := errors.Join(badSpan, badShard); err != nil {
+		return err
+	}
+	batches, err := s.batchesOf(span, shard)
+	if err != nil {
+		return err
+	}
+	return reply(w, batches)
+}
+
+// await waits for done, unless ctx ends.
+func await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
