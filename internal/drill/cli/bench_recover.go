@@ -49,8 +49,25 @@ func benchRecoverCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.Replicas, "replicas", rehearsal.ReplicasAfter, "when the new replicas start: after the recovery, or before the clock, with the seed shared (waiting) or sent to each (delivered)")
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "start this many workers on this machine, and spread the recovery over them")
 	cmd.Flags().IntVar(&options.WorkerCores, "worker-cores", 0, "how many cores each worker scans on (default: an equal part of the machine's)")
+	cmd.Flags().StringVar(&options.WorkerFault, "worker-fault", "", "what befalls one of those workers: kill, freeze, or slow, which leaves it a tenth of its speed")
+	cmd.Flags().DurationVar(&options.FaultAfter, "fault-after", 0, "how long after the clock starts that happens")
+	machineFlags(cmd, &options.Machines)
 	command.Require(cmd, "dir")
 	return cmd
+}
+
+// machineFlags are those of a rehearsal in which other machines take part.
+func machineFlags(cmd *cobra.Command, m *rehearsal.Machines) {
+	flags := cmd.Flags()
+	flags.StringVar(&m.Listen, "listen", "", "this machine's `HOST:PORT`, as the others reach it; its witnesses and mirrors take the ports from there up")
+	flags.StringVar(&m.Certs, "certs", "", "a `directory` from cadastre-drill certs, with which this machine's mirrors serve TLS")
+	flags.StringArrayVar(&m.Replicas, "replica", nil, "the `URL` of a new replica that waits on another machine (give all five)")
+	flags.StringArrayVar(&m.Deliver, "deliver", nil, "such a replica's `KEY@HOST:PORT`, to send it the seed (give all five)")
+	flags.StringVar(&m.LogKey, "log-key", "", "the `file` of the new log key, which those replicas were started with")
+	flags.StringArrayVar(&m.Mirrors, "mirror", nil, "the `URL` of a mirror that runs on another machine (give all three, in order)")
+	flags.BoolVar(&m.NoDisks, "no-disks", false, "give the recovery none of this machine's copies, since workers have them")
+	flags.TimeVar(&m.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "hold the clock until this time, such as 2030-01-31T09:00:00Z")
+	flags.BoolVar(&m.Resume, "resume", false, "go on from the disks that an interrupted run left, with the same flags")
 }
 
 func describeRehearsal(w io.Writer, r *rehearsal.Result) {

@@ -43,6 +43,9 @@ type Options struct {
 	// Rules is the version of the rules that a new cluster is founded with. Zero means the newest.
 	Rules uint32
 
+	// Spread lets other machines take part.
+	Spread Spread
+
 	// Binary is the cadastre program. If it is empty, FindBinary is used.
 	Binary string
 	// Detach lets the nodes outlive this process.
@@ -82,6 +85,8 @@ type Node struct {
 	RDAP  string `json:"rdap,omitempty"`  // base URL
 	WHOIS string `json:"whois,omitempty"` // host:port
 	Peer  string `json:"peer,omitempty"`  // host:port of Raft and operator calls
+	// Remote says that the node is on another machine, where somebody else runs it.
+	Remote bool `json:"remote,omitempty"`
 
 	exited chan struct{} // if this process started it
 }

@@ -19,6 +19,7 @@ func (c *Cluster) arguments(n *Node) ([]string, error) {
 		return nil, err
 	}
 	args := []string{string(n.Role), "--trust", trustFile, "--dir", n.Dir, "--key", n.Key, "--listen", n.Address()}
+	args = append(args, c.options.Spread.tlsFlags(n)...)
 	if n.Seed != "" {
 		args = append(args, "--seed", n.Seed)
 	}

@@ -165,8 +165,7 @@ func layOut(o Options, witnesses, mirrors int, from Existing) (*Cluster, error) 
 		return nil, fmt.Errorf("%s already holds a cluster", dir)
 	}
 	c := &Cluster{Version: version, Dir: dir, Trust: filepath.Join(dir, found.TrustFile), options: o}
-	free, err := FreePorts(witnesses + mirrors + 4*replicas)
-	ports := addresses(free)
+	ports, err := o.Spread.addresses(witnesses + mirrors + 4*replicas)
 	if err := errors.Join(err, os.MkdirAll(filepath.Join(dir, "keys"), 0o700), os.MkdirAll(filepath.Join(dir, "logs"), 0o755)); err != nil {
 		return nil, err
 	}
@@ -178,7 +177,10 @@ func layOut(o Options, witnesses, mirrors int, from Existing) (*Cluster, error) 
 	c.Keys.Registrars, errs[4] = c.putKeys("registrar", from.Registrars)
 	c.Keys.Log, errs[5] = c.putKey("log", from.LogKey)
 	c.Keys.Operator, errs[6] = c.putKey("operator", nil)
-	return c, errors.Join(errs[:]...)
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, err
+	}
+	return c, o.Spread.place(c)
 }
 
 func (c *Cluster) newNodes(role Role, count int, keys []*sig.PrivateKey, dirs []string, ports *addresses) (nodes []*Node, err error) {

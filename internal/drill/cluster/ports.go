@@ -82,4 +82,6 @@ func listening(address string) bool {
 // Address returns the host:port of the node's URL.
 func (n *Node) Address() string { return hostPort(n.URL) }
 
-func hostPort(url string) string { return strings.TrimPrefix(url, "http://") }
+func hostPort(url string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(url, "https://"), "http://")
+}

@@ -20,12 +20,12 @@ const stopPatience = 30 * time.Second
 // last has started, or they would take the processors from it as they look for each other.
 const crowd = 100
 
-// Start starts those of the nodes that are not running, and does not wait for them.
+// Start starts those of this machine's nodes that are not running, and does not wait for them.
 func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
 	var err error
 	var held []*Node
 	for _, n := range nodes {
-		if err = ctx.Err(); err == nil && !c.Running(n) {
+		if err = ctx.Err(); err == nil && !n.Remote && !c.Running(n) {
 			if err = c.start(ctx, n); err == nil && len(nodes) > crowd {
 				held, err = append(held, n), c.Pause(n)
 			}

@@ -109,7 +109,7 @@ func (c *Cluster) poll(ctx context.Context, watched []*Node, check func(context.
 		}
 		last = err
 		for _, n := range watched {
-			if !c.Running(n) {
+			if !n.Remote && !c.Running(n) {
 				return fmt.Errorf("%s has exited. The end of %s:\n%s", n.Name, n.Log, n.LogTail())
 			}
 		}

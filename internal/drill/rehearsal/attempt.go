@@ -45,7 +45,12 @@ func (r *run) newAttempt(ruling rules.Ruling, sources []string) (*attempt, error
 	name := fmt.Sprintf("recovery-%d", r.result.Recoveries)
 	a := &attempt{dir: r.scratch(name), trust: r.cluster.Trust, sources: sources}
 	var errs [4]error
-	a.logKeyFile, a.logKey, errs[0] = r.cluster.NewKey(name + "-log")
+	if r.Machines.LogKey == "" {
+		a.logKeyFile, a.logKey, errs[0] = r.cluster.NewKey(name + "-log")
+	} else {
+		a.logKeyFile = r.Machines.LogKey
+		a.logKey, errs[0] = sig.ReadKeyFile(a.logKeyFile)
+	}
 	_, a.poolKey, errs[1] = r.cluster.NewKey(name + "-registrar")
 	if len(ruling.Stolen)+len(ruling.Void) > 0 {
 		var file []byte
@@ -90,6 +95,7 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 		return err
 	}
 	flags = append(flags, deliver...)
+	r.awaitStart(ctx)
 	last := time.Now()
 	lap := func() float64 {
 		start := last
@@ -110,15 +116,17 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 		}
 		ended <- err
 	}()
+	struck := make(chan error, 1)
+	go func() { struck <- r.strikeWorker(running) }()
 	seed := filepath.Join(a.dir, audit.SeedDir)
 	for !archive.Exists(seed) && sleep.For(running, 2*time.Millisecond) {
 	}
 	if !archive.Exists(seed) {
-		return errors.Join(<-ended, errors.New("the recovery left no seed"))
+		return errors.Join(<-ended, <-struck, errors.New("the recovery left no seed"))
 	}
 	a.phases.Recover = lap()
 	err = r.serveAgain(ctx, a, lap)
-	return errors.Join(err, <-ended)
+	return errors.Join(err, <-ended, <-struck)
 }
 
 // serveAgain starts the replicas, and times their first lookup and update.

@@ -32,6 +32,9 @@ func (r *run) checkRoom() error {
 	const bytesPerRecord = 250
 	states := uint64(r.expected.Census.Records) * bytesPerRecord * (history.Replicas + 1)
 	needed := min(log*history.Replicas, roomToCopy) + states + lastReserve
+	if r.Machines.replicasAreRemote() {
+		needed = states/(history.Replicas+1) + lastReserve
+	}
 	if free, err := machine.FreeDisk(string(r.Dir)); err == nil && free < needed {
 		return fmt.Errorf("recovering this history needs about %.1f GB, and %s has %.1f GB free: make room", float64(needed)/1e9, r.Dir, float64(free)/1e9)
 	}

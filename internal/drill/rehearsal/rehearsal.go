@@ -39,6 +39,10 @@ type Options struct {
 	Replicas string
 	// Workers is how many to start, each with WorkerCores, or else an equal part of the machine's.
 	Workers, WorkerCores int
+	// WorkerFault is empty, or the fault that befalls one of them FaultAfter the clock starts.
+	WorkerFault string
+	FaultAfter  time.Duration
+	Machines    Machines
 	// Reference is how long to time crypto/ed25519.Verify for.
 	Reference time.Duration
 	// Binary is the cadastre program. If it is empty, cluster.FindBinary finds it.
@@ -109,12 +113,15 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := errors.Join(o.checkFault(), o.Machines.check(o.UntilWhole || expected.RecoversTwice())); err != nil {
+		return nil, err
+	}
 	if o.MirrorsOnly {
 		expected.KeepMirrors()
 	}
 	r := &run{Options: o, expected: expected, result: &Result{
 		Changes: expected.Changes, Attack: expected.Attack, Seed: expected.Seed, Records: expected.Census.Records,
-		Cold: !o.AuditFirst && machine.CanEvict, Cores: runtime.GOMAXPROCS(0),
+		Cold: !o.AuditFirst && !o.Machines.Resume && machine.CanEvict, Cores: runtime.GOMAXPROCS(0),
 	}}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -143,7 +150,11 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 }
 
 func (r *run) perform(ctx context.Context) error {
-	first, err := r.newAttempt(r.expected.Ruling, r.generatedSources())
+	sources := r.generatedSources()
+	if r.Machines.NoDisks {
+		sources = slices.DeleteFunc(sources, func(source string) bool { return !archive.IsURL(source) })
+	}
+	first, err := r.newAttempt(r.expected.Ruling, sources)
 	if err != nil {
 		return err
 	}

@@ -21,10 +21,15 @@ const (
 	ReplicasDelivered = "delivered"
 )
 
-func (r *run) replicasWait() bool { return r.Replicas != "" && r.Replicas != ReplicasAfter }
+func (r *run) replicasWait() bool {
+	return r.Machines.replicasAreRemote() || r.Replicas != "" && r.Replicas != ReplicasAfter
+}
 
 // startWaitingReplicas returns once they wait, with the flags that the recovery needs for them.
 func (r *run) startWaitingReplicas(ctx context.Context, a *attempt) (flags []string, err error) {
+	if r.Machines.replicasAreRemote() {
+		return r.awaitRemoteReplicas(ctx)
+	}
 	if !r.replicasWait() {
 		return nil, nil
 	}

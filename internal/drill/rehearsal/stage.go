@@ -28,6 +28,7 @@ type run struct {
 	truth    *state.Txn
 
 	cluster *cluster.Cluster
+	workers []*cluster.Node
 	client  *client.Client
 	closers []io.Closer
 }
@@ -43,17 +44,7 @@ func (r *run) setUp(ctx context.Context) error {
 		return err
 	}
 	r.closers = append(r.closers, lock)
-	existing, err := r.freshDisks()
-	if err != nil {
-		return err
-	}
-	if err := r.checkRoom(); err != nil {
-		return err
-	}
-	if err := r.spoilHints(existing.MirrorDirs); err != nil {
-		return err
-	}
-	if r.cluster, err = cluster.Adopt(cluster.Options{Dir: r.scratch(), Binary: r.Binary}, existing); err != nil {
+	if r.cluster, err = r.openCluster(); err != nil {
 		return err
 	}
 	honest := slices.Clone(r.cluster.Mirrors)
@@ -75,6 +66,25 @@ func (r *run) setUp(ctx context.Context) error {
 	}
 	r.client, err = client.Open(r.cluster.Trust, client.Options{Dir: r.scratch("client")})
 	return err
+}
+
+// openCluster lays the nodes out on fresh disks, unless an earlier rehearsal is resumed.
+func (r *run) openCluster() (*cluster.Cluster, error) {
+	options := cluster.Options{Dir: r.scratch(), Binary: r.Binary, Spread: r.Machines.Spread}
+	if r.Machines.Resume {
+		return cluster.Load(options)
+	}
+	existing, err := r.freshDisks()
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkRoom(); err != nil {
+		return nil, err
+	}
+	if err := r.spoilHints(existing.MirrorDirs); err != nil {
+		return nil, err
+	}
+	return cluster.Adopt(options, existing)
 }
 
 // freshDisks copies whatever a recovery writes to.

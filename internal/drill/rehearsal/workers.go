@@ -35,6 +35,7 @@ func (r *run) startWorkers(ctx context.Context) error {
 			}
 		}
 	}
+	r.workers = nodes
 	r.RecoverFlags = slices.Concat(r.RecoverFlags, flags)
 	return nil
 }
