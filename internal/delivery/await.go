@@ -151,6 +151,8 @@ func (r *Receiver) takeState(req *http.Request, body io.Reader) error {
 		chain = append(chain, m)
 	}
 	r.state = nil
+	began := time.Now()
+	r.Logger.Info("the seed's state is arriving")
 	if err := errors.Join(os.RemoveAll(r.incoming()), archive.Create(r.incoming())); err != nil {
 		return err
 	}
@@ -161,7 +163,9 @@ func (r *Receiver) takeState(req *http.Request, body io.Reader) error {
 		loaded, err = state.ReadSnapshot(in)
 		return err
 	}
-	store := func(in io.Reader) error { return durable.Stream(archive.StatePath(r.incoming()), 0o644, copyFrom(in)) }
+	store := func(in io.Reader) error {
+		return durable.StreamUncached(archive.StatePath(r.incoming()), 0o644, copyFrom(in))
+	}
 	expand := func(in io.Reader) error { return fanOut(expanded(in), load, store) }
 	passOn := func(in io.Reader) error {
 		if len(chain) == 0 {
@@ -177,6 +181,7 @@ func (r *Receiver) takeState(req *http.Request, body io.Reader) error {
 		return err
 	}
 	r.state = loaded
+	r.Logger.Info("stored and loaded the seed's state", "took", time.Since(began))
 	return nil
 }
 

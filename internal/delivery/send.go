@@ -69,7 +69,9 @@ func (s *Sender) StartState(ctx context.Context, recovered *state.State) {
 			return
 		}
 		err := fanOut(compressed(recovered.WriteSnapshot), func(r io.Reader) error { return postState(ctx, s.key, chain, r, hopPatience) })
-		if err != nil && ctx.Err() == nil {
+		if err == nil {
+			s.log.Printf("sent the state to the waiting replicas")
+		} else if ctx.Err() == nil {
 			s.log.Printf("the state did not get through the replica at %s, so it will be sent to each: %v", chain[0].Addr, err)
 		}
 	})

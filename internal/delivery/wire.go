@@ -14,15 +14,14 @@ package delivery
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/peer"
@@ -42,8 +41,6 @@ const (
 	hopPatience = 2 * time.Second
 	// directPatience is for calls that hold up no other replica.
 	directPatience = 10 * time.Second
-
-	bufferSize = 1 << 20
 )
 
 var errNoState = errors.New("the seed's state has not arrived")
@@ -67,9 +64,11 @@ func post(ctx context.Context, key *sig.PrivateKey, to peer.Member, path string,
 		return err
 	}
 	conn := patientConn{plain, patience}
+	fillPackets(plain, true)
 	if err := req.Write(conn); err != nil {
 		return err
 	}
+	fillPackets(plain, false)
 	resp, err := http.ReadResponse(bufio.NewReader(conn), req)
 	if err != nil {
 		return err
@@ -83,6 +82,17 @@ func post(ctx context.Context, key *sig.PrivateKey, to peer.Member, path string,
 	}
 	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
 	return fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(reason))
+}
+
+// fillPackets has TCP wait for full packets, or send what it has at once. TLS writes 16 KiB
+// at a time, and a tunnel or a network with large frames pays for each packet.
+func fillPackets(conn net.Conn, on bool) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetNoDelay(!on) // it only saves time
+	}
 }
 
 // postState sends a compressed snapshot down a chain of replicas.
@@ -108,39 +118,4 @@ func (c patientConn) Read(b []byte) (int, error) {
 func (c patientConn) Write(b []byte) (int, error) {
 	_ = c.SetDeadline(time.Now().Add(c.patience))
 	return c.Conn.Write(b)
-}
-
-// fanOut gives what produce writes to each consumer, on a goroutine of its own.
-// One that fails stops them all, and one that returns early holds up none.
-func fanOut(produce func(io.Writer) error, consumers ...func(io.Reader) error) error {
-	var running sync.WaitGroup
-	errs, pipes, writers := make([]error, len(consumers)), make([]*io.PipeWriter, len(consumers)), make([]io.Writer, len(consumers))
-	for i, consume := range consumers {
-		r, w := io.Pipe()
-		pipes[i], writers[i] = w, w
-		running.Go(func() {
-			errs[i] = consume(bufio.NewReaderSize(r, bufferSize))
-			if errs[i] == nil {
-				_, errs[i] = io.Copy(io.Discard, r)
-			}
-			_ = r.CloseWithError(errs[i])
-		})
-	}
-	out := bufio.NewWriterSize(io.MultiWriter(writers...), bufferSize)
-	err := produce(out)
-	if err == nil {
-		err = out.Flush()
-	}
-	for _, w := range pipes {
-		_ = w.CloseWithError(err)
-	}
-	running.Wait()
-	return cmp.Or(err, cmp.Or(errs...))
-}
-
-func copyFrom(r io.Reader) func(io.Writer) error {
-	return func(w io.Writer) error {
-		_, err := io.Copy(w, r)
-		return err
-	}
 }

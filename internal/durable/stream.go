@@ -6,20 +6,33 @@ import (
 	"io/fs"
 	"os"
 	"sync/atomic"
+
+	"meridian.example/cadastre/internal/uncached"
 )
 
 // Stream replaces the file at path with what write produces, or leaves it as it was.
 func Stream(path string, perm fs.FileMode, write func(io.Writer) error) error {
+	return replace(path, perm, func(f *os.File) error {
+		w := bufio.NewWriterSize(&eagerWriter{file: f}, 1<<20)
+		if err := write(w); err != nil {
+			return err
+		}
+		return w.Flush()
+	})
+}
+
+// StreamUncached is Stream for a long file that this machine will not read soon.
+func StreamUncached(path string, perm fs.FileMode, write func(io.Writer) error) error {
+	return replace(path, perm, func(f *os.File) error { return uncached.Write(f, write) })
+}
+
+func replace(path string, perm fs.FileMode, fill func(*os.File) error) error {
 	f, err := Create(path, perm)
 	if err != nil {
 		return err
 	}
 	defer f.Abort()
-	w := bufio.NewWriterSize(&eagerWriter{file: f.File}, 1<<20)
-	if err := write(w); err != nil {
-		return err
-	}
-	if err := w.Flush(); err != nil {
+	if err := fill(f.File); err != nil {
 		return err
 	}
 	return f.Commit()

@@ -31,7 +31,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 	}
 	var group errgroup.Group
 	group.Go(func() error { return r.write(documentsOwed, nil) })
-	group.Go(func() error { return durable.Stream(archive.StatePath(dir), 0o644, recovered.WriteSnapshot) })
+	group.Go(func() error { return durable.StreamUncached(archive.StatePath(dir), 0o644, recovered.WriteSnapshot) })
 	group.Go(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
 	group.Go(func() error {
 		seed, err := seedLog(ctx, chain, result, dir)

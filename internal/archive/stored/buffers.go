@@ -3,11 +3,12 @@ package stored
 import (
 	"sync"
 	"time"
+
+	"meridian.example/cadastre/internal/uncached"
 )
 
 const (
-	// align is what a direct read's offset, length and memory are multiples of.
-	align = 4096
+	align = uncached.Align
 	// usualChunk is a little more than a chunk of changes with one signature each.
 	usualChunk = 8 << 20
 	// A source says how long its chunk is, and could say 64 MiB of each. So those
@@ -47,8 +48,7 @@ func (b *buffers) get(length int) []byte {
 	}
 	b.mu.Unlock()
 	if len(buf) < size {
-		buf = make([]byte, size) // Go starts a large object on a page, as direct reads need.
-		adviseHuge(buf)
+		buf = uncached.Buffer(size)
 	}
 	return buf
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/uncached"
 )
 
 // A directory is the path of some segments and hints.
@@ -48,10 +49,10 @@ func (d directory) read(_ context.Context, name string, at segment.Extent, buf [
 	defer f.Close()
 	skip := int(at.Offset % align)
 	end := skip + at.Length
-	setDirect(f, true)
+	uncached.Set(f, true)
 	n, err := f.ReadAt(buf[:(end+align-1)/align*align], at.Offset-int64(skip))
 	if n < end && !errors.Is(err, io.EOF) { // this disk may want a larger alignment
-		setDirect(f, false)
+		uncached.Set(f, false)
 		n, err = f.ReadAt(buf[:end], at.Offset-int64(skip))
 	}
 	if n < end {

@@ -1,9 +1,9 @@
 //go:build !linux
 
-package stored
+package uncached
 
 import "os"
 
-func setDirect(*os.File, bool) {}
+func set(*os.File, bool) {}
 
 func adviseHuge([]byte) {}
