@@ -109,8 +109,10 @@ Now only the blocks that would read differently are. And one proof inside a tile
 then asked the witnesses for landmarks.
 
 The same drill found a false point of departure. Within the chunk where a copy departs, bisection hashed entries and ignored the stored
-hashes of tiles, so a flipped bit 7,974 entries earlier was named as the rewrite. Smaller drills had missed it by luck. Damage in the very
-tile of a rewrite still cannot be told from it, since no stored hash is finer.
+hashes of tiles, so a flipped bit 7,974 entries earlier was named as the rewrite. Smaller drills had missed it by luck. We thought that damage in the very
+tile of a rewrite could not be told from it, since no stored hash is finer. It can: the tile's hash was made before the damage, so it fits
+again once the entries up to the last damaged one are replaced with the true ones, and there are only 256 places to try. If none fits,
+rewritten entries are damaged too, and the point is reported as not exact.
 
 ## Refilling
 

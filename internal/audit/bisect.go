@@ -25,7 +25,7 @@ func bisect(c *Copies, tree *stitch.Tree) []SourceFinding {
 		wg.Go(func() {
 			d := tree.Departure(i)
 			f.Agreed, f.Exact, f.Probes, f.Damaged = d.Agreed, d.Exact, d.Probes, d.Damaged
-			f.Rewritten = d.Exact && d.Agreed < min(f.Size, tree.Size())
+			f.Rewritten = d.Rewritten
 			f.Unchecked = f.Agreed > 0
 			discount(src, f)
 		})
@@ -64,7 +64,7 @@ func place(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tree, final
 			continue
 		}
 		wg.Go(func() {
-			if f.Rewritten || f.Exact && final {
+			if f.Exact && (f.Rewritten || final) {
 				placeExactly(t.around(ctx, f.Agreed), tree, f)
 			} else {
 				placeByWitnesses(ctx, c, t, final, i, f)

@@ -64,14 +64,15 @@ func damageEveryChunk(ctx context.Context, s *scene) error {
 	return group.Wait()
 }
 
-// withoutDepartures returns entries, from index first on, with nil in each tile where a
-// copy leaves the true log. No stored hash is finer than a tile, so damage there would
-// be a departure too, and earlier than the one that is expected.
+// withoutDepartures returns entries, from index first on, with nil from where a copy leaves
+// the true log to the end of that tile. No stored hash is finer than a tile, so with damage
+// there no audit could name the very entry.
 func (s *scene) withoutDepartures(first uint64, entries [][]byte) [][]byte {
 	entries = slices.Clone(entries)
 	for _, source := range s.expected.Sources {
 		if source.Agreed >= first && source.Agreed < first+uint64(len(entries)) {
-			clear(entries[(source.Agreed-first)/segment.TileSize*segment.TileSize:][:segment.TileSize])
+			at := source.Agreed - first
+			clear(entries[at : (at/segment.TileSize+1)*segment.TileSize])
 		}
 	}
 	return entries

@@ -6,8 +6,12 @@ import "slices"
 type Departure struct {
 	// Agreed is the number of leading entries on which both have the same hashes.
 	Agreed uint64
-	// Exact is false if the search had to stop early, so more may agree.
+	// Exact is false if the search had to stop early, or if damage may be all that
+	// differs at Agreed. More may then agree.
 	Exact bool
+	// Rewritten says that the histories part before either ends: at Agreed if that is
+	// Exact, and otherwise later in the same tile.
+	Rewritten bool
 	// Probes counts the hashes compared.
 	Probes int
 	// Damaged lists the chunks that were passed because either their entries or their
@@ -15,54 +19,117 @@ type Departure struct {
 	Damaged []Span
 }
 
+// A bisection is the search for one source's Departure.
+type bisection struct {
+	Departure
+	tree   *Tree
+	source int
+	// cleared is the entry before which the source's hashes are known to be of the true history.
+	cleared uint64
+}
+
 // maxDamaged stops a search that would otherwise read a whole source.
 const maxDamaged = 16
 
 // Departure bisects one source against the tree. It goes by the source's stored
 // hashes and reads only the chunk where they part, so it finds where the source
-// was rewritten. Damage under a true stored hash is no departure, in that chunk too.
+// was rewritten. Damage before the rewrite is no departure, even in the same tile.
 func (t *Tree) Departure(source int) Departure {
-	d := &Departure{Agreed: min(t.size, t.pool.sources[source].Size()), Exact: true}
-	if d.Agreed > 0 {
-		t.firstDifference(d, source, Span{0, d.Agreed}, true)
+	shared := min(t.size, t.pool.sources[source].Size())
+	b := &bisection{Departure: Departure{Agreed: shared, Exact: true}, tree: t, source: source}
+	if shared > 0 {
+		b.firstDifference(Span{0, shared}, true)
 	}
-	if d.Agreed < min(t.size, t.pool.sources[source].Size()) && gaveUp(t.pool.sources[source]) {
-		d.Exact = false // what differs may only be what was not read
+	if b.Agreed < shared && gaveUp(t.pool.sources[source]) {
+		b.Exact, b.Rewritten = false, false // what differs may only be what was not read
 	}
-	return *d
+	return b.Departure
 }
 
 // firstDifference reports whether the search ends within s. Without probe, s is
 // assumed to differ, as it must if its parent does and its left sibling does not.
-func (t *Tree) firstDifference(d *Departure, source int, s Span, probe bool) bool {
+func (b *bisection) firstDifference(s Span, probe bool) bool {
+	if s.End <= b.cleared {
+		return false
+	}
+	t := b.tree
 	// Damage can make a parent differ, so the lowest stored hashes are always asked.
 	if probe || s.Len() == 1 || s.Len() == 1<<tileLevel {
-		d.Probes++
+		b.Probes++
 		truth, known := t.Node(s)
-		if known && t.pool.claim(source, s) == truth {
+		if known && t.pool.claim(b.source, s) == truth {
 			return false
 		}
-		if known && stored(t.pool.sources[source], s) == truth {
-			d.noteDamage(t.ChunkSpan(s.First / ChunkSize))
+		if known && stored(t.pool.sources[b.source], s) == truth {
+			b.noteDamage(t.ChunkSpan(s.First / ChunkSize))
 			return false
+		}
+		if known && s.Len() == 1 {
+			return b.departsAt(s.First)
 		}
 		if !known && !t.holdsStartOf(s) || s.Len() == 1 {
-			d.Agreed, d.Exact = s.First, known
+			b.Agreed, b.Exact = s.First, false
 			return true
 		}
 	}
 	left, right := s.children()
-	if t.firstDifference(d, source, left, true) || t.firstDifference(d, source, right, false) {
+	if b.firstDifference(left, true) || b.firstDifference(right, false) {
 		return true
 	}
 	if s.Len() == ChunkSize {
-		d.noteDamage(s)
-		if len(d.Damaged) >= maxDamaged {
-			d.Agreed, d.Exact = s.End, false
+		b.noteDamage(s)
+		if len(b.Damaged) >= maxDamaged {
+			b.Agreed, b.Exact = s.End, false
 			return true
 		}
 	}
 	return false
+}
+
+// departsAt reports whether the search ends at an entry that is not the true one.
+//
+// No stored hash is finer than a tile's, but that one still tells damage from a rewrite.
+// It was made before the damage, so it fits the tile again once the damaged entries are
+// replaced with the true ones.
+func (b *bisection) departsAt(index uint64) bool {
+	t, tile := b.tree, tileOf(index)
+	src, own := t.pool.sources[b.source], t.pool.copyOf(b.source, index/ChunkSize)
+	written := stored(src, tile)
+	pastDamage := b.cleared > tile.First
+	if written == (Hash{}) || pastDamage || own.hash(tile) == written {
+		b.Agreed, b.Rewritten = index, true
+		return true
+	}
+	chunk := t.ChunkSpan(index / ChunkSize)
+	b.noteDamage(chunk)
+	// The tile's own hash may be what is damaged. That of the chunk then vouches for the entries.
+	whole, hasWhole := src.Hash(ChunkLevel, index/ChunkSize)
+	if hasWhole && climb(src, tile, own.hash(tile)) == whole {
+		b.Agreed, b.Rewritten = index, true
+		return true
+	}
+	for end := index + 1; end <= min(tile.End, t.size); end++ {
+		if b.mended(own, tile, end) == written {
+			b.cleared = end
+			return false
+		}
+	}
+	// Some of the rewritten entries are damaged too, and no copy has those as they were.
+	b.Agreed, b.Exact, b.Rewritten = index, false, true
+	return true
+}
+
+// mended returns the hash that a node of a copy would have with the true entries before end.
+func (b *bisection) mended(own *chunkCopy, s Span, end uint64) Hash {
+	if s.First >= end {
+		return own.hash(s)
+	}
+	if s.End <= end {
+		truth, _ := b.tree.Node(s) // zero, and so no match, if it is unknown
+		return truth
+	}
+	left, right := s.children()
+	return parent(b.mended(own, left, end), b.mended(own, right, end))
 }
 
 func (d *Departure) noteDamage(chunk Span) {
