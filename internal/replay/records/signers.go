@@ -16,14 +16,15 @@ func wordOf(id *entry.HolderID, key []byte) (w word) {
 	return w
 }
 
-// An editor is a contact that has the edit role, or lately had it.
+// An editor is a contact that has the edit role.
 type editor struct {
 	holder uint32
 	// signer is as in rules.Write.
 	signer uint32
-	// edits says that it has the role. ordinary adds that its signature makes no order,
-	// and that no ruling discounts it.
-	edits, ordinary bool
+	// number is the only place of editors.byNumber that may point to it.
+	number uint32
+	// ordinary says that its signature makes no order, and that no ruling discounts it.
+	ordinary bool
 	// title is where its last new record lay. The next is often there too.
 	title *title
 }
@@ -34,8 +35,6 @@ type editors struct {
 	// byNumber remembers the editor of each of words, where one has been found.
 	words    []byte
 	byNumber []*editor
-	// retired lost the role. They stay in the table while byNumber may point to them.
-	retired []word
 }
 
 func (all *editors) find(w *word) *editor {
@@ -45,27 +44,39 @@ func (all *editors) find(w *word) *editor {
 	return nil
 }
 
-func (all *editors) grant(w *word, e editor) { all.byWord.Get(table.Hash(w), w).Value = e }
+func (all *editors) grant(w *word, e editor) {
+	place := &all.byWord.Get(table.Hash(w), w).Value
+	e.number = place.number
+	*place = e
+}
 
+// revoke frees the editor's cell at once, while it is in the cache. The next grant takes
+// it, so the table stays small however often keys are replaced.
 func (all *editors) revoke(w *word) {
-	*all.find(w) = editor{}
-	all.retired = append(all.retired, *w)
+	hash := table.Hash(w)
+	if e := &all.byWord.Find(hash, w).Value; all.isRemembered(e) {
+		all.byNumber[e.number] = nil
+	}
+	all.byWord.Remove(hash, w)
+}
+
+func (all *editors) isRemembered(e *editor) bool {
+	return int(e.number) < len(all.byNumber) && all.byNumber[e.number] == e
+}
+
+// remember keeps one number for each editor, though a hostile dictionary may repeat a word.
+func (all *editors) remember(number uint32, e *editor) {
+	if all.isRemembered(e) {
+		all.byNumber[e.number] = nil
+	}
+	all.byNumber[number], e.number = e, number
 }
 
 // use takes the words of the next chunk.
 func (all *editors) use(words []byte) {
-	const mostRetired = 1 << 16
-	replaced := len(words) > 0 && (len(all.words) == 0 || &all.words[0] != &words[0])
-	if replaced || len(all.retired) > mostRetired {
+	if len(words) > 0 && (len(all.words) == 0 || &all.words[0] != &words[0]) {
 		clear(all.byNumber)
 		all.byNumber, all.words = all.byNumber[:0], nil
-		for i := range all.retired {
-			w := &all.retired[i]
-			if e := all.find(w); e != nil && !e.edits {
-				all.byWord.Remove(table.Hash(w), w)
-			}
-		}
-		all.retired = all.retired[:0]
 	}
 	if n := len(words) / stage.WordSize; n > len(all.byNumber) {
 		all.words, all.byNumber = words, slices.Grow(all.byNumber, n-len(all.byNumber))[:n]
@@ -77,7 +88,9 @@ func (all *editors) word(number uint32) *word { return (*word)(all.words[int(num
 // numbered returns the editor of a word, or nil.
 func (all *editors) numbered(number uint32) *editor {
 	if all.byNumber[number] == nil {
-		all.byNumber[number] = all.find(all.word(number))
+		if e := all.find(all.word(number)); e != nil {
+			all.remember(number, e)
+		}
 	}
 	return all.byNumber[number]
 }
@@ -109,7 +122,7 @@ func (all *editors) fetch(group []stage.Tuple) (sum uint64) {
 	}
 	for i, number := range unknown {
 		if c := all.byWord.Find(hashes[i], all.word(number)); c != nil {
-			all.byNumber[number] = &c.Value
+			all.remember(number, &c.Value)
 		}
 	}
 	return sum

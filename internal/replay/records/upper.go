@@ -66,7 +66,7 @@ func (u *upper) follow(e *stage.Effect) {
 	case stage.Edits:
 		w, key := wordOf(&u.holders[e.Holder].id, e.Bytes), sig.PublicKey(e.Bytes)
 		if e.Flag {
-			u.editors.grant(&w, editor{holder: e.Holder, signer: rules.SignerOf(key), edits: true, ordinary: u.plan.IsOrdinary(key)})
+			u.editors.grant(&w, editor{holder: e.Holder, signer: rules.SignerOf(key), ordinary: u.plan.IsOrdinary(key)})
 		} else {
 			u.editors.revoke(&w)
 		}
@@ -128,7 +128,7 @@ func (u *upper) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
 	if e == nil {
 		e = u.editors.find(new(wordOf(&id, key[:])))
 	}
-	if e != nil && e.edits {
+	if e != nil {
 		return entry.RoleEdit
 	}
 	return 0
