@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/coalesce"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/sig"
 )
@@ -71,7 +72,7 @@ func (c *Client) dial(ctx context.Context, config *tls.Config, patience time.Dur
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn := tls.Client(plain, config)
+	conn := tls.Client(coalesce.Conn(plain), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = plain.Close() // nothing of the caller's was sent
 		return nil, fmt.Errorf("%w to %s: %w", ErrUnreached, c.Addr, err)

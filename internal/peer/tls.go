@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/coalesce"
 	"meridian.example/cadastre/sig"
 )
 
@@ -44,6 +45,8 @@ func pinned(cert tls.Certificate, known func(sig.PublicKey) bool) *tls.Config {
 		Certificates:       []tls.Certificate{cert},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // VerifyConnection pins the key in place of a chain
+		// Small first records let a browser show a page early, and only cost packets here.
+		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if key := remoteKey(&state); key == (sig.PublicKey{}) || !known(key) {
 				return fmt.Errorf("the other end holds key %s, which is not the one listed for it", key)
@@ -79,7 +82,7 @@ func serve(ctx context.Context, l net.Listener, cert tls.Certificate, known func
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(l, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(coalesce.Listener(l), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("private listener %s: %w", l.Addr(), err)
 	}
 	return nil
