@@ -181,16 +181,20 @@ func (p *pipeline) applyOrdered(q *chunkQueue, queues []chan *pendingChunk, appl
 			return
 		}
 		p.count(&c.Chunk)
-		p.sequence.Apply(&c.Work, func() { p.toShards(c, queues, applied) })
+		p.sequence.Apply(&c.Work, func() { p.toShards(q, c, queues, applied) })
 	}
 }
 
-func (p *pipeline) toShards(c *pendingChunk, queues []chan *pendingChunk, applied chan<- *pendingChunk) {
+func (p *pipeline) toShards(q *chunkQueue, c *pendingChunk, queues []chan *pendingChunk, applied chan<- *pendingChunk) {
 	if p.Progress != nil {
 		p.Progress(c.End)
 	}
 	if p.coordinator != nil {
 		p.coordinator.Follow(&c.Chunk, c.Effects)
+		// The judge needs nothing else of it, so the holdings need not wait for the slowest shard.
+		if len(c.Skips) == 0 {
+			c = q.standIn(c)
+		}
 	}
 	c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
 	c.waiting.Store(int32(len(queues)))

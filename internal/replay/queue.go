@@ -21,6 +21,8 @@ type pendingChunk struct {
 	charged int
 	// huge says that it was read without a limit.
 	huge bool
+	// standsIn says that it has only the First and End of a chunk whose memory was taken back.
+	standsIn bool
 }
 
 // A chunkQueue is the chunks between the scan and the judge. It puts them in order, and
@@ -179,10 +181,22 @@ func (q *chunkQueue) next() *pendingChunk {
 // finish takes back the oldest chunk, which has passed every stage.
 func (q *chunkQueue) finish(p *pendingChunk) {
 	q.update(func() {
-		q.used, q.done = q.used-p.charged, p.End
-		if !p.huge && p.charged < 4*usualChunk {
-			p.Words = nil
-			q.free = append(q.free, p)
-		}
+		q.done = p.End
+		q.takeBack(p)
 	})
+}
+
+// standIn takes back p ahead of its turn, and returns a chunk with only its First and End.
+func (q *chunkQueue) standIn(p *pendingChunk) *pendingChunk {
+	other := &pendingChunk{Chunk: stage.Chunk{First: p.First, End: p.End}, standsIn: true}
+	q.update(func() { q.takeBack(p) })
+	return other
+}
+
+func (q *chunkQueue) takeBack(p *pendingChunk) {
+	q.used -= p.charged
+	if !p.huge && !p.standsIn && p.charged < 4*usualChunk {
+		p.Words = nil
+		q.free = append(q.free, p)
+	}
 }
