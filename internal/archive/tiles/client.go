@@ -46,15 +46,34 @@ type Client struct {
 	http   *http.Client
 	size   uint64
 	holes  merkle.Holes
+	cache  *hashTiles
+}
 
+// hashTiles remembers tiles of hashes, since a proof asks for one at each of its levels.
+type hashTiles struct {
 	mu    sync.Mutex
-	cache map[tlog.Tile]*merkle.Pyramid
+	tiles map[tlog.Tile]*merkle.Pyramid
+}
+
+func (h *hashTiles) get(t tlog.Tile) *merkle.Pyramid {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.tiles[t]
+}
+
+func (h *hashTiles) put(t tlog.Tile, p *merkle.Pyramid) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.tiles) == cachedTiles {
+		clear(h.tiles)
+	}
+	h.tiles[t] = p
 }
 
 // NewClient returns a client of the log at a URL prefix, which works until ctx
 // ends. It knows no size, so only Hashes and Read are of use.
 func NewClient(ctx context.Context, prefix string, client *http.Client) *Client {
-	return &Client{ctx: ctx, prefix: strings.TrimSuffix(prefix, "/") + "/", http: client, cache: map[tlog.Tile]*merkle.Pyramid{}}
+	return &Client{ctx: ctx, prefix: strings.TrimSuffix(prefix, "/") + "/", http: client, cache: &hashTiles{tiles: map[tlog.Tile]*merkle.Pyramid{}}}
 }
 
 // Dial is NewClient for the log as it stands now.
@@ -86,11 +105,11 @@ func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, err
 	return c, nil
 }
 
-// Until returns a client of the same log that works until ctx ends.
+// Until returns a client of the same log that works until ctx ends. The two share the hashes that they fetch.
 func (c *Client) Until(ctx context.Context) *Client {
-	other := NewClient(ctx, c.prefix, c.http)
-	other.size, other.holes = c.size, c.holes
-	return other
+	other := *c
+	other.ctx = ctx
+	return &other
 }
 
 // Checkpoint fetches the signed checkpoint.
@@ -200,21 +219,14 @@ func (c *Client) Hash(level int, n uint64) (merkle.Hash, error) {
 	}
 	above := level % segment.TileLevel
 	t := c.tile(level/segment.TileLevel, n<<above/segment.TileSize, 0)
-	c.mu.Lock()
-	p := c.cache[t]
-	c.mu.Unlock()
+	p := c.cache.get(t)
 	if p == nil {
 		base, err := c.Hashes(level-above, uint64(t.N)*segment.TileSize, t.W)
 		if err != nil {
 			return merkle.Hash{}, err
 		}
 		p = merkle.NewPyramid(level-above, uint64(t.N)*segment.TileSize, base, c.holes)
-		c.mu.Lock()
-		if len(c.cache) == cachedTiles {
-			clear(c.cache)
-		}
-		c.cache[t] = p
-		c.mu.Unlock()
+		c.cache.put(t, p)
 	}
 	return p.Hash(level, n)
 }

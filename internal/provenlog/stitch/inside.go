@@ -1,6 +1,10 @@
 package stitch
 
-import "meridian.example/cadastre/internal/merkle"
+import (
+	"slices"
+
+	"meridian.example/cadastre/internal/merkle"
+)
 
 // A search for a node inside a chunk reads every copy of that chunk, and mixes them.
 // The ways here come first, since they cost about the same however the copies are damaged.
@@ -21,11 +25,11 @@ func (t *Tree) childrenInside(node Span, want Hash) (children [2]Hash, ok bool) 
 		}
 	}
 	// One part serves all the nodes in it: a tile if that will do, or else the chunk.
-	part := tileOf(node.First)
+	part, parts := tileOf(node.First), &t.tiles
 	if level > tileLevel {
-		part = t.ChunkSpan(node.First / ChunkSize)
+		part, parts = t.ChunkSpan(node.First/ChunkSize), &t.chunks
 	}
-	entries := t.parts.get(part, func() [][]byte { return t.provenPart(part) })
+	entries := parts.get(part, func() [][]byte { return t.provenPart(part) })
 	if entries == nil {
 		return children, false
 	}
@@ -45,12 +49,27 @@ func (t *Tree) provenPart(part Span) [][]byte {
 	want, _ := t.Node(chunk)
 	if part != chunk {
 		if entries, ok := r.tile(part, want); ok {
-			return entries
+			return copyEntries(entries)
 		}
 	}
 	c, ok := r.mended(chunk, want)
 	if !ok {
 		return nil
 	}
-	return c.Entries[part.First-chunk.First:][:part.Len()]
+	if part == chunk {
+		return c.Entries
+	}
+	return copyEntries(c.Entries[part.First-chunk.First:][:part.Len()])
+}
+
+// copyEntries returns entries that hold on to no reader's memory.
+func copyEntries(entries [][]byte) [][]byte {
+	all, copies := slices.Concat(entries...), make([][]byte, len(entries))
+	if all == nil {
+		all = []byte{} // a nil entry would be a hole
+	}
+	for i, e := range entries {
+		copies[i], all = all[:len(e):len(e)], all[len(e):]
+	}
+	return copies
 }

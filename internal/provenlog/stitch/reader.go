@@ -62,7 +62,34 @@ func (r *Reader) Chunk(n uint64) Chunk {
 		c.addHole(node, want)
 		return c
 	}
+	if c.Len() < ChunkSize {
+		return r.lastChunk(c.Span, want)
+	}
 	return r.proven(c.Span, want)
+}
+
+// mostKept is the size, in bytes, of the largest last chunk that a tree keeps.
+const mostKept = 32 << 20
+
+// lastChunk reads the partial chunk at the end. A recovery asks for it several times, and
+// a node gives it only in tiles, which take many round trips. So the tree keeps it.
+func (r *Reader) lastChunk(s Span, want Hash) Chunk {
+	if kept := r.tree.last.Load(); kept != nil {
+		return kept.with(slices.Clone(kept.Entries))
+	}
+	c, size := r.proven(s, want), 0
+	for _, e := range c.Entries {
+		size += len(e)
+	}
+	if c.Source >= 0 && size <= mostKept {
+		r.tree.last.Store(new(c.with(copyEntries(c.Entries))))
+	}
+	return c
+}
+
+// with returns a whole chunk that shares no list with c.
+func (c *Chunk) with(entries [][]byte) Chunk {
+	return Chunk{Span: c.Span, Entries: entries, Source: c.Source, Failed: slices.Clone(c.Failed)}
 }
 
 // proven reads a chunk whose hash is proven.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // A Tree is a log of known size and root. Every hash that it returns has been
@@ -16,7 +17,10 @@ type Tree struct {
 	mu     sync.Mutex
 	splits map[Span]func() [2]Hash // a node's proven children, zero if none was found
 
-	parts cache[Span, [][]byte]
+	// chunks and tiles hold proven entries, for the nodes inside them.
+	chunks, tiles cache[Span, [][]byte]
+	// last is the partial chunk at the end, once a reader has had it from one source.
+	last atomic.Pointer[Chunk]
 }
 
 // maxSize keeps index arithmetic within what package tlog can count.
@@ -26,7 +30,8 @@ const maxSize = 1 << 61
 // root: the hashes that it takes to append to it. It returns nil if it finds none.
 func (p *Pool) Prove(size uint64, root Hash, effort Effort) *Tree {
 	t := &Tree{pool: p, size: size, root: root, splits: map[Span]func() [2]Hash{}}
-	t.parts.limit = 3 // each may hold on to a whole chunk
+	// Dating an incident looks into a score of tiles at once.
+	t.chunks.limit, t.tiles.limit = 3, 24
 	if size == 0 && root == emptyRoot {
 		return t
 	}
