@@ -85,7 +85,8 @@ func (a *Answer) NextProof() ([]byte, error) {
 	if len(a.proofs) < 4 {
 		return nil, errShortAnswer
 	}
-	n, rest := binary.BigEndian.Uint32(a.proofs), a.proofs[4:]
+	n := binary.BigEndian.Uint32(a.proofs)
+	rest := a.proofs[4:]
 	if uint64(n) > uint64(len(rest)) {
 		return nil, errShortAnswer
 	}

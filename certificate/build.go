@@ -25,7 +25,8 @@ func New(chain *trust.Chain, head Hashes, quarantine verdict.List) (*Certificate
 		if err != nil {
 			return nil, err
 		}
-		c.Edge, first = append(c.Edge, h), first+1<<level
+		c.Edge = append(c.Edge, h)
+		first += 1 << level
 	}
 	c.Prefixes = chain.Epoch(record.Epoch-1).ProveHead(record, head)
 	return c, nil

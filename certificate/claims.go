@@ -55,14 +55,17 @@ func (v *Verified) Proven() []string {
 func (v *Verified) NotProven() []string {
 	var lines []string
 	if !v.Listed {
-		lines = append(lines, fmt.Sprintf("What the verdicts are, or that there are %d. They are in a file of their own: put it beside the certificate, under the same name with %q added.", v.Quarantined, VerdictsSuffix))
+		lines = append(lines, fmt.Sprintf("What the verdicts are, or that there are %d. They are in a file of their own: put it beside the certificate, under the same name with %q added.",
+			v.Quarantined, VerdictsSuffix))
 	}
 	for _, e := range v.Chain.Epochs() {
 		for _, h := range e.Record.Lost {
-			lines = append(lines, fmt.Sprintf("What entries %d to %d held. They were witnessed, no copy had them, and epoch %d GAVE THEM UP.", h.First, h.End-1, e.Number))
+			lines = append(lines, fmt.Sprintf("What entries %d to %d held. They were witnessed, no copy had them, and epoch %d GAVE THEM UP.",
+				h.First, h.End-1, e.Number))
 		}
 		if !e.Record.Adopted.IsZero() {
-			lines = append(lines, fmt.Sprintf("That all that was quarantined before epoch %d still is. That list was lost, and the trustees ADOPTED the one with root %s.", e.Number, e.Record.Adopted))
+			lines = append(lines, fmt.Sprintf("That all that was quarantined before epoch %d still is. That list was lost, and the trustees ADOPTED the one with root %s.",
+				e.Number, e.Record.Adopted))
 		}
 		for _, b := range e.Record.Abandoned {
 			lines = append(lines, fmt.Sprintf("What the branch of %d entries with root %s held. Epoch %d GAVE IT UP.", b.Size, b.Root, e.Number))

@@ -119,7 +119,9 @@ func (c *Certificate) checkHead(fenced *trust.Epoch, v *Verified) error {
 		return err
 	}
 	v.Witnesses, v.Mirrors = within.Witnesses, within.Mirrors
-	v.Vouched = record.Head == fenced.Record.Head || slices.ContainsFunc(record.Answers, func(a trust.Answer) bool { return a.Tree == record.Head })
+	v.Vouched = record.Head == fenced.Record.Head || slices.ContainsFunc(record.Answers, func(a trust.Answer) bool {
+		return a.Tree == record.Head
+	})
 	if c.Cosigned == nil {
 		return nil
 	}

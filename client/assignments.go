@@ -33,7 +33,8 @@ func (c *Client) Assignments(ctx context.Context, held ...number.Range) (pieces 
 			for _, record := range answer.Records {
 				record.Range, _ = record.Range.Intersect(answer.Query.Range)
 				if key := (piece{record.Name, record.Range}); record.Name.Kind == entry.KindAssignment && !seen[key] {
-					pieces, seen[key] = append(pieces, record), true
+					pieces = append(pieces, record)
+					seen[key] = true
 				}
 			}
 		}

@@ -138,7 +138,14 @@ type changeFile struct {
 
 // Marshal returns the change as a file.
 func (c *Change) Marshal() []byte {
-	file, err := json.MarshalIndent(changeFile{changeFormat, c.Bytes(), c.Documents, c.InDoubt, c.Assignments, c.Handles}, "", "  ")
+	file, err := json.MarshalIndent(changeFile{
+		Format:      changeFormat,
+		Entry:       c.Bytes(),
+		Documents:   c.Documents,
+		InDoubt:     c.InDoubt,
+		Assignments: c.Assignments,
+		Handles:     c.Handles,
+	}, "", "  ")
 	if err != nil {
 		panic(err) // bytes always encode
 	}

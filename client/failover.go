@@ -68,7 +68,8 @@ type failure struct {
 // them in rotation, and those that failed other calls lately come last. So does
 // one whose requests are piling up, long before any of them times out.
 func (t *tour) next() *endpoint {
-	replicas, turn := *t.client.replicas.Load(), int(t.client.turn.Add(1)%(1<<30))
+	replicas := *t.client.replicas.Load()
+	turn := int(t.client.turn.Add(1) % (1 << 30))
 	var fallback *endpoint
 	for i := range replicas {
 		e := replicas[(turn+i)%len(replicas)]

@@ -74,7 +74,11 @@ func provePrefix(ctx context.Context, e *endpoint, size uint64, tree checkpoint.
 
 func (c *Client) saveFork(older, newer *Head, evidence *receipt.Fork) error {
 	name := sha256.Sum256(append(older.Signed.Text(), newer.Signed.Text()...))
-	fork := &ForkError{Older: older.Number, Newer: newer.Number, Evidence: filepath.Join(c.memory.dir, fmt.Sprintf("fork-%x.json", name[:8]))}
+	fork := &ForkError{
+		Older:    older.Number,
+		Newer:    newer.Number,
+		Evidence: filepath.Join(c.memory.dir, fmt.Sprintf("fork-%x.json", name[:8])),
+	}
 	fork.SaveErr = durable.Reporting.WriteFile(fork.Evidence, evidence.Marshal(), 0o644)
 	return fork
 }

@@ -31,7 +31,7 @@ func newHead(chain *trust.Chain, verified *trust.Verified, wire api.Head) (*Head
 	if err != nil {
 		return nil, err
 	}
-	return &Head{verified, root, chain, wire, "min=" + verified.Number.String()}, nil
+	return &Head{Verified: verified, StateRoot: root, chain: chain, wire: wire, min: "min=" + verified.Number.String()}, nil
 }
 
 // floor is the query argument that asks for nothing older than h, which may be nil.
@@ -137,7 +137,8 @@ func (c *Client) fetchHead(ctx context.Context, e *endpoint, query string) (*Hea
 	if wire.Checkpoint == nil {
 		return nil, errors.New("its head has no checkpoint")
 	}
-	n, chain := trust.NumberOf(wire.Checkpoint.Checkpoint), c.Chain()
+	n := trust.NumberOf(wire.Checkpoint.Checkpoint)
+	chain := c.Chain()
 	if epoch, err := chain.EpochOf(wire.Checkpoint.Origin); err == nil {
 		if h := c.recent.find(n, epoch.ClaimedTime(wire.Checkpoint).Unix()); h != nil && h.Tree == wire.Checkpoint.Tree {
 			return h, nil

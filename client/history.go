@@ -51,7 +51,8 @@ func (c *Client) History(ctx context.Context, s history.Subject, before uint64, 
 				return nil, err
 			}
 			if order := c.fenceOf(head); order != nil {
-				longer.Fenced, longer.Warning = true, order.Warning()
+				longer.Fenced = true
+				longer.Warning = order.Warning()
 			}
 			return head, longer.Add(head.chain, head.Verified, page)
 		})

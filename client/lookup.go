@@ -35,7 +35,8 @@ func (a *Answer) Receipt() *receipt.Receipt {
 		return nil
 	}
 	r := a.Head.receipt(a.Head.Tree.Size-1, a.Head.wire.Seal, a.Head.wire.SealProof)
-	r.Query, r.StateProof = a.Query.String(), a.proof
+	r.Query = a.Query.String()
+	r.StateProof = a.proof
 	return r
 }
 
@@ -148,8 +149,12 @@ func (c *Client) LookupAll(ctx context.Context, q state.Query) (*Answer, error) 
 		if q.Kind == state.QueryHolder && all.Holder != nil && page.Holder != nil {
 			all.Holder.Contacts = append(all.Holder.Contacts, page.Holder.Contacts...)
 		}
-		all.Records, all.Holdings = append(all.Records, page.Records...), append(all.Holdings, page.Holdings...)
-		all.Head, all.Fence, all.Next, all.proof = page.Head, page.Fence, nil, nil
+		all.Records = append(all.Records, page.Records...)
+		all.Holdings = append(all.Holdings, page.Holdings...)
+		all.Head = page.Head
+		all.Fence = page.Fence
+		all.Next = nil
+		all.proof = nil
 	}
 	return all, nil
 }

@@ -107,7 +107,8 @@ func (p *pipeline) take(burst []*call, l *pipelinedConn) ([]*call, *pipelinedCon
 	now := time.Now()
 	for size := 0; len(p.waiting) > 0 && len(burst) < burstRequests && size < burstBytes; {
 		if c := p.waiting[0]; now.Before(c.until) {
-			burst, size = append(burst, c), size+len(p.head)+len(c.target)+len(p.tail)
+			burst = append(burst, c)
+			size = size + len(p.head) + len(c.target) + len(p.tail)
 		}
 		p.waiting[0], p.waiting = nil, p.waiting[1:]
 	}
@@ -119,7 +120,8 @@ func (p *pipeline) take(burst []*call, l *pipelinedConn) ([]*call, *pipelinedCon
 		return nil, nil
 	}
 	for l == nil && len(p.idle) > 0 {
-		l, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
+		l = p.idle[len(p.idle)-1]
+		p.idle = p.idle[:len(p.idle)-1]
 		if now.Sub(l.used) > fasthttp.DefaultMaxIdleConnDuration {
 			_, l = l.Close(), nil
 		}

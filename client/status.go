@@ -74,7 +74,9 @@ func (c *Client) Status(ctx context.Context) *Status {
 		report := &reports[i]
 		node := Node{Kind: "replica", Name: report.Name, URL: replicas[i].url, Up: true, State: report.Role, Note: report.Problem}
 		if failures[i] != nil {
-			node.Up, node.State, node.Note = false, "down", failures[i].Error()
+			node.Up = false
+			node.State = "down"
+			node.Note = failures[i].Error()
 		} else if report.Serving && report.Checkpoint.Epoch == s.Checkpoint.Epoch {
 			node.Lag = s.lag(report.Checkpoint.Size)
 		}

@@ -99,7 +99,9 @@ func (c *Client) outlived(ctx context.Context, change *Change) bool {
 			return false
 		}
 		if head.context() != change.Context {
-			return slices.ContainsFunc(head.chain.UpTo(head.Number.Epoch).Epochs(), func(e *trust.Epoch) bool { return e.Context == change.Context })
+			return slices.ContainsFunc(head.chain.UpTo(head.Number.Epoch).Epochs(), func(e *trust.Epoch) bool {
+				return e.Context == change.Context
+			})
 		}
 		_, lapses := change.Op.(*entry.RecordOp)
 		return lapses && head.Tree.Size > change.Stamp.Seen && head.Tree.Size-change.Stamp.Seen > rules.Window
@@ -142,7 +144,8 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 			c.send(ctx, batch)
 			batch, size = nil, 0
 		}
-		batch, size = append(batch, w), size+change.size()
+		batch = append(batch, w)
+		size += change.size()
 	}
 	c.send(ctx, batch)
 	return results
@@ -229,7 +232,8 @@ func (c *Client) attempt(ctx context.Context, t *tour, e *endpoint, open []*writ
 	if err != nil {
 		for _, w := range open {
 			if !changedNothing(err) {
-				w.doubt, w.last = true, fmt.Errorf("%s: %w", e.url, err)
+				w.doubt = true
+				w.last = fmt.Errorf("%s: %w", e.url, err)
 			}
 		}
 		return err

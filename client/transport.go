@@ -61,7 +61,12 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 			DisablePathNormalizing:    true,
 		}
 	}
-	e := &endpoint{url: strings.TrimSuffix(address, "/"), reads: pool(1024, 8<<20), writes: pool(4096, 16<<20), records: pool(4, trust.MaxFileBytes)}
+	e := &endpoint{
+		url:     strings.TrimSuffix(address, "/"),
+		reads:   pool(1024, 8<<20),
+		writes:  pool(4096, 16<<20),
+		records: pool(4, trust.MaxFileBytes),
+	}
 	e.documents = e.writes
 	if !secure {
 		e.documents = pool(e.writes.MaxConns, e.writes.MaxResponseBodySize)
@@ -73,7 +78,12 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 			return conn, nil
 		}
 	}
-	e.pipeline = &pipeline{pool: e.reads, fenced: &e.fenced, head: "GET " + strings.TrimSuffix(u.EscapedPath(), "/"), tail: " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n"}
+	e.pipeline = &pipeline{
+		pool:   e.reads,
+		fenced: &e.fenced,
+		head:   "GET " + strings.TrimSuffix(u.EscapedPath(), "/"),
+		tail:   " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n",
+	}
 	return e, nil
 }
 
@@ -157,7 +167,8 @@ func (e *endpoint) postOn(ctx context.Context, pool *fasthttp.HostClient, target
 }
 
 func (e *endpoint) exchange(pool *fasthttp.HostClient, target string, body []byte, until time.Time, use func([]byte) error) error {
-	req, resp := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	req := fasthttp.AcquireRequest()
+	resp := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(req)
 	defer fasthttp.ReleaseResponse(resp)
 	req.SetRequestURI(e.url + target)

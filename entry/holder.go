@@ -181,7 +181,7 @@ func (o *SetRole) append(b []byte) []byte {
 }
 
 func (o *SetRole) read(r *codec.Reader) {
-	*o = SetRole{r.Hash(), readKey(r), Roles(r.Byte()), r.Bool()}
+	*o = SetRole{Holder: r.Hash(), Key: readKey(r), Role: Roles(r.Byte()), Grant: r.Bool()}
 	if o.Role != RoleEdit && o.Role != RoleTransfer && o.Role != RoleManage {
 		r.Fail(errors.New("it must name exactly one role"))
 	}

@@ -109,9 +109,11 @@ func readImported(r *codec.Reader) Imported {
 	item := Imported{What: What(r.Byte())}
 	switch item.What {
 	case ImportHolder:
-		item.Holder, item.Fields = r.Hash(), readFields(r)
+		item.Holder = r.Hash()
+		item.Fields = readFields(r)
 	case ImportHolding:
-		item.Holder, item.Name.Range = r.Hash(), r.Range()
+		item.Holder = r.Hash()
+		item.Name.Range = r.Range()
 	case ImportRecord:
 		item.Name.read(r)
 		item.Fields = readFields(r)

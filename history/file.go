@@ -63,12 +63,15 @@ func (h *History) Add(chain *trust.Chain, at *trust.Verified, p Page) error {
 	if err != nil {
 		return err
 	}
-	h.Items, h.Next, h.Checkpoint = append(h.Items, items...), p.Next, at.Number
+	h.Items = append(h.Items, items...)
+	h.Next = p.Next
+	h.Checkpoint = at.Number
 	h.NotProven = Caveats(chain, at.Number.Epoch)
 	if last := len(h.file.Pages) - 1; last >= 0 && len(h.file.Pages[last].Entries) == 0 {
 		h.file.Pages = h.file.Pages[:last] // it proved nothing
 	}
-	h.file.Records, h.file.Pages = chain.Records(1), append(h.file.Pages, savedPage{at.Signed, p})
+	h.file.Records = chain.Records(1)
+	h.file.Pages = append(h.file.Pages, savedPage{at.Signed, p})
 	return nil
 }
 

@@ -150,7 +150,9 @@ func describe(chain *trust.Chain, l Logged, s Subject) Item {
 	item := Item{Index: l.Index, Standing: Unaudited}
 	change, err := entry.ParseChange(l.Entry)
 	if err != nil { // it concerns s, so it is part of an import
-		item.Op, item.Imported, item.Says = "import", true, describeImport(l.Entry, s)
+		item.Op = "import"
+		item.Imported = true
+		item.Says = describeImport(l.Entry, s)
 		return item
 	}
 	item.Change, item.Op, item.ID, item.Says = change, change.Op.Code().String(), change.ID(), change.Op.String()

@@ -56,7 +56,8 @@ func NewQuarantine(list verdict.List) *Quarantine { return &Quarantine{list.Stor
 // Around proves the verdict on the entry at index, or that there is none.
 func (q *Quarantine) Around(index uint64) *Neighbours {
 	next, at := q.Finder().From(index)
-	from, end := max(0, at-1), min(q.Len(), at+1)
+	from := max(0, at-1)
+	end := min(q.Len(), at+1)
 	if next != nil && next.Index == index {
 		from = at
 	}

@@ -178,7 +178,9 @@ func DecodeInto(r *Range, b []byte) (n int) {
 	case len(b) >= 9 && (Family(b[0]) == IPv4 || Family(b[0]) == ASN):
 		first.Lo, last.Lo, n = uint64(be.Uint32(b[1:])), uint64(be.Uint32(b[5:])), 9
 	case len(b) >= 33 && Family(b[0]) == IPv6:
-		first, last, n = Number{be.Uint64(b[1:]), be.Uint64(b[9:])}, Number{be.Uint64(b[17:]), be.Uint64(b[25:])}, 33
+		first = Number{be.Uint64(b[1:]), be.Uint64(b[9:])}
+		last = Number{be.Uint64(b[17:]), be.Uint64(b[25:])}
+		n = 33
 	}
 	if n == 0 || last.Less(first) {
 		*r = Range{}

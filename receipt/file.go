@@ -31,7 +31,7 @@ type extra struct {
 
 // Marshal returns r as a tlog-proof file.
 func (r *Receipt) Marshal() []byte {
-	data, err := json.Marshal(extra{version, r.Entry, r.Records, r.Query, r.StateProof})
+	data, err := json.Marshal(extra{Version: version, Entry: r.Entry, Records: r.Records, Query: r.Query, StateProof: r.StateProof})
 	if err != nil {
 		panic(err) // bytes, text and records always encode
 	}

@@ -128,7 +128,8 @@ func (f *Fork) conflict(chain *trust.Chain, older, newer *trust.Verified) error 
 
 // Describe says in plain words what was proven.
 func (p *ProvenFork) Describe() string {
-	text := fmt.Sprintf("Proven: %s has FORKED. Checkpoints %s and %s are both fully cosigned, and are different histories.\n", p.Registry, p.Older, p.Newer)
+	text := fmt.Sprintf("Proven: %s has FORKED. Checkpoints %s and %s are both fully cosigned, and are different histories.\n",
+		p.Registry, p.Older, p.Newer)
 	if len(p.Liars) == 0 {
 		return text + "An epoch's record left a saved checkpoint out without saying so. Its fence answers show who hid it.\n"
 	}

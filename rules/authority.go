@@ -87,7 +87,14 @@ func (o *Outcome) authorizeBy(up authority, a *Act, id entry.HolderID, role entr
 		return true
 	}
 	hasRole := func(key sig.PublicKey) bool { return up.Roles(id, key)&role != 0 }
-	o.Shortfalls = append(o.Shortfalls, Shortfall{id, role, !exists, have, need, slices.DeleteFunc(slices.Concat(a.Signers, a.Discounted), hasRole)})
+	o.Shortfalls = append(o.Shortfalls, Shortfall{
+		Holder: id,
+		Role:   role,
+		Absent: !exists,
+		Have:   have,
+		Need:   need,
+		Others: slices.DeleteFunc(slices.Concat(a.Signers, a.Discounted), hasRole),
+	})
 	o.deny(a, func(key sig.PublicKey) bool { return hasRole(key) || holder.LastResort && up.Meta().isTrustee(key) })
 	return false
 }

@@ -174,7 +174,9 @@ func (e *Editor) Prune(name entry.Name, old Record, index uint64) Record {
 // rewrite copies old, handing the parts within addresses, cell or no cell, to
 // change, which must keep what they become. It drops expired tombstones.
 func (e *Editor) rewrite(name entry.Name, old Record, addresses []number.Range, index uint64, change func(Piece)) Record {
-	e.pieces, e.cells, e.out = e.pieces[:0], e.cells[:0], e.out[:0]
+	e.pieces = e.pieces[:0]
+	e.cells = e.cells[:0]
+	e.out = e.out[:0]
 	visit := func(p Piece) {
 		for part, inside := range partition(p.Range, addresses) {
 			if inside {

@@ -33,7 +33,7 @@ func (e *Epoch) IsRecovery() bool { return e.Pool != nil && e.Index > 0 }
 // entries, like seals, do nothing further.
 func OpenEpoch(s Store, e Epoch) {
 	wasRanked := s.Meta().ranked()
-	s.PutMeta(Meta{e.Version, e.Context, e.Trustees, e.Import})
+	s.PutMeta(Meta{Version: e.Version, Context: e.Context, Trustees: e.Trustees, NextImport: e.Import})
 	if e.Index > 0 && !wasRanked && s.Meta().ranked() {
 		s.PutOrdered(Adoption, highestAt(e.Index))
 	}
@@ -101,7 +101,8 @@ func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported))
 	}
 	meta.NextImport = next
 	s.PutMeta(meta)
-	stamp, w := entry.Stamp{Seen: index}, Write{Index: index}
+	stamp := entry.Stamp{Seen: index}
+	w := Write{Index: index}
 	run := 0 // where the present run of records starts
 	for i, item := range items {
 		if item.What == entry.ImportRecord {

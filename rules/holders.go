@@ -33,7 +33,9 @@ func (u *update) enrol(op *entry.Enrol) {
 
 // setUp writes a holder with the thresholds and contacts of setup.
 func setUp(s Store, id entry.HolderID, h Holder, setup entry.Setup, stamp entry.Stamp, w Write) {
-	h.Transfer, h.Manage, h.Last = Threshold{setup.TransferThreshold, stamp}, Threshold{setup.ManageThreshold, stamp}, w
+	h.Transfer = Threshold{setup.TransferThreshold, stamp}
+	h.Manage = Threshold{setup.ManageThreshold, stamp}
+	h.Last = w
 	s.PutHolder(id, h)
 	for _, c := range setup.Contacts {
 		s.PutContact(id, c.Key, newContact(c, stamp, w))
@@ -48,7 +50,8 @@ func (u *update) setFields(op *entry.SetFields) {
 	fields, fresh := h.Fields.appendEdited(nil, op.Fields, u.a.Stamp)
 	u.Effect = u.over(h.Floor) && u.require(fresh, Superseded)
 	if u.Effect {
-		h.Fields, h.Last = fields, u.a.write(u.Order)
+		h.Fields = fields
+		h.Last = u.a.write(u.Order)
 		u.s.PutHolder(op.Holder, h)
 	}
 }
@@ -64,7 +67,8 @@ func (u *update) setThreshold(op *entry.SetThreshold) {
 	}
 	u.Effect = u.over(threshold.Stamp)
 	if u.Effect {
-		*threshold, h.Last = Threshold{op.Need, u.a.Stamp}, u.a.write(u.Order)
+		*threshold = Threshold{op.Need, u.a.Stamp}
+		h.Last = u.a.write(u.Order)
 		u.s.PutHolder(op.Holder, h)
 	}
 }
@@ -163,7 +167,8 @@ func (u *update) bindKeys(op *entry.BindKeys) {
 	}
 	for _, b := range op.Bindings {
 		if holder, exists := u.s.Holder(b.Holder); !holder.LastResort {
-			u.Fault, u.Shortfalls = NoAuthority, append(u.Shortfalls, Shortfall{Holder: b.Holder, Absent: !exists, Need: 1})
+			u.Fault = NoAuthority
+			u.Shortfalls = append(u.Shortfalls, Shortfall{Holder: b.Holder, Absent: !exists, Need: 1})
 		}
 	}
 	if u.Fault != None {

@@ -52,7 +52,7 @@ func irregularInState(r Reader, a *Act, op *entry.RecordOp) Irregularity {
 	e := editors.Get().(*Editor)
 	defer editors.Put(e)
 	is, out := e.Write(upper{&trial{Reader: r, act: a}}, a, op, was)
-	return RecordWrite{a, op, was, is, &out}.Irregular(crowdOf(r, op.Name))
+	return RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out}.Irregular(crowdOf(r, op.Name))
 }
 
 // isLive reports whether rec exists at any of op's addresses.
@@ -94,7 +94,8 @@ func crowdOf(r Reader, name entry.Name) iter.Seq2[entry.Name, Record] {
 // isCrowded reports whether MaxCrowd other records with name's covering prefix
 // have a cell, live or not, as of the change at index.
 func isCrowded(name entry.Name, index uint64, others iter.Seq2[entry.Name, Record]) bool {
-	prefix, crowd := CoveringPrefix(name.Range), 0
+	prefix := CoveringPrefix(name.Range)
+	crowd := 0
 	for other, rec := range others {
 		if other != name && CoveringPrefix(other.Range) == prefix && rec.hasCell(other, index) {
 			crowd++

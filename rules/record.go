@@ -114,7 +114,8 @@ func (c Cell) parts() (floor entry.Stamp, last Write, fields Table) {
 		last.Order = c[0]&cellOrder != 0
 		last.Index, at = codec.UintAt(c, at)
 		if at+4 <= len(c) {
-			last.Signer, fields = binary.BigEndian.Uint32(c[at:]), Table(c[at+4:])
+			last.Signer = binary.BigEndian.Uint32(c[at:])
+			fields = Table(c[at+4:])
 		}
 	}
 	return floor, last, fields

@@ -166,9 +166,9 @@ func (m Mark) Erases(index uint64, c *entry.Change, document entry.Attachment) b
 // Erasure is the mark that a valid Erase leaves. order is its Outcome.Order.
 func Erasure(op *entry.Erase, order bool) Mark {
 	if order {
-		return Mark{MarkErasedByOrder, op.Holder, op.Document, op.Index}
+		return Mark{Kind: MarkErasedByOrder, Holder: op.Holder, Hash: op.Document, Index: op.Index}
 	}
-	return Mark{MarkErased, op.Holder, op.Document, op.Index}
+	return Mark{Kind: MarkErased, Holder: op.Holder, Hash: op.Document, Index: op.Index}
 }
 
 func stolen(key sig.PublicKey) Mark { return Mark{Kind: MarkStolen, Hash: entry.Hash(key)} }

@@ -83,7 +83,8 @@ func (t Table) appendEdited(b []byte, edits entry.Fields, stamp entry.Stamp) ([]
 				return b, false
 			}
 		}
-		b, t = appendRow(append(b, t[:at]...), name, value, stamp), t[end:]
+		b = appendRow(append(b, t[:at]...), name, value, stamp)
+		t = t[end:]
 	}
 	return append(b, t...), true
 }

@@ -131,7 +131,13 @@ func appendPieces(list []Record, it item, extent, r number.Range) []Record {
 	for p := range rules.Record(it.body).Pieces(it.Name) {
 		if p.Cell.Live() && p.Range.Overlaps(r) {
 			c := p.Cell.Open()
-			list = append(list, Record{it.Name, p.Range, c.Fields.Map(), originOf(c.Last, c.Imported, c.Floor), extent})
+			list = append(list, Record{
+				Name:   it.Name,
+				Range:  p.Range,
+				Fields: c.Fields.Map(),
+				Origin: originOf(c.Last, c.Imported, c.Floor),
+				extent: extent,
+			})
 		}
 	}
 	return list
@@ -180,11 +186,17 @@ func showHolder(id entry.HolderID, h rules.Holder) *Holder {
 }
 
 func showContact(key sig.PublicKey, c rules.Contact) Contact {
-	return Contact{key, c.Roles, c.Details, Origin{Index: c.Last.Index, Order: c.Last.Order}}
+	return Contact{Key: key, Roles: c.Roles, Details: c.Details, Origin: Origin{Index: c.Last.Index, Order: c.Last.Order}}
 }
 
 func showHolding(h rules.Holding, handle string) Holding {
-	return Holding{h.Range, h.Holder, handle, Origin{Index: h.Since.Index, Imported: h.Imported, Order: h.Since.Order}, h.Evidence}
+	return Holding{
+		Range:    h.Range,
+		Holder:   h.Holder,
+		Handle:   handle,
+		Origin:   Origin{Index: h.Since.Index, Imported: h.Imported, Order: h.Since.Order},
+		Evidence: h.Evidence,
+	}
 }
 
 // ShowHolder returns a holder and all its contacts as an Answer shows them, or nil.

@@ -61,7 +61,8 @@ func (x *Txn) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
 func (x *Txn) putRecord(name entry.Name, rec rules.Record) (old rules.Record) {
 	at, held := x.findHeldBack(name)
 	if held {
-		old, x.heldBack[at].body = x.heldBack[at].body, append([]byte(nil), rec...)
+		old = x.heldBack[at].body
+		x.heldBack[at].body = append([]byte(nil), rec...)
 		return old
 	}
 	var key keyBuffer

@@ -29,7 +29,8 @@ func (s *State) AppendProof(dst []byte, q Query) []byte {
 	if q.Check() != nil {
 		return dst
 	}
-	r, w := tracers.Get().(*trie.Reader), s.walker()
+	r := tracers.Get().(*trie.Reader)
+	w := s.walker()
 	r.Trace(s.tree)
 	w.Reader = r
 	evaluate(w, q, nil)
@@ -51,7 +52,8 @@ func Verify(root [32]byte, q Query, proof []byte) (*Answer, error) {
 	if err := r.Open(root, proof); err != nil {
 		return nil, err
 	}
-	w, answer := walkers.Get().(*walker), &Answer{Query: q}
+	w := walkers.Get().(*walker)
+	answer := &Answer{Query: q}
 	defer w.free()
 	w.Reader = r
 	evaluate(w, q, answer)

@@ -80,7 +80,8 @@ func ParseQuery(s string) (Query, error) {
 	}
 	if i := strings.IndexAny(text, ": "); i > 0 {
 		if kind := slices.IndexFunc(kindNames, func(name string) bool { return strings.EqualFold(name, text[:i]) }); kind > 0 {
-			q.Kind, text = QueryKind(kind), strings.TrimSpace(text[i+1:])
+			q.Kind = QueryKind(kind)
+			text = strings.TrimSpace(text[i+1:])
 		}
 	}
 	if q.Kind == 0 || q.Kind == QueryInside {

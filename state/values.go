@@ -113,7 +113,8 @@ func decodeContact(b []byte, live bool) (rules.Contact, error) {
 		if r.Bool() {
 			c.Details = readDocument(&r)
 		}
-		c.DetailsStamp, c.Last = readStamp(&r), readWrite(&r)
+		c.DetailsStamp = readStamp(&r)
+		c.Last = readWrite(&r)
 	}
 	return c, r.Finish()
 }

@@ -67,7 +67,8 @@ func (w *walker) check(at number.Range, b bucket) (holding item) {
 			if i := slices.IndexFunc(w.held, it.Range.Overlaps); i >= 0 {
 				w.fail("holdings %s and %s overlap", w.held[i], it.Range)
 			}
-			holding, w.held = it, append(w.held, it.Range)
+			holding = it
+			w.held = append(w.held, it.Range)
 		}
 		previous = it
 	}

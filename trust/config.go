@@ -120,7 +120,8 @@ func checkQuorum(who string, quorum, of int) error {
 // checkMembers makes sure that nobody counts twice. A cosignature does not
 // cover its signer's name, so one key under two names would.
 func (c *Config) checkMembers() error {
-	names, keys := map[string]bool{}, map[sig.PublicKey]string{}
+	names := map[string]bool{}
+	keys := map[sig.PublicKey]string{}
 	add := func(name string, key sig.PublicKey) error {
 		if err := CheckName(name); err != nil {
 			return err

@@ -34,7 +34,8 @@ func (r *Record) Effect() rules.Epoch {
 	}
 	if r.Kind != Upkeep {
 		pool := r.Pool
-		effect.Context, effect.Pool = r.Context(), &pool
+		effect.Context = r.Context()
+		effect.Pool = &pool
 	}
 	return effect
 }

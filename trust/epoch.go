@@ -116,7 +116,8 @@ func (e *Epoch) CheckLog(s *checkpoint.Signed) (sig.Signature, error) {
 	case s.Extension != "":
 		return sig.Signature{}, fmt.Errorf("checkpoint %d:%d has extension lines, and a registry's have none", e.Number, s.Size)
 	case s.Size <= e.Record.Head.Size:
-		return sig.Signature{}, fmt.Errorf("checkpoint %d:%d ends before its epoch's record starts, at entry %d", e.Number, s.Size, e.Record.Head.Size)
+		return sig.Signature{}, fmt.Errorf("checkpoint %d:%d ends before its epoch's record starts, at entry %d",
+			e.Number, s.Size, e.Record.Head.Size)
 	}
 	return sig.Signature(line.Data), nil
 }

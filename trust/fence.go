@@ -119,7 +119,7 @@ func (a *Answer) write(t *text) {
 }
 
 func readAnswer(l *line) Answer {
-	a := Answer{l.word(), l.tree(), l.signature(), l.signature()}
+	a := Answer{Cosigner: l.word(), Tree: l.tree(), LogSignature: l.signature(), Signature: l.signature()}
 	l.fail(CheckName(a.Cosigner))
 	return a
 }

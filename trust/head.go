@@ -115,7 +115,8 @@ func (c *Chain) CheckUpkeeps(rootAt func(size uint64) (checkpoint.Hash, bool), g
 		if r.Kind != Upkeep {
 			continue
 		}
-		fenced, bad := c.Epoch(r.Epoch-1), &BadUpkeep{Epoch: r.Epoch}
+		fenced := c.Epoch(r.Epoch - 1)
+		bad := &BadUpkeep{Epoch: r.Epoch}
 		within := fenced.answersIn(r, func(t checkpoint.Tree) bool {
 			if slices.Contains(givingUp, t) {
 				return true
@@ -130,7 +131,8 @@ func (c *Chain) CheckUpkeeps(rootAt func(size uint64) (checkpoint.Hash, bool), g
 			}
 			return false
 		})
-		bad.Within, bad.Need = len(within.Witnesses), fenced.Config.Witnesses.Quorum
+		bad.Within = len(within.Witnesses)
+		bad.Need = fenced.Config.Witnesses.Quorum
 		if bad.Within < bad.Need {
 			return bad
 		}

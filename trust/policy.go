@@ -91,7 +91,7 @@ func (c *configReader) read(keyword string, l *line) {
 		name := l.word()
 		key, err := checkpoint.ParseKey(l.word(), checkpoint.CosignerKey)
 		l.fail(err)
-		c.cosigners[name] = Cosigner{name, key.Public, l.word(), c.stock[name]}
+		c.cosigners[name] = Cosigner{Name: name, Key: key.Public, URL: l.word(), Stock: c.stock[name]}
 	case "group":
 		c.readGroup(l)
 	case "quorum":

@@ -187,7 +187,8 @@ func ParseRecord(file []byte) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Proofs, r.Briefing = readProofs(file), readBriefing(file)
+	r.Proofs = readProofs(file)
+	r.Briefing = readBriefing(file)
 	return r, nil
 }
 

@@ -77,7 +77,7 @@ func editsOf(op entry.Op, id entry.ID, visit func(edit)) {
 		}
 		visit(e)
 	case *entry.SetThreshold:
-		visit(edit{seat{holder: op.Holder}, bitsOf(op.Role), bitsOf(op.Role), op.Need})
+		visit(edit{seat: seat{holder: op.Holder}, overrides: bitsOf(op.Role), provides: bitsOf(op.Role), need: op.Need})
 	}
 }
 

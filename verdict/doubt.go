@@ -31,8 +31,11 @@ type Doubts struct {
 // Skipped takes a change that failed, wholly or in part.
 func (d *Doubts) Skipped(op entry.Op) {
 	if d.holders == nil {
-		d.registrars, d.holders, d.renamed = map[sig.PublicKey]bool{}, map[entry.HolderID]bool{}, map[entry.HolderID]bool{}
-		d.records, d.prefixes = map[entry.Name]bool{}, map[number.Range]bool{}
+		d.registrars = map[sig.PublicKey]bool{}
+		d.holders = map[entry.HolderID]bool{}
+		d.renamed = map[entry.HolderID]bool{}
+		d.records = map[entry.Name]bool{}
+		d.prefixes = map[number.Range]bool{}
 	}
 	Seats(op, func(holder entry.HolderID, key sig.PublicKey) {
 		d.holders[holder] = true

@@ -92,7 +92,8 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 		v.Class, v.ReliedOn = Unauthorized, nil
 		return
 	}
-	v.Class, v.ReliedOn = Dependent, lowest(v.ReliedOn)
+	v.Class = Dependent
+	v.ReliedOn = lowest(v.ReliedOn)
 }
 
 // explainShortfall uses shadowed claims only where the others will not do. The

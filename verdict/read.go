@@ -51,7 +51,9 @@ func ReadStore(in io.Reader, dir string) (*Store, error) {
 // grows neither with the list nor with any verdict in it.
 func ReadRoot(in io.Reader) (entry.Hash, int, error) {
 	var edge merkle.Edge
-	leaf, prefix, sum := sha256.New(), []byte{0}, make([]byte, 0, sha256.Size) // as in merkle.Leaf
+	leaf := sha256.New()
+	prefix := []byte{0}
+	sum := make([]byte, 0, sha256.Size) // as in merkle.Leaf
 	leaf.Write(prefix)
 	err := scan(in, leaf, func(uint64) error {
 		edge.Append(merkle.Hash(leaf.Sum(sum)))

@@ -26,7 +26,8 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 	parts.SetLimit(inFlight)
 	for first := 0; first < len(p.Steps); {
 		end, alone := p.part(first)
-		changes, out := make([]*client.Change, end-first), results[first:end]
+		changes := make([]*client.Change, end-first)
+		out := results[first:end]
 		for i := range changes {
 			changes[i] = c.DraftAt(p.head, p.Steps[first+i].Op)
 		}

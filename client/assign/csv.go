@@ -80,7 +80,9 @@ type table struct {
 func openTable(file []byte) (*table, error) {
 	for _, separator := range ",;\t" {
 		t := &table{reader: csv.NewReader(bytes.NewReader(file))}
-		t.reader.Comma, t.reader.FieldsPerRecord, t.reader.TrimLeadingSpace = separator, -1, separator != '\t'
+		t.reader.Comma = separator
+		t.reader.FieldsPerRecord = -1
+		t.reader.TrimLeadingSpace = separator != '\t'
 		cells, line, _ := t.next()                                                  // under the wrong separator it may not parse
 		if len(cells) > 0 && strings.HasPrefix(strings.ToLower(cells[0]), "sep=") { // Excel's hint above the names
 			cells, line, _ = t.next()
@@ -94,7 +96,8 @@ func openTable(file []byte) (*table, error) {
 		}
 	}
 	first, _, _ := bytes.Cut(bytes.TrimSpace(file), []byte("\n"))
-	return nil, fmt.Errorf("the first row must name the columns, as in \"range,netname,country\", but it is %.60q; remove anything above the names, and save the file as CSV", bytes.TrimSpace(first))
+	return nil, fmt.Errorf("the first row must name the columns, as in \"range,netname,country\", but it is %.60q; remove anything above the names, and save the file as CSV",
+		bytes.TrimSpace(first))
 }
 
 // columnNames turns headings such as "Abuse Mailbox" into field names.
@@ -174,7 +177,8 @@ func (t *table) checkQuotes(cells []string) error {
 			continue
 		}
 		for i, line := range strings.Split(cell, "\n") {
-			parts, at := strings.Split(line, string(t.reader.Comma)), rangeAt
+			parts := strings.Split(line, string(t.reader.Comma))
+			at := rangeAt
 			if i == 0 {
 				at -= column // the cell's first line starts in its own column
 			}

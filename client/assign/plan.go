@@ -95,7 +95,13 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 
 func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []state.Record, rows []Row, prune bool) error {
 	add := func(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) {
-		p.Steps = append(p.Steps, Step{line, &entry.RecordOp{Action: action, Holder: holder, Name: name, Addresses: at, Fields: entry.NewFields(fields)}})
+		p.Steps = append(p.Steps, Step{line, &entry.RecordOp{
+			Action:    action,
+			Holder:    holder,
+			Name:      name,
+			Addresses: at,
+			Fields:    entry.NewFields(fields),
+		}})
 	}
 	wanted := map[number.Range]bool{}
 	for _, row := range rows {

@@ -95,7 +95,12 @@ func (a *Archive) open() (err error) {
 	if a.Documents, err = document.Open(DocumentDir(a.Dir)); err != nil {
 		return err
 	}
-	a.Log, err = logstore.Open(LogDir(a.Dir), logstore.Options{Directories: a.directoryLogs, Peers: a.peerLogs, Stored: a.storedChunks, Logger: a.opts.Logger})
+	a.Log, err = logstore.Open(LogDir(a.Dir), logstore.Options{
+		Directories: a.directoryLogs,
+		Peers:       a.peerLogs,
+		Stored:      a.storedChunks,
+		Logger:      a.opts.Logger,
+	})
 	if err != nil {
 		return err
 	}

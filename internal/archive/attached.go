@@ -48,7 +48,15 @@ func (a Attached) Open(ctx context.Context) (*Copy, error) {
 		return nil, err
 	}
 	records := func() [][]byte { return c.head.Records }
-	return &Copy{Name: a.Name, Log: c, records: records, checkpoint: c.head.Checkpoint, witnessed: c.head.Witnessed, documents: c, seed: c.head.Seed}, nil
+	return &Copy{
+		Name:       a.Name,
+		Log:        c,
+		records:    records,
+		checkpoint: c.head.Checkpoint,
+		witnessed:  c.head.Witnessed,
+		documents:  c,
+		seed:       c.head.Seed,
+	}, nil
 }
 
 // call gives read the reply. An error is ErrDetached, unless the other machine saw what is wrong.
@@ -101,7 +109,8 @@ func (c *attachedCopy) Hashes(level int, first uint64, count int) ([]merkle.Hash
 	if err != nil {
 		return nil, err
 	}
-	r, hashes := codec.NewReader(b), make([]merkle.Hash, count)
+	r := codec.NewReader(b)
+	hashes := make([]merkle.Hash, count)
 	for i := range hashes {
 		hashes[i] = r.Hash()
 	}

@@ -80,7 +80,8 @@ type attachedHandler struct {
 // AttachedHandler serves a directory, documents included, for an Attached whose URL also
 // has a stored.Handler. The caller decides who may ask.
 func AttachedHandler(dir string) http.Handler {
-	h, mux := &attachedHandler{dir: dir}, http.NewServeMux()
+	h := &attachedHandler{dir: dir}
+	mux := http.NewServeMux()
 	for path, serve := range map[string]func(http.ResponseWriter, *http.Request, *Copy) error{
 		"open":                            h.serveHead,
 		"hashes/{level}/{first}/{count}":  serveHashes,
@@ -114,7 +115,15 @@ func (h *attachedHandler) open(afresh bool) (*Copy, error) {
 }
 
 func (h *attachedHandler) serveHead(w http.ResponseWriter, _ *http.Request, c *Copy) error {
-	return gob.NewEncoder(w).Encode(attachedHead{c.Log.Size(), c.Log.Holes(), c.Records(), c.checkpoint, c.witnessed, c.seed, touchedSegments(h.dir)})
+	return gob.NewEncoder(w).Encode(attachedHead{
+		Size:       c.Log.Size(),
+		Holes:      c.Log.Holes(),
+		Records:    c.Records(),
+		Checkpoint: c.checkpoint,
+		Witnessed:  c.witnessed,
+		Seed:       c.seed,
+		Segments:   touchedSegments(h.dir),
+	})
 }
 
 // pathNumber is 0 for what is no number, and at most limit.

@@ -73,7 +73,8 @@ func (a *Archive) checkTogether(ctx context.Context, segments []uint64) []*check
 func (a *Archive) checkEntries(ctx context.Context, c *check) {
 	c.err = a.Log.Check(ctx, c.n, func(first uint64, entries [][]byte) {
 		for i, e := range entries {
-			index, before := first+uint64(i), len(c.needed)
+			index := first + uint64(i)
+			before := len(c.needed)
 			c.needed = document.Needed(c.needed, index, e)
 			if len(c.needed) > before && a.opts.Erased != nil {
 				c.erased = append(c.erased, slices.DeleteFunc(a.opts.Erased(index, e), a.Documents.Erased)...)

@@ -63,20 +63,36 @@ func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed 
 		return nil, err
 	}
 	records := func() [][]byte { return r.records(ctx) }
-	return &Copy{Name: location, Log: log, records: records, checkpoint: note, witnessed: witnessed, documents: remoteDocuments{ctx, r}}, nil
+	return &Copy{
+		Name:       location,
+		Log:        log,
+		records:    records,
+		checkpoint: note,
+		witnessed:  witnessed,
+		documents:  remoteDocuments{ctx, r},
+	}, nil
 }
 
 func openDirectory(dir string) (*Copy, error) {
 	if _, err := checkMarker(dir); err != nil {
 		return nil, err
 	}
-	note, witnessed := ReadCheckpoint(dir), ReadWitnessed(dir)
+	note := ReadCheckpoint(dir)
+	witnessed := ReadWitnessed(dir)
 	log, err := logstore.OpenCopy(LogDir(dir))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a replica's or mirror's data, a backup or a seed: %w", dir, err)
 	}
 	records := func() [][]byte { return ReadRecords(dir) }
-	return &Copy{Name: dir, Log: log, records: records, checkpoint: note, witnessed: witnessed, documents: document.NewDir(DocumentDir(dir)), seed: isSeed(dir, log.Size())}, nil
+	return &Copy{
+		Name:       dir,
+		Log:        log,
+		records:    records,
+		checkpoint: note,
+		witnessed:  witnessed,
+		documents:  document.NewDir(DocumentDir(dir)),
+		seed:       isSeed(dir, log.Size()),
+	}, nil
 }
 
 // Records returns the epoch records that the copy shows, from the founding on.

@@ -51,7 +51,8 @@ func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	found, matcher := make([]bool, len(keys)), document.Matcher{Keys: keys}
+	found := make([]bool, len(keys))
+	matcher := document.Matcher{Keys: keys}
 	for i, k := range keys {
 		found[i] = a.Documents.Erased(k)
 	}

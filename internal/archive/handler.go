@@ -66,7 +66,8 @@ func (a *Archive) serveDocument(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "name a document by a decimal index and a hexadecimal hash", http.StatusBadRequest)
 		return
 	}
-	key, filter := document.Key{Index: index, Hash: hash}, erasureFilter{archive: a}
+	key := document.Key{Index: index, Hash: hash}
+	filter := erasureFilter{archive: a}
 	data, err := a.Documents.Get(key)
 	if err != nil || !filter.allows(key) {
 		http.Error(w, "that document is not held here", http.StatusNotFound)
@@ -84,7 +85,8 @@ func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	binaryReply(w)
-	pack, filter := document.NewWriter(w), erasureFilter{archive: a}
+	pack := document.NewWriter(w)
+	filter := erasureFilter{archive: a}
 	err := a.Documents.Scan(first, end, func(k document.Key, data []byte) {
 		if filter.allows(k) {
 			pack.Add(document.Document{Key: k, Data: data})

@@ -116,7 +116,8 @@ func ReadRecords(dir string) [][]byte {
 		if err != nil {
 			return records
 		}
-		records, room = append(records, b), room-int64(len(b))
+		records = append(records, b)
+		room -= int64(len(b))
 	}
 }
 

@@ -67,7 +67,8 @@ func (a *Archive) Maintain(ctx context.Context) {
 			}
 		case <-m.retry:
 			maps.Copy(m.due, m.failed)
-			m.retry, m.pause = nil, min(2*m.pause, lastRetry)
+			m.retry = nil
+			m.pause = min(2*m.pause, lastRetry)
 		case <-rested:
 			rested = nil
 			if len(m.due) > 0 {
@@ -129,7 +130,8 @@ func restAfter(start time.Time) time.Duration { return min(restFactor*time.Since
 
 // mendNext mends the hints of one segment, and returns how long to rest.
 func (m *maintenance) mendNext(ctx context.Context) time.Duration {
-	n, start := slices.Max(slices.Collect(maps.Keys(m.hints))), time.Now()
+	n := slices.Max(slices.Collect(maps.Keys(m.hints)))
+	start := time.Now()
 	delete(m.hints, n)
 	if m.failed[n] {
 		return 0

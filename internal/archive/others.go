@@ -56,7 +56,8 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 			a.peers = append(a.peers, peer)
 		}
 	}
-	directories, peers := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL), a.peers
+	directories := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL)
+	peers := a.peers
 	copies := a.directories
 	a.finder = sync.OnceValue(func() *document.Finder {
 		var sources []document.Source

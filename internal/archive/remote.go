@@ -128,7 +128,8 @@ func (r *Remote) records(ctx context.Context) (records [][]byte) {
 		if err != nil {
 			break
 		}
-		records, room = append(records, b), room-int64(len(b))
+		records = append(records, b)
+		room -= int64(len(b))
 	}
 	return records
 }

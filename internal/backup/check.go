@@ -58,7 +58,8 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		missing.Add(int64(len(slices.DeleteFunc(needed, func(k document.Key) bool { return found[k] || erased[k] }))))
 		return err
 	})
-	summary.Checkpoint, summary.MissingDocuments = held.verified.Number, missing.Load()
+	summary.Checkpoint = held.verified.Number
+	summary.MissingDocuments = missing.Load()
 	summary.MissingVerdicts = lacksVerdicts(dir, held.chain)
 	return summary, err
 }
@@ -79,7 +80,8 @@ func (held *contents) checkSegment(c *archive.Copy, n uint64) (needed []document
 				continue
 			}
 			if entries, err = c.Log.Read(first, segment.ChunkSize, &buf); err != nil || merkle.RootOf(entries, first, s.Holes) != s.Chunks[chunk] {
-				return nil, errors.Join(fmt.Errorf("%s: entries [%d, %d) are not those that the witnesses cosigned; run an audit", c.Name, first, first+segment.ChunkSize), err)
+				return nil, errors.Join(fmt.Errorf("%s: entries [%d, %d) are not those that the witnesses cosigned; run an audit",
+					c.Name, first, first+segment.ChunkSize), err)
 			}
 		}
 		for i, e := range entries {

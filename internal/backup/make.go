@@ -121,7 +121,12 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err != nil && archive.IsURL(from) {
 		return nil, fmt.Errorf("the backup would lack every document; the node must list %s with --operator: %w", key.Public(), err)
 	}
-	seed := archive.Seed{Skeleton: held.skeleton, Records: held.chain.Files(), Checkpoint: held.verified.Signed.Bytes(), Copies: []string{from}}
+	seed := archive.Seed{
+		Skeleton:   held.skeleton,
+		Records:    held.chain.Files(),
+		Checkpoint: held.verified.Signed.Bytes(),
+		Copies:     []string{from},
+	}
 	if !archive.IsURL(from) {
 		if seed.Erased, err = document.ReadErased(archive.DocumentDir(from)); err != nil {
 			return nil, err
@@ -141,7 +146,8 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err != nil {
 		return nil, err
 	}
-	summary.Checkpoint, summary.MissingDocuments = held.verified.Number, missing
+	summary.Checkpoint = held.verified.Number
+	summary.MissingDocuments = missing
 	summary.MissingVerdicts = lacksVerdicts(to, held.chain)
 	return summary, nil
 }

@@ -64,7 +64,8 @@ func Brief(quarantine verdict.List, count int, read func(index uint64) []byte, r
 				room -= 1 << 10 // junk is not shown, but reading it takes time
 				continue
 			}
-			b.Changes, room = append(b.Changes, slices.Clone(logged)), room-len(logged)
+			b.Changes = append(b.Changes, slices.Clone(logged))
+			room -= len(logged)
 			for _, id := range change.Parties() {
 				if b.Holders[id] == nil && len(b.Holders) < maxBriefedHolders {
 					b.Holders[id] = recovered.AppendProof(nil, holderQuery(id))
@@ -126,7 +127,8 @@ func (b *briefing) match(quarantine verdict.List) (undone []undoneChange, err er
 		if len(verdicts) == 0 {
 			return nil, fmt.Errorf("change %s has no verdict", change.ID())
 		}
-		undone, unmatched[change.ID()] = append(undone, undoneChange{change, verdicts[0]}), verdicts[1:]
+		undone = append(undone, undoneChange{change, verdicts[0]})
+		unmatched[change.ID()] = verdicts[1:]
 	}
 	return undone, nil
 }
@@ -225,7 +227,8 @@ func registrarChanges(before, after entry.Setup) (lines []string) {
 	only("+", after, before)
 	if before.TransferThreshold != after.TransferThreshold || before.ManageThreshold != after.ManageThreshold {
 		const quorum = "%s Registrar keys:  %d must sign a transfer from the pool, and %d a change of keys"
-		lines = append(lines, fmt.Sprintf(quorum, "-", before.TransferThreshold, before.ManageThreshold), fmt.Sprintf(quorum, "+", after.TransferThreshold, after.ManageThreshold))
+		lines = append(lines, fmt.Sprintf(quorum, "-",
+			before.TransferThreshold, before.ManageThreshold), fmt.Sprintf(quorum, "+", after.TransferThreshold, after.ManageThreshold))
 	}
 	return lines
 }

@@ -69,7 +69,7 @@ func (from Signatures) Gather(s trust.Statement, chain *trust.Chain, file, trust
 		return err
 	}
 	if review.Config.Approved(s) != nil {
-		return &Waiting{file, trustFile, len(review.Signers()), review.Config.TrusteeQuorum, review}
+		return &Waiting{File: file, Trust: trustFile, Have: len(review.Signers()), Need: review.Config.TrusteeQuorum, review: review}
 	}
 	return nil
 }

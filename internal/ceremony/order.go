@@ -38,7 +38,8 @@ func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) 
 			return nil, fmt.Errorf("the key for %q is ruled stolen: have the member make a new one", k.Holder)
 		}
 		if removal := (entry.Binding{Holder: id}); !slices.Contains(op.Bindings, removal) {
-			op.Bindings, order.Handles = append(op.Bindings, removal), append(order.Handles, holder.Handle())
+			op.Bindings = append(op.Bindings, removal)
+			order.Handles = append(order.Handles, holder.Handle())
 		}
 		op.Bindings = append(op.Bindings, entry.Binding{Holder: id, Key: k.Key})
 	}

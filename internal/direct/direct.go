@@ -66,7 +66,9 @@ func NewTransport(o Options) *Transport {
 		anywhere.Proxy = http.ProxyFromEnvironment
 	}
 	if o.Multiplex {
-		anywhere.ForceAttemptHTTP2, anywhere.MaxConnsPerHost, anywhere.IdleConnTimeout = true, 4, 0
+		anywhere.ForceAttemptHTTP2 = true
+		anywhere.MaxConnsPerHost = 4
+		anywhere.IdleConnTimeout = 0
 		anywhere.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
 	}
 	return &Transport{anywhere, loopback}

@@ -74,7 +74,8 @@ func CheckURL(ctx context.Context, location string) error {
 func CheckURLs(ctx context.Context, locations []string) (exposed int, faults error) {
 	for _, location := range locations {
 		if err := CheckURL(ctx, location); err != nil {
-			exposed, faults = exposed+1, errors.Join(faults, err)
+			exposed++
+			faults = errors.Join(faults, err)
 		}
 	}
 	return exposed, faults

@@ -44,7 +44,8 @@ var rosterLines = map[string]string{
 func ReadRoster(path string) (*Roster, error) {
 	r := &Roster{Config: trust.Config{Rules: rules.Version}}
 	c := &r.Config
-	once, quorums := map[string]bool{}, map[string]int{}
+	once := map[string]bool{}
+	quorums := map[string]int{}
 	err := wordfile.Read(path, func(keyword string, words []string) error {
 		form, known := rosterLines[keyword]
 		if !known {

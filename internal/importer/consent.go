@@ -97,7 +97,8 @@ const strayShare = 10_000
 
 // checkConsent adds a conflict for each decision that the operator has yet to make.
 func (l *loader) checkConsent() {
-	first, counts := map[string]Finding{}, map[string]int{}
+	first := map[string]Finding{}
+	counts := map[string]int{}
 	for _, f := range slices.Backward(l.report.Findings) {
 		first[f.Loss] = f
 		counts[f.Loss]++

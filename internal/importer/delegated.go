@@ -50,7 +50,8 @@ func (l *loader) readDelegated(in *lines) error {
 	if err != nil {
 		return fmt.Errorf("%s: the header's count of rows, %.20q, is not a number", in.at, header[3])
 	}
-	claims, counts := []claim{{in.at, "", total}}, map[string]int{}
+	claims := []claim{{in.at, "", total}}
+	counts := map[string]int{}
 	for in.next() {
 		if len(in.text) == 0 || in.comment() {
 			continue
@@ -108,7 +109,8 @@ func (l *loader) addRow(cols []string, in *lines) error {
 		return err
 	}
 	h := holding{Range: r, at: in.at}
-	status, tail := strings.ToLower(cols[colStatus]), ""
+	status := strings.ToLower(cols[colStatus])
+	tail := ""
 	switch status {
 	case "allocated", "assigned":
 		if h.holder, err = l.rowHolder(cols, in); err != nil {
@@ -172,9 +174,11 @@ func (l *loader) rowHolder(cols []string, in *lines) (*holder, error) {
 	if err := CheckID(id); err != nil {
 		return nil, err
 	}
-	h, registry := l.holder(id, in.at), strings.ToLower(cols[colRegistry])
+	h := l.holder(id, in.at)
+	registry := strings.ToLower(cols[colRegistry])
 	if h.registry != "" && h.registry != registry {
-		return nil, fmt.Errorf("%s uses the id %s, and so does %s at %s; ids mean nothing between registries, so give one of them another", registry, id, h.registry, h.at)
+		return nil, fmt.Errorf("%s uses the id %s, and so does %s at %s; ids mean nothing between registries, so give one of them another",
+			registry, id, h.registry, h.at)
 	} else if h.id != id {
 		return nil, fmt.Errorf("the id %s differs only in case from %s at %s; spell them alike if they are one holder", id, h.id, h.at)
 	}
@@ -193,7 +197,8 @@ func (l *loader) looksCut(id string) bool {
 		if strings.HasPrefix(h.id, id) {
 			return true
 		}
-		sameLength, longer = sameLength || len(h.id) == len(id), longer || len(h.id) > len(id)
+		sameLength = sameLength || len(h.id) == len(id)
+		longer = longer || len(h.id) > len(id)
 	}
 	return longer && !sameLength
 }

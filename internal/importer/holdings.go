@@ -108,7 +108,9 @@ func (l *loader) holdingsOfObjects(holderOf func(org string, at Place) *holder) 
 // another id: those whose objects match the rows of one holder, and no other
 // organisation's do. The keys are in upper case.
 func (l *loader) pairOrganisations() map[string]*holder {
-	holders, orgs, mixed := map[string]*holder{}, map[*holder]string{}, map[any]bool{}
+	holders := map[string]*holder{}
+	orgs := map[*holder]string{}
+	mixed := map[any]bool{}
 	for i := range l.objects {
 		o := &l.objects[i]
 		org := strings.ToUpper(get(o.fields, "org"))

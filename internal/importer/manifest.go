@@ -53,7 +53,11 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 	}
 	first := entry.Hash(head[len(manifestVersion):])
 	report := &Report{Manifest: first, Findings: []Finding{}}
-	counts := map[entry.What]*int{entry.ImportHolder: &report.Holders, entry.ImportHolding: &report.Holdings, entry.ImportRecord: &report.Records}
+	counts := map[entry.What]*int{
+		entry.ImportHolder:  &report.Holders,
+		entry.ImportHolding: &report.Holdings,
+		entry.ImportRecord:  &report.Records,
+	}
 	result := &Result{First: first, Report: report}
 	var public rpsl.Disclosure
 	for want := first; !want.IsZero(); {
@@ -75,7 +79,8 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 				public.Add(name, value)
 			}
 		}
-		want, result.Chunks = next, append(result.Chunks, chunk)
+		want = next
+		result.Chunks = append(result.Chunks, chunk)
 	}
 	if _, err := in.ReadByte(); err == nil {
 		return nil, damaged

@@ -51,7 +51,8 @@ func (p *paragraph) secondKey() string {
 
 func (l *loader) addParagraph(p *paragraph) {
 	l.report.Objects.Read++
-	class, key := string(p.name(p.attrs[0])), rpsl.Uncomment(string(p.value(p.attrs[0])))
+	class := string(p.name(p.attrs[0]))
+	key := rpsl.Uncomment(string(p.value(p.attrs[0])))
 	if second := p.secondKey(); second != "" {
 		l.report.add(p.at, Conflict, "the %s object has a second key, in its attribute %q; is an empty line missing before it?", class, second)
 		return

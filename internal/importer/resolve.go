@@ -80,10 +80,18 @@ func (l *loader) resolve(m *entry.Manifest) {
 		if h.own != nil {
 			at = h.own.at
 		}
-		add(at, &l.report.Records, entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: entry.KindHolding, Range: h.Range}, Fields: l.ownFields(&h)})
+		add(at, &l.report.Records, entry.Imported{
+			What:   entry.ImportRecord,
+			Name:   entry.Name{Kind: entry.KindHolding, Range: h.Range},
+			Fields: l.ownFields(&h),
+		})
 	}
 	for _, o := range assignments {
-		add(o.at, &l.report.Records, entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: entry.KindAssignment, Range: o.Range}, Fields: o.fields})
+		add(o.at, &l.report.Records, entry.Imported{
+			What:   entry.ImportRecord,
+			Name:   entry.Name{Kind: entry.KindAssignment, Range: o.Range},
+			Fields: o.fields,
+		})
 	}
 }
 
@@ -241,7 +249,8 @@ func (l *loader) distinct(group []object) []object {
 			l.report.Objects.Duplicates++
 			continue
 		}
-		seen[string(o.fields)], kept = o.at, append(kept, o)
+		seen[string(o.fields)] = o.at
+		kept = append(kept, o)
 	}
 	return kept
 }

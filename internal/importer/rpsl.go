@@ -148,7 +148,8 @@ func (l *loader) readRPSL(in *lines) error {
 	if suspect {
 		return fmt.Errorf("%s: the last object does not end as the others do, with its source, so the file is truncated; download it again, or add an empty line if it is whole", previous.at)
 	}
-	read, other := l.report.Objects.Read-before.Read, l.report.Objects.OtherClasses-before.OtherClasses
+	read := l.report.Objects.Read - before.Read
+	other := l.report.Objects.OtherClasses - before.OtherClasses
 	if read == other {
 		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, so it is not a dump that can be imported", in.at.File)
 	}

@@ -62,9 +62,11 @@ func path(first, end, size uint64, siblings []span) (span, []span, error) {
 	for at.first < first || at.end != end {
 		mid := at.first + 1<<(bits.Len64(at.end-at.first-1)-1)
 		if end <= mid {
-			siblings, at.end = append(siblings, span{mid, at.end}), mid
+			siblings = append(siblings, span{mid, at.end})
+			at.end = mid
 		} else {
-			siblings, at.first = append(siblings, span{at.first, mid}), mid
+			siblings = append(siblings, span{at.first, mid})
+			at.first = mid
 		}
 	}
 	return at, siblings, nil

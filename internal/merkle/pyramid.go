@@ -30,7 +30,8 @@ func (p *Pyramid) Append(h Hash, holes Holes) {
 			p.rows = append(p.rows, nil)
 		}
 		if len(holes) > 0 {
-			level, n := p.level+row, p.first>>row+uint64(len(p.rows[row]))
+			level := p.level + row
+			n := p.first>>row + uint64(len(p.rows[row]))
 			if s, ok := holes.Covering(n << level); ok && s.Level == level {
 				h = s.Hash
 			} else if ok && s.Level > level {

@@ -57,7 +57,8 @@ func (m *Mirror) addCheckpoint(req gate.Request) error {
 	if _, role := m.epoch.CosignerByKey(m.config.Key.Public()); role != trust.Mirror {
 		return gate.Refuse(http.StatusForbidden, "key %s is not a mirror's in epoch %d", m.config.Key.Public(), m.epoch.Number)
 	}
-	m.pending, m.pendingUsed = append(m.pending[max(0, len(m.pending)+1-maxPending):], a), time.Now()
+	m.pending = append(m.pending[max(0, len(m.pending)+1-maxPending):], a)
+	m.pendingUsed = time.Now()
 	return nil
 }
 
@@ -209,7 +210,8 @@ func (m *Mirror) checkDocuments(first uint64, entries [][]byte) error {
 		case !errors.Is(err, document.ErrNotHeld):
 			return err
 		case k.Index < m.notes.Claimed():
-			m.lacking, m.spared = true, max(m.spared, k.Index+1)
+			m.lacking = true
+			m.spared = max(m.spared, k.Index+1)
 		default:
 			return gate.Refuse(statusNeedsDocument, "%v; send it to %s first", err, addDocumentsPath)
 		}

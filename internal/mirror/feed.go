@@ -20,7 +20,8 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 	return func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
 		stored, _ := pushers.LoadOrStore(to, NewPusher(cmp.Or(dial[to.URL], to.URL), logKey, nil))
 		p, r := stored.(*Pusher), supply()
-		r.Checkpoint, r.Term = round.Signed.Bytes(), term
+		r.Checkpoint = round.Signed.Bytes()
+		r.Term = term
 		lines, err := p.Push(ctx, r)
 		if !errors.Is(err, ErrNeedsPrevious) {
 			return lines, err

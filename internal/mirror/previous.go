@@ -36,7 +36,8 @@ func (m *Mirror) keep(n proof.Note) error {
 // loadNotes starts an epoch's proofs from those on disk. The leader sends again
 // any that is lost.
 func (m *Mirror) loadNotes() {
-	m.notes, m.spared = proof.New(m.epoch.Record.Head), 0
+	m.notes = proof.New(m.epoch.Record.Head)
+	m.spared = 0
 	for _, file := range [][]byte{m.archive.Checkpoint(), archive.ReadWitnessed(m.config.Dir)} {
 		s, err := checkpoint.Parse(file)
 		if err != nil {

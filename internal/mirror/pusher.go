@@ -140,7 +140,8 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 			return p.push(ctx, r, s) // from the start, since a long upload outlasts the pending checkpoint
 		}
 		if err == nil || gate.StatusOf(err) == statusNeedsPrevious {
-			p.next, p.aligned = max(p.next, s.Size), true
+			p.next = max(p.next, s.Size)
+			p.aligned = true
 		}
 		if gate.StatusOf(err) == statusNeedsPrevious {
 			return nil, ErrNeedsPrevious
@@ -174,7 +175,8 @@ func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, k
 				return nil, 0, nil, err
 			}
 		}
-		next.entries, ahead = ahead[:next.end-next.start], ahead[next.end-next.start:]
+		next.entries = ahead[:next.end-next.start]
+		ahead = ahead[next.end-next.start:]
 		if next.proof, err = merkle.ProveSubtree(log, next.tileStart(), next.end, u.end); err != nil {
 			return nil, 0, nil, err
 		}
@@ -225,7 +227,8 @@ func (p *Pusher) addDocuments(ctx context.Context, r Round, keys []document.Key)
 		docs, size = nil, 0
 	}
 	err := r.gather(ctx, keys, func(k document.Key, data []byte) {
-		docs, size = append(docs, document.Document{Key: k, Data: bytes.Clone(data)}), size+document.FrameHead+len(data)
+		docs = append(docs, document.Document{Key: k, Data: bytes.Clone(data)})
+		size = size + document.FrameHead + len(data)
 		if size >= maxBody {
 			send()
 		}

@@ -47,7 +47,9 @@ func (m *Meter) Set(done uint64) { m.done.Store(done) }
 
 // Meter reports a step's share done, rate and time left until it is stopped.
 func (l *Log) Meter(step string, total uint64) *Meter {
-	m, start, stop := new(Meter), time.Now(), make(chan struct{})
+	m := new(Meter)
+	start := time.Now()
+	stop := make(chan struct{})
 	var wg sync.WaitGroup
 	m.Stop = sync.OnceFunc(func() { close(stop); wg.Wait() })
 	wg.Go(func() {

@@ -70,7 +70,8 @@ func rank[T Text](name T) int {
 func AppendObject[T Text](b []byte, class, key string, attrs []Attribute[T]) []byte {
 	b = appendLine(b, class, key)
 	for _, a := range attrs {
-		reserved, start := Reserved(string(a.Name)), 0
+		reserved := Reserved(string(a.Name))
+		start := 0
 		for end := 0; end <= len(a.Value); end++ {
 			if end < len(a.Value) && a.Value[end] != '\n' {
 				continue

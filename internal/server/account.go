@@ -117,7 +117,9 @@ func (c *conn) Close() error {
 // spend charges for work, unless the address is past its rate.
 func (c *conn) spend(cost int) bool {
 	if c.credit < cost {
-		now, owed, ahead := time.Now(), cost-c.credit, c.ahead()
+		now := time.Now()
+		owed := cost - c.credit
+		ahead := c.ahead()
 		// A call that costs more than a second's work takes the whole second.
 		owed = min(owed, c.ledger.limits.Rate)
 		switch {

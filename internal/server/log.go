@@ -121,7 +121,9 @@ func (s *Server) status(ctx *fasthttp.RequestCtx) error {
 	}
 	status := s.backend.Status()
 	if v, err := s.Current(); err == nil {
-		status.Serving, status.Checkpoint, status.Cosigned = true, v.Number, v.Cosigned.UTC()
+		status.Serving = true
+		status.Checkpoint = v.Number
+		status.Cosigned = v.Cosigned.UTC()
 	}
 	return writeJSON(ctx, status)
 }

@@ -89,7 +89,8 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 	}
 	for j, r := range results {
 		i := positions[j]
-		result, err := api.Result{Outcome: r.Outcome, Reason: r.Reason, Retry: r.Retry, Busy: r.Busy, Final: r.Final}, error(nil)
+		result := api.Result{Outcome: r.Outcome, Reason: r.Reason, Retry: r.Retry, Busy: r.Busy, Final: r.Final}
+		var err error
 		if r.Outcome == api.Saved {
 			if err = viewErr; err == nil {
 				result, err = s.proveSaved(v, r, changes[i].Entry)
@@ -97,7 +98,10 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 		}
 		if err != nil {
 			s.log.Warn("a saved change could not be proven", "index", r.Index, "error", err)
-			result = api.Result{Outcome: api.Unknown, Reason: fmt.Sprintf("this replica cannot yet prove entry %d; send the change again", r.Index)}
+			result = api.Result{
+				Outcome: api.Unknown,
+				Reason:  fmt.Sprintf("this replica cannot yet prove entry %d; send the change again", r.Index),
+			}
 		}
 		reply.Results[i] = result
 	}
@@ -144,7 +148,8 @@ func (s *Server) proveStanding(v *Served, result *api.Result) error {
 	}
 	result.Quarantine = q.Around(result.Index)
 	if verdict := q.Find(result.Index); verdict != nil {
-		result.SetAside, result.Reason = true, history.SetAsideReason(verdict)
+		result.SetAside = true
+		result.Reason = history.SetAsideReason(verdict)
 	}
 	return nil
 }

@@ -102,7 +102,8 @@ func (t *List) flush() (err error) {
 	if _, err := t.file.Write(t.tail); err != nil {
 		return err
 	}
-	t.written, t.tail = t.written+int64(len(t.tail)), t.tail[:0]
+	t.written += int64(len(t.tail))
+	t.tail = t.tail[:0]
 	return nil
 }
 
@@ -116,7 +117,8 @@ func (t *List) Discard() {
 
 // block returns the nth block, using buffer if it is on disk.
 func (t *List) block(n int, buffer *[]byte) []byte {
-	from, to := t.blocks[n].offset, t.written+int64(len(t.tail))
+	from := t.blocks[n].offset
+	to := t.written + int64(len(t.tail))
 	if n+1 < len(t.blocks) {
 		to = t.blocks[n+1].offset
 	}
@@ -175,7 +177,9 @@ func (c *Cursor) load(block int) {
 func (c *Cursor) read() {
 	key, n := binary.Uvarint(c.rest)
 	size, m := binary.Uvarint(c.rest[n:])
-	c.Key, c.Record, c.rest = key, c.rest[n+m:][:size:size], c.rest[n+m:][size:]
+	c.Key = key
+	c.Record = c.rest[n+m:][:size:size]
+	c.rest = c.rest[n+m:][size:]
 }
 
 // Next moves to the next record.

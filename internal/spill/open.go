@@ -41,7 +41,9 @@ func Open(file *os.File, offset int64) (*List, error) {
 		if t.count%blockSize == 0 {
 			t.blocks = append(t.blocks, block{key, t.written})
 		}
-		sum, t.written, t.last = crc32.Update(sum, castagnoli, record), t.written+int64(len(record)), key
+		sum = crc32.Update(sum, castagnoli, record)
+		t.written += int64(len(record))
+		t.last = key
 	}
 	var stored uint32
 	if err := binary.Read(in, binary.BigEndian, &stored); err != nil || stored != sum {

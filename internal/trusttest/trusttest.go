@@ -34,7 +34,11 @@ func Group(role string, n, quorum int) trust.Group {
 func Founding(witnesses, quorum, mirrors int) *trust.Record {
 	r := &trust.Record{
 		Registry: "registry.example", Epoch: 1, Kind: trust.Founding, Head: checkpoint.EmptyTree(), StateRoot: trust.Hash{1},
-		Pool: entry.Setup{Contacts: []entry.Contact{{Key: Key("registrar").Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
+		Pool: entry.Setup{
+			Contacts:          []entry.Contact{{Key: Key("registrar").Public(), Roles: entry.AllRoles}},
+			TransferThreshold: 1,
+			ManageThreshold:   1,
+		},
 		Config: trust.Config{
 			Rules: rules.Version, LogKey: Key("log-1").Public(), TrusteeQuorum: 3,
 			Witnesses: Group("witness", witnesses, quorum), Mirrors: Group("mirror", mirrors, min(mirrors, mirrors/2+1)),
@@ -93,7 +97,8 @@ func Recovery(e *trust.Epoch, head checkpoint.Tree) *trust.Record {
 	}
 	r := e.Draft(trust.Recovery, head, order, answers)
 	r.Config.LogKey = Key(fmt.Sprintf("log-%d", r.Epoch)).Public()
-	r.Pool, r.StateRoot = e.Record.Pool, trust.Hash{2}
+	r.Pool = e.Record.Pool
+	r.StateRoot = trust.Hash{2}
 	return r
 }
 

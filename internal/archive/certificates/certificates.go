@@ -137,7 +137,8 @@ func Keep(ctx context.Context, dir string, chain func() *trust.Chain, peers func
 				log.Warn("a recovery's certificate is not served: run cadastre certificate publish", "epoch", record.Epoch, "cause", err)
 			}
 		}
-		tried, pause = time.Now(), min(max(2*pause, lookEvery/2), longestPause)
+		tried = time.Now()
+		pause = min(max(2*pause, lookEvery/2), longestPause)
 	}
 }
 

@@ -39,7 +39,9 @@ type frame struct {
 }
 
 func (x *index) add(f frame) {
-	x.places[f.key], x.frames, x.end = f.place, append(x.frames, f), f.offset+int64(f.length)
+	x.places[f.key] = f.place
+	x.frames = append(x.frames, f)
+	x.end = f.offset + int64(f.length)
 }
 
 type place struct {

@@ -76,7 +76,8 @@ type Matcher struct {
 
 // Find returns the position of k.
 func (m *Matcher) Find(k Key) (i int, ok bool) {
-	i, ok = m.next, m.next < len(m.Keys) && m.Keys[m.next] == k
+	i = m.next
+	ok = m.next < len(m.Keys) && m.Keys[m.next] == k
 	if !ok {
 		i, ok = slices.BinarySearchFunc(m.Keys, k, Compare)
 	}
@@ -99,14 +100,16 @@ func (f *Finder) Find(ctx context.Context, keys []Key, found []bool, visit func(
 	f.mu.Lock()
 	queue := slices.Clone(f.order)
 	f.mu.Unlock()
-	answers, windows := make([]Answer, len(f.sources)), slices.Repeat([]time.Duration{firstWindow}, len(f.sources))
+	answers := make([]Answer, len(f.sources))
+	windows := slices.Repeat([]time.Duration{firstWindow}, len(f.sources))
 	for from := 0; len(queue) > 0 && slices.Contains(found, false); {
 		source := queue[0]
 		queue = queue[1:]
 		t := turn{keys: keys[from:], found: found[from:], window: windows[source], last: len(queue) == 0}
 		err := f.ask(ctx, source, &t, visit)
 		if errors.Is(err, errOvertaken) {
-			queue, from = append(queue, source), slices.Index(found, false)
+			queue = append(queue, source)
+			from = slices.Index(found, false)
 			windows[source] = min(2*windows[source], stallTime)
 			continue
 		}

@@ -135,7 +135,8 @@ func (s *Store) append(n uint64, docs []Document) (err error) {
 	repeated := map[Key]bool{}
 	for _, d := range docs {
 		if _, held := x.read(f, d.Key); !held && !repeated[d.Key] && !s.erased[d.Key] {
-			frames, repeated[d.Key] = appendFrame(frames, d), true
+			frames = appendFrame(frames, d)
+			repeated[d.Key] = true
 			added = append(added, frame{d.Key, place{x.end + int64(len(frames)-len(d.Data)), len(d.Data)}})
 		}
 	}

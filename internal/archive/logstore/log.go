@@ -94,7 +94,9 @@ func (l *Log) load() error {
 	} else if err != nil {
 		return err
 	}
-	l.holes, l.sealed, l.tails = holes, uint64(len(chunks)), nil
+	l.holes = holes
+	l.sealed = uint64(len(chunks))
+	l.tails = nil
 	l.upper = merkle.NewPyramid(segment.ChunkLevel, 0, chunks, holes)
 	for _, chunk := range tails {
 		if err := l.loadTail(chunk); err != nil {
@@ -211,7 +213,8 @@ func (l *Log) openEnd() (*tail, error) {
 	if last != nil && !last.full() {
 		return last, nil
 	}
-	chunk, before := size/segment.ChunkSize, l.chunksRoot()
+	chunk := size / segment.ChunkSize
+	before := l.chunksRoot()
 	if err := writeTail(l.dir, chunk, before, nil); err != nil {
 		return nil, err
 	}

@@ -205,7 +205,8 @@ func (l *Log) readTail(first uint64, out [][]byte, buf *segment.Buffer) bool {
 // prove checks entries against the nodes of one level, and replaces each
 // group that fails with a true one from another copy, or else with nils.
 func (v view) prove(level int, first uint64, entries [][]byte) (borrowed int, err error) {
-	width, holes := 1<<level, v.Holes().Within(first, first+uint64(len(entries)))
+	width := 1 << level
+	holes := v.Holes().Within(first, first+uint64(len(entries)))
 	defer holes.Clear(entries, first)
 	want, err := v.Hashes(level, first>>level, len(entries)/width)
 	if err != nil {

@@ -27,13 +27,15 @@ func (l *Log) rehash(top merkle.Subtree) []merkle.Hash {
 	r.Lock()
 	defer r.Unlock()
 	if time.Since(r.since) > rehashPause {
-		r.results, r.since = map[merkle.Subtree][]merkle.Hash{}, time.Now()
+		r.results = map[merkle.Subtree][]merkle.Hash{}
+		r.since = time.Now()
 	}
 	if tiles, ok := r.results[top]; ok {
 		return tiles
 	}
 	r.results[top] = nil
-	dirs, holes := []*segment.Dir{l.segments}, l.Holes()
+	dirs := []*segment.Dir{l.segments}
+	holes := l.Holes()
 	for _, c := range l.directories() {
 		dirs = append(dirs, c.segments)
 	}

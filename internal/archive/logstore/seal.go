@@ -106,7 +106,8 @@ func (l *Log) sealChunks(first, end uint64) error {
 	}
 	l.mu.Lock()
 	done := slices.Clone(l.tails[:end-first])
-	l.tails, l.sealed = slices.Delete(l.tails, 0, len(done)), end
+	l.tails = slices.Delete(l.tails, 0, len(done))
+	l.sealed = end
 	l.mu.Unlock()
 	for _, t := range done {
 		err = errors.Join(err, t.file.Close(), durable.Remove(t.file.Name()))

@@ -91,7 +91,8 @@ func (s Skeleton) Write(dir string) error {
 	if err := removeTails(dir, func(c uint64) bool { return c > chunk }); err != nil {
 		return err
 	}
-	before, entries := s.edge(), slices.Clone(s.Tail)
+	before := s.edge()
+	entries := slices.Clone(s.Tail)
 	s.Holes.Clear(entries, s.tailStart())
 	if err := writeTail(dir, chunk, before.Root(), entries); err != nil {
 		return err
@@ -172,7 +173,8 @@ func parseTree(b []byte) ([]merkle.Hash, merkle.Holes, error) {
 	if !ok {
 		return nil, nil, errVersion
 	}
-	count, b := binary.BigEndian.Uint64(b), b[8:]
+	count := binary.BigEndian.Uint64(b)
+	b = b[8:]
 	if count > min(uint64(len(b)/32), MaxSize/segment.ChunkSize) {
 		return nil, nil, errDamaged
 	}

@@ -129,8 +129,14 @@ func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
 		}
 		skipped++
 		if step > 1 {
-			position, entry := int(binary.BigEndian.Uint16(b)), b[frameLen:]
-			visit(frame{position, offset, entry, crc32.Checksum(entry, castagnoli) == binary.BigEndian.Uint32(b[8:])})
+			position := int(binary.BigEndian.Uint16(b))
+			entry := b[frameLen:]
+			visit(frame{
+				position: position,
+				offset:   offset,
+				entry:    entry,
+				intact:   crc32.Checksum(entry, castagnoli) == binary.BigEndian.Uint32(b[8:]),
+			})
 			next, skipped = position+1, 0
 		}
 		_, _ = r.Discard(step) // Peek has these bytes.

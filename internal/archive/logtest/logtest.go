@@ -35,14 +35,19 @@ func Mixed(seed uint64, count int) [][]byte {
 			entries[i] = random(r.IntN(40))
 			continue
 		case n < 18:
-			c.Op, signers = &entry.Transfer{From: holder, To: entry.HolderID{1, 200 + byte(r.IntN(9))}, Range: someRange(r)}, r.IntN(4)
+			c.Op = &entry.Transfer{From: holder, To: entry.HolderID{1, 200 + byte(r.IntN(9))}, Range: someRange(r)}
+			signers = r.IntN(4)
 		case n < 19:
 			c.Op = &entry.Enrol{Setup: entry.Setup{TransferThreshold: 1, ManageThreshold: 1}}
 		default:
-			c.Op, signers = someRecordOp(r, holder), 1+n/99
+			c.Op = someRecordOp(r, holder)
+			signers = 1 + n/99
 		}
 		for range signers {
-			c.Signatures = append(c.Signatures, entry.Signature{Key: sig.PublicKey{holder[1], byte(r.IntN(2))}, Value: sig.Signature(random(64))})
+			c.Signatures = append(c.Signatures, entry.Signature{
+				Key:   sig.PublicKey{holder[1], byte(r.IntN(2))},
+				Value: sig.Signature(random(64)),
+			})
 		}
 		entries[i] = c.Bytes()
 	}

@@ -70,7 +70,10 @@ type model struct {
 }
 
 // seal expects the next changes to have seen the batch that just ended.
-func (m *model) seal() { m.stamp, m.sinceSeal = entry.Stamp{Seen: m.stamp.Seen + m.sinceSeal}, 0 }
+func (m *model) seal() {
+	m.stamp = entry.Stamp{Seen: m.stamp.Seen + m.sinceSeal}
+	m.sinceSeal = 0
+}
 
 func (m *model) last(word uint32, family number.Family) *uint64 {
 	return &m.recent[(word*3+uint32(family/3))%recentSlots]
@@ -134,7 +137,8 @@ type unpacker struct {
 // unpack returns the total length of the block's entries. It refuses a block whose
 // entries, or whose columns, take more than limit bytes.
 func (u *unpacker) unpack(stored []byte, limit uint64) (int, error) {
-	r, room := codec.NewReader(stored), min(limit, maxDecoded(len(stored)))
+	r := codec.NewReader(stored)
+	room := min(limit, maxDecoded(len(stored)))
 	total := r.Uint()
 	if total > room {
 		return 0, errBlock
@@ -151,7 +155,8 @@ func (u *unpacker) unpack(stored []byte, limit uint64) (int, error) {
 		if length != uint64(len(column)) {
 			const slack = 32 // lets the decompressor take its fast path
 			u.memory = slices.Grow(u.memory, int(length)+slack)
-			at, end := len(u.memory), len(u.memory)+int(length)
+			at := len(u.memory)
+			end := len(u.memory) + int(length)
 			var err error
 			if column, err = z.DecodeAll(column, u.memory[at:at:end+slack]); err != nil {
 				return 0, errBlock

@@ -92,10 +92,14 @@ func (d *blockDecoder) begin(stored, words []byte, limit uint64) (err error) {
 	if d.room, err = d.unpack(stored, limit); err != nil {
 		return err
 	}
-	d.model, d.words, d.forms = model{}, words, d.forms[:0]
+	d.model = model{}
+	d.words = words
+	d.forms = d.forms[:0]
 	d.head = [len(d.head)]byte{byte(entry.TypeChange)}
 	d.kinds, d.kindAt = d.columns[colKind], 0
-	d.text, d.textAt, d.textIsValid = d.columns[colText], 0, false
+	d.text = d.columns[colText]
+	d.textAt = 0
+	d.textIsValid = false
 	d.shapes.Reset(d.columns[colShape])
 	d.other.Reset(d.columns[colOther])
 	d.random.Reset(d.columns[colRandom])

@@ -60,7 +60,8 @@ func (e *blockEncoder) encode(dst []byte, entries [][]byte) []byte {
 	}
 	// A block that compresses too well for a reader to trust is stored plain.
 	for compress := true; ; compress = false {
-		out, unpacked := binary.AppendUvarint(dst, uint64(total)), 0
+		out := binary.AppendUvarint(dst, uint64(total))
+		unpacked := 0
 		for i, column := range e.columns {
 			with := compressorsFor(i, len(column))
 			if !compress {
@@ -119,7 +120,8 @@ func (e *blockEncoder) putForm(op *entry.RecordOp) bool {
 	e.form = codec.AppendBool(append(e.form[:0], byte(op.Action), byte(op.Name.Kind)), op.Addresses != op.Name.Range)
 	count := 0
 	for name, _, rest := op.Fields.Cut(); len(name) > 0; name, _, rest = rest.Cut() {
-		e.form, count = codec.AppendBytes(e.form, name), count+1
+		e.form = codec.AppendBytes(e.form, name)
+		count++
 	}
 	kind, known := e.forms[string(e.form)]
 	if !known {
@@ -182,14 +184,16 @@ func (e *blockEncoder) addOther(c *entry.Change, body []byte) {
 			break
 		}
 		e.putWord(word)
-		rest, holders = rest[len(holder):], holders+1
+		rest = rest[len(holder):]
+		holders++
 	}
 	e.put(colOther, body[1], holders, byte(len(c.Signatures)))
 	e.putBytes(rest)
 	for _, s := range c.Signatures {
 		word, ok := e.words.halves[1][s.Key]
 		if !ok && len(parties) > 0 && e.words.count() < maxWords {
-			word, ok = e.words.pair(parties[0], s.Key), true
+			word = e.words.pair(parties[0], s.Key)
+			ok = true
 		}
 		e.columns[colOther] = codec.AppendBool(e.columns[colOther], ok)
 		if ok {

@@ -41,7 +41,8 @@ func OpenIndex(dir string, n uint64) (index io.Reader, length int, file io.Close
 		return nil, 0, nil, err
 	}
 	head := appendHeader(binary.BigEndian.AppendUint64(nil, uint64(f.info.Size())), n, &f.slots)
-	parts, length := []io.Reader{bytes.NewReader(head)}, len(head)
+	parts := []io.Reader{bytes.NewReader(head)}
+	length = len(head)
 	for _, s := range f.slots {
 		parts = append(parts, io.NewSectionReader(f, int64(s.offset), int64(s.wordCount)*wordLen))
 		length += int(s.wordCount) * wordLen

@@ -70,7 +70,8 @@ func (m *Mender) Add(p *Packed) (damaged, helped bool) {
 	}
 	sameWords := bytes.Equal(p.Words, m.words)
 	if !sameWords && m.mendWords(p.Words) {
-		helped, sameWords = true, bytes.Equal(p.Words, m.words)
+		helped = true
+		sameWords = bytes.Equal(p.Words, m.words)
 	}
 	for block, g := range m.gaps {
 		stored := p.block(block)
@@ -120,7 +121,8 @@ func (m *Mender) findTiles(p *Packed) bool {
 	}
 	for block := range blockCount {
 		if !slices.Equal(m.hashed.ofBlock(block), m.tiles.ofBlock(block)) {
-			m.gaps[block], m.baseDamaged = new(gap), true
+			m.gaps[block] = new(gap)
+			m.baseDamaged = true
 		}
 	}
 	return true

@@ -127,7 +127,8 @@ const maxRestored = blockCount / 4
 // words, as those of mended chunks do: only the words that a chunk uses are mended.
 func (p *Packed) blocksFor(words []byte) ([]byte, bool) {
 	var own, other Buffer
-	b, restored := make([]byte, tableLen, len(p.Blocks)), 0
+	b := make([]byte, tableLen, len(p.Blocks))
+	restored := 0
 	for block := range blockCount {
 		stored := p.block(block)
 		entries := decodeLoosely(&own, stored, p.Words)

@@ -233,7 +233,8 @@ func (d *Dir) Read(first uint64, out [][]byte, buf *Buffer) error {
 		if err != nil && fault == nil {
 			fault = fmt.Errorf("%s: block with entry %d: %w", f.Name(), first, err)
 		}
-		first, out = first+uint64(len(part)), out[len(part):]
+		first += uint64(len(part))
+		out = out[len(part):]
 	}
 	return fault
 }

@@ -60,7 +60,10 @@ func (d *blockDecoder) appendRecord(b []byte, f *form, r *Record) []byte {
 
 	if f.isPlain && d.textIsValid && length <= entry.MaxFieldValue && word != &noWord && r.Range.Family != 0 {
 		r.Stamp.Seen, r.Stamp.Seq = d.stamp.Seen, d.stamp.Seq
-		r.Word, r.FieldsLength, r.Kind, r.Action = place, uint16(length), entry.Kind(f.kind), entry.Code(f.code)
+		r.Word = place
+		r.FieldsLength = uint16(length)
+		r.Kind = entry.Kind(f.kind)
+		r.Action = entry.Code(f.code)
 	}
 	return b[:at+SignedLength]
 }
@@ -134,7 +137,8 @@ func (d *blockDecoder) putFields(b []byte, start int, f *form) (end, length int)
 		}
 		text = text[size+1:]
 	}
-	d.textAt, length = len(d.text)-len(text), at-start-1
+	d.textAt = len(d.text) - len(text)
+	length = at - start - 1
 	if length < 0x80 {
 		b[start] = byte(length)
 		return at, length

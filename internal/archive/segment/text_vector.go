@@ -18,7 +18,8 @@ func skipCommonText(text []byte) []byte {
 	for ; at+32 <= len(text); at += 32 {
 		v := archsimd.LoadUint8x32((*[32]byte)(text[at : at+32])).AsInt8x32()
 		single := v.Greater(lastControl).And(del.Greater(v)).Or(v.Equal(zero)).Or(v.Equal(newline)).ToBits()
-		tail, lead := pastTails.Greater(v).ToBits(), v.Greater(beforeLeads).And(pastLeads.Greater(v)).ToBits()
+		tail := pastTails.Greater(v).ToBits()
+		lead := v.Greater(beforeLeads).And(pastLeads.Greater(v)).ToBits()
 		if ^(single|tail|lead) != 0 || tail != lead<<1|owed {
 			break
 		}

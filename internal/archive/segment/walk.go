@@ -95,7 +95,8 @@ func (d *blockDecoder) fill(run *Run) error {
 	data := slices.Grow(run.Data[:0], multihash.Margin+d.room+spare)[:multihash.Margin]
 	// The signatures come from main memory. In a loop of their own, the misses overlap.
 	const cacheLine = 64
-	signatures, touched := d.random.Rest(), byte(0)
+	signatures := d.random.Rest()
+	var touched byte
 	for at := 0; at < min(len(signatures), RunSize*cacheLine); at += cacheLine {
 		touched += signatures[at]
 	}

@@ -125,7 +125,8 @@ func (w *Writer) AddPacked(chunk uint64, root merkle.Hash, p *Packed) error {
 	}
 	ours := w.enc.words.from(0)
 	shared := min(len(ours), len(p.Words))
-	blocks, fits := p.Blocks, chunk/Chunks == w.n && !w.Holds(chunk) && rootOfTiles(p.Tiles) == root
+	blocks := p.Blocks
+	fits := chunk/Chunks == w.n && !w.Holds(chunk) && rootOfTiles(p.Tiles) == root
 	if fits && !bytes.Equal(ours[:shared], p.Words[:shared]) {
 		blocks, fits = p.blocksFor(slices.Concat(ours, p.Words[shared:]))
 	}

@@ -60,7 +60,12 @@ func (s *search) hintsOrder(home int) []int {
 			continue
 		}
 		src.mu.Lock()
-		all = append(all, candidate{i, int(standing), src.demerits / falseHints, (i - home + len(s.f.sources)) % len(s.f.sources)})
+		all = append(all, candidate{
+			source:   i,
+			standing: int(standing),
+			demerits: src.demerits / falseHints,
+			away:     (i - home + len(s.f.sources)) % len(s.f.sources),
+		})
 		src.mu.Unlock()
 	}
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(a.demerits-b.demerits, a.standing-b.standing, a.away-b.away) })

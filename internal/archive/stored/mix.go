@@ -39,7 +39,9 @@ func (s *search) prove(accepts func(*segment.Packed) bool) (Found, bool) {
 			break
 		}
 		trusting := base == nil && s.f.wary.Load() <= 0
-		whole, damaged, helped := trusting && accepts(&c.Packed), false, false
+		whole := trusting && accepts(&c.Packed)
+		damaged := false
+		helped := false
 		if !whole {
 			damaged, helped = mender.Add(&c.Packed)
 			whole = !trusting && !damaged && accepts(&c.Packed)
@@ -70,7 +72,8 @@ func (s *search) prove(accepts func(*segment.Packed) bool) (Found, bool) {
 		return Found{}, false
 	}
 	if i := slices.Index(found.Doubted, base.source); i >= 0 { // a later copy showed its damage
-		found.Doubted, found.Damaged = slices.Delete(found.Doubted, i, i+1), slices.Insert(found.Damaged, 0, base.source)
+		found.Doubted = slices.Delete(found.Doubted, i, i+1)
+		found.Damaged = slices.Insert(found.Damaged, 0, base.source)
 	}
 	s.learnFromMixture(hurried, helpers)
 	found.Packed = s.mend(mender, base)

@@ -65,7 +65,9 @@ func (s *search) best() int {
 	if helper := s.nextHelper(); helper >= 0 {
 		return helper
 	}
-	best, bestStanding, bestWait := -1, barred, time.Duration(0)
+	best := -1
+	bestStanding := barred
+	var bestWait time.Duration
 	var devices []string
 	for _, i := range s.running {
 		devices = append(devices, s.f.sources[i].device)

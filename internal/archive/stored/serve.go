@@ -74,7 +74,11 @@ func openRange(path string, at, length int64) (*Reply, error) {
 }
 
 // Headers are those of every Reply.
-var Headers = map[string]string{"Content-Type": "application/octet-stream", "X-Content-Type-Options": "nosniff", "Cache-Control": "no-store"}
+var Headers = map[string]string{
+	"Content-Type":           "application/octet-stream",
+	"X-Content-Type-Options": "nosniff",
+	"Cache-Control":          "no-store",
+}
 
 // Handler serves Path from a log's directory.
 func Handler(dir string) http.Handler {

@@ -62,7 +62,13 @@ type Source struct {
 }
 
 func newSource(f files, remote bool) *Source {
-	s := &Source{files: f, remote: remote, window: semaphore.NewWeighted(Parallel), weight: Parallel / diskParallel, latency: 100 * time.Millisecond}
+	s := &Source{
+		files:   f,
+		remote:  remote,
+		window:  semaphore.NewWeighted(Parallel),
+		weight:  Parallel / diskParallel,
+		latency: 100 * time.Millisecond,
+	}
 	if remote {
 		s.weight = Parallel / firstParallel
 	}
@@ -123,10 +129,13 @@ func (s *Source) fault(stalled bool) {
 	defer s.mu.Unlock()
 	if now := time.Now(); now.After(s.restsUntil) {
 		s.rest = min(max(2*s.rest, firstRest), lastRest)
-		s.restsUntil, s.stalled = now.Add(s.rest), false
+		s.restsUntil = now.Add(s.rest)
+		s.stalled = false
 	}
 	if stalled {
-		s.restsUntil, s.stalled, s.weight = time.Now().Add(s.rest), true, Parallel
+		s.restsUntil = time.Now().Add(s.rest)
+		s.stalled = true
+		s.weight = Parallel
 	}
 }
 

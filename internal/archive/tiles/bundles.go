@@ -53,7 +53,8 @@ func cut(log logstore.Source, first uint64, count, limit int) (bundles [][]byte,
 				return nil, err
 			}
 		}
-		bundles, b = append(bundles, slices.Clip(b)), b[len(b):]
+		bundles = append(bundles, slices.Clip(b))
+		b = b[len(b):]
 	}
 	return bundles, nil
 }
@@ -104,7 +105,8 @@ func (c *blockCache) ask(hash merkle.Hash, read func() [][]byte) *block {
 		if len(c.blocks) == keptBlocks {
 			c.blocks = slices.Delete(c.blocks, 0, 1)
 		}
-		i, c.blocks = len(c.blocks), append(c.blocks, &block{hash: hash, bundles: sync.OnceValue(read)})
+		i = len(c.blocks)
+		c.blocks = append(c.blocks, &block{hash: hash, bundles: sync.OnceValue(read)})
 	}
 	b := c.blocks[i]
 	b.asked++

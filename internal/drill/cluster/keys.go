@@ -33,7 +33,8 @@ func (c *Cluster) keyFile(name string) string { return filepath.Join(c.Dir, "key
 
 // NewKey returns the key of this name among the cluster's, making it if need be.
 func (c *Cluster) NewKey(name string) (file string, key *sig.PrivateKey, err error) {
-	file, key = c.keyFile(name), sig.GenerateKey()
+	file = c.keyFile(name)
+	key = sig.GenerateKey()
 	if err = sig.WriteKeyFile(file, key); errors.Is(err, fs.ErrExist) {
 		key, err = sig.ReadKeyFile(file)
 	}

@@ -30,7 +30,14 @@ func (c *Cluster) StartWorkers(ctx context.Context, count, cores int, sources []
 		if err != nil {
 			return nodes, nil, err
 		}
-		n := &Node{Name: name, Role: Worker, URL: "http://" + address, Key: file, Dir: filepath.Join(c.Dir, "data", name), Log: filepath.Join(c.Dir, "logs", name+".log")}
+		n := &Node{
+			Name: name,
+			Role: Worker,
+			URL:  "http://" + address,
+			Key:  file,
+			Dir:  filepath.Join(c.Dir, "data", name),
+			Log:  filepath.Join(c.Dir, "logs", name+".log"),
+		}
 		if err := os.MkdirAll(n.Dir, 0o755); err != nil {
 			return nodes, nil, err
 		}
@@ -44,7 +51,8 @@ func (c *Cluster) StartWorkers(ctx context.Context, count, cores int, sources []
 		if err := c.launch(ctx, n, args); err != nil {
 			return nodes, nil, err
 		}
-		nodes, flags = append(nodes, n), append(flags, "--worker", key.Public().String()+"@"+address)
+		nodes = append(nodes, n)
+		flags = append(flags, "--worker", key.Public().String()+"@"+address)
 	}
 	return nodes, flags, nil
 }

@@ -36,7 +36,9 @@ func (s *story) found() (err error) {
 	if err != nil {
 		return err
 	}
-	s.logKey, s.registrar, s.trustees = all[0], all[1], all[2:5]
+	s.logKey = all[0]
+	s.registrar = all[1]
+	s.trustees = all[2:5]
 	s.result.Trust = c.Trust
 	if s.client, err = client.Open(c.Trust, client.Options{Dir: s.path("client"), Notify: func(n client.Notice) { s.say("The client says: %s", n) }}); err != nil {
 		return err
@@ -55,7 +57,7 @@ func (s *story) cast() error {
 			}
 			for _, h := range page.Holdings {
 				if m, ok := largest[h.Holder]; h.Holder != entry.Pool && (!ok || m.block.Family == family && m.block.Span().Less(h.Range.Span())) {
-					largest[h.Holder] = member{h.Holder, h.Handle, s.key(h.Handle), h.Range}
+					largest[h.Holder] = member{id: h.Holder, handle: h.Handle, key: s.key(h.Handle), block: h.Range}
 				}
 			}
 		}
@@ -122,7 +124,10 @@ func (s *story) work() error {
 	}
 	s.say("The trustees bind first keys for %d holders, who then sign edits to their records.", len(bind.Bindings))
 	details := entry.NewDocument([]byte("Network operations desk, noc@example.net"))
-	contact := &entry.AddContact{Holder: s.victim.id, Contact: entry.Contact{Key: s.key("desk").Public(), Roles: entry.RoleEdit, Details: details.Hash()}}
+	contact := &entry.AddContact{
+		Holder:  s.victim.id,
+		Contact: entry.Contact{Key: s.key("desk").Public(), Roles: entry.RoleEdit, Details: details.Hash()},
+	}
 	_, errContact := s.save(contact, keys(s.victim.key), details)
 	_, errRecord := s.save(assignment(entry.CodeCreateRecord, s.victim, s.kept, "descr", "Head office"), keys(s.key("desk")))
 	enrolled, errEnrol := s.save(enrolment(s.buyer, "Buyer & Sons <b>Networks</b>"), keys(s.buyer.key, s.registrar))

@@ -69,7 +69,10 @@ func (s *story) steal(in *intruder.Intruder) error {
 	s.thief.id = enrolled.ID
 
 	mole := s.key("mole")
-	contact, err := in.Log(&entry.AddContact{Holder: s.victim.id, Contact: entry.Contact{Key: mole.Public(), Roles: entry.AllRoles}}, keys(s.registrar))
+	contact, err := in.Log(&entry.AddContact{
+		Holder:  s.victim.id,
+		Contact: entry.Contact{Key: mole.Public(), Roles: entry.AllRoles},
+	}, keys(s.registrar))
 	if err != nil {
 		return err
 	}

@@ -136,6 +136,8 @@ func (s *story) compareVerdicts() error {
 	}
 	r := &s.result
 	r.Wrong = append(history.CompareVerdicts(s.planted, findings.Verdicts()), history.CompareUnwitnessed(s.unwitnessed, unwitnessed, true)...)
-	r.Quarantined, r.Unwitnessed, r.WrongVerdicts = len(findings.Quarantine), len(unwitnessed), len(r.Wrong)
+	r.Quarantined = len(findings.Quarantine)
+	r.Unwitnessed = len(unwitnessed)
+	r.WrongVerdicts = len(r.Wrong)
 	return nil
 }

@@ -176,7 +176,9 @@ func (r *run) lostRound() (blow, error) {
 		return blow{}, noVictim
 	}
 	followers := r.some(without(c.Replicas, leader), all)
-	wiped, hidden, told := followers[:1], followers[1:2], r.some(c.Witnesses, r.random.IntN(2))
+	wiped := followers[:1]
+	hidden := followers[1:2]
+	told := r.some(c.Witnesses, r.random.IntN(2))
 	mends := []func() error{r.sever(leader, followers[2:])}
 	r.sleep(700 * time.Millisecond)
 	r.network.alter(func() { r.network.muted = leader[0] })
@@ -187,7 +189,8 @@ func (r *run) lostRound() (blow, error) {
 	err := errors.Join(c.Pause(leader...), r.crash(wiped...), os.RemoveAll(wiped[0].Dir), r.starter(wiped...)())
 	r.sleep(2*time.Second + r.upTo(4*time.Second))
 	r.network.alter(func() { r.network.muted = nil }) // Any new round that it shows after waking must last.
-	return blow{fmt.Sprintf("%s paused, %s wiped, %s cut off; shown to [%s]", names(leader), names(wiped), names(hidden), names(told)), func() (err error) {
+	return blow{fmt.Sprintf("%s paused, %s wiped, %s cut off; shown to [%s]",
+		names(leader), names(wiped), names(hidden), names(told)), func() (err error) {
 		for _, i := range r.random.Perm(len(mends)) {
 			err = errors.Join(err, mends[i]())
 			r.sleep(r.upTo(300 * time.Millisecond))

@@ -44,7 +44,8 @@ func damage(do harm) func(*run) (blow, error) {
 		var details []string
 		for _, n := range nodes {
 			// The disk as it is now will be the old one next time.
-			old, next := r.oldDisk(n), r.oldDisk(n)+".next"
+			old := r.oldDisk(n)
+			next := r.oldDisk(n) + ".next"
 			if err := os.CopyFS(next, os.DirFS(n.Dir)); err != nil {
 				return blow{}, err
 			}
@@ -170,7 +171,8 @@ func filesByAge(dir string) (paths []string, _ error) {
 		}
 		info, err := d.Info()
 		if err == nil && info.Size() > 0 {
-			paths, written[path] = append(paths, path), info.ModTime()
+			paths = append(paths, path)
+			written[path] = info.ModTime()
 		}
 		return err
 	})

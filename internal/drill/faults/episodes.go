@@ -22,7 +22,9 @@ func (r *run) episodes(deck []kind) error {
 	if r.UpgradeFrom != "" {
 		err = r.upgrade()
 	}
-	end, deals, goneFor := time.Now().Add(r.Duration), 0, 0
+	end := time.Now().Add(r.Duration)
+	deals := 0
+	goneFor := 0
 	for err == nil && (time.Now().Before(end) || len(r.Kinds) > 0 && (deals == 0 || deals == 1 && len(hand) > 0)) {
 		if len(hand) == 0 {
 			hand, deals = slices.Clone(deck), deals+1

@@ -97,7 +97,9 @@ func Run(ctx context.Context, o Options) (report *promises.Report, err error) {
 	}
 	r.network = newNetwork(r.recorder)
 	defer r.network.close()
-	o.Cluster.Link, o.Cluster.Prepare, o.Cluster.Detach = r.network.link, r.prepare, false
+	o.Cluster.Link = r.network.link
+	o.Cluster.Prepare = r.prepare
+	o.Cluster.Detach = false
 	if r.cluster, err = cluster.Up(ctx, o.Cluster); err != nil {
 		return nil, errors.Join(err, r.network.err())
 	}
@@ -161,7 +163,13 @@ func (r *run) drill(deck []kind) (*promises.Report, error) {
 	config := trusted.Current().Config
 	r.suspects = slices.Concat(r.some(c.Witnesses, config.Witnesses.Liars()), r.some(c.Mirrors, config.Mirrors.Quorum-1))
 	var err error
-	r.load, err = traffic.Start(r.ctx, traffic.Options{Chain: trusted, Registrars: registrars, Dir: r.scratch, Seed: r.Seed, Rate: r.Rate}, r.recorder)
+	r.load, err = traffic.Start(r.ctx, traffic.Options{
+		Chain:      trusted,
+		Registrars: registrars,
+		Dir:        r.scratch,
+		Seed:       r.Seed,
+		Rate:       r.Rate,
+	}, r.recorder)
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,8 @@ func (r *run) newFork() (*fork, error) {
 		}
 		f.cosigners = append(f.cosigners, checkpoint.NewSigner(n.Name, keys[0]))
 	}
-	thief, b := entry.ImportedHolder("THIEF"), state.NewBuilder()
+	thief := entry.ImportedHolder("THIEF")
+	b := state.NewBuilder()
 	b.PutHolder(thief, rules.Holder{})
 	b.PutHolding(rules.Holding{Range: number.IPv6.All(), Holder: thief})
 	f.state, err = b.Build()
@@ -65,7 +66,8 @@ func (f *fork) grow(honest honestly) (*branch, error) {
 		return nil, errors.New("the replica has no head")
 	}
 	// The true tree's complete subtrees, smallest first, prove the next leaf.
-	size, edge := base.Checkpoint.Size, append([]tlog.Hash{tlog.RecordHash(base.Seal)}, base.SealProof...)
+	size := base.Checkpoint.Size
+	edge := append([]tlog.Hash{tlog.RecordHash(base.Seal)}, base.SealProof...)
 	for range bits.TrailingZeros64(size) {
 		edge = append([]tlog.Hash{tlog.NodeHash(edge[1], edge[0])}, edge[2:]...)
 	}

@@ -62,7 +62,11 @@ func okJSON(value any) *relay.Reply {
 }
 
 func get(path string, query url.Values) *relay.Call {
-	return &relay.Call{Request: &http.Request{Method: http.MethodGet, URL: &url.URL{Path: path, RawQuery: query.Encode()}, Header: http.Header{}}}
+	return &relay.Call{Request: &http.Request{
+		Method: http.MethodGet,
+		URL:    &url.URL{Path: path, RawQuery: query.Encode()},
+		Header: http.Header{},
+	}}
 }
 
 func getJSON(honest honestly, path string, value any) error {

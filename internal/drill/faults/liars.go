@@ -63,7 +63,8 @@ func (r *run) standIn(next func() quirk) (blow, error) {
 		if err != nil {
 			return blow{}, errors.Join(err, lift())
 		}
-		stops, details = append(stops, stop), append(details, n.Name+" "+cmp.Or(string(q.lie), q.clock.String()))
+		stops = append(stops, stop)
+		details = append(details, n.Name+" "+cmp.Or(string(q.lie), q.clock.String()))
 		if q.lie != "" && !slices.Contains(r.liars, n.Name) {
 			r.liars = append(r.liars, n.Name)
 		}
@@ -84,7 +85,13 @@ func (r *run) serveAs(n *cluster.Node, q quirk) (stop func() error, _ error) {
 	}
 	handler := w.Handler()
 	if q.lie != "" {
-		handler, err = liar.Handler(w, liar.Config{Mode: q.lie, Key: keys[0], LogKey: q.logKey, Delay: r.upTo(3 * time.Second), Seed: r.Seed})
+		handler, err = liar.Handler(w, liar.Config{
+			Mode:   q.lie,
+			Key:    keys[0],
+			LogKey: q.logKey,
+			Delay:  r.upTo(3 * time.Second),
+			Seed:   r.Seed,
+		})
 	}
 	if err != nil {
 		return nil, errors.Join(err, w.Close())

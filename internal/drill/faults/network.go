@@ -174,7 +174,8 @@ func (n *network) join(p *pipe) {
 
 // pump returns what it has read and a reset has kept it from passing on.
 func (n *network) pump(p *pipe, w way, from, to net.Conn) []byte {
-	buffer, wire := make([]byte, 32<<10), longWire{to: to}
+	buffer := make([]byte, 32<<10)
+	wire := longWire{to: to}
 	defer wire.flush()
 	for {
 		size, err := from.Read(buffer)

@@ -86,7 +86,9 @@ func (r *run) confirmOpenRound(kept uint64) error {
 	}
 	caller := cosign.NewClient(nil)
 	defer caller.Close()
-	witnesses, within, beyond := chain.Current().Config.Witnesses, 0, 0
+	witnesses := chain.Current().Config.Witnesses
+	within := 0
+	beyond := 0
 	for _, witness := range witnesses.Members {
 		if slices.Contains(r.liars, witness.Name) {
 			continue

@@ -55,7 +55,8 @@ func (r *run) intrudeAndRecover(attempts func(dir string, args []string) (began 
 		return blow{}, err
 	}
 	// Not among the scratch files: replicas keep the seed.
-	dir, tampered := filepath.Join(c.Dir, "recovery."+name), filepath.Join(r.scratch, "tampered."+name)
+	dir := filepath.Join(c.Dir, "recovery."+name)
+	tampered := filepath.Join(r.scratch, "tampered."+name)
 	epoch, err := r.intrude(tampered)
 	if err == nil {
 		err = r.heal()

@@ -69,7 +69,8 @@ func (n *network) reset(onlyToLeader bool, late <-chan struct{}) {
 // keepResetting resets connections until stop is called. Of the bytes that are
 // swallowed, some arrive within a second, and the rest when last is closed.
 func (r *run) keepResetting(last <-chan struct{}) (stop func()) {
-	random, stopped := rand.New(rand.NewPCG(r.random.Uint64(), 0)), make(chan struct{})
+	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
+	stopped := make(chan struct{})
 	upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
 	var wg sync.WaitGroup
 	wg.Go(func() {

@@ -129,7 +129,8 @@ func (r *run) upkeepArguments(name string, change ...string) ([]string, error) {
 
 // interrupt restarts the leader while a command runs, and may kill the command too.
 func (r *run) interrupt(args []string) (done bool, _ error) {
-	leader, limit := r.leader(), []time.Duration{r.upTo(400 * time.Millisecond), 20 * time.Second}[r.random.IntN(2)]
+	leader := r.leader()
+	limit := []time.Duration{r.upTo(400 * time.Millisecond), 20 * time.Second}[r.random.IntN(2)]
 	ended := make(chan error)
 	go func() { ended <- r.cadastre(limit, args...) }()
 	r.sleep(r.upTo(300 * time.Millisecond))

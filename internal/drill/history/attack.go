@@ -48,14 +48,26 @@ func attacks() []attack {
 		{name: "no-good-copy", about: "every copy is damaged somewhere else", script: withJunk, tamper: damageAll},
 		{name: StolenKeys, about: "valid signatures by stolen keys, a ruling, and a second intrusion", script: stolenKeys},
 		{name: LyingWitnesses, about: "9 witnesses lie, and a few honest ones saw the tail"},
-		{name: "one-holder", about: "slow: all traffic on one block of one holder", shape: func(*random) shape { return shape{oneHolder: true} }},
+		{name: "one-holder", about: "slow: all traffic on one block of one holder", shape: func(*random) shape {
+			return shape{oneHolder: true}
+		}},
 		{name: "one-record", about: "slow: every edit on one record", shape: func(*random) shape { return shape{oneRecord: true} }},
-		{name: "short-lived-keys", about: "slow: a key is replaced after 8 to 16 changes", shape: func(r *random) shape { return shape{keyLife: r.between(8, 16)} }},
+		{name: "short-lived-keys", about: "slow: a key is replaced after 8 to 16 changes", shape: func(r *random) shape {
+			return shape{keyLife: r.between(8, 16)}
+		}},
 		{name: "long-chains", about: "slow: 2% of the changes each depend on the one before", script: longChains},
-		{name: "bad-signatures-thin", about: "slow: 0.3% bad signatures, one at a time", shape: func(*random) shape { return shape{bunch: 1} }},
-		{name: "bad-signatures-bunched", about: "slow: 0.3% bad signatures, 50 to 500 in a row", shape: func(r *random) shape { return shape{bunch: r.between(50, 500)} }},
-		{name: "imported", about: "slow: a large imported registry, edited one change a batch", shape: func(*random) shape { return shape{imported: true} }},
-		{name: "resale", about: "slow: a tenth of the changes are sales, and a tenth key changes", shape: func(*random) shape { return shape{resale: true} }},
+		{name: "bad-signatures-thin", about: "slow: 0.3% bad signatures, one at a time", shape: func(*random) shape {
+			return shape{bunch: 1}
+		}},
+		{name: "bad-signatures-bunched", about: "slow: 0.3% bad signatures, 50 to 500 in a row", shape: func(r *random) shape {
+			return shape{bunch: r.between(50, 500)}
+		}},
+		{name: "imported", about: "slow: a large imported registry, edited one change a batch", shape: func(*random) shape {
+			return shape{imported: true}
+		}},
+		{name: "resale", about: "slow: a tenth of the changes are sales, and a tenth key changes", shape: func(*random) shape {
+			return shape{resale: true}
+		}},
 		{name: SecondRecovery, about: "slow: a second recovery, after one with a dependent verdict in 150 changes", script: shorterChains},
 		{name: everyChunkDamaged, about: "slow: no copy has any chunk whole", tamper: damageEveryChunk},
 	}

@@ -53,7 +53,8 @@ func takeCensus(s *scout) Census {
 		}
 	}
 	slices.Sort(byHolder)
-	c.MedianRecords, c.LargestBlock = byHolder[len(byHolder)/2], slices.Max(byBlock)-1
+	c.MedianRecords = byHolder[len(byHolder)/2]
+	c.LargestBlock = slices.Max(byBlock) - 1
 	for _, records := range byHolder[len(byHolder)-max(len(byHolder)/100, 1):] {
 		c.TopPercentShare += float64(records) / float64(c.Records)
 	}

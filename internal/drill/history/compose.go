@@ -29,7 +29,8 @@ func (c *composer) compose(m *move) {
 	c.signers, c.documents = c.signers[:0], c.documents[:0]
 	change := entry.Change{Context: c.context, Stamp: c.stamp(m.at)}
 	if m.kind <= moveSpoiled {
-		c.record.Holder, c.record.Name = c.members[m.holder].id, c.layout.name(c.layout.places[m.subject])
+		c.record.Holder = c.members[m.holder].id
+		c.record.Name = c.layout.name(c.layout.places[m.subject])
 		change.Op = c.recordOp(m.kind, m.at, m.fields)
 		c.signers = append(c.signers, c.keyring.key(m.key))
 	} else {
@@ -93,7 +94,12 @@ func (c *composer) upperOp(m *move) entry.Op {
 		c.signers = append(c.signers[:0], c.trustees[:]...)
 		return &entry.BindKeys{Bindings: []entry.Binding{{Holder: h.id, Key: owner.Public}, {Holder: h.id, Key: c.keyring.key(h.staff).Public}}}
 	case moveAllocate, moveTransfer:
-		op := &entry.Transfer{To: c.members[m.buyer].id, Range: c.layout.blocks[m.subject].Range, KeepAssignments: m.flag, Expires: c.expiry(m.at)}
+		op := &entry.Transfer{
+			To:              c.members[m.buyer].id,
+			Range:           c.layout.blocks[m.subject].Range,
+			KeepAssignments: m.flag,
+			Expires:         c.expiry(m.at),
+		}
 		op.From = h.id
 		if m.kind == moveAllocate {
 			op.From, c.signers = entry.Pool, c.signers[:0]

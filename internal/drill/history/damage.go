@@ -137,7 +137,8 @@ var breakages = []breakage{
 	},
 	func(r *random, file, _ []byte) []byte { // two pieces swapped
 		n := min(4096, len(file)/4)
-		a, b := file[r.below(len(file)/2-n+1):][:n], file[len(file)/2+r.below(len(file)/2-n+1):][:n]
+		a := file[r.below(len(file)/2-n+1):][:n]
+		b := file[len(file)/2+r.below(len(file)/2-n+1):][:n]
 		kept := slices.Clone(a)
 		copy(a, b)
 		copy(b, kept)

@@ -57,7 +57,8 @@ func (d Dir) prepare(bytes uint64) error {
 		return err
 	}
 	if free, err := machine.FreeDisk(string(d)); err == nil && free < bytes {
-		return fmt.Errorf("this history needs about %.1f GB, and %s has %.1f GB free: make room or ask for fewer changes", float64(bytes)/1e9, d, float64(free)/1e9)
+		return fmt.Errorf("this history needs about %.1f GB, and %s has %.1f GB free: make room or ask for fewer changes",
+			float64(bytes)/1e9, d, float64(free)/1e9)
 	}
 	return os.WriteFile(d.path(marker), nil, 0o644)
 }

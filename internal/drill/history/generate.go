@@ -105,8 +105,10 @@ func (s *scene) writePart(ctx context.Context, part Part) (*summary, error) {
 		return nil, err
 	}
 	first, end := part.entries(s.end.size)
-	workers, sum := s.workers(), &summary{Options: s.Options, Part: part}
-	slices, witnessed := cutSlices(first, end, workers), s.retainedSizes()
+	workers := s.workers()
+	sum := &summary{Options: s.Options, Part: part}
+	slices := cutSlices(first, end, workers)
+	witnessed := s.retainedSizes()
 	meter := s.log.Meter("writing the log", end-first)
 	defer meter.Stop()
 
@@ -153,7 +155,8 @@ func (s *scene) writeTrueState(scout *scout) error {
 // assemble gives the true archive its tree, from the summaries of all the parts in order.
 func (s *scene) assemble(parts []*summary) error {
 	seed := archive.Seed{Records: [][]byte{s.chain.Current().Record.Marshal()}}
-	s.nodes, s.expected.Census = nodes{}, parts[len(parts)-1].Census
+	s.nodes = nodes{}
+	s.expected.Census = parts[len(parts)-1].Census
 	var last *written
 	for _, part := range parts {
 		for _, next := range part.Slices {
@@ -161,7 +164,8 @@ func (s *scene) assemble(parts []*summary) error {
 				return fmt.Errorf("the state restored at entry %d is not the one that the entries before it lead to: the generator is at fault",
 					len(seed.Chunks)*segment.ChunkSize)
 			}
-			seed.Chunks, last = append(seed.Chunks, next.Chunks...), next
+			seed.Chunks = append(seed.Chunks, next.Chunks...)
+			last = next
 			s.expected.addVerdicts(next.Spoiled)
 			maps.Copy(s.nodes, next.Nodes)
 		}

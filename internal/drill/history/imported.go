@@ -52,6 +52,7 @@ func (p *planner) adoptImport() {
 
 // bind gives the next imported holder its keys.
 func (p *planner) bind(m *move) {
-	m.kind, m.holder = moveBind, int32(len(p.dossiers))
+	m.kind = moveBind
+	m.holder = int32(len(p.dossiers))
 	p.dossiers = append(p.dossiers, dossier{enrolment: *m})
 }

@@ -47,7 +47,8 @@ var (
 // 83%, and the median holder gets 2.
 func quotas(holders, places int) []int {
 	q := make([]int, holders)
-	top, middle := max(holders/100, 1), holders*45/100
+	top := max(holders/100, 1)
+	middle := holders * 45 / 100
 	left := places
 	for rank := range q {
 		switch {
@@ -90,10 +91,12 @@ func newLayout(seed uint64, holders, records int, shape shape) *layout {
 			quota = 1
 		}
 		for first := true; quota > 0; first = false {
-			count, family := blockSize(&r, quota), number.IPv4
+			count := blockSize(&r, quota)
+			family := number.IPv4
 			switch {
 			case holder == 0 && shape.oneHolder:
-				count, family = max(places-holders+1, 2), number.IPv6
+				count = max(places-holders+1, 2)
+				family = number.IPv6
 			case holder == 0 && first:
 				count = min(quota, largestBlock+largestBlock/(spareShare-1))
 			case count == 1 && r.oneIn(2):
@@ -121,7 +124,7 @@ func (l *layout) addBlock(r number.Range, holder, count int) {
 	for position := range count {
 		l.places = append(l.places, place{int32(len(l.blocks)), int32(position)})
 	}
-	l.blocks = append(l.blocks, block{r, int32(holder), int32(len(l.places) - count), int32(count)})
+	l.blocks = append(l.blocks, block{Range: r, home: int32(holder), first: int32(len(l.places) - count), count: int32(count)})
 }
 
 // orderByAppearance shuffles the places, but for a block's own record coming
@@ -138,7 +141,8 @@ func (l *layout) orderByAppearance(r *random) {
 	for i := range l.places {
 		old := l.places[i].block
 		if b := l.blocks[old]; renumbered[old] == 0 {
-			own, here := &l.byBlock[b.first], &l.byBlock[b.first+l.places[i].position]
+			own := &l.byBlock[b.first]
+			here := &l.byBlock[b.first+l.places[i].position]
 			l.places[i], l.places[*own] = l.places[*own], l.places[i]
 			*own, *here = *here, *own
 			if _, ok := holders[b.home]; !ok {
@@ -172,7 +176,8 @@ func (l *layout) name(p place) entry.Name {
 	if p.position == 0 {
 		return entry.Name{Kind: entry.KindHolding, Range: b.Range}
 	}
-	cell, level := uint64(p.position), 4*min(bits.TrailingZeros32(uint32(p.position))/4, 2)
+	cell := uint64(p.position)
+	level := 4 * min(bits.TrailingZeros32(uint32(p.position))/4, 2)
 	variety := random(uint64(p.block)<<32 | cell)
 	if b.Family == number.IPv6 {
 		length := 64 - ipv6CellBits - level

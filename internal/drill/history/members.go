@@ -30,7 +30,8 @@ func (p *planner) contact(m *move) {
 	if p.shape.oneHolder {
 		m.holder = p.owners[p.slots[p.dice.below(len(p.slots))].block]
 	}
-	m.key, m.flag = p.members[m.holder].staff, p.dice.oneIn(2)
+	m.key = p.members[m.holder].staff
+	m.flag = p.dice.oneIn(2)
 	switch roll := p.dice.below(100); {
 	case roll < 30 || p.shape.resale:
 		p.rotate(m, m.holder)
@@ -51,12 +52,19 @@ func (p *planner) rotate(m *move, holder int32) {
 	h, d := &p.members[holder], &p.dossiers[holder]
 	m.holder = holder
 	if h.leaving != 0 {
-		m.kind, m.key, h.leaving = moveRemoveContact, h.leaving, 0
-		d.leaving, p.removals = contactMoves{}, append(p.removals, removal{m.at, holder, m.key})
+		m.kind = moveRemoveContact
+		m.key = h.leaving
+		h.leaving = 0
+		d.leaving = contactMoves{}
+		p.removals = append(p.removals, removal{m.at, holder, m.key})
 		return
 	}
-	m.kind, m.key, h.leaving, h.staff = moveAddContact, p.keys, h.staff, p.keys
-	d.leaving, d.staff = d.staff, contactMoves{added: *m}
+	m.kind = moveAddContact
+	m.key = p.keys
+	h.leaving = h.staff
+	h.staff = p.keys
+	d.leaving = d.staff
+	d.staff = contactMoves{added: *m}
 	p.keys++
 }
 
@@ -83,7 +91,11 @@ func (p *planner) trade(m *move) {
 	if p.owners[block] == b.home {
 		p.lent = append(p.lent, block)
 	}
-	m.kind, m.subject, m.holder, m.buyer, m.flag = moveTransfer, block, p.owners[block], buyer, !p.dice.oneIn(16)
+	m.kind = moveTransfer
+	m.subject = block
+	m.holder = p.owners[block]
+	m.buyer = buyer
+	m.flag = !p.dice.oneIn(16)
 	p.owners[block], p.deeds[block] = buyer, *m
 	places := p.layout.placesOf(block)
 	p.drop(places[0], &p.unlisted)

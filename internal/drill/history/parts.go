@@ -91,7 +91,8 @@ func readSummaries(dir Dir) (parts []*summary, err error) {
 		}
 		parts = append(parts, sum)
 		if sum.Options != parts[0].Options || sum.Part != (Part{n, parts[0].Part.Of}) {
-			return nil, fmt.Errorf("%s is not part %d of the same history as %s: give every part the same flags", dir.summary(n), n, filepath.Base(dir.summary(1)))
+			return nil, fmt.Errorf("%s is not part %d of the same history as %s: give every part the same flags",
+				dir.summary(n), n, filepath.Base(dir.summary(1)))
 		}
 	}
 	return parts, nil

@@ -61,9 +61,15 @@ func newPlanner(w *world) *planner {
 
 func (p *planner) clone() *planner {
 	c := *p
-	c.slots, c.vacant, c.unlisted = slices.Clone(p.slots), slices.Clone(p.vacant), slices.Clone(p.unlisted)
-	c.members, c.owners, c.lent = slices.Clone(p.members), slices.Clone(p.owners), slices.Clone(p.lent)
-	c.dossiers, c.deeds, c.removals = slices.Clone(p.dossiers), slices.Clone(p.deeds), slices.Clip(p.removals)
+	c.slots = slices.Clone(p.slots)
+	c.vacant = slices.Clone(p.vacant)
+	c.unlisted = slices.Clone(p.unlisted)
+	c.members = slices.Clone(p.members)
+	c.owners = slices.Clone(p.owners)
+	c.lent = slices.Clone(p.lent)
+	c.dossiers = slices.Clone(p.dossiers)
+	c.deeds = slices.Clone(p.deeds)
+	c.removals = slices.Clip(p.removals)
 	return &c
 }
 
@@ -110,7 +116,9 @@ func (p *planner) grow(m *move) {
 		p.dossiers = append(p.dossiers, dossier{enrolment: *m})
 		p.keys += 2
 	case int(next.block) == len(p.owners):
-		m.kind, m.subject, m.buyer = moveAllocate, next.block, home
+		m.kind = moveAllocate
+		m.subject = next.block
+		m.buyer = home
 		p.owners, p.deeds = append(p.owners, home), append(p.deeds, *m)
 	default:
 		p.slots = append(p.slots, slot{block: next.block})
@@ -132,7 +140,8 @@ func (p *planner) write(m *move, kind moveKind, n int32) *slot {
 
 func (p *planner) create(m *move, n int32) {
 	s := p.write(m, moveCreate, n)
-	m.fields, *s = createdFields, slot{floor: m.at, signer: m.key, block: s.block}
+	m.fields = createdFields
+	*s = slot{floor: m.at, signer: m.key, block: s.block}
 }
 
 func (p *planner) edit(m *move) {

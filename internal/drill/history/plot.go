@@ -84,7 +84,9 @@ func newPlot(w *world, script func(*plot)) (*plot, error) {
 
 // place gives the next step its moment. The tail is batches of one change.
 func (p *plot) place() *step {
-	s, w, n := new(step), p.windows[p.act], p.counts[p.act]
+	s := new(step)
+	w := p.windows[p.act]
+	n := p.counts[p.act]
 	p.counts[p.act]++
 	switch {
 	case p.act == actTail:
@@ -113,7 +115,8 @@ func (p *plot) sign(s *step, op entry.Op, keys []*fastsign.Key) *step {
 			distinct, s.act.Signers = append(distinct, key), append(s.act.Signers, key.Public)
 		}
 	}
-	s.bytes, s.pretend = appendSigned(body, p.signer, s.act.ID, distinct), s.act
+	s.bytes = appendSigned(body, p.signer, s.act.ID, distinct)
+	s.pretend = s.act
 	return s
 }
 
@@ -130,7 +133,10 @@ func (p *plot) again(old *step) *step {
 	act.Index = s.at.index()
 	pretend := act
 	pretend.Stamp = p.stamp(s.at)
-	s.bytes, s.documents, s.act, s.pretend = old.bytes, old.documents, &act, &pretend
+	s.bytes = old.bytes
+	s.documents = old.documents
+	s.act = &act
+	s.pretend = &pretend
 	if _, ok := act.Op.(*entry.RecordOp); ok && act.Index-act.Stamp.Seen > rules.Window {
 		return s.is(verdict.Superseded, rules.Expired)
 	}

@@ -19,7 +19,8 @@ import (
 // rewriteAndDamage damages one chunk of the first source, if the log has a whole one,
 // and rewrites a backup.
 func rewriteAndDamage(ctx context.Context, s *scene) error {
-	chunks, source := int(s.end.size/segment.ChunkSize), &s.expected.Sources[0]
+	chunks := int(s.end.size / segment.ChunkSize)
+	source := &s.expected.Sources[0]
 	if target := uint64(s.dice.below(chunks)); chunks > 0 && s.holdsSegment(target*segment.ChunkSize) {
 		err := damageQuietly(archive.LogDir(s.dir.Copy(source.Name)), target, func(chunk uint64, entries [][]byte) {
 			if chunk == target {

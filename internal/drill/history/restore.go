@@ -111,7 +111,8 @@ type restorer struct {
 
 // rebuild leaves in r.sofar the record that s describes.
 func (r *restorer) rebuild(s *slot) error {
-	r.sofar, r.act.Signers = r.sofar[:0], append(r.act.Signers[:0], r.keyring.key(s.signer).Public)
+	r.sofar = r.sofar[:0]
+	r.act.Signers = append(r.act.Signers[:0], r.keyring.key(s.signer).Public)
 	if s.signer == 0 {
 		return r.redo(moveDelete, s.floor, 0)
 	}

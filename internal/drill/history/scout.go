@@ -38,7 +38,8 @@ type scout struct {
 // scout has reached its slice, so many segments come in rounds, of which the first are
 // short. For a few, restoring the state more often would cost more than the wait.
 func cutSlices(first, end uint64, workers int) []*slice {
-	segments, rounds := segmentsIn(end-first), []uint64{100}
+	segments := segmentsIn(end - first)
+	rounds := []uint64{100}
 	if workers > 2 && segments > 9*uint64(workers) {
 		rounds = []uint64{12, 55, 100}
 	}

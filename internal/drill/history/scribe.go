@@ -132,7 +132,8 @@ func (s *scribe) writeChange() error {
 	s.next(&m)
 	if m.kind == movePlot {
 		st := s.plot.steps[m.subject]
-		s.arena, s.pack = append(s.arena, st.bytes...), appendDocuments(s.pack, m.at, st.documents)
+		s.arena = append(s.arena, st.bytes...)
+		s.pack = appendDocuments(s.pack, m.at, st.documents)
 		return st.corrupt(s.txn)
 	}
 	s.compose(&m)
@@ -150,7 +151,12 @@ func (s *scribe) writeChange() error {
 		prune(s.txn, m.at)
 	}
 	if m.kind == moveSpoiled {
-		s.out.Spoiled = append(s.out.Spoiled, verdict.Verdict{Index: s.act.Index, ID: s.act.ID, Class: verdict.Unauthorized, Fault: rules.Unsigned})
+		s.out.Spoiled = append(s.out.Spoiled, verdict.Verdict{
+			Index: s.act.Index,
+			ID:    s.act.ID,
+			Class: verdict.Unauthorized,
+			Fault: rules.Unsigned,
+		})
 		return nil
 	}
 	rec, outcome := s.editor.Write(&s.permit, &s.act, &s.record, s.txn.Record(s.record.Name))

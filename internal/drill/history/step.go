@@ -33,7 +33,8 @@ func (s *step) is(class verdict.Class, fault rules.Fault, reliedOn ...*step) *st
 		s.verdict.ID = s.act.ID
 	}
 	for _, cause := range reliedOn {
-		s.verdict.ReliedOn, s.ruled = append(s.verdict.ReliedOn, cause.at.index()), s.ruled || cause.ruled
+		s.verdict.ReliedOn = append(s.verdict.ReliedOn, cause.at.index())
+		s.ruled = s.ruled || cause.ruled
 	}
 	slices.Sort(s.verdict.ReliedOn)
 	return s

@@ -40,7 +40,8 @@ func stolenRegistrarKey(t *theft) func() {
 // to sell. What that key signed earlier stands, as does the other key's work.
 func stolenHolderKey(t *theft) func() {
 	holder := t.member(fmt.Sprintf("ROBBED-%d", len(t.steps)))
-	robbed, r := holder.with(t.newKey()), t.spare.take(0)
+	robbed := holder.with(t.newKey())
+	r := t.spare.take(0)
 	kept, sold := halves(r)
 	t.addContact(holder, robbed.key)
 	t.sell(t.pool(), holder, r)

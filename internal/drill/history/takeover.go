@@ -157,10 +157,14 @@ func forgedReturn(t *theft) func() {
 
 // oldChanges logs again an edit, a sale and a contact that were each undone.
 func oldChanges(t *theft) func() {
-	r, sold, former := t.estate.take(0), t.estate.take(0), t.newKey()
+	r := t.estate.take(0)
+	sold := t.estate.take(0)
+	former := t.newKey()
 	buyer, next := t.twoBuyers()
 	t.create(t.victim, r)
-	edit, sale, contact := t.edit(t.victim, r, "descr"), t.sell(t.victim, buyer, sold), t.addContact(t.victim, former)
+	edit := t.edit(t.victim, r, "descr")
+	sale := t.sell(t.victim, buyer, sold)
+	contact := t.addContact(t.victim, former)
 	t.edit(t.victim, r, "descr")
 	t.sell(buyer, t.victim, sold)
 	t.removeContact(t.victim, former)

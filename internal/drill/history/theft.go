@@ -137,7 +137,8 @@ func (t *theft) twoBuyers() (actor, actor) {
 // plainTheft steals one parcel. Some have an assignment, which the theft drops
 // or the thief edits.
 func plainTheft(t *theft) func() {
-	r, assigned := t.estate.take(0), t.dice.oneIn(8)
+	r := t.estate.take(0)
+	assigned := t.dice.oneIn(8)
 	if assigned {
 		t.create(t.victim, r)
 	}

@@ -41,7 +41,14 @@ func (p *plot) sell(from, to actor, r number.Range) *step {
 
 func (p *plot) transfer(from, to actor, r number.Range, keep bool, approver *fastsign.Key) *step {
 	s := p.place()
-	op := &entry.Transfer{From: from.id, To: to.id, Range: r, KeepAssignments: keep, Expires: p.expiry(s.at), Evidence: []entry.Hash{p.attach(s)}}
+	op := &entry.Transfer{
+		From:            from.id,
+		To:              to.id,
+		Range:           r,
+		KeepAssignments: keep,
+		Expires:         p.expiry(s.at),
+		Evidence:        []entry.Hash{p.attach(s)},
+	}
 	return p.sign(s, op, []*fastsign.Key{from.key, to.key, approver})
 }
 

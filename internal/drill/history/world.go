@@ -111,9 +111,11 @@ func newWorld(o Options) (*world, error) {
 	}
 	dice := newRandom(o.Seed, streamShape, 0)
 	w := &world{Options: o, attack: attack, shape: attack.shape(&dice)}
-	w.words, w.keyring = newVocabulary(o.Seed), newKeyring(o.Seed, 2*o.Changes)
+	w.words = newVocabulary(o.Seed)
+	w.keyring = newKeyring(o.Seed, 2*o.Changes)
 	changes := int(o.Changes)
-	holders, records := min(max(1000, changes/20_000), changes/50), changes*o.RecordFactor/150
+	holders := min(max(1000, changes/20_000), changes/50)
+	records := changes * o.RecordFactor / 150
 	if w.shape.imported {
 		records = changes / 15
 	}
@@ -195,7 +197,8 @@ func (w *world) found() error {
 			return fmt.Errorf("the generator's import chunk %d is %s", i, fault)
 		}
 	}
-	w.founded, w.context = txn.Commit(), record.Context()
+	w.founded = txn.Commit()
+	w.context = record.Context()
 	record.StateRoot = w.founded.Root()
 	w.founding = slices.Concat(w.approve(record), imports, [][]byte{entry.Seal(record.StateRoot)})
 	w.chain, err = trust.NewChain(record)

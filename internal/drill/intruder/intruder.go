@@ -108,7 +108,8 @@ func (in *Intruder) sign(op entry.Op, keys []*sig.PrivateKey) *entry.Change {
 // AddMole logs a new contact with every role, and writes it into the state. Unlike
 // Log, it works on a holder that has no contact, as an imported one may not.
 func (in *Intruder) AddMole(holder entry.HolderID, mole sig.PublicKey, keys []*sig.PrivateKey) Planted {
-	index, c := in.Size(), in.sign(&entry.AddContact{Holder: holder, Contact: entry.Contact{Key: mole, Roles: entry.AllRoles}}, keys)
+	index := in.Size()
+	c := in.sign(&entry.AddContact{Holder: holder, Contact: entry.Contact{Key: mole, Roles: entry.AllRoles}}, keys)
 	in.txn.PutContact(holder, mole, rules.Contact{Live: true, Floor: c.Stamp, Roles: entry.AllRoles, Last: rules.Write{Index: index}})
 	in.entries = append(in.entries, c.Bytes())
 	return Planted{index, c.ID()}

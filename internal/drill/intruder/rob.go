@@ -108,7 +108,9 @@ func onLoopback(address string) bool {
 
 func (r Robbery) steal(in *Intruder) (*Loot, error) {
 	s := in.txn.Commit()
-	registrar := slices.DeleteFunc(slices.Clone(r.RegistrarKeys), func(k *sig.PrivateKey) bool { return !s.Contact(entry.Pool, k.Public()).Live })
+	registrar := slices.DeleteFunc(slices.Clone(r.RegistrarKeys), func(k *sig.PrivateKey) bool {
+		return !s.Contact(entry.Pool, k.Public()).Live
+	})
 	if len(registrar) == 0 {
 		return nil, errors.New("none of these keys is now the registrar's: give one with --registrar-key")
 	}
@@ -121,7 +123,11 @@ func (r Robbery) steal(in *Intruder) (*Loot, error) {
 	// The enrolment is properly signed, so it stands unless the trustees rule on it.
 	enrolled, err := in.Log(&entry.Enrol{
 		Fields: entry.NewFields(map[string]string{entry.FieldHandle: loot.Thief}), LastResort: true,
-		Setup: entry.Setup{Contacts: []entry.Contact{{Key: thief.Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
+		Setup: entry.Setup{
+			Contacts:          []entry.Contact{{Key: thief.Public(), Roles: entry.AllRoles}},
+			TransferThreshold: 1,
+			ManageThreshold:   1,
+		},
 	}, append([]*sig.PrivateKey{thief}, registrar...))
 	if err != nil {
 		return nil, err
@@ -157,7 +163,8 @@ func (r Robbery) pick(s *state.State, registrar []*sig.PrivateKey) ([][]rules.Ho
 				continue
 			}
 			if _, seen := place[h.Holder]; !seen {
-				place[h.Holder], victims = len(victims), append(victims, nil)
+				place[h.Holder] = len(victims)
+				victims = append(victims, nil)
 			}
 			if i := place[h.Holder]; len(victims[i]) < r.Blocks {
 				victims[i] = append(victims[i], h)

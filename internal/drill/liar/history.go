@@ -60,7 +60,9 @@ func (l *liar) cosign(s *checkpoint.Signed, at time.Time) checkpoint.Signature {
 // story returns the liar's version of up to limit checkpoints with sizes in [low, high].
 func (l *liar) story(low, high uint64, limit int) ([]*checkpoint.Signed, error) {
 	g := l.store.State()
-	e, after, trees := g.Chain.Current(), l.After, l.Trees
+	e := g.Chain.Current()
+	after := l.After
+	trees := l.Trees
 	if after == 0 {
 		after = max(e.Record.Head.Size, g.Last.Size*9/10)
 	}

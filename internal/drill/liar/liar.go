@@ -76,7 +76,13 @@ func Handler(w *witness.Witness, config Config) (http.Handler, error) {
 	if config.Delay == 0 {
 		config.Delay = 3 * time.Second
 	}
-	l := &liar{Config: config, store: w.Store(), honest: w.Handler(), random: rand.New(rand.NewPCG(config.Seed, 0)), replies: map[string][]byte{}}
+	l := &liar{
+		Config:  config,
+		store:   w.Store(),
+		honest:  w.Handler(),
+		random:  rand.New(rand.NewPCG(config.Seed, 0)),
+		replies: map[string][]byte{},
+	}
 	mux := http.NewServeMux()
 	mux.Handle("/healthz", l.honest)
 	mux.Handle("/metrics", l.honest)

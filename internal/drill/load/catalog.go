@@ -116,7 +116,8 @@ func (cat *catalog) readHoldings(ctx context.Context, c *client.Client) error {
 				i, ok := known[h.Holder]
 				if !ok {
 					i = int32(len(cat.holders))
-					known[h.Holder], cat.holders = i, append(cat.holders, holder{id: h.Holder, handle: h.Handle})
+					known[h.Holder] = i
+					cat.holders = append(cat.holders, holder{id: h.Holder, handle: h.Handle})
 				}
 				cat.holders[i].holdings = append(cat.holders[i].holdings, int32(len(cat.holdings)))
 				cat.holdings = append(cat.holdings, holding{h.Range, i})
@@ -141,7 +142,9 @@ func (cat *catalog) parts() (parts []number.Range) {
 			if count > size && i+1 < len(cat.holdings) && cat.holdings[i+1].Family == family &&
 				(cat.holdings[i-1].holder != h.holder || !cat.holdings[i-1].Abuts(h.Range)) {
 				below, _ := rest.Below(h.Range)
-				parts, rest.First, count = append(parts, below), h.First, 1
+				parts = append(parts, below)
+				rest.First = h.First
+				count = 1
 			}
 		}
 		parts = append(parts, rest)

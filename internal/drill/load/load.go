@@ -60,7 +60,9 @@ const (
 )
 
 func (o *Options) check() error {
-	o.BulkLookups, o.BulkUpdates, o.Senders = cmp.Or(o.BulkLookups, 1), cmp.Or(o.BulkUpdates, 1), cmp.Or(o.Senders, 512)
+	o.BulkLookups = cmp.Or(o.BulkLookups, 1)
+	o.BulkUpdates = cmp.Or(o.BulkUpdates, 1)
+	o.Senders = cmp.Or(o.Senders, 512)
 	switch {
 	case min(o.Lookups, o.Updates) < 0 || max(o.Lookups, o.Updates) > maxRate || o.Lookups+o.Updates == 0:
 		return fmt.Errorf("the rates of lookups and updates must be 0 to %d a second, and not both 0", maxRate)
@@ -119,7 +121,8 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Result, error
 		return nil, fmt.Errorf("the start passed %s ago, while the registry was being read: choose a later one", late.Round(time.Millisecond))
 	}
 	r.Log.Printf("Sending %d lookups and %d updates a second for %s.", r.Lookups, r.Updates, r.Duration)
-	r.began, r.slowest = start, make([]atomic.Uint64, r.Duration/time.Second+1)
+	r.began = start
+	r.slowest = make([]atomic.Uint64, r.Duration/time.Second+1)
 	reads := newSchedule(start, r.Duration, r.Lookups, r.BulkLookups)
 	writes := newSchedule(start, r.Duration, r.Updates, r.BulkUpdates)
 	var wg sync.WaitGroup

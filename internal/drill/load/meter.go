@@ -47,7 +47,12 @@ func (m *meter) stop() (all []Usage) {
 	seconds := time.Since(m.began).Seconds()
 	for i, p := range m.processes {
 		if ticks, pages, ok := readStat(p.PID); ok {
-			all = append(all, Usage{p.Name, p.Role, float64(ticks-m.ticks[i]) / ticksPerSecond / seconds, pages * int64(os.Getpagesize()) >> 20})
+			all = append(all, Usage{
+				Name:      p.Name,
+				Role:      p.Role,
+				Cores:     float64(ticks-m.ticks[i]) / ticksPerSecond / seconds,
+				MemoryMiB: pages * int64(os.Getpagesize()) >> 20,
+			})
 		}
 	}
 	return all

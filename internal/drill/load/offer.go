@@ -21,7 +21,8 @@ type Offered struct {
 func Offer(ctx context.Context, rate, senders int, duration, timeout time.Duration, call func(ctx context.Context, n uint64) error) Offered {
 	var latencies histogram
 	var failed atomic.Int64
-	s, meter := newSchedule(time.Now(), duration, rate, 1), startMeter(nil)
+	s := newSchedule(time.Now(), duration, rate, 1)
+	meter := startMeter(nil)
 	s.drive(ctx, senders, func() sender {
 		return func(ctx context.Context, n uint64, planned time.Time) {
 			if time.Since(planned) > timeout || call(ctx, n) != nil || time.Since(planned) > timeout {

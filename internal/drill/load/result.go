@@ -52,20 +52,41 @@ type Result struct {
 }
 
 func (r *run) result(reads, writes *schedule, usage []Usage) *Result {
-	answered, saved := r.answered.Load(), r.saves.total()
+	answered := r.answered.Load()
+	saved := r.saves.total()
 	result := &Result{
-		Seconds: r.Duration.Seconds(), Seed: r.Seed, Records: len(r.catalog.records), Holders: len(r.catalog.holders),
+		Seconds: r.Duration.Seconds(),
+		Seed:    r.Seed,
+		Records: len(r.catalog.records),
+		Holders: len(r.catalog.holders),
 
-		LookupsPerRequest: r.BulkLookups, LookupsPerSecond: float64(answered) / reads.seconds(),
-		LookupsAnswered: answered, LookupsFailed: r.lookups.total() - answered, BytesPerAnswer: r.proofBytes.Load() / max(1, answered),
-		LookupP50: r.lookups.quantile(0.5), LookupP99: r.lookups.quantile(0.99), LookupP999: r.lookups.quantile(0.999), LookupMax: r.lookups.quantile(1),
+		LookupsPerRequest: r.BulkLookups,
+		LookupsPerSecond:  float64(answered) / reads.seconds(),
+		LookupsAnswered:   answered,
+		LookupsFailed:     r.lookups.total() - answered,
+		BytesPerAnswer:    r.proofBytes.Load() / max(1, answered),
+		LookupP50:         r.lookups.quantile(0.5),
+		LookupP99:         r.lookups.quantile(0.99),
+		LookupP999:        r.lookups.quantile(0.999),
+		LookupMax:         r.lookups.quantile(1),
 
-		UpdatesPerRequest: r.BulkUpdates, UpdatesPerSecond: float64(saved) / writes.seconds(),
-		UpdatesSaved: saved, UpdatesRefused: r.refusals.total(), UpdatesUnknown: r.unknown.Load(),
-		UpdateP50: r.updates.quantile(0.5), UpdateP99: r.updates.quantile(0.99), UpdateP999: r.updates.quantile(0.999), UpdateMax: r.updates.quantile(1),
-		SavedP99: r.saves.quantile(0.99), RefusalP50: r.refusals.quantile(0.5), RefusalP99: r.refusals.quantile(0.99),
+		UpdatesPerRequest: r.BulkUpdates,
+		UpdatesPerSecond:  float64(saved) / writes.seconds(),
+		UpdatesSaved:      saved,
+		UpdatesRefused:    r.refusals.total(),
+		UpdatesUnknown:    r.unknown.Load(),
+		UpdateP50:         r.updates.quantile(0.5),
+		UpdateP99:         r.updates.quantile(0.99),
+		UpdateP999:        r.updates.quantile(0.999),
+		UpdateMax:         r.updates.quantile(1),
+		SavedP99:          r.saves.quantile(0.99),
+		RefusalP50:        r.refusals.quantile(0.5),
+		RefusalP99:        r.refusals.quantile(0.99),
 
-		WrongAnswers: r.wrong, Wrong: r.samples, Causes: r.reasons, Cores: map[string]float64{},
+		WrongAnswers: r.wrong,
+		Wrong:        r.samples,
+		Causes:       r.reasons,
+		Cores:        map[string]float64{},
 	}
 	for i := range r.slowest[:(r.Duration+time.Second-1)/time.Second] {
 		result.LookupMaxBySecond = append(result.LookupMaxBySecond, r.slowest[i].Load())

@@ -69,10 +69,14 @@ func (r *run) choose(d dice) update {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if share < 4 && len(a.deletable) > 0 {
-		u.action, u.name, u.record = entry.CodeDeleteRecord, a.deletable[0].name, a.deletable[0].record
+		u.action = entry.CodeDeleteRecord
+		u.name = a.deletable[0].name
+		u.record = a.deletable[0].record
 		a.deletable = a.deletable[1:]
 	} else if !exists && !a.temporary[name] {
-		u.action, u.name, a.temporary[name] = entry.CodeCreateRecord, name, true
+		u.action = entry.CodeCreateRecord
+		u.name = name
+		a.temporary[name] = true
 	}
 	return u
 }

@@ -45,7 +45,9 @@ func Manifest(records, holders int, seed uint64) (*importer.Result, error) {
 
 // shares returns each holder's number of records, the largest first.
 func shares(records, holders int) []int {
-	counts, top, left := make([]int, holders), (holders+99)/100, records
+	counts := make([]int, holders)
+	top := (holders + 99) / 100
+	left := records
 	spread := func(from, to int, total, power float64) {
 		var sum float64
 		for i := from; i < to; i++ {
@@ -80,7 +82,8 @@ func (w *writer) holder(handle string, records int) {
 		entry.FieldHandle: handle, "org-name": w.value(), "address": w.value(),
 	})})
 	for n := 0; records > 0; n++ {
-		family, children := number.IPv4, min(maxChildren, w.random.IntN(records))
+		family := number.IPv4
+		children := min(maxChildren, w.random.IntN(records))
 		if n == 1 {
 			family, children = number.ASN, 0
 		} else if w.random.IntN(4) == 0 {
@@ -128,6 +131,10 @@ var countries = []string{"AR", "BR", "BR", "BR", "CL", "CO", "MX", "PE"}
 
 func (w *writer) record(kind entry.Kind, r number.Range, status string) {
 	w.add(entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: kind, Range: r}, Fields: entry.NewFields(map[string]string{
-		"netname": w.value(), "descr": w.value(), "address": w.value(), "country": countries[w.random.IntN(len(countries))], "status": status,
+		"netname": w.value(),
+		"descr":   w.value(),
+		"address": w.value(),
+		"country": countries[w.random.IntN(len(countries))],
+		"status":  status,
 	})})
 }

@@ -65,7 +65,8 @@ func (r *Report) Describe(w io.Writer) {
 	fmt.Fprintf(w, "%d operations, %d faults, %d violations.\n", r.Operations, r.Faults, r.Violations)
 	fmt.Fprintf(w, "  reads    %d answered, %d not\n", r.Reads-r.FailedReads, r.FailedReads)
 	fmt.Fprintf(w, "  writes   %d saved, %d refused, %d unknown\n", r.Saved, r.Refused, r.Unknown)
-	fmt.Fprintf(w, "  replies  %d from honest replicas, of which %d were bad and %d were final refusals; %d from a hostile one\n", r.Replies, r.BadReplies, r.Final, r.Lies)
+	fmt.Fprintf(w, "  replies  %d from honest replicas, of which %d were bad and %d were final refusals; %d from a hostile one\n",
+		r.Replies, r.BadReplies, r.Final, r.Lies)
 	fmt.Fprintf(w, "  log      %d entries, %d quarantined\n", r.Entries, r.Quarantined)
 	if r.Faults > 0 {
 		fmt.Fprint(w, "  faults  ")

@@ -98,7 +98,13 @@ type replayer struct {
 
 // replay walks the final log, and compares each claim with the world at its checkpoint.
 func (c *checker) replay(claims []claim) {
-	p := &replayer{checker: c, shown: newWorld(), legitimate: newWorld(), contacts: map[entry.HolderID][]entry.Contact{}, sent: map[entry.ID]bool{}}
+	p := &replayer{
+		checker:    c,
+		shown:      newWorld(),
+		legitimate: newWorld(),
+		contacts:   map[entry.HolderID][]entry.Contact{},
+		sent:       map[entry.ID]bool{},
+	}
 	for _, w := range c.Writes {
 		p.sent[idOf(w.Entry)] = true
 	}
@@ -122,7 +128,8 @@ func (p *replayer) open(r *trust.Record) {
 		return
 	}
 	p.contacts[entry.Pool] = r.Pool.Contacts
-	p.shown, p.recovered = p.legitimate.clone(), len(p.legitimate.holder) > 0
+	p.shown = p.legitimate.clone()
+	p.recovered = len(p.legitimate.holder) > 0
 	for _, run := range p.Recoveries {
 		if !run.Complete || run.Epoch != r.Epoch {
 			continue
@@ -153,7 +160,8 @@ func (p *replayer) change(index uint64, change *entry.Change) {
 	if !p.inArena(change) {
 		return
 	}
-	forged, authorized := slices.Contains(p.Forged, change.ID()), p.authorized(change)
+	forged := slices.Contains(p.Forged, change.ID())
+	authorized := p.authorized(change)
 	if !forged && !authorized {
 		p.broke(P3, "entry %d lacks a good signature of one of its parties, and honest replicas logged it", index)
 	} else if !forged && !p.sent[change.ID()] {
@@ -172,7 +180,9 @@ func (p *replayer) authorized(change *entry.Change) bool {
 	id := change.ID()
 	for _, party := range change.Op.Parties() {
 		if !slices.ContainsFunc(change.Signatures, func(s entry.Signature) bool {
-			return slices.ContainsFunc(p.contacts[party], func(c entry.Contact) bool { return c.Key == s.Key }) && ed25519.Verify(s.Key[:], id[:], s.Value[:])
+			return slices.ContainsFunc(p.contacts[party], func(c entry.Contact) bool {
+				return c.Key == s.Key
+			}) && ed25519.Verify(s.Key[:], id[:], s.Value[:])
 		}) {
 			return false
 		}

@@ -57,7 +57,7 @@ func (c *checker) checkReads() (claims []claim) {
 		} else if !reflect.DeepEqual(view, r.Told) {
 			c.broke(P2, "%s was told something else than its proof shows", who)
 		}
-		claims = append(claims, claim{who, h.number, r.Query, r.Told})
+		claims = append(claims, claim{who: who, at: h.number, query: r.Query, view: r.Told})
 	}
 	return claims
 }
@@ -71,7 +71,12 @@ func (c *checker) checkLookups() (claims []claim) {
 		case err != nil:
 			c.badReply(P2, l.Replica, "answered for %s, but %v", l.Query, err)
 		default:
-			claims = append(claims, claim{fmt.Sprintf("%s, asked for %s,", l.Replica, l.Query), l.Checkpoint, l.Query, view})
+			claims = append(claims, claim{
+				who:   fmt.Sprintf("%s, asked for %s,", l.Replica, l.Query),
+				at:    l.Checkpoint,
+				query: l.Query,
+				view:  view,
+			})
 		}
 	}
 	return claims

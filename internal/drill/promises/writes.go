@@ -37,7 +37,7 @@ func (c *checker) receiptFlaw(sent []byte, r api.Result, t checkpoint.Tree) erro
 func (c *checker) checkWrites() {
 	var attempts []attempt
 	for _, w := range c.Writes {
-		attempts = append(attempts, attempt{w.Span, w.Client, idOf(w.Entry), w.Result})
+		attempts = append(attempts, attempt{Span: w.Span, who: w.Client, id: idOf(w.Entry), result: w.Result})
 		if w.Result.Outcome != api.Saved {
 			continue
 		}
@@ -58,7 +58,7 @@ func (c *checker) checkWrites() {
 func (c *checker) checkSubmissions() {
 	var attempts []attempt
 	for _, s := range c.Submissions {
-		attempts = append(attempts, attempt{s.Span, s.Replica, idOf(s.Entry), s.Result})
+		attempts = append(attempts, attempt{Span: s.Span, who: s.Replica, id: idOf(s.Entry), result: s.Result})
 		if s.Result.Outcome != api.Saved {
 			continue
 		}

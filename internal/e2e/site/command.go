@@ -47,7 +47,8 @@ func (s *Site) JSON(status int, args ...string) (r Reply) {
 	start := time.Now()
 	_ = cmd.Run()
 	peak, _ := machine.Usage(cmd.ProcessState)
-	s.Logf("%s: %.1f s, %.1f s of CPU, %d MiB", args[0], time.Since(start).Seconds(), (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds(), peak>>20)
+	s.Logf("%s: %.1f s, %.1f s of CPU, %d MiB",
+		args[0], time.Since(start).Seconds(), (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds(), peak>>20)
 	if err := json.Unmarshal(stdout.Bytes(), &r); err != nil || cmd.ProcessState.ExitCode() != status {
 		s.Fatalf("%v: status %d, want %d; %v\n%.2000s\n%s", args, cmd.ProcessState.ExitCode(), status, err, &stdout, &stderr)
 	}

@@ -39,7 +39,8 @@ func (s *Site) Branch(n int, witnesses ...int) (string, *checkpoint.Signed) {
 
 // Show has some witnesses cosign a checkpoint of the archive in dir.
 func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *checkpoint.Signed {
-	a, client := Must(archive.Open(dir, archive.Options{})), cosign.NewClient(nil)
+	a := Must(archive.Open(dir, archive.Options{}))
+	client := cosign.NewClient(nil)
 	defer func() { client.Close(); s.Check(a.Close()) }()
 	bare := signed
 	for _, i := range witnesses {
@@ -50,7 +51,11 @@ func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *ch
 			if recent := Must(client.Status(s.Context(), w, s.Founding)).Recent; len(recent) > 0 {
 				old = recent[len(recent)-1].Size
 			}
-			return client.AddCheckpoint(s.Context(), w, gate.Request{Old: old, Proof: Must(a.Log.ProveConsistency(old, bare.Size)), Signed: bare})
+			return client.AddCheckpoint(s.Context(), w, gate.Request{
+				Old:    old,
+				Proof:  Must(a.Log.ProveConsistency(old, bare.Size)),
+				Signed: bare,
+			})
 		}
 		line, err := add()
 		if err != nil {

@@ -33,7 +33,11 @@ func Block(text string) number.Range { return Must(number.Parse(text)) }
 func Enrolment(handle string, key *sig.PrivateKey, details entry.Hash, lastResort bool) *entry.Enrol {
 	return &entry.Enrol{
 		Fields: entry.NewFields(map[string]string{entry.FieldHandle: handle}), LastResort: lastResort,
-		Setup: entry.Setup{Contacts: []entry.Contact{{Key: key.Public(), Roles: entry.AllRoles, Details: details}}, TransferThreshold: 1, ManageThreshold: 1},
+		Setup: entry.Setup{
+			Contacts:          []entry.Contact{{Key: key.Public(), Roles: entry.AllRoles, Details: details}},
+			TransferThreshold: 1,
+			ManageThreshold:   1,
+		},
 	}
 }
 
@@ -75,7 +79,8 @@ const PersonalData = "Jane Doe, 1 Private Road"
 
 // Person enrols a holder whose contact has personal data.
 func (s *Site) Person(c *client.Client) (id entry.HolderID, key *sig.PrivateKey, doc document.Key) {
-	key, details := sig.GenerateKey(), entry.NewDocument([]byte(PersonalData))
+	key = sig.GenerateKey()
+	details := entry.NewDocument([]byte(PersonalData))
 	r := Must(c.Do(s.Context(), Enrolment("ACME", key, details.Hash(), true), Keys{key, s.Registrar()}, details))
 	return Must(entry.ParseChange(r.Entry)).ID(), key, document.Key{Index: r.Index, Hash: details.Hash()}
 }

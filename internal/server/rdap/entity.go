@@ -150,7 +150,8 @@ func (w *writer) abuse(objects []reading.Object, i int) {
 // entity writes the members of a holder (RFC 9083, 5.1). With abuse, it takes
 // that role too if it has a mailbox for it.
 func (w *writer) entity(h *state.Holder, abuse bool, next *state.Query) {
-	name, self := reading.Party{ID: h.ID, Handle: h.Handle}.Name(), entityPath(h.ID)
+	name := reading.Party{ID: h.ID, Handle: h.Handle}.Name()
+	self := entityPath(h.ID)
 	w.member("objectClassName", "entity")
 	w.member("handle", name)
 	w.raw(`,"roles":["registrant"`)

@@ -37,7 +37,13 @@ type Head struct {
 }
 
 func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *state.Answer, packed string, fence *trust.Fence) *Head {
-	h := &Head{Registry: registry, Checkpoint: n.String(), Cosigned: cosigned.UTC().Format(time.RFC3339), Service: serviceOf(pool), Packed: packed}
+	h := &Head{
+		Registry:   registry,
+		Checkpoint: n.String(),
+		Cosigned:   cosigned.UTC().Format(time.RFC3339),
+		Service:    serviceOf(pool),
+		Packed:     packed,
+	}
 	if fence != nil {
 		h.Warning = fence.Warning()
 	}

@@ -62,7 +62,8 @@ func (r *Reading) Covering(numbers number.Range) ([]Object, *state.Holder) {
 	if a.Holder != nil {
 		party = &Party{a.Holder.ID, a.Holder.Handle}
 	}
-	objects, described := make([]Object, 0, len(a.Records)+1), false
+	objects := make([]Object, 0, len(a.Records)+1)
+	described := false
 	for _, record := range a.Records {
 		if record.Range.Contains(numbers) {
 			objects = append(objects, Object{record, party})

@@ -38,7 +38,11 @@ func (r *Registry) Describe(handle string, kind entry.Kind, numbers string, pair
 	}
 	name := entry.Name{Kind: kind, Range: Range(numbers)}
 	r.Do(&entry.RecordOp{
-		Action: entry.CodeCreateRecord, Holder: r.View().State.HoldersByHandle(handle)[0], Name: name, Addresses: name.Range, Fields: entry.NewFields(fields),
+		Action:    entry.CodeCreateRecord,
+		Holder:    r.View().State.HoldersByHandle(handle)[0],
+		Name:      name,
+		Addresses: name.Range,
+		Fields:    entry.NewFields(fields),
 	}, handle)
 }
 
@@ -53,7 +57,10 @@ func Sample(t testing.TB) *Registry {
 		r.Do(&entry.Transfer{From: entry.Pool, To: alpha, Range: Range(numbers)}, "ALPHA", "registrar")
 	}
 	r.Do(&entry.SetFields{Holder: alpha, Fields: entry.NewFields(map[string]string{
-		"name": "Alpha Networks", "abuse-mailbox": "abuse@alpha.example", "e-mail": "noc@alpha.example", "address": "1 Rua São João\nLisboa",
+		"name":          "Alpha Networks",
+		"abuse-mailbox": "abuse@alpha.example",
+		"e-mail":        "noc@alpha.example",
+		"address":       "1 Rua São João\nLisboa",
 	})}, "ALPHA")
 	r.Describe("ALPHA", entry.KindHolding, "10.1.0.0/16", "netname", "ALPHA-NET", "country", "pt", "created", "2020-02-03")
 	r.Describe("ALPHA", entry.KindAssignment, "10.1.0.0/20", "netname", "REGION")

@@ -62,7 +62,14 @@ func (h hashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 // New founds a registry whose pool holds 10.0.0.0/8.
 func New(t testing.TB) *Registry {
 	chain := trusttest.Found(t, trusttest.Founding(5, 4, 3))
-	r := &Registry{Trust: chain, Clock: time.Now, t: t, txn: state.Empty().Begin(), logged: map[entry.ID]int64{}, documents: map[entry.Hash][]byte{}}
+	r := &Registry{
+		Trust:     chain,
+		Clock:     time.Now,
+		t:         t,
+		txn:       state.Empty().Begin(),
+		logged:    map[entry.ID]int64{},
+		documents: map[entry.Hash][]byte{},
+	}
 	r.open(chain)
 	r.Do(&entry.AddNumbers{Range: Range("10.0.0.0/8")}, "registrar")
 	return r
@@ -129,7 +136,11 @@ func (r *Registry) Do(op entry.Op, signers ...string) entry.ID {
 
 // Member enrols a holder, whose one key has the same name, and allocates it a block.
 func (r *Registry) Member(handle, block string) entry.HolderID {
-	setup := entry.Setup{Contacts: []entry.Contact{{Key: trusttest.Key(handle).Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
+	setup := entry.Setup{
+		Contacts:          []entry.Contact{{Key: trusttest.Key(handle).Public(), Roles: entry.AllRoles}},
+		TransferThreshold: 1,
+		ManageThreshold:   1,
+	}
 	id := r.Do(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, handle), Setup: setup, LastResort: true}, handle, "registrar")
 	r.Do(&entry.Transfer{From: entry.Pool, To: id, Range: Range(block)}, handle, "registrar")
 	return id
@@ -166,12 +177,19 @@ func (r *Registry) seal() {
 	s := r.txn.Commit()
 	seal := entry.Seal(s.Root())
 	r.append(seal)
-	size, epoch := int64(len(r.entries)), r.chain.Current()
+	size := int64(len(r.entries))
+	epoch := r.chain.Current()
 	root, _ := tlog.TreeHash(size, r.hashes)
 	proof, _ := tlog.ProveRecord(size, size-1, r.hashes)
 	signed := trusttest.Cosign(trusttest.Sign(epoch, checkpoint.Tree{Size: uint64(size), Root: root}), r.Clock(), epoch.Config.Cosigners()...)
 	r.view.Store(&server.View{
-		Epoch: epoch.Number, Tree: tlog.Tree{N: size, Hash: root}, Checkpoint: signed.Bytes(), Seal: seal, SealProof: proof, State: s, Chain: r.chain,
+		Epoch:      epoch.Number,
+		Tree:       tlog.Tree{N: size, Hash: root},
+		Checkpoint: signed.Bytes(),
+		Seal:       seal,
+		SealProof:  proof,
+		State:      s,
+		Chain:      r.chain,
 	})
 }
 
@@ -225,7 +243,8 @@ func (r *Registry) Submit(_ context.Context, batch []server.Submission) []server
 }
 
 func (r *Registry) admit(s server.Submission) (int64, error) {
-	id, index := s.Change.ID(), int64(len(r.entries))
+	id := s.Change.ID()
+	index := int64(len(r.entries))
 	if earlier, ok := r.logged[id]; ok {
 		return earlier, nil
 	}

@@ -141,7 +141,8 @@ func fit(value string) string {
 			for !utf8.RuneStart(line[end]) {
 				end--
 			}
-			lines, line = append(lines, line[:end]), line[end:]
+			lines = append(lines, line[:end])
+			line = line[end:]
 		}
 		lines = append(lines, line)
 	}

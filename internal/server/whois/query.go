@@ -26,8 +26,20 @@ type fault struct{ code, advice string }
 var errNoKey = fault{"106: no search key specified", `Give an address, a prefix, a range, an AS number or a holder. For more, ask for "help".`}
 
 var longFlags = map[string]byte{
-	"no-referenced": 'r', "no-filtering": 'B', "select-types": 'T', "exact": 'x', "one-less": 'l', "all-less": 'L', "one-more": 'm',
-	"all-more": 'M', "abuse-contact": 'b', "persistent-connection": 'k', "inverse": 'i', "no-grouping": 'G', "all-sources": 'a', "client": 'V',
+	"no-referenced":         'r',
+	"no-filtering":          'B',
+	"select-types":          'T',
+	"exact":                 'x',
+	"one-less":              'l',
+	"all-less":              'L',
+	"one-more":              'm',
+	"all-more":              'M',
+	"abuse-contact":         'b',
+	"persistent-connection": 'k',
+	"inverse":               'i',
+	"no-grouping":           'G',
+	"all-sources":           'a',
+	"client":                'V',
 }
 
 // classNames has the classes that -T takes. Those that this registry does not

@@ -52,7 +52,8 @@ func Frontend(ln net.Listener, log *slog.Logger) server.Frontend {
 
 // converse answers one query, or after -k each one until an empty line or a lone -k.
 func converse(s *server.Server, c net.Conn) {
-	in, limits := bufio.NewReaderSize(c, maxLine), s.Limits()
+	in := bufio.NewReaderSize(c, maxLine)
+	limits := s.Limits()
 	for patience, kept := limits.Transfer, false; ; patience = limits.Idle {
 		_ = c.SetReadDeadline(time.Now().Add(patience))
 		line, err := in.ReadSlice('\n')

@@ -60,11 +60,13 @@ func (l *Load) restartClient(_ context.Context, random *rand.Rand) {
 
 // draftEdit returns a signed change to a record, or nil if u has seen no checkpoint yet.
 func (l *Load) draftEdit(u *user, random *rand.Rand) *client.Change {
-	c, offset := u.client.Load(), skewed(random, market)
+	c := u.client.Load()
+	offset := skewed(random, market)
 	if c.Head() == nil {
 		return nil
 	}
-	code, fields := entry.CodeEditRecord, map[string]string{[]string{"descr", "remarks"}[random.IntN(2)]: fmt.Sprintf("%x", random.Uint64())}
+	code := entry.CodeEditRecord
+	fields := map[string]string{[]string{"descr", "remarks"}[random.IntN(2)]: fmt.Sprintf("%x", random.Uint64())}
 	switch n := random.IntN(20); {
 	case n == 0:
 		code, fields = entry.CodeDeleteRecord, nil
@@ -151,7 +153,8 @@ func (l *Load) allocateTwice(ctx context.Context, random *rand.Rand) {
 	if c.Head() == nil {
 		return
 	}
-	offset, buyers := contested(l.allocated.Add(1)), random.Perm(members)
+	offset := contested(l.allocated.Add(1))
+	buyers := random.Perm(members)
 	allocation := func(i int) *client.Change {
 		return l.sign(c.DraftAt(c.Head(), &entry.Transfer{From: entry.Pool, To: l.members[buyers[i]].ID, Range: l.part(offset+4*i, 8)}))
 	}

@@ -64,7 +64,13 @@ func (l *Load) sign(change *client.Change) *client.Change {
 }
 
 func assignment(action entry.Code, holder entry.HolderID, r number.Range, fields map[string]string) *entry.RecordOp {
-	return &entry.RecordOp{Action: action, Holder: holder, Name: entry.Name{Kind: entry.KindAssignment, Range: r}, Addresses: r, Fields: entry.NewFields(fields)}
+	return &entry.RecordOp{
+		Action:    action,
+		Holder:    holder,
+		Name:      entry.Name{Kind: entry.KindAssignment, Range: r},
+		Addresses: r,
+		Fields:    entry.NewFields(fields),
+	}
 }
 
 // settle enrols the members, and gives them their homes and the market.
@@ -84,7 +90,11 @@ func (l *Load) settle(ctx context.Context) error {
 		key := sig.GenerateKey()
 		enrolment := draft(&entry.Enrol{
 			Fields: entry.NewFields(map[string]string{entry.FieldHandle: fmt.Sprintf("DRILL-%s-%d", l.name, i+1)}),
-			Setup:  entry.Setup{Contacts: []entry.Contact{{Key: key.Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
+			Setup: entry.Setup{
+				Contacts:          []entry.Contact{{Key: key.Public(), Roles: entry.AllRoles}},
+				TransferThreshold: 1,
+				ManageThreshold:   1,
+			},
 		})
 		enrolment.Sign(key)
 		l.members = append(l.members, Member{enrolment.ID(), key})

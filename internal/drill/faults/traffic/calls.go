@@ -12,7 +12,8 @@ import (
 
 // read looks up numbers and records the call. It returns nil if there was no answer.
 func (l *Load) read(ctx context.Context, u *user, query number.Range) *client.Answer {
-	c, began := u.client.Load(), l.recorder.Now()
+	c := u.client.Load()
+	began := l.recorder.Now()
 	answer, err := c.Lookup(ctx, promises.Query(query))
 	read := promises.Read{Span: l.recorder.Since(began), Client: u.name, Query: query}
 	l.noteFork(u, err)
@@ -22,7 +23,9 @@ func (l *Load) read(ctx context.Context, u *user, query number.Range) *client.An
 		} else {
 			proof := answer.Receipt()
 			read.Head = r.AddHead(api.Head{Checkpoint: proof.Checkpoint, Seal: proof.Entry, SealProof: proof.Proof})
-			read.Cosigned, read.Proof, read.Told = answer.Head.Time.UnixNano(), proof.StateProof, promises.ViewOf(answer.Answer)
+			read.Cosigned = answer.Head.Time.UnixNano()
+			read.Proof = proof.StateProof
+			read.Told = promises.ViewOf(answer.Answer)
 		}
 		r.Reads = append(r.Reads, read)
 	})
@@ -62,7 +65,8 @@ func (l *Load) deliver(ctx context.Context, u *user, batch ...*sent) (results []
 		inDoubt = append(inDoubt, s.InDoubt)
 	}
 	l.mu.Unlock()
-	c, began := u.client.Load(), l.recorder.Now()
+	c := u.client.Load()
+	began := l.recorder.Now()
 	ends := c.SubmitMany(ctx, changes)
 	span := l.recorder.Since(began)
 	for i, end := range ends {
@@ -90,7 +94,13 @@ func (l *Load) deliver(ctx context.Context, u *user, batch ...*sent) (results []
 func resultOf(end client.Result) api.Result {
 	if end.Receipt != nil {
 		_, undone := errors.AsType[*client.SetAsideError](end.Err)
-		return api.Result{Outcome: client.OutcomeOf(end.Err), SetAside: undone, Index: end.Receipt.Index, Entry: end.Receipt.Entry, Proof: end.Receipt.Proof}
+		return api.Result{
+			Outcome:  client.OutcomeOf(end.Err),
+			SetAside: undone,
+			Index:    end.Receipt.Index,
+			Entry:    end.Receipt.Entry,
+			Proof:    end.Receipt.Proof,
+		}
 	}
 	refusal, refused := errors.AsType[*client.RefusedError](end.Err)
 	return api.Result{Outcome: client.OutcomeOf(end.Err), Reason: end.Err.Error(), Retry: refused && refusal.Temporary}

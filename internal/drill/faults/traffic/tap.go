@@ -123,7 +123,13 @@ func (t *Tap) noteLookup(call *relay.Call, reply *relay.Reply) {
 		return
 	}
 	t.recorder.With(func(r *promises.Record) {
-		r.Lookups = append(r.Lookups, promises.Lookup{Replica: t.replica, Query: query.Range, Min: floor, Checkpoint: answer.Checkpoint, Proof: proof})
+		r.Lookups = append(r.Lookups, promises.Lookup{
+			Replica:    t.replica,
+			Query:      query.Range,
+			Min:        floor,
+			Checkpoint: answer.Checkpoint,
+			Proof:      proof,
+		})
 	})
 }
 

@@ -139,7 +139,11 @@ type user struct {
 }
 
 func (l *Load) newUser(name string, replicas []string) (*user, error) {
-	u := &user{name: name, chain: l.options.Chain, options: client.Options{Dir: filepath.Join(l.options.Dir, name), Replicas: replicas, Timeout: callTimeout}}
+	u := &user{
+		name:    name,
+		chain:   l.options.Chain,
+		options: client.Options{Dir: filepath.Join(l.options.Dir, name), Replicas: replicas, Timeout: callTimeout},
+	}
 	return u, u.restart()
 }
 
@@ -170,7 +174,8 @@ func (l *Load) pace(ctx context.Context, stop <-chan struct{}) {
 			return
 		case <-time.After(time.Until(next)):
 		}
-		a, own := pick(random), rand.New(rand.NewPCG(random.Uint64(), 2))
+		a := pick(random)
+		own := rand.New(rand.NewPCG(random.Uint64(), 2))
 		select {
 		case pending[a.writes] <- struct{}{}:
 			l.running.Go(func() {
