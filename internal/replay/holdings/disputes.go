@@ -1,8 +1,6 @@
 package holdings
 
 import (
-	"hash/maphash"
-
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
@@ -15,27 +13,30 @@ type Disputes []uint64
 
 const disputeBits = 1 << 23
 
-var disputeSeed = maphash.MakeSeed()
-
 // Add notes what a skipped change names.
 func (d *Disputes) Add(op entry.Op) {
-	eachSeat(op, func(bit uint64) {
+	eachSeat(op, func(hash uint32) {
 		if *d == nil {
 			*d = make(Disputes, disputeBits/64)
 		}
-		(*d)[bit/64] |= 1 << (bit % 64)
+		(*d)[hash%disputeBits/64] |= 1 << (hash % 64)
 	})
 }
 
 func (d Disputes) has(op entry.Op) (found bool) {
 	if d != nil {
-		eachSeat(op, func(bit uint64) { found = found || d[bit/64]>>(bit%64)&1 != 0 })
+		eachSeat(op, func(hash uint32) { found = found || d.hasHash(hash) })
 	}
 	return found
 }
 
-func eachSeat(op entry.Op, visit func(bit uint64)) {
+// hasHash is has for the contact with this hash.
+func (d Disputes) hasHash(hash uint32) bool {
+	return d != nil && d[hash%disputeBits/64]>>(hash%64)&1 != 0
+}
+
+func eachSeat(op entry.Op, visit func(hash uint32)) {
 	verdict.Seats(op, func(holder entry.HolderID, key sig.PublicKey) {
-		visit(maphash.Comparable(disputeSeed, contactKey{holder, key}) % disputeBits)
+		visit(hashContact(hashHolder(&holder), &key))
 	})
 }

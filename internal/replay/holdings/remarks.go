@@ -58,7 +58,7 @@ func applied(plan *stage.Plan, why *stage.Reasons, a *rules.Act) {
 	case *entry.RecordOp:
 		return
 	case *entry.Transfer:
-		why.Expires = plan.MayHaveLapsed(op, a.Index)
+		why.Expires = plan.MayHaveLapsed(op.Expires, a.Index)
 	}
 	why.Stolen = len(a.Discounted) > 0
 }

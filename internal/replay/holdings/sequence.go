@@ -82,7 +82,7 @@ func (t *Tables) NewSequence(plan *stage.Plan, from Tally) *Sequence {
 // w has its Effects and Skips: in order, and maybe later on another goroutine.
 func (s *Sequence) Apply(w *Work, done func()) {
 	before := s.period
-	s.period = max(s.period, rules.Period(w.lastChange))
+	s.period = max(s.period, rules.Period(w.chunk.LastChange))
 	if w.together {
 		s.Drain()
 		s.applyTogether(w, before)
@@ -108,7 +108,7 @@ func (s *Sequence) serve(n int, ap *applier) {
 			}
 			continue
 		}
-		ap.doHolders(s.tables.shards[n], &w.parts[n])
+		ap.doHolders(w, s.tables.shards[n], &w.parts[n])
 		if w.waiting.Add(-1) == 0 {
 			w.waiting.Store(int32(families))
 			for _, queue := range s.queues[holderShards:] {
@@ -120,48 +120,61 @@ func (s *Sequence) serve(n int, ap *applier) {
 
 // join takes the parts' results in the log's order.
 func (s *Sequence) join(w *Work) {
-	var taken [len(w.parts)]struct{ results, effects, skips int32 }
-	for i, owner := range w.owners {
-		p, at, it := &w.parts[owner], &taken[owner], &w.items[i]
+	var taken [len(w.parts)]struct{ ends, effects, results int32 }
+	for i := range w.steps {
+		st := &w.steps[i]
+		p, at := &w.parts[st.owner], &taken[st.owner]
+		end := p.ends[at.ends]
+		w.Effects = append(w.Effects, p.effects[at.effects:end]...)
+		at.ends, at.effects = at.ends+1, end
+		if int(at.results) == len(p.results) || p.results[at.results].ref != st.ref {
+			s.tally.addQuick(w, st)
+			continue
+		}
 		r := &p.results[at.results]
-		if !r.routine && r.applied {
-			checkHandle(s.tables.handles, &it.Act, &r.why)
+		at.results++
+		if r.applied {
+			checkHandle(s.tables.handles, r.act, &r.why)
 		}
 		if r.renamed != nil {
 			s.tables.handles.rename(r.renamed)
 		}
-		w.Effects = append(w.Effects, p.effects[at.effects:r.effects]...)
-		s.tally.add(w, it, r, p.skips[at.skips:r.skips])
-		at.results, at.effects, at.skips = at.results+1, r.effects, r.skips
+		s.tally.add(w, r)
 	}
 }
 
 // applyTogether is given the period of the last change before the chunk.
 func (s *Sequence) applyTogether(w *Work, before uint64) {
-	v, p := s.alone.view, &w.parts[0]
+	v := s.alone.view
 	if v != nil {
 		v.effects, v.period = w.Effects, before
 	}
-	for i := range w.items {
-		it := &w.items[i]
+	for i := range w.steps {
+		st := &w.steps[i]
+		index := w.indexOf(st.ref)
 		if s.Progress != nil && i%groupSize == 0 {
-			s.Progress(it.Index)
+			s.Progress(index)
 		}
-		if v != nil && i == w.leading {
+		if v != nil && i == w.chunk.Leading {
 			v.period = s.period
 		}
-		s.openEpochs(it.Index)
-		if it.Op != nil {
-			s.alone.apply(it, p)
-			s.tally.add(w, it, &p.results[0], p.skips)
-			p.results, p.skips = p.results[:0], p.skips[:0]
-		} else if fault := s.alone.state.Other(it.Index, it.raw); fault != rules.None {
-			w.Skips = append(w.Skips, stage.Skip{Act: &it.Act, Outcome: rules.Outcome{Fault: fault}})
-		}
+		s.openEpochs(index)
+		s.applyAlone(w, st)
 	}
-	s.openEpochs(w.end)
+	s.openEpochs(w.chunk.End)
 	if v != nil {
 		w.Effects, v.effects = v.effects, nil
+	}
+}
+
+func (s *Sequence) applyAlone(w *Work, st *step) {
+	if r := w.routine(st.ref); r != nil && s.alone.quickAlone(w.chunk, r) {
+		s.tally.addQuick(w, st)
+	} else if a := w.act(st.ref); a.Op != nil {
+		r := s.alone.apply(st.ref, a)
+		s.tally.add(w, &r)
+	} else if fault := s.alone.state.Other(a.Index, w.items[^st.ref].raw); fault != rules.None {
+		w.Skips = append(w.Skips, stage.Skip{Act: a, Outcome: rules.Outcome{Fault: fault}})
 	}
 }
 

@@ -27,7 +27,7 @@ type Tables struct {
 	meta     *rules.Meta
 	orders   map[rules.Subject]entry.Stamp
 	shards   [holderShards + 1]*holderShard
-	holdings [families]*spans.Map[rules.Holding]
+	holdings [families]*spans.Map[holding]
 	handles  handles
 }
 
@@ -43,6 +43,11 @@ type holderShard struct {
 }
 
 type holder struct {
+	// signer is the contact that last signed for it, with its roles, or none. That spares most look-ups.
+	signer      sig.PublicKey
+	signerRoles entry.Roles
+	// withdrew says that it has withdrawn some transfer.
+	withdrew bool
 	// number is that by which effects name it, and staff counts its live contacts.
 	number, staff uint32
 	rules.Holder
@@ -53,6 +58,14 @@ type contactKey struct {
 	key    sig.PublicKey
 }
 
+// rolesOf is given the holder's hash.
+func (s *holderShard) rolesOf(id *entry.HolderID, hash uint32, key *sig.PublicKey) entry.Roles {
+	if c := s.contacts.Find(hashContact(hash, key), &contactKey{*id, *key}); c != nil {
+		return c.Value.Roles
+	}
+	return 0
+}
+
 // NewTables returns the state before the founding.
 func NewTables() *Tables {
 	t := &Tables{meta: new(rules.Meta), orders: map[rules.Subject]entry.Stamp{}, handles: handles{}}
@@ -60,14 +73,14 @@ func NewTables() *Tables {
 		t.shards[i] = &holderShard{marks: map[rules.Mark]struct{}{}}
 	}
 	for i := range t.holdings {
-		t.holdings[i] = new(spans.Map[rules.Holding])
+		t.holdings[i] = new(spans.Map[holding])
 	}
 	return t
 }
 
-// shardOf is the shard of a holder whose table.Hash is given.
+// shardOf is the shard of a holder whose hash is given.
 func shardOf(id *entry.HolderID, hash uint32) int {
-	if *id == entry.Pool {
+	if isPool(id) {
 		return poolShard
 	}
 	return int(hash >> 16 * holderShards >> 16)
@@ -118,7 +131,7 @@ func (t *Tables) Put(builder *state.Builder) {
 		for some := range slices.Chunk(slices.Collect(t.holdings[i].Overlapping(family.All())), 1<<10) {
 			wait.Go(func() {
 				for _, s := range some {
-					builder.PutHolding(s.Value)
+					builder.PutHolding(unpack(s))
 				}
 			})
 		}

@@ -31,14 +31,18 @@ func (t Tally) copy() Tally {
 	return t
 }
 
-// add takes in the result of the next change, and its skips. It appends to w.Skips all that the judge must see of it.
-func (t *Tally) add(w *Work, it *item, r *result, skips []stage.Skip) {
-	if r.routine && len(skips) == 0 && t.Disputes == nil {
-		return // without reading the item, which is in another core's cache
+// addQuick takes in a routine that succeeded quickly.
+func (t *Tally) addQuick(w *Work, st *step) {
+	if st.owner < holderShards && t.Disputes.hasHash(st.contact) {
+		t.add(w, &result{act: w.act(st.ref), applied: true})
 	}
-	a := &it.Act
-	if len(skips) > 0 {
-		w.Skips = append(w.Skips, skips...)
+}
+
+// add takes in the result of the next change. It appends to w.Skips all that the judge must see of it.
+func (t *Tally) add(w *Work, r *result) {
+	a := r.act
+	if r.skip != nil {
+		w.Skips = append(w.Skips, *r.skip)
 		t.Disputes.Add(a.Op)
 	}
 	if r.why != (stage.Reasons{}) {
@@ -53,11 +57,20 @@ func (t *Tally) add(w *Work, it *item, r *result, skips []stage.Skip) {
 	if op, ok := a.Op.(*entry.Erase); ok {
 		t.Erasures = append(t.Erasures, rules.Erasure(op, r.order))
 	}
-	if !r.routine && !r.order && isForPool(a.Op) {
+	if !r.order && isForPool(a.Op) {
 		if len(t.Review) >= 2*MaxReview {
 			t.Review = slices.Clone(t.Review[MaxReview:])
 		}
 		t.Review = append(t.Review, stage.NewAction(a))
 		t.Reviewable++
 	}
+}
+
+// isForPool reports whether op acts for the pool, and not on a record.
+func isForPool(op entry.Op) bool {
+	switch op.(type) {
+	case *entry.RecordOp, *entry.Enrol:
+		return false
+	}
+	return op.Parties()[0] == entry.Pool
 }

@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/replay/table"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -19,12 +18,10 @@ type view struct {
 	tables *Tables
 	// alone says that no other goroutine uses the tables. Otherwise the view keeps to its
 	// own shard or family, and leaves a renaming to whoever joins the results.
-	alone   bool
-	own     int
-	renamed *renaming
-	// consents, if not nil, stand in for the parties' shards. They are about signers.
-	consents []*consent
-	signers  []sig.PublicKey
+	alone    bool
+	own      int
+	renamed  *renaming
+	standIns standIns
 
 	// index is the entry being applied.
 	index     uint64
@@ -35,18 +32,19 @@ type view struct {
 
 	// The holder that was last asked for. An entry asks again and again.
 	lastID     entry.HolderID
+	lastHash   uint32
 	lastShard  int
 	lastHolder *holder
 	// found is what Holdings last returned, and kept where those are.
 	found []rules.Holding
-	kept  []*spans.Span[rules.Holding]
+	kept  []*spans.Span[holding]
 }
 
 // find returns a holder's shard, and the holder if it exists.
 func (v *view) find(id *entry.HolderID) (*holderShard, *holder) {
-	if v.lastHolder == nil || v.lastID != *id {
-		hash := table.Hash(id)
-		v.lastID, v.lastShard, v.lastHolder = *id, shardOf(id, hash), nil
+	if v.lastHolder == nil || !same(&v.lastID, id) {
+		hash := hashHolder(id)
+		v.lastID, v.lastHash, v.lastShard, v.lastHolder = *id, hash, shardOf(id, hash), nil
 		if !v.alone && v.lastShard != v.own && v.lastShard != poolShard {
 			panic("holdings: the rules read a holder that is another goroutine's")
 		}
@@ -64,7 +62,7 @@ func (v *view) note(e stage.Effect) {
 
 // numberOf is for a holder that exists.
 func (v *view) numberOf(id entry.HolderID) uint32 {
-	if c := v.consentOf(&id); c != nil {
+	if c := v.standIns.of(&id); c != nil {
 		return c.number
 	}
 	_, h := v.find(&id)
@@ -107,7 +105,7 @@ func (v *view) Meta() *rules.Meta    { return v.tables.meta }
 func (v *view) PutMeta(m rules.Meta) { v.tables.meta = &m }
 
 func (v *view) Holder(id entry.HolderID) (rules.Holder, bool) {
-	if c := v.consentOf(&id); c != nil {
+	if c := v.standIns.of(&id); c != nil {
 		return rules.Holder{Transfer: rules.Threshold{Need: c.need}, LastResort: c.lastResort}, c.exists
 	}
 	if _, h := v.find(&id); h != nil {
@@ -134,7 +132,7 @@ func (v *view) Holders() iter.Seq2[entry.HolderID, rules.Holder] {
 func (v *view) PutHolder(id entry.HolderID, is rules.Holder) {
 	s, h := v.find(&id)
 	if h == nil { // no later change alters LastResort
-		h = &s.holders.Get(table.Hash(&id), &id).Value
+		h = &s.holders.Get(v.lastHash, &id).Value
 		h.number = s.enrolled*uint32(len(v.tables.shards)) + uint32(v.lastShard)
 		s.enrolled++
 		v.note(stage.Effect{Kind: stage.Enrolled, Holder: h.number, Bytes: id[:], Flag: is.LastResort})
@@ -172,27 +170,43 @@ func (v *view) ContactCount(id entry.HolderID) int {
 
 // Roles spares the rules a whole Contact, and a search of the tombstones.
 func (v *view) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
-	if c := v.consentOf(&id); c != nil {
-		return c.rolesOf(v.signers, &key)
+	if c := v.standIns.of(&id); c != nil {
+		return v.standIns.rolesOf(c, &key)
 	}
-	s := v.tables.shards[poolShard]
-	if id != entry.Pool {
-		s, _ = v.find(&id)
+	return v.rolesOf(&id, &key)
+}
+
+// rolesOf is Roles without the stand-ins.
+func (v *view) rolesOf(id *entry.HolderID, key *sig.PublicKey) entry.Roles {
+	if isPool(id) {
+		return v.poolRoles(key)
 	}
-	k := contactKey{id, key}
-	if c := s.contacts.Find(table.Hash(&k), &k); c != nil {
-		return c.Value.Roles
+	s, h := v.find(id)
+	if h == nil {
+		return 0
 	}
-	return 0
+	if h.signerRoles != 0 && same(&h.signer, key) {
+		return h.signerRoles
+	}
+	roles := s.rolesOf(id, v.lastHash, key)
+	if roles != 0 {
+		h.signer, h.signerRoles = *key, roles
+	}
+	return roles
+}
+
+// poolRoles writes nothing, since other goroutines read the pool too.
+func (v *view) poolRoles(key *sig.PublicKey) entry.Roles {
+	return v.tables.shards[poolShard].rolesOf(&entry.Pool, poolHash, key)
 }
 
 func (v *view) Contact(id entry.HolderID, key sig.PublicKey) rules.Contact {
-	if c := v.consentOf(&id); c != nil {
-		return rules.Contact{Roles: c.rolesOf(v.signers, &key)}
+	if c := v.standIns.of(&id); c != nil {
+		return rules.Contact{Roles: v.standIns.rolesOf(c, &key)}
 	}
 	s, _ := v.find(&id)
 	k := contactKey{id, key}
-	hash := table.Hash(&k)
+	hash := hashContact(v.lastHash, &key)
 	if c := s.contacts.Find(hash, &k); c != nil {
 		return c.Value
 	}
@@ -219,10 +233,13 @@ func (v *view) Contacts(id entry.HolderID) iter.Seq2[sig.PublicKey, rules.Contac
 func (v *view) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact) {
 	s, h := v.find(&id)
 	k := contactKey{id, key}
-	hash := table.Hash(&k)
+	hash := hashContact(v.lastHash, &key)
 	was := &s.contacts.Get(hash, &k).Value
 	if (c.Roles^was.Roles)&entry.RoleEdit != 0 {
 		v.note(stage.Effect{Kind: stage.Edits, Holder: h.number, Bytes: key[:], Flag: c.Roles&entry.RoleEdit != 0})
+	}
+	if same(&h.signer, &key) {
+		h.signerRoles = c.Roles
 	}
 	if was.Live {
 		h.staff--
@@ -239,7 +256,7 @@ func (v *view) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact)
 
 // Marked finds a stolen key's mark, which has no holder, in the pool's shard.
 func (v *view) Marked(m rules.Mark) bool {
-	if c := v.consentOf(&m.Holder); c != nil {
+	if c := v.standIns.of(&m.Holder); c != nil {
 		return c.withdrawn&(1<<m.Kind) != 0
 	}
 	s := v.tables.shards[poolShard]
@@ -251,8 +268,11 @@ func (v *view) Marked(m rules.Mark) bool {
 }
 
 func (v *view) PutMark(m rules.Mark) {
-	s, _ := v.find(&m.Holder)
+	s, h := v.find(&m.Holder)
 	s.marks[m] = struct{}{}
+	if m.Kind == rules.MarkWithdrawn || m.Kind == rules.MarkWithdrawnByContact {
+		h.withdrew = true
+	}
 }
 
 func (v *view) Ordered(s rules.Subject) entry.Stamp { return v.tables.orders[s] }
@@ -268,7 +288,7 @@ func (v *view) PutOrdered(s rules.Subject, stamp entry.Stamp) {
 func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 	v.found, v.kept = v.found[:0], v.tables.holdings[familyOf(r.Family)].Find(r, v.kept[:0])
 	for _, s := range v.kept {
-		v.found = append(v.found, s.Value)
+		v.found = append(v.found, unpack(s))
 	}
 	if dst == nil {
 		return v.found
@@ -278,10 +298,10 @@ func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 
 func (v *view) PutHolding(h rules.Holding) {
 	if len(v.kept) > 0 && v.kept[0].Range == h.Range { // as for most transfers, and without a second search
-		v.kept[0].Value = h
+		v.kept[0].Value = pack(&h)
 		return
 	}
-	v.tables.holdings[familyOf(h.Range.Family)].Insert(h.Range, h)
+	v.tables.holdings[familyOf(h.Range.Family)].Insert(h.Range, pack(&h))
 	if v.importing {
 		v.note(stage.Effect{Kind: stage.Added, Holder: v.numberOf(h.Holder), Numbers: h.Range})
 	}

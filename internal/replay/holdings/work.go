@@ -6,66 +6,98 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/replay/table"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
 
 // Work is one chunk's ordered entries, and what applying them gives. It aliases the
-// chunk, and so do its Skips. Reuse it for a later chunk.
+// chunk until it is applied. Reuse it for a later chunk.
 type Work struct {
-	// Effects and Skips are set once it is applied.
+	// Effects and Skips are set once it is applied. The Skips alias nothing.
 	Effects stage.Effects
 	Skips   []stage.Skip
 
-	end   uint64
+	chunk *stage.Chunk
+	// items are the entries that are not applied as routines.
 	items []item
-	// leading and lastChange are as in the chunk.
-	leading    int
-	lastChange uint64
-	// keys backs the items' Signers.
-	keys []sig.PublicKey
+	// steps has one for each entry, in order.
+	steps []step
 
-	// together says that the items must be applied one after another.
+	// together says that the entries must be applied one after another.
 	together bool
-	// owners has the part that applies each item.
-	owners []uint8
 	// parts are the holder shards' and then the families'.
 	parts [holderShards + families]part
+	// asked counts the consents asked of each shard.
+	asked [holderShards]int32
 	// waiting counts the goroutines that have yet to do their parts in the present step.
 	waiting atomic.Int32
 	done    func()
 }
 
-// item is a change, or else raw bytes and no Op.
+// item is a change, or else raw bytes and an Act with no Op.
 type item struct {
-	rules.Act
+	*rules.Act
 	raw []byte
+}
+
+// A ref is the place of one of a chunk's routines, or else the complement of an item's.
+type ref int32
+
+// routine returns nil for an item.
+func (w *Work) routine(at ref) *stage.Routine {
+	if at < 0 {
+		return nil
+	}
+	return &w.chunk.Routines.List[at]
+}
+
+// act returns a change in memory of its own.
+func (w *Work) act(at ref) *rules.Act {
+	if at < 0 {
+		return w.items[^at].Act
+	}
+	return w.chunk.Act(w.routine(at))
+}
+
+func (w *Work) indexOf(at ref) uint64 {
+	if at < 0 {
+		return w.items[^at].Index
+	}
+	return w.chunk.Index(w.routine(at).Place)
+}
+
+// A step is an entry, as the join needs it.
+type step struct {
+	ref
+	// owner is the part that applies it.
+	owner uint8
+	// contact is the hash of the contact that a holder shard's step is about.
+	contact uint32
 }
 
 // A part is what one goroutine does of a Work. Another core prepared the tasks, and the
 // rest is written here alone, so no two goroutines write one cache line.
 type part struct {
 	tasks []task
-	// consents has one for each task that asks for one, and results one for each other.
+	// consents has one for each task that asks for one. For each other, ends has where the effects end after it.
 	consents []consent
-	results  []result
+	ends     []int32
 	effects  stage.Effects
-	skips    []stage.Skip
+	results  []result
 	_        [64]byte
 }
 
-// A task is to apply an item, or to write down a party's consent to it.
+// A task is to apply an entry, or to write down a party's consent to it.
 type task struct {
-	item *item
-	// party is set for a consent.
-	party *entry.HolderID
-	// A holder shard's task will look up these hashes: a holder's, and its contacts'.
-	holder   uint32
-	contacts [4]uint32
-	count    uint8
-	// A family's task needs the consents at these places, of the first count parties.
+	ref
+	// names and lastName are those of a routine, to be fetched ahead.
+	names, lastName uint32
+	// A holder shard's task will look up the hashes of a holder, and maybe of a contact.
+	holder, contact uint32
+	// party is 1 or 2 for the consent of the first or the second.
+	party uint8
+	// A family's task needs the consents at these shards and places. The pool gives none.
 	shards [2]uint8
 	places [2]int32
 }
@@ -73,115 +105,136 @@ type task struct {
 // Prepare parses c's ordered entries, and shares them out. It needs no state, so any core may call it.
 func (w *Work) Prepare(plan *stage.Plan, c *stage.Chunk) {
 	w.reset(c)
+	w.together = plan.Shards == 0 || plan.RulesWithin(c.First, c.End)
 	var decoder entry.Decoder
 	var change entry.Change
 	var e stage.Entry
+	routines, next := c.Routines.List, ref(0)
 	for rest := c.Ordered; len(rest) > 0; {
 		rest = rest.Cut(&e)
-		if n := len(w.items); n == cap(w.items) && n >= 256 {
-			// Room for the rest at this rate, since growing by appends would touch five times the memory.
-			w.items = slices.Grow(w.items, n*len(rest)/(len(c.Ordered)-len(rest))+n/8)
+		for ; int(next) < len(routines) && routines[next].Place < e.Place; next++ {
+			w.addRoutine(plan, next)
 		}
 		index := c.Index(e.Place)
 		if !e.IsChange {
-			w.items = append(w.items, item{Act: rules.Act{Index: index, ID: verdict.MalformedID(e.Bytes)}, raw: e.Bytes})
+			w.addItem(plan, item{&rules.Act{Index: index, ID: verdict.MalformedID(e.Bytes)}, e.Bytes})
 			continue
 		}
 		if _, err := decoder.Decode(e.Bytes, &change); err != nil {
 			panic("holdings: the scan passed on a change that does not parse: " + err.Error())
 		}
-		w.keys = slices.Grow(w.keys, len(e.Keys)/len(sig.PublicKey{}))
-		signers := slices.Clip(c.AppendSigners(w.keys[len(w.keys):], index, e.Keys))
-		w.keys = w.keys[:len(w.keys)+len(signers)]
-		a := rules.Act{Index: index, ID: e.ID, Context: change.Context, Stamp: change.Stamp, Op: stage.Detach(change.Op), Signers: signers}
-		w.items = append(w.items, item{Act: a})
+		signers := c.AppendSigners(make([]sig.PublicKey, 0, len(e.Keys)/len(sig.PublicKey{})), index, e.Keys)
+		w.addItem(plan, item{Act: &rules.Act{Index: index, ID: e.ID, Context: change.Context, Stamp: change.Stamp, Op: stage.Detach(change.Op), Signers: signers}})
 	}
-	w.together = plan.Shards == 0 || plan.RulesWithin(c.First, c.End)
-	var asked [holderShards]int32
-	for i := 0; i < len(w.items) && !w.together; i++ {
-		it := &w.items[i]
-		w.together = slices.ContainsFunc(it.Signers, plan.IsTrustee) || !w.share(it, &asked)
+	for ; int(next) < len(routines); next++ {
+		w.addRoutine(plan, next)
 	}
 }
 
 func (w *Work) reset(c *stage.Chunk) {
 	clear(w.items)
 	clear(w.Skips)
-	w.Effects, w.Skips, w.end = w.Effects[:0], w.Skips[:0], c.End
-	w.leading, w.lastChange = c.Leading, c.LastChange
-	w.items, w.keys, w.owners = w.items[:0], w.keys[:0], w.owners[:0]
+	w.Effects, w.Skips, w.chunk = w.Effects[:0], w.Skips[:0], c
+	w.items, w.steps, w.asked = w.items[:0], slices.Grow(w.steps[:0], len(c.Routines.List)), [holderShards]int32{}
 	for i := range w.parts {
 		p := &w.parts[i]
-		clear(p.skips)
-		p.tasks, p.consents, p.results, p.effects, p.skips = p.tasks[:0], p.consents[:0], p.results[:0], p.effects[:0], p.skips[:0]
+		clear(p.results)
+		p.tasks, p.consents, p.ends, p.effects, p.results = p.tasks[:0], p.consents[:0], p.ends[:0], p.effects[:0], p.results[:0]
 	}
 }
 
-// share gives out the tasks for an item. It reports false for one that may write what
-// several goroutines read. asked counts the consents asked of each shard.
-func (w *Work) share(it *item, asked *[holderShards]int32) bool {
-	switch op := it.Op.(type) {
+func (w *Work) addRoutine(plan *stage.Plan, at ref) {
+	c, r := w.chunk, w.routine(at)
+	switch rs := &c.Routines; {
+	case c.HasBad(c.Index(r.Place)):
+		w.addItem(plan, item{Act: c.Act(r)})
+	case r.Code == entry.CodeTransfer:
+		w.toFamily(at, familyOf(r.Shape.Family()), rs.Party(r, 0), rs.Party(r, 1))
+	default:
+		w.toHolder(at, rs.Party(r, 0), rs.Contact(r))
+	}
+}
+
+func (w *Work) addItem(plan *stage.Plan, it item) {
+	at := ^ref(len(w.items))
+	w.items = append(w.items, it)
+	if w.together || slices.ContainsFunc(it.Signers, plan.IsTrustee) || !w.share(at, it.Act) {
+		w.together, w.steps = true, append(w.steps, step{ref: at})
+	}
+}
+
+// share gives out the tasks for an item. It reports false for one that may write what several goroutines read.
+func (w *Work) share(at ref, a *rules.Act) bool {
+	switch op := a.Op.(type) {
 	case *entry.Transfer:
-		w.toFamily(it, familyOf(op.Range.Family), asked, &op.From, &op.To)
+		w.toFamily(at, familyOf(op.Range.Family), &op.From, &op.To)
 	case *entry.AddEvidence:
-		w.toFamily(it, familyOf(op.Range.Family), asked, &op.Holder)
+		w.toFamily(at, familyOf(op.Range.Family), &op.Holder, &entry.Pool)
 	case *entry.AddNumbers:
-		w.toFamily(it, familyOf(op.Range.Family), asked)
+		w.toFamily(at, familyOf(op.Range.Family), &entry.Pool, &entry.Pool)
 	case *entry.Enrol:
-		return w.toHolder(it, &it.ID, nil)
-	case *entry.AddContact:
-		return w.toHolder(it, &op.Holder, &op.Contact.Key)
-	case *entry.RemoveContact:
-		return w.toHolder(it, &op.Holder, &op.Key)
-	case *entry.SetRole:
-		return w.toHolder(it, &op.Holder, &op.Key)
-	case *entry.SetDetails:
-		return w.toHolder(it, &op.Holder, &op.Key)
-	case *entry.SetFields, *entry.SetThreshold, *entry.Erase, *entry.Withdraw:
-		return w.toHolder(it, &op.Parties()[0], nil)
+		return w.toHolder(at, &a.ID, nil)
+	case *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetDetails, *entry.SetFields, *entry.SetThreshold, *entry.Erase, *entry.Withdraw:
+		return w.toHolder(at, &op.Parties()[0], nil)
 	default:
 		return false
 	}
 	return true
 }
 
-// holderTask returns a task that looks up a holder, the item's signers as its contacts, and maybe one more.
-func holderTask(it *item, id *entry.HolderID, contact *sig.PublicKey) (t task, shard int) {
-	t = task{item: it, holder: table.Hash(id)}
-	if contact != nil {
-		t.contacts[0], t.count = table.Hash(&contactKey{*id, *contact}), 1
+// partyOf returns the nth party to a change to holdings.
+func partyOf(op entry.Op, n int) *entry.HolderID {
+	transfer, ok := op.(*entry.Transfer)
+	switch {
+	case !ok:
+		return &op.(*entry.AddEvidence).Holder
+	case n == 0:
+		return &transfer.From
 	}
-	for _, key := range it.Signers[:min(len(it.Signers), len(t.contacts)-1)] {
-		t.contacts[t.count] = table.Hash(&contactKey{*id, key})
-		t.count++
-	}
-	return t, shardOf(id, t.holder)
+	return &transfer.To
 }
 
-func (w *Work) toHolder(it *item, id *entry.HolderID, contact *sig.PublicKey) bool {
-	t, shard := holderTask(it, id, contact)
+// addTask returns a new task of a part. It is filled in place, since a processor stalls
+// when it copies a struct that it has just written.
+func (w *Work) addTask(part int, at ref) *task {
+	p := &w.parts[part]
+	p.tasks = append(p.tasks, task{})
+	t := &p.tasks[len(p.tasks)-1]
+	t.ref = at
+	if r := w.routine(at); r != nil {
+		t.names, t.lastName = r.At, r.At+uint32(r.NameCount())-1
+	}
+	return t
+}
+
+func (w *Work) toHolder(at ref, id *entry.HolderID, key *sig.PublicKey) bool {
+	hash := hashHolder(id)
+	shard := shardOf(id, hash)
 	if shard == poolShard {
 		return false
 	}
-	w.parts[shard].tasks = append(w.parts[shard].tasks, t)
-	w.owners = append(w.owners, uint8(shard))
+	t := w.addTask(shard, at)
+	t.holder = hash
+	if key != nil {
+		t.contact = hashContact(hash, key)
+	}
+	w.steps = append(w.steps, step{at, uint8(shard), t.contact})
 	return true
 }
 
-func (w *Work) toFamily(it *item, family int, asked *[holderShards]int32, parties ...*entry.HolderID) {
-	own := task{item: it}
-	for _, party := range parties {
-		t, shard := holderTask(it, party, nil)
+func (w *Work) toFamily(at ref, family int, first, second *entry.HolderID) {
+	own := w.addTask(holderShards+family, at)
+	for n, party := range [...]*entry.HolderID{first, second} {
+		hash := hashHolder(party)
+		shard := shardOf(party, hash)
+		own.shards[n] = uint8(shard)
 		if shard == poolShard {
 			continue // it does not change meanwhile
 		}
-		t.party = party
-		w.parts[shard].tasks = append(w.parts[shard].tasks, t)
-		own.shards[own.count], own.places[own.count] = uint8(shard), asked[shard]
-		own.count++
-		asked[shard]++
+		t := w.addTask(shard, at)
+		t.holder, t.party = hash, uint8(1+n)
+		own.places[n] = w.asked[shard]
+		w.asked[shard]++
 	}
-	p := &w.parts[holderShards+family]
-	p.tasks = append(p.tasks, own)
-	w.owners = append(w.owners, uint8(holderShards+family))
+	w.steps = append(w.steps, step{ref: at, owner: uint8(holderShards + family)})
 }

@@ -66,14 +66,9 @@ func (s *sorter) parse(place uint16, b []byte) (body []byte) {
 func (s *sorter) addWhole(place uint16, body []byte) {
 	c, id := s.chunk, entry.BodyID(body)
 	c.Changes, c.LastChange = c.Changes+1, c.Index(place)
-	list := &c.Ordered
-	if op, isRecord := s.change.Op.(*entry.RecordOp); isRecord && s.plan.Shards > 0 {
-		shard := &c.Records[s.plan.ShardOfRange(op.Name.Range)]
-		shard.Tuples, list = append(shard.Tuples, stage.Tuple{Place: place}), &shard.Whole
-	}
-	*list = list.AddChange(place, &id, body, len(s.change.Signatures))
-	for i := range s.change.Signatures {
-		*list = append(*list, s.change.Signatures[i].Key[:]...)
+	isRoutine := s.plan.Shards > 0 && (!s.mayVoid || !s.plan.Voids(id)) && c.AddRoutine(s.plan, place, &s.change)
+	if !isRoutine {
+		s.list(place, &id, body)
 	}
 	if !s.isFresh(place) {
 		return
@@ -84,6 +79,19 @@ func (s *sorter) addWhole(place uint16, body []byte) {
 	}
 	for _, document := range s.change.Documents() {
 		c.Documents = append(c.Documents, stage.Document{Index: c.Index(place), Attachment: document})
+	}
+}
+
+// list adds the change in hand to the entries of the stage that applies it.
+func (s *sorter) list(place uint16, id *entry.ID, body []byte) {
+	list := &s.chunk.Ordered
+	if op, isRecord := s.change.Op.(*entry.RecordOp); isRecord && s.plan.Shards > 0 {
+		shard := &s.chunk.Records[s.plan.ShardOfRange(op.Name.Range)]
+		shard.Tuples, list = append(shard.Tuples, stage.Tuple{Place: place}), &shard.Whole
+	}
+	*list = list.AddChange(place, id, body, len(s.change.Signatures))
+	for i := range s.change.Signatures {
+		*list = append(*list, s.change.Signatures[i].Key[:]...)
 	}
 }
 

@@ -28,11 +28,13 @@ type Chunk struct {
 	// Documents are those that changes name, valid or not, unless their signatures were known.
 	Documents []Document
 
-	// Ordered is every entry but holes, epoch parts, seals and record changes (see Plan).
-	Ordered Entries
+	// Ordered and Routines are, between them, every entry but holes, epoch parts, seals and
+	// record changes (see Plan). A plan with no shards has no Routines.
+	Ordered  Entries
+	Routines Routines
 	// Records has the record changes of each shard.
 	Records []Batch
-	// Context is that of every tuple with a Shape.
+	// Context is that of every routine, and of every tuple with a Shape.
 	Context entry.Hash
 	// Words is a holder and a key, of WordSize together, for each Tuple.Word. They are
 	// never written again, so a shard remembers its lookups while they start at one address.
@@ -47,6 +49,7 @@ func (c *Chunk) Reset(p *Plan, first, end uint64) {
 	*c = Chunk{
 		First: first, End: end, Context: p.ContextAt(end - 1),
 		Bad: c.Bad[:0], Ordered: c.Ordered[:0], Records: slices.Grow(c.Records[:0], p.Shards)[:p.Shards],
+		Routines: Routines{c.Routines.List[:0], c.Routines.Names[:0]},
 	}
 	// Growing by appends would touch five times the memory, on every core at once.
 	const usualFields = 48
@@ -58,7 +61,7 @@ func (c *Chunk) Reset(p *Plan, first, end uint64) {
 
 // Memory is about how many bytes c holds.
 func (c *Chunk) Memory() int {
-	size := cap(c.Ordered)
+	size := cap(c.Ordered) + c.Routines.Memory()
 	for i := range c.Records {
 		b := &c.Records[i]
 		size += tupleSize*cap(b.Tuples) + cap(b.Fields) + cap(b.Whole)
@@ -146,14 +149,24 @@ func (c *Chunk) Index(place uint16) uint64 { return c.First&^(ChunkSize-1) + uin
 // signatures of the change at index hold.
 func (c *Chunk) AppendSigners(signers []sig.PublicKey, index uint64, keys []byte) []sig.PublicKey {
 	for n := 0; len(keys) > 0; n, keys = n+1, keys[len(sig.PublicKey{}):] {
-		if len(c.Bad) > 0 {
-			if _, bad := slices.BinarySearchFunc(c.Bad, BadSignature{index, n}, BadSignature.Compare); bad {
-				continue
-			}
+		if !c.isBad(index, n) {
+			signers = rules.AddSigner(signers, sig.PublicKey(keys))
 		}
-		signers = rules.AddSigner(signers, sig.PublicKey(keys))
 	}
 	return signers
+}
+
+func (c *Chunk) isBad(index uint64, n int) bool {
+	if len(c.Bad) == 0 {
+		return false
+	}
+	_, bad := slices.BinarySearchFunc(c.Bad, BadSignature{index, n}, BadSignature.Compare)
+	return bad
+}
+
+// HasBad reports whether the change at index has a bad signature.
+func (c *Chunk) HasBad(index uint64) bool {
+	return len(c.Bad) > 0 && len(Checked{c.End, c.Bad}.Within(index, index+1)) > 0
 }
 
 // Document is a document that the change at Index names.

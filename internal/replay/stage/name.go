@@ -56,6 +56,17 @@ func (s Shape) Restore(nameBits uint64, r *number.Range) {
 	r.First.Hi, r.First.Lo, r.Last.Hi, r.Last.Lo = 0, nameBits>>32, 0, nameBits&math.MaxUint32
 }
 
+// Family is that of the ranges with a shape.
+func (s Shape) Family() number.Family {
+	switch s {
+	case ShapeASN:
+		return number.ASN
+	case ShapeIPv4:
+		return number.IPv4
+	}
+	return number.IPv6
+}
+
 // ShardOf is the shard of the records with a name of this shape. It goes by the
 // smallest covering prefix, since whether a record is one too many depends on the
 // others with the same.

@@ -98,16 +98,16 @@ func (p *Plan) RulesWithin(first, end uint64) bool {
 	return false
 }
 
-// MayHaveLapsed reports whether the transfer at index has an expiry that SeenBy does not clear.
-func (p *Plan) MayHaveLapsed(op *entry.Transfer, index uint64) bool {
+// MayHaveLapsed reports whether SeenBy does not clear a transfer at index that has this expiry.
+func (p *Plan) MayHaveLapsed(expires, index uint64) bool {
 	if p.IgnoreExpiries {
 		return false
 	}
 	chunk := index / ChunkSize
 	if chunk >= uint64(len(p.SeenBy)) || p.SeenBy[chunk] == 0 {
-		return op.Expires != 0
+		return expires != 0
 	}
-	return rules.HasLapsed(op, time.Unix(p.SeenBy[chunk], 0))
+	return rules.HasLapsed(&entry.Transfer{Expires: expires}, time.Unix(p.SeenBy[chunk], 0))
 }
 
 // Settle applies to a the rulings and the verdict of an earlier recovery. It

@@ -186,8 +186,12 @@ func (c *coordinator) Fill(chunk *stage.Chunk) error {
 	if err != nil {
 		return err
 	}
-	*chunk = stage.Chunk{First: chunk.First, End: chunk.End, Context: c.Plan.ContextAt(chunk.End - 1), Ordered: chunk.Ordered}
-	return wire.ReadOrdered(b, chunk)
+	names, err := s.names.read()
+	if err != nil {
+		return err
+	}
+	*chunk = stage.Chunk{First: chunk.First, End: chunk.End, Context: c.Plan.ContextAt(chunk.End - 1), Ordered: chunk.Ordered, Routines: chunk.Routines}
+	return wire.ReadOrdered(b, names, chunk)
 }
 
 // Follow implements replay.Coordinator.
@@ -197,6 +201,7 @@ func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
 	if chunk.End < s.end {
 		return
 	}
+	c.keeper.release(&s.names)
 	var err error
 	if s.effects, err = c.keeper.keep(c.effects); err != nil {
 		c.fail(err)

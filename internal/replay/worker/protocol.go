@@ -99,7 +99,7 @@ type source struct {
 type diskOf struct{ Worker, Disk int }
 
 // A scanOrder asks for a span to be scanned, and its batches kept. The reply is a
-// scanReport and then, unless Again is set, each chunk as from wire.AppendOrdered.
+// scanReport and then, unless Again is set, the parts and the names from wire.PackOrdered.
 type scanOrder struct {
 	Span       int
 	First, End uint64

@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -189,10 +190,9 @@ func (j *scanJob) answer() [][]byte {
 	if j.Again {
 		return parts
 	}
-	var ordered []byte
-	for _, c := range j.chunks {
-		ordered = wire.AppendOrdered(ordered[:0], c)
-		parts = append(parts, codec.AppendBytes(nil, ordered))
+	names, ordered := wire.PackOrdered(j.chunks)
+	for _, part := range append(ordered, names) {
+		parts = append(parts, binary.AppendUvarint(nil, uint64(len(part))), part)
 	}
 	return parts
 }

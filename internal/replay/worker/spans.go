@@ -28,6 +28,7 @@ type span struct {
 	// Each of these is set before the channel above it is closed.
 	scanned  chan struct{}
 	ordered  []kept
+	names    kept
 	followed chan struct{}
 	effects  kept
 	applied  chan struct{}
@@ -279,6 +280,10 @@ func (c *coordinator) scan(ctx context.Context, a *attempt, order scanOrder) err
 		ordered = append(ordered, r.Bytes())
 		checked.Bad = append(checked.Bad, wire.BadIn(ordered[len(ordered)-1], first)...)
 	}
+	var names []byte
+	if !order.Again {
+		names = r.Bytes()
+	}
 	if err := r.Finish(); err != nil {
 		return err
 	}
@@ -292,7 +297,7 @@ func (c *coordinator) scan(ctx context.Context, a *attempt, order scanOrder) err
 	var first bool
 	c.update(func() { first = c.accept(a, checked) })
 	if first {
-		c.publish(s, ordered)
+		c.publish(s, ordered, names)
 	}
 	for n, found := range report.Found {
 		c.log.TookElsewhere(n, found)
@@ -327,12 +332,13 @@ func (c *coordinator) accept(a *attempt, checked *stage.Checked) (first bool) {
 }
 
 // publish gives a span's ordered entries to the holdings.
-func (c *coordinator) publish(s *span, ordered [][]byte) {
-	errs := make([]error, len(ordered))
+func (c *coordinator) publish(s *span, ordered [][]byte, names []byte) {
+	errs := make([]error, len(ordered)+1)
 	s.ordered = make([]kept, len(ordered))
 	for i, b := range ordered {
 		s.ordered[i], errs[i] = c.keeper.keep(b)
 	}
+	s.names, errs[len(ordered)] = c.keeper.keep(names)
 	if err := errors.Join(errs...); err != nil {
 		c.fail(err)
 		return

@@ -3,39 +3,59 @@ package wire
 import (
 	"encoding/binary"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/sig"
 )
 
-// AppendOrdered appends all of a scanned chunk but its records.
-func AppendOrdered(b []byte, c *stage.Chunk) []byte {
+// PackOrdered encodes all of a span's scanned chunks but their records. To read a chunk's
+// part takes the names, which the parts share.
+func PackOrdered(chunks []*stage.Chunk) (names []byte, parts [][]byte) {
+	count := 0
+	for _, c := range chunks {
+		count += len(c.Routines.Names)
+	}
+	// About half of the names come again.
+	d := dictionary{make(map[sig.PublicKey]uint32, count/2), make([]byte, 0, count/2*nameSize)}
+	for _, c := range chunks {
+		parts = append(parts, d.appendOrdered(make([]byte, 0, len(c.Ordered)+nameSize*len(c.Routines.Names)/3), c))
+	}
+	return d.names, parts
+}
+
+func (d *dictionary) appendOrdered(b []byte, c *stage.Chunk) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.Changes), c.LastChange)
-	b = binary.AppendUvarint(appendBad(b, c), uint64(len(c.Documents)))
+	b = binary.AppendUvarint(d.appendRoutines(appendBad(b, c), c), uint64(len(c.Documents)))
+	index := c.First
 	for i := range c.Documents {
-		d := &c.Documents[i]
-		b = codec.AppendBool(append(le.AppendUint16(b, uint16(d.Index-c.First)), d.Hash[:]...), d.Personal)
+		doc := &c.Documents[i]
+		b = codec.AppendBool(binary.AppendUvarint(b, doc.Index-index), doc.Personal)
+		b, index = d.appendNumber(b, (*sig.PublicKey)(&doc.Hash)), doc.Index
 	}
 	return codec.AppendBytes(binary.AppendUvarint(b, uint64(c.Leading)), c.Ordered)
 }
 
-// ReadOrdered completes a chunk whose First is set. The chunk does not alias b.
-func ReadOrdered(b []byte, c *stage.Chunk) error {
-	r := codec.NewReader(b)
+// ReadOrdered completes a chunk whose First is set, from its part. The chunk aliases neither that nor the names.
+func ReadOrdered(part, names []byte, c *stage.Chunk) error {
+	r := codec.NewReader(part)
 	c.Changes, c.LastChange, c.Bad = r.Uint(), r.Uint(), readBad(&r, c.First)
-	c.Documents = make([]stage.Document, r.Count(2+len(entry.Hash{})))
+	readRoutines(&r, names, c)
+	c.Documents = make([]stage.Document, r.Count(3))
+	index := c.First
 	for i := range c.Documents {
-		index := c.First + uint64(r.Byte()) + uint64(r.Byte())<<8
-		c.Documents[i] = stage.Document{Index: index, Attachment: entry.Attachment{Hash: r.Hash(), Personal: r.Bool()}}
+		doc := &c.Documents[i]
+		index += r.Uint()
+		doc.Index, doc.Personal = index, r.Bool()
+		readName(&r, names, (*[nameSize]byte)(&doc.Hash))
 	}
 	c.Leading = int(r.Uint())
 	c.Ordered = append(c.Ordered[:0], r.Bytes()...)
 	return r.Finish()
 }
 
-// BadIn returns the bad signatures in what AppendOrdered made of the chunk that begins at first.
-func BadIn(b []byte, first uint64) []stage.BadSignature {
-	r := codec.NewReader(b)
+// BadIn returns the bad signatures in the part of the chunk that begins at first.
+func BadIn(part []byte, first uint64) []stage.BadSignature {
+	r := codec.NewReader(part)
 	r.Uint()
 	r.Uint()
 	return readBad(&r, first)

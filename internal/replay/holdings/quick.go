@@ -1,0 +1,79 @@
+package holdings
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// Nearly every routine succeeds, and then nothing needs its ID or a copy of it. The functions
+// here apply such a one. They refuse nothing: if they report false they have changed nothing,
+// and the routine is restored and applied like any other change. journal/holdings.md has the gains.
+
+// quickContact has the rules apply a routine other than a transfer, if it is regular and succeeds.
+func (ap *applier) quickContact(c *stage.Chunk, r *stage.Routine) bool {
+	a := &ap.borrowed
+	a.Index, a.Context, a.Stamp = c.Index(r.Place), c.Context, r.Stamp
+	if ap.earlier.Find(a.Index) != nil {
+		return false
+	}
+	a.Op, a.Signers = c.Routines.Op(r, &ap.ops), c.Routines.Signers(r)
+	ap.view.index = a.Index
+	// Such a change has its whole effect or none.
+	return rules.Irregular(ap.view, a) == rules.Regular && rules.ApplyUpper(ap.view, a).Effect
+}
+
+// quickTransfer applies the transfer of one whole holding, if it is sure to succeed and gets no remark.
+func (ap *applier) quickTransfer(c *stage.Chunk, r *stage.Routine, seller, buyer *consent) bool {
+	v, rs, index := ap.view, &c.Routines, c.Index(r.Place)
+	signers, documents := rs.Signers(r), rs.Documents(r)
+	if !seller.allows() || !buyer.allows() || !same(&c.Context, &v.tables.meta.Context) || !v.isApproved(signers) {
+		return false
+	}
+	if ap.plan.MayHaveLapsed(r.Expires, index) || ap.earlier.Find(index) != nil {
+		return false
+	}
+	moved := &ap.moved
+	r.Shape.Restore(r.Numbers, &moved.Numbers)
+	h := v.wholeHolding(&moved.Numbers)
+	if h == nil || !same(&h.holder, rs.Party(r, 0)) || !h.stamp.Less(r.Stamp) {
+		return false
+	}
+
+	h.holder, h.stamp, h.imported = *rs.Party(r, 1), r.Stamp, false
+	h.since = rules.Write{Index: index, Signer: rules.SignerOf(signers[0])}
+	h.hasOnly, h.list = len(documents) == 1, nil
+	if h.hasOnly {
+		h.only.Index, h.only.Hash = index, entry.Hash(documents[0])
+	} else {
+		for _, document := range documents {
+			h.list = append(h.list, rules.DocumentRef{Index: index, Hash: entry.Hash(document)})
+		}
+	}
+	moved.Index, moved.Kind, moved.Holder, moved.Flag = index, stage.Moved, buyer.number, !r.Flag
+	v.effects = v.effects.Add(moved)
+	return true
+}
+
+// isApproved reports whether a registrar is among the signers. One mostly signs last.
+func (v *view) isApproved(signers []sig.PublicKey) bool {
+	for n := range slices.Backward(signers) {
+		if v.poolRoles(&signers[n])&entry.RoleTransfer != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// wholeHolding returns the holding of exactly these numbers, or nil.
+func (v *view) wholeHolding(r *number.Range) *holding {
+	v.kept = v.tables.holdings[familyOf(r.Family)].Find(*r, v.kept[:0])
+	if len(v.kept) == 0 || v.kept[0].Range != *r {
+		return nil
+	}
+	return &v.kept[0].Value
+}
