@@ -42,6 +42,10 @@ func benchRecoverCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "a directory that generate wrote")
 	cmd.Flags().BoolVar(&options.AuditFirst, "audit-first", false, "audit before the clock starts, to time only how long writes stop")
+	cmd.Flags().Uint64Var(&options.AuditedAgo, "audited-ago", 0, "like --audit-first, but this many `changes` are logged after the audit; an hour at the peak has 7200000")
+	cmd.Flags().BoolVar(&options.TryRuling, "try-ruling", false, "audit first, and then time a ruling that reaches back to the intrusion, and its withdrawal")
+	cmd.Flags().BoolVar(&options.Scan, "scan", false, "audit first with --scan, which checks every seal and every copy")
+	cmd.Flags().DurationVar(&options.Distance, "distance", 0, "add this round trip, such as 50ms, between the recovery and each mirror")
 	cmd.Flags().BoolVar(&options.MirrorsOnly, "mirrors-only", false, "recover from the mirrors' URLs, as if every replica and backup were lost")
 	cmd.Flags().BoolVar(&options.UntilWhole, "until-whole", false, "also time how replicas and a wiped mirror fill up, which needs room for six copies")
 	cmd.Flags().StringVar(&options.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
@@ -75,10 +79,16 @@ func describeRehearsal(w io.Writer, r *rehearsal.Result) {
 	if r.Phases.Audit > 0 {
 		fmt.Fprintf(w, "  audit beforehand  %.2f s, not counted\n", r.Phases.Audit)
 	}
+	if rulings := r.Rulings; rulings != nil {
+		fmt.Fprintf(w, "  ruling            %.2f s to try one that voids %d changes, %.2f s to withdraw it, not counted\n", rulings.Tried, rulings.Voided, rulings.Withdrawn)
+	}
 	fmt.Fprintf(w, "  recover           %.2f s, %.1f s of CPU, peak memory %d MiB, %d MiB read from disk\n",
 		r.Phases.Recover, r.CPUSeconds, r.PeakMemory>>20, r.DiskRead>>20)
 	fmt.Fprintf(w, "  first lookup      %.2f s later\n  first update      %.2f s later\n", r.Phases.FirstLookup, r.Phases.FirstUpdate)
 	fmt.Fprintf(w, "  documents final   %.2f s from the start\n", r.DocumentsFinal)
+	if r.DocumentsRead > 0 {
+		fmt.Fprintf(w, "  documents read    %.2f s for one copy, and nothing else\n", r.DocumentsRead)
+	}
 	if whole := r.Whole; whole != nil {
 		fmt.Fprintf(w, "  replicas whole    %.2f s after the first update, all five at once\n", whole.Replicas)
 		fmt.Fprintf(w, "  whole from URLs   %.2f s for a new replica, %.2f s for a wiped mirror\n", whole.Replica, whole.Mirror)

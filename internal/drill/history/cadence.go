@@ -20,6 +20,9 @@ const (
 	burstEvery   = 10_000
 )
 
+// LongestBatch is the most changes before a seal.
+const LongestBatch = burstSize
+
 // A cadence cuts a history into batches. It does not depend on what the changes
 // are, so a plot can learn its steps' indexes before anything is generated.
 type cadence struct {

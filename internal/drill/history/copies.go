@@ -29,7 +29,7 @@ func (s *scene) distribute(ctx context.Context) (err error) {
 		return err
 	}
 	s.log.Printf("showing the witnesses their checkpoints")
-	if err := s.writeWitnesses(ctx); err != nil {
+	if err := s.writeWitnesses(ctx, s.retained()); err != nil {
 		return err
 	}
 	s.log.Printf("making the copies")
@@ -89,16 +89,10 @@ func (s *scene) copyToBackups() error {
 	for i, changes := range [Backups]uint64{intrusion.from - intrusion.from/50, intrusion.from + during} {
 		clock.seek(changes)
 		clock.finishBatch()
-		signed, err := s.cosigned(clock.size, s.sealTime(clock.batches))
-		if err == nil {
-			err = s.addCopy(s.dir.master(), Name("backup", i), clock.size)
-		}
-		if err != nil {
+		if err := s.addCopy(s.dir.master(), Name("backup", i), clock.size); err != nil {
 			return err
 		}
-		if err := s.change(Name("backup", i), func(a *archive.Archive) error {
-			return errors.Join(a.Log.Truncate(clock.size), a.Documents.Truncate(clock.size), a.PutCheckpoint(signed.Bytes()))
-		}); err != nil {
+		if err := s.cutBack(Name("backup", i), clock); err != nil {
 			return err
 		}
 	}

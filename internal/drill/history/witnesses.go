@@ -85,8 +85,8 @@ func (s *scene) show(name string, list []showing) error {
 
 // writeWitnesses fills one disk and copies it, since a disk holds nothing that
 // depends on its witness's key.
-func (s *scene) writeWitnesses(ctx context.Context) error {
-	list, signer := s.retained(), s.logSigner()
+func (s *scene) writeWitnesses(ctx context.Context, list []showing) error {
+	signer := s.logSigner()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range list {

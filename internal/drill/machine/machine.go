@@ -3,12 +3,17 @@
 package machine
 
 import (
+	"bufio"
 	"errors"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -50,6 +55,34 @@ func DiskUsed(dir string) (total uint64, err error) {
 		return nil
 	})
 	return total, err
+}
+
+// TimeColdRead returns the seconds that it takes to read the files under dir from the disk, several at once.
+func TimeColdRead(dir string) (float64, error) {
+	if err := Evict(dir); err != nil {
+		return 0, err
+	}
+	const atOnce = 8
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	start := time.Now()
+	err := eachFile(dir, func(path string, _ fs.FileInfo) error {
+		group.Go(func() error {
+			f, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			_, err = bufio.NewReaderSize(f, 1<<20).Discard(math.MaxInt)
+			if errors.Is(err, io.EOF) {
+				return nil
+			}
+			return err
+		})
+		return nil
+	})
+	err = errors.Join(err, group.Wait())
+	return time.Since(start).Seconds(), err
 }
 
 // Evict drops the files under dir from the page cache, so that the next read of

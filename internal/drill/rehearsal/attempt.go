@@ -30,6 +30,9 @@ type attempt struct {
 	logKeyFile         string
 	logKey, poolKey    *sig.PrivateKey
 
+	// audited is how many entries an audit of the past saw.
+	audited uint64
+
 	phases Phases
 	usage  Usage
 	lookup *client.Answer
@@ -43,8 +46,8 @@ type attempt struct {
 func (r *run) newAttempt(ruling rules.Ruling, sources []string) (*attempt, error) {
 	r.result.Recoveries++
 	name := fmt.Sprintf("recovery-%d", r.result.Recoveries)
-	a := &attempt{dir: r.scratch(name), trust: r.cluster.Trust, sources: sources}
-	var errs [4]error
+	a := &attempt{dir: r.scratch(name), trust: r.trust, sources: sources}
+	var errs [3]error
 	if r.Machines.LogKey == "" {
 		a.logKeyFile, a.logKey, errs[0] = r.cluster.NewKey(name + "-log")
 	} else {
@@ -53,12 +56,19 @@ func (r *run) newAttempt(ruling rules.Ruling, sources []string) (*attempt, error
 	}
 	_, a.poolKey, errs[1] = r.cluster.NewKey(name + "-registrar")
 	if len(ruling.Stolen)+len(ruling.Void) > 0 {
-		var file []byte
-		a.ruling = a.dir + ".ruling.json"
-		file, errs[2] = json.MarshalIndent(audit.DraftOf(ruling), "", "  ")
-		errs[3] = os.WriteFile(a.ruling, file, 0o644)
+		errs[2] = a.rule(a.dir+".ruling.json", ruling)
 	}
 	return a, errors.Join(errs[:]...)
+}
+
+// rule writes down the attempt's ruling.
+func (a *attempt) rule(path string, ruling rules.Ruling) error {
+	file, err := json.MarshalIndent(audit.DraftOf(ruling), "", "  ")
+	if err != nil {
+		return err
+	}
+	a.ruling = path
+	return os.WriteFile(path, file, 0o644)
 }
 
 func repeated(flag string, values ...string) (flags []string) {

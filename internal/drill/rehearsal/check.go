@@ -39,6 +39,7 @@ func (r *run) check(ctx context.Context, a *attempt) error {
 	}
 	r.result.Quarantined, r.result.Unwitnessed = len(f.Quarantine)+f.Unlisted, len(f.Unwitnessed)
 	r.expect(f.Head == e.Head, "the head has %d entries and root %s, but should have %d and %s", f.Head.Size, f.Head.Root, e.Head.Size, e.Head.Root)
+	r.expect(a.audited == 0 || f.Resumed == a.audited, "the recovery went on from entry %d, and the audit had reached %d", f.Resumed, a.audited)
 	r.checkSources(f)
 	r.checkDocuments(f)
 	truth, err := r.Dir.TrueState()

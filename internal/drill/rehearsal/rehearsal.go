@@ -29,6 +29,12 @@ type Options struct {
 	// AuditFirst runs `cadastre audit` before the clock starts, so the time is
 	// how long writes are stopped.
 	AuditFirst bool
+	// These imply AuditFirst. AuditedAgo is how many changes are logged after the audit.
+	// Scan gives it --scan, and TryRuling goes on to time a ruling and its withdrawal.
+	AuditedAgo      uint64
+	Scan, TryRuling bool
+	// Distance is the round trip that relays add between the recovery and each mirror.
+	Distance time.Duration
 	// MirrorsOnly leaves the recovery no replica and no backup.
 	MirrorsOnly bool
 	// UntilWhole goes on to time how nodes fill up.
@@ -71,7 +77,10 @@ type Result struct {
 	Phases Phases `json:"phases"`
 	// DocumentsFinal is when `cadastre recover` ended, with its report on documents final.
 	DocumentsFinal float64 `json:"documents_final_s"`
-	Whole          *Whole  `json:"until_whole,omitempty"`
+	// DocumentsRead is how long it takes to read one copy of padded documents from the disk.
+	DocumentsRead float64  `json:"documents_read_s,omitempty"`
+	Rulings       *Rulings `json:"rulings,omitempty"`
+	Whole         *Whole   `json:"until_whole,omitempty"`
 	// Cold says that no audit came first and the page cache was emptied.
 	Cold bool `json:"cold"`
 	Usage
@@ -113,7 +122,8 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(o.checkFault(), o.Machines.check(o.UntilWhole || expected.RecoversTwice())); err != nil {
+	o.AuditFirst = o.AuditFirst || o.AuditedAgo > 0 || o.Scan || o.TryRuling
+	if err := errors.Join(o.checkFault(), o.checkAudits(expected.Attack), o.Machines.check(o.UntilWhole || expected.RecoversTwice())); err != nil {
 		return nil, err
 	}
 	if o.MirrorsOnly {
@@ -146,7 +156,11 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	log, err1 := machine.DiskUsed(archive.LogDir(mirror))
 	all, err2 := machine.DiskUsed(mirror)
 	result.LogBytesPerChange, result.DiskBytesPerChange = float64(log)/float64(result.Changes), float64(all)/float64(result.Changes)
-	return result, errors.Join(err1, err2)
+	var err3 error
+	if expected.DocumentSize > 0 {
+		result.DocumentsRead, err3 = machine.TimeColdRead(archive.DocumentDir(mirror))
+	}
+	return result, errors.Join(err1, err2, err3)
 }
 
 func (r *run) perform(ctx context.Context) error {
@@ -180,11 +194,9 @@ func (r *run) perform(ctx context.Context) error {
 // measure runs a recovery from an empty cache, and makes its figures the result's.
 func (r *run) measure(ctx context.Context, a *attempt) error {
 	if r.AuditFirst {
-		start := time.Now()
-		if _, err := r.cadastre(ctx, "audit", a.auditFlags()...); err != nil {
+		if err := r.auditBeforehand(ctx, a); err != nil {
 			return err
 		}
-		a.phases.Audit = time.Since(start).Seconds()
 	}
 	if err := machine.Evict(string(r.Dir)); err != nil {
 		return fmt.Errorf("emptying the page cache: %w", err)

@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,9 @@ type run struct {
 	workers []*cluster.Node
 	client  *client.Client
 	closers []io.Closer
+	// trust is the recovery's trust file, and relays has the URL of each distant mirror.
+	trust  string
+	relays map[string]string
 }
 
 func (r *run) scratch(parts ...string) string {
@@ -59,6 +63,9 @@ func (r *run) setUp(ctx context.Context) error {
 		return err
 	}
 	if err := r.cluster.Wait(ctx, honest...); err != nil {
+		return err
+	}
+	if err := r.moveMirrorsAway(); err != nil {
 		return err
 	}
 	if err := r.startWorkers(ctx); err != nil {
@@ -138,7 +145,7 @@ func (r *run) tearDown() (err error) {
 func (r *run) location(name string) string {
 	for _, n := range r.cluster.Mirrors {
 		if n.Name == name {
-			return n.URL
+			return cmp.Or(r.relays[name], n.URL)
 		}
 	}
 	return r.copyDir(name)

@@ -1,0 +1,68 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/durable"
+)
+
+// WritePast writes into an empty directory the witnesses, the mirrors and the first
+// replica as they were so many changes before the end. The copies share their whole
+// segments with the history's. The witnesses have thinned their checkpoints as at the end.
+func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo uint64) (err error) {
+	if changesAgo >= e.Changes {
+		return fmt.Errorf("the history has only %d changes, so there is nothing to audit %d changes before its end: name fewer", e.Changes, changesAgo)
+	}
+	w, err := newWorld(e.Options)
+	if err != nil {
+		return err
+	}
+	clock := w.start
+	clock.seek(e.Changes - changesAgo)
+	clock.finishBatch()
+	last := showing{size: clock.size, at: w.sealTime(clock.batches)}
+
+	s := newScene(w, into, nil)
+	if err := archive.Clone(d.Copy(Name("mirror", 0)), into.master()); err != nil {
+		return err
+	}
+	s.master, err = archive.Open(into.master(), archive.Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.master.Close(), os.RemoveAll(into.master())) }()
+	earlier := slices.DeleteFunc(w.retained(), func(c showing) bool { return c.size >= last.size })
+	if err := s.writeWitnesses(ctx, append(earlier, last)); err != nil {
+		return err
+	}
+	for _, name := range []string{Name("replica", 0), Name("mirror", 0)} {
+		if err := archive.Clone(d.Copy(name), into.Copy(name)); err != nil {
+			return err
+		}
+		if err := s.cutBack(name, clock); err != nil {
+			return err
+		}
+	}
+	for i := 1; i < Mirrors; i++ {
+		if err := archive.Clone(into.Copy(Name("mirror", 0)), into.Copy(Name("mirror", i))); err != nil {
+			return err
+		}
+	}
+	return durable.WriteFile(into.Trust(), w.chain.Marshal(), 0o644)
+}
+
+// cutBack makes a copy what it was when the batch before the clock had been cosigned.
+func (s *scene) cutBack(name string, clock cadence) error {
+	signed, err := s.cosigned(clock.size, s.sealTime(clock.batches))
+	if err != nil {
+		return err
+	}
+	return s.change(name, func(a *archive.Archive) error {
+		return errors.Join(a.Log.Truncate(clock.size), a.Documents.Truncate(clock.size), a.PutCheckpoint(signed.Bytes()))
+	})
+}

@@ -1,0 +1,82 @@
+package rehearsal
+
+import (
+	"context"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// moveMirrorsAway puts a relay before each mirror, which holds every request for one
+// round trip, and the first on a connection for two. It does not limit what is in flight,
+// as TCP's window would. The recovery's trust file and sources then name the relays.
+func (r *run) moveMirrorsAway() error {
+	r.trust, r.relays = r.cluster.Trust, map[string]string{}
+	if r.Distance == 0 {
+		return nil
+	}
+	chain, err := r.cluster.Chain()
+	if err != nil {
+		return err
+	}
+	addresses := chain.Addresses()
+	for _, n := range r.cluster.Mirrors {
+		relay, err := r.startRelay(n.URL)
+		if err != nil {
+			return err
+		}
+		r.relays[n.Name], addresses.Cosigners[n.Name] = relay, relay
+	}
+	r.trust = r.scratch("distant.trust")
+	return os.WriteFile(r.trust, chain.WithAddresses(addresses).Marshal(), 0o644)
+}
+
+type handshakeKey struct{}
+
+func (r *run) startRelay(to string) (string, error) {
+	target, err := url.Parse(to)
+	if err != nil {
+		return "", err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	transport := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
+	proxy.Transport, proxy.BufferPool, proxy.ErrorLog = transport, new(relayBuffers), log.New(io.Discard, "", 0)
+	server := &http.Server{
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, handshakeKey{}, sync.OnceFunc(func() { time.Sleep(r.Distance) }))
+		},
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			request.Context().Value(handshakeKey{}).(func())()
+			if sleep.For(request.Context(), r.Distance) {
+				proxy.ServeHTTP(w, request)
+			}
+		}),
+	}
+	go func() { _ = server.Serve(listener) }() // it ends when it is closed
+	r.closers = append(r.closers, closer(transport.CloseIdleConnections), server)
+	return "http://" + listener.Addr().String(), nil
+}
+
+// relayBuffers are large, since the relays share the machine with what is timed.
+type relayBuffers struct{ pool sync.Pool }
+
+func (b *relayBuffers) Get() []byte {
+	if buffer, ok := b.pool.Get().(*[]byte); ok {
+		return *buffer
+	}
+	return make([]byte, 256<<10)
+}
+
+func (b *relayBuffers) Put(buffer []byte) { b.pool.Put(&buffer) }
