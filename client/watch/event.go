@@ -26,6 +26,9 @@ type Event struct {
 	// Foreign means that no signer was a contact of the holder at that entry. A key
 	// counts only if the holder's own manager or the trustees added it.
 	Foreign bool `json:"foreign,omitempty"`
+	// NotHeld means that the change does not name the holder, and came before the holder
+	// got the numbers or after it signed them away. Such a change is not Foreign.
+	NotHeld bool `json:"not_held,omitempty"`
 	// Revised means that the change came before the recovery last reported, and is
 	// reported again since it does not stand.
 	Revised bool `json:"revised,omitempty"`
@@ -60,6 +63,9 @@ func (e Event) String() string {
 	if e.Foreign {
 		text += "\n  NOT signed by any contact that the holder or the trustees had added"
 	}
+	if e.NotHeld {
+		text += "\n  the numbers were not the holder's at the time"
+	}
 	text += e.standingLine()
 	for _, cause := range e.Causes {
 		text += "\n  " + cause.AsCause()
@@ -85,16 +91,17 @@ func (s *subject) see(chain *trust.Chain, index uint64, logged []byte) (Event, b
 		return Event{}, false
 	}
 	r, hasNumbers := entry.Addresses(change.Op)
-	if !slices.Contains(change.Parties(), s.id) && (!hasNumbers || len(spans.Overlapping(s.numbers, r)) == 0) {
+	named := slices.Contains(change.Parties(), s.id)
+	if !named && (!hasNumbers || len(spans.Overlapping(s.numbers, r)) == 0) {
 		return Event{}, false
 	}
-	if change.Op.Code() == entry.CodeTransfer {
+	if named && change.Op.Code() == entry.CodeTransfer {
 		s.numbers = number.Union(append(slices.Clone(s.numbers), r)...)
 	}
 	change, _ = entry.ParseChange(slices.Clone(logged)) // the event outlives the read's buffer
 	event := Event{Index: index, ID: change.ID(), Says: change.Op.String(), Signers: signers.Of(change)}
 	event.about = history.Subject{Holder: s.id}
-	if !slices.Contains(change.Parties(), s.id) {
+	if !named {
 		event.about = history.Subject{Range: r}
 	}
 	event.change, event.order = change, signers.Order(signers.EpochAt(chain, index), event.Signers)

@@ -35,6 +35,7 @@ func (w *watcher) annotate(ctx context.Context, c *client.Client, fresh []Event,
 	if err := w.contacts.mark(ctx, c, fresh); err != nil {
 		trouble(fmt.Errorf("the holder's history could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
 	}
+	w.holdings.mark(fresh)
 	for _, e := range fresh {
 		events = append(events, e)
 		events = append(events, w.reported.note(e)...)
@@ -107,6 +108,7 @@ func (w *watcher) revise(ctx context.Context, c *client.Client) ([]Event, error)
 	for i := range revised {
 		revised[i].Revised = true
 		w.contacts.undo(&revised[i])
+		w.holdings.undo(&revised[i])
 	}
 	r.events = judged
 	return revised, nil

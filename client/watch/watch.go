@@ -68,6 +68,7 @@ type watcher struct {
 	missed []Event
 
 	contacts *contacts
+	holdings *holdings
 	reported reported
 }
 
@@ -107,6 +108,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 		w.missed = recoveries(w.chain.Records(1), w.next)
 	}
 	w.contacts = newContacts(ctx, c, found, w.next, options.From > 0)
+	w.holdings = newHoldings(found.ID, subject.numbers, head.Tree.Size)
 	if options.From > 0 {
 		w.reported.before = w.next
 	}

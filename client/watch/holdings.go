@@ -1,0 +1,140 @@
+package watch
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+)
+
+// holdings says which numbers were the holder's at each point of a watch. Only then was
+// a change to them the holder's to sign. Where that is in doubt they count as the holder's.
+type holdings struct {
+	holder entry.HolderID
+	// atStart is what the holder had at the watch's first entry. Until the watch has caught up
+	// with heldAt, the size of the log when it began, it is what the holder had there.
+	atStart []number.Range
+	heldAt  uint64
+	// transfers are those to or from the holder since, and now is what they lead to.
+	transfers []Event
+	now       spans.Map[bool]
+}
+
+func newHoldings(holder entry.HolderID, held []number.Range, heldAt uint64) *holdings {
+	h := &holdings{holder: holder, atStart: held, heldAt: heldAt}
+	h.replay()
+	return h
+}
+
+// mark sets NotHeld, in place of Foreign, on changes to numbers that were another's
+// at the time. The events are the next in order, and have their Foreign set.
+func (h *holdings) mark(events []Event) {
+	h.rewind(events)
+	for i := range events {
+		e := &events[i]
+		switch {
+		case e.record != nil:
+			h.transfers = slices.DeleteFunc(h.transfers, func(t Event) bool { return t.Index >= e.Index }) // a branch that was given up
+			h.replay()
+		case h.transferIn(e) != nil:
+			h.transfers = append(h.transfers, *e)
+			h.take(e)
+		case e.about.Range.Valid() && !h.holdsAny(e.about.Range):
+			e.Foreign, e.NotHeld = false, true
+		}
+	}
+}
+
+// rewind works back to what the holder had at the start. A watch reads all
+// the entries up to heldAt in one step, so they are among the same events.
+func (h *holdings) rewind(events []Event) {
+	if !slices.ContainsFunc(events, func(e Event) bool { return e.change != nil && e.Index < h.heldAt }) {
+		return
+	}
+	for _, e := range slices.Backward(events) {
+		op := h.transferIn(&e)
+		switch {
+		case op == nil || e.Index >= h.heldAt:
+		case op.From == h.holder:
+			h.set(applied(&e, op), true)
+		case !e.Foreign || e.order:
+			// Otherwise a forged gift of the holder's own numbers would excuse all that came before it.
+			h.set(applied(&e, op), false)
+		}
+	}
+	h.atStart, h.heldAt = nil, 0
+	for _, family := range number.Families {
+		for span := range h.now.Overlapping(number.Prefix(family, number.Number{}, 0)) {
+			if span.Value {
+				h.atStart = append(h.atStart, span.Range)
+			}
+		}
+	}
+}
+
+// transferIn returns the event's transfer, if that is to or from the holder.
+func (h *holdings) transferIn(e *Event) *entry.Transfer {
+	if e.change == nil {
+		return nil
+	}
+	op, ok := e.change.Op.(*entry.Transfer)
+	if !ok || op.From != h.holder && op.To != h.holder {
+		return nil
+	}
+	return op
+}
+
+// take follows one transfer. Numbers that the holder did not itself sign away
+// still count as its own, so that a thief's changes to them stay foreign.
+func (h *holdings) take(e *Event) {
+	op := h.transferIn(e)
+	if op.To == h.holder {
+		h.set(applied(e, op), true)
+	} else if !e.Foreign && e.Standing != history.Unknown {
+		h.set(applied(e, op), false)
+	}
+}
+
+// applied returns the numbers of a transfer that no recovery has set aside.
+func applied(e *Event, op *entry.Transfer) []number.Range {
+	switch {
+	case e.Verdict == nil:
+		return []number.Range{op.Range}
+	case e.Verdict.Partly():
+		return op.Range.Without(e.Verdict.Skipped)
+	}
+	return nil
+}
+
+func (h *holdings) set(ranges []number.Range, held bool) {
+	for _, r := range ranges {
+		h.now.Set(r, held)
+	}
+}
+
+func (h *holdings) holdsAny(r number.Range) bool {
+	for span := range h.now.Overlapping(r) {
+		if span.Value {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *holdings) replay() {
+	h.now = spans.Map[bool]{}
+	h.set(h.atStart, true)
+	for i := range h.transfers {
+		h.take(&h.transfers[i])
+	}
+}
+
+// undo takes back a transfer that a recovery has since set aside.
+func (h *holdings) undo(e *Event) {
+	if i := slices.IndexFunc(h.transfers, func(t Event) bool { return t.Index == e.Index && t.ID == e.ID }); i >= 0 {
+		h.transfers[i].Verdict = e.Verdict
+		h.replay()
+	}
+}
