@@ -2,27 +2,56 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/state"
 )
 
-// Subject reads what a history is to be about: numbers, or a holder by its id
-// or by the handle that it has now.
+// Subject reads what a history is to be about: numbers, or a holder by its id or by
+// the handle that it has now. A handle that nobody has may be one that a recovery took away.
 func (c *Client) Subject(ctx context.Context, text string) (history.Subject, error) {
-	q, err := state.ParseQuery(text)
-	if err != nil || q.Kind != state.QueryHolder || q.Handle == "" {
-		return history.ParseSubject(text)
+	s, err := history.ParseSubject(text)
+	if err != nil || s.Handle == "" {
+		return s, err
 	}
-	holder, err := c.Holder(ctx, q.Handle)
+	holder, absent := c.Holder(ctx, s.Handle)
+	if absent == nil {
+		return history.Subject{Holder: holder.ID}, nil
+	}
+	if chain := c.Chain(); !errors.Is(absent, errNoHolder) || history.LatestRecovery(chain, chain.Current().Number) == nil {
+		return history.Subject{}, absent
+	}
+	former, err := c.formerHolders(ctx, s)
+	switch {
+	case err != nil:
+		return history.Subject{}, fmt.Errorf("%w, and the replicas did not say whether a recovery undid one; name it by its id: %w", absent, err)
+	case len(former) == 0:
+		return history.Subject{}, absent
+	case len(former) > 1:
+		return history.Subject{}, fmt.Errorf("%w, and a recovery took that handle from several; name one by its id: %v", absent, former)
+	}
+	return history.Subject{Holder: former[0]}, nil
+}
+
+// formerHolders returns those who were given a handle by a change that a recovery set aside.
+func (c *Client) formerHolders(ctx context.Context, handle history.Subject) (holders []entry.HolderID, err error) {
+	h, err := c.History(ctx, handle, history.Newest, history.DefaultLimit)
 	if err != nil {
-		return history.Subject{}, err
+		return nil, err
 	}
-	return history.Subject{Holder: holder.ID}, nil
+	for _, item := range h.Items {
+		// Each item is proven to be such a change, which has one party.
+		if holder := item.Change.Parties()[0]; item.Verdict != nil && !slices.Contains(holders, holder) {
+			holders = append(holders, holder)
+		}
+	}
+	return holders, nil
 }
 
 // History returns up to limit entries about s, the newest below index before

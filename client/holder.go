@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -9,6 +10,8 @@ import (
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
+
+var errNoHolder = errors.New("there is no holder")
 
 // Holder returns the one holder with this handle or id, and its contacts.
 // The name may begin with "holder:", as a numeric handle must in a lookup.
@@ -24,7 +27,7 @@ func (c *Client) Holder(ctx context.Context, name string) (*state.Holder, error)
 	case len(answer.Ambiguous) > 0:
 		return nil, fmt.Errorf("several holders have the handle %q; name one by its id: %v", name, answer.Ambiguous)
 	case answer.Holder == nil:
-		return nil, fmt.Errorf("there is no holder %q at checkpoint %s", name, answer.Head.Number)
+		return nil, fmt.Errorf("%w %q at checkpoint %s", errNoHolder, name, answer.Head.Number)
 	}
 	return answer.Holder, nil
 }

@@ -13,30 +13,37 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
-// A Subject is what a history is about: Range if that is valid, or else Holder.
+// A Subject is what a history is about: Range if that is valid, Handle if that is set, or else Holder.
 type Subject struct {
 	Range  number.Range
 	Holder entry.HolderID
+	// Handle asks for the changes that gave any holder this handle, and that a recovery set
+	// aside. They lead to a holder that the registry no longer has under that name.
+	Handle string
 }
 
-// ParseSubject reads numbers as people write them, or a holder's id.
+// ParseSubject reads numbers as people write them, a holder's id, or a handle.
 func ParseSubject(text string) (Subject, error) {
 	q, err := state.ParseQuery(text)
 	if err != nil {
 		return Subject{}, err
 	}
-	if q.Kind != state.QueryNumbers && q.Kind != state.QueryHolder || q.Handle != "" || q.After != "" || q.Limit != 0 {
-		return Subject{}, fmt.Errorf("%.100q is not an address, prefix, range, AS number or holder's id", text)
+	if q.Kind != state.QueryNumbers && q.Kind != state.QueryHolder || q.After != "" || q.Limit != 0 {
+		return Subject{}, fmt.Errorf("%.100q is not an address, prefix, range, AS number, holder's id or handle", text)
 	}
-	return Subject{q.Range, q.Holder}, nil
+	return Subject{q.Range, q.Holder, q.Handle}, nil
 }
 
 func (s Subject) String() string {
 	if s.Range.Valid() {
 		return s.Range.String()
+	}
+	if s.Handle != "" {
+		return "holder:" + s.Handle
 	}
 	return "holder:" + s.Holder.String()
 }
@@ -71,11 +78,28 @@ func (sc *Scanner) Subjects(logged []byte) iter.Seq[Subject] {
 
 // Concerns reports whether an entry belongs in the history of s.
 func (sc *Scanner) Concerns(logged []byte, s Subject) (found bool) {
+	if s.Handle != "" {
+		return sc.givesHandle(logged, s.Handle)
+	}
 	sc.each(logged, func(t Subject) bool {
 		found = s.Meets(t)
 		return !found
 	})
 	return found
+}
+
+func (sc *Scanner) givesHandle(logged []byte, handle string) bool {
+	if _, err := sc.decoder.Decode(logged, &sc.change); err != nil {
+		return false
+	}
+	var fields entry.Fields
+	switch op := sc.change.Op.(type) {
+	case *entry.Enrol:
+		fields = op.Fields
+	case *entry.SetFields:
+		fields = op.Fields
+	}
+	return rules.FoldHandle(fields.Map()[entry.FieldHandle]) == rules.FoldHandle(handle)
 }
 
 func (sc *Scanner) each(logged []byte, yield func(Subject) bool) {

@@ -58,8 +58,8 @@ Each part had passed its own tests. The faults were where two parts met, or show
 | `history` and `watch` gave no warning in a fenced epoch | Only lookups were marked |
 | "4 changes left standing", and to a trustee "VOIDS change 5050…", without saying which | Counts and IDs were all that was printed |
 
-Still unanswered: `history` finds a holder whose enrolment fell only by its id. `watch`, `history` and notices name parties by id, not
-by handle. A `watch --from` that starts before a purchase flags the earlier holder's changes to those numbers as foreign.
+Still unanswered: `watch`, `history` and notices name parties by id, not
+by handle.
 
 ## What a key signed
 

@@ -45,6 +45,9 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	page = &history.Page{Checkpoint: at, Entries: []history.Logged{}, Next: min(q.Before, at.Size)}
+	if q.Subject.Handle != "" {
+		return x.searchSetAside(chain, page, q, s)
+	}
 	began, size, passed, wanted := time.Now(), 0, ^uint64(0), spanOf(q.Subject)
 	var mayName, blockMayName func(span) bool
 	full := func() bool { return len(page.Entries) == q.Limit || size > maxBytes }
