@@ -10,7 +10,7 @@ import (
 // dozen cache misses in turn. So a Map remembers spans by their ranges, in a hash table
 // that may forget: a range that is not there is only searched for.
 
-// fewestRemembered is the size below which a map remembers nothing. Most maps of claims are tiny.
+// fewestRemembered is the size below which a map remembers nothing.
 const fewestRemembered = 16
 
 // A bucket fills a cache line. Its newest span is first.

@@ -3,6 +3,7 @@ package spans
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -106,16 +107,10 @@ func (m *Map[V]) Carve(r number.Range, dst []*Span[V]) []*Span[V] {
 			m.Insert(gap, zero)
 		}
 		rest, more = rest.Above(was.Range)
-		if r.Contains(was.Range) {
-			continue
-		}
-		inside, _ := was.Range.Intersect(r)
-		m.Insert(inside, was.Value)
-		if below, ok := was.Range.Below(r); ok {
-			m.Insert(below, was.Value)
-		}
-		if above, ok := was.Range.Above(r); ok {
-			m.Insert(above, was.Value)
+		if !r.Contains(was.Range) {
+			inside, _ := was.Range.Intersect(r)
+			m.Insert(inside, was.Value)
+			m.keepOutside(was, r)
 		}
 	}
 	if more {
@@ -124,10 +119,23 @@ func (m *Map[V]) Carve(r number.Range, dst []*Span[V]) []*Span[V] {
 	return m.Find(r, dst[:start])
 }
 
-// Set gives every number of r the same value.
+// keepOutside inserts the parts of a span that r leaves.
+func (m *Map[V]) keepOutside(s Span[V], r number.Range) {
+	if below, ok := s.Range.Below(r); ok {
+		m.Insert(below, s.Value)
+	}
+	if above, ok := s.Range.Above(r); ok {
+		m.Insert(above, s.Value)
+	}
+}
+
+// Set gives every number of r the same value. Unlike Carve it remembers no range, so a map
+// that is only set has no hash table.
 func (m *Map[V]) Set(r number.Range, value V) {
-	for _, s := range m.Carve(r, nil) {
-		m.Remove(s.Range)
+	for _, s := range slices.Collect(m.Overlapping(r)) {
+		was := *s
+		m.Remove(was.Range)
+		m.keepOutside(was, r)
 	}
 	m.Insert(r, value)
 }
