@@ -25,6 +25,17 @@ type Builder struct {
 // NewBuilder returns a builder of an empty state.
 func NewBuilder() *Builder { return new(Builder) }
 
+// NewSerialBuilder returns a builder that wastes less memory if only one goroutine fills it.
+func NewSerialBuilder() *Builder { return &Builder{trie: trie.Builder{Serial: true}} }
+
+// Absorb takes over all that was put in other, which is then empty. No Put may run on other meanwhile.
+func (b *Builder) Absorb(other *Builder) {
+	b.trie.Absorb(&other.trie)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.held, other.held = append(b.held, other.held...), nil
+}
+
 // PutMeta adds the meta.
 func (b *Builder) PutMeta(m rules.Meta) {
 	var key keyBuffer

@@ -11,6 +11,9 @@ import (
 // A Builder makes a Tree from keys added in any order, by any number of
 // goroutines. The zero Builder is ready to use.
 type Builder struct {
+	// Serial keeps one page open, and not one for each core. It suits a single goroutine.
+	Serial bool
+
 	shards [64]shard
 	// nearby tends to give each core the shard that it used last, which is in its cache.
 	nearby sync.Pool
@@ -26,7 +29,7 @@ type shard struct {
 }
 
 // Pages grow, so that a small tree takes little memory.
-const firstPage, largestPage = 1 << 10, 4 << 20
+const firstPage, largestPage = 1 << 10, 1 << 20
 
 // An item is an encoded pair. It carries the start of its key, so that sorting seldom visits the page.
 type item struct {
@@ -56,23 +59,44 @@ func compareItems(a, b item) int {
 // Add adds k with a copy of the parts, joined, as its value.
 func (b *Builder) Add(k Key, parts ...[]byte) {
 	checkLength(k)
+	if b.Serial {
+		b.shards[0].add(k, parts)
+		return
+	}
 	s, _ := b.nearby.Get().(*shard)
 	if s == nil {
 		s = &b.shards[int(b.turn.Add(1)%uint32(len(b.shards)))]
 	}
-	s.Lock()
 	s.add(k, parts)
-	s.Unlock()
 	b.nearby.Put(s)
 }
 
+// Absorb takes over the keys of other without copying them, and empties it. No Add may run on other meanwhile.
+func (b *Builder) Absorb(other *Builder) {
+	pages, s := other.takePages(), &b.shards[0]
+	s.Lock()
+	defer s.Unlock()
+	s.items = append(pages, s.items...) // the open page stays last
+}
+
+func (b *Builder) takePages() (pages [][]item) {
+	for i := range b.shards {
+		s := &b.shards[i]
+		pages = append(pages, s.items...)
+		s.page, s.items = nil, nil
+	}
+	return pages
+}
+
 func (s *shard) add(k Key, parts [][]byte) {
+	s.Lock()
+	defer s.Unlock()
 	size := 0
 	for _, p := range parts {
 		size += len(p)
 	}
 	if need := pairOverhead + byteLen(k.Bits) + size; cap(s.page)-len(s.page) < need {
-		const usualPair = 192
+		const usualPair = 160
 		room := min(max(2*cap(s.page), firstPage), largestPage)
 		s.page = make([]byte, 0, max(room, need))
 		s.items = append(s.items, make([]item, 0, room/usualPair))
@@ -94,13 +118,7 @@ type Merge func(k Key, values [][]byte) ([]byte, error)
 
 // Build returns the tree and empties b. No Add may run meanwhile.
 func (b *Builder) Build(merge Merge) (Tree, error) {
-	var pages [][]item
-	for i := range b.shards {
-		s := &b.shards[i]
-		pages = append(pages, s.items...)
-		s.page, s.items = nil, nil
-	}
-	parts := partition(pages)
+	parts := partition(b.takePages())
 	runs, errs := make([][]run, len(parts)), make([]error, len(parts))
 	parallel(len(parts), func(i int) {
 		sortItems(parts[i], 0)

@@ -28,9 +28,16 @@ func TestALargeBuildHasTheRootOfSingleWrites(t *testing.T) {
 	var b Builder
 	var adding sync.WaitGroup
 	for some := range slices.Chunk(pairs, len(pairs)/7) {
+		into := &b
+		if rng.IntN(2) == 0 {
+			into = &Builder{Serial: true}
+		}
 		adding.Go(func() {
 			for _, p := range some {
-				b.Add(p.key, p.value[:len(p.value)/2], p.value[len(p.value)/2:])
+				into.Add(p.key, p.value[:len(p.value)/2], p.value[len(p.value)/2:])
+			}
+			if into != &b {
+				b.Absorb(into)
 			}
 		})
 	}

@@ -15,7 +15,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -64,11 +63,9 @@ func post(ctx context.Context, key *sig.PrivateKey, to peer.Member, path string,
 		return err
 	}
 	conn := patientConn{plain, patience}
-	fillPackets(plain, true)
 	if err := req.Write(conn); err != nil {
 		return err
 	}
-	fillPackets(plain, false)
 	resp, err := http.ReadResponse(bufio.NewReader(conn), req)
 	if err != nil {
 		return err
@@ -82,17 +79,6 @@ func post(ctx context.Context, key *sig.PrivateKey, to peer.Member, path string,
 	}
 	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
 	return fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(reason))
-}
-
-// fillPackets has TCP wait for full packets, or send what it has at once. TLS writes 16 KiB
-// at a time, and a tunnel or a network with large frames pays for each packet.
-func fillPackets(conn net.Conn, on bool) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.SetNoDelay(!on) // it only saves time
-	}
 }
 
 // postState sends a compressed snapshot down a chain of replicas.

@@ -29,9 +29,14 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 	if err := errors.Join(os.RemoveAll(dir), archive.Create(dir)); err != nil {
 		return err
 	}
+	// Replicas that get no delivery may well start from this very file.
+	stream := durable.Stream
+	if len(r.Deliver) > 0 {
+		stream = durable.StreamUncached
+	}
 	var group errgroup.Group
 	group.Go(func() error { return r.write(documentsOwed, nil) })
-	group.Go(func() error { return durable.StreamUncached(archive.StatePath(dir), 0o644, recovered.WriteSnapshot) })
+	group.Go(func() error { return stream(archive.StatePath(dir), 0o644, recovered.WriteSnapshot) })
 	group.Go(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
 	group.Go(func() error {
 		seed, err := seedLog(ctx, chain, result, dir)

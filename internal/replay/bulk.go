@@ -3,7 +3,6 @@ package replay
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"sync"
 
 	"meridian.example/cadastre/internal/memory"
@@ -34,25 +33,28 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Size-base.Size >= 1<<20 {
-		// The trie then reuses the memory of the work that was in flight.
-		runtime.GC()
-		defer memory.Growing()()
-	}
-	builder := state.NewBuilder()
 	for _, shard := range p.shards {
 		shard.EachOrder(tables.PutOrdered)
-		parts := 2*r.Workers/len(p.shards) + 1
+	}
+	result.FalseSeals = FalseSeals{}
+	result.State, err = buildState(r.Size-base.Size, tables, func(builder *state.Builder) error {
+		p.putRecords(builder)
+		return nil
+	})
+	return result, err
+}
+
+// putRecords empties the shards into the builder.
+func (p *pipeline) putRecords(builder *state.Builder) {
+	var wait sync.WaitGroup
+	for _, shard := range p.shards {
+		parts := 2*p.Workers/len(p.shards) + 1
 		for part := range parts {
 			wait.Go(func() { shard.Each(part, parts, p.lastChange, builder.PutRecord) })
 		}
 	}
-	tables.Put(builder)
 	wait.Wait()
 	p.shards = nil // the trie takes their place in memory
-	result.FalseSeals = FalseSeals{}
-	result.State, err = builder.Build()
-	return result, err
 }
 
 // shardsNeeded keeps the records from holding up the scan. Every shard follows all the

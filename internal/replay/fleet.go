@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
@@ -59,7 +58,9 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 	p.coordinator = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
 	result, err := p.complete(p.playRemotely(ctx))
 	if err == nil {
-		result.State, err = p.gather(ctx, tables)
+		result.State, err = buildState(r.Size, tables, func(builder *state.Builder) error {
+			return p.coordinator.Finish(ctx, p.lastChange, builder)
+		})
 	}
 	firstHoled := p.coordinator.Close()
 	if errors.Is(err, ErrAlone) {
@@ -73,23 +74,6 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	return result, nil
-}
-
-// gather builds the state from the tables and the workers' records.
-func (p *pipeline) gather(ctx context.Context, tables *holdings.Tables) (*state.State, error) {
-	if p.Size >= 1<<20 {
-		runtime.GC() // as in bulk
-		defer memory.Growing()()
-	}
-	builder := state.NewBuilder()
-	var wait sync.WaitGroup
-	wait.Go(func() { tables.Put(builder) })
-	err := p.coordinator.Finish(ctx, p.lastChange, builder)
-	wait.Wait()
-	if err != nil {
-		return nil, err
-	}
-	return builder.Build()
 }
 
 // reportOnce keeps Documents from hearing of a chunk again if the replay starts over.

@@ -2,19 +2,23 @@ package worker
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/klauspost/compress/s2"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/worker/wire"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 // finish streams the shard's final records in frames, each after its length. It closes
@@ -30,10 +34,10 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 		if len(frame) == 0 {
 			return frame
 		}
+		packed := packFrame(frame)
 		sending.Lock()
 		defer sending.Unlock()
-		_, _ = w.Write(binary.AppendUvarint(nil, uint64(len(frame)))) // the caller notices a lost reply
-		_, _ = w.Write(frame)
+		_, _ = w.Write(packed) // the caller notices a lost reply
 		return frame[:0]
 	}
 	var orders []byte
@@ -42,7 +46,7 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	var parts sync.WaitGroup
 	for part := range s.server.Cores {
 		parts.Go(func() {
-			const frameSize = 1 << 20
+			const frameSize = 256 << 10
 			var frame []byte
 			shard.Each(part, s.server.Cores, uint64(last), func(name entry.Name, value rules.Record) {
 				frame = wire.AppendRecord(frame, name, value)
@@ -58,14 +62,19 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// collect takes all of a shard's final records before it puts any, since its node may fail midway.
+// packFrame returns a frame as it is sent. It is compressed, since every record of the
+// registry must cross the coordinator's one link, while the workers have nothing else to do.
+func packFrame(frame []byte) []byte { return codec.AppendBytes(nil, s2.Encode(nil, frame)) }
+
+// collect keeps a shard's final records apart until it has them all, since its node may fail midway.
 func (c *coordinator) collect(ctx context.Context, r *runner) error {
 	resp, err := r.node.open(ctx, fmt.Sprintf("%sshard/%d/finish/%d", c.path, r.shard.number, c.final.lastChange), nil)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	frames, err := readFrames(bufio.NewReader(resp.Body), len(c.spans))
+	records := state.NewSerialBuilder()
+	size, err := readFrames(bufio.NewReader(resp.Body), len(c.spans), func(frame []byte) error { return wire.ReadFinal(frame, records) })
 	if err != nil {
 		return err
 	}
@@ -79,14 +88,8 @@ func (c *coordinator) collect(ctx context.Context, r *runner) error {
 	if !first {
 		return nil
 	}
-	var group errgroup.Group
-	for _, frame := range frames {
-		c.traffic.final.Add(uint64(len(frame)))
-		group.Go(func() error { return wire.ReadFinal(frame, c.final.into) })
-	}
-	if err := group.Wait(); err != nil {
-		c.giveUp(r.node.failure(err))
-	}
+	c.traffic.final.Add(size)
+	c.final.into.Absorb(records)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.lastStep.pass(len(c.shards)) {
@@ -95,29 +98,45 @@ func (c *coordinator) collect(ctx context.Context, r *runner) error {
 	return nil
 }
 
-// readFrames reads a shard's final records, which must be as of so many spans. Only the
-// closing mark shows that they are whole: a call that is cut off can end in an io.EOF too.
-func readFrames(in *bufio.Reader, spans int) (frames [][]byte, err error) {
+// readFrames visits the frames of a shard's final records, which must be as of so many spans, and
+// returns the bytes that they took. Only the closing mark shows that they are whole: a call
+// that is cut off can end in an io.EOF too.
+func readFrames(in *bufio.Reader, spans int, visit func(frame []byte) error) (size uint64, err error) {
+	var packed, frame []byte
 	for {
 		length, err := binary.ReadUvarint(in)
 		if err != nil {
-			return nil, fmt.Errorf("its final records are cut short: %w", err)
+			return 0, fmt.Errorf("its final records are cut short: %w", err)
 		}
 		if length == 0 {
 			break
 		}
-		frame, err := readBody(in, int64(length), nil)
-		if err != nil {
-			return nil, err
+		if packed, err = readBody(in, int64(length), packed); err != nil {
+			return 0, err
 		}
-		frames = append(frames, frame)
+		if frame, err = unpackFrame(packed, frame); err != nil {
+			return 0, err
+		}
+		if err := visit(frame); err != nil {
+			return 0, err
+		}
+		size += length
 	}
 	applied, err := binary.ReadUvarint(in)
 	if err != nil {
-		return nil, fmt.Errorf("its final records are cut short: %w", err)
+		return 0, fmt.Errorf("its final records are cut short: %w", err)
 	}
 	if applied != uint64(spans) {
-		return nil, fmt.Errorf("its final records are as of %d spans, of %d", applied, spans)
+		return 0, fmt.Errorf("its final records are as of %d spans, of %d", applied, spans)
 	}
-	return frames, nil
+	return size, nil
+}
+
+// unpackFrame reuses buf's memory.
+func unpackFrame(packed, buf []byte) ([]byte, error) {
+	size, err := s2.DecodedLen(packed)
+	if err != nil || size > maxBody {
+		return nil, cmp.Or[error](err, errTooLarge)
+	}
+	return s2.Decode(slices.Grow(buf[:0], size)[:size], packed)
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"testing/iotest"
 )
@@ -12,9 +13,13 @@ import (
 // A call to a worker that was found dead ends with that finding, which can wrap io.EOF.
 func TestFinalRecordsThatAreCutShortOrStaleAreNeverTaken(t *testing.T) {
 	const applied = 9
-	whole := []byte{2, 'a', 'b', 1, 'c', 0, applied}
-	read := func(b []byte, end error, spans int) ([][]byte, error) {
-		return readFrames(bufio.NewReader(io.MultiReader(bytes.NewReader(b), iotest.ErrReader(end))), spans)
+	whole := slices.Concat(packFrame([]byte("ab")), packFrame([]byte("c")), []byte{0, applied})
+	read := func(b []byte, end error, spans int) (frames []string, err error) {
+		_, err = readFrames(bufio.NewReader(io.MultiReader(bytes.NewReader(b), iotest.ErrReader(end))), spans, func(frame []byte) error {
+			frames = append(frames, string(frame))
+			return nil
+		})
+		return frames, err
 	}
 	if frames, err := read(whole, io.EOF, applied); err != nil || fmt.Sprintf("%s", frames) != "[ab c]" {
 		t.Errorf("the whole reply gives %q: %v", frames, err)
@@ -28,5 +33,9 @@ func TestFinalRecordsThatAreCutShortOrStaleAreNeverTaken(t *testing.T) {
 				t.Errorf("%d bytes and then %q give %q", n, end, frames)
 			}
 		}
+	}
+	claimsGigabytes := []byte{5, 0xff, 0xff, 0xff, 0xff, 0x07, 0, applied}
+	if frames, err := read(claimsGigabytes, io.EOF, applied); err == nil {
+		t.Errorf("a frame that claims 2 GiB gives %q", frames)
 	}
 }

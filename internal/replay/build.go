@@ -1,0 +1,28 @@
+package replay
+
+import (
+	"runtime"
+	"sync"
+
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/state"
+)
+
+// buildState makes the trie of the tables and the records, after a replay of so many entries.
+func buildState(replayed uint64, tables *holdings.Tables, putRecords func(*state.Builder) error) (*state.State, error) {
+	if replayed >= 1<<20 {
+		// The trie then reuses the memory of the work that was in flight.
+		runtime.GC()
+		defer memory.Growing()()
+	}
+	builder := state.NewBuilder()
+	var wait sync.WaitGroup
+	wait.Go(func() { tables.Put(builder) })
+	err := putRecords(builder)
+	wait.Wait()
+	if err != nil {
+		return nil, err
+	}
+	return builder.Build()
+}
