@@ -94,8 +94,9 @@ type coordinator struct {
 	shards   []*shard
 	// fresh is the first span that has not been handed out, and freshCount how many have not.
 	fresh, freshCount int
-	// chunkTime is a moving average of how long a core takes for a chunk.
-	chunkTime time.Duration
+	homes             []*home
+	// These are moving averages of how long a core takes for a chunk, from its own disk and from elsewhere.
+	ownChunkTime, borrowedChunkTime time.Duration
 	// lastStep is the delivery of the final records.
 	lastStep step
 }

@@ -136,7 +136,7 @@ func (p *Pool) holds(d diskOf, index uint64) bool {
 // sourcesFor returns those that a scan of s should ask. The coordinator's own disks are
 // among them only if no worker's will do, since everything else waits for that machine.
 func (c *coordinator) sourcesFor(s *span) (sources []int) {
-	onWorkers := slices.ContainsFunc(s.owners, func(worker int) bool { return c.nodes[worker].usable() })
+	onWorkers := slices.ContainsFunc(s.home.owners, func(worker int) bool { return c.nodes[worker].usable() })
 	works := (*node).usable
 	if !onWorkers {
 		works = func(n *node) bool { return n != nil } // one that was set aside may only be busy sending

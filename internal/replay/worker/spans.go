@@ -22,8 +22,7 @@ import (
 type span struct {
 	number     int
 	first, end uint64
-	// owners are the workers, by number, on whose disks it may be.
-	owners []int
+	home       *home
 
 	// Each of these is set before the channel above it is closed.
 	scanned  chan struct{}
@@ -50,6 +49,8 @@ type attempt struct {
 	cancel func()
 	began  time.Time
 	parts  int
+	// borrowed says that the span is on no disk of the node's.
+	borrowed bool
 	// turns is how many chunks one core scans, one after another, before it is done.
 	turns float64
 }
@@ -69,134 +70,10 @@ func (c *coordinator) cutSpans() {
 			number: len(c.spans), first: first, end: min(c.Plan.Size, first+c.spanSize), skips: make([]kept, c.Plan.Shards),
 			scanned: make(chan struct{}), followed: make(chan struct{}), applied: make(chan struct{}),
 		}
-		for _, src := range c.sources {
-			for _, d := range src.Disks {
-				if c.pool.holds(d, first) {
-					s.owners = append(s.owners, d.Worker)
-				}
-			}
-		}
+		s.home = c.homeOf(first)
 		c.spans = append(c.spans, s)
 	}
 	c.freshCount = len(c.spans)
-}
-
-// assignSpans gives out one span at a time to each node that has room.
-func (c *coordinator) assignSpans() {
-	nodes := c.usable()
-	cores := 0
-	for _, n := range nodes {
-		cores += n.cores
-	}
-	again := c.wantedAgain()
-	for len(nodes) > 0 {
-		nodes = slices.DeleteFunc(nodes, func(n *node) bool {
-			s := c.choose(n, &again)
-			if s != nil {
-				c.startScan(n, s, cores)
-			}
-			return s == nil
-		})
-	}
-}
-
-// wantedAgain returns the spans whose batches are lost and needed, or whose scans are all overdue.
-func (c *coordinator) wantedAgain() (wanted []*span) {
-	const mostAttempts = 3
-	lateness := 2.5
-	if c.freshCount == 0 {
-		lateness = 1.6 // cores are idle anyway
-	}
-	timely := func(a *attempt) bool {
-		allowed := 100*time.Millisecond + time.Duration(lateness*a.turns*float64(c.chunkTime))
-		return c.chunkTime == 0 || time.Since(a.began) < allowed
-	}
-	for _, s := range c.spans[c.firstNeeded():] {
-		if !s.started || slices.ContainsFunc(s.holders, (*node).usable) {
-			continue
-		}
-		live := slices.DeleteFunc(slices.Clone(s.attempts), func(a *attempt) bool { return !a.node.usable() })
-		if len(live) < mostAttempts && !slices.ContainsFunc(live, timely) {
-			wanted = append(wanted, s)
-		}
-	}
-	return wanted
-}
-
-// choose returns the span that n should scan now, or nil.
-func (c *coordinator) choose(n *node, again *[]*span) *span {
-	parts := 0
-	for _, a := range n.scans {
-		parts += a.parts
-	}
-	// The spare half keeps its cores busy while results and orders travel.
-	if len(n.scans) >= 2 && 2*parts >= 3*n.cores || time.Now().Before(n.restsUntil) {
-		return nil
-	}
-	if c.borrowedFrom([]int{n.number}) > 2*mostBorrowed {
-		return nil // its link is full of stored chunks, and its batches would wait behind them
-	}
-	for i, s := range *again {
-		if !slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.node == n }) && !slices.Contains(s.holders, n) {
-			*again = slices.Delete(*again, i, i+1)
-			return s
-		}
-	}
-	return c.chooseFresh(n, parts)
-}
-
-// chooseFresh prefers a span on n's own disk, unless the holdings would then wait
-// long for an earlier one, whose owner is slow.
-func (c *coordinator) chooseFresh(n *node, parts int) *span {
-	for c.fresh < len(c.spans) && c.spans[c.fresh].started {
-		c.fresh++
-	}
-	if c.fresh == len(c.spans) || c.holdingsHaveEnough() {
-		return nil
-	}
-	oldest := c.spans[c.fresh]
-	own := slices.IndexFunc(c.spans[c.fresh:], func(s *span) bool {
-		return !s.started && (slices.Contains(s.owners, n.number) || !slices.ContainsFunc(s.owners, c.works))
-	})
-	farAhead := own > 3*len(c.nodes)*int(segment.Size/c.spanSize)
-	switch {
-	case own >= 0 && (!farAhead || c.borrowedFrom(oldest.owners) >= mostBorrowed):
-		return c.spans[c.fresh+own]
-	case own < 0 && parts >= n.cores:
-		return nil // its owner may be free sooner
-	case c.borrowedFrom(oldest.owners) >= mostLent*len(oldest.owners) && len(oldest.owners) > 0:
-		return nil
-	}
-	return oldest
-}
-
-// holdingsHaveEnough reports whether they have so many spans in hand that scanning
-// more would only fill this machine's memory, and take cores from the shards.
-func (c *coordinator) holdingsHaveEnough() bool {
-	const least = 24
-	next := int(c.followed.Load())
-	end := next + max(least, 2*len(c.nodes))
-	return end <= len(c.spans) && !slices.ContainsFunc(c.spans[next:end], func(s *span) bool { return s.checked == nil })
-}
-
-// mostBorrowed is how many spans of a disk others scan at once while they have their own,
-// and mostLent how many in any case. That fills 10 Gbit/s, and more only wait until they time out.
-const mostBorrowed, mostLent = 4, 16
-
-func (c *coordinator) works(worker int) bool {
-	n := c.nodes[worker]
-	return n.usable() && !time.Now().Before(n.restsUntil)
-}
-
-func (c *coordinator) borrowedFrom(owners []int) (count int) {
-	for _, n := range c.usable() {
-		for _, a := range n.scans {
-			if slices.Equal(a.span.owners, owners) && !slices.Contains(owners, n.number) {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 func (c *coordinator) startScan(n *node, s *span, cores int) {
@@ -212,6 +89,11 @@ func (c *coordinator) startScan(n *node, s *span, cores int) {
 		s.started = true
 		c.freshCount--
 	}
+	borrowed := !s.home.includes(n)
+	if borrowed { // others wait for its turn at the disk
+		part = min(part, longestPart/2)
+		s.home.lent++
+	}
 	part = floorPowerOfTwo(part, min(longestPart, each))
 	order.Part = uint64(part)
 	order.Again = s.checked != nil
@@ -221,7 +103,7 @@ func (c *coordinator) startScan(n *node, s *span, cores int) {
 	order.Checked.Bad = order.Checked.Within(s.first, s.end)
 
 	ctx, cancel := context.WithCancel(n.ctx)
-	a := &attempt{span: s, node: n, cancel: cancel, began: time.Now(), parts: (s.chunks() + part - 1) / part}
+	a := &attempt{span: s, node: n, cancel: cancel, began: time.Now(), parts: (s.chunks() + part - 1) / part, borrowed: borrowed}
 	s.attempts, n.scans = append(s.attempts, a), append(n.scans, a)
 	for _, other := range n.scans {
 		a.turns += float64(other.span.chunks()) / float64(n.cores)
@@ -308,12 +190,14 @@ func (c *coordinator) scan(ctx context.Context, a *attempt, order scanOrder) err
 // accept notes a finished scan, and reports whether it is the span's first.
 func (c *coordinator) accept(a *attempt, checked *stage.Checked) (first bool) {
 	s, n := a.span, a.node
+	n.heard = time.Now()
 	first = s.checked == nil
 	if first {
 		s.checked = checked
 		const weight = 8
 		took := time.Duration(float64(time.Since(a.began)) / a.turns)
-		c.chunkTime = (cmp.Or(c.chunkTime, took)*(weight-1) + took) / weight
+		usual := c.chunkTimeOf(a)
+		*usual = (cmp.Or(*usual, took)*(weight-1) + took) / weight
 	}
 	a.end()
 	s.holders = append(s.holders, n)
