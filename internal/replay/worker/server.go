@@ -116,7 +116,7 @@ func (s *Server) inSession(serve func(*session, http.ResponseWriter, *http.Reque
 		s.mu.Lock()
 		open := s.sessions[r.PathValue("id")]
 		s.mu.Unlock()
-		if open == nil {
+		if open == nil || open.ctx.Err() != nil {
 			return errNoSession
 		}
 		// A connection can outlive the replay that let its caller in.
