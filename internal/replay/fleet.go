@@ -113,6 +113,7 @@ func (p *pipeline) admit(ctx context.Context, q *chunkQueue, taken chan<- *stage
 		if err := p.coordinator.Await(ctx, first); err != nil {
 			return err
 		}
+		q.awaitStandIns(first)
 		c, err := q.Take(ctx, first)
 		if err != nil {
 			return err

@@ -192,9 +192,10 @@ func (p *pipeline) toShards(q *chunkQueue, c *pendingChunk, queues []chan *pendi
 	if p.coordinator != nil {
 		p.coordinator.Follow(&c.Chunk, c.Effects)
 		// The judge needs nothing else of it, so the holdings need not wait for the slowest shard.
-		if len(c.Skips) == 0 {
-			c = q.standIn(c)
-		}
+		c = q.standIn(c)
+	}
+	if len(c.Skips) > 0 {
+		q.chargeSkips(c, len(c.Skips))
 	}
 	c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
 	c.waiting.Store(int32(len(queues)))

@@ -21,7 +21,7 @@ type pendingChunk struct {
 	charged int
 	// huge says that it was read without a limit.
 	huge bool
-	// standsIn says that it has only the First and End of a chunk whose memory was taken back.
+	// standsIn says that it has only the First, End and Skips of a chunk whose memory was taken back.
 	standsIn bool
 }
 
@@ -41,10 +41,12 @@ type chunkQueue struct {
 	used int
 	// Entries before ordered have gone on to the holdings, and those before done have passed every stage.
 	ordered, done uint64
-	taken         map[uint64]*pendingChunk
-	scanned       map[uint64]*pendingChunk
-	free          []*pendingChunk
-	stopped       bool
+	// Entries before replaced are in stand-ins, or done.
+	replaced uint64
+	taken    map[uint64]*pendingChunk
+	scanned  map[uint64]*pendingChunk
+	free     []*pendingChunk
+	stopped  bool
 }
 
 // usualChunk is about the memory of a chunk of ordinary changes.
@@ -136,9 +138,9 @@ func (q *chunkQueue) AwaitTurn(_ context.Context, c *stage.Chunk) {
 func (q *chunkQueue) Filled(c *stage.Chunk) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	// Ordered entries are parsed, and any change may become a skip.
-	const parsed = 3
-	q.charge(q.taken[c.First], c.Memory()+parsed*len(c.Ordered))
+	// The holdings parse the ordered entries, and make tasks and effects of the routines.
+	const parsed, eachRoutine = 3, 160
+	q.charge(q.taken[c.First], c.Memory()+parsed*len(c.Ordered)+eachRoutine*len(c.Routines.List))
 }
 
 func (q *chunkQueue) charge(p *pendingChunk, size int) {
@@ -146,7 +148,7 @@ func (q *chunkQueue) charge(p *pendingChunk, size int) {
 	p.charged = size
 }
 
-// chargeSkips counts the skips that a shard made of p, which a flood makes larger than the chunk.
+// chargeSkips counts the skips that a stage made of p, which a flood makes larger than the chunk.
 func (q *chunkQueue) chargeSkips(p *pendingChunk, count int) {
 	const skipSize = int(unsafe.Sizeof(stage.Skip{})) + 512
 	q.mu.Lock()
@@ -169,7 +171,9 @@ func (q *chunkQueue) Put(c *stage.Chunk) {
 func (q *chunkQueue) next() *pendingChunk {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !q.await(func() bool { return q.scanned[q.ordered] != nil }) {
+	// A flood's skips take far more than its chunks did, so no more are made until the judge catches up.
+	hasRoom := func() bool { return q.used <= 2*q.budget || q.ordered < q.done+q.least }
+	if !q.await(func() bool { return q.scanned[q.ordered] != nil && hasRoom() }) {
 		return nil
 	}
 	p := q.scanned[q.ordered]
@@ -186,11 +190,24 @@ func (q *chunkQueue) finish(p *pendingChunk) {
 	})
 }
 
-// standIn takes back p ahead of its turn, and returns a chunk with only its First and End.
+// standIn takes back p ahead of its turn, and returns a chunk with only its First, End and Skips.
 func (q *chunkQueue) standIn(p *pendingChunk) *pendingChunk {
 	other := &pendingChunk{Chunk: stage.Chunk{First: p.First, End: p.End}, standsIn: true}
-	q.update(func() { q.takeBack(p) })
+	other.Skips, p.Skips = p.Skips, nil
+	q.update(func() {
+		q.replaced = p.End
+		q.takeBack(p)
+	})
 	return other
+}
+
+// awaitStandIns waits until the chunk that begins at first is among the next few to get a stand-in.
+// The same few chunks' memory then serves a whole log, and stays in the cache.
+func (q *chunkQueue) awaitStandIns(first uint64) {
+	const few = 48
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.await(func() bool { return first < q.replaced+few*ChunkSize })
 }
 
 func (q *chunkQueue) takeBack(p *pendingChunk) {

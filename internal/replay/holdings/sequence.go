@@ -42,6 +42,8 @@ type Sequence struct {
 	tables  *Tables
 	queues  [holderShards + families]chan *Work
 	joining chan *Work
+	// places has a token for each work under way.
+	places chan struct{}
 	// pending counts the works under way, and running the goroutines.
 	pending, running sync.WaitGroup
 }
@@ -51,8 +53,8 @@ func NewSequence(plan *stage.Plan, state State, from Tally) *Sequence {
 	return &Sequence{plan: plan, alone: applier{plan: plan, state: state, earlier: plan.Earlier.Finder()}, tally: from.copy()}
 }
 
-// depth is how many works may wait for each goroutine.
-const depth = 64
+// depth is how many works may be under way.
+const depth = 32
 
 // NewSequence goes on from the tables and their tally. The plan must have shards.
 func (t *Tables) NewSequence(plan *stage.Plan, from Tally) *Sequence {
@@ -61,6 +63,7 @@ func (t *Tables) NewSequence(plan *stage.Plan, from Tally) *Sequence {
 		return &applier{plan: plan, state: v, view: v, earlier: plan.Earlier.Finder()}
 	}
 	s := &Sequence{plan: plan, alone: *newApplier(poolShard), tally: from.copy(), tables: t, joining: make(chan *Work, depth)}
+	s.places = make(chan struct{}, depth)
 	s.alone.view.alone = true
 	for n := range s.queues {
 		s.queues[n] = make(chan *Work, depth)
@@ -72,6 +75,7 @@ func (t *Tables) NewSequence(plan *stage.Plan, from Tally) *Sequence {
 		for w := range s.joining {
 			s.join(w)
 			w.done()
+			<-s.places
 			s.pending.Done()
 		}
 	})
@@ -89,6 +93,7 @@ func (s *Sequence) Apply(w *Work, done func()) {
 		done()
 		return
 	}
+	s.places <- struct{}{}
 	w.done = done
 	w.waiting.Store(holderShards)
 	s.pending.Add(1)

@@ -26,12 +26,13 @@ func PackOrdered(chunks []*stage.Chunk) (names []byte, parts [][]byte) {
 func (d *dictionary) appendOrdered(b []byte, c *stage.Chunk) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.Changes), c.LastChange)
 	b = binary.AppendUvarint(d.appendRoutines(appendBad(b, c), c), uint64(len(c.Documents)))
-	index := c.First
+	index, hashes := c.First, make([]sig.PublicKey, len(c.Documents))
 	for i := range c.Documents {
 		doc := &c.Documents[i]
 		b = codec.AppendBool(binary.AppendUvarint(b, doc.Index-index), doc.Personal)
-		b, index = d.appendNumber(b, (*sig.PublicKey)(&doc.Hash)), doc.Index
+		index, hashes[i] = doc.Index, sig.PublicKey(doc.Hash)
 	}
+	b = d.appendNumbers(b, hashes)
 	return codec.AppendBytes(binary.AppendUvarint(b, uint64(c.Leading)), c.Ordered)
 }
 
@@ -46,8 +47,8 @@ func ReadOrdered(part, names []byte, c *stage.Chunk) error {
 		doc := &c.Documents[i]
 		index += r.Uint()
 		doc.Index, doc.Personal = index, r.Bool()
-		readName(&r, names, (*[nameSize]byte)(&doc.Hash))
 	}
+	readNames(&r, names, len(c.Documents), func(i int) *[nameSize]byte { return (*[nameSize]byte)(&c.Documents[i].Hash) })
 	c.Leading = int(r.Uint())
 	c.Ordered = append(c.Ordered[:0], r.Bytes()...)
 	return r.Finish()

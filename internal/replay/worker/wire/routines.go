@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -19,24 +20,33 @@ type dictionary struct {
 
 const nameSize = len(sig.PublicKey{})
 
-// appendNumber appends that of a name.
-func (d *dictionary) appendNumber(b []byte, name *sig.PublicKey) []byte {
-	number, known := d.numbers[*name]
-	if !known {
-		number = uint32(len(d.numbers))
-		d.numbers[*name], d.names = number, append(d.names, name[:]...)
+// appendNumbers appends those of some names. All take as many bytes as the highest, so
+// that a reader has no branch to wait for between its cache misses.
+func (d *dictionary) appendNumbers(b []byte, names []sig.PublicKey) []byte {
+	width := (bits.Len(uint(len(d.numbers)+len(names))) + 7) / 8
+	b = append(b, byte(width))
+	for i := range names {
+		number, known := d.numbers[names[i]]
+		if !known {
+			number = uint32(len(d.numbers))
+			d.numbers[names[i]], d.names = number, append(d.names, names[i][:]...)
+		}
+		b = le.AppendUint32(b, number)[:len(b)+width]
 	}
-	return binary.AppendUvarint(b, uint64(number))
+	return le.AppendUint32(b, 0) // so that the last can be read as four bytes too
 }
 
-var errName = errors.New("it has the number of a name that was not sent")
-
-// readName reads what appendNumber appended, given the dictionary's names.
-func readName(r *codec.Reader, names []byte, into *[nameSize]byte) {
-	if number := r.Uint(); number < uint64(len(names)/nameSize) {
-		codec.Copy32(into[:], names[int(number)*nameSize:])
-	} else {
-		r.Fail(errName)
+// readNames reads what appendNumbers appended, given the dictionary's names.
+func readNames(r *codec.Reader, names []byte, count int, into func(i int) *[nameSize]byte) {
+	width := int(r.Byte())
+	b, mask := r.Take(uint64(width*count+4)), uint32(1)<<(8*width)-1
+	for i := 0; i < count && len(b) > 0; i++ {
+		at := int(le.Uint32(b[i*width:])&mask) * nameSize
+		if at+nameSize > len(names) {
+			r.Fail(errors.New("it has the number of a name that was not sent"))
+			return
+		}
+		codec.Copy32(into(i)[:], names[at:])
 	}
 }
 
@@ -70,10 +80,7 @@ func (d *dictionary) appendRoutines(b []byte, c *stage.Chunk) []byte {
 			expires = t.Expires
 		}
 	}
-	for i := range c.Routines.Names {
-		b = d.appendNumber(b, &c.Routines.Names[i])
-	}
-	return b
+	return d.appendNumbers(b, c.Routines.Names)
 }
 
 // readRoutines reuses the memory of c's.
@@ -105,7 +112,5 @@ func readRoutines(r *codec.Reader, names []byte, c *stage.Chunk) {
 	if at != nameCount {
 		r.Fail(errors.New("its routines have more or fewer names than it says"))
 	}
-	for i := range rs.Names {
-		readName(r, names, (*[nameSize]byte)(&rs.Names[i]))
-	}
+	readNames(r, names, nameCount, func(i int) *[nameSize]byte { return (*[nameSize]byte)(&rs.Names[i]) })
 }
