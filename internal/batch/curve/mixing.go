@@ -76,6 +76,8 @@ type mixer interface {
 	reset(rows int)
 	// add adds the points, turned, to the row of each stop.
 	add(points *[lanes]Affine, route []stop)
+	// touch brings the stops' rows into the cache. Keep the result.
+	touch(stops []stop) byte
 	row(i int) [lanes]Point
 	// weights does what weightsAlong does.
 	weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop)

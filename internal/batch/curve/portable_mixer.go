@@ -35,3 +35,5 @@ func (m *portableMixer) copy(old mixer) mixer {
 	to.bins = append(to.bins[:0], m.bins...)
 	return to
 }
+
+func (m *portableMixer) touch(stops []stop) byte { return touchRows(m.bins, stops) }

@@ -3,6 +3,7 @@ package curve
 import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"slices"
 
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
@@ -23,6 +24,8 @@ type RandomSum struct {
 	grid   grid
 	now    Mark
 
+	routes  []stop
+	touched byte // keeps the compiler from dropping reads
 	spare   [lanes]Affine
 	weights [lanes]Weight
 	terms   []Term // the points if there is no mixing, or else working memory
@@ -80,13 +83,31 @@ func (s *RandomSum) Add(points []Affine, weights []Weight) {
 			s.now.fullGrids = s.SumAt(&s.now)
 			s.emptyBins()
 		}
-		n := min(lanes, len(points))
-		route := s.grid.draw(s.random)
-		s.now.bins.add(wholeVector(points[:n], &s.spare), route)
-		s.now.bins.weights(&s.weights, s.now.multipliers, route)
-		copy(weights[:n], s.weights[:])
-		points, weights = points[n:], weights[n:]
+		for route := range slices.Chunk(s.drawAhead(divideUp(len(points), lanes)), s.mixing.rounds) {
+			n := min(lanes, len(points))
+			s.now.bins.add(wholeVector(points[:n], &s.spare), route)
+			s.now.bins.weights(&s.weights, s.now.multipliers, route)
+			copy(weights[:n], s.weights[:])
+			points, weights = points[n:], weights[n:]
+		}
 	}
+}
+
+// drawAhead returns the routes of the next few vectors, one after another, with their rows
+// in the cache. The rest of a scan has pushed those out since their last use.
+func (s *RandomSum) drawAhead(vectors int) []stop {
+	const few = 4
+	s.routes = s.routes[:0]
+	for range min(few, vectors, len(s.grid.free)) {
+		s.routes = append(s.routes, s.grid.draw(s.random)...)
+	}
+	var touched int64
+	for _, stop := range s.routes {
+		row := &s.now.multipliers[stop.row]
+		touched += row[0][0] + row[1][0] + row[2][0]
+	}
+	s.touched = byte(touched) + s.now.bins.touch(s.routes)
+	return s.routes
 }
 
 // wholeVector returns eight valid points. It uses spare if it must put the identity

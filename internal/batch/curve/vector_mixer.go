@@ -38,6 +38,8 @@ func (m *vectorMixer[V, P]) add(points *[lanes]Affine, route []stop) {
 	archsimd.ClearAVXUpperBits()
 }
 
+func (m *vectorMixer[V, P]) touch(stops []stop) byte { return touchRows(m.bins, stops) }
+
 func (m *vectorMixer[V, P]) weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop) {
 	P(&m.e).weights(to, multipliers, route)
 }
