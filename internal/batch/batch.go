@@ -34,8 +34,8 @@ const (
 
 // A Verifier collects a batch of signatures and checks them together. Keep one for
 // each goroutine and reuse it. It holds about 130 bytes for each signature of its
-// largest batch, or 270 if that had bad ones. Keys and deferred checks take about
-// 60 MiB more in a replay, and stay within the limits in settle.go.
+// largest batch that was not deferred, or 270 if that had bad ones. Keys and deferred checks take
+// up to 50 MiB in a replay, and stay within the limits in settle.go.
 type Verifier struct {
 	// The batch in hand.
 	pages  []*page
@@ -43,18 +43,23 @@ type Verifier struct {
 	summed int // how many of them are in the sum
 	hints  []byte
 	bad    []int
+	// willDefer allows forgetting signatures once they are summed. pages begin after those.
+	willDefer bool
+	forgotten int
 
 	// One sum runs through the deferred batches and the one in hand.
 	nonces   *curve.RandomSum
 	ledger   ledger
 	deferred []tally
-	failed   []int // ids for Settle to return
+	joined   []line // working memory
+	failed   []int  // ids for Settle to return
 
 	// What earlier batches taught.
-	keys     keyTable
-	lastSize int
-	defers   bool // Defer has been called
-	wary     int  // how many more batches to search before they are summed
+	keys      keyTable
+	lastSize  int
+	lastLines int
+	defers    bool // Defer has been called
+	wary      int  // how many more batches to search before they are summed
 
 	curve   curve.Workspace
 	decoder curve.HintedDecoder
@@ -82,7 +87,7 @@ func (v *Verifier) Add(public *sig.PublicKey, digest *[32]byte, s *sig.Signature
 // Next queues one signature, and returns the place for its digest. Fill that in
 // before the next call of Flush, Verify or Defer. It keeps none of the pointers.
 func (v *Verifier) Next(public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
-	if v.queued == len(v.pages)*pageSize {
+	if v.queued-v.forgotten == len(v.pages)*pageSize {
 		v.pages = append(v.pages, new(page))
 	}
 	p, i := v.at(v.queued)
@@ -97,12 +102,19 @@ func (v *Verifier) Len() int { return v.queued }
 // queued. They are not trusted, and must stay unchanged until the batch ends.
 func (v *Verifier) UseHints(hints []byte) { v.hints = hints }
 
+// WillDefer promises that the batch about to be queued ends with Defer or Discard. A
+// failure can then be left to Settle, so Flush need not keep the signatures for a search.
+func (v *Verifier) WillDefer() { v.willDefer = true }
+
 // Flush says that every digest so far is filled in, so that work on them can start
 // while they are in the cache. It is optional.
 func (v *Verifier) Flush() {
 	if v.wary == 0 && v.queued-v.summed >= pageSize {
 		const usual = 1 << 15 // at least, for a caller that has reason to flush
 		v.sumUpTo(v.queued/pageSize*pageSize, v.expected(max(usual, v.lastSize), v.defers), false)
+		if v.willDefer {
+			v.forgetSummed()
+		}
 	}
 }
 
@@ -115,7 +127,12 @@ func (v *Verifier) Verify() (bad []int) { return v.check(0, false) }
 // others are good only if Settle does not return id.
 func (v *Verifier) Defer(id int) (bad []int) {
 	// The first is not deferred, so that a log with errors everywhere is noticed at once.
-	bad = v.check(id, v.defers)
+	first, searchable := !v.defers, v.forgotten == 0
+	bad = v.check(id, !first || !searchable)
+	if first && !searchable {
+		v.checkDeferred(false)
+		v.learn(len(v.failed) > 0)
+	}
 	v.defers = true
 	return bad
 }
@@ -133,6 +150,7 @@ func (v *Verifier) end() (bad []int) {
 	slices.Sort(bad)
 	v.lastSize = max(v.queued, v.lastSize/2)
 	v.queued, v.summed, v.hints, v.bad = 0, 0, nil, nil
+	v.willDefer, v.forgotten = false, 0
 	v.makeRoom()
 	return bad
 }

@@ -32,7 +32,15 @@ type scratch struct {
 }
 
 func (v *Verifier) at(id int) (p *page, i int) {
-	return v.pages[uint(id)/pageSize], int(uint(id) % pageSize)
+	return v.pages[uint(id-v.forgotten)/pageSize], int(uint(id) % pageSize)
+}
+
+// forgetSummed reuses the pages that are in the sum, while they are still in the cache.
+func (v *Verifier) forgetSummed() {
+	if n := (v.summed - v.forgotten) / pageSize; n < len(v.pages) {
+		v.pages[0], v.pages[n] = v.pages[n], v.pages[0]
+	}
+	v.forgotten = v.summed
 }
 
 func (p *page) set(i int, public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {

@@ -26,7 +26,11 @@ func (v *Verifier) Settle() (failed []int) {
 // makeRoom runs between batches.
 func (v *Verifier) makeRoom() {
 	tooManyKeys := len(v.keys.publics) > mostKeys
-	if tooManyKeys || len(v.ledger.lines) > mostLines || len(v.deferred) >= mostDeferred {
+	lines := 0
+	for i := range v.deferred {
+		lines += len(v.deferred[i].lines)
+	}
+	if tooManyKeys || lines > mostLines || len(v.deferred) >= mostDeferred {
 		v.checkDeferred(false)
 	}
 	if tooManyKeys {
@@ -46,8 +50,21 @@ func (v *Verifier) checkDeferred(lastInHand bool) (holds bool) {
 			v.failed = append(v.failed, v.deferred[i].id)
 		}
 	}
-	v.deferred, v.ledger.lines = v.deferred[:0], v.ledger.lines[:0]
+	v.deferred = v.deferred[:0]
+	v.limitSpareLines()
 	return holds
+}
+
+// limitSpareLines drops old tallies' lines past the limit. Otherwise a log could make each
+// tally in turn as large as all may be together.
+func (v *Verifier) limitSpareLines() {
+	spare, kept := v.deferred[:cap(v.deferred)], 0
+	for i := range spare {
+		kept += cap(spare[i].lines)
+		if kept > 2*mostLines {
+			spare[i].lines = nil
+		}
+	}
 }
 
 // blame appends which of the tallies from to to fail, given the sums of all errors
@@ -71,9 +88,13 @@ func (v *Verifier) errorOfFirst(n int) curve.Point {
 		return curve.Identity()
 	}
 	last := &v.deferred[n-1]
-	lines := v.ledger.lines[:last.end]
+	lines := last.lines
 	if n > 1 {
-		lines = v.ledger.joined(last.end)
+		v.ledger.beginRun(v.joined, 2*len(lines))
+		for i := range n {
+			v.ledger.add(v.deferred[i].lines)
+		}
+		v.joined, lines = v.ledger.lines, v.ledger.lines
 	}
 	v.terms = v.appendKeyTerms(v.terms[:0], lines)
 	sum, nonces := v.curve.Sum(v.terms, scalarBits), v.nonces.SumAt(&last.nonces)

@@ -44,6 +44,7 @@ func verifySpan(v *batch.Verifier, span []*chunk, before func()) (bad [][]int, a
 	bad = make([][]int, len(span))
 	for id, c := range span {
 		before()
+		v.WillDefer()
 		c.queue(v)
 		bad[id] = v.Defer(id)
 	}
@@ -161,6 +162,14 @@ func TestALogThatIsBadThroughoutIsNotReadTwice(t *testing.T) {
 		if again := checkSpan(t, v, span, func() {}); len(again) > 0 {
 			t.Errorf("chunks %v were queued again", again)
 		}
+	}
+}
+
+// The first chunk is long enough to be forgotten as it is summed, so it alone is read twice.
+func TestAForgottenChunkThatFailsWarnsTheVerifier(t *testing.T) {
+	span := slices.Repeat([]*chunk{cleanChunks(5000)[0].spoiled(5, 4999)}, 6)
+	if again := checkSpan(t, batch.New(), span, func() {}); !slices.Equal(again, []int{0}) {
+		t.Errorf("chunks %v were queued again, want only the first", again)
 	}
 }
 

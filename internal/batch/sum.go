@@ -8,7 +8,7 @@ const scalarBits = 253 // the length of a reduced scalar
 type tally struct {
 	id     int
 	nonces curve.Mark // Σ zR
-	end    int        // of the batch's lines in the ledger
+	lines  []line     // of this batch alone
 }
 
 // sumUpTo adds the batch, up to position end, to the running sum, which is expected to
@@ -16,7 +16,7 @@ type tally struct {
 func (v *Verifier) sumUpTo(end, expected int, kept bool) {
 	v.prepare()
 	if v.summed == 0 {
-		v.ledger.beginRun()
+		v.ledger.beginRun(v.nextTally().lines, v.lastLines)
 		if len(v.deferred) == 0 {
 			v.nonces.Begin(expected)
 		}
@@ -52,16 +52,19 @@ func (v *Verifier) expected(n int, mayDefer bool) int {
 	return n
 }
 
+// nextTally is the place after the deferred ones. It may have the memory of an old one.
+func (v *Verifier) nextTally() *tally {
+	n := len(v.deferred)
+	v.deferred = room(v.deferred, 1)
+	return &v.deferred[:n+1][n]
+}
+
 func (v *Verifier) endTally(id int) {
-	v.deferred = resize(v.deferred, len(v.deferred)+1) // which reuses an old mark's memory
-	t := &v.deferred[len(v.deferred)-1]
-	t.id, t.end = id, len(v.ledger.lines)
+	t := v.nextTally()
+	v.deferred = v.deferred[:len(v.deferred)+1]
+	t.id, t.lines, v.lastLines = id, v.ledger.lines, len(v.ledger.lines)
 	v.nonces.Mark(&t.nonces)
 	v.summed = 0
-	if v.defers && len(v.deferred) == 2 {
-		// More batches like these will follow, and joining them takes a third more.
-		v.ledger.lines = room(v.ledger.lines, min(mostLines, t.end*mostDeferred*2/3)-t.end)
-	}
 }
 
 func (v *Verifier) appendKeyTerms(terms []curve.Term, lines []line) []curve.Term {

@@ -76,8 +76,7 @@ func (s *Scanner) span(ctx context.Context, first, end uint64, sink Sink) error 
 
 // fill scans c, and either leaves it unsettled or puts it.
 func (s *Scanner) fill(ctx context.Context, c *stage.Chunk, sink Sink) error {
-	deferChecks := func() []int { return s.sorter.verifier.Defer(len(s.unsettled)) }
-	if s.fromStored(ctx, c, deferChecks) {
+	if s.fromStored(ctx, c, true) {
 		s.unsettled = append(s.unsettled, c)
 		sink.Filled(c)
 		return nil
@@ -101,7 +100,7 @@ func (s *Scanner) settle(ctx context.Context, sink Sink) error {
 	failed := s.sorter.verifier.Settle()
 	for id, c := range s.unsettled {
 		// A chunk keeps no signatures, so one that holds more bad ones is scanned again.
-		if slices.Contains(failed, id) && !s.fromStored(ctx, c, func() []int { return s.sorter.verifier.Verify() }) {
+		if slices.Contains(failed, id) && !s.fromStored(ctx, c, false) {
 			if err := s.fromReader(ctx, c, sink); err != nil {
 				return err
 			}
@@ -114,8 +113,8 @@ func (s *Scanner) settle(ctx context.Context, sink Sink) error {
 }
 
 // fromStored fills c from the first source that stores it truly, if there is one.
-// It calls endBatch, which returns the positions of bad signatures.
-func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, endBatch func() []int) bool {
+// If deferred is set, it may leave part of the signatures' check to settle.
+func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, deferred bool) bool {
 	if s.Stored == nil || c.End-c.First != stage.ChunkSize {
 		return false
 	}
@@ -124,10 +123,20 @@ func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, endBatch func(
 	}
 	return s.Stored.Offer(ctx, c.First/stage.ChunkSize, func(p *segment.Packed, want entry.Hash) bool {
 		s.sorter.begin(s.Plan, s.Checked, c)
+		verifier := s.sorter.verifier
+		if deferred {
+			verifier.WillDefer()
+		}
 		if !s.packed.scan(&s.sorter, p, want) {
 			return false
 		}
-		s.sorter.noteBad(endBatch()) // here, while the hints last
+		s.sorter.end()
+		// The batch ends here, while the hints last.
+		if deferred {
+			s.sorter.noteBad(verifier.Defer(len(s.unsettled)))
+		} else {
+			s.sorter.noteBad(verifier.Verify())
+		}
 		return true
 	})
 }
@@ -150,6 +159,7 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 	}
 	s.sorter.begin(s.Plan, s.Checked, c)
 	s.plain.scan(&s.sorter, entries)
+	s.sorter.end()
 	sink.Filled(c)
 	if huge { // let go of all that points into it
 		s.read, s.plain, s.sorter = nil, nil, sorter{}
