@@ -6,11 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/records"
-	"meridian.example/cadastre/internal/replay/scan"
 	"meridian.example/cadastre/internal/replay/stage"
 )
 
@@ -42,35 +39,6 @@ func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan
 	p.sequence, p.judge = newSequence(plan), newJudge(r, p.result)
 	p.sequence.Progress = r.Progress
 	return p
-}
-
-// scannerMemory is the most that a scanner takes for one hostile chunk, unless it awaits its turn.
-const scannerMemory = 256 << 20
-
-// play passes the entries from start on through every stage.
-func (p *pipeline) play(ctx context.Context, start uint64) error {
-	allowed := int(min(memory.Allowed(), 1<<40))
-	scanners := max(1, min(p.Workers, allowed/2/scannerMemory))
-	// Each scanner holds a span until its signatures are settled. The spare half keeps
-	// them busy while one slow span holds up the rest.
-	longest := max(1, min(longestSpan, allowed/4/usualChunk*2/3/scanners))
-	chunks := scanners*longest*3/2 + 4
-	q := newChunkQueue(p.plan, start, chunks*usualChunk, p.reportDocuments)
-	var appliers []applier
-	for n, shard := range p.shards {
-		appliers = append(appliers, func(_ context.Context, c *pendingChunk) ([]stage.Skip, error) {
-			return shard.Apply(&c.Chunk, &c.Records[n], c.Effects), nil
-		})
-	}
-	// The spans that wait here are being read ahead, which takes a distant source three round trips.
-	spans := make(chan span, 2+scanners/2)
-	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, start, scanners, longest, spans) }}
-	for n := range scanners {
-		// One scanner for each shard gives way to it. If all did, the other cores would stand idle.
-		givesWay := n < len(p.shards)
-		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, q, givesWay) })
-	}
-	return p.drive(ctx, q, chunks, fillers, appliers)
 }
 
 // A filler helps to put every chunk in the queue.
@@ -121,47 +89,6 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 	}
 	filling.Wait()
 	return context.Cause(ctx)
-}
-
-// longestSpan is the most chunks whose signatures are settled together. A longer span
-// sums each key's term less often, and holds more memory.
-const longestSpan = 8
-
-// A span is some entries of one segment.
-type span struct{ first, end uint64 }
-
-// cut sends the log's spans, in order. They are short at both ends of the log, so that
-// the later stages start early, and the scanners finish together.
-func (p *pipeline) cut(ctx context.Context, start uint64, scanners, longest int, spans chan<- span) error {
-	defer close(spans)
-	for first := start; first < p.Size; {
-		fromEnds := min(first-start, (p.Size-first)/2) / ChunkSize / uint64(scanners)
-		chunks := max(1, min(uint64(longest), fromEnds))
-		end := min(p.Size, (first/ChunkSize+chunks)*ChunkSize, first&^(segment.Size-1)+segment.Size)
-		if p.Stored != nil {
-			p.Stored.Expect(ctx, first/ChunkSize, end/ChunkSize)
-		}
-		select {
-		case spans <- span{first, end}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		first = end
-	}
-	return nil
-}
-
-func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue, givesWay bool) error {
-	scanner := &scan.Scanner{Plan: p.plan, Checked: p.checked(), Stored: p.Stored, NewReader: p.NewReader}
-	for s := range spans {
-		if err := scanner.Span(ctx, s.first, s.end, q); err != nil {
-			return err
-		}
-		if givesWay {
-			q.awaitBacklog(p.Workers + 2*longestSpan)
-		}
-	}
-	return nil
 }
 
 // checked is what From found of the signatures.
