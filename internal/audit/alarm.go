@@ -28,6 +28,10 @@ type Alarm struct {
 	Change *Change `json:"change,omitempty"`
 }
 
+func newAlarm(kind string, index uint64, reason string) *Alarm {
+	return &Alarm{Kind: kind, Index: index, Reason: reason, Time: time.Now().UTC()}
+}
+
 func (a *Alarm) Error() string {
 	return fmt.Sprintf("ALARM: %s. Run `cadastre audit` with the same --dir for the whole picture, and see docs/recovery.md", a.Reason)
 }
@@ -43,7 +47,7 @@ const AlarmsFile = "alarms.json"
 
 // record adds the alarm to those in dir, unless it was raised before.
 func (a *Alarm) record(dir string) error {
-	return updateRecord(dir, AlarmsFile, func(all *[]Alarm) {
+	return updateJSON(dir, AlarmsFile, func(all *[]Alarm) {
 		if !slices.ContainsFunc(*all, func(old Alarm) bool { return old.Kind == a.Kind && old.Index == a.Index }) {
 			*all = append(*all, *a)
 		}
@@ -71,21 +75,25 @@ func (f *Findings) Found(chain *trust.Chain) error {
 	return nil
 }
 
-func forgery(c Change) *Alarm {
-	return &Alarm{AlarmForgery, c.Index, "the witnessed log holds " + c.Describe(), time.Now().UTC(), &c}
+func forgeryAlarm(c Change) *Alarm {
+	alarm := newAlarm(AlarmForgery, c.Index, "the witnessed log holds "+c.Describe())
+	alarm.Change = &c
+	return alarm
 }
 
 func irregularAlarm(c Change) *Alarm {
-	return &Alarm{AlarmIrregular, c.Index, "the witnessed log holds an irregular change, " + c.describeIrregular(), time.Now().UTC(), &c}
+	alarm := newAlarm(AlarmIrregular, c.Index, "the witnessed log holds an irregular change, "+c.describeIrregular())
+	alarm.Change = &c
+	return alarm
 }
 
-func wrongSeal(index uint64) *Alarm {
+func wrongSealAlarm(index uint64) *Alarm {
 	reason := fmt.Sprintf("the seal at entry %d holds a state root that the log does not lead to, so lookups may be false", index)
-	return &Alarm{AlarmWrongSeal, index, reason, time.Now().UTC(), nil}
+	return newAlarm(AlarmWrongSeal, index, reason)
 }
 
-// recovered is the size of the latest recovery's head, or 0.
-func recovered(chain *trust.Chain) uint64 {
+// latestRecoverySize is the size of the latest recovery's head, or 0.
+func latestRecoverySize(chain *trust.Chain) uint64 {
 	if r := history.LatestRecovery(chain, chain.Current().Number); r != nil {
 		return r.Head.Size
 	}
@@ -94,18 +102,18 @@ func recovered(chain *trust.Chain) uint64 {
 
 // alarm returns the first thing wrong that no recovery has dealt with, or nil.
 func (f *Findings) alarm(chain *trust.Chain) *Alarm {
-	dealtWith := recovered(chain)
+	dealtWith := latestRecoverySize(chain)
 	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith }); i >= 0 {
-		return forgery(f.Quarantine[i])
+		return forgeryAlarm(f.Quarantine[i])
 	}
 	if len(f.Irregular) > 0 {
 		return irregularAlarm(f.Irregular[0])
 	}
 	if index := f.firstFalseSeal(dealtWith); index != 0 {
-		return wrongSeal(index)
+		return wrongSealAlarm(index)
 	}
 	if f.WrongSeal {
-		return wrongSeal(f.Head.Size - 1)
+		return wrongSealAlarm(f.Head.Size - 1)
 	}
 	return nil
 }

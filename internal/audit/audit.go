@@ -6,7 +6,7 @@
 // source has bytes that hash into the head (package provenlog). Beside the replay it
 // checks documents (documents.go) and lists the changes that sources hold and
 // the head does not (unwitnessed.go). The outcome is the Findings. Its progress
-// is saved (saved.go), and Follow keeps it up to date as a monitor (follow.go).
+// is saved (saved.go), and Follow keeps it up to date as a monitor (follow.go, follower.go).
 package audit
 
 import (
@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/merkle"
@@ -119,10 +118,13 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	var r *Result
-	if s.Head == nil || s.Head.Tree.Size() == 0 || s.Refusal != nil && s.Refusal.Cause == TooManyLiars {
+	if s.hasHistory() {
+		r, err = a.examineWidely(ctx, s, nil, true)
+		if err != nil {
+			return nil, err
+		}
+	} else {
 		r = a.Survey(ctx, s)
-	} else if r, err = a.examineWidely(ctx, s, nil, true); err != nil {
-		return nil, err
 	}
 	r.DateCauses(ctx)
 	documentsErr := r.FinishDocuments(ctx)
@@ -148,11 +150,6 @@ func (r *Result) Save(dir string) error {
 	return r.saved.write(dir, ProgressFile)
 }
 
-// Tree returns the head's size and root.
-func (s *Standing) Tree() checkpoint.Tree {
-	return checkpoint.Tree{Size: s.Head.Tree.Size(), Root: s.Head.Tree.Root()}
-}
-
 func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 	e := a.Chain.Current()
 	f := &Findings{Summary: Summary{
@@ -167,7 +164,9 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 	}
 	var tree *stitch.Tree
 	if s.Head != nil {
-		tree, f.Head, f.Saved = s.Head.Tree, s.Tree(), s.Head.Saved
+		tree = s.Head.Tree
+		f.Head = s.Tree()
+		f.Saved = s.Head.Saved
 		f.Unproven = s.Head.Unproven
 		f.Witnesses.Within, f.Witnesses.Outside = s.Head.Within, s.Head.Outside
 	}
@@ -183,12 +182,8 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 // Survey only bisects the sources. It is what can still be said after a refusal.
 func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
 	r, t := a.begin(s)
-	var tree *stitch.Tree
-	if s.Head != nil {
-		tree = s.Head.Tree
-	}
-	r.Findings.Sources = bisect(s.Copies, tree)
-	place(ctx, s.Copies, t, tree, false, r.Findings.Sources)
+	r.Findings.Sources = bisect(s.Copies, t.head)
+	dateDepartures(ctx, s.Copies, t, t.head, false, r.Findings.Sources)
 	r.Findings.Sources = append(r.Findings.Sources, unusable(s.Copies)...)
 	return r
 }

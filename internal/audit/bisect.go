@@ -24,10 +24,13 @@ func bisect(c *Copies, tree *stitch.Tree) []SourceFinding {
 		}
 		wg.Go(func() {
 			d := tree.Departure(i)
-			f.Agreed, f.Exact, f.Probes, f.Damaged = d.Agreed, d.Exact, d.Probes, d.Damaged
+			f.Agreed = d.Agreed
+			f.Exact = d.Exact
+			f.Probes = d.Probes
+			f.Damaged = d.Damaged
 			f.Rewritten = d.Rewritten
 			f.Unchecked = f.Agreed > 0
-			discount(src, f)
+			excuseUnread(src, f)
 		})
 	}
 	wg.Wait()
@@ -42,9 +45,9 @@ func unusable(c *Copies) (found []SourceFinding) {
 	return found
 }
 
-// discount takes out of a finding the damage that is only a range that was not
+// excuseUnread takes out of a finding the damage that is only a range that was not
 // read, or that a seed leaves to other copies.
-func discount(s *provenlog.Source, f *SourceFinding) {
+func excuseUnread(s *provenlog.Source, f *SourceFinding) {
 	var unread []stitch.Span
 	unread, f.Unread = s.Unread()
 	f.Damaged = slices.DeleteFunc(f.Damaged, func(d stitch.Span) bool {
@@ -53,10 +56,10 @@ func discount(s *provenlog.Source, f *SourceFinding) {
 	})
 }
 
-// place finds each departure among the witnesses' retained checkpoints. Where
+// dateDepartures finds each departure among the witnesses' retained checkpoints. Where
 // the tree gives no exact answer, or is not final and may end too soon, the
 // source is bisected against those checkpoints instead.
-func place(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tree, final bool, found []SourceFinding) {
+func dateDepartures(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tree, final bool, found []SourceFinding) {
 	var wg sync.WaitGroup
 	for i := range found {
 		f := &found[i]
@@ -65,9 +68,9 @@ func place(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tree, final
 		}
 		wg.Go(func() {
 			if f.Exact && (f.Rewritten || final) {
-				placeExactly(t.around(ctx, f.Agreed), tree, f)
+				dateExactly(t.around(ctx, f.Agreed), tree, f)
 			} else {
-				placeByWitnesses(ctx, c, t, final, i, f)
+				dateByWitnesses(ctx, c, t, final, i, f)
 			}
 			if f.Agreed < f.Size {
 				f.Tainted = &stitch.Span{First: f.Agreed, End: f.Size}
@@ -77,7 +80,7 @@ func place(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tree, final
 	wg.Wait()
 }
 
-func placeExactly(b brackets, tree *stitch.Tree, f *SourceFinding) {
+func dateExactly(b brackets, tree *stitch.Tree, f *SourceFinding) {
 	f.When, f.RoundTrips = b.period(), b.rounds
 	for _, p := range b.last {
 		if tree.Contains(p.Tree.Size, p.Tree.Root) {
@@ -87,7 +90,7 @@ func placeExactly(b brackets, tree *stitch.Tree, f *SourceFinding) {
 	}
 }
 
-func placeByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, source int, f *SourceFinding) {
+func dateByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, source int, f *SourceFinding) {
 	// Sharing a dead branch makes no source true. A head that is not final may end too soon.
 	mayBeTrue := func(p cosign.Retained) bool { return t.inHead(p) || !final && p.Tree.Size > t.head.Size() }
 	var mu sync.Mutex // one probe at a time, since the witnesses mostly want the same ones
@@ -103,8 +106,12 @@ func placeByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, s
 	})
 	mu.Lock()
 	defer mu.Unlock()
-	f.Exact, f.When, f.RoundTrips, f.Probes = false, b.period(), b.rounds, f.Probes+len(agrees)
+	f.Exact = false
+	f.When = b.period()
+	f.RoundTrips = b.rounds
+	f.Probes += len(agrees)
 	if p, ok := b.vouched(b.last); ok {
-		f.LastAgreed, f.Agreed = &p.Tree, max(f.Agreed, p.Tree.Size)
+		f.LastAgreed = &p.Tree
+		f.Agreed = max(f.Agreed, p.Tree.Size)
 	}
 }

@@ -1,14 +1,15 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
@@ -56,7 +57,7 @@ const zoom = 8
 // times for more of the newest, where an incident most likely is. The first question
 // is the one that seenBy has asked already.
 func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
-	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (checkpoints []cosign.Retained, err error) {
+	replies := askEnough(ctx, t, func(ctx context.Context, w trust.Cosigner) (checkpoints []cosign.Retained, err error) {
 		low := uint64(1)
 		for asked := 0; ; asked++ {
 			sample, err := t.retained(ctx, w, low, checkpoint.MaxSize, cosign.MaxRetained)
@@ -67,11 +68,11 @@ func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
 				return t.keepInHead(append(checkpoints, sample...)), nil
 			}
 			older := len(sample) - len(sample)/zoom
-			checkpoints, low = append(checkpoints, sample[:older]...), sample[older].Tree.Size
+			checkpoints = append(checkpoints, sample[:older]...)
+			low = sample[older].Tree.Size
 		}
 	})
-	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
-	return newCalendar(slices.Collect(maps.Values(poll.Replies)), t.credible(), t.head.Size())
+	return newCalendar(replies, t.credible(), t.head.Size())
 }
 
 // newCalendar dates size entries from each witness's checkpoints, oldest first.
@@ -101,4 +102,37 @@ func newCalendar(witnesses [][]cosign.Retained, credible int, size uint64) (c Ca
 		c = append(c, Stretch{end, period})
 	}
 	return c
+}
+
+// DateCauses adds what people ask first: whose the keys are, and when, by the witnesses,
+// the chief root causes and roughly every other entry were logged. It is apart from
+// Examine because a recovery need not wait for it.
+func (r *Result) DateCauses(ctx context.Context) {
+	if r.Replay == nil {
+		return
+	}
+	r.Findings.Trust = string(r.timeline.chain.Marshal())
+	r.Findings.addPeople(r.timeline.chain, r.Replay.State, r.certified)
+	// Three date the newest days of ten years to the minute. A recovery spares the round trips.
+	closeUps := 3
+	if r.heard.Fenced {
+		closeUps = 0
+	}
+	const chief = 8
+	roots, _ := r.Findings.RootCauses()
+	dated := map[*Change]bool{}
+	for _, c := range roots[:min(len(roots), chief)] {
+		dated[c] = true
+	}
+	roots = slices.DeleteFunc(roots, func(c *Change) bool { return c.Earlier })
+	if len(roots) > 0 {
+		inOrder := func(a, b *Change) int { return cmp.Compare(a.Index, b.Index) }
+		dated[slices.MinFunc(roots, inOrder)], dated[slices.MaxFunc(roots, inOrder)] = true, true
+	}
+	var wg sync.WaitGroup
+	for c := range dated {
+		wg.Go(func() { c.When = r.timeline.around(ctx, c.Index).period() })
+	}
+	r.Findings.Calendar = r.timeline.calendar(ctx, closeUps)
+	wg.Wait()
 }

@@ -49,7 +49,8 @@ const (
 // them, which may add to the ruling and replay again. It returns a refusal if any
 // is left undecided. Once a record is drafted, its ruling is the decision.
 func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal, error) {
-	f, since := r.Findings, recovered(a.Chain)
+	f := r.Findings
+	since := latestRecoverySize(a.Chain)
 	decision := cmp.Or(a.Irregular, a.Draft.Irregular)
 	if drafted {
 		decision = Keep
@@ -66,7 +67,8 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 	}
 	if decision == Void {
 		var err error
-		if all, err = a.void(ctx, r, all, kept, find); err != nil {
+		all, err = a.void(ctx, r, all, kept, find)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -116,7 +118,8 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 	stretch := rules.Stretch{First: certain[0].index, End: certain[len(certain)-1].index + 1}
 	taken, excepted := map[uint64]bool{}, map[uint64]bool{}
 	if given := ruling.VoidIrregular; given != nil {
-		stretch.First, stretch.End = min(stretch.First, given.First), max(stretch.End, given.End)
+		stretch.First = min(stretch.First, given.First)
+		stretch.End = max(stretch.End, given.End)
 	}
 	for _, c := range certain {
 		taken[c.index] = true
@@ -128,6 +131,7 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 			excepted[c.index] = true
 		}
 	}
+	// Voiding some changes can make others in the stretch irregular, so it replays until none is new.
 	for pass := 0; pass < maxPasses && len(excepted) <= maxExcepted; pass++ {
 		ruling.VoidIrregular = &rules.Stretch{First: stretch.First, End: stretch.End, Except: slices.Sorted(maps.Keys(excepted))}
 		if err := a.replayAgain(ctx, r); err != nil {
@@ -177,9 +181,10 @@ func unmatchedKeep(kept map[uint64]bool, all []irregular) *Refusal {
 		return nil
 	}
 	return &Refusal{
-		Cause:  UnmatchedRuling,
-		Reason: fmt.Sprintf("the ruling keeps entry %d, which is no irregular change, or is voided by the rest of the ruling", slices.Min(slices.Collect(maps.Keys(unmatched)))),
-		WayOn:  fmt.Sprintf(`Check "keep" against "irregular" in %s.`, FindingsFile),
+		Cause: UnmatchedRuling,
+		Reason: fmt.Sprintf("the ruling keeps entry %d, which is no irregular change, or is voided by the rest of the ruling",
+			slices.Min(slices.Collect(maps.Keys(unmatched)))),
+		WayOn: fmt.Sprintf(`Check "keep" against "irregular" in %s.`, FindingsFile),
 	}
 }
 
@@ -197,38 +202,11 @@ func (f *Findings) refuseUndecided(decision Decision) *Refusal {
 	}
 	r := &Refusal{
 		Cause:  UndecidedIrregular,
-		Reason: fmt.Sprintf("%d changes are valid but irregular, and nobody has decided on them: entries %s", n.Undecided, some(first)),
+		Reason: fmt.Sprintf("%d changes are valid but irregular, and nobody has decided on them: entries %s", n.Undecided, firstFew(first)),
 		WayOn:  fmt.Sprintf(`Read "irregular" in %s. Then run again with --irregular keep or --irregular void, or %s.`, FindingsFile, each),
 	}
 	if decision == Void {
 		r.WayOn = fmt.Sprintf(`An honest leader may have logged these, so --irregular void leaves them. Read "irregular" in %s, and %s.`, FindingsFile, each)
 	}
 	return r
-}
-
-// irregularFile, in an audit's directory, has the index of the last irregular change
-// that an audit there found. A recovery reads it sooner than it could the findings.
-const irregularFile = "irregular.json"
-
-type lastIrregular struct {
-	Index uint64 `json:"index"`
-}
-
-func (f *Findings) noteIrregular(dir string) error {
-	if len(f.Irregular) == 0 {
-		return nil
-	}
-	return updateRecord(dir, irregularFile, func(last *lastIrregular) { last.Index = f.Irregular[len(f.Irregular)-1].Index })
-}
-
-// KnowsOfIrregular reports whether an audit or a monitor in Dir has met an irregular
-// change that no recovery has dealt with.
-func (a *Auditor) KnowsOfIrregular() bool {
-	var last lastIrregular
-	var alarms []Alarm
-	if readRecord(a.Dir, irregularFile, &last) != nil || readRecord(a.Dir, AlarmsFile, &alarms) != nil {
-		return true // an audit finds out
-	}
-	since := max(recovered(a.Chain), 1)
-	return last.Index >= since || slices.ContainsFunc(alarms, func(alarm Alarm) bool { return alarm.Kind == AlarmIrregular && alarm.Index >= since })
 }

@@ -94,7 +94,8 @@ func newDocumentCheck(c *Copies, sources []SourceFinding, size uint64) *document
 // again for what it missed.
 func (d *documentCheck) resume(earlier Documents, tally documentTally, size uint64) {
 	d.fresh.First = size
-	d.found.Checked, d.found.Restored = earlier.Checked-uint64(len(earlier.Missing)), earlier.Restored
+	d.found.Checked = earlier.Checked - uint64(len(earlier.Missing))
+	d.found.Restored = earlier.Restored
 	d.tally.Restored = tally.Restored
 	maps.Copy(d.tally.Bad, tally.Bad)
 	missed := map[uint64][]document.Key{}
@@ -148,7 +149,7 @@ func (d *documentCheck) start(w *wanted) {
 		defer d.mu.Unlock()
 		d.held += len(w.keys)
 		if d.held > maxPutOff {
-			w.keys = nil
+			w.keys = nil // finish reads them from the log again
 		}
 		d.putOff = append(d.putOff, w)
 		return nil
@@ -174,10 +175,13 @@ func (d *documentCheck) check(ctx context.Context, w *wanted, hasty bool) bool {
 	if len(w.keys) == 0 {
 		return true
 	}
-	n, found := w.keys[0].Index/segment.Size, make([]bool, len(w.keys))
+	n := w.keys[0].Index / segment.Size
+	found := make([]bool, len(w.keys))
 	if hasty && !d.search.Light(n) {
 		return false
 	}
+	// A seed, or a copy that parted before this segment, is not expected to hold its
+	// documents. It is searched only for those that no other directory has.
 	optional := func(source int) bool { return d.copies.Opened[source].IsSeed() || d.agreed[source] <= n*segment.Size }
 	answers := d.search.InDirectories(ctx, n, w.keys, found, func(source int) bool { return !optional(source) })
 	if slices.Contains(found, false) {
@@ -230,7 +234,8 @@ func (d *documentCheck) exceptions(keys []document.Key, found []bool, answers []
 }
 
 func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer) {
-	docs, missing := d.exceptions(w.keys, found, answers), 0
+	docs := d.exceptions(w.keys, found, answers)
+	missing := 0
 	for i := range docs {
 		if !found[i] {
 			missing++
@@ -244,6 +249,7 @@ func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer)
 		}
 	}
 	tally, checked := &d.tally, &d.found.Checked
+	// With no room to remember each missing document, the whole span is left to the next run.
 	overflows := missing > 0 && w.span.Len() > 0 && len(d.found.Missing)+missing > maxMissing
 	if overflows {
 		d.tally.Again = append(d.tally.Again, w.span)
@@ -264,7 +270,8 @@ func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer)
 		case !overflows:
 			d.found.Missing = append(d.found.Missing, doc)
 		case doc.Unread:
-			tally.MoreMissing, tally.MoreUnread = tally.MoreMissing+1, tally.MoreUnread+1
+			tally.MoreMissing++
+			tally.MoreUnread++
 		default:
 			tally.MoreMissing++
 		}

@@ -82,7 +82,8 @@ func namedIn(ctx context.Context, log *provenlog.Log, span stitch.Span) (keys []
 // their sources and any more. If they are pending, FinishDocuments then checks them all.
 // The result is good for nothing else, and must not be saved.
 func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *Findings, more Sources) (*Result, error) {
-	more.Locations, more.Patient = slices.Concat(f.Locations, more.Locations), true
+	more.Locations = slices.Concat(f.Locations, more.Locations)
+	more.Patient = true
 	copies := more.Open(ctx, chain)
 	sources := f.findingsOn(copies)
 	r := &Result{Findings: f, documents: newDocumentCheck(copies, sources, f.Head.Size), saved: new(saved)}
@@ -124,8 +125,8 @@ func (f *Findings) findingsOn(copies *Copies) []SourceFinding {
 // FetchRestored returns the documents that the findings list as restored, up to about
 // limit bytes. A hasty fetch reads only small packs, in directories.
 func (r *Result) FetchRestored(ctx context.Context, limit int, hasty bool) (docs []document.Document) {
-	ctx, full := context.WithCancel(ctx)
-	defer full()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	packs := map[uint64][]Document{}
 	for _, doc := range r.Findings.Documents.Restored {
 		packs[doc.Index/segment.Size] = append(packs[doc.Index/segment.Size], doc)
@@ -135,10 +136,11 @@ func (r *Result) FetchRestored(ctx context.Context, limit int, hasty bool) (docs
 		mu.Lock()
 		defer mu.Unlock()
 		if limit <= 0 {
-			full()
+			stop()
 			return
 		}
-		docs, limit = append(docs, document.Document{Key: k, Data: slices.Clone(data)}), limit-len(data)
+		docs = append(docs, document.Document{Key: k, Data: slices.Clone(data)})
+		limit -= len(data)
 	}
 	var group errgroup.Group
 	group.SetLimit(packsAtOnce)

@@ -33,8 +33,11 @@ func (d *documentCheck) progress() (Documents, documentTally) {
 // hold. The check's own lists keep those, since a later ruling may void an erasure.
 func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 	docs, tally := d.found, d.tally
-	docs.Checked, tally.Restored = docs.Checked+d.overflowChecked, tally.Restored+d.overflow.Restored
-	tally.Bad, tally.MoreMissing, tally.MoreUnread = maps.Clone(tally.Bad), d.overflow.MoreMissing, d.overflow.MoreUnread
+	docs.Checked += d.overflowChecked
+	tally.Restored += d.overflow.Restored
+	tally.Bad = maps.Clone(tally.Bad)
+	tally.MoreMissing = d.overflow.MoreMissing
+	tally.MoreUnread = d.overflow.MoreUnread
 	for name, count := range d.overflow.Bad {
 		tally.Bad[name] += count
 	}
@@ -54,13 +57,17 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 		slices.SortFunc(list, byKey)
 		return list
 	}
-	docs.Erased, docs.Missing, docs.Restored = erased, without(docs.Missing), without(docs.Restored)
+	docs.Erased = erased
+	docs.Missing = without(docs.Missing)
+	docs.Restored = without(docs.Restored)
 	tally.Restored -= uint64(len(d.found.Restored) - len(docs.Restored))
+	// What an unread source may hold is not called missing.
 	absent := len(docs.Missing)
 	docs.Missing = slices.DeleteFunc(docs.Missing, func(doc Document) bool { return doc.Unread })
 	tally.unread = absent - len(docs.Missing)
 	listed := min(len(docs.Missing), maxDocuments)
-	docs.Missing, tally.MoreMissing = docs.Missing[:listed], tally.MoreMissing+len(docs.Missing)-listed
+	tally.MoreMissing += len(docs.Missing) - listed
+	docs.Missing = docs.Missing[:listed]
 	return docs, tally
 }
 
@@ -68,8 +75,10 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 func (d *documentCheck) report(f *Findings, erased []Document) {
 	var tally documentTally
 	f.Documents, tally = d.settle(erased)
-	f.DocumentsRestored, f.DocumentsMissing = tally.Restored, len(f.Documents.Missing)+tally.MoreMissing-tally.MoreUnread
-	f.DocumentsUnread, f.DocumentsPending = tally.unread+tally.MoreUnread, len(d.putOff) > 0
+	f.DocumentsRestored = tally.Restored
+	f.DocumentsMissing = len(f.Documents.Missing) + tally.MoreMissing - tally.MoreUnread
+	f.DocumentsUnread = tally.unread + tally.MoreUnread
+	f.DocumentsPending = len(d.putOff) > 0
 	for i := range f.Sources {
 		if src := &f.Sources[i]; src.Error == "" {
 			src.BadDocuments = tally.Bad[src.Name]

@@ -127,7 +127,8 @@ func (d *Draft) resolve(ctx context.Context, t *timeline, tree *stitch.Tree) (r 
 			if date.From, date.Until, err = t.resolve(ctx, date.Since, tree.Size()); err != nil {
 				return r, nil, err
 			}
-			resolved.From, dates = date.From, append(dates, date)
+			resolved.From = date.From
+			dates = append(dates, date)
 		}
 		r.Stolen = append(r.Stolen, resolved)
 	}
@@ -139,7 +140,8 @@ func (d *Draft) resolve(ctx context.Context, t *timeline, tree *stitch.Tree) (r 
 			return r, nil, fmt.Errorf("the ruling voids entry %d, and the head has no change there: check the index against the findings", *void.Index)
 		}
 		if !void.ID.IsZero() && void.ID != change.ID() {
-			return r, nil, fmt.Errorf("the ruling voids change %s at entry %d, but that entry is change %s (%s)", void.ID, *void.Index, change.ID(), change.Op)
+			return r, nil, fmt.Errorf("the ruling voids change %s at entry %d, but that entry is change %s (%s)",
+				void.ID, *void.Index, change.ID(), change.Op)
 		}
 		r.Void = append(r.Void, rules.Void{Index: *void.Index, ID: change.ID()})
 	}

@@ -19,7 +19,14 @@ const MissingVerdicts Cause = "missing-verdicts"
 // earlierQuarantine is Copies.Quarantine for an audit, which is refused without it.
 func (a *Auditor) earlierQuarantine(ctx context.Context, s *Standing, records []*trust.Record, adopted entry.Hash) (*verdict.Store, error) {
 	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(records...))
-	job := replay.Job{IgnoreExpiries: true, Stored: read.Stored(), Fleet: a.Pool.For(read), NewReader: read.NewReader, Scratch: a.Dir, Workers: a.Workers}
+	job := replay.Job{
+		IgnoreExpiries: true,
+		Stored:         read.Stored(),
+		Fleet:          a.Pool.For(read),
+		NewReader:      read.NewReader,
+		Scratch:        a.Dir,
+		Workers:        a.Workers,
+	}
 	chain := a.Chain.Records(0)
 	if !adopted.IsZero() && provenlog.LastRecovery(chain) < 0 {
 		return nil, errors.New(`the ruling has "adopt_quarantine", but this registry has had no recovery: take that key out`)
@@ -38,7 +45,7 @@ func refuseLostQuarantine(lost *provenlog.LostQuarantine, missing []stitch.Span,
 	}
 	if len(missing) > 0 {
 		r.Cause = MissingEntries
-		r.Reason = fmt.Sprintf("%s are in no source; %s", someSpans(missing), r.Reason)
+		r.Reason = fmt.Sprintf("%s are in no source; %s", firstFewSpans(missing), r.Reason)
 	}
 	if len(unread) > 0 {
 		r.WayOn += readFirst(unread)

@@ -29,7 +29,8 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	r, err := a.examine(ctx, s, drafted, keepWaypoints)
 	_, refused := errors.AsType[*Refusal](err)
-	if (refused || err == nil && len(r.Holes) > 0) && a.widen(ctx, s) {
+	// What seems lost may be in a source that was only slow.
+	if (refused || err == nil && len(r.Holes) > 0) && a.awaitSlowSources(ctx, s) {
 		return a.examine(ctx, s, drafted, keepWaypoints)
 	}
 	return r, err
@@ -39,7 +40,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	ctx, cancel := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
-	defer cancel()
+	defer cancel() // before the wait, which an early return would otherwise sit out
 	r, t := a.begin(s)
 	f, tree := r.Findings, s.Head.Tree
 	// The replay waits for both of these, and neither needs the other.
@@ -56,17 +57,21 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, t, tree); err != nil {
 		return nil, err
 	}
-	if err := a.Draft.checkIndexes(tree); err != nil && drafted == nil {
-		return nil, err
+	if drafted == nil { // a record's ruling is past correcting
+		if err := a.Draft.checkIndexes(tree); err != nil {
+			return nil, err
+		}
 	}
-	beside.Go(func() { place(ctx, s.Copies, t, tree, s.Refusal == nil, f.Sources) })
+	beside.Go(func() { dateDepartures(ctx, s.Copies, t, tree, s.Refusal == nil, f.Sources) })
 
 	records := a.Chain.Records(0)
 	adopted := a.Draft.AdoptQuarantine
 	if drafted != nil {
-		records, adopted = append(records, drafted), drafted.Adopted
+		records = append(records, drafted)
+		adopted = drafted.Adopted
 	}
-	read, docs := provenlog.NewLog(tree, provenlog.Lost(records...)), newDocumentCheck(s.Copies, f.Sources, tree.Size())
+	read := provenlog.NewLog(tree, provenlog.Lost(records...))
+	docs := newDocumentCheck(s.Copies, f.Sources, tree.Size())
 	defer docs.wait()
 	if a.Scan {
 		read.ScanTo = agreed
@@ -109,22 +114,34 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	beside.Wait()
 	r.conclude(a.Chain, read, docs, erased, found)
 	a.recallSeals(r)
-	if f.Refusal == nil && !covers(a.Draft.GiveUp.Entries, f.Missing) {
-		f.Refusal = a.refuseHoles(r)
-		withholdGiveUp(f.Refusal, s.Copies)
-	}
 	if f.Refusal == nil {
-		f.Refusal = a.checkUpkeeps(tree, drafted)
+		// A decision on irregular changes comes last, since more evidence could change them.
+		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
 	}
-	if f.Refusal == nil && drafted == nil {
-		f.Refusal = a.Draft.refuseUnknownKeys(a.Chain, r.Replay)
-	}
-	f.Refusal = cmp.Or(f.Refusal, undecided)
 	return r, ctx.Err()
 }
 
+// refuseReplayed returns the first reason not to go on from a finished replay, or nil.
+func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *Refusal {
+	if !covers(a.Draft.GiveUp.Entries, r.Findings.Missing) {
+		refusal := a.refuseHoles(r)
+		withholdGiveUp(refusal, r.Copies)
+		return refusal
+	}
+	if refusal := a.checkUpkeeps(r.Head.Tree, drafted); refusal != nil {
+		return refusal
+	}
+	if drafted != nil {
+		return nil
+	}
+	return a.Draft.refuseUnknownKeys(a.Chain, r.Replay)
+}
+
 func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *provenlog.Log, docs *documentCheck) (err error) {
-	job.Stored, job.NewReader, job.Documents, job.Workers = read.Stored(), read.NewReader, docs.chunk, a.Workers
+	job.Stored = read.Stored()
+	job.NewReader = read.NewReader
+	job.Documents = docs.chunk
+	job.Workers = a.Workers
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
 		docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
@@ -145,7 +162,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 
 // resume returns the saved progress, if there is any that can be built on.
 func (a *Auditor) resume(read *provenlog.Log) *saved {
-	if a.Scan {
+	if a.Scan { // which is to read every entry again
 		return nil
 	}
 	a.Prepare()
@@ -166,9 +183,10 @@ func (a *Auditor) resume(read *provenlog.Log) *saved {
 // conclude gathers what the replay and the checks beside it found.
 func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documentCheck, erased []Document, found knownUnwitnessed) {
 	f := r.Findings
-	r.Holes, r.Repaired = read.NewHoles(), read.Repaired()
+	r.Holes = read.NewHoles()
+	r.Repaired = read.Repaired()
 	f.Missing = provenlog.SpansOf(r.Holes)
-	f.addReplay(r.Replay, recovered(chain))
+	f.addReplay(r.Replay, latestRecoverySize(chain))
 	sealed, isSeal := entry.ParseSeal(read.Tree.NewReader().Entry(f.Head.Size - 1))
 	// An epoch that has yet to log anything has sealed nothing.
 	f.WrongSeal = isSeal && f.Head != chain.Current().Record.Head && sealed != f.HeadStateRoot
@@ -176,16 +194,26 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 	for i := range f.Sources {
 		src := &f.Sources[i]
 		src.Used = read.Used(i)
+		// Past its departure a source is different, which is not damage.
 		damaged := slices.DeleteFunc(read.Failed(i), func(s stitch.Span) bool { return s.End > src.Agreed })
 		src.Damaged = slices.Concat(src.Damaged, damaged)
-		discount(r.Copies.Opened[i], src)
+		excuseUnread(r.Copies.Opened[i], src)
 		src.Damaged = stitch.Join(src.Damaged)
 		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
 	}
 	f.Sources = append(f.Sources, unusable(r.Copies)...)
 	checked, tally := docs.progress()
 	r.documents = docs
-	r.saved = &saved{chain.ID(), f.Head, read.Skipped(), r.Repaired, checked, tally, found, r.Replay}
+	r.saved = &saved{
+		Registry:    chain.ID(),
+		Tree:        f.Head,
+		Skipped:     read.Skipped(),
+		Repaired:    r.Repaired,
+		Documents:   checked,
+		Tally:       tally,
+		Unwitnessed: found,
+		replay:      r.Replay,
+	}
 }
 
 // covers reports whether every one of some spans lies within the named ones.

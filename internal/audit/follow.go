@@ -3,18 +3,14 @@ package audit
 import (
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/sleep"
-	"meridian.example/cadastre/internal/witness/gate"
 )
 
 const (
@@ -51,6 +47,7 @@ func (a *Auditor) Follow(ctx context.Context) error {
 	return err
 }
 
+// follow takes turns of auditing and following. It calls audited after each clean audit.
 func (a *Auditor) follow(ctx context.Context, audited func()) error {
 	waitingFor, lastHeld := "", uint64(0)
 	for ctx.Err() == nil {
@@ -73,7 +70,7 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 			// Witnesses cosign a long round before the mirrors have taken it all in.
 			held := r.Findings.entriesHeld()
 			if held == lastHeld {
-				return &Alarm{AlarmWithheld, r.Findings.Head.Size, refusal.Reason, time.Now().UTC(), nil}
+				return newAlarm(AlarmWithheld, r.Findings.Head.Size, refusal.Reason)
 			}
 			lastHeld = held
 			sleep.For(ctx, withheldAfter)
@@ -88,21 +85,27 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 		}
 		waitingFor, lastHeld = "", 0
 		audited()
-		f := &follower{Auditor: a, replayed: r.Replay, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
-		if f.edge, err = merkle.EdgeOf(r.Head.Tree, 0, r.Head.Tree.Size()); err != nil {
-			return err
-		}
-		if checked := r.Findings.Seals.Checked.Size; checked < f.edge.Size() {
-			a.Log.Printf("following from entry %d, while the seals from entry %d on are checked", f.edge.Size(), checked)
-			a.sealsBehind.Store(true)
-		} else {
-			a.Log.Printf("following from entry %d: all is well", f.edge.Size())
-		}
-		if err := f.run(ctx); err != nil {
+		if err := a.followFrom(ctx, r); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// followFrom extends an audit that found nothing wrong. It returns nil when it is time for another.
+func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
+	edge, err := merkle.EdgeOf(r.Head.Tree, 0, r.Head.Tree.Size())
+	if err != nil {
+		return err
+	}
+	if checked := r.Findings.Seals.Checked.Size; checked < edge.Size() {
+		a.Log.Printf("following from entry %d, while the seals from entry %d on are checked", edge.Size(), checked)
+		a.sealsBehind.Store(true)
+	} else {
+		a.Log.Printf("following from entry %d: all is well", edge.Size())
+	}
+	f := &follower{Auditor: a, replayed: r.Replay, edge: edge, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
+	return f.run(ctx)
 }
 
 // entriesHeld sums the sources' sizes, so it grows while any of them does.
@@ -127,56 +130,12 @@ func (r *Result) outage() string {
 	return ""
 }
 
-// A follower extends an audit's result, within one epoch.
-type follower struct {
-	*Auditor
-	replayed *replay.Result
-	edge     merkle.Edge
-	// audited is where following began, and rounds the sealed trees since then.
-	audited *stitch.Tree
-	rounds  map[checkpoint.Tree]bool
-	// stuckSince is when the witnesses first vouched for what no source has.
-	stuckSince time.Time
-	// best is the source that supplied the last entries.
-	best string
-	// trouble is the last thing logged about the witnesses.
-	trouble string
-}
-
-// run returns nil when it is time for a new audit.
-func (f *follower) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var beside sync.WaitGroup
-	defer beside.Wait()
-	defer cancel()
-	beside.Go(func() { f.warnWhileStale(ctx) })
-	for tick := time.Tick(followEvery); ; {
-		heard := gate.Survey{}
-		target, ok := f.ask(ctx, heard)
-		if !ok || target.Size > f.edge.Size()+maxBacklog || len(f.rounds) > maxBacklog {
-			return ctx.Err()
-		}
-		if target.Size > f.edge.Size() {
-			if err := f.advance(ctx, target); err != nil {
-				return err
-			}
-		}
-		if alarm := f.fork(heard); alarm != nil {
-			return alarm
-		}
-		select {
-		case <-tick:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
 // keepAuditing runs beside the follower, which must never pause. It checks the seals
 // that no run has checked, and saves progress, until ctx ends or it returns an *Alarm.
 func keepAuditing(ctx context.Context, a Auditor) error {
 	log := a.Log
-	a.Log, a.allSeals = nil, true
+	a.Log = nil // its progress would drown the follower's lines
+	a.allSeals = true
 	for lastSaved := time.Now(); sleep.For(ctx, followEvery); {
 		behind := a.sealsBehind.Swap(false)
 		if !behind && time.Since(lastSaved) < saveEvery {
@@ -184,15 +143,17 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 		}
 		r, err := a.Run(ctx)
 		lastSaved = time.Now()
-		if err == nil && r.Findings.alarm(a.Chain) != nil {
-			return r.Findings.alarm(a.Chain)
-		}
-		if err == nil && r.Findings.Refusal != nil {
-			err = r.Findings.Refusal
+		if err == nil {
+			if alarm := r.Findings.alarm(a.Chain); alarm != nil {
+				return alarm
+			}
+			if r.Findings.Refusal != nil {
+				err = r.Findings.Refusal
+			}
 		}
 		if err != nil && ctx.Err() == nil {
 			log.Printf("could not check old seals and save progress: %v", err)
-			a.sealsBehind.CompareAndSwap(false, behind)
+			a.sealsBehind.CompareAndSwap(false, behind) // so that the next turn tries again
 			sleep.For(ctx, staleAfter)
 		} else if behind && err == nil {
 			log.Printf("seals are checked up to entry %d: all is well", r.Findings.Seals.Checked.Size)
@@ -201,92 +162,13 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 	return ctx.Err()
 }
 
-// ask returns the newest tree that an honest witness holds, and whether the
-// epoch is still the same.
-func (f *follower) ask(ctx context.Context, heard gate.Survey) (checkpoint.Tree, bool) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	found, err := f.Client.Survey(ctx, f.Chain, heard)
-	trouble := ""
-	if err != nil {
-		trouble = "no quorum of witnesses answers; nothing new can be checked until one does"
-	} else if found.Fence != nil {
-		trouble = "the trustees have fenced this epoch; waiting for the next"
-	}
-	if trouble != f.trouble && trouble != "" {
-		f.Log.Printf("%s", trouble)
-	}
-	f.trouble = trouble
-	return found.Floor, err != nil || found.Chain.Current().Number == f.Chain.Current().Number
-}
-
-// fork notices an honest witness on another branch. Otherwise an intruder could
-// lead the monitor down a long, harmless branch, and save a forgery on a short one.
-func (f *follower) fork(heard gate.Survey) *Alarm {
-	e, astray, lowest := f.Chain.Current(), 0, f.edge.Size()
-	for _, status := range heard {
-		if status.Epoch != e.Number || len(status.Recent) == 0 {
-			continue
-		}
-		last, err := status.Last(e)
-		if err != nil || last.Size > f.edge.Size() || f.rounds[last] {
-			continue
-		}
-		if root, known := f.audited.RootAt(last.Size); last.Size > f.audited.Size() || known && root != last.Root {
-			astray, lowest = astray+1, min(lowest, last.Size)
+// followed is the sources that a monitor reads: those named, and the mirrors.
+func (a *Auditor) followed() []string {
+	locations := slices.Clone(a.Sources.Locations)
+	for _, m := range a.Chain.Current().Config.Mirrors.Members {
+		if !slices.Contains(a.Sources.SkipMirrors, m.Name) {
+			locations = append(locations, m.URL)
 		}
 	}
-	if astray < e.Config.Witnesses.Credible() {
-		return nil
-	}
-	reason := fmt.Sprintf("%d witnesses have cosigned another history than the one being followed, so someone else has the log key", astray)
-	return &Alarm{AlarmFork, lowest - 1, reason, time.Now().UTC(), nil}
-}
-
-func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
-	start := f.edge.Size()
-	entries := f.fetch(ctx, target)
-	if entries == nil {
-		if f.stuckSince.IsZero() {
-			f.stuckSince = time.Now()
-		}
-		if time.Since(f.stuckSince) < withheldAfter || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		reason := fmt.Sprintf("the witnesses have cosigned %d entries, and no source shows entries from %d on that lead to their root: either the sources are down, or someone else has the log key", target.Size, start)
-		return &Alarm{AlarmWithheld, start, reason, time.Now().UTC(), nil}
-	}
-	f.stuckSince = time.Time{}
-	read := func(_ context.Context, first, count uint64) ([][]byte, error) {
-		chunk := make([][]byte, count) // replay looks only at those from start on
-		copy(chunk[max(first, start)-first:], entries[max(first, start)-start:])
-		return chunk, nil
-	}
-	known := f.replayed.Ledger.Len()
-	next, err := replay.Run(ctx, replay.Job{
-		Size: target.Size, Epochs: f.Chain.Effects(), From: f.replayed, CheckSeals: true,
-		NewReader: func() replay.Reader { return read },
-	})
-	switch {
-	case err != nil:
-		return err
-	case next.Ledger.Len() > known:
-		for line := range next.Ledger.Lines(known) {
-			return forgery(describeLine(line))
-		}
-	case next.FalseSeals.Count > 0:
-		return wrongSeal(next.FalseSeals.First)
-	}
-	if alarm := f.irregularAlarm(ctx, next, start); alarm != nil {
-		return alarm
-	}
-	f.replayed = next
-	for _, e := range entries {
-		f.edge.Append(merkle.Leaf(e))
-		if entry.TypeOf(e) == entry.TypeSeal {
-			f.rounds[checkpoint.Tree{Size: f.edge.Size(), Root: f.edge.Root()}] = true
-		}
-	}
-	f.rounds[target] = true
-	return nil
+	return locations
 }

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"iter"
@@ -50,7 +49,6 @@ type irregular struct {
 // findIrregular returns, in order, the irregular changes from index first on.
 func findIrregular(r *replay.Result, first uint64, lapsed map[uint64]bool) (all []irregular) {
 	var doubts verdict.Doubts
-	// The ledger is read only if there is something to doubt.
 	nextLine, stop := iter.Pull(r.Ledger.Lines(0))
 	defer stop()
 	var line *replay.Line
@@ -62,13 +60,15 @@ func findIrregular(r *replay.Result, first uint64, lapsed map[uint64]bool) (all 
 		if kind == rules.Regular {
 			continue
 		}
-		if all == nil {
+		if all == nil { // the ledger is read only if there is something to doubt
 			line, _ = nextLine()
 		}
-		for ; line != nil && line.Index < remark.Index; line, _ = nextLine() {
+		// What was skipped before a change can make an honest one look irregular.
+		for line != nil && line.Index < remark.Index {
 			if line.Code() != 0 {
 				doubts.Skipped(line.Action().Change.Op)
 			}
+			line, _ = nextLine()
 		}
 		a := remark.Action()
 		c := verdict.Irregular{Kind: kind, Op: a.Change.Op, Signers: a.Signers, Rival: remark.Rival}
@@ -77,7 +77,14 @@ func findIrregular(r *replay.Result, first uint64, lapsed map[uint64]bool) (all 
 		}
 		op, _ := c.Op.(*entry.RecordOp)
 		excused := kind == rules.PartOfName && c.Class == verdict.Dependent && op.Addresses == op.Name.Range
-		all = append(all, irregular{remark.Index, a.Change.ID(), kind, doubts.MayBeHonest(c), remark.Voided, excused})
+		all = append(all, irregular{
+			index:    remark.Index,
+			id:       a.Change.ID(),
+			kind:     kind,
+			doubtful: doubts.MayBeHonest(c),
+			voided:   remark.Voided,
+			excused:  excused,
+		})
 	}
 	return all
 }
@@ -114,7 +121,8 @@ func (f *Findings) listIrregular(all []irregular, decision func(irregular) Decis
 		for remark := range r.Remarks(0) {
 			if c, ok := listed[remark.Index]; ok {
 				change := describeRemark(remark)
-				change.Irregular, change.Doubtful, change.Decision = c.kind, c.doubtful, decision(c)
+				change.Irregular, change.Doubtful = c.kind, c.doubtful
+				change.Decision = decision(c)
 				f.Irregular = append(f.Irregular, change)
 				delete(listed, c.index)
 			}
@@ -147,23 +155,6 @@ func (n *Irregulars) count(c irregular, decision Decision) {
 // describeIrregular says in a line what an irregular change is.
 func (c *Change) describeIrregular() string {
 	return fmt.Sprintf("entry %d, %s: %s: %s", c.Index, c.Irregular, c.Says, c.Irregular.Meaning())
-}
-
-// irregularAlarm returns the alarm for the first irregular change that the follower
-// has just replayed, from index first on, or nil.
-func (f *follower) irregularAlarm(ctx context.Context, next *replay.Result, first uint64) *Alarm {
-	lapsed, undated := f.witnessed().lapsed(ctx, next, first)
-	if undated > 0 {
-		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated)
-	}
-	for _, found := range findIrregular(next, first, lapsed) {
-		for remark := range next.Remarks(found.index) {
-			c := describeRemark(remark)
-			c.Irregular, c.Doubtful = found.kind, found.doubtful
-			return irregularAlarm(c)
-		}
-	}
-	return nil
 }
 
 func (f *Findings) writeIrregular(w io.Writer) {

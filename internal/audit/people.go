@@ -44,7 +44,7 @@ func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verd
 	concerned := map[entry.HolderID]bool{}
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
-		if certified != nil && c.Index < recovered(chain) {
+		if certified != nil && c.Index < latestRecoverySize(chain) {
 			was := certified.Find(c.Index)
 			c.Earlier = was != nil && slices.Equal(was.Skipped, c.Skipped)
 		}

@@ -15,12 +15,8 @@ import (
 
 // Recompute replays copies of the log and checks that both roots in a verified
 // certificate follow from it. It returns the number of changes replayed.
-func Recompute(ctx context.Context, v *certificate.Verified, sources Sources, log *progress.Log) (uint64, error) {
-	return RecomputeOn(ctx, nil, v, sources, log)
-}
-
-// RecomputeOn is Recompute with the help of a pool, which may be nil.
-func RecomputeOn(ctx context.Context, pool *worker.Pool, v *certificate.Verified, sources Sources, log *progress.Log) (uint64, error) {
+// pool may be nil.
+func Recompute(ctx context.Context, pool *worker.Pool, v *certificate.Verified, sources Sources, log *progress.Log) (uint64, error) {
 	if err := sources.Check(); err != nil {
 		return 0, err
 	}
@@ -39,6 +35,7 @@ func RecomputeOn(ctx context.Context, pool *worker.Pool, v *certificate.Verified
 	defer meter.Stop()
 	records := v.Chain.Records(0)
 	job := replay.Job{IgnoreExpiries: true, Stored: read.Stored(), Fleet: pool.For(read), NewReader: read.NewReader}
+	// The last record is the one being checked, so only the quarantine before it is taken as given.
 	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, job)
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
 		return 0, copies.OrUnread(fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost))
@@ -46,7 +43,10 @@ func RecomputeOn(ctx context.Context, pool *worker.Pool, v *certificate.Verified
 	if err != nil {
 		return 0, err
 	}
-	job.Size, job.Epochs, job.Certified, job.Progress = tree.Size(), v.Chain.Effects(), certified, meter.Set
+	job.Size = tree.Size()
+	job.Epochs = v.Chain.Effects()
+	job.Certified = certified
+	job.Progress = meter.Set
 	result, err := replay.Run(ctx, job)
 	if err != nil {
 		return 0, err
@@ -56,7 +56,8 @@ func RecomputeOn(ctx context.Context, pool *worker.Pool, v *certificate.Verified
 	}
 	if root := result.Ledger.Root(); root != record.QuarantineRoot {
 		if certified != nil && v.Quarantined < certified.Len() {
-			return 0, fmt.Errorf("the certificate is WRONG: it releases changes that the recovery before it quarantined. That one has %d verdicts, and this one only %d", certified.Len(), v.Quarantined)
+			return 0, fmt.Errorf("the certificate is WRONG: it releases changes that the recovery before it quarantined. That one has %d verdicts, and this one only %d",
+				certified.Len(), v.Quarantined)
 		}
 		return 0, fmt.Errorf("the certificate is WRONG: the log gives %d verdicts with root %s, and it has %d with root %s",
 			result.Ledger.Len(), root, v.Quarantined, record.QuarantineRoot)

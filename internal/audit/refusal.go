@@ -90,14 +90,17 @@ func (a *Auditor) excuseMirrors(s *Standing) {
 	for _, m := range a.Chain.Current().Config.Mirrors.Members {
 		last, answered := s.heard.Last[m.Name]
 		if answered && slices.Contains(s.Copies.NoLog, m.URL) && s.Copies.Pool.Prove(last.Size, last.Root, stitch.Exhaustive) != nil {
-			s.Copies.Unopened = slices.DeleteFunc(s.Copies.Unopened, func(u provenlog.Failure) bool { return u.Name == m.Name+" at "+m.URL })
+			s.Copies.Unopened = slices.DeleteFunc(s.Copies.Unopened, func(u provenlog.Failure) bool {
+				return u.Name == m.Name+" at "+m.URL
+			})
 		}
 	}
 }
 
 func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 	r.Cause, r.WayOn = Scattered, findCopies
-	epoch, wanted := a.Chain.Current(), stuck.Missing
+	epoch := a.Chain.Current()
+	wanted := stuck.Missing
 	if len(stuck.Options) == 0 {
 		wanted = &epoch.Record.Head
 	}
@@ -118,9 +121,10 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 	for _, b := range stuck.Branches {
 		branches = append(branches, describeBranch(b))
 	}
-	r.Reason += fmt.Sprintf("; a ruling would keep %d entries, and give up: %s", stuck.Options[0].Tree.Size(), some(branches))
+	r.Reason += fmt.Sprintf("; a ruling would keep %d entries, and give up: %s", stuck.Options[0].Tree.Size(), firstFew(branches))
 	if n := len(stuck.Turncoats); n > 0 {
-		r.Reason += fmt.Sprintf("; %d witnesses (the trust file tolerates %d) cosigned one branch and answered with another: %s", n, epoch.Config.Witnesses.Liars(), some(stuck.Turncoats))
+		r.Reason += fmt.Sprintf("; %d witnesses (the trust file tolerates %d) cosigned one branch and answered with another: %s",
+			n, epoch.Config.Witnesses.Liars(), firstFew(stuck.Turncoats))
 	}
 	if r.Cause == Scattered && !slices.ContainsFunc(stuck.Branches, func(b head.Branch) bool { return !b.Held }) {
 		r.WayOn = "The sources hold every branch, so more copies will not help. "
@@ -132,10 +136,11 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 		}
 	}
 	if r.Cause == Scattered && stuck.Most < stuck.Quorum && stuck.Most+len(silent) >= stuck.Quorum {
-		r.WayOn = fmt.Sprintf("Bring online the witnesses that did not answer, who may settle it: %s. ", some(silent)) + r.WayOn
+		r.WayOn = fmt.Sprintf("Bring online the witnesses that did not answer, who may settle it: %s. ", firstFew(silent)) + r.WayOn
 	}
 	r.WayOn += orRule
-	switch given := a.Draft.GiveUp; {
+	given := a.Draft.GiveUp
+	switch {
 	case given.KeepAtLeast > choices[0].Head.Size:
 		r.WayOn += fmt.Sprintf(" The ruling that was given keeps at least %d entries: bring back the witnesses and sources that it was drafted with.", given.KeepAtLeast)
 	case len(given.Branches) > 0:
@@ -166,7 +171,7 @@ func describeChoices(choices []Choice) string {
 		all = append(all, fmt.Sprintf("%d entries with root %s (%s)", c.Head.Size, c.Head.Root, support))
 	}
 	return fmt.Sprintf(` Some entries may or may not have been saved, which a member's --receipt can settle. Otherwise the trustees choose: `+
-		`"choices" has a "give_up" for each of these heads, and the first is the one above: %s.`, some(all))
+		`"choices" has a "give_up" for each of these heads, and the first is the one above: %s.`, firstFew(all))
 }
 
 func describeBranch(b head.Branch) string {
@@ -181,14 +186,14 @@ func describeBranch(b head.Branch) string {
 }
 
 func tooMany(crowded ...stitch.Span) string {
-	return fmt.Sprintf("the sources differ at so many of %s that not every mixture of them could be tried", someSpans(crowded))
+	return fmt.Sprintf("the sources differ at so many of %s that not every mixture of them could be tried", firstFewSpans(crowded))
 }
 
 // refuseHoles explains holes in a head that is otherwise proven.
 func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	missing := r.Findings.Missing
 	refusal := &Refusal{
-		Cause: MissingEntries, Reason: "these were witnessed, but are in no source: " + someSpans(missing),
+		Cause: MissingEntries, Reason: "these were witnessed, but are in no source: " + firstFewSpans(missing),
 		WayOn: findCopies + orRule, GiveUp: new(a.Draft.GiveUp),
 	}
 	refusal.GiveUp.Entries = missing
@@ -200,7 +205,8 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	}
 	if len(crowded) > 0 {
 		refusal.Cause, refusal.WayOn = Undecided, fewerCopies+orRule
-		refusal.Reason = fmt.Sprintf("these were witnessed, but could not be pieced together: %s; %s", someSpans(missing), tooMany(stitch.Join(crowded)...))
+		refusal.Reason = fmt.Sprintf("these were witnessed, but could not be pieced together: %s; %s",
+			firstFewSpans(missing), tooMany(stitch.Join(crowded)...))
 	}
 	if len(a.Draft.GiveUp.Entries) > 0 {
 		refusal.WayOn += " The ruling that was given does not name them all."
@@ -208,16 +214,16 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	return refusal
 }
 
-func someSpans(spans []stitch.Span) string {
+func firstFewSpans(spans []stitch.Span) string {
 	var all []string
 	for _, s := range spans {
 		all = append(all, s.String())
 	}
-	return some(all)
+	return firstFew(all)
 }
 
-// some lists the first few of many things.
-func some(all []string) string {
+// firstFew lists the first few of many things.
+func firstFew(all []string) string {
 	const shown = 8
 	if len(all) <= shown {
 		return strings.Join(all, ", ")

@@ -50,8 +50,8 @@ func (s *saved) write(dir, name string) error {
 	})
 }
 
-// readHead reads what comes before the replay.
-func readHead(r *bufio.Reader) (*saved, error) {
+// readHeader reads what comes before the replay.
+func readHeader(r *bufio.Reader) (*saved, error) {
 	if header, _ := r.ReadSlice('\n'); string(header) != progressHeader {
 		return nil, fmt.Errorf("it does not begin with %q", progressHeader)
 	}
@@ -76,7 +76,7 @@ func CheckDir(dir string, registry entry.Hash) error {
 		return nil // a run starts afresh
 	}
 	defer f.Close()
-	if s, err := readHead(bufio.NewReader(f)); err == nil && s.Registry != registry {
+	if s, err := readHeader(bufio.NewReader(f)); err == nil && s.Registry != registry {
 		return fmt.Errorf("%s holds the audit of another registry than the trust file's: check --trust, or name a new --dir", dir)
 	}
 	return nil
@@ -89,7 +89,7 @@ func readSaved(dir, name string) (*saved, error) {
 	}
 	defer f.Close()
 	r := bufio.NewReaderSize(f, 1<<20)
-	s, err := readHead(r)
+	s, err := readHeader(r)
 	if err != nil {
 		return nil, err
 	}

@@ -29,13 +29,13 @@ func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
 func TestNoFlippedBitInTheProgressIsBelieved(t *testing.T) {
 	line, _ := json.Marshal(saved{Registry: entry.Hash{1}, Repaired: []uint64{7}})
 	whole := []byte(progressHeader + durable.Stamp(string(line)))
-	if _, err := readHead(bufio.NewReader(bytes.NewReader(whole))); err != nil {
+	if _, err := readHeader(bufio.NewReader(bytes.NewReader(whole))); err != nil {
 		t.Fatal(err)
 	}
 	for bit := range 8 * len(whole) {
 		damaged := bytes.Clone(whole)
 		damaged[bit/8] ^= 1 << (bit % 8)
-		if _, err := readHead(bufio.NewReader(bytes.NewReader(damaged))); err == nil {
+		if _, err := readHeader(bufio.NewReader(bytes.NewReader(damaged))); err == nil {
 			t.Fatalf("it believed %s", damaged)
 		}
 	}

@@ -41,15 +41,15 @@ type Seals struct {
 func (a *Auditor) recallSeals(r *Result) {
 	f := r.Findings
 	var known Seals
-	if err := readRecord(a.Dir, SealsFile, &known); err != nil {
+	if err := readJSON(a.Dir, SealsFile, &known); err != nil {
 		a.Log.Printf("the seals will be checked afresh: %v", err)
 	} else if known.Checked.Size > 0 && r.Head.Tree.Contains(known.Checked.Size, known.Checked.Root) {
 		f.Seals = known
 	}
-	if err := readRecord(a.Dir, AlarmsFile, &f.Alarms); err != nil {
+	if err := readJSON(a.Dir, AlarmsFile, &f.Alarms); err != nil {
 		a.Log.Printf("WARNING: the monitor's earlier alarms are unknown: %v", err)
 	}
-	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(recovered(a.Chain)) != 0
+	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(latestRecoverySize(a.Chain)) != 0
 }
 
 // firstFalseSeal is the lowest known from index since on, or 0.
@@ -86,7 +86,7 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	lost := provenlog.Lost(a.Chain.Records(0)...)
 	for next < f.Head.Size {
 		job, since := r.stretchAt(next)
-		if knowable(lost, since, job.Size, len(job.Epochs) < len(r.job.Epochs)) {
+		if statesKnowable(lost, since, job.Size, len(job.Epochs) < len(r.job.Epochs)) {
 			done := next - f.Seals.Checked.Size
 			job.Progress = func(more uint64) { meter.Set(done + more) }
 			found, err := replay.CheckSeals(ctx, job, next, r.job.From)
@@ -100,8 +100,8 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 		next = job.Size
 	}
 	f.Seals.Checked = f.Head
-	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(recovered(a.Chain)) != 0
-	return updateRecord(a.Dir, SealsFile, func(saved *Seals) {
+	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(latestRecoverySize(a.Chain)) != 0
+	return updateJSON(a.Dir, SealsFile, func(saved *Seals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
 		if saved.Checked.Size <= f.Head.Size || !a.allSeals {
 			*saved = f.Seals
@@ -115,7 +115,9 @@ func (r *Result) stretchAt(index uint64) (job replay.Job, since uint64) {
 	job = r.job
 	job.From = r.Replay
 	if i := slices.IndexFunc(job.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > index }); i >= 0 {
-		job.Size, job.Epochs, job.Certified = job.Epochs[i].Index, job.Epochs[:i], nil
+		job.Size = job.Epochs[i].Index
+		job.Epochs = job.Epochs[:i]
+		job.Certified = nil
 	}
 	for _, e := range job.Epochs {
 		if e.IsRecovery() {
@@ -125,9 +127,9 @@ func (r *Result) stretchAt(index uint64) (job replay.Job, since uint64) {
 	return job, since
 }
 
-// knowable reports whether the states from since to end can be worked out. Only
+// statesKnowable reports whether the states from since to end can be worked out. Only
 // the latest recovery's own state is known to have gone without the lost entries.
-func knowable(lost merkle.Holes, since, end uint64, recoveredAgain bool) bool {
+func statesKnowable(lost merkle.Holes, since, end uint64, recoveredAgain bool) bool {
 	return !slices.ContainsFunc(lost, func(h merkle.Subtree) bool {
 		return h.First() < end && (recoveredAgain || h.First() >= since)
 	})
@@ -152,14 +154,16 @@ func (f *Findings) writeSeals(w io.Writer) {
 	fmt.Fprintln(w)
 	var dealtWith uint64
 	if chain := f.Chain(); chain != nil {
-		dealtWith = recovered(chain.UpTo(f.Audited))
+		dealtWith = latestRecoverySize(chain.UpTo(f.Audited))
 	}
 	for _, stretch := range f.Seals.False {
 		if stretch.Last < dealtWith {
-			fmt.Fprintf(w, "             %d, from entry %d to entry %d, held a false state, which a recovery has since replaced\n", stretch.Count, stretch.First, stretch.Last)
+			fmt.Fprintf(w, "             %d, from entry %d to entry %d, held a false state, which a recovery has since replaced\n",
+				stretch.Count, stretch.First, stretch.Last)
 			continue
 		}
-		fmt.Fprintf(w, "FALSE SEALS: %d, from entry %d to entry %d, hold a state that the log does not lead to; lookups under them may be false\n", stretch.Count, stretch.First, stretch.Last)
+		fmt.Fprintf(w, "FALSE SEALS: %d, from entry %d to entry %d, hold a state that the log does not lead to; lookups under them may be false\n",
+			stretch.Count, stretch.First, stretch.Last)
 	}
 	for _, alarm := range f.Alarms {
 		fmt.Fprintf(w, "Alarm:       at %s, %s\n", alarm.Time.Format("2006-01-02T15:04:05Z"), alarm.Reason)

@@ -2,12 +2,10 @@ package audit
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sort"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
@@ -17,14 +15,12 @@ import (
 // had cosigned it, or 0. A transfer that expires later cannot have lapsed, and one
 // question to each witness so clears nearly all of them before the replay starts.
 func (t *timeline) seenBy(ctx context.Context) []int64 {
-	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) ([]cosign.Retained, error) {
+	// later has each witness's checkpoints, less the first few that end before the chunk does.
+	later := askEnough(ctx, t, func(ctx context.Context, w trust.Cosigner) ([]cosign.Retained, error) {
 		checkpoints, err := t.retained(ctx, w, 1, checkpoint.MaxSize, cosign.MaxRetained)
 		return t.keepInHead(checkpoints), err
 	})
-	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
 	seen := make([]int64, t.head.Chunks())
-	// later has each witness's checkpoints, less the first few that end before the chunk does.
-	later := slices.Collect(maps.Values(poll.Replies))
 	var times []int64
 	for chunk := range seen {
 		end := min(uint64(chunk+1)*replay.ChunkSize, t.head.Size())
@@ -38,6 +34,7 @@ func (t *timeline) seenBy(ctx context.Context) []int64 {
 			}
 		}
 		if len(times) >= t.credible() {
+			// Liars may give the earliest times, but not that many of them.
 			slices.Sort(times)
 			seen[chunk] = times[t.credible()-1]
 		}
@@ -57,7 +54,8 @@ func (t *timeline) keepInHead(checkpoints []cosign.Retained) (kept []cosign.Reta
 		if !t.inHead(checkpoints[n-1]) {
 			inside = sort.Search(n-1, func(i int) bool { return !t.inHead(checkpoints[i]) })
 		}
-		kept, checkpoints = append(kept, checkpoints[:inside]...), checkpoints[n:]
+		kept = append(kept, checkpoints[:inside]...)
+		checkpoints = checkpoints[n:]
 	}
 	return kept
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -35,10 +36,14 @@ func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
 	ev := head.EvidenceOf(&e.Config, e.Record.Head)
 	for _, c := range e.Config.Cosigners() {
 		tree, answered := heard.Last[c.Name]
-		if _, role := e.Cosigner(c.Name); answered && role == trust.Witness {
-			ev.Witnesses = append(ev.Witnesses, head.Answer{Name: c.Name, Tree: tree})
-		} else if answered {
-			ev.Mirrors = append(ev.Mirrors, head.Answer{Name: c.Name, Tree: tree})
+		if !answered {
+			continue
+		}
+		answer := head.Answer{Name: c.Name, Tree: tree}
+		if _, role := e.Cosigner(c.Name); role == trust.Witness {
+			ev.Witnesses = append(ev.Witnesses, answer)
+		} else {
+			ev.Mirrors = append(ev.Mirrors, answer)
 		}
 	}
 	for _, note := range copies.Notes {
@@ -88,7 +93,10 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 			return s, ctx.Err()
 		}
 	}
-	s.Refusal, s.Basis, s.Head = a.refuse(err, s), Checkpoint, head.Fallback(ev, s.Copies.Pool)
+	s.Refusal = a.refuse(err, s)
+	// An audit can still say what is in the part that the sources prove.
+	s.Basis = Checkpoint
+	s.Head = head.Fallback(ev, s.Copies.Pool)
 	return s, ctx.Err()
 }
 
@@ -117,4 +125,15 @@ func (a *Auditor) Pin(ctx context.Context, heard Heard, record *trust.Record) (*
 // askLive returns a hear function for Settle that fences nobody.
 func (a *Auditor) askLive(ctx context.Context) func(bool) Heard {
 	return cosigners.AskLive(ctx, a.Client, a.Chain).Hear
+}
+
+// hasHistory reports whether there is one history to replay. With too many liars there are two.
+func (s *Standing) hasHistory() bool {
+	conflicting := s.Refusal != nil && s.Refusal.Cause == TooManyLiars
+	return s.Head != nil && s.Head.Tree.Size() > 0 && !conflicting
+}
+
+// Tree returns the head's size and root.
+func (s *Standing) Tree() checkpoint.Tree {
+	return checkpoint.Tree{Size: s.Head.Tree.Size(), Root: s.Head.Tree.Root()}
 }

@@ -125,14 +125,15 @@ func (f *Findings) Unfold() error {
 // UnfoldReview decodes only Review.
 func (f *Findings) UnfoldReview() error { return unfoldInto(&f.Review, &f.foldedReview) }
 
-func unfoldInto(list *[]Change, folded *foldedList) (err error) {
+func unfoldInto(list *[]Change, folded *foldedList) error {
 	if *folded == nil {
 		return nil
 	}
-	if *list, err = folded.unfold(); err != nil {
+	changes, err := folded.unfold()
+	if err != nil {
 		return fmt.Errorf("%s is damaged, so run the audit again: %w", FindingsFile, err)
 	}
-	*folded = nil
+	*list, *folded = changes, nil
 	return nil
 }
 

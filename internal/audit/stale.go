@@ -28,9 +28,11 @@ func (a *Auditor) warnWhileStale(ctx context.Context) {
 		if cosigned := a.lastCosigned(ctx); cosigned.After(newest) {
 			newest = cosigned
 		}
-		switch age := time.Since(newest); {
+		age := time.Since(newest)
+		switch {
 		case age > staleAfter && time.Since(warned) > staleAfter:
-			a.Log.Printf("WARNING: for %s no source has shown a freshly cosigned checkpoint: the registry is stopped, or cannot be seen from here", age.Round(time.Second))
+			a.Log.Printf("WARNING: for %s no source has shown a freshly cosigned checkpoint: the registry is stopped, or cannot be seen from here",
+				age.Round(time.Second))
 			warned = time.Now()
 		case age <= staleAfter && !warned.IsZero():
 			a.Log.Printf("checkpoints are fresh again")

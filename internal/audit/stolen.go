@@ -1,22 +1,17 @@
 package audit
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"slices"
 
-	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/trust"
 )
 
 // A ruling on a stolen key hides two things that people need to see. A change that
 // the key only approved still stands, and a forgery that it signed is now merely
-// voided. And a ruling that names the wrong key hides the theft itself.
+// voided.
 
 // addStolen marks the proven forgeries, and adds to Review what stands although a stolen key signed it.
 func (f *Findings) addStolen(r *replay.Result) {
@@ -65,88 +60,4 @@ func (f *Findings) writeStolen(w io.Writer) {
 			shown++
 		}
 	}
-}
-
-// checkIndexes refuses an index that cannot be what the ruling's author meant.
-func (d *Draft) checkIndexes(tree *stitch.Tree) error {
-	for _, theft := range d.Stolen {
-		if err := checkTheft(theft, tree); err != nil {
-			return err
-		}
-	}
-	if d.VoidIrregular != nil {
-		if err := d.VoidIrregular.Check(tree.Size()); err != nil {
-			return fmt.Errorf(`the ruling's "void_irregular": %w`, err)
-		}
-	}
-	return nil
-}
-
-func checkTheft(theft DraftTheft, tree *stitch.Tree) error {
-	if theft.From != nil && *theft.From > tree.Size() {
-		return fmt.Errorf("the ruling has %s stolen from entry %d, and the log has only %d: that would void nothing", theft.Key, *theft.From, tree.Size())
-	}
-	reader := tree.NewReader()
-	for _, index := range theft.Except {
-		b := reader.Entry(index)
-		if b == nil && index < tree.Size() {
-			continue // it is lost, which the findings say
-		}
-		change, err := entry.ParseChange(b)
-		if err != nil || !slices.ContainsFunc(change.Signatures, func(s entry.Signature) bool { return s.Key == theft.Key }) {
-			return fmt.Errorf("the ruling excepts entry %d from the theft of %s, and that key signed no change there: check the index against the findings", index, theft.Key)
-		}
-		if theft.From != nil && index < *theft.From {
-			return fmt.Errorf("the ruling excepts entry %d from the theft of %s, which only begins at entry %d: check both", index, theft.Key, *theft.From)
-		}
-	}
-	return nil
-}
-
-// refuseUnknownKeys refuses a ruling on a key that the log never names. It is most
-// likely mistyped, and the key that was stolen would go on writing.
-func (d *Draft) refuseUnknownKeys(chain *trust.Chain, r *replay.Result) *Refusal {
-	for _, theft := range d.Stolen {
-		if !theft.Unused && !heldARole(chain, r, theft.Key) && !namedInRemarksOrVerdicts(r, theft.Key) {
-			return &Refusal{
-				Cause: UnmatchedRuling, Reason: fmt.Sprintf("the ruling names %s as stolen, and the log never names this key", theft.Key),
-				WayOn: `Check it against the holder's contacts and the signers in ` + FindingsFile + `. To bar a key that was stolen before it was ever used, add "unused": true to its item.`,
-			}
-		}
-	}
-	return nil
-}
-
-// heldARole reports whether key is in any epoch's record, or was ever a contact.
-func heldARole(chain *trust.Chain, r *replay.Result, key sig.PublicKey) bool {
-	for _, e := range chain.Epochs() {
-		if e.Config.RoleOf(key) != "" || slices.ContainsFunc(e.Record.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == key }) {
-			return true
-		}
-	}
-	for id := range r.State.Holders() {
-		if r.State.Contact(id, key) != (rules.Contact{}) { // a removed contact leaves a tombstone for ever
-			return true
-		}
-	}
-	return false
-}
-
-// namedInRemarksOrVerdicts finds a key that signed, or was to be added by, a change
-// that the ruling or the rules did not let stand as it was.
-func namedInRemarksOrVerdicts(r *replay.Result, key sig.PublicKey) bool {
-	names := func(a replay.Action) bool {
-		return slices.Contains(a.Signers, key) || a.Change != nil && bytes.Contains(a.Change.Bytes(), key[:])
-	}
-	for line := range r.Ledger.Lines(0) {
-		if names(line.Action()) {
-			return true
-		}
-	}
-	for remark := range r.Remarks(0) {
-		if names(remark.Action()) {
-			return true
-		}
-	}
-	return false
 }

@@ -133,7 +133,8 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	fmt.Fprintln(w)
 	fmt.Fprintf(w, "Quarantine:  root %s\n", f.QuarantineRoot)
 	if f.Unlisted > 0 {
-		fmt.Fprintf(w, "Flood:       only %d verdicts, some of every kind, are listed and counted below; cadastre explain knows the other %d too\n", len(f.Quarantine), f.Unlisted)
+		fmt.Fprintf(w, "Flood:       only %d verdicts, some of every kind, are listed and counted below; cadastre explain knows the other %d too\n",
+			len(f.Quarantine), f.Unlisted)
 	}
 	if f.WrongSeal {
 		fmt.Fprintln(w, "State:       the replicas have sealed a state that is NOT the legitimate one")
@@ -158,7 +159,8 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	if len(roots) > shown {
 		fmt.Fprintf(w, "             and %d more\n", len(roots)-shown)
 	}
-	fmt.Fprintf(w, "Documents:   %d checked, %d restored, %d missing, %d erased\n", f.Documents.Checked, f.DocumentsRestored, f.DocumentsMissing, len(f.Documents.Erased))
+	fmt.Fprintf(w, "Documents:   %d checked, %d restored, %d missing, %d erased\n",
+		f.Documents.Checked, f.DocumentsRestored, f.DocumentsMissing, len(f.Documents.Erased))
 	if f.DocumentsPending {
 		fmt.Fprintln(w, "             not final: the rest are checked once writes have resumed")
 	}
@@ -166,7 +168,8 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 		fmt.Fprintf(w, "             %d not readable, which may well be there\n", f.DocumentsUnread)
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Documents.Unread)) {
-		fmt.Fprintf(w, "             those of %s could not be read (a URL needs a --document-key that its node accepts): %s\n", name, f.Documents.Unread[name])
+		fmt.Fprintf(w, "             those of %s could not be read (a URL needs a --document-key that its node accepts): %s\n",
+			name, f.Documents.Unread[name])
 	}
 	fmt.Fprintf(w, "To review:   %d changes stand on the registrar's word\n", f.Reviewable)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -50,13 +51,23 @@ type bracket struct {
 
 // retained asks each question once, since sources tend to part at the same place.
 func (t *timeline) retained(ctx context.Context, w trust.Cosigner, low, high uint64, limit int) ([]cosign.Retained, error) {
-	ask, _ := t.asked.LoadOrStore(question{w.Name, low, high, limit}, sync.OnceValues(func() ([]cosign.Retained, error) {
+	ask, _ := t.asked.LoadOrStore(question{witness: w.Name, low: low, high: high, limit: limit}, sync.OnceValues(func() ([]cosign.Retained, error) {
 		return t.client.Retained(ctx, w, t.chain, low, high, limit)
 	}))
 	return ask.(func() ([]cosign.Retained, error))()
 }
 
 func (t *timeline) credible() int { return t.chain.Current().Config.Witnesses.Credible() }
+
+// enough is how many replies hold a credible number of honest ones, however the liars answer.
+func (t *timeline) enough() int { return 2*t.credible() - 1 }
+
+// askEnough asks every witness, and waits for enough replies and a moment more.
+func askEnough[T any](ctx context.Context, t *timeline, ask func(context.Context, trust.Cosigner) (T, error)) []T {
+	poll := cosigners.Ask(ctx, t.witnesses, ask)
+	poll.Wait(func() bool { return len(poll.Replies) >= t.enough() }, cosigners.Grace)
+	return slices.Collect(maps.Values(poll.Replies))
+}
 
 // inHead reports whether a checkpoint can date entries of the head. The times on a
 // dead branch say nothing about the entries that have the same indexes in the head.
@@ -65,10 +76,8 @@ func (t *timeline) inHead(p cosign.Retained) bool {
 }
 
 func (t *timeline) poll(ctx context.Context, ask func(context.Context, trust.Cosigner) (bracket, error)) brackets {
-	poll := cosigners.Ask(ctx, t.witnesses, ask)
-	poll.Wait(func() bool { return len(poll.Replies) >= 2*t.credible()-1 }, cosigners.Grace)
 	all := brackets{credible: t.credible()}
-	for _, b := range poll.Replies {
+	for _, b := range askEnough(ctx, t, ask) {
 		all.rounds = max(all.rounds, b.rounds)
 		if b.last != nil {
 			all.last = append(all.last, *b.last)
@@ -139,7 +148,9 @@ func (t *timeline) lastHeld(ctx context.Context, pool *stitch.Pool) []head.Answe
 	e := t.chain.Current()
 	var proofs sync.Map // checkpoint.Tree to func() bool
 	held := func(p cosign.Retained) bool {
-		prove, _ := proofs.LoadOrStore(p.Tree, sync.OnceValue(func() bool { return pool.Prove(p.Tree.Size, p.Tree.Root, stitch.Exhaustive) != nil }))
+		prove, _ := proofs.LoadOrStore(p.Tree, sync.OnceValue(func() bool {
+			return pool.Prove(p.Tree.Size, p.Tree.Root, stitch.Exhaustive) != nil
+		}))
 		return prove.(func() bool)()
 	}
 	// A witness may have been on another branch in an earlier epoch, and be honest.
@@ -194,9 +205,9 @@ func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (f
 	})
 	last, known := b.vouched(b.last)
 	next, later := b.vouched(b.next)
-	if need := 2*b.credible - 1; max(len(b.last), len(b.next)) < need {
+	if replied := max(len(b.last), len(b.next)); replied < t.enough() {
 		return 0, 0, fmt.Errorf("%s cannot be turned into an index: that takes the timestamps of %d witnesses, and %d replied; bring more online, or give \"from\"",
-			since.Format(time.RFC3339), need, max(len(b.last), len(b.next)))
+			since.Format(time.RFC3339), t.enough(), replied)
 	}
 	from, until = 0, size
 	if known {
@@ -206,43 +217,4 @@ func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (f
 		until = min(next.Tree.Size, size)
 	}
 	return from, until, nil
-}
-
-// maxQuestions is room for all that a witness retains after decades.
-const maxQuestions = 400
-
-// landmarks returns the checkpoints that most of the witnesses retain, so that
-// all are of one branch.
-func (t *timeline) landmarks(ctx context.Context) []stitch.Landmark {
-	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (map[checkpoint.Tree]bool, error) {
-		trees, ranges := map[checkpoint.Tree]bool{}, [][2]uint64{{1, checkpoint.MaxSize}}
-		for asked := 0; asked < min(len(ranges), maxQuestions); asked++ {
-			low, high := ranges[asked][0], ranges[asked][1]
-			checkpoints, err := t.client.Retained(ctx, w, t.chain, low, high, cosign.MaxRetained)
-			if err != nil {
-				return nil, err
-			}
-			for _, p := range checkpoints {
-				trees[p.Tree] = true
-			}
-			if len(checkpoints) == cosign.MaxRetained { // there may be more between them
-				middle := checkpoints[len(checkpoints)/2].Tree.Size
-				ranges = append(ranges, [2]uint64{low, middle - 1}, [2]uint64{middle + 1, high})
-			}
-		}
-		return trees, nil
-	})
-	poll.Wait(func() bool { return len(poll.Replies) >= t.chain.Current().Config.Witnesses.Quorum }, cosigners.Grace)
-	votes := map[checkpoint.Tree]int{}
-	var all []stitch.Landmark
-	for _, trees := range poll.Replies {
-		for tree := range trees {
-			votes[tree]++
-			if votes[tree] == len(poll.Replies)/2+1 {
-				all = append(all, stitch.Landmark(tree))
-			}
-		}
-	}
-	slices.SortFunc(all, func(a, b stitch.Landmark) int { return cmp.Compare(a.Size, b.Size) })
-	return all
 }

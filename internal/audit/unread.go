@@ -22,20 +22,23 @@ func readFirst(unread []provenlog.Failure) string {
 		all = append(all, fmt.Sprintf("%s (%s)", u.Name, u.Reason))
 	}
 	return fmt.Sprintf("Give nothing up yet, since these sources were not read and may hold it: %s. "+
-		"Run again once they can be read. If one is gone for good, leave out its --source, or name the mirror with --skip-mirror.", some(all))
+		"Run again once they can be read. If one is gone for good, leave out its --source, or name the mirror with --skip-mirror.", firstFew(all))
 }
 
 // openCopies opens the sources, with the mirrors as the last of them. It comes
 // after the cosigners have spoken, so that live copies cover their word. Unless it
 // is patient, it leaves unread the mirrors that have not, and nodes that are slow.
 func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Copies {
-	sources, mirrors := a.Sources, a.Chain.Current().Config.Mirrors
-	sources.Locations, sources.Patient = slices.Clone(sources.Locations), patient
+	sources := a.Sources
+	mirrors := a.Chain.Current().Config.Mirrors
+	sources.Locations = slices.Clone(sources.Locations)
+	sources.Patient = patient
 	up := heard.Up(mirrors)
 	var silent []provenlog.Failure
 	for _, m := range mirrors.Members {
 		switch {
 		case slices.Contains(sources.SkipMirrors, m.Name) || slices.Contains(sources.Locations, m.URL):
+			// The operator has decided on it.
 		case patient || slices.Contains(up, m):
 			sources.Locations = append(sources.Locations, m.URL)
 		default:
@@ -44,6 +47,7 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 	}
 	copies := sources.Open(ctx, a.Chain)
 	copies.Unopened = append(copies.Unopened, silent...)
+	// A refusal gives a mirror's name, which is what --skip-mirror takes.
 	for i, u := range copies.Unopened {
 		for _, m := range mirrors.Members {
 			if m.URL == u.Name {
@@ -58,8 +62,8 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 	return copies
 }
 
-// widen waits for the sources that s went without, and reports whether any came.
-func (a *Auditor) widen(ctx context.Context, s *Standing) bool {
+// awaitSlowSources waits for the sources that s went without, and reports whether any came.
+func (a *Auditor) awaitSlowSources(ctx context.Context, s *Standing) bool {
 	if s.Copies.Given.Patient || len(s.Copies.Unopened) == 0 {
 		return false
 	}

@@ -50,7 +50,14 @@ type differ struct {
 }
 
 func newDiffer(c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) *differ {
-	d := &differ{copies: c, tree: tree, agreed: agreed, contexts: map[entry.Hash]bool{}, extra: map[entry.ID]*extraChange{}, moved: map[entry.ID]bool{}}
+	d := &differ{
+		copies:   c,
+		tree:     tree,
+		agreed:   agreed,
+		contexts: map[entry.Hash]bool{},
+		extra:    map[entry.ID]*extraChange{},
+		moved:    map[entry.ID]bool{},
+	}
 	for _, e := range chain.Epochs() {
 		d.contexts[e.Context] = true
 	}
@@ -73,20 +80,25 @@ func unwitnessed(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitc
 		}
 		d.ends = append(d.ends, min(src.Size(), (from/stitch.ChunkSize+1+maxExtraChunks)*stitch.ChunkSize))
 		if agreed[i] < src.Size() {
-			first, end = min(first, agreed[i]), max(end, d.ends[i], tree.Size())
+			first = min(first, agreed[i])
+			end = max(end, d.ends[i], tree.Size())
 		}
 	}
 	d.each(ctx, first, end, d.chunk)
+	// A second pass looks in the head for the few candidates that the first could not rule out.
 	if d.forgotten && len(d.extra) > 0 {
 		d.stamps = map[entry.Stamp]bool{}
 		for _, s := range d.extra {
 			change, _ := entry.ParseChange(s.entry) // it parsed before
 			d.stamps[change.Stamp] = true
 		}
-		d.each(ctx, first, tree.Size(), d.strike)
+		d.each(ctx, first, tree.Size(), d.dropWitnessedIfDiffering)
 	}
 	for i, src := range c.Opened {
-		d.more = d.more || agreed[i] < src.Size() && (d.ends[i] < src.Size() || src.GaveUp())
+		cutShort := d.ends[i] < src.Size() || src.GaveUp()
+		if agreed[i] < src.Size() && cutShort {
+			d.more = true
+		}
 	}
 	return d.list(), d.more
 }
@@ -98,7 +110,8 @@ func (d *differ) each(ctx context.Context, first, end uint64, do func(n uint64, 
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			truth, read := d.tree.NewReader(), make([]stitch.ReadFunc, len(d.copies.Opened))
+			truth := d.tree.NewReader()
+			read := make([]stitch.ReadFunc, len(d.copies.Opened))
 			for n := next.Add(1) - 1; n*stitch.ChunkSize < end && ctx.Err() == nil; n = next.Add(1) - 1 {
 				do(n, truth, read)
 			}
@@ -107,15 +120,15 @@ func (d *differ) each(ctx context.Context, first, end uint64, do func(n uint64, 
 	wg.Wait()
 }
 
-// strike is strikeAll where some source may differ from the head.
-func (d *differ) strike(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
+// dropWitnessedIfDiffering is dropWitnessed where some source may differ from the head.
+func (d *differ) dropWitnessedIfDiffering(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
 	if len(d.versions(n)) > 0 {
-		d.strikeAll(n, truth, read)
+		d.dropWitnessed(n, truth, read)
 	}
 }
 
-// strikeAll takes off the list whatever the head has in a chunk.
-func (d *differ) strikeAll(n uint64, truth *stitch.Reader, _ []stitch.ReadFunc) {
+// dropWitnessed takes off the list whatever the head has in a chunk.
+func (d *differ) dropWitnessed(n uint64, truth *stitch.Reader, _ []stitch.ReadFunc) {
 	witnessed := d.differing(truth.Chunk(n).Entries, nil)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -138,16 +151,18 @@ func (d *differ) versions(n uint64) [][]int {
 		if g, seen := byHash[h]; stored && seen {
 			groups[g] = append(groups[g], i)
 		} else if !stored || h != truth {
-			byHash[h], groups = len(groups), append(groups, []int{i})
+			byHash[h] = len(groups)
+			groups = append(groups, []int{i})
 		}
 	}
 	return groups
 }
 
 func (d *differ) chunk(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
-	all, first := d.versions(n), n*stitch.ChunkSize
+	all := d.versions(n)
+	first := n * stitch.ChunkSize
 	// Beyond a source's end, all of the head would count as moved. It costs less
-	// to strike the few extra changes off afterwards.
+	// to drop the few witnessed ones afterwards.
 	groups := slices.DeleteFunc(all, func(sources []int) bool { return d.ends[sources[0]] <= first })
 	if len(groups) < len(all) {
 		d.mu.Lock()
@@ -215,6 +230,7 @@ func (d *differ) add(id entry.ID, index uint64, b []byte, sources []int) {
 		s = new(extraChange)
 		d.extra[id] = s
 	}
+	// Chunks finish in any order, and the list must not depend on it.
 	if s.entry == nil || cmp.Or(cmp.Compare(sources[0], s.sources[0]), cmp.Compare(index, s.index)) < 0 {
 		s.index, s.entry = index, bytes.Clone(b)
 	}

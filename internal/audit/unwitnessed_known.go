@@ -33,8 +33,10 @@ func (s knownUnwitnessed) within(changes []Change) (held []Change) {
 // copies that claim the same tree as then. earlier may be nil.
 func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier *saved) (changes []Change, more bool, now knownUnwitnessed) {
 	same := knownUnwitnessed{Copies: map[string]checkpoint.Tree{}}
-	now.Copies, agreed = map[string]checkpoint.Tree{}, slices.Clone(agreed)
+	now.Copies = map[string]checkpoint.Tree{}
+	agreed = slices.Clone(agreed)
 	for i, src := range c.Opened {
+		// A node may show anything next time, and the head may yet grow into a longer copy.
 		if src.Remote || agreed[i] == src.Size() || src.Size() > tree.Size() {
 			continue
 		}
@@ -42,7 +44,8 @@ func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *
 			claim := checkpoint.Tree{Size: src.Size(), Root: root}
 			now.Copies[src.Name()] = claim
 			if earlier != nil && earlier.Unwitnessed.Copies[src.Name()] == claim {
-				same.Copies[src.Name()], agreed[i] = claim, src.Size()
+				same.Copies[src.Name()] = claim
+				agreed[i] = src.Size()
 			}
 		}
 	}
@@ -63,7 +66,7 @@ func stillUnwitnessed(ctx context.Context, c *Copies, chain *trust.Chain, tree *
 	for _, change := range changes {
 		d.extra[change.ID] = new(extraChange)
 	}
-	d.each(ctx, first, tree.Size(), d.strikeAll)
+	d.each(ctx, first, tree.Size(), d.dropWitnessed)
 	return slices.DeleteFunc(changes, func(change Change) bool { return d.extra[change.ID] == nil })
 }
 

@@ -62,7 +62,12 @@ func (w *waypoints) keep(r *replay.Result) {
 	if !proven {
 		return
 	}
-	s := &saved{Registry: w.Chain.ID(), Tree: checkpoint.Tree{Size: r.Size, Root: root}, Skipped: w.log.Skipped().Within(0, r.Size), replay: r}
+	s := &saved{
+		Registry: w.Chain.ID(),
+		Tree:     checkpoint.Tree{Size: r.Size, Root: root},
+		Skipped:  w.log.Skipped().Within(0, r.Size),
+		replay:   r,
+	}
 	w.writing.Wait()
 	w.writing.Go(func() {
 		err := s.write(w.Dir, waypointName(r.Size))

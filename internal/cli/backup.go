@@ -47,7 +47,9 @@ func backupCheckCommand() *cobra.Command {
 	var trustFile string
 	var signers []string
 	cmd := &cobra.Command{
-		Use: "check DIRECTORY", Short: "Check a backup's signature, and every entry against its cosigned checkpoint", Args: cobra.ExactArgs(1),
+		Use:   "check DIRECTORY",
+		Short: "Check a backup's signature, and every entry against its cosigned checkpoint",
+		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			chain, err := readTrust(trustFile)
 			if err != nil {

@@ -35,7 +35,9 @@ func certificateGetCommand() *cobra.Command {
 	var epoch uint64
 	var from []string
 	cmd := &cobra.Command{
-		Use: "get --trust FILE --out FILE", Short: "Fetch the latest recovery's certificate from the replicas and mirrors, and check it", Args: cobra.NoArgs,
+		Use:   "get --trust FILE --out FILE",
+		Short: "Fetch the latest recovery's certificate from the replicas and mirrors, and check it",
+		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			chain, err := readTrust(trustFile)
 			if err != nil {
@@ -53,9 +55,16 @@ func certificateGetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result := map[string]any{"epoch": recovery.Epoch, "files": files, "quarantined": v.Quarantined, "proven": v.Proven(), "not_proven": v.NotProven()}
+			result := map[string]any{
+				"epoch":       recovery.Epoch,
+				"files":       files,
+				"quarantined": v.Quarantined,
+				"proven":      v.Proven(),
+				"not_proven":  v.NotProven(),
+			}
 			return output(cmd, result, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote %s: the valid certificate of the recovery that opened epoch %d of %s, with its %d verdicts.\n", strings.Join(files, " and "), recovery.Epoch, chain.Name(), v.Quarantined)
+				fmt.Fprintf(w, "Wrote %s: the valid certificate of the recovery that opened epoch %d of %s, with its %d verdicts.\n",
+					strings.Join(files, " and "), recovery.Epoch, chain.Name(), v.Quarantined)
 				fmt.Fprintf(w, "To see what it proves: cadastre verify --trust %s %s\n", trustFile, out)
 			})
 		},
@@ -105,7 +114,8 @@ func getCertificate(ctx context.Context, chain *trust.Chain, recovery *trust.Rec
 	files := []string{out}
 	v.Quarantined, v.Listed = list.Len(), true
 	if list.Len() > verdict.MaxListed {
-		c.Unlisted, files = list.Len(), append(files, out+certificate.VerdictsSuffix)
+		c.Unlisted = list.Len()
+		files = append(files, out+certificate.VerdictsSuffix)
 		if err := archive.WriteQuarantine(files[1], list); err != nil {
 			return nil, nil, err
 		}
@@ -150,7 +160,8 @@ itself. Use this if no mirror took it then, or for a recovery made by release 0.
 				return errors.Join(errors.New("no mirror took the certificate: check that they are upgraded, and that --log-key is the present epoch's"), err)
 			}
 			return output(cmd, map[string]any{"epoch": v.Record.Epoch, "mirrors": took}, func(w io.Writer) {
-				fmt.Fprintf(w, "The certificate of epoch %d is at %s. The other nodes fetch it within a minute.\n", v.Record.Epoch, strings.Join(took, ", "))
+				fmt.Fprintf(w, "The certificate of epoch %d is at %s. The other nodes fetch it within a minute.\n",
+					v.Record.Epoch, strings.Join(took, ", "))
 			})
 		},
 	}

@@ -125,7 +125,7 @@ func changeSignCommand() *cobra.Command {
 			return saveDraft(cmd, change, args[0])
 		},
 	}
-	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "sign with this key `file` (repeatable)")
+	keyFlag(cmd, &keyFiles)
 	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
 	command.Require(cmd, "key")
 	return cmd

@@ -63,7 +63,8 @@ func contactRemoveCommand() *cobra.Command {
 		d.checkManagersLeft(holder, contact.Key)
 		if details := contact.Details; !details.Hash.IsZero() {
 			// Removing a stolen key must not wait for this, so it is no refusal.
-			fmt.Fprintf(d.stderr, "Notice: this contact's personal data stays on file. To erase it: cadastre document erase %s %d %s\n", holder, details.Index, details.Hash.Short())
+			fmt.Fprintf(d.stderr, "Notice: this contact's personal data stays on file. To erase it: cadastre document erase %s %d %s\n",
+				holder, details.Index, details.Hash.Short())
 		}
 		return &entry.RemoveContact{Holder: holder, Key: contact.Key}
 	})

@@ -67,7 +67,9 @@ func documentGetCommand() *cobra.Command {
 	var flags clientFlags
 	var keyFile, out string
 	cmd := &cobra.Command{
-		Use: "get ENTRY [HASH] --key FILE --out FILE", Short: "Fetch a document, as one of its parties or the operator", Args: cobra.RangeArgs(1, 2),
+		Use:   "get ENTRY [HASH] --key FILE --out FILE",
+		Short: "Fetch a document, as one of its parties or the operator",
+		Args:  cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			key, err := sig.ReadKeyFile(keyFile)
 			if err != nil {

@@ -88,7 +88,8 @@ func runExport(cmd *cobra.Command, flags exportFlags) (err error) {
 		return err
 	}
 	summary := func(w io.Writer) {
-		fmt.Fprintf(w, "Exported %d %s at checkpoint %s, cosigned %s ago.\n", items, format.Unit, view.Checkpoint, time.Since(view.Time).Round(time.Second))
+		fmt.Fprintf(w, "Exported %d %s at checkpoint %s, cosigned %s ago.\n",
+			items, format.Unit, view.Checkpoint, time.Since(view.Time).Round(time.Second))
 		if past.Forged {
 			fmt.Fprintf(w, "The replicas served a forged state at %s. Every logged forgery is undone here; if you copied data from them then, take a full export too.\n", since)
 		}
@@ -98,6 +99,11 @@ func runExport(cmd *cobra.Command, flags exportFlags) (err error) {
 		return nil
 	}
 	return output(cmd, map[string]any{
-		"checkpoint": view.Checkpoint, "time": view.Time, "format": format.Name, "items": items, "written": flags.out, "since_was_forged": past.Forged,
+		"checkpoint":       view.Checkpoint,
+		"time":             view.Time,
+		"format":           format.Name,
+		"items":            items,
+		"written":          flags.out,
+		"since_was_forged": past.Forged,
 	}, summary)
 }

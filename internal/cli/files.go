@@ -32,7 +32,9 @@ func readTrust(path string) (*trust.Chain, error) {
 }
 
 // readSigningKeys reads key files.
-func readSigningKeys(files []string) ([]*sig.PrivateKey, error) { return each(files, sig.ReadKeyFile) }
+func readSigningKeys(files []string) ([]*sig.PrivateKey, error) {
+	return each(files, sig.ReadKeyFile)
+}
 
 // parsePublicKeys reads the values of a repeatable flag.
 func parsePublicKeys(flag string, texts []string) ([]sig.PublicKey, error) {
@@ -52,7 +54,8 @@ func readPublicKey(text string) (sig.PublicKey, error) {
 	key, fileErr := sig.ReadKeyFile(text)
 	if errors.Is(fileErr, fs.ErrNotExist) {
 		return public, fmt.Errorf("%w, or name a key file", err)
-	} else if fileErr != nil {
+	}
+	if fileErr != nil {
 		return public, fileErr
 	}
 	return key.Public(), nil
@@ -83,13 +86,18 @@ func readText[T any](path string, limit int, parse func([]byte) (T, error)) (val
 		return value, err
 	}
 	value, err = parse(file)
+	return value, blameFile(path, file, err)
+}
+
+// blameFile names the file in err, if any. A parser's words would mislead if the file is no text at all.
+func blameFile(path string, file []byte, err error) error {
 	switch {
 	case err == nil:
-		return value, nil
+		return nil
 	case len(file) == 0:
-		return value, fmt.Errorf("%s is empty", path)
+		return fmt.Errorf("%s is empty", path)
 	case !utf8.Valid(file):
-		return value, fmt.Errorf("%s is not UTF-8 text: check that it is the right file, and save it in that encoding", path)
+		return fmt.Errorf("%s is not UTF-8 text: check that it is the right file, and save it in that encoding", path)
 	}
-	return value, fmt.Errorf("%s: %w", path, err)
+	return fmt.Errorf("%s: %w", path, err)
 }

@@ -97,7 +97,8 @@ func checkIsHolder(ctx context.Context, c *client.Client, subject history.Subjec
 // listHistory asks for a page at a time and drops its proofs, which are most
 // of its size. Text is printed as it comes, so a history may be of any length.
 func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, before uint64, limit int) error {
-	items, tracer := []history.Item{}, c.NewTracer()
+	items := []history.Item{}
+	tracer := c.NewTracer()
 	for listed := 0; ; {
 		h, err := c.History(cmd.Context(), subject, before, min(limit-listed, history.MaxLimit))
 		if err != nil {
@@ -107,7 +108,7 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 		first := listed == 0
 		before, listed = h.Next, listed+len(h.Items)
 		last := before == 0 || listed >= limit
-		if command.WantsJSON(cmd) {
+		if command.WantsJSON(cmd) { // which is one object, so the pages are gathered
 			for _, item := range h.Items {
 				item.Change = nil // not shown
 				items = append(items, item)
@@ -117,7 +118,8 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 			}
 			h.Items = items
 		}
-		if err := output(cmd, h, func(w io.Writer) { printHistoryPart(w, h, first, last) }); err != nil || last {
+		err = output(cmd, h, func(w io.Writer) { printHistoryPart(w, h, first, last) })
+		if err != nil || last {
 			return err
 		}
 	}
@@ -129,73 +131,9 @@ func addCauses(cmd *cobra.Command, tracer *client.Tracer, h *history.History) {
 		item := &h.Items[i]
 		var err error
 		if item.Causes, err = tracer.Causes(cmd.Context(), item.Verdict); err != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the root causes of entry %d and older ones are not shown: %s\n", item.Index, shown(err.Error()))
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the root causes of entry %d and older ones are not shown: %s\n",
+				item.Index, printable(err.Error()))
 			return
 		}
 	}
-}
-
-func printHistory(w io.Writer, h *history.History) { printHistoryPart(w, h, true, true) }
-
-func printHistoryPart(w io.Writer, h *history.History, first, last bool) {
-	if first && h.Fenced {
-		fmt.Fprintf(w, "WARNING: %s\n\n", h.Warning)
-	}
-	if first {
-		fmt.Fprintf(w, "History of %s\n\n", h.Subject)
-	}
-	for _, item := range h.Items {
-		printItem(w, item)
-	}
-	if !last {
-		return
-	}
-	if h.Next > 0 {
-		fmt.Fprintf(w, "There may be more: add --before %d, or --all.\n", h.Next)
-	} else if first && len(h.Items) == 0 {
-		fmt.Fprintln(w, "The replica found no entry.")
-	}
-	fmt.Fprintf(w, "\nProven: each entry shown is in the log, at checkpoint %s.\nNot proven:\n", h.Checkpoint)
-	for _, line := range h.NotProven {
-		fmt.Fprintln(w, "  -", line)
-	}
-}
-
-func printItem(w io.Writer, item history.Item) {
-	fmt.Fprintf(w, "entry %d%s\n", item.Index, historyMarks(item))
-	for line := range strings.SplitSeq(item.Says, "\n") {
-		fmt.Fprintf(w, "  %s\n", shown(line))
-	}
-	for _, key := range item.Signers {
-		fmt.Fprintf(w, "  signed by %s\n", key)
-	}
-	for _, key := range item.Stolen {
-		fmt.Fprintf(w, "  the trustees ruled %s STOLEN, and it can sign no more\n", key)
-	}
-	for _, cause := range item.Causes {
-		fmt.Fprintf(w, "  %s\n", shown(cause.AsCause()))
-	}
-}
-
-func historyMarks(item history.Item) (marks string) {
-	switch {
-	case item.Imported:
-		marks = "  [imported, not signed by its holder]"
-	case item.Order:
-		marks = "  [ORDER of the trustees]"
-	case len(item.Signers) == 0:
-		marks = "  [NO GOOD SIGNATURE]"
-	}
-	switch v := item.Verdict; item.Standing {
-	case history.SetAside:
-		marks += fmt.Sprintf("  [SET ASIDE by a recovery: %s]", v.Grounds())
-	case history.Partly:
-		marks += fmt.Sprintf("  [SET ASIDE by a recovery at %v: %s]", v.Skipped, v.Grounds())
-	case history.Kept:
-		marks += "  [kept by a recovery]"
-	case history.Unknown:
-		marks += "  [MAY have been set aside: this replica did not show the recovery's verdicts]"
-	case history.Unaudited, history.LeftOut:
-	}
-	return marks
 }

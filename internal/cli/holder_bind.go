@@ -74,7 +74,7 @@ func checkFirstKeys(ctx context.Context, c *client.Client, op *entry.BindKeys) e
 		isBound := func(c state.Contact) bool { return c.Key == binding.Key }
 		if len(holder.Contacts) > 0 && !slices.ContainsFunc(holder.Contacts, isBound) {
 			return fmt.Errorf("%s already has %d key(s), so this would not be its first: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"",
-				shown(holder.Handle), len(holder.Contacts))
+				printable(holder.Handle), len(holder.Contacts))
 		}
 	}
 	return nil

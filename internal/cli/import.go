@@ -57,7 +57,8 @@ func runImport(cmd *cobra.Command, files []string, options importer.Options, out
 	result, err := options.Load(files...)
 	if refusal, ok := errors.AsType[*importer.Refusal](err); ok {
 		return show(refusal.Report, "", err)
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	if dryRun {

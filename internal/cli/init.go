@@ -78,14 +78,17 @@ func runInit(cmd *cobra.Command, rosterFile string, flags initFlags) error {
 	if err := errors.Join(durable.MkdirAll(flags.dir, 0o755), outfile.Rewrite(draft, f.Record.Marshal(), 0o644)); err != nil {
 		return err
 	}
-	signed, needed := len(f.Record.Config.Signers(f.Record)), f.Record.Config.TrusteeQuorum
+	signed := len(f.Record.Config.Signers(f.Record))
+	needed := f.Record.Config.TrusteeQuorum
 	result := map[string]any{"status": "waiting", "digest": f.Record.Digest(), "founding": draft, "signed": signed, "needed": needed}
 	text := fmt.Sprintf("Wrote %s, with digest %s.\nIt has %d of the %d signatures that it needs. Each trustee runs:\n\n"+
 		"    cadastre trustee sign %s --key FILE\n\nThen run this command again, with --signed for each copy.\n",
 		draft, f.Record.Digest(), signed, needed, found.DraftFile)
 	if _, err := f.Finish(flags.dir); err == nil {
-		trustFile, seed := filepath.Join(flags.dir, found.TrustFile), filepath.Join(flags.dir, found.SeedDir)
-		result["status"], result["trust"], result["seed"] = "founded", trustFile, seed
+		trustFile := filepath.Join(flags.dir, found.TrustFile)
+		seed := filepath.Join(flags.dir, found.SeedDir)
+		result["status"] = "founded"
+		result["trust"], result["seed"] = trustFile, seed
 		text = fmt.Sprintf("Founded %s, with identity %s.\nGive %s to everyone, and %s to the replicas and mirrors.\n",
 			f.Record.Registry, f.Record.Digest(), trustFile, seed)
 	} else if !errors.Is(err, trust.ErrNotApproved) {

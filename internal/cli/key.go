@@ -28,8 +28,10 @@ func keyCommand(use, short string, get func(path string) (*sig.PrivateKey, error
 	cmd := &cobra.Command{
 		Use: use, Short: short, Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := trust.CheckName(name); name != "" && err != nil {
-				return err
+			if name != "" { // before a key is made, since its file is never replaced
+				if err := trust.CheckName(name); err != nil {
+					return err
+				}
 			}
 			key, err := get(args[0])
 			if err != nil {

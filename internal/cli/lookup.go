@@ -96,8 +96,10 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 				answer.Head.Number, roundAge(answer.Head.Age(time.Now())), len(answer.Head.Witnesses), len(answer.Head.Mirrors))
 		})
 		// Any mistyped query reads as a handle, so it must not pass for success.
-		if byHolder := query.Kind == state.QueryHolder || query.Kind == state.QueryHoldings; byHolder && answer.Holder == nil && len(answer.Ambiguous) == 0 {
-			return errors.Join(err, fmt.Errorf("%q is not an address, a range or an AS number, and no holder has it as its handle or id", strings.Join(args, " ")))
+		byHolder := query.Kind == state.QueryHolder || query.Kind == state.QueryHoldings
+		if byHolder && answer.Holder == nil && len(answer.Ambiguous) == 0 {
+			return errors.Join(err, fmt.Errorf("%q is not an address, a range or an AS number, and no holder has it as its handle or id",
+				strings.Join(args, " ")))
 		}
 		return err
 	}
@@ -112,7 +114,8 @@ func newLookupResult(a *client.Answer) lookupResult {
 		Witnesses: len(a.Head.Witnesses), Mirrors: len(a.Head.Mirrors), Answer: a.Answer,
 	}
 	if a.Fence != nil {
-		result.Fenced, result.Warning = true, a.Fence.Warning()
+		result.Fenced = true
+		result.Warning = a.Fence.Warning()
 	}
 	if a.Holder != nil {
 		result.Holder = &a.Holder.Handle
@@ -129,7 +132,8 @@ func newLookupResult(a *client.Answer) lookupResult {
 	}
 	if a.Holder != nil && len(holdings) > 0 {
 		family := a.Query.Range.Family
-		result.First, result.Last = new(family.Format(holdings[0].Range.First)), new(family.Format(holdings[len(holdings)-1].Range.Last))
+		result.First = new(family.Format(holdings[0].Range.First))
+		result.Last = new(family.Format(holdings[len(holdings)-1].Range.Last))
 	}
 	return result
 }

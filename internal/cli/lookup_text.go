@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"unicode"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/state"
@@ -34,33 +33,35 @@ func printAnswer(w io.Writer, a *state.Answer) {
 		fmt.Fprintf(w, "holder   %s shares that handle; look it up by this id\n", id)
 	}
 	if a.Meta != nil {
-		fmt.Fprintf(w, "rules    version %d\ncontext  %s\ntrustees %d of %v\n", a.Meta.RulesVersion, a.Meta.Context, a.Meta.Trustees.Threshold, a.Meta.Trustees.Keys)
+		fmt.Fprintf(w, "rules    version %d\ncontext  %s\ntrustees %d of %v\n",
+			a.Meta.RulesVersion, a.Meta.Context, a.Meta.Trustees.Threshold, a.Meta.Trustees.Keys)
 	}
 	if a.Next != nil {
 		fmt.Fprintf(w, "There is more: add --all, or look up %q\n", a.Next)
 	} else if a.Query.Kind == state.QueryInside && len(a.Records) == 0 {
 		fmt.Fprintf(w, "No record lies inside %s.\n", a.Query.Range) // which may well be registered
 	} else if a.Holder == nil && a.Meta == nil && len(a.Holdings)+len(a.Records)+len(a.Ambiguous) == 0 {
-		fmt.Fprintf(w, "Nothing is registered for %s.\n", shown(a.Query.String()))
+		fmt.Fprintf(w, "Nothing is registered for %s.\n", printable(a.Query.String()))
 	}
 }
 
 func printHolding(w io.Writer, h state.Holding) {
-	fmt.Fprintf(w, "holding  %s  held by %s  (%s)\n", h.Range, shown(h.Handle), describeOrigin(h.Origin))
+	fmt.Fprintf(w, "holding  %s  held by %s  (%s)\n", h.Range, printable(h.Handle), describeOrigin(h.Origin))
 	for _, document := range h.Evidence {
 		fmt.Fprintf(w, "  evidence: document %s of entry %d\n", document.Hash.Short(), document.Index)
 	}
 }
 
 func printHolder(w io.Writer, h *state.Holder, whole bool) {
-	fmt.Fprintf(w, "holder   %s  %s  (%s)\n", shown(h.Handle), h.ID, describeOrigin(h.Origin))
+	fmt.Fprintf(w, "holder   %s  %s  (%s)\n", printable(h.Handle), h.ID, describeOrigin(h.Origin))
 	fields := maps.Clone(h.Fields)
 	delete(fields, entry.FieldHandle)
 	printFields(w, fields)
 	if !whole {
 		return
 	}
-	fmt.Fprintf(w, "signing  %d for a transfer, %d to manage contacts; trustees as last resort: %t\n", h.TransferThreshold, h.ManageThreshold, h.LastResort)
+	fmt.Fprintf(w, "signing  %d for a transfer, %d to manage contacts; trustees as last resort: %t\n",
+		h.TransferThreshold, h.ManageThreshold, h.LastResort)
 	for _, contact := range h.Contacts {
 		fmt.Fprintf(w, "contact  %s  %s  (%s)\n", contact.Key, contact.Roles, describeOrigin(contact.Origin))
 		if !contact.Details.Hash.IsZero() {
@@ -72,7 +73,7 @@ func printHolder(w io.Writer, h *state.Holder, whole bool) {
 func printFields(w io.Writer, fields map[string]string) {
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		for line := range strings.SplitSeq(fields[name], "\n") {
-			fmt.Fprintf(w, "  %s: %s\n", shown(name), shown(line))
+			fmt.Fprintf(w, "  %s: %s\n", printable(name), printable(line))
 		}
 	}
 }
@@ -88,14 +89,4 @@ func describeOrigin(o state.Origin) string {
 		text += ", imported, not signed by its holder"
 	}
 	return text
-}
-
-// shown keeps other people's text from steering the terminal or starting a line.
-func shown(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsGraphic(r) {
-			return r
-		}
-		return unicode.ReplacementChar
-	}, text)
 }

@@ -94,8 +94,8 @@ func (d *drafting) fields(pairs []string) entry.Fields {
 	fields := entry.NewFields(values)
 	d.fail(fields.Check())
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		if err := cmp.Or(rpsl.CheckName(name), rpsl.CheckValue(name, values[name])); err != nil && values[name] != "" {
-			d.fail(err)
+		if values[name] != "" { // a field with any name may be removed
+			d.fail(cmp.Or(rpsl.CheckName(name), rpsl.CheckValue(name, values[name])))
 		}
 	}
 	return fields

@@ -77,11 +77,14 @@ func mirrorCommand() *cobra.Command {
 // call in plain HTTP. It could take no document, and so would soon stop cosigning.
 func checkPlainMirror(ctx context.Context, config mirror.Config, listen string) error {
 	host, _, _ := net.SplitHostPort(listen)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if direct.IsLoopbackHost(host) {
 		return nil
 	}
 	self, _ := config.Chain.Current().CosignerByKey(config.Key.Public())
-	if err := direct.CheckURL(ctx, self.URL); self.URL != "" && err != nil {
+	if self.URL == "" { // it is waiting for an epoch that names it
+		return nil
+	}
+	if err := direct.CheckURL(ctx, self.URL); err != nil {
 		return fmt.Errorf("give --tls-cert and --tls-key, or --tls-proxy if a proxy ends TLS for this mirror: %w", err)
 	}
 	return nil

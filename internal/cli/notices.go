@@ -23,8 +23,8 @@ import (
 
 func init() { register(noticesCommand) }
 
-// A noticeSent is one line of what the notices command wrote.
-type noticeSent struct {
+// A writtenNotice is one line of what the notices command wrote.
+type writtenNotice struct {
 	File     string         `json:"file"`
 	Holder   entry.HolderID `json:"holder"`
 	Handle   string         `json:"handle,omitempty"`
@@ -59,16 +59,20 @@ An innocent change that could stand is drafted again, as NAME.ID.change, for its
 			if err := os.MkdirAll(out, 0o755); err != nil {
 				return err
 			}
-			sent := []noticeSent{}
+			written := []writtenNotice{}
 			err = r.Write(cmd.Context(), func(letter *notices.Letter) error {
 				line, err := writeLetter(out, letter)
-				sent = append(sent, line)
+				written = append(written, line)
 				return err
 			})
 			if err != nil {
 				return err
 			}
-			return output(cmd, map[string]any{"epoch": r.Record.Epoch, "count": len(sent), "notices": sent}, func(w io.Writer) { printNoticesSent(w, r.Record.Epoch, sent) })
+			return output(cmd, map[string]any{
+				"epoch":   r.Record.Epoch,
+				"count":   len(written),
+				"notices": written,
+			}, func(w io.Writer) { printWrittenNotices(w, r.Record.Epoch, written) })
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the recovery's `directory`")
@@ -88,7 +92,8 @@ func finishedRecovery(dir string) (found string, err error) {
 	for _, file := range files {
 		var epoch uint64
 		if _, err := fmt.Sscanf(file.Name(), "epoch-%d", &epoch); err == nil && epoch > newest {
-			found, newest = filepath.Join(dir, file.Name()), epoch
+			found = filepath.Join(dir, file.Name())
+			newest = epoch
 		}
 	}
 	if found == "" {
@@ -100,34 +105,42 @@ func finishedRecovery(dir string) (found string, err error) {
 // unsafeInName matches what a handle must not bring into a file's name. An intruder may have chosen it.
 var unsafeInName = regexp.MustCompile(`^[^A-Za-z0-9]|[^A-Za-z0-9_-]`)
 
-func writeLetter(dir string, letter *notices.Letter) (noticeSent, error) {
+func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
 	name := letter.Holder.String()
 	if letter.Handle != "" {
 		name = fmt.Sprintf("%.64s-%s", unsafeInName.ReplaceAllString(letter.Handle, "_"), name[:32])
 	}
 	base := filepath.Join(dir, name)
-	sent := noticeSent{base + ".notice", letter.Holder, letter.Handle, len(letter.Undone), len(letter.LostKeys), letter.Keyless, nil}
+	written := writtenNotice{
+		File:     base + ".notice",
+		Holder:   letter.Holder,
+		Handle:   letter.Handle,
+		Undone:   len(letter.Undone),
+		LostKeys: len(letter.LostKeys),
+		Keyless:  letter.Keyless,
+		Drafts:   nil,
+	}
 	for _, draft := range letter.Drafts {
 		path := fmt.Sprintf("%s.%s.change", base, draft.ID().Short())
-		sent.Drafts = append(sent.Drafts, path)
+		written.Drafts = append(written.Drafts, path)
 		if _, err := os.Stat(path); err == nil { // it may have been signed since the last run
 			continue
 		}
 		if err := outfile.Write(path, (&client.Change{Change: draft}).Marshal(), 0o644); err != nil {
-			return sent, err
+			return written, err
 		}
 	}
-	return sent, outfile.Write(sent.File, letter.File, 0o644)
+	return written, outfile.Write(written.File, letter.File, 0o644)
 }
 
-func printNoticesSent(w io.Writer, epoch uint64, sent []noticeSent) {
-	if len(sent) == 0 {
+func printWrittenNotices(w io.Writer, epoch uint64, written []writtenNotice) {
+	if len(written) == 0 {
 		fmt.Fprintf(w, "The recovery that opened epoch %d undid no holder's change and removed no holder's key, so there is no notice to send.\n", epoch)
 		return
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "FILE\tUNDONE\tDRAFTS\tKEYS LOST\tNOTE")
-	for _, s := range sent {
+	for _, s := range written {
 		note := ""
 		if s.Keyless {
 			note = "has no key to manage it"
@@ -135,6 +148,6 @@ func printNoticesSent(w io.Writer, epoch uint64, sent []noticeSent) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", s.File, s.Undone, len(s.Drafts), s.LostKeys, note)
 	}
 	_ = table.Flush()
-	fmt.Fprintf(w, "\nWrote %d notices of the recovery that opened epoch %d. A thief's holder gets one too: the report tells them apart.\n", len(sent), epoch)
+	fmt.Fprintf(w, "\nWrote %d notices of the recovery that opened epoch %d. A thief's holder gets one too: the report tells them apart.\n", len(written), epoch)
 	fmt.Fprintln(w, "Send each holder its notice and drafts. It reads the notice with: cadastre verify --trust TRUSTFILE FILE")
 }

@@ -32,7 +32,11 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		cmd.Flags().BoolVar(&replace, "replace", false, "if the record exists, it loses any fields not given here")
 	}
 	return changeCommand(cmd, func(d *drafting) entry.Op {
-		op := &entry.RecordOp{Action: action, Name: entry.Name{Kind: entry.KindAssignment, Range: d.numbers(d.args[0])}, Fields: d.fields(d.args[1:])}
+		op := &entry.RecordOp{
+			Action: action,
+			Name:   entry.Name{Kind: entry.KindAssignment, Range: d.numbers(d.args[0])},
+			Fields: d.fields(d.args[1:]),
+		}
 		if holding {
 			op.Name.Kind = entry.KindHolding
 		}

@@ -55,7 +55,7 @@ Running it again is safe: only what still differs is sent.`,
 		RunE: s.run,
 	}
 	s.add(cmd)
-	cmd.Flags().StringArrayVar(&s.keyFiles, "key", nil, "sign with this key `file` (repeatable)")
+	keyFlag(cmd, &s.keyFiles)
 	cmd.Flags().StringVar(&s.receipts, "receipts", "", "save the receipts in this `directory`")
 	cmd.Flags().BoolVar(&s.dryRun, "dry-run", false, "list the changes, and make none")
 	cmd.Flags().BoolVar(&s.allowed.Prune, "prune", false, "delete the assignments that the file does not list")

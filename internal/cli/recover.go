@@ -1,37 +1,33 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/trust"
 )
 
 func init() { register(recoverCommand) }
 
 type recoverFlags struct {
 	auditFlags
-	logKey, roster, reason                  string
-	trusteeKeys, signed, poolKeys, replicas []string
-	deliver                                 []string
-	poolThreshold                           uint8
-	timeout                                 time.Duration
+	logKey, roster, reason string
+	trustees               trusteeFlags
+	poolKeys, replicas     []string
+	deliver                []string
+	poolThreshold          uint8
+	timeout                time.Duration
 
 	keyDir     string
 	wait       bool
@@ -73,8 +69,7 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	// that waits on another machine. See journal/finish.md.
 	flags.StringArrayVar(&f.deliver, "deliver", nil, "send the seed to a new replica that runs with --await-seed, as `KEY@HOST:PORT` (repeatable)")
 	flags.StringVar(&f.roster, "roster", "", "a roster `file`, as for init, to change witnesses, mirrors or trustees too")
-	flags.StringArrayVar(&f.trusteeKeys, "trustee-key", nil, "the key `file` of a trustee who is at hand (repeatable)")
-	flags.StringArrayVar(&f.signed, "signed", nil, "a copy of DIR/fence or DIR/record that a trustee signed apart (repeatable)")
+	f.trustees.add(cmd)
 	flags.StringVar(&f.reason, "reason", "", "why, for the fence order")
 	flags.DurationVar(&f.timeout, "timeout", recovery.DefaultPatience, "how long to wait for the new checkpoint's cosignatures")
 	flags.StringVar(&f.keyDir, "new-keys", "", "make the new log, registrar's, replicas' and operator's keys in this `directory`, or use those that it has")
@@ -107,9 +102,10 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	if o.Deliver, err = each(f.deliver, peer.ParseMember); err != nil {
 		return o, fmt.Errorf("--deliver: %w", err)
 	}
-	if o.Signatures, err = readSignatures(f.trusteeKeys, f.signed); err != nil {
+	if o.Signatures, err = f.trustees.read(); err != nil {
 		return o, err
 	}
+	// A trustee's key may read documents, which spares the operator a --document-key.
 	if o.Sources.Key == nil && len(o.Signatures.AtHand) > 0 {
 		o.Sources.Key = o.Signatures.AtHand[0].Key
 	}
@@ -139,97 +135,6 @@ func (f *recoverFlags) readNewKeys(o *recovery.Options) error {
 	return nil
 }
 
-// A stop is how far a recovery came. Its guide is nil after an ordinary failure.
-type stop struct {
-	*recovery.Outcome
-	guide *guide
-	err   error
-}
-
-// advance runs the recovery, and again whenever more signatures have come back.
-func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) stop {
-	inbox, given := filepath.Join(f.dir, inboxDir), options.Signatures.Copies
-	told := map[string]bool{}
-	for {
-		reached := f.runOnce(cmd, options)
-		waiting, ok := errors.AsType[*ceremony.Waiting](reached.err)
-		if !ok {
-			return reached
-		}
-		if err := durable.MkdirAll(inbox, 0o755); err != nil {
-			return stop{err: err}
-		}
-		for shown := false; ; shown = true {
-			copies, useless := waiting.Returned(inbox)
-			for _, why := range useless {
-				if !told[why] {
-					options.Log.Printf("%s", why)
-				}
-				told[why] = true
-			}
-			options.Signatures.Copies = slices.Concat(given, copies)
-			if copies != nil {
-				break
-			}
-			if !f.wait {
-				return reached
-			}
-			if !shown {
-				reached.write(cmd.ErrOrStderr(), f.dir)
-			}
-			select {
-			case <-time.After(inboxPoll):
-			case <-cmd.Context().Done():
-				reached.guide = nil
-				return reached
-			}
-		}
-	}
-}
-
-// inboxPoll is how often --wait looks for signed copies.
-const inboxPoll = 500 * time.Millisecond
-
-func (f *recoverFlags) runOnce(cmd *cobra.Command, options recovery.Options) stop {
-	outcome, failure := recovery.Run(cmd.Context(), options)
-	waiting, waits := errors.AsType[*ceremony.Waiting](failure)
-	if refusal, refused := errors.AsType[*audit.Refusal](failure); refused {
-		return stop{outcome, f.refusalGuide(cmd, refusal), failure}
-	} else if failure != nil && !waits {
-		return stop{err: failure}
-	}
-	record, travelling := outcome.Record, ""
-	if waits {
-		record, _ = waiting.Statement().(*trust.Record)
-		travelling = waiting.File
-	}
-	var order *client.Change
-	var err error
-	if record != nil {
-		order, err = f.gatherOrder(record, options.Signatures, travelling)
-	}
-	switch {
-	case err != nil && waits:
-		return stop{err: fmt.Errorf("the record is drafted, but not the order on members' keys. Run again once this is put right: %w", err)}
-	case err != nil:
-		return stop{err: fmt.Errorf("epoch %d is open, but the order on members' keys is not drafted. Run again once this is put right: %w", record.Epoch, err)}
-	case waits:
-		guide, err := f.waitingGuide(cmd, waiting, order)
-		return stop{outcome, guide, cmp.Or[error](err, guidedWait{waiting})}
-	}
-	guide, err := f.finalGuide(outcome, order)
-	return stop{outcome, guide, err}
-}
-
-func (s stop) write(w io.Writer, dir string) {
-	if s.Findings != nil {
-		writeFindings(w, dir, s.Findings)
-	}
-	if s.guide != nil {
-		s.guide.write(w)
-	}
-}
-
 // recoveryResult is what recover prints under --json. Its own keys outrank the
 // summary's, which is absent if this run needed no audit.
 type recoveryResult struct {
@@ -257,22 +162,39 @@ func printRecovery(cmd *cobra.Command, dir string, reached stop, took time.Durat
 	if o == nil {
 		return failure
 	}
-	result := recoveryResult{Status: "complete", guide: reached.guide, Seconds: took.Seconds(), Undelivered: o.Undelivered, Findings: filepath.Join(dir, audit.FindingsFile)}
+	result := recoveryResult{
+		Status:      "complete",
+		guide:       reached.guide,
+		Seconds:     took.Seconds(),
+		Undelivered: o.Undelivered,
+		Findings:    filepath.Join(dir, audit.FindingsFile),
+	}
 	if waiting, ok := errors.AsType[*ceremony.Waiting](failure); ok {
-		result.Status, result.Sign, result.Error = "waiting", waiting.File, failure.Error()
+		result.Status = "waiting"
+		result.Sign = waiting.File
+		result.Error = failure.Error()
 	} else if refusal, ok := errors.AsType[*audit.Refusal](failure); ok {
-		result.Status, result.Refusal, result.Error = "refused", refusal, failure.Error()
+		result.Status = "refused"
+		result.Refusal = refusal
+		result.Error = failure.Error()
 	} else if failure != nil {
 		return failure
 	}
 	if f := o.Findings; f != nil {
-		result.Summary, result.Head, result.Quarantined = &f.Summary, f.Head, f.Quarantined
+		result.Summary = &f.Summary
+		result.Head = f.Head
+		result.Quarantined = f.Quarantined
 	}
 	if r := o.Record; r != nil {
-		result.Epoch, result.Head, result.StateRoot, result.QuarantineRoot = r.Epoch, r.Head, r.StateRoot, r.QuarantineRoot
+		result.Epoch = r.Epoch
+		result.Head = r.Head
+		result.StateRoot = r.StateRoot
+		result.QuarantineRoot = r.QuarantineRoot
 	}
 	if o.Verified != nil {
-		result.Quarantined, result.Seed, result.Certificate = o.Verified.Quarantined, filepath.Join(dir, audit.SeedDir), filepath.Join(dir, recovery.CertificateFile)
+		result.Quarantined = o.Verified.Quarantined
+		result.Seed = filepath.Join(dir, audit.SeedDir)
+		result.Certificate = filepath.Join(dir, recovery.CertificateFile)
 	}
 	return errors.Join(failure, output(cmd, result, func(w io.Writer) { reached.write(w, dir) }))
 }

@@ -1,19 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
-	"net"
-	"net/url"
 	"path/filepath"
-	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
@@ -59,44 +52,6 @@ func (g *guide) write(w io.Writer) {
 	}
 }
 
-var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
-
-// quoteWord makes text one word for a POSIX shell.
-func quoteWord(text string) string {
-	if plainWord.MatchString(text) {
-		return text
-	}
-	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
-}
-
-func commandLine(words ...string) string {
-	line := "cadastre"
-	for _, word := range words {
-		line += " " + quoteWord(word)
-	}
-	return line
-}
-
-// sameCommand is the command that is running, without some flags.
-func sameCommand(cmd *cobra.Command, without ...string) string {
-	words := []string{cmd.Name()}
-	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		list, repeats := flag.Value.(pflag.SliceValue)
-		switch {
-		case slices.Contains(without, flag.Name):
-		case repeats:
-			for _, value := range list.GetSlice() {
-				words = append(words, "--"+flag.Name, value)
-			}
-		case flag.Value.Type() != "bool":
-			words = append(words, "--"+flag.Name, flag.Value.String())
-		case flag.Value.String() == "true":
-			words = append(words, "--"+flag.Name)
-		}
-	})
-	return commandLine(words...)
-}
-
 // A guidedWait leaves the next commands to the guide. A Waiting's own words would
 // have the trustees sign a record without recomputing it.
 type guidedWait struct{ *ceremony.Waiting }
@@ -110,15 +65,19 @@ func (w guidedWait) Unwrap() error { return w.Waiting }
 // waitingGuide is for the two stops at which the trustees sign. order may be nil.
 func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, order *client.Change) (*guide, error) {
 	g := new(guide)
-	name, inbox := filepath.Base(w.File), filepath.Join(f.dir, inboxDir)
-	words, does := []string{"trustee", "sign", name, "--trust", "trust", "--key", "mine.key"}, "signs it"
+	name := filepath.Base(w.File)
+	inbox := filepath.Join(f.dir, inboxDir)
+	words := []string{"trustee", "sign", name, "--trust", "trust", "--key", "mine.key"}
+	does := "signs it"
 	var closed uint64
 	switch s := w.Statement().(type) {
 	case *trust.Fence:
 		closed = s.Epoch
 		g.Done = fmt.Sprintf("The order to fence epoch %d is drafted. Nothing is stopped yet: writes stop once it is signed and sent.", closed)
 	case *trust.Record:
-		closed, words[1], does = s.Epoch-1, "check", "recomputes it from the log and signs it"
+		closed = s.Epoch - 1
+		words[1] = "check"
+		does = "recomputes it from the log and signs it"
 		g.Done = fmt.Sprintf("Epoch %d is fenced, so writes are stopped, and reads go on. The record that opens epoch %d is drafted.", closed, s.Epoch)
 		if order != nil {
 			words = append(words, "--member-keys")
@@ -169,7 +128,8 @@ func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *audit.Refusal) *guide
 
 // finalGuide writes the files that the last steps need, and lists those steps. order may be nil.
 func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*guide, error) {
-	record, trustFile := o.Record, filepath.Join(f.dir, publicTrustFile)
+	record := o.Record
+	trustFile := filepath.Join(f.dir, publicTrustFile)
 	g := &guide{Done: fmt.Sprintf("Epoch %d is open, with state root %s. Its certificate has been verified.", record.Epoch, record.StateRoot)}
 	if o.Earlier {
 		g.Done = fmt.Sprintf("The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --log-key, or a new directory for --new-keys.", f.dir, record.Epoch)
@@ -202,50 +162,4 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 		commandLine("notices", "--dir", f.dir, "--out", filepath.Join(f.dir, fmt.Sprint("notices-", record.Epoch))))
 	g.add("You", "start the monitor again.", commandLine("audit", "--follow", "--trust", trustFile, "--dir", f.dir))
 	return g, nil
-}
-
-// firstPeerPort is where a replica is told to listen for the others, as in the manual.
-const firstPeerPort = 7000
-
-// replicaCommands makes a key for the replica at each of a record's URLs, and returns the commands that
-// start them. It returns none if the replicas have keys of their own.
-func (f *recoverFlags) replicaCommands(record *trust.Record) (commands []string, err error) {
-	if f.keyDir == "" || len(f.deliver) > 0 {
-		return nil, nil
-	}
-	_, operator, err := keyDir(f.keyDir).key("operator")
-	if err != nil {
-		return nil, err
-	}
-	urls := record.Config.Replicas
-	shared := []string{"--operator", operator.String()}
-	own, onHost := make([][]string, len(urls)), map[string]int{}
-	for i, text := range urls {
-		u, err := url.Parse(text)
-		if err != nil {
-			return nil, err
-		}
-		name := fmt.Sprint("replica-", i+1)
-		path, key, err := keyDir(f.keyDir).key(name)
-		if err != nil {
-			return nil, err
-		}
-		peerPort, local := strconv.Itoa(firstPeerPort+onHost[u.Hostname()]), ""
-		onHost[u.Hostname()]++
-		if ip := net.ParseIP(u.Hostname()); ip.IsLoopback() || u.Hostname() == "localhost" {
-			local = u.Hostname()
-		}
-		own[i] = []string{
-			"replica", "--trust", f.trust, "--seed", filepath.Join(f.dir, audit.SeedDir), "--log-key", f.logKey, "--key", path, "--dir", fmt.Sprintf("%s-epoch-%d", name, record.Epoch),
-			"--listen", net.JoinHostPort(local, cmp.Or(u.Port(), u.Scheme)), "--peer-listen", net.JoinHostPort(local, peerPort),
-		}
-		if u.Scheme == "https" {
-			own[i] = append(own[i], "--tls-cert", "cert.pem", "--tls-key", "key.pem")
-		}
-		shared = append(shared, "--peer", key.String()+"@"+net.JoinHostPort(u.Hostname(), peerPort))
-	}
-	for _, words := range own {
-		commands = append(commands, commandLine(slices.Concat(words, shared)...))
-	}
-	return commands, nil
 }

@@ -1,20 +1,21 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
+	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
+	"strconv"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/explain"
-	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -64,85 +65,51 @@ func (f *recoverFlags) makeKeys(chain *trust.Chain) (err error) {
 	return nil
 }
 
-// orderFile, in a recovery's directory, is the order that gives members new keys.
-const orderFile = "member-keys.change"
+// firstPeerPort is where a replica is told to listen for the others, as in the manual.
+const firstPeerPort = 7000
 
-func parseMemberKey(pair string) (ceremony.MemberKey, error) {
-	holder, text, ok := strings.Cut(pair, "=")
-	if !ok {
-		return ceremony.MemberKey{}, fmt.Errorf("--member-key: %.100q is not HOLDER=KEY", pair)
-	}
-	key, err := sig.ParsePublicKey(text)
-	if err == nil {
-		err = key.CheckUsable()
-	}
-	if err != nil {
-		return ceremony.MemberKey{}, fmt.Errorf("--member-key %.80q: %w", holder, err)
-	}
-	return ceremony.MemberKey{Holder: holder, Key: key}, nil
-}
-
-// gatherOrder drafts the order on members' keys, adds the signatures that have come
-// with the record's, and saves it. If the record still travels, the order goes with
-// it. The result is nil if there is no order.
-func (f *recoverFlags) gatherOrder(record *trust.Record, from ceremony.Signatures, travelling string) (*client.Change, error) {
-	path := filepath.Join(f.dir, orderFile)
-	order, err := durable.Load(path, client.ParseChange)
-	if err != nil {
-		return nil, err
-	}
-	if order != nil && order.Context != record.Context() {
-		order = nil // it is of another recovery, or of a draft with another log key
-	}
-	if order == nil && len(f.members) == 0 {
+// replicaCommands makes a key for the replica at each of a record's URLs, and returns the commands that
+// start them. It returns none if the replicas have keys of their own.
+func (f *recoverFlags) replicaCommands(record *trust.Record) (commands []string, err error) {
+	if f.keyDir == "" || len(f.deliver) > 0 {
 		return nil, nil
 	}
-	recovered, err := recoveredState(f.dir, record)
+	_, operator, err := keyDir(f.keyDir).key("operator")
 	if err != nil {
 		return nil, err
 	}
-	if len(f.members) > 0 {
-		drafted, err := ceremony.DraftOrder(record, recovered, f.members)
+	urls := record.Config.Replicas
+	shared := []string{"--operator", operator.String()}
+	own := make([][]string, len(urls))
+	onHost := map[string]int{}
+	for i, text := range urls {
+		u, err := url.Parse(text)
 		if err != nil {
 			return nil, err
 		}
-		if order == nil || order.ID() != drafted.ID() {
-			order = drafted
+		name := fmt.Sprint("replica-", i+1)
+		path, key, err := keyDir(f.keyDir).key(name)
+		if err != nil {
+			return nil, err
 		}
-		for _, trustee := range from.AtHand {
-			order.Sign(trustee.Key)
+		peerPort := strconv.Itoa(firstPeerPort + onHost[u.Hostname()])
+		onHost[u.Hostname()]++
+		local := "" // all interfaces, unless the registry is a rehearsal on one machine
+		if direct.IsLoopbackHost(u.Hostname()) {
+			local = u.Hostname()
 		}
-	}
-	// A trustee may have signed the directory's own file.
-	for _, s := range append([]trust.Statement{record}, from.Copies...) {
-		if signed := ceremony.Enclosed(s); signed != nil && signed.ID() == order.ID() {
-			err = errors.Join(err, order.Merge(signed))
+		own[i] = []string{
+			"replica", "--trust", f.trust, "--seed", filepath.Join(f.dir, audit.SeedDir), "--log-key", f.logKey,
+			"--key", path, "--dir", fmt.Sprintf("%s-epoch-%d", name, record.Epoch),
+			"--listen", net.JoinHostPort(local, cmp.Or(u.Port(), u.Scheme)), "--peer-listen", net.JoinHostPort(local, peerPort),
 		}
+		if u.Scheme == "https" {
+			own[i] = append(own[i], "--tls-cert", "cert.pem", "--tls-key", "key.pem")
+		}
+		shared = append(shared, "--peer", key.String()+"@"+net.JoinHostPort(u.Hostname(), peerPort))
 	}
-	if err := errors.Join(err, durable.WriteFile(path, order.Marshal(), 0o644)); err != nil || travelling == "" {
-		return order, err
+	for _, words := range own {
+		commands = append(commands, commandLine(slices.Concat(words, shared)...))
 	}
-	if err := ceremony.Enclose(record, order, recovered); err != nil {
-		return nil, err
-	}
-	return order, durable.WriteFile(travelling, trust.MarshalDraft(record), 0o644)
-}
-
-// recoveredState reads the state with the record's root from a recovery's directory.
-func recoveredState(dir string, record *trust.Record) (*state.State, error) {
-	c, err := explain.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	s, err := c.State(dir)
-	if err != nil {
-		return nil, err
-	}
-	if s.Root() != record.StateRoot {
-		s = audit.Recovered(s, record)
-	}
-	if s.Root() != record.StateRoot {
-		return nil, fmt.Errorf("an audit has replaced the record's state in %s: run cadastre trustee check on the record with that --dir, and then this again", dir)
-	}
-	return s, nil
+	return commands, nil
 }

@@ -52,9 +52,11 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 			memory.Expect(8 << 30)
 			cfg.Logger = nodeLogger()
 			if f.await {
-				if err := f.awaitSeed(cmd.Context(), &cfg); cmd.Context().Err() != nil {
-					return nil
-				} else if err != nil {
+				err := f.awaitSeed(cmd.Context(), &cfg)
+				if cmd.Context().Err() != nil {
+					return nil // it was told to stop, which is no failure
+				}
+				if err != nil {
 					return err
 				}
 			}
@@ -107,6 +109,7 @@ func (f *replicaFlags) config() (cfg replica.Config, err error) {
 	if cfg.Key, err = sig.ReadKeyFile(f.key); err != nil {
 		return cfg, err
 	}
+	// One log key is enough: the next epoch's file may not exist yet.
 	if keys, err := f.readLogKeys(); len(keys) == 0 {
 		return cfg, err
 	}
@@ -143,8 +146,9 @@ func (f *replicaFlags) listenAll(cfg *replica.Config) (faults error) {
 		}
 		l, err := net.Listen("tcp", address)
 		// A large process that was just killed keeps its ports until its memory is freed.
-		for ; errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(patience); l, err = net.Listen("tcp", address) {
+		for errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(patience) {
 			time.Sleep(20 * time.Millisecond)
+			l, err = net.Listen("tcp", address)
 		}
 		if err != nil {
 			faults = errors.Join(faults, fmt.Errorf("--%s: %w", flag, err))

@@ -6,7 +6,10 @@ import (
 	"meridian.example/cadastre/internal/memory"
 )
 
-var program = &command.Program{Name: "cadastre", Short: "A registry of Internet numbers that can be rebuilt, with proof, after its keys are stolen"}
+var program = &command.Program{
+	Name:  "cadastre",
+	Short: "A registry of Internet numbers that can be rebuilt, with proof, after its keys are stolen",
+}
 
 var (
 	// register adds a command, from a file's init function.

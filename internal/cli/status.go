@@ -30,7 +30,8 @@ The exit status is non-zero unless the registry answers reads and takes writes.`
 				return err
 			}
 			status := c.Status(cmd.Context())
-			if err := output(cmd, status, func(w io.Writer) { printStatus(w, status, all) }); err != nil || status.Problem == "" {
+			err = output(cmd, status, func(w io.Writer) { printStatus(w, status, all) })
+			if err != nil || status.Problem == "" {
 				return err
 			}
 			return errors.New(status.Problem)
@@ -53,7 +54,7 @@ func printStatus(w io.Writer, s *client.Status, all bool) {
 	if s.Leader == "" {
 		fmt.Fprintln(table, "leader\tnone")
 	} else {
-		fmt.Fprintf(table, "leader\t%s\nwitnesses\t%s\nmirrors\t%s\n", shown(s.Leader), s.Witnesses, s.Mirrors)
+		fmt.Fprintf(table, "leader\t%s\nwitnesses\t%s\nmirrors\t%s\n", printable(s.Leader), s.Witnesses, s.Mirrors)
 	}
 	if s.Paused != nil {
 		fmt.Fprintf(table, "paused\t%s\n", s.Paused)
@@ -67,7 +68,8 @@ func printStatus(w io.Writer, s *client.Status, all bool) {
 		if node.Lag != nil {
 			lag = fmt.Sprint(*node.Lag)
 		}
-		fmt.Fprintf(table, "%s %s\t%s\t%s\t%s\t%s\n", node.Kind, shown(node.Name), node.URL, shown(node.State), lag, shown(signedQuery.ReplaceAllString(node.Note, "")))
+		fmt.Fprintf(table, "%s %s\t%s\t%s\t%s\t%s\n",
+			node.Kind, printable(node.Name), node.URL, printable(node.State), lag, printable(signedQuery.ReplaceAllString(node.Note, "")))
 	}
 	_ = table.Flush()
 }

@@ -47,7 +47,8 @@ Both parties and the registrar must sign, so write the change with --out and pas
 	command.Require(cmd, "to")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		op.Range = d.numbers(d.args[0])
-		op.From, op.To = d.holderOf(op.Range, from), d.holder(to)
+		op.From = d.holderOf(op.Range, from)
+		op.To = d.holder(to)
 		if d.err == nil && op.From == op.To {
 			d.fail(fmt.Errorf("%s already holds %s", to, op.Range))
 		}

@@ -118,8 +118,10 @@ func (f *signingFlags) prepare(cmd *cobra.Command, r *ceremony.Review, path stri
 	if err := outfile.CheckRewrite(cmp.Or(f.out, path)); err != nil {
 		return nil, err
 	}
-	if err := r.CheckOrder(); f.memberKeys && err != nil {
-		return nil, err
+	if f.memberKeys {
+		if err := r.CheckOrder(); err != nil {
+			return nil, err
+		}
 	}
 	return sig.ReadKeyFile(f.key)
 }
@@ -130,7 +132,7 @@ func (f *signingFlags) sign(cmd *cobra.Command, r *ceremony.Review, path, descri
 	if err != nil {
 		return "", err
 	}
-	err = r.Sign(key, cmp.Or(f.ledger, f.key+".ledger"), func() error {
+	err = r.Sign(key, cmp.Or(f.ledger, ledgerOf(f.key)), func() error {
 		fmt.Fprint(cmd.ErrOrStderr(), description)
 		if f.yes {
 			return nil
@@ -169,6 +171,7 @@ func trusteeSignCommand() *cobra.Command {
 
 func askToSign(cmd *cobra.Command) error {
 	fmt.Fprint(cmd.ErrOrStderr(), "\nType yes to sign: ")
+	// The read runs apart, so that an interrupt ends the wait.
 	typed := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')

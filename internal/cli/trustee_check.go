@@ -37,21 +37,14 @@ type recordCheck struct {
 	Description    string          `json:"description"`
 }
 
-// wrongRecord ends a check that ran to its end.
-type wrongRecord struct{ reasons []string }
-
-func (w wrongRecord) Error() string {
-	return "the record is WRONG, so do not sign it: " + strings.Join(w.reasons, "; ")
-}
-
-func (wrongRecord) ExitCode() int { return 4 }
-
 func trusteeCheckCommand() *cobra.Command {
 	var a audit.Auditor
 	var signing signingFlags
 	var earlier certificateFlag
 	cmd := &cobra.Command{
-		Use: "check RECORD --trust FILE [--source DIR_OR_URL]... [--dir DIR] [--key FILE]", Short: "Recompute a recovery's record from the log, and say what it undoes", Args: cobra.ExactArgs(1),
+		Use:   "check RECORD --trust FILE [--source DIR_OR_URL]... [--dir DIR] [--key FILE]",
+		Short: "Recompute a recovery's record from the log, and say what it undoes",
+		Args:  cobra.ExactArgs(1),
 		Long: `Replay the log on this machine under the record's own ruling, and compare the roots with the
 record's. Then say what it undoes, for whom, and which keys it brings in. It reads from the
 mirrors and any --source, believes none of them, and stops nothing.
@@ -112,12 +105,14 @@ func reviewOnline(cmd *cobra.Command, a *audit.Auditor, path string) (*ceremony.
 	if err := errors.Join(a.Sources.Check(), audit.CheckDir(a.Dir, a.Chain.ID())); err != nil {
 		return nil, err
 	}
-	a.Client, a.Log = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr())
+	a.Client = cosign.NewClient(nil)
+	a.Log = progress.New(cmd.ErrOrStderr())
 	a.Learn(cmd.Context())
 	review, err := ceremony.NewReview(record, a.Chain)
 	if err != nil {
 		return nil, err
 	}
+	// The record may be signed and published already, and is still checked from the epoch before.
 	a.Chain = a.Chain.UpTo(record.Epoch - 1)
 	return review, nil
 }
@@ -143,14 +138,20 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 	}
 	f := result.Findings
 	check := &recordCheck{
-		Epoch: record.Epoch, Digest: record.Digest(), Quarantined: f.Quarantined, KeyChanges: review.Changes,
-		StateRoot: audit.Recovered(result.Replay.State, record).Root(), QuarantineRoot: f.QuarantineRoot, Effect: explain.NewCase(f).Impact(),
+		Epoch:          record.Epoch,
+		Digest:         record.Digest(),
+		Quarantined:    f.Quarantined,
+		KeyChanges:     review.Changes,
+		StateRoot:      audit.Recovered(result.Replay.State, record).Root(),
+		QuarantineRoot: f.QuarantineRoot,
+		Effect:         explain.NewCase(f).Impact(),
 	}
 	if check.StateRoot != record.StateRoot {
 		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives the state root %s, and the record has %s", check.StateRoot, record.StateRoot))
 	}
 	if check.QuarantineRoot != record.QuarantineRoot {
-		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives %d verdicts with the root %s, and the record has %s", f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
+		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives %d verdicts with the root %s, and the record has %s",
+			f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
 	}
 	check.Valid = len(check.Wrong) == 0
 
@@ -165,9 +166,11 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 
 func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, check *recordCheck) {
 	const mostShown = 30
-	f, c := result.Findings, explain.NewCase(result.Findings)
+	f := result.Findings
+	c := explain.NewCase(f)
 	if check.Valid {
-		fmt.Fprintf(w, "RECOMPUTED on this machine: the log's %s give the record's state root and quarantine root.\n", explain.Plural(int(f.Changes), "change"))
+		fmt.Fprintf(w, "RECOMPUTED on this machine: the log's %s give the record's state root and quarantine root.\n",
+			explain.Plural(int(f.Changes), "change"))
 	} else {
 		fmt.Fprintln(w, "WRONG: the record's roots do not follow from the log. A true record with its ruling would do this:")
 	}

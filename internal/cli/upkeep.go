@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/progress"
@@ -21,7 +20,7 @@ import (
 func upkeepCommand() *cobra.Command {
 	var job upkeep.Job
 	var trustFile, logKey, roster string
-	var trusteeKeys, signed []string
+	var trustees trusteeFlags
 	cmd := &cobra.Command{
 		Use: "upkeep --trust FILE --dir DIR (--log-key KEY | --roster FILE | --newest-rules)", Args: cobra.NoArgs,
 		Short: "Rotate the log key, change the witnesses, mirrors or trustees, or adopt new rules",
@@ -41,21 +40,21 @@ signatures are awaited.`,
 	flags.StringVar(&roster, "roster", "", "a roster `file`, as for init; its registrars are ignored")
 	flags.BoolVar(&job.NewestRules, "newest-rules", false, "adopt the newest version of the rules, or do nothing")
 	flags.StringArrayVar(&job.Sources, "source", nil, "a copy of the log, by `directory or URL`, if the replicas' and mirrors' URLs do not do (repeatable)")
-	flags.StringArrayVar(&trusteeKeys, "trustee-key", nil, "the key `file` of a trustee who is at hand (repeatable)")
-	flags.StringArrayVar(&signed, "signed", nil, "a copy of DIR/fence or DIR/record that a trustee signed apart (repeatable)")
+	trustees.add(cmd)
 	flags.StringVar(&job.Reason, "reason", "", "why, for the fence order")
 	command.Require(cmd, "dir")
 	cmd.MarkFlagsOneRequired("log-key", "roster", "newest-rules")
 	cmd.MarkFlagsMutuallyExclusive("log-key", "roster")
 	return withOperator(cmd, func(ctx context.Context, c *operator.Client, _ []string) (err error) {
-		job.Replica, job.Log = c, progress.New(cmd.ErrOrStderr())
+		job.Replica = c
+		job.Log = progress.New(cmd.ErrOrStderr())
 		if job.Chain, err = readTrust(trustFile); err != nil {
 			return err
 		}
 		if job.Edit, err = configEdit(job.Chain, logKey, roster); err != nil {
 			return err
 		}
-		if job.Trustees, err = readSignatures(trusteeKeys, signed); err != nil {
+		if job.Trustees, err = trustees.read(); err != nil {
 			return err
 		}
 		record, err := upkeep.Run(ctx, job)
@@ -63,7 +62,13 @@ signatures are awaited.`,
 			return err
 		}
 		file := filepath.Join(job.Dir, upkeep.TrustFile)
-		return output(cmd, map[string]any{"status": "complete", "epoch": record.Epoch, "head": record.Head, "rules": record.Config.Rules, "trust": file}, func(w io.Writer) {
+		return output(cmd, map[string]any{
+			"status": "complete",
+			"epoch":  record.Epoch,
+			"head":   record.Head,
+			"rules":  record.Config.Rules,
+			"trust":  file,
+		}, func(w io.Writer) {
 			fmt.Fprintf(w, "Epoch %d is open, under version %d of the rules, and writes have resumed. Old trust files still work; the newest is %s.\n",
 				record.Epoch, record.Config.Rules, file)
 		})
@@ -92,23 +97,4 @@ func configEdit(chain *trust.Chain, logKey, rosterFile string) (func(*trust.Conf
 		roster.Config.Rules = c.Rules // a roster names no version
 		*c = roster.Config.Clone()
 	}, nil
-}
-
-// readSignatures reads the files behind --trustee-key and --signed.
-func readSignatures(keyFiles, copies []string) (all ceremony.Signatures, err error) {
-	for _, path := range keyFiles {
-		key, err := sig.ReadKeyFile(path)
-		if err != nil {
-			return all, err
-		}
-		all.AtHand = append(all.AtHand, ceremony.Trustee{Key: key, Ledger: path + ".ledger"})
-	}
-	for _, path := range copies {
-		s, err := readStatement(path)
-		if err != nil {
-			return all, err
-		}
-		all.Copies = append(all.Copies, s)
-	}
-	return all, nil
 }

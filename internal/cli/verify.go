@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
@@ -17,44 +18,59 @@ import (
 
 func init() { register(verifyCommand) }
 
+type verifyFlags struct {
+	trust   string
+	logs    []string
+	earlier certificateFlag
+	workers workerFlags
+}
+
 func verifyCommand() *cobra.Command {
-	var trustFile string
-	var logs []string
-	var earlier certificateFlag
-	var workers workerFlags
+	var f verifyFlags
 	cmd := &cobra.Command{
-		Use: "verify --trust FILE FILE", Short: "Check a certificate, a receipt, a saved answer or the evidence of a fork, offline", Args: cobra.ExactArgs(1),
+		Use:   "verify --trust FILE FILE",
+		Short: "Check a certificate, a receipt, a saved answer or the evidence of a fork, offline",
+		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			chain, err := readTrust(trustFile)
+			chain, err := readTrust(f.trust)
 			if err != nil {
 				return err
 			}
-			_, err = readText(args[0], maxEvidence, func(file []byte) (none struct{}, err error) {
-				verify := verifierOf(file)
-				if verify == nil {
-					return none, verifyCertificate(cmd, chain, args[0], file, logs, earlier, workers)
-				}
-				if len(logs)+len(workers.workers) > 0 {
-					return none, errors.New("--log is only for certificates, and this is not one")
-				}
-				known, err := readHindsight(chain, earlier)
-				if err != nil {
-					return none, fmt.Errorf("--certificate: %w", err)
-				}
-				return none, verify(cmd, known, file)
-			})
-			return err
+			file, err := bounded.ReadFile(args[0], maxEvidence)
+			if err != nil {
+				return err
+			}
+			return blameFile(args[0], file, f.verify(cmd, chain, args[0], file))
 		},
 	}
-	trustFlag(cmd, &trustFile)
-	earlier.add(cmd)
-	workers.add(cmd)
+	trustFlag(cmd, &f.trust)
+	f.earlier.add(cmd)
+	f.workers.add(cmd)
 	cmd.Flags().Lookup("certificate").Usage = "a recovery's certificate `file`: says whether it undid a receipt or an answer (exit status 4), and supplies earlier verdicts to --log"
-	cmd.Flags().StringArrayVar(&logs, "log", nil, "also recompute a certificate's roots from this copy of the log, a `directory` or URL (repeatable)")
+	cmd.Flags().StringArrayVar(&f.logs, "log", nil, "also recompute a certificate's roots from this copy of the log, a `directory` or URL (repeatable)")
 	return cmd
 }
 
-func verifyReceipt(cmd *cobra.Command, known hindsight, file []byte) error {
+// replays reports whether the flags name a copy of the log, here or on workers.
+func (f *verifyFlags) replays() bool { return len(f.logs)+len(f.workers.workers) > 0 }
+
+// verify checks a file of any kind.
+func (f *verifyFlags) verify(cmd *cobra.Command, chain *trust.Chain, path string, file []byte) error {
+	check := verifierOf(file)
+	if check == nil {
+		return f.verifyCertificate(cmd, chain, path, file)
+	}
+	if f.replays() {
+		return errors.New("--log is only for certificates, and this is not one")
+	}
+	known, err := readKnownHistory(chain, f.earlier)
+	if err != nil {
+		return fmt.Errorf("--certificate: %w", err)
+	}
+	return check(cmd, known, file)
+}
+
+func verifyReceipt(cmd *cobra.Command, known knownHistory, file []byte) error {
 	r, err := receipt.Parse(file)
 	if err != nil {
 		return err
@@ -81,7 +97,7 @@ func verifyReceipt(cmd *cobra.Command, known hindsight, file []byte) error {
 	return err
 }
 
-func verifyFork(cmd *cobra.Command, known hindsight, file []byte) error {
+func verifyFork(cmd *cobra.Command, known knownHistory, file []byte) error {
 	f, err := receipt.ParseFork(file)
 	if err != nil {
 		return err
@@ -96,7 +112,7 @@ func verifyFork(cmd *cobra.Command, known hindsight, file []byte) error {
 	}{true, proven}, func(w io.Writer) { fmt.Fprint(w, proven.Describe()) })
 }
 
-func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file []byte, logs []string, earlier certificateFlag, workers workerFlags) error {
+func (f *verifyFlags) verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file []byte) error {
 	c, err := certificate.Parse(file)
 	if err != nil {
 		return fmt.Errorf("not a receipt, an answer with a proof, or a certificate that this release reads: %w", err)
@@ -105,22 +121,12 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file
 	if err != nil {
 		return err
 	}
-	proven, notProven := v.Proven(), v.NotProven()
-	recompute := len(logs)+len(workers.workers) > 0
-	if !recompute {
+	proven := v.Proven()
+	notProven := v.NotProven()
+	if !f.replays() {
 		notProven = append([]string{"That the verdicts and the state root follow from the log. To replay a copy of it, add --log."}, notProven...)
 	} else {
-		sources := audit.Sources{Locations: logs}
-		if err := earlier.read(&sources); err != nil {
-			return err
-		}
-		log := progress.New(cmd.ErrOrStderr())
-		pool, err := workers.dial(cmd, log)
-		if err != nil {
-			return err
-		}
-		sources.Attached = pool.Attached(logs)
-		changes, err := audit.RecomputeOn(cmd.Context(), pool, v, sources, log)
+		changes, err := f.recompute(cmd, v)
 		if err != nil {
 			return err
 		}
@@ -130,15 +136,25 @@ func verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file
 	return output(cmd, map[string]any{
 		"valid": true, "kind": "certificate", "registry": chain.Name(), "epoch": r.Epoch, "head": r.Head, "checkpoint": v.Opening.Number,
 		"state_root": r.StateRoot, "quarantine_root": r.QuarantineRoot, "quarantined": v.Quarantined, "gives_up": r.GivesUp(),
-		"recomputed": recompute, "proven": proven, "not_proven": notProven,
+		"recomputed": f.replays(), "proven": proven, "not_proven": notProven,
 	}, func(w io.Writer) {
-		fmt.Fprintf(w, "A valid certificate of the recovery that opened epoch %d of %s.\n\nProven:\n", r.Epoch, chain.Name())
-		for _, line := range proven {
-			fmt.Fprintln(w, "  -", line)
-		}
-		fmt.Fprintln(w, "\nNot proven:")
-		for _, line := range notProven {
-			fmt.Fprintln(w, "  -", line)
-		}
+		fmt.Fprintf(w, "A valid certificate of the recovery that opened epoch %d of %s.\n", r.Epoch, chain.Name())
+		printList(w, "\nProven:", proven)
+		printList(w, "\nNot proven:", notProven)
 	})
+}
+
+// recompute replays the copies that the flags name, and returns how many changes they hold.
+func (f *verifyFlags) recompute(cmd *cobra.Command, v *certificate.Verified) (uint64, error) {
+	sources := audit.Sources{Locations: f.logs}
+	if err := f.earlier.read(&sources); err != nil {
+		return 0, err
+	}
+	log := progress.New(cmd.ErrOrStderr())
+	pool, err := f.workers.dial(cmd, log)
+	if err != nil {
+		return 0, err
+	}
+	sources.Attached = pool.Attached(f.logs)
+	return audit.Recompute(cmd.Context(), pool, v, sources, log)
 }

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-func verifyNotice(cmd *cobra.Command, known hindsight, file []byte) error {
+func verifyNotice(cmd *cobra.Command, known knownHistory, file []byte) error {
 	n, err := notice.Verify(known.chain, file)
 	if err != nil {
 		return err
@@ -46,10 +46,8 @@ func printNotice(w io.Writer, n *notice.Notice) {
 			fmt.Fprintf(w, "  %s\n", noDraft(u))
 		}
 	}
-	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.\nNot proven:")
-	for _, line := range n.NotProven {
-		fmt.Fprintln(w, "  -", line)
-	}
+	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
+	printList(w, "Not proven:", n.NotProven)
 }
 
 func whyUndone(v *verdict.Verdict) string {

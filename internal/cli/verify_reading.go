@@ -16,7 +16,7 @@ import (
 )
 
 // verifierOf returns what checks file, or nil if it can only be a certificate.
-func verifierOf(file []byte) func(*cobra.Command, hindsight, []byte) error {
+func verifierOf(file []byte) func(*cobra.Command, knownHistory, []byte) error {
 	switch {
 	case receipt.Is(file):
 		return verifyReceipt
@@ -34,8 +34,8 @@ func verifierOf(file []byte) func(*cobra.Command, hindsight, []byte) error {
 	return nil
 }
 
-func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) func(*cobra.Command, hindsight, []byte) error {
-	return func(cmd *cobra.Command, known hindsight, file []byte) error {
+func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) func(*cobra.Command, knownHistory, []byte) error {
+	return func(cmd *cobra.Command, known knownHistory, file []byte) error {
 		answers, err := verify(known.chain, file)
 		if err != nil {
 			return err
@@ -43,7 +43,8 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 		result := map[string]any{"valid": true, "kind": kind, "answers": answers}
 		return output(cmd, result, func(w io.Writer) {
 			for _, a := range answers {
-				fmt.Fprintf(w, "Proven: this was the whole answer to %q at checkpoint %s of %s, cosigned as of %s.\n", a.Request, a.Checkpoint, a.Registry, a.Cosigned)
+				fmt.Fprintf(w, "Proven: this was the whole answer to %q at checkpoint %s of %s, cosigned as of %s.\n",
+					a.Request, a.Checkpoint, a.Registry, a.Cosigned)
 				if a.Warning != "" {
 					fmt.Fprintln(w, "WARNING:", a.Warning)
 				}
@@ -56,7 +57,7 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 	}
 }
 
-func verifyHistory(cmd *cobra.Command, known hindsight, file []byte) error {
+func verifyHistory(cmd *cobra.Command, known knownHistory, file []byte) error {
 	h, err := history.Verify(known.chain, file)
 	if err != nil {
 		return err

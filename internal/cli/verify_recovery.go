@@ -16,9 +16,9 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// A hindsight is what a verifier knows: a chain, and perhaps the verdicts of the
+// A knownHistory is what a verifier knows: a chain, and perhaps the verdicts of the
 // latest recovery whose certificate it was given.
-type hindsight struct {
+type knownHistory struct {
 	chain *trust.Chain
 	// recovery is nil without a certificate.
 	recovery *trust.Record
@@ -28,15 +28,6 @@ type hindsight struct {
 // givenUp is an entry in a range that the trustees went on without. Only a
 // certificate and a receipt together can show it.
 const givenUp history.Standing = "given-up"
-
-// undoneError ends a verification whose proof is sound, but of something that a recovery undid.
-type undoneError struct{ epoch uint64 }
-
-func (e undoneError) Error() string {
-	return fmt.Sprintf("the proof is genuine, but what it shows does not stand after the recovery that opened epoch %d", e.epoch)
-}
-
-func (undoneError) ExitCode() int { return 4 }
 
 // readCertified verifies a certificate, with the file of its verdicts if it lists none.
 func readCertified(chain *trust.Chain, path string, c *certificate.Certificate) (*certificate.Verified, error) {
@@ -53,8 +44,8 @@ func readCertified(chain *trust.Chain, path string, c *certificate.Certificate) 
 	return c.VerifyApart(chain, verdicts)
 }
 
-func readHindsight(chain *trust.Chain, paths []string) (hindsight, error) {
-	h := hindsight{chain: chain}
+func readKnownHistory(chain *trust.Chain, paths []string) (knownHistory, error) {
+	h := knownHistory{chain: chain}
 	for _, path := range paths {
 		c, err := readText(path, maxEvidence, certificate.Parse)
 		if err != nil {
@@ -70,7 +61,8 @@ func readHindsight(chain *trust.Chain, paths []string) (hindsight, error) {
 		if h.recovery != nil && h.recovery.Epoch >= v.Record.Epoch {
 			continue // a later quarantine includes the earlier ones
 		}
-		h.recovery, h.verdicts = v.Record, c.Quarantine.Store()
+		h.recovery = v.Record
+		h.verdicts = c.Quarantine.Store()
 		if c.Unlisted > 0 {
 			h.verdicts = archive.LoadQuarantine(path+certificate.VerdictsSuffix, os.TempDir(), v.Record.QuarantineRoot)
 		}
@@ -83,7 +75,7 @@ func readHindsight(chain *trust.Chain, paths []string) (hindsight, error) {
 
 // standing says what became of the entry at index, in a checkpoint of an epoch.
 // id is its change's, or zero if that is not known.
-func (h hindsight) standing(epoch, index uint64, id entry.ID) (history.Standing, *verdict.Verdict) {
+func (h knownHistory) standing(epoch, index uint64, id entry.ID) (history.Standing, *verdict.Verdict) {
 	if h.recovery == nil {
 		return "", nil
 	}
@@ -97,7 +89,8 @@ func (h hindsight) standing(epoch, index uint64, id entry.ID) (history.Standing,
 		}
 		unsure = unsure || record.Epoch > epoch && len(record.Abandoned) > 0
 	}
-	switch v := h.verdicts.Find(index); {
+	v := h.verdicts.Find(index)
+	switch {
 	case index >= h.recovery.Head.Size:
 		return history.Unaudited, nil
 	case v == nil && unsure: // the checkpoint may be of a branch that was given up
@@ -124,7 +117,7 @@ func (f fate) undone() bool {
 }
 
 // fateOf judges a receipt's change, or the changes that an answer names as its origins.
-func (h hindsight) fateOf(p *receipt.Proven) (f fate) {
+func (h knownHistory) fateOf(p *receipt.Proven) (f fate) {
 	if p.Answer == nil {
 		f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, p.Index, p.ID)
 		return f
@@ -162,16 +155,19 @@ func originsOf(a *state.Answer) (origins []state.Origin) {
 }
 
 // describe says in plain words what became of a change or an answer.
-func (h hindsight) describe(f fate, p *receipt.Proven) string {
+func (h knownHistory) describe(f fate, p *receipt.Proven) string {
 	what := "this change"
 	if p.Answer != nil {
 		what = "a change that this answer rests on"
 	}
-	switch v := f.Verdict; f.Standing {
+	v := f.Verdict
+	switch f.Standing {
 	case history.SetAside:
-		return fmt.Sprintf("QUARANTINED: the certificate of epoch %d sets aside %s, entry %d (%s). It has no effect.\n", h.recovery.Epoch, what, v.Index, v.Grounds())
+		return fmt.Sprintf("QUARANTINED: the certificate of epoch %d sets aside %s, entry %d (%s). It has no effect.\n",
+			h.recovery.Epoch, what, v.Index, v.Grounds())
 	case history.Partly:
-		return fmt.Sprintf("QUARANTINED IN PART: the certificate of epoch %d sets aside %s, entry %d, at %v (%s).\n", h.recovery.Epoch, what, v.Index, v.Skipped, v.Grounds())
+		return fmt.Sprintf("QUARANTINED IN PART: the certificate of epoch %d sets aside %s, entry %d, at %v (%s).\n",
+			h.recovery.Epoch, what, v.Index, v.Skipped, v.Grounds())
 	case history.LeftOut:
 		return fmt.Sprintf("LEFT OUT: %s is on a branch that is not in the log of epoch %d. It has no effect.\n", what, h.recovery.Epoch)
 	case givenUp:
@@ -179,7 +175,8 @@ func (h hindsight) describe(f fate, p *receipt.Proven) string {
 	case history.Kept:
 		return fmt.Sprintf("Kept: the certificate of epoch %d lets %s stand.\n", h.recovery.Epoch, what)
 	case history.Unknown:
-		return fmt.Sprintf("The certificate of epoch %d has no verdict on %s, but a branch was given up: `cadastre history` shows whether it is still in the log.\n", h.recovery.Epoch, what)
+		return fmt.Sprintf("The certificate of epoch %d has no verdict on %s, but a branch was given up: `cadastre history` shows whether it is still in the log.\n",
+			h.recovery.Epoch, what)
 	case history.Unaudited:
 		return fmt.Sprintf("The certificate of epoch %d is older than %s, and says nothing about it.\n", h.recovery.Epoch, what)
 	}

@@ -39,14 +39,16 @@ line says where to resume.`,
 				options.Epoch = position.Epoch
 				options.From = max(position.Next, 1) // Entry 0 is the founding record, and 0 means now.
 			}
-			options.Trouble = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", shown(err.Error())) }
+			options.Trouble = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", printable(err.Error())) }
 			next, err := watch.Follow(cmd.Context(), c, args[0], options, func(e watch.Event) error {
 				return output(cmd, e, func(w io.Writer) { fmt.Fprintln(w, e) })
 			})
 			if err != nil && !errors.Is(err, context.Canceled) {
 				return err
 			}
-			return output(cmd, map[string]any{"next": next.Next, "from": next.String()}, func(w io.Writer) { fmt.Fprintf(w, "To go on from here, use --from %s\n", next) })
+			return output(cmd, map[string]any{"next": next.Next, "from": next.String()}, func(w io.Writer) {
+				fmt.Fprintf(w, "To go on from here, use --from %s\n", next)
+			})
 		},
 	}
 	flags.add(cmd)

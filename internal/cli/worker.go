@@ -47,7 +47,10 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 			}
 			log := nodeLogger()
 			log.Info("listening", "address", listener.Addr().String(), "key", key.Public())
-			server.Key, server.Auditors, server.Log, server.Memory = key, allowed, log, memoryMiB<<20
+			server.Key = key
+			server.Auditors = allowed
+			server.Log = log
+			server.Memory = memoryMiB << 20
 			return server.ServeAsProcess(cmd.Context(), listener)
 		},
 	}

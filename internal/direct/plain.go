@@ -32,6 +32,12 @@ func hostOf(address string) netip.Addr {
 	return parsed.Addr().Unmap().WithZone("")
 }
 
+// IsLoopbackHost reports whether a host, as written, can only mean this machine.
+func IsLoopbackHost(host string) bool {
+	ip, _ := netip.ParseAddr(host) // a name is no loopback address
+	return host == "localhost" || ip.IsLoopback()
+}
+
 func exposed(address string) error {
 	return fmt.Errorf("%w, and %s is not this machine: use an https:// URL", ErrPlain, address)
 }

@@ -203,7 +203,7 @@ func (s *scene) certified() (*certificate.Certificate, *certificate.Verified) {
 	v, err := c.Verify(s.chain)
 	s.check(err)
 	sources := audit.Sources{Locations: append([]string{s.seed()}, s.options.Sources.Locations...)}
-	_, err = audit.Recompute(s.Context(), v, sources, nil)
+	_, err = audit.Recompute(s.Context(), nil, v, sources, nil)
 	s.check(err)
 	return c, v
 }

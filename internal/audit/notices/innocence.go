@@ -49,7 +49,9 @@ func (in *Innocence) Covers(index uint64, class verdict.Class, parties []entry.H
 			}
 			continue
 		}
-		own := slices.DeleteFunc(slices.Clone(keys), func(key sig.PublicKey) bool { return !in.State.Contact(id, key).Live || in.isStolen(key) })
+		own := slices.DeleteFunc(slices.Clone(keys), func(key sig.PublicKey) bool {
+			return !in.State.Contact(id, key).Live || in.isStolen(key)
+		})
 		if len(own) == 0 || slices.ContainsFunc(own, func(key sig.PublicKey) bool { return in.Forgers[key] }) {
 			return false
 		}
@@ -75,7 +77,9 @@ func (in *Innocence) voidedForItsKey(keys []sig.PublicKey, index uint64) (stolen
 		if slices.ContainsFunc(ruling.Void, func(v rules.Void) bool { return v.Index == index }) {
 			return false
 		}
-		stolen = stolen || slices.ContainsFunc(ruling.Stolen, func(t rules.Theft) bool { return t.From <= index && slices.Contains(keys, t.Key) })
+		stolen = stolen || slices.ContainsFunc(ruling.Stolen, func(t rules.Theft) bool {
+			return t.From <= index && slices.Contains(keys, t.Key)
+		})
 	}
 	return stolen
 }

@@ -143,7 +143,8 @@ func (r *Recovery) isLost(index uint64) bool {
 
 func (r *Recovery) letter(id entry.HolderID, t *tally, drafted map[uint64][]*entry.Change) (_ *Letter, err error) {
 	f := &notice.File{Format: notice.Format, Holder: id, Certificate: r.bare, Roster: r.state.ProveRoster(id), More: t.more[id]}
-	letter, needed := new(Letter), map[uint64]bool{}
+	letter := new(Letter)
+	needed := map[uint64]bool{}
 	need := func(index uint64) (*history.Item, error) {
 		if r.isLost(index) {
 			return nil, nil
@@ -163,7 +164,12 @@ func (r *Recovery) letter(id entry.HolderID, t *tally, drafted map[uint64][]*ent
 		if err != nil {
 			return nil, fmt.Errorf("proving entry %d: %w", index, err)
 		}
-		f.Entries = append(f.Entries, history.Logged{Index: index, Entry: r.reader.Entry(index), Proof: proof, Quarantine: r.verdicts.Around(index)})
+		f.Entries = append(f.Entries, history.Logged{
+			Index:      index,
+			Entry:      r.reader.Entry(index),
+			Proof:      proof,
+			Quarantine: r.verdicts.Around(index),
+		})
 	}
 	if letter.Notice, err = f.Check(r.Verified); err != nil {
 		return nil, err

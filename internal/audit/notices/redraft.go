@@ -22,7 +22,8 @@ func (r *Recovery) redraft(t *tally) (map[uint64][]*entry.Change, error) {
 	for _, record := range r.Chain.Records(1) {
 		innocence.Rulings = append(innocence.Rulings, record.Ruling)
 	}
-	drafted, at := map[uint64][]*entry.Change{}, r.state
+	drafted := map[uint64][]*entry.Change{}
+	at := r.state
 	for _, index := range slices.Compact(indexes) {
 		change, err := r.change(index)
 		if err != nil {

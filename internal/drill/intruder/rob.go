@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"net/url"
 	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -99,11 +99,7 @@ func (r Robbery) epochOf(disk string) (*trust.Chain, *sig.PrivateKey, error) {
 
 func onLoopback(address string) bool {
 	u, err := url.Parse(address)
-	if err != nil {
-		return false
-	}
-	ip, _ := netip.ParseAddr(u.Hostname())
-	return u.Hostname() == "localhost" || ip.IsLoopback()
+	return err == nil && direct.IsLoopbackHost(u.Hostname())
 }
 
 func (r Robbery) steal(in *Intruder) (*Loot, error) {

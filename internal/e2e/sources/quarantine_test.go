@@ -47,10 +47,10 @@ func TestAThirdRecoveryDoesNotReleaseAQuarantinedTheft(t *testing.T) {
 	wantVictim(t, holder)
 
 	verified := must(third.Verify(r.chain))
-	if _, err := audit.Recompute(t.Context(), verified, from(doctored), nil); err == nil || !strings.Contains(err.Error(), "NOT PROVEN") {
+	if _, err := audit.Recompute(t.Context(), nil, verified, from(doctored), nil); err == nil || !strings.Contains(err.Error(), "NOT PROVEN") {
 		t.Errorf("recomputing it without the earlier verdicts: %v", err)
 	}
-	must(audit.Recompute(t.Context(), verified, sources, nil))
+	must(audit.Recompute(t.Context(), nil, verified, sources, nil))
 }
 
 func TestAnOlderListIsEnoughToWorkOutTheLatest(t *testing.T) {
@@ -108,7 +108,7 @@ func TestTrusteesAdoptARecomputedListOnlyInPublic(t *testing.T) {
 	}
 	// The record stands for one state, whichever lists turn up later.
 	for _, found := range [][]*certificate.Certificate{nil, {first}, {first, second}} {
-		must(audit.Recompute(t.Context(), verified, audit.Sources{Locations: []string{dir}, Certificates: found}, nil))
+		must(audit.Recompute(t.Context(), nil, verified, audit.Sources{Locations: []string{dir}, Certificates: found}, nil))
 	}
 }
 
@@ -142,7 +142,7 @@ func TestACertificateThatSilentlyReleasedATheftFailsWithTheReason(t *testing.T) 
 	silent.Record, silent.Chain = &record, must(before.Extend(trusttest.Approve(&record)))
 
 	for reason, given := range map[string][]*certificate.Certificate{"NOT PROVEN": nil, "WRONG: it releases": {second}} {
-		_, err := audit.Recompute(t.Context(), &silent, audit.Sources{Locations: []string{dir}, Certificates: given}, nil)
+		_, err := audit.Recompute(t.Context(), nil, &silent, audit.Sources{Locations: []string{dir}, Certificates: given}, nil)
 		if err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("want %q, got: %v", reason, err)
 		}

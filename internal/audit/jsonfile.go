@@ -12,8 +12,8 @@ import (
 	"meridian.example/cadastre/internal/durable"
 )
 
-// readRecord reads a small JSON file of an audit's directory. An absent one leaves value as it is.
-func readRecord(dir, name string, value any) error {
+// readJSON reads a small JSON file of an audit's directory. An absent one leaves value as it is.
+func readJSON(dir, name string, value any) error {
 	path := filepath.Join(dir, name)
 	b, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -31,12 +31,12 @@ func readRecord(dir, name string, value any) error {
 // updating orders the writers within a monitor. The directory's lock keeps other processes out.
 var updating sync.Mutex
 
-// updateRecord rewrites such a file. One that cannot be read is begun again.
-func updateRecord[T any](dir, name string, update func(*T)) error {
+// updateJSON rewrites such a file. One that cannot be read is begun again.
+func updateJSON[T any](dir, name string, update func(*T)) error {
 	updating.Lock()
 	defer updating.Unlock()
 	value := new(T)
-	if readRecord(dir, name, value) != nil {
+	if readJSON(dir, name, value) != nil {
 		value = new(T)
 	}
 	update(value)

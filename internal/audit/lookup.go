@@ -1,0 +1,93 @@
+package audit
+
+import (
+	"iter"
+	"runtime"
+	"slices"
+
+	"meridian.example/cadastre/verdict"
+)
+
+// Skipped is the quarantined change at index, listed or not, or nil.
+func (f *Findings) Skipped(index uint64) *Change {
+	if f.foldedQuarantine != nil && f.lines != nil && f.lines.LineFinder()(index) == nil {
+		return nil // which is quicker to learn than by decoding
+	}
+	if c := findIn(f.Quarantine, f.foldedQuarantine, index); c != nil || f.Unlisted == 0 || f.lines == nil {
+		return c
+	}
+	if line := f.lines.LineFinder()(index); line != nil {
+		return new(describeLine(line))
+	}
+	return nil
+}
+
+// Where yields the quarantined changes that match, listed or not, in order. Of a
+// change, match may read only its ID, Parties and Range. All cores call it at once.
+func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] { return f.where(match, true) }
+
+// WhereID is Where for a match that reads only the ID, which spares parsing every change.
+func (f *Findings) WhereID(match func(*Change) bool) iter.Seq[*Change] { return f.where(match, false) }
+
+func (f *Findings) where(match func(*Change) bool, parse bool) iter.Seq[*Change] {
+	return func(yield func(*Change) bool) {
+		if f.lines == nil {
+			for i := range f.Quarantine {
+				if c := &f.Quarantine[i]; match(c) && !yield(c) {
+					return
+				}
+			}
+			return
+		}
+		matches := f.indexesWhere(match, parse)
+		// Past a few, decoding the list whole is quicker than searching it for each.
+		if len(matches) > 1000 {
+			_ = unfoldInto(&f.Quarantine, &f.foldedQuarantine) // the lines stand in for a damaged list
+		}
+		for _, index := range matches {
+			if c := f.Skipped(index); c != nil && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+func (f *Findings) indexesWhere(match func(*Change) bool, parse bool) []uint64 {
+	parts := make([][]uint64, runtime.GOMAXPROCS(0))
+	inParts(f.Quarantined, len(parts), func(n, from, to int) {
+		var c Change
+		for line := range f.lines.Between(from, to) {
+			c = Change{ID: line.ID}
+			if parse && line.Code() != 0 {
+				c.place(line.Action().Change)
+			}
+			if match(&c) {
+				parts[n] = append(parts[n], line.Index)
+			}
+		}
+	})
+	return slices.Concat(parts...)
+}
+
+// All yields every verdict, in the form that the quarantine root commits to.
+func (f *Findings) All() iter.Seq[verdict.Verdict] {
+	return func(yield func(verdict.Verdict) bool) {
+		if f.lines != nil {
+			for line := range f.lines.Lines(0) {
+				if !yield(line.Verdict) {
+					return
+				}
+			}
+			return
+		}
+		for i := range f.Quarantine {
+			c := &f.Quarantine[i]
+			if !yield(verdict.Verdict{Index: c.Index, ID: c.ID, Class: c.Class, Fault: c.Fault, Skipped: c.Skipped, ReliedOn: c.ReliedOn}) {
+				return
+			}
+		}
+	}
+}
+
+// Verdicts returns them all at once.
+func (f *Findings) Verdicts() verdict.List { return slices.Collect(f.All()) }

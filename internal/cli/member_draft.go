@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// A drafting is what a command needs to build one operation. Its methods keep
+// their first error, so that an operation can be written as one expression.
+type drafting struct {
+	stderr    io.Writer
+	ctx       context.Context
+	client    *client.Client
+	args      []string
+	keys      []*sig.PrivateKey
+	documents []entry.Document
+	// handles and assignments are notes for those who sign later.
+	handles     []string
+	assignments *int
+	// earlier is what the same command sent before, if its outcome is unknown.
+	earlier *client.Change
+	err     error
+}
+
+// draftFlags are those of every command that makes a new change.
+type draftFlags struct {
+	signerFlags
+	out    string
+	afresh bool
+}
+
+// changeCommand makes cmd draft the operation that build returns, sign it, and
+// either submit it or save it for others to sign.
+func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Command {
+	var f draftFlags
+	f.add(cmd)
+	cmd.Flags().StringVar(&f.out, "out", "", "write the change to this `file` for others to sign, and submit nothing")
+	cmd.Flags().BoolVar(&f.afresh, "afresh", false, "make a new change, although the same command has sent one whose outcome is unknown")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.run(cmd, args, build) }
+	return cmd
+}
+
+func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting) entry.Op) error {
+	d, err := f.begin(cmd, args)
+	if err != nil {
+		return err
+	}
+	pending := d.client.Pending()
+	request := requestOf(cmd, args, d.keys)
+	if f.out == "" && !f.afresh {
+		d.earlier, err = pending.Find(request)
+		if err != nil {
+			return err
+		}
+	}
+	op := build(d)
+	// Drafting may fail for the very reason that the earlier change was saved.
+	if d.earlier != nil && (d.err != nil || repeats(d.earlier, op)) {
+		fmt.Fprintf(d.stderr, "This command has already sent change %s, whose outcome is unknown. Settling that; --afresh would make a second change.\n",
+			d.earlier.ID().Short())
+		return submitChange(cmd, d.client, d.earlier, "", f.receipt)
+	}
+	change, err := d.sign(op)
+	if err != nil {
+		return err
+	}
+	if f.out != "" {
+		return saveDraft(cmd, change, f.out)
+	}
+	// Checked here too, or a change that was never sent would be noted as pending.
+	if err := checkReceipt(f.receipt); err != nil {
+		return err
+	}
+	// Noted before it is sent, so that a run which is killed can still be settled.
+	if err := pending.Keep(request, change); err != nil {
+		return err
+	}
+	return submitChange(cmd, d.client, change, "", f.receipt)
+}
+
+func (f *draftFlags) begin(cmd *cobra.Command, args []string) (*drafting, error) {
+	if len(f.keyFiles) == 0 && f.out == "" {
+		return nil, errors.New("sign with --key FILE, or save a draft with --out FILE")
+	}
+	if info, err := os.Stat(f.out); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		return nil, fmt.Errorf("%s exists, and may hold signatures; remove it or choose another name", f.out)
+	}
+	keys, err := readSigningKeys(f.keyFiles)
+	if err != nil {
+		return nil, err
+	}
+	c, err := f.open(cmd)
+	if err != nil {
+		return nil, err
+	}
+	return &drafting{ctx: cmd.Context(), stderr: cmd.ErrOrStderr(), client: c, args: args, keys: keys}, nil
+}
+
+// sign makes op a change that the keys at hand have signed, unless drafting it failed.
+func (d *drafting) sign(op entry.Op) (*client.Change, error) {
+	if d.err != nil {
+		return nil, d.err
+	}
+	if err := rules.CheckNewKeys(op); err != nil {
+		return nil, err
+	}
+	change, err := d.client.Draft(d.ctx, op, d.documents...)
+	if err != nil {
+		return nil, err
+	}
+	change.Handles, change.Assignments = d.handles, d.assignments
+	for _, warning := range change.Review().Warnings {
+		fmt.Fprintln(d.stderr, "Warning:", warning)
+	}
+	for _, key := range d.keys {
+		change.Sign(key)
+	}
+	return change, nil
+}
+
+func saveDraft(cmd *cobra.Command, change *client.Change, path string) error {
+	if err := outfile.Rewrite(path, change.Marshal(), 0o600); err != nil {
+		return err
+	}
+	result := map[string]any{"file": path, "id": change.ID(), "says": change.Op.String(), "signatures": len(change.Signatures)}
+	return output(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s, with %d signature(s): %s\n", path, len(change.Signatures), change.Op)
+		fmt.Fprintf(w, "Nothing was submitted. Next: cadastre change show, sign or submit %s\n", path)
+	})
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/explain"
+	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// orderFile, in a recovery's directory, is the order that gives members new keys.
+const orderFile = "member-keys.change"
+
+func parseMemberKey(pair string) (ceremony.MemberKey, error) {
+	holder, text, ok := strings.Cut(pair, "=")
+	if !ok {
+		return ceremony.MemberKey{}, fmt.Errorf("--member-key: %.100q is not HOLDER=KEY", pair)
+	}
+	key, err := sig.ParsePublicKey(text)
+	if err == nil {
+		err = key.CheckUsable()
+	}
+	if err != nil {
+		return ceremony.MemberKey{}, fmt.Errorf("--member-key %.80q: %w", holder, err)
+	}
+	return ceremony.MemberKey{Holder: holder, Key: key}, nil
+}
+
+// gatherOrder drafts the order on members' keys, adds the signatures that have come
+// with the record's, and saves it. If the record is in a file awaiting signatures, the order
+// goes in that file too. The result is nil if there is no order.
+func (f *recoverFlags) gatherOrder(record *trust.Record, from ceremony.Signatures, awaiting string) (*client.Change, error) {
+	path := filepath.Join(f.dir, orderFile)
+	order, err := durable.Load(path, client.ParseChange)
+	if err != nil {
+		return nil, err
+	}
+	if order != nil && order.Context != record.Context() {
+		order = nil // it is of another recovery, or of a draft with another log key
+	}
+	if order == nil && len(f.members) == 0 {
+		return nil, nil
+	}
+	recovered, err := recoveredState(f.dir, record)
+	if err != nil {
+		return nil, err
+	}
+	if len(f.members) > 0 {
+		drafted, err := ceremony.DraftOrder(record, recovered, f.members)
+		if err != nil {
+			return nil, err
+		}
+		if order == nil || order.ID() != drafted.ID() {
+			order = drafted
+		}
+		for _, trustee := range from.AtHand {
+			order.Sign(trustee.Key)
+		}
+	}
+	// A trustee may have signed the directory's own file.
+	for _, s := range append([]trust.Statement{record}, from.Copies...) {
+		if signed := ceremony.Enclosed(s); signed != nil && signed.ID() == order.ID() {
+			err = errors.Join(err, order.Merge(signed))
+		}
+	}
+	if err := errors.Join(err, durable.WriteFile(path, order.Marshal(), 0o644)); err != nil || awaiting == "" {
+		return order, err
+	}
+	if err := ceremony.Enclose(record, order, recovered); err != nil {
+		return nil, err
+	}
+	return order, durable.WriteFile(awaiting, trust.MarshalDraft(record), 0o644)
+}
+
+// recoveredState reads the state with the record's root from a recovery's directory.
+func recoveredState(dir string, record *trust.Record) (*state.State, error) {
+	c, err := explain.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	s, err := c.State(dir)
+	if err != nil {
+		return nil, err
+	}
+	if s.Root() != record.StateRoot {
+		s = audit.Recovered(s, record)
+	}
+	if s.Root() != record.StateRoot {
+		return nil, fmt.Errorf("an audit has replaced the record's state in %s: run cadastre trustee check on the record with that --dir, and then this again", dir)
+	}
+	return s, nil
+}

@@ -1,0 +1,26 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+)
+
+// printable keeps other people's text from steering the terminal or starting a line.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsGraphic(r) {
+			return r
+		}
+		return unicode.ReplacementChar
+	}, text)
+}
+
+// printList prints a heading, and each line as an item under it.
+func printList(w io.Writer, heading string, lines []string) {
+	fmt.Fprintln(w, heading)
+	for _, line := range lines {
+		fmt.Fprintln(w, "  -", line)
+	}
+}
