@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -133,29 +135,32 @@ func (a *Archive) seed(dir string) error {
 	if err := a.SetCopies(append([]string{dir}, copies...)); err != nil {
 		return err
 	}
-	if err := a.Log.Adopt(skeleton); err != nil {
-		return err
-	}
-	if err := errors.Join(a.Documents.Truncate(skeleton.Size()), a.Documents.Merge(DocumentDir(dir))); err != nil {
-		return err
-	}
-	_, err = os.Stat(StatePath(dir))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		err = durable.Remove(StatePath(a.Dir))
-	case from.seed: // a recovery wrote it on a clean machine, and writes wait for it
-		err = durable.Link(StatePath(dir), StatePath(a.Dir))
-	default:
-		err = durable.Copy(StatePath(dir), StatePath(a.Dir))
-	}
-	if err != nil {
-		return err
-	}
-	if err := copyQuarantine(dir, a.Dir); err != nil {
+	// Each part takes several flushes, and writes are stopped meanwhile. None counts until the records are here.
+	var parts errgroup.Group
+	parts.Go(func() error { return a.Log.Adopt(skeleton) })
+	parts.Go(func() error {
+		return errors.Join(a.Documents.Truncate(skeleton.Size()), a.Documents.Merge(DocumentDir(dir)))
+	})
+	parts.Go(func() error { return takeState(dir, a.Dir, from.seed) })
+	parts.Go(func() error { return copyQuarantine(dir, a.Dir) })
+	if err := parts.Wait(); err != nil {
 		return err
 	}
 	a.Seeded = true
 	return finish(a.Dir, note, records)
+}
+
+// takeState replaces the state file in to with that in from, or with none. It may share
+// storage with one that a recovery wrote, which was on a clean machine.
+func takeState(from, to string, recovered bool) error {
+	_, err := os.Stat(StatePath(from))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return durable.Remove(StatePath(to))
+	case recovered:
+		return durable.Link(StatePath(from), StatePath(to))
+	}
+	return durable.Copy(StatePath(from), StatePath(to))
 }
 
 // checkSeed catches a seed that was damaged on its way here.

@@ -282,7 +282,7 @@ func (f *Findings) Write(dir string) error {
 		*Findings
 		Quarantine any `json:"quarantine,omitempty"`
 	}{Findings: f}
-	err := durable.Stream(filepath.Join(dir, FindingsFile), 0o644, func(w io.Writer) error {
+	err := durable.StreamUncached(filepath.Join(dir, FindingsFile), 0o644, func(w io.Writer) error {
 		return cmp.Or(codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine), ledger())
 	})
 	return cmp.Or(ledger(), err, f.noteIrregular(dir))

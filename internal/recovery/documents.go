@@ -32,6 +32,9 @@ const (
 	// Before the seed is announced, it gets those that come within both of these.
 	hastyDocuments = 4 << 20
 	hastyTime      = 50 * time.Millisecond
+	// If more than hastyCount are restored it gets none. Most would have to follow anyway,
+	// and each pack costs the seed and every replica some flushes.
+	hastyCount = 1000
 	// documentsGrace is what a run gives the documents if it must stop with writes stopped.
 	documentsGrace = 2 * time.Second
 )
@@ -40,6 +43,9 @@ const (
 func addDocuments(ctx context.Context, seed *archive.Seed, result *audit.Result) {
 	for _, doc := range result.Findings.Documents.Erased {
 		seed.Erased = append(seed.Erased, doc.Key())
+	}
+	if len(result.Findings.Documents.Restored) > hastyCount {
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, hastyTime)
 	defer cancel()
