@@ -21,8 +21,9 @@ const (
 	// After a few lost packets, a new connection is much quicker than TCP's own retries.
 	stallTime  = time.Second
 	fetchTries = 5
-	// mostAhead is how many fetches a worker makes in advance at once. Many more overflow the network's queues.
-	mostAhead = 4
+	// mostAhead is how many fetches a worker makes in advance at once. Each has few bytes
+	// in flight, so it takes many to fill a link whose round trips have grown under load.
+	mostAhead = 20
 )
 
 // A fetch is a shard's part of a span, on its way. The rest is set before done is closed.

@@ -49,7 +49,7 @@ func Dial(ctx context.Context, key *sig.PrivateKey, workers []peer.Member, log *
 		if err != nil {
 			return nil, err
 		}
-		p.members = append(p.members, &member{Member: m, link: linkOver("https://"+m.Addr, client.DialPatiently), number: i, dial: client.DialPatiently})
+		p.members = append(p.members, &member{Member: m, link: linkOver("https://"+m.Addr, client.DialBusy), number: i, dial: client.DialBusy})
 	}
 	errs := p.greet(ctx)
 	if !slices.Contains(errs, nil) {

@@ -147,7 +147,7 @@ func newLink(key *sig.PrivateKey, to peer.Member) (link, error) {
 	if err != nil {
 		return link{}, err
 	}
-	return linkOver("https://"+to.Addr, client.DialPatiently), nil
+	return linkOver("https://"+to.Addr, client.DialBusy), nil
 }
 
 func linkOver(base string, dial func(context.Context) (net.Conn, error)) link {
