@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -46,9 +45,7 @@ func (s *Server) ServeAsProcess(ctx context.Context, l net.Listener) error {
 	s.Cores = cmp.Or(s.Cores, runtime.GOMAXPROCS(0))
 	runtime.GOMAXPROCS(2*s.Cores + 2)
 	s.Memory = cmp.Or(s.Memory, defaultMemory())
-	// New memory is dear, and collecting is cheap in a heap that is mostly plain bytes.
-	const garbagePercent, reservedEach, mostReserved = 40, 640 << 20, 5 << 30
-	debug.SetGCPercent(garbagePercent)
+	const reservedEach, mostReserved = 640 << 20, 5 << 30
 	memory.Expect(16 << 30)
 	s.release = memory.Reserve(uint64(min(int64(s.Cores)*reservedEach, mostReserved, s.Memory)))
 	return s.Serve(ctx, l)
