@@ -58,7 +58,9 @@ func newClient(cert tls.Certificate, to Member) *Client {
 }
 
 // Dial opens an authenticated connection of the caller's own, for HTTP/1.1.
-func (c *Client) Dial(ctx context.Context) (net.Conn, error) { return c.dial(ctx, c.tls, dialTimeout, 0) }
+func (c *Client) Dial(ctx context.Context) (net.Conn, error) {
+	return c.dial(ctx, c.tls, dialTimeout, 0)
+}
 
 // DialBusy is Dial for one of many connections to machines that may be very busy, and are
 // watched in another way. Each keeps few bytes in flight. With the system's own limit
