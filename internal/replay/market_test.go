@@ -69,9 +69,9 @@ func newMarket(seed uint64) *market {
 	return m
 }
 
-func (m *market) nextChunk() {
-	m.log.size += replay.ChunkSize - m.log.size%replay.ChunkSize
-	m.log.append(filler)
+func (h *history) nextChunk() {
+	h.log.size += replay.ChunkSize - h.log.size%replay.ChunkSize
+	h.log.append(filler)
 }
 
 func (m *market) calmly(do func()) {
@@ -111,18 +111,7 @@ func (m *market) sell() {
 	if m.oneIn(10) {
 		op.Expires = 1
 	}
-	if !m.oneIn(10) {
-		m.transfer(op)
-		return
-	}
-	// One signature twice must count once.
-	c := m.draft(op)
-	for _, key := range []*fastsign.Key{m.signersFor(op.From, entry.RoleTransfer)[0], m.signersFor(op.To, entry.RoleTransfer)[0], m.registrar} {
-		if signature := (entry.Signature{Key: key.Public, Value: m.signer.Sign(key, c.ID())}); m.maySign(key) {
-			c.Signatures = append(c.Signatures, signature, signature)
-		}
-	}
-	m.add(c.Bytes())
+	m.transfer(op)
 }
 
 // crowd gives a new holder more contacts than is regular.

@@ -44,9 +44,12 @@ func (ap *applier) quickTransfer(c *stage.Chunk, r *stage.Routine, seller, buyer
 		return false
 	}
 
-	h.holder, h.stamp, h.imported = *rs.Party(r, 1), r.Stamp, false
+	h.holder = *rs.Party(r, 1)
+	h.stamp = r.Stamp
+	h.imported = false
 	h.since = rules.Write{Index: index, Signer: rules.SignerOf(signers[0])}
-	h.hasOnly, h.list = len(documents) == 1, nil
+	h.hasOnly = len(documents) == 1
+	h.list = nil
 	if h.hasOnly {
 		h.only.Index, h.only.Hash = index, entry.Hash(documents[0])
 	} else {
