@@ -53,7 +53,7 @@ func Brief(quarantine verdict.List, count int, read func(index uint64) []byte, r
 	}
 	b.Verdicts = quarantine.Append(nil)
 	room := maxBriefedBytes
-	for _, dependent := range []bool{false, true} {
+	for _, dependent := range []bool{false, true} { // root causes get the room first
 		for _, v := range quarantine {
 			if (v.Class == verdict.Dependent) != dependent || room <= 0 {
 				continue
@@ -211,24 +211,4 @@ func describeHolders(undone []undoneChange, total int, names handles) string {
 		fmt.Fprintf(&text, "  and %d more\n", more)
 	}
 	return text.String()
-}
-
-// registrarChanges lists how a recovery's registrar keys differ from those that
-// the trustees last named, as Config.Changes does.
-func registrarChanges(before, after entry.Setup) (lines []string) {
-	only := func(sign string, in, other entry.Setup) {
-		for _, c := range in.Contacts {
-			if !slices.Contains(other.Contacts, c) {
-				lines = append(lines, fmt.Sprintf("%s Registrar key:   %s  %v", sign, c.Key, c.Roles))
-			}
-		}
-	}
-	only("-", before, after)
-	only("+", after, before)
-	if before.TransferThreshold != after.TransferThreshold || before.ManageThreshold != after.ManageThreshold {
-		const quorum = "%s Registrar keys:  %d must sign a transfer from the pool, and %d a change of keys"
-		lines = append(lines, fmt.Sprintf(quorum, "-",
-			before.TransferThreshold, before.ManageThreshold), fmt.Sprintf(quorum, "+", after.TransferThreshold, after.ManageThreshold))
-	}
-	return lines
 }

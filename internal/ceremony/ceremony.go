@@ -6,13 +6,10 @@ package ceremony
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
+	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/signers"
-	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/trust"
 )
 
@@ -61,14 +58,15 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 	if err := e.CheckNext(r); err != nil {
 		return nil, err
 	}
-	// An approved record may come from the log, where it has no proofs.
+	// Only a draft is held to these. An approved record may come from the log, where it
+	// has no proofs, or from an earlier release.
 	if e.Config.Approved(r) != nil {
 		if _, err := e.CheckHead(r, r.Proofs); err != nil {
 			return nil, fmt.Errorf("record of epoch %d: %w. It could drop saved updates: sign only a whole copy, with its #proof lines, of a draft by this release", r.Epoch, err)
 		}
-	}
-	if err := chain.UpTo(e.Number).CheckNoneStolen(&r.Config, r.Ruling); err != nil && e.Config.Approved(r) != nil {
-		return nil, fmt.Errorf("record of epoch %d: %w", r.Epoch, err)
+		if err := chain.UpTo(e.Number).CheckNoneStolen(&r.Config, r.Ruling); err != nil {
+			return nil, fmt.Errorf("record of epoch %d: %w", r.Epoch, err)
+		}
 	}
 	changes := e.Record.Config.Changes(&r.Config)
 	if r.Kind == trust.Recovery {
@@ -135,51 +133,23 @@ func (r *Review) DescribeWith(effect string) string {
 		text, r.Statement.Digest(), r.Progress())
 }
 
-// Sign adds key's signature, once confirm agrees. The ledger is the file in
-// which this trustee's earlier records are noted.
-func (r *Review) Sign(key *sig.PrivateKey, ledger string, confirm func() error) error {
-	if signers.Trustees(r.Config, key.Public()) == 0 {
-		return fmt.Errorf("key %s is not that of a trustee who decides on this statement", key.Public())
+// registrarChanges lists how a recovery's registrar keys differ from those that
+// the trustees last named, as Config.Changes does.
+func registrarChanges(before, after entry.Setup) (lines []string) {
+	only := func(sign string, in, other entry.Setup) {
+		for _, c := range in.Contacts {
+			if !slices.Contains(other.Contacts, c) {
+				lines = append(lines, fmt.Sprintf("%s Registrar key:   %s  %v", sign, c.Key, c.Roles))
+			}
+		}
 	}
-	notes, err := r.noted(ledger)
-	if err == nil {
-		err = confirm()
+	only("-", before, after)
+	only("+", after, before)
+	if before.TransferThreshold != after.TransferThreshold || before.ManageThreshold != after.ManageThreshold {
+		const quorum = "%s Registrar keys:  %d must sign a transfer from the pool, and %d a change of keys"
+		lines = append(lines,
+			fmt.Sprintf(quorum, "-", before.TransferThreshold, before.ManageThreshold),
+			fmt.Sprintf(quorum, "+", after.TransferThreshold, after.ManageThreshold))
 	}
-	if err == nil && notes != nil {
-		err = durable.WriteFile(ledger, notes, 0o644)
-	}
-	if err == nil {
-		r.Statement.Sign(key)
-	}
-	return err
-}
-
-const ledgerHeader = "cadastre ledger v1"
-
-// noted returns the ledger with the statement in it, or nil if it needs no note.
-// Witnesses accept one record for each epoch, so two could split them for good.
-func (r *Review) noted(ledger string) ([]byte, error) {
-	record, ok := r.Statement.(*trust.Record)
-	if !ok || record.Kind == trust.Founding {
-		return nil, nil
-	}
-	file, err := os.ReadFile(ledger)
-	if errors.Is(err, fs.ErrNotExist) {
-		file = []byte(ledgerHeader + "\n")
-	} else if err != nil {
-		return nil, err
-	}
-	if !strings.HasPrefix(strings.TrimPrefix(string(file), "\ufeff"), ledgerHeader) {
-		return nil, fmt.Errorf("%s does not start with %q: give this trustee's ledger", ledger, ledgerHeader)
-	}
-	slot := fmt.Sprintf("epoch %d after %s: ", record.Epoch, record.Previous)
-	line := slot + record.Digest().String()
-	switch {
-	case strings.Contains(string(file), line):
-		return nil, nil
-	case strings.Contains(string(file), slot):
-		return nil, fmt.Errorf("this key has signed a different record for epoch %d: finish with that one, and correct it in the next epoch. "+
-			"Only if it never got its quorum, and every copy is destroyed, delete its line from %s", record.Epoch, ledger)
-	}
-	return append(file, line+"\n"...), nil
+	return lines
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/trust"
@@ -38,6 +39,7 @@ func (w *Waiting) Returned(inbox string) (copies []trust.Statement, useless []st
 			useless = append(useless, fmt.Sprintf("%s is passed over, since it is of another draft. If a quorum has signed that one, give its copies with --signed", path))
 		}
 	}
+	// Without a new signature, running again would only come back here.
 	for _, name := range w.review.Signers() {
 		delete(signed, name)
 	}
@@ -67,12 +69,9 @@ func (w *Waiting) Statement() trust.Statement { return w.review.Statement }
 
 // Unsigned names the trustees who have yet to sign.
 func (w *Waiting) Unsigned() (names []string) {
-	signed := map[string]bool{}
-	for _, name := range w.review.Signers() {
-		signed[name] = true
-	}
+	signed := w.review.Signers()
 	for _, t := range w.review.Config.Trustees {
-		if !signed[t.Name] {
+		if !slices.Contains(signed, t.Name) {
 			names = append(names, t.Name)
 		}
 	}

@@ -1,0 +1,75 @@
+package ceremony
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// Sign adds key's signature, once confirm agrees. The ledger is the file in
+// which this trustee's earlier records are noted.
+func (r *Review) Sign(key *sig.PrivateKey, ledger string, confirm func() error) error {
+	if signers.Trustees(r.Config, key.Public()) == 0 {
+		return fmt.Errorf("key %s is not that of a trustee who decides on this statement", key.Public())
+	}
+	// Nobody is asked to confirm what the ledger forbids.
+	if _, err := r.ledgerWith(ledger); err != nil {
+		return err
+	}
+	if err := confirm(); err != nil {
+		return err
+	}
+	// It is read again, since the key may have signed in another terminal while this one waited.
+	file, err := r.ledgerWith(ledger)
+	if err != nil {
+		return err
+	}
+	if file != nil {
+		if err := durable.WriteFile(ledger, file, 0o644); err != nil {
+			return err
+		}
+	}
+	r.Statement.Sign(key)
+	return nil
+}
+
+const ledgerHeader = "cadastre ledger v1"
+
+// ledgerWith returns the ledger with the statement in it, or nil if it needs no note.
+// Witnesses accept one record for each epoch, so two could split them for good.
+func (r *Review) ledgerWith(ledger string) ([]byte, error) {
+	record, ok := r.Statement.(*trust.Record)
+	if !ok || record.Kind == trust.Founding {
+		return nil, nil
+	}
+	file, err := os.ReadFile(ledger)
+	if errors.Is(err, fs.ErrNotExist) {
+		file = []byte(ledgerHeader + "\n")
+	} else if err != nil {
+		return nil, err
+	}
+	if !strings.HasPrefix(strings.TrimPrefix(string(file), "\ufeff"), ledgerHeader) {
+		return nil, fmt.Errorf("%s does not start with %q: give this trustee's ledger", ledger, ledgerHeader)
+	}
+	slot := fmt.Sprintf("epoch %d after %s: ", record.Epoch, record.Previous)
+	line := slot + record.Digest().String()
+	switch {
+	case strings.Contains(string(file), line):
+		return nil, nil
+	case strings.Contains(string(file), slot):
+		return nil, fmt.Errorf("this key has signed a different record for epoch %d: finish with that one, and correct it in the next epoch. "+
+			"Only if it never got its quorum, and every copy is destroyed, delete its line from %s", record.Epoch, ledger)
+	}
+	if !bytes.HasSuffix(file, []byte("\n")) { // as some editors save it
+		file = append(file, '\n')
+	}
+	return append(file, line+"\n"...), nil
+}
