@@ -163,7 +163,10 @@ func serveEntries(w http.ResponseWriter, r *http.Request, c *Copy) error {
 	if err != nil {
 		fault = err.Error()
 	}
-	_, err = w.Write(codec.AppendEntries(codec.AppendBytes(codec.AppendBool(nil, errors.Is(err, segment.ErrLimit)), fault), entries))
+	// Damage is part of the reply, since the entries around it are still of use.
+	b := codec.AppendBool(nil, errors.Is(err, segment.ErrLimit))
+	b = codec.AppendBytes(b, fault)
+	_, err = w.Write(codec.AppendEntries(b, entries))
 	return err
 }
 
@@ -173,7 +176,7 @@ func servePack(w http.ResponseWriter, r *http.Request, c *Copy) error {
 		pack.Add(document.Document{Key: k, Data: data})
 	})
 	if pack.Flush() != nil || IsAccessError(err) {
-		panic(http.ErrAbortHandler) // so that a part does not pass for all
+		abort(w)
 	}
 	return nil
 }
@@ -221,7 +224,7 @@ func serveVerdicts(w http.ResponseWriter, r *http.Request, c *Copy) error {
 		return fmt.Errorf("it has no verdicts with root %s", root)
 	}
 	if _, err := list.WriteTo(w); err != nil {
-		panic(http.ErrAbortHandler) // so that a part does not pass for all
+		abort(w)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 // FetchAbsent is Check for all the segments that the archive lacks, on all cores.
 func (a *Archive) FetchAbsent(ctx context.Context) (err error) {
 	absent := a.Log.Absent()
-	slices.Reverse(absent)
+	slices.Reverse(absent) // erasures come after the documents that they name
 	for some := range slices.Chunk(absent, runtime.GOMAXPROCS(0)) {
 		for _, c := range a.checkTogether(ctx, some) {
 			err = errors.Join(err, c.err)
@@ -33,8 +33,8 @@ func (a *Archive) Check(ctx context.Context, n uint64) (missing []document.Key, 
 	return c.missing, c.err
 }
 
-// A check is what is known of one segment.
-type check struct {
+// A segmentCheck is what is known of one segment.
+type segmentCheck struct {
 	n                       uint64
 	absent                  bool
 	needed, erased, missing []document.Key
@@ -43,11 +43,11 @@ type check struct {
 
 // checkTogether is Check for several segments at once. It fetches no document
 // until it has carried out the erasures in them all.
-func (a *Archive) checkTogether(ctx context.Context, segments []uint64) []*check {
-	var checks []*check
+func (a *Archive) checkTogether(ctx context.Context, segments []uint64) []*segmentCheck {
+	var checks []*segmentCheck
 	var wg sync.WaitGroup
 	for _, n := range segments {
-		c := &check{n: n, absent: a.Log.Lacks(n) && (n+1)*segment.Size <= a.Log.Size()}
+		c := &segmentCheck{n: n, absent: a.Log.Lacks(n) && (n+1)*segment.Size <= a.Log.Size()}
 		checks = append(checks, c)
 		wg.Go(func() { a.checkEntries(ctx, c) })
 	}
@@ -70,7 +70,7 @@ func (a *Archive) checkTogether(ctx context.Context, segments []uint64) []*check
 	return checks
 }
 
-func (a *Archive) checkEntries(ctx context.Context, c *check) {
+func (a *Archive) checkEntries(ctx context.Context, c *segmentCheck) {
 	c.err = a.Log.Check(ctx, c.n, func(first uint64, entries [][]byte) {
 		for i, e := range entries {
 			index := first + uint64(i)
@@ -79,14 +79,16 @@ func (a *Archive) checkEntries(ctx context.Context, c *check) {
 			if len(c.needed) > before && a.opts.Erased != nil {
 				c.erased = append(c.erased, slices.DeleteFunc(a.opts.Erased(index, e), a.Documents.Erased)...)
 			}
-			if k, change := Erasure(e); change != nil && a.opts.Erases != nil && !a.Documents.Erased(k) && a.opts.Erases(index, change) {
+			k, change := Erasure(e)
+			pending := change != nil && a.opts.Erases != nil && !a.Documents.Erased(k)
+			if pending && a.opts.Erases(index, change) {
 				c.erased = append(c.erased, k)
 			}
 		}
 	})
 }
 
-func (a *Archive) noteFetched(c *check) {
+func (a *Archive) noteFetched(c *segmentCheck) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	delete(a.fetched, c.n)

@@ -48,6 +48,12 @@ func binaryReply(w http.ResponseWriter) {
 	w.Header().Set("Cache-Control", "no-store")
 }
 
+// abort sends what was written and then breaks the connection, so that a part does not pass for all.
+func abort(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).Flush() // The client has gone.
+	panic(http.ErrAbortHandler)
+}
+
 func (a *Archive) serveRecord(w http.ResponseWriter, r *http.Request) {
 	number, _ := strconv.ParseUint(r.PathValue("number"), 10, 64)
 	record, err := readFile(recordPath(a.Dir, number), maxRecords)
@@ -94,5 +100,6 @@ func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
 	})
 	if err = errors.Join(err, pack.Flush()); err != nil {
 		a.opts.Logger.Warn("serving documents failed", "first", first, "error", err)
+		abort(w)
 	}
 }

@@ -22,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -141,49 +140,4 @@ func PutCheckpoint(dir string, note []byte) error {
 func ReadCheckpoint(dir string) []byte {
 	b, _ := readFile(filepath.Join(dir, checkpointName), checkpoint.MaxNoteBytes)
 	return b
-}
-
-var copiesHeader = durable.Stamp("cadastre copies 1")
-
-// IsURL reports whether a copy's location is a URL rather than a directory.
-func IsURL(location string) bool {
-	return strings.HasPrefix(location, "http://") || strings.HasPrefix(location, "https://")
-}
-
-func writeCopies(dir string, locations []string) error {
-	text := copiesHeader
-	for _, l := range locations {
-		if !IsURL(l) {
-			var err error
-			if l, err = filepath.Abs(l); err != nil {
-				return err
-			}
-		}
-		if strings.ContainsAny(l, "\r\n") {
-			return fmt.Errorf("the location %q holds a line break; rename it", l)
-		}
-		if !strings.Contains(text, "\n"+l+"\n") {
-			text += l + "\n"
-		}
-	}
-	return durable.WriteFile(filepath.Join(dir, copiesName), []byte(text), 0o644)
-}
-
-// readCopies reads the list of locations, which an operator may have edited.
-func readCopies(dir string) ([]string, error) {
-	path := filepath.Join(dir, copiesName)
-	b, err := readFile(path, 1<<20)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if durable.OtherStamp(b, copiesHeader) {
-		return nil, fmt.Errorf("%s has an unknown version; use the release that wrote it", path)
-	}
-	var locations []string
-	for line := range strings.Lines(string(b)) {
-		line = strings.TrimSpace(line)
-		if IsURL(line) || filepath.IsAbs(line) {
-			locations = append(locations, line)
-		}
-	}
-	return locations, err
 }

@@ -122,6 +122,7 @@ func (a *Archive) CatchUp(size uint64, root merkle.Hash, holes merkle.Holes) err
 	sources := a.peerLogs()
 	for _, c := range a.directoryLogs() {
 		if c.Size() >= size {
+			// A directory is quicker than any peer.
 			sources = slices.Insert(sources, 0, logstore.Source(c))
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,11 +66,11 @@ func WriteSeed(dir string, s Seed) error {
 			return err
 		}
 	}
-	return finish(dir, s.Checkpoint, s.Records)
+	return markSeeded(dir, s.Checkpoint, s.Records)
 }
 
-// finish writes the records last, since they mark a directory as seeded.
-func finish(dir string, note []byte, records [][]byte) error {
+// markSeeded writes the checkpoint, and last the records, by which a directory counts as seeded.
+func markSeeded(dir string, note []byte, records [][]byte) error {
 	err := durable.Remove(filepath.Join(dir, checkpointName))
 	if note != nil && err == nil {
 		err = PutCheckpoint(dir, note)
@@ -147,7 +146,7 @@ func (a *Archive) seed(dir string) error {
 		return err
 	}
 	a.Seeded = true
-	return finish(a.Dir, note, records)
+	return markSeeded(a.Dir, note, records)
 }
 
 // takeState replaces the state file in to with that in from, or with none. It may share
@@ -177,39 +176,6 @@ func checkSeed(log *logstore.Copy, note []byte) error {
 	}
 	if root, err := merkle.Root(log, c.Size); err != nil || root != c.Root {
 		return errors.Join(errors.New("its log does not match its checkpoint; copy the seed again"), err)
-	}
-	return nil
-}
-
-// Clone copies the archive in from, which nobody is writing, to a new directory.
-// The two share segments, hints, packs and the state by hard link where they can.
-func Clone(from, to string) error {
-	if err := Create(to); err != nil {
-		return err
-	}
-	for _, sub := range []string{LogDir(""), DocumentDir(""), epochsName} {
-		files, err := os.ReadDir(filepath.Join(from, sub))
-		if err != nil {
-			return err
-		}
-		var names []string
-		for _, f := range files {
-			if name := f.Name(); slices.Contains([]string{".seg", ".hints", ".pack"}, filepath.Ext(name)) {
-				names = append(names, name)
-			} else if !strings.HasPrefix(name, ".") {
-				err = errors.Join(err, durable.Copy(filepath.Join(from, sub, name), filepath.Join(to, sub, name)))
-			}
-		}
-		if err := errors.Join(err, durable.LinkAll(filepath.Join(from, sub), filepath.Join(to, sub), names)); err != nil {
-			return err
-		}
-	}
-	for name, transfer := range map[string]func(from, to string) error{
-		StatePath(""): durable.Link, quarantineName: durable.Link, copiesName: durable.Copy, checkpointName: durable.Copy,
-	} {
-		if err := transfer(filepath.Join(from, name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
 	}
 	return nil
 }

@@ -144,7 +144,7 @@ func (r *Remote) quarantine(ctx context.Context, root entry.Hash, entries uint64
 func (r *Remote) download(ctx context.Context, path string, limit int64, read func(io.Reader) error) (int64, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	pace := &pace{began: time.Now()}
+	pace := &rateTimer{began: time.Now()}
 	pace.timer = time.AfterFunc(quarantineGrace, func() { cancel(os.ErrDeadlineExceeded) })
 	defer pace.timer.Stop()
 	resp, err := r.Do(ctx, http.MethodGet, path, nil)
@@ -162,14 +162,14 @@ func (r *Remote) download(ctx context.Context, path string, limit int64, read fu
 	return pace.bytes, nil
 }
 
-// A pace postpones its timer by what the bytes written to it have earned.
-type pace struct {
+// A rateTimer postpones its timer by what the bytes written to it have earned.
+type rateTimer struct {
 	began time.Time
 	timer *time.Timer
 	bytes int64
 }
 
-func (p *pace) Write(b []byte) (int, error) {
+func (p *rateTimer) Write(b []byte) (int, error) {
 	p.bytes += int64(len(b))
 	earned := quarantineGrace + time.Duration(p.bytes/quarantineRate)*time.Second - time.Since(p.began)
 	p.timer.Reset(min(earned, getTimeout))

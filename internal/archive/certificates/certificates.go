@@ -83,11 +83,14 @@ func Handler(dir string, chain func() *trust.Chain) http.Handler {
 		name, verdicts := strings.CutSuffix(strings.TrimPrefix(r.URL.Path, Path), certificate.VerdictsSuffix)
 		number, _ := strconv.ParseUint(name, 10, 64) // there is no epoch 0
 		known := chain()
+		e := known.Epoch(number)
 		var paths []string
-		if e := known.Epoch(number); e != nil && e.Record.Kind == trust.Recovery && !verdicts {
-			paths = []string{pathOf(dir, number)}
-		} else if e != nil && e.Record.Kind == trust.Recovery {
+		switch {
+		case e == nil || e.Record.Kind != trust.Recovery:
+		case verdicts:
 			paths = verdictPaths(dir, known, e.Record)
+		default:
+			paths = []string{pathOf(dir, number)}
 		}
 		for _, path := range paths {
 			f, _, err := segment.OpenRegular(path)
@@ -133,6 +136,7 @@ func Keep(ctx context.Context, dir string, chain func() *trust.Chain, peers func
 			}
 			err := complete(ctx, dir, known, record, peers())
 			whole[record.Epoch] = err == nil
+			// It warns once, after about a minute: a recovery publishes only when it has ended.
 			if err != nil && pause < longestPause && 2*pause >= longestPause {
 				log.Warn("a recovery's certificate is not served: run cadastre certificate publish", "epoch", record.Epoch, "cause", err)
 			}

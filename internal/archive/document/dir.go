@@ -3,6 +3,7 @@ package document
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -145,8 +146,12 @@ func (d *Dir) scanPart(n, first, end uint64, visit func(Key, int64, []byte)) err
 			continue
 		}
 		data = slices.Grow(data[:0], at.length)[:at.length]
-		if _, err := f.ReadAt(data, at.offset); err != nil {
-			return ignoreEnd(err)
+		_, err := f.ReadAt(data, at.offset)
+		if errors.Is(err, io.EOF) { // the pack was cut short after it was indexed
+			return nil
+		}
+		if err != nil {
+			return err
 		}
 		visit(at.key, at.offset, data)
 	}
@@ -186,4 +191,10 @@ func (d *Dir) packs() ([]uint64, error) {
 		}
 	}
 	return packs, err
+}
+
+// Segments lists the segments that have a pack, as far as the directory can be read.
+func (d *Dir) Segments() []uint64 {
+	packs, _ := d.packs()
+	return packs
 }

@@ -155,9 +155,11 @@ func ReadPack(r io.Reader, visit func(Key, []byte)) error {
 	})
 }
 
-// scan visits each whole frame with the offset of its data.
+// scan visits each whole frame with the offset of its data. A torn last frame is
+// no error, since a crash leaves one. A read that fails is.
 func scan(in io.Reader, visit func(k Key, offset int64, data []byte)) error {
-	r := bufio.NewReaderSize(in, 1<<18)
+	source := &failureKeeper{r: in}
+	r := bufio.NewReaderSize(source, 1<<18)
 	if b, _ := r.Peek(len(packHeader)); durable.OtherStamp(b, packHeader) {
 		return errors.New("the documents have an unknown version; use the release that wrote them")
 	}
@@ -166,12 +168,13 @@ func scan(in io.Reader, visit func(k Key, offset int64, data []byte)) error {
 	for skipped := 0; skipped < maxSkip; {
 		head, err := r.Peek(headLen)
 		if err != nil {
-			return ignoreEnd(err)
+			return source.err
 		}
 		length := binary.BigEndian.Uint32(head[keyLen:])
-		if length > entry.MaxDocument || !sumHolds(head) {
+		if length > entry.MaxDocument || !sumHolds(head) { // damage: the next frame may start at any byte
 			_, _ = r.Discard(1) // Peek has it.
-			offset, skipped = offset+1, skipped+1
+			offset++
+			skipped++
 			continue
 		}
 		key := parseKey(head)
@@ -186,18 +189,26 @@ func scan(in io.Reader, visit func(k Key, offset int64, data []byte)) error {
 			_, err = io.ReadFull(r, data)
 		}
 		if err != nil {
-			return ignoreEnd(err)
+			return source.err
 		}
 		visit(key, offset+headLen, data)
-		offset, skipped = offset+headLen+int64(length), 0
+		offset += headLen + int64(length)
+		skipped = 0
 	}
 	return nil
 }
 
-// ignoreEnd treats a torn last frame as the end.
-func ignoreEnd(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil
+// A failureKeeper tells a reader's failure from its end. The error alone does not: a
+// connection that is cut and a frame that is torn both give io.ErrUnexpectedEOF.
+type failureKeeper struct {
+	r   io.Reader
+	err error
+}
+
+func (k *failureKeeper) Read(b []byte) (int, error) {
+	n, err := k.r.Read(b)
+	if err != nil && err != io.EOF {
+		k.err = err
 	}
-	return err
+	return n, err
 }

@@ -149,13 +149,16 @@ func (s *Store) append(n uint64, docs []Document) (err error) {
 		return err
 	}
 	durable.Sync(f) // Even with nothing new: an earlier process may not have got this far.
-	if info, err = f.Stat(); err == nil {
-		for _, at := range added {
-			x.add(at)
-		}
-		x.of, x.end = info, info.Size()
+	info, err = f.Stat()
+	if err != nil {
+		return err
 	}
-	return err
+	// The index follows the file, or the next append would read the whole pack again.
+	for _, at := range added {
+		x.add(at)
+	}
+	x.of, x.end = info, info.Size()
+	return nil
 }
 
 // Erase removes documents from this directory for good, whether or not they
@@ -163,6 +166,7 @@ func (s *Store) append(n uint64, docs []Document) (err error) {
 func (s *Store) Erase(keys ...Key) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// The list is written before the packs, so that Tidy can finish what a crash cuts short.
 	if slices.ContainsFunc(keys, func(k Key) bool { return !s.erased[k] }) {
 		erased := maps.Clone(s.erased)
 		for _, k := range keys {
