@@ -40,7 +40,7 @@ const (
 func (m *Mirror) addCheckpoint(req gate.Request) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := m.follow(); err != nil {
+	if err := m.followEpoch(); err != nil {
 		return err
 	}
 	if time.Since(m.pendingUsed) > pendingLife {
@@ -78,13 +78,15 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 	var buf segment.Buffer
 	for at := u.start; at < u.end; {
 		p := u.next(at, holes)
-		if err := p.read(body, holes, &buf); err != nil && at == u.start {
+		err := p.read(body, holes, &buf)
+		if err != nil && at == u.start {
 			return none, gate.Refuse(http.StatusBadRequest, "malformed entry package at %d: %v", at, err)
-		} else if err != nil {
+		}
+		if err != nil { // a client may stop after any package, and is told where to go on
 			m.awaitSealing()
 			return none, &progress{http.StatusAccepted, u.end, m.archive.Log.Size()}
 		}
-		if err := m.addParcel(target, &p); err != nil {
+		if err := m.addPackage(target, &p); err != nil {
 			return none, err
 		}
 		at = p.end
@@ -140,7 +142,7 @@ func (m *Mirror) conflict() error {
 
 // writable refuses unless origin is that of the open epoch. It needs m.mu.
 func (m *Mirror) writable(origin string) error {
-	if err := m.follow(); err != nil {
+	if err := m.followEpoch(); err != nil {
 		return err
 	}
 	g := m.store.State()
@@ -154,8 +156,8 @@ func (m *Mirror) writable(origin string) error {
 	return nil
 }
 
-// addParcel proves one entry package, and appends what is new in it.
-func (m *Mirror) addParcel(target *gate.Approval, p *parcel) error {
+// addPackage proves one entry package, and appends what is new in it.
+func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.writable(target.Signed.Origin); err != nil {
@@ -188,6 +190,7 @@ func (m *Mirror) addParcel(target *gate.Approval, p *parcel) error {
 		return err
 	}
 	err = log.AppendAround(fresh, m.holes)
+	// Even after a failure, some of them may be in the log.
 	for i, e := range fresh[:log.Size()-size] {
 		if key, c := archive.Erasure(e); c != nil {
 			m.erasures = append(m.erasures, erasure{size + uint64(i), c, key})
@@ -205,7 +208,8 @@ func (m *Mirror) checkDocuments(first uint64, entries [][]byte) error {
 		keys = document.Needed(keys, first+uint64(i), e)
 	}
 	for _, k := range keys {
-		switch _, err := m.archive.Documents.Get(k); {
+		_, err := m.archive.Documents.Get(k)
+		switch {
 		case err == nil || m.archive.Documents.Erased(k):
 		case !errors.Is(err, document.ErrNotHeld):
 			return err
@@ -242,7 +246,7 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 	if err := m.checkVerdicts(target.Signed.Tree); err != nil {
 		return none, err
 	}
-	m.archive.Log.Sync()
+	m.archive.Log.Sync() // the cosignature promises that the entries survive a crash
 	if m.lacking {
 		m.lacking = false
 		m.archive.Recheck()

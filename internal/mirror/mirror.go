@@ -107,7 +107,7 @@ func Open(config Config) (*Mirror, error) {
 	if m.store, err = witness.Open(filepath.Join(config.Dir, cosignerDir), config.Key, config.Chain, config.Logger); err != nil {
 		return nil, errors.Join(err, m.archive.Close())
 	}
-	if err := errors.Join(m.learnRecords(), m.follow()); err != nil {
+	if err := errors.Join(m.learnRecords(), m.followEpoch()); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	return m, nil
@@ -134,8 +134,8 @@ func (m *Mirror) learnRecords() error {
 	return nil
 }
 
-// follow moves to the newest epoch that the store has accepted. It needs m.mu.
-func (m *Mirror) follow() error {
+// followEpoch moves to the newest epoch that the store has accepted. It needs m.mu.
+func (m *Mirror) followEpoch() error {
 	chain := m.store.Chain()
 	e := chain.Current()
 	if m.epoch != nil && m.epoch.Number == e.Number {
@@ -201,7 +201,7 @@ func (m *Mirror) Run(ctx context.Context) {
 func (m *Mirror) catchUpEpoch() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := m.follow(); err != nil {
+	if err := m.followEpoch(); err != nil {
 		m.config.Logger.Error("cannot follow the new epoch", "error", err)
 	}
 }
@@ -211,7 +211,8 @@ func (m *Mirror) catchUpEpoch() {
 func (m *Mirror) refill() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if g := m.store.State(); hasCosigned(g) && m.archive.Log.Size() < g.Last.Size {
+	g := m.store.State()
+	if hasCosigned(g) && m.archive.Log.Size() < g.Last.Size {
 		err := m.archive.CatchUp(g.Last.Size, g.Last.Root, m.holes)
 		m.config.Logger.Warn("the log was shorter than the last checkpoint cosigned", "cosigned", g.Last.Size, "now", m.archive.Log.Size(), "error", err)
 	}
@@ -223,7 +224,8 @@ func (m *Mirror) fetchSeed(ctx context.Context) {
 	for m.fetching.Load() && ctx.Err() == nil {
 		err := m.archive.FetchAbsent(ctx)
 		if len(m.archive.Log.Absent()) == 0 {
-			if err = durable.Remove(filepath.Join(m.config.Dir, fetchingFile)); err == nil {
+			err = durable.Remove(filepath.Join(m.config.Dir, fetchingFile))
+			if err == nil {
 				m.fetching.Store(false)
 				return
 			}

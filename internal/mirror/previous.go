@@ -2,19 +2,15 @@ package mirror
 
 import (
 	"net/http"
-	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/mirror/proof"
-	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
-// judge checks that a quorum of this epoch's witnesses cosigned s.
-func (m *Mirror) judge(s *checkpoint.Signed) (proof.Note, error) {
+// checkWitnessed checks that a quorum of this epoch's witnesses cosigned s.
+func (m *Mirror) checkWitnessed(s *checkpoint.Signed) (proof.Note, error) {
 	tally, err := m.epoch.Tally(s)
 	if err != nil {
 		return proof.Note{}, gate.Refuse(http.StatusForbidden, "%v", err)
@@ -43,7 +39,7 @@ func (m *Mirror) loadNotes() {
 		if err != nil {
 			continue
 		}
-		if n, err := m.judge(s); err == nil {
+		if n, err := m.checkWitnessed(s); err == nil {
 			_ = m.notes.Show(n, m.holds, func(proof.Note) error { return nil }) // It is kept already.
 		}
 	}
@@ -55,7 +51,7 @@ func (m *Mirror) loadNotes() {
 func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := m.follow(); err != nil {
+	if err := m.followEpoch(); err != nil {
 		return err
 	}
 	if _, err := m.store.Chain().EpochOf(s.Origin); err != nil {
@@ -68,7 +64,7 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 		m.freshen(s)
 		return nil
 	}
-	n, err := m.judge(s)
+	n, err := m.checkWitnessed(s)
 	if err != nil {
 		return err
 	}
@@ -113,34 +109,4 @@ func (m *Mirror) markSaved() {
 	if m.notes.Full.Size > m.saved.Load() && m.holds(m.notes.Full) {
 		m.saved.Store(m.notes.Full.Size)
 	}
-}
-
-// An erasure is an entry that asks for a document to be erased.
-type erasure struct {
-	index  uint64
-	change *entry.Change
-	key    document.Key
-}
-
-// eraseSaved carries out the trustees' orders among the erasures now saved.
-func (m *Mirror) eraseSaved() error {
-	var keys []document.Key
-	done := 0
-	for ; done < len(m.erasures) && m.erasures[done].index < m.saved.Load(); done++ {
-		if e := m.erasures[done]; m.erases(e.index, e.change) {
-			keys = append(keys, e.key)
-		}
-	}
-	err := m.archive.Documents.Erase(keys...)
-	if err == nil {
-		m.erasures = slices.Delete(m.erasures, 0, done)
-	}
-	return err
-}
-
-// erases reports whether the erasure at index is a saved order of the trustees.
-// A holder's word is not enough here: its key may be the one that was stolen.
-func (m *Mirror) erases(index uint64, c *entry.Change) bool {
-	epoch := signers.EpochAt(m.store.Chain(), index)
-	return index < m.saved.Load() && c.Context == epoch.Context && signers.Order(epoch, signers.Of(c))
 }

@@ -105,7 +105,7 @@ func TestStalledUploadHoldsUpNobody(t *testing.T) {
 
 func FuzzUpload(f *testing.F) {
 	holes := merkle.Holes{{Level: 1, N: 1}}
-	p := parcel{start: 1, end: 5, entries: logtest.Tiny(0, 1, 5), proof: make([]merkle.Hash, 2)}
+	p := entryPackage{start: 1, end: 5, entries: logtest.Tiny(0, 1, 5), proof: make([]merkle.Hash, 2)}
 	f.Add(p.append(upload{"origin", 1, 5}.append(nil), holes))
 	f.Add([]byte("12\n3\n\n"))
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -29,6 +29,7 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 	if size >= log.Size() {
 		return log.Size(), nil
 	}
+	// An epoch's head counts only if it is held: a dead branch may part before its end.
 	keep := m.saved.Load()
 	if hasCosigned(g) || m.holds(g.Last) {
 		keep = max(keep, g.Last.Size)

@@ -39,11 +39,11 @@ func (m *Mirror) Handler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
-	mux.Handle("POST "+addCosignedPath, m.storing(m.serveAddCosigned))
-	mux.Handle("POST "+addDocumentsPath, logKey.Require(m.storing(m.serveAddDocuments).ServeHTTP))
-	mux.Handle("POST "+addVerdictsPath, logKey.Require(m.storing(m.serveAddVerdicts).ServeHTTP))
-	mux.Handle("POST "+certificates.AddPath, logKey.Require(m.storing(m.serveAddCertificate).ServeHTTP))
-	mux.Handle("POST "+rewindPath, logKey.Require(m.storing(m.serveRewind).ServeHTTP))
+	mux.Handle("POST "+addCosignedPath, m.loggingFaults(m.serveAddCosigned))
+	mux.Handle("POST "+addDocumentsPath, logKey.Require(m.loggingFaults(m.serveAddDocuments).ServeHTTP))
+	mux.Handle("POST "+addVerdictsPath, logKey.Require(m.loggingFaults(m.serveAddVerdicts).ServeHTTP))
+	mux.Handle("POST "+certificates.AddPath, logKey.Require(m.loggingFaults(m.serveAddCertificate).ServeHTTP))
+	mux.Handle("POST "+rewindPath, logKey.Require(m.loggingFaults(m.serveRewind).ServeHTTP))
 	mux.HandleFunc("POST "+addEntriesPath, func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
@@ -162,11 +162,11 @@ func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflati
 		_, _ = io.WriteString(w, p.Error()) // The client has gone.
 		return
 	}
-	m.storing(func(http.ResponseWriter, *http.Request) ([]byte, error) { return line.Line(), err }).ServeHTTP(w, r)
+	m.loggingFaults(func(http.ResponseWriter, *http.Request) ([]byte, error) { return line.Line(), err }).ServeHTTP(w, r)
 }
 
-// storing tells the operator when a call fails through no fault of its sender, as on a full disk.
-func (m *Mirror) storing(serve witness.Handler) witness.Handler {
+// loggingFaults tells the operator when a call fails through no fault of its sender, as on a full disk.
+func (m *Mirror) loggingFaults(serve witness.Handler) witness.Handler {
 	return func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 		reply, err := serve(w, r)
 		if err != nil && gate.StatusOf(err) == 0 {

@@ -43,27 +43,27 @@ func readUpload(r *bufio.Reader) (upload, error) {
 	return u, err
 }
 
-// A parcel is one entry package: the entries [start, end) of one tile, and the
+// An entryPackage is, as in tlog-mirror, the entries [start, end) of one tile, and the
 // proof for that tile up to end. Entries in holes are nil, and take no bytes. A
-// hole of whole tiles is a parcel of its own, which takes no bytes at all.
-type parcel struct {
+// hole of whole tiles is a package of its own, which takes no bytes at all.
+type entryPackage struct {
 	start, end uint64
 	lost       bool
 	entries    [][]byte
 	proof      []merkle.Hash
 }
 
-// next returns the empty parcel that begins at start.
-func (u upload) next(start uint64, holes merkle.Holes) parcel {
+// next returns the empty package that begins at start.
+func (u upload) next(start uint64, holes merkle.Holes) entryPackage {
 	if hole, ok := holes.Covering(start); ok && hole.Level >= segment.TileLevel {
-		return parcel{start: start, end: hole.End(), lost: true}
+		return entryPackage{start: start, end: hole.End(), lost: true}
 	}
-	return parcel{start: start, end: min(u.end, start-start%segment.TileSize+segment.TileSize)}
+	return entryPackage{start: start, end: min(u.end, start-start%segment.TileSize+segment.TileSize)}
 }
 
-func (p *parcel) tileStart() uint64 { return p.start - p.start%segment.TileSize }
+func (p *entryPackage) tileStart() uint64 { return p.start - p.start%segment.TileSize }
 
-func (p *parcel) append(b []byte, holes merkle.Holes) []byte {
+func (p *entryPackage) append(b []byte, holes merkle.Holes) []byte {
 	if p.lost {
 		return b
 	}
@@ -79,7 +79,7 @@ func (p *parcel) append(b []byte, holes merkle.Holes) []byte {
 	return b
 }
 
-func (p *parcel) read(r *bufio.Reader, holes merkle.Holes, buf *segment.Buffer) (err error) {
+func (p *entryPackage) read(r *bufio.Reader, holes merkle.Holes, buf *segment.Buffer) (err error) {
 	if p.lost {
 		return nil
 	}
@@ -130,8 +130,10 @@ func parseProgress(body []byte) (p progress, err error) {
 	if len(lines) != 4 {
 		return p, fmt.Errorf("the reply %.80q is not three lines", body)
 	}
-	if p.pending, err = checkpoint.ParseSize(lines[0]); err == nil {
-		p.next, err = checkpoint.ParseSize(lines[1])
+	p.pending, err = checkpoint.ParseSize(lines[0])
+	if err != nil {
+		return p, err
 	}
+	p.next, err = checkpoint.ParseSize(lines[1])
 	return p, err
 }
