@@ -36,7 +36,7 @@ func (c *Client) Draft(ctx context.Context, op entry.Op, documents ...entry.Docu
 	head := c.Head()
 	if head == nil || time.Since(time.Unix(0, c.confirmed.Load())) > 1500*time.Millisecond {
 		var err error
-		if head, err = c.Refresh(ctx); err != nil {
+		if head, err = c.refresh(ctx, true); err != nil {
 			return nil, err
 		}
 	}

@@ -74,7 +74,9 @@ type Client struct {
 	recent  recentHeads
 	fetches singleflight.Group
 	checks  singleflight.Group
-	fence   atomic.Pointer[trust.Fence] // see fenceOf
+	// comparisons are the searches for a stand-in, by the URL of the replica that is late.
+	comparisons singleflight.Group
+	fence       atomic.Pointer[trust.Fence] // see fenceOf
 
 	replicas  atomic.Pointer[[]*endpoint]
 	turn      atomic.Uint32

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -134,6 +135,10 @@ func (c *Client) fetchHead(ctx context.Context, e *endpoint, query string) (*Hea
 	if err := e.getJSON(ctx, api.PathHead+"?"+query, &wire); err != nil {
 		return nil, err
 	}
+	return c.checkHead(ctx, e, wire)
+}
+
+func (c *Client) checkHead(ctx context.Context, e *endpoint, wire api.Head) (*Head, error) {
 	if wire.Checkpoint == nil {
 		return nil, errors.New("its head has no checkpoint")
 	}
@@ -249,10 +254,26 @@ func (c *Client) advance(base, h *Head) (moved bool, err error) {
 }
 
 // Refresh asks a replica for its newest checkpoint.
-func (c *Client) Refresh(ctx context.Context) (*Head, error) {
+func (c *Client) Refresh(ctx context.Context) (*Head, error) { return c.refresh(ctx, false) }
+
+// refresh is Refresh. If short is set, it leaves a silent replica as a short lookup does.
+func (c *Client) refresh(ctx context.Context, short bool) (*Head, error) {
 	var h *Head
-	err := c.read(ctx, func(e *endpoint, floor *Head) (_ *Head, err error) {
-		if h, err = c.fetchHead(ctx, e, floor.floor()); err != nil {
+	err := c.readWithin(ctx, short, func(e *endpoint, floor *Head, patience time.Duration) (*Head, error) {
+		began := time.Now()
+		body, err := e.lookup(api.PathHead+"?"+floor.floor(), false, deadline(ctx, max(patience, firstWait)))
+		if err != nil {
+			return nil, err
+		}
+		if short {
+			c.noteAnswer(e, time.Since(began))
+		}
+		var wire api.Head
+		if err := json.Unmarshal(body, &wire); err != nil {
+			return nil, err
+		}
+		h, err = c.checkHead(ctx, e, wire)
+		if err != nil {
 			return nil, err
 		}
 		return h, c.checkFresh(h.Number, floor)

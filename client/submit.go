@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -170,6 +169,8 @@ func newWrite(change *Change, result *Result) *write {
 	return w
 }
 
+func (w *write) settled() bool { return *w.result != Result{} }
+
 // send gives every write a result.
 func (c *Client) send(ctx context.Context, open []*write) {
 	t := tour{client: c, began: time.Now()}
@@ -190,17 +191,8 @@ func (c *Client) send(ctx context.Context, open []*write) {
 			continue
 		}
 		err := c.attempt(ctx, &t, e, open)
-		open = slices.DeleteFunc(open, func(w *write) bool { return *w.result != Result{} })
+		open = slices.DeleteFunc(open, (*write).settled)
 		if err != nil {
-			t.fail(e, err)
-		} else {
-			t.succeed(e)
-			if len(open) > 0 {
-				// It works, but cannot take writes just now, which is no reason to shun it.
-				t.failed = append(t.failed, failure{e, open[0].last})
-			}
-		}
-		if fatal(err) {
 			for _, w := range open {
 				w.last = err
 			}
@@ -220,82 +212,6 @@ func (c *Client) giveUp(w *write, cause error, temporary bool) {
 	}
 	c.doubtful.Store(w.id, true)
 	w.result.Err = &UnknownError{cause, w.change}
-}
-
-// attempt offers the writes to one replica, and settles those that it can.
-func (c *Client) attempt(ctx context.Context, t *tour, e *endpoint, open []*write) error {
-	if err := c.recall(); err != nil {
-		return err
-	}
-	floor := c.Head()
-	reply, err := postChanges(ctx, e, floor, open)
-	if err != nil {
-		for _, w := range open {
-			if !changedNothing(err) {
-				w.doubt = true
-				w.last = fmt.Errorf("%s: %w", e.url, err)
-			}
-		}
-		return err
-	}
-	var head *Head
-	if slices.ContainsFunc(reply.Results, func(r api.Result) bool { return r.Outcome == api.Saved }) {
-		head, err = c.resolve(ctx, e, floor, reply.Checkpoint, 0)
-	}
-	headErr := err
-	for i, w := range open {
-		r := reply.Results[i]
-		w.last = errors.New(cmp.Or(printable(r.Reason), "the replica gave no reason"))
-		switch {
-		case r.Outcome == api.Refused && r.Retry:
-			if r.Busy && !w.doubt { // asking again at once would feed the overload
-				c.giveUp(w, w.last, true)
-			} else {
-				t.turnedAway = true
-			}
-		case r.Outcome == api.Refused && r.Final && c.outlived(ctx, w.change):
-			w.doubt = false
-			c.doubtful.Delete(w.id)
-			c.giveUp(w, w.last, false)
-		case r.Outcome == api.Refused:
-			c.giveUp(w, w.last, false)
-		case r.Outcome != api.Saved:
-			w.doubt = true
-		case headErr != nil:
-			w.doubt, w.last = true, headErr
-		default:
-			w.last = c.settle(w, head, r)
-			if w.last != nil {
-				w.doubt, err = true, w.last
-			}
-		}
-	}
-	return err
-}
-
-func postChanges(ctx context.Context, e *endpoint, floor *Head, open []*write) (reply api.SubmitReply, err error) {
-	request := api.SubmitRequest{Changes: make([]api.Submission, len(open))}
-	pool := e.writes
-	for i, w := range open {
-		request.Changes[i] = w.wire
-		if len(w.wire.Documents) > 0 {
-			pool = e.documents
-		}
-	}
-	body, err := json.Marshal(request)
-	if err != nil {
-		return reply, err
-	}
-	if body, err = e.postOn(ctx, pool, api.PathSubmit+"?"+floor.floor(), body); err != nil {
-		return reply, err
-	}
-	if err := json.Unmarshal(body, &reply); err != nil {
-		return reply, err
-	}
-	if len(reply.Results) != len(open) {
-		return reply, fmt.Errorf("it gave %d results for %d changes", len(reply.Results), len(open))
-	}
-	return reply, nil
 }
 
 // settle checks a replica's claim that w is saved, and ends w if it is proven.

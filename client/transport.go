@@ -36,7 +36,9 @@ type endpoint struct {
 	usual atomic.Int64
 	// shunned is when, in Unix nanoseconds, a node that failed is next in turn.
 	shunned atomic.Int64
-	fenced  fenceClaim
+	// compared is the latest search for a stand-in.
+	compared atomic.Pointer[comparison]
+	fenced   fenceClaim
 }
 
 func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
@@ -150,8 +152,7 @@ func (e *endpoint) post(ctx context.Context, target string, body []byte) ([]byte
 func (e *endpoint) postOn(ctx context.Context, pool *fasthttp.HostClient, target string, body []byte) ([]byte, error) {
 	var reply []byte
 	done := make(chan error, 1)
-	// Large bodies get time for a link of a megabyte a second.
-	until := deadline(ctx, writeAttempt+time.Duration(len(body))*time.Microsecond)
+	until := deadline(ctx, writeAttempt+uploadTime(body))
 	go func() {
 		done <- e.exchange(pool, target, body, until, func(b []byte) error {
 			reply = append(reply, b...)
@@ -165,6 +166,9 @@ func (e *endpoint) postOn(ctx context.Context, pool *fasthttp.HostClient, target
 		return nil, ctx.Err()
 	}
 }
+
+// uploadTime is how long body takes on a link of a megabyte a second.
+func uploadTime(body []byte) time.Duration { return time.Duration(len(body)) * time.Microsecond }
 
 func (e *endpoint) exchange(pool *fasthttp.HostClient, target string, body []byte, until time.Time, use func([]byte) error) error {
 	req := fasthttp.AcquireRequest()

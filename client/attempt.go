@@ -1,0 +1,178 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/api"
+)
+
+var errOvertaken = errors.New("another replica saved the change first")
+
+// attempt offers the writes to one replica, or two if it ails, and settles those
+// that it can. It returns an error only if asking another replica cannot help.
+func (c *Client) attempt(ctx context.Context, t *tour, e *endpoint, open []*write) error {
+	if err := c.recall(); err != nil {
+		return err
+	}
+	floor := c.Head()
+	request, err := newWriteRequest(floor, open)
+	if err != nil {
+		return err
+	}
+	var replies []api.SubmitReply
+	var heard []delivery
+	for d := range c.deliver(ctx, t, e, request) {
+		if d.err == nil {
+			replies = append(replies, d.reply)
+			d.err = c.takeReceipts(ctx, d, floor, open)
+		} else {
+			noteLoss(d, open)
+		}
+		if fatal(d.err) {
+			t.fail(d.to, d.err)
+			for _, w := range open {
+				w.doubt = true // the other request may yet land
+			}
+			return d.err
+		}
+		heard = append(heard, d)
+		if firstOpen(open) == nil { // a receipt stands, whatever the other request does
+			break
+		}
+	}
+	// A refusal speaks for one request, so it counts only once the other has ended too.
+	for _, reply := range replies {
+		c.takeRefusals(ctx, t, reply, open)
+	}
+	if !slices.ContainsFunc(heard, func(d delivery) bool { return d.to == e }) {
+		t.fail(e, errOvertaken)
+	}
+	for _, d := range heard {
+		if d.err != nil {
+			t.fail(d.to, d.err)
+			continue
+		}
+		t.succeed(d.to)
+		if w := firstOpen(open); w != nil {
+			// It works, but cannot take writes just now, which is no reason to shun it.
+			t.failed = append(t.failed, failure{d.to, w.last})
+		}
+	}
+	return nil
+}
+
+func firstOpen(writes []*write) *write {
+	for _, w := range writes {
+		if !w.settled() {
+			return w
+		}
+	}
+	return nil
+}
+
+// noteLoss puts the writes in doubt, if a request that failed may have landed.
+func noteLoss(d delivery, writes []*write) {
+	if changedNothing(d.err) {
+		return
+	}
+	for _, w := range writes {
+		w.doubt = true
+		w.last = fmt.Errorf("%s: %w", d.to.url, d.err)
+	}
+}
+
+// takeReceipts settles the writes that a reply proves saved, and puts in doubt
+// the others that it does not refuse. An error is the replica's fault.
+func (c *Client) takeReceipts(ctx context.Context, d delivery, floor *Head, writes []*write) (err error) {
+	var head *Head
+	if slices.ContainsFunc(d.reply.Results, func(r api.Result) bool { return r.Outcome == api.Saved }) {
+		head, err = c.resolve(ctx, d.to, floor, d.reply.Checkpoint, 0)
+	}
+	headErr := err
+	for i, w := range writes {
+		switch r := d.reply.Results[i]; {
+		case w.settled() || r.Outcome == api.Refused:
+		case r.Outcome != api.Saved:
+			w.doubt = true
+			w.last = reasonOf(r)
+		case headErr != nil:
+			w.doubt = true
+			w.last = headErr
+		default:
+			w.last = c.settle(w, head, r)
+			if w.last != nil {
+				w.doubt = true
+				err = w.last
+			}
+		}
+	}
+	return err
+}
+
+// takeRefusals ends the writes that a reply refuses, unless another try may pass.
+func (c *Client) takeRefusals(ctx context.Context, t *tour, reply api.SubmitReply, writes []*write) {
+	for i, w := range writes {
+		r := reply.Results[i]
+		if w.settled() || r.Outcome != api.Refused {
+			continue
+		}
+		w.last = reasonOf(r)
+		switch {
+		case r.Retry && r.Busy && !w.doubt: // asking again at once would feed the overload
+			c.giveUp(w, w.last, true)
+		case r.Retry:
+			t.turnedAway = true
+		case r.Final && c.outlived(ctx, w.change):
+			w.doubt = false
+			c.doubtful.Delete(w.id)
+			c.giveUp(w, w.last, false)
+		default:
+			c.giveUp(w, w.last, false)
+		}
+	}
+}
+
+func reasonOf(r api.Result) error {
+	return errors.New(cmp.Or(printable(r.Reason), "the replica gave no reason"))
+}
+
+// A writeRequest is some writes, ready to be sent to any replica.
+type writeRequest struct {
+	target       string
+	body         []byte
+	count        int
+	hasDocuments bool
+}
+
+func newWriteRequest(floor *Head, writes []*write) (r *writeRequest, err error) {
+	r = &writeRequest{target: api.PathSubmit + "?" + floor.floor(), count: len(writes)}
+	request := api.SubmitRequest{Changes: make([]api.Submission, len(writes))}
+	for i, w := range writes {
+		request.Changes[i] = w.wire
+		r.hasDocuments = r.hasDocuments || len(w.wire.Documents) > 0
+	}
+	r.body, err = json.Marshal(request)
+	return r, err
+}
+
+func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
+	pool := e.writes
+	if r.hasDocuments {
+		pool = e.documents
+	}
+	d := delivery{to: e}
+	body, err := e.postOn(ctx, pool, r.target, r.body)
+	if err == nil {
+		err = json.Unmarshal(body, &d.reply)
+	}
+	if err == nil && len(d.reply.Results) != r.count {
+		err = fmt.Errorf("it gave %d results for %d changes", len(d.reply.Results), r.count)
+	}
+	d.err = err
+	return d
+}
