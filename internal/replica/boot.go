@@ -89,8 +89,8 @@ func (r *Replica) mirrorURLs(chain *trust.Chain) (urls []string) {
 }
 
 // boot loads the line from the archive, and brings it up to the newest
-// checkpoint that a peer shows. If that peer answers reads, so does this replica.
-func (r *Replica) boot(ctx context.Context) error {
+// checkpoint that a peer shows. It reports whether a peer that answers reads vouches for that checkpoint.
+func (r *Replica) boot(ctx context.Context) (vouched bool, _ error) {
 	r.advancing.Lock()
 	defer r.advancing.Unlock()
 	began := time.Now()
@@ -98,10 +98,10 @@ func (r *Replica) boot(ctx context.Context) error {
 	if r.fetchStateIfQuicker(ctx) {
 		r.log.Info("far behind; took a peer's state in place of the stored one")
 	} else if err := r.load(ctx); isFinal(err) {
-		return err
+		return false, err
 	} else if err != nil {
 		if r.group.Size() == 1 {
-			return fmt.Errorf("%s cannot be used, and there is no peer to repair it from: give --seed, or run cadastre recover: %w", r.cfg.Dir, err)
+			return false, fmt.Errorf("%s cannot be used, and there is no peer to repair it from: give --seed, or run cadastre recover: %w", r.cfg.Dir, err)
 		}
 		r.log.Warn("the data directory is empty or damaged; fetching from the other replicas", "cause", err)
 	}
@@ -109,20 +109,17 @@ func (r *Replica) boot(ctx context.Context) error {
 		o := r.newest(ctx, nil)
 		err := r.advance(ctx, o)
 		if isFinal(err) {
-			return err
+			return false, err
 		}
 		if l := r.line.Load(); l != nil && (err == nil || time.Since(began) > bootPatience) {
-			if o != nil && o.vouched {
-				r.beginServing()
-			}
-			return nil
+			return o != nil && o.vouched, nil
 		}
 		if time.Since(complained) > 5*time.Second {
 			complained = time.Now()
 			r.log.Warn("not serving yet: start another replica, or give --seed", "cause", err)
 		}
 		if !sleep.For(ctx, retryPause) {
-			return nil
+			return false, nil
 		}
 	}
 }

@@ -29,7 +29,8 @@ func TestWipedReplicaServesNoErasedDocument(t *testing.T) {
 	r, err := openReplica(cfg)
 	check(t, err)
 	defer func() { check(t, r.close()) }()
-	check(t, r.boot(t.Context()))
+	_, err = r.boot(t.Context())
+	check(t, err)
 	if _, err := r.archive.Document(key); err != nil {
 		t.Fatalf("the mirror's copy is out of reach, so the test shows nothing: %v", err)
 	}
@@ -71,7 +72,8 @@ func TestReturningReplicasArchiveServesNoErasedDocument(t *testing.T) {
 		}
 	}
 	expectNone("before it has caught up")
-	check(t, r.boot(t.Context()))
+	_, err = r.boot(t.Context())
+	check(t, err)
 	r.beginServing()
 	if _, err := r.archive.Documents.Get(key); err != nil {
 		t.Fatalf("the archive has erased it already, so the test shows nothing: %v", err)

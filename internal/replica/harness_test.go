@@ -50,6 +50,8 @@ type registry struct {
 	seq     atomic.Uint64
 	// intercept, if set, sees each call to a cosigner, and reports whether to let it through.
 	intercept atomic.Pointer[func(cosigner string, r *http.Request) bool]
+	// onLog, if set, sees each message that a replica logs, and holds up the goroutine that logs it.
+	onLog atomic.Pointer[func(message string)]
 
 	mu      sync.Mutex
 	running []*running
@@ -137,7 +139,15 @@ func (g *registry) cosigner(name string, listeners map[string]net.Listener) trus
 	return trust.Cosigner{Name: name, Key: testKey(name).Public(), URL: "http://" + listeners[name].Addr().String()}
 }
 
-func (g *registry) logger() *slog.Logger { return slog.New(slog.NewTextHandler(g.t.Output(), nil)) }
+func (g *registry) logger() *slog.Logger {
+	watch := func(_ []string, a slog.Attr) slog.Attr {
+		if f := g.onLog.Load(); f != nil && a.Key == slog.MessageKey {
+			(*f)(a.Value.String())
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(g.t.Output(), &slog.HandlerOptions{ReplaceAttr: watch}))
+}
 
 func (g *registry) startCosigner(name string, l net.Listener) {
 	gated := func(h http.Handler) http.Handler {

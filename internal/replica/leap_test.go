@@ -79,7 +79,8 @@ func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
 	r, err := openReplica(cfg)
 	check(t, err)
 	defer func() { check(t, r.close()) }()
-	check(t, r.boot(t.Context()))
+	_, err = r.boot(t.Context())
+	check(t, err)
 	apply := func(from *sealedState, entries ...[]byte) error {
 		rd := &round{from: from.tree, entries: entries}
 		rd.to, err = grow(r.archive.Log, from.size(), entries)

@@ -191,7 +191,8 @@ func openReplica(cfg Config) (*Replica, error) {
 // takePart loads the state, then follows or leads until ctx ends.
 func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	r.loadFence()
-	if err := r.boot(ctx); err != nil || ctx.Err() != nil {
+	vouched, err := r.boot(ctx)
+	if err != nil || ctx.Err() != nil {
 		return err
 	}
 	node := consensus.New(consensus.Config{
@@ -213,7 +214,8 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { return node.Run(working) })
 	tasks.Go(func() error { return r.keepUp(working) })
 	tasks.Go(func() error { r.keepPersisting(working); return nil })
-	tasks.Go(func() error { r.serveOnceCurrent(working); return nil })
+	// Serving starts only now, or a change would find no node to wait at, and be refused at once.
+	tasks.Go(func() error { r.serveOnceCurrent(working, vouched); return nil })
 	tasks.Go(func() error { r.watchForFence(working); return nil })
 	tasks.Go(func() error { r.keepCertificates(working); return nil })
 	tasks.Go(func() error { r.keepWarm(working); return nil })

@@ -120,8 +120,9 @@ func lastTree(epoch *trust.Epoch, status gate.Status) (checkpoint.Tree, bool) {
 
 // serveOnceCurrent holds back reads, for a while, if the witnesses are ahead.
 // Replicas that start together cannot tell from each other that all their disks are old.
-func (r *Replica) serveOnceCurrent(ctx context.Context) {
-	if r.serving.Load() {
+func (r *Replica) serveOnceCurrent(ctx context.Context, vouched bool) {
+	if vouched {
+		r.beginServing()
 		return
 	}
 	if s, err := r.surveyCosigners(ctx); err == nil {
