@@ -87,6 +87,14 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	}
 	if s.Origin != p.origin {
 		p.origin, p.pending, p.aligned = s.Origin, 0, false
+		if size, ok := r.likelySize(s); ok {
+			p.pending, p.next = size, size
+			lines, err := p.push(ctx, r, s)
+			if gate.StatusOf(err) == 0 {
+				return lines, err
+			}
+			// The mirror checks whatever it is sent, so a wrong guess has only cost time.
+		}
 	}
 	if p.aligned {
 		lines, err := p.push(ctx, r, s)
@@ -103,6 +111,16 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 		return nil, err
 	}
 	return p.push(ctx, r, s)
+}
+
+// likelySize returns where a mirror's log most likely ends, as a new leader
+// comes to feed it s. Finding out for certain takes up to seven round trips.
+func (r Round) likelySize(s *checkpoint.Signed) (size uint64, ok bool) {
+	saved, err := checkpoint.Parse(r.Previous)
+	if err != nil || saved.Origin != s.Origin || saved.Size > s.Size {
+		return 0, false
+	}
+	return saved.Size, true
 }
 
 // push takes two round trips for an ordinary round.
