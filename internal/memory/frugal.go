@@ -1,0 +1,73 @@
+package memory
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	// frugalFrom is the size of the live heap from which Frugal acts. A smaller one is
+	// mostly still growing, and each collection would hold up every core for little gain.
+	frugalFrom = 2 << 30
+	// frugalPercent is how far the heap may then grow between collections.
+	frugalPercent = 20
+)
+
+// Frugal has a large heap collected sooner, until done is called. It is for long work that
+// keeps tables without pointers and makes little garbage: the collections are then few and
+// cheap, but the garbage would still fill whatever room it is given. GOGC overrides it.
+func Frugal() (done func()) { return frugal(frugalFrom) }
+
+func frugal(from uint64) (done func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		if !awaitLiveHeap(ctx, from) {
+			return
+		}
+		// If calls overlap, only the first has a pace to go back to.
+		if was := setPace(frugalPercent); was != frugalPercent {
+			<-ctx.Done()
+			setPace(was)
+		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+	}
+}
+
+// awaitLiveHeap reports whether a collection found size bytes in use before ctx ended.
+func awaitLiveHeap(ctx context.Context, size uint64) bool {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for {
+		metrics.Read(live)
+		if live[0].Value.Uint64() >= size {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+// setPace is debug.SetGCPercent, but leaves a pause in force.
+func setPace(percent int) (was int) {
+	pause.Lock()
+	defer pause.Unlock()
+	if pause.holders == 0 {
+		return debug.SetGCPercent(percent)
+	}
+	was = pause.percent
+	pause.percent = percent
+	return was
+}
