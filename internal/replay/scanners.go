@@ -14,11 +14,12 @@ const scannerMemory = 256 << 20
 
 // play passes the entries from start on through every stage.
 func (p *pipeline) play(ctx context.Context, start uint64) error {
+	defer memory.Frugal()()
 	allowed := int(min(memory.Allowed(), 1<<40))
 	scanners := max(1, min(p.Workers, allowed/2/scannerMemory))
 	// Each scanner holds a span until its signatures are settled. The spare half keeps
 	// them busy while one slow span holds up the rest.
-	longest := max(1, min(longestSpan, allowed/4/usualChunk*2/3/scanners))
+	longest := max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), allowed/4/usualChunk*2/3/scanners))
 	chunks := scanners*longest*3/2 + 4
 	q := newChunkQueue(p.plan, start, chunks*usualChunk, p.reportDocuments)
 	var appliers []applier
@@ -38,9 +39,13 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	return p.drive(ctx, q, chunks, fillers, appliers)
 }
 
-// longestSpan is the most chunks whose signatures are settled together. A longer span
-// sums each key's term less often, and holds more memory.
-const longestSpan = 8
+// usualSpan is how many chunks' signatures are settled together. A longer span sums each
+// key's term less often, and holds more memory, so only a few scanners take longer ones:
+// up to fewChunks between them.
+const (
+	usualSpan = 8
+	fewChunks = 64
+)
 
 // A span is some entries of one segment.
 type span struct{ first, end uint64 }
@@ -73,7 +78,7 @@ func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue, g
 			return err
 		}
 		if givesWay {
-			q.awaitBacklog(p.Workers + 2*longestSpan)
+			q.awaitBacklog(p.Workers + 2*usualSpan)
 		}
 	}
 	return nil

@@ -130,7 +130,7 @@ func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, deferred bool)
 		if !s.packed.scan(&s.sorter, p, want) {
 			return false
 		}
-		s.sorter.end()
+		s.sorter.sizes.measure(c)
 		// The batch ends here, while the hints last.
 		if deferred {
 			s.sorter.noteBad(verifier.Defer(len(s.unsettled)))
@@ -159,7 +159,7 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 	}
 	s.sorter.begin(s.Plan, s.Checked, c)
 	s.plain.scan(&s.sorter, entries)
-	s.sorter.end()
+	s.sorter.sizes.measure(c)
 	sink.Filled(c)
 	if huge { // let go of all that points into it
 		s.read, s.plain, s.sorter = nil, nil, sorter{}

@@ -171,6 +171,9 @@ func scanAll(t *testing.T, s Scanner, entries [][]byte, from uint64, room int) (
 			r.shards = append(r.shards, spell(c, b))
 		}
 		r.Records, r.Words, r.Bad = nil, nil, append([]stage.BadSignature{}, c.Bad...)
+		// Whether an empty list is nil depends on the chunk before.
+		r.Ordered = append(stage.Entries{}, c.Ordered...)
+		r.Routines = stage.Routines{List: append([]stage.Routine{}, c.Routines.List...), Names: append([]sig.PublicKey{}, c.Routines.Names...)}
 		results = append(results, r)
 	}
 	return results, read

@@ -19,8 +19,7 @@ type sorter struct {
 	chunk   *stage.Chunk
 	// mayVoid says that a ruling could name a change of the chunk.
 	mayVoid bool
-	// lastOrdered is about how long the last chunk's Ordered was.
-	lastOrdered int
+	sizes   sizes
 
 	verifier *batch.Verifier
 	// queued says where each signature in the verifier is from.
@@ -38,10 +37,7 @@ func (s *sorter) begin(plan *stage.Plan, checked stage.Checked, c *stage.Chunk) 
 		s.verifier = batch.New()
 	}
 	c.Reset(plan, c.First, c.End)
-	// Growing by appends would touch five times the memory.
-	if cap(c.Ordered) < s.lastOrdered {
-		c.Ordered = make(stage.Entries, 0, s.lastOrdered+s.lastOrdered/4)
-	}
+	s.sizes.reserve(c)
 	c.Bad = append(c.Bad, checked.Within(c.First, c.End)...)
 	s.plan, s.checked, s.chunk, s.mayVoid = plan, checked, c, plan.MayVoid(c.End-1)
 }
@@ -139,10 +135,4 @@ func (s *sorter) noteBad(positions []int) {
 		c.Bad = append(c.Bad, stage.BadSignature{Index: c.Index(q.place), N: int(q.n)})
 	}
 	s.queued = s.queued[:0]
-}
-
-// end takes the measure of a chunk that is filled.
-func (s *sorter) end() {
-	const most = 8 << 20 // what a flood may make the next chunk reserve
-	s.lastOrdered = min(most, len(s.chunk.Ordered))
 }

@@ -51,11 +51,8 @@ func (c *Chunk) Reset(p *Plan, first, end uint64) {
 		Bad: c.Bad[:0], Ordered: c.Ordered[:0], Records: slices.Grow(c.Records[:0], p.Shards)[:p.Shards],
 		Routines: Routines{c.Routines.List[:0], c.Routines.Names[:0]},
 	}
-	// Growing by appends would touch five times the memory, on every core at once.
-	const usualFields = 48
-	expected := int(end-first) / max(1, p.Shards)
 	for i, b := range c.Records {
-		c.Records[i] = Batch{slices.Grow(b.Tuples[:0], expected), slices.Grow(b.Fields[:0], usualFields*expected), b.Whole[:0]}
+		c.Records[i] = Batch{Tuples: b.Tuples[:0], Fields: b.Fields[:0], Whole: b.Whole[:0]}
 	}
 }
 

@@ -1,0 +1,50 @@
+package scan
+
+import "meridian.example/cadastre/internal/replay/stage"
+
+// sizes are the lengths of a chunk's lists. The next chunk is usually much the same, and
+// gets its memory at once: growing by appends would touch five times as much.
+type sizes struct {
+	ordered, routines, names int
+	shards                   []shardSizes
+}
+
+type shardSizes struct{ tuples, fields, whole int }
+
+// measure takes those of a whole chunk, unless it is a flood's.
+func (z *sizes) measure(c *stage.Chunk) {
+	const mostMemory = 24 << 20
+	if c.End-c.First < stage.ChunkSize || c.Memory() > mostMemory {
+		return
+	}
+	*z = sizes{ordered: len(c.Ordered), routines: len(c.Routines.List), names: len(c.Routines.Names), shards: z.shards[:0]}
+	for _, b := range c.Records {
+		z.shards = append(z.shards, shardSizes{tuples: len(b.Tuples), fields: len(b.Fields), whole: len(b.Whole)})
+	}
+}
+
+// reserve gives an empty chunk its memory.
+func (z *sizes) reserve(c *stage.Chunk) {
+	reserve(&c.Ordered, z.ordered)
+	reserve(&c.Routines.List, z.routines)
+	reserve(&c.Routines.Names, z.names)
+	for i := range c.Records {
+		// Before the first measure: most entries are tuples, with about this many bytes of fields.
+		const usualFields = 40
+		tuples := int(c.End-c.First) * 7 / 8 / len(c.Records)
+		shard := shardSizes{tuples: tuples, fields: usualFields * tuples}
+		if len(z.shards) == len(c.Records) {
+			shard = z.shards[i]
+		}
+		b := &c.Records[i]
+		reserve(&b.Tuples, shard.tuples)
+		reserve(&b.Fields, shard.fields)
+		reserve(&b.Whole, shard.whole)
+	}
+}
+
+func reserve[List ~[]T, T any](empty *List, expected int) {
+	if cap(*empty) < expected {
+		*empty = make(List, 0, expected+expected/8)
+	}
+}
