@@ -124,6 +124,8 @@ func (d *documentCheck) chunk(first uint64, needed []replay.Document) {
 	w := d.pending[n]
 	if w == nil {
 		w = &wanted{span: stitch.Span{First: max(d.fresh.First, n*segment.Size), End: min(d.fresh.End, (n+1)*segment.Size)}}
+		// The other chunks have about as many, and growing by appends would touch five times the memory.
+		w.keys = make([]document.Key, 0, min(len(needed)*(segment.Chunks+1), segment.ChunkSize))
 		d.pending[n] = w
 	}
 	for _, doc := range needed {
@@ -171,15 +173,15 @@ func (d *documentCheck) flush() {
 // only for what no directory holds. It notes nothing, and reports false, if ctx ends,
 // or if it is hasty and would have to read much or to ask a URL.
 func (d *documentCheck) check(ctx context.Context, w *wanted, hasty bool) bool {
-	w.keys = document.Sorted(w.keys)
 	if len(w.keys) == 0 {
 		return true
 	}
 	n := w.keys[0].Index / segment.Size
-	found := make([]bool, len(w.keys))
 	if hasty && !d.search.Light(n) {
 		return false
 	}
+	w.keys = document.Sorted(w.keys)
+	found := make([]bool, len(w.keys))
 	// A seed, or a copy that parted before this segment, is not expected to hold its
 	// documents. It is searched only for those that no other directory has.
 	optional := func(source int) bool { return d.copies.Opened[source].IsSeed() || d.agreed[source] <= n*segment.Size }

@@ -191,7 +191,7 @@ func (c *coordinator) Fill(chunk *stage.Chunk) error {
 	if err != nil {
 		return err
 	}
-	*chunk = stage.Chunk{First: chunk.First, End: chunk.End, Context: c.Plan.ContextAt(chunk.End - 1), Ordered: chunk.Ordered, Routines: chunk.Routines}
+	chunk.Context = c.Plan.ContextAt(chunk.End - 1)
 	return wire.ReadOrdered(b, names, chunk)
 }
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -36,12 +37,14 @@ func (d *dictionary) appendOrdered(b []byte, c *stage.Chunk) []byte {
 	return codec.AppendBytes(binary.AppendUvarint(b, uint64(c.Leading)), c.Ordered)
 }
 
-// ReadOrdered completes a chunk whose First is set, from its part. The chunk aliases neither that nor the names.
+// ReadOrdered completes a chunk whose First is set, from its part. It reuses the chunk's
+// memory, and the chunk aliases neither the part nor the names.
 func ReadOrdered(part, names []byte, c *stage.Chunk) error {
 	r := codec.NewReader(part)
 	c.Changes, c.LastChange, c.Bad = r.Uint(), r.Uint(), readBad(&r, c.First)
 	readRoutines(&r, names, c)
-	c.Documents = make([]stage.Document, r.Count(3))
+	count := r.Count(3)
+	c.Documents = slices.Grow(c.Documents[:0], count)[:count]
 	index := c.First
 	for i := range c.Documents {
 		doc := &c.Documents[i]

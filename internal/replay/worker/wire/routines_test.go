@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -25,7 +26,7 @@ func randomRoutines(t *testing.T, counts ...int) (chunks []*stage.Chunk, changes
 	key := func() sig.PublicKey { return sig.PublicKey(name()) }
 	plan := (&stage.Plan{Ruled: []rules.Epoch{{}}, Shards: 1}).Prepare()
 	for n, count := range counts {
-		c := &stage.Chunk{First: uint64(n+1) * stage.ChunkSize, Ordered: stage.Entries{}.AddOther(0, []byte("other")), Documents: []stage.Document{}}
+		c := &stage.Chunk{First: uint64(n+1) * stage.ChunkSize, Ordered: stage.Entries{}.AddOther(0, []byte("other"))}
 		var list []*entry.Change
 		for place := uint16(1); len(list) < count; place++ {
 			transfer := &entry.Transfer{From: name(), To: name(), KeepAssignments: dice.IntN(2) == 0, Expires: some()}
@@ -72,7 +73,7 @@ func TestRoutinesComeBackAsTheChangesThatTheyStandFor(t *testing.T) {
 		if err := ReadOrdered(parts[n], names, &got); err != nil {
 			t.Fatal(err)
 		}
-		if len(got.Routines.List) != len(changes[n]) || !reflect.DeepEqual(got.Documents, c.Documents) || !reflect.DeepEqual(got.Ordered, c.Ordered) {
+		if len(got.Routines.List) != len(changes[n]) || !slices.Equal(got.Documents, c.Documents) || !reflect.DeepEqual(got.Ordered, c.Ordered) {
 			t.Fatalf("chunk %d differs", n)
 		}
 		for i, change := range changes[n] {
