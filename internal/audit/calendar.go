@@ -111,13 +111,15 @@ func (r *Result) DateCauses(ctx context.Context) {
 	if r.Replay == nil {
 		return
 	}
-	r.Findings.Trust = string(r.timeline.chain.Marshal())
-	r.Findings.addPeople(r.timeline.chain, r.Replay.State, r.certified)
 	// Three date the newest days of ten years to the minute. A recovery spares the round trips.
 	closeUps := 3
 	if r.heard.Fenced {
 		closeUps = 0
 	}
+	var wg sync.WaitGroup
+	wg.Go(func() { r.Findings.Calendar = r.timeline.calendar(ctx, closeUps) })
+	r.Findings.Trust = string(r.timeline.chain.Marshal())
+	r.Findings.addPeople(r.timeline.chain, r.Replay.State, r.certified)
 	const chief = 8
 	roots, _ := r.Findings.RootCauses()
 	dated := map[*Change]bool{}
@@ -129,10 +131,8 @@ func (r *Result) DateCauses(ctx context.Context) {
 		inOrder := func(a, b *Change) int { return cmp.Compare(a.Index, b.Index) }
 		dated[slices.MinFunc(roots, inOrder)], dated[slices.MaxFunc(roots, inOrder)] = true, true
 	}
-	var wg sync.WaitGroup
 	for c := range dated {
 		wg.Go(func() { c.When = r.timeline.around(ctx, c.Index).period() })
 	}
-	r.Findings.Calendar = r.timeline.calendar(ctx, closeUps)
 	wg.Wait()
 }

@@ -42,10 +42,11 @@ func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verd
 		}
 	}
 	concerned := map[entry.HolderID]bool{}
+	earlier, recovered := certified.Finder(), latestRecoverySize(chain)
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
-		if certified != nil && c.Index < latestRecoverySize(chain) {
-			was := certified.Find(c.Index)
+		if c.Index < recovered {
+			was := earlier.Find(c.Index)
 			c.Earlier = was != nil && slices.Equal(was.Skipped, c.Skipped)
 		}
 		for _, id := range c.Parties {

@@ -11,7 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica"
@@ -59,6 +61,10 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 				if err != nil {
 					return err
 				}
+			}
+			if cfg.SeedState == nil && cfg.Seed != "" && len(archive.ReadRecords(cfg.Seed)) > len(archive.ReadRecords(cfg.Dir)) {
+				// The archive is about to be seeded, which the load need not wait for.
+				cfg.SeedState = delivery.Load(cfg.Seed)
 			}
 			if err := f.listenAll(&cfg); err != nil {
 				return err

@@ -12,6 +12,13 @@ import (
 // PartialSuffix ends the name under which a recovery writes a seed, until it is cosigned.
 const PartialSuffix = ".partial"
 
+// Load starts reading the state of the seed in dir. The channel, if any, is as Await's.
+func Load(dir string) <-chan *state.State {
+	var early earlyLoad
+	early.follow(dir, func() {})
+	return early.result
+}
+
 // An earlyLoad reads the state of a seed on the recovery's own machine, while
 // the recovery opens the epoch and the replica its archive.
 type earlyLoad struct {
