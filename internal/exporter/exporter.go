@@ -74,23 +74,15 @@ func (r row) registryValue(name string) string {
 }
 
 // ownRecords returns the pieces of the holdings' own records, in the order of
-// their names. They may lie anywhere among the assignments, so the search is
-// shared out, cut where holdings start.
+// their names. They may lie anywhere among the assignments, so the search is shared out.
 func ownRecords(s *state.State, f number.Family, holdings []rules.Holding) []row {
-	var shares []number.Range
-	rest := f.All()
-	for some := range slices.Chunk(holdings, len(holdings)/256+1) {
-		if share, ok := rest.Below(some[0].Range); ok {
-			shares, rest.First = append(shares, share), some[0].Range.First
-		}
-	}
-	shares = append(shares, rest)
-	found := make([][]row, len(shares))
+	parts := s.RecordParts(f, holdings, 256)
+	found := make([][]row, len(parts))
 	var searches sync.WaitGroup
-	for i, share := range shares {
+	for i, part := range parts {
 		searches.Go(func() {
-			for name, rec := range s.Records(share) {
-				if name.Kind != entry.KindHolding || name.Range.First.Less(share.First) {
+			for name, rec := range part {
+				if name.Kind != entry.KindHolding {
 					continue
 				}
 				for p := range rec.Pieces(name) {

@@ -22,13 +22,7 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	p := r.newPipeline(base, cmp.Or(r.Shards, r.shardsNeeded()), func(plan *stage.Plan) *holdings.Sequence {
 		return tables.NewSequence(plan, base.Tally)
 	})
-	var wait sync.WaitGroup
-	for n := range p.plan.Shards {
-		shard := records.New(p.plan, n)
-		p.shards = append(p.shards, shard)
-		wait.Go(func() { shard.Load(base.State, effects) })
-	}
-	wait.Wait()
+	p.shards = records.Load(p.plan, base.State, effects)
 	result, err := p.complete(p.play(ctx, base.Size))
 	if err != nil {
 		return nil, err
