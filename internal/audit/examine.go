@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit/mentions"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -25,7 +26,7 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 }
 
 // examineWidely tries again with more sources if some entries are in none. Only an audit
-// keeps waypoints: a recovery waits for nothing that it does not need.
+// keeps waypoints and notes: a recovery waits for nothing that it does not need.
 func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	r, err := a.examine(ctx, s, drafted, keepWaypoints)
 	_, refused := errors.AsType[*Refusal](err)
@@ -101,6 +102,9 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	job.Waypoints = kept
 	if keepWaypoints {
 		job.KeepWaypoint = kept.keep
+		notes := mentions.NewWriter(a.Dir, read.WholeHash, earlier == nil)
+		job.Scanned = notes.Add
+		defer a.warnOfNotes(notes)
 	}
 	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
 		return nil, err
@@ -119,6 +123,12 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
 	}
 	return r, ctx.Err()
+}
+
+func (a *Auditor) warnOfNotes(notes *mentions.Writer) {
+	if err := notes.Err(); err != nil {
+		a.Log.Printf("explaining a key or a resource will take longer, since not every chunk could be noted: %v", err)
+	}
 }
 
 // refuseReplayed returns the first reason not to go on from a finished replay, or nil.
@@ -152,7 +162,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	defer meter.Stop()
 	job.Progress = meter.Set
 	r.job = job
-	r.job.KeepWaypoint = nil // it is for this replay alone
+	r.job.KeepWaypoint, r.job.Scanned = nil, nil // they are for this replay alone
 	if r.Replay, err = replay.Run(ctx, job); err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -39,14 +40,13 @@ func (f *Findings) where(match func(*Change) bool, parse bool) iter.Seq[*Change]
 			}
 			return
 		}
-		matches := f.indexesWhere(match, parse)
-		// Past a few, decoding the list whole is quicker than searching it for each.
-		if len(matches) > 1000 {
-			_ = unfoldInto(&f.Quarantine, &f.foldedQuarantine) // the lines stand in for a damaged list
-		}
-		for _, index := range matches {
-			if c := f.Skipped(index); c != nil && !yield(c) {
-				return
+		// Callers stop after a list's worth, and ask for one more to learn if there is any.
+		for some := range slices.Chunk(f.indexesWhere(match, parse), verdict.MaxListed+1) {
+			changes, _ := f.describeAll(some) // the lines stand in for a damaged list
+			for i := range changes {
+				if !yield(&changes[i]) {
+					return
+				}
 			}
 		}
 	}
@@ -56,10 +56,12 @@ func (f *Findings) indexesWhere(match func(*Change) bool, parse bool) []uint64 {
 	parts := make([][]uint64, runtime.GOMAXPROCS(0))
 	inParts(f.Quarantined, len(parts), func(n, from, to int) {
 		var c Change
+		var decoder entry.Decoder
+		var change entry.Change
 		for line := range f.lines.Between(from, to) {
 			c = Change{ID: line.ID}
-			if parse && line.Code() != 0 {
-				c.place(line.Action().Change)
+			if parse && line.Decode(&decoder, &change) {
+				c.place(&change)
 			}
 			if match(&c) {
 				parts[n] = append(parts[n], line.Index)
@@ -81,8 +83,7 @@ func (f *Findings) All() iter.Seq[verdict.Verdict] {
 			return
 		}
 		for i := range f.Quarantine {
-			c := &f.Quarantine[i]
-			if !yield(verdict.Verdict{Index: c.Index, ID: c.ID, Class: c.Class, Fault: c.Fault, Skipped: c.Skipped, ReliedOn: c.ReliedOn}) {
+			if !yield(f.Quarantine[i].verdict()) {
 				return
 			}
 		}

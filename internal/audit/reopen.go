@@ -15,17 +15,16 @@ import (
 // SeedDir is where a recovery leaves its seed, within its directory.
 const SeedDir = "seed"
 
-// OpenLog reads the log that the findings in dir are of, f.Head.Size entries,
-// from the same sources and any more. Every entry is proven, or nil. Call the
-// result once for each goroutine.
-func OpenLog(ctx context.Context, dir string, f *Findings, more ...string) (func() replay.Reader, error) {
+// OpenLog opens the log that the findings in dir are of, f.Head.Size entries,
+// from the same sources and any more.
+func OpenLog(ctx context.Context, dir string, f *Findings, more ...string) (*provenlog.Log, error) {
 	lost := provenlog.Lost(&trust.Record{Lost: f.Lost})
 	sources := Sources{Locations: slices.Concat(more, f.Locations, []string{filepath.Join(dir, SeedDir)})}
 	log := sources.OpenAround(ctx, lost).Prove(f.Head, lost)
 	if log == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("the sources of the audit in %s no longer hold its %d entries: name a copy with --source", dir, f.Head.Size))
 	}
-	return log.NewReader, nil
+	return log, nil
 }
 
 // ReadReplay returns the replay saved in dir. A recovery that runs straight

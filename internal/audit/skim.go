@@ -6,11 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sort"
 )
 
 // The findings' two long lists can take seconds to decode, and most questions need
@@ -46,10 +44,7 @@ func (l foldedList) at(offset int) *Change {
 }
 
 func (l foldedList) find(index uint64) *Change {
-	c := l.at(sort.Search(len(l), func(offset int) bool {
-		c := l.at(offset)
-		return c == nil || c.Index >= index
-	}))
+	c := l.at(l.seek(index))
 	if c == nil || c.Index != index {
 		return nil
 	}
@@ -91,7 +86,7 @@ func (f *Findings) fold(file []byte) []byte {
 // Skipped, Where, All and Reviewed. Quarantine and Review may be nil until Unfold.
 func SkimFindings(dir string) (*Findings, error) {
 	path := filepath.Join(dir, FindingsFile)
-	b, err := os.ReadFile(path)
+	b, err := readLong(path)
 	if err != nil {
 		return nil, fmt.Errorf("no findings: run cadastre audit with --dir %s first: %w", dir, err)
 	}
@@ -119,6 +114,12 @@ func ReadFindings(dir string) (*Findings, error) {
 
 // Unfold decodes what SkimFindings left.
 func (f *Findings) Unfold() error {
+	if f.lines != nil && f.foldedQuarantine != nil {
+		// If the two files disagree, the JSON alone decides, or says what is wrong with it.
+		if listed, err := f.describeAll(f.foldedQuarantine.indexes()); err == nil {
+			f.Quarantine, f.foldedQuarantine = listed, nil
+		}
+	}
 	return cmp.Or(f.UnfoldReview(), unfoldInto(&f.Quarantine, &f.foldedQuarantine))
 }
 

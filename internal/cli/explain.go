@@ -90,7 +90,7 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 		return err
 	}
 	key, isKey := strings.CutPrefix(question, explain.KeyPrefix)
-	if isKey || question == allHolders {
+	if question == allHolders || question == explain.KeyPrefix || f.rule != "" {
 		if err := c.Unfold(); err != nil {
 			return err
 		}

@@ -33,12 +33,12 @@ func (f *explainFlags) explainKey(cmd *cobra.Command, c explain.Case, name strin
 	if err != nil {
 		return err
 	}
-	newReader, err := audit.OpenLog(cmd.Context(), f.dir, c.Findings, f.sources...)
+	log, err := c.OpenLog(cmd.Context(), f.dir, f.sources)
 	if err != nil {
 		return err
 	}
 	search := func(take func(*explain.Act) error) (*explain.Acts, error) {
-		return c.Signed(cmd.Context(), s, newReader, selection, take)
+		return c.Signed(cmd.Context(), s, log, selection, take)
 	}
 	switch {
 	case f.rule != "":

@@ -30,6 +30,18 @@ func (l *Log) ChunkHash(n uint64) (merkle.Hash, bool) {
 	return l.Tree.Node(l.Tree.ChunkSpan(n))
 }
 
+// WholeHash is ChunkHash for a chunk that has been read, and reports false too if that left a hole in it.
+func (l *Log) WholeHash(n uint64) (merkle.Hash, bool) {
+	span := l.Tree.ChunkSpan(n)
+	l.mu.Lock()
+	holed := slices.ContainsFunc(l.holes, func(h merkle.Subtree) bool { return h.First() < span.End && span.First < h.End() })
+	l.mu.Unlock()
+	if holed {
+		return merkle.Hash{}, false
+	}
+	return l.ChunkHash(n)
+}
+
 // Took notes where the nth chunk came from, for one that was proven elsewhere as it
 // is stored. Sources go by their positions in Copies.Opened, and found needs no bytes.
 func (l *Log) Took(n uint64, found stored.Found) {

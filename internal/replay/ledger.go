@@ -39,6 +39,18 @@ type Line struct {
 // Action is the entry behind the verdict. It outlasts the line.
 func (l *Line) Action() Action { return parseAction(l.Index, bytes.Clone(l.action)) }
 
+// Decode parses the entry behind the verdict into c, which lasts as long as the line, and
+// reports whether it is a change. It allocates less than Action.
+func (l *Line) Decode(d *entry.Decoder, c *entry.Change) bool {
+	r := codec.NewReader(l.action)
+	b := r.Bytes()
+	if len(b) == 0 {
+		return false
+	}
+	_, err := d.Decode(b, c)
+	return err == nil
+}
+
 // Code is the entry's operation, or 0 if it is not a change, or is lost.
 func (l *Line) Code() entry.Code { return codeOf(l.action) }
 

@@ -31,6 +31,7 @@ type pipeline struct {
 // newPipeline adds to base, whose state the sequence goes on from.
 func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan) *holdings.Sequence) *pipeline {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
+	plan.IgnoreIrregular = r.onlySeals != nil
 	p := &pipeline{run: r, plan: plan.Prepare(), result: *base, counted: base.Size}
 	p.result.bad = slices.Clip(base.bad)
 	if base.Ledger == nil {
@@ -91,8 +92,11 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 	return context.Cause(ctx)
 }
 
-// checked is what From found of the signatures.
+// checked is what is known of the signatures.
 func (r *run) checked() stage.Checked {
+	if known := r.onlySeals; known != nil && !known.forgot {
+		return stage.Checked{Size: known.Size, Bad: known.bad}
+	}
 	if r.From == nil {
 		return stage.Checked{}
 	}
@@ -143,8 +147,14 @@ func (p *pipeline) count(c *stage.Chunk) {
 }
 
 func (p *pipeline) reportDocuments(c *stage.Chunk) {
-	if p.Documents != nil && (p.From == nil || p.From.Size < c.End) {
+	if p.From != nil && c.End <= p.From.Size {
+		return
+	}
+	if p.Documents != nil {
 		p.Documents(c.Index(0), c.Documents)
+	}
+	if p.Scanned != nil && p.coordinator == nil {
+		p.Scanned(c)
 	}
 }
 

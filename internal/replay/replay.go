@@ -98,8 +98,15 @@ type Job struct {
 	// valid or not. Scanners call it, once for each chunk, in any order. It
 	// does not hear of entries in From.
 	Documents func(first uint64, needed []Document)
+	// Scanned, if set, is shown each chunk that has entries after From's, unless a Fleet
+	// scanned it. Scanners call it, in any order, and it must keep nothing of the chunk.
+	Scanned func(*stage.Chunk)
 	// Progress, if set, is told how many entries are done.
 	Progress func(done uint64)
+
+	// onlySeals, if set, knows the bad signatures, and says that nothing of the
+	// result but its FalseSeals will be used.
+	onlySeals *Result
 }
 
 // Result is the outcome of a replay. It depends only on the log and the epochs.
@@ -148,7 +155,7 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	base, checked := r.base(), r.checked().Size
+	base, checked := r.base(), cmp.Or(r.From, nothingYet()).Size
 	if base != nil && (r.CheckSeals || r.isShortTail(base)) {
 		return r.extend(ctx, base, checked)
 	}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// shortestSlice makes a slice worth the replay that finds its first state.
-	shortestSlice = 1 << 20
+	shortestSlice = 1 << 17
 	// sliceBytes is about the memory that a slice needs for each entry before its end.
 	sliceBytes = 5
 )
@@ -50,7 +51,7 @@ func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (Fal
 	if err != nil {
 		return FalseSeals{}, err
 	}
-	fitting := memory.Allowed() / 2 / (sliceBytes*job.Size + 1)
+	fitting := memory.Allowed() / 2 / (sliceBytes*(first+job.Size)/2 + 1) // the average slice ends midway
 	count := max(1, min(uint64(r.Workers), fitting, (job.Size-first)/shortestSlice))
 	return checkSlices(ctx, job, first, before, count)
 }
@@ -60,7 +61,7 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 	group, ctx := errgroup.WithContext(ctx)
 	var done atomic.Uint64
 	for n := range count {
-		start, end := first+(job.Size-first)*n/count, first+(job.Size-first)*(n+1)/count
+		start, end := sliceStart(first, job.Size, n, count), sliceStart(first, job.Size, n+1, count)
 		base, err := job.stateAt(ctx, start, before)
 		if err != nil {
 			group.Go(func() error { return err })
@@ -68,7 +69,7 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 		}
 		before = base
 		slice, reported := job.upTo(end), start
-		slice.From, slice.Workers, slice.CheckSeals = base, 1, true
+		slice.From, slice.Workers, slice.CheckSeals, slice.onlySeals = base, 1, true, cmp.Or(job.From, base)
 		slice.Progress = func(index uint64) {
 			if total := done.Add(index - reported); job.Progress != nil {
 				job.Progress(total)
@@ -89,6 +90,13 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 		all.Join(some)
 	}
 	return all, err
+}
+
+// sliceStart is where the nth of count slices begins. They start one after another, and on
+// ever larger states, so the first is made about twice as long as the last.
+func sliceStart(first, end, n, count uint64) uint64 {
+	x := float64(n) / float64(count)
+	return first + uint64(float64(end-first)*x*(4-x)/3)
 }
 
 // upTo is the replay of the first size entries, as replicas then saw them.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"slices"
 )
 
 // Open is Load without the copy: it checks what Save wrote at an offset in file,
@@ -24,30 +23,41 @@ func Open(file *os.File, offset int64) (*List, error) {
 		return nil, err
 	}
 	t := &List{file: file, written: offset + int64(len(binary.AppendUvarint(nil, count)))}
-	var sum uint32
-	var record []byte
-	for ; uint64(t.count) < count; t.count++ {
-		key, errKey := binary.ReadUvarint(in)
-		size, errSize := binary.ReadUvarint(in)
-		if errKey != nil || errSize != nil || size > uint64(info.Size()) {
+	sum, buffer := crc32.New(castagnoli), make([]byte, 64<<10)
+	for uint64(t.count) < count {
+		window, _ := in.Peek(in.Size()) // one that is short fails below, if it matters
+		length := t.index(window, count, uint64(info.Size()))
+		if length == 0 {
 			return nil, errors.New("a list is cut short")
 		}
-		record = binary.AppendUvarint(binary.AppendUvarint(record[:0], key), size)
-		head := len(record)
-		record = slices.Grow(record, int(size))[:head+int(size)]
-		if _, err := io.ReadFull(in, record[head:]); err != nil {
+		if _, err := io.CopyBuffer(sum, io.LimitReader(in, length), buffer); err != nil {
 			return nil, err
 		}
-		if t.count%blockSize == 0 {
-			t.blocks = append(t.blocks, block{key, t.written})
-		}
-		sum = crc32.Update(sum, castagnoli, record)
-		t.written += int64(len(record))
-		t.last = key
 	}
 	var stored uint32
-	if err := binary.Read(in, binary.BigEndian, &stored); err != nil || stored != sum {
+	if err := binary.Read(in, binary.BigEndian, &stored); err != nil || stored != sum.Sum32() {
 		return nil, errors.New("a list's checksum is wrong")
 	}
 	return t, nil
+}
+
+// index counts the records that begin in a window, up to count in all, and returns their
+// length. The last may end beyond the window. None is longer than most.
+func (t *List) index(window []byte, count, most uint64) (length int64) {
+	for ; uint64(t.count) < count && length < int64(len(window)); t.count++ {
+		key, n := binary.Uvarint(window[length:])
+		if n <= 0 {
+			break
+		}
+		size, m := binary.Uvarint(window[length+int64(n):])
+		if m <= 0 || size > most {
+			break
+		}
+		if t.count%blockSize == 0 {
+			t.blocks = append(t.blocks, block{key, t.written + length})
+		}
+		length, t.last = length+int64(n+m)+int64(size), key
+	}
+	t.written += length
+	return length
 }

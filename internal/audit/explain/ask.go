@@ -30,7 +30,7 @@ type Answer struct {
 }
 
 // Open reads the findings in an audit's or a recovery's directory. Ask needs no
-// more, but Impact and Keys need them unfolded.
+// more, but Impact needs them unfolded.
 func Open(dir string) (Case, error) {
 	f, err := audit.SkimFindings(dir)
 	if err == nil && !f.Replayed {
@@ -79,11 +79,11 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 	if err != nil {
 		return nil, fmt.Errorf("%.80q is no resource, holder, or change that was skipped or is under review: name a change that stands by its entry's index", question)
 	}
-	newReader, err := audit.OpenLog(ctx, dir, c.Findings, sources...)
+	log, err := c.OpenLog(ctx, dir, sources)
 	if err != nil {
 		return nil, err
 	}
-	answer.Title, err = c.Title(ctx, s, newReader, r)
+	answer.Title, err = c.Title(ctx, s, log, r)
 	return answer, err
 }
 

@@ -56,7 +56,7 @@ func TestAKeysChangesComeInOrderAcrossChunksAndOnlyWithItsTrueSignature(t *testi
 	c, newReader := caseOf(log)
 	search := func(selection Selection) (got []uint64, acts *Acts, err error) {
 		selection.Key = key.Public()
-		acts, err = c.Signed(t.Context(), state.Empty(), newReader, selection, func(a *Act) error {
+		acts, err = c.Signed(t.Context(), state.Empty(), Log{NewReader: newReader}, selection, func(a *Act) error {
 			got = append(got, a.Index)
 			return nil
 		})

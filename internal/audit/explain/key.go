@@ -12,8 +12,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -91,7 +91,7 @@ type Acts struct {
 
 // Signed gives each selected change to take, oldest first. It reads the true log,
 // since nothing on a suspect disk can be trusted to say where a key appears.
-func (c Case) Signed(ctx context.Context, s *state.State, newReader func() replay.Reader, selection Selection, take func(*Act) error) (*Acts, error) {
+func (c Case) Signed(ctx context.Context, s *state.State, log Log, selection Selection, take func(*Act) error) (*Acts, error) {
 	span, err := c.spanOf(selection)
 	if err != nil {
 		return nil, err
@@ -108,13 +108,14 @@ func (c Case) Signed(ctx context.Context, s *state.State, newReader func() repla
 		}
 		return append(list, c.act(s, index, change))
 	}
-	return acts, scan(ctx, c, newReader, span, pick, func(list []*Act) error {
+	skippedAt := c.VerdictFinder()
+	count := func(list []*Act) error {
 		for _, act := range list {
 			if act == nil {
 				acts.FalselyNamed++
 				continue
 			}
-			if skipped := c.Skipped(act.Index); skipped != nil {
+			if skipped := skippedAt(act.Index); skipped != nil {
 				act.Class, act.Partly = skipped.Class, len(skipped.Skipped) > 0
 			} else {
 				acts.Stand++
@@ -126,7 +127,9 @@ func (c Case) Signed(ctx context.Context, s *state.State, newReader func() repla
 			}
 		}
 		return nil
-	})
+	}
+	may := func(note mentions.Note) bool { return note.MaySign(&selection.Key) }
+	return acts, (&search[*Act]{span, may, pick, count}).run(ctx, c, log)
 }
 
 func (c Case) spanOf(selection Selection) (stitch.Span, error) {
@@ -244,6 +247,7 @@ type NamedKey struct {
 // Keys lists the keys that signed root causes, the most first, and then those
 // that the ruling names and the registrar's.
 func (c Case) Keys() []*NamedKey {
+	_ = c.Unfold() // findings that do not decode fail every other question too
 	keys := map[sig.PublicKey]*NamedKey{}
 	named := func(key sig.PublicKey) *NamedKey {
 		if keys[key] == nil {

@@ -7,8 +7,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
@@ -50,20 +50,21 @@ type Party struct {
 	Range  number.Range   `json:"range"`
 }
 
-// Title explains r. It reads the whole true log, since nothing on a suspect
+// Title explains r. It reads the true log, since nothing on a suspect
 // disk can be trusted to say where r appears. s is the legitimate state.
-func (c Case) Title(ctx context.Context, s *state.State, newReader func() replay.Reader, r number.Range) (*Title, error) {
+func (c Case) Title(ctx context.Context, s *state.State, log Log, r number.Range) (*Title, error) {
 	t := &Title{Range: r}
 	party := func(id entry.HolderID, numbers number.Range) Party {
 		holder, _ := s.Holder(id)
 		return Party{id, holder.Handle(), numbers}
 	}
 	pick := func(links []Link, index uint64, b []byte) []Link { return appendLinks(links, index, b, r, party) }
-	err := scan(ctx, c, newReader, stitch.Span{End: c.Head.Size}, pick, func(links []Link) error {
+	take := func(links []Link) error {
 		t.Chain = append(t.Chain, links...)
 		return nil
-	})
-	if err != nil {
+	}
+	may := func(note mentions.Note) bool { return note.MayGive(r) }
+	if err := (&search[Link]{stitch.Span{End: c.Head.Size}, may, pick, take}).run(ctx, c, log); err != nil {
 		return nil, err
 	}
 	for i := range t.Chain {

@@ -11,6 +11,9 @@ import (
 // examine finds out, before a is applied to d, whether it is irregular, and voids
 // it if a ruling says so.
 func examine(plan *stage.Plan, d rules.Directory, a *rules.Act) (why stage.Reasons) {
+	if plan.IgnoreIrregular && !plan.VoidsIrregular(a.Index) {
+		return why
+	}
 	why.Irregular = rules.Irregular(d, a)
 	if why.Irregular == rules.Regular {
 		return why

@@ -37,6 +37,8 @@ type Plan struct {
 	// IgnoreExpiries clears every transfer without that.
 	SeenBy         []int64
 	IgnoreExpiries bool
+	// IgnoreIrregular spares finding the irregular changes that no ruling voids. Workers are never told of it.
+	IgnoreIrregular bool
 	// Seed is secret, so that no history can be shaped to crowd one shard.
 	Seed [2]uint64
 
