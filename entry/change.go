@@ -129,8 +129,30 @@ func ParseChange(b []byte) (*Change, error) {
 // Decoder parses record changes without allocating. Each call overwrites the
 // RecordOp of the one before.
 type Decoder struct {
+	// Reuse has each call overwrite any earlier operation, of whatever kind. A caller
+	// that keeps none is then spared most other allocations too.
+	Reuse bool
+
 	reader codec.Reader
 	record RecordOp
+	ops    map[Code]Op
+}
+
+// op returns memory for an operation other than on a record, or nil if the code is unknown.
+func (d *Decoder) op(code Code) Op {
+	op := d.ops[code]
+	if op != nil {
+		return op
+	}
+	op = newOp(code)
+	// BindKeys appends to what it has, and may be long.
+	if d.Reuse && code != CodeBindKeys {
+		if d.ops == nil {
+			d.ops = map[Code]Op{}
+		}
+		d.ops[code] = op
+	}
+	return op
 }
 
 // Decode parses b into c, reusing c.Signatures, and returns the body.
@@ -147,7 +169,7 @@ func (d *Decoder) Decode(b []byte, c *Change) (body []byte, err error) {
 	if code >= CodeCreateRecord && code <= CodeDeleteRecord {
 		d.record.Action, c.Op = code, &d.record
 	} else {
-		c.Op = newOp(code)
+		c.Op = d.op(code)
 	}
 	if c.Op == nil {
 		return nil, fmt.Errorf("malformed change: unknown operation %d", code)

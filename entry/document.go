@@ -36,8 +36,10 @@ type Attachment struct {
 }
 
 // Documents lists what must be stored before the change counts.
-func (c *Change) Documents() []Attachment {
-	var list []Attachment
+func (c *Change) Documents() []Attachment { return c.AppendDocuments(nil) }
+
+// AppendDocuments appends the change's Documents to a list.
+func (c *Change) AppendDocuments(list []Attachment) []Attachment {
 	personal := func(h Hash) {
 		if !h.IsZero() {
 			list = append(list, Attachment{h, true})

@@ -144,3 +144,15 @@ func FuzzEachChangeHasOneEncoding(f *testing.F) {
 		}
 	})
 }
+
+func TestADecoderThatReusesOperationsKeepsNothingOfEarlierOnes(t *testing.T) {
+	ops := append(everyOperation(), &Transfer{From: Hash{7}, Range: testBlock}, &AddContact{Holder: Hash{7}})
+	d := Decoder{Reuse: true}
+	var got Change
+	for _, op := range append(ops, ops...) {
+		b := signed(op).Bytes()
+		if _, err := d.Decode(b, &got); err != nil || string(got.Bytes()) != string(b) {
+			t.Errorf("%s came back as %s, %v", op, got.Op, err)
+		}
+	}
+}

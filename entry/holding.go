@@ -70,7 +70,7 @@ func (o *Transfer) append(b []byte) []byte {
 }
 
 func (o *Transfer) read(r *codec.Reader) {
-	*o = Transfer{From: r.Hash(), To: r.Hash(), Range: r.Range(), KeepAssignments: r.Bool(), Expires: r.Uint()}
+	*o = Transfer{From: r.Hash(), To: r.Hash(), Range: r.Range(), KeepAssignments: r.Bool(), Expires: r.Uint(), Evidence: o.Evidence[:0]}
 	for range r.Count(32) {
 		o.Evidence = append(o.Evidence, r.Hash())
 	}

@@ -23,9 +23,10 @@ type sorter struct {
 
 	verifier *batch.Verifier
 	// queued says where each signature in the verifier is from.
-	queued  []queued
-	decoder entry.Decoder
-	change  entry.Change
+	queued    []queued
+	decoder   entry.Decoder
+	change    entry.Change
+	documents []entry.Attachment
 }
 
 // queued is the nth signature of the change at a place.
@@ -35,6 +36,7 @@ type queued struct{ place, n uint16 }
 func (s *sorter) begin(plan *stage.Plan, checked stage.Checked, c *stage.Chunk) {
 	if s.verifier == nil {
 		s.verifier = batch.New()
+		s.decoder.Reuse = true
 	}
 	c.Reset(plan, c.First, c.End)
 	s.sizes.reserve(c)
@@ -79,7 +81,8 @@ func (s *sorter) addWhole(place uint16, body []byte) {
 		signature := &s.change.Signatures[n]
 		*s.queue(place, n, &signature.Key, &signature.Value) = id
 	}
-	for _, document := range s.change.Documents() {
+	s.documents = s.change.AppendDocuments(s.documents[:0])
+	for _, document := range s.documents {
 		c.Documents = append(c.Documents, stage.Document{Index: c.Index(place), Attachment: document})
 	}
 }
