@@ -155,7 +155,9 @@ func (w *watcher) mirrors(options Options) (urls []string) {
 		return options.Mirrors
 	}
 	for _, mirror := range w.chain.Current().Config.Mirrors.Members {
-		urls = append(urls, mirror.URL)
+		if mirror.URL != "" {
+			urls = append(urls, mirror.URL)
+		}
 	}
 	return urls
 }

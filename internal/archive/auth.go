@@ -114,7 +114,9 @@ func Nodes(chain *trust.Chain) []string {
 	config := chain.Current().Config
 	var urls []string
 	for _, m := range config.Mirrors.Members {
-		urls = append(urls, m.URL)
+		if m.URL != "" {
+			urls = append(urls, m.URL)
+		}
 	}
 	return append(urls, config.Replicas...)
 }

@@ -21,6 +21,17 @@ type Heard struct {
 	Silent map[string]error
 	// Fenced is set if these are answers to a fence.
 	Fenced bool
+	// Rest is set if slow witnesses still have their grace, though no answer of theirs can
+	// move the head. It waits for them, and returns all that was heard.
+	Rest func() Heard
+}
+
+// Whole returns all that is heard by the end of the grace.
+func (h Heard) Whole() Heard {
+	if h.Rest == nil {
+		return h
+	}
+	return h.Rest()
 }
 
 // Up lists the members of a group that were heard from just now.
@@ -72,6 +83,8 @@ type Fencing struct {
 	epoch *trust.Epoch
 	poll  *Poll[trust.Answer]
 	have  map[string]trust.Answer
+	// rest is the last Heard.Rest. Until it returns, poll and have are its own.
+	rest func() Heard
 }
 
 // Fence sends a signed order to every cosigner of the chain's newest epoch. An
@@ -92,7 +105,71 @@ func Fence(ctx context.Context, client *cosign.Client, chain *trust.Chain, order
 
 // Hear waits for a quorum of witnesses' answers, or for all that will come.
 func (f *Fencing) Hear(all bool) Heard {
-	f.poll.Wait(func() bool { return !all && Quorum(f.epoch, f.have, f.poll.Replies) }, Grace)
+	f.awaitRest()
+	f.poll.Wait(func() bool { return !all && f.quorum() }, Grace)
+	return f.heard()
+}
+
+// HearHead is Hear(false), but returns as soon as no further answer can move the head.
+// The grace then runs on beside the caller's work: see Heard.Rest.
+func (f *Fencing) HearHead() Heard {
+	f.awaitRest()
+	f.poll.waitUnless(f.decided, f.quorum, Grace)
+	heard := f.heard()
+	if f.poll.pending > 0 && f.decided() {
+		var whole Heard
+		graceOver := make(chan struct{})
+		go func() {
+			defer close(graceOver)
+			f.poll.Wait(f.quorum, Grace)
+			whole = f.heard()
+		}()
+		f.rest = func() Heard {
+			<-graceOver
+			return whole
+		}
+		heard.Rest = f.rest
+	}
+	return heard
+}
+
+func (f *Fencing) awaitRest() {
+	if f.rest != nil {
+		f.rest()
+	}
+}
+
+func (f *Fencing) quorum() bool { return Quorum(f.epoch, f.have, f.poll.Replies) }
+
+// decided reports whether a quorum of witnesses gave one and the same tree. Every other
+// quorum includes one of them, so the shortest history that holds a quorum's answers is
+// that tree, whatever the others say. Mirrors are waited for, since their copies are read.
+func (f *Fencing) decided() bool {
+	config := &f.epoch.Config
+	for _, m := range config.Mirrors.Members {
+		if _, replied := f.poll.Replies[m.Name]; !replied && f.poll.Errors[m.Name] == nil {
+			return false
+		}
+	}
+	votes := map[checkpoint.Tree]int{}
+	for _, w := range config.Witnesses.Members {
+		answer, ok := f.have[w.Name]
+		if !ok && !f.Closed {
+			answer, ok = f.poll.Replies[w.Name]
+		}
+		if !ok {
+			continue
+		}
+		votes[answer.Tree]++
+		if votes[answer.Tree] == config.Witnesses.Quorum {
+			return true
+		}
+	}
+	return false
+}
+
+// heard takes in the replies so far.
+func (f *Fencing) heard() Heard {
 	heard := Heard{Last: map[string]checkpoint.Tree{}, Silent: maps.Clone(f.poll.Errors), Fenced: true}
 	for _, c := range f.epoch.Config.Cosigners() {
 		answer, replied := f.poll.Replies[c.Name]
@@ -111,5 +188,6 @@ func (f *Fencing) Hear(all bool) Heard {
 
 // Answers returns those that were heard, in order of name.
 func (f *Fencing) Answers() []trust.Answer {
+	f.awaitRest()
 	return slices.SortedFunc(maps.Values(f.have), func(x, y trust.Answer) int { return cmp.Compare(x.Cosigner, y.Cosigner) })
 }

@@ -52,12 +52,14 @@ func Ask[T any](ctx context.Context, whom []trust.Cosigner, ask func(context.Con
 // Wait returns when all have replied or failed, or soon after enough holds, so
 // that a cosigner that hangs costs little. With no grace it returns at once.
 func (p *Poll[T]) Wait(enough func() bool, grace time.Duration) {
+	p.waitUnless(func() bool { return grace == 0 && enough() }, enough, grace)
+}
+
+// waitUnless is Wait, but returns at once when decided holds.
+func (p *Poll[T]) waitUnless(decided, enough func() bool, grace time.Duration) {
 	var deadline <-chan time.Time
-	for ; p.pending > 0; p.pending-- {
+	for ; p.pending > 0 && !decided(); p.pending-- {
 		if deadline == nil && enough() {
-			if grace == 0 {
-				return
-			}
 			deadline = time.After(max(grace, time.Since(p.start)))
 		}
 		select {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/cosigners"
@@ -35,7 +36,11 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	r.Learn(ctx)
 	e := r.Chain.Current()
 	// A fence cannot be undone, so first catch what would stop the record.
-	if _, _, err := r.checkNewKeys(nil); err != nil {
+	next, _, err := r.checkNewKeys(nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkAddresses(r.Chain.Addresses(), &next); err != nil {
 		return nil, err
 	}
 	if err := r.decideBeforeFence(ctx); err != nil {
@@ -53,6 +58,24 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 		return nil, err
 	}
 	return order, r.approve(order, FenceFile)
+}
+
+// checkAddresses makes sure that quorums of the next epoch's cosigners can be called.
+// A source's URL will not do for a mirror's: it may be anyone's, and mirrors are sent documents.
+func checkAddresses(addresses trust.Addresses, next *trust.Config) error {
+	for _, group := range []trust.Group{next.Witnesses, next.Mirrors} {
+		var lacking []string
+		for _, c := range group.Members {
+			if cmp.Or(addresses.Cosigners[c.Name], c.URL) == "" {
+				lacking = append(lacking, c.Name)
+			}
+		}
+		if len(group.Members)-len(lacking) < group.Quorum {
+			return fmt.Errorf("nothing was fenced, since the next epoch could not be opened: the trust file gives no URL for %s. "+
+				"Add lines such as \"cosigner %s URL\" to the addresses at its end. A --source is only read", strings.Join(lacking, ", "), lacking[0])
+		}
+	}
+	return nil
 }
 
 // approve gathers the trustees' signatures on a statement, and saves it.

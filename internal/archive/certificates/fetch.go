@@ -85,6 +85,10 @@ func Publish(ctx context.Context, chain *trust.Chain, c *certificate.Certificate
 	failures := make([]error, len(mirrors))
 	var wg sync.WaitGroup
 	for i, m := range mirrors {
+		if m.URL == "" {
+			failures[i] = errors.New("the trust file gives no URL for it")
+			continue
+		}
 		wg.Go(func() { _, failures[i] = archive.NewRemote(m.URL, key, nil).Post(ctx, AddPath, file) })
 	}
 	wg.Wait()
