@@ -236,6 +236,9 @@ func (s *Shard) fetch(group []stage.Tuple, fields []byte, found *[groupSize]*rec
 	s.warmed += sum
 }
 
+// Len is at least the number of records.
+func (s *Shard) Len() int { return s.table.count }
+
 // Each gives visit the records in one of so many parts of the shard, as the state has
 // them after the change at index. Once the last chunk is applied, parts may run at once.
 func (s *Shard) Each(part, parts int, index uint64, visit func(entry.Name, rules.Record)) {

@@ -71,7 +71,7 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 		return
 	}
 	kept := *a
-	kept.ID, kept.Op, kept.Signers = identify(a), stage.Detach(op), slices.Clone(s.keys)
+	kept.ID, kept.Op, kept.Signers = Identify(a), stage.Detach(op), slices.Clone(s.keys)
 	if skipped {
 		skip := stage.Skip{Act: &kept, Outcome: out}
 		if out.Fault == rules.Voided && !why.Voided {
@@ -84,8 +84,8 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	}
 }
 
-// identify computes a change's ID again. So few need it that this is cheaper than passing it along.
-func identify(a *rules.Act) entry.ID {
+// Identify computes a change's ID again. So few need it that this is cheaper than passing it along.
+func Identify(a *rules.Act) entry.ID {
 	var stack [256]byte
 	return entry.BodyID((&entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}).AppendBody(stack[:0]))
 }

@@ -86,7 +86,7 @@ func (c *coordinator) chunkTimeOf(a *attempt) *time.Duration {
 	return &c.ownChunkTime
 }
 
-// wantedAgain returns the spans whose batches are lost and needed, or whose scans are all overdue.
+// wantedAgain returns the spans whose batches are lost, or whose scans are all overdue.
 func (c *coordinator) wantedAgain() (wanted []*span) {
 	const mostAttempts = 3
 	lateness := 2.5
@@ -99,7 +99,7 @@ func (c *coordinator) wantedAgain() (wanted []*span) {
 		usual := cmp.Or(*c.chunkTimeOf(a), roughly*max(c.ownChunkTime, c.borrowedChunkTime))
 		return usual == 0 || time.Since(a.began) < 100*time.Millisecond+time.Duration(lateness*a.turns*float64(usual))
 	}
-	for _, s := range c.spans[c.firstNeeded():] {
+	for _, s := range c.spans {
 		if !s.started || slices.ContainsFunc(s.holders, (*node).usable) {
 			continue
 		}

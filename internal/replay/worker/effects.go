@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // Every worker needs every span's effects, and the coordinator's link would not carry that.
@@ -20,8 +21,7 @@ func (s *session) newSpanEffects(span int) spanEffects {
 	direct := sync.OnceValues(func() (kept, error) {
 		b, err := s.coordinator.call(s.ctx, fmt.Sprint(effectsPath, span), nil, nil)
 		if err != nil {
-			s.end() // the coordinator will open another session, if it can
-			return kept{}, err
+			return kept{}, s.failed(err) // the coordinator will open another session, if it can
 		}
 		return s.keeper.keep(b)
 	})
@@ -30,7 +30,7 @@ func (s *session) newSpanEffects(span int) spanEffects {
 		if holder < 0 || holder == s.Self {
 			return direct()
 		}
-		b, err := s.tryFetch(s.ctx, holder, fmt.Sprint("effects/", span), nil)
+		b, err := s.tryFetch(s.ctx, holder, time.Now(), fmt.Sprint("effects/", span), nil, nil)
 		if err != nil {
 			return direct()
 		}

@@ -17,10 +17,10 @@ import (
 // no bytes but its own.
 
 const (
-	// A worker waits stallTime for the next byte from another, and reports it after so many tries.
+	// A worker waits stallTime for the next byte from another, and retryTime before it tries again.
 	// After a few lost packets, a new connection is much quicker than TCP's own retries.
-	stallTime  = time.Second
-	fetchTries = 5
+	stallTime = time.Second
+	retryTime = 100 * time.Millisecond
 	// mostAhead is how many fetches a worker makes in advance at once. Each has few bytes
 	// in flight, so it takes many to fill a link whose round trips have grown under load.
 	mostAhead = 20
@@ -72,22 +72,30 @@ func (s *session) fetchFrom(ctx context.Context, f *fetch, span, shard, holder i
 	}
 	defer s.awaitTurn(ctx, f)()
 	buf := spareBuffers.Get().(*[]byte)
-	for tries := 1; ; tries++ {
-		if *buf, err = s.tryFetch(ctx, holder, fmt.Sprintf("batches/%d/%d", span, shard), *buf); err == nil {
+	for began := time.Now(); ; {
+		*buf, err = s.tryFetch(ctx, holder, began, fmt.Sprintf("batches/%d/%d", span, shard), nil, *buf)
+		if err == nil {
 			f.batches, f.buf = *buf, buf
 			s.fetchedAhead.Add(int64(len(*buf)))
+			s.fetched.Add(uint64(len(*buf)))
 			return nil
 		}
-		if statusOf(err) == statusTooLarge {
+		if fatal(err) != nil {
 			return err
 		}
-		if tries >= fetchTries {
-			s.board.noteUnreached(ctx, holder)
-		}
-		if !sleep.For(ctx, stallTime/10) {
+		if !sleep.For(ctx, retryTime) {
 			return ctx.Err()
 		}
+		s.board.noteFailure(holder, began)
 	}
+}
+
+// fatal returns the error of a call to another worker if no further try can succeed.
+func fatal(err error) error {
+	if status := statusOf(err); status == statusTooLarge || status == errOtherValues.code {
+		return err
+	}
+	return nil
 }
 
 // awaitTurn holds back a fetch that no shard is waiting for, while the network or the memory is busy.
@@ -113,39 +121,53 @@ func (s *session) discard(f *fetch) {
 	}
 }
 
-// tryFetch makes one call to another worker. It uses buf if that is large enough.
-func (s *session) tryFetch(ctx context.Context, worker int, path string, buf []byte) ([]byte, error) {
+// tryFetch makes one call to another worker. It is the more patient the longer ago the first
+// try began, so a slow worker is heard in the end. It uses buf if that is large enough.
+func (s *session) tryFetch(ctx context.Context, worker int, began time.Time, path string, body, buf []byte) ([]byte, error) {
+	patience := max(stallTime, time.Since(began)/2)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stall := time.AfterFunc(stallTime, func() { cancel(fmt.Errorf("nothing came for %v", stallTime)) })
+	stall := time.AfterFunc(patience, func() { cancel(fmt.Errorf("nothing came for %v", patience)) })
 	defer stall.Stop()
-	resp, err := s.workers[worker].open(ctx, s.path+path, nil)
+	resp, err := s.workers[worker].post(ctx, s.path+path, body)
 	if err != nil {
 		return buf, err
 	}
 	defer resp.Body.Close()
-	return readBody(watchedReader{resp.Body, stall}, resp.ContentLength, buf)
+	return readBody(watchedReader{resp.Body, stall, patience}, resp.ContentLength, buf)
 }
 
 // A watchedReader postpones a timer while bytes come.
 type watchedReader struct {
 	io.Reader
-	stall *time.Timer
+	stall    *time.Timer
+	patience time.Duration
 }
 
 func (r watchedReader) Read(b []byte) (int, error) {
-	r.stall.Reset(stallTime)
+	r.stall.Reset(r.patience)
 	return r.Reader.Read(b)
 }
 
-func (s *session) batchesOf(span, shard int) ([]byte, error) {
+func (s *session) partOf(span, shard int) (*shardPart, error) {
 	s.mu.Lock()
-	batches := s.scanned[span]
-	s.mu.Unlock()
-	if batches == nil {
+	defer s.mu.Unlock()
+	if s.scanned[span] == nil {
 		return nil, errNoSession
 	}
-	return batches[shard].read()
+	return &s.scanned[span][shard], nil
+}
+
+func (s *session) batchesOf(span, shard int) ([]byte, error) {
+	part, err := s.partOf(span, shard)
+	if err != nil {
+		return nil, err
+	}
+	b, err := part.batches.read()
+	if err != nil {
+		return nil, s.failed(err)
+	}
+	return b, nil
 }
 
 func (s *session) serveBatches(w http.ResponseWriter, r *http.Request) error {

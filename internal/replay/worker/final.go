@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
@@ -30,35 +31,58 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var sending sync.Mutex
-	send := func(frame []byte) []byte {
-		if len(frame) == 0 {
-			return frame
+	send := func(records []byte) {
+		if len(records) == 0 {
+			return
 		}
-		packed := packFrame(frame)
+		packed := packFrame(records)
 		sending.Lock()
 		defer sending.Unlock()
 		_, _ = w.Write(packed) // the caller notices a lost reply
-		return frame[:0]
 	}
 	var orders []byte
-	shard.EachOrder(func(subject rules.Subject, stamp entry.Stamp) { orders = wire.AppendOrder(orders, subject, stamp) })
+	shard.records.EachOrder(func(subject rules.Subject, stamp entry.Stamp) { orders = wire.AppendOrder(orders, subject, stamp) })
 	send(orders)
-	var parts sync.WaitGroup
-	for part := range s.server.Cores {
-		parts.Go(func() {
-			const frameSize = 256 << 10
-			var frame []byte
-			shard.Each(part, s.server.Cores, uint64(last), func(name entry.Name, value rules.Record) {
-				frame = wire.AppendRecord(frame, name, value)
-				if len(frame) >= frameSize {
-					frame = send(frame)
-				}
-			})
-			send(frame)
-		})
+	// Each part takes a call to every worker, for its values.
+	const recordsEach, mostAtOnce = 24 << 10, 4
+	parts := shard.records.Len()/recordsEach + 1
+	group, ctx := errgroup.WithContext(r.Context())
+	group.SetLimit(mostAtOnce)
+	for part := range parts {
+		group.Go(func() error { return shard.sendPart(ctx, part, parts, uint64(last), send) })
 	}
-	parts.Wait()
+	shard.abortOn(r, group.Wait())
 	_, _ = w.Write(binary.AppendUvarint([]byte{0}, uint64(s.Spans))) // as above
+	return nil
+}
+
+// sendPart sends one of so many parts of the shard, as it is after the change at index.
+func (h *hostedShard) sendPart(ctx context.Context, part, parts int, index uint64, send func(records []byte)) error {
+	type record struct {
+		name  entry.Name
+		value rules.Record
+	}
+	var all []record
+	var blanks []wire.Blank
+	h.records.Each(part, parts, index, func(name entry.Name, value rules.Record) {
+		value = slices.Clone(value)
+		all, blanks = append(all, record{name, value}), wire.AppendRecordBlanks(blanks, name, value)
+	})
+	if err := h.fill(ctx, blanks); err != nil {
+		return err
+	}
+	const frameSize = 256 << 10
+	var frame []byte
+	var editor rules.Editor
+	for _, r := range all {
+		// That joins pieces which differed only in their placeholders.
+		frame = wire.AppendRecord(frame, r.name, editor.Prune(r.name, r.value, index))
+		if len(frame) >= frameSize {
+			send(frame)
+			frame = frame[:0]
+		}
+	}
+	send(frame)
 	return nil
 }
 

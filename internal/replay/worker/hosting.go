@@ -2,21 +2,28 @@ package worker
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"net/http"
 
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/records"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker/wire"
 )
 
-// A hostedShard is a shard of records on a worker. It lives for one call, which takes it
-// through the whole log, so no span can be applied twice or out of turn.
+// A hostedShard is a shard of records on a worker. One call takes it through the whole
+// log, so no span can be applied twice or out of turn.
 type hostedShard struct {
 	*session
 	number  int
 	records *records.Shard
+	// digests has, for each span that is applied, that of the values which its placeholders stand for.
+	digests [][sha256.Size]byte
 	// ahead are the fetches of the next spans, in order.
 	ahead   []*fetch
 	batches wire.Batches
@@ -33,38 +40,36 @@ func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	h := &hostedShard{session: s, number: n, records: records.New(plan, n)}
-	if err := h.applyAll(r.Context(), w); err != nil {
-		if r.Context().Err() == nil {
-			s.server.Log.Warn("a shard has failed", "shard", n, "error", err)
-		}
-		panic(http.ErrAbortHandler) // the text of an error would pass for a frame
-	}
+	h := &hostedShard{session: s, number: n, records: records.New(plan, n), digests: make([][sha256.Size]byte, s.Spans)}
+	// The skips of a few spans may wait for their values, while the shard goes on.
+	const mostWaiting = 16
+	frames := make(chan chan []byte, mostWaiting)
+	group, ctx := errgroup.WithContext(r.Context())
+	group.Go(func() error { return h.applyAll(ctx, group, frames) })
+	group.Go(func() error { return sendFrames(ctx, w, frames) })
+	h.abortOn(r, group.Wait())
 	return nil
 }
 
-func (h *hostedShard) applyAll(ctx context.Context, w http.ResponseWriter) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer h.discardAhead()
-	defer cancel()
-	// That covers the spans that the workers scan at one time.
-	window := max(32, 6*len(h.workers))
-	var frame []byte
-	for span := range h.Spans {
-		for next := span + len(h.ahead); next < min(span+window, h.Spans); next++ {
-			h.ahead = append(h.ahead, h.startFetch(ctx, next, h.number))
+// abortOn cuts off a reply that has begun, since the text of an error would pass for a frame.
+func (h *hostedShard) abortOn(r *http.Request, err error) {
+	if err == nil {
+		return
+	}
+	if r.Context().Err() == nil {
+		h.server.Log.Warn("a shard has failed", "shard", h.number, "error", err)
+	}
+	panic(http.ErrAbortHandler)
+}
+
+func sendFrames(ctx context.Context, w http.ResponseWriter, frames <-chan chan []byte) error {
+	for next := range frames {
+		select {
+		case frame := <-next:
+			_, _ = w.Write(codec.AppendBytes(nil, frame)) // Flush fails too
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		var err error
-		if frame, err = h.applyNext(ctx, span, frame[:0]); err != nil {
-			return err
-		}
-		if span == h.Spans-1 { // before the coordinator can hear of it
-			h.mu.Lock()
-			h.applied[h.number] = h.records
-			h.mu.Unlock()
-		}
-		_, _ = w.Write(binary.AppendUvarint(nil, uint64(len(frame)))) // Flush fails too
-		_, _ = w.Write(frame)
 		if err := http.NewResponseController(w).Flush(); err != nil {
 			return err
 		}
@@ -72,35 +77,97 @@ func (h *hostedShard) applyAll(ctx context.Context, w http.ResponseWriter) error
 	return nil
 }
 
-// applyNext applies the span whose fetch is first, and appends its frame.
-func (h *hostedShard) applyNext(ctx context.Context, span int, frame []byte) ([]byte, error) {
+// applyAll gives frames a channel for each span's, which group's goroutines complete.
+func (h *hostedShard) applyAll(ctx context.Context, group *errgroup.Group, frames chan<- chan []byte) error {
+	defer close(frames)
+	fetching, cancel := context.WithCancel(ctx)
+	defer h.discardAhead()
+	defer cancel()
+	// That covers the spans that the workers scan at one time.
+	window := max(32, 6*len(h.workers))
+	for span := range h.Spans {
+		for next := span + len(h.ahead); next < min(span+window, h.Spans); next++ {
+			h.ahead = append(h.ahead, h.startFetch(fetching, next, h.number))
+		}
+		skips, count, err := h.applyNext(ctx, span)
+		if err != nil {
+			return err
+		}
+		if span == h.Spans-1 { // before the coordinator can hear of it
+			h.mu.Lock()
+			h.applied[h.number] = h
+			h.mu.Unlock()
+		}
+		frame := make(chan []byte, 1)
+		select {
+		case frames <- frame:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		const flood = 1 << 12 // of which only one span is kept in memory
+		if count > 0 && count < flood {
+			group.Go(func() error { return h.report(ctx, skips, frame) })
+		} else if err := h.report(ctx, skips, frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyNext applies the span whose fetch is first. It returns each chunk's skips, and their count.
+func (h *hostedShard) applyNext(ctx context.Context, span int) (skips [][]stage.Skip, count int, err error) {
 	f := h.ahead[0]
 	h.ahead = h.ahead[1:]
 	close(f.wanted)
 	<-f.done
 	defer h.discard(f)
 	if f.err != nil {
-		return nil, f.err
+		return nil, 0, f.err
 	}
-	if err := h.batches.Read(f.batches); err != nil {
-		return nil, err
+	if err := h.batches.Read(f.batches, span); err != nil {
+		return nil, 0, err
 	}
+	h.digests[span] = h.batches.Digest
 	all, err := h.effectsOf(ctx, span)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	fetched := h.fetched.Swap(0)
-	if f.buf != nil {
-		fetched += uint64(len(f.batches))
-	}
-	frame = binary.AppendUvarint(frame, fetched)
 	effects := codec.NewReader(all)
-	var skips []byte
-	for i := range h.batches.Chunks {
-		skips = wire.AppendSkips(skips[:0], h.records.Apply(&h.batches.Chunks[i], &h.batches.Batches[i], effects.Bytes()))
-		frame = codec.AppendBytes(frame, skips)
+	skips = make([][]stage.Skip, len(h.batches.Chunks))
+	for i := range skips {
+		skips[i] = h.records.Apply(&h.batches.Chunks[i], &h.batches.Batches[i], effects.Bytes())
+		count += len(skips[i])
 	}
-	return frame, effects.Finish()
+	return skips, count, effects.Finish()
+}
+
+// report gives a span's skips their true values and IDs, and sends its frame.
+func (h *hostedShard) report(ctx context.Context, skips [][]stage.Skip, done chan<- []byte) error {
+	var blanks []wire.Blank
+	var incomplete []*stage.Skip
+	for _, some := range skips {
+		for i := range some {
+			before := len(blanks)
+			blanks = wire.AppendFieldBlanks(blanks, some[i].Act.Op.(*entry.RecordOp).Fields)
+			if len(blanks) > before {
+				incomplete = append(incomplete, &some[i])
+			}
+		}
+	}
+	if err := h.fill(ctx, blanks); err != nil {
+		return err
+	}
+	for _, skip := range incomplete {
+		skip.Act.ID = records.Identify(skip.Act)
+	}
+	frame := binary.AppendUvarint(nil, h.fetched.Swap(0))
+	var chunk []byte
+	for _, some := range skips {
+		chunk = wire.AppendSkips(chunk[:0], some)
+		frame = codec.AppendBytes(frame, chunk)
+	}
+	done <- frame
+	return nil
 }
 
 func (h *hostedShard) discardAhead() {
@@ -111,7 +178,7 @@ func (h *hostedShard) discardAhead() {
 }
 
 // appliedShard returns the shard that r names, if it has been through the whole log here.
-func (s *session) appliedShard(r *http.Request) (*records.Shard, error) {
+func (s *session) appliedShard(r *http.Request) (*hostedShard, error) {
 	n, err := number(r, "shard", s.Plan.Shards)
 	if err != nil {
 		return nil, err

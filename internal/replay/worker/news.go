@@ -100,8 +100,8 @@ type board struct {
 	moved []stint
 	// followed has, for each span, a channel that is closed once its effects are known.
 	followed []chan struct{}
-	// unreached has the fetches that keep failing: the worker, and the context of its stint.
-	unreached map[int]context.Context
+	// unreached are the workers to report in the next reply.
+	unreached []int
 }
 
 // A stint is the time for which the news names one holder of a span, or none.
@@ -116,7 +116,7 @@ func newStint() stint {
 }
 
 func newBoard(spans int) *board {
-	b := &board{latest: news{Holders: make([]byte, spans)}, unreached: map[int]context.Context{}}
+	b := &board{latest: news{Holders: make([]byte, spans)}}
 	for range spans {
 		b.moved, b.followed = append(b.moved, newStint()), append(b.followed, make(chan struct{}))
 	}
@@ -140,11 +140,7 @@ func (b *board) post(fresh news) (reply newsReply) {
 		close(followed)
 	}
 	b.latest = fresh
-	for worker, stint := range b.unreached {
-		if stint.Err() == nil {
-			reply.Unreached = append(reply.Unreached, worker)
-		}
-	}
+	reply.Unreached, b.unreached = b.unreached, nil
 	return reply
 }
 
@@ -155,11 +151,14 @@ func (b *board) holderOf(span int) (int, context.Context) {
 	return int(b.latest.Holders[span]) - 1, b.moved[span]
 }
 
-// noteUnreached has a worker reported for as long as ctx lasts.
-func (b *board) noteUnreached(ctx context.Context, worker int) {
+// noteFailure has a worker reported, if some call to it has been failing for long.
+func (b *board) noteFailure(worker int, since time.Time) {
+	const patience = 4 * time.Second
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.unreached[worker] = ctx
+	if time.Since(since) >= patience && !slices.Contains(b.unreached, worker) {
+		b.unreached = append(b.unreached, worker)
+	}
 }
 
 // takeNews waits for no work, so that a busy worker answers at once.

@@ -161,6 +161,10 @@ func (l link) open(ctx context.Context, path string, request any) (*http.Respons
 	if request != nil {
 		body = encode(request)
 	}
+	return l.post(ctx, path, body)
+}
+
+func (l link) post(ctx context.Context, path string, body []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, l.base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

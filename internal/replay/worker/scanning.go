@@ -51,6 +51,14 @@ type packer struct {
 	buf []byte
 }
 
+func (p *packer) pack(k *keeper, chunks []*stage.Chunk, shard int) (shardPart, error) {
+	p.buf = p.Append(p.buf[:0], chunks, shard)
+	b, digest := p.Values()
+	batches, badBatches := k.keep(bytes.Clone(p.buf))
+	values, badValues := k.keep(bytes.Clone(b))
+	return shardPart{batches, values, digest}, errors.Join(badBatches, badValues)
+}
+
 func (s *session) scan(w http.ResponseWriter, r *http.Request) (err error) {
 	job := &scanJob{report: scanReport{Found: map[uint64]stored.Found{}}}
 	if err := decode(r.Body, &job.scanOrder); err != nil {
@@ -161,7 +169,7 @@ func (s *session) readEntries(ctx context.Context, job *scanJob, first uint64) (
 }
 
 func (s *session) keepBatches(job *scanJob) error {
-	batches := make([]kept, job.plan.Shards)
+	batches := make([]shardPart, job.plan.Shards)
 	errs := make([]error, len(batches))
 	var packing sync.WaitGroup
 	cores := min(len(batches), s.server.Cores)
@@ -170,8 +178,7 @@ func (s *session) keepBatches(job *scanJob) error {
 			p := sparePackers.Get().(*packer)
 			defer sparePackers.Put(p)
 			for shard := core; shard < len(batches); shard += cores {
-				p.buf = p.Append(p.buf[:0], job.chunks, shard)
-				batches[shard], errs[shard] = s.keeper.keep(bytes.Clone(p.buf))
+				batches[shard], errs[shard] = p.pack(s.keeper, job.chunks, shard)
 			}
 		})
 	}

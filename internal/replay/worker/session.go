@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
@@ -42,25 +41,25 @@ type session struct {
 	board       *board
 	effects     []spanEffects
 	fetchTurns  chan struct{}
-	// fetchedAhead is the bytes of batches that wait for their shards, and fetched those of
-	// effects from other workers that the coordinator has not been told of.
+	// fetchedAhead is the bytes of batches that wait for their shards, and fetched all
+	// those from other workers that the coordinator has not been told of.
 	fetchedAhead atomic.Int64
 	fetched      atomic.Uint64
 
 	mu       sync.Mutex
 	hashes   map[uint64]merkle.Hash
 	fetchers map[string]*stored.Fetcher
-	// scanned has each shard's batches of the spans that were scanned here.
-	scanned map[int][]kept
+	// scanned has each shard's part of the spans that were scanned here.
+	scanned map[int][]shardPart
 	// applied has the shards that have been through the whole log.
-	applied map[int]*records.Shard
+	applied map[int]*hostedShard
 }
 
 func (s *Server) newSession(id string, b briefing) (*session, error) {
 	n := &session{
 		briefing: b, server: s, path: replayPath + id + "/", callbacks: make(chan net.Conn), parts: make(chan part), fetchTurns: make(chan struct{}, mostAhead),
 		keeper: &keeper{dir: s.Scratch, room: s.Memory}, hashes: map[uint64]merkle.Hash{},
-		fetchers: map[string]*stored.Fetcher{}, scanned: map[int][]kept{}, applied: map[int]*records.Shard{}, board: newBoard(b.Spans),
+		fetchers: map[string]*stored.Fetcher{}, scanned: map[int][]shardPart{}, applied: map[int]*hostedShard{}, board: newBoard(b.Spans),
 	}
 	links, err := newLinks(s.Key, b.Workers)
 	if err != nil {
@@ -126,6 +125,15 @@ func (s *session) preparePlan() (*stage.Plan, error) {
 
 func (s *session) includes(key sig.PublicKey) bool {
 	return slices.ContainsFunc(s.Workers, func(m peer.Member) bool { return m.Key == key })
+}
+
+// failed ends a session that has lost some of what it kept, so that others redo that work.
+func (s *session) failed(err error) error {
+	if s.ctx.Err() == nil {
+		s.server.Log.Warn("a replay cannot go on here", "error", err)
+	}
+	s.end()
+	return err
 }
 
 func (s *session) close(w http.ResponseWriter, _ *http.Request) error {

@@ -59,19 +59,6 @@ type final struct {
 	into       stage.Final
 }
 
-// firstNeeded is the first span that a shard has yet to apply.
-func (c *coordinator) firstNeeded() int {
-	first := len(c.spans)
-	for _, s := range c.shards {
-		for _, r := range s.runners {
-			if !s.done && r.node.usable() {
-				first = min(first, r.next)
-			}
-		}
-	}
-	return first
-}
-
 // assignShards starts each shard that runs nowhere, or too slowly.
 func (c *coordinator) assignShards() {
 	for _, s := range c.shards {

@@ -4,6 +4,7 @@ package wire
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -19,10 +20,16 @@ type Packer struct {
 	numbers []uint32
 	words   []byte
 	tuples  []byte
+	// These are for outlines of fields (values.go).
+	names            names
+	outlined, values []byte
+	digest           [sha256.Size]byte
 }
 
 // Append appends one shard's batches in some chunks, with only the words that they use.
+// It leaves out the long values, which Values then returns.
 func (p *Packer) Append(b []byte, chunks []*stage.Chunk, shard int) []byte {
+	p.names, p.values = names{}, p.values[:0]
 	b = binary.AppendUvarint(b, uint64(len(chunks)))
 	p.words = p.words[:0]
 	var numbered *byte
@@ -35,10 +42,14 @@ func (p *Packer) Append(b []byte, chunks []*stage.Chunk, shard int) []byte {
 		b = appendBad(append(binary.AppendUvarint(b, c.First), c.Context[:]...), c)
 		b = binary.AppendUvarint(b, uint64(len(batch.Tuples)))
 		b = codec.AppendBytes(b, p.pack(c, batch.Tuples))
-		b = codec.AppendBytes(codec.AppendBytes(b, batch.Fields), batch.Whole)
+		b = codec.AppendBytes(codec.AppendBytes(b, p.outline(batch.Fields)), batch.Whole)
 	}
-	return codec.AppendBytes(b, p.words)
+	p.digest = sha256.Sum256(p.values)
+	return append(codec.AppendBytes(b, p.words), p.digest[:]...)
 }
+
+// Values returns those that the last Append left out, which last until the next, and their digest.
+func (p *Packer) Values() ([]byte, [sha256.Size]byte) { return p.values, p.digest }
 
 // number returns the place in p.words of one of c's words, which it adds if need be.
 func (p *Packer) number(c *stage.Chunk, word uint32) uint32 {
@@ -53,11 +64,18 @@ func (p *Packer) number(c *stage.Chunk, word uint32) uint32 {
 type Batches struct {
 	Chunks  []stage.Chunk
 	Batches []stage.Batch
-	tuples  []stage.Tuple
+	// Digest is that of the values for which the batches' fields have placeholders.
+	Digest [sha256.Size]byte
+
+	tuples []stage.Tuple
+	fields []byte
+	names  names
+	next   Location
 }
 
-// Read reads what a Packer appended. It reuses its memory, and aliases b.
-func (s *Batches) Read(b []byte) error {
+// Read reads what a Packer appended of the span with this number. It reuses its memory, and aliases b.
+func (s *Batches) Read(b []byte, span int) error {
+	s.fields, s.next = s.fields[:0], locationOf(span, 0)
 	r := codec.NewReader(b)
 	s.Chunks, s.Batches, s.tuples = s.Chunks[:0], s.Batches[:0], s.tuples[:0]
 	for range r.Count(1) {
@@ -66,13 +84,16 @@ func (s *Batches) Read(b []byte) error {
 		start, count := len(s.tuples), r.Count(1)
 		s.tuples = slices.Grow(s.tuples, count)[:start+count]
 		r.Fail(unpack(s.tuples[start:], r.Bytes()))
+		fields, err := s.expand(r.Bytes())
+		r.Fail(err)
 		s.Chunks = append(s.Chunks, c)
-		s.Batches = append(s.Batches, stage.Batch{Tuples: s.tuples[start:], Fields: r.Bytes(), Whole: r.Bytes()})
+		s.Batches = append(s.Batches, stage.Batch{Tuples: s.tuples[start:], Fields: fields, Whole: r.Bytes()})
 	}
 	words := bytes.Clone(r.Bytes()) // a shard takes words at one address to be the same
 	for i := range s.Chunks {
 		s.Chunks[i].Words = words
 	}
+	s.Digest = r.Hash()
 	return r.Finish()
 }
 

@@ -1,0 +1,138 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/rules"
+)
+
+// Fields' values are over half of a batch, and all but a few in a hundred are overwritten.
+// The rules read only a value's length. So values stay on the machine that scanned them,
+// and a shard works with placeholders of the same length, which say where they are. Only
+// those in its skips and its final records are ever fetched. See journal/shuffle.md.
+
+// A placeholder is a byte that no UTF-8 text has, and a Location. Any bytes may follow.
+// A value that is too short for one is sent as it is.
+const (
+	placeholderMark = 0xff
+	placeholderSize = 8
+)
+
+// A Location is a span's number in 24 bits, and an offset in one shard's values of it. Locations sort in that order.
+type Location uint64
+
+func locationOf(span int, offset uint32) Location { return Location(span)<<32 | Location(offset) }
+
+// Span is the number of l's span.
+func (l Location) Span() int { return int(l >> 32) }
+
+// Offset is where the value begins.
+func (l Location) Offset() int { return int(uint32(l)) }
+
+// A Blank is a placeholder in some record or change, to be overwritten with the value.
+type Blank struct {
+	Location
+	Bytes []byte
+}
+
+func appendBlank(blanks []Blank, value []byte) []Blank {
+	if len(value) < placeholderSize || value[0] != placeholderMark {
+		return blanks
+	}
+	return append(blanks, Blank{Location(le.Uint64(value) >> 8), value})
+}
+
+// AppendFieldBlanks appends the blanks among a change's fields.
+func AppendFieldBlanks(blanks []Blank, fields entry.Fields) []Blank {
+	for name, value, rest := fields.Cut(); len(name) > 0; name, value, rest = rest.Cut() {
+		blanks = appendBlank(blanks, value)
+	}
+	return blanks
+}
+
+// AppendRecordBlanks appends the blanks in a record.
+func AppendRecordBlanks(blanks []Blank, name entry.Name, record rules.Record) []Blank {
+	for piece := range record.Pieces(name) {
+		for field := range piece.Cell.Open().Fields.Rows() {
+			blanks = appendBlank(blanks, field.Value)
+		}
+	}
+	return blanks
+}
+
+// An outline stands for some fields. It has, for each, a slot for its name, the name if
+// spelledOut is added to that, and the value's length. A short value follows.
+const (
+	nameSlots  = 128
+	spelledOut = nameSlots
+)
+
+// names has the name that each slot last stood for, with its length.
+type names [nameSlots][]byte
+
+func slotOf(name []byte) byte {
+	mixed := uint32(name[0]) | uint32(name[1])<<8 | uint32(name[len(name)/2])<<16 | uint32(name[len(name)-1])<<24
+	return byte(mixed * 0x9e3779b1 >> 25)
+}
+
+// outline returns that of some fields, and adds their long values to p.values.
+func (p *Packer) outline(fields []byte) []byte {
+	out, values := p.outlined[:0], p.values
+	for len(fields) > 0 {
+		name := fields[:1+int(fields[0])]
+		start, end := codec.BytesAt(fields, len(name))
+		if slot := slotOf(name); string(p.names[slot]) == string(name) {
+			out = append(out, slot)
+		} else {
+			p.names[slot] = name
+			out = append(append(out, slot+spelledOut), name...)
+		}
+		out = binary.AppendUvarint(out, uint64(end-start))
+		if end-start < placeholderSize {
+			out = append(out, fields[start:end]...)
+		} else {
+			values = append(values, fields[start:end]...)
+		}
+		fields = fields[end:]
+	}
+	p.outlined, p.values = out, values
+	return out
+}
+
+var errOutline = errors.New("the outline of some fields is cut short")
+
+// expand returns the fields of an outline, with placeholders from s.next on.
+func (s *Batches) expand(outline []byte) ([]byte, error) {
+	fields, first := s.fields, len(s.fields)
+	for at := 0; at < len(outline); {
+		slot := outline[at]
+		at++
+		if slot >= spelledOut {
+			_, end := codec.BytesAt(outline, at)
+			if end > len(outline) {
+				return nil, errOutline
+			}
+			s.names[slot-spelledOut], at = outline[at:end], end
+		}
+		length, end := codec.UintAt(outline, at)
+		if length < placeholderSize {
+			end += int(length)
+		}
+		if end > len(outline) || length > entry.MaxFieldValue {
+			return nil, errOutline
+		}
+		fields, at = append(append(fields, s.names[slot%nameSlots]...), outline[at:end]...), end
+		if length >= placeholderSize {
+			start := len(fields)
+			fields = slices.Grow(fields, int(length))[:start+int(length)]
+			le.PutUint64(fields[start:], uint64(s.next)<<8|placeholderMark)
+			s.next += Location(length)
+		}
+	}
+	s.fields = fields
+	return fields[first:], nil
+}
