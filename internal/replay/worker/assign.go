@@ -15,6 +15,8 @@ const mostBorrowed, mostLent = 4, 16
 // A home is the workers, by number, on whose disks some spans may be. There may be none.
 type home struct {
 	owners []int
+	// fresh counts those spans that have not been handed out.
+	fresh int
 	// lent counts the scans of those spans by other nodes, while spans are being given out.
 	lent int
 }
@@ -119,8 +121,7 @@ func (c *coordinator) choose(n *node, again *[]*span) *span {
 	}
 	for i, s := range *again {
 		tried := slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.node == n }) || slices.Contains(s.holders, n)
-		// The limit is higher, or stuck scans could keep out their own repeats.
-		if !tried && (s.home.includes(n) || s.home.lendsUnder(2*mostLent)) {
+		if !tried && (s.home.includes(n) || s.home.lendsUnder(c.mostRepeats(s))) {
 			*again = slices.Delete(*again, i, i+1)
 			return s
 		}
@@ -129,6 +130,16 @@ func (c *coordinator) choose(n *node, again *[]*span) *span {
 		return nil // its link is full of stored chunks, and its batches would wait behind them
 	}
 	return c.chooseFresh(n)
+}
+
+// mostRepeats is the limit on lending for another scan of s.
+func (c *coordinator) mostRepeats(s *span) int {
+	// An owner that is late may have a slow link, which a stored span loads five times as much
+	// as its batches do. So one span is tried elsewhere, and the owner rests if that is quicker.
+	if slices.ContainsFunc(s.attempts, func(a *attempt) bool { return !a.borrowed && c.works(a.node.number) }) {
+		return 1
+	}
+	return 2 * mostLent // or stuck scans could keep out their own repeats
 }
 
 // chooseFresh prefers a span on n's own disk, unless the holdings would then wait
@@ -155,7 +166,10 @@ func (c *coordinator) chooseFresh(n *node) *span {
 	if n.parts() >= n.cores {
 		return nil // an owner may be free sooner
 	}
-	if i := slices.IndexFunc(left, func(s *span) bool { return !s.started && s.home.lendsUnder(mostLent) }); i >= 0 {
+	// An owner is done with its last few before they could be sent.
+	const leftEach = 3
+	spare := func(s *span) bool { return !s.started && s.home.lendsUnder(min(mostLent, s.home.fresh/leftEach)) }
+	if i := slices.IndexFunc(left, spare); i >= 0 {
 		return left[i]
 	}
 	return nil

@@ -71,6 +71,7 @@ func (c *coordinator) cutSpans() {
 			scanned: make(chan struct{}), followed: make(chan struct{}), applied: make(chan struct{}),
 		}
 		s.home = c.homeOf(first)
+		s.home.fresh++
 		c.spans = append(c.spans, s)
 	}
 	c.freshCount = len(c.spans)
@@ -88,6 +89,7 @@ func (c *coordinator) startScan(n *node, s *span, cores int) {
 	} else {
 		s.started = true
 		c.freshCount--
+		s.home.fresh--
 	}
 	borrowed := !s.home.includes(n)
 	if borrowed { // others wait for its turn at the disk
