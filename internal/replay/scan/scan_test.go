@@ -173,6 +173,7 @@ func scanAll(t *testing.T, s Scanner, entries [][]byte, from uint64, room int) (
 		r.Records, r.Words, r.Bad = nil, nil, append([]stage.BadSignature{}, c.Bad...)
 		// Whether an empty list is nil depends on the chunk before.
 		r.Ordered = append(stage.Entries{}, c.Ordered...)
+		r.Documents = append([]stage.Document{}, c.Documents...)
 		r.Routines = stage.Routines{List: append([]stage.Routine{}, c.Routines.List...), Names: append([]sig.PublicKey{}, c.Routines.Names...)}
 		results = append(results, r)
 	}

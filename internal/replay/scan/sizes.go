@@ -5,8 +5,8 @@ import "meridian.example/cadastre/internal/replay/stage"
 // sizes are the lengths of a chunk's lists. The next chunk is usually much the same, and
 // gets its memory at once: growing by appends would touch five times as much.
 type sizes struct {
-	ordered, routines, names int
-	shards                   []shardSizes
+	ordered, routines, names, documents int
+	shards                              []shardSizes
 }
 
 type shardSizes struct{ tuples, fields, whole int }
@@ -17,7 +17,10 @@ func (z *sizes) measure(c *stage.Chunk) {
 	if c.End-c.First < stage.ChunkSize || c.Memory() > mostMemory {
 		return
 	}
-	*z = sizes{ordered: len(c.Ordered), routines: len(c.Routines.List), names: len(c.Routines.Names), shards: z.shards[:0]}
+	*z = sizes{
+		ordered: len(c.Ordered), routines: len(c.Routines.List), names: len(c.Routines.Names),
+		documents: len(c.Documents), shards: z.shards[:0],
+	}
 	for _, b := range c.Records {
 		z.shards = append(z.shards, shardSizes{tuples: len(b.Tuples), fields: len(b.Fields), whole: len(b.Whole)})
 	}
@@ -28,6 +31,7 @@ func (z *sizes) reserve(c *stage.Chunk) {
 	reserve(&c.Ordered, z.ordered)
 	reserve(&c.Routines.List, z.routines)
 	reserve(&c.Routines.Names, z.names)
+	reserve(&c.Documents, z.documents)
 	for i := range c.Records {
 		// Before the first measure: most entries are tuples, with about this many bytes of fields.
 		const usualFields = 40

@@ -48,7 +48,7 @@ const WordSize = len(entry.HolderID{}) + len(sig.PublicKey{})
 func (c *Chunk) Reset(p *Plan, first, end uint64) {
 	*c = Chunk{
 		First: first, End: end, Context: p.ContextAt(end - 1),
-		Bad: c.Bad[:0], Ordered: c.Ordered[:0], Records: slices.Grow(c.Records[:0], p.Shards)[:p.Shards],
+		Bad: c.Bad[:0], Documents: c.Documents[:0], Ordered: c.Ordered[:0], Records: slices.Grow(c.Records[:0], p.Shards)[:p.Shards],
 		Routines: Routines{c.Routines.List[:0], c.Routines.Names[:0]},
 	}
 	for i, b := range c.Records {
