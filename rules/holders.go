@@ -47,7 +47,9 @@ func (u *update) setFields(op *entry.SetFields) {
 		return
 	}
 	h, _ := u.s.Holder(op.Holder)
-	fields, fresh := h.Fields.appendEdited(nil, op.Fields, u.a.Stamp)
+	const usualStamp = 16
+	room := make([]byte, 0, len(h.Fields)+len(op.Fields)+usualStamp)
+	fields, fresh := h.Fields.appendEdited(room, op.Fields, u.a.Stamp)
 	u.Effect = u.over(h.Floor) && u.require(fresh, Superseded)
 	if u.Effect {
 		h.Fields = fields

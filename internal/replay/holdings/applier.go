@@ -74,10 +74,20 @@ func (ap *applier) quickAlone(c *stage.Chunk, r *stage.Routine) bool {
 // groupSize is how many tasks fetch their memory at once.
 const groupSize = 32
 
+// reserve makes room for what the tasks will give, and returns that for their effects.
+// Growing by appends would touch five times the memory.
+func (p *part) reserve() stage.Effects {
+	const longestUsualEffect = 45
+	applied := len(p.tasks) - int(p.asked)
+	p.consents = slices.Grow(p.consents, int(p.asked))
+	p.ends = slices.Grow(p.ends, applied)
+	return slices.Grow(p.effects, longestUsualEffect*applied)
+}
+
 // doHolders does a holder shard's part.
 func (ap *applier) doHolders(w *Work, s *holderShard, p *part) {
 	v := ap.view
-	v.effects = p.effects
+	v.effects = p.reserve()
 	for group := range slices.Chunk(p.tasks, groupSize) {
 		ap.warmed += w.warm(group) + s.warm(group)
 		for i := range group {
@@ -103,7 +113,7 @@ func (ap *applier) doHolders(w *Work, s *holderShard, p *part) {
 // doFamily does a family's part, once every holder shard has done its own.
 func (ap *applier) doFamily(w *Work, held *spans.Map[holding], p *part) {
 	v := ap.view
-	v.effects = p.effects
+	v.effects = p.reserve()
 	for group := range slices.Chunk(p.tasks, groupSize) {
 		ap.warmed += w.warm(group) + w.warmHoldings(held, group)
 		for i := range group {

@@ -68,9 +68,11 @@ func (t *Tally) add(w *Work, r *result) {
 
 // isForPool reports whether op acts for the pool, and not on a record.
 func isForPool(op entry.Op) bool {
-	switch op.(type) {
+	switch op := op.(type) {
 	case *entry.RecordOp, *entry.Enrol:
 		return false
+	case *entry.SetFields: // this is common, and Parties allocates
+		return op.Holder == entry.Pool
 	}
 	return op.Parties()[0] == entry.Pool
 }

@@ -17,6 +17,9 @@ func (w *Work) warm(group []task) uint32 {
 			r := &rs.List[t.ref]
 			sum += byte(r.Stamp.Seen) + byte(r.Code)
 			sum += rs.Names[t.names][0] + rs.Names[t.names+2][0] + rs.Names[t.lastName-1][0] + rs.Names[t.lastName][0]
+		} else {
+			a := w.items[^t.ref].Act
+			sum += a.ID[0] + byte(a.Stamp.Seen) + byte(len(a.Barred))
 		}
 	}
 	return uint32(sum)
@@ -47,6 +50,9 @@ func (s *holderShard) warm(group []task) (sum uint32) {
 		t := &group[i]
 		if h := s.holders.Guess(t.holder); h != nil {
 			sum += uint32(h.Key[0]+h.Value.Transfer.Need) + h.Value.number + h.Value.Last.Signer
+			if t.ref < 0 && len(h.Value.Fields) > 0 {
+				sum += uint32(h.Value.Fields[0] + h.Value.Fields[len(h.Value.Fields)-1])
+			}
 		}
 		if t.party != 0 {
 			continue

@@ -28,8 +28,6 @@ type Work struct {
 	together bool
 	// parts are the holder shards' and then the families'.
 	parts [holderShards + families]part
-	// asked counts the consents asked of each shard.
-	asked [holderShards]int32
 	// waiting counts the goroutines that have yet to do their parts in the present step.
 	waiting atomic.Int32
 	done    func()
@@ -80,6 +78,8 @@ type step struct {
 // rest is written here alone, so no two goroutines write one cache line.
 type part struct {
 	tasks []task
+	// asked counts the tasks that ask for a consent.
+	asked int32
 	// consents has one for each task that asks for one. For each other, ends has where the effects end after it.
 	consents []consent
 	ends     []int32
@@ -135,11 +135,14 @@ func (w *Work) reset(c *stage.Chunk) {
 	clear(w.items)
 	clear(w.Skips)
 	w.Effects, w.Skips, w.chunk = w.Effects[:0], w.Skips[:0], c
-	w.items, w.steps, w.asked = w.items[:0], slices.Grow(w.steps[:0], len(c.Routines.List)), [holderShards]int32{}
+	w.items = w.items[:0]
+	w.steps = slices.Grow(w.steps[:0], len(c.Routines.List)*9/8)
 	for i := range w.parts {
 		p := &w.parts[i]
 		clear(p.results)
-		p.tasks, p.consents, p.ends, p.effects, p.results = p.tasks[:0], p.consents[:0], p.ends[:0], p.effects[:0], p.results[:0]
+		// This is about a part's share when half of the routines are transfers.
+		tasks := slices.Grow(p.tasks[:0], len(c.Routines.List)/5)
+		*p = part{tasks: tasks, consents: p.consents[:0], ends: p.ends[:0], effects: p.effects[:0], results: p.results[:0]}
 	}
 }
 
@@ -174,7 +177,9 @@ func (w *Work) share(at ref, a *rules.Act) bool {
 		w.toFamily(at, familyOf(op.Range.Family), &entry.Pool, &entry.Pool)
 	case *entry.Enrol:
 		return w.toHolder(at, &a.ID, nil)
-	case *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetDetails, *entry.SetFields, *entry.SetThreshold, *entry.Erase, *entry.Withdraw:
+	case *entry.SetFields: // this is common, and Parties allocates
+		return w.toHolder(at, &op.Holder, nil)
+	case *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetDetails, *entry.SetThreshold, *entry.Erase, *entry.Withdraw:
 		return w.toHolder(at, &op.Parties()[0], nil)
 	default:
 		return false
@@ -233,8 +238,8 @@ func (w *Work) toFamily(at ref, family int, first, second *entry.HolderID) {
 		}
 		t := w.addTask(shard, at)
 		t.holder, t.party = hash, uint8(1+n)
-		own.places[n] = w.asked[shard]
-		w.asked[shard]++
+		own.places[n] = w.parts[shard].asked
+		w.parts[shard].asked++
 	}
 	w.steps = append(w.steps, step{ref: at, owner: uint8(holderShards + family)})
 }
