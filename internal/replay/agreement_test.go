@@ -49,6 +49,9 @@ func TestTheFastReplayAgreesWithThePlainRules(t *testing.T) {
 			want := replayPlainly(h.log, job)
 			t.Logf("%+v: %d changes, %d verdicts, %d remarks, %d epochs", h.temper, want.changes, len(want.verdicts), len(want.remarks), len(h.epochs))
 			compareEveryWay(t, h, job, want)
+			if seed%3 == 0 {
+				compareOnWorkers(t, 1+int(seed/3%3), job, want)
+			}
 			if h.firstLost >= midway.Size {
 				job.From, want.documents = saved, nil
 				compare(t, "from the replay midway", job, want)

@@ -20,7 +20,7 @@ import (
 const spans = 9
 
 // moments are the calls at which a fault can begin.
-var moments = []string{"open", "scan", "batches", "apply", "finish"}
+var moments = []string{"open", "scan", "batches", "apply", "effects", "values", "finish"}
 
 // at returns a hook that runs fault once, at the first such call to the worker with this number.
 func at(number int, moment string, fault func(*machine)) func(*machine, *http.Request) {

@@ -2,6 +2,7 @@
 package workertest
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
@@ -38,4 +41,38 @@ func Start(t testing.TB, n int) *worker.Pool {
 		t.Fatal(err)
 	}
 	return pool
+}
+
+// Strict is Start for one job with no stored chunks. It fails the test unless the workers finish every replay of that job.
+func Strict(t testing.TB, n int) replay.Fleet {
+	f := &watchedFleet{Fleet: Start(t, n).For(nil)}
+	t.Cleanup(func() {
+		if f.started == 0 || f.finished != f.started {
+			t.Errorf("%d workers finished %d of %d replays", n, f.finished, f.started)
+		}
+	})
+	return f
+}
+
+type watchedFleet struct {
+	replay.Fleet
+	started, finished int
+}
+
+func (f *watchedFleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
+	f.started++
+	return watchedCoordinator{f.Fleet.Start(ctx, task), f}
+}
+
+type watchedCoordinator struct {
+	replay.Coordinator
+	of *watchedFleet
+}
+
+func (c watchedCoordinator) Finish(ctx context.Context, lastChange uint64, into stage.Final) error {
+	err := c.Coordinator.Finish(ctx, lastChange, into)
+	if err == nil {
+		c.of.finished++
+	}
+	return err
 }
