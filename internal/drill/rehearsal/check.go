@@ -100,6 +100,12 @@ func (r *run) checkDamage(planted history.Source, found audit.SourceFinding) {
 	}
 	for _, index := range planted.Altered {
 		noticed := slices.ContainsFunc(found.Damaged, func(s stitch.Span) bool { return s.First <= index && index < s.End })
+		// Workers share their reads among the sources, so no source is asked for every
+		// chunk. The findings must then say that this one was not read to the end.
+		if !noticed && (r.Workers > 0 || slices.Contains(r.RecoverFlags, "--worker")) {
+			r.expect(found.Unchecked, "entry %d is altered in %s, which is reported as read and whole", index, planted.Name)
+			continue
+		}
 		r.expect(noticed, "entry %d is altered in %s, and no damage was reported there", index, planted.Name)
 	}
 }
