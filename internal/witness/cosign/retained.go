@@ -2,9 +2,12 @@ package cosign
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -39,7 +42,8 @@ func (c *Client) Retained(ctx context.Context, from trust.Cosigner, chain *trust
 	}
 	checkpoints := make([]Retained, len(notes))
 	for i, s := range notes {
-		if checkpoints[i], err = verifyRetained(from, chain, s); err != nil {
+		checkpoints[i], err = c.verifyRetained(from, chain, s)
+		if err != nil {
 			return nil, err
 		}
 		if s.Size < low || s.Size > high || i > 0 && !checkpoints[i-1].Number.Less(checkpoints[i].Number) {
@@ -49,7 +53,7 @@ func (c *Client) Retained(ctx context.Context, from trust.Cosigner, chain *trust
 	return checkpoints, nil
 }
 
-func verifyRetained(from trust.Cosigner, chain *trust.Chain, s *checkpoint.Signed) (Retained, error) {
+func (c *Client) verifyRetained(from trust.Cosigner, chain *trust.Chain, s *checkpoint.Signed) (Retained, error) {
 	if s == nil {
 		return Retained{}, errors.New("its list of checkpoints has a gap")
 	}
@@ -57,7 +61,7 @@ func verifyRetained(from trust.Cosigner, chain *trust.Chain, s *checkpoint.Signe
 	if err != nil {
 		return Retained{}, err
 	}
-	if _, err := e.CheckLog(s); err != nil {
+	if err := c.logSignatures.check(e, s); err != nil {
 		return Retained{}, err
 	}
 	if then, role := e.CosignerByKey(from.Key); role != trust.NoRole {
@@ -67,5 +71,45 @@ func verifyRetained(from trust.Cosigner, chain *trust.Chain, s *checkpoint.Signe
 	if !ok {
 		return Retained{}, fmt.Errorf("its cosignature on the checkpoint of size %d is bad", s.Size)
 	}
-	return Retained{trust.NumberOf(s.Checkpoint), s.Tree, line.Time(), s}, nil
+	return Retained{Number: trust.NumberOf(s.Checkpoint), Tree: s.Tree, Time: line.Time(), Signed: s}, nil
+}
+
+// maxRemembered bounds the memory of a monitor, which keeps its client for months.
+const maxRemembered = 1 << 14
+
+// logSignatures checks the log's signature on each checkpoint once. Most witnesses
+// retain the same checkpoints, so that is nearly half of all the checks.
+type logSignatures struct {
+	mu     sync.Mutex
+	checks map[[sha256.Size]byte]func() error
+}
+
+// digestForLog covers all that e.CheckLog looks at, and no cosignature.
+func digestForLog(e *trust.Epoch, s *checkpoint.Signed) [sha256.Size]byte {
+	note := append(slices.Concat(e.Digest[:], s.Text()), '\n')
+	logKey := e.LogKey().Ref()
+	for _, line := range s.Signatures {
+		if line.Ref() == logKey {
+			note = append(note, line.Line()...)
+		}
+	}
+	return sha256.Sum256(note)
+}
+
+func (l *logSignatures) check(e *trust.Epoch, s *checkpoint.Signed) error {
+	key := digestForLog(e, s)
+	l.mu.Lock()
+	if l.checks == nil || len(l.checks) >= maxRemembered {
+		l.checks = map[[sha256.Size]byte]func() error{}
+	}
+	check := l.checks[key]
+	if check == nil {
+		check = sync.OnceValue(func() error {
+			_, err := e.CheckLog(s)
+			return err
+		})
+		l.checks[key] = check
+	}
+	l.mu.Unlock()
+	return check()
 }
