@@ -16,7 +16,7 @@ SOURCE  := README.md CHANGELOG.md LICENSE Makefile go.mod go.sum .ci .gitattribu
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
-.PHONY: build install demo test lint dist
+.PHONY: build install demo test test-portable test-race test-interop lint dist
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -27,18 +27,32 @@ install:
 demo: build
 	bin/cadastre-drill demo
 
-# Many tests run whole clusters, so two packages at a time keep a machine busy.
-# They hold both ends of every link, and Go raises the soft limit on files by itself.
-# Results are not cached, since the cache cannot see the programs that tests build.
+# Many tests run whole clusters, so one package keeps eight cores busy. Two run at least,
+# so that one computes while the other waits. The slowest start first, and none ends alone.
+PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
+SLOWEST := ./internal/drill/rehearsal ./internal/drill/faults ./internal/recovery ./internal/drill/model/modeltest ./internal/replay/worker
+# Results are not cached, since the cache cannot see the programs that tests build. Lint runs vet.
+TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout 30m
+
+# The whole suite runs on the build that is released. Tests hold both ends of every link,
+# and Go raises the soft limit on files by itself.
 test:
 	@n=$$(ulimit -Hn); [ $$n = unlimited ] || [ $$n -ge 4096 ] || \
 		{ echo "The tests run whole clusters, and need 4096 open files. Your hard limit (ulimit -Hn) is $$n: raise nofile in /etc/security/limits.conf, or with a container's --ulimit." >&2; exit 1; }
-	go test -count=1 -p 2 -timeout 30m ./...
-	$(GO) test ./internal/batch/... ./internal/multihash ./internal/merkle ./internal/archive/segment ./internal/replay/... ./trie
+	$(GO) $(TEST) $(SLOWEST) ./...
+	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) test-race test-portable test-interop
+
+# The packages that have vector code, or lean on it, run again without it.
+test-portable:
+	go $(TEST) ./internal/replay/... ./internal/batch/... ./internal/multihash ./internal/merkle ./internal/archive/segment ./trie
+
+test-race:
 	@if [ "$$(go env CGO_ENABLED)" = 1 ] && command -v "$$(go env CC)" >/dev/null; then set -x; \
-		$(GO) test -count=1 -race -run 'FastReplay|FailedRead|HugeChunks|EverySlice' ./internal/replay -histories 2; \
+		$(GO) $(TEST) -race -run 'FastReplay|FailedRead|HugeChunks|EverySlice' ./internal/replay -histories 2; \
 	else echo "Skipping the race detector, which needs cgo and a C compiler."; fi
-	cd interop && go test -count=1 ./...
+
+test-interop:
+	cd interop && $(GO) $(TEST) ./...
 
 # The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
 lint:
