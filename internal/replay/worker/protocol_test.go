@@ -10,8 +10,8 @@ import (
 )
 
 func TestEveryFieldOfAPlanReachesTheWorkers(t *testing.T) {
-	// Earlier is fetched apart, and a replay that checks seals is never spread.
-	apart := []string{"Earlier", "Seals"}
+	// Earlier is fetched apart. The others are for checking seals, which is never spread.
+	apart := []string{"Earlier", "Seals", "IgnoreIrregular"}
 	for field := range reflect.TypeFor[stage.Plan]().Fields() {
 		_, sent := reflect.TypeFor[plan]().FieldByName(field.Name)
 		if field.IsExported() && !sent && !slices.Contains(apart, field.Name) {
