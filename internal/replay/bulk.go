@@ -23,22 +23,27 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 		return tables.NewSequence(plan, base.Tally)
 	})
 	p.shards = records.Load(p.plan, base.State, effects)
-	result, err := p.complete(p.play(ctx, base.Size))
+	result, err := p.complete(p.playPastWaypoints(ctx, base.Size, tables))
 	if err != nil {
 		return nil, err
 	}
+	return result, p.putState(result, base.Size, tables)
+}
+
+// putState gives a result the state as it is now, after a play from start.
+func (p *pipeline) putState(result *Result, start uint64, tables *holdings.Tables) (err error) {
 	for _, shard := range p.shards {
 		shard.EachOrder(tables.PutOrdered)
 	}
 	result.FalseSeals = FalseSeals{}
-	result.State, err = buildState(r.Size-base.Size, tables, func(builder *state.Builder) error {
+	result.State, err = buildState(p.end-start, tables, func(builder *state.Builder) error {
 		p.putRecords(builder)
 		return nil
 	})
-	return result, err
+	return err
 }
 
-// putRecords empties the shards into the builder.
+// putRecords gives the builder the shards' records, and at the end of the log lets go of the shards.
 func (p *pipeline) putRecords(builder *state.Builder) {
 	var wait sync.WaitGroup
 	for _, shard := range p.shards {
@@ -48,14 +53,16 @@ func (p *pipeline) putRecords(builder *state.Builder) {
 		}
 	}
 	wait.Wait()
-	p.shards = nil // the trie takes their place in memory
+	if p.end == p.Size {
+		p.shards = nil // the trie takes their place in memory
+	}
 }
 
 // shardsNeeded keeps the records from holding up the scan. Every shard follows all the
 // effects, so each further one adds work.
 func (r *run) shardsNeeded() int {
 	const most = 16
-	coresEach := 4
+	coresEach := 3
 	if r.From != nil { // the scan checks few signatures
 		coresEach = 2
 	}

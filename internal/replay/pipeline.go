@@ -24,15 +24,15 @@ type pipeline struct {
 	result Result
 	// lastChange is the index as of which tombstones are pruned in the end.
 	lastChange uint64
-	// counted is the end of the chunks that result has heard of.
-	counted uint64
+	// counted is the end of the chunks that result has heard of, and end is where the play in hand stops.
+	counted, end uint64
 }
 
 // newPipeline adds to base, whose state the sequence goes on from.
 func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan) *holdings.Sequence) *pipeline {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
 	plan.IgnoreIrregular = r.onlySeals != nil
-	p := &pipeline{run: r, plan: plan.Prepare(), result: *base, counted: base.Size}
+	p := &pipeline{run: r, plan: plan.Prepare(), result: *base, counted: base.Size, end: r.Size}
 	p.result.bad = slices.Clip(base.bad)
 	if base.Ledger == nil {
 		p.result.Ledger = newLedger(r.Scratch)
@@ -106,7 +106,7 @@ func (r *run) checked() stage.Checked {
 // applyOrdered takes each chunk through the holdings, and hands it to the shards.
 func (p *pipeline) applyOrdered(q *chunkQueue, queues []chan *pendingChunk, applied chan<- *pendingChunk) {
 	defer p.sequence.Drain()
-	for p.counted < p.Size {
+	for p.counted < p.end {
 		c := q.next()
 		if c == nil {
 			return

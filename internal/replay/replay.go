@@ -181,10 +181,6 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	if r.Fleet != nil && base.Size == 0 && r.Size > 0 {
 		return r.spread(ctx)
 	}
-	base, err = r.passWaypoints(ctx, base)
-	if err != nil {
-		return nil, err
-	}
 	return r.bulk(ctx, base)
 }
 

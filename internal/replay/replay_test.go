@@ -131,6 +131,9 @@ func TestOnlyTransfersThatMayHaveLapsedAreRemarkedOn(t *testing.T) {
 	}
 }
 
+// No test's log is long enough otherwise.
+func init() { shortestWithWaypoints = 0 }
+
 // keptWaypoints saves and loads each, as an audit does.
 type keptWaypoints map[uint64][]byte
 
@@ -144,8 +147,6 @@ func (k keptWaypoints) keep(r *Result) {
 }
 
 func TestARulingIsReplayedOnlyFromTheLastWaypointBeforeIt(t *testing.T) {
-	defer func(was uint64) { shortestWithWaypoints = was }(shortestWithWaypoints)
-	shortestWithWaypoints = 0
 	s := parseScript(t, `
 		registrar add 10/8
 		a+registrar enrol alpha a

@@ -12,7 +12,7 @@ import (
 // scannerMemory is the most that a scanner takes for one hostile chunk, unless it awaits its turn.
 const scannerMemory = 256 << 20
 
-// play passes the entries from start on through every stage.
+// play passes the entries from start up to p.end through every stage.
 func (p *pipeline) play(ctx context.Context, start uint64) error {
 	defer memory.Frugal()()
 	allowed := int(min(memory.Allowed(), 1<<40))
@@ -54,10 +54,10 @@ type span struct{ first, end uint64 }
 // the later stages start early, and the scanners finish together.
 func (p *pipeline) cut(ctx context.Context, start uint64, scanners, longest int, spans chan<- span) error {
 	defer close(spans)
-	for first := start; first < p.Size; {
-		fromEnds := min(first-start, (p.Size-first)/2) / ChunkSize / uint64(scanners)
+	for first := start; first < p.end; {
+		fromEnds := min(first-start, (p.end-first)/2) / ChunkSize / uint64(scanners)
 		chunks := max(1, min(uint64(longest), fromEnds))
-		end := min(p.Size, (first/ChunkSize+chunks)*ChunkSize, first&^(segment.Size-1)+segment.Size)
+		end := min(p.end, (first/ChunkSize+chunks)*ChunkSize, first&^(segment.Size-1)+segment.Size)
 		if p.Stored != nil {
 			p.Stored.Expect(ctx, first/ChunkSize, end/ChunkSize)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/rules"
 )
 
@@ -38,32 +39,61 @@ func (r *run) base() *Result {
 	return nil
 }
 
-// passWaypoints goes on from base to each waypoint that is worth keeping, and returns the last.
-// A theft is usually noticed within months, so they lie towards the end of the log.
-func (r *run) passWaypoints(ctx context.Context, base *Result) (*Result, error) {
-	if r.KeepWaypoint == nil || r.Size < shortestWithWaypoints {
-		return base, nil
+// newWaypoints lists the sizes after start at which a waypoint is worth keeping. A theft
+// is usually noticed within months, so they lie towards the end of the log.
+func (r *run) newWaypoints(start uint64) (sizes []uint64) {
+	if r.KeepWaypoint == nil || r.Size < shortestWithWaypoints || r.earlier != r.Certified {
+		return nil
 	}
 	for _, left := range []uint64{r.Size / 4, r.Size / 16} {
 		size := (r.Size - left) / ChunkSize * ChunkSize
 		// Before a recovery, a result would have to know of that recovery's ruling.
-		recoversLater := slices.ContainsFunc(r.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > size })
-		if size < base.Size+r.Size/32 || size > r.Pending.Reach() || recoversLater || r.earlier != r.Certified {
-			continue
+		recoversLater := slices.ContainsFunc(r.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index >= size })
+		if size > start+r.Size/32 && size <= r.Pending.Reach() && !recoversLater {
+			sizes = append(sizes, size)
+			start = size
 		}
-		job := r.Job
-		job.Size, job.Epochs, job.Pending = size, r.upTo(size).Epochs, rules.Ruling{}
-		if job.From != nil {
-			job.From = job.From.signaturesUpTo(size)
-		}
-		leg, err := newRun(job)
-		if err == nil {
-			base, err = leg.bulk(ctx, base)
-		}
-		if err != nil {
-			return nil, err
-		}
-		r.KeepWaypoint(base)
 	}
-	return base, nil
+	return sizes
+}
+
+// playPastWaypoints is play to the end of the log. It pauses to keep each new waypoint, and
+// goes on with the same tables and shards: loading them again would take longer than all the rest.
+func (p *pipeline) playPastWaypoints(ctx context.Context, start uint64, tables *holdings.Tables) error {
+	for _, size := range p.newWaypoints(start) {
+		p.stopAt(size)
+		if err := p.play(ctx, start); err != nil {
+			return err
+		}
+		if err := p.keepWaypoint(start, tables); err != nil {
+			return err
+		}
+		start = size
+	}
+	p.stopAt(p.Size)
+	return p.play(ctx, start)
+}
+
+// stopAt prepares the next play. Its judge adds to copies of the result's lists, and keeps
+// no earlier verdict from beyond its end.
+func (p *pipeline) stopAt(end uint64) {
+	shorter := *p.run
+	shorter.Size = end
+	p.end, p.judge = end, newJudge(&shorter, p.result)
+}
+
+// keepWaypoint gives away the result of the entries so far, which the pipeline then leaves unchanged.
+func (p *pipeline) keepWaypoint(start uint64, tables *holdings.Tables) error {
+	p.result.Tally, p.result.Size = p.sequence.Tally(), p.end
+	p.result.digest, p.result.given = p.digest(p.result.Opened, p.end, p.given), p.given
+	p.result.bad = slices.Clip(p.result.bad)
+	if err := p.judge.finish(&p.result); err != nil {
+		return err
+	}
+	waypoint := p.result
+	if err := p.putState(&waypoint, start, tables); err != nil {
+		return err
+	}
+	p.KeepWaypoint(&waypoint)
+	return nil
 }

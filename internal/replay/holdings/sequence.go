@@ -205,6 +205,12 @@ func (s *Sequence) Finish() Tally {
 		s.running.Wait()
 	}
 	s.openEpochs(s.plan.Size)
-	s.tally.Review = s.tally.Review[max(0, len(s.tally.Review)-MaxReview):]
-	return s.tally
+	return s.Tally()
+}
+
+// Tally is that of the chunks so far, once they are drained. Later ones do not change it.
+func (s *Sequence) Tally() Tally {
+	t := s.tally.copy()
+	t.Review = t.Review[max(0, len(t.Review)-MaxReview):]
+	return t
 }
