@@ -14,6 +14,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/peer"
@@ -89,12 +90,12 @@ func wait(t *testing.T) waiter {
 	return w
 }
 
-// failing is a replica that says it is ready, and then does this with a state.
+// failing is a replica that says it is ready, and then does this with each piece.
 func failing(t *testing.T, with http.HandlerFunc) peer.Member {
 	l, key, member := listen(t)
 	routes := http.NewServeMux()
 	routes.HandleFunc(readyPath, func(http.ResponseWriter, *http.Request) {})
-	routes.HandleFunc(statePath, with)
+	routes.HandleFunc(piecePath, with)
 	go peer.Serve(t.Context(), l, key, func(sig.PublicKey) bool { return true }, routes, quiet) //nolint:errcheck // it ends with the test
 	return member
 }
@@ -117,19 +118,28 @@ func send(t *testing.T, key *sig.PrivateKey, to ...peer.Member) *Sender {
 	return NewSender(t.Context(), key, to, progress.New(t.Output()))
 }
 
-func TestTheChainAloneCarriesTheStateAndIsNoSeedWithoutTheRest(t *testing.T) {
+// finishWithoutState shows that no replica needs the state sent a second time.
+func finishWithoutState(t *testing.T, sender *Sender, dir string, s *state.State, wantMissed []string) {
+	t.Helper()
+	aside := filepath.Join(t.TempDir(), "state")
+	check(t, os.Rename(archive.StatePath(dir), aside))
+	if missed := sender.Finish(t.Context(), dir, s.Root()); !slices.Equal(missed, wantMissed) {
+		t.Fatal("missed", missed)
+	}
+	check(t, os.Rename(aside, archive.StatePath(dir)))
+}
+
+func TestTheReplicasPassTheStateAroundAndIsNoSeedWithoutTheRest(t *testing.T) {
 	s, all := someState(t, 1), []waiter{wait(t), wait(t), wait(t)}
 	dir, sender := writeSeed(t, s), send(t, logKey, all[0].Member, all[1].Member, all[2].Member)
 	sender.StartState(t.Context(), s)
 	sender.Wait()
 	for _, w := range all {
-		if _, err := os.Stat(archive.StatePath(w.seed + ".incoming")); err != nil || archive.Exists(w.seed) {
-			t.Errorf("before the recovery is complete, %s has a seed or no state (%v)", w.Addr, err)
+		if archive.Exists(w.seed) {
+			t.Errorf("before the recovery is complete, %s has a seed", w.Addr)
 		}
 	}
-	if missed := sender.Finish(t.Context(), dir, s.Root()); missed != nil {
-		t.Fatal("missed", missed)
-	}
+	finishWithoutState(t, sender, dir, s, nil)
 	for _, w := range all {
 		w.mustHave(t, dir, s)
 	}
@@ -144,33 +154,104 @@ func TestAReplicaThatFailsMidwayCostsTheOthersOnlyTime(t *testing.T) {
 			t.Parallel()
 			s, first, last := someState(t, 1), wait(t), wait(t)
 			middle := failing(t, func(_ http.ResponseWriter, r *http.Request) {
-				_, _ = io.CopyN(io.Discard, r.Body, 1<<20)
+				_, _ = io.CopyN(io.Discard, r.Body, 1<<19)
 				fail(t.Context())
 			})
 			dir, sender := writeSeed(t, s), send(t, logKey, first.Member, middle, last.Member)
 			sender.StartState(t.Context(), s)
-			if missed := sender.Finish(t.Context(), dir, s.Root()); !slices.Equal(missed, []string{middle.Addr}) {
-				t.Fatal("missed", missed)
-			}
+			finishWithoutState(t, sender, dir, s, []string{middle.Addr})
 			first.mustHave(t, dir, s)
 			last.mustHave(t, dir, s)
 		})
 	}
 }
 
-func TestAStateFromAnEarlierRunOrCutShortIsNotKept(t *testing.T) {
+func TestAStateFromAnEarlierRunIsNotKept(t *testing.T) {
 	earlier, s, w := someState(t, 1), someState(t, 2), wait(t)
 	dir, sender := writeSeed(t, s), send(t, logKey, w.Member)
-	var whole bytes.Buffer
-	check(t, compressed(s.WriteSnapshot)(&whole))
-	if postState(t.Context(), logKey, []peer.Member{w.Member}, io.LimitReader(&whole, 5<<20), directPatience) == nil {
-		t.Error("half a state was taken")
-	}
 	sender.StartState(t.Context(), earlier)
 	if missed := sender.Finish(t.Context(), dir, s.Root()); missed != nil {
 		t.Fatal("missed", missed)
 	}
 	w.mustHave(t, dir, s)
+}
+
+// sendBytes gives a replica these bytes as the snapshot of s, and nothing else ahead of its files.
+func sendBytes(t *testing.T, to waiter, s *state.State, write func(io.Writer) error) *Sender {
+	sender := send(t, logKey, to.Member)
+	sender.start(t.Context(), s.Root(), write)
+	sender.Wait()
+	return sender
+}
+
+func TestAStateThatWasCutShortIsCompleted(t *testing.T) {
+	s, w := someState(t, 1), wait(t)
+	dir := writeSeed(t, s)
+	whole, err := os.ReadFile(archive.StatePath(dir))
+	check(t, err)
+	sender := sendBytes(t, w, s, func(w io.Writer) error {
+		_, err := w.Write(whole[:5*pieceSize+7])
+		return errors.Join(err, io.ErrUnexpectedEOF)
+	})
+	if missed := sender.Finish(t.Context(), dir, s.Root()); missed != nil {
+		t.Fatal("missed", missed)
+	}
+	w.mustHave(t, dir, s)
+}
+
+func TestAFalseStateMakesNoSeedAndDoesNotSpoilTheNextRun(t *testing.T) {
+	s := someState(t, 1)
+	dir := writeSeed(t, s)
+	whole, err := os.ReadFile(archive.StatePath(dir))
+	check(t, err)
+	flipped := bytes.Clone(whole)
+	flipped[len(flipped)/2] ^= 1
+	for name, write := range map[string]func(io.Writer) error{
+		"another":   someState(t, 2).WriteSnapshot,
+		"half":      copyFrom(bytes.NewReader(whole[:len(whole)/2])),
+		"altered":   copyFrom(bytes.NewReader(flipped)),
+		"with more": copyFrom(bytes.NewReader(append(bytes.Clone(whole), 0))),
+	} {
+		w := wait(t)
+		if missed := sendBytes(t, w, s, write).Finish(t.Context(), dir, s.Root()); missed == nil || archive.Exists(w.seed) {
+			t.Fatalf("%s: it was taken", name)
+		}
+		if missed := send(t, logKey, w.Member).Finish(t.Context(), dir, s.Root()); missed != nil {
+			t.Fatalf("%s: the next run missed it", name)
+		}
+		w.mustHave(t, dir, s)
+	}
+}
+
+func TestPiecesInAnyOrderAndTwiceMakeTheState(t *testing.T) {
+	s := someState(t, 1)
+	var whole bytes.Buffer
+	check(t, s.WriteSnapshot(&whole))
+	pieces := append(slices.Collect(slices.Chunk(whole.Bytes(), whole.Len()/(3*piecesAhead))), nil)
+	a := newArrival(entry.Hash(s.Root()).String())
+	go func() { a.end(a.receive(filepath.Join(t.TempDir(), "state"))) }()
+	for _, n := range rand.New(rand.NewPCG(1, 2)).Perm(2 * len(pieces)) {
+		plain := newBuffer()
+		plain.data = append(plain.data, pieces[n/2]...)
+		check(t, a.put(n/2, plain))
+	}
+	if got, missing, err := a.settle(); got == nil || got.Root() != s.Root() {
+		t.Errorf("piece %d is missing: %v", missing, err)
+	}
+}
+
+func TestAReplicaThatTheOthersCannotReachGetsTheStateDirectly(t *testing.T) {
+	s, reached := someState(t, 1), wait(t)
+	cutOff := failing(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = io.WriteString(w, reached.String()+"\n")
+	})
+	dir, sender := writeSeed(t, s), send(t, logKey, cutOff, reached.Member)
+	sender.StartState(t.Context(), s)
+	if missed := sender.Finish(t.Context(), dir, s.Root()); !slices.Equal(missed, []string{cutOff.Addr}) {
+		t.Fatal("missed", missed)
+	}
+	reached.mustHave(t, dir, s)
 }
 
 func TestOnlyTheNewLogKeyDeliversASeed(t *testing.T) {

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,8 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"strconv"
 	"sync"
-
-	"github.com/klauspost/compress/s2"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -23,21 +23,28 @@ import (
 
 // A Sender delivers one seed. With no replicas it does nothing.
 type Sender struct {
-	key      *sig.PrivateKey
+	caller
 	replicas []peer.Member
 	log      *progress.Log
 
 	// waiting returns the replicas that answered at the start.
 	waiting func() []peer.Member
+	started sync.Once
 	sending sync.WaitGroup
 }
 
 // NewSender starts asking the replicas whether they are waiting, so that the
 // operator hears of a mistake while there is still time to mend it.
 func NewSender(ctx context.Context, logKey *sig.PrivateKey, replicas []peer.Member, log *progress.Log) *Sender {
-	s := &Sender{key: logKey, replicas: replicas, log: log}
+	s := &Sender{caller: caller{key: logKey}, replicas: replicas, log: log}
+	ask := func(m peer.Member) error {
+		_, err := s.post(ctx, m, readyPath, nil, nil, hopPatience)
+		return err
+	}
 	s.waiting = sync.OnceValue(func() (waiting []peer.Member) {
-		for i, err := range s.each(func(m peer.Member) error { return post(ctx, logKey, m, readyPath, nil, nil, hopPatience) }) {
+		// By the end of a replay these connections may be dead, and nothing would show it.
+		defer s.close()
+		for i, err := range each(replicas, ask) {
 			if err != nil {
 				log.Printf("the replica at %s is not waiting for this seed, and will be tried again at the end: %v", replicas[i].Addr, err)
 			} else {
@@ -50,39 +57,24 @@ func NewSender(ctx context.Context, logKey *sig.PrivateKey, replicas []peer.Memb
 	return s
 }
 
-// each calls f for all the replicas at once.
-func (s *Sender) each(f func(peer.Member) error) []error {
-	errs := make([]error, len(s.replicas))
-	var calls sync.WaitGroup
-	for i, m := range s.replicas {
-		calls.Go(func() { errs[i] = f(m) })
-	}
-	calls.Wait()
-	return errs
+// StartState starts sending the seed's state ahead of its other files. Only the first call counts.
+func (s *Sender) StartState(ctx context.Context, recovered *state.State) {
+	s.start(ctx, recovered.Root(), recovered.WriteSnapshot)
 }
 
-// StartState starts sending the seed's state ahead of its other files.
-func (s *Sender) StartState(ctx context.Context, recovered *state.State) {
-	s.sending.Go(func() {
-		chain := s.waiting()
-		if len(chain) == 0 {
+func (s *Sender) start(ctx context.Context, root entry.Hash, snapshot func(io.Writer) error) {
+	send := func() {
+		if len(s.waiting()) == 0 {
 			return
 		}
-		err := fanOut(compressed(recovered.WriteSnapshot), func(r io.Reader) error { return postState(ctx, s.key, chain, r, hopPatience) })
+		err := s.sendState(ctx, s.waiting(), root.String(), 0, snapshot)
 		if err == nil {
 			s.log.Printf("sent the state to the waiting replicas")
 		} else if ctx.Err() == nil {
-			s.log.Printf("the state did not get through the replica at %s, so it will be sent to each: %v", chain[0].Addr, err)
+			s.log.Printf("some replicas missed a part of the state, and will get it directly: %v", err)
 		}
-	})
-}
-
-func compressed(produce func(io.Writer) error) func(io.Writer) error {
-	return func(w io.Writer) error {
-		z := s2.NewWriter(w)
-		err := produce(z)
-		return errors.Join(err, z.Close())
 	}
+	s.started.Do(func() { s.sending.Go(send) })
 }
 
 // Wait returns once nothing is being sent. Cancel the context to hasten that.
@@ -91,8 +83,9 @@ func (s *Sender) Wait() { s.sending.Wait() }
 // Finish delivers the complete seed in dir, whose state has this root. It returns
 // the addresses of the replicas that did not take it.
 func (s *Sender) Finish(ctx context.Context, dir string, root entry.Hash) (missed []string) {
-	s.Wait()
-	for i, err := range s.each(func(m peer.Member) error { return s.finishOne(ctx, m, dir, root) }) {
+	defer s.close()
+	s.start(ctx, root, storedState(dir))
+	for i, err := range each(s.replicas, func(m peer.Member) error { return s.finishOne(ctx, m, dir, root.String()) }) {
 		if address := s.replicas[i].Addr; err != nil {
 			s.log.Printf("the seed was not delivered to %s: %v", address, err)
 			missed = append(missed, address)
@@ -103,25 +96,40 @@ func (s *Sender) Finish(ctx context.Context, dir string, root entry.Hash) (misse
 	return missed
 }
 
-func (s *Sender) finishOne(ctx context.Context, to peer.Member, dir string, root entry.Hash) error {
-	sendFiles := func() error {
-		return fanOut(func(w io.Writer) error { return writeFiles(w, dir) }, func(r io.Reader) error {
-			return post(ctx, s.key, to, filesPath, url.Values{"root": {root.String()}}, r, directPatience)
-		})
-	}
-	if err := sendFiles(); !errors.Is(err, errNoState) {
+func (s *Sender) finishOne(ctx context.Context, to peer.Member, dir, root string) error {
+	query := url.Values{"root": {root}}
+	files, w := io.Pipe()
+	go func() { _ = w.CloseWithError(writeFiles(w, dir)) }()
+	defer files.Close()
+	if _, err := s.post(ctx, to, filesPath, query, files, directPatience); err != nil {
 		return err
 	}
-	snapshot, err := os.Open(archive.StatePath(dir))
-	if err != nil {
+	// A replica with a seed passes on no more pieces.
+	s.Wait()
+	missing, err := s.post(ctx, to, completePath, query, nil, directPatience)
+	if err != nil || missing == "" {
 		return err
 	}
-	defer snapshot.Close()
-	err = fanOut(compressed(copyFrom(snapshot)), func(r io.Reader) error { return postState(ctx, s.key, []peer.Member{to}, r, directPatience) })
-	if err != nil {
-		return fmt.Errorf("sending the state: %w", err)
+	first, _ := strconv.Atoi(missing) // or else all of it
+	unsent := s.sendState(ctx, []peer.Member{to}, root, first, storedState(dir))
+	// Even after a failure, since this has the replica drop a state that it could not take.
+	missing, err = s.post(ctx, to, completePath, query, nil, directPatience)
+	if err == nil && missing != "" {
+		return fmt.Errorf("sending the state: %w", cmp.Or(unsent, errors.New("the replica still lacks some of it")))
 	}
-	return sendFiles()
+	return err
+}
+
+// storedState writes the snapshot of the seed in dir.
+func storedState(dir string) func(io.Writer) error {
+	return func(w io.Writer) error {
+		snapshot, err := os.Open(archive.StatePath(dir))
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		return copyFrom(snapshot)(w)
+	}
 }
 
 // writeFiles writes all of a seed but its state as a tar file.

@@ -1,10 +1,11 @@
 // Package delivery takes a recovery's seed to replicas that were started beforehand.
 //
 // Nearly all of a seed is its state, which is final well before the epoch is
-// cosigned. So the state goes first, and the replicas load it as it arrives. It
-// passes from each to the next, since one machine's link would take five times as
-// long. The other files follow once the recovery is complete, and only then does
-// a replica have a seed. One that the chain missed gets the state directly.
+// cosigned. So the state goes first, and the replicas load it as it arrives. It is
+// cut into pieces, and each piece goes to one replica, which passes it to the
+// others. That uses the links between all of them, where the sender's own would
+// take five times as long. The other files follow once the recovery is complete, and
+// only then does a replica have a seed. One that missed some pieces gets them directly.
 //
 // The sender proves that it holds the new log key, and each replica its own key.
 // That keeps the seed's documents private, and strangers out. It does not make
@@ -12,7 +13,6 @@
 package delivery
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -21,87 +21,125 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/sig"
 )
 
+// In each call but the first, "root" is that of the seed's state.
 const (
 	// readyPath takes nothing, and answers if the replica is waiting.
-	readyPath = "/seed/1/ready"
-	// statePath takes a snapshot in S2's stream format. Each "next" is a replica to pass it on to.
-	statePath = "/seed/1/state"
-	// filesPath takes the rest as a tar file. "root" is that of the state which belongs with it.
-	filesPath = "/seed/1/files"
+	readyPath = "/seed/2/ready"
+	// piecePath takes the piece of a snapshot with some "number", as an S2 block. An empty
+	// one follows the last. Each "to" is a replica to pass it on to, and the reply has a
+	// line for each of those that did not take it.
+	piecePath = "/seed/2/piece"
+	// filesPath takes the other files, as a tar file.
+	filesPath = "/seed/2/files"
+	// completePath takes nothing, and makes a seed of those files and the state. The reply is
+	// empty, or else the number of the first piece that is missing.
+	completePath = "/seed/2/complete"
+)
 
-	// hopPatience is how long the last replica of a chain may stall. Each one before
-	// it gets that much more, so that only the link to a stalled replica is cut.
-	hopPatience = 2 * time.Second
+const (
+	// pieceSize is the bytes of a snapshot in each piece but the last.
+	pieceSize = 1 << 20
+	// piecesAtOnce is how many a replica is given at a time. Each has a connection of its
+	// own, since one connection seldom fills a link.
+	piecesAtOnce = 8
+
+	// hopPatience is how long a replica may stall while others wait for it.
+	hopPatience = 3 * time.Second
 	// directPatience is for calls that hold up no other replica.
 	directPatience = 10 * time.Second
 )
 
-var errNoState = errors.New("the seed's state has not arrived")
+// A caller calls replicas, as the holder of the new log key.
+type caller struct {
+	key     *sig.PrivateKey
+	mu      sync.Mutex
+	clients map[peer.Member]*http.Client
+}
+
+func (c *caller) client(to peer.Member) (*http.Client, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if client := c.clients[to]; client != nil {
+		return client, nil
+	}
+	replica, err := peer.NewClient(c.key, to)
+	if err != nil {
+		return nil, err
+	}
+	if c.clients == nil {
+		c.clients = map[peer.Member]*http.Client{}
+	}
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return replica.Dial(ctx) }
+	c.clients[to] = direct.New(direct.Options{DialTLS: dial, IdlePerHost: piecesAtOnce})
+	return c.clients[to], nil
+}
+
+// close drops the connections that are not in use.
+func (c *caller) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, client := range c.clients {
+		client.CloseIdleConnections()
+	}
+}
+
+var errStalled = errors.New("it has stopped answering")
 
 // post sends body to a replica. It gives up when nothing has moved for as long as patience.
-func post(ctx context.Context, key *sig.PrivateKey, to peer.Member, path string, query url.Values, body io.Reader, patience time.Duration) error {
-	client, err := peer.NewClient(key, to)
+func (c *caller) post(ctx context.Context, to peer.Member, path string, query url.Values, body io.Reader, patience time.Duration) (string, error) {
+	client, err := c.client(to)
 	if err != nil {
-		return err
+		return "", err
 	}
-	dialing, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	plain, err := client.Dial(dialing)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(patience, func() { cancel(errStalled) })
+	defer stall.Stop()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+path+"?"+query.Encode(), body)
 	if err != nil {
-		return err
+		return "", err
 	}
-	defer plain.Close()
-	defer context.AfterFunc(ctx, func() { _ = plain.Close() })()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, client.URL(path)+"?"+query.Encode(), body)
+	if req.Body != nil && req.Body != http.NoBody {
+		req.Body = movingBody{req.Body, func() { stall.Reset(patience) }}
+	}
+	resp, err := client.Do(req)
 	if err != nil {
-		return err
-	}
-	conn := patientConn{plain, patience}
-	if err := req.Write(conn); err != nil {
-		return err
-	}
-	resp, err := http.ReadResponse(bufio.NewReader(conn), req)
-	if err != nil {
-		return err
+		return "", errors.Unwrap(err) // the address, with its query, would only clutter the message
 	}
 	defer resp.Body.Close()
-	switch resp.StatusCode {
-	case http.StatusOK:
-		return nil
-	case http.StatusConflict:
-		return errNoState
+	reply, err := io.ReadAll(io.LimitReader(resp.Body, 16<<10))
+	if resp.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(reply))
 	}
-	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
-	return fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(reason))
+	return string(reply), err
 }
 
-// postState sends a compressed snapshot down a chain of replicas.
-func postState(ctx context.Context, key *sig.PrivateKey, chain []peer.Member, body io.Reader, patience time.Duration) error {
-	query := url.Values{}
-	for _, m := range chain[1:] {
-		query.Add("next", m.String())
+// A movingBody tells of each read.
+type movingBody struct {
+	io.ReadCloser
+	moved func()
+}
+
+func (b movingBody) Read(p []byte) (int, error) {
+	b.moved()
+	return b.ReadCloser.Read(p)
+}
+
+// each calls f for all the replicas at once.
+func each(replicas []peer.Member, f func(peer.Member) error) []error {
+	errs := make([]error, len(replicas))
+	var calls sync.WaitGroup
+	for i, m := range replicas {
+		calls.Go(func() { errs[i] = f(m) })
 	}
-	return post(ctx, key, chain[0], statePath, query, body, patience*time.Duration(len(chain)))
-}
-
-// A patientConn limits the time for each read and write, and not for all.
-type patientConn struct {
-	net.Conn
-	patience time.Duration
-}
-
-func (c patientConn) Read(b []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.patience)) // fails only once closed
-	return c.Conn.Read(b)
-}
-
-func (c patientConn) Write(b []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.patience))
-	return c.Conn.Write(b)
+	calls.Wait()
+	return errs
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -128,8 +129,13 @@ func (r *Replica) boot(ctx context.Context) (vouched bool, _ error) {
 // whether it did. Loading the stored state first would hold two in memory.
 func (r *Replica) fetchStateIfQuicker(ctx context.Context) bool {
 	o := r.newest(ctx, nil)
-	return o != nil && o.note.Size > r.archive.Log.Size()+snapshotEvery &&
-		o.chain.Current().Context == r.known.Load().chain.Current().Context && r.advance(ctx, o) == nil
+	if o == nil || o.note.Size <= r.archive.Log.Size()+snapshotEvery || o.chain.Current().Context != r.known.Load().chain.Current().Context {
+		return false
+	}
+	if r.takeSeedState() != nil {
+		runtime.GC() // the peer's takes its place
+	}
+	return r.advance(ctx, o) == nil
 }
 
 // load sets the line from the archive alone, as far as it can.

@@ -1,0 +1,223 @@
+package delivery
+
+import (
+	"archive/tar"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/peer"
+)
+
+// incoming is where the seed is put together. It has the state, and a directory with the other files.
+func (r *Receiver) incoming() string      { return filepath.Clean(r.Seed) + ".incoming" }
+func (r *Receiver) incomingFiles() string { return filepath.Join(r.incoming(), "files") }
+
+func (r *Receiver) routes() http.Handler {
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST "+readyPath, func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("POST "+piecePath, r.handle(r.takePiece))
+	routes.HandleFunc("POST "+filesPath, r.alone(r.handle(r.takeFiles)))
+	routes.HandleFunc("POST "+completePath, r.alone(r.handle(r.complete)))
+	return routes
+}
+
+func (r *Receiver) alone(h http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		h(w, req)
+	}
+}
+
+func (r *Receiver) handle(take func(*http.Request, io.Reader) (reply string, _ error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		control := http.NewResponseController(w)
+		// A sender that lost its power must not hold up its next run.
+		body := movingBody{req.Body, func() { _ = control.SetReadDeadline(time.Now().Add(directPatience)) }}
+		reply, err := take(req, body)
+		_, _ = io.Copy(io.Discard, body) // a reply that comes early may be lost
+		status := http.StatusOK
+		if err != nil {
+			r.Logger.Warn("cannot take the seed", "cause", err)
+			status, reply = http.StatusInternalServerError, err.Error()
+		}
+		w.Header().Set("Content-Length", strconv.Itoa(len(reply)))
+		w.WriteHeader(status)
+		// If the sender has gone, the seed is here all the same.
+		_, _ = io.WriteString(w, reply)
+		_ = control.Flush()
+	}
+}
+
+// takePiece keeps a piece and passes it on, both at once.
+func (r *Receiver) takePiece(req *http.Request, body io.Reader) (missed string, err error) {
+	query := req.URL.Query()
+	others := make([]peer.Member, len(query["to"]))
+	for i, text := range query["to"] {
+		if others[i], err = peer.ParseMember(text); err != nil {
+			return "", err
+		}
+	}
+	p, err := readPiece(query, body, req.ContentLength)
+	if err != nil {
+		return "", err
+	}
+	defer p.free()
+	var keeping sync.WaitGroup
+	keeping.Go(func() { err = r.keepPiece(p) })
+	faults := each(others, func(m peer.Member) error {
+		_, err := r.caller.postPiece(req.Context(), p, m, nil, hopPatience)
+		return err
+	})
+	keeping.Wait()
+	for i, fault := range faults {
+		if fault != nil {
+			r.Logger.Warn("cannot pass the seed's state on", "to", others[i].Addr, "cause", fault)
+			p.inUse = true
+			missed += others[i].String() + "\n"
+		}
+	}
+	return missed, err
+}
+
+func (r *Receiver) keepPiece(p *piece) error {
+	plain, err := p.unpack()
+	if err != nil {
+		return err
+	}
+	a, err := r.arrivalOf(p.root)
+	if err != nil {
+		return err
+	}
+	return a.put(p.number, plain)
+}
+
+// arrivalOf returns the arrival of the state with this root, which takes the place of any other.
+func (r *Receiver) arrivalOf(root string) (*arrival, error) {
+	r.arrivals.Lock()
+	defer r.arrivals.Unlock()
+	if r.closed {
+		return nil, errors.New("this replica no longer waits for a seed")
+	}
+	if r.arrival != nil && r.arrival.root == root {
+		return r.arrival, nil
+	}
+	r.dropArrival()
+	if err := durable.MkdirAll(r.incoming(), 0o755); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(durable.RemoveTemps(r.incoming()), durable.Remove(archive.StatePath(r.incoming()))); err != nil {
+		return nil, err
+	}
+	a := newArrival(root)
+	r.arrival = a
+	r.receiving.Go(func() {
+		began := time.Now()
+		r.Logger.Info("the seed's state is arriving")
+		r.arriving()
+		defer memory.Growing()()
+		loaded, err := a.receive(archive.StatePath(r.incoming()))
+		if err == nil {
+			r.Logger.Info("stored and loaded the seed's state", "took", time.Since(began))
+		}
+		a.end(loaded, err)
+	})
+	return a, nil
+}
+
+// dropArrival returns once nothing writes the state's file. The caller holds r.arrivals.
+func (r *Receiver) dropArrival() {
+	if r.arrival != nil {
+		r.arrival.end(nil, errors.New("this state is no longer wanted"))
+	}
+	r.receiving.Wait()
+	r.arrival = nil
+}
+
+// takeFiles stores all of a seed but its state.
+func (r *Receiver) takeFiles(req *http.Request, body io.Reader) (string, error) {
+	if r.hasSeed() { // a replica on the recovery's own machine finds it there
+		return "", nil
+	}
+	r.filesOf = ""
+	dir := r.incomingFiles()
+	if err := errors.Join(os.RemoveAll(dir), archive.Create(dir)); err != nil {
+		return "", err
+	}
+	for files := tar.NewReader(body); ; {
+		file, err := files.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return "", err
+		}
+		if !filepath.IsLocal(file.Name) || filepath.Clean(file.Name) == archive.StatePath("") {
+			return "", fmt.Errorf("%q is not among a seed's files", file.Name)
+		}
+		if err := durable.Stream(filepath.Join(dir, file.Name), fs.FileMode(file.Mode).Perm(), copyFrom(files)); err != nil {
+			return "", err
+		}
+	}
+	r.filesOf = req.URL.Query().Get("root")
+	return "", nil
+}
+
+// complete joins the state to the other files, and gives the seed its name.
+func (r *Receiver) complete(req *http.Request, _ io.Reader) (missing string, _ error) {
+	if r.hasSeed() {
+		return "", nil
+	}
+	root := req.URL.Query().Get("root")
+	if root == "" || root != r.filesOf {
+		return "", errors.New("the seed's files have not arrived")
+	}
+	r.arrivals.Lock()
+	defer r.arrivals.Unlock()
+	if r.arrival == nil || r.arrival.root != root {
+		return "0", nil
+	}
+	loaded, next, err := r.arrival.settle()
+	if loaded == nil && err == nil {
+		return strconv.Itoa(next), nil
+	}
+	if err == nil {
+		err = r.name()
+	}
+	if err != nil {
+		r.filesOf = ""
+		r.dropArrival() // so that the next try starts afresh
+		return "", err
+	}
+	r.delivered = loaded
+	return "", nil
+}
+
+func (r *Receiver) name() error {
+	if err := durable.Rename(archive.StatePath(r.incoming()), archive.StatePath(r.incomingFiles())); err != nil {
+		return err
+	}
+	if err := durable.Rename(r.incomingFiles(), r.Seed); err != nil {
+		return fmt.Errorf("%w; if that is an older seed, move it away", err)
+	}
+	_ = os.Remove(r.incoming()) // it is empty, and does no harm
+	return nil
+}
+
+func copyFrom(r io.Reader) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := io.Copy(w, r)
+		return err
+	}
+}
