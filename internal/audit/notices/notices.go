@@ -29,7 +29,6 @@ type Recovery struct {
 	verdicts *history.Quarantine
 	state    *state.State
 	tree     *stitch.Tree
-	reader   *stitch.Reader
 	// earlier holds the indexes of the verdicts that an earlier recovery's notices told of.
 	earlier map[uint64]bool
 	// forgers are those that the findings list. After a flood, the verdicts show more.
@@ -57,7 +56,7 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	if err != nil {
 		return err
 	}
-	drafted, err := r.redraft(t)
+	drafted, err := r.redraft(ctx, t)
 	if err != nil {
 		return err
 	}
@@ -65,7 +64,7 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		letter, err := r.letter(id, t, drafted)
+		letter, err := r.letter(ctx, id, t, drafted)
 		if err != nil {
 			return fmt.Errorf("the notice for holder %s: %w", id, err)
 		}
@@ -78,20 +77,16 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 
 func (r *Recovery) count(ctx context.Context) (*tally, error) {
 	t := &tally{map[entry.HolderID][]uint64{}, map[entry.HolderID]bool{}, maps.Clone(r.forgers)}
+	var fresh []uint64
 	for v := range r.verdicts.All() {
-		if err := ctx.Err(); err != nil {
-			return nil, err
+		if !r.earlier[v.Index] {
+			fresh = append(fresh, v.Index)
 		}
-		if r.earlier[v.Index] {
-			continue
-		}
-		change, err := r.change(v.Index)
-		if err != nil {
-			return nil, err
-		}
-		if change != nil {
-			t.add(change, &v)
-		}
+	}
+	verdicts := r.verdicts.Finder()
+	err := r.eachChange(ctx, fresh, func(index uint64, change *entry.Change) { t.add(change, verdicts.Find(index)) })
+	if err != nil {
+		return nil, err
 	}
 	removal := entry.Stamp{Seen: r.Record.Head.Size}
 	for id := range r.state.Holders() {
@@ -120,16 +115,6 @@ func (t *tally) add(change *entry.Change, v *verdict.Verdict) {
 	}
 }
 
-// change returns nil for an entry that is no change, or that the trustees gave up.
-func (r *Recovery) change(index uint64) (*entry.Change, error) {
-	logged := r.reader.Entry(index)
-	if logged == nil && !r.isLost(index) {
-		return nil, fmt.Errorf("no source holds entry %d any more: name a copy of the log with --source", index)
-	}
-	change, _ := entry.ParseChange(logged) // junk names no holder
-	return change, nil
-}
-
 func (r *Recovery) isLost(index uint64) bool {
 	for _, record := range r.Chain.Records(1) {
 		for _, hole := range record.Lost {
@@ -141,7 +126,7 @@ func (r *Recovery) isLost(index uint64) bool {
 	return false
 }
 
-func (r *Recovery) letter(id entry.HolderID, t *tally, drafted map[uint64][]*entry.Change) (_ *Letter, err error) {
+func (r *Recovery) letter(ctx context.Context, id entry.HolderID, t *tally, drafted map[uint64][]*entry.Change) (_ *Letter, err error) {
 	f := &notice.File{Format: notice.Format, Holder: id, Certificate: r.bare, Roster: r.state.ProveRoster(id), More: t.more[id]}
 	letter := new(Letter)
 	needed := map[uint64]bool{}
@@ -159,21 +144,21 @@ func (r *Recovery) letter(id entry.HolderID, t *tally, drafted map[uint64][]*ent
 			f.Drafted, letter.Drafts = append(f.Drafted, index), append(letter.Drafts, drafts...)
 		}
 	}
-	for _, index := range slices.Sorted(maps.Keys(needed)) {
-		proof, err := merkle.ProveInclusion(r.tree, index, r.tree.Size())
-		if err != nil {
-			return nil, fmt.Errorf("proving entry %d: %w", index, err)
-		}
-		f.Entries = append(f.Entries, history.Logged{
-			Index:      index,
-			Entry:      r.reader.Entry(index),
-			Proof:      proof,
-			Quarantine: r.verdicts.Around(index),
-		})
+	f.Entries, err = readEach(ctx, r.tree, slices.Sorted(maps.Keys(needed)), r.prove)
+	if err != nil {
+		return nil, err
 	}
 	if letter.Notice, err = f.Check(r.Verified); err != nil {
 		return nil, err
 	}
 	letter.File, err = f.Marshal()
 	return letter, err
+}
+
+func (r *Recovery) prove(reader *stitch.Reader, index uint64) (history.Logged, error) {
+	proof, err := merkle.ProveInclusion(r.tree, index, r.tree.Size())
+	if err != nil {
+		return history.Logged{}, fmt.Errorf("proving entry %d: %w", index, err)
+	}
+	return history.Logged{Index: index, Entry: reader.Entry(index), Proof: proof, Quarantine: r.verdicts.Around(index)}, nil
 }

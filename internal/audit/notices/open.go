@@ -54,7 +54,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	if log == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("no source holds the %d recovered entries any more: name a copy of the log with --source", r.Record.Head.Size))
 	}
-	r.tree, r.reader = log.Tree, log.Tree.NewReader()
+	r.tree = log.Tree
 	return r, nil
 }
 

@@ -1,6 +1,7 @@
 package notices
 
 import (
+	"context"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -12,7 +13,7 @@ import (
 
 // redraft returns, by index, the drafts of the innocent changes that can stand. Each
 // is tried on the recovered state with the drafts before it, since one may need another.
-func (r *Recovery) redraft(t *tally) (map[uint64][]*entry.Change, error) {
+func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64][]*entry.Change, error) {
 	var indexes []uint64
 	for _, list := range t.undone {
 		indexes = append(indexes, list...)
@@ -24,21 +25,17 @@ func (r *Recovery) redraft(t *tally) (map[uint64][]*entry.Change, error) {
 	}
 	drafted := map[uint64][]*entry.Change{}
 	at := r.state
-	for _, index := range slices.Compact(indexes) {
-		change, err := r.change(index)
-		if err != nil {
-			return nil, err
-		}
+	err := r.eachChange(ctx, slices.Compact(indexes), func(index uint64, change *entry.Change) {
 		v := r.verdicts.Find(index)
 		drafts := notice.Redraft(r.Verified, change, v)
 		if len(drafts) == 0 || !innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) {
-			continue
+			return
 		}
 		if next := try(at, change, index, drafts); next != nil {
 			drafted[index], at = drafts, next
 		}
-	}
-	return drafted, nil
+	})
+	return drafted, err
 }
 
 // try returns the state after the drafts, if the parties' present contacts could have
