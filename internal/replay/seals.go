@@ -3,8 +3,10 @@ package replay
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +21,8 @@ import (
 const (
 	// shortestSlice makes a slice worth the replay that finds its first state.
 	shortestSlice = 1 << 17
-	// sliceBytes is about the memory that a slice needs for each entry before its end.
-	sliceBytes = 5
+	// sealTime is about what an entry takes in a slice.
+	sealTime = 15 * time.Microsecond
 )
 
 // FalseSeals are the seals, between two recoveries, that hold another state than
@@ -51,8 +53,10 @@ func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (Fal
 	if err != nil {
 		return FalseSeals{}, err
 	}
-	fitting := memory.Allowed() / 2 / (sliceBytes*(first+job.Size)/2 + 1) // the average slice ends midway
-	count := max(1, min(uint64(r.Workers), fitting, (job.Size-first)/shortestSlice))
+	count := max(1, min(uint64(r.Workers), (job.Size-first)/shortestSlice))
+	if count > 1 {
+		count = max(1, min(count, memory.Allowed()/4*3/job.sliceMemory()))
+	}
 	return checkSlices(ctx, job, first, before, count)
 }
 
@@ -60,15 +64,16 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 	found := make([]FalseSeals, count)
 	group, ctx := errgroup.WithContext(ctx)
 	var done atomic.Uint64
-	for n := range count {
-		start, end := sliceStart(first, job.Size, n, count), sliceStart(first, job.Size, n+1, count)
+	for n, start := uint64(0), first; start < job.Size; n++ {
+		began := time.Now()
 		base, err := job.stateAt(ctx, start, before)
 		if err != nil {
 			group.Go(func() error { return err })
 			break
 		}
-		before = base
+		end := start + sliceLength(job.Size-start, count-n, time.Since(began))
 		slice, reported := job.upTo(end), start
+		before, start = base, end
 		slice.From, slice.Workers, slice.CheckSeals, slice.onlySeals = base, 1, true, cmp.Or(job.From, base)
 		slice.Progress = func(index uint64) {
 			if total := done.Add(index - reported); job.Progress != nil {
@@ -92,11 +97,35 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 	return all, err
 }
 
-// sliceStart is where the nth of count slices begins. They start one after another, and on
-// ever larger states, so the first is made about twice as long as the last.
-func sliceStart(first, end, n, count uint64) uint64 {
-	x := float64(n) / float64(count)
-	return first + uint64(float64(end-first)*x*(4-x)/3)
+// sliceLength is that of the next of so many slices, which are to cover the entries that
+// are left. Slices start one after another, and on ever larger states, so the early ones
+// are longer. If starting this one took long, it is made so long that the rest can be
+// started before it ends, and fewer will do.
+func sliceLength(left, count uint64, starting time.Duration) uint64 {
+	length := (4*left + 3*count - 1) / (3 * count)
+	if left > shortestSlice {
+		length = max(length, uint64(math.Sqrt(2*float64(left)*float64(starting/sealTime))))
+	}
+	return min(left, length)
+}
+
+// sliceMemory is about the most that a slice takes: its first state, a copy of every node
+// that it writes, and room for the collector.
+func (job Job) sliceMemory() uint64 {
+	const timesSnapshot, bytesPerEntry = 4, 5
+	if job.From == nil || job.From.State == nil {
+		return bytesPerEntry*job.Size + 1
+	}
+	var size byteCount
+	_ = job.From.State.WriteSnapshot(&size) // if it fails, what was counted will do
+	return timesSnapshot*uint64(size) + scannerMemory
+}
+
+type byteCount uint64
+
+func (c *byteCount) Write(b []byte) (int, error) {
+	*c += byteCount(len(b))
+	return len(b), nil
 }
 
 // upTo is the replay of the first size entries, as replicas then saw them.

@@ -19,7 +19,10 @@ func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result
 	if err != nil {
 		return nil, err
 	}
-	result.State, result.FalseSeals = t.Commit(), t.found
+	result.FalseSeals = t.found
+	if r.onlySeals == nil {
+		result.State = t.Commit()
+	}
 	return result, nil
 }
 
