@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 )
 
 // RecordParts returns a family's records in at most about count parts, which can be read
@@ -30,4 +31,31 @@ func (s *State) recordsStartingIn(r number.Range) iter.Seq2[entry.Name, rules.Re
 			}
 		}
 	}
+}
+
+// WithoutRecords returns the layers above the records, which are a small part of a
+// state. A change to anything but a record has the same outcome in them as in s.
+func (s *State) WithoutRecords() (*State, error) {
+	b := NewSerialBuilder()
+	b.PutMeta(*s.Meta())
+	for id, h := range s.Holders() {
+		b.PutHolder(id, h)
+		for _, contacts := range []iter.Seq2[sig.PublicKey, rules.Contact]{s.Contacts(id), s.Tombstones(id)} {
+			for key, c := range contacts {
+				b.PutContact(id, key, c)
+			}
+		}
+	}
+	for m := range s.Marks() {
+		b.PutMark(m)
+	}
+	for subject, stamp := range s.Orders() {
+		b.PutOrdered(subject, stamp)
+	}
+	for _, family := range number.Families {
+		for _, h := range s.Holdings(family.All(), nil) {
+			b.PutHolding(h)
+		}
+	}
+	return b.Build()
 }

@@ -71,15 +71,31 @@ func readHeader(r *bufio.Reader) (*saved, error) {
 // CheckDir refuses a directory that holds the audit of another registry, whose
 // findings a run with the wrong trust file would otherwise replace.
 func CheckDir(dir string, registry entry.Hash) error {
-	f, err := os.Open(filepath.Join(dir, ProgressFile))
-	if err != nil {
-		return nil // a run starts afresh
-	}
-	defer f.Close()
-	if s, err := readHeader(bufio.NewReader(f)); err == nil && s.Registry != registry {
+	// Without progress that can be read, a run starts afresh.
+	s, err := peekSaved(dir)
+	if err == nil && s.Registry != registry {
 		return fmt.Errorf("%s holds the audit of another registry than the trust file's: check --trust, or name a new --dir", dir)
 	}
 	return nil
+}
+
+// ProgressSize is how many entries the progress in dir is of, or 0. It is quick.
+func ProgressSize(dir string) uint64 {
+	s, err := peekSaved(dir)
+	if err != nil {
+		return 0
+	}
+	return s.Tree.Size
+}
+
+// peekSaved reads the progress but for its replay.
+func peekSaved(dir string) (*saved, error) {
+	f, err := os.Open(filepath.Join(dir, ProgressFile))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return readHeader(bufio.NewReader(f))
 }
 
 func readSaved(dir, name string) (*saved, error) {

@@ -26,6 +26,9 @@ type waypoints struct {
 	log *provenlog.Log
 	// writing runs beside the rest of the replay.
 	writing sync.WaitGroup
+	// early yields the one of size earlySize, if that was begun before it was asked for.
+	early     func() (*saved, error)
+	earlySize uint64
 }
 
 func waypointName(size uint64) string { return waypointPrefix + strconv.FormatUint(size, 10) }
@@ -43,9 +46,30 @@ func (w *waypoints) Sizes() (sizes []uint64) {
 	return sizes
 }
 
+// expect starts to read the one that a ruling which reaches back this far will need, since
+// the progress takes as long to read, and must be known before any is asked for.
+func (w *waypoints) expect(reach uint64) {
+	sizes := w.Sizes()
+	after, _ := slices.BinarySearch(sizes, reach+1)
+	if after == 0 {
+		return
+	}
+	size := sizes[after-1]
+	w.earlySize, w.early = size, sync.OnceValues(func() (*saved, error) { return readSaved(w.Dir, waypointName(size)) })
+	go w.early() //nolint:errcheck // Load gets the error
+}
+
+func (w *waypoints) read(size uint64) (*saved, error) {
+	if early := w.early; early != nil && w.earlySize == size {
+		w.early = nil
+		return early()
+	}
+	return readSaved(w.Dir, waypointName(size))
+}
+
 // Load is called before anything is read, when the log knows the holes that the progress had.
 func (w *waypoints) Load(size uint64) *replay.Result {
-	s, err := readSaved(w.Dir, waypointName(size))
+	s, err := w.read(size)
 	if err != nil {
 		w.Log.Printf("%s is of no use: %v", waypointName(size), err)
 		return nil

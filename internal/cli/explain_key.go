@@ -25,7 +25,7 @@ import (
 type keySearch func(take func(*explain.Act) error) (*explain.Acts, error)
 
 func (f *explainFlags) explainKey(cmd *cobra.Command, c explain.Case, name string) error {
-	s, err := c.State(f.dir)
+	s, err := c.Outline(f.dir)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -61,7 +62,8 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 	if len(answer.Changes) > 0 && !slices.ContainsFunc(answer.Changes, func(s *Story) bool { return s.Change.Op == entry.CodeEnrol.String() }) {
 		return answer, nil
 	}
-	s, err := c.State(dir)
+	whole := sync.OnceValues(func() (*state.State, error) { return c.State(dir) })
+	s, err := c.outlineOr(dir, whole)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +72,11 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 		if err := c.UnfoldReview(); err != nil {
 			return nil, err
 		}
-		answer.Holders = append(answer.Holders, c.Holder(s, id))
+		account, err := c.holder(s, whole, id)
+		if err != nil {
+			return nil, err
+		}
+		answer.Holders = append(answer.Holders, account)
 	}
 	if answer.Changes != nil || answer.Holders != nil {
 		return answer, nil
@@ -87,11 +93,27 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 	return answer, err
 }
 
+// Outline is State for those who need no record. It is far quicker after an audit.
+func (c Case) Outline(dir string) (*state.State, error) {
+	return c.outlineOr(dir, func() (*state.State, error) { return c.State(dir) })
+}
+
+func (c Case) outlineOr(dir string, whole func() (*state.State, error)) (*state.State, error) {
+	if outline := audit.ReadOutline(dir, c.HeadStateRoot); outline != nil {
+		return outline, nil
+	}
+	return whole()
+}
+
 // State is the legitimate state: the audit's, or else that of the recovery's seed.
 func (c Case) State(dir string) (*state.State, error) {
-	saved, errSaved := audit.ReadReplay(dir)
-	if errSaved == nil && saved.Size == c.Head.Size && saved.State.Root() == c.HeadStateRoot {
-		return saved.State, nil
+	var errSaved error
+	if audit.ProgressSize(dir) == c.Head.Size {
+		saved, err := audit.ReadReplay(dir)
+		if err == nil && saved.State.Root() == c.HeadStateRoot {
+			return saved.State, nil
+		}
+		errSaved = err
 	}
 	f, err := os.Open(archive.StatePath(filepath.Join(dir, audit.SeedDir)))
 	if err != nil {

@@ -64,14 +64,20 @@ func (c Case) Named(s *state.State, text string) []entry.HolderID {
 	return found
 }
 
-// Holder explains what was undone for a holder. s is the legitimate state.
-// Review must be unfolded.
-func (c Case) Holder(s *state.State, id entry.HolderID) *Account {
+// holder explains what was undone for a holder. s is the legitimate state, which may lack
+// the records, and whole gives it with them. Review must be unfolded.
+func (c Case) holder(s *state.State, whole func() (*state.State, error), id entry.HolderID) (_ *Account, err error) {
 	a := &Account{Holder: id}
 	_, a.Exists = s.Holder(id)
 	var undone []*audit.Change
 	undone, a.More = matching(c.Where, verdict.MaxListed, func(change *audit.Change) bool { return slices.Contains(change.Parties, id) }, c.Unwitnessed)
 	t := &trial{Case: c, state: s, innocence: sync.OnceValue(func() *notices.Innocence { return c.innocence(s) })}
+	if slices.ContainsFunc(undone, t.needsRecords) {
+		t.state, err = whole()
+		if err != nil {
+			return nil, err
+		}
+	}
 	for _, change := range undone {
 		a.Undone = append(a.Undone, Undone{change, t.remedy(change)})
 	}
@@ -80,7 +86,7 @@ func (c Case) Holder(s *state.State, id entry.HolderID) *Account {
 			a.LeftStanding = append(a.LeftStanding, change)
 		}
 	}
-	return a
+	return a, nil
 }
 
 // LeftStanding returns the listed changes that stand although a key ruled stolen
@@ -126,6 +132,12 @@ func (t *trial) signers(change *audit.Change) []sig.PublicKey {
 		return change.Signers
 	}
 	return nil
+}
+
+// needsRecords reports whether a change will be tried, and is to a record.
+func (t *trial) needsRecords(change *audit.Change) bool {
+	code := entry.CodeOf(change.Unsigned)
+	return code >= entry.CodeCreateRecord && code <= entry.CodeDeleteRecord && t.signers(change) != nil
 }
 
 func (t *trial) remedy(change *audit.Change) Remedy {

@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/state"
+)
+
+// outlineFile, in an audit's directory, has the legitimate state without its records,
+// which is all that most questions need. Its header names the whole state's root.
+const (
+	outlineFile   = "outline"
+	outlineHeader = "cadastre audit outline 1 %s\n"
+)
+
+// writeOutline only logs a failure, since the progress can stand in.
+func (a *Auditor) writeOutline(whole *state.State) {
+	err := durable.Stream(filepath.Join(a.Dir, outlineFile), 0o644, func(w io.Writer) error {
+		outline, err := whole.WithoutRecords()
+		if err != nil {
+			return err
+		}
+		if _, err := fmt.Fprintf(w, outlineHeader, entry.Hash(whole.Root())); err != nil {
+			return err
+		}
+		return outline.WriteSnapshot(w)
+	})
+	if err != nil {
+		a.Log.Printf("explain will take longer, since %s could not be kept: %v", outlineFile, err)
+	}
+}
+
+// ReadOutline returns the state with this root, less its records, or nil if dir has no whole copy of that.
+func ReadOutline(dir string, root entry.Hash) *state.State {
+	f, err := os.Open(filepath.Join(dir, outlineFile))
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	r := bufio.NewReaderSize(f, 1<<20)
+	if header, _ := r.ReadSlice('\n'); string(header) != fmt.Sprintf(outlineHeader, root) {
+		return nil
+	}
+	outline, err := state.ReadSnapshot(r)
+	if err != nil {
+		return nil
+	}
+	return outline
+}
