@@ -23,6 +23,10 @@ The design has a new record extend every record signed before. Read strictly, th
 
 More answers can only shorten the head, so stopping at exactly a quorum would sometimes keep a tail that few witnesses saw. After the quorum, the rest get 500 ms, or as long again as the quorum took. A witness that refuses connections costs nothing. Only if those answers settle nothing does recovery wait for all, and search harder.
 
+Once a quorum has given one and the same tree, no answer can move the head, since any other quorum includes one of them. The replay then starts, and the grace runs on beside it. Ending the grace there was the other option. But the findings would call every slower witness silent, a slow liar would go unnamed, and dates would have to come from a quorum that may hold all the liars.
+
+We blamed the grace for the 0.45 s between the fence and the replay, and were wrong: in the drill, witnesses that are down refuse connections. A trace showed the bisection, which read the last chunk of every source, 9 MB each. With 39 sources on 16 workers that took 2.4 s. The replay proves what it reads, so the bisection now runs beside it. Workers hash their own copies' last chunks, and a source's unwitnessed tail is read from its departure and not from the start of that chunk. The witnesses' checkpoints that clear transfers of having lapsed are asked for while the sources open, and only four for each chunk.
+
 ## Answers add up over runs
 
 They are saved, and a fenced witness can never move, so the quorum need not be online at one moment. The new checkpoint still needs its own.

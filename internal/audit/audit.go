@@ -22,7 +22,6 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
-	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -98,7 +97,8 @@ func (a *Auditor) Learn(ctx context.Context) {
 	a.Chain = cosigners.Learn(ctx, a.Client, a.Sources.Extend(a.Chain))
 }
 
-// Prepare starts to load any saved progress in the background.
+// Prepare starts to load any saved progress in the background. It also has Settle
+// ask the witnesses early for what the replay needs.
 func (a *Auditor) Prepare() {
 	if a.progress == nil {
 		load := sync.OnceValues(func() (*saved, error) { return readSaved(a.Dir, ProgressFile) })
@@ -155,28 +155,37 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 	f := &Findings{Summary: Summary{
 		Version: findingsVersion, Registry: a.Chain.Name(), Audited: e.Number, Time: time.Now().UTC().Truncate(time.Second),
 		Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
-		Witnesses: Witnesses{Quorum: e.Config.Witnesses.Quorum, Silent: map[string]string{}},
+		Witnesses: Witnesses{Quorum: e.Config.Witnesses.Quorum},
 	}}
+	f.noteStanding(e, s)
+	f.Locations = s.Copies.Locations()
+	for _, r := range a.Chain.Records(0) {
+		f.Lost = append(f.Lost, r.Lost...)
+	}
+	t := cmp.Or(s.asked, a.timeline(s.heard))
+	s.asked = nil // a second examination must not meet the calls that the first one cancelled
+	if s.Head != nil {
+		t.head = s.Head.Tree
+	}
+	return &Result{Standing: s, Findings: f, timeline: t}, t
+}
+
+// noteStanding records the head, and how each cosigner's answer bears on it.
+func (f *Findings) noteStanding(e *trust.Epoch, s *Standing) {
+	f.Witnesses.Silent = map[string]string{}
 	for _, c := range e.Config.Cosigners() {
 		if _, answered := s.heard.Last[c.Name]; !answered {
 			f.Witnesses.Silent[c.Name] = cmp.Or(s.heard.Silent[c.Name], errors.New("it did not answer")).Error()
 		}
 	}
-	var tree *stitch.Tree
-	if s.Head != nil {
-		tree = s.Head.Tree
-		f.Head = s.Tree()
-		f.Saved = s.Head.Saved
-		f.Unproven = s.Head.Unproven
-		f.Witnesses.Within, f.Witnesses.Outside = s.Head.Within, s.Head.Outside
+	if s.Head == nil {
+		return
 	}
-	f.Locations = s.Copies.Locations()
-	for _, r := range a.Chain.Records(0) {
-		f.Lost = append(f.Lost, r.Lost...)
-	}
-	t := a.timeline(s.heard)
-	t.head = tree
-	return &Result{Standing: s, Findings: f, timeline: t}, t
+	f.Head = s.Tree()
+	f.Saved = s.Head.Saved
+	f.Unproven = s.Head.Unproven
+	f.Witnesses.Within = s.Head.Within
+	f.Witnesses.Outside = s.Head.Outside
 }
 
 // Survey only bisects the sources. It is what can still be said after a refusal.

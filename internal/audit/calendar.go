@@ -54,8 +54,8 @@ func (c Calendar) Between(since, until time.Time) (first, end uint64) {
 const zoom = 8
 
 // calendar asks each witness for a sample of its checkpoints, and then up to closeUps
-// times for more of the newest, where an incident most likely is. The first question
-// is the one that seenBy has asked already.
+// times for more of the newest, where an incident most likely is. Of a long log,
+// seenBy has asked the first question already.
 func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
 	replies := askEnough(ctx, t, func(ctx context.Context, w trust.Cosigner) (checkpoints []cosign.Retained, err error) {
 		low := uint64(1)

@@ -34,9 +34,9 @@ const maxPutOff = 1 << 23
 type documentCheck struct {
 	copies *Copies
 	search *provenlog.Documents
-	// names and agreed are as in the findings on each source.
+	// names and agreed are as in the findings on each source. The latter waits for the bisection.
 	names  []string
-	agreed []uint64
+	agreed func() []uint64
 	// fresh is the entries whose documents the replay will name.
 	fresh stitch.Span
 	// checks run beside the replay, which would otherwise wait for the chunk that starts one.
@@ -77,14 +77,14 @@ type documentTally struct {
 	unread int
 }
 
-func newDocumentCheck(c *Copies, sources []SourceFinding, size uint64) *documentCheck {
+func newDocumentCheck(c *Copies, agreed func() []uint64, size uint64) *documentCheck {
 	d := &documentCheck{
-		copies: c, search: c.Documents(), fresh: stitch.Span{End: size}, pending: map[uint64]*wanted{},
+		copies: c, agreed: agreed, search: c.Documents(), fresh: stitch.Span{End: size}, pending: map[uint64]*wanted{},
 		found: Documents{Unread: map[string]string{}},
 		tally: documentTally{Bad: map[string]uint64{}}, overflow: documentTally{Bad: map[string]uint64{}},
 	}
-	for _, src := range sources {
-		d.names, d.agreed = append(d.names, src.Name), append(d.agreed, src.Agreed)
+	for _, src := range c.Opened {
+		d.names = append(d.names, src.Name())
 	}
 	d.checks.SetLimit(runtime.GOMAXPROCS(0)/4 + 1)
 	return d
@@ -184,7 +184,7 @@ func (d *documentCheck) check(ctx context.Context, w *wanted, hasty bool) bool {
 	found := make([]bool, len(w.keys))
 	// A seed, or a copy that parted before this segment, is not expected to hold its
 	// documents. It is searched only for those that no other directory has.
-	optional := func(source int) bool { return d.copies.Opened[source].IsSeed() || d.agreed[source] <= n*segment.Size }
+	optional := func(source int) bool { return d.copies.Opened[source].IsSeed() || d.agreed()[source] <= n*segment.Size }
 	answers := d.search.InDirectories(ctx, n, w.keys, found, func(source int) bool { return !optional(source) })
 	if slices.Contains(found, false) {
 		for source, answer := range d.search.InDirectories(ctx, n, w.keys, found, optional) {
@@ -227,7 +227,7 @@ func (d *documentCheck) exceptions(keys []document.Key, found []bool, answers []
 			switch {
 			case failed && !found[i]:
 				at(i).Unread = true
-			case !failed && keys[i].Index < d.agreed[source] && !src.IsSeed(): // a seed leaves them to the copies
+			case !failed && keys[i].Index < d.agreed()[source] && !src.IsSeed(): // a seed leaves them to the copies
 				at(i).BadIn = append(at(i).BadIn, d.names[source])
 			}
 		}

@@ -86,7 +86,11 @@ func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *Findings, more 
 	more.Patient = true
 	copies := more.Open(ctx, chain)
 	sources := f.findingsOn(copies)
-	r := &Result{Findings: f, documents: newDocumentCheck(copies, sources, f.Head.Size), saved: new(saved)}
+	var agreed []uint64
+	for _, src := range sources {
+		agreed = append(agreed, src.Agreed)
+	}
+	r := &Result{Findings: f, documents: newDocumentCheck(copies, func() []uint64 { return agreed }, f.Head.Size), saved: new(saved)}
 	if !f.DocumentsPending {
 		return r, nil
 	}

@@ -44,16 +44,22 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	defer cancel() // before the wait, which an early return would otherwise sit out
 	r, t := a.begin(s)
 	f, tree := r.Findings, s.Head.Tree
-	// The replay waits for both of these, and neither needs the other.
+	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
 	seenBy := make(chan []int64, 1)
 	beside.Go(func() { seenBy <- t.seenBy(ctx) })
-	f.Sources = bisect(s.Copies, tree)
-	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
-	agreed := make([]uint64, len(f.Sources))
-	for i, src := range f.Sources {
-		agreed[i] = src.Agreed
-		a.Log.Printf("source %s", src.Describe())
-	}
+	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
+	agreed := sync.OnceValue(func() (agreed []uint64) {
+		f.Sources = bisect(s.Copies, tree)
+		for _, src := range f.Sources {
+			agreed = append(agreed, src.Agreed)
+			a.Log.Printf("source %s", src.Describe())
+		}
+		return agreed
+	})
+	beside.Go(func() {
+		agreed()
+		dateDepartures(ctx, s.Copies, t, tree, s.Refusal == nil, f.Sources)
+	})
 	var err error
 	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, t, tree); err != nil {
 		return nil, err
@@ -63,7 +69,6 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 			return nil, err
 		}
 	}
-	beside.Go(func() { dateDepartures(ctx, s.Copies, t, tree, s.Refusal == nil, f.Sources) })
 
 	records := a.Chain.Records(0)
 	adopted := a.Draft.AdoptQuarantine
@@ -72,10 +77,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		adopted = drafted.Adopted
 	}
 	read := provenlog.NewLog(tree, provenlog.Lost(records...))
-	docs := newDocumentCheck(s.Copies, f.Sources, tree.Size())
+	docs := newDocumentCheck(s.Copies, agreed, tree.Size())
 	defer docs.wait()
 	if a.Scan {
-		read.ScanTo = agreed
+		read.ScanTo = agreed()
 	}
 	if a.Dir != "" {
 		read.Repairs = provenlog.NewRepairs(filepath.Join(a.Dir, RepairsDir))
@@ -90,7 +95,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	earlier := a.resume(read)
 	var found knownUnwitnessed
 	beside.Go(func() {
-		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed, earlier)
+		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed(), earlier)
 	})
 	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
 	job.SeenBy = <-seenBy
@@ -116,6 +121,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	docs.flush()
 	erased := erasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
+	a.hearRest(r)
 	r.conclude(a.Chain, read, docs, erased, found)
 	a.recallSeals(r)
 	if f.Refusal == nil {

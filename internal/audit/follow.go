@@ -166,7 +166,7 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 func (a *Auditor) followed() []string {
 	locations := slices.Clone(a.Sources.Locations)
 	for _, m := range a.Chain.Current().Config.Mirrors.Members {
-		if !slices.Contains(a.Sources.SkipMirrors, m.Name) {
+		if m.URL != "" && !slices.Contains(a.Sources.SkipMirrors, m.Name) {
 			locations = append(locations, m.URL)
 		}
 	}

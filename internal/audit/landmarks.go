@@ -18,7 +18,7 @@ const maxQuestions = 400
 // landmarks returns the checkpoints that most of the witnesses retain, so that
 // all are of one branch.
 func (t *timeline) landmarks(ctx context.Context) []stitch.Landmark {
-	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (map[checkpoint.Tree]bool, error) {
+	poll := cosigners.Ask(ctx, t.up(), func(ctx context.Context, w trust.Cosigner) (map[checkpoint.Tree]bool, error) {
 		trees := map[checkpoint.Tree]bool{}
 		ranges := [][2]uint64{{1, checkpoint.MaxSize}}
 		for asked := 0; asked < min(len(ranges), maxQuestions); asked++ {

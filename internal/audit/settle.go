@@ -25,10 +25,12 @@ type Standing struct {
 	Refusal *Refusal
 
 	heard Heard
+	// asked, if set, has put the replay's question to the witnesses already.
+	asked *timeline
 }
 
 func (a *Auditor) timeline(heard Heard) *timeline {
-	return &timeline{client: a.Client, chain: a.Chain, witnesses: heard.Up(a.Chain.Current().Config.Witnesses)}
+	return &timeline{client: a.Client, chain: a.Chain, heard: heard, witnesses: heard.Up(a.Chain.Current().Config.Witnesses)}
 }
 
 func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
@@ -70,6 +72,10 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 		s.heard = hear(all)
 		if s.heard.Fenced {
 			s.Basis = Fenced
+		}
+		if replayFollows := a.progress != nil; replayFollows {
+			s.asked = a.timeline(s.heard)
+			s.asked.askAhead(ctx)
 		}
 		s.Copies = a.openCopies(ctx, s.heard, all)
 		ev = a.evidence(s.heard, s.Copies)
@@ -120,6 +126,16 @@ func (a *Auditor) Pin(ctx context.Context, heard Heard, record *trust.Record) (*
 	}
 	s.Head = head.Describe(a.evidence(heard, s.Copies), s.Copies.Pool, tree)
 	return s, nil
+}
+
+// hearRest adds to the findings the answers that came after the head was settled. They cannot move it.
+func (a *Auditor) hearRest(r *Result) {
+	if r.heard.Rest == nil {
+		return
+	}
+	r.heard = r.heard.Rest()
+	r.Head = head.Describe(a.evidence(r.heard, r.Copies), r.Copies.Pool, r.Head.Tree)
+	r.Findings.noteStanding(a.Chain.Current(), r.Standing)
 }
 
 // askLive returns a hear function for Settle that fences nobody.

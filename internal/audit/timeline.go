@@ -31,7 +31,8 @@ const (
 type timeline struct {
 	client    *cosign.Client
 	chain     *trust.Chain
-	witnesses []trust.Cosigner // those known to be up
+	heard     Heard
+	witnesses []trust.Cosigner // those known to be up so far
 	head      *stitch.Tree     // if known; only checkpoints inside it date anything
 	asked     sync.Map         // question to func() ([]cosign.Retained, error)
 }
@@ -57,6 +58,14 @@ func (t *timeline) retained(ctx context.Context, w trust.Cosigner, low, high uin
 	return ask.(func() ([]cosign.Retained, error))()
 }
 
+// up returns the witnesses that are up, once the slow ones have had their grace.
+func (t *timeline) up() []trust.Cosigner {
+	if t.heard.Rest == nil {
+		return t.witnesses
+	}
+	return t.heard.Rest().Up(t.chain.Current().Config.Witnesses)
+}
+
 func (t *timeline) credible() int { return t.chain.Current().Config.Witnesses.Credible() }
 
 // enough is how many replies hold a credible number of honest ones, however the liars answer.
@@ -64,7 +73,7 @@ func (t *timeline) enough() int { return 2*t.credible() - 1 }
 
 // askEnough asks every witness, and waits for enough replies and a moment more.
 func askEnough[T any](ctx context.Context, t *timeline, ask func(context.Context, trust.Cosigner) (T, error)) []T {
-	poll := cosigners.Ask(ctx, t.witnesses, ask)
+	poll := cosigners.Ask(ctx, t.up(), ask)
 	poll.Wait(func() bool { return len(poll.Replies) >= t.enough() }, cosigners.Grace)
 	return slices.Collect(maps.Values(poll.Replies))
 }
@@ -155,11 +164,11 @@ func (t *timeline) lastHeld(ctx context.Context, pool *stitch.Pool) []head.Answe
 	}
 	// A witness may have been on another branch in an earlier epoch, and be honest.
 	current := func(p cosign.Retained) bool { return p.Number.Epoch == e.Number }
-	poll := cosigners.Ask(ctx, t.witnesses, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
+	poll := cosigners.Ask(ctx, t.up(), func(ctx context.Context, w trust.Cosigner) (bracket, error) {
 		b, _ := t.bisect(ctx, w, e.Record.Head.Size+1, current, held) // What it showed before it failed still counts.
 		return b, nil
 	})
-	poll.Wait(func() bool { return len(poll.Replies) >= len(t.witnesses)-e.Config.Witnesses.Liars() }, lastWitnessesWait)
+	poll.Wait(func() bool { return len(poll.Replies) >= len(t.up())-e.Config.Witnesses.Liars() }, lastWitnessesWait)
 	var all []head.Answer
 	for name, b := range poll.Replies {
 		for _, p := range []*cosign.Retained{b.last, b.next} {

@@ -39,6 +39,8 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 		switch {
 		case slices.Contains(sources.SkipMirrors, m.Name) || slices.Contains(sources.Locations, m.URL):
 			// The operator has decided on it.
+		case m.URL == "":
+			silent = append(silent, provenlog.Failure{Name: m.Name, Reason: "the trust file gives no URL for it"})
 		case patient || slices.Contains(up, m):
 			sources.Locations = append(sources.Locations, m.URL)
 		default:

@@ -19,19 +19,12 @@ type Heard struct {
 	Last map[string]checkpoint.Tree
 	// Silent is why each of the others did not say.
 	Silent map[string]error
-	// Fenced is set if these are answers to a fence.
-	Fenced bool
+	// Fenced is set if these are answers to a fence. Answers then has them, in order of name.
+	Fenced  bool
+	Answers []trust.Answer
 	// Rest is set if slow witnesses still have their grace, though no answer of theirs can
 	// move the head. It waits for them, and returns all that was heard.
 	Rest func() Heard
-}
-
-// Whole returns all that is heard by the end of the grace.
-func (h Heard) Whole() Heard {
-	if h.Rest == nil {
-		return h
-	}
-	return h.Rest()
 }
 
 // Up lists the members of a group that were heard from just now.
@@ -183,11 +176,16 @@ func (f *Fencing) heard() Heard {
 	for name, answer := range f.have {
 		heard.Last[name] = answer.Tree
 	}
+	heard.Answers = f.sorted()
 	return heard
 }
 
 // Answers returns those that were heard, in order of name.
 func (f *Fencing) Answers() []trust.Answer {
 	f.awaitRest()
+	return f.sorted()
+}
+
+func (f *Fencing) sorted() []trust.Answer {
 	return slices.SortedFunc(maps.Values(f.have), func(x, y trust.Answer) int { return cmp.Compare(x.Cosigner, y.Cosigner) })
 }

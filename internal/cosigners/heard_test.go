@@ -47,8 +47,11 @@ func TestAFenceIsWaitedForOnlyWhileAnAnswerCouldMoveTheHead(t *testing.T) {
 				if took := time.Since(start); took != c.took || len(heard.Last) != c.first {
 					t.Errorf("%d answers after %v, want %d after %v", len(heard.Last), took, c.first, c.took)
 				}
-				if whole := heard.Whole(); len(whole.Last) != c.atLast || len(f.Answers()) != c.atLast {
-					t.Errorf("%d answers in the end, want %d", len(whole.Last), c.atLast)
+				if heard.Rest != nil {
+					heard = heard.Rest()
+				}
+				if len(heard.Last) != c.atLast || len(f.Answers()) != c.atLast {
+					t.Errorf("%d answers in the end, want %d", len(heard.Last), c.atLast)
 				}
 			})
 		})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/cosigners"
@@ -136,17 +137,39 @@ func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, err
 	return &answers{r: r, fencing: fencing}, nil
 }
 
-// hear waits for a quorum of answers, or for all, and saves them.
+// hear waits for the answers that settle the head, or for all, and saves them.
 func (a *answers) hear(all bool) audit.Heard {
-	heard := a.fencing.Hear(all)
+	var heard audit.Heard
+	if all {
+		heard = a.fencing.Hear(true)
+	} else {
+		heard = a.fencing.HearHead()
+	}
+	a.err = errors.Join(a.err, a.save(heard))
+	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
+	if rest := heard.Rest; rest != nil {
+		heard.Rest = sync.OnceValue(func() audit.Heard {
+			whole := rest()
+			if len(whole.Last) > len(heard.Last) {
+				_ = a.save(whole) // A quorum is saved already, and the next run asks the others again.
+				a.r.Log.Printf("%d more have answered", len(whole.Last)-len(heard.Last))
+			}
+			return whole
+		})
+	}
+	return heard
+}
+
+func (a *answers) save(heard audit.Heard) error {
 	form := answersForm{Version: 1}
-	for _, answer := range a.list() {
+	for _, answer := range heard.Answers {
 		form.Answers = append(form.Answers, string(answer.Marshal()))
 	}
 	file, err := json.Marshal(form)
-	a.err = errors.Join(a.err, err, a.r.write(answersFile, file))
-	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
-	return heard
+	if err != nil {
+		return err
+	}
+	return a.r.write(answersFile, file)
 }
 
 func (a *answers) list() []trust.Answer { return a.fencing.Answers() }
