@@ -72,6 +72,9 @@ func (n *Node) newSession(parent context.Context, store *store) *session {
 		names: make([]uint64, n.cfg.Group.Size()), heard: map[uint64]bool{}, inbound: map[uint64]net.Conn{},
 		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts, disk: &n.disk,
 	}
+	for _, id := range s.Group.Others() {
+		s.outbox[id] = make(chan frame, 1024)
+	}
 	s.starts.Add(1)
 	s.names[s.Group.Self()-1] = s.name
 	s.ctx, s.end = context.WithCancelCause(parent)
@@ -107,15 +110,16 @@ func (s *session) run() error {
 	if err := machine.restoreGroup(snapshot); err != nil {
 		return fatal{err}
 	}
+	// The streams open during the survey. They carry nothing until it has ended.
+	for id, outbox := range s.outbox {
+		s.wg.Go(func() { s.sendTo(id, outbox) })
+	}
 	term, floor, err := s.survey()
 	if err != nil {
 		return err
 	}
 	if err := s.begin(term, floor); err != nil {
 		return err
-	}
-	for id, outbox := range s.outbox {
-		s.wg.Go(func() { s.sendTo(id, outbox) })
 	}
 	s.wg.Go(func() { s.end(s.appends.drainBatches(s.ctx, s.persist)) })
 	s.wg.Go(func() {
@@ -135,7 +139,8 @@ func (s *session) run() error {
 		if s.Group.Size() == 1 {
 			_ = s.raft.Campaign()
 		} else { // nodes that start together need not wait out an election timeout
-			s.campaignIn(s.Group.Self()+1, streamRoundTrips*s.Group.RoundTrip())
+			// The survey took at least one of the streams' round trips.
+			s.campaignIn(s.Group.Self()+1, (streamRoundTrips-1)*s.Group.RoundTrip())
 		}
 	})
 	// Short sleeps, so that a period which was long for a moment does not hold up the next tick.
@@ -166,9 +171,6 @@ func (s *session) begin(term uint64, floor position) error {
 	})
 	if err != nil {
 		return fatal{err}
-	}
-	for _, id := range s.Group.Others() {
-		s.outbox[id] = make(chan frame, 1024)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
