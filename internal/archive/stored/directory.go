@@ -47,6 +47,11 @@ func (d directory) read(_ context.Context, name string, at segment.Extent, buf [
 		return nil, err
 	}
 	defer f.Close()
+	return readDirect(f, at, buf)
+}
+
+// readDirect returns part of buf, which has room to align the read.
+func readDirect(f *os.File, at segment.Extent, buf []byte) ([]byte, error) {
 	skip := int(at.Offset % align)
 	end := skip + at.Length
 	uncached.Set(f, true)

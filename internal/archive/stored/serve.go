@@ -6,9 +6,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
 )
@@ -29,6 +31,32 @@ type Reply struct {
 	io.Reader
 	io.Closer
 	Length int
+	// file, unless it is nil, has the bytes from at on.
+	file *os.File
+	at   int64
+}
+
+const pieceSize = 512 << 10
+
+var sparePieces = sync.Pool{New: func() any { return new([pieceSize + 2*align]byte) }}
+
+// writeUncached is WriteTo around the page cache.
+func (r *Reply) writeUncached(w io.Writer) (int64, error) {
+	if r.file == nil {
+		return r.WriteTo(w)
+	}
+	buf := sparePieces.Get().(*[pieceSize + 2*align]byte)
+	defer sparePieces.Put(buf)
+	for sent := 0; sent < r.Length; sent += pieceSize {
+		piece, err := readDirect(r.file, segment.Extent{Offset: r.at + int64(sent), Length: min(pieceSize, r.Length-sent)}, buf[:])
+		if err == nil {
+			_, err = w.Write(piece)
+		}
+		if err != nil {
+			return int64(sent), err
+		}
+	}
+	return int64(r.Length), nil
 }
 
 // WriteTo lets the kernel send a file to a socket, without copying it.
@@ -46,7 +74,7 @@ func Open(dir, name string, query url.Values) (*Reply, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &Reply{index, file, length}, nil
+		return &Reply{Reader: index, Closer: file, Length: length}, nil
 	case segment.Name(n), segment.HintsName(n):
 		at, badAt := strconv.ParseUint(query.Get("at"), 10, 62)
 		length, badLength := strconv.ParseUint(query.Get("length"), 10, 32)
@@ -70,7 +98,7 @@ func openRange(path string, at, length int64) (*Reply, error) {
 	if _, err := f.Seek(at, io.SeekStart); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &Reply{io.LimitReader(f, length), f, int(length)}, nil
+	return &Reply{Reader: io.LimitReader(f, length), Closer: f, Length: int(length), file: f, at: at}, nil
 }
 
 // Headers are those of every Reply.
@@ -81,7 +109,12 @@ var Headers = map[string]string{
 }
 
 // Handler serves Path from a log's directory.
-func Handler(dir string) http.Handler {
+func Handler(dir string) http.Handler { return handler(dir, (*Reply).WriteTo) }
+
+// UncachedHandler is Handler for a log that is read once. Filling the page cache would take longer than sending it.
+func UncachedHandler(dir string) http.Handler { return handler(dir, (*Reply).writeUncached) }
+
+func handler(dir string, write func(*Reply, io.Writer) (int64, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		reply, err := Open(dir, strings.TrimPrefix(r.URL.Path, Path), r.URL.Query())
 		if errors.Is(err, ErrBadRange) {
@@ -96,6 +129,6 @@ func Handler(dir string) http.Handler {
 			w.Header().Set(name, value)
 		}
 		w.Header().Set("Content-Length", strconv.Itoa(reply.Length))
-		_, _ = reply.WriteTo(w) // The client has gone.
+		_, _ = write(reply, w) // The client has gone.
 	})
 }

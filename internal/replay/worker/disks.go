@@ -58,7 +58,7 @@ func (s *Server) describeDisks() (disks []diskInfo) {
 func (s *Server) serveDisks(mux *http.ServeMux) {
 	for i, dir := range s.Sources {
 		base := fmt.Sprint(diskPath, i)
-		segments, all := http.StripPrefix(base, stored.Handler(archive.LogDir(dir))), http.StripPrefix(base, archive.AttachedHandler(dir))
+		segments, all := http.StripPrefix(base, stored.UncachedHandler(archive.LogDir(dir))), http.StripPrefix(base, archive.AttachedHandler(dir))
 		mux.Handle("GET "+base+stored.Path, segments)
 		mux.Handle("POST "+base+"/", s.forAuditors(func(w http.ResponseWriter, r *http.Request) error {
 			all.ServeHTTP(w, r)

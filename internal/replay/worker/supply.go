@@ -60,7 +60,7 @@ func newSupply(c *coordinator) *supply {
 	for i, location := range c.log.Locations() {
 		if src := c.sources[i]; src.URL == "" && len(src.Disks) == 0 {
 			base := fmt.Sprint(sourcePath, i)
-			s.Handle("GET "+base+stored.Path, http.StripPrefix(base, stored.Handler(archive.LogDir(location))))
+			s.Handle("GET "+base+stored.Path, http.StripPrefix(base, stored.UncachedHandler(archive.LogDir(location))))
 		}
 	}
 	return s
