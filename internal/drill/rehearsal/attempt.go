@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -19,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -163,13 +165,27 @@ func (r *run) serveAgain(ctx context.Context, a *attempt, lap func() float64) (e
 	}
 	change := r.client.DraftAt(a.lookup.Head, edit)
 	change.Sign(r.expected.Key(history.VictimKey))
-	receipt, err := r.client.Submit(ctx, change)
+	receipt, err := r.submitOnceWritesResume(ctx, change)
 	if err != nil {
 		return fmt.Errorf("the first update: %w", err)
 	}
 	a.phases.FirstUpdate, a.updated = lap(), time.Now()
 	a.update = rules.NewAct(receipt.Index, change.ID(), change.Change, func(int) bool { return true })
 	return nil
+}
+
+// submitOnceWritesResume sends a change until it is saved or refused for good. Replicas that
+// are short of cores or disk refuse writes for a while, which belongs in the time measured.
+func (r *run) submitOnceWritesResume(ctx context.Context, change *client.Change) (*receipt.Receipt, error) {
+	for {
+		saved, err := r.client.Submit(ctx, change)
+		refusal, refused := errors.AsType[*client.RefusedError](err)
+		notYet := refused && refusal.Temporary || client.OutcomeOf(err) == api.Unknown
+		if !notYet || !sleep.For(ctx, 100*time.Millisecond) {
+			return saved, err
+		}
+		r.Log.Printf("the first update is sent again: %v", err)
+	}
 }
 
 // cadastre runs one command to its end, and passes on its progress.
