@@ -185,6 +185,21 @@ func (c *Copy) Omits(n uint64) bool {
 	return ok && attached.omits(n)
 }
 
+// HashThere has an Attached's machine hash the first count entries of a chunk, so that
+// they need not cross the network. It fails for any other copy, or if some are missing.
+func (c *Copy) HashThere(chunk uint64, count int) (root merkle.Hash, ok bool) {
+	attached, ok := c.Log.(*attachedCopy)
+	if !ok {
+		return root, false
+	}
+	// On a failure the caller reads the entries, and learns why.
+	b, err := attached.get(fmt.Sprintf("root/%d/%d", chunk*segment.ChunkSize, count), nil)
+	if err != nil || len(b) != len(root) {
+		return root, false
+	}
+	return merkle.Hash(b), true
+}
+
 // ListDocuments visits the keys of the documents that the copy holds of segment n,
 // which are expected to be these, in order. An Attached is checked on its own machine.
 func (c *Copy) ListDocuments(n uint64, expected []document.Key, visit func(document.Key)) error {

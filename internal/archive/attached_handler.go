@@ -86,6 +86,7 @@ func AttachedHandler(dir string) http.Handler {
 		"open":                            h.serveHead,
 		"hashes/{level}/{first}/{count}":  serveHashes,
 		"entries/{first}/{count}/{limit}": serveEntries,
+		"root/{first}/{count}":            serveRoot,
 		"documents/{first}/{end}":         servePack,
 		"keys/{segment}":                  serveKeys,
 		"quarantine/{root}":               serveVerdicts,
@@ -167,6 +168,21 @@ func serveEntries(w http.ResponseWriter, r *http.Request, c *Copy) error {
 	b := codec.AppendBool(nil, errors.Is(err, segment.ErrLimit))
 	b = codec.AppendBytes(b, fault)
 	_, err = w.Write(codec.AppendEntries(b, entries))
+	return err
+}
+
+// serveRoot hashes the first entries of a chunk, and goes by no stored hash.
+func serveRoot(w http.ResponseWriter, r *http.Request, c *Copy) error {
+	first := pathNumber(r, "first", anyNumber)
+	entries, err := c.Log.Read(first, int(pathNumber(r, "count", segment.ChunkSize)), &segment.Buffer{Limit: mostAttachedRead})
+	if err != nil {
+		return err
+	}
+	if first%segment.ChunkSize != 0 || slices.ContainsFunc(entries, func(e []byte) bool { return e == nil }) {
+		return fmt.Errorf("the %d entries from %d on are not the whole start of a chunk", len(entries), first)
+	}
+	root := merkle.RootOf(entries, first, nil)
+	_, err = w.Write(root[:])
 	return err
 }
 

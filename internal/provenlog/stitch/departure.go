@@ -37,13 +37,34 @@ const maxDamaged = 16
 func (t *Tree) Departure(source int) Departure {
 	shared := min(t.size, t.pool.sources[source].Size())
 	b := &bisection{Departure: Departure{Agreed: shared, Exact: true}, tree: t, source: source}
-	if shared > 0 {
+	if t.agreesUnread(source, shared) {
+		b.Probes = 1
+	} else if shared > 0 {
 		b.firstDifference(Span{0, shared}, true)
 	}
 	if b.Agreed < shared && gaveUp(t.pool.sources[source]) {
 		b.Exact, b.Rewritten = false, false // what differs may only be what was not read
 	}
 	return b.Departure
+}
+
+// agreesUnread makes the first probe without fetching the entries of a last, partial
+// chunk, if the source can hash them where they are. Most sources need no other probe.
+func (t *Tree) agreesUnread(source int, size uint64) bool {
+	far, ok := t.pool.sources[source].(farHasher)
+	last := Span{size - size%ChunkSize, size}
+	if !ok || last.Len() == 0 {
+		return false
+	}
+	claimed, ok := far.HashThere(last.First/ChunkSize, int(last.Len()))
+	if !ok {
+		return false
+	}
+	if truth, known := t.Node(last); !known || truth != claimed {
+		return false
+	}
+	before, ok := t.pool.ClaimedRoot(source, last.First)
+	return ok && t.Contains(last.First, before)
 }
 
 // firstDifference reports whether the search ends within s. Without probe, s is

@@ -42,6 +42,11 @@ type Source interface {
 	NewReader() ReadFunc
 }
 
+// A farHasher is a Source on a clean machine, which can hash the first count entries of a chunk there.
+type farHasher interface {
+	HashThere(chunk uint64, count int) (Hash, bool)
+}
+
 // A ReadFunc returns up to n entries from first on, all within one chunk, with
 // nil for each that is missing or unreadable. The bytes are a private copy,
 // valid until the next call, so that what was hashed is what gets used.
