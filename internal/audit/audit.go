@@ -126,10 +126,15 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	} else {
 		r = a.Survey(ctx, s)
 	}
-	r.DateCauses(ctx)
 	documentsErr := r.FinishDocuments(ctx)
+	var beside sync.WaitGroup
+	beside.Go(func() { r.DateCauses(ctx) })
+	if r.Replay != nil {
+		beside.Go(func() { a.writeOutline(r.Replay.State) })
+	}
 	// The replay is saved first, since checking seals may take long.
 	saveErr := r.Save(a.Dir)
+	beside.Wait()
 	if r.Replay != nil && !a.NoSeals {
 		err = a.checkSeals(ctx, r)
 	}

@@ -92,6 +92,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		return nil, err
 	}
 	r.certified = certified
+	kept := &waypoints{Auditor: a, log: read}
+	if keepWaypoints && !a.Scan && f.Ruling.Reach() < tree.Size() {
+		kept.expect(f.Ruling.Reach())
+	}
 	earlier := a.resume(read)
 	var found knownUnwitnessed
 	beside.Go(func() {
@@ -102,7 +106,6 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}
-	kept := &waypoints{Auditor: a, log: read}
 	defer kept.writing.Wait()
 	job.Waypoints = kept
 	if keepWaypoints {
