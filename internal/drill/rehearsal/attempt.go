@@ -131,7 +131,8 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 	struck := make(chan error, 1)
 	go func() { struck <- r.strikeWorker(running) }()
 	seed := filepath.Join(a.dir, audit.SeedDir)
-	for !archive.Exists(seed) && sleep.For(running, 2*time.Millisecond) {
+	// Looking often takes cores from the recovery, and a thousandth of the time is exact enough.
+	for !archive.Exists(seed) && sleep.For(running, max(2*time.Millisecond, time.Since(start)/1000)) {
 	}
 	if !archive.Exists(seed) {
 		return errors.Join(<-ended, <-struck, errors.New("the recovery left no seed"))
