@@ -49,6 +49,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The scan: one pass over a stored chunk](scan.md)
 - [Replaying on all cores](replay.md)
 - [The replay as stages](stages.md)
+- [Holders and holdings at the speed of a fleet](holdings.md)
 - [The time before and after the scan](finish.md)
 - [Spreading a recovery over small machines](workers.md)
 

@@ -96,7 +96,7 @@ type Job struct {
 
 	// Documents, if set, is told the documents that a chunk's changes name,
 	// valid or not. Scanners call it, once for each chunk, in any order. It
-	// does not hear of entries in From.
+	// does not hear of entries in From. The list lasts only during the call.
 	Documents func(first uint64, needed []Document)
 	// Scanned, if set, is shown each chunk that has entries after From's, unless a Fleet
 	// scanned it. Scanners call it, in any order, and it must keep nothing of the chunk.

@@ -138,7 +138,8 @@ func (ap *applier) applyByConsent(w *Work, t *task) result {
 	*in = standIns{signers: a.Signers, role: roleFor(a.Op)}
 	for n, shard := range t.shards {
 		if shard != poolShard {
-			in.parties[in.count], in.consents[in.count] = partyOf(a.Op, n), w.consentFor(t, n)
+			in.parties[in.count] = partyOf(a.Op, n)
+			in.consents[in.count] = w.consentFor(t, n)
 			in.count++
 		}
 	}

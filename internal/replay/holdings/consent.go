@@ -49,7 +49,8 @@ func (v *view) consentTo(a *rules.Act, party *entry.HolderID) consent {
 // consentToRoutine is consentTo for a routine transfer. No ruling discounts its signers,
 // so one is enough to note if one is enough to sell.
 func (v *view) consentToRoutine(c *stage.Chunk, r *stage.Routine, n int) consent {
-	party, signers := c.Routines.Party(r, n), c.Routines.Signers(r)
+	party := c.Routines.Party(r, n)
+	signers := c.Routines.Signers(r)
 	_, h := v.find(party)
 	if h == nil || h.withdrew {
 		return v.consentTo(c.Act(r), party)

@@ -17,11 +17,14 @@ import (
 // quickContact has the rules apply a routine other than a transfer, if it is regular and succeeds.
 func (ap *applier) quickContact(c *stage.Chunk, r *stage.Routine) bool {
 	a := &ap.borrowed
-	a.Index, a.Context, a.Stamp = c.Index(r.Place), c.Context, r.Stamp
+	a.Index = c.Index(r.Place)
+	a.Context = c.Context
+	a.Stamp = r.Stamp
 	if ap.earlier.Find(a.Index) != nil {
 		return false
 	}
-	a.Op, a.Signers = c.Routines.Op(r, &ap.ops), c.Routines.Signers(r)
+	a.Op = c.Routines.Op(r, &ap.ops)
+	a.Signers = c.Routines.Signers(r)
 	ap.view.index = a.Index
 	// Such a change has its whole effect or none.
 	return rules.Irregular(ap.view, a) == rules.Regular && rules.ApplyUpper(ap.view, a).Effect
@@ -29,8 +32,11 @@ func (ap *applier) quickContact(c *stage.Chunk, r *stage.Routine) bool {
 
 // quickTransfer applies the transfer of one whole holding, if it is sure to succeed and gets no remark.
 func (ap *applier) quickTransfer(c *stage.Chunk, r *stage.Routine, seller, buyer *consent) bool {
-	v, rs, index := ap.view, &c.Routines, c.Index(r.Place)
-	signers, documents := rs.Signers(r), rs.Documents(r)
+	v := ap.view
+	rs := &c.Routines
+	index := c.Index(r.Place)
+	signers := rs.Signers(r)
+	documents := rs.Documents(r)
 	if !seller.allows() || !buyer.allows() || !same(&c.Context, &v.tables.meta.Context) || !v.isApproved(signers) {
 		return false
 	}
@@ -57,7 +63,10 @@ func (ap *applier) quickTransfer(c *stage.Chunk, r *stage.Routine, seller, buyer
 			h.list = append(h.list, rules.DocumentRef{Index: index, Hash: entry.Hash(document)})
 		}
 	}
-	moved.Index, moved.Kind, moved.Holder, moved.Flag = index, stage.Moved, buyer.number, !r.Flag
+	moved.Index = index
+	moved.Kind = stage.Moved
+	moved.Holder = buyer.number
+	moved.Flag = !r.Flag
 	v.effects = v.effects.Add(moved)
 	return true
 }

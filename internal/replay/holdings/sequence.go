@@ -6,11 +6,15 @@
 // their consent to each transfer (consent.go). The holdings of each family of numbers then
 // move. Last, the results are joined in the log's order (tally.go).
 //
+// Most entries arrive as a stage.Routine, and most of those succeed without ever being
+// copied or given an ID (quick.go).
+//
 // A few things touch every holder: an epoch, an import, an order, a change to the pool. A
 // chunk with one of those waits for the others, and is applied by one goroutine.
 package holdings
 
 import (
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/replay/stage"
@@ -125,6 +129,11 @@ func (s *Sequence) serve(n int, ap *applier) {
 
 // join takes the parts' results in the log's order.
 func (s *Sequence) join(w *Work) {
+	size := 0
+	for i := range w.parts {
+		size += len(w.parts[i].effects)
+	}
+	w.Effects = slices.Grow(w.Effects, size)
 	var taken [len(w.parts)]struct{ ends, effects, results int32 }
 	for i := range w.steps {
 		st := &w.steps[i]

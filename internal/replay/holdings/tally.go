@@ -27,7 +27,9 @@ type Tally struct {
 
 // copy returns a tally that can be added to without changing t.
 func (t Tally) copy() Tally {
-	t.Review, t.Erasures, t.Disputes = slices.Clip(t.Review), slices.Clip(t.Erasures), slices.Clone(t.Disputes)
+	t.Review = slices.Clip(t.Review)
+	t.Erasures = slices.Clip(t.Erasures)
+	t.Disputes = slices.Clone(t.Disputes)
 	return t
 }
 

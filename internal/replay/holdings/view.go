@@ -82,7 +82,12 @@ func (v *view) Apply(a *rules.Act) rules.Outcome {
 	out := rules.ApplyUpper(v, a)
 	for _, numbers := range out.Moved {
 		if op, ok := a.Op.(*entry.Transfer); ok {
-			v.note(stage.Effect{Kind: stage.Moved, Holder: v.numberOf(op.To), Numbers: numbers, Flag: rules.Drops(op, entry.KindAssignment)})
+			v.note(stage.Effect{
+				Kind:    stage.Moved,
+				Holder:  v.numberOf(op.To),
+				Numbers: numbers,
+				Flag:    rules.Drops(op, entry.KindAssignment),
+			})
 		} else {
 			v.note(stage.Effect{Kind: stage.Added, Holder: v.numberOf(entry.Pool), Numbers: numbers})
 		}
@@ -286,7 +291,8 @@ func (v *view) PutOrdered(s rules.Subject, stamp entry.Stamp) {
 
 // Holdings reuses its memory if it is given none. No operation keeps the result past the next call.
 func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
-	v.found, v.kept = v.found[:0], v.tables.holdings[familyOf(r.Family)].Find(r, v.kept[:0])
+	v.found = v.found[:0]
+	v.kept = v.tables.holdings[familyOf(r.Family)].Find(r, v.kept[:0])
 	for _, s := range v.kept {
 		v.found = append(v.found, unpack(s))
 	}

@@ -124,7 +124,14 @@ func (w *Work) Prepare(plan *stage.Plan, c *stage.Chunk) {
 			panic("holdings: the scan passed on a change that does not parse: " + err.Error())
 		}
 		signers := c.AppendSigners(make([]sig.PublicKey, 0, len(e.Keys)/len(sig.PublicKey{})), index, e.Keys)
-		w.addItem(plan, item{Act: &rules.Act{Index: index, ID: e.ID, Context: change.Context, Stamp: change.Stamp, Op: stage.Detach(change.Op), Signers: signers}})
+		w.addItem(plan, item{Act: &rules.Act{
+			Index:   index,
+			ID:      e.ID,
+			Context: change.Context,
+			Stamp:   change.Stamp,
+			Op:      stage.Detach(change.Op),
+			Signers: signers,
+		}})
 	}
 	for ; int(next) < len(routines); next++ {
 		w.addRoutine(plan, next)
@@ -134,7 +141,9 @@ func (w *Work) Prepare(plan *stage.Plan, c *stage.Chunk) {
 func (w *Work) reset(c *stage.Chunk) {
 	clear(w.items)
 	clear(w.Skips)
-	w.Effects, w.Skips, w.chunk = w.Effects[:0], w.Skips[:0], c
+	w.Effects = w.Effects[:0]
+	w.Skips = w.Skips[:0]
+	w.chunk = c
 	w.items = w.items[:0]
 	w.steps = slices.Grow(w.steps[:0], len(c.Routines.List)*9/8)
 	for i := range w.parts {
@@ -162,7 +171,8 @@ func (w *Work) addItem(plan *stage.Plan, it item) {
 	at := ^ref(len(w.items))
 	w.items = append(w.items, it)
 	if w.together || slices.ContainsFunc(it.Signers, plan.IsTrustee) || !w.share(at, it.Act) {
-		w.together, w.steps = true, append(w.steps, step{ref: at})
+		w.together = true
+		w.steps = append(w.steps, step{ref: at})
 	}
 }
 
