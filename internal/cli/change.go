@@ -126,6 +126,7 @@ func changeSignCommand() *cobra.Command {
 		},
 	}
 	keyFlag(cmd, &keyFiles)
+	// --yes is off so that a person at a terminal reads what is signed.
 	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
 	command.Require(cmd, "key")
 	return cmd
@@ -160,6 +161,7 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 		},
 	}
 	flags.add(cmd)
+	// --drop-assignments is off because the signers saw a lower count. Turn it on once they agree to the new one.
 	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop more assignments than its drafter counted")
 	return cmd
 }

@@ -27,6 +27,7 @@ func contactAddCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "add HOLDER KEY", Short: "Add a contact", Args: cobra.ExactArgs(2)}
 	cmd.Flags().StringVar(&roles, "roles", "edit", "any of edit,transfer,manage")
 	cmd.Flags().StringVar(&details, "details", "", "`file` of personal data, which stays private")
+	// --replace is off because a repeated add would silently take roles and details away.
 	cmd.Flags().BoolVar(&replace, "replace", false, "if the key is a contact already, it loses any roles and details not given here")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.roles(roles), Details: d.document(details)}

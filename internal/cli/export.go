@@ -37,6 +37,8 @@ from the log, with every signature checked, so no source needs to be trusted.`,
 		f.StringVar(&flags.format, "format", "", "delegated, rpsl or jsonl (default: delegated, or jsonl with --since)")
 		f.StringVar(&flags.since, "since", "", "write only what differs from this `checkpoint`, such as 1:52817")
 		f.StringVar(&flags.out, "out", "", "the `file` to write, gzipped if it ends in .gz (default: standard output)")
+		// --dir makes each later export pay only for new entries. It is off because saved progress is believed,
+		// and takes as much disk as the state. Turn it on for regular exports from a clean machine.
 		f.StringVar(&flags.dir, "dir", "", "a `directory` for progress, so that the next export replays only what is new")
 		f.StringArrayVar(&flags.sources, "source", nil, "a copy of the log, by `directory or URL` (repeatable; default: the mirrors and replicas)")
 		return cmd

@@ -46,6 +46,7 @@ func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Co
 	var f draftFlags
 	f.add(cmd)
 	cmd.Flags().StringVar(&f.out, "out", "", "write the change to this `file` for others to sign, and submit nothing")
+	// --afresh is off so that running a command again is safe. Turn it on to make the same change twice.
 	cmd.Flags().BoolVar(&f.afresh, "afresh", false, "make a new change, although the same command has sent one whose outcome is unknown")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.run(cmd, args, build) }
 	return cmd

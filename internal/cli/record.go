@@ -29,6 +29,7 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 	cmd.Flags().StringVar(&holder, "holder", "", "act for this `holder` (default: whoever holds the range)")
 	cmd.Flags().StringVar(&at, "at", "", "act only on this `part` of the record, as after a transfer has split it")
 	if action == entry.CodeCreateRecord {
+		// --replace is off because a create in place of an edit would silently wipe fields.
 		cmd.Flags().BoolVar(&replace, "replace", false, "if the record exists, it loses any fields not given here")
 	}
 	return changeCommand(cmd, func(d *drafting) entry.Op {

@@ -58,6 +58,7 @@ Running it again is safe: only what still differs is sent.`,
 	keyFlag(cmd, &s.keyFiles)
 	cmd.Flags().StringVar(&s.receipts, "receipts", "", "save the receipts in this `directory`")
 	cmd.Flags().BoolVar(&s.dryRun, "dry-run", false, "list the changes, and make none")
+	// --prune is off because a partial file would delete the rest. Turn it on if the file lists them all.
 	cmd.Flags().BoolVar(&s.allowed.Prune, "prune", false, "delete the assignments that the file does not list")
 	cmd.Flags().StringVar((*string)(&s.allowed.EmptyCells), "empty-cells", "", "`keep|remove` a field that has a value and an empty cell (default: stop)")
 	cmd.Flags().StringSliceVar(&s.allowed.Omit, "omit", nil, "leave out these `columns`")

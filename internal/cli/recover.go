@@ -74,6 +74,8 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	flags.DurationVar(&f.timeout, "timeout", recovery.DefaultPatience, "how long to wait for the new checkpoint's cosignatures")
 	flags.StringVar(&f.keyDir, "new-keys", "", "make the new log, registrar's, replicas' and operator's keys in this `directory`, or use those that it has")
 	flags.StringArrayVar(&f.memberKeys, "member-key", nil, "replace a member's keys, as `HOLDER=KEY`, by an order that trustees sign with the record (repeatable)")
+	// --wait saves running the command again for each signature. It is off because signatures can take
+	// days, and a script must get its status 3. Turn it on at a terminal, when the trustees are standing by.
 	flags.BoolVar(&f.wait, "wait", false, "do not exit for the trustees' signatures, but go on as their copies appear in DIR/"+inboxDir)
 	cmd.MarkFlagsOneRequired("log-key", "new-keys")
 	cmd.MarkFlagsMutuallyExclusive("roster", "new-keys")

@@ -106,7 +106,10 @@ func (f *signingFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.key, "key", "", "the trustee's key `file`")
 	cmd.Flags().StringVar(&f.out, "out", "", "write the signed copy to this `file` (default: in place)")
 	cmd.Flags().StringVar(&f.ledger, "ledger", "", "the `file` that lists the records this key has signed (default: beside the key)")
+	// --yes is off so that a person reads what is signed. It is for scripts and drills.
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "sign without asking")
+	// --member-keys saves the trustees a second round of signing. It is off because the record's digest
+	// does not cover the order. Turn it on after comparing the order's ID with the other trustees.
 	cmd.Flags().BoolVar(&f.memberKeys, "member-keys", false, "also sign the order on members' new keys that travels with a record")
 }
 

@@ -38,6 +38,8 @@ signatures are awaited.`,
 	flags.StringVar(&job.Dir, "dir", "", "a `directory` for the statements of this one change")
 	flags.StringVar(&logKey, "log-key", "", "the new log key's public `key`")
 	flags.StringVar(&roster, "roster", "", "a roster `file`, as for init; its registrars are ignored")
+	// --newest-rules fails an upkeep before its fence unless every replica knows the newest rules. It is off
+	// so that a key can be rotated in the middle of an upgrade. Turn it on for an upkeep that is only for the rules.
 	flags.BoolVar(&job.NewestRules, "newest-rules", false, "adopt the newest version of the rules, or do nothing")
 	flags.StringArrayVar(&job.Sources, "source", nil, "a copy of the log, by `directory or URL`, if the replicas' and mirrors' URLs do not do (repeatable)")
 	trustees.add(cmd)
