@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
@@ -25,8 +27,8 @@ import (
 const DefaultPatience = 30 * time.Second
 
 // open has the witnesses and mirrors cosign the certificate's checkpoint, which
-// completes the recovery.
-func (r *recovery) open(ctx context.Context, c *certificate.Certificate) error {
+// completes the recovery, once saved has returned.
+func (r *recovery) open(ctx context.Context, c *certificate.Certificate, saved func() error) error {
 	chain, err := r.Chain.Extend(c.Records...)
 	if err != nil {
 		return err
@@ -38,10 +40,21 @@ func (r *recovery) open(ctx context.Context, c *certificate.Certificate) error {
 	if c.Checkpoint, err = r.collect(ctx, chain, c.Checkpoint); err != nil {
 		return err
 	}
-	if err := archive.PutCheckpoint(r.path(partialSeed), c.Checkpoint.Bytes()); err != nil {
+	// Each of these is slow if the verdicts are many.
+	var verified *certificate.Verified
+	var file []byte
+	var group errgroup.Group
+	group.Go(saved)
+	group.Go(func() error { return archive.PutCheckpoint(r.path(partialSeed), c.Checkpoint.Bytes()) })
+	group.Go(func() (err error) {
+		verified, err = c.VerifyApart(r.Chain, nil)
 		return err
-	}
-	if _, err := c.VerifyApart(r.Chain, nil); err != nil {
+	})
+	group.Go(func() (err error) {
+		file, err = c.Marshal()
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	if c.Unlisted > 0 {
@@ -50,10 +63,10 @@ func (r *recovery) open(ctx context.Context, c *certificate.Certificate) error {
 			return err
 		}
 	}
-	if err := r.writeCertificate(CertificateFile, c); err != nil {
+	if err := r.write(CertificateFile, file); err != nil {
 		return err
 	}
-	return r.finish(c)
+	return r.finish(c, verified)
 }
 
 func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *checkpoint.Signed) (*checkpoint.Signed, error) {
@@ -108,11 +121,8 @@ func failures(signers []cosign.Signer) string {
 
 // finish gives the seed its name. It comes last, since replicas that ran ahead
 // would leave the witnesses unable to cosign the certificate's checkpoint.
-func (r *recovery) finish(c *certificate.Certificate) (err error) {
-	if r.Verified, err = c.VerifyApart(r.Chain, nil); err != nil {
-		return err
-	}
-	r.certificate = c
+func (r *recovery) finish(c *certificate.Certificate, verified *certificate.Verified) error {
+	r.certificate, r.Verified = c, verified
 	if _, err := os.Stat(r.path(partialSeed)); !errors.Is(err, fs.ErrNotExist) {
 		if err := durable.Rename(r.path(partialSeed), r.path(audit.SeedDir)); err != nil {
 			return err
@@ -120,12 +130,4 @@ func (r *recovery) finish(c *certificate.Certificate) (err error) {
 	}
 	r.Log.Printf("checkpoint %s is fully cosigned: the recovery is complete", r.Verified.Opening.Number)
 	return durable.Remove(r.path(unsignedFile))
-}
-
-func (r *recovery) writeCertificate(name string, c *certificate.Certificate) error {
-	file, err := c.Marshal()
-	if err != nil {
-		return err
-	}
-	return r.write(name, file)
 }

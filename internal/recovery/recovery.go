@@ -12,13 +12,14 @@
 // Writes can then resume, while it checks the remaining documents (documents.go).
 //
 // Run does whichever steps are left, so the same call resumes after a crash, a
-// full disk or a week of waiting for signatures. Nothing is shown to a witness
-// before it is on disk here, and so a second run never contradicts the first.
+// full disk or a week of waiting for signatures. Nothing is shown to a witness before
+// the signed record that fixes it is on disk here, and so a second run never contradicts the first.
 // What a run finds on disk it checks first (resume.go, signed.go). A later
 // incident can use the same directory (keep.go).
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -159,15 +160,53 @@ func (r *recovery) run(ctx context.Context) error {
 	if c != nil {
 		return r.resumeOpening(ctx, c)
 	}
-	if c, err = r.prepare(ctx); err != nil {
+	c, saved, err := r.prepare(ctx)
+	if err != nil {
 		return err
 	}
-	return r.open(ctx, c)
+	err = r.open(ctx, c, saved)
+	return cmp.Or(saved(), err)
 }
 
 // prepare does everything short of showing the record to a witness, and returns
-// a certificate that lacks only its cosignatures.
-func (r *recovery) prepare(ctx context.Context) (*certificate.Certificate, error) {
+// a certificate that lacks only its cosignatures. That and the findings may be long, and
+// are still being written: the caller must wait for them with saved.
+func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, saved func() error, _ error) {
+	order, err := r.begin(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	result, err := r.audit(ctx, order)
+	if err != nil {
+		return nil, nil, err
+	}
+	published := start(func() error {
+		result.DateCauses(ctx)
+		return r.publish(r.Dir, result.Findings)
+	})
+	c, err := r.certify(ctx, result, order)
+	var sums string
+	if err == nil {
+		sums, err = sumLines(r.path(partialSeed))
+	}
+	if err != nil {
+		// The replay is worth keeping, now that this run will not finish.
+		return nil, nil, errors.Join(err, published(), r.leaveDocuments(ctx, result.Result), result.Save(r.Dir))
+	}
+	r.examined = result.Result
+	uncosigned := *c
+	return c, start(func() error { return r.writePartial(&uncosigned, sums, published) }), nil
+}
+
+// start runs f in the background. The function that it returns waits for f, and may be called again.
+func start(f func() error) (wait func() error) {
+	wait = sync.OnceValue(f)
+	go wait() //nolint:errcheck // the caller asks again
+	return wait
+}
+
+// begin checks the options against what earlier runs left, and returns the signed fence order.
+func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 	// The replay would ask too, but by then the process is busy, and that takes longer.
 	memory.Expect(16 << 30)
 	if err := r.Sources.Check(); err != nil {
@@ -196,25 +235,7 @@ func (r *recovery) prepare(ctx context.Context) (*certificate.Certificate, error
 		}
 	}
 	r.Prepare()
-	result, err := r.audit(ctx, order)
-	if err != nil {
-		return nil, err
-	}
-	published := make(chan error, 1)
-	go func() {
-		result.DateCauses(ctx)
-		published <- r.publish(r.Dir, result.Findings)
-	}()
-	c, err := r.certify(ctx, result, order)
-	if err != nil {
-		// The replay is worth keeping, now that this run will not finish.
-		return nil, errors.Join(err, <-published, r.leaveDocuments(ctx, result.Result), result.Save(r.Dir))
-	}
-	if err := <-published; err != nil {
-		return nil, err
-	}
-	r.examined = result.Result
-	return c, r.writePartial(c)
+	return order, nil
 }
 
 // audit fences the cosigners, settles the head and audits it.

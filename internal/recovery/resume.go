@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +17,22 @@ import (
 
 func recordOf(c *certificate.Certificate) *trust.Record { return c.Records[len(c.Records)-1] }
 
-// writePartial saves the certificate that lacks only its cosignatures, and then
-// the sums by which a later run checks it and the seed.
-func (r *recovery) writePartial(c *certificate.Certificate) error {
-	if err := r.writeCertificate(unsignedFile, c); err != nil {
+// writePartial saves the certificate that lacks only its cosignatures, and then the sums by
+// which a later run checks it and the seed. A run that finds them does no audit, so they
+// wait for the findings.
+func (r *recovery) writePartial(c *certificate.Certificate, seedSums string, published func() error) error {
+	file, err := c.Marshal()
+	if err = cmp.Or(published(), err); err != nil {
 		return err
 	}
-	return r.writeSums()
+	if err := r.write(unsignedFile, file); err != nil {
+		return err
+	}
+	first, err := sumLine(r.Dir, unsignedFile)
+	if err != nil {
+		return err
+	}
+	return r.write(sumsFile, []byte(first+seedSums))
 }
 
 // readPartial returns the certificate that an earlier run left to be cosigned. It
@@ -50,7 +60,7 @@ func (r *recovery) resumeOpening(ctx context.Context, c *certificate.Certificate
 	if err := r.resumeFrom(c); err != nil {
 		return err
 	}
-	err := r.open(ctx, c)
+	err := r.open(ctx, c, func() error { return nil })
 	if _, refused := errors.AsType[*audit.Refusal](err); refused {
 		r.Learn(ctx)
 		if rival := r.checkNoRival(r.Record.Epoch-1, r.Record); rival != nil {
@@ -77,7 +87,8 @@ func (r *recovery) resumeFrom(c *certificate.Certificate) (err error) {
 
 // resumeComplete makes sure that a recovery with a certificate also has its seed.
 func (r *recovery) resumeComplete(ctx context.Context, c *certificate.Certificate) error {
-	if _, err := c.VerifyApart(r.Chain, nil); err != nil {
+	verified, err := c.VerifyApart(r.Chain, nil)
+	if err != nil {
 		return fmt.Errorf("%s is damaged: put back a copy of it, or delete it and run again: %w", r.path(CertificateFile), err)
 	}
 	if err := r.resumeFrom(c); err != nil {
@@ -86,13 +97,17 @@ func (r *recovery) resumeComplete(ctx context.Context, c *certificate.Certificat
 	damage := r.checkComplete(c)
 	if damage == nil {
 		r.Earlier = true
-		return r.finish(c)
+		return r.finish(c, verified)
 	}
 	r.Log.Printf("the recovery is certified, but its seed must be written again: %v", damage)
 	if err := keep(r.Dir, c); err != nil {
 		return err
 	}
-	if _, err := r.prepare(ctx); err != nil {
+	_, saved, err := r.prepare(ctx)
+	if err == nil {
+		err = saved()
+	}
+	if err != nil {
 		return err
 	}
 	if err := archive.PutCheckpoint(r.path(partialSeed), c.Checkpoint.Bytes()); err != nil {
@@ -106,7 +121,7 @@ func (r *recovery) resumeComplete(ctx context.Context, c *certificate.Certificat
 	if err := os.RemoveAll(r.path(audit.SeedDir)); err != nil {
 		return err
 	}
-	return r.finish(c)
+	return r.finish(c, verified)
 }
 
 // checkComplete says what is wrong with the seed of a certified recovery.

@@ -39,22 +39,18 @@ func sumLine(dir, name string) (string, error) {
 	return fmt.Sprintf("%x  %s\n", h.Sum(nil), name), err
 }
 
-func (r *recovery) writeSums() error {
-	dir := r.path(partialSeed)
+// sumLines returns those of the seed in dir.
+func sumLines(dir string) (string, error) {
 	unlisted := []string{archive.StatePath(""), archive.QuarantinePath("")}
-	first, err := sumLine(r.Dir, unsignedFile)
-	if err != nil {
-		return err
-	}
 	var names []string
-	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
+	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
 		if err == nil && !d.IsDir() && !slices.Contains(unlisted, name) {
 			names = append(names, name)
 		}
 		return err
 	})
 	if err != nil {
-		return err
+		return "", err
 	}
 	// With every copy damaged, the seed holds the whole log, and writes are still stopped.
 	lines := make([]string, len(names))
@@ -66,10 +62,8 @@ func (r *recovery) writeSums() error {
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return r.write(sumsFile, []byte(first+strings.Join(lines, "")))
+	err = group.Wait()
+	return strings.Join(lines, ""), err
 }
 
 // checkPartialSum says why the uncosigned certificate is not the one that was written.
