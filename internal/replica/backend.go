@@ -126,12 +126,20 @@ func name(id uint64) string {
 // Status implements server.Backend.
 func (r *Replica) Status() api.Status {
 	raft := r.raftStatus()
-	s := api.Status{Name: name(r.group.Self()), Leader: name(raft.Leader), Role: raft.Role, Term: raft.Term, LogSize: int64(r.archive.Log.Size())}
+	s := api.Status{
+		Name:    name(r.group.Self()),
+		Leader:  name(raft.Leader),
+		Role:    raft.Role,
+		Term:    raft.Term,
+		LogSize: int64(r.archive.Log.Size()),
+	}
 	if raft.Role == "joining" {
 		s.Role = "catching up"
 	}
 	if known := r.known.Load(); r.View() != nil {
-		s.Serving, s.Checkpoint, s.Cosigned = true, known.number(), known.chain.Current().ClaimedTime(known.note)
+		s.Serving = true
+		s.Checkpoint = known.number()
+		s.Cosigned = known.chain.Current().ClaimedTime(known.note)
 		s.Paused = r.paused(s.Checkpoint.Epoch)
 	}
 	if trouble := r.trouble.Load(); trouble != nil {

@@ -24,7 +24,13 @@ import (
 const bootPatience = 10 * time.Second
 
 func (r *Replica) openArchive() (err error) {
-	r.archive, err = archive.Open(r.cfg.Dir, archive.Options{Seed: r.cfg.Seed, Client: r.web, Erases: r.erasureCounts, Erased: r.erasedIn, Logger: r.log})
+	r.archive, err = archive.Open(r.cfg.Dir, archive.Options{
+		Seed:   r.cfg.Seed,
+		Client: r.web,
+		Erases: r.erasureCounts,
+		Erased: r.erasedIn,
+		Logger: r.log,
+	})
 	if err != nil {
 		return err
 	}
@@ -155,7 +161,8 @@ func (r *Replica) load(ctx context.Context) error {
 		return err
 	}
 	var from uint64
-	path, seedState := archive.StatePath(r.cfg.Dir), r.takeSeedState()
+	path := archive.StatePath(r.cfg.Dir)
+	seedState := r.takeSeedState()
 	if seedState != nil && r.archive.Seeded {
 		p.state, from, err = placeState(seedState, path, r.archive.Log, p.chain, p.size())
 	} else {
@@ -183,7 +190,8 @@ func (r *Replica) takeSeedState() *state.State {
 // opening returns the tree that ends with the first seal of a founding or
 // recovery, which is as far as an archive goes before its first cosignatures.
 func (r *Replica) opening(chain *trust.Chain) (tree checkpoint.Tree, err error) {
-	record, log := chain.Current().Record, r.archive.Log
+	record := chain.Current().Record
+	log := r.archive.Log
 	if record.Kind == trust.Upkeep || !r.holds(record.Head) {
 		return tree, errors.New("it holds no sound checkpoint")
 	}

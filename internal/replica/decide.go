@@ -34,7 +34,14 @@ func undone(err error) decision {
 	_, atFault := errors.AsType[*rules.Refusal](err)
 	starting := errors.Is(err, errStarting)
 	again := starting || errors.Is(err, errNotLeading) || errors.Is(err, consensus.ErrNotProposed)
-	return decision{Outcome: api.Refused, Reason: err.Error(), Retry: !atFault, Busy: errors.Is(err, errOverloaded), Again: again, Starting: starting}
+	return decision{
+		Outcome:  api.Refused,
+		Reason:   err.Error(),
+		Retry:    !atFault,
+		Busy:     errors.Is(err, errOverloaded),
+		Again:    again,
+		Starting: starting,
+	}
 }
 
 // inDoubt is the decision on a change that may be in the log.
@@ -89,7 +96,8 @@ const admitAtOnce = 256
 func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submission) []decision {
 	changes, prepared := make([]logged, len(batch)), make([]submission, len(batch))
 	for i, s := range batch {
-		changes[i], prepared[i] = logged{Change: s.Change, id: s.Change.ID()}, prepare(s)
+		changes[i] = logged{Change: s.Change, id: s.Change.ID()}
+		prepared[i] = prepare(s)
 	}
 	if why := l.closedTo(changes); why != nil { // before the signatures, or refusing would cost as much as saving
 		decisions := make([]decision, len(batch))
@@ -112,7 +120,8 @@ func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submissio
 		}
 		l.mu.Unlock()
 	}
-	decisions, leads := make([]decision, len(batch)), sync.OnceValue(l.raft.Confirm)
+	decisions := make([]decision, len(batch))
+	leads := sync.OnceValue(l.raft.Confirm)
 	for i, c := range changes {
 		switch {
 		case bad[i]:

@@ -113,7 +113,9 @@ func (l *leader) admit(c logged, s submission) (place, error) {
 		return place{}, &fault{err, l.run, 1}
 	}
 	rules.Apply(l.txn, act)
-	d.entries, d.changes[c.id], d.bytes = append(d.entries, s.entry), c.index, d.bytes+len(s.entry)
+	d.entries = append(d.entries, s.entry)
+	d.changes[c.id] = c.index
+	d.bytes += len(s.entry)
 	for hash, data := range s.documents {
 		d.documents = append(d.documents, document.Document{Key: document.Key{Index: c.index, Hash: hash}, Data: data})
 		d.bytes += len(data)

@@ -32,7 +32,8 @@ func newRun() *run { return &run{changed: make(chan struct{})} }
 
 func (r *run) reach(size uint64) {
 	close(r.changed)
-	r.saved, r.changed = size, make(chan struct{})
+	r.saved = size
+	r.changed = make(chan struct{})
 }
 
 func (r *run) end(why error) {

@@ -31,22 +31,35 @@ func newMetrics(r *Replica) *metrics {
 	}
 	gauge("leader", "1 if this replica leads.", func(s api.Status) float64 { return count(s.Role == "leader") })
 	gauge("serving", "1 if this replica answers reads.", func(s api.Status) float64 { return count(s.Serving) })
-	gauge("writes_refused", "1 if this replica knows that writes cannot be saved.", func(s api.Status) float64 { return count(s.Problem != "") })
-	gauge("archive_complete", "1 once every entry and document has been checked and is on this disk.", func(api.Status) float64 { return count(r.archive.Complete()) })
+	gauge("writes_refused", "1 if this replica knows that writes cannot be saved.", func(s api.Status) float64 {
+		return count(s.Problem != "")
+	})
+	gauge("archive_complete", "1 once every entry and document has been checked and is on this disk.", func(api.Status) float64 {
+		return count(r.archive.Complete())
+	})
 	gauge("raft_term", "The Raft term.", func(s api.Status) float64 { return float64(s.Term) })
 	gauge("pending_changes", "Changes admitted and not yet saved, at the leader.", func(s api.Status) float64 { return float64(s.Pending) })
 	gauge("checkpoint_epoch", "The saved checkpoint's epoch.", func(s api.Status) float64 { return float64(s.Checkpoint.Epoch) })
 	gauge("checkpoint_size", "The saved checkpoint's size.", func(s api.Status) float64 { return float64(s.Checkpoint.Size) })
-	gauge("checkpoint_timestamp_seconds", "When a quorum cosigned the saved checkpoint.", func(s api.Status) float64 { return float64(max(0, s.Cosigned.Unix())) })
+	gauge("checkpoint_timestamp_seconds", "When a quorum cosigned the saved checkpoint.", func(s api.Status) float64 {
+		return float64(max(0, s.Cosigned.Unix()))
+	})
 	gauge("witnesses_signing", "Witnesses that are cosigning, at the leader.", func(s api.Status) float64 { return signing(s.Witnesses) })
 	gauge("mirrors_signing", "Mirrors that are cosigning, at the leader.", func(s api.Status) float64 { return signing(s.Mirrors) })
 
 	histogram := func(name, help, label string) *prometheus.HistogramVec {
-		return auto.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(1.0/1024, 2, 15)}, []string{label})
+		return auto.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    name,
+			Help:    help,
+			Buckets: prometheus.ExponentialBuckets(1.0/1024, 2, 15),
+		}, []string{label})
 	}
 	return &metrics{
-		registry:    registry,
-		saved:       auto.NewCounter(prometheus.CounterOpts{Name: "cadastre_changes_saved_total", Help: "Changes in the rounds that this replica saw saved."}),
+		registry: registry,
+		saved: auto.NewCounter(prometheus.CounterOpts{
+			Name: "cadastre_changes_saved_total",
+			Help: "Changes in the rounds that this replica saw saved.",
+		}),
 		submissions: histogram("cadastre_submission_seconds", "Time to a submission's outcome.", "outcome"),
 		steps:       histogram("cadastre_step_seconds", "Time spent in each step of a round, in catching up and in snapshots.", "step"),
 	}

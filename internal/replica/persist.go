@@ -15,7 +15,8 @@ const slowPersist, longestPersistPause = 200 * time.Millisecond, 10 * time.Secon
 // them until the archive does (see machine.Snapshot).
 func (r *Replica) keepPersisting(ctx context.Context) {
 	for {
-		next, began := r.published.Load().next, time.Now()
+		next := r.published.Load().next
+		began := time.Now()
 		if err := r.persist(r.line.Load().base()); err != nil {
 			r.log.Warn("cannot store the checkpoint", "cause", err)
 			sleep.For(ctx, time.Second)

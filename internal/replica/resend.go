@@ -38,7 +38,10 @@ type recentChanges struct {
 func (rc *recentChanges) reset(size uint64) {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
-	rc.from, rc.turn, rc.young, rc.old = size, size, map[[16]byte]uint64{}, nil
+	rc.from = size
+	rc.turn = size
+	rc.young = map[[16]byte]uint64{}
+	rc.old = nil
 }
 
 // add takes the changes that bring the saved log to size.
@@ -134,7 +137,8 @@ func span(chain *trust.Chain, c *entry.Change) (first, end uint64) {
 	first = ^uint64(0)
 	for _, e := range chain.Epochs() {
 		if e.Context == c.Context {
-			first, end = min(first, e.Record.Head.Size), ^uint64(0)
+			first = min(first, e.Record.Head.Size)
+			end = ^uint64(0)
 		} else if end != 0 {
 			end = min(end, e.Record.Head.Size)
 		}

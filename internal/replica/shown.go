@@ -52,7 +52,8 @@ func (s *shown) beyond(size uint64) []checkpoint.Tree {
 func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (*shown, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(surveyTimeout))
 	defer cancel()
-	own, heard := r.line.Load().tip().chain, gate.Survey{}
+	own := r.line.Load().tip().chain
+	heard := gate.Survey{}
 	start, err := own.Extend(r.cfg.Trust.Records(1)...) // a newer trust file may name other witnesses
 	if err != nil {
 		start = own

@@ -38,7 +38,14 @@ func (r *Replica) Submit(ctx context.Context, batch []server.Submission) []serve
 		if d.Outcome == api.Saved && !r.reach(ctx, ctx, d.Index+1) {
 			d = inDoubt(errors.New("the leader has saved the change, but this replica cannot prove it yet"))
 		}
-		results[i] = server.Result{Outcome: d.Outcome, Index: int64(d.Index), Reason: d.Reason, Retry: d.Retry, Busy: d.Busy, Final: d.Final}
+		results[i] = server.Result{
+			Outcome: d.Outcome,
+			Index:   int64(d.Index),
+			Reason:  d.Reason,
+			Retry:   d.Retry,
+			Busy:    d.Busy,
+			Final:   d.Final,
+		}
 		if d.Own {
 			results[i].Entry = batch[i].Change.Bytes()
 		}

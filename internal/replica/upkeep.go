@@ -69,14 +69,16 @@ func (l *leader) stateAfterUpkeep(record *trust.Record) (*sealedState, error) {
 	}
 	i := now.find(record.Head)
 	if i < 0 {
-		return nil, fmt.Errorf("the record continues from a tree of size %d, which is not where this log ends (%d): if the log key was misused, run cadastre recover", record.Head.Size, now.tip().size())
+		return nil, fmt.Errorf("the record continues from a tree of size %d, which is not where this log ends (%d): if the log key was misused, run cadastre recover",
+			record.Head.Size, now.tip().size())
 	}
 	rd := &round{from: record.Head, record: record.Marshal()}
 	chain, err := extend(now.tip().chain, rd)
 	if err != nil {
 		return nil, err
 	}
-	txn, parts := now[i].state.Begin(), entry.EpochParts(rd.record)
+	txn := now[i].state.Begin()
+	parts := entry.EpochParts(rd.record)
 	if _, err := execute(txn, chain, rd.from.Size, parts); err != nil {
 		return nil, err
 	}

@@ -99,7 +99,8 @@ func (a *applier) failure(err error) error {
 
 func (a *applier) applyEntry(e *pb.Entry) error {
 	a.busy.Store(new(time.Now()))
-	a.at, a.bytes = a.at.next(e), a.bytes+len(e.GetData())
+	a.at = a.at.next(e)
+	a.bytes += len(e.GetData())
 	switch kind, _, body := openEnvelope(e.GetData()); kind {
 	case 0:
 		return nil

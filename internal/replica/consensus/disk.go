@@ -22,7 +22,9 @@ func (t *diskTimer) time(write func()) {
 	write()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.previous, t.last, t.began = t.last, time.Since(t.began), time.Time{}
+	t.previous = t.last
+	t.last = time.Since(t.began)
+	t.began = time.Time{}
 }
 
 // Disk returns how this node's disk has been doing.

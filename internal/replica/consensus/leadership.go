@@ -150,7 +150,8 @@ func (l *Leadership) Holds() bool {
 		var holds bool
 		var progress chan struct{}
 		s.do(func() {
-			holds, progress = time.Since(l.followed) < s.lease(), s.progress
+			holds = time.Since(l.followed) < s.lease()
+			progress = s.progress
 			if !holds {
 				l.poll()
 			}

@@ -82,7 +82,8 @@ type Node struct {
 
 // New returns a node that does nothing until Run.
 func New(cfg Config) *Node {
-	cfg.CompactAfter, cfg.CompactEvery = cmp.Or(cfg.CompactAfter, 1000), cmp.Or(cfg.CompactEvery, 30*time.Second)
+	cfg.CompactAfter = cmp.Or(cfg.CompactAfter, 1000)
+	cfg.CompactEvery = cmp.Or(cfg.CompactEvery, 30*time.Second)
 	n := &Node{cfg: cfg, status: Status{Role: roleJoining, Since: time.Now()}}
 	n.status.Reign, n.endReign = context.WithCancel(context.Background())
 	return n

@@ -58,7 +58,8 @@ var errDiverged = errors.New("the other replicas went on without entries that th
 // survey) can lack some, which were then never made public.
 func (s *session) agreesWithCommitted(m *pb.Message) bool {
 	status := s.raft.BasicStatus()
-	commit, end := status.GetCommit(), m.GetIndex()+uint64(len(m.GetEntries()))
+	commit := status.GetCommit()
+	end := m.GetIndex() + uint64(len(m.GetEntries()))
 	if m.GetTerm() < status.GetTerm() || m.GetIndex() > commit {
 		return true
 	}

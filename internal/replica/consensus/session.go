@@ -174,7 +174,9 @@ func (s *session) begin(term uint64, floor position) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.raft, s.floor, s.ledAt = node, floor, time.Now()
+	s.raft = node
+	s.floor = floor
+	s.ledAt = time.Now()
 	return nil
 }
 
@@ -305,7 +307,14 @@ func (s *session) persist(writes []*pb.Message) error {
 // observe publishes the status, and starts or ends this node's leadership.
 func (s *session) observe() {
 	basic := s.raft.BasicStatus()
-	status := Status{Role: "candidate", Leader: basic.Lead, Term: basic.GetTerm(), Commit: basic.GetCommit(), Applied: s.applied.Index, AppliedTerm: s.applied.Term}
+	status := Status{
+		Role:        "candidate",
+		Leader:      basic.Lead,
+		Term:        basic.GetTerm(),
+		Commit:      basic.GetCommit(),
+		Applied:     s.applied.Index,
+		AppliedTerm: s.applied.Term,
+	}
 	leads := basic.RaftState == raft.StateLeader
 	switch {
 	case leads:

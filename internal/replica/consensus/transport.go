@@ -78,7 +78,8 @@ func (s *session) greetingPrefix(from uint64) []byte {
 // greeted passes calls from members of this cluster to the present session.
 func (n *Node) greeted(serve func(s *session, w http.ResponseWriter, r *http.Request, from, name uint64)) http.Handler {
 	return n.cfg.Group.ForReplicas(func(w http.ResponseWriter, r *http.Request) {
-		s, from := n.current.Load(), n.cfg.Group.Caller(r)
+		s := n.current.Load()
+		from := n.cfg.Group.Caller(r)
 		if s == nil || from == 0 {
 			http.Error(w, "restarting", http.StatusServiceUnavailable)
 			return

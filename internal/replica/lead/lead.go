@@ -54,7 +54,10 @@ func (w *Watch) usual() time.Duration { return min(w.took[0], w.took[1]) }
 // Ask notes that the leader has started to gather a checkpoint's cosignatures. It returns
 // how long to wait before finding out whether another replica reaches the cosigners better.
 func (w *Watch) Ask(now time.Duration) (scoutIn time.Duration) {
-	w.began, w.turnBegan, w.reclaimAt, w.failing = now, now, now, false
+	w.began = now
+	w.turnBegan = now
+	w.reclaimAt = now
+	w.failing = false
 	if w.hadQuorum { // a lost round is likeliest at a leader that has never had one
 		w.reclaimAt += time.Second
 	}
