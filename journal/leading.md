@@ -25,8 +25,8 @@ trip also covers starved processors. With each replica stopped for 0.25 to 0.75 
 A leader that resigns because it is slow hands the lead around for ever when all are slow. So it compares itself with a follower, and
 needs a factor of four. Blind resignation remains for faults that neither measurement sees, and for followers on 0.3.0.
 
-The lead leaves a slow disk in under a second, but updates that the old leader already holds still take up to 2.7 s, since it must store a round before it
-can prove one. Batching the Raft log's syncs and pausing between the archive's did not change that (2.8 s before the pause).
+The lead leaves a slow disk in under a second, but the old leader answers the updates that it already holds up to 2.7 s late, since it must store a round before it
+can prove one. Batching the Raft log's syncs and pausing between the archive's did not change that (2.8 s before the pause). The client now [asks another](#late-updates).
 
 ## Refusals while leaders change
 
@@ -62,8 +62,39 @@ one that is 2 s late would use up the margin.
 ## Leaving a silent replica
 
 A second request beside the first would need a goroutine or a timer for each lookup, so it was not built. The client shortens the first
-attempt's deadline, which it sets anyway. The cost is that an abandoned answer is wasted, so moves are rationed. Writes do not
-move early, because an abandoned write is in doubt.
+attempt's deadline, which it sets anyway. The cost is that an abandoned answer is wasted, so moves are rationed.
+
+## Late updates
+
+An update at a frozen replica waited out its 3 s. It cannot move as a lookup does, for two reasons. A sound update takes 300 to 800 ms, and far longer in an
+outage, so its silence says little. And an abandoned request is in doubt, so a change that the rules refuse would end as unknown. Two plainer ways were not built:
+
+| Option | Why not |
+|---|---|
+| A shorter deadline, or a second request after a fixed time | Every slow round would double the writes, and the first would also make refusals unknown. |
+| Ask for the replica's health before each write | It adds a round trip, and misses a replica that freezes or falls behind afterwards. |
+
+So the client keeps the first request open, and sends a second only when the replicas' statuses show that another is doing better. One comparison serves all of a
+client's writes at that replica. The slowest of 900 updates, on one machine, three runs of each in turn:
+
+| Fault | Before | After (6d62240) |
+|---|---|---|
+| A frozen follower | 3.18, 3.26, 3.29 s | 0.81, 0.81, 0.81 s |
+| A frozen leader | 3.51, 3.47, 3.52 s | 0.84, 0.84, 0.84 s |
+| The leader's `fsync` takes 450 ms | 2.18, 2.20, 2.21 s | 1.38, 1.24, 1.38 s |
+
+A change that the rules refuse still waits out a frozen replica, and is then unknown. Only that replica could say that it never passed the change on.
+
+## The round trips of a start
+
+A trace of a leader's calls after a distant restart showed no single long wait, but about 26 round trips in a row. Nine runs of `distant-restart` for each cell, in turn:
+
+| Change | Before: median, range | After |
+|---|---|---|
+| A new leader assumes that a mirror is at the saved checkpoint, and searches its log only if that is refused (d744f9e) | 6.6 s, 6.5 to 7.8 | 5.2 s, 5.2 to 6.2 |
+| The Raft streams open during the survey (9339263), on a busier host | 5.7 s, 5.2 to 6.7 | 5.0 s, 4.9 to 6.1 |
+
+The second saves one round trip, which shows in the quickest runs and is within the noise of the rest. The drill's calls to cosigners pay for no handshake, and real ones do.
 
 ## Lost rounds
 
