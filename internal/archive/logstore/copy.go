@@ -1,11 +1,11 @@
 package logstore
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
@@ -25,7 +25,8 @@ type Copy struct {
 
 type copiedTail struct {
 	entries [][]byte
-	nodes   *merkle.Pyramid
+	// nodes hashes the entries when first asked. An audit opens many copies, and asks few.
+	nodes   func() *merkle.Pyramid
 	gaps    int // places before the last entry that the file has no frame for
 	damaged bool
 }
@@ -60,11 +61,14 @@ func OpenCopy(dir string) (*Copy, error) {
 		for ; gaps <= maxGaps && len(t.entries) < segment.ChunkSize && givenUp(holes, 0, first+uint64(len(t.entries))); gaps++ {
 			t.entries = append(t.entries, nil)
 		}
-		t.nodes = merkle.NewPyramid(0, first, leaves(t.entries), holes)
+		t.nodes = sync.OnceValue(func() *merkle.Pyramid { return merkle.NewPyramid(0, first, leaves(t.entries), holes) })
 		if len(t.entries) > 0 {
 			c.size = max(c.size, first+uint64(len(t.entries)))
 		}
-		if top := t.nodes.Row(segment.ChunkLevel); chunk >= sealed && len(top) > 0 {
+		if chunk < sealed || len(t.entries) < segment.ChunkSize {
+			continue
+		}
+		if top := t.nodes().Row(segment.ChunkLevel); len(top) > 0 {
 			chunks = setChunk(chunks, chunk, top[0])
 		}
 	}
@@ -80,10 +84,13 @@ func copyTail(dir string, chunk uint64) *copiedTail {
 		return t
 	}
 	defer f.Close()
+	var room segment.Buffer                 // for a few large allocations, and not one for each entry
 	_ = scanTail(f, chunk, func(fr frame) { // What cannot be read is reported as missing.
 		t.gaps += fr.position - len(t.entries)
 		t.entries = append(t.entries, make([][]byte, fr.position-len(t.entries))...)
-		t.entries = append(t.entries, bytes.Clone(fr.entry))
+		kept := room.Alloc(len(fr.entry))
+		copy(kept, fr.entry)
+		t.entries = append(t.entries, kept)
 		t.damaged = t.damaged || !fr.intact
 	})
 	return t
@@ -149,7 +156,7 @@ func (c *Copy) Hash(level int, n uint64) (merkle.Hash, error) {
 	}
 	chunk := n << level / segment.ChunkSize
 	if t := c.tails[chunk]; t != nil {
-		if h, err := t.nodes.Hash(level, n); err == nil {
+		if h, err := t.nodes().Hash(level, n); err == nil {
 			return h, nil
 		}
 	}
