@@ -15,8 +15,8 @@ var errOvertaken = errors.New("another replica saved the change first")
 
 // attempt offers the writes to one replica, or two if it ails, and settles those
 // that it can. It returns an error only if asking another replica cannot help.
-func (c *Client) attempt(ctx context.Context, t *tour, e *endpoint, open []*write) error {
-	if err := c.recall(); err != nil {
+func (c *Client) attempt(ctx context.Context, t *failover, e *endpoint, open []*write) error {
+	if err := c.catchUpWithMemory(); err != nil {
 		return err
 	}
 	floor := c.Head()
@@ -115,7 +115,7 @@ func (c *Client) takeReceipts(ctx context.Context, d delivery, floor *Head, writ
 }
 
 // takeRefusals ends the writes that a reply refuses, unless another try may pass.
-func (c *Client) takeRefusals(ctx context.Context, t *tour, reply api.SubmitReply, writes []*write) {
+func (c *Client) takeRefusals(ctx context.Context, t *failover, reply api.SubmitReply, writes []*write) {
 	for i, w := range writes {
 		r := reply.Results[i]
 		if w.settled() || r.Outcome != api.Refused {

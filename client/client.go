@@ -54,7 +54,8 @@ type Options struct {
 	// Timeout bounds each call, on top of its context. The default is 15 s.
 	Timeout time.Duration
 	// NoPipelining gives each concurrent lookup its own connection, for a proxy
-	// that mishandles several requests at once on one.
+	// that mishandles several requests at once on one. It is off because a busy
+	// client's lookups then cost both ends several times the system calls.
 	NoPipelining bool
 	// TLS configures https connections.
 	TLS *tls.Config
@@ -122,7 +123,7 @@ func New(chain *trust.Chain, options Options) (*Client, error) {
 		return nil, err
 	}
 	c.setNewest(nil)
-	if err := c.recall(); err != nil {
+	if err := c.catchUpWithMemory(); err != nil {
 		return nil, err
 	}
 	return c, nil

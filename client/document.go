@@ -48,7 +48,8 @@ func (c *Client) Document(ctx context.Context, index uint64, hash entry.Hash, ke
 	}
 	var document entry.Document
 	err = c.read(ctx, func(e *endpoint, floor *Head) (_ *Head, err error) {
-		if document, err = e.postOn(ctx, e.documents, api.PathDocument+"?"+floor.floor(), body); err == nil && document.Hash() != hash {
+		document, err = e.postOn(ctx, e.documents, api.PathDocument+"?"+floor.floor(), body)
+		if err == nil && document.Hash() != hash {
 			err = errors.New("it sent a document that does not match its hash")
 		}
 		return nil, err

@@ -42,8 +42,8 @@ func (c *Client) listReplicas(later []string) {
 	c.replicas.Store(&list)
 }
 
-// A tour asks the replicas in turn on behalf of one call.
-type tour struct {
+// A failover asks the replicas in turn on behalf of one call.
+type failover struct {
 	client *Client
 	began  time.Time
 	// failed holds the replicas that have failed in this round, and why.
@@ -67,7 +67,7 @@ type failure struct {
 // next returns a replica that has not failed in this round, or nil. It takes
 // them in rotation, and those that failed other calls lately come last. So does
 // one whose requests are piling up, long before any of them times out.
-func (t *tour) next() *endpoint {
+func (t *failover) next() *endpoint {
 	replicas := *t.client.replicas.Load()
 	turn := int(t.client.turn.Add(1) % (1 << 30))
 	var fallback *endpoint
@@ -92,7 +92,7 @@ func (t *tour) next() *endpoint {
 	return fallback
 }
 
-func (t *tour) hasFailed(e *endpoint) bool {
+func (t *failover) hasFailed(e *endpoint) bool {
 	return slices.ContainsFunc(t.failed, func(f failure) bool { return f.replica == e })
 }
 
@@ -106,21 +106,21 @@ func isSwamped(e *endpoint, replicas []*endpoint) bool {
 	})
 }
 
-func (t *tour) fail(e *endpoint, err error) {
+func (t *failover) fail(e *endpoint, err error) {
 	t.failed = append(t.failed, failure{e, err})
 	if !hasCode(err, api.CodeNotFound, api.CodeForbidden) {
 		e.shunned.Store(time.Now().Add(shunTime).UnixNano())
 	}
 }
 
-func (t *tour) succeed(e *endpoint) {
+func (t *failover) succeed(e *endpoint) {
 	if e.shunned.Load() != 0 {
 		e.shunned.Store(0)
 	}
 }
 
 // again starts another round after a pause, unless patience has run out.
-func (t *tour) again(ctx context.Context, patience time.Duration) bool {
+func (t *failover) again(ctx context.Context, patience time.Duration) bool {
 	t.rounds++
 	if !t.inDoubt && t.pastLimits() {
 		// One call at a time waits, so a program that asks in turn is only slowed.
@@ -151,7 +151,7 @@ func (t *tour) again(ctx context.Context, patience time.Duration) bool {
 }
 
 // pastLimits reports whether most replicas said that this address asks too much.
-func (t *tour) pastLimits() bool {
+func (t *failover) pastLimits() bool {
 	busy := 0
 	for _, f := range t.failed {
 		if hasCode(f.err, api.CodeBusy) {
@@ -162,7 +162,7 @@ func (t *tour) pastLimits() bool {
 }
 
 // over reports whether the call has had its time.
-func (t *tour) over(ctx context.Context) bool {
+func (t *failover) over(ctx context.Context) bool {
 	return ctx.Err() != nil || len(t.failed) > 0 && time.Since(t.began) > t.client.options.Timeout
 }
 
@@ -178,7 +178,7 @@ func (e *UnavailableError) Error() string {
 
 func (e *UnavailableError) Unwrap() []error { return e.Causes }
 
-func (t *tour) err(ctx context.Context) error {
+func (t *failover) err(ctx context.Context) error {
 	var causes []error
 	for _, f := range t.failed {
 		causes = append(causes, fmt.Errorf("%s: %w", f.replica.url, f.err))
@@ -190,14 +190,14 @@ func (t *tour) err(ctx context.Context) error {
 }
 
 // hopeless reports whether every replica failed in a way that waiting will not mend.
-func (t *tour) hopeless() bool {
+func (t *failover) hopeless() bool {
 	return !slices.ContainsFunc(t.failed, func(f failure) bool {
 		return !errors.Is(f.err, trust.ErrUnknownOrigin) && !errors.Is(f.err, direct.ErrPlain) && !hasCode(f.err, api.CodeBadRequest, api.CodeTooLarge, api.CodeForbidden, api.CodeNotFound)
 	})
 }
 
 // allPlain reports whether the only obstacle was that no replica's URL is fit for documents.
-func (t *tour) allPlain() bool {
+func (t *failover) allPlain() bool {
 	return len(t.failed) > 0 && !slices.ContainsFunc(t.failed, func(f failure) bool { return !errors.Is(f.err, direct.ErrPlain) })
 }
 
@@ -221,10 +221,10 @@ func (c *Client) read(ctx context.Context, ask func(e *endpoint, floor *Head) (*
 
 // readWithin is read for an ask that is told how long to wait. Only a short one gets less than readAttempt.
 func (c *Client) readWithin(ctx context.Context, short bool, ask func(e *endpoint, floor *Head, patience time.Duration) (*Head, error)) error {
-	if err := c.recall(); err != nil {
+	if err := c.catchUpWithMemory(); err != nil {
 		return err
 	}
-	t := tour{client: c, began: time.Now(), patient: !short}
+	t := failover{client: c, began: time.Now(), patient: !short}
 	for !t.over(ctx) {
 		e := t.next()
 		if e == nil && t.goBack() {

@@ -30,9 +30,9 @@ func (e *ForkError) Error() string {
 	return fmt.Sprintf("%s; send %s to the trustees, who can check it with `cadastre verify`", text, e.Evidence)
 }
 
-// link checks that a, which may be nil, and b lie on one history. The one
+// checkSameHistory checks that a, which may be nil, and b lie on one history. The one
 // excuse is a recovery between them that gave entries up, and then kept is false.
-func (c *Client) link(ctx context.Context, e *endpoint, a, b *Head) (kept bool, err error) {
+func (c *Client) checkSameHistory(ctx context.Context, e *endpoint, a, b *Head) (kept bool, err error) {
 	if a == nil {
 		return true, nil
 	}

@@ -26,7 +26,7 @@ const (
 
 // patienceWith returns how long a short lookup waits for e. That is less than
 // readAttempt only while there is a replica in good standing to move to.
-func (t *tour) patienceWith(e *endpoint) time.Duration {
+func (t *failover) patienceWith(e *endpoint) time.Duration {
 	// Few calls go to a shunned replica, so leaving it again needs no ration.
 	if t.patient || t.rounds > 0 || e.shunned.Load() == 0 && t.client.debt.Load() >= maxDebt {
 		return readAttempt
@@ -57,7 +57,7 @@ func (c *Client) noteAnswer(e *endpoint, took time.Duration) {
 }
 
 // noteFailure records a move, if err only says that the patience with e ran out.
-func (t *tour) noteFailure(e *endpoint, patience time.Duration, err error) {
+func (t *failover) noteFailure(e *endpoint, patience time.Duration, err error) {
 	if patience == readAttempt || !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, os.ErrDeadlineExceeded) && !isSlowStart(err) {
 		return
 	}
@@ -74,7 +74,7 @@ func isSlowStart(err error) bool {
 }
 
 // goBack gives the replicas that were left their full time, once no other has answered.
-func (t *tour) goBack() bool {
+func (t *failover) goBack() bool {
 	if len(t.left) == 0 {
 		return false
 	}

@@ -196,7 +196,7 @@ func fetchRecords(ctx context.Context, e *endpoint, path string, chain *trust.Ch
 func (c *Client) accept(ctx context.Context, e *endpoint, h *Head) error {
 	for {
 		base := c.Head()
-		kept, err := c.link(ctx, e, base, h)
+		kept, err := c.checkSameHistory(ctx, e, base, h)
 		if err != nil {
 			return err
 		}
@@ -211,8 +211,8 @@ func (c *Client) accept(ctx context.Context, e *endpoint, h *Head) error {
 	}
 }
 
-// recall catches up with the other clients that share the memory.
-func (c *Client) recall() error {
+// catchUpWithMemory takes in what other clients that share the memory have seen.
+func (c *Client) catchUpWithMemory() error {
 	if !c.memory.changed() {
 		return nil
 	}

@@ -108,7 +108,7 @@ func (p *pipeline) take(burst []*call, l *pipelinedConn) ([]*call, *pipelinedCon
 	for size := 0; len(p.waiting) > 0 && len(burst) < burstRequests && size < burstBytes; {
 		if c := p.waiting[0]; now.Before(c.until) {
 			burst = append(burst, c)
-			size = size + len(p.head) + len(c.target) + len(p.tail)
+			size += len(p.head) + len(c.target) + len(p.tail)
 		}
 		p.waiting[0], p.waiting = nil, p.waiting[1:]
 	}
@@ -123,7 +123,8 @@ func (p *pipeline) take(burst []*call, l *pipelinedConn) ([]*call, *pipelinedCon
 		l = p.idle[len(p.idle)-1]
 		p.idle = p.idle[:len(p.idle)-1]
 		if now.Sub(l.used) > fasthttp.DefaultMaxIdleConnDuration {
-			_, l = l.Close(), nil
+			_ = l.Close() // the server may have dropped it by now
+			l = nil
 		}
 	}
 	return burst, l
@@ -166,7 +167,10 @@ func (p *pipeline) send(l *pipelinedConn, burst []*call) ([]*call, error) {
 			return burst[i:], err
 		}
 		p.fenced.note(resp)
-		c.done <- readReply(resp, func(body []byte) error { c.body = append([]byte(nil), body...); return nil })
+		c.done <- readReply(resp, func(body []byte) error {
+			c.body = append([]byte(nil), body...)
+			return nil
+		})
 		if resp.ConnectionClose() {
 			return burst[i+1:], fasthttp.ErrConnectionClosed
 		}

@@ -43,8 +43,8 @@ type delivery struct {
 // deliver sends the writes to e, and also to a stand-in if e ails. The channel
 // yields each request's delivery, and is closed after the last. The request to e
 // is never given up for the stand-in's, since that would leave the writes in doubt.
-func (c *Client) deliver(ctx context.Context, t *tour, e *endpoint, r *writeRequest) <-chan delivery {
-	tried := &tour{failed: slices.Clone(t.failed)} // the caller may go on with t
+func (c *Client) deliver(ctx context.Context, t *failover, e *endpoint, r *writeRequest) <-chan delivery {
+	tried := &failover{failed: slices.Clone(t.failed)} // the caller may go on with t
 	deliveries := make(chan delivery, 2)
 	answered, stop := context.WithCancel(ctx)
 	watched := make(chan struct{})
@@ -66,8 +66,8 @@ func (c *Client) deliver(ctx context.Context, t *tour, e *endpoint, r *writeRequ
 }
 
 // awaitStandIn returns a replica that is doing better than e, or nil once ctx ends.
-// It is one that the tour has yet to ask, so a round still sends each replica one request at most.
-func (c *Client) awaitStandIn(ctx context.Context, t *tour, e *endpoint) *endpoint {
+// It is one that the failover has yet to ask, so a round still sends each replica one request at most.
+func (c *Client) awaitStandIn(ctx context.Context, t *failover, e *endpoint) *endpoint {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
@@ -88,7 +88,7 @@ func (c *Client) standInFor(e *endpoint) *endpoint {
 	if last := e.compared.Load(); last != nil && time.Since(last.at) < comparisonLasts {
 		return last.standIn
 	}
-	others := tour{client: c, began: time.Now(), failed: []failure{{replica: e}}}
+	others := failover{client: c, began: time.Now(), failed: []failure{{replica: e}}}
 	standIn := others.next()
 	if standIn != nil && !others.isBetter(standIn, e) {
 		standIn = nil
@@ -99,7 +99,7 @@ func (c *Client) standInFor(e *endpoint) *endpoint {
 
 // isBetter reports whether other could save a write, while e is silent, knows no leader or has fallen behind.
 // A status is only a replica's word. A false one can cost a second request, or the wait that this would have spared.
-func (t *tour) isBetter(other, e *endpoint) bool {
+func (t *failover) isBetter(other, e *endpoint) bool {
 	began := time.Now()
 	theirs, err := other.status(standInWait)
 	if err != nil {

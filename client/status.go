@@ -58,7 +58,8 @@ func (c *Client) Status(ctx context.Context) *Status {
 	s := &Status{Registry: c.trusted.Name()}
 	head, err := c.Refresh(ctx)
 	if err == nil {
-		s.Checkpoint, s.AgeSeconds = head.Number, max(0, head.Age(time.Now())).Round(time.Second).Seconds()
+		s.Checkpoint = head.Number
+		s.AgeSeconds = max(0, head.Age(time.Now())).Round(time.Second).Seconds()
 	}
 	replicas := *c.replicas.Load()
 	reports := make([]api.Status, len(replicas))
@@ -89,7 +90,8 @@ func (c *Client) Status(ctx context.Context) *Status {
 	if leader != nil {
 		config := c.Chain().Current().Config
 		s.Leader, s.Paused = leader.Name, leader.Paused
-		s.Mirrors, s.Witnesses = s.addGroup("mirror", config.Mirrors, leader.Mirrors), s.addGroup("witness", config.Witnesses, leader.Witnesses)
+		s.Mirrors = s.addGroup("mirror", config.Mirrors, leader.Mirrors)
+		s.Witnesses = s.addGroup("witness", config.Witnesses, leader.Witnesses)
 	}
 	switch {
 	case err != nil:

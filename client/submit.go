@@ -173,7 +173,7 @@ func (w *write) settled() bool { return *w.result != Result{} }
 
 // send gives every write a result.
 func (c *Client) send(ctx context.Context, open []*write) {
-	t := tour{client: c, began: time.Now()}
+	t := failover{client: c, began: time.Now()}
 	for len(open) > 0 && !t.over(ctx) {
 		e := t.next()
 		if e == nil {

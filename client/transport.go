@@ -135,7 +135,10 @@ func (e *endpoint) lookup(target string, shared bool, until time.Time) (body []b
 	if shared && others >= pipelineAfter {
 		return e.pipeline.get(target, until)
 	}
-	err = e.exchange(e.reads, target, nil, until, func(b []byte) error { body = slices.Clone(b); return nil })
+	err = e.exchange(e.reads, target, nil, until, func(b []byte) error {
+		body = slices.Clone(b)
+		return nil
+	})
 	return body, err
 }
 

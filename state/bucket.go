@@ -63,7 +63,8 @@ func (b bucket) find(name entry.Name) (before bucket, body []byte, after bucket)
 		it, rest := after.cut()
 		if it.Name == name {
 			return b[:len(b)-len(after)], it.body, rest
-		} else if it.Compare(name) > 0 {
+		}
+		if it.Compare(name) > 0 {
 			break
 		}
 		after = rest

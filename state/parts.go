@@ -17,7 +17,8 @@ func (s *State) RecordParts(f number.Family, holdings []rules.Holding, count int
 	rest := f.All()
 	for some := range slices.Chunk(holdings, len(holdings)/count+1) {
 		if part, ok := rest.Below(some[0].Range); ok {
-			parts, rest.First = append(parts, s.recordsStartingIn(part)), some[0].Range.First
+			parts = append(parts, s.recordsStartingIn(part))
+			rest.First = some[0].Range.First
 		}
 	}
 	return append(parts, s.recordsStartingIn(rest))

@@ -104,6 +104,7 @@ func (s *subject) see(chain *trust.Chain, index uint64, logged []byte) (Event, b
 	if !named {
 		event.about = history.Subject{Range: r}
 	}
-	event.change, event.order = change, signers.Order(signers.EpochAt(chain, index), event.Signers)
+	event.change = change
+	event.order = signers.Order(signers.EpochAt(chain, index), event.Signers)
 	return event, true
 }

@@ -63,7 +63,12 @@ func reach(record *trust.Record) (size uint64) {
 func recoveries(records []*trust.Record, from uint64) (events []Event) {
 	for _, record := range records {
 		if record.Kind == trust.Recovery && record.Head.Size >= from {
-			events = append(events, Event{Index: record.Head.Size, Recovery: true, Says: client.Notice{Record: record}.String(), record: record})
+			events = append(events, Event{
+				Index:    record.Head.Size,
+				Recovery: true,
+				Says:     client.Notice{Record: record}.String(),
+				record:   record,
+			})
 		}
 	}
 	return events

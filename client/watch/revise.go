@@ -79,7 +79,9 @@ func (r *reported) note(e Event) (leftOut []Event) {
 		old.Revised, old.Standing = true, history.LeftOut
 		leftOut = append(leftOut, old)
 	}
-	r.events, r.before, r.owed = r.events[:kept], min(r.before, e.Index), true
+	r.events = r.events[:kept]
+	r.before = min(r.before, e.Index)
+	r.owed = true
 	return leftOut
 }
 

@@ -132,7 +132,8 @@ func (k *contacts) complete(ctx context.Context, c *client.Client) error {
 	}
 	steps = append(steps, recordsBefore(c.Chain(), k.start)...)
 	slices.SortStableFunc(steps, byIndex)
-	k.atStart, k.whole = newKeyring(k.atStart.holder), true
+	k.atStart = newKeyring(k.atStart.holder)
+	k.whole = true
 	for i := range steps {
 		k.atStart.take(&steps[i])
 	}

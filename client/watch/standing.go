@@ -19,7 +19,8 @@ func (w *watcher) judge(ctx context.Context, c *client.Client, events []Event) (
 		return true
 	}
 	// A page runs backwards from an entry, so going backwards finds most events in one already fetched.
-	shown, answering := map[uint64]history.Item{}, true
+	shown := map[uint64]history.Item{}
+	answering = true
 	for i := range slices.Backward(events) {
 		e := &events[i]
 		if e.Recovery || e.Index >= recovery.Head.Size {

@@ -133,7 +133,8 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 			return w.at(w.next), pollErr
 		case time.Since(complained) > quietAfter && (w.next < w.target.Size || time.Since(w.cosigned) > quietAfter):
 			complained = time.Now()
-			options.Trouble(errors.Join(fmt.Errorf("no entry from %d on has been seen; the newest checkpoint is %s old", w.next, time.Since(w.cosigned).Round(time.Second)), pollErr))
+			options.Trouble(errors.Join(fmt.Errorf("no entry from %d on has been seen; the newest checkpoint is %s old",
+				w.next, time.Since(w.cosigned).Round(time.Second)), pollErr))
 		}
 		sleep.For(ctx, pollEvery)
 	}
@@ -144,7 +145,8 @@ func (w *watcher) at(next uint64) Position { return Position{w.chain.Current().N
 // inOrder puts among events the missed recoveries that the watch has now passed.
 func (w *watcher) inOrder(events []Event) []Event {
 	for len(w.missed) > 0 && w.missed[0].Index < w.next {
-		events, w.missed = append(events, w.missed[0]), w.missed[1:]
+		events = append(events, w.missed[0])
+		w.missed = w.missed[1:]
 	}
 	slices.SortStableFunc(events, byIndex)
 	return events
@@ -223,7 +225,9 @@ func (w *watcher) follow(chain *trust.Chain, tree checkpoint.Tree) []Event {
 	records := chain.Records(w.chain.Current().Number)
 	for _, record := range records {
 		if record.GivesUp() { // perhaps the branch read so far
-			w.next, w.edge, w.target = min(w.next, record.Head.Size), nil, tree
+			w.next = min(w.next, record.Head.Size)
+			w.edge = nil
+			w.target = tree
 		}
 	}
 	w.chain = chain
@@ -247,7 +251,8 @@ func (w *watcher) advance(log *tiles.Client, tree checkpoint.Tree) (events []Eve
 	subject := *w.subject
 	var buffer segment.Buffer
 	for edge.Size() < tree.Size {
-		first, end := edge.Size(), min(tree.Size, (edge.Size()/readAtOnce+1)*readAtOnce)
+		first := edge.Size()
+		end := min(tree.Size, (edge.Size()/readAtOnce+1)*readAtOnce)
 		if hole, lost := w.holeFrom(first); lost && hole.First == first {
 			edge.AppendSubtree(bits.TrailingZeros64(hole.End-hole.First), hole.Hash)
 			continue
@@ -268,7 +273,10 @@ func (w *watcher) advance(log *tiles.Client, tree checkpoint.Tree) (events []Eve
 	if edge.Root() != tree.Root {
 		return nil, fmt.Errorf("its entries do not hash to the cosigned checkpoint of size %d", tree.Size)
 	}
-	w.edge, w.next, w.target, *w.subject = &edge, tree.Size, tree, subject
+	w.edge = &edge
+	w.next = tree.Size
+	w.target = tree
+	*w.subject = subject
 	return events, nil
 }
 

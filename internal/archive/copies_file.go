@@ -42,7 +42,8 @@ func readCopies(dir string) ([]string, error) {
 	b, err := readFile(path, 1<<20)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if durable.OtherStamp(b, copiesHeader) {
+	}
+	if durable.OtherStamp(b, copiesHeader) {
 		return nil, fmt.Errorf("%s has an unknown version; use the release that wrote it", path)
 	}
 	var locations []string

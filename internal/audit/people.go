@@ -42,7 +42,8 @@ func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verd
 		}
 	}
 	concerned := map[entry.HolderID]bool{}
-	earlier, recovered := certified.Finder(), latestRecoverySize(chain)
+	earlier := certified.Finder()
+	recovered := latestRecoverySize(chain)
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
 		if c.Index < recovered {

@@ -67,7 +67,9 @@ func addKeys(c *Change, object []byte) error {
 func (f *Findings) describeAll(indexes []uint64) ([]Change, error) {
 	changes, errs := make([]Change, len(indexes)), make([]error, runtime.GOMAXPROCS(0))
 	inParts(len(indexes), len(errs), func(n, from, to int) {
-		find, list, at := f.lines.LineFinder(), f.foldedQuarantine, 0
+		find := f.lines.LineFinder()
+		list := f.foldedQuarantine
+		at := 0
 		for i := from; i < to; i++ {
 			line := find(indexes[i])
 			if line == nil {
@@ -84,7 +86,8 @@ func (f *Findings) describeAll(indexes []uint64) ([]Change, error) {
 			}
 			if list.indexAt(at) == line.Index {
 				end := list.next(at + 1)
-				errs[n], at = cmp.Or(errs[n], addKeys(&changes[i], list[at:end])), end
+				errs[n] = cmp.Or(errs[n], addKeys(&changes[i], list[at:end]))
+				at = end
 			}
 		}
 	})

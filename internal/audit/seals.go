@@ -116,7 +116,8 @@ func (r *Result) stretchAt(index uint64) (job replay.Job, since uint64) {
 	job.From = r.Replay
 	// The replay's own log may compare every copy of each chunk, which has been done.
 	log := provenlog.NewLog(r.Log.Tree, r.Log.Skipped())
-	job.Stored, job.NewReader = log.Stored(), log.NewWholeReader
+	job.Stored = log.Stored()
+	job.NewReader = log.NewWholeReader
 	if i := slices.IndexFunc(job.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > index }); i >= 0 {
 		job.Size = job.Epochs[i].Index
 		job.Epochs = job.Epochs[:i]

@@ -179,7 +179,8 @@ func (d *differ) chunk(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
 			read[i] = d.copies.Opened[i].NewReader()
 		}
 		// Up to its departure a source is the head, and is not read. Most have only a short tail.
-		from, end := max(first, d.agreed[i]), min(d.ends[i], first+stitch.ChunkSize)
+		from := max(first, d.agreed[i])
+		end := min(d.ends[i], first+stitch.ChunkSize)
 		have := slices.Concat(want.Entries[:from-first], read[i](from, int(end-from)))
 		extra, moved := d.differing(have, want.Entries), d.differing(want.Entries, have)
 		d.mu.Lock()

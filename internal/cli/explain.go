@@ -35,7 +35,8 @@ var selectors = []string{"since", "until", "from", "to", "op", "holder"}
 func explainCommand() *cobra.Command {
 	var f explainFlags
 	cmd := &cobra.Command{
-		Use: "explain --dir DIR (INDEX | CHANGE-ID | RESOURCE | HOLDER | key:KEY)", Short: "Explain what an audit or a recovery decided, and draft a ruling",
+		Use:   "explain --dir DIR (INDEX | CHANGE-ID | RESOURCE | HOLDER | key:KEY)",
+		Short: "Explain what an audit or a recovery decided, and draft a ruling",
 		Long: `Explain what an audit or a recovery decided about:
 
   a change     by its entry's index, or at least 8 digits of its ID: the way back to its root cause

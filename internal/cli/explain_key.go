@@ -68,7 +68,8 @@ func (f *explainFlags) selection(c explain.Case, s *state.State, name string) (s
 			return selection, fmt.Errorf("--since: %w", err)
 		}
 		if selection.Since.After(c.Time) {
-			return selection, fmt.Errorf("--since %s is after the audit, which was %s: check it, or audit again", f.since, explain.During(audit.Period{After: c.Time, Before: c.Time}))
+			return selection, fmt.Errorf("--since %s is after the audit, which was %s: check it, or audit again",
+				f.since, explain.During(audit.Period{After: c.Time, Before: c.Time}))
 		}
 	}
 	if f.until != "" {
@@ -103,7 +104,8 @@ func writeActsJSON(out io.Writer, search keySearch) error {
 	if err := os.Remove(list.Name()); err != nil {
 		return err
 	}
-	w, separator := bufio.NewWriterSize(list, 1<<16), ""
+	w := bufio.NewWriterSize(list, 1<<16)
+	separator := ""
 	acts, err := search(func(act *explain.Act) error {
 		b, err := json.Marshal(act)
 		if err == nil {
@@ -133,7 +135,8 @@ func writeActsJSON(out io.Writer, search keySearch) error {
 func (f *explainFlags) voidEntry(cmd *cobra.Command, c explain.Case, index uint64) error {
 	act := &explain.Act{Index: index}
 	if skipped := c.Skipped(index); skipped != nil {
-		act.Class, act.Partly = skipped.Class, len(skipped.Skipped) > 0
+		act.Class = skipped.Class
+		act.Partly = len(skipped.Skipped) > 0
 	}
 	return f.amend(cmd, c, func(take func(*explain.Act) error) (*explain.Acts, error) { return nil, take(act) })
 }
@@ -164,7 +167,14 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if err != nil {
 		return err
 	}
-	a := &audit.Auditor{Chain: chain, Dir: f.dir, Draft: ruling, NoSeals: true, Client: cosign.NewClient(nil), Log: progress.New(cmd.ErrOrStderr())}
+	a := &audit.Auditor{
+		Chain:   chain,
+		Dir:     f.dir,
+		Draft:   ruling,
+		NoSeals: true,
+		Client:  cosign.NewClient(nil),
+		Log:     progress.New(cmd.ErrOrStderr()),
+	}
 	a.Sources.Locations = f.sources
 	for _, location := range c.Locations {
 		if (audit.Sources{Locations: []string{location}}).Check() == nil { // or else it has moved
@@ -202,7 +212,8 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 		fmt.Fprintf(w, "\nWrote %s. %s\n\nIts effect:\n", f.ruling, did)
 		impact.WriteText(w, printer.Most)
 		if n := findings.StolenApprovals; n > 0 {
-			fmt.Fprintf(w, "LEFT STANDING: %s that a stolen key only approved. If one must fall, ask about its index with --rule void.\n", explain.Plural(n, "change"))
+			fmt.Fprintf(w, "LEFT STANDING: %s that a stolen key only approved. If one must fall, ask about its index with --rule void.\n",
+				explain.Plural(n, "change"))
 			printer.Brief(c.LeftStanding())
 		}
 		if r := findings.Refusal; r != nil {

@@ -61,7 +61,7 @@ Paths in FILE are relative to it. A flag wins over the file.`,
 	return cmd
 }
 
-// keepSmall suits the runtime to a process that signs once a second: each
+// keepSmall suits the runtime to a process that signs twice a second: each
 // processor that Go may use costs memory.
 func keepSmall() {
 	if os.Getenv("GOMAXPROCS") == "" {

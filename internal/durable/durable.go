@@ -36,7 +36,10 @@ type Policy func(*os.File) error
 // that write each file afresh, and so never flush the same pages twice.
 var Reporting Policy = (*os.File).Sync
 
-var fatal Policy = func(f *os.File) error { Sync(f); return nil }
+var fatal Policy = func(f *os.File) error {
+	Sync(f)
+	return nil
+}
 
 // SyncDir makes the creations, renames and removals in dir durable.
 func SyncDir(dir string) error { return fatal.SyncDir(dir) }

@@ -19,9 +19,12 @@ import (
 func writeDelegated(w io.Writer, v View) (int, error) {
 	t := newTable(v)
 	var lines []string
-	counts, start, end := map[number.Family]int{}, "", v.Time.UTC().Format("20060102")
+	counts := map[number.Family]int{}
+	start := ""
+	end := v.Time.UTC().Format("20060102")
 	for _, r := range t.rows {
-		registry, day := r.registryValue(rpsl.FieldRegistry), date(r)
+		registry := r.registryValue(rpsl.FieldRegistry)
+		day := date(r)
 		if !rpsl.IsRegistryName(registry) {
 			registry = t.registry
 		}

@@ -154,13 +154,16 @@ func (d *differ) diffHolders() {
 
 func (d *differ) diffHoldings(f number.Family) {
 	var changed []number.Range
-	was, now := d.was.Holdings(f.All(), nil), d.now.Holdings(f.All(), nil)
+	was := d.was.Holdings(f.All(), nil)
+	now := d.now.Holdings(f.All(), nil)
 	for len(was) > 0 || len(now) > 0 {
 		switch {
 		case len(now) == 0 || len(was) > 0 && was[0].Range.Compare(now[0].Range) < 0:
-			changed, was = append(changed, was[0].Range), was[1:]
+			changed = append(changed, was[0].Range)
+			was = was[1:]
 		case len(was) == 0 || was[0].Range != now[0].Range:
-			changed, now = append(changed, now[0].Range), now[1:]
+			changed = append(changed, now[0].Range)
+			now = now[1:]
 		default:
 			// A holding carries its holder's handle, so a new handle changes it too.
 			if !reflect.DeepEqual(d.was.ShowHolding(was[0]), d.now.ShowHolding(now[0])) {
@@ -206,7 +209,7 @@ func (d *differ) pairs(f number.Family) iter.Seq[pair] {
 		compare := func(name entry.Name, was, now rules.Record) {
 			if undone := d.records[name]; wanted && (undone || !bytes.Equal(was, now)) {
 				delete(d.records, name)
-				wanted = yield(pair{name, was, now, undone})
+				wanted = yield(pair{name: name, was: was, now: now, undone: undone})
 			}
 		}
 		next, stop := iter.Pull2(d.was.Records(f.All()))

@@ -88,7 +88,11 @@ func ownRecords(s *state.State, f number.Family, holdings []rules.Holding) []row
 				for p := range rec.Pieces(name) {
 					if p.Cell.Live() {
 						c := p.Cell.Open()
-						found[i] = append(found[i], row{Range: p.Range, source: sourceOf(c), asImported: c.Imported && c.Last.Index == c.Floor.Seen})
+						found[i] = append(found[i], row{
+							Range:      p.Range,
+							source:     sourceOf(c),
+							asImported: c.Imported && c.Last.Index == c.Floor.Seen,
+						})
 					}
 				}
 			}
@@ -121,7 +125,7 @@ func rows(s *state.State, f number.Family) []row {
 		}
 		for _, run := range spans.Overlapping(runs, r.Range) {
 			part, _ := r.Intersect(run.Range)
-			described = append(described, row{part, run.holder, r.source, r.asImported})
+			described = append(described, row{Range: part, holder: run.holder, source: r.source, asImported: r.asImported})
 		}
 	}
 	all := slices.Clone(described)

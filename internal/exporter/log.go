@@ -64,14 +64,17 @@ const surveyTimeout = 5 * time.Second
 func (l *Log) survey(ctx context.Context, locations []string) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	notes, files, errs := make([][][]byte, len(locations)), make([][][]byte, len(locations)), make([]error, len(locations))
+	notes := make([][][]byte, len(locations))
+	files := make([][][]byte, len(locations))
+	errs := make([]error, len(locations))
 	var wg sync.WaitGroup
 	for i, location := range locations {
 		wg.Go(func() {
 			c, err := archive.OpenCopy(ctx, location, nil)
 			errs[i] = err
 			if err == nil {
-				notes[i], files[i] = c.Checkpoints(), c.Records()
+				notes[i] = c.Checkpoints()
+				files[i] = c.Records()
 			}
 		})
 	}
@@ -124,7 +127,7 @@ func (l *Log) Export(ctx context.Context, since checkpoint.Number) (Past, View, 
 	if then != nil {
 		past.Undone = l.undone(past, then, now)
 	}
-	return past, View{now.State, l.head.Number, l.head.Time, l.chain.Name()}, nil
+	return past, View{State: now.State, Checkpoint: l.head.Number, Time: l.head.Time, Registry: l.chain.Name()}, nil
 }
 
 // seal returns the state root of a checkpoint that the head continues.
@@ -169,11 +172,23 @@ func (l *Log) undone(past Past, then, now *replay.Result) (undone []replay.Actio
 func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result, error) {
 	meter := l.progress.Meter("replay", to.Size)
 	defer meter.Stop()
-	certified, err := l.copies.Quarantine(ctx, l.chain.Records(0)[:to.Epoch], entry.Hash{}, replay.Job{IgnoreExpiries: true, Stored: l.proven.Stored(), NewReader: l.proven.NewWholeReader})
+	certified, err := l.copies.Quarantine(ctx, l.chain.Records(0)[:to.Epoch], entry.Hash{}, replay.Job{
+		IgnoreExpiries: true,
+		Stored:         l.proven.Stored(),
+		NewReader:      l.proven.NewWholeReader,
+	})
 	if err != nil {
 		return nil, l.copies.OrUnread(fmt.Errorf("nothing was exported: %w; add a --source that has those verdicts: a mirror, a replica or a backup", err))
 	}
-	job := replay.Job{IgnoreExpiries: true, Size: to.Size, Epochs: l.chain.Effects()[:to.Epoch], Certified: certified, Stored: l.proven.Stored(), NewReader: l.proven.NewWholeReader, Progress: meter.Set}
+	job := replay.Job{
+		IgnoreExpiries: true,
+		Size:           to.Size,
+		Epochs:         l.chain.Effects()[:to.Epoch],
+		Certified:      certified,
+		Stored:         l.proven.Stored(),
+		NewReader:      l.proven.NewWholeReader,
+		Progress:       meter.Set,
+	}
 	if l.known != nil && l.known.Size <= to.Size {
 		job.From = l.known
 	}

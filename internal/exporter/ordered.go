@@ -18,7 +18,8 @@ const (
 // writeAll formats batches of items on all cores, and writes them in order.
 // It returns the sum of what format returns.
 func writeAll[T any](w io.Writer, items iter.Seq[T], format func(io.Writer, []T) int) (int, error) {
-	out, turn := &output{w: w}, make(chan struct{})
+	out := &output{w: w}
+	turn := make(chan struct{})
 	close(turn)
 	buffers := make(chan []byte, runtime.GOMAXPROCS(0)+1)
 	for range cap(buffers) {
@@ -27,7 +28,8 @@ func writeAll[T any](w io.Writer, items iter.Seq[T], format func(io.Writer, []T)
 	var running sync.WaitGroup
 	var total atomic.Int64
 	start := func(batch []T) {
-		p, done := &part{out, turn, <-buffers}, make(chan struct{})
+		p := &part{out, turn, <-buffers}
+		done := make(chan struct{})
 		turn = done
 		running.Go(func() {
 			total.Add(int64(format(p, batch)))

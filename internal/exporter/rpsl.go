@@ -31,7 +31,8 @@ type rpslWriter struct {
 
 // writeRPSL writes an RPSL dump in UTF-8, and returns its count of objects.
 func writeRPSL(w io.Writer, v View) (int, error) {
-	t, out := newTable(v), bufio.NewWriterSize(w, 1<<16)
+	t := newTable(v)
+	out := bufio.NewWriterSize(w, 1<<16)
 	newWriter := func(w io.Writer) *rpslWriter {
 		return &rpslWriter{table: t, out: w, source: attr("source", strings.ToUpper(t.registry))}
 	}

@@ -42,7 +42,8 @@ func (l *Log) Resume(dir string) error {
 	f, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	defer f.Close()
@@ -58,7 +59,8 @@ func (l *Log) Resume(dir string) error {
 	case slices.ContainsFunc(l.chain.Records(at.Epoch), (*trust.Record).GivesUp):
 		return nil
 	case !l.proven.Tree.Contains(at.Size, checkpoint.Hash(root)):
-		return fmt.Errorf("checkpoint %s does not continue %s, which was exported before (%s); if both are of one registry, run cadastre audit", l.head.Number, at, path)
+		return fmt.Errorf("checkpoint %s does not continue %s, which was exported before (%s); if both are of one registry, run cadastre audit",
+			l.head.Number, at, path)
 	}
 	known, err := replay.Load(r)
 	if err != nil || known.Size != at.Size {

@@ -179,7 +179,8 @@ func (l *loader) rowHolder(cols []string, in *lines) (*holder, error) {
 	if h.registry != "" && h.registry != registry {
 		return nil, fmt.Errorf("%s uses the id %s, and so does %s at %s; ids mean nothing between registries, so give one of them another",
 			registry, id, h.registry, h.at)
-	} else if h.id != id {
+	}
+	if h.id != id {
 		return nil, fmt.Errorf("the id %s differs only in case from %s at %s; spell them alike if they are one holder", id, h.id, h.at)
 	}
 	h.registry = registry

@@ -48,9 +48,11 @@ func (o Options) Load(paths ...string) (*Result, error) {
 		}
 		if saved != nil && len(paths) > 1 {
 			return nil, fmt.Errorf("%s is a finished manifest, and cannot be combined with other files", path)
-		} else if saved != nil && len(o.Omit) > 0 {
+		}
+		if saved != nil && len(o.Omit) > 0 {
 			return nil, fmt.Errorf("%s is a finished manifest, so --omit cannot change it; make it again from the source files", path)
-		} else if saved != nil {
+		}
+		if saved != nil {
 			return saved, nil
 		}
 	}

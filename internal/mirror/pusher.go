@@ -129,7 +129,10 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 	var before errgroup.Group
 	before.Go(func() error { return p.addCheckpoint(ctx, r, s) })
 	if r.Previous != nil {
-		before.Go(func() error { _, err := p.post(ctx, addCosignedPath, r.Previous); return err })
+		before.Go(func() error {
+			_, err := p.post(ctx, addCosignedPath, r.Previous)
+			return err
+		})
 	}
 	for {
 		u := upload{s.Origin, min(p.next, s.Size), s.Size}

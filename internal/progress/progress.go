@@ -51,7 +51,10 @@ func (l *Log) Meter(step string, total uint64) *Meter {
 	start := time.Now()
 	stop := make(chan struct{})
 	var wg sync.WaitGroup
-	m.Stop = sync.OnceFunc(func() { close(stop); wg.Wait() })
+	m.Stop = sync.OnceFunc(func() {
+		close(stop)
+		wg.Wait()
+	})
 	wg.Go(func() {
 		tick := time.NewTicker(interval)
 		defer tick.Stop()

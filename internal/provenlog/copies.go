@@ -110,18 +110,20 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	tails := s.takeTails()
 	var locations []string
 	attached := map[string]archive.Attached{}
-	for _, remote := range []bool{false, true} {
+	add := func(urls bool) {
 		for _, location := range s.Locations {
-			if archive.IsURL(location) == remote && !slices.Contains(locations, location) {
+			if archive.IsURL(location) == urls && !slices.Contains(locations, location) {
 				locations = append(locations, location)
 			}
 		}
-		for _, a := range s.Attached {
-			if !remote {
-				locations, attached[a.Name] = append(locations, a.Name), a
-			}
-		}
 	}
+	// Sources are tried in this order, so the quickest come first.
+	add(false)
+	for _, a := range s.Attached {
+		locations = append(locations, a.Name)
+		attached[a.Name] = a
+	}
+	add(true)
 	opened, errs := make([]*archive.Copy, len(locations)), make([]error, len(locations))
 	timeout := openTimeout
 	if s.Patient {
@@ -134,6 +136,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 				opened[i], errs[i] = a.Open(ctx)
 				return
 			}
+			// The copy goes on using ctx, so only the opening is timed.
 			ctx, cancel := context.WithCancelCause(ctx)
 			defer time.AfterFunc(timeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
 			opened[i], errs[i] = archive.OpenCopyOf(ctx, chain, location, s.Key)

@@ -58,7 +58,9 @@ func (d *Documents) Light(n uint64) bool {
 // once, and marks the Sorted keys that it finds. Directories that share a pack by hard
 // link share the reading. It returns an answer for each directory, unless ctx ends.
 func (d *Documents) InDirectories(ctx context.Context, n uint64, keys []document.Key, found []bool, wanted func(source int) bool) []document.Answer {
-	answers, packs, reader := make([]document.Answer, d.dirs), make([]fs.FileInfo, d.dirs), make([]int, d.dirs)
+	answers := make([]document.Answer, d.dirs)
+	packs := make([]fs.FileInfo, d.dirs)
+	reader := make([]int, d.dirs)
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for source, src := range d.sources[:d.dirs] {
@@ -81,7 +83,8 @@ func (d *Documents) InDirectories(ctx context.Context, n uint64, keys []document
 			if ctx.Err() != nil {
 				return
 			}
-			here, matcher := make([]bool, len(keys)), document.Matcher{Keys: keys}
+			here := make([]bool, len(keys))
+			matcher := document.Matcher{Keys: keys}
 			answers[source].Err = src.ListDocuments(n, keys, func(k document.Key) {
 				if i, ok := matcher.Find(k); ok {
 					here[i] = true

@@ -18,8 +18,7 @@ func (l *Log) Locations() (locations []string) {
 	return locations
 }
 
-// TookElsewhere is Took for a chunk that no other source was compared with. It has
-// the bytes only of a mixture.
+// TookElsewhere is took for a chunk that no other source was compared with.
 func (l *Log) TookElsewhere(n uint64, found stored.Found) {
 	for source, end := range l.ScanTo {
 		settled := source == found.Source || slices.Contains(found.Damaged, source) || slices.Contains(found.Doubted, source)
@@ -27,11 +26,7 @@ func (l *Log) TookElsewhere(n uint64, found stored.Found) {
 			found.Damaged = append(found.Damaged, source)
 		}
 	}
-	l.Took(n, found)
-	if found.Source < 0 {
-		root, _ := l.ChunkHash(n)
-		l.Repairs.keepPacked(n, root, found.Packed)
-	}
+	l.took(n, found)
 }
 
 // Forget drops the tallies, before the whole log is read again.

@@ -107,9 +107,10 @@ func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
 // entries, which went without skipped. It does nothing, and reports false, unless the
 // same entries are in no source now.
 func (l *Log) Resume(size uint64, skipped merkle.Holes, repaired []uint64) bool {
-	again, reader := NewLog(l.Tree, l.lost), l.Tree.NewReader()
+	again := NewLog(l.Tree, l.lost)
+	reader := l.Tree.NewReader()
 	for _, h := range skipped {
-		if old, ok := l.lost.Covering(h.First()); ok && old.Level >= h.Level {
+		if l.wasGivenUp(h) {
 			continue
 		}
 		for n := h.First() / stitch.ChunkSize; n*stitch.ChunkSize < h.End(); n++ {
@@ -135,7 +136,8 @@ func (l *Log) probe(size uint64) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for first := uint64(0); first < size; first += segment.Size {
 		group.Go(func() error {
-			reader, end := l.Tree.NewReader(), min(first+segment.Size, size)
+			reader := l.Tree.NewReader()
+			end := min(first+segment.Size, size)
 			lastSealed := max(first+1, end-end%stitch.ChunkSize) - 1
 			for _, index := range []uint64{first, lastSealed, end - 1} {
 				if reader.Entry(index) == nil {
@@ -170,10 +172,13 @@ func (l *Log) Failed(source int) []stitch.Span { return slices.Clone(l.damaged[s
 
 // NewHoles returns the holes met so far that were not given up before.
 func (l *Log) NewHoles() merkle.Holes {
-	return slices.DeleteFunc(merkle.Outermost(l.holes), func(h merkle.Subtree) bool {
-		old, ok := l.lost.Covering(h.First())
-		return ok && old.Level >= h.Level
-	})
+	return slices.DeleteFunc(merkle.Outermost(l.holes), l.wasGivenUp)
+}
+
+// wasGivenUp reports whether all of a hole lies in what the trustees gave up.
+func (l *Log) wasGivenUp(h merkle.Subtree) bool {
+	lost, ok := l.lost.Covering(h.First())
+	return ok && lost.Level >= h.Level
 }
 
 // Lost returns the subtrees that these records give up.

@@ -35,7 +35,8 @@ func newMenders(ctx context.Context, pool []stitch.Source) func() stitch.MendFun
 	return func() stitch.MendFunc {
 		buf := &segment.Buffer{Limit: hastyBytes}
 		return func(s stitch.Span, want stitch.Hash) (stitch.Chunk, bool) {
-			c, n := stitch.Chunk{Span: s}, s.First/stitch.ChunkSize
+			c := stitch.Chunk{Span: s}
+			n := s.First / stitch.ChunkSize
 			wanted.Store(n, want)
 			prove := func(p *segment.Packed, _ entry.Hash) bool {
 				var err error

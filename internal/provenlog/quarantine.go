@@ -132,7 +132,9 @@ func (e Earlier) recompute(ctx context.Context, first, last int, list *verdict.S
 		if i < first || r.Kind != trust.Recovery {
 			continue
 		}
-		job.Size, job.Epochs, job.Certified = r.Head.Size, effects[:i+1], list
+		job.Size = r.Head.Size
+		job.Epochs = effects[:i+1]
+		job.Certified = list
 		result, err := replay.Run(ctx, job)
 		if err != nil {
 			return nil, fmt.Errorf("working out what the recovery of epoch %d quarantined: %w", r.Epoch, err)

@@ -128,7 +128,10 @@ func (v sourceView) Hash(level int, n uint64) (h stitch.Hash, ok bool) {
 		}
 	case level >= segment.TileLevel && level < segment.ChunkLevel && n < v.Size()>>level:
 		req := request{"hash", stitch.Span{First: n << level, End: (n + 1) << level}}
-		v.read(req, func(log logstore.Source) (err error) { h, err = log.Hash(level, n); return err })
+		v.read(req, func(log logstore.Source) (err error) {
+			h, err = log.Hash(level, n)
+			return err
+		})
 	}
 	return h, h != stitch.Hash{}
 }
@@ -140,7 +143,10 @@ func (v sourceView) NewReader() stitch.ReadFunc {
 	}
 	return func(first uint64, n int) (entries [][]byte) {
 		req := request{"entries", stitch.Span{First: first, End: first + uint64(n)}}
-		v.read(req, func(log logstore.Source) (err error) { entries, err = log.Read(first, n, buf); return err })
+		v.read(req, func(log logstore.Source) (err error) {
+			entries, err = log.Read(first, n, buf)
+			return err
+		})
 		if buf.Full() {
 			v.of.cut.Store(true)
 			buf = &segment.Buffer{Limit: buf.Limit} // or every worker would keep one this large

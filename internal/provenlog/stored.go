@@ -42,9 +42,9 @@ func (l *Log) WholeHash(n uint64) (merkle.Hash, bool) {
 	return l.ChunkHash(n)
 }
 
-// Took notes where the nth chunk came from, for one that was proven elsewhere as it
-// is stored. Sources go by their positions in Copies.Opened, and found needs no bytes.
-func (l *Log) Took(n uint64, found stored.Found) {
+// took notes where the nth chunk came from, for one that was proven as it is stored.
+// Sources go by their positions in Copies.Opened. Only a mixture needs its bytes in found.
+func (l *Log) took(n uint64, found stored.Found) {
 	failed := slices.Clone(found.Damaged)
 	// That a fetch passed a source over proves nothing: it may have the chunk in a tail,
 	// or stored in a way that the scan leaves to a reader. So a reader has the last word.
@@ -54,6 +54,10 @@ func (l *Log) Took(n uint64, found stored.Found) {
 		}
 	}
 	l.note(n, stitch.Chunk{Span: l.Tree.ChunkSpan(n), Source: found.Source, Failed: failed}, nil)
+	if found.Source < 0 { // no one source holds it, so a seed will need it
+		root, _ := l.ChunkHash(n)
+		l.Repairs.keepPacked(n, root, found.Packed)
+	}
 }
 
 func (l *Log) holds(source int, n uint64) bool {
@@ -89,10 +93,6 @@ func (s *storedLog) Offer(ctx context.Context, n uint64, prove func(*segment.Pac
 				found.Damaged = append(found.Damaged, source)
 			}
 		}
-		l.Took(n, found)
-		if found.Source < 0 {
-			root, _ := l.ChunkHash(n)
-			l.Repairs.keepPacked(n, root, found.Packed)
-		}
+		l.took(n, found)
 	})
 }

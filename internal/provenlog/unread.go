@@ -3,7 +3,6 @@ package provenlog
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -82,12 +81,13 @@ func (r *reads) note(req request, err error) {
 func (r *reads) unread() (spans []stitch.Span, reason string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for req := range maps.Keys(r.failed) {
+	for req, err := range r.failed {
 		if req.span.Len() > 0 {
 			spans = append(spans, req.span)
 		}
 		// The least, so that the report does not depend on the map's order.
-		if text := fmt.Sprintf("%.200s", r.failed[req]); reason == "" || text < reason {
+		text := fmt.Sprintf("%.200s", err)
+		if reason == "" || text < reason {
 			reason = text
 		}
 	}

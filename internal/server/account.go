@@ -14,15 +14,15 @@ import (
 
 // An account is what one address is using.
 type account struct {
-	connections int // guarded by ledger.mu
+	connections int // guarded by table.mu
 	work        *rate.Limiter
 	cores, disk *semaphore.Weighted
 	pending     *semaphore.Weighted
 	memory      *semaphore.Weighted
 }
 
-// A ledger holds the account of every connected address.
-type ledger struct {
+// An accountTable holds the account of every connected address.
+type accountTable struct {
 	limits Limits
 	memory *semaphore.Weighted
 
@@ -31,8 +31,8 @@ type ledger struct {
 	accounts    map[netip.Prefix]*account
 }
 
-func newLedger(limits Limits) *ledger {
-	return &ledger{limits: limits, memory: semaphore.NewWeighted(limits.Memory), accounts: map[netip.Prefix]*account{}}
+func newAccountTable(limits Limits) *accountTable {
+	return &accountTable{limits: limits, memory: semaphore.NewWeighted(limits.Memory), accounts: map[netip.Prefix]*account{}}
 }
 
 func addressOf(remote net.Addr) netip.Prefix {
@@ -45,7 +45,7 @@ func addressOf(remote net.Addr) netip.Prefix {
 }
 
 // open counts a new connection, or returns nil if it is one too many.
-func (l *ledger) open(address netip.Prefix) *account {
+func (l *accountTable) open(address netip.Prefix) *account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	a := l.accounts[address]
@@ -67,7 +67,7 @@ func (l *ledger) open(address netip.Prefix) *account {
 	return a
 }
 
-func (l *ledger) close(address netip.Prefix, a *account) {
+func (l *accountTable) close(address netip.Prefix, a *account) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.connections--
@@ -90,7 +90,7 @@ func (l *ledger) close(address netip.Prefix, a *account) {
 type conn struct {
 	net.Conn
 	*account
-	ledger *ledger
+	table  *accountTable
 	closed sync.Once
 	// credit is work already paid for. Paying ahead keeps a busy address's
 	// connections from queueing on its limiter.
@@ -100,7 +100,7 @@ type conn struct {
 
 // ahead returns how much work to pay for in advance. A connection forfeits that
 // when it closes, so it is a small part of both what it has used and the rate.
-func (c *conn) ahead() int { return min(32, c.spent/32, c.ledger.limits.Rate/4096) }
+func (c *conn) ahead() int { return min(32, c.spent/32, c.table.limits.Rate/4096) }
 
 func connOf(c net.Conn) *conn {
 	if secure, ok := c.(*tls.Conn); ok {
@@ -110,7 +110,7 @@ func connOf(c net.Conn) *conn {
 }
 
 func (c *conn) Close() error {
-	c.closed.Do(func() { c.ledger.close(addressOf(c.RemoteAddr()), c.account) })
+	c.closed.Do(func() { c.table.close(addressOf(c.RemoteAddr()), c.account) })
 	return c.Conn.Close()
 }
 
@@ -121,7 +121,7 @@ func (c *conn) spend(cost int) bool {
 		owed := cost - c.credit
 		ahead := c.ahead()
 		// A call that costs more than a second's work takes the whole second.
-		owed = min(owed, c.ledger.limits.Rate)
+		owed = min(owed, c.table.limits.Rate)
 		switch {
 		case c.work.AllowN(now, owed+ahead):
 			c.credit = cost + ahead
@@ -139,11 +139,11 @@ func (c *conn) spend(cost int) bool {
 // reserve claims memory, which release gives back. Anything larger than an
 // address's share takes all of it.
 func (c *conn) reserve(size int) bool {
-	size = min(size, int(c.ledger.limits.MemoryPerAddress))
+	size = min(size, int(c.table.limits.MemoryPerAddress))
 	if !c.memory.TryAcquire(int64(size)) {
 		return false
 	}
-	if !c.ledger.memory.TryAcquire(int64(size)) {
+	if !c.table.memory.TryAcquire(int64(size)) {
 		c.memory.Release(int64(size))
 		return false
 	}
@@ -151,14 +151,14 @@ func (c *conn) reserve(size int) bool {
 }
 
 func (c *conn) release(size int) {
-	size = min(size, int(c.ledger.limits.MemoryPerAddress))
-	c.ledger.memory.Release(int64(size))
+	size = min(size, int(c.table.limits.MemoryPerAddress))
+	c.table.memory.Release(int64(size))
 	c.memory.Release(int64(size))
 }
 
 type listener struct {
 	net.Listener
-	ledger *ledger
+	table *accountTable
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -172,8 +172,8 @@ func (l listener) Accept() (net.Conn, error) {
 			time.Sleep(20 * time.Millisecond)
 			continue
 		}
-		if a := l.ledger.open(addressOf(c.RemoteAddr())); a != nil {
-			return &conn{Conn: c, account: a, ledger: l.ledger}, nil
+		if a := l.table.open(addressOf(c.RemoteAddr())); a != nil {
+			return &conn{Conn: c, account: a, table: l.table}, nil
 		}
 		_ = c.Close()
 	}
@@ -181,7 +181,7 @@ func (l listener) Accept() (net.Conn, error) {
 
 // Limit counts the connections of ln against the server's limits, so that
 // another protocol can share them. Charge their requests with Spend.
-func (s *Server) Limit(ln net.Listener) net.Listener { return listener{ln, s.ledger} }
+func (s *Server) Limit(ln net.Listener) net.Listener { return listener{ln, s.table} }
 
 // Spend charges a connection from Limit for work worth cost lookups. It
 // reports false if the connection's address is past its rate.

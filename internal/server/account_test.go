@@ -9,14 +9,14 @@ import (
 
 func TestConnectionsDoNotForfeitTheirAddressesRate(t *testing.T) {
 	for _, c := range []struct{ rate, each, least int }{{100, 1, 100}, {100, 10, 100}, {200_000, 1, 200_000}, {200_000, 100, 194_000}, {200_000, 200_000, 200_000}} {
-		l := newLedger(Limits{Rate: c.rate}.withDefaults())
+		l := newAccountTable(Limits{Rate: c.rate}.withDefaults())
 		a := l.open(netip.Prefix{})
 		a.work = rate.NewLimiter(1e-9, c.rate) // one second's allowance, which does not refill
-		served, on := 0, &conn{account: a, ledger: l}
+		served, on := 0, &conn{account: a, table: l}
 		for on.spend(costLookup) {
 			served++
 			if served%c.each == 0 {
-				on = &conn{account: a, ledger: l}
+				on = &conn{account: a, table: l}
 			}
 		}
 		if served < c.least || served > c.rate {

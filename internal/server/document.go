@@ -21,7 +21,7 @@ func (s *Server) document(ctx *fasthttp.RequestCtx) error {
 		if err := json.Unmarshal(body, &request); err != nil {
 			return failure(api.CodeBadRequest, "the body is not a document request: %v", err)
 		}
-		v, err := s.atLeast(ctx, "min")
+		v, err := s.atLeastMin(ctx)
 		if err != nil {
 			return err
 		}

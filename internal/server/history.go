@@ -18,7 +18,7 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	v, err := s.atLeast(ctx, "min")
+	v, err := s.atLeastMin(ctx)
 	if err != nil {
 		return err
 	}

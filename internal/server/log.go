@@ -14,7 +14,7 @@ func (s *Server) head(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	v, err := s.atLeast(ctx, "min")
+	v, err := s.atLeastMin(ctx)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (s *Server) entry(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	v, err := s.atLeast(ctx, "min")
+	v, err := s.atLeastMin(ctx)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	v, err := s.atLeast(ctx, "min")
+	v, err := s.atLeastMin(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (s *Server) lookupAs(ctx *fasthttp.RequestCtx, format string, v *Served, q 
 // lookups answers as many queries as fit in bulkReply, and always the first.
 func (s *Server) lookups(ctx *fasthttp.RequestCtx) error {
 	return withBody(ctx, api.MaxBulkLookups*(api.MaxQuery+2), func(body []byte) error {
-		v, err := s.atLeast(ctx, "min")
+		v, err := s.atLeastMin(ctx)
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ type metrics struct {
 }
 
 // newMetrics registers with r, if there is one.
-func newMetrics(r prometheus.Registerer, l *ledger) *metrics {
+func newMetrics(r prometheus.Registerer, l *accountTable) *metrics {
 	factory := promauto.With(r)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cadastre_api_connections", Help: "Open public connections."}, func() float64 {
 		l.mu.Lock()

@@ -49,7 +49,7 @@ type Server struct {
 	tls      *tls.Config
 	proxies  direct.Proxies
 	log      *slog.Logger
-	ledger   *ledger
+	table    *accountTable
 	heads    heads
 	receipts chan struct{} // turns at making them
 	metrics  *metrics
@@ -78,10 +78,10 @@ func New(backend Backend, config Config) *Server {
 		tls:      config.TLS,
 		proxies:  config.Proxies,
 		log:      cmp.Or(config.Logger, slog.Default()),
-		ledger:   newLedger(limits),
+		table:    newAccountTable(limits),
 		receipts: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 	}
-	s.metrics = newMetrics(config.Metrics, s.ledger)
+	s.metrics = newMetrics(config.Metrics, s.table)
 	s.routes = map[string]route{
 		api.PathLookup:      {fasthttp.MethodGet, s.lookup},
 		api.PathLookups:     {fasthttp.MethodPost, s.lookups},
@@ -132,14 +132,21 @@ func (s *Server) HandleDisk(prefix string, handler http.Handler) {
 	adapted := fasthttpadaptor.NewFastHTTPHandler(handler)
 	s.Handle(prefix, func(ctx *fasthttp.RequestCtx) {
 		call := func() error {
-			return onDisk(ctx, func() error { adapted(ctx); return nil })
+			return onDisk(ctx, func() error {
+				adapted(ctx)
+				return nil
+			})
 		}
 		var err error
-		if direct.CarriesDocuments(string(ctx.Path())) && !s.mayCarryDocuments(ctx) {
+		switch {
+		case direct.CarriesDocuments(string(ctx.Path())) && !s.mayCarryDocuments(ctx):
 			err = errPlain
-		} else if hasBody(ctx) {
-			err = withBody(ctx, 1<<20, func(body []byte) error { ctx.Request.SetBodyRaw(body); return call() })
-		} else {
+		case hasBody(ctx): // the adapter would read it whole, with no limit
+			err = withBody(ctx, 1<<20, func(body []byte) error {
+				ctx.Request.SetBodyRaw(body)
+				return call()
+			})
+		default:
 			err = call()
 		}
 		if err != nil {

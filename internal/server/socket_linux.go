@@ -51,7 +51,10 @@ func newSocket(c net.Conn) net.Conn {
 	s := &socket{Conn: c, raw: raw}
 	s.in.setTimer, s.out.setTimer = c.SetReadDeadline, c.SetWriteDeadline
 	s.in.try = func(fd uintptr) bool { return s.in.call(syscall.SYS_RECVFROM, fd) != syscall.EAGAIN }
-	s.out.try = func(fd uintptr) bool { _ = s.out.call(syscall.SYS_SENDTO, fd); return true }
+	s.out.try = func(fd uintptr) bool {
+		_ = s.out.call(syscall.SYS_SENDTO, fd)
+		return true
+	}
 	return s
 }
 

@@ -30,7 +30,8 @@ func sendStored(ctx *fasthttp.RequestCtx, dir string) error {
 	reply, err := stored.Open(dir, strings.TrimPrefix(string(ctx.Path()), stored.Path), query)
 	if errors.Is(err, stored.ErrBadRange) {
 		return failure(api.CodeBadRequest, "%v", err)
-	} else if err != nil {
+	}
+	if err != nil {
 		return failure(api.CodeNotFound, "%v", stored.ErrNotHeld)
 	}
 	if !Spend(ctx.Conn(), reply.Length/storedPerLookup) {

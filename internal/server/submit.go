@@ -31,7 +31,7 @@ func (s *Server) submit(ctx *fasthttp.RequestCtx) error {
 			return failure(api.CodeBadRequest, `"changes" must list 1 to %d changes`, api.MaxBulkChanges)
 		}
 		// A replica that is behind its client would judge by a stale state.
-		if _, err := s.atLeast(ctx, "min"); err != nil {
+		if _, err := s.atLeastMin(ctx); err != nil {
 			return err
 		}
 		c := connOf(ctx.Conn())
@@ -91,10 +91,12 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 		i := positions[j]
 		result := api.Result{Outcome: r.Outcome, Reason: r.Reason, Retry: r.Retry, Busy: r.Busy, Final: r.Final}
 		var err error
-		if r.Outcome == api.Saved {
-			if err = viewErr; err == nil {
-				result, err = s.proveSaved(v, r, changes[i].Entry)
-			}
+		switch {
+		case r.Outcome != api.Saved:
+		case viewErr != nil:
+			err = viewErr
+		default:
+			result, err = s.proveSaved(v, r, changes[i].Entry)
 		}
 		if err != nil {
 			s.log.Warn("a saved change could not be proven", "index", r.Index, "error", err)

@@ -122,12 +122,13 @@ func (s *Server) await(enough func(checkpoint.Number) bool) (*Served, error) {
 	}
 }
 
-// atLeast returns a view no older than the checkpoint in the named argument.
-func (s *Server) atLeast(ctx *fasthttp.RequestCtx, name string) (*Served, error) {
-	if v, err := s.Current(); err == nil && string(ctx.QueryArgs().Peek(name)) == v.number {
+// atLeastMin returns a view no older than the checkpoint in the argument "min".
+func (s *Server) atLeastMin(ctx *fasthttp.RequestCtx) (*Served, error) {
+	// Most clients name the newest checkpoint, which then need not be parsed.
+	if v, err := s.Current(); err == nil && string(ctx.QueryArgs().Peek("min")) == v.number {
 		return v, nil
 	}
-	floor, err := numberArg(ctx, name)
+	floor, err := numberArg(ctx, "min")
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,8 @@ func Open(file *os.File, offset int64) (*List, error) {
 		return nil, err
 	}
 	t := &List{file: file, written: offset + int64(len(binary.AppendUvarint(nil, count)))}
-	sum, buffer := crc32.New(castagnoli), make([]byte, 64<<10)
+	sum := crc32.New(castagnoli)
+	buffer := make([]byte, 64<<10)
 	for uint64(t.count) < count {
 		window, _ := in.Peek(in.Size()) // one that is short fails below, if it matters
 		length := t.index(window, count, uint64(info.Size()))

@@ -94,9 +94,11 @@ func (r *ring) scan(visit func(slot int64, p retained)) error {
 	in := bufio.NewReaderSize(io.NewSectionReader(r.file, 0, math.MaxInt64), 64<<10)
 	var b [slotSize]byte
 	for slot := int64(0); ; slot++ {
-		if _, err := io.ReadFull(in, b[:]); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		_, err := io.ReadFull(in, b[:])
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) { // a crash can tear the last slot
 			return nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		if p, ok := decodeSlot(&b); ok {
@@ -128,7 +130,8 @@ func openHistory(dir string, simulated bool) (*history, error) {
 		r := &h.rings[i]
 		r.tier = t
 		var err error
-		if r.file, err = durable.OpenFile(filepath.Join(dir, t.name), 0o644); err == nil {
+		r.file, err = durable.OpenFile(filepath.Join(dir, t.name), 0o644)
+		if err == nil {
 			err = r.scan(func(slot int64, p retained) {
 				if r.last.number().Less(p.number()) {
 					r.last, r.next = p, (slot+1)%r.slots
@@ -247,8 +250,12 @@ func (h *history) sample(match func(checkpoint.Number) bool, limit int) ([]retai
 	n := min(limit, len(places))
 	checkpoints := make([]retained, 0, n)
 	for back := n - 1; back >= 0; back-- {
+		// Counted from the end, so that a sample of one is the last.
 		at := places[len(places)-1-back*(len(places)-1)/max(n-1, 1)]
-		if p, ok := h.rings[int(at.where)%len(tiers)].read(int64(int(at.where) / len(tiers))); ok && p.number() == at.number() {
+		slot := int(at.where) / len(tiers)
+		tier := int(at.where) % len(tiers)
+		p, ok := h.rings[tier].read(int64(slot))
+		if ok && p.number() == at.number() { // or else the ring has come round since the scan
 			checkpoints = append(checkpoints, p)
 		}
 	}

@@ -65,14 +65,18 @@ func badRequest(err error) error {
 }
 
 func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
-	tooLarge := &gate.Refusal{Status: http.StatusRequestEntityTooLarge, Reason: fmt.Sprintf("the request is over the limit of %d bytes", limit)}
+	tooLarge := &gate.Refusal{
+		Status: http.StatusRequestEntityTooLarge,
+		Reason: fmt.Sprintf("the request is over the limit of %d bytes", limit),
+	}
 	if r.ContentLength > limit {
 		return nil, tooLarge
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 	if errors.As(err, new(*http.MaxBytesError)) {
 		return nil, tooLarge
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, badRequest(err)
 	}
 	return body, nil
@@ -200,7 +204,9 @@ func (h *routes) status(w http.ResponseWriter, r *http.Request) ([]byte, error) 
 
 func (h *routes) retained(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	q := numbers{r: r}
-	low, high, epoch := q.get("low", 0), q.get("high", checkpoint.MaxSize), q.get("epoch", checkpoint.MaxSize)
+	low := q.get("low", 0)
+	high := q.get("high", checkpoint.MaxSize)
+	epoch := q.get("epoch", checkpoint.MaxSize)
 	limit := min(q.get("limit", cosign.MaxRetained), cosign.MaxRetained)
 	if q.err != nil {
 		return nil, q.err

@@ -28,7 +28,8 @@ func (s *Settings) FillFrom(path string) error {
 	plain := map[string]*string{"listen": &s.Listen, "name": &s.Name}
 	seen := map[string]bool{}
 	return wordfile.Read(path, func(keyword string, words []string) error {
-		value, field := strings.Join(words, " "), cmp.Or(paths[keyword], plain[keyword])
+		value := strings.Join(words, " ")
+		field := cmp.Or(paths[keyword], plain[keyword])
 		switch {
 		case field == nil && keyword != "log":
 			return fmt.Errorf("unknown setting %.40q: use trust, key, dir, listen, tls-cert, tls-key, name or log", keyword)
@@ -40,7 +41,8 @@ func (s *Settings) FillFrom(path string) error {
 		case paths[keyword] != nil && !filepath.IsAbs(value):
 			value = filepath.Join(filepath.Dir(path), value)
 		}
-		*field, seen[keyword] = cmp.Or(*field, value), true
+		*field = cmp.Or(*field, value)
+		seen[keyword] = true
 		return nil
 	})
 }
@@ -60,7 +62,8 @@ func (s *Settings) Config(readTrust func(path string) (*trust.Chain, error)) (c 
 		if err != nil {
 			return c, fmt.Errorf("log: %w", err)
 		}
-		c.Logs, c.Origins[key] = append(c.Logs, key), origin
+		c.Logs = append(c.Logs, key)
+		c.Origins[key] = origin
 	}
 	if s.Trust != "" {
 		c.Chain, err = readTrust(s.Trust)

@@ -73,13 +73,15 @@ func (s *Store) loadStatements() error {
 	file, err := os.ReadFile(filepath.Join(s.dir, statementsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	b, err := trust.ParseBundle(file)
 	for _, r := range b.Records {
-		if e := s.gate.Chain.Epoch(r.Epoch); e != nil && e.Digest != r.Digest() && s.gate.Chain.Epoch(r.Epoch-1) != nil &&
-			s.gate.Chain.Epoch(r.Epoch-1).Config.Approved(r) == nil {
+		known, before := s.gate.Chain.Epoch(r.Epoch), s.gate.Chain.Epoch(r.Epoch-1)
+		differs := known != nil && known.Digest != r.Digest()
+		if differs && before != nil && before.Config.Approved(r) == nil {
 			return fmt.Errorf("the trust file's record of epoch %d: %w", r.Epoch, trust.ErrOtherRecord)
 		}
 	}
@@ -121,7 +123,7 @@ func (s *Store) Relearn(ctx context.Context, client *cosign.Client) error {
 }
 
 // openGate fails if an epoch opened just as the survey ended.
-func (s *Store) openGate(found cosign.Findings) bool {
+func (s *Store) openGate(found cosign.Surveyed) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if found.Chain.Current().Number != s.gate.Chain.Current().Number {

@@ -130,8 +130,8 @@ func (s *Store) Commit(a *gate.Approval, now time.Time) (checkpoint.Signature, e
 	if err != nil {
 		return checkpoint.Signature{}, err
 	}
-	p := retained{next.Chain.Current().Number, next.Last, now.Unix(), next.LogSignature}
-	if next.Last != s.gate.Last {
+	p := retained{epoch: next.Chain.Current().Number, tree: next.Last, time: now.Unix(), logSignature: next.LogSignature}
+	if next.Last != s.gate.Last { // an idle log's checkpoint is signed again with no write
 		if err := s.history.add(p); err != nil {
 			return checkpoint.Signature{}, err
 		}
@@ -209,7 +209,13 @@ func (s *Store) Status(nonce trust.Hash) gate.Status {
 	s.mu.Lock()
 	g, recent := s.gate, slices.Clone(s.recent)
 	s.mu.Unlock()
-	status := gate.Status{Epoch: g.Chain.Current().Number, Fenced: g.Fence != nil, Ready: g.Ready(), Recent: recent, LogSignature: g.LogSignature}
+	status := gate.Status{
+		Epoch:        g.Chain.Current().Number,
+		Fenced:       g.Fence != nil,
+		Ready:        g.Ready(),
+		Recent:       recent,
+		LogSignature: g.LogSignature,
+	}
 	status.Lines = trust.Lines
 	status.Signature = s.key.Sign(status.Digest(g.Chain.ID(), nonce))
 	return status

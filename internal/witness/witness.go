@@ -75,7 +75,8 @@ func (w *Witness) open() (err error) {
 			return err
 		}
 		w.locks = append(w.locks, w.store)
-		switch self, role := w.store.Chain().Current().CosignerByKey(c.Key.Public()); {
+		self, role := w.store.Chain().Current().CosignerByKey(c.Key.Public())
+		switch {
 		case role == trust.Mirror:
 			return fmt.Errorf("this is the key of the mirror %s, whose cosignature says that it holds the entries: run a mirror with it", self.Name)
 		case role == trust.NoRole:
@@ -112,7 +113,8 @@ func (w *Witness) openForeignLogs(signer *checkpoint.Signer) error {
 		if w.foreign[OriginHash(origin)] != nil {
 			return fmt.Errorf("the log %s is listed twice", origin)
 		}
-		if w.foreign[OriginHash(origin)], err = openForeignLog(dir, origin, key, signer); err != nil {
+		w.foreign[OriginHash(origin)], err = openForeignLog(dir, origin, key, signer)
+		if err != nil {
 			return err
 		}
 	}
@@ -176,7 +178,8 @@ func (w *Witness) addCheckpoint(rw http.ResponseWriter, r *http.Request) (reply 
 	}
 	var line checkpoint.Signature
 	var last func() *checkpoint.Signed
-	switch l := w.foreign[OriginHash(req.Signed.Origin)]; {
+	l := w.foreign[OriginHash(req.Signed.Origin)]
+	switch {
 	case l != nil:
 		last = l.latest
 		line, err = l.add(req, w.config.Now())

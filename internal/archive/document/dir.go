@@ -89,7 +89,8 @@ func (d *Dir) Get(k Key) ([]byte, error) {
 	f, info, err := segment.OpenRegular(packPath(d.path, n))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%v %w", k, ErrNotHeld)
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
@@ -129,7 +130,8 @@ func (d *Dir) scanPart(n, first, end uint64, visit func(Key, int64, []byte)) err
 	f, info, err := segment.OpenRegular(packPath(d.path, n))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	defer f.Close()
@@ -168,7 +170,8 @@ func (d *Dir) scanPack(n uint64, visit func(Key, int64, []byte)) error {
 	f, _, err := segment.OpenRegular(packPath(d.path, n))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	defer f.Close()

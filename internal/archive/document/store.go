@@ -48,7 +48,8 @@ func ReadErased(dir string) ([]Key, error) {
 	b, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	if durable.OtherStamp(b, erasedHeader) {
@@ -219,7 +220,8 @@ func (s *Store) filter(n uint64, keep func(Key) bool) error {
 	info, err := os.Stat(packPath(s.dir.path, n))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	each := func(visit func(Document)) error {

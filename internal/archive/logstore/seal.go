@@ -19,7 +19,10 @@ const sealRetry = 10 * time.Second
 func (l *Log) startSealer() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
-	l.stop = func() { cancel(); wg.Wait() }
+	l.stop = func() {
+		cancel()
+		wg.Wait()
+	}
 	wg.Go(func() {
 		var retry <-chan time.Time
 		for {

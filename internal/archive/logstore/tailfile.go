@@ -124,7 +124,8 @@ func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		skipped++

@@ -21,7 +21,11 @@ import (
 func Mixed(seed uint64, count int) [][]byte {
 	source := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)})
 	r := rand.New(source)
-	random := func(n int) []byte { b := make([]byte, n); _, _ = source.Read(b); return b }
+	random := func(n int) []byte {
+		b := make([]byte, n)
+		_, _ = source.Read(b)
+		return b
+	}
 	entries := make([][]byte, count)
 	for i := range entries {
 		holder := entry.HolderID{1, byte(r.IntN(200))}
@@ -129,7 +133,10 @@ func Damage(t testing.TB, path string, change func([]byte) []byte) {
 // Flip flips one bit, that fraction of the way through a file.
 func Flip(t testing.TB, path string, at float64) {
 	t.Helper()
-	Damage(t, path, func(b []byte) []byte { b[int(at*float64(len(b)))] ^= 4; return b })
+	Damage(t, path, func(b []byte) []byte {
+		b[int(at*float64(len(b)))] ^= 4
+		return b
+	})
 }
 
 // Must ends the test on an error.

@@ -122,7 +122,8 @@ func open(dir string, n uint64) (*file, error) {
 	osFile, info, err := OpenRegular(path(dir, n))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", path(dir, n), ErrAbsent)
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	f := &file{File: osFile, info: info}

@@ -41,7 +41,8 @@ func (w *Writer) Keep(end uint64) error {
 	old, err := open(w.dir, w.n)
 	if errors.Is(err, ErrAbsent) || errors.Is(err, io.EOF) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	defer old.close()

@@ -43,7 +43,8 @@ func (d directory) read(_ context.Context, name string, at segment.Extent, buf [
 	f, _, err := segment.OpenRegular(filepath.Join(string(d), name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, segment.ErrAbsent
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	defer f.Close()

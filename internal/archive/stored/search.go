@@ -141,8 +141,9 @@ func (s *search) read(source int) *copyOf {
 		c.err = errTooLarge
 		return c
 	}
-	var b []byte
-	if b, c.err = s.f.sources[source].readInTurn(s.ctx, s.seg.n, at, c.buf); c.err != nil {
+	b, err := s.f.sources[source].readInTurn(s.ctx, s.seg.n, at, c.buf)
+	if err != nil {
+		c.err = err
 		s.f.chunks.put(c.buf)
 		c.buf = nil
 		return c

@@ -120,7 +120,8 @@ func handler(dir string, write func(*Reply, io.Writer) (int64, error)) http.Hand
 		if errors.Is(err, ErrBadRange) {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
-		} else if err != nil {
+		}
+		if err != nil {
 			http.Error(w, ErrNotHeld.Error(), http.StatusNotFound)
 			return
 		}

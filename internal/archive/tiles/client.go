@@ -73,7 +73,12 @@ func (h *hashTiles) put(t tlog.Tile, p *merkle.Pyramid) {
 // NewClient returns a client of the log at a URL prefix, which works until ctx
 // ends. It knows no size, so only Hashes and Read are of use.
 func NewClient(ctx context.Context, prefix string, client *http.Client) *Client {
-	return &Client{ctx: ctx, prefix: strings.TrimSuffix(prefix, "/") + "/", http: client, cache: &hashTiles{tiles: map[tlog.Tile]*merkle.Pyramid{}}}
+	return &Client{
+		ctx:    ctx,
+		prefix: strings.TrimSuffix(prefix, "/") + "/",
+		http:   client,
+		cache:  &hashTiles{tiles: map[tlog.Tile]*merkle.Pyramid{}},
+	}
 }
 
 // Dial is NewClient for the log as it stands now.
@@ -91,7 +96,8 @@ func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, err
 		}
 		c.size = min(signed.Size, logstore.MaxSize)
 		return c, nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	b, ok := bytes.CutPrefix(b, []byte(extentMagic))

@@ -78,7 +78,8 @@ func (h handler) tile(w http.ResponseWriter, r *http.Request) {
 	if errors.Is(err, merkle.ErrBeyond) {
 		http.Error(w, "the tile lies beyond the end of the log", http.StatusNotFound)
 		return
-	} else if err != nil {
+	}
+	if err != nil {
 		http.Error(w, "this copy lacks that tile for now; ask another", http.StatusServiceUnavailable)
 		return
 	}

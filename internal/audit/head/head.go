@@ -98,7 +98,8 @@ func Find(ev Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, error) {
 	if len(ev.Witnesses) < ev.Quorum {
 		return nil, &TooFew{Have: len(ev.Witnesses), Need: ev.Quorum}
 	}
-	candidates, excluded := ev.candidates(), false
+	candidates := ev.candidates()
+	excluded := false
 	for effort := stitch.Quick; effort <= limit; effort++ {
 		if conflict := ev.conflict(pool, effort); conflict != nil {
 			return nil, conflict
@@ -165,7 +166,8 @@ func (ev *Evidence) candidates() []checkpoint.Tree {
 	least := max(trees[ev.Quorum-1].Size, ev.Floor.Size)
 	trees = append(trees, ev.Floor)
 	for _, c := range ev.Cosigned {
-		trees, least = append(trees, c.Note.Tree), max(least, c.Note.Size)
+		trees = append(trees, c.Note.Tree)
+		least = max(least, c.Note.Size)
 	}
 	trees = slices.DeleteFunc(trees, func(t checkpoint.Tree) bool { return t.Size < least })
 	slices.SortFunc(trees, byTree)

@@ -21,7 +21,12 @@ type survey struct {
 }
 
 func (ev *Evidence) survey(pool *stitch.Pool, effort stitch.Effort) *survey {
-	s := &survey{Evidence: ev, reported: []checkpoint.Tree{ev.Floor}, held: map[checkpoint.Tree]*stitch.Tree{}, signed: map[string][]checkpoint.Tree{}}
+	s := &survey{
+		Evidence: ev,
+		reported: []checkpoint.Tree{ev.Floor},
+		held:     map[checkpoint.Tree]*stitch.Tree{},
+		signed:   map[string][]checkpoint.Tree{},
+	}
 	report := func(t checkpoint.Tree) {
 		if !slices.Contains(s.reported, t) {
 			s.reported = append(s.reported, t)
@@ -89,7 +94,8 @@ func (s *survey) support(tree *stitch.Tree) support {
 		all := stance{excludes: never}
 		if answer != nil {
 			// An answer is the last thing signed, so it also excludes what is longer.
-			all.excludes, others = answer.Size+1, append(slices.Clip(others), *answer)
+			all.excludes = answer.Size + 1
+			others = append(slices.Clip(others), *answer)
 		}
 		for _, t := range others {
 			one, done := compared[t]
@@ -101,9 +107,11 @@ func (s *survey) support(tree *stitch.Tree) support {
 		}
 		return all
 	}
-	sup, answered := support{quorum: s.Quorum}, map[string]bool{}
+	sup := support{quorum: s.Quorum}
+	answered := map[string]bool{}
 	for _, a := range s.Witnesses {
-		sup.witnesses, answered[a.Name] = append(sup.witnesses, weigh(&a.Tree, s.signed[a.Name])), true
+		sup.witnesses = append(sup.witnesses, weigh(&a.Tree, s.signed[a.Name]))
+		answered[a.Name] = true
 	}
 	for name, trees := range s.signed {
 		if !answered[name] {

@@ -72,7 +72,9 @@ func RuledOut(dir string, chunks uint64, hash Hasher, may func(Note) bool) []boo
 			file, _ := os.ReadFile(path(dir, first)) // then its chunks are read
 			for body, rest := cut(file); body != nil; body, rest = cut(rest) {
 				r := codec.NewReader(body)
-				known, chunk, noted := r.Byte() == version, r.Uint(), merkle.Hash(r.Hash())
+				known := r.Byte() == version
+				chunk := r.Uint()
+				noted := merkle.Hash(r.Hash())
 				note := Note{r.Bytes(), r.Rest()}
 				if !known || chunk < first || chunk >= min(chunks, first+segment.Chunks) || may(note) {
 					continue

@@ -238,7 +238,9 @@ func (c *Cluster) replaceReplicas(ctx context.Context, seed, logKeyFile string, 
 		for generation := 2; exists(c.keyFile(name)); generation++ {
 			name = fmt.Sprintf("%s.%d", n.Name, generation)
 		}
-		n.Dir, n.Seed, n.Await = filepath.Join(c.Dir, "data", name), paths[0], await
+		n.Dir = filepath.Join(c.Dir, "data", name)
+		n.Seed = paths[0]
+		n.Await = await
 		if await && seed == "" {
 			n.Seed = n.Dir + ".seed"
 		}

@@ -60,7 +60,9 @@ func (c *Cluster) launch(ctx context.Context, n *Node, args []string) error {
 	}
 	defer func() { _ = log.Close() }()
 	cmd := exec.Command(binary, args...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, attributes(c.options.Detach)
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.SysProcAttr = attributes(c.options.Detach)
 	if c.options.Prepare != nil {
 		c.options.Prepare(n, cmd)
 	}

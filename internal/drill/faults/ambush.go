@@ -120,7 +120,10 @@ func (r *run) killLeaderAt(s step) (blow, error) {
 	}
 	a.spring = sync.OnceFunc(func() { close(a.sprung) })
 	r.network.alter(func() { r.network.ambush = a })
-	defer r.network.alter(func() { r.network.ambush = nil; close(a.over) })
+	defer r.network.alter(func() {
+		r.network.ambush = nil
+		close(a.over)
+	})
 	if s.from == acknowledging {
 		tap := r.tapOf(a.leader)
 		tap.Meddle(a.loseReceipts)

@@ -20,13 +20,19 @@ func (r *run) cut(from, to []*cluster.Node) (mend func() error) {
 		})
 	}
 	add(1)
-	return func() error { add(-1); return nil }
+	return func() error {
+		add(-1)
+		return nil
+	}
 }
 
 // sever cuts both ways.
 func (r *run) sever(these, those []*cluster.Node) (mend func() error) {
 	out, in := r.cut(these, those), r.cut(those, these)
-	return func() error { _ = out(); return in() }
+	return func() error {
+		_ = out()
+		return in()
+	}
 }
 
 func without(nodes, these []*cluster.Node) []*cluster.Node {

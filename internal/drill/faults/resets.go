@@ -92,13 +92,20 @@ func (r *run) keepResetting(last <-chan struct{}) (stop func()) {
 			}
 		}
 	})
-	return func() { close(stopped); wg.Wait() }
+	return func() {
+		close(stopped)
+		wg.Wait()
+	}
 }
 
 func (r *run) resets() (blow, error) {
 	last := make(chan struct{})
 	stop := r.keepResetting(last)
-	return blow{"between replicas", func() error { stop(); close(last); return nil }}, nil
+	return blow{"between replicas", func() error {
+		stop()
+		close(last)
+		return nil
+	}}, nil
 }
 
 // resetsWithoutQuorum has requests arrive once writes have resumed, when the

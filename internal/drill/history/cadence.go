@@ -46,7 +46,8 @@ func newCadence(seed, founded, total uint64, single bool) cadence {
 
 func (c *cadence) open() {
 	c.sealed = [...]uint64{c.size, c.sealed[0], c.sealed[1]}
-	c.offset, c.left = 0, uint64(c.random.between(1, largestBatch))
+	c.offset = 0
+	c.left = uint64(c.random.between(1, largestBatch))
 	if c.single {
 		c.left = 1
 	} else if c.batches%burstEvery == burstEvery-1 {
@@ -76,7 +77,10 @@ func (c *cadence) change() moment {
 }
 
 func (c *cadence) skip(n uint64) {
-	c.size, c.changes, c.offset, c.left = c.size+n, c.changes+n, c.offset+n, c.left-n
+	c.size += n
+	c.changes += n
+	c.offset += n
+	c.left -= n
 }
 
 // finishBatch passes the rest of the open batch and its seal.

@@ -41,7 +41,10 @@ func (s *Site) Branch(n int, witnesses ...int) (string, *checkpoint.Signed) {
 func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *checkpoint.Signed {
 	a := Must(archive.Open(dir, archive.Options{}))
 	client := cosign.NewClient(nil)
-	defer func() { client.Close(); s.Check(a.Close()) }()
+	defer func() {
+		client.Close()
+		s.Check(a.Close())
+	}()
 	bare := signed
 	for _, i := range witnesses {
 		w := s.Founding.Current().Config.Witnesses.Members[i]

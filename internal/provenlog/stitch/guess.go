@@ -79,7 +79,13 @@ func (p *Pool) fromChildren(s Span, effort Effort, guesses func(Span, Effort) []
 			if crowded && (i+1)*(j+1) > maxGuesses/2 {
 				break // an unlikely guess is paired only with likely ones
 			}
-			g := guess{left: int32(i), right: int32(j), sources: l.sources & r.sources, switches: l.switches + r.switches, dissent: l.dissent + r.dissent}
+			g := guess{
+				left:     int32(i),
+				right:    int32(j),
+				sources:  l.sources & r.sources,
+				switches: l.switches + r.switches,
+				dissent:  l.dissent + r.dissent,
+			}
 			if g.sources == 0 {
 				if effort == Quick {
 					continue
@@ -175,7 +181,8 @@ func rank(found []guess, keep int) []guess {
 	ranked, taken := make([]guess, 0, min(keep, len(found))), make([]bool, len(found))
 	for turn := 0; len(ranked) < cap(ranked); turn++ {
 		if i := orders[turn%2][turn/2] & mask; !taken[i] {
-			ranked, taken[i] = append(ranked, found[i]), true
+			ranked = append(ranked, found[i])
+			taken[i] = true
 		}
 	}
 	return ranked

@@ -48,7 +48,8 @@ func (p *Pool) searchGuided(s Span, want Hash) (children [2]Hash, crowded Span, 
 	defer g.mu.Unlock()
 	if g.pool == nil {
 		g.pool = NewPool(p.ctx, p.sources...)
-		g.pool.parent, g.pool.pins = p, new(sync.Map)
+		g.pool.parent = p
+		g.pool.pins = new(sync.Map)
 		for i := range p.sources {
 			g.pool.members = append(g.pool.members, i)
 		}
@@ -59,7 +60,8 @@ func (p *Pool) searchGuided(s Span, want Hash) (children [2]Hash, crowded Span, 
 	for ; len(g.ahead) > 0 && g.ahead[0].Size < s.End && g.missed < maxMissed; g.ahead = g.ahead[1:] {
 		g.missed++
 		if g.pool.pin(g.ahead[0]) {
-			g.met, g.missed = append(g.met, g.ahead[0].Size), 0
+			g.met = append(g.met, g.ahead[0].Size)
+			g.missed = 0
 		}
 	}
 	crowded = s

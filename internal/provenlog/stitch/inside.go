@@ -27,7 +27,8 @@ func (t *Tree) childrenInside(node Span, want Hash) (children [2]Hash, ok bool) 
 	// One part serves all the nodes in it: a tile if that will do, or else the chunk.
 	part, parts := tileOf(node.First), &t.tiles
 	if level > tileLevel {
-		part, parts = t.ChunkSpan(node.First/ChunkSize), &t.chunks
+		part = t.ChunkSpan(node.First / ChunkSize)
+		parts = &t.chunks
 	}
 	entries := parts.get(part, func() [][]byte { return t.provenPart(part) })
 	if entries == nil {
@@ -64,12 +65,14 @@ func (t *Tree) provenPart(part Span) [][]byte {
 
 // copyEntries returns entries that hold on to no reader's memory.
 func copyEntries(entries [][]byte) [][]byte {
-	all, copies := slices.Concat(entries...), make([][]byte, len(entries))
+	all := slices.Concat(entries...)
+	copies := make([][]byte, len(entries))
 	if all == nil {
 		all = []byte{} // a nil entry would be a hole
 	}
 	for i, e := range entries {
-		copies[i], all = all[:len(e):len(e)], all[len(e):]
+		copies[i] = all[:len(e):len(e)]
+		all = all[len(e):]
 	}
 	return copies
 }

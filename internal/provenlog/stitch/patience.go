@@ -45,7 +45,8 @@ func (p *Pool) patient() *Pool {
 				sources[i] = hasty.Patient()
 			}
 		}
-		p.patience.pool, p.patience.turns = NewPool(p.ctx, sources...), make(chan struct{}, patientReads)
+		p.patience.pool = NewPool(p.ctx, sources...)
+		p.patience.turns = make(chan struct{}, patientReads)
 	})
 	return p.patience.pool
 }

@@ -116,7 +116,10 @@ func (p *Pool) pairs() []*Pool {
 		for n, i := range whole {
 			for _, j := range whole[:n] {
 				pair := NewPool(p.ctx, p.sources[j], p.sources[i])
-				pair.parent, pair.members, pair.pins, pair.copySets.limit = p, []int{j, i}, p.pins, 1
+				pair.parent = p
+				pair.members = []int{j, i}
+				pair.pins = p.pins
+				pair.copySets.limit = 1
 				p.paired = append(p.paired, pair)
 			}
 		}

@@ -31,7 +31,8 @@ func Of(tree *stitch.Tree, first uint64) (*Tail, error) {
 	if tree.Size() > first+maxEntries {
 		return nil, fmt.Errorf("the witnesses are at size %d, and no source shows a fully cosigned checkpoint beyond size %d", tree.Size(), first)
 	}
-	t, reader := &Tail{Version: version, First: first}, tree.NewReader()
+	t := &Tail{Version: version, First: first}
+	reader := tree.NewReader()
 	for index := first; index < tree.Size(); index++ {
 		entry := reader.Entry(index)
 		if entry == nil {

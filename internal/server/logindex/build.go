@@ -75,7 +75,8 @@ func (x *Index) buildAbsent(size uint64, rest func(time.Duration) bool) (int64, 
 	if err := durable.MkdirAll(x.dir, 0o755); err != nil {
 		return 0, err
 	}
-	hurry, errs := len(absent) > backlog, make([]error, 1)
+	hurry := len(absent) > backlog
+	errs := make([]error, 1)
 	if hurry {
 		errs = make([]error, max(1, runtime.GOMAXPROCS(0)/2))
 	}
@@ -145,7 +146,11 @@ func replace(path string, data []byte) error {
 }
 
 func (b *builder) reset() {
-	b.spans, b.hulls, b.fine, b.changes, b.done = b.spans[:0], b.hulls[:0], b.fine[:0], b.changes[:0], 0
+	b.spans = b.spans[:0]
+	b.hulls = b.hulls[:0]
+	b.fine = b.fine[:0]
+	b.changes = b.changes[:0]
+	b.done = 0
 }
 
 // read gathers what a chunk names by parsing each entry.

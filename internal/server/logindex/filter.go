@@ -84,14 +84,16 @@ func encodeFilter(chunk merkle.Hash, spans []span, room int) []byte {
 		// With too many spans for a few bits each, larger blocks keep the headers small.
 		n := min(len(spans), max(blockSpans, total/blockSpans))
 		n = sort.Search(n, func(i int) bool { return spans[i].lane != spans[0].lane })
-		b, spans = appendBlock(b, spans[:n], min(n*spanBits, n*room*8/total)), spans[n:]
+		b = appendBlock(b, spans[:n], min(n*spanBits, n*room*8/total))
+		spans = spans[n:]
 	}
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
 // appendBlock uses the finest cells that fit in room bits.
 func appendBlock(b []byte, spans []span, room int) []byte {
-	first, last := spans[0].first, spans[len(spans)-1].last
+	first := spans[0].first
+	last := spans[len(spans)-1].last
 	var gaps, lengths []uint64
 	var order int
 	size := func(shift int) (total int) {
@@ -130,18 +132,25 @@ func appendBlock(b []byte, spans []span, room int) []byte {
 // probe reports whether the chunk may name something in s. It is not sound if
 // the filter is damaged, or is another chunk's or another version's.
 func probe(filter []byte, chunk merkle.Hash, s span) (may, sound bool) {
-	head, end := len(magic)+len(chunk), len(filter)-4
+	head := len(magic) + len(chunk)
+	end := len(filter) - 4
 	if end < head || string(filter[:len(magic)]) != magic || merkle.Hash(filter[len(magic):head]) != chunk ||
 		crc32.Checksum(filter[:end], castagnoli) != binary.BigEndian.Uint32(filter[end:]) {
 		return true, false
 	}
 	r := codec.NewReader(filter[head:end])
 	for r.Len() > 0 {
-		lane, shift, order, first, width, codes := r.Byte(), r.Byte(), int(r.Byte()), r.Uint(), r.Uint(), bitReader{bytes: r.Bytes()}
+		lane := r.Byte()
+		shift := r.Byte()
+		order := int(r.Byte())
+		first := r.Uint()
+		width := r.Uint()
+		codes := bitReader{bytes: r.Bytes()}
 		if lane != s.lane || s.last < first || s.first > first+width {
 			continue
 		}
-		from, to := (max(s.first, first)-first)>>shift, (s.last-first)>>shift
+		from := (max(s.first, first) - first) >> shift
+		to := (s.last - first) >> shift
 		for end := uint64(0); end <= to && end <= width>>shift; {
 			start := end + codes.code(order)
 			end = start + codes.code(0) + 1

@@ -25,7 +25,8 @@ func (x *Index) searchSetAside(chain *trust.Chain, page *history.Page, q Request
 	if quarantine == nil {
 		return nil, 0, errNoVerdicts
 	}
-	began, verdicts := time.Now(), quarantine.Finder()
+	began := time.Now()
+	verdicts := quarantine.Finder()
 	lowest := verdicts.Next(0)
 	page.Next = min(page.Next, recovery.Head.Size)
 	for page.Next > lowest {

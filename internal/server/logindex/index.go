@@ -81,7 +81,9 @@ func (x *Index) Verdicts(recovery *trust.Record) *history.Quarantine {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.recovery == nil || x.recovery.Epoch != recovery.Epoch || x.quarantine == nil && time.Since(x.tried) > 10*time.Second {
-		x.recovery, x.quarantine, x.tried = recovery, nil, time.Now()
+		x.recovery = recovery
+		x.quarantine = nil
+		x.tried = time.Now()
 		if list := archive.ReadQuarantine(x.archive); list.Root() == recovery.QuarantineRoot {
 			x.quarantine = &history.Quarantine{Store: list}
 		}

@@ -48,7 +48,10 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 	if q.Subject.Handle != "" {
 		return x.searchSetAside(chain, page, q, s)
 	}
-	began, size, passed, wanted := time.Now(), 0, ^uint64(0), spanOf(q.Subject)
+	began := time.Now()
+	size := 0
+	passed := ^uint64(0)
+	wanted := spanOf(q.Subject)
 	var mayName, blockMayName func(span) bool
 	full := func() bool { return len(page.Entries) == q.Limit || size > maxBytes }
 	for started := false; page.Next > 0 && !full() && (!started || read < maxRead && time.Since(began) < maxPeriod); started = true {
@@ -72,7 +75,8 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 		}
 		for ; page.Next > first && !full(); page.Next-- {
 			if e := entries[page.Next-1-first]; s.scanner.Concerns(e, q.Subject) {
-				page.Entries, size = append(page.Entries, history.Logged{Index: page.Next - 1, Entry: slices.Clone(e)}), size+len(e)
+				page.Entries = append(page.Entries, history.Logged{Index: page.Next - 1, Entry: slices.Clone(e)})
+				size += len(e)
 			}
 		}
 	}
@@ -81,7 +85,8 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 
 // prove leaves the rest to the next page if proofs take long, as on a cold disk.
 func (x *Index) prove(chain *trust.Chain, page *history.Page) (err error) {
-	began, recovery := time.Now(), history.LatestRecovery(chain, page.Checkpoint.Epoch)
+	began := time.Now()
+	recovery := history.LatestRecovery(chain, page.Checkpoint.Epoch)
 	for i := range page.Entries {
 		l := &page.Entries[i]
 		if i > 0 && time.Since(began) > maxPeriod {

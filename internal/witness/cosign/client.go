@@ -103,7 +103,8 @@ func (c *Client) do(ctx context.Context, to trust.Cosigner, k call) ([]byte, err
 func refusal(status int, text string) error {
 	r := &gate.Refusal{Status: status, Reason: fmt.Sprintf("it refused with status %d: %.300q", status, text)}
 	var err error
-	if r.At, err = checkpoint.ParseSize(text); err != nil && status == http.StatusConflict {
+	r.At, err = checkpoint.ParseSize(text)
+	if err != nil && status == http.StatusConflict {
 		r.Status = http.StatusUnprocessableEntity // older witnesses say 409, with no size, for another root
 	}
 	return r

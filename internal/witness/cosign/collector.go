@@ -56,7 +56,7 @@ type Collector struct {
 	epoch   *trust.Epoch
 	options Options
 	stop    context.CancelFunc
-	workers sync.WaitGroup
+	askers  sync.WaitGroup
 	fenced  chan struct{}
 
 	mu      sync.Mutex
@@ -105,8 +105,8 @@ func NewCollector(chain *trust.Chain, options Options) *Collector {
 	c.signers = make([]Signer, len(cosigners))
 	for i, to := range cosigners {
 		c.signers[i] = Signer{Name: to.Name, Mirror: i >= len(c.epoch.Config.Witnesses.Members)}
-		w := &worker{collector: c, to: to, index: i, mirror: c.signers[i].Mirror}
-		c.workers.Go(func() { w.run(ctx) })
+		a := &asker{collector: c, to: to, index: i, mirror: c.signers[i].Mirror}
+		c.askers.Go(func() { a.run(ctx) })
 	}
 	return c
 }
@@ -114,7 +114,7 @@ func NewCollector(chain *trust.Chain, options Options) *Collector {
 // Close stops all calls and waits for them.
 func (c *Collector) Close() {
 	c.stop()
-	c.workers.Wait()
+	c.askers.Wait()
 	c.options.Client.Close()
 }
 

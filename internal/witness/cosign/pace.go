@@ -40,7 +40,8 @@ func (p *pacer) use(patience time.Duration, call func() (answered bool)) {
 	if answered {
 		p.unpark()
 	}
-	switch held := overdue.Stop(); {
+	held := overdue.Stop() // or else the timer has freed the place already
+	switch {
 	case held && answered:
 		free(time.Since(start))
 	case held:

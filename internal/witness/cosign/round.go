@@ -185,7 +185,8 @@ func (r *Round) result() (full *checkpoint.Signed, witnesses, mirrors int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.isFull() {
-		full, r.returned = r.Signed.With(slices.Concat(r.witnesses, r.mirrors)...), true
+		full = r.Signed.With(slices.Concat(r.witnesses, r.mirrors)...)
+		r.returned = true
 	}
 	return full, len(r.witnesses), len(r.mirrors)
 }

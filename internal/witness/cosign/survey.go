@@ -20,8 +20,8 @@ import (
 // up the floor.
 const surveyGrace = 100 * time.Millisecond
 
-// Findings are what a quorum of witnesses knows.
-type Findings struct {
+// Surveyed is what a quorum of witnesses knows.
+type Surveyed struct {
 	Chain *trust.Chain // with any newer records, which may not have opened yet
 	Fence *trust.Fence // the order that closed Chain's newest epoch, or nil
 	// Floor is the newest tree of that epoch that at least one honest witness
@@ -34,7 +34,7 @@ type Findings struct {
 
 // Survey asks all witnesses at once what they hold, and keeps asking until a quorum
 // has answered or ctx ends. Statuses in heard, which may be nil, count as answers.
-func (c *Client) Survey(ctx context.Context, chain *trust.Chain, heard gate.Survey) (Findings, error) {
+func (c *Client) Survey(ctx context.Context, chain *trust.Chain, heard gate.Survey) (Surveyed, error) {
 	return c.newSurveyor(chain, heard).run(ctx, max(relearnWidth, len(chain.Current().Config.Witnesses.Members)))
 }
 
@@ -48,7 +48,7 @@ type Learner interface {
 // so it asks a few at a time. It passes on each new statement at once, and follows
 // the node into any epoch that the node is told of meanwhile, whose witnesses may
 // be different ones.
-func (c *Client) Relearn(ctx context.Context, node Learner, heard gate.Survey) (Findings, error) {
+func (c *Client) Relearn(ctx context.Context, node Learner, heard gate.Survey) (Surveyed, error) {
 	s := c.newSurveyor(node.Chain(), heard)
 	s.node = node
 	return s.run(ctx, relearnWidth)
@@ -89,20 +89,22 @@ func (c *Client) newSurveyor(chain *trust.Chain, heard gate.Survey) *surveyor {
 
 // run does a fixed amount of work for each call. A thousand witnesses that start
 // together make 625,000 of them.
-func (s *surveyor) run(ctx context.Context, width int) (Findings, error) {
+func (s *surveyor) run(ctx context.Context, width int) (Surveyed, error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pace, replies := newPacer(width, len(s.snapshot().Chain.Current().Config.Witnesses.Members)), make(chan reply)
+	pace := newPacer(width, len(s.snapshot().Chain.Current().Config.Witnesses.Members))
+	replies := make(chan reply)
 	pause := time.After(0) // also notices an epoch that the node is told of
 	var grace <-chan time.Time
 	for graceOver := false; ; {
-		switch known := s.review(); {
+		known := s.review()
+		switch {
 		case s.short > 0:
 			grace, graceOver = nil, false
 		case graceOver || len(s.queue)+len(s.asking) == 0:
-			return Findings{known.Chain, known.Fence, s.heard.Floor(s.epoch), s.heard.Newest(s.epoch)}, nil
+			return Surveyed{Chain: known.Chain, Fence: known.Fence, Floor: s.heard.Floor(s.epoch), Newest: s.heard.Newest(s.epoch)}, nil
 		case grace == nil:
 			grace = time.After(surveyGrace)
 		}
@@ -133,7 +135,7 @@ func (s *surveyor) run(ctx context.Context, width int) (Findings, error) {
 			pace.unpark()
 			pause = time.After(pace.pause(s.short))
 		case <-ctx.Done():
-			return Findings{}, fmt.Errorf("no quorum of witnesses: %d have not answered: %w", len(s.heard.Missing(s.epoch)), context.Cause(ctx))
+			return Surveyed{}, fmt.Errorf("no quorum of witnesses: %d have not answered: %w", len(s.heard.Missing(s.epoch)), context.Cause(ctx))
 		}
 	}
 }

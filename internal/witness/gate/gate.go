@@ -143,7 +143,8 @@ func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 	logSignature, err := e.CheckLog(req.Signed)
 	if errors.Is(err, trust.ErrLogSignature) {
 		return nil, Refuse(http.StatusForbidden, "%v", err)
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}
 	tree := req.Signed.Tree

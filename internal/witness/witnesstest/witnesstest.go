@@ -35,7 +35,8 @@ type Node struct {
 // returns the chain with their addresses.
 func New(t testing.TB, chain *trust.Chain) (*trust.Chain, []*Node) {
 	t.Helper()
-	dir, addresses := t.TempDir(), chain.Addresses()
+	dir := t.TempDir()
+	addresses := chain.Addresses()
 	if addresses.Cosigners == nil {
 		addresses.Cosigners = map[string]string{}
 	}
@@ -53,7 +54,8 @@ func New(t testing.TB, chain *trust.Chain) (*trust.Chain, []*Node) {
 			_ = server.Close()
 			n.Stop()
 		})
-		nodes, addresses.Cosigners[w.Name] = append(nodes, n), n.URL
+		nodes = append(nodes, n)
+		addresses.Cosigners[w.Name] = n.URL
 	}
 	chain = chain.WithAddresses(addresses)
 	for _, n := range nodes {

@@ -189,7 +189,10 @@ func (l *Load) readDocuments(ctx context.Context, patience time.Duration, log []
 		count++
 		group.Go(func() error {
 			var document entry.Document
-			err := persist(ctx, patience, func() (err error) { document, err = fetch(uint64(index), sale.Evidence[0]); return err })
+			err := persist(ctx, patience, func() (err error) {
+				document, err = fetch(uint64(index), sale.Evidence[0])
+				return err
+			})
 			if err == nil && document.Hash() != sale.Evidence[0] {
 				err = errors.New("it is altered")
 			}

@@ -1,0 +1,96 @@
+package provenlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+)
+
+// ProvenChunk returns the nth chunk, which an earlier reading found to lack only
+// what was given up. The entries last until the reader is used again.
+func (l *Log) ProvenChunk(reader *stitch.Reader, n uint64) ([][]byte, error) {
+	c := reader.Chunk(n)
+	for _, h := range c.Holes {
+		if !l.wasGivenUp(h) {
+			return nil, fmt.Errorf("the audit read %s, but no source holds them now: restore the sources and run again", stitch.SpanOf(h))
+		}
+	}
+	l.lost.Clear(c.Entries, c.First)
+	return c.Entries, nil
+}
+
+// repairsAtOnce bounds the segments that Deliver works on, at about 100 MB each.
+const repairsAtOnce = 8
+
+// Deliver writes these whole chunks, in order of number, into the segments of a new
+// log directory. It takes them from l.Repairs, or else stitches them one by one.
+func (l *Log) Deliver(ctx context.Context, chunks []uint64, dir string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(repairsAtOnce, runtime.GOMAXPROCS(0)))
+	for len(chunks) > 0 {
+		n := chunks[0] / segment.Chunks
+		count, _ := slices.BinarySearch(chunks, (n+1)*segment.Chunks)
+		part := chunks[:count]
+		chunks = chunks[count:]
+		group.Go(func() error { return l.deliverSegment(ctx, n, part, dir) })
+	}
+	return group.Wait()
+}
+
+func (l *Log) deliverSegment(ctx context.Context, n uint64, chunks []uint64, dir string) error {
+	if held, ok := l.keptIn(n); ok {
+		for _, name := range []string{segment.Name(n), segment.HintsName(n)} {
+			if err := durable.Link(filepath.Join(l.Repairs.dir, name), filepath.Join(dir, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+		chunks = slices.DeleteFunc(slices.Clone(chunks), func(chunk uint64) bool { return held[chunk%segment.Chunks] })
+	}
+	if len(chunks) == 0 {
+		return nil
+	}
+	w, err := extendSegment(dir, n)
+	if err != nil {
+		return err
+	}
+	defer w.Abort()
+	reader := l.Tree.NewReader()
+	for _, chunk := range chunks {
+		entries, err := l.ProvenChunk(reader, chunk)
+		if err = errors.Join(ctx.Err(), err); err != nil {
+			return err
+		}
+		if _, err := w.Add(chunk, entries, l.lost); err != nil {
+			return err
+		}
+	}
+	return w.Commit()
+}
+
+// keptIn says which chunks of segment n the repairs hold. It reports false if any is
+// not this log's, as may happen when an earlier run had another head or ruling.
+func (l *Log) keptIn(n uint64) (held [segment.Chunks]bool, ok bool) {
+	if l.Repairs == nil {
+		return held, false
+	}
+	roots, held, err := segment.NewDir(l.Repairs.dir).Roots(n)
+	for i, root := range roots {
+		if !held[i] {
+			continue
+		}
+		if want, whole := l.ChunkHash(n*segment.Chunks + uint64(i)); !whole || root != want {
+			return held, false
+		}
+	}
+	return held, err == nil
+}
