@@ -2,29 +2,34 @@ package worker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
-
-	"meridian.example/cadastre/internal/archive/segment"
 )
 
-// mostBorrowed is how many spans of a disk others scan at once while they have their own,
-// and mostLent how many in any case. That fills 10 Gbit/s, and more only wait until they time out.
-const mostBorrowed, mostLent = 4, 16
+// To borrow a span is to scan it from another worker's disk. Its stored bytes are five times
+// its batches, and one pair of machines moves them in several times what the owner takes to
+// scan it. So workers borrow only what its owners would not reach sooner.
+const (
+	// mostLent is how many spans of a disk others scan at once. That fills 10 Gbit/s.
+	mostLent = 16
+	// firstBorrowTime is how long a borrowed segment is taken to need, until one has been timed.
+	firstBorrowTime = 3 * time.Second
+)
 
 // A home is the workers, by number, on whose disks some spans may be. There may be none.
 type home struct {
 	owners []int
-	// fresh counts those spans that have not been handed out.
-	fresh int
+	// fresh are those spans that have not been handed out, in order.
+	fresh []*span
 	// lent counts the scans of those spans by other nodes, while spans are being given out.
 	lent int
 }
 
 func (h *home) includes(n *node) bool { return slices.Contains(h.owners, n.number) }
 
-// lendsUnder reports whether each owner has fewer than so many spans on loan. Other sources pace their readers themselves.
-func (h *home) lendsUnder(each int) bool { return len(h.owners) == 0 || h.lent < each*len(h.owners) }
+// canLend reports whether another scan may read from the owners. Other sources pace their readers themselves.
+func (h *home) canLend(each int) bool { return len(h.owners) == 0 || h.lent < each*len(h.owners) }
 
 // homeOf returns that of the entry at index.
 func (c *coordinator) homeOf(index uint64) *home {
@@ -119,60 +124,60 @@ func (c *coordinator) choose(n *node, again *[]*span) *span {
 	if len(n.scans) >= 2 && 2*n.parts() >= 3*n.cores || time.Now().Before(n.restsUntil) {
 		return nil
 	}
-	for i, s := range *again {
-		tried := slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.node == n }) || slices.Contains(s.holders, n)
-		if !tried && (s.home.includes(n) || s.home.lendsUnder(c.mostRepeats(s))) {
-			*again = slices.Delete(*again, i, i+1)
-			return s
-		}
+	if i := slices.IndexFunc(*again, func(s *span) bool { return c.mayRepeat(n, s) }); i >= 0 {
+		s := (*again)[i]
+		*again = slices.Delete(*again, i, i+1)
+		return s
 	}
-	if slices.ContainsFunc(c.homes, func(h *home) bool { return h.includes(n) && !h.lendsUnder(2*mostBorrowed) }) {
-		return nil // its link is full of stored chunks, and its batches would wait behind them
-	}
-	return c.chooseFresh(n)
-}
-
-// mostRepeats is the limit on lending for another scan of s.
-func (c *coordinator) mostRepeats(s *span) int {
-	// An owner that is late may have a slow link, which a stored span loads five times as much
-	// as its batches do. So one span is tried elsewhere, and the owner rests if that is quicker.
-	if slices.ContainsFunc(s.attempts, func(a *attempt) bool { return !a.borrowed && c.works(a.node.number) }) {
-		return 1
-	}
-	return 2 * mostLent // or stuck scans could keep out their own repeats
-}
-
-// chooseFresh prefers a span on n's own disk, unless the holdings would then wait
-// long for an earlier one, whose owner is slow.
-func (c *coordinator) chooseFresh(n *node) *span {
-	for c.fresh < len(c.spans) && c.spans[c.fresh].started {
-		c.fresh++
-	}
-	if c.fresh == len(c.spans) || c.holdingsHaveEnough() {
+	if c.freshCount == 0 || c.holdingsHaveEnough() {
 		return nil
 	}
-	left := c.spans[c.fresh:]
-	own := slices.IndexFunc(left, func(s *span) bool {
-		orphaned := !slices.ContainsFunc(s.home.owners, c.works) && s.home.lendsUnder(mostLent)
-		return !s.started && (s.home.includes(n) || orphaned)
-	})
-	if own >= 0 {
-		farAhead := own > 3*len(c.nodes)*int(segment.Size/c.spanSize)
-		if farAhead && left[0].home.lendsUnder(mostBorrowed) {
-			return left[0]
+	// Spans that no owner is at work on are as urgent as its own.
+	own := c.earliest(func(h *home) int {
+		if h.includes(n) || !slices.ContainsFunc(h.owners, c.works) && h.canLend(mostLent) {
+			return 0
 		}
-		return left[own]
+		return len(h.fresh)
+	})
+	if own != nil || n.parts() >= n.cores {
+		return own
 	}
-	if n.parts() >= n.cores {
-		return nil // an owner may be free sooner
+	return c.earliest(func(h *home) int {
+		if h.canLend(mostLent) {
+			return c.ownersReach(h)
+		}
+		return len(h.fresh)
+	})
+}
+
+// earliest returns the first span that is fresh, passing over so many of each home's.
+func (c *coordinator) earliest(passOver func(*home) int) (first *span) {
+	for _, h := range c.homes {
+		if n := passOver(h); n < len(h.fresh) && (first == nil || h.fresh[n].number < first.number) {
+			first = h.fresh[n]
+		}
 	}
-	// An owner is done with its last few before they could be sent.
-	const leftEach = 3
-	spare := func(s *span) bool { return !s.started && s.home.lendsUnder(min(mostLent, s.home.fresh/leftEach)) }
-	if i := slices.IndexFunc(left, spare); i >= 0 {
-		return left[i]
+	return first
+}
+
+// ownersReach is how many of h's spans its owners will scan, at their pace so far, in the time that it takes to borrow one.
+func (c *coordinator) ownersReach(h *home) int {
+	scanned := 0
+	for _, owner := range h.owners {
+		if c.works(owner) {
+			scanned += c.nodes[owner].scanned
+		}
 	}
-	return nil
+	return int(math.Ceil(float64(scanned) * float64(c.borrowTime) / float64(time.Since(c.began))))
+}
+
+func (c *coordinator) mayRepeat(n *node, s *span) bool {
+	if slices.Contains(s.holders, n) || slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.node == n }) {
+		return false
+	}
+	mayWin := func(a *attempt) bool { return c.works(a.node.number) && time.Since(a.began) < c.borrowTime*2/3 }
+	// The limit is higher, or stuck scans could keep out their own repeats.
+	return s.home.includes(n) || s.home.canLend(2*mostLent) && !slices.ContainsFunc(s.attempts, mayWin)
 }
 
 // holdingsHaveEnough reports whether they have so many spans in hand that scanning

@@ -92,11 +92,13 @@ type coordinator struct {
 	starting int
 	cuts     []cut
 	shards   []*shard
-	// fresh is the first span that has not been handed out, and freshCount how many have not.
-	fresh, freshCount int
-	homes             []*home
+	// freshCount is how many spans have not been handed out.
+	freshCount int
+	homes      []*home
 	// These are moving averages of how long a core takes for a chunk, from its own disk and from elsewhere.
 	ownChunkTime, borrowedChunkTime time.Duration
+	// borrowTime is the same for a whole span from elsewhere.
+	borrowTime time.Duration
 	// lastStep is the delivery of the final records.
 	lastStep step
 }

@@ -71,10 +71,11 @@ func (c *coordinator) cutSpans() {
 			scanned: make(chan struct{}), followed: make(chan struct{}), applied: make(chan struct{}),
 		}
 		s.home = c.homeOf(first)
-		s.home.fresh++
+		s.home.fresh = append(s.home.fresh, s)
 		c.spans = append(c.spans, s)
 	}
 	c.freshCount = len(c.spans)
+	c.borrowTime = firstBorrowTime * time.Duration(c.spanSize) / segment.Size
 }
 
 func (c *coordinator) startScan(n *node, s *span, cores int) {
@@ -89,7 +90,7 @@ func (c *coordinator) startScan(n *node, s *span, cores int) {
 	} else {
 		s.started = true
 		c.freshCount--
-		s.home.fresh--
+		s.home.fresh = slices.DeleteFunc(s.home.fresh, func(other *span) bool { return other == s })
 	}
 	borrowed := !s.home.includes(n)
 	if borrowed { // others wait for its turn at the disk
@@ -200,6 +201,9 @@ func (c *coordinator) accept(a *attempt, checked *stage.Checked) (first bool) {
 		took := time.Duration(float64(time.Since(a.began)) / a.turns)
 		usual := c.chunkTimeOf(a)
 		*usual = (cmp.Or(*usual, took)*(weight-1) + took) / weight
+		if a.borrowed {
+			c.borrowTime += (time.Since(a.began) - c.borrowTime) / weight
+		}
 	}
 	a.end()
 	s.holders = append(s.holders, n)
