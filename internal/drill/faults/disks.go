@@ -16,12 +16,12 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 )
 
-// A harm is done to the data directory of a dead node, of which old is an earlier copy.
-type harm func(random *rand.Rand, dir, old string) (detail string, err error)
+// A diskDamage is done to the data directory of a dead node, of which old is an earlier copy.
+type diskDamage func(random *rand.Rand, dir, old string) (detail string, err error)
 
 // damage kills a few nodes, harms their disks, and starts them again.
-func damage(do harm) func(*run) (blow, error) {
-	return func(r *run) (blow, error) {
+func damage(do diskDamage) func(*run) (activeFault, error) {
+	return func(r *run) (activeFault, error) {
 		nodes := r.take(r.suspects, 1+r.random.IntN(3))
 		// A majority must keep what it was given, and one must if a minority is gone.
 		room := (len(r.cluster.Replicas)-1)/2 - len(r.wounded)
@@ -36,10 +36,10 @@ func damage(do harm) func(*run) (blow, error) {
 		r.wounded = append(r.wounded, replicas...)
 		nodes = append(replicas, nodes...)
 		if len(nodes) == 0 {
-			return blow{}, noVictim
+			return activeFault{}, noVictim
 		}
 		if err := r.crash(nodes...); err != nil {
-			return blow{}, err
+			return activeFault{}, err
 		}
 		var details []string
 		for _, n := range nodes {
@@ -47,17 +47,17 @@ func damage(do harm) func(*run) (blow, error) {
 			old := r.oldDisk(n)
 			next := r.oldDisk(n) + ".next"
 			if err := os.CopyFS(next, os.DirFS(n.Dir)); err != nil {
-				return blow{}, err
+				return activeFault{}, err
 			}
 			detail, err := do(r.random, n.Dir, old)
 			if err := errors.Join(err, os.RemoveAll(old), os.Rename(next, old)); err != nil {
-				return blow{}, fmt.Errorf("%s: %w", n.Name, err)
+				return activeFault{}, fmt.Errorf("%s: %w", n.Name, err)
 			}
 			details = append(details, n.Name+detail)
 		}
-		b := blow{strings.Join(details, ", "), r.starter(nodes...)}
+		b := activeFault{strings.Join(details, ", "), r.starter(nodes...)}
 		if r.random.IntN(2) == 0 {
-			return blow{detail: b.detail}, b.lift() // back amid the episode's other faults
+			return activeFault{detail: b.detail}, b.lift() // back amid the episode's other faults
 		}
 		return b, nil
 	}
@@ -65,14 +65,14 @@ func damage(do harm) func(*run) (blow, error) {
 
 // mostDisksLost empties or rolls back a majority of the replicas, or all of them.
 // Writes are owed only if the mirrors hold all that witnesses were shown.
-func (r *run) mostDisksLost() (blow, error) {
+func (r *run) mostDisksLost() (activeFault, error) {
 	c := r.cluster
 	if err := errors.Join(r.bringBack(), r.heal(), r.crash(c.Replicas...)); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	r.sleep(300 * time.Millisecond)
 	if !r.mirrorsHoldAll() {
-		return blow{}, errors.Join(skipped("a round was open"), r.starter(c.Replicas...)())
+		return activeFault{}, errors.Join(skipped("a round was open"), r.starter(c.Replicas...)())
 	}
 	var details []string
 	for _, n := range r.some(c.Replicas, len(c.Replicas)-r.random.IntN((len(c.Replicas)+1)/2)) {
@@ -81,11 +81,11 @@ func (r *run) mostDisksLost() (blow, error) {
 			do, how = oldDisk, " old"
 		}
 		if _, err := do(r.random, n.Dir, r.oldDisk(n)); err != nil {
-			return blow{}, err
+			return activeFault{}, err
 		}
 		details = append(details, n.Name+how)
 	}
-	return blow{strings.Join(details, ", "), func() error {
+	return activeFault{strings.Join(details, ", "), func() error {
 		if err := errors.Join(r.starter(c.Replicas...)(), r.heal()); err != nil {
 			return err
 		}
@@ -193,8 +193,8 @@ func rewrite(dir, name string, edit func([]byte) ([]byte, string)) (string, erro
 
 // failingDisk makes the disks of running nodes fail. A node may exit then, and is
 // started again once its disk works. Nothing that it had stored is lost.
-func failingDisk(fail func(pid int) (mend func() error, err error)) func(*run) (blow, error) {
-	return func(r *run) (blow, error) {
+func failingDisk(fail func(pid int) (mend func() error, err error)) func(*run) (activeFault, error) {
+	return func(r *run) (activeFault, error) {
 		nodes := r.victims()
 		nodes = nodes[:min(len(nodes), 5)]
 		r.checkAlive(nodes)
@@ -213,13 +213,13 @@ func failingDisk(fail func(pid int) (mend func() error, err error)) func(*run) (
 			}
 			mend, err := fail(n.PID)
 			if err != nil {
-				return blow{}, errors.Join(err, lift())
+				return activeFault{}, errors.Join(err, lift())
 			}
 			mends = append(mends, mend)
 			if n.Role != cluster.Replica {
 				r.network.alter(func() { r.network.diskless[n] = r.network.asked })
 			}
 		}
-		return blow{names(nodes), lift}, nil
+		return activeFault{names(nodes), lift}, nil
 	}
 }

@@ -14,8 +14,8 @@ func (n *network) distance(w way) time.Duration {
 	return n.distances[w]
 }
 
-// A longWire writes to a connection in order, each write after its own time.
-type longWire struct {
+// A delayedWriter writes to a connection in order, each write after its own time.
+type delayedWriter struct {
 	to      net.Conn
 	queue   chan inFlight // nil until a write has to wait
 	arrived chan struct{}
@@ -26,7 +26,7 @@ type inFlight struct {
 	bytes []byte
 }
 
-func (w *longWire) write(b []byte, after time.Duration) error {
+func (w *delayedWriter) write(b []byte, after time.Duration) error {
 	if w.queue == nil && after == 0 {
 		_, err := w.to.Write(b)
 		return err
@@ -39,7 +39,7 @@ func (w *longWire) write(b []byte, after time.Duration) error {
 	return nil
 }
 
-func (w *longWire) deliver() {
+func (w *delayedWriter) deliver() {
 	defer close(w.arrived)
 	for f := range w.queue {
 		time.Sleep(time.Until(f.due))
@@ -48,7 +48,7 @@ func (w *longWire) deliver() {
 }
 
 // flush waits for the bytes that are on their way.
-func (w *longWire) flush() {
+func (w *delayedWriter) flush() {
 	if w.queue != nil {
 		close(w.queue)
 		<-w.arrived

@@ -26,16 +26,16 @@ func (r *run) tapOf(n *cluster.Node) *traffic.Tap {
 
 // hostileReplica has up to three replicas lie to clients, each in its own way.
 // None ever calls a change refused and logs it: a refusal carries no proof.
-func (r *run) hostileReplica() (blow, error) {
+func (r *run) hostileReplica() (activeFault, error) {
 	fork, err := r.newFork()
 	if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	ways := map[string]traffic.Meddler{"stale": new(stale).reply, "forked": fork.reply, "wrongly proven": new(misprover).reply}
 	order := []string{"stale", "forked", "wrongly proven"}
 	nodes := r.take(r.cluster.Replicas, len(order))
 	if nodes == nil {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	var detail string
 	for i, n := range nodes {
@@ -46,7 +46,7 @@ func (r *run) hostileReplica() (blow, error) {
 		})
 	}
 	r.sleep(time.Second)
-	return blow{detail[:len(detail)-2], func() error {
+	return activeFault{detail[:len(detail)-2], func() error {
 		for _, n := range nodes {
 			r.tapOf(n).Meddle(nil)
 		}

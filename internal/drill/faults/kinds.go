@@ -8,15 +8,15 @@ import (
 // A kind is one way to fail.
 type kind struct {
 	name   string
-	strike func(*run) (blow, error)
+	strike func(*run) (activeFault, error)
 	// alone kinds start from a healthy cluster, and have their episode to themselves.
 	alone bool
 	// skips counts the times in this deal that it could not strike.
 	skips int
 }
 
-// A blow is a fault in force.
-type blow struct {
+// An activeFault is a fault in force.
+type activeFault struct {
 	detail string
 	lift   func() error // may be nil
 }

@@ -15,36 +15,36 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// A quirk is how a witness departs from the program.
-type quirk struct {
+// A misbehaviour is how a witness departs from the program.
+type misbehaviour struct {
 	lie   liar.Mode // or none
 	clock time.Duration
 	// logKey lets a liar sign what it invents. That is an intrusion, which only a recovery need survive.
 	logKey *sig.PrivateKey
 }
 
-func (r *run) badWitnesses() (blow, error) {
-	return r.standIn(func() quirk { return quirk{lie: liar.Modes[r.random.IntN(len(liar.Modes))]} })
+func (r *run) badWitnesses() (activeFault, error) {
+	return r.standIn(func() misbehaviour { return misbehaviour{lie: liar.Modes[r.random.IntN(len(liar.Modes))]} })
 }
 
 // falseHistories has the suspects lie about where the log ends.
-func (r *run) falseHistories(logKey *sig.PrivateKey) (blow, error) {
+func (r *run) falseHistories(logKey *sig.PrivateKey) (activeFault, error) {
 	modes := []liar.Mode{liar.Stale, liar.Phantom, liar.Forked}
 	mode := modes[r.random.IntN(len(modes))] // Liars that agree weigh the most.
-	return r.standIn(func() quirk { return quirk{lie: mode, logKey: logKey} })
+	return r.standIn(func() misbehaviour { return misbehaviour{lie: mode, logKey: logKey} })
 }
 
 // wrongClocks is for witnesses only: a process cannot be given a clock of its own from outside.
-func (r *run) wrongClocks() (blow, error) {
+func (r *run) wrongClocks() (activeFault, error) {
 	clock := []time.Duration{time.Hour, time.Hour, -time.Hour}[r.random.IntN(3)]
-	return r.standIn(func() quirk { return quirk{clock: clock} })
+	return r.standIn(func() misbehaviour { return misbehaviour{clock: clock} })
 }
 
-// standIn gives every free suspect a quirk.
-func (r *run) standIn(next func() quirk) (blow, error) {
+// standIn gives every free suspect a misbehaviour.
+func (r *run) standIn(next func() misbehaviour) (activeFault, error) {
 	nodes := r.take(without(r.suspects, r.cluster.Mirrors), all)
 	if nodes == nil {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	var stops []func() error
 	lift := func() (err error) {
@@ -54,14 +54,14 @@ func (r *run) standIn(next func() quirk) (blow, error) {
 		return errors.Join(err, r.starter(nodes...)())
 	}
 	if err := r.crash(nodes...); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	var details []string
 	for _, n := range nodes {
 		q := next()
 		stop, err := r.serveAs(n, q)
 		if err != nil {
-			return blow{}, errors.Join(err, lift())
+			return activeFault{}, errors.Join(err, lift())
 		}
 		stops = append(stops, stop)
 		details = append(details, n.Name+" "+cmp.Or(string(q.lie), q.clock.String()))
@@ -69,11 +69,11 @@ func (r *run) standIn(next func() quirk) (blow, error) {
 			r.liars = append(r.liars, n.Name)
 		}
 	}
-	return blow{strings.Join(details, ", "), lift}, nil
+	return activeFault{strings.Join(details, ", "), lift}, nil
 }
 
 // serveAs serves in a dead witness's place, from this process.
-func (r *run) serveAs(n *cluster.Node, q quirk) (stop func() error, _ error) {
+func (r *run) serveAs(n *cluster.Node, q misbehaviour) (stop func() error, _ error) {
 	chain, errTrust := r.cluster.Chain()
 	keys, errKey := cluster.ReadKeys(n.Key)
 	if err := errors.Join(errTrust, errKey); err != nil {

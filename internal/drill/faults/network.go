@@ -31,25 +31,25 @@ type network struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 
-	mu      sync.Mutex
-	changed *sync.Cond
-	failure error
-	proxies map[route]string
-	cuts    map[way]int
-	delays  map[way]time.Duration
-	pipes   map[*pipe]bool
-	ambush  *ambush
+	mu         sync.Mutex
+	changed    *sync.Cond
+	failure    error
+	proxies    map[route]string
+	cuts       map[way]int
+	delays     map[way]time.Duration
+	pipes      map[*pipe]bool
+	killSwitch *killSwitch
 	// distances are described at [network.distance].
 	distances map[way]time.Duration
 	// asker is the replica that last showed a cosigner a checkpoint.
 	asker *cluster.Node
 	// asked is the largest log that a replica has asked to have cosigned.
 	asked uint64
-	shown map[promises.Point]bool
+	shown map[promises.SeenCheckpoint]bool
 	// muted is a leader that is cut off from the witnesses. What it first asks for
-	// meanwhile is strayed, and need last only once a witness has signed it.
-	muted   *cluster.Node
-	strayed map[promises.Point]bool
+	// meanwhile is tentative, and need last only once a witness has signed it.
+	muted     *cluster.Node
+	tentative map[promises.SeenCheckpoint]bool
 	// diskless are the cosigners that could store nothing since asked was this.
 	diskless map[*cluster.Node]uint64
 }
@@ -57,7 +57,7 @@ type network struct {
 func newNetwork(recorder *promises.Recorder) *network {
 	n := &network{
 		recorder: recorder, proxies: map[route]string{}, cuts: map[way]int{}, delays: map[way]time.Duration{}, pipes: map[*pipe]bool{},
-		shown: map[promises.Point]bool{}, strayed: map[promises.Point]bool{}, diskless: map[*cluster.Node]uint64{},
+		shown: map[promises.SeenCheckpoint]bool{}, tentative: map[promises.SeenCheckpoint]bool{}, diskless: map[*cluster.Node]uint64{},
 		distances: map[way]time.Duration{},
 	}
 	n.changed = sync.NewCond(&n.mu)
@@ -109,7 +109,7 @@ func (n *network) cross(w way, size int) bool {
 	for n.cuts[w] > 0 && n.ctx.Err() == nil {
 		n.changed.Wait()
 	}
-	delay, a := n.delays[w], n.ambush
+	delay, a := n.delays[w], n.killSwitch
 	n.mu.Unlock()
 	time.Sleep(delay)
 	return n.ctx.Err() == nil && a.lets(w, size)
@@ -175,7 +175,7 @@ func (n *network) join(p *pipe) {
 // pump returns what it has read and a reset has kept it from passing on.
 func (n *network) pump(p *pipe, w way, from, to net.Conn) []byte {
 	buffer := make([]byte, 32<<10)
-	wire := longWire{to: to}
+	wire := delayedWriter{to: to}
 	defer wire.flush()
 	for {
 		size, err := from.Read(buffer)
@@ -195,7 +195,7 @@ func (n *network) pump(p *pipe, w way, from, to net.Conn) []byte {
 func (n *network) openCalls(r route) (address string, stop func() error, err error) {
 	var pending atomic.Uint64 // the size that a mirror signs in reply to add-entries
 	return relay.Serve(func(call *relay.Call) *relay.Reply {
-		var point promises.Point
+		var point promises.SeenCheckpoint
 		if call.URL.Path == "/add-checkpoint" {
 			point = n.noteRound(r.from, call.Body)
 			pending.Store(point.Tree.Size)
@@ -234,29 +234,29 @@ func (n *network) openCalls(r route) (address string, stop func() error, err err
 }
 
 // noteRound reads the checkpoint that a replica wants cosigned.
-func (n *network) noteRound(from *cluster.Node, body []byte) (point promises.Point) {
+func (n *network) noteRound(from *cluster.Node, body []byte) (point promises.SeenCheckpoint) {
 	request, err := gate.ParseRequest(body)
 	if err != nil {
 		return point
 	}
-	point = promises.Point{Node: from.Name, Epoch: trust.NumberOf(request.Signed.Checkpoint).Epoch, Tree: request.Signed.Tree}
+	point = promises.SeenCheckpoint{Node: from.Name, Epoch: trust.NumberOf(request.Signed.Checkpoint).Epoch, Tree: request.Signed.Tree}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.asker = from
 	if from == n.muted {
-		n.strayed[point] = true
-	} else if !n.strayed[point] {
+		n.tentative[point] = true
+	} else if !n.tentative[point] {
 		n.mustLast(point)
 	}
 	if point.Tree.Size > n.asked {
 		n.asked = point.Tree.Size
-		n.ambush.on(asking, from)
+		n.killSwitch.on(asking, from)
 	}
 	return point
 }
 
 // mustLast records a checkpoint that has to be on the final log. It needs n.mu.
-func (n *network) mustLast(point promises.Point) {
+func (n *network) mustLast(point promises.SeenCheckpoint) {
 	if !n.shown[point] {
 		n.shown[point] = true
 		n.recorder.With(func(r *promises.Record) { r.Points = append(r.Points, point) })

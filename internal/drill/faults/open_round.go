@@ -17,25 +17,25 @@ import (
 	"meridian.example/cadastre/internal/witness/cosign"
 )
 
-func (r *run) recoveryMidRound() (blow, error) { return r.intrudeAndRecover(r.withARoundOpen) }
+func (r *run) recoveryMidRound() (activeFault, error) { return r.intrudeAndRecover(r.withARoundOpen) }
 
 // withARoundOpen runs recover while the leader's last round is one witness short
 // of its quorum, and the suspects sign a fork with the stolen log key.
-func (r *run) withARoundOpen(dir string, args []string) (began int64, _ blow, _ error) {
+func (r *run) withARoundOpen(dir string, args []string) (began int64, _ activeFault, _ error) {
 	c := r.cluster
 	stolen, err := cluster.ReadKeys(c.Keys.Log)
 	if err != nil {
-		return 0, blow{}, err
+		return 0, activeFault{}, err
 	}
-	lies, err := r.standIn(func() quirk { return quirk{lie: liar.Forked, logKey: stolen[0]} })
+	lies, err := r.standIn(func() misbehaviour { return misbehaviour{lie: liar.Forked, logKey: stolen[0]} })
 	if err != nil {
-		return 0, blow{}, err
+		return 0, activeFault{}, err
 	}
 	reconnect := r.sever(c.Replicas, r.take(c.Witnesses, len(c.Witnesses)-c.Quorum+1))
 	r.sleep(time.Second)
 	began = r.recorder.Now()
 	if err := errors.Join(r.recoverAmongLiars(dir, args), reconnect()); err != nil {
-		return 0, blow{}, errors.Join(err, lies.lift())
+		return 0, activeFault{}, errors.Join(err, lies.lift())
 	}
 	return began, lies, nil
 }

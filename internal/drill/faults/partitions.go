@@ -49,42 +49,42 @@ func (r *run) sides() (these, those []*cluster.Node) {
 	return these, without(c.Nodes(), these)
 }
 
-func (r *run) partition() (blow, error) {
+func (r *run) partition() (activeFault, error) {
 	these, those := r.sides()
 	if r.random.IntN(3) == 0 && len(r.cluster.Replicas) > 2 {
 		bridge := r.some(r.cluster.Replicas, 1)
 		these, those = without(these, bridge), without(those, bridge)
-		return blow{names(these) + " from all but " + names(bridge), r.sever(these, those)}, nil
+		return activeFault{names(these) + " from all but " + names(bridge), r.sever(these, those)}, nil
 	}
-	return blow{names(these) + " from the rest", r.sever(these, those)}, nil
+	return activeFault{names(these) + " from the rest", r.sever(these, those)}, nil
 }
 
-func (r *run) oneWay() (blow, error) {
+func (r *run) oneWay() (activeFault, error) {
 	these, those := r.sides()
 	if r.random.IntN(2) == 0 {
-		return blow{"nobody hears " + names(these), r.cut(these, those)}, nil
+		return activeFault{"nobody hears " + names(these), r.cut(these, those)}, nil
 	}
-	return blow{"nothing reaches " + names(these), r.cut(those, these)}, nil
+	return activeFault{"nothing reaches " + names(these), r.cut(those, these)}, nil
 }
 
 // cutLeader parts the leader from the other replicas, but not from clients or cosigners.
-func (r *run) cutLeader() (blow, error) {
+func (r *run) cutLeader() (activeFault, error) {
 	leader := r.leader()
 	if leader == nil {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	others := without(r.cluster.Replicas, leader)
 	switch r.random.IntN(4) {
 	case 0:
-		return blow{"no replica hears " + names(leader), r.cut(leader, others)}, nil
+		return activeFault{"no replica hears " + names(leader), r.cut(leader, others)}, nil
 	case 1:
-		return blow{names(leader) + " hears no replica", r.cut(others, leader)}, nil
+		return activeFault{names(leader) + " hears no replica", r.cut(others, leader)}, nil
 	}
-	return blow{names(leader) + " from the other replicas", r.sever(leader, others)}, nil
+	return activeFault{names(leader) + " from the other replicas", r.sever(leader, others)}, nil
 }
 
 // slowLinks gives each link of a replica a delay of its own.
-func (r *run) slowLinks() (blow, error) {
+func (r *run) slowLinks() (activeFault, error) {
 	most := 20*time.Millisecond + r.upTo(400*time.Millisecond)
 	r.network.alter(func() {
 		for _, from := range r.cluster.Replicas {
@@ -93,7 +93,7 @@ func (r *run) slowLinks() (blow, error) {
 			}
 		}
 	})
-	return blow{fmt.Sprintf("up to %d ms", most.Milliseconds()), func() error {
+	return activeFault{fmt.Sprintf("up to %d ms", most.Milliseconds()), func() error {
 		r.network.alter(func() { clear(r.network.delays) })
 		return nil
 	}}, nil

@@ -60,39 +60,39 @@ func (r *run) starter(nodes ...*cluster.Node) func() error {
 	return func() error { return errors.Join(r.cluster.Start(r.ctx, nodes...), r.network.err()) }
 }
 
-func (r *run) kill() (blow, error) {
+func (r *run) kill() (activeFault, error) {
 	nodes := r.victims()
-	return blow{names(nodes), r.starter(nodes...)}, r.crash(nodes...)
+	return activeFault{names(nodes), r.starter(nodes...)}, r.crash(nodes...)
 }
 
-func (r *run) pause() (blow, error) {
+func (r *run) pause() (activeFault, error) {
 	nodes := r.victims()
-	return blow{names(nodes), func() error { return r.cluster.Resume(nodes...) }}, r.cluster.Pause(nodes...)
+	return activeFault{names(nodes), func() error { return r.cluster.Resume(nodes...) }}, r.cluster.Pause(nodes...)
 }
 
 // restart shuts nodes down cleanly.
-func (r *run) restart() (blow, error) {
+func (r *run) restart() (activeFault, error) {
 	nodes := r.victims()
 	r.checkAlive(nodes)
-	return blow{detail: names(nodes)}, errors.Join(r.cluster.Stop(nodes...), r.starter(nodes...)())
+	return activeFault{detail: names(nodes)}, errors.Join(r.cluster.Stop(nodes...), r.starter(nodes...)())
 }
 
-func (r *run) restartAll() (blow, error) {
+func (r *run) restartAll() (activeFault, error) {
 	r.sleep(r.upTo(time.Second))
 	nodes := r.take(r.cluster.Nodes(), len(r.cluster.Nodes()))
-	return blow{fmt.Sprintf("%d nodes", len(nodes)), r.starter(nodes...)}, r.crash(nodes...)
+	return activeFault{fmt.Sprintf("%d nodes", len(nodes)), r.starter(nodes...)}, r.crash(nodes...)
 }
 
 // twoDown loses the largest minority of replicas for the next few episodes.
-func (r *run) twoDown() (blow, error) {
+func (r *run) twoDown() (activeFault, error) {
 	minority := (len(r.cluster.Replicas) - 1) / 2
 	if len(r.gone) > 0 || minority == 0 {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	nodes := r.take(r.leader(), 1)
 	nodes = append(nodes, r.take(r.cluster.Replicas, minority-len(nodes))...)
 	r.gone = nodes
-	return blow{names(nodes), r.heal}, r.crash(nodes...)
+	return activeFault{names(nodes), r.heal}, r.crash(nodes...)
 }
 
 func (r *run) bringBack() error {
@@ -102,31 +102,31 @@ func (r *run) bringBack() error {
 }
 
 // silence kills, pauses or cuts off nodes.
-func (r *run) silence(nodes []*cluster.Node) (blow, error) {
+func (r *run) silence(nodes []*cluster.Node) (activeFault, error) {
 	switch r.random.IntN(3) {
 	case 0:
-		return blow{"killed " + names(nodes), r.starter(nodes...)}, r.crash(nodes...)
+		return activeFault{"killed " + names(nodes), r.starter(nodes...)}, r.crash(nodes...)
 	case 1:
-		return blow{"paused " + names(nodes), func() error { return r.cluster.Resume(nodes...) }}, r.cluster.Pause(nodes...)
+		return activeFault{"paused " + names(nodes), func() error { return r.cluster.Resume(nodes...) }}, r.cluster.Pause(nodes...)
 	}
-	return blow{"cut off " + names(nodes), r.sever(nodes, r.cluster.Nodes())}, nil
+	return activeFault{"cut off " + names(nodes), r.sever(nodes, r.cluster.Nodes())}, nil
 }
 
 // outage leaves the witnesses one short of their quorum.
-func (r *run) outage(alone bool, silence func([]*cluster.Node) (blow, error)) (blow, error) {
+func (r *run) outage(alone bool, silence func([]*cluster.Node) (activeFault, error)) (activeFault, error) {
 	needed := len(r.cluster.Witnesses) - r.cluster.Quorum + 1
 	if len(r.free(r.cluster.Witnesses)) < needed {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	b, err := silence(r.take(r.cluster.Witnesses, needed))
 	return r.stopsWrites(b, alone), err
 }
 
 // stopsWrites records an outage from now until b is lifted.
-func (r *run) stopsWrites(b blow, alone bool) blow {
+func (r *run) stopsWrites(b activeFault, alone bool) activeFault {
 	r.sleep(100 * time.Millisecond) // A signal takes a moment to stop every thread.
 	began := r.recorder.Now()
-	return blow{b.detail, func() error {
+	return activeFault{b.detail, func() error {
 		r.recorder.With(func(record *promises.Record) {
 			record.Outages = append(record.Outages, promises.Outage{Span: r.recorder.Since(began), Alone: alone})
 		})
@@ -137,23 +137,23 @@ func (r *run) stopsWrites(b blow, alone bool) blow {
 // longOutage is enough for quick refusals to be owed for a second.
 const longOutage = promises.Notice + promises.Quickly + time.Second
 
-func (r *run) quorumLoss() (blow, error) { return r.outage(false, r.silence) }
+func (r *run) quorumLoss() (activeFault, error) { return r.outage(false, r.silence) }
 
-func (r *run) longQuorumLoss() (blow, error) {
+func (r *run) longQuorumLoss() (activeFault, error) {
 	b, err := r.outage(true, r.silence)
 	r.sleep(longOutage)
 	return b, err
 }
 
-func (r *run) mirrorLoss() (blow, error) {
+func (r *run) mirrorLoss() (activeFault, error) {
 	nodes := r.take(r.cluster.Mirrors, (len(r.cluster.Mirrors)+1)/2)
 	if len(nodes) == 0 {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	return r.silence(nodes)
 }
 
-func (r *run) longMirrorLoss() (blow, error) {
+func (r *run) longMirrorLoss() (activeFault, error) {
 	b, err := r.mirrorLoss()
 	if err == nil {
 		b = r.stopsWrites(b, true)
@@ -164,17 +164,17 @@ func (r *run) longMirrorLoss() (blow, error) {
 
 // threeDown kills a majority of the replicas. It spares the leader, since only
 // that one is sure to hold the newest checkpoint that a client has seen.
-func (r *run) threeDown() (blow, error) {
+func (r *run) threeDown() (activeFault, error) {
 	if err := errors.Join(r.bringBack(), r.heal()); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	c, leader := r.cluster, r.leader()
 	if leader == nil || len(c.Replicas) < 2 {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	nodes := r.take(without(c.Replicas, leader), (len(c.Replicas)+1)/2)
 	err := r.crash(nodes...)
-	b := r.stopsWrites(blow{names(nodes), r.starter(nodes...)}, true)
+	b := r.stopsWrites(activeFault{names(nodes), r.starter(nodes...)}, true)
 	r.sleep(longOutage)
 	return b, err
 }

@@ -18,41 +18,41 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-func (r *run) recovery() (blow, error) { return r.intrudeAndRecover(r.withFewWitnesses) }
+func (r *run) recovery() (activeFault, error) { return r.intrudeAndRecover(r.withFewWitnesses) }
 
 // withFewWitnesses runs recover three times. The first attempt has too few
 // witnesses, the second is killed, and the third has a bare quorum.
-func (r *run) withFewWitnesses(_ string, args []string) (began int64, _ blow, _ error) {
+func (r *run) withFewWitnesses(_ string, args []string) (began int64, _ activeFault, _ error) {
 	var down []*cluster.Node
-	loss, err := r.outage(false, func(nodes []*cluster.Node) (blow, error) {
+	loss, err := r.outage(false, func(nodes []*cluster.Node) (activeFault, error) {
 		down = nodes
-		return blow{lift: r.starter(nodes[0])}, r.crash(nodes...)
+		return activeFault{lift: r.starter(nodes[0])}, r.crash(nodes...)
 	})
 	if err != nil {
-		return 0, blow{}, err
+		return 0, activeFault{}, err
 	}
 	began = r.recorder.Now()
 	r.noteRecovery(promises.Recovery{Complete: r.cadastre(20*time.Second, args...) == nil}, began)
 	if err := errors.Join(loss.lift(), r.cluster.Wait(r.ctx, down[0])); err != nil {
-		return 0, blow{}, err
+		return 0, activeFault{}, err
 	}
 	began = r.recorder.Now()
 	_ = r.cadastre(r.upTo(500*time.Millisecond), args...) // killed at any step
 	if err := r.must(args...); err != nil {
-		return 0, blow{}, errors.Join(err, r.starter(down...)())
+		return 0, activeFault{}, errors.Join(err, r.starter(down...)())
 	}
-	return began, blow{"with a bare quorum", r.starter(down...)}, nil
+	return began, activeFault{"with a bare quorum", r.starter(down...)}, nil
 }
 
 // intrudeAndRecover stages an intrusion, lets the load trade what was stolen, and
 // has attempts run the recover command to its end. The hardship under which it did
 // so lasts until the new replicas have saved a change.
-func (r *run) intrudeAndRecover(attempts func(dir string, args []string) (began int64, hardship blow, err error)) (blow, error) {
+func (r *run) intrudeAndRecover(attempts func(dir string, args []string) (began int64, hardship activeFault, err error)) (activeFault, error) {
 	c := r.cluster
 	name, logKey, _, errLog := r.newKey("log")
 	_, registrarFile, registrar, errRegistrar := r.newKey("registrar")
 	if err := errors.Join(errLog, errRegistrar, r.bringBack(), r.heal()); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	// Not among the scratch files: replicas keep the seed.
 	dir := filepath.Join(c.Dir, "recovery."+name)
@@ -62,7 +62,7 @@ func (r *run) intrudeAndRecover(attempts func(dir string, args []string) (began 
 		err = r.heal()
 	}
 	if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	r.sleep(2*time.Second + r.upTo(time.Second))
 
@@ -73,11 +73,11 @@ func (r *run) intrudeAndRecover(attempts func(dir string, args []string) (began 
 	args = append(args, r.trusteeFlags()...)
 	began, hardship, err := attempts(dir, args)
 	if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	findings, err := audit.ReadFindings(dir)
 	if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	done := promises.Recovery{Complete: true, Epoch: epoch + 1}
 	for _, v := range findings.Verdicts() {
@@ -88,9 +88,9 @@ func (r *run) intrudeAndRecover(attempts func(dir string, args []string) (began 
 	c.Keys.Registrars = []string{registrarFile}
 	r.load.SetRegistrars([]*sig.PrivateKey{registrar})
 	if err := c.ReplaceReplicas(r.ctx, filepath.Join(dir, "seed"), logKey); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
-	return blow{fmt.Sprintf("epoch %d, %d quarantined, %s", done.Epoch, len(done.Quarantined), hardship.detail), func() error {
+	return activeFault{fmt.Sprintf("epoch %d, %d quarantined, %s", done.Epoch, len(done.Quarantined), hardship.detail), func() error {
 		return errors.Join(r.heal(), hardship.lift(), r.keepOldDisks())
 	}}, nil
 }

@@ -98,10 +98,10 @@ func (r *run) keepResetting(last <-chan struct{}) (stop func()) {
 	}
 }
 
-func (r *run) resets() (blow, error) {
+func (r *run) resets() (activeFault, error) {
 	last := make(chan struct{})
 	stop := r.keepResetting(last)
-	return blow{"between replicas", func() error {
+	return activeFault{"between replicas", func() error {
 		stop()
 		close(last)
 		return nil
@@ -110,7 +110,7 @@ func (r *run) resets() (blow, error) {
 
 // resetsWithoutQuorum has requests arrive once writes have resumed, when the
 // changes in them have been refused.
-func (r *run) resetsWithoutQuorum() (blow, error) {
+func (r *run) resetsWithoutQuorum() (activeFault, error) {
 	last := make(chan struct{})
 	stop := r.keepResetting(last)
 	b, err := r.longQuorumLoss()
@@ -119,7 +119,7 @@ func (r *run) resetsWithoutQuorum() (blow, error) {
 		close(last)
 		return b, err
 	}
-	return blow{b.detail, func() error {
+	return activeFault{b.detail, func() error {
 		err := b.lift()
 		r.load.Calm(r.ctx)
 		close(last)

@@ -26,10 +26,10 @@ const (
 )
 
 // distantRestart puts oceans between the replicas, kills them all and starts them together.
-func (r *run) distantRestart() (blow, error) {
+func (r *run) distantRestart() (activeFault, error) {
 	c := r.cluster
 	if err := errors.Join(r.bringBack(), r.heal()); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	r.network.alter(func() {
 		for _, from := range c.Replicas {
@@ -47,44 +47,44 @@ func (r *run) distantRestart() (blow, error) {
 	}
 	r.sleep(time.Second + r.upTo(time.Second))
 	if err := r.crash(c.Replicas...); err != nil {
-		return blow{}, errors.Join(err, lift())
+		return activeFault{}, errors.Join(err, lift())
 	}
 	began := time.Now()
 	if err := r.starter(c.Replicas...)(); err != nil {
-		return blow{}, errors.Join(err, lift())
+		return activeFault{}, errors.Join(err, lift())
 	}
 	for since := r.recorder.Now(); !r.load.SavedNewSince(since) && r.ctx.Err() == nil; r.sleep(20 * time.Millisecond) {
 		if time.Since(began) > resumeWithin {
 			r.recorder.Saw(promises.Progress, "no new change was saved within %v of a restart of replicas %v apart", resumeWithin, 2*ocean)
-			return blow{"writes did not resume", lift}, nil
+			return activeFault{"writes did not resume", lift}, nil
 		}
 	}
-	return blow{fmt.Sprintf("writes resumed in %.1f s", time.Since(began).Seconds()), lift}, nil
+	return activeFault{fmt.Sprintf("writes resumed in %.1f s", time.Since(began).Seconds()), lift}, nil
 }
 
 // slowLeader slows the leader's disk, and then cuts the next leader off from the witnesses.
-func (r *run) slowLeader() (blow, error) {
+func (r *run) slowLeader() (activeFault, error) {
 	disk, err := r.limp("a slow disk", func(leader *cluster.Node) (func() error, error) { return slowSyncs(leader.PID) })
 	if reason, ok := errors.AsType[skipped](err); ok {
 		disk = "no slow disk: " + string(reason)
 	} else if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	cut, err := r.limp("no way to the witnesses", func(leader *cluster.Node) (func() error, error) {
 		return r.sever([]*cluster.Node{leader}, r.cluster.Witnesses), nil
 	})
-	return blow{detail: disk + "; " + cut}, err
+	return activeFault{detail: disk + "; " + cut}, err
 }
 
 // brokenHandover gives the leader cause to hand over, and silences it or two
 // followers at about the moment when it does.
-func (r *run) brokenHandover() (blow, error) {
+func (r *run) brokenHandover() (activeFault, error) {
 	if err := errors.Join(r.bringBack(), r.heal()); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	c, leader := r.cluster, r.leader()
 	if leader == nil || len(c.Replicas) < 3 {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	reconnect := r.sever(leader, c.Witnesses)
 	r.sleep(300*time.Millisecond + r.upTo(1200*time.Millisecond))
@@ -94,9 +94,9 @@ func (r *run) brokenHandover() (blow, error) {
 	}
 	silenced, err := r.silence(r.take(victims, all))
 	if err != nil {
-		return blow{}, errors.Join(err, reconnect())
+		return activeFault{}, errors.Join(err, reconnect())
 	}
-	return blow{fmt.Sprintf("%s leads; %s", leader[0].Name, silenced.detail), func() error {
+	return activeFault{fmt.Sprintf("%s leads; %s", leader[0].Name, silenced.detail), func() error {
 		// A majority can still reach the witnesses, so writes are owed before anything is mended.
 		r.load.Calm(r.ctx)
 		return errors.Join(reconnect(), silenced.lift())

@@ -79,14 +79,14 @@ func (r *run) trusteeFlags() (flags []string) {
 }
 
 // replaceReplica replaces one that is gone for good, or else kills one first.
-func (r *run) replaceReplica() (blow, error) {
+func (r *run) replaceReplica() (activeFault, error) {
 	if len(r.cluster.Replicas) < 3 {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	if len(r.gone) == 0 {
 		r.gone = r.some(r.cluster.Replicas, 1)
 		if err := r.crash(r.gone...); err != nil {
-			return blow{}, err
+			return activeFault{}, err
 		}
 	}
 	n := r.gone[0]
@@ -94,13 +94,13 @@ func (r *run) replaceReplica() (blow, error) {
 	key, dir, public, errNew := r.renew(n)
 	flags, errFlags := r.operatorFlags()
 	if err := errors.Join(errOld, errNew, errFlags); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	if err := r.must(append([]string{"operator", "replace", old.Public().String(), public.String() + "@" + n.Peer}, flags...)...); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	n.Key, n.Dir, r.gone, r.wounded = key, dir, r.gone[1:], append(r.wounded, n)
-	return blow{detail: n.Name}, r.starter(n)()
+	return activeFault{detail: n.Name}, r.starter(n)()
 }
 
 // nextLogKey is the file in which every replica looks for the next epoch's log key.
@@ -143,7 +143,7 @@ func (r *run) interrupt(args []string) (done bool, _ error) {
 	return done, err
 }
 
-func (r *run) rotateLogKey() (blow, error) {
+func (r *run) rotateLogKey() (activeFault, error) {
 	name, file, key, err := r.newKey("log")
 	if err == nil {
 		err = durable.Copy(file, r.nextLogKey())
@@ -152,55 +152,55 @@ func (r *run) rotateLogKey() (blow, error) {
 		_, err = r.upkeep(name, "--log-key", key.Public().String())
 	}
 	if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	r.cluster.Keys.Log = file
-	return blow{detail: name}, r.starter()() // which saves the cluster's file
+	return activeFault{detail: name}, r.starter()() // which saves the cluster's file
 }
 
 // upkeepAmongLiars opens an epoch while the suspects lie about the log's end and
 // a mirror is down. The head must still hold every change that was saved.
-func (r *run) upkeepAmongLiars() (blow, error) {
+func (r *run) upkeepAmongLiars() (activeFault, error) {
 	lies, err := r.falseHistories(nil)
 	if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	mirrors := r.take(without(r.suspects, r.cluster.Witnesses), all)
 	lift := func() error { return errors.Join(lies.lift(), r.starter(mirrors...)()) }
 	if err := r.crash(mirrors...); err != nil {
-		return blow{}, errors.Join(err, lift())
+		return activeFault{}, errors.Join(err, lift())
 	}
 	r.sleep(time.Second + r.upTo(time.Second))
 	if _, err := r.rotateLogKey(); err != nil {
-		return blow{}, errors.Join(err, lift())
+		return activeFault{}, errors.Join(err, lift())
 	}
-	return blow{fmt.Sprintf("%s; down: %s", lies.detail, names(mirrors)), lift}, nil
+	return activeFault{fmt.Sprintf("%s; down: %s", lies.detail, names(mirrors)), lift}, nil
 }
 
 // changeWitness gives a witness's seat to a new key and disk, which start only afterwards.
-func (r *run) changeWitness() (blow, error) {
+func (r *run) changeWitness() (activeFault, error) {
 	c := r.cluster
 	if c.Quorum == len(c.Witnesses) {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	n := r.take(c.Witnesses, 1)[0]
 	key, dir, _, err := r.renew(n)
 	if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	roster := filepath.Join(r.scratch, "roster")
 	if err := r.writeRoster(roster, n, key); err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	trustFile, err := r.upkeep(filepath.Base(dir), "--roster", roster)
 	if err == nil {
 		err = errors.Join(r.crash(n), durable.Copy(trustFile, c.Trust))
 	}
 	if err != nil {
-		return blow{}, err
+		return activeFault{}, err
 	}
 	n.Key, n.Dir = key, dir
-	return blow{detail: n.Name}, r.starter(n)()
+	return activeFault{detail: n.Name}, r.starter(n)()
 }
 
 // writeRoster describes the cluster as it is, but for one cosigner's key.

@@ -21,16 +21,18 @@ import (
 // fates are the signals that the workers get as their replay begins. Signal 0 does nothing.
 var fates = []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, 0, 0}
 
-func (r *run) recoveryOnWorkers() (blow, error) { return r.intrudeAndRecover(r.onFailingWorkers) }
+func (r *run) recoveryOnWorkers() (activeFault, error) {
+	return r.intrudeAndRecover(r.onFailingWorkers)
+}
 
 // onFailingWorkers runs recover on workers of which one dies and one
 // freezes, while the suspects sign a false history with the stolen log key.
-func (r *run) onFailingWorkers(dir string, args []string) (began int64, _ blow, _ error) {
+func (r *run) onFailingWorkers(dir string, args []string) (began int64, _ activeFault, _ error) {
 	_, auditorFile, auditor, errAuditor := r.newKey("auditor")
 	stolen, errStolen := cluster.ReadKeys(r.cluster.Keys.Log)
 	addresses, errPorts := cluster.FreePorts(len(fates))
 	if err := errors.Join(errAuditor, errStolen, errPorts); err != nil {
-		return 0, blow{}, err
+		return 0, activeFault{}, err
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	started := new(workers)
@@ -40,23 +42,23 @@ func (r *run) onFailingWorkers(dir string, args []string) (began int64, _ blow, 
 	for i, fate := range fates {
 		member, err := r.startWorker(ctx, started, addresses[i], auditor.Public(), fate)
 		if err != nil {
-			return 0, blow{}, err
+			return 0, activeFault{}, err
 		}
 		args = append(args, "--worker", member)
 	}
 	lies, err := r.falseHistories(stolen[0])
 	if err != nil {
-		return 0, blow{}, err
+		return 0, activeFault{}, err
 	}
 	began = r.recorder.Now()
 	if err := r.recoverAmongLiars(dir, args); err != nil {
-		return 0, blow{}, errors.Join(err, lies.lift())
+		return 0, activeFault{}, errors.Join(err, lies.lift())
 	}
 	if used := int(started.used.Load()); used < len(fates) {
 		r.recorder.Saw(promises.Progress, "the recovery gave work to only %d of %d workers", used, len(fates))
 	}
 	took := time.Duration(r.recorder.Now() - began).Round(time.Millisecond)
-	return began, blow{fmt.Sprintf("in %v on failing workers; %s", took, lies.detail), lies.lift}, nil
+	return began, activeFault{fmt.Sprintf("in %v on failing workers; %s", took, lies.detail), lies.lift}, nil
 }
 
 // workers are the processes of one recovery.

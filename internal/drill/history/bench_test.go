@@ -10,8 +10,8 @@ import (
 	"meridian.example/cadastre/internal/progress"
 )
 
-// BenchmarkFullSizeSlice times the scout over half of a full-size history, and
-// one scribe on the segments that follow. Run it with -benchtime 1x.
+// BenchmarkFullSizeSlice times the prepass over half of a full-size history, and
+// one sliceWriter on the segments that follow. Run it with -benchtime 1x.
 func BenchmarkFullSizeSlice(b *testing.B) {
 	machine.UseHugePages(8 << 30)
 	w, err := newWorld(Options{Changes: 600_000_000, Seed: 1})
@@ -20,14 +20,14 @@ func BenchmarkFullSizeSlice(b *testing.B) {
 	}
 	job := &slice{first: 336 * segment.Size}
 	job.end = job.first + uint64(b.N)*segment.Size
-	ahead := &scout{planner: newPlanner(w)}
+	ahead := &prepass{planner: newPlanner(w)}
 	b.ResetTimer()
 	ahead.advance(job.first)
 	job.planner = ahead.clone()
-	scouted, dir := b.Elapsed(), b.TempDir()
+	planned, dir := b.Elapsed(), b.TempDir()
 	meter := progress.New(io.Discard).Meter("", job.end)
 	defer meter.Stop()
-	writer := &scribe{dir: dir, meter: meter}
+	writer := &sliceWriter{dir: dir, meter: meter}
 	if err := archive.Create(dir); err != nil {
 		b.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func BenchmarkFullSizeSlice(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	b.ReportMetric(float64(scouted.Nanoseconds())/float64(ahead.changes), "scout-ns/change")
-	b.ReportMetric((restored - scouted).Seconds(), "restore-s")
-	b.ReportMetric(float64((b.Elapsed()-restored).Nanoseconds())/float64(writer.changes-ahead.changes), "scribe-ns/change")
+	b.ReportMetric(float64(planned.Nanoseconds())/float64(ahead.changes), "prepass-ns/change")
+	b.ReportMetric((restored - planned).Seconds(), "restore-s")
+	b.ReportMetric(float64((b.Elapsed()-restored).Nanoseconds())/float64(writer.changes-ahead.changes), "writer-ns/change")
 }

@@ -30,7 +30,7 @@ type Census struct {
 	LargestBlock    int     `json:"largest_block_children"`
 }
 
-func takeCensus(s *scout) Census {
+func takeCensus(s *prepass) Census {
 	n := &s.moves
 	c := Census{
 		Seals: s.batches, Days: int((endOfHistory.Sub(s.sealTime(0))).Hours() / 24),

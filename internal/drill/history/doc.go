@@ -8,9 +8,9 @@
 //
 // Every seal holds the true root of the state, which takes the real rules and
 // the real trie for every change. To do that on all cores, the log is cut into
-// slices. A scout runs the planner from start to end, and at each slice hands a
-// copy of it to a scribe. The planner remembers which writes still show, so the
-// scribe restores the state from it, then signs, applies and seals each change.
+// slices. A prepass runs the planner from start to end, and at each slice hands a
+// copy of it to a sliceWriter. The planner remembers which writes still show, so the
+// sliceWriter restores the state from it, then signs, applies and seals each change.
 // Each slice must end on the root that the next began with, and the bytes do not
 // depend on where the slices fall.
 package history

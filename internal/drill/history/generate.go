@@ -85,7 +85,7 @@ func (s *scene) writeLog(ctx context.Context) error {
 	return s.assemble([]*summary{whole})
 }
 
-// workers is how many scribes fit. Each holds a whole state, of about 420 bytes a
+// workers is how many writers fit. Each holds a whole state, of about 420 bytes a
 // place and 300 a removed key, and the collector needs room.
 func (w *world) workers() int {
 	var removed uint64
@@ -115,18 +115,18 @@ func (s *scene) writePart(ctx context.Context, part Part) (*summary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	ready := make(chan *slice, workers)
 	group.Go(func() error {
-		scout := &scout{planner: newPlanner(s.world)}
-		if err := scout.run(ctx, slices, ready); err != nil || end < s.end.size {
+		prepass := &prepass{planner: newPlanner(s.world)}
+		if err := prepass.run(ctx, slices, ready); err != nil || end < s.end.size {
 			return err
 		}
-		scout.advance(end)
-		sum.Census = takeCensus(scout)
-		return s.writeTrueState(scout)
+		prepass.advance(end)
+		sum.Census = takeCensus(prepass)
+		return s.writeTrueState(prepass)
 	})
 	for range workers {
 		group.Go(func() error {
 			for job := range ready {
-				writer := &scribe{dir: s.dir.master(), witnessed: witnessed, meter: meter}
+				writer := &sliceWriter{dir: s.dir.master(), witnessed: witnessed, meter: meter}
 				if err := writer.writeSlice(ctx, job); err != nil {
 					return err
 				}
@@ -143,9 +143,9 @@ func (s *scene) writePart(ctx context.Context, part Part) (*summary, error) {
 	return sum, nil
 }
 
-// writeTrueState needs a scout that has reached the end.
-func (s *scene) writeTrueState(scout *scout) error {
-	truth, err := restore(scout.planner, (*step).stand)
+// writeTrueState needs a prepass that has reached the end.
+func (s *scene) writeTrueState(prepass *prepass) error {
+	truth, err := restore(prepass.planner, (*step).stand)
 	if err != nil {
 		return fmt.Errorf("in the true state: %w", err)
 	}

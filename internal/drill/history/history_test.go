@@ -33,12 +33,12 @@ func testWorld(t *testing.T, o Options) *world {
 	return w
 }
 
-// scribeAt returns a scribe that starts at an entry, as one for a slice would.
-func scribeAt(t *testing.T, w *world, index uint64) *scribe {
+// sliceWriterAt returns a sliceWriter that starts at an entry, as one for a slice would.
+func sliceWriterAt(t *testing.T, w *world, index uint64) *sliceWriter {
 	t.Helper()
-	ahead := &scout{planner: newPlanner(w)}
+	ahead := &prepass{planner: newPlanner(w)}
 	ahead.advance(index)
-	s := new(scribe)
+	s := new(sliceWriter)
 	must(t, s.begin(&slice{planner: ahead.clone()}))
 	return s
 }
@@ -46,13 +46,13 @@ func scribeAt(t *testing.T, w *world, index uint64) *scribe {
 func TestBytesDoNotDependOnWhereASliceStarts(t *testing.T) {
 	for seed, attack := range Attacks() {
 		w := testWorld(t, Options{Changes: 9000, Attack: attack, Seed: uint64(seed), RecordFactor: 1 + seed%10})
-		whole := scribeAt(t, w, 0)
+		whole := sliceWriterAt(t, w, 0)
 		for first, step := uint64(0), w.end.size/3+1; first < w.end.size; first += step {
-			late, end := scribeAt(t, w, first), min(first+step, w.end.size)
+			late, end := sliceWriterAt(t, w, first), min(first+step, w.end.size)
 			must(t, whole.fillChunk(first, end))
 			must(t, late.fillChunk(first, end))
 			if !slices.EqualFunc(whole.entries, late.entries, bytes.Equal) {
-				t.Errorf("%s: a scribe that starts at %d writes other entries", attack, first)
+				t.Errorf("%s: a sliceWriter that starts at %d writes other entries", attack, first)
 			}
 		}
 	}
@@ -62,7 +62,7 @@ func TestAFoundingMayBeLongerThanAChunk(t *testing.T) {
 	// A real one takes 9 million changes, so the cuts are made closer instead.
 	w := testWorld(t, Options{Changes: 9000, Attack: "imported", Seed: 1})
 	cut, end := uint64(len(w.founding)/2), uint64(len(w.founding)+100)
-	whole, early, late := scribeAt(t, w, 0), scribeAt(t, w, 0), scribeAt(t, w, cut)
+	whole, early, late := sliceWriterAt(t, w, 0), sliceWriterAt(t, w, 0), sliceWriterAt(t, w, cut)
 	must(t, whole.fillChunk(0, end))
 	must(t, early.fillChunk(0, cut))
 	must(t, late.fillChunk(cut, end))
@@ -76,16 +76,16 @@ func TestRestoredStateAgreesOnceTombstonesExpire(t *testing.T) {
 	w := testWorld(t, Options{Changes: 8_000_000, Seed: 3})
 	// The plot's and the rarely used places' tombstones are the first to go.
 	first := uint64(rules.Window + 12<<16 - 2000)
-	s := scribeAt(t, w, first)
+	s := sliceWriterAt(t, w, first)
 	must(t, s.fillChunk(first, first+4000))
-	if s.txn.Root() != scribeAt(t, w, first+4000).txn.Root() {
+	if s.txn.Root() != sliceWriterAt(t, w, first+4000).txn.Root() {
 		t.Error("the state restored after a period ends is not the one that the changes lead to")
 	}
 }
 
 func TestChangesAreSignedValidAndTrulySealed(t *testing.T) {
 	w := testWorld(t, Options{Changes: 8000, Seed: 7})
-	s, txn := scribeAt(t, w, 0), w.founded.Begin()
+	s, txn := sliceWriterAt(t, w, 0), w.founded.Begin()
 	must(t, s.fillChunk(0, w.plot.forgery.at.index()))
 	for index := len(w.founding); index < len(s.entries); index++ {
 		if root, ok := entry.ParseSeal(s.entries[index]); ok {
@@ -114,7 +114,7 @@ func TestChangesAreSignedValidAndTrulySealed(t *testing.T) {
 
 func TestStampsComeFromAClockAndACheckpointThatLags(t *testing.T) {
 	w := testWorld(t, Options{Changes: 8000, Seed: 7})
-	s := scribeAt(t, w, 0)
+	s := sliceWriterAt(t, w, 0)
 	must(t, s.fillChunk(0, w.end.size))
 	checkpoints, lagging := []uint64{}, 0
 	for index, e := range s.entries {
@@ -143,7 +143,7 @@ func TestStampsComeFromAClockAndACheckpointThatLags(t *testing.T) {
 func TestStandardHistoryKeepsItsProportions(t *testing.T) {
 	const changes = 6_000_000
 	w := testWorld(t, Options{Changes: changes, Seed: 1})
-	s := &scout{planner: newPlanner(w)}
+	s := &prepass{planner: newPlanner(w)}
 	s.advance(w.end.size)
 	c := takeCensus(s)
 	length, families := 0, map[number.Family]bool{}

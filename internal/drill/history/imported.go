@@ -53,6 +53,6 @@ func (p *planner) adoptImport() {
 // bind gives the next imported holder its keys.
 func (p *planner) bind(m *move) {
 	m.kind = moveBind
-	m.holder = int32(len(p.dossiers))
-	p.dossiers = append(p.dossiers, dossier{enrolment: *m})
+	m.holder = int32(len(p.memberMoves))
+	p.memberMoves = append(p.memberMoves, movesOfMember{enrolment: *m})
 }

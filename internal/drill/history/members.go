@@ -9,9 +9,9 @@ type member struct {
 	id                    entry.HolderID
 }
 
-// A dossier is the moves that still show in a member's state, which is enough
+// A movesOfMember is the moves that still show in a member's state, which is enough
 // to rebuild it. Those that never happened are zero.
-type dossier struct {
+type movesOfMember struct {
 	enrolment, fields move
 	staff, leaving    contactMoves
 }
@@ -37,19 +37,19 @@ func (p *planner) contact(m *move) {
 		p.rotate(m, m.holder)
 	case roll < 85:
 		m.kind = moveSetRole
-		p.dossiers[m.holder].staff.role = *m
+		p.memberMoves[m.holder].staff.role = *m
 	case roll < 90:
 		m.kind = moveSetDetails
-		p.dossiers[m.holder].staff.details = *m
+		p.memberMoves[m.holder].staff.details = *m
 	default:
 		m.kind = moveSetFields
-		p.dossiers[m.holder].fields = *m
+		p.memberMoves[m.holder].fields = *m
 	}
 }
 
 // rotate adds a holder's next staff key, or removes the one that it replaced.
 func (p *planner) rotate(m *move, holder int32) {
-	h, d := &p.members[holder], &p.dossiers[holder]
+	h, d := &p.members[holder], &p.memberMoves[holder]
 	m.holder = holder
 	if h.leaving != 0 {
 		m.kind = moveRemoveContact

@@ -15,7 +15,7 @@ import (
 )
 
 // A Part is the Nth, from 1, of so many runs of whole segments. Parts can be written
-// on separate machines, since a scribe restores its state without reading the log.
+// on separate machines, since a sliceWriter restores its state without reading the log.
 type Part struct{ N, Of int }
 
 func (p Part) entries(size uint64) (first, end uint64) {

@@ -25,7 +25,7 @@ func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo ui
 	clock := w.start
 	clock.seek(e.Changes - changesAgo)
 	clock.finishBatch()
-	last := showing{size: clock.size, at: w.sealTime(clock.batches)}
+	last := shownCheckpoint{size: clock.size, at: w.sealTime(clock.batches)}
 
 	s := newScene(w, into, nil)
 	if err := archive.Clone(d.Copy(Name("mirror", 0)), into.master()); err != nil {
@@ -36,7 +36,7 @@ func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo ui
 		return err
 	}
 	defer func() { err = errors.Join(err, s.master.Close(), os.RemoveAll(into.master())) }()
-	earlier := slices.DeleteFunc(w.retained(), func(c showing) bool { return c.size >= last.size })
+	earlier := slices.DeleteFunc(w.retained(), func(c shownCheckpoint) bool { return c.size >= last.size })
 	if err := s.writeWitnesses(ctx, append(earlier, last)); err != nil {
 		return err
 	}

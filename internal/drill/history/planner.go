@@ -16,9 +16,9 @@ type planner struct {
 	unlisted  []int32 // holdings' own slots, emptied by a transfer
 	busy, any lookahead
 
-	members  []member
-	dossiers []dossier
-	removals []removal
+	members     []member
+	memberMoves []movesOfMember
+	removals    []removal
 
 	owners []int32 // the holder of each block allocated so far
 	deeds  []move  // how each came to that holder
@@ -67,7 +67,7 @@ func (p *planner) clone() *planner {
 	c.members = slices.Clone(p.members)
 	c.owners = slices.Clone(p.owners)
 	c.lent = slices.Clone(p.lent)
-	c.dossiers = slices.Clone(p.dossiers)
+	c.memberMoves = slices.Clone(p.memberMoves)
 	c.deeds = slices.Clone(p.deeds)
 	c.removals = slices.Clip(p.removals)
 	return &c
@@ -82,7 +82,7 @@ func (p *planner) next(m *move) {
 		p.steps++
 		return
 	}
-	if len(p.dossiers) < len(p.members) {
+	if len(p.memberMoves) < len(p.members) {
 		p.bind(m)
 		return
 	}
@@ -113,7 +113,7 @@ func (p *planner) grow(m *move) {
 	case int(home) == len(p.members):
 		m.kind, m.holder = moveEnrol, home
 		p.members = append(p.members, member{owner: p.keys, staff: p.keys + 1})
-		p.dossiers = append(p.dossiers, dossier{enrolment: *m})
+		p.memberMoves = append(p.memberMoves, movesOfMember{enrolment: *m})
 		p.keys += 2
 	case int(next.block) == len(p.owners):
 		m.kind = moveAllocate

@@ -22,7 +22,7 @@ func restore(p *planner, play func(*step, rules.Store) error) (*state.Txn, error
 			return nil, err
 		}
 	}
-	r := restorer{composer: composer{planner: p}, store: s, permit: permit{s}}
+	r := restorer{composer: composer{planner: p}, store: s, allowAll: allowAll{s}}
 	for _, layer := range []func() error{r.holders, r.holdings, r.records} {
 		if err := layer(); err != nil {
 			return nil, err
@@ -33,7 +33,7 @@ func restore(p *planner, play func(*step, rules.Store) error) (*state.Txn, error
 }
 
 func (r *restorer) holders() error {
-	for _, d := range r.dossiers {
+	for _, d := range r.memberMoves {
 		moves := []move{d.enrolment, d.fields, d.staff.added, d.staff.role, d.staff.details, d.leaving.added, d.leaving.role, d.leaving.details}
 		slices.SortFunc(moves, func(a, b move) int { return cmp.Compare(a.at, b.at) })
 		for _, m := range moves {
@@ -103,10 +103,10 @@ func prune(s rules.Store, at moment) {
 
 type restorer struct {
 	composer
-	store  rules.Store
-	permit permit
-	editor rules.Editor
-	sofar  rules.Record
+	store    rules.Store
+	allowAll allowAll
+	editor   rules.Editor
+	sofar    rules.Record
 }
 
 // rebuild leaves in r.sofar the record that s describes.
@@ -150,21 +150,21 @@ func (r *restorer) recreate(s *slot) error {
 
 func (r *restorer) redo(kind moveKind, at moment, fields fieldSet) error {
 	r.act.Index, r.act.Stamp, r.act.Context = at.index(), r.stamp(at), r.context
-	rec, outcome := r.editor.Write(&r.permit, &r.act, r.recordOp(kind, at, fields), r.sofar)
+	rec, outcome := r.editor.Write(&r.allowAll, &r.act, r.recordOp(kind, at, fields), r.sofar)
 	r.sofar = append(r.sofar[:0], rec...)
 	return outcome.Err()
 }
 
-// permit is a view of holders and holdings in which everyone may do everything.
+// allowAll is a view of holders and holdings in which everyone may do everything.
 // The planner knows who may, and a recovery checks that it was right.
-type permit struct{ rules.Reader }
+type allowAll struct{ rules.Reader }
 
-func (*permit) Roles(entry.HolderID, sig.PublicKey) entry.Roles { return entry.AllRoles }
+func (*allowAll) Roles(entry.HolderID, sig.PublicKey) entry.Roles { return entry.AllRoles }
 
-func (*permit) PutOrdered(rules.Subject, entry.Stamp) {
+func (*allowAll) PutOrdered(rules.Subject, entry.Stamp) {
 	panic("no generated record change is an order")
 }
 
-func (*permit) Held(_ entry.HolderID, r number.Range, dst []number.Range) []number.Range {
+func (*allowAll) Held(_ entry.HolderID, r number.Range, dst []number.Range) []number.Range {
 	return append(dst, r)
 }

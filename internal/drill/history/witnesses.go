@@ -28,23 +28,23 @@ func (w *world) sealTime(n uint64) time.Time {
 	return endOfHistory.Add(-time.Duration(w.end.batches-n) * batchInterval)
 }
 
-// A showing is one checkpoint put before the witnesses.
-type showing struct {
+// A shownCheckpoint is one checkpoint put before the witnesses.
+type shownCheckpoint struct {
 	size    uint64
 	at      time.Time
 	request gate.Request
 }
 
 // retained lists the checkpoints that a witness would still hold at the end.
-func (w *world) retained() []showing {
-	list := []showing{{size: w.start.size, at: w.sealTime(0)}}
+func (w *world) retained() []shownCheckpoint {
+	list := []shownCheckpoint{{size: w.start.size, at: w.sealTime(0)}}
 	for c, next := w.start, uint64(0); !c.done(); {
 		c.finishBatch()
 		if c.batches < next && !c.done() {
 			continue
 		}
 		at := w.sealTime(c.batches)
-		list = append(list, showing{size: c.size, at: at})
+		list = append(list, shownCheckpoint{size: c.size, at: at})
 		spacing := witness.Spacing(endOfHistory.Sub(at))
 		wait := at.Truncate(spacing).Add(spacing).Sub(at)
 		next = c.batches + uint64((wait+batchInterval-1)/batchInterval)
@@ -70,7 +70,7 @@ func (w *world) request(signer *checkpoint.Signer, log merkle.Tree, old, size ui
 }
 
 // show puts checkpoints before the real store on one witness's disk.
-func (s *scene) show(name string, list []showing) error {
+func (s *scene) show(name string, list []shownCheckpoint) error {
 	store, err := witness.OpenSimulated(s.dir.Disk(name), s.Key(name), s.chain)
 	if err != nil {
 		return err
@@ -85,7 +85,7 @@ func (s *scene) show(name string, list []showing) error {
 
 // writeWitnesses fills one disk and copies it, since a disk holds nothing that
 // depends on its witness's key.
-func (s *scene) writeWitnesses(ctx context.Context, list []showing) error {
+func (s *scene) writeWitnesses(ctx context.Context, list []shownCheckpoint) error {
 	signer := s.logSigner()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -143,7 +143,7 @@ func (s *scene) castWitnesses(log *logstore.Log) error {
 		seen := s.end.size + 2*uint64(s.dice.between(1, len(s.plot.tail)))
 		request, err := s.request(s.logSigner(), log, s.end.size, seen)
 		if err == nil {
-			err = s.show(Name("witness", n), []showing{{seen, endOfHistory.Add(time.Minute), request}})
+			err = s.show(Name("witness", n), []shownCheckpoint{{seen, endOfHistory.Add(time.Minute), request}})
 		}
 		if err != nil {
 			return err

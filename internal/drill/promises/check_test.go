@@ -48,7 +48,7 @@ var breakages = []breakage{
 	{"a replica answers from the past", P2, "when asked for at least", func(s spoiler) { s.Lookups[0].Min.Epoch = 9 }},
 	{"a witness is on another branch", P2, "another branch", func(s spoiler) { s.Points[0].Tree.Root[0]++ }},
 	{"a witness is on a longer branch", P2, "another branch", func(s spoiler) {
-		find(s, s.Points, func(p Point) bool { return p.Passed && p.Epoch == 2 }).Tree.Size = uint64(len(s.Log)) + 1
+		find(s, s.Points, func(p SeenCheckpoint) bool { return p.Passed && p.Epoch == 2 }).Tree.Size = uint64(len(s.Log)) + 1
 	}},
 
 	{"a forgery survives", P3, "the log says", func(s spoiler) {

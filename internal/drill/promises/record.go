@@ -44,7 +44,7 @@ type Record struct {
 	// What the nodes held at the end.
 	Log    [][]byte
 	Copies []Copy
-	Points []Point
+	Points []SeenCheckpoint
 	Ends   []End `json:",omitempty"`
 
 	// What was done to the registry.
@@ -175,9 +175,9 @@ type Copy struct {
 	Failure   string `json:",omitempty"`
 }
 
-// A Point is a checkpoint that a leader asked to have cosigned, or that an honest
+// A SeenCheckpoint is a checkpoint that a leader asked to have cosigned, or that an honest
 // witness kept.
-type Point struct {
+type SeenCheckpoint struct {
 	Node  string
 	Epoch uint64
 	Tree  checkpoint.Tree

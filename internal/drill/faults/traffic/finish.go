@@ -231,7 +231,7 @@ func (l *Load) readWitnesses(ctx context.Context, patience time.Duration, chain 
 		l.recorder.With(func(r *promises.Record) {
 			r.Ends = append(r.Ends, end)
 			for _, p := range points {
-				r.Points = append(r.Points, promises.Point{Node: witness.Name, Epoch: p.Number.Epoch, Tree: p.Tree})
+				r.Points = append(r.Points, promises.SeenCheckpoint{Node: witness.Name, Epoch: p.Number.Epoch, Tree: p.Tree})
 			}
 		})
 	}

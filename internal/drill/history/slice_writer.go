@@ -16,38 +16,38 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// A scribe writes one slice of the log: it signs each change, applies it, and
+// A sliceWriter writes one slice of the log: it signs each change, applies it, and
 // seals each batch with the state's root.
-type scribe struct {
+type sliceWriter struct {
 	composer
 	dir string
 	// witnessed are the sizes of the checkpoints that witnesses retain.
 	witnessed []uint64
 	meter     *progress.Meter
 
-	txn     *state.Txn
-	editor  rules.Editor
-	permit  permit
-	out     written
-	signer  *fastsign.Signer
-	hinter  batch.Hinter
-	arena   []byte
-	entries [][]byte
-	pack    []document.Document
+	txn      *state.Txn
+	editor   rules.Editor
+	allowAll allowAll
+	out      written
+	signer   *fastsign.Signer
+	hinter   batch.Hinter
+	arena    []byte
+	entries  [][]byte
+	pack     []document.Document
 }
 
 // begin takes over the slice's planner and restores its state.
-func (s *scribe) begin(job *slice) (err error) {
+func (s *sliceWriter) begin(job *slice) (err error) {
 	s.planner, job.planner = job.planner, nil
 	if s.txn, err = restore(s.planner, (*step).corrupt); err != nil {
 		return err
 	}
-	s.permit.Reader = s.txn
+	s.allowAll.Reader = s.txn
 	s.out = written{Before: s.txn.Root(), Nodes: nodes{}}
 	return nil
 }
 
-func (s *scribe) writeSlice(ctx context.Context, job *slice) (err error) {
+func (s *sliceWriter) writeSlice(ctx context.Context, job *slice) (err error) {
 	if err := s.begin(job); err != nil {
 		return err
 	}
@@ -60,11 +60,11 @@ func (s *scribe) writeSlice(ctx context.Context, job *slice) (err error) {
 	if job.end == s.end.size {
 		s.out.Tail, err = s.writeTail()
 	}
-	job.written = new(s.out) // a copy, which lets go of the scribe's state
+	job.written = new(s.out) // a copy, which lets go of the sliceWriter's state
 	return err
 }
 
-func (s *scribe) writeSegment(ctx context.Context, first, end uint64) error {
+func (s *sliceWriter) writeSegment(ctx context.Context, first, end uint64) error {
 	n := first / segment.Size
 	w, err := segment.NewWriter(archive.LogDir(s.dir), n)
 	if err != nil {
@@ -94,7 +94,7 @@ func (s *scribe) writeSegment(ctx context.Context, first, end uint64) error {
 }
 
 // storeChunk adds s.entries to a segment, with the hints that a replica would write.
-func (s *scribe) storeChunk(w *segment.Writer, chunk uint64) error {
+func (s *sliceWriter) storeChunk(w *segment.Writer, chunk uint64) error {
 	tiles := segment.HashTiles(s.entries, chunk*segment.ChunkSize, nil)
 	root, err := w.AddHashed(chunk, s.entries, tiles, nil)
 	if err != nil {
@@ -108,7 +108,7 @@ func (s *scribe) storeChunk(w *segment.Writer, chunk uint64) error {
 
 // fillChunk makes the entries [first, end). Each chunk has its own nonces, so
 // the signatures do not depend on where the slice began.
-func (s *scribe) fillChunk(first, end uint64) error {
+func (s *sliceWriter) fillChunk(first, end uint64) error {
 	s.signer = fastsign.New(secret(s.Seed, "nonces", first))
 	s.arena, s.entries = s.arena[:0], s.entries[:0]
 	if founded := uint64(len(s.founding)); first < founded { // a large import fills many chunks
@@ -127,7 +127,7 @@ func (s *scribe) fillChunk(first, end uint64) error {
 	return nil
 }
 
-func (s *scribe) writeChange() error {
+func (s *sliceWriter) writeChange() error {
 	var m move
 	s.next(&m)
 	if m.kind == movePlot {
@@ -159,7 +159,7 @@ func (s *scribe) writeChange() error {
 		})
 		return nil
 	}
-	rec, outcome := s.editor.Write(&s.permit, &s.act, &s.record, s.txn.Record(s.record.Name))
+	rec, outcome := s.editor.Write(&s.allowAll, &s.act, &s.record, s.txn.Record(s.record.Name))
 	s.txn.PutRecord(s.record.Name, rec)
 	return outcome.Err()
 }
@@ -178,7 +178,7 @@ type tail struct {
 }
 
 // writeTail goes on from the end of the last slice.
-func (s *scribe) writeTail() (tail, error) {
+func (s *sliceWriter) writeTail() (tail, error) {
 	var t tail
 	for _, st := range s.plot.tail {
 		if err := st.corrupt(s.txn); err != nil {

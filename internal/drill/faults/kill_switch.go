@@ -55,8 +55,8 @@ func (r *run) steps() []step {
 	}
 }
 
-// An ambush waits for the leader to reach a step. A nil one lets everything pass.
-type ambush struct {
+// A killSwitch waits for the leader to reach a step. A nil one lets everything pass.
+type killSwitch struct {
 	step
 	leader       *cluster.Node
 	sprung, over chan struct{}
@@ -67,14 +67,14 @@ type ambush struct {
 	left    map[cluster.Role]int
 }
 
-func (a *ambush) on(m moment, n *cluster.Node) {
+func (a *killSwitch) on(m moment, n *cluster.Node) {
 	if a != nil && m == a.from && n == a.leader {
 		a.spring()
 	}
 }
 
 // lets reports whether traffic passes. If not, it returns once the leader is dead.
-func (a *ambush) lets(w way, size int) bool {
+func (a *killSwitch) lets(w way, size int) bool {
 	if a == nil || w.from != a.leader {
 		return true
 	}
@@ -100,7 +100,7 @@ func (a *ambush) lets(w way, size int) bool {
 }
 
 // loseReceipts is a meddler for the leader's tap.
-func (a *ambush) loseReceipts(call *relay.Call, honest func(*relay.Call) *relay.Reply) *relay.Reply {
+func (a *killSwitch) loseReceipts(call *relay.Call, honest func(*relay.Call) *relay.Reply) *relay.Reply {
 	reply := honest(call)
 	if reply == nil || call.URL.Path != api.PathSubmit || !bytes.Contains(reply.Body, []byte(`"`+api.Saved+`"`)) {
 		return reply
@@ -109,19 +109,19 @@ func (a *ambush) loseReceipts(call *relay.Call, honest func(*relay.Call) *relay.
 	return nil
 }
 
-func (r *run) killLeaderAt(s step) (blow, error) {
+func (r *run) killLeaderAt(s step) (activeFault, error) {
 	leader := r.take(r.leader(), 1)
 	if leader == nil {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
-	a := &ambush{
+	a := &killSwitch{
 		step: s, leader: leader[0], sprung: make(chan struct{}), over: make(chan struct{}), reached: map[*cluster.Node]bool{},
 		left: map[cluster.Role]int{cluster.Replica: s.followers, cluster.Witness: s.witnesses, cluster.Mirror: s.mirrors},
 	}
 	a.spring = sync.OnceFunc(func() { close(a.sprung) })
-	r.network.alter(func() { r.network.ambush = a })
+	r.network.alter(func() { r.network.killSwitch = a })
 	defer r.network.alter(func() {
-		r.network.ambush = nil
+		r.network.killSwitch = nil
 		close(a.over)
 	})
 	if s.from == acknowledging {
@@ -132,21 +132,21 @@ func (r *run) killLeaderAt(s step) (blow, error) {
 	select {
 	case <-a.sprung:
 	case <-time.After(4 * time.Second):
-		return blow{}, skipped("the leader began no round")
+		return activeFault{}, skipped("the leader began no round")
 	}
 	if s.from != acknowledging {
 		r.sleep(200 * time.Millisecond) // for what is let through to take effect
 	}
-	return blow{a.leader.Name + ": " + s.name, r.starter(a.leader)}, r.crash(a.leader)
+	return activeFault{a.leader.Name + ": " + s.name, r.starter(a.leader)}, r.crash(a.leader)
 }
 
-func (r *run) leaderDies() (blow, error) {
+func (r *run) leaderDies() (activeFault, error) {
 	steps := r.steps()
 	return r.killLeaderAt(steps[r.random.IntN(len(steps))])
 }
 
 // leaderDiesEachStep leaves each dead leader's round to the others, if they are enough.
-func (r *run) leaderDiesEachStep() (blow, error) {
+func (r *run) leaderDiesEachStep() (activeFault, error) {
 	for _, s := range r.steps() {
 		began := r.recorder.Now()
 		b, err := r.killLeaderAt(s)
@@ -155,7 +155,7 @@ func (r *run) leaderDiesEachStep() (blow, error) {
 			clear(r.busy)
 			continue
 		} else if err != nil {
-			return blow{}, err
+			return activeFault{}, err
 		}
 		r.say("leader-dies: %s", b.detail)
 		if len(r.gone) == 0 && len(r.cluster.Replicas) > 2 {
@@ -164,19 +164,19 @@ func (r *run) leaderDiesEachStep() (blow, error) {
 		r.noteFault(began, "leader-dies", b.detail)
 		clear(r.busy)
 		if err := errors.Join(b.lift(), r.heal()); err != nil {
-			return blow{}, err
+			return activeFault{}, err
 		}
 	}
-	return blow{detail: "done"}, nil
+	return activeFault{detail: "done"}, nil
 }
 
 // lostRound hides a committed round. Of the three replicas that have it, the leader
 // is paused, one is cut off and one loses its disk. At most one witness has seen
 // it, and the leader's calls to the others arrive when all that is over.
-func (r *run) lostRound() (blow, error) {
+func (r *run) lostRound() (activeFault, error) {
 	c, leader := r.cluster, r.leader()
 	if len(c.Replicas) != 5 || len(r.gone) > 0 || leader == nil {
-		return blow{}, noVictim
+		return activeFault{}, noVictim
 	}
 	followers := r.some(without(c.Replicas, leader), all)
 	wiped := followers[:1]
@@ -192,7 +192,7 @@ func (r *run) lostRound() (blow, error) {
 	err := errors.Join(c.Pause(leader...), r.crash(wiped...), os.RemoveAll(wiped[0].Dir), r.starter(wiped...)())
 	r.sleep(2*time.Second + r.upTo(4*time.Second))
 	r.network.alter(func() { r.network.muted = nil }) // Any new round that it shows after waking must last.
-	return blow{fmt.Sprintf("%s paused, %s wiped, %s cut off; shown to [%s]",
+	return activeFault{fmt.Sprintf("%s paused, %s wiped, %s cut off; shown to [%s]",
 		names(leader), names(wiped), names(hidden), names(told)), func() (err error) {
 		for _, i := range r.random.Perm(len(mends)) {
 			err = errors.Join(err, mends[i]())

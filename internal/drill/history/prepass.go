@@ -8,14 +8,14 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// A slice is a run of whole segments, which one scribe writes.
+// A slice is a run of whole segments, which one sliceWriter writes.
 type slice struct {
 	first, end uint64
 	planner    *planner // at first
 	written    *written
 }
 
-// written is what a scribe has to tell of its slice.
+// written is what a sliceWriter has to tell of its slice.
 type written struct {
 	// Before and After are the state's roots.
 	Before, After [32]byte
@@ -28,14 +28,14 @@ type written struct {
 	Tail tail
 }
 
-// A scout runs the planner through the whole history, and writes nothing.
-type scout struct {
+// A prepass runs the planner through the whole history, and writes nothing.
+type prepass struct {
 	*planner
 	moves [moveKinds]uint64
 }
 
-// cutSlices divides some whole segments among workers. A scribe cannot start until the
-// scout has reached its slice, so many segments come in rounds, of which the first are
+// cutSlices divides some whole segments among workers. A sliceWriter cannot start until the
+// prepass has reached its slice, so many segments come in rounds, of which the first are
 // short. For a few, restoring the state more often would cost more than the wait.
 func cutSlices(first, end uint64, workers int) []*slice {
 	segments := segmentsIn(end - first)
@@ -57,7 +57,7 @@ func cutSlices(first, end uint64, workers int) []*slice {
 }
 
 // run sends each slice as it reaches its start.
-func (s *scout) run(ctx context.Context, slices []*slice, ready chan<- *slice) error {
+func (s *prepass) run(ctx context.Context, slices []*slice, ready chan<- *slice) error {
 	defer close(ready)
 	for _, next := range slices {
 		for s.size < next.first && ctx.Err() == nil {
@@ -73,7 +73,7 @@ func (s *scout) run(ctx context.Context, slices []*slice, ready chan<- *slice) e
 	return nil
 }
 
-func (s *scout) advance(end uint64) {
+func (s *prepass) advance(end uint64) {
 	var m move
 	for s.size < end {
 		if s.sealDue() {
