@@ -48,8 +48,13 @@ func (a Attached) Open(ctx context.Context) (*Copy, error) {
 		return nil, err
 	}
 	records := func() [][]byte { return c.head.Records }
+	var unread error
+	if c.head.UnreadTail != "" {
+		unread = fmt.Errorf("%w: %s", ErrDetached, c.head.UnreadTail)
+	}
 	return &Copy{
 		Name:       a.Name,
+		UnreadTail: unread,
 		Log:        c,
 		records:    records,
 		checkpoint: c.head.Checkpoint,

@@ -46,6 +46,8 @@ type attachedHead struct {
 	Records               [][]byte
 	Checkpoint, Witnessed []byte
 	Seed                  bool
+	// UnreadTail is the text of Copy.UnreadTail.
+	UnreadTail string
 	// Segments are those of which it has anything.
 	Segments []uint64
 }
@@ -116,7 +118,12 @@ func (h *attachedHandler) open(afresh bool) (*Copy, error) {
 }
 
 func (h *attachedHandler) serveHead(w http.ResponseWriter, _ *http.Request, c *Copy) error {
+	var unread string
+	if c.UnreadTail != nil {
+		unread = c.UnreadTail.Error()
+	}
 	return gob.NewEncoder(w).Encode(attachedHead{
+		UnreadTail: unread,
 		Size:       c.Log.Size(),
 		Holes:      c.Log.Holes(),
 		Records:    c.Records(),

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/document"
@@ -21,6 +23,9 @@ type Copy struct {
 	Name string
 	// Log is as long as it was on opening.
 	Log logstore.Source
+	// UnreadTail is set if a directory's log may be longer than Log, since a file
+	// was out of reach. The rest of the copy is still of use.
+	UnreadTail error
 
 	records    func() [][]byte
 	checkpoint []byte
@@ -86,6 +91,7 @@ func openDirectory(dir string) (*Copy, error) {
 	records := func() [][]byte { return ReadRecords(dir) }
 	return &Copy{
 		Name:       dir,
+		UnreadTail: errors.Join(slices.DeleteFunc(log.TailErrors(), isSeen)...),
 		Log:        log,
 		records:    records,
 		checkpoint: note,
@@ -94,6 +100,9 @@ func openDirectory(dir string) (*Copy, error) {
 		seed:       isSeed(dir, log.Size()),
 	}, nil
 }
+
+// isSeen reports whether an error from a directory is damage, and not a lack of access.
+func isSeen(err error) bool { return !IsAccessError(err) }
 
 // Records returns the epoch records that the copy shows, from the founding on.
 func (c *Copy) Records() [][]byte { return c.records() }

@@ -46,6 +46,7 @@ type sourceView struct {
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
 	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name)}
 	s.sourceView = s.view(true)
+	s.reads.note(request{what: "tail"}, c.UnreadTail)
 	return s
 }
 

@@ -85,8 +85,13 @@ func (l *Log) dropChunks(end uint64) error {
 			_ = os.Remove(filepath.Join(l.dir, segment.HintsName(n))) // Any that stay only take room.
 		}
 	}
-	if _, held, _ := l.segments.Roots(end / segment.Chunks); err != nil || !slices.Contains(held[end%segment.Chunks:], true) {
+	if err != nil {
 		return err
+	}
+	// The segment that the cut falls in is written again, if it holds a chunk past it.
+	_, held, _ := l.segments.Roots(end / segment.Chunks)
+	if !slices.Contains(held[end%segment.Chunks:], true) {
+		return nil
 	}
 	w, err := segment.NewWriter(l.dir, end/segment.Chunks)
 	if err != nil {
@@ -97,82 +102,4 @@ func (l *Log) dropChunks(end uint64) error {
 		return err
 	}
 	return w.Commit()
-}
-
-// ErrDiverged means that the log holds entries that are not in the given tree.
-var ErrDiverged = errors.New("the log is on another branch")
-
-// CatchUp durably extends the log from src to the tree with that size and
-// root, which the caller trusts, as it does the holes. It copies up to one
-// segment's worth of entries and jumps over the rest, which Check then
-// fetches. It never drops an entry. Nothing else may append meanwhile.
-func (l *Log) CatchUp(src Source, size uint64, root merkle.Hash, holes merkle.Holes) error {
-	if l.Size() >= size {
-		if have, err := l.Root(size); err != nil || have == root {
-			return err
-		}
-		return fmt.Errorf("at size %d: %w", size, ErrDiverged)
-	}
-	s, err := SkeletonOf(src, size, holes)
-	if err != nil {
-		return err
-	}
-	if s.Root() != root {
-		return fmt.Errorf("the source does not hold the tree of size %d with root %v", size, root)
-	}
-	upper := merkle.NewPyramid(segment.ChunkLevel, 0, s.Chunks, s.Holes)
-	whole := l.Size() - l.Size()%segment.ChunkSize
-	ours, err := l.Root(whole)
-	if err != nil {
-		return err
-	}
-	if theirs, _ := merkle.Root(upper, whole); ours != theirs {
-		return fmt.Errorf("before entry %d: %w", whole, ErrDiverged)
-	}
-	var buf segment.Buffer
-	for copied := 0; l.Size() < s.tailStart(); copied++ {
-		if copied == segment.Chunks {
-			return l.Adopt(s)
-		}
-		chunk := l.Size() / segment.ChunkSize
-		first := chunk * segment.ChunkSize
-		entries, err := src.Read(first, segment.ChunkSize, &buf)
-		_, missing := firstMissing(entries, first, s.Holes)
-		if missing || merkle.RootOf(entries, first, s.Holes) != upper.Row(segment.ChunkLevel)[chunk] {
-			return errors.Join(fmt.Errorf("the source has no true copy of the chunk at %d", first), err)
-		}
-		if err := l.extend(first, entries, s.Holes); err != nil {
-			return err
-		}
-	}
-	err = l.extend(s.tailStart(), s.Tail, s.Holes)
-	l.Sync()
-	return err
-}
-
-// extend appends the part of a proven chunk that the log lacks.
-func (l *Log) extend(first uint64, entries [][]byte, holes merkle.Holes) error {
-	ours, err := merkle.EdgeOf(l, first, l.Size())
-	if err != nil {
-		return err
-	}
-	if ours.Root() != merkle.RootOf(entries[:ours.Size()], first, holes) {
-		return fmt.Errorf("before entry %d: %w", l.Size(), ErrDiverged)
-	}
-	return l.AppendAround(entries[ours.Size():], holes)
-}
-
-// AppendAround is Append for a run of entries that may meet holes. Where one
-// starts, it appends the whole hole in place of the entries.
-func (l *Log) AppendAround(entries [][]byte, holes merkle.Holes) error {
-	first := l.Size()
-	for _, hole := range holes.Within(first, first+uint64(len(entries))) {
-		if err := l.Append(entries[l.Size()-first : max(hole.First(), l.Size())-first]); err != nil {
-			return err
-		}
-		if err := l.AppendHole(hole); err != nil {
-			return err
-		}
-	}
-	return l.Append(entries[min(l.Size()-first, uint64(len(entries))):])
 }

@@ -3,8 +3,10 @@ package logstore
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
@@ -29,6 +31,8 @@ type copiedTail struct {
 	nodes   func() *merkle.Pyramid
 	gaps    int // places before the last entry that the file has no frame for
 	damaged bool
+	// err is why the file could not be read to its end.
+	err error
 }
 
 // maxGaps bounds the empty places in a copy's tails. Each costs as much memory as
@@ -58,6 +62,7 @@ func OpenCopy(dir string) (*Copy, error) {
 	c.size, c.holes = sealed*segment.ChunkSize, holes
 	for _, chunk := range tails {
 		t, first := c.tails[chunk], chunk*segment.ChunkSize
+		// A hole at a tail's end has no frames, and still counts towards the size.
 		for ; gaps <= maxGaps && len(t.entries) < segment.ChunkSize && givenUp(holes, 0, first+uint64(len(t.entries))); gaps++ {
 			t.entries = append(t.entries, nil)
 		}
@@ -81,11 +86,12 @@ func copyTail(dir string, chunk uint64) *copiedTail {
 	t := new(copiedTail)
 	f, _, err := segment.OpenRegular(filepath.Join(dir, tailName(chunk)))
 	if err != nil {
+		t.err = err
 		return t
 	}
 	defer f.Close()
-	var room segment.Buffer                 // for a few large allocations, and not one for each entry
-	_ = scanTail(f, chunk, func(fr frame) { // What cannot be read is reported as missing.
+	var room segment.Buffer // for a few large allocations, and not one for each entry
+	t.err = scanTail(f, chunk, func(fr frame) {
 		t.gaps += fr.position - len(t.entries)
 		t.entries = append(t.entries, make([][]byte, fr.position-len(t.entries))...)
 		kept := room.Alloc(len(fr.entry))
@@ -130,6 +136,16 @@ func (c *Copy) TailDamaged() bool {
 		}
 	}
 	return false
+}
+
+// TailErrors returns why any tails could not be read. The log may then be longer than Size.
+func (c *Copy) TailErrors() (errs []error) {
+	for _, chunk := range slices.Sorted(maps.Keys(c.tails)) {
+		if err := c.tails[chunk].err; err != nil {
+			errs = append(errs, err)
+		}
+	}
+	return errs
 }
 
 // Size implements Source.

@@ -137,7 +137,8 @@ func (l *Log) loadTail(chunk uint64) error {
 	err := errDamaged
 	if chunk*segment.ChunkSize == l.size() {
 		var t *tail
-		if t, err = openTail(l.dir, chunk, l.chunksRoot(), l.holes, l.opts.Logger); err == nil {
+		t, err = openTail(l.dir, chunk, l.chunksRoot(), l.holes, l.opts.Logger)
+		if err == nil {
 			l.tails = append(l.tails, t)
 			l.promote(t)
 		}
@@ -179,9 +180,11 @@ func (l *Log) size() uint64 {
 func (l *Log) Append(entries [][]byte) error {
 	l.write.Lock()
 	defer l.write.Unlock()
-	if size := l.Size(); size+uint64(len(entries)) > MaxSize {
+	size := l.Size()
+	if size+uint64(len(entries)) > MaxSize {
 		return fmt.Errorf("the log is full at %d entries", size)
-	} else if err := checkLengths(entries, size); err != nil {
+	}
+	if err := checkLengths(entries, size); err != nil {
 		return err
 	}
 	for len(entries) > 0 {

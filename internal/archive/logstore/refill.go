@@ -57,7 +57,8 @@ func (l *Log) refill(ctx context.Context, n, first, end uint64, visit func(uint6
 		}
 		entries, err := copyStored(ctx, fetcher, w, chunk, roots[chunk-first], buf)
 		if entries == nil && err == nil && ctx.Err() == nil {
-			if entries, err = l.Read(at, segment.ChunkSize, buf); err == nil {
+			entries, err = l.Read(at, segment.ChunkSize, buf) // no copy stores it whole, so it comes by tiles
+			if err == nil {
 				err = l.addChunk(w, chunk, entries)
 			}
 		}
@@ -69,6 +70,7 @@ func (l *Log) refill(ctx context.Context, n, first, end uint64, visit func(uint6
 
 	l.files.Lock()
 	defer l.files.Unlock()
+	// The log may have been sealed further, or replaced, while no lock was held.
 	_, sealed := l.sealedIn(n)
 	now, _ := l.Hashes(segment.ChunkLevel, first, int(end-first))
 	unchanged := sealed == end && slices.Equal(now, roots) && slices.Equal(l.Holes(), holes)

@@ -33,7 +33,8 @@ func HashesOf(t merkle.Tree, level int, first uint64, count int) ([]merkle.Hash,
 	hashes := make([]merkle.Hash, count)
 	for i := range hashes {
 		var err error
-		if hashes[i], err = t.Hash(level, first+uint64(i)); err != nil && !errors.Is(err, merkle.ErrHole) {
+		hashes[i], err = t.Hash(level, first+uint64(i))
+		if err != nil && !errors.Is(err, merkle.ErrHole) {
 			return nil, err
 		}
 	}

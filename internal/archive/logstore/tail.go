@@ -56,14 +56,16 @@ func openTail(dir string, chunk uint64, before merkle.Hash, holes merkle.Holes, 
 }
 
 func (t *tail) load(before merkle.Hash, holes merkle.Holes, logger *slog.Logger) error {
-	if named, err := readTailHeader(t.file); err != nil {
+	named, err := readTailHeader(t.file)
+	if err != nil {
 		return err
-	} else if named != before {
+	}
+	if named != before {
 		return errDamaged
 	}
 	t.skipHoles(holes)
 	stranded := 0
-	err := scanTail(t.file, t.first/segment.ChunkSize, func(f frame) {
+	err = scanTail(t.file, t.first/segment.ChunkSize, func(f frame) {
 		if !f.intact || f.position != t.count() || f.offset != t.end() {
 			stranded++
 			return
