@@ -111,6 +111,15 @@ new leader's quorum, so they cannot take it away. The simulation in `internal/re
 Its cosigners are a model, and restart far more often than real ones. Showing every witness a round only after the mirrors would
 need no terms, but adds a round trip to every write. Holding back only the stock ones costs nothing unless the quorum needs them.
 
+## Starved processors
+
+Two drills each timed out once on an overloaded machine. We ran them with the whole cluster on one core, beside 2 to 24 spinning processes.
+Writes mostly went on, at 3 to 12 s a round. But calls to witnesses and mirrors overran their fixed 5 s, and each retry had the same 5 s.
+That limit now grows with the replicas' own round trips, which include their waits for a processor. Doubling it at each retry was the other
+option, and was not built: after a partition, a call would hang for as long as the limit had grown.
+
+We did not show that this caused the two timeouts. On so little of a core the drills also fail by their own limits, such as 15 s to resume writes.
+
 ## Raw sockets
 
 The raw calls in `server/socket_linux.go` were thought to save 2 to 5%, and a new deadline did not reach a call under way. So ffcbf92 replaced them

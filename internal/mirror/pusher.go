@@ -57,12 +57,15 @@ type Round struct {
 	Previous []byte
 	// Verdicts is the path of the epoch's quarantine, for a recovery's first checkpoint.
 	Verdicts string
+	// Slack is added to each call's time limit, as in cosign.Client.
+	Slack time.Duration
 }
 
 // A Pusher keeps one mirror up to date. It is for one goroutine at a time.
 type Pusher struct {
 	remote *archive.Remote
 	buf    segment.Buffer
+	slack  time.Duration // the present round's
 
 	// What the mirror last said.
 	origin  string
@@ -85,6 +88,7 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.slack = r.Slack
 	if s.Origin != p.origin {
 		p.origin, p.pending, p.aligned = s.Origin, 0, false
 		if size, ok := r.likelySize(s); ok {
@@ -294,7 +298,7 @@ func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signe
 // align finds how much of our log the mirror holds, and has it set aside any
 // entries that are not ours.
 func (p *Pusher) align(ctx context.Context, log logstore.Source, s *checkpoint.Signed) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*(callTimeout+p.slack))
 	defer cancel()
 	theirs, err := tiles.Dial(ctx, p.remote.URL+"/log", p.remote.Client())
 	if err != nil {
@@ -318,7 +322,7 @@ func (p *Pusher) post(ctx context.Context, path string, body []byte) ([]byte, er
 }
 
 func (p *Pusher) send(ctx context.Context, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(body)/slowestLink)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+p.slack+time.Duration(len(body)/slowestLink)*time.Second)
 	defer cancel()
 	return p.remote.Post(ctx, path, body)
 }

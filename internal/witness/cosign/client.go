@@ -37,6 +37,10 @@ var errOversized = errors.New("its reply is over the limit")
 
 // A Client calls witnesses and mirrors. It is safe for concurrent use.
 type Client struct {
+	// Slack, if set before the first call, is added to each call's time limit. On starved
+	// processors every call may overrun a fixed one, and so would each retry.
+	Slack func() time.Duration
+
 	http      *http.Client
 	dial      map[string]string
 	downloads chan struct{}
@@ -74,7 +78,11 @@ func (c *Client) do(ctx context.Context, to trust.Cosigner, k call) ([]byte, err
 	if k.body != nil {
 		method = http.MethodPost
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(k.timeout, callTimeout))
+	timeout := max(k.timeout, callTimeout)
+	if c.Slack != nil {
+		timeout += c.Slack()
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, base+k.path, bytes.NewReader(k.body))
 	if err != nil {
