@@ -217,6 +217,9 @@ func (s *Shard) fetch(group []stage.Tuple, fields []byte, found *[groupSize]*rec
 			continue
 		}
 		found[i] = r
+		if i > 0 && r == found[i-1] { // a busy record is in the cache, and all its edits fall to this shard
+			continue
+		}
 		if t.Action == entry.CodeEditRecord && r.edited != 0 {
 			lines[count] = s.lineOf(r, s.names.bitOf(own))
 			count++
