@@ -3,6 +3,7 @@ package entry
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"meridian.example/cadastre/internal/codec"
@@ -105,18 +106,38 @@ func ParseImport(b []byte) (next Hash, items []Imported, err error) {
 	return next, items, nil
 }
 
+// ImportedRecords yields the records of a chunk that ParseImport has accepted. It does
+// not check their fields again, which is most of the work of parsing.
+func ImportedRecords(b []byte) iter.Seq[Imported] {
+	return func(yield func(Imported) bool) {
+		r := codec.NewReader(b)
+		r.Take(importHeader)
+		for r.Len() > 0 {
+			if item := readUnchecked(&r); item.What == ImportRecord && !yield(item) {
+				return
+			}
+		}
+	}
+}
+
 func readImported(r *codec.Reader) Imported {
+	item := readUnchecked(r)
+	r.Fail(item.Fields.Check())
+	return item
+}
+
+func readUnchecked(r *codec.Reader) Imported {
 	item := Imported{What: What(r.Byte())}
 	switch item.What {
 	case ImportHolder:
 		item.Holder = r.Hash()
-		item.Fields = readFields(r)
+		item.Fields = r.Bytes()
 	case ImportHolding:
 		item.Holder = r.Hash()
 		item.Name.Range = r.Range()
 	case ImportRecord:
 		item.Name.read(r)
-		item.Fields = readFields(r)
+		item.Fields = r.Bytes()
 	default:
 		r.Fail(fmt.Errorf("unknown kind of item %d", item.What))
 	}

@@ -91,14 +91,54 @@ func ImportUpper(s Store, index uint64, b []byte, record func(entry.Imported)) F
 
 // ImportRuns is ImportUpper for a caller that takes neighbouring records together.
 func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported)) Fault {
-	meta := *s.Meta()
-	if entry.ImportHash(b) != meta.NextImport {
+	if entry.ImportHash(b) != s.Meta().NextImport {
 		return Malformed
 	}
 	next, items, err := entry.ParseImport(b)
 	if err != nil {
 		return Malformed
 	}
+	importItems(s, index, next, items, records)
+	return None
+}
+
+// An UpperImport is an import chunk less its records. Reading one takes far longer than
+// applying it, and needs no state, so a replay reads them ahead on all cores.
+type UpperImport struct {
+	hash, next entry.Hash
+	items      []entry.Imported
+}
+
+// ReadUpperImport returns nil if b is no well-formed import chunk. The result aliases b.
+func ReadUpperImport(b []byte) *UpperImport {
+	if entry.TypeOf(b) != entry.TypeImport { // or else the error would cost more than the rest
+		return nil
+	}
+	next, items, err := entry.ParseImport(b)
+	if err != nil {
+		return nil
+	}
+	u := &UpperImport{hash: entry.ImportHash(b), next: next}
+	for _, item := range items {
+		if item.What != entry.ImportRecord {
+			u.items = append(u.items, item)
+		}
+	}
+	return u
+}
+
+// Apply is ImportUpper, but leaves the records to the caller. u may be nil.
+func (u *UpperImport) Apply(s Store, index uint64) Fault {
+	if u == nil || u.hash != s.Meta().NextImport {
+		return Malformed
+	}
+	importItems(s, index, u.next, u.items, nil)
+	return None
+}
+
+// importItems applies the import chunk that is due.
+func importItems(s Store, index uint64, next entry.Hash, items []entry.Imported, records func([]entry.Imported)) {
+	meta := *s.Meta()
 	meta.NextImport = next
 	s.PutMeta(meta)
 	stamp := entry.Stamp{Seen: index}
@@ -121,7 +161,6 @@ func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported))
 			s.PutHolding(Holding{Range: item.Name.Range, Holder: item.Holder, Stamp: stamp, Since: w, Imported: true})
 		}
 	}
-	return None
 }
 
 // Ruling is the trustees' word on what was signed validly but not by right.

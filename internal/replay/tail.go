@@ -36,7 +36,7 @@ type tail struct {
 func (t *tail) OpenEpoch(e rules.Epoch)          { rules.OpenEpoch(t.Txn, e) }
 func (t *tail) Apply(a *rules.Act) rules.Outcome { return rules.Apply(t.Txn, a) }
 
-func (t *tail) Other(index uint64, b []byte) rules.Fault {
+func (t *tail) Other(index uint64, b []byte, _ *rules.UpperImport) rules.Fault {
 	root, seal := entry.ParseSeal(b)
 	if !seal {
 		return rules.Import(t.Txn, index, b)

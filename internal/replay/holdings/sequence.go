@@ -27,8 +27,8 @@ type State interface {
 	rules.Directory
 	OpenEpoch(e rules.Epoch)
 	Apply(a *rules.Act) rules.Outcome
-	// Other handles an entry that is not a change.
-	Other(index uint64, b []byte) rules.Fault
+	// Other handles an entry that is not a change. If the plan has shards, it has been read as an import.
+	Other(index uint64, b []byte, imported *rules.UpperImport) rules.Fault
 }
 
 // A Sequence applies one chunk after another. One goroutine calls it, and must call Finish.
@@ -161,7 +161,8 @@ func (s *Sequence) join(w *Work) {
 func (s *Sequence) applyTogether(w *Work, before uint64) {
 	v := s.alone.view
 	if v != nil {
-		v.effects, v.period = w.Effects, before
+		// An import passes on all its bytes, which are too many to grow into by appends.
+		v.effects, v.period = slices.Grow(w.Effects, w.importBytes), before
 	}
 	for i := range w.steps {
 		st := &w.steps[i]
@@ -187,8 +188,14 @@ func (s *Sequence) applyAlone(w *Work, st *step) {
 	} else if a := w.act(st.ref); a.Op != nil {
 		r := s.alone.apply(st.ref, a)
 		s.tally.add(w, &r)
-	} else if fault := s.alone.state.Other(a.Index, w.items[^st.ref].raw); fault != rules.None {
-		w.Skips = append(w.Skips, stage.Skip{Act: a, Outcome: rules.Outcome{Fault: fault}})
+	} else {
+		s.applyOther(w, &w.items[^st.ref])
+	}
+}
+
+func (s *Sequence) applyOther(w *Work, it *item) {
+	if fault := s.alone.state.Other(it.Index, it.raw, it.imported); fault != rules.None {
+		w.Skips = append(w.Skips, stage.Skip{Act: it.Act, Outcome: rules.Outcome{Fault: fault}})
 	}
 }
 

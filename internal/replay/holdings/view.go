@@ -96,9 +96,9 @@ func (v *view) Apply(a *rules.Act) rules.Outcome {
 }
 
 // Other implements State.
-func (v *view) Other(index uint64, raw []byte) rules.Fault {
+func (v *view) Other(index uint64, raw []byte, imported *rules.UpperImport) rules.Fault {
 	v.index, v.importing = index, true
-	fault := rules.ImportRuns(v, index, raw, func([]entry.Imported) {})
+	fault := imported.Apply(v, index)
 	v.importing = false
 	if fault == rules.None {
 		v.note(stage.Effect{Kind: stage.Imported, Holder: uint32(v.period), Bytes: raw})
@@ -317,7 +317,7 @@ func (v *view) DeleteHolding(h rules.Holding) {
 	v.tables.holdings[familyOf(h.Range.Family)].Remove(h.Range)
 }
 
-// ApplyUpper and ImportRuns touch no record, so these are never called.
+// ApplyUpper and an UpperImport touch no record, so these are never called.
 
 func (*view) Record(entry.Name) rules.Record                           { panic(noRecords) }
 func (*view) Records(number.Range) iter.Seq2[entry.Name, rules.Record] { panic(noRecords) }

@@ -24,6 +24,8 @@ type Work struct {
 	// steps has one for each entry, in order.
 	steps []step
 
+	// importBytes is about what its import chunks add to the effects.
+	importBytes int
 	// together says that the entries must be applied one after another.
 	together bool
 	// parts are the holder shards' and then the families'.
@@ -37,6 +39,8 @@ type Work struct {
 type item struct {
 	*rules.Act
 	raw []byte
+	// imported is raw as an import chunk, if it is one and the state is in tables.
+	imported *rules.UpperImport
 }
 
 // A ref is the place of one of a chunk's routines, or else the complement of an item's.
@@ -117,7 +121,15 @@ func (w *Work) Prepare(plan *stage.Plan, c *stage.Chunk) {
 		}
 		index := c.Index(e.Place)
 		if !e.IsChange {
-			w.addItem(plan, item{&rules.Act{Index: index, ID: verdict.MalformedID(e.Bytes)}, e.Bytes})
+			it := item{Act: &rules.Act{Index: index, ID: verdict.MalformedID(e.Bytes)}, raw: e.Bytes}
+			if plan.Shards > 0 {
+				it.imported = rules.ReadUpperImport(e.Bytes)
+			}
+			if it.imported != nil {
+				const effectHead = 16
+				w.importBytes += effectHead + len(e.Bytes)
+			}
+			w.addItem(plan, it)
 			continue
 		}
 		if _, err := decoder.Decode(e.Bytes, &change); err != nil {
@@ -144,6 +156,7 @@ func (w *Work) reset(c *stage.Chunk) {
 	w.Effects = w.Effects[:0]
 	w.Skips = w.Skips[:0]
 	w.chunk = c
+	w.importBytes = 0
 	w.items = w.items[:0]
 	w.steps = slices.Grow(w.steps[:0], len(c.Routines.List)*9/8)
 	for i := range w.parts {

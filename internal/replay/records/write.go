@@ -93,9 +93,8 @@ func Identify(a *rules.Act) entry.ID {
 // addImported creates the shard's records among those of an import chunk. It fills
 // the places of the tombstones that had expired by the period of the last change.
 func (s *Shard) addImported(index, period uint64, chunk []byte) {
-	_, items, _ := entry.ParseImport(chunk) // it parsed when it was applied
-	for _, item := range items {
-		if item.What != entry.ImportRecord || s.plan.ShardOfRange(item.Name.Range) != s.number {
+	for item := range entry.ImportedRecords(chunk) { // it parsed when it was applied
+		if s.plan.ShardOfRange(item.Name.Range) != s.number {
 			continue
 		}
 		s.reserve(1+groupSize, 0) // an import prunes nothing, and may come amid a group

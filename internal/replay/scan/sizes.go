@@ -52,3 +52,13 @@ func reserve[List ~[]T, T any](empty *List, expected int) {
 		*empty = make(List, 0, expected+expected/8)
 	}
 }
+
+// roomFor doubles a list that has no room for an entry. A chunk of an import has 60 MB of
+// them, and no chunk before it to go by. A longer list is a flood's, and gets nothing spare.
+func roomFor(list stage.Entries, length int) stage.Entries {
+	const head, mostDoubled = 8, 32 << 20
+	if len(list)+head+length <= cap(list) || len(list) > mostDoubled {
+		return list
+	}
+	return append(make(stage.Entries, 0, 2*len(list)+head+length), list...)
+}

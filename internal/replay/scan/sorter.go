@@ -58,7 +58,7 @@ func (s *sorter) parse(place uint16, b []byte) (body []byte) {
 	_, _, part := entry.ParseEpochPart(b)
 	_, seal := entry.ParseSeal(b)
 	if !part && (!seal || s.plan.Seals) {
-		s.chunk.Ordered = s.chunk.Ordered.AddOther(place, b)
+		s.chunk.Ordered = roomFor(s.chunk.Ordered, len(b)).AddOther(place, b)
 		if s.chunk.Changes == 0 {
 			s.chunk.Leading++
 		}
