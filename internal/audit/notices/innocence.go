@@ -78,7 +78,7 @@ func (in *Innocence) voidedForItsKey(keys []sig.PublicKey, index uint64) (stolen
 			return false
 		}
 		stolen = stolen || slices.ContainsFunc(ruling.Stolen, func(t rules.Theft) bool {
-			return t.From <= index && slices.Contains(keys, t.Key)
+			return t.From <= index && slices.Contains(keys, t.Key) && !slices.Contains(t.Except, index)
 		})
 	}
 	return stolen
