@@ -11,35 +11,35 @@ import (
 // A keyring is the keys that a holder itself, or the trustees, made its contacts.
 // The registry's own list will not do, since an intruder can write to that.
 type keyring struct {
-	holder entry.HolderID
-	seats  map[sig.PublicKey]seat
+	holder  entry.HolderID
+	members map[sig.PublicKey]membership
 	// need is how many managers must sign a change of contacts, and needStamp that of its last write.
 	need      int
 	needStamp entry.Stamp
 }
 
-// A seat is a key's place in a keyring. A removed key keeps one, so that logging
+// A membership is a key's place in a keyring. A removed key keeps one, so that logging
 // its old addition again does not bring it back.
-type seat struct {
+type membership struct {
 	live  bool
 	roles entry.Roles
 	stamp entry.Stamp
 }
 
 func newKeyring(holder entry.HolderID) *keyring {
-	return &keyring{holder: holder, seats: map[sig.PublicKey]seat{}, need: 1}
+	return &keyring{holder: holder, members: map[sig.PublicKey]membership{}, need: 1}
 }
 
 // has reports whether one of the keys is a contact.
 func (k *keyring) has(keys []sig.PublicKey) bool {
-	return slices.ContainsFunc(keys, func(key sig.PublicKey) bool { return k.seats[key].live })
+	return slices.ContainsFunc(keys, func(key sig.PublicKey) bool { return k.members[key].live })
 }
 
 // managedBy reports whether the keys, which differ, include enough managers to change the contacts.
 func (k *keyring) managedBy(keys []sig.PublicKey) bool {
 	managers := 0
 	for _, key := range keys {
-		if s := k.seats[key]; s.live && s.roles&entry.RoleManage != 0 {
+		if s := k.members[key]; s.live && s.roles&entry.RoleManage != 0 {
 			managers++
 		}
 	}
@@ -52,9 +52,9 @@ func (k *keyring) setNeed(need uint8, stamp entry.Stamp) {
 	}
 }
 
-func (k *keyring) put(key sig.PublicKey, s seat) {
-	if old, known := k.seats[key]; !known || old.stamp.Less(s.stamp) {
-		k.seats[key] = s
+func (k *keyring) put(key sig.PublicKey, s membership) {
+	if old, known := k.members[key]; !known || old.stamp.Less(s.stamp) {
+		k.members[key] = s
 	}
 }
 
@@ -67,7 +67,7 @@ func (k *keyring) take(e *Event) (own bool) {
 	stamp := e.change.Stamp
 	if op, ok := e.change.Op.(*entry.Enrol); ok && e.ID == k.holder {
 		for _, c := range op.Setup.Contacts {
-			k.put(c.Key, seat{true, c.Roles, stamp})
+			k.put(c.Key, membership{true, c.Roles, stamp})
 		}
 		k.setNeed(op.Setup.ManageThreshold, stamp)
 	}
@@ -89,21 +89,21 @@ func (k *keyring) take(e *Event) (own bool) {
 func (k *keyring) manage(op entry.Op, stamp entry.Stamp) {
 	switch op := op.(type) {
 	case *entry.AddContact:
-		k.put(op.Contact.Key, seat{true, op.Contact.Roles, stamp})
+		k.put(op.Contact.Key, membership{true, op.Contact.Roles, stamp})
 	case *entry.RemoveContact:
-		k.put(op.Key, seat{stamp: stamp})
+		k.put(op.Key, membership{stamp: stamp})
 	case *entry.SetThreshold:
 		if op.Role == entry.RoleManage {
 			k.setNeed(op.Need, stamp)
 		}
 	case *entry.SetRole:
-		s := k.seats[op.Key]
+		s := k.members[op.Key]
 		s.roles &^= op.Role
 		if op.Grant {
 			s.roles |= op.Role
 		}
 		if !stamp.Less(s.stamp) {
-			k.seats[op.Key] = s
+			k.members[op.Key] = s
 		}
 	}
 }
@@ -114,14 +114,14 @@ func (k *keyring) bind(op *entry.BindKeys, stamp entry.Stamp) {
 	}
 	for _, b := range op.Bindings {
 		if b.Holder == k.holder && !b.Replaces() {
-			k.seats[b.Key] = seat{true, entry.AllRoles, stamp}
+			k.members[b.Key] = membership{true, entry.AllRoles, stamp}
 		}
 	}
 }
 
 func (k *keyring) removeAll(stamp entry.Stamp) {
-	for key := range k.seats {
-		k.seats[key] = seat{stamp: stamp}
+	for key := range k.members {
+		k.members[key] = membership{stamp: stamp}
 	}
 }
 
@@ -129,7 +129,7 @@ func (k *keyring) removeAll(stamp entry.Stamp) {
 func (k *keyring) open(r *trust.Record) {
 	stamp := entry.Stamp{Seen: r.Head.Size}
 	for _, theft := range r.Ruling.Stolen {
-		k.seats[theft.Key] = seat{stamp: stamp}
+		k.members[theft.Key] = membership{stamp: stamp}
 	}
 	if k.holder != entry.Pool {
 		return
@@ -137,6 +137,6 @@ func (k *keyring) open(r *trust.Record) {
 	k.removeAll(stamp)
 	k.setNeed(r.Pool.ManageThreshold, stamp)
 	for _, c := range r.Pool.Contacts {
-		k.seats[c.Key] = seat{true, c.Roles, stamp}
+		k.members[c.Key] = membership{true, c.Roles, stamp}
 	}
 }

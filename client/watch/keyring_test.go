@@ -45,7 +45,7 @@ func TestOnlyAManagerOrAnOrderMakesAKeyTheHoldersOwn(t *testing.T) {
 		"bound, and replaced by order ": {[]Event{ordered, replacing}, false},
 	} {
 		k := newKeyring(holder)
-		k.seats[manager], k.seats[clerk] = seat{live: true, roles: entry.AllRoles}, seat{live: true, roles: entry.RoleEdit}
+		k.members[manager], k.members[clerk] = membership{live: true, roles: entry.AllRoles}, membership{live: true, roles: entry.RoleEdit}
 		for _, step := range c.steps {
 			k.take(&step)
 		}

@@ -55,8 +55,9 @@ func (w *watcher) annotate(ctx context.Context, c *client.Client, fresh []Event,
 	}
 	tracer := c.NewTracer()
 	for i := range events {
-		var err error
-		if events[i].Causes, err = tracer.Causes(ctx, events[i].Verdict); err != nil {
+		causes, err := tracer.Causes(ctx, events[i].Verdict)
+		events[i].Causes = causes
+		if err != nil {
 			trouble(fmt.Errorf("the root causes of entry %d and later ones are not shown: %w", events[i].Index, err))
 			break
 		}

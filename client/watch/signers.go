@@ -41,9 +41,10 @@ func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, st
 	}
 	k.atStart.need = holder.ManageThreshold
 	// The oldest come first, since they may have added the others.
-	for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }) {
+	byIndex := func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }
+	for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), byIndex) {
 		if !catchingUp || contact.Index < start && k.vouchedFor(ctx, c, contact) {
-			k.atStart.seats[contact.Key] = seat{live: true, roles: contact.Roles}
+			k.atStart.members[contact.Key] = membership{live: true, roles: contact.Roles}
 		}
 	}
 	k.replay()
@@ -116,7 +117,7 @@ func byIndex(a, b Event) int { return cmp.Compare(a.Index, b.Index) }
 
 func (k *contacts) replay() {
 	now := *k.atStart
-	now.seats = maps.Clone(now.seats)
+	now.members = maps.Clone(now.members)
 	k.now = &now
 	for i := range k.steps {
 		k.now.take(&k.steps[i])
@@ -174,7 +175,7 @@ func (k *contacts) knows(e *Event) bool {
 
 func (k *contacts) lostTo(recovery *trust.Record) (lost []sig.PublicKey) {
 	for _, theft := range recovery.Ruling.Stolen {
-		if k.now.seats[theft.Key].live {
+		if k.now.members[theft.Key].live {
 			lost = append(lost, theft.Key)
 		}
 	}

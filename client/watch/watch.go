@@ -87,10 +87,11 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 	if err != nil {
 		return from, err
 	}
-	subject := &subject{id: found.ID}
-	if subject.numbers, err = c.Held(ctx, found.ID); err != nil {
+	numbers, err := c.Held(ctx, found.ID)
+	if err != nil {
 		return from, err
 	}
+	subject := &subject{id: found.ID, numbers: numbers}
 	if options.Trouble == nil {
 		options.Trouble = func(error) {}
 	}
@@ -190,7 +191,8 @@ func (w *watcher) poll(ctx context.Context, mirror string) (events []Event, err 
 	if verified.Tree.Size < w.next {
 		return events, nil
 	}
-	if more, err = w.advance(log, verified.Tree); err == nil && verified.Time.After(w.cosigned) {
+	more, err = w.advance(log, verified.Tree)
+	if err == nil && verified.Time.After(w.cosigned) {
 		w.cosigned = verified.Time
 	}
 	return append(events, more...), err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -14,10 +13,6 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -130,95 +125,4 @@ func writeActsJSON(out io.Writer, search keySearch) error {
 	}
 	_, err = io.WriteString(out, "]}\n")
 	return err
-}
-
-func (f *explainFlags) voidEntry(cmd *cobra.Command, c explain.Case, index uint64) error {
-	act := &explain.Act{Index: index}
-	if skipped := c.Skipped(index); skipped != nil {
-		act.Class = skipped.Class
-		act.Partly = len(skipped.Skipped) > 0
-	}
-	return f.amend(cmd, c, func(take func(*explain.Act) error) (*explain.Acts, error) { return nil, take(act) })
-}
-
-// amend adds to the ruling, and audits again under it. The search sums up nothing if no key was asked about.
-func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearch) error {
-	chain := c.Chain()
-	if chain == nil {
-		return fmt.Errorf("the findings in %s are of an earlier release: run the audit again first", f.dir)
-	}
-	ruling, err := readText(f.ruling, maxEvidence, audit.ParseDraft)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := outfile.Check(f.ruling); err != nil {
-		return err
-	}
-	drafter := c.NewDrafter(explain.Rule(f.rule), &ruling)
-	acts, err := search(drafter.Add)
-	if err != nil {
-		return err
-	}
-	var key sig.PublicKey
-	if acts != nil {
-		key = acts.Key
-	}
-	did, err := drafter.Amend(key)
-	if err != nil {
-		return err
-	}
-	a := &audit.Auditor{
-		Chain:   chain,
-		Dir:     f.dir,
-		Draft:   ruling,
-		NoSeals: true,
-		Client:  cosign.NewClient(nil),
-		Log:     progress.New(cmd.ErrOrStderr()),
-	}
-	a.Sources.Locations = f.sources
-	for _, location := range c.Locations {
-		if (audit.Sources{Locations: []string{location}}).Check() == nil { // or else it has moved
-			a.Sources.Locations = append(a.Sources.Locations, location)
-		}
-	}
-	// The file is written last, so that it never holds a ruling that the audit refuses.
-	findings, err := auditInDir(cmd.Context(), a, a.Run)
-	if err != nil {
-		return err
-	}
-	if r := findings.Refusal; r != nil && r.Cause == audit.UnmatchedRuling {
-		return r
-	}
-	file, err := json.MarshalIndent(ruling, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := outfile.Write(f.ruling, append(file, '\n'), 0o644); err != nil {
-		return err
-	}
-	c = explain.NewCase(findings)
-	impact := c.Impact()
-	return output(cmd, struct {
-		*explain.Acts
-		Ruling          string          `json:"ruling"`
-		Effect          *explain.Impact `json:"effect"`
-		StolenApprovals int             `json:"stolen_approvals"`
-		Refusal         *audit.Refusal  `json:"refusal,omitempty"`
-	}{acts, f.ruling, impact, findings.StolenApprovals, findings.Refusal}, func(w io.Writer) {
-		printer := f.printer(c, w)
-		if acts != nil {
-			printer.Acts(acts)
-		}
-		fmt.Fprintf(w, "\nWrote %s. %s\n\nIts effect:\n", f.ruling, did)
-		impact.WriteText(w, printer.Most)
-		if n := findings.StolenApprovals; n > 0 {
-			fmt.Fprintf(w, "LEFT STANDING: %s that a stolen key only approved. If one must fall, ask about its index with --rule void.\n",
-				explain.Plural(n, "change"))
-			printer.Brief(c.LeftStanding())
-		}
-		if r := findings.Refusal; r != nil {
-			fmt.Fprintf(w, "A recovery now would be %v\n", r)
-		}
-		fmt.Fprintf(w, "\nNothing is stopped or decided yet. Once the trustees agree with it, give cadastre recover --ruling %s\n", quoteWord(f.ruling))
-	})
 }

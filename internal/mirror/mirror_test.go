@@ -99,7 +99,7 @@ func TestLongFeedWaitsForSealingButNotForEver(t *testing.T) {
 	must(t, os.Mkdir(obstacle, 0o755))
 	defer os.Remove(obstacle)
 	const backlog = (maxUnsealed + 1) * segment.ChunkSize
-	entries := logtest.Tiny(0, 0, backlog+(maxParcels+1)*segment.TileSize)
+	entries := logtest.Tiny(0, 0, backlog+(maxPackages+1)*segment.TileSize)
 	must(t, f.leader.Log.Append(entries[:backlog]))
 	must(t, f.mirror.archive.Log.Append(entries[:backlog]))
 	began := time.Now()

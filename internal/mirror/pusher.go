@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	maxParcels = 32      // in one request, as tlog-mirror advises
-	maxBody    = 4 << 20 // after which a request takes no further parcel or document
+	maxPackages = 32      // in one request, as tlog-mirror advises
+	maxBody     = 4 << 20 // after which a request takes no further package or document
 	// An honest mirror needs at most five calls: one to be told of the epoch,
 	// then a size and a proof for each of its own disk and its floor.
 	maxCalls = 6
@@ -181,7 +181,7 @@ func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, k
 	body, holes := u.append(nil), log.Holes()
 	var ahead [][]byte // the entries from at on
 	for count, at := 0, u.start; ; count++ {
-		if at >= u.end || count >= maxParcels || len(body) > maxBody {
+		if at >= u.end || count >= maxPackages || len(body) > maxBody {
 			return body, at, keys, nil
 		}
 		next := u.next(at, holes)
@@ -193,7 +193,7 @@ func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, k
 		if len(ahead) == 0 {
 			// A segment decodes whole blocks, so take all of one if the entries are small.
 			stop := next.end
-			if count > 0 && len(body)/count < maxBody/maxParcels {
+			if count > 0 && len(body)/count < maxBody/maxPackages {
 				stop = min(u.end, next.start-next.start%segment.BlockSize+segment.BlockSize)
 			}
 			if ahead, err = log.Read(next.start, int(stop-next.start), &p.buf); err != nil {
@@ -253,7 +253,7 @@ func (p *Pusher) addDocuments(ctx context.Context, r Round, keys []document.Key)
 	}
 	err := r.gather(ctx, keys, func(k document.Key, data []byte) {
 		docs = append(docs, document.Document{Key: k, Data: bytes.Clone(data)})
-		size = size + document.FrameHead + len(data)
+		size += document.FrameHead + len(data)
 		if size >= maxBody {
 			send()
 		}

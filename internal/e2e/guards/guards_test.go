@@ -124,7 +124,7 @@ func TestOnlyTheRightKeysAreAdmitted(t *testing.T) {
 	s.Check(l.Close())
 	file, key, err := s.NewKey("worker")
 	s.Check(err)
-	worker := s.Command("worker", "--key", file, "--listen", address, "--auditor", who["operator"].Public().String())
+	worker := s.Command("worker", "--key", file, "--listen", address, "--auditor", who["operator"].Public().String(), "--memory", "64")
 	s.Check(worker.Start())
 	defer func() { _ = worker.Process.Kill(); _ = worker.Wait() }()
 	time.Sleep(500 * time.Millisecond)

@@ -31,9 +31,9 @@ func TestAUnionCoversExactlyItsSpans(t *testing.T) {
 		}
 		var want []span
 		for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b span) int {
-			return cmp.Or(cmp.Compare(a.lane, b.lane), cmp.Compare(a.first, b.first))
+			return cmp.Or(cmp.Compare(a.keyspace, b.keyspace), cmp.Compare(a.first, b.first))
 		}) {
-			if last := len(want) - 1; last >= 0 && want[last].lane == s.lane && s.first <= want[last].last+1 {
+			if last := len(want) - 1; last >= 0 && want[last].keyspace == s.keyspace && s.first <= want[last].last+1 {
 				want[last].last = max(want[last].last, s.last)
 			} else {
 				want = append(want, s)

@@ -18,7 +18,7 @@ import (
 // rounded outwards just enough to fit.
 //
 //	magic, the chunk's hash, blocks, CRC-32C of all that
-//	block = lane, shift, order, uint first, uint last-first, bytes codes
+//	block = keyspace, shift, order, uint first, uint last-first, bytes codes
 //
 // Within a block, a cell is (key-first)>>shift. The codes are Exp-Golomb: for
 // each run of cells, the gap before it in the block's order, then its length
@@ -35,10 +35,10 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A span is keys in one lane: a family of numbers, or 0 for holders. Keys have
+// A span is keys in one keyspace: a family of numbers, or 0 for holders. Keys have
 // 62 bits, so that no sum overflows.
 type span struct {
-	lane        byte
+	keyspace    byte
 	first, last uint64
 }
 
@@ -58,17 +58,17 @@ func holderSpan(id []byte) span {
 	return span{0, key, key}
 }
 
-// inBlock is s in the lane of its own that each of a chunk's log blocks has.
+// inBlock is s in the keyspace of its own that each of a chunk's log blocks has.
 func (s span) inBlock(index uint64) span {
 	block := byte(index % segment.ChunkSize / segment.BlockSize)
-	return span{8 + 4*block + (s.lane+2)/3 + s.lane/6, s.first, s.last} // lanes 0, 1, 4 and 6 become 0 to 3
+	return span{8 + 4*block + (s.keyspace+2)/3 + s.keyspace/6, s.first, s.last} // keyspaces 0, 1, 4 and 6 become 0 to 3
 }
 
-// appendHulls appends, for each lane of a log block's union, one span around it
+// appendHulls appends, for each keyspace of a log block's union, one span around it
 // all. An import is sorted and bulky, so these spare a search most of its blocks.
 func appendHulls(hulls, block []span, index uint64) []span {
 	for i, s := range block {
-		if i > 0 && s.lane == block[i-1].lane {
+		if i > 0 && s.keyspace == block[i-1].keyspace {
 			hulls[len(hulls)-1].last = s.last
 		} else {
 			hulls = append(hulls, s.inBlock(index))
@@ -83,7 +83,7 @@ func encodeFilter(chunk merkle.Hash, spans []span, room int) []byte {
 	for total := len(spans); len(spans) > 0; {
 		// With too many spans for a few bits each, larger blocks keep the headers small.
 		n := min(len(spans), max(blockSpans, total/blockSpans))
-		n = sort.Search(n, func(i int) bool { return spans[i].lane != spans[0].lane })
+		n = sort.Search(n, func(i int) bool { return spans[i].keyspace != spans[0].keyspace })
 		b = appendBlock(b, spans[:n], min(n*spanBits, n*room*8/total))
 		spans = spans[n:]
 	}
@@ -125,7 +125,7 @@ func appendBlock(b []byte, spans []span, room int) []byte {
 		w.code(gap, order)
 		w.code(lengths[i], 0)
 	}
-	b = append(b, spans[0].lane, byte(shift), byte(order))
+	b = append(b, spans[0].keyspace, byte(shift), byte(order))
 	return codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(b, first), last-first), w.bytes)
 }
 
@@ -140,13 +140,13 @@ func probe(filter []byte, chunk merkle.Hash, s span) (may, sound bool) {
 	}
 	r := codec.NewReader(filter[head:end])
 	for r.Len() > 0 {
-		lane := r.Byte()
+		keyspace := r.Byte()
 		shift := r.Byte()
 		order := int(r.Byte())
 		first := r.Uint()
 		width := r.Uint()
 		codes := bitReader{bytes: r.Bytes()}
-		if lane != s.lane || s.last < first || s.first > first+width {
+		if keyspace != s.keyspace || s.last < first || s.first > first+width {
 			continue
 		}
 		from := (max(s.first, first) - first) >> shift

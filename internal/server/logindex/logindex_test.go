@@ -37,7 +37,7 @@ func TestFilterNeverMissesASpan(t *testing.T) {
 		}
 		for _, s := range spans[:min(count, 3000)] {
 			for _, key := range []uint64{s.first, s.last} {
-				if may, sound := probe(filter, merkle.Hash{}, span{s.lane, key, key}); !may || !sound {
+				if may, sound := probe(filter, merkle.Hash{}, span{s.keyspace, key, key}); !may || !sound {
 					t.Fatalf("of %d spans, %v is missed", count, s)
 				}
 			}
@@ -215,9 +215,9 @@ func BenchmarkIndex(b *testing.B) {
 			s := spanOf(subject)
 			may, _ := probe(filters[chunk], hash, s)
 			_, truly := slices.BinarySearchFunc(named[chunk], s, func(a, s span) int {
-				if a.lane < s.lane || a.lane == s.lane && a.last < s.first {
+				if a.keyspace < s.keyspace || a.keyspace == s.keyspace && a.last < s.first {
 					return -1
-				} else if a.lane > s.lane || a.first > s.last {
+				} else if a.keyspace > s.keyspace || a.first > s.last {
 					return 1
 				}
 				return 0

@@ -11,7 +11,7 @@ type sorter struct{ spare []span }
 // union sorts spans in place and joins those that touch.
 func (r *sorter) union(spans []span) []span {
 	r.spare = slices.Grow(r.spare[:0], len(spans))[:len(spans)]
-	ends := distribute(r.spare, spans, func(s *span) byte { return s.lane })
+	ends := distribute(r.spare, spans, func(s *span) byte { return s.keyspace })
 	start := 0
 	for _, end := range ends {
 		sortByFirst(r.spare[start:end], spans[start:end])
@@ -19,7 +19,7 @@ func (r *sorter) union(spans []span) []span {
 	}
 	joined := spans[:0]
 	for _, s := range r.spare {
-		if n := len(joined) - 1; n >= 0 && joined[n].lane == s.lane && s.first <= joined[n].last+1 {
+		if n := len(joined) - 1; n >= 0 && joined[n].keyspace == s.keyspace && s.first <= joined[n].last+1 {
 			joined[n].last = max(joined[n].last, s.last)
 		} else {
 			joined = append(joined, s)
