@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"syscall"
 	"time"
@@ -195,7 +196,20 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 	}
 	r.examined = result.Result
 	uncosigned := *c
-	return c, start(func() error { return r.writePartial(&uncosigned, sums, published) }), nil
+	return c, start(func() error {
+		defer releaseState(result.Result)
+		return r.writePartial(&uncosigned, sums, published)
+	}), nil
+}
+
+// releaseState gives the system back the memory of an audit whose seed and findings are written.
+// Replicas on this machine are about to need it, and on a virtual machine they load in a
+// third of the time into pages that were just in use. See journal/finish.md.
+func releaseState(result *audit.Result) {
+	result.Replay.State = nil
+	if result.Replay.Size >= 1<<20 {
+		go debug.FreeOSMemory()
+	}
 }
 
 // start runs f in the background. The function that it returns waits for f, and may be called again.
