@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
+	"sync"
 
 	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/memory"
@@ -13,6 +15,17 @@ import (
 
 // usualState is the memory that a state of 4 million records takes.
 const usualState = 2 << 30
+
+// touchMemory gets the first touch of a state's memory done, and holds it until release is called.
+func touchMemory(size uint64) (release func()) {
+	defer memory.Growing()()
+	loan := memory.Borrow(size, runtime.GOMAXPROCS(0))
+	loan.Wait()
+	return sync.OnceFunc(func() {
+		loan.Release()
+		runtime.GC()
+	})
+}
 
 // awaitSeed returns once a replica has the seed of the epoch that its first log key signs for.
 func (f *replicaFlags) awaitSeed(ctx context.Context, cfg *replica.Config) error {
@@ -26,7 +39,7 @@ func (f *replicaFlags) awaitSeed(ctx context.Context, cfg *replica.Config) error
 	if delivery.Opened(cfg.Dir, logKey.Public()) || delivery.Opened(cfg.Seed, logKey.Public()) {
 		return nil
 	}
-	release := memory.Borrow(min(usualState, memory.Allowed()/8))
+	release := touchMemory(min(usualState, memory.Allowed()/8))
 	defer release()
 	l, err := net.Listen("tcp", f.peerListen)
 	if err != nil {

@@ -10,29 +10,51 @@ import (
 	"time"
 )
 
-// Reserve has the system back size bytes of the heap, in the background, and holds them
-// until release is called. The heap then keeps them for good. A page's first use costs more
-// than most work on it, most of all in a virtual machine, so this is for a process
-// that is idle now and will soon need them in a hurry.
-func Reserve(size uint64) (release func()) {
+// A Loan is a part of the heap that the system is made to back before it is needed. A page's
+// first use costs more than most work on it: a virtual machine can take 4 s over a gigabyte.
+type Loan struct {
+	pieces   [][]byte
+	next     atomic.Int64
+	touching sync.WaitGroup
+	released sync.Once
+}
+
+// Borrow starts to touch size bytes, on so many cores.
+func Borrow(size uint64, cores int) *Loan {
 	const piece = 16 << 20
-	pieces := make([][]byte, size/piece)
-	var next atomic.Int64
-	var touching sync.WaitGroup
-	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
-		touching.Go(func() {
-			for n := next.Add(1) - 1; n < int64(len(pieces)); n = next.Add(1) - 1 {
-				pieces[n] = make([]byte, piece)
+	l := &Loan{pieces: make([][]byte, size/piece)}
+	for range cores {
+		l.touching.Go(func() {
+			for n := l.next.Add(1) - 1; n < int64(len(l.pieces)); n = l.next.Add(1) - 1 {
+				l.pieces[n] = make([]byte, piece)
 				for at := 0; at < piece; at += os.Getpagesize() {
-					pieces[n][at] = 1
+					l.pieces[n][at] = 1
 				}
 			}
 		})
 	}
+	return l
+}
+
+// Wait returns once all of it is touched.
+func (l *Loan) Wait() { l.touching.Wait() }
+
+// Release leaves what was touched so far to the next collection, after which the heap
+// reuses it. What the heap then does not use goes back to the system by itself.
+func (l *Loan) Release() {
+	l.released.Do(func() {
+		l.next.Store(int64(len(l.pieces)))
+		l.Wait()
+		clear(l.pieces)
+	})
+}
+
+// Reserve is Borrow for a process that is idle now and will soon be in a hurry. Once
+// release is called, the heap keeps the memory for good.
+func Reserve(size uint64) (release func()) {
+	loan := Borrow(size, (runtime.GOMAXPROCS(0)+1)/2)
 	return sync.OnceFunc(func() {
-		next.Store(int64(len(pieces)))
-		touching.Wait()
-		clear(pieces)
+		loan.Release()
 		keepHeap(size)
 	})
 }

@@ -39,6 +39,7 @@ import (
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -197,17 +198,18 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 	r.examined = result.Result
 	uncosigned := *c
 	return c, start(func() error {
-		defer releaseState(result.Result)
-		return r.writePartial(&uncosigned, sums, published)
+		err := r.writePartial(&uncosigned, sums, published)
+		result.Replay.State = nil // the seed and the findings were the last to need it
+		returnMemory(result.Replay)
+		return err
 	}), nil
 }
 
-// releaseState gives the system back the memory of an audit whose seed and findings are written.
-// Replicas on this machine are about to need it, and on a virtual machine they load in a
-// third of the time into pages that were just in use. See journal/finish.md.
-func releaseState(result *audit.Result) {
-	result.Replay.State = nil
-	if result.Replay.Size >= 1<<20 {
+// returnMemory gives the system back what a long replay no longer uses. On a virtual machine,
+// the page cache and any replicas here fill pages that were just in use in a third of the
+// time. See journal/finish.md.
+func returnMemory(result *replay.Result) {
+	if result.Size >= 1<<20 {
 		go debug.FreeOSMemory()
 	}
 }

@@ -30,9 +30,10 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 		return err
 	}
 	// Replicas that get no delivery may well start from this very file.
-	stream := durable.Stream
-	if len(r.Deliver) > 0 {
-		stream = durable.StreamUncached
+	stream := durable.StreamUncached
+	if len(r.Deliver) == 0 {
+		stream = durable.Stream
+		returnMemory(result.Replay)
 	}
 	var group errgroup.Group
 	group.Go(func() error { return r.write(documentsOwed, nil) })

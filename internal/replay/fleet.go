@@ -56,7 +56,9 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 		return tables.NewSequence(plan, holdings.Tally{})
 	})
 	p.coordinator = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
+	loan := r.borrowForState()
 	result, err := p.complete(p.playRemotely(ctx))
+	loan.Release()
 	if err == nil {
 		result.State, err = buildState(r.Size, tables, func(builder *state.Builder) error {
 			return p.coordinator.Finish(ctx, p.lastChange, builder)
