@@ -66,6 +66,8 @@ type Verifier struct {
 	hasher  *multihash.Hasher512
 	scratch *scratch
 	terms   []curve.Term
+	points  []curve.Affine
+	touched byte // keeps the compiler from dropping reads
 
 	// Tests replace these.
 	probes rand.Source

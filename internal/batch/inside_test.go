@@ -113,7 +113,7 @@ func TestGoodSignaturesAreSeldomCheckedAlone(t *testing.T) {
 	}
 }
 
-// blind gives every probe the same value.
+// blind leaves every sign positive, and the ranks in order.
 type blind struct{}
 
 func (blind) Uint64() uint64 { return 0 }
@@ -125,13 +125,14 @@ func TestErrorsThatEverySearchOverlooksAreStillFound(t *testing.T) {
 	key := signer.FreshKey()
 	for i := range n {
 		s := signer.Sign(&key, [32]byte{})
-		for s[32] == 0 || s[32] == 0xff {
+		for s[32] < 21 || s[32] > 0xff-71 {
 			s = signer.Sign(&key, [32]byte{})
 		}
-		s[32] += map[int]byte{20: 1, 70: 0xff}[i]
+		s[32] += map[int]byte{20: 71, 70: 0x100 - 21}[i] // each is the other's rank
 		v.Add(&key.Public, &[32]byte{}, &s)
 	}
-	if got := v.Verify(); !slices.Equal(got, []int{20, 70}) {
-		t.Errorf("bad are %v, want 20 and 70", got)
+	alone := v.CountChecksAlone()
+	if got := v.Verify(); !slices.Equal(got, []int{20, 70}) || *alone != n {
+		t.Errorf("%d checks alone found %v, want all %d to find 20 and 70", *alone, got, n)
 	}
 }

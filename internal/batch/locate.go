@@ -1,15 +1,12 @@
 package batch
 
 import (
-	"math/bits"
+	"slices"
 
 	"meridian.example/cadastre/internal/batch/curve"
 )
 
 const (
-	// A search overlooks a group's errors about once in 2^probeBits times at worst.
-	probeBits = 7
-
 	errorsPerGroup = 0.4
 	largestGroup   = 8192
 	// A group that fails is summed again, and each key in it is dear. So a group also
@@ -30,10 +27,12 @@ func (r *errorRate) note(errors, seen int) {
 	r.errors, r.seen = max(0.5, 0.98*r.errors+float64(errors)), 0.98*r.seen+float64(seen)
 }
 
-// A search finds the errors among some signatures. It sums small groups, sized to
-// hold less than one error each. For a group that fails it also takes a ranked sum, in
-// which position i counts i times as much. If there is only one error, the ranked sum
-// is the plain sum times its position.
+// A search finds the errors among some signatures. It sums small groups, sized to hold
+// less than one error each. A group's signatures get random signs, and the ranks from 1
+// up in a random order, and each counts as many times as its rank. So errors that were
+// made to cancel do so about once in four times the group's size. For a group that fails
+// it also takes the plain sum. If there is only one error, the ranked sum is the plain sum
+// times its rank.
 //
 // A key's term is the dear part of a sum, so the signatures are in order of key: a key
 // is then in few groups, and a busy key fills whole ones.
@@ -45,15 +44,20 @@ type search struct {
 }
 
 type suspect struct {
-	id, key int32
-	probe   uint32 // a random weight, so that errors cannot be made to cancel
+	id, key  int32
+	rank     int32
+	negative bool
 }
 
 // A group is the suspects from position from up to to.
 type group struct {
-	from, to      int
+	from, to int
+	// nonces is the points' part in the sums of errors, plain and ranked.
+	nonces        curve.Ranked
 	plain, ranked curve.Point
 }
+
+func (g *group) holds() bool { return g.ranked.IsIdentity() }
 
 // locate judges the bad signatures that it finds among ids, and returns how many.
 func (v *Verifier) locate(ids []int32) int {
@@ -62,9 +66,9 @@ func (v *Verifier) locate(ids []int32) int {
 	for next := 0; next < len(ids); {
 		var groups []*group
 		groups, next = s.nextWave(next)
-		s.sum(groups, false)
+		s.test(groups)
 		for _, g := range groups {
-			if g.plain.IsIdentity() {
+			if g.holds() {
 				s.rate.note(0, g.to-g.from)
 			} else {
 				s.rate.note(1, g.to-g.from)
@@ -72,7 +76,6 @@ func (v *Verifier) locate(ids []int32) int {
 			}
 		}
 	}
-	s.sum(failed, true)
 	for len(failed) > 0 {
 		failed = s.halve(s.resolve(failed))
 	}
@@ -93,7 +96,7 @@ func (v *Verifier) byKey(ids []int32) []suspect {
 	for _, id := range ids {
 		p, i := v.at(int(id))
 		key := p.keys[i]
-		sorted[next[key]] = suspect{id, key, 1 + uint32(v.probes.Uint64()%(1<<probeBits-1))}
+		sorted[next[key]] = suspect{id: id, key: key}
 		next[key]++
 	}
 	return sorted
@@ -122,64 +125,101 @@ func (s *search) nextWave(from int) (groups []*group, end int) {
 	return groups, from
 }
 
-// sum finds each group's plain sum of errors, or its ranked sum.
-func (s *search) sum(groups []*group, ranked bool) {
-	v := s.v
-	sums, keyTerms := make([]curve.Point, len(groups)), make([][]curve.Term, len(groups))
-	var lines []line
-	for n, g := range groups {
-		sums[n], lines = s.sumNonces(s.suspects[g.from:g.to], ranked, lines[:0])
-		keyTerms[n] = v.appendKeyTerms(make([]curve.Term, 0, len(lines)), lines)
+// test draws each group's ranks and signs, and finds its ranked sum of errors.
+func (s *search) test(groups []*group) {
+	v, total := s.v, 0
+	for _, g := range groups {
+		total += g.to - g.from
 	}
-	for n, sum := range v.curve.SumEach(keyTerms, scalarBits) {
-		sum.Add(&sums[n])
-		sum.Double(3)
-		if ranked {
-			groups[n].ranked = sum
-		} else {
-			groups[n].plain = sum
+	v.points = resize(v.points, total)
+	lists, rest := make([][]curve.Affine, len(groups)), v.points
+	for n, g := range groups {
+		lists[n], rest = rest[:g.to-g.from], rest[g.to-g.from:]
+		s.draw(s.suspects[g.from:g.to])
+		s.gather(lists[n], s.suspects[g.from:g.to])
+	}
+	for n, nonces := range v.curve.SumRanked(lists) {
+		groups[n].nonces = nonces
+	}
+	s.finishSums(groups, true)
+}
+
+// draw gives each suspect a sign, and shuffles the ranks as it hands them out.
+func (s *search) draw(suspects []suspect) {
+	for n := range suspects {
+		drawn := s.v.probes.Uint64()
+		other := &suspects[n-int(drawn>>32*uint64(n+1)>>32)]
+		suspects[n].rank, suspects[n].negative = other.rank, drawn&1 == 1
+		other.rank = int32(n + 1)
+	}
+}
+
+// gather lists the suspects' nonces in order of rank, with their signs.
+func (s *search) gather(nonces []curve.Affine, suspects []suspect) {
+	// The signatures are scattered. In a loop of their own, their cache misses overlap.
+	for _, suspect := range suspects {
+		p, i := s.v.at(int(suspect.id))
+		nonces[suspect.rank-1] = p.kept.nonces[i]
+	}
+	for _, suspect := range suspects {
+		if suspect.negative {
+			nonces[suspect.rank-1].Negate()
 		}
 	}
 }
 
-// sumNonces returns the weighted sum of the suspects' nonces, and appends to lines
-// what their keys and the base point add to that.
-func (s *search) sumNonces(suspects []suspect, ranked bool, lines []line) (curve.Point, []line) {
-	v, weightBits := s.v, probeBits
-	if ranked {
-		weightBits += bits.Len(uint(len(suspects) - 1))
+// finishSums adds the keys' part to the nonces', for each group's ranked sum or its plain one.
+func (s *search) finishSums(groups []*group, ranked bool) {
+	keyTerms := make([][]curve.Term, len(groups))
+	var lines []line
+	for n, g := range groups {
+		lines = s.appendLines(lines[:0], s.suspects[g.from:g.to], ranked)
+		keyTerms[n] = s.v.appendKeyTerms(make([]curve.Term, 0, len(lines)), lines)
 	}
-	// The signatures are scattered. In a loop of their own, their cache misses overlap.
-	v.terms = resize(v.terms, len(suspects))
-	for n, suspect := range suspects {
-		p, i := v.at(int(suspect.id))
-		v.terms[n].Point = p.kept.nonces[i]
-		v.terms[n].Scalar[0] = p.responses[i][0] ^ p.kept.challenges[i][0]
+	for n, keys := range s.v.curve.SumEach(keyTerms, scalarBits) {
+		sum, nonces := &groups[n].plain, &groups[n].nonces.Plain
+		if ranked {
+			sum, nonces = &groups[n].ranked, &groups[n].nonces.Ranked
+		}
+		*sum = keys
+		sum.Add(nonces)
+		sum.Double(3)
 	}
+}
+
+// appendLines appends how many times the suspects' keys and the base point count in a sum.
+func (s *search) appendLines(lines []line, suspects []suspect, ranked bool) []line {
+	var touched byte
+	for _, suspect := range suspects { // as in gather
+		p, i := s.v.at(int(suspect.id))
+		touched += p.responses[i][0] + p.kept.challenges[i][0]
+	}
+	s.v.touched = touched
 	var responses accumulator
 	for n, suspect := range suspects {
-		z := curve.Weight{Low: uint64(suspect.probe)}
+		z := curve.Weight{Low: 1, Negative: suspect.negative}
 		if ranked {
-			z.Low *= uint64(n)
+			z.Low = uint64(suspect.rank)
 		}
 		if n == 0 || suspect.key != suspects[n-1].key {
 			lines = append(lines, line{key: suspect.key})
 		}
-		p, i := v.at(int(suspect.id))
-		v.terms[n] = z.Term(v.terms[n].Point)
+		p, i := s.v.at(int(suspect.id))
 		responses.addProduct(&z, p.responses[i][:])
 		lines[len(lines)-1].times.addProduct(&z, p.kept.challenges[i][:])
 	}
 	responses.negate()
-	return v.curve.Sum(v.terms, weightBits), append(lines, line{times: responses, key: baseKey})
+	return append(lines, line{times: responses, key: baseKey})
 }
 
 // resolve judges the lone errors, and returns the groups that hold several.
 func (s *search) resolve(failed []*group) (several []*group) {
+	s.finishSums(failed, false)
 	for _, g := range failed {
-		i, ok := quotient(g.ranked, g.plain, g.to-g.from)
+		rank := quotient(g.ranked, g.plain, g.to-g.from)
+		i := slices.IndexFunc(s.suspects[g.from:g.to], func(one suspect) bool { return int(one.rank) == rank })
 		switch {
-		case ok && s.checkEach(g.from+i, g.from+i+1) > 0:
+		case i >= 0 && s.checkEach(g.from+i, g.from+i+1) > 0:
 		case g.to-g.from < fewest:
 			s.checkEach(g.from, g.to)
 		default:
@@ -189,37 +229,20 @@ func (s *search) resolve(failed []*group) (several []*group) {
 	return several
 }
 
-// halve returns the halves that fail. It sums only the left ones, as the right ones'
-// sums follow from those.
+// halve returns the halves that fail.
 func (s *search) halve(groups []*group) (failed []*group) {
-	lefts := make([]*group, len(groups))
-	for n, g := range groups {
-		lefts[n] = &group{from: g.from, to: (g.from + g.to) / 2, ranked: curve.Identity()}
+	var halves []*group
+	for _, g := range groups {
+		middle := (g.from + g.to) / 2
+		halves = append(halves, &group{from: g.from, to: middle}, &group{from: middle, to: g.to})
 	}
-	s.sum(lefts, false)
-	var unranked []*group
-	for n, left := range lefts {
-		if left.plain.Equal(&groups[n].plain) {
-			left.ranked = groups[n].ranked
-		} else if !left.plain.IsIdentity() {
-			unranked = append(unranked, left)
+	s.test(halves)
+	for pair := range slices.Chunk(halves, 2) {
+		if pair[0].holds() && pair[1].holds() { // their errors cancelled
+			s.checkEach(pair[0].from, pair[1].to)
 		}
 	}
-	s.sum(unranked, true)
-	for n, left := range lefts {
-		right := groups[n]
-		right.from = left.to
-		right.plain.Subtract(&left.plain)
-		shift := right.plain.Times(left.to - left.from)
-		right.ranked.Subtract(&left.ranked)
-		right.ranked.Subtract(&shift)
-		for _, half := range [...]*group{left, right} {
-			if !half.plain.IsIdentity() {
-				failed = append(failed, half)
-			}
-		}
-	}
-	return failed
+	return slices.DeleteFunc(halves, (*group).holds)
 }
 
 // checkEach judges some positions one by one, and returns how many are bad.
@@ -237,14 +260,14 @@ func (s *search) checkEach(from, to int) (bad int) {
 	return bad
 }
 
-// quotient finds the i below limit for which product is i times p.
-func quotient(product, p curve.Point, limit int) (i int, ok bool) {
-	multiple := curve.Identity()
-	for i := range limit {
+// quotient finds the i from 1 to most for which product is i times p, or returns 0.
+func quotient(product, p curve.Point, most int) int {
+	multiple := p
+	for i := 1; i <= most; i++ {
 		if multiple.Equal(&product) {
-			return i, true
+			return i
 		}
 		multiple.Add(&p)
 	}
-	return 0, false
+	return 0
 }

@@ -1,10 +1,5 @@
 package curve
 
-import (
-	"cmp"
-	"slices"
-)
-
 // An eachSummer takes eight short sums at once, one in each lane.
 type eachSummer interface {
 	sumEach(lists *[lanes][]Term, bits int) [lanes]Point
@@ -18,12 +13,7 @@ const mostForEach = 96
 // Unlike Sum it does not check its results, so use it to search and not to accept.
 func (w *Workspace) SumEach(lists [][]Term, bits int) []Point {
 	sums := make([]Point, len(lists))
-	order := make([]int, len(lists))
-	for i := range order {
-		order[i] = i
-	}
-	// Sums side by side all take as long as the longest.
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(len(lists[b]), len(lists[a])) })
+	order := longestFirst(lists)
 	engine, abreast := w.prepared().(eachSummer)
 	for len(order) > 0 {
 		if first := order[0]; !abreast || len(order) < 3 || len(lists[first]) >= mostForEach {

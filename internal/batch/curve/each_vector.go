@@ -114,3 +114,32 @@ func (m *machine[V, P]) setIdentity(p *vectorPoint[V]) {
 	beforeCopying()
 	*p = vectorPoint[V]{y: m.decoder.one, z: m.decoder.one}
 }
+
+// sumRanked follows sumRankedAlone. A shorter list begins with identities.
+func (m *machine[V, P]) sumRanked(lists *[lanes][]Affine) (sums [lanes]Ranked) {
+	r, longest, identity := m.registers, 0, Affine{y: one}
+	for _, list := range lists {
+		longest = max(longest, len(list))
+	}
+	m.setIdentity(&r.running)
+	m.setIdentity(&r.weighed)
+	for i := longest - 1; i >= 0; i-- {
+		beforeCopying()
+		for lane, list := range lists {
+			p := &identity
+			if i < len(list) {
+				p = &list[i]
+			}
+			r.bytes[0][lane], r.bytes[1][lane] = p.x, p.y
+		}
+		m.loadAddend(&r.addend)
+		m.finishAdding(&r.running, &r.running.z)
+		m.add(&r.weighed, &r.running)
+	}
+	archsimd.ClearAVXUpperBits()
+	plain, ranked := m.points(&r.running), m.points(&r.weighed)
+	for lane := range sums {
+		sums[lane] = Ranked{plain[lane], ranked[lane]}
+	}
+	return sums
+}
