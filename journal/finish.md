@@ -57,23 +57,71 @@ with them. Without them the process also took 2.5 to 3.3 s to exit, against 0.2 
 
 ## To separate machines
 
-One machine sends 970 MB/s in all, and a pair manages about 450 MB/s while both send. Five copies of the snapshot would take
-4.3 s from one sender, and take 1.9 s down a chain. Sending a fifth to each replica, for them to swap, is no quicker:
-each must still receive it all.
+A replica needs the records and nothing else before it serves: it rebuilds the trie, and checks the root. Nothing of them can be sent
+during the replay, since the average record is edited 150 times, up to the end. So each replica must receive 840 MB, or 590 MB packed, and write it once.
 
-| On the wire | Ratio | Processor time to pack; to unpack | Down the chain, computed |
+| Floor, at 4 million records on 8-core machines | Seconds |
+|---|---|
+| Receive 590 MB, at the 290 to 400 MB/s that a machine gets while all send to all | 1.5 to 2.0 |
+| Meanwhile, write 840 MB around the page cache; load it into touched memory | 0.6; 0.5 |
+| Before that, the record; after it, the archive, an election and one round | about 0.2; 0.3 |
+
+The first design passed the state down a chain of the five replicas. We took a pair of machines to carry 450 MB/s, and computed 1.3 s.
+It took 12 to 18 s at 600M changes. Two guesses were wrong:
+
+- **One connection** carries 60 to 220 MB/s, and 10 to 45 MB/s if either machine is short of cores. Links to different peers add up. A chain
+  runs at the pace of its worst connection. So pieces of 1 MiB now go to whichever replica has room, eight at a time, and each passes its
+  pieces to the others. At 100M changes (140 MB), the state was sent 1.0 to 1.2 s after the record was signed, against about 2.3 to 3 s.
+- **The page cache is new memory.** Writing 840 MB through a cold one took 3.7 and 3.9 s, and around it 0.6 to 1.1 s. The sender and every replica
+  paid that. They now write around it. A seed that is not delivered still goes through it, since five readers that go around it take 1.6 s.
+
+A replica answers for a piece only once it has passed it on. That bounds the memory, and lets the sender give the piece to another if it dies. The price
+is that all go at the pace of the slowest, down to about 10 MB/s, where it misses a piece and gets the rest directly. Slack in the chain (a439f8e) was not enough.
+
+| On the wire | Ratio | Processor time to pack; to unpack | At 450 MB/s, computed |
 |---|---|---|---|
 | Plain | 1 | | 1.9 s |
 | **S2** | 1.42 | 2.8 s; 0.8 s | 1.3 s |
 | S2, "better" | 1.51 | 7.0 s; 1.1 s | 1.2 s |
 | Zstandard, fastest | 1.68 | 8.5 s; 2.2 s | 1.1 s, but packing takes as long on 8 cores |
 
-One hop over loopback, with the load and the file, took 2.6 s when one goroutine unpacked, and 1.7 s with four. It has not been
-timed between separate machines. On one machine a chain is slower than a shared directory, since five copies go to one disk.
+On one machine a delivery is slower than a shared directory, since six copies go to one disk.
+
+Not built: sending the records while the trie is still being made, or from the workers straight to the replicas. By the timings above these
+would gain 0.6 and about 1.3 s. The first needs a snapshot whose root comes last, and the second a second way to build a state on the replicas.
 
 A compressed snapshot format was not built. It would cost every local start that processor time, and replicas of 0.3.0 could not
 read it from their peers. Reading blocks from the file in parallel was not built either: one core reads them in less time than
 eight take to hash them.
+
+## Warm and cold pages
+
+These machines give free pages back to their host within seconds. Five loads of the state at once take 2.2 s in pages that must come from the
+host again, and 0.75 s in pages that were just in use. Which a run gets is partly luck, so single runs mislead.
+
+| Lever, at 4 million records | Without | With | Measured on |
+|---|---|---|---|
+| The coordinator touches the trie's memory during the replay, on one core | 5.1, 4.9, 3.6 s; 1.6 and 1.7 s in two runs that touched a tenth, and presumably got warm pages | 1.6, 1.5 s | Last chunk to the root, on 8 cores with 6 workers on the same machine |
+| It puts the shards' final records as they arrive, and they come packed | 780 MB held; 1.3 bytes an entry sent | None held; 0.8 bytes | Not timed by itself |
+| `recover` gives back the state's memory once the seed is written | 3.2, 3.1, 3.0 s | 2.5, 2.7, 2.8 s | Seed to first lookup, with `recover` kept alive for 2 s more, as by a long check of documents |
+| It gives back the builder's memory as it starts on the seed | 0.5 s; once 2.8 s | 0.5 s | Writing the seed. It is for the cold case, which we could not bring about at will. |
+| A replica loads its seed's state while it opens its archive | The load starts after 0.45 s | After 0.1 s | From the seed's appearing |
+| A second collection, once the shards are emptied (not kept) | 0.94, 0.88 s | 0.95, 0.89 s | Last chunk to the root, on 32 cores |
+
+## Many verdicts
+
+With 139,000 verdicts (`second-recovery`, 20M changes), 2.2 s passed between the state's root and the seed's name. It is now 1.1 s, in single runs under load.
+
+| Lever | Seconds saved, read from timelines of the steps before and after all four |
+|---|---|
+| Open the epoch while the findings and the report are written | 0.3 to 0.5 |
+| Verify the certificate once, and beside its encoding | 0.15 |
+| Leave the restored documents for later, if there are over 1,000 | 0.35, and 0.2 more in each replica |
+| Make the calendar beside the list of people, and find earlier verdicts with a cursor | 0.2 |
+
+The seed still waits for the findings, which costs about 0.2 s here. A recovery that was complete without them would have to repeat its audit after a crash, from
+disks that may be gone by then. For the same reason they are written twice if documents are pending; the second time is after writes resume.
+Judging takes 3 to 4 µs a verdict on one core, with no step that stands out. It is a tail only when the verdicts crowd the log's end, and was left alone.
 
 ## Memory under a limit
 

@@ -69,6 +69,15 @@ func TestARecoveryThatCannotWriteEachOfItsFilesEndsTheSame(t *testing.T) {
 			t.Fatalf("with no way to write %s: %v", obstacle.file, err)
 		}
 		s.check(os.RemoveAll(path))
+		if obstacle.file != audit.FindingsFile {
+			continue
+		}
+		// The epoch is opened meanwhile, and a run that found any of these would do no audit.
+		for _, name := range []string{"certificate.partial", recovery.CertificateFile, audit.SeedDir} {
+			if _, err := os.Stat(s.file(name)); err == nil {
+				t.Fatalf("there is a %s, and no findings", name)
+			}
+		}
 	}
 	s.options.Log = nil
 	s.recover()
