@@ -114,7 +114,7 @@ func (v *Verifier) Flush() {
 	if v.wary == 0 && v.queued-v.summed >= pageSize {
 		const usual = 1 << 15 // at least, for a caller that has reason to flush
 		v.sumUpTo(v.queued/pageSize*pageSize, v.expected(max(usual, v.lastSize), v.defers), false)
-		if v.willDefer {
+		if v.willDefer && v.defers {
 			v.forgetSummed()
 		}
 	}
@@ -129,12 +129,7 @@ func (v *Verifier) Verify() (bad []int) { return v.check(0, false) }
 // others are good only if Settle does not return id.
 func (v *Verifier) Defer(id int) (bad []int) {
 	// The first is not deferred, so that a log with errors everywhere is noticed at once.
-	first, searchable := !v.defers, v.forgotten == 0
-	bad = v.check(id, !first || !searchable)
-	if first && !searchable {
-		v.checkDeferred(false)
-		v.learn(len(v.failed) > 0)
-	}
+	bad = v.check(id, v.defers)
 	v.defers = true
 	return bad
 }

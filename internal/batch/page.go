@@ -41,6 +41,12 @@ func (v *Verifier) forgetSummed() {
 		v.pages[0], v.pages[n] = v.pages[n], v.pages[0]
 	}
 	v.forgotten = v.summed
+	// Any more are left from a batch that was kept whole.
+	const needed = 4
+	if len(v.pages) > needed {
+		clear(v.pages[needed:])
+		v.pages = v.pages[:needed]
+	}
 }
 
 func (p *page) set(i int, public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {

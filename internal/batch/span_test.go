@@ -165,14 +165,6 @@ func TestALogThatIsBadThroughoutIsNotReadTwice(t *testing.T) {
 	}
 }
 
-// The first chunk is long enough to be forgotten as it is summed, so it alone is read twice.
-func TestAForgottenChunkThatFailsWarnsTheVerifier(t *testing.T) {
-	span := slices.Repeat([]*chunk{cleanChunks(5000)[0].spoiled(5, 4999)}, 6)
-	if again := checkSpan(t, batch.New(), span, func() {}); !slices.Equal(again, []int{0}) {
-		t.Errorf("chunks %v were queued again, want only the first", again)
-	}
-}
-
 func TestAFailureOutlivesAnEarlySettling(t *testing.T) {
 	clean := cleanChunks(20)[0]
 	span := slices.Repeat([]*chunk{clean}, 200)

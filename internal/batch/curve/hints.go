@@ -11,8 +11,9 @@ const (
 	PerHint  = 4       // points
 	HintSize = fp.Size // bytes
 
-	// HintedRun is how many points share their inversions. More would not fit a core's cache.
-	HintedRun = 2048
+	// HintedRun is how many points share their inversions. More would save a few nanoseconds
+	// alone, but in a scan would not stay in the cache: see journal/shapes.md.
+	HintedRun = 512
 )
 
 // AppendHints appends a hint for each whole set of PerHint encodings. One that
