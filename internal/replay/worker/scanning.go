@@ -135,6 +135,7 @@ func (s *session) scanAll(ctx context.Context, job *scanJob) (err error) {
 }
 
 func (s *session) scanParts() {
+	giveWay()
 	var p part
 	scanner := &scan.Scanner{NewReader: func() stage.Reader {
 		return func(ctx context.Context, first, _ uint64) ([][]byte, error) {
