@@ -129,9 +129,6 @@ func (c *coordinator) choose(n *node, again *[]*span) *span {
 		*again = slices.Delete(*again, i, i+1)
 		return s
 	}
-	if c.freshCount == 0 || c.holdingsHaveEnough() {
-		return nil
-	}
 	// Spans that no owner is at work on are as urgent as its own.
 	own := c.earliest(func(h *home) int {
 		if h.includes(n) || !slices.ContainsFunc(h.owners, c.works) && h.canLend(mostLent) {
@@ -141,6 +138,9 @@ func (c *coordinator) choose(n *node, again *[]*span) *span {
 	})
 	if own != nil || n.parts() >= n.cores {
 		return own
+	}
+	if lent := c.earliestLentBy(n); lent != nil { // a race costs it nothing now
+		return lent
 	}
 	return c.earliest(func(h *home) int {
 		if h.canLend(mostLent) {
@@ -155,6 +155,22 @@ func (c *coordinator) earliest(passOver func(*home) int) (first *span) {
 	for _, h := range c.homes {
 		if n := passOver(h); n < len(h.fresh) && (first == nil || h.fresh[n].number < first.number) {
 			first = h.fresh[n]
+		}
+	}
+	return first
+}
+
+// earliestLentBy returns the first span on n's disks that only a borrower is scanning, or nil.
+func (c *coordinator) earliestLentBy(n *node) (first *span) {
+	for _, other := range c.nodes {
+		if other == nil {
+			continue
+		}
+		for _, a := range other.scans {
+			s := a.span
+			if a.borrowed && len(s.attempts) == 1 && len(s.holders) == 0 && s.home.includes(n) && (first == nil || s.number < first.number) {
+				first = s
+			}
 		}
 	}
 	return first
@@ -178,15 +194,6 @@ func (c *coordinator) mayRepeat(n *node, s *span) bool {
 	mayWin := func(a *attempt) bool { return c.works(a.node.number) && time.Since(a.began) < c.borrowTime*2/3 }
 	// The limit is higher, or stuck scans could keep out their own repeats.
 	return s.home.includes(n) || s.home.canLend(2*mostLent) && !slices.ContainsFunc(s.attempts, mayWin)
-}
-
-// holdingsHaveEnough reports whether they have so many spans in hand that scanning
-// more would only fill this machine's memory, and take cores from the shards.
-func (c *coordinator) holdingsHaveEnough() bool {
-	const least = 24
-	next := int(c.followed.Load())
-	end := next + max(least, 2*len(c.nodes))
-	return end <= len(c.spans) && !slices.ContainsFunc(c.spans[next:end], func(s *span) bool { return s.checked == nil })
 }
 
 func (c *coordinator) works(worker int) bool {
