@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -81,6 +82,7 @@ type coordinator struct {
 	skips   []codec.Reader
 	// followed counts the spans whose effects are known.
 	followed atomic.Int64
+	edition  atomic.Pointer[edition]
 	// final is set before finishing is closed. finished counts the shards that have put their records.
 	final     final
 	finishing chan struct{}
@@ -117,6 +119,7 @@ func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	c.supply = newSupply(c)
 	c.cutSpans()
+	c.edition.Store(&edition{news: news{Holders: make([]byte, len(c.spans))}, nodes: slices.Clone(c.nodes), outdated: make(chan struct{})})
 	for n := range task.Plan.Shards {
 		c.shards = append(c.shards, &shard{number: n, has: map[int]bool{}})
 	}
@@ -127,12 +130,14 @@ func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
 	return c
 }
 
-// watch acts on what only time shows, and reports progress.
+// watch sends out the news, acts on what only time shows, and reports progress.
 func (c *coordinator) watch() {
-	const tick, ticksEachReport = 50 * time.Millisecond, 40
-	for n := 1; sleep.For(c.ctx, tick); n++ {
+	const reportEvery = 2 * time.Second
+	for reported := time.Now(); sleep.For(c.ctx, newsEvery); {
 		c.update(func() {
-			if n%ticksEachReport == 0 {
+			c.publishNews()
+			if time.Since(reported) >= reportEvery {
+				reported = time.Now()
 				c.report()
 			}
 		})

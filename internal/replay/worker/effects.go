@@ -19,7 +19,7 @@ type spanEffects struct {
 
 func (s *session) newSpanEffects(span int) spanEffects {
 	direct := sync.OnceValues(func() (kept, error) {
-		b, err := s.coordinator.call(s.ctx, fmt.Sprint(effectsPath, span), nil, nil)
+		b, err := s.coordinator.call(s.ctx, fmt.Sprint(effectsPath, span), nil)
 		if err != nil {
 			return kept{}, s.failed(err) // the coordinator will open another session, if it can
 		}

@@ -129,7 +129,7 @@ func (s *session) tryFetch(ctx context.Context, worker int, began time.Time, pat
 	defer cancel(nil)
 	stall := time.AfterFunc(patience, func() { cancel(fmt.Errorf("nothing came for %v", patience)) })
 	defer stall.Stop()
-	resp, err := s.workers[worker].post(ctx, s.path+path, body)
+	resp, err := s.workers[worker].open(ctx, s.path+path, body)
 	if err != nil {
 		return buf, err
 	}

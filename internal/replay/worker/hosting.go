@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -62,19 +63,34 @@ func (h *hostedShard) abortOn(r *http.Request, err error) {
 	panic(http.ErrAbortHandler)
 }
 
+// sendFrames lets each wait a little for the next. Only the judge needs them, and the
+// coordinator's machine pays for every packet.
 func sendFrames(ctx context.Context, w http.ResponseWriter, frames <-chan chan []byte) error {
-	for next := range frames {
+	const holdTime = 100 * time.Millisecond
+	flush := time.NewTicker(holdTime)
+	defer flush.Stop()
+	var next chan []byte
+	for {
+		upcoming := frames
+		if next != nil {
+			upcoming = nil
+		}
 		select {
+		case next = <-upcoming:
+			if next == nil {
+				return nil
+			}
 		case frame := <-next:
 			_, _ = w.Write(codec.AppendBytes(nil, frame)) // Flush fails too
+			next = nil
+		case <-flush.C:
+			if err := http.NewResponseController(w).Flush(); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := http.NewResponseController(w).Flush(); err != nil {
-			return err
-		}
 	}
-	return nil
 }
 
 // applyAll gives frames a channel for each span's, which group's goroutines complete.

@@ -2,13 +2,15 @@ package worker
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/codec"
 )
 
 // The coordinator does not lead shards through the log call by call, since each would then
@@ -17,13 +19,13 @@ import (
 
 const (
 	// News goes out every newsEvery while there is some, and otherwise every beatEvery.
-	newsEvery = 15 * time.Millisecond
+	newsEvery = 20 * time.Millisecond
 	beatEvery = 200 * time.Millisecond
 )
 
 // News is all that shards need to know of a replay's progress, so any may be lost or repeated.
 type news struct {
-	// Number rises with each, since one that was given up may yet arrive.
+	// Number rises with each change, since one that was given up may yet arrive.
 	Number uint64
 	// Holders has, for each span, one more than the number of a worker that has its batches, or 0.
 	Holders []byte
@@ -31,61 +33,76 @@ type news struct {
 	Followed int
 }
 
-// A newsReply is a worker's answer.
-type newsReply struct {
-	// Unreached are the workers from which it has tried in vain to fetch.
-	Unreached []int
+func (n *news) append(b []byte) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(b, n.Number), uint64(n.Followed)), n.Holders...)
 }
 
-// newsFor returns the news for n, and the sessions that its numbers stand for.
-func (c *coordinator) newsFor(n *node) (news, []*node) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func readNews(b []byte) news {
+	r := codec.NewReader(b)
+	return news{Number: r.Uint(), Followed: int(r.Uint()), Holders: r.Rest()}
+}
+
+// An edition is some news as every worker is sent it. The reply has a byte for each
+// worker from which that one has tried in vain to fetch.
+type edition struct {
+	news
+	// nodes are the sessions that its numbers stand for.
+	nodes []*node
+	// outdated is closed when there is a later one.
+	outdated chan struct{}
+}
+
+// publishNews makes another edition, if there is anything new. Its caller holds mu.
+func (c *coordinator) publishNews() {
 	latest := news{Holders: make([]byte, len(c.spans)), Followed: int(c.followed.Load())}
 	for i, s := range c.spans {
-		if slices.Contains(s.holders, n) {
-			latest.Holders[i] = byte(n.number + 1)
-		} else if first := slices.IndexFunc(s.holders, (*node).usable); first >= 0 {
+		if first := slices.IndexFunc(s.holders, (*node).usable); first >= 0 {
 			latest.Holders[i] = byte(s.holders[first].number + 1)
 		}
 	}
-	return latest, slices.Clone(c.nodes)
+	old := c.edition.Load()
+	if latest.Followed == old.Followed && slices.Equal(latest.Holders, old.Holders) && slices.Equal(c.nodes, old.nodes) {
+		return
+	}
+	latest.Number = old.Number + 1
+	c.edition.Store(&edition{news: latest, nodes: slices.Clone(c.nodes), outdated: make(chan struct{})})
+	close(old.outdated)
 }
 
 // inform keeps n up to date, and returns why it stopped.
 func (c *coordinator) inform(n *node) error {
-	var told news
-	answered := time.Now()
-	for number := uint64(1); sleep.For(n.ctx, newsEvery); number++ {
-		latest, nodes := c.newsFor(n)
-		if latest.Followed == told.Followed && slices.Equal(latest.Holders, told.Holders) && time.Since(answered) < beatEvery {
-			continue
-		}
-		latest.Number = number
+	for answered := time.Now(); ; {
+		latest := c.edition.Load()
 		// Each try is as patient as the silence is long, so a slow link gets its answer in the end.
 		ctx, cancel := context.WithTimeout(n.ctx, max(stallTime, time.Since(answered)))
-		var reply newsReply
-		err := n.ask(ctx, c.path+"news", latest, &reply)
-		stalled := ctx.Err() != nil
+		unreached, err := n.call(ctx, c.path+"news", latest.append(nil))
+		stalled := errors.Is(ctx.Err(), context.DeadlineExceeded)
 		cancel()
 		switch {
 		case err == nil:
-			told, answered = latest, time.Now()
-			c.hear(n, reply, nodes)
+			answered = time.Now()
+			c.hear(n, unreached, latest.nodes)
 		case !stalled:
 			return err
 		case time.Since(answered) > deadTime:
 			return fmt.Errorf("it was silent for %v", deadTime)
+		default:
+			continue
+		}
+		select {
+		case <-latest.outdated:
+		case <-time.After(beatEvery):
+		case <-n.ctx.Done():
+			return context.Cause(n.ctx)
 		}
 	}
-	return context.Cause(n.ctx)
 }
 
-func (c *coordinator) hear(n *node, reply newsReply, nodes []*node) {
+func (c *coordinator) hear(n *node, unreached []byte, nodes []*node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n.heard = time.Now()
-	for _, number := range reply.Unreached {
+	for _, number := range unreached {
 		if other := nodes[number]; other != nil && n.usable() {
 			c.noteCut(n, other)
 		}
@@ -101,7 +118,7 @@ type board struct {
 	// followed has, for each span, a channel that is closed once its effects are known.
 	followed []chan struct{}
 	// unreached are the workers to report in the next reply.
-	unreached []int
+	unreached []byte
 }
 
 // A stint is the time for which the news names one holder of a span, or none.
@@ -123,12 +140,12 @@ func newBoard(spans int) *board {
 	return b
 }
 
-// post takes in some news.
-func (b *board) post(fresh news) (reply newsReply) {
+// post takes in some news, and returns the workers to report.
+func (b *board) post(fresh news) (unreached []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if fresh.Number <= b.latest.Number {
-		return reply
+	if fresh.Number < b.latest.Number {
+		return nil
 	}
 	for span, holder := range fresh.Holders {
 		if holder != b.latest.Holders[span] {
@@ -140,8 +157,8 @@ func (b *board) post(fresh news) (reply newsReply) {
 		close(followed)
 	}
 	b.latest = fresh
-	reply.Unreached, b.unreached = b.unreached, nil
-	return reply
+	unreached, b.unreached = b.unreached, nil
+	return unreached
 }
 
 // holderOf returns the worker that has a span, or -1, and a context that ends when that changes.
@@ -156,20 +173,21 @@ func (b *board) noteFailure(worker int, since time.Time) {
 	const patience = 4 * time.Second
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if time.Since(since) >= patience && !slices.Contains(b.unreached, worker) {
-		b.unreached = append(b.unreached, worker)
+	if time.Since(since) >= patience && !slices.Contains(b.unreached, byte(worker)) {
+		b.unreached = append(b.unreached, byte(worker))
 	}
 }
 
 // takeNews waits for no work, so that a busy worker answers at once.
 func (s *session) takeNews(w http.ResponseWriter, r *http.Request) error {
-	var fresh news
-	if err := decode(r.Body, &fresh); err != nil {
+	b, err := readBody(r.Body, r.ContentLength, nil)
+	if err != nil {
 		return err
 	}
+	fresh := readNews(b)
 	if len(fresh.Holders) != s.Spans {
 		return &statusError{http.StatusBadRequest, fmt.Sprintf("the news is of %d spans, and the replay has %d", len(fresh.Holders), s.Spans)}
 	}
 	s.orphan.Reset(orphanTime)
-	return reply(w, encode(s.board.post(fresh)))
+	return reply(w, s.board.post(fresh))
 }

@@ -99,7 +99,7 @@ func (c *coordinator) open(m *member) (*node, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, deadTime)
 	defer cancel()
-	cores, err := m.call(ctx, c.path+"open", b, nil)
+	cores, err := m.call(ctx, c.path+"open", encode(b))
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (c *coordinator) attend(n *node) {
 		go func() { // to free its memory sooner than it would by itself
 			ctx, cancel := context.WithTimeout(context.Background(), deadTime)
 			defer cancel()
-			_, _ = n.call(ctx, c.path+"close", nil, nil)
+			_, _ = n.call(ctx, c.path+"close", nil)
 		}()
 	}
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -83,11 +84,14 @@ func (p *Pool) greet(ctx context.Context) []error {
 }
 
 func (m *member) hello(ctx context.Context) error {
-	err := m.ask(ctx, helloPath, nil, &m.greeting)
+	b, err := m.call(ctx, helloPath, nil)
 	if statusOf(err) == http.StatusNotFound {
 		return errors.New("it runs another release: workers need the same as this machine")
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return decode(bytes.NewReader(b), &m.greeting)
 }
 
 func (m *member) failure(cause error) error {

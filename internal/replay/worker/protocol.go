@@ -155,16 +155,8 @@ func linkOver(base string, dial func(context.Context) (net.Conn, error)) link {
 	return link{base, direct.New(direct.Options{DialTLS: connect, IdlePerHost: stored.Parallel})}
 }
 
-// open posts a request, which may be nil, and returns a good reply for the caller to close.
-func (l link) open(ctx context.Context, path string, request any) (*http.Response, error) {
-	var body []byte
-	if request != nil {
-		body = encode(request)
-	}
-	return l.post(ctx, path, body)
-}
-
-func (l link) post(ctx context.Context, path string, body []byte) (*http.Response, error) {
+// open posts a body, which may be nil, and returns a good reply for the caller to close.
+func (l link) open(ctx context.Context, path string, body []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, l.base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -179,23 +171,14 @@ func (l link) post(ctx context.Context, path string, body []byte) (*http.Respons
 	return nil, &statusError{resp.StatusCode, string(bytes.TrimSpace(reason))}
 }
 
-// call is open for a reply that fits in memory. It uses buf if that is large enough.
-func (l link) call(ctx context.Context, path string, request any, buf []byte) ([]byte, error) {
-	resp, err := l.open(ctx, path, request)
+// call is open for a reply that fits in memory.
+func (l link) call(ctx context.Context, path string, body []byte) ([]byte, error) {
+	resp, err := l.open(ctx, path, body)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	return readBody(resp.Body, resp.ContentLength, buf)
-}
-
-// ask is call for a reply that is encoded as the request is.
-func (l link) ask(ctx context.Context, path string, request, reply any) error {
-	b, err := l.call(ctx, path, request, nil)
-	if err != nil {
-		return err
-	}
-	return decode(bytes.NewReader(b), reply)
+	return readBody(resp.Body, resp.ContentLength, nil)
 }
 
 func readBody(body io.Reader, length int64, buf []byte) ([]byte, error) {

@@ -155,7 +155,7 @@ func (s *session) scanParts() {
 
 // readEntries has the coordinator prove a chunk that no source gave whole.
 func (s *session) readEntries(ctx context.Context, job *scanJob, first uint64) ([][]byte, error) {
-	b, err := s.coordinator.call(ctx, fmt.Sprint(entriesPath, first/stage.ChunkSize), nil, nil)
+	b, err := s.coordinator.call(ctx, fmt.Sprint(entriesPath, first/stage.ChunkSize), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -148,7 +148,7 @@ func (c *coordinator) hashesOf(s *span) map[uint64]merkle.Hash {
 }
 
 func (c *coordinator) scan(ctx context.Context, a *attempt, order scanOrder) error {
-	b, err := a.node.call(ctx, c.path+"scan", order, nil)
+	b, err := a.node.call(ctx, c.path+"scan", encode(order))
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (t *watchedTransport) RoundTrip(req *http.Request) (*http.Response, error) 
 func (t *watchedTransport) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	for sleep.For(ctx, beatEvery) {
 		pinging, stop := context.WithTimeout(ctx, quietTime+time.Second)
-		_, err := t.call(pinging, pingPath, nil, nil)
+		_, err := t.call(pinging, pingPath, nil)
 		stop()
 		if err != nil && ctx.Err() == nil {
 			t.silentUntil.Store(time.Now().Add(deadTime).UnixNano())
