@@ -31,6 +31,10 @@ demo: build
 # so that one computes while the other waits. The slowest start first, and none ends alone.
 PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
 SLOWEST := ./internal/drill/rehearsal ./internal/drill/faults ./internal/recovery ./internal/drill/model/modeltest ./internal/replay/worker
+# The fault tests limit how long a cluster may stall, so they must not be starved. On fewer
+# than 16 cores they run alone.
+ALONE    = $(shell [ $$(nproc) -ge 16 ] || echo ./internal/drill/faults)
+PACKAGES = $(or $(patsubst meridian.example/cadastre/%,./%,$(shell $(GO) list ./...)),$(error go list found no packages))
 # Results are not cached, since the cache cannot see the programs that tests build. Lint runs vet.
 TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout 30m
 
@@ -39,7 +43,8 @@ TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout 30m
 test:
 	@n=$$(ulimit -Hn); [ $$n = unlimited ] || [ $$n -ge 4096 ] || \
 		{ echo "The tests run whole clusters, and need 4096 open files. Your hard limit (ulimit -Hn) is $$n: raise nofile in /etc/security/limits.conf, or with a container's --ulimit." >&2; exit 1; }
-	$(GO) $(TEST) $(SLOWEST) ./...
+	$(if $(ALONE),$(GO) $(TEST) $(ALONE))
+	@$(GO) $(TEST) $(filter-out $(ALONE),$(SLOWEST) $(PACKAGES))
 	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) test-race test-portable test-interop
 
 # The packages that have vector code, or lean on it, run again without it.
