@@ -52,6 +52,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Holders and holdings at the speed of a fleet](holdings.md)
 - [The time before and after the scan](finish.md)
 - [Spreading a recovery over small machines](workers.md)
+- [What workers send one another](shuffle.md)
 
 ## Replication and serving
 

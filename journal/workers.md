@@ -53,7 +53,7 @@ signature checks. Saving each share's progress would avoid that, and seemed not 
 ## Third design: workers read, shards fetch (3369dd1, kept)
 
 On 8-core machines the second design was slower than no workers. The aims were 3 times one machine with 5 workers, 6 times with 16, and
-600M changes in 25 s. **All three are missed**: about 2 times, 3.6 times and 47 s ([figures](../docs/figures.md#many-machines)).
+600M changes in 25 s. As first built it missed all three, with about 2 times, 3.6 times and 47 s. The rest of this entry is of that build, and [the next](shuffle.md) says what was really slow.
 
 Workers scan spans from their own disks and keep the batches. The coordinator applies the ordered entries, and then tells each shard which
 worker has the span. The shard fetches its batches and the effects from there. Fetching, and not pushing, makes a first run, a duplicate and

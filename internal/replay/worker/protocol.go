@@ -8,9 +8,10 @@
 //	                   batches and effects                             │
 //	                            └─ each shard's worker ─ skips and final records
 //
-// A worker keeps a span's batches until the replay ends, and shards fetch them from
-// it. Every step gives the same bytes wherever it runs, so a step that is lost or slow
-// is simply run again elsewhere (spans.go, shards.go), and the first result counts.
+// A worker keeps a span's batches until the replay ends. Shards learn from the news where
+// each is (news.go), and fetch it without its long values, few of which are ever needed
+// (values.go). A step that is lost or slow is simply run again elsewhere (assign.go,
+// shards.go), and the first result counts.
 //
 // pool.go and coordinator.go are the coordinator's side, and server.go and session.go a worker's.
 package worker
