@@ -28,6 +28,13 @@ func NewBuilder() *Builder { return new(Builder) }
 // NewSerialBuilder returns a builder that wastes less memory if only one goroutine fills it.
 func NewSerialBuilder() *Builder { return &Builder{trie: trie.Builder{Serial: true}} }
 
+// ShowTo has Build call show as it starts, unless that is nil. It must not wait for the build.
+func (b *Builder) ShowTo(show func(Preview)) {
+	if show != nil {
+		b.trie.Show = func(p *trie.Preview) { show(Preview{p}) }
+	}
+}
+
 // Absorb takes over all that was put in other, which is then empty. No Put may run on other meanwhile.
 func (b *Builder) Absorb(other *Builder) {
 	b.trie.Absorb(&other.trie)

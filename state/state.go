@@ -65,7 +65,9 @@ func (s *State) WriteSnapshot(w io.Writer) error {
 
 // ReadSnapshot reads one snapshot, and not a byte more, and recomputes every
 // hash. The caller must compare the result's Root with a seal that it trusts.
-func ReadSnapshot(r io.Reader) (*State, error) {
+func ReadSnapshot(r io.Reader) (*State, error) { return readSnapshot(r, trie.ReadSnapshot) }
+
+func readSnapshot(r io.Reader, readTree func(io.Reader) (trie.Tree, error)) (*State, error) {
 	version := make([]byte, len(snapshotVersion))
 	if _, err := io.ReadFull(r, version); err != nil {
 		return nil, fmt.Errorf("%w: reading its version: %w", trie.ErrSnapshot, err)
@@ -73,7 +75,7 @@ func ReadSnapshot(r io.Reader) (*State, error) {
 	if string(version) != snapshotVersion {
 		return nil, fmt.Errorf("%w: it starts %q, not %q", trie.ErrSnapshot, version, snapshotVersion)
 	}
-	t, err := trie.ReadSnapshot(r)
+	t, err := readTree(r)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,8 @@ import (
 type Builder struct {
 	// Serial keeps one page open, and not one for each core. It suits a single goroutine.
 	Serial bool
+	// Show, if set, is called as Build starts to make the tree, and must not wait for it.
+	Show func(*Preview)
 
 	shards [64]shard
 	// nearby tends to give each core the shard that it used last, which is in its cache.
@@ -119,15 +121,27 @@ type Merge func(k Key, values [][]byte) ([]byte, error)
 // Build returns the tree and empties b. No Add may run meanwhile.
 func (b *Builder) Build(merge Merge) (Tree, error) {
 	parts := partition(b.takePages())
-	runs, errs := make([][]run, len(parts)), make([]error, len(parts))
-	parallel(len(parts), func(i int) {
-		sortItems(parts[i], 0)
-		runs[i], errs[i] = assemble(parts[i], merge)
-	})
-	if err := cmp.Or(errs...); err != nil {
-		return Tree{}, err
+	p := newPreview(len(parts))
+	defer close(p.built)
+	if b.Show != nil {
+		b.Show(p)
 	}
-	return joinRuns(slices.Concat(runs...))
+	parallel(len(parts), func(i int) {
+		part := &p.parts[i]
+		defer close(part.assembled)
+		sortItems(parts[i], 0)
+		part.runs, part.err = assemble(parts[i], merge)
+	})
+	var runs []run
+	for _, part := range p.parts {
+		if part.err != nil {
+			return Tree{}, part.err
+		}
+		runs = append(runs, part.runs...)
+	}
+	var err error
+	p.tree, err = joinRuns(runs)
+	return p.tree, err
 }
 
 // chooseCuts returns ascending items that divide all of them into parts of about one size.

@@ -42,9 +42,29 @@ func TestALargeBuildHasTheRootOfSingleWrites(t *testing.T) {
 		})
 	}
 	adding.Wait()
+	var preview *Preview
+	b.Show = func(p *Preview) { preview = p }
 	built, err := b.Build(func(_ Key, values [][]byte) ([]byte, error) { return values[0], nil })
 	if err != nil || built.Root() != x.Root() {
 		t.Fatalf("the roots differ (%v)", err)
+	}
+	var parts bytes.Buffer
+	err = WriteParts(&parts, x.Root(), preview.Parts())
+	if _, unread := ReadSnapshot(&parts); err != nil || unread != nil {
+		t.Fatalf("the preview's parts make another tree (%v, %v)", err, unread)
+	}
+	for _, p := range pairs[:20] {
+		var want Txn
+		prefix := Key{p.key.Bytes, rng.IntN(min(p.key.Bits, 70) + 1)}
+		prefix.Bytes = prefix.appendTo(nil)
+		for _, q := range pairs {
+			if q.key.HasPrefix(prefix) {
+				want.Put(q.key, q.value)
+			}
+		}
+		if built.Under(prefix).Root() != want.Root() {
+			t.Fatalf("it has other keys under %v", prefix)
+		}
 	}
 	file := snapshot(t, built)
 	if loaded, err := ReadSnapshot(bytes.NewReader(file)); err != nil || loaded.Root() != x.Root() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"runtime"
 	"slices"
@@ -25,6 +26,9 @@ const (
 	runWeight = 2 * blockSize
 )
 
+// RootOffset is where a snapshot states its root.
+const RootOffset = len(snapshotMagic)
+
 // ErrSnapshot is wrapped by the errors that report a damaged snapshot.
 var ErrSnapshot = errors.New("invalid snapshot")
 
@@ -32,14 +36,18 @@ var blocks = sync.Pool{New: func() any { return new([]byte) }}
 
 // WriteSnapshot writes all of t to w, in large writes.
 func (t Tree) WriteSnapshot(w io.Writer) error {
-	root := t.Root()
+	return WriteParts(w, t.Root(), slices.Values([]Tree{t}))
+}
+
+// WriteParts writes the snapshot of a tree that comes as ascending ranges of keys, and states that it has this root.
+func WriteParts(w io.Writer, root Hash, parts iter.Seq[Tree]) error {
 	_, err := w.Write(append([]byte(snapshotMagic), root[:]...))
 
 	// Each block has its own channel, and the channels queue in order.
 	queue := make(chan chan *[]byte, 2*runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(queue)
-		cut(t.root, func(pieces []piece) {
+		cut(parts, func(pieces []piece) {
 			out := make(chan *[]byte, 1)
 			queue <- out
 			go func() { out <- encode(pieces) }()
@@ -68,7 +76,7 @@ type piece struct {
 }
 
 // cut divides a tree into blocks of about one weight, in key order, however lopsided it is.
-func cut(root *node, block func([]piece)) {
+func cut(parts iter.Seq[Tree], block func([]piece)) {
 	var pieces []piece
 	var weight int
 	add := func(p piece, more int) {
@@ -92,7 +100,9 @@ func cut(root *node, block func([]piece)) {
 			walk(n.child[1])
 		}
 	}
-	walk(root)
+	for t := range parts {
+		walk(t.root)
+	}
 	if len(pieces) > 0 {
 		block(pieces)
 	}
@@ -156,25 +166,33 @@ func cutPair(b []byte) (p pair, rest []byte, ok bool) {
 // hash, so the tree's Root is true to its content. The caller must still
 // compare it with a root that it trusts.
 func ReadSnapshot(r io.Reader) (Tree, error) {
-	head := make([]byte, len(snapshotMagic)+len(Hash{}))
-	if err := readFull(r, head); err != nil {
-		return Tree{}, err
+	t, claimed, err := readSnapshot(r)
+	if err == nil && t.Root() != claimed {
+		return Tree{}, fmt.Errorf("%w: it hashes to %x but claims %x", ErrSnapshot, t.Root(), claimed)
 	}
-	if string(head[:len(snapshotMagic)]) != snapshotMagic {
-		return Tree{}, fmt.Errorf("%w: it does not start with %q", ErrSnapshot, snapshotMagic)
+	return t, err
+}
+
+// ReadRootless is ReadSnapshot, but ignores the root that the snapshot states.
+func ReadRootless(r io.Reader) (Tree, error) {
+	t, _, err := readSnapshot(r)
+	return t, err
+}
+
+func readSnapshot(r io.Reader) (_ Tree, claimed Hash, _ error) {
+	head := make([]byte, RootOffset+len(Hash{}))
+	if err := readFull(r, head); err != nil {
+		return Tree{}, claimed, err
+	}
+	if string(head[:RootOffset]) != snapshotMagic {
+		return Tree{}, claimed, fmt.Errorf("%w: it does not start with %q", ErrSnapshot, snapshotMagic)
 	}
 	runs, err := readRuns(r)
 	if err != nil {
-		return Tree{}, err
+		return Tree{}, claimed, err
 	}
 	t, err := joinRuns(runs)
-	if err != nil {
-		return Tree{}, err
-	}
-	if want := Hash(head[len(snapshotMagic):]); t.Root() != want {
-		return Tree{}, fmt.Errorf("%w: it hashes to %x but claims %x", ErrSnapshot, t.Root(), want)
-	}
-	return t, nil
+	return t, Hash(head[RootOffset:]), err
 }
 
 var errOrder = fmt.Errorf("%w: its keys are out of order", ErrSnapshot)

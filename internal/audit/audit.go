@@ -25,6 +25,7 @@ import (
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
@@ -53,6 +54,8 @@ type Auditor struct {
 	// Workers is as in replay.Job. Pool, if set, lends other machines' cores.
 	Workers int
 	Pool    *worker.Pool
+	// Building is as in replay.Job.
+	Building func(state.Preview)
 
 	// progress yields what Dir holds. It starts loading early, since it is large.
 	progress func() (*saved, error)

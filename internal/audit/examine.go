@@ -161,6 +161,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	job.NewReader = read.NewReader
 	job.Documents = docs.chunk
 	job.Workers = a.Workers
+	job.Building = a.Building
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
 		docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)

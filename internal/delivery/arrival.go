@@ -2,11 +2,9 @@ package delivery
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/state"
 )
@@ -16,7 +14,7 @@ const piecesAhead = 128
 
 // An arrival stores and loads one state, whose pieces come in any order and maybe twice.
 type arrival struct {
-	root string
+	snapshot string
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -29,8 +27,8 @@ type arrival struct {
 	err   error
 }
 
-func newArrival(root string) *arrival {
-	a := &arrival{root: root, waiting: map[int]*buffer{}}
+func newArrival(snapshot string) *arrival {
+	a := &arrival{snapshot: snapshot, waiting: map[int]*buffer{}}
 	a.changed = sync.NewCond(&a.mu)
 	return a
 }
@@ -76,11 +74,8 @@ func (a *arrival) take() (*buffer, error) {
 func (a *arrival) receive(path string) (loaded *state.State, err error) {
 	err = durable.StreamUncached(path, 0o644, func(file io.Writer) (err error) {
 		pieces := &pieceReader{from: a, held: newBuffer()}
-		if loaded, err = state.ReadSnapshot(io.TeeReader(pieces, file)); err != nil {
+		if loaded, err = state.ReadRootless(io.TeeReader(pieces, file)); err != nil {
 			return err
-		}
-		if entry.Hash(loaded.Root()).String() != a.root {
-			return fmt.Errorf("the state does not have the root %s", a.root)
 		}
 		_, err = pieces.Read(make([]byte, 1))
 		if errors.Is(err, io.EOF) {

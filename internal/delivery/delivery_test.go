@@ -39,8 +39,12 @@ func check(t *testing.T, err error) {
 }
 
 // someState does not compress, and is larger than a connection's buffers.
-func someState(t *testing.T, seed byte) *state.State {
+func someState(t *testing.T, seed byte) *state.State { return shownState(t, seed, nil) }
+
+func shownState(t *testing.T, seed byte, show func(state.Preview)) *state.State {
 	b, random := state.NewBuilder(), rand.NewChaCha8([32]byte{seed})
+	b.ShowTo(show)
+	b.PutMeta(rules.Meta{Version: 1})
 	for i := range 200 {
 		evidence := make([]rules.DocumentRef, 3000)
 		for j := range evidence {
@@ -179,7 +183,7 @@ func TestAStateFromAnEarlierRunIsNotKept(t *testing.T) {
 // sendBytes gives a replica these bytes as the snapshot of s, and nothing else ahead of its files.
 func sendBytes(t *testing.T, to waiter, s *state.State, write func(io.Writer) error) *Sender {
 	sender := send(t, logKey, to.Member)
-	sender.start(t.Context(), s.Root(), write)
+	sender.start(t.Context(), entry.Hash(s.Root()).String(), write)
 	sender.Wait()
 	return sender
 }
@@ -252,6 +256,52 @@ func TestAReplicaThatTheOthersCannotReachGetsTheStateDirectly(t *testing.T) {
 		t.Fatal("missed", missed)
 	}
 	reached.mustHave(t, dir, s)
+}
+
+func TestAStateThatIsSentAsItIsBuiltEndsAsTheSeeds(t *testing.T) {
+	openEpoch := func(x *state.Txn) { x.PutMeta(rules.Meta{Version: 2}) }
+	moveNumbers := func(x *state.Txn) { x.PutHolding(rules.Holding{Range: number.Single(number.ASN, number.From64(1))}) }
+	for name, c := range map[string]struct {
+		builds []byte
+		change func(*state.Txn)
+	}{
+		"the epoch opens":       {[]byte{1}, openEpoch},
+		"the replay runs again": {[]byte{2, 1}, openEpoch},
+		"a holding is added":    {[]byte{1}, moveNumbers},
+	} {
+		all := []waiter{wait(t), wait(t)}
+		sender := send(t, logKey, all[0].Member, all[1].Member)
+		var built *state.State
+		for _, seed := range c.builds {
+			built = shownState(t, seed, func(p state.Preview) { sender.StartPreview(t.Context(), p) })
+		}
+		x := built.Begin()
+		c.change(x)
+		s := x.Commit()
+		dir := writeSeed(t, s)
+		sender.StartState(t.Context(), s)
+		if missed := sender.Finish(t.Context(), dir, s.Root()); missed != nil {
+			t.Fatalf("%s: missed %s", name, missed)
+		}
+		for _, w := range all {
+			file, err := os.ReadFile(archive.StatePath(w.seed))
+			check(t, err)
+			stored, err := state.ReadSnapshot(bytes.NewReader(file))
+			if loaded := <-w.loaded; err != nil || stored.Root() != s.Root() || loaded.Root() != s.Root() {
+				t.Errorf("%s: %s has another state (%v)", name, w.Addr, err)
+			}
+		}
+	}
+}
+
+func TestAPreviewIsNotSentASecondTime(t *testing.T) {
+	w := wait(t)
+	sender := send(t, logKey, w.Member)
+	s := shownState(t, 1, func(p state.Preview) { sender.StartPreview(t.Context(), p) })
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	sender.StartState(cancelled, s)
+	finishWithoutState(t, sender, writeSeed(t, s), s, nil)
 }
 
 func TestOnlyTheNewLogKeyDeliversASeed(t *testing.T) {

@@ -10,8 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
+	"meridian.example/cadastre/internal/packing"
 	"meridian.example/cadastre/internal/peer"
 )
 
@@ -19,10 +18,10 @@ import (
 // more than the network.
 type buffer struct{ data []byte }
 
-var (
-	mostPacked = s2.MaxEncodedLen(pieceSize)
-	buffers    = sync.Pool{New: func() any { return &buffer{make([]byte, 0, mostPacked)} }}
-)
+// mostPacked leaves room for a piece that does not compress.
+const mostPacked = pieceSize + 4<<10
+
+var buffers = sync.Pool{New: func() any { return &buffer{make([]byte, 0, mostPacked)} }}
 
 func newBuffer() *buffer {
 	b := buffers.Get().(*buffer)
@@ -32,40 +31,36 @@ func newBuffer() *buffer {
 
 func (b *buffer) free() { buffers.Put(b) }
 
-// A piece is a compressed part of the snapshot of the state with some root.
+// A piece is a compressed part of a snapshot.
 type piece struct {
-	root   string
-	number int
-	packed *buffer
+	snapshot string
+	number   int
+	packed   *buffer
 	// inUse is set once a call has failed, since net/http may then still be reading packed.
 	inUse bool
 }
 
-func packPiece(root string, number int, plain []byte) *piece {
-	p := &piece{root: root, number: number, packed: newBuffer()}
-	p.packed.data = s2.Encode(p.packed.data[:mostPacked], plain)
+func packPiece(snapshot string, number int, plain []byte) *piece {
+	p := &piece{snapshot: snapshot, number: number, packed: newBuffer()}
+	p.packed.data = packing.Pack(p.packed.data, plain)
 	return p
 }
 
 // readPiece takes a piece from a call, whose body has this length.
 func readPiece(query url.Values, body io.Reader, length int64) (*piece, error) {
 	number, err := strconv.Atoi(query.Get("number"))
-	if err != nil || number < 0 || length < 0 || length > int64(mostPacked) {
+	if err != nil || number < 0 || length < 0 || length > mostPacked {
 		return nil, fmt.Errorf("a piece needs a number, and a stated length of at most %d bytes", mostPacked)
 	}
-	p := &piece{root: query.Get("root"), number: number, packed: newBuffer()}
+	p := &piece{snapshot: query.Get("snapshot"), number: number, packed: newBuffer()}
 	p.packed.data = p.packed.data[:length]
 	_, err = io.ReadFull(body, p.packed.data)
 	return p, err
 }
 
-func (p *piece) unpack() (*buffer, error) {
-	size, err := s2.DecodedLen(p.packed.data)
-	if err != nil || size > pieceSize {
-		return nil, fmt.Errorf("piece %d does not hold up to %d bytes", p.number, pieceSize)
-	}
-	plain := newBuffer()
-	plain.data, err = s2.Decode(plain.data[:size], p.packed.data)
+func (p *piece) unpack() (plain *buffer, err error) {
+	plain = newBuffer()
+	plain.data, err = packing.Unpack(plain.data, p.packed.data, pieceSize)
 	return plain, err
 }
 
@@ -77,7 +72,7 @@ func (p *piece) free() {
 
 // postPiece gives p to a replica, for itself and some others. The reply names those who missed it.
 func (c *caller) postPiece(ctx context.Context, p *piece, to peer.Member, others []peer.Member, patience time.Duration) (string, error) {
-	query := url.Values{"root": {p.root}, "number": {strconv.Itoa(p.number)}}
+	query := url.Values{"snapshot": {p.snapshot}, "number": {strconv.Itoa(p.number)}}
 	for _, m := range others {
 		query.Add("to", m.String())
 	}

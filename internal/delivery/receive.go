@@ -9,14 +9,17 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/state"
 )
 
 // incoming is where the seed is put together. It has the state, and a directory with the other files.
@@ -96,31 +99,34 @@ func (r *Receiver) keepPiece(p *piece) error {
 	if err != nil {
 		return err
 	}
-	a, err := r.arrivalOf(p.root)
+	a, err := r.arrivalOf(p.snapshot)
 	if err != nil {
 		return err
 	}
 	return a.put(p.number, plain)
 }
 
-// arrivalOf returns the arrival of the state with this root, which takes the place of any other.
-func (r *Receiver) arrivalOf(root string) (*arrival, error) {
+// arrivalOf returns the arrival of a snapshot, which takes the place of any other.
+func (r *Receiver) arrivalOf(snapshot string) (*arrival, error) {
 	r.arrivals.Lock()
 	defer r.arrivals.Unlock()
 	if r.closed {
 		return nil, errors.New("this replica no longer waits for a seed")
 	}
-	if r.arrival != nil && r.arrival.root == root {
+	if r.arrival != nil && r.arrival.snapshot == snapshot {
 		return r.arrival, nil
 	}
-	r.dropArrival()
+	if r.arrival != nil {
+		r.dropArrival()
+		runtime.GC() // or else both states would be in memory
+	}
 	if err := durable.MkdirAll(r.incoming(), 0o755); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(durable.RemoveTemps(r.incoming()), durable.Remove(archive.StatePath(r.incoming()))); err != nil {
 		return nil, err
 	}
-	a := newArrival(root)
+	a := newArrival(snapshot)
 	r.arrival = a
 	r.receiving.Go(func() {
 		began := time.Now()
@@ -185,15 +191,20 @@ func (r *Receiver) complete(req *http.Request, _ io.Reader) (missing string, _ e
 	}
 	r.arrivals.Lock()
 	defer r.arrivals.Unlock()
-	if r.arrival == nil || r.arrival.root != root {
+	if r.arrival == nil {
 		return "0", nil
 	}
 	loaded, next, err := r.arrival.settle()
-	if loaded == nil && err == nil {
+	fits := loaded != nil && entry.Hash(loaded.Root()).String() == root
+	switch {
+	case fits:
+		err = r.name(loaded.Root())
+	case r.arrival.snapshot != root: // the sender cannot go on with that one
+		return "0", nil
+	case loaded != nil:
+		err = fmt.Errorf("the state does not have the root %s", root)
+	case err == nil:
 		return strconv.Itoa(next), nil
-	}
-	if err == nil {
-		err = r.name()
 	}
 	if err != nil {
 		r.filesOf = ""
@@ -204,7 +215,10 @@ func (r *Receiver) complete(req *http.Request, _ io.Reader) (missing string, _ e
 	return "", nil
 }
 
-func (r *Receiver) name() error {
+func (r *Receiver) name(root [32]byte) error {
+	if err := setRoot(archive.StatePath(r.incoming()), root); err != nil {
+		return err
+	}
 	if err := durable.Rename(archive.StatePath(r.incoming()), archive.StatePath(r.incomingFiles())); err != nil {
 		return err
 	}
@@ -213,6 +227,16 @@ func (r *Receiver) name() error {
 	}
 	_ = os.Remove(r.incoming()) // it is empty, and does no harm
 	return nil
+}
+
+func setRoot(path string, root [32]byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	err = state.SetRoot(f, root)
+	durable.Sync(f)
+	return errors.Join(err, f.Close())
 }
 
 func copyFrom(r io.Reader) func(io.Writer) error {

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,7 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// A Sender delivers one seed. With no replicas it does nothing.
+// A Sender delivers one seed. With no replicas it does nothing. Its methods are for one goroutine at a time.
 type Sender struct {
 	caller
 	replicas []peer.Member
@@ -29,8 +30,10 @@ type Sender struct {
 
 	// waiting returns the replicas that answered at the start.
 	waiting func() []peer.Member
-	started sync.Once
 	sending sync.WaitGroup
+	// started is set once the seed's state is on its way. early is a preview that may become it.
+	started bool
+	early   *early
 }
 
 // NewSender starts asking the replicas whether they are waiting, so that the
@@ -57,24 +60,68 @@ func NewSender(ctx context.Context, logKey *sig.PrivateKey, replicas []peer.Memb
 	return s
 }
 
-// StartState starts sending the seed's state ahead of its other files. Only the first call counts.
-func (s *Sender) StartState(ctx context.Context, recovered *state.State) {
-	s.start(ctx, recovered.Root(), recovered.WriteSnapshot)
+// early is a state whose holdings and records are being sent while it is built.
+type early struct {
+	state.Preview
+	// final takes the state that has the rest.
+	final  chan *state.State
+	cancel func()
 }
 
-func (s *Sender) start(ctx context.Context, root entry.Hash, snapshot func(io.Writer) error) {
-	send := func() {
-		if len(s.waiting()) == 0 {
-			return
-		}
-		err := s.sendState(ctx, s.waiting(), root.String(), 0, snapshot)
-		if err == nil {
-			s.log.Printf("sent the state to the waiting replicas")
-		} else if ctx.Err() == nil {
-			s.log.Printf("some replicas missed a part of the state, and will get it directly: %v", err)
+// StartPreview starts sending a state that is likely to become the seed's, in place of any earlier one.
+func (s *Sender) StartPreview(ctx context.Context, p state.Preview) {
+	s.dropPreview()
+	ctx, cancel := context.WithCancel(ctx)
+	final := make(chan *state.State, 1)
+	s.early = &early{p, final, cancel}
+	awaitFinal := func() (*state.State, error) {
+		select {
+		case recovered := <-final:
+			return recovered, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
-	s.started.Do(func() { s.sending.Go(send) })
+	s.sending.Go(func() {
+		defer cancel()
+		s.spread(ctx, rand.Text(), func(w io.Writer) error { return p.WriteSnapshot(w, awaitFinal) })
+	})
+}
+
+func (s *Sender) dropPreview() {
+	if s.early != nil {
+		s.early.cancel()
+		s.early = nil
+		s.Wait()
+	}
+}
+
+// StartState starts sending the seed's state ahead of its other files, or what a preview left of it.
+func (s *Sender) StartState(ctx context.Context, recovered *state.State) {
+	if s.early != nil && s.early.Fits(recovered) {
+		s.early.final <- recovered
+		s.started, s.early = true, nil
+		return
+	}
+	s.start(ctx, entry.Hash(recovered.Root()).String(), recovered.WriteSnapshot)
+}
+
+func (s *Sender) start(ctx context.Context, snapshot string, write func(io.Writer) error) {
+	s.dropPreview()
+	s.started = true
+	s.sending.Go(func() { s.spread(ctx, snapshot, write) })
+}
+
+func (s *Sender) spread(ctx context.Context, snapshot string, write func(io.Writer) error) {
+	if len(s.waiting()) == 0 {
+		return
+	}
+	err := s.sendState(ctx, s.waiting(), snapshot, 0, write)
+	if err == nil {
+		s.log.Printf("sent the state to the waiting replicas")
+	} else if ctx.Err() == nil {
+		s.log.Printf("some replicas missed a part of the state, and will get it directly: %v", err)
+	}
 }
 
 // Wait returns once nothing is being sent. Cancel the context to hasten that.
@@ -84,13 +131,21 @@ func (s *Sender) Wait() { s.sending.Wait() }
 // the addresses of the replicas that did not take it.
 func (s *Sender) Finish(ctx context.Context, dir string, root entry.Hash) (missed []string) {
 	defer s.close()
-	s.start(ctx, root, storedState(dir))
-	for i, err := range each(s.replicas, func(m peer.Member) error { return s.finishOne(ctx, m, dir, root.String()) }) {
-		if address := s.replicas[i].Addr; err != nil {
-			s.log.Printf("the seed was not delivered to %s: %v", address, err)
-			missed = append(missed, address)
+	if !s.started {
+		s.start(ctx, root.String(), storedState(dir))
+	}
+	deliver := func(m peer.Member) error {
+		err := s.finishOne(ctx, m, dir, root.String())
+		if err != nil {
+			s.log.Printf("the seed was not delivered to %s: %v", m.Addr, err)
 		} else {
-			s.log.Printf("delivered the seed to %s", address)
+			s.log.Printf("delivered the seed to %s", m.Addr)
+		}
+		return err
+	}
+	for i, err := range each(s.replicas, deliver) {
+		if err != nil {
+			missed = append(missed, s.replicas[i].Addr)
 		}
 	}
 	return missed

@@ -16,9 +16,9 @@ import (
 // for one, so a slow replica passes on few. One that misses a piece is left out from then on.
 type spread struct {
 	*caller
-	ctx  context.Context
-	stop context.CancelCauseFunc
-	root string
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	snapshot string
 	// room has a replica once for each further piece that it may be given.
 	room    chan peer.Member
 	sending sync.WaitGroup
@@ -35,8 +35,8 @@ type spread struct {
 
 // sendState spreads the snapshot that write produces, from the piece first on. It
 // fails if any of the replicas missed some of it.
-func (c *caller) sendState(ctx context.Context, to []peer.Member, root string, first int, write func(io.Writer) error) error {
-	s := &spread{caller: c, root: root, first: first, filling: newBuffer(), live: slices.Clone(to), room: make(chan peer.Member, piecesAtOnce*len(to))}
+func (c *caller) sendState(ctx context.Context, to []peer.Member, snapshot string, first int, write func(io.Writer) error) error {
+	s := &spread{caller: c, snapshot: snapshot, first: first, filling: newBuffer(), live: slices.Clone(to), room: make(chan peer.Member, piecesAtOnce*len(to))}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	defer s.stop(nil)
 	for range piecesAtOnce {
@@ -82,7 +82,7 @@ func (s *spread) flush() error {
 		return err
 	}
 	s.sending.Go(func() {
-		p := packPiece(s.root, number, plain.data)
+		p := packPiece(s.snapshot, number, plain.data)
 		plain.free()
 		s.send(p, to)
 		p.free()

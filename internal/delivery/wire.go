@@ -1,7 +1,7 @@
 // Package delivery takes a recovery's seed to replicas that were started beforehand.
 //
-// Nearly all of a seed is its state, which is final well before the epoch is
-// cosigned. So the state goes first, and the replicas load it as it arrives. It is
+// Nearly all of a seed is its state, which is final well before the epoch is cosigned.
+// So it goes first, while its trie is still being built, and is loaded as it arrives. It is
 // cut into pieces, and each piece goes to one replica, which passes it to the
 // others. That uses the links between all of them, where the sender's own would
 // take five times as long. The other files follow once the recovery is complete, and
@@ -29,15 +29,16 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// In each call but the first, "root" is that of the seed's state.
+// A "root" is that of the seed's state. A "snapshot" is that too, or else any other name for
+// one that was begun before its root was known.
 const (
 	// readyPath takes nothing, and answers if the replica is waiting.
 	readyPath = "/seed/2/ready"
-	// piecePath takes the piece of a snapshot with some "number", as an S2 block. An empty
+	// piecePath takes the piece of a "snapshot" with some "number", packed. An empty
 	// one follows the last. Each "to" is a replica to pass it on to, and the reply has a
 	// line for each of those that did not take it.
 	piecePath = "/seed/2/piece"
-	// filesPath takes the other files, as a tar file.
+	// filesPath takes the other files of the seed with some "root", as a tar file.
 	filesPath = "/seed/2/files"
 	// completePath takes nothing, and makes a seed of those files and the state. The reply is
 	// empty, or else the number of the first piece that is missing.
@@ -77,7 +78,7 @@ func (c *caller) client(to peer.Member) (*http.Client, error) {
 	if c.clients == nil {
 		c.clients = map[peer.Member]*http.Client{}
 	}
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return replica.Dial(ctx) }
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return replica.DialToSend(ctx) }
 	c.clients[to] = direct.New(direct.Options{DialTLS: dial, IdlePerHost: piecesAtOnce})
 	return c.clients[to], nil
 }

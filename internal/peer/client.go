@@ -52,32 +52,37 @@ func newClient(cert tls.Certificate, to Member) *Client {
 	// Calls share one HTTP/2 connection, since thousands can wait for one round.
 	shared := c.tls.Clone()
 	shared.NextProtos = []string{"h2"}
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared, dialTimeout, 0) }
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared, dialTimeout, nil) }
 	c.http = direct.New(direct.Options{DialTLS: dial, Multiplex: true})
 	return c
 }
 
 // Dial opens an authenticated connection of the caller's own, for HTTP/1.1.
 func (c *Client) Dial(ctx context.Context) (net.Conn, error) {
-	return c.dial(ctx, c.tls, dialTimeout, 0)
+	return c.dial(ctx, c.tls, dialTimeout, nil)
+}
+
+// DialToSend is Dial for one of many connections that send much. As with DialBusy, each keeps few bytes in flight.
+func (c *Client) DialToSend(ctx context.Context) (net.Conn, error) {
+	return c.dial(ctx, c.tls, dialTimeout, (*net.TCPConn).SetWriteBuffer)
 }
 
 // DialBusy is Dial for one of many connections to machines that may be very busy, and are
 // watched in another way. Each keeps few bytes in flight. With the system's own limit
 // they fill the network's queues together, and TCP sends much of it twice.
 func (c *Client) DialBusy(ctx context.Context) (net.Conn, error) {
-	const inFlight = 256 << 10
-	return c.dial(ctx, c.tls, handshakeTimeout, inFlight)
+	return c.dial(ctx, c.tls, handshakeTimeout, (*net.TCPConn).SetReadBuffer)
 }
 
-// dial leaves the size of the read buffer to the system if it is given as 0.
-func (c *Client) dial(ctx context.Context, config *tls.Config, patience time.Duration, readBuffer int) (net.Conn, error) {
+// dial leaves the sizes of the buffers to the system, but for the one that limit sets.
+func (c *Client) dial(ctx context.Context, config *tls.Config, patience time.Duration, limit func(*net.TCPConn, int) error) (net.Conn, error) {
 	plain, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", c.Addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w to %s: %w", ErrUnreached, c.Addr, err)
 	}
-	if tcp, ok := plain.(*net.TCPConn); ok && readBuffer > 0 {
-		_ = tcp.SetReadBuffer(readBuffer) // it only saves time
+	if tcp, ok := plain.(*net.TCPConn); ok && limit != nil {
+		const inFlight = 256 << 10
+		_ = limit(tcp, inFlight) // it only saves time
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()

@@ -128,7 +128,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
 	// Trustees at hand have the report, and writes are stopped meanwhile.
-	if len(r.Signatures.AtHand) < r.Chain.Current().Config.TrusteeQuorum {
+	if !r.trusteesAreAtHand() {
 		read := result.Head.Tree.NewReader().Entry
 		if record.Briefing, err = ceremony.Brief(result.Replay.Quarantine, result.Findings.Quarantined, read, recovered); err != nil {
 			return nil, err
@@ -140,6 +140,10 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	}
 	r.Record = record
 	return recovered, r.noteDraft(record, r.Draft)
+}
+
+func (r *recovery) trusteesAreAtHand() bool {
+	return len(r.Signatures.AtHand) >= r.Chain.Current().Config.TrusteeQuorum
 }
 
 func openEpoch(result *examined, record *trust.Record) *state.State {

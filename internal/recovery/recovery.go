@@ -41,6 +41,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -177,6 +178,10 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 	order, err := r.begin(ctx)
 	if err != nil {
 		return nil, nil, err
+	}
+	// With trustees who sign apart, this run will end before it has a seed.
+	if len(r.Deliver) > 0 && (r.Record != nil || r.trusteesAreAtHand()) {
+		r.Building = func(p state.Preview) { r.sender.StartPreview(ctx, p) }
 	}
 	result, err := r.audit(ctx, order)
 	if err != nil {

@@ -36,7 +36,7 @@ func (p *pipeline) putState(result *Result, start uint64, tables *holdings.Table
 		shard.EachOrder(tables.PutOrdered)
 	}
 	result.FalseSeals = FalseSeals{}
-	result.State, err = buildState(p.end-start, tables, func(builder *state.Builder) error {
+	result.State, err = p.buildState(p.end-start, tables, func(builder *state.Builder) error {
 		p.putRecords(builder)
 		return nil
 	})

@@ -60,7 +60,7 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 	result, err := p.complete(p.playRemotely(ctx))
 	loan.Release()
 	if err == nil {
-		result.State, err = buildState(r.Size, tables, func(builder *state.Builder) error {
+		result.State, err = r.buildState(r.Size, tables, func(builder *state.Builder) error {
 			return p.coordinator.Finish(ctx, p.lastChange, builder)
 		})
 	}

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,11 +11,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/packing"
 	"meridian.example/cadastre/internal/replay/worker/wire"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -88,7 +87,7 @@ func (h *hostedShard) sendPart(ctx context.Context, part, parts int, index uint6
 
 // packFrame returns a frame as it is sent. It is compressed, since every record of the
 // registry must cross the coordinator's one link, while the workers have nothing else to do.
-func packFrame(frame []byte) []byte { return codec.AppendBytes(nil, s2.Encode(nil, frame)) }
+func packFrame(frame []byte) []byte { return codec.AppendBytes(nil, packing.Pack(nil, frame)) }
 
 // collect keeps a shard's final records apart until it has them all, since its node may fail midway.
 func (c *coordinator) collect(ctx context.Context, r *runner) error {
@@ -138,7 +137,7 @@ func readFrames(in *bufio.Reader, spans int, visit func(frame []byte) error) (si
 		if packed, err = readBody(in, int64(length), packed); err != nil {
 			return 0, err
 		}
-		if frame, err = unpackFrame(packed, frame); err != nil {
+		if frame, err = packing.Unpack(frame, packed, maxBody); err != nil {
 			return 0, err
 		}
 		if err := visit(frame); err != nil {
@@ -154,13 +153,4 @@ func readFrames(in *bufio.Reader, spans int, visit func(frame []byte) error) (si
 		return 0, fmt.Errorf("its final records are as of %d spans, of %d", applied, spans)
 	}
 	return size, nil
-}
-
-// unpackFrame reuses buf's memory.
-func unpackFrame(packed, buf []byte) ([]byte, error) {
-	size, err := s2.DecodedLen(packed)
-	if err != nil || size > maxBody {
-		return nil, cmp.Or[error](err, errTooLarge)
-	}
-	return s2.Decode(slices.Grow(buf[:0], size)[:size], packed)
 }

@@ -34,7 +34,7 @@ func TestFinalRecordsThatAreCutShortOrStaleAreNeverTaken(t *testing.T) {
 			}
 		}
 	}
-	claimsGigabytes := []byte{5, 0xff, 0xff, 0xff, 0xff, 0x07, 0, applied}
+	claimsGigabytes := []byte{12, 0x28, 0xb5, 0x2f, 0xfd, 0xa0, 0xff, 0xff, 0xff, 0x7f, 1, 0, 0, 0, applied}
 	if frames, err := read(claimsGigabytes, io.EOF, applied); err == nil {
 		t.Errorf("a frame that claims 2 GiB gives %q", frames)
 	}

@@ -1,0 +1,44 @@
+// Package packing compresses blocks of records for the network. Between machines that
+// are otherwise idle, Zstandard's smaller blocks gain more than they cost. See journal/finish.md.
+package packing
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// The options are valid, so neither can fail. Each works on all cores at once.
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithSingleSegment(true), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
+		return z
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		z, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
+		return z
+	})
+)
+
+// Pack returns plain compressed, in buf's memory if that is enough.
+func Pack(buf, plain []byte) []byte { return encoder().EncodeAll(plain, buf[:0]) }
+
+// Unpack undoes Pack, in buf's memory if that is enough. It refuses more than limit bytes.
+func Unpack(buf, packed []byte, limit int) ([]byte, error) {
+	var header zstd.Header
+	if err := header.Decode(packed); err != nil {
+		return nil, fmt.Errorf("a packed block is malformed: %w", err)
+	}
+	if header.FrameContentSize > uint64(limit) {
+		return nil, fmt.Errorf("a packed block has %d bytes, and the limit is %d", header.FrameContentSize, limit)
+	}
+	const slack = 64 // the decoder is quicker if it may write past the end
+	plain, err := decoder().DecodeAll(packed, slices.Grow(buf[:0], int(header.FrameContentSize)+slack))
+	if err == nil && uint64(len(plain)) != header.FrameContentSize {
+		return nil, fmt.Errorf("a packed block has %d bytes, and claims %d", len(plain), header.FrameContentSize)
+	}
+	return plain, err
+}
