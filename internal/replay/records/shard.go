@@ -36,12 +36,9 @@ type Shard struct {
 	ragged     map[number.Range][]key
 	mostRagged int
 
-	// The chunk in hand. effect is the next to follow, and effects those after it, of
-	// which cold have not been warmed.
+	// The chunk in hand.
 	chunk   *stage.Chunk
-	effect  stage.Effect
-	effects stage.Effects
-	cold    stage.Effects
+	effects effectsAhead
 	whole   stage.Entries
 	skips   []stage.Skip
 	// ordinaryUntil is an index before which tuples need no look at the effects, the
@@ -75,8 +72,8 @@ func New(plan *stage.Plan, n int) *Shard {
 // Apply replays batch, which is the shard's part of the next chunk, under the effects of
 // that chunk. It reads only First, Bad, Context and Words of c, and its skips alias nothing.
 func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects) []stage.Skip {
-	s.chunk, s.effects, s.cold, s.whole, s.ordinaryUntil = c, effects, effects, batch.Whole, 0
-	s.nextEffect()
+	s.chunk, s.whole, s.ordinaryUntil = c, batch.Whole, 0
+	s.effects.begin(effects, &s.upper)
 	s.upper.editors.use(c.Words)
 	fields := batch.Fields
 	for group := range slices.Chunk(batch.Tuples, groupSize) {
@@ -84,27 +81,16 @@ func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects)
 	}
 	s.followUpTo(math.MaxUint64 - 1)
 	skips := s.skips
-	s.chunk, s.effects, s.cold, s.whole, s.skips = nil, nil, nil, nil, nil
+	s.chunk, s.whole, s.skips = nil, nil, nil
 	return skips
 }
 
-func (s *Shard) nextEffect() {
-	if len(s.effects) == 0 {
-		s.effect = stage.Effect{Index: math.MaxUint64}
-		return
-	}
-	if len(s.effects) == len(s.cold) {
-		s.cold = s.upper.warm(s.cold)
-	}
-	s.effects = s.effects.Cut(&s.effect)
-}
-
 func (s *Shard) followUpTo(index uint64) {
-	for ; s.effect.Index <= index; s.nextEffect() {
-		if s.effect.Kind == stage.Imported {
-			s.addImported(s.effect.Index, uint64(s.effect.Holder), s.effect.Bytes)
+	for ; s.effects.first().Index <= index; s.effects.advance(&s.upper) {
+		if e := s.effects.first(); e.Kind == stage.Imported {
+			s.addImported(e.Index, uint64(e.Holder), e.Bytes)
 		} else {
-			s.upper.follow(&s.effect)
+			s.upper.follow(e)
 		}
 	}
 }
@@ -121,7 +107,7 @@ func (s *Shard) isOrdinary(index uint64) bool {
 		special = min(special, bad[0].Index)
 	}
 	special = min(special, s.earlier.Next(index))
-	s.ordinaryUntil = min(special, s.effect.Index)
+	s.ordinaryUntil = min(special, s.effects.first().Index)
 	return index < special
 }
 

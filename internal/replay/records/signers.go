@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/table"
 )
@@ -11,9 +12,9 @@ import (
 // A word is a holder and a key.
 type word [stage.WordSize]byte
 
-func wordOf(id *entry.HolderID, key []byte) (w word) {
-	copy(w[copy(w[:], id[:]):], key)
-	return w
+func (w *word) set(id *entry.HolderID, key []byte) {
+	codec.Copy32(w[:], id[:])
+	codec.Copy32(w[len(id):], key)
 }
 
 // An editor is a contact that has the edit role.
@@ -44,16 +45,15 @@ func (all *editors) find(w *word) *editor {
 	return nil
 }
 
-func (all *editors) grant(w *word, e editor) {
-	place := &all.byWord.Get(table.Hash(w), w).Value
+func (all *editors) grant(hash uint32, w *word, e editor) {
+	place := &all.byWord.Get(hash, w).Value
 	e.number = place.number
 	*place = e
 }
 
 // revoke frees the editor's cell at once, while it is in the cache. The next grant takes
 // it, so the table stays small however often keys are replaced.
-func (all *editors) revoke(w *word) {
-	hash := table.Hash(w)
+func (all *editors) revoke(hash uint32, w *word) {
 	if e := &all.byWord.Find(hash, w).Value; all.isRemembered(e) {
 		all.byNumber[e.number] = nil
 	}

@@ -3,6 +3,8 @@ package records
 import (
 	"math/rand/v2"
 	"testing"
+
+	"meridian.example/cadastre/internal/replay/table"
 )
 
 // The dictionaries repeat their words, as a hostile one may.
@@ -21,11 +23,12 @@ func TestARevokedWordNeverFindsTheEditorThatTookItsCell(t *testing.T) {
 			all.use(words)
 		}
 		n := random.IntN(distinct)
+		w := &word{byte(n)}
 		if granted[n] && random.IntN(2) == 0 {
-			all.revoke(&word{byte(n)})
+			all.revoke(table.Hash(w), w)
 			granted[n] = false
 		} else {
-			all.grant(&word{byte(n)}, editor{holder: uint32(n)})
+			all.grant(table.Hash(w), w, editor{holder: uint32(n)})
 			granted[n] = true
 		}
 		number := uint32(random.IntN(numbers))

@@ -48,7 +48,7 @@ type holding struct {
 type title = spans.Span[holding]
 
 // follow applies any effect but stage.Imported.
-func (u *upper) follow(e *stage.Effect) {
+func (u *upper) follow(e *effect) {
 	switch e.Kind {
 	case stage.Opened:
 		epoch := &u.plan.Epochs()[u.opened]
@@ -64,16 +64,16 @@ func (u *upper) follow(e *stage.Effect) {
 		}
 		u.numbers[id], u.holders[e.Holder] = e.Holder, holder{id, e.Flag}
 	case stage.Edits:
-		w, key := wordOf(&u.holders[e.Holder].id, e.Bytes), sig.PublicKey(e.Bytes)
 		if e.Flag {
-			u.editors.grant(&w, editor{holder: e.Holder, signer: rules.SignerOf(key), ordinary: u.plan.IsOrdinary(key)})
+			key := sig.PublicKey(e.Bytes)
+			u.editors.grant(e.hash, &e.word, editor{holder: e.Holder, signer: rules.SignerOf(key), ordinary: u.plan.IsOrdinary(key)})
 		} else {
-			u.editors.revoke(&w)
+			u.editors.revoke(e.hash, &e.word)
 		}
 	case stage.Added:
 		u.titles.Insert(e.Numbers, holding{holder: e.Holder})
 	case stage.Moved:
-		u.move(e)
+		u.move(&e.Effect)
 	}
 }
 
@@ -126,7 +126,9 @@ func (u *upper) Holder(id entry.HolderID) (rules.Holder, bool) {
 func (u *upper) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
 	e := u.signer
 	if e == nil {
-		e = u.editors.find(new(wordOf(&id, key[:])))
+		var w word
+		w.set(&id, key[:])
+		e = u.editors.find(&w)
 	}
 	if e != nil {
 		return entry.RoleEdit
