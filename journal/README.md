@@ -50,6 +50,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Replaying on all cores](replay.md)
 - [The replay as stages](stages.md)
 - [Holders and holdings at the speed of a fleet](holdings.md)
+- [Slow shapes, memory and the cache](shapes.md)
 - [The time before and after the scan](finish.md)
 - [Spreading a recovery over small machines](workers.md)
 - [What workers send one another](shuffle.md)

@@ -6,7 +6,7 @@ Recovery checks every signature. 600 million changes in 120 s on 32 cores leave 
 for each, and the checks may have about 3.5 of them. `crypto/ed25519.Verify` takes twenty times that.
 
 The sections up to "The second round" describe the code at 67fed57, and that one describes 0.3.0.
-"The third round" describes today's, with `hints.md` and `sums.md`.
+"The third round" describes today's, with `hints.md` and `sums.md`, but for the search and the pages, which `shapes.md` has.
 
 ## What was tried
 
