@@ -47,7 +47,8 @@ func (t *keyTable) findAll(keys []int32, messages []multihash.Message, w *curve.
 	}
 	// Most keys have left the cache. Go has no prefetch instruction, and only in a
 	// tight loop do the misses overlap.
-	mask, touched := uint32(len(t.byHash)-1), int32(0)
+	mask := uint32(len(t.byHash) - 1)
+	var touched int32
 	for i, hash := range t.hashes {
 		keys[i] = t.byHash[hash&mask]
 	}

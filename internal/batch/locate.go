@@ -24,7 +24,8 @@ var plannedRate = errorRate{errors: 1, seen: 333}
 
 // note lets old groups fade, so that the size follows a bunch of errors in and out.
 func (r *errorRate) note(errors, seen int) {
-	r.errors, r.seen = max(0.5, 0.98*r.errors+float64(errors)), 0.98*r.seen+float64(seen)
+	r.errors = max(0.5, 0.98*r.errors+float64(errors))
+	r.seen = 0.98*r.seen + float64(seen)
 }
 
 // A search finds the errors among some signatures. It sums small groups, sized to hold
@@ -132,7 +133,8 @@ func (s *search) test(groups []*group) {
 		total += g.to - g.from
 	}
 	v.points = resize(v.points, total)
-	lists, rest := make([][]curve.Affine, len(groups)), v.points
+	lists := make([][]curve.Affine, len(groups))
+	rest := v.points
 	for n, g := range groups {
 		lists[n], rest = rest[:g.to-g.from], rest[g.to-g.from:]
 		s.draw(s.suspects[g.from:g.to])

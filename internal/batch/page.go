@@ -51,7 +51,9 @@ func (v *Verifier) forgetSummed() {
 
 func (p *page) set(i int, public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
 	// By way of variables, as the compiler would call memmove for a copy that may overlap.
-	nonce, response, key := [32]byte(s[:32]), [32]byte(s[32:]), *public
+	nonce := [32]byte(s[:32])
+	response := [32]byte(s[32:])
+	key := *public
 	message := &p.messages[i]
 	*(*[32]byte)(message[:]), *(*[32]byte)(message[32:]), p.responses[i] = nonce, key, response
 	return (*[32]byte)(message[64:])
@@ -68,7 +70,9 @@ func (p *page) get(i int) (public sig.PublicKey, digest [32]byte, s sig.Signatur
 
 func (v *Verifier) prepare() {
 	if v.scratch == nil {
-		v.scratch, v.hasher, v.nonces = new(scratch), new(multihash.Hasher512), curve.NewRandomSum(&v.curve)
+		v.scratch = new(scratch)
+		v.hasher = new(multihash.Hasher512)
+		v.nonces = curve.NewRandomSum(&v.curve)
 	}
 }
 

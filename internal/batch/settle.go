@@ -58,7 +58,8 @@ func (v *Verifier) checkDeferred(lastInHand bool) (holds bool) {
 // limitSpareLines drops old tallies' lines past the limit. Otherwise a log could make each
 // tally in turn as large as all may be together.
 func (v *Verifier) limitSpareLines() {
-	spare, kept := v.deferred[:cap(v.deferred)], 0
+	spare := v.deferred[:cap(v.deferred)]
+	kept := 0
 	for i := range spare {
 		kept += cap(spare[i].lines)
 		if kept > 2*mostLines {
@@ -97,7 +98,8 @@ func (v *Verifier) errorOfFirst(n int) curve.Point {
 		v.joined, lines = v.ledger.lines, v.ledger.lines
 	}
 	v.terms = v.appendKeyTerms(v.terms[:0], lines)
-	sum, nonces := v.curve.Sum(v.terms, scalarBits), v.nonces.SumAt(&last.nonces)
+	sum := v.curve.Sum(v.terms, scalarBits)
+	nonces := v.nonces.SumAt(&last.nonces)
 	sum.Add(&nonces)
 	sum.Double(3)
 	return sum

@@ -47,7 +47,8 @@ func (w *Workspace) SumRanked(lists [][]Affine) []Ranked {
 	}
 	for i, list := range lists {
 		n := divideUp(len(list), 1<<pieceBits)
-		sums[i], parts = joinPieces(parts[:n]), parts[n:]
+		sums[i] = joinPieces(parts[:n])
+		parts = parts[n:]
 	}
 	return sums
 }
@@ -77,7 +78,8 @@ func joinPieces(pieces []Ranked) Ranked {
 	if len(pieces) == 0 {
 		return Ranked{Identity(), Identity()}
 	}
-	sum, owed := pieces[len(pieces)-1], Identity()
+	sum := pieces[len(pieces)-1]
+	owed := Identity()
 	for i := len(pieces) - 2; i >= 0; i-- {
 		owed.Add(&sum.Plain)
 		sum.Plain.Add(&pieces[i].Plain)

@@ -52,7 +52,9 @@ func (k *packed) add(s *sorter, run *segment.Run) error {
 	warm(s.chunk.Records, run.Place/segment.RunSize)
 	ids := k.ids[:]
 	for _, i := range wanted {
-		place, b, r := uint16(run.Place)+i, run.Entry(int(i)), &run.Records[i]
+		place := uint16(run.Place) + i
+		b := run.Entry(int(i))
+		r := &run.Records[i]
 		if sharded && r.Action != 0 {
 			id := (*entry.ID)(&ids[0])
 			ids = ids[1:]
@@ -73,7 +75,8 @@ func (k *packed) add(s *sorter, run *segment.Run) error {
 
 // addDescribed adds the entry b that r describes, if a tuple can stand for it.
 func addDescribed(s *sorter, place uint16, b []byte, r *segment.Record, id *entry.ID) bool {
-	body, signed := b[:len(b)-segment.SignedLength], (*[segment.SignedLength]byte)(b[len(b)-segment.SignedLength:])
+	body := b[:len(b)-segment.SignedLength]
+	signed := (*[segment.SignedLength]byte)(b[len(b)-segment.SignedLength:])
 	if !s.addTuple(place, r, body, id) {
 		return false
 	}

@@ -17,7 +17,8 @@ type plain struct {
 // scan completes the sorter's chunk, given all the entries of its chunk of the log.
 func (p *plain) scan(s *sorter, entries [][]byte) {
 	if p.numbers == nil || len(p.numbers) > stage.ChunkSize {
-		p.words, p.numbers = nil, map[[stage.WordSize]byte]uint32{}
+		p.words = nil
+		p.numbers = map[[stage.WordSize]byte]uint32{}
 	}
 	for place := int(s.chunk.First % stage.ChunkSize); place < len(entries); place++ {
 		if entries[place] == nil {
@@ -66,7 +67,8 @@ func (p *plain) numberOf(word *[stage.WordSize]byte) uint32 {
 	number, known := p.numbers[*word]
 	if !known {
 		number = uint32(len(p.numbers))
-		p.numbers[*word], p.words = number, append(p.words, word[:]...)
+		p.numbers[*word] = number
+		p.words = append(p.words, word[:]...)
 	}
 	return number
 }

@@ -65,7 +65,8 @@ func (s *Scanner) span(ctx context.Context, first, end uint64, sink Sink) error 
 		if err != nil {
 			return err
 		}
-		c.First, c.End = first, min(end, first&^(stage.ChunkSize-1)+stage.ChunkSize)
+		c.First = first
+		c.End = min(end, first&^(stage.ChunkSize-1)+stage.ChunkSize)
 		first = c.End
 		if err := s.fill(ctx, c, sink); err != nil {
 			return err
@@ -162,7 +163,9 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 	s.sorter.sizes.measure(c)
 	sink.Filled(c)
 	if huge { // let go of all that points into it
-		s.read, s.plain, s.sorter = nil, nil, sorter{}
+		s.read = nil
+		s.plain = nil
+		s.sorter = sorter{}
 	}
 	return nil
 }

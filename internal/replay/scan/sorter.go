@@ -92,7 +92,8 @@ func (s *sorter) list(place uint16, id *entry.ID, body []byte) {
 	list := &s.chunk.Ordered
 	if op, isRecord := s.change.Op.(*entry.RecordOp); isRecord && s.plan.Shards > 0 {
 		shard := &s.chunk.Records[s.plan.ShardOfRange(op.Name.Range)]
-		shard.Tuples, list = append(shard.Tuples, stage.Tuple{Place: place}), &shard.Whole
+		shard.Tuples = append(shard.Tuples, stage.Tuple{Place: place})
+		list = &shard.Whole
 	}
 	*list = list.AddChange(place, id, body, len(s.change.Signatures))
 	for i := range s.change.Signatures {
@@ -119,8 +120,15 @@ func (s *sorter) addTuple(place uint16, r *segment.Record, body []byte, id *entr
 	shard.Tuples = append(shard.Tuples, stage.Tuple{})
 	// Field by field: a processor stalls when it copies a struct that it has just written.
 	t := &shard.Tuples[len(shard.Tuples)-1]
-	t.Name, t.Seq, t.Age, t.Word, t.Place = name, r.Stamp.Seq, uint32(age), r.Word, place
-	t.Length, t.Shape, t.Kind, t.Action = r.FieldsLength, shape, r.Kind, r.Action
+	t.Name = name
+	t.Seq = r.Stamp.Seq
+	t.Age = uint32(age)
+	t.Word = r.Word
+	t.Place = place
+	t.Length = r.FieldsLength
+	t.Shape = shape
+	t.Kind = r.Kind
+	t.Action = r.Action
 	return true
 }
 
