@@ -54,7 +54,8 @@ func benchRecoverCommand() *cobra.Command {
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "start this many workers on this machine, and spread the recovery over them")
 	cmd.Flags().IntVar(&options.WorkerCores, "worker-cores", 0, "how many cores each worker scans on (default: an equal part of the machine's)")
 	cmd.Flags().StringVar(&options.WorkerFault, "worker-fault", "", "what befalls one of those workers: kill, freeze, or slow, which leaves it a tenth of its speed")
-	cmd.Flags().DurationVar(&options.FaultAfter, "fault-after", 0, "how long after the clock starts that happens")
+	cmd.Flags().DurationVar(&options.FaultAfter, "fault-after", 0, "how long after the clock starts that happens; with --storm, about how long the replay takes")
+	cmd.Flags().Uint64Var(&options.Storm, "storm", 0, "have workers, waiting replicas and the command fail at random, from this `seed`; the times then mean nothing")
 	machineFlags(cmd, &options.Machines)
 	command.Require(cmd, "dir")
 	return cmd

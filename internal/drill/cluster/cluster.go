@@ -89,6 +89,7 @@ type Node struct {
 	Remote bool `json:"remote,omitempty"`
 
 	exited chan struct{} // if this process started it
+	args   []string      // of a worker, which is in no file
 }
 
 // A Cluster is the nodes in one directory. It is safe for concurrent use on

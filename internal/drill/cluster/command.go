@@ -14,6 +14,9 @@ func (c *Cluster) NextLogKey() string { return c.keyFile("next-log") }
 
 // arguments returns the command line that runs n.
 func (c *Cluster) arguments(n *Node) ([]string, error) {
+	if n.Role == Worker {
+		return n.args, nil
+	}
 	trustFile, err := c.trustFileFor(n)
 	if err != nil {
 		return nil, err

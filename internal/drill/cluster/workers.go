@@ -41,14 +41,14 @@ func (c *Cluster) StartWorkers(ctx context.Context, count, cores int, sources []
 		if err := os.MkdirAll(n.Dir, 0o755); err != nil {
 			return nodes, nil, err
 		}
-		args := []string{
+		n.args = []string{
 			string(Worker), "--key", file, "--listen", address, "--auditor", auditor.Public().String(), "--dir", n.Dir,
 			"--cores", fmt.Sprint(cores), "--memory", fmt.Sprint(memory.Allowed()/3/uint64(count)>>20 + 1),
 		}
 		for _, source := range sources {
-			args = append(args, "--source", source)
+			n.args = append(n.args, "--source", source)
 		}
-		if err := c.launch(ctx, n, args); err != nil {
+		if err := c.start(ctx, n); err != nil {
 			return nodes, nil, err
 		}
 		nodes = append(nodes, n)

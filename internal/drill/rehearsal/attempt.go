@@ -108,6 +108,12 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 	}
 	flags = append(flags, deliver...)
 	r.awaitStart(ctx)
+	if r.Storm != 0 {
+		// The run that follows delivers the seed to those that missed it, as the manual says.
+		if err := r.recoverInStorm(ctx, flags); err != nil {
+			return err
+		}
+	}
 	last := time.Now()
 	lap := func() float64 {
 		start := last
@@ -139,6 +145,9 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 	}
 	a.phases.Recover = lap()
 	err = r.serveAgain(ctx, a, lap)
+	if err == nil && r.Storm != 0 {
+		err = r.checkEachReplica(ctx, a)
+	}
 	return errors.Join(err, <-ended, <-struck)
 }
 

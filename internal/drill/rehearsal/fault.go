@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -23,6 +24,9 @@ const (
 const slowTurn = 5 * time.Millisecond
 
 func (o Options) checkFault() error {
+	if o.Storm != 0 && (o.Workers == 0 || o.WorkerFault != "" || o.Machines.replicasAreRemote()) {
+		return errors.New("--storm needs --workers, and goes with neither --worker-fault nor --replica")
+	}
 	if o.WorkerFault == "" {
 		return nil
 	}
@@ -48,6 +52,11 @@ func (r *run) strikeWorker(ctx context.Context) error {
 	case FaultFreeze:
 		return r.cluster.Pause(victim)
 	}
+	return r.slowDown(ctx, victim)
+}
+
+// slowDown leaves a node a tenth of its speed, until ctx ends.
+func (r *run) slowDown(ctx context.Context, victim *cluster.Node) error {
 	for ctx.Err() == nil {
 		if err := r.cluster.Pause(victim); err != nil {
 			return err

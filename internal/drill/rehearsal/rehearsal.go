@@ -48,7 +48,9 @@ type Options struct {
 	// WorkerFault is empty, or the fault that befalls one of them FaultAfter the clock starts.
 	WorkerFault string
 	FaultAfter  time.Duration
-	Machines    Machines
+	// Storm, if not 0, is the seed of random faults. FaultAfter is then about how long the replay takes.
+	Storm    uint64
+	Machines Machines
 	// Reference is how long to time crypto/ed25519.Verify for.
 	Reference time.Duration
 	// Binary is the cadastre program. If it is empty, cluster.FindBinary finds it.

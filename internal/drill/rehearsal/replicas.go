@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
 )
@@ -46,10 +47,8 @@ func (r *run) startWaitingReplicas(ctx context.Context, a *attempt) (flags []str
 		return nil, err
 	}
 	for _, n := range r.cluster.Replicas {
-		for !listens(n.Peer) {
-			if !r.cluster.Running(n) || !sleep.For(ctx, 20*time.Millisecond) {
-				return nil, fmt.Errorf("%s is not waiting for a seed:\n%s", n.Name, n.LogTail())
-			}
+		if err := r.awaitListener(ctx, n, n.Peer); err != nil {
+			return nil, err
 		}
 		key, err := sig.ReadKeyFile(n.Key)
 		if err != nil {
@@ -60,6 +59,16 @@ func (r *run) startWaitingReplicas(ctx context.Context, a *attempt) (flags []str
 		}
 	}
 	return flags, nil
+}
+
+// awaitListener fails if the node exits first.
+func (r *run) awaitListener(ctx context.Context, n *cluster.Node, address string) error {
+	for !listens(address) {
+		if !r.cluster.Running(n) || !sleep.For(ctx, 20*time.Millisecond) {
+			return fmt.Errorf("%s does not listen at %s:\n%s", n.Name, address, n.LogTail())
+		}
+	}
+	return nil
 }
 
 func listens(address string) bool {

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 // startWorkers starts those that the options ask for, with the copies on their disks,
@@ -29,10 +27,8 @@ func (r *run) startWorkers(ctx context.Context) error {
 		return err
 	}
 	for _, n := range nodes {
-		for !listens(n.Address()) {
-			if !r.cluster.Running(n) || !sleep.For(ctx, 20*time.Millisecond) {
-				return fmt.Errorf("%s did not start:\n%s", n.Name, n.LogTail())
-			}
+		if err := r.awaitListener(ctx, n, n.Address()); err != nil {
+			return err
 		}
 	}
 	r.workers = nodes
