@@ -2,6 +2,7 @@ package rules
 
 import (
 	"maps"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
@@ -91,54 +92,14 @@ func ImportUpper(s Store, index uint64, b []byte, record func(entry.Imported)) F
 
 // ImportRuns is ImportUpper for a caller that takes neighbouring records together.
 func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported)) Fault {
-	if entry.ImportHash(b) != s.Meta().NextImport {
-		return Malformed
-	}
-	next, items, err := entry.ParseImport(b)
-	if err != nil {
-		return Malformed
-	}
-	importItems(s, index, next, items, records)
-	return None
-}
-
-// An UpperImport is an import chunk less its records. Reading one takes far longer than
-// applying it, and needs no state, so a replay reads them ahead on all cores.
-type UpperImport struct {
-	hash, next entry.Hash
-	items      []entry.Imported
-}
-
-// ReadUpperImport returns nil if b is no well-formed import chunk. The result aliases b.
-func ReadUpperImport(b []byte) *UpperImport {
-	if entry.TypeOf(b) != entry.TypeImport { // or else the error would cost more than the rest
-		return nil
-	}
-	next, items, err := entry.ParseImport(b)
-	if err != nil {
-		return nil
-	}
-	u := &UpperImport{hash: entry.ImportHash(b), next: next}
-	for _, item := range items {
-		if item.What != entry.ImportRecord {
-			u.items = append(u.items, item)
-		}
-	}
-	return u
-}
-
-// Apply is ImportUpper, but leaves the records to the caller. u may be nil.
-func (u *UpperImport) Apply(s Store, index uint64) Fault {
-	if u == nil || u.hash != s.Meta().NextImport {
-		return Malformed
-	}
-	importItems(s, index, u.next, u.items, nil)
-	return None
-}
-
-// importItems applies the import chunk that is due.
-func importItems(s Store, index uint64, next entry.Hash, items []entry.Imported, records func([]entry.Imported)) {
 	meta := *s.Meta()
+	if entry.ImportHash(b) != meta.NextImport {
+		return Malformed
+	}
+	next, items, err := entry.ParseImport(b)
+	if err != nil {
+		return Malformed
+	}
 	meta.NextImport = next
 	s.PutMeta(meta)
 	stamp := entry.Stamp{Seen: index}
@@ -161,6 +122,46 @@ func importItems(s Store, index uint64, next entry.Hash, items []entry.Imported,
 			s.PutHolding(Holding{Range: item.Name.Range, Holder: item.Holder, Stamp: stamp, Since: w, Imported: true})
 		}
 	}
+	return None
+}
+
+// An UpperImport is an import chunk, for a caller that applies its records by itself. Most
+// chunks have nothing else, and reading one needs no state, so a replay reads them ahead
+// on all cores. It holds no items, since anyone who can write the log could make it hold millions.
+type UpperImport struct {
+	hash, next entry.Hash
+	// mixed is the chunk, if it has more than records.
+	mixed []byte
+}
+
+// ReadUpperImport returns nil if b is no well-formed import chunk. The result may alias b.
+func ReadUpperImport(b []byte) *UpperImport {
+	if entry.TypeOf(b) != entry.TypeImport { // or else the error would cost more than the rest
+		return nil
+	}
+	next, items, err := entry.ParseImport(b)
+	if err != nil {
+		return nil
+	}
+	u := &UpperImport{hash: entry.ImportHash(b), next: next}
+	if slices.ContainsFunc(items, func(item entry.Imported) bool { return item.What != entry.ImportRecord }) {
+		u.mixed = b
+	}
+	return u
+}
+
+// Apply is ImportUpper, but leaves the records to the caller. u may be nil.
+func (u *UpperImport) Apply(s Store, index uint64) Fault {
+	meta := *s.Meta()
+	switch {
+	case u == nil || u.hash != meta.NextImport:
+		return Malformed
+	case u.mixed != nil:
+		return ImportRuns(s, index, u.mixed, func([]entry.Imported) {})
+	}
+	meta.NextImport = u.next
+	s.PutMeta(meta)
+	return None
 }
 
 // Ruling is the trustees' word on what was signed validly but not by right.
