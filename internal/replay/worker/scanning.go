@@ -135,7 +135,9 @@ func (s *session) scanAll(ctx context.Context, job *scanJob) (err error) {
 }
 
 func (s *session) scanParts() {
-	giveWay()
+	if s.server.release != nil { // it has the process to itself
+		giveWay()
+	}
 	var p part
 	scanner := &scan.Scanner{NewReader: func() stage.Reader {
 		return func(ctx context.Context, first, _ uint64) ([][]byte, error) {
