@@ -81,14 +81,22 @@ is that all go at the pace of the slowest, down to about 10 MB/s, where it misse
 | On the wire | Ratio | Processor time to pack; to unpack | At 450 MB/s, computed |
 |---|---|---|---|
 | Plain | 1 | | 1.9 s |
-| **S2** | 1.42 | 2.8 s; 0.8 s | 1.3 s |
+| S2 | 1.42 | 2.8 s; 0.8 s | 1.3 s |
 | S2, "better" | 1.51 | 7.0 s; 1.1 s | 1.2 s |
-| Zstandard, fastest | 1.68 | 8.5 s; 2.2 s | 1.1 s, but packing takes as long on 8 cores |
+| **Zstandard, fastest** | 1.68 | 8.5 s; 2.2 s | 1.1 s |
 
 On one machine a delivery is slower than a shared directory, since six copies go to one disk.
 
-Not built: sending the records while the trie is still being made, or from the workers straight to the replicas. By the timings above these
-would gain 0.6 and about 1.3 s. The first needs a snapshot whose root comes last, and the second a second way to build a state on the replicas.
+At 600M changes on 32 machines the replicas then received 220 MB/s each, for 2.7 s, while the coordinator had three idle cores or more. So two things followed, which were
+timed on one machine only:
+
+- **Zstandard took S2's place**, also for the shards' final records, which went from about 570 to 500 MB. Packing the seed takes 6.8 s of processor, for 2.6 s.
+- **The records are sent, and written, while the trie is built.** Their keys come first and no epoch's opening changes them, so only the last 2% of a
+  snapshot waits for the record, and its root is filled in afterwards. Sending starts the time of the build and the record sooner, 1.2 s or more on 8 cores. With no delivery on
+  32 cores, the seed was written 0.95 and 1.3 s after the build began, against 1.1 to 1.7 s.
+
+Not built: sending the records from the workers straight to the replicas, which would then build a state in a second way. Nor is a slow piece sent
+again on another connection. In that run one replica stood still for a second at the end, and we could not tell its disk from its network.
 
 A compressed snapshot format was not built. It would cost every local start that processor time, and replicas of 0.3.0 could not
 read it from their peers. Reading blocks from the file in parallel was not built either: one core reads them in less time than

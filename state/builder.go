@@ -29,9 +29,9 @@ func NewBuilder() *Builder { return new(Builder) }
 func NewSerialBuilder() *Builder { return &Builder{trie: trie.Builder{Serial: true}} }
 
 // ShowTo has Build call show as it starts, unless that is nil. It must not wait for the build.
-func (b *Builder) ShowTo(show func(Preview)) {
+func (b *Builder) ShowTo(show func(*Preview)) {
 	if show != nil {
-		b.trie.Show = func(p *trie.Preview) { show(Preview{p}) }
+		b.trie.Show = func(p *trie.Preview) { show(&Preview{of: p, settled: make(chan struct{})}) }
 	}
 }
 

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"errors"
 	"io"
+	"sync"
 
 	"meridian.example/cadastre/trie"
 )
@@ -13,34 +15,50 @@ var (
 	otherKeys  = trie.Key{Bytes: []byte{spaceHolder}, Bits: 1}
 )
 
-// A Preview is a state that is being built.
-type Preview struct{ of *trie.Preview }
-
-// Fits reports whether s has the same holdings and records. It waits for the build to end.
-func (p Preview) Fits(s *State) bool {
-	return p.of.Tree().Under(numberKeys).Root() == s.tree.Under(numberKeys).Root()
+// A Preview is a state that is being built, and may become part of a final one.
+type Preview struct {
+	of *trie.Preview
+	// final is set, or left nil, before settled is closed.
+	final    *State
+	settling sync.Once
+	settled  chan struct{}
 }
 
-// WriteSnapshot writes the holdings and records as they are built, and then waits for final
-// to give a state that fits, for all the rest. The snapshot states no root: see SetRoot.
-func (p Preview) WriteSnapshot(w io.Writer, final func() (*State, error)) error {
+// Settle makes s the final state if it has the same holdings and records, and otherwise
+// abandons p. It waits for the build to end, and reports whether s is the final state.
+func (p *Preview) Settle(s *State) bool {
+	fits := p.of.Tree().Under(numberKeys).Root() == s.tree.Under(numberKeys).Root()
+	p.settling.Do(func() {
+		if fits {
+			p.final = s
+		}
+		close(p.settled)
+	})
+	return p.final == s
+}
+
+// Abandon says that there will be no final state, unless there is one already.
+func (p *Preview) Abandon() { p.settling.Do(func() { close(p.settled) }) }
+
+// WriteSnapshot writes the holdings and records as they are built, and then waits for
+// the final state, for all the rest. The snapshot states no root: see SetRoot.
+func (p *Preview) WriteSnapshot(w io.Writer) error {
 	if _, err := io.WriteString(w, snapshotVersion); err != nil {
 		return err
 	}
-	var failure error
 	err := trie.WriteParts(w, trie.Hash{}, func(yield func(trie.Tree) bool) {
 		for part := range p.of.Parts() {
 			if !yield(part.Under(numberKeys)) {
 				return
 			}
 		}
-		var s *State
-		if s, failure = final(); failure == nil {
-			yield(s.tree.Under(otherKeys))
+		<-p.settled
+		if p.final != nil {
+			yield(p.final.tree.Under(otherKeys))
 		}
 	})
-	if failure != nil {
-		return failure
+	if err == nil && p.final == nil {
+		return errors.New("the state was abandoned")
 	}
 	return err
 }

@@ -55,7 +55,7 @@ type Auditor struct {
 	Workers int
 	Pool    *worker.Pool
 	// Building is as in replay.Job.
-	Building func(state.Preview)
+	Building func(*state.Preview)
 
 	// progress yields what Dir holds. It starts loading early, since it is large.
 	progress func() (*saved, error)

@@ -41,7 +41,7 @@ func check(t *testing.T, err error) {
 // someState does not compress, and is larger than a connection's buffers.
 func someState(t *testing.T, seed byte) *state.State { return shownState(t, seed, nil) }
 
-func shownState(t *testing.T, seed byte, show func(state.Preview)) *state.State {
+func shownState(t *testing.T, seed byte, show func(*state.Preview)) *state.State {
 	b, random := state.NewBuilder(), rand.NewChaCha8([32]byte{seed})
 	b.ShowTo(show)
 	b.PutMeta(rules.Meta{Version: 1})
@@ -273,7 +273,7 @@ func TestAStateThatIsSentAsItIsBuiltEndsAsTheSeeds(t *testing.T) {
 		sender := send(t, logKey, all[0].Member, all[1].Member)
 		var built *state.State
 		for _, seed := range c.builds {
-			built = shownState(t, seed, func(p state.Preview) { sender.StartPreview(t.Context(), p) })
+			built = shownState(t, seed, func(p *state.Preview) { sender.StartPreview(t.Context(), p) })
 		}
 		x := built.Begin()
 		c.change(x)
@@ -297,7 +297,7 @@ func TestAStateThatIsSentAsItIsBuiltEndsAsTheSeeds(t *testing.T) {
 func TestAPreviewIsNotSentASecondTime(t *testing.T) {
 	w := wait(t)
 	sender := send(t, logKey, w.Member)
-	s := shownState(t, 1, func(p state.Preview) { sender.StartPreview(t.Context(), p) })
+	s := shownState(t, 1, func(p *state.Preview) { sender.StartPreview(t.Context(), p) })
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	sender.StartState(cancelled, s)

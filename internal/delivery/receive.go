@@ -216,7 +216,7 @@ func (r *Receiver) complete(req *http.Request, _ io.Reader) (missing string, _ e
 }
 
 func (r *Receiver) name(root [32]byte) error {
-	if err := setRoot(archive.StatePath(r.incoming()), root); err != nil {
+	if err := SetRoot(archive.StatePath(r.incoming()), root); err != nil {
 		return err
 	}
 	if err := durable.Rename(archive.StatePath(r.incoming()), archive.StatePath(r.incomingFiles())); err != nil {
@@ -229,7 +229,8 @@ func (r *Receiver) name(root [32]byte) error {
 	return nil
 }
 
-func setRoot(path string, root [32]byte) error {
+// SetRoot durably has the snapshot at path, which was written from a preview, state its root.
+func SetRoot(path string, root [32]byte) error {
 	f, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err

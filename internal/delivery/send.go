@@ -31,9 +31,10 @@ type Sender struct {
 	// waiting returns the replicas that answered at the start.
 	waiting func() []peer.Member
 	sending sync.WaitGroup
-	// started is set once the seed's state is on its way. early is a preview that may become it.
-	started bool
-	early   *early
+	// started is set once the seed's state is on its way. preview is on its way, and may become it.
+	started       bool
+	preview       *state.Preview
+	cancelPreview func()
 }
 
 // NewSender starts asking the replicas whether they are waiting, so that the
@@ -60,47 +61,30 @@ func NewSender(ctx context.Context, logKey *sig.PrivateKey, replicas []peer.Memb
 	return s
 }
 
-// early is a state whose holdings and records are being sent while it is built.
-type early struct {
-	state.Preview
-	// final takes the state that has the rest.
-	final  chan *state.State
-	cancel func()
-}
-
 // StartPreview starts sending a state that is likely to become the seed's, in place of any earlier one.
-func (s *Sender) StartPreview(ctx context.Context, p state.Preview) {
+func (s *Sender) StartPreview(ctx context.Context, p *state.Preview) {
 	s.dropPreview()
 	ctx, cancel := context.WithCancel(ctx)
-	final := make(chan *state.State, 1)
-	s.early = &early{p, final, cancel}
-	awaitFinal := func() (*state.State, error) {
-		select {
-		case recovered := <-final:
-			return recovered, nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
+	s.preview, s.cancelPreview = p, cancel
 	s.sending.Go(func() {
 		defer cancel()
-		s.spread(ctx, rand.Text(), func(w io.Writer) error { return p.WriteSnapshot(w, awaitFinal) })
+		defer context.AfterFunc(ctx, p.Abandon)()
+		s.spread(ctx, rand.Text(), p.WriteSnapshot)
 	})
 }
 
 func (s *Sender) dropPreview() {
-	if s.early != nil {
-		s.early.cancel()
-		s.early = nil
+	if s.preview != nil {
+		s.cancelPreview()
+		s.preview = nil
 		s.Wait()
 	}
 }
 
 // StartState starts sending the seed's state ahead of its other files, or what a preview left of it.
 func (s *Sender) StartState(ctx context.Context, recovered *state.State) {
-	if s.early != nil && s.early.Fits(recovered) {
-		s.early.final <- recovered
-		s.started, s.early = true, nil
+	if s.preview != nil && s.preview.Settle(recovered) {
+		s.started, s.preview = true, nil
 		return
 	}
 	s.start(ctx, entry.Hash(recovered.Root()).String(), recovered.WriteSnapshot)

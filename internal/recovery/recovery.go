@@ -99,6 +99,8 @@ type recovery struct {
 	Options
 	Outcome
 	sender *delivery.Sender
+	// early is the state that is being written ahead of the seed, or nil.
+	early *earlyState
 	// certificate is set once the recovery is complete.
 	certificate *certificate.Certificate
 	// examined is this run's audit, if it has led to a seed.
@@ -180,8 +182,9 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 		return nil, nil, err
 	}
 	// With trustees who sign apart, this run will end before it has a seed.
-	if len(r.Deliver) > 0 && (r.Record != nil || r.trusteesAreAtHand()) {
-		r.Building = func(p state.Preview) { r.sender.StartPreview(ctx, p) }
+	if r.Record != nil || r.trusteesAreAtHand() {
+		r.Building = func(p *state.Preview) { r.startEarly(ctx, p) }
+		defer r.dropEarly()
 	}
 	result, err := r.audit(ctx, order)
 	if err != nil {
@@ -197,6 +200,7 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 		sums, err = sumLines(r.path(partialSeed))
 	}
 	if err != nil {
+		r.dropEarly() // which leaves room on the disk
 		// The replay is worth keeping, now that this run will not finish.
 		return nil, nil, errors.Join(err, published(), r.leaveDocuments(ctx, result.Result), result.Save(r.Dir))
 	}

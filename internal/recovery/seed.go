@@ -13,7 +13,6 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -29,15 +28,12 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 	if err := errors.Join(os.RemoveAll(dir), archive.Create(dir)); err != nil {
 		return err
 	}
-	// Replicas that get no delivery may well start from this very file.
-	stream := durable.StreamUncached
 	if len(r.Deliver) == 0 {
-		stream = durable.Stream
-		returnMemory(result.Replay)
+		returnMemory(result.Replay) // for the page cache
 	}
 	var group errgroup.Group
 	group.Go(func() error { return r.write(documentsOwed, nil) })
-	group.Go(func() error { return stream(archive.StatePath(dir), 0o644, recovered.WriteSnapshot) })
+	group.Go(func() error { return r.writeState(archive.StatePath(dir), recovered) })
 	group.Go(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
 	group.Go(func() error {
 		seed, err := seedLog(ctx, chain, result, dir)

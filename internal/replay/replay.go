@@ -104,7 +104,7 @@ type Job struct {
 	// Progress, if set, is told how many entries are done.
 	Progress func(done uint64)
 	// Building, if set, is shown each state that is built from scratch, as in state.Builder.ShowTo.
-	Building func(state.Preview)
+	Building func(*state.Preview)
 
 	// onlySeals, if set, knows the bad signatures, and says that nothing of the
 	// result but its FalseSeals will be used.
