@@ -19,8 +19,8 @@ import (
 
 const spans = 9
 
-// moments are the calls at which a fault can begin.
-var moments = []string{"open", "scan", "batches", "apply", "effects", "values", "finish"}
+// moments are the calls at which a fault can begin. A shard's "apply" comes before any span is scanned.
+var moments = []string{"open", "scan", "batches", "apply", "effects", "mid-apply", "values", "finish", "mid-finish"}
 
 // at returns a hook that runs fault once, at the first such call to the worker with this number.
 func at(number int, moment string, fault func(*machine)) func(*machine, *http.Request) {
@@ -108,7 +108,7 @@ func TestFrozenWorkerIsPassedOverAndUsedAgainWhenItWakes(t *testing.T) {
 }
 
 func TestWorkerThatAnswersButNeverFinishesHasItsWorkDuplicated(t *testing.T) {
-	for _, moment := range []string{"scan", "apply", "finish"} {
+	for _, moment := range []string{"scan", "apply", "mid-apply", "finish", "mid-finish"} {
 		t.Run(moment, func(t *testing.T) {
 			s := newScene(t)
 			s.before = func(m *machine, r *http.Request) {
@@ -138,7 +138,7 @@ func TestBusyWorkerIsNotTakenForDead(t *testing.T) {
 func TestWorkerRestartedEmptyJoinsAgain(t *testing.T) {
 	s := newScene(t)
 	var opened atomic.Int32
-	restart := at(0, "apply", func(m *machine) {
+	restart := at(0, "mid-apply", func(m *machine) {
 		m.stop()
 		s.start(m)
 	})
@@ -173,7 +173,7 @@ func TestWorkerCutOffFromItsFellowsOneWayIsSetAside(t *testing.T) {
 }
 
 func TestReplayFinishesAloneWhenNoWorkerIsLeft(t *testing.T) {
-	for _, moment := range []string{"scan", "apply", "finish"} {
+	for _, moment := range []string{"scan", "apply", "mid-apply", "finish", "mid-finish"} {
 		t.Run(moment, func(t *testing.T) {
 			s := newScene(t)
 			s.before = at(0, moment, func(*machine) {
@@ -190,7 +190,7 @@ func TestReplayFinishesAloneWhenNoWorkerIsLeft(t *testing.T) {
 func TestWorkersServeACoordinatorThatStartsAgain(t *testing.T) {
 	s := newScene(t)
 	ctx, cut := context.WithCancel(t.Context())
-	stop := at(0, "apply", func(*machine) { cut() })
+	stop := at(0, "mid-apply", func(*machine) { cut() })
 	s.before = func(m *machine, r *http.Request) {
 		if stop(m, r); is(r, "close") { // one that loses power says no goodbye
 			panic(http.ErrAbortHandler)
