@@ -91,12 +91,16 @@ func (m *Manifest) Finish() (first Hash, chunks [][]byte) {
 // ParseImport reads a chunk: the hash of the next, zero in the last, and its
 // items, whose fields alias b.
 func ParseImport(b []byte) (next Hash, items []Imported, err error) {
+	return AppendImport(make([]Imported, 0, 16), b) // about what a chunk holds
+}
+
+// AppendImport is ParseImport for a caller that has memory for the items.
+func AppendImport(items []Imported, b []byte) (next Hash, _ []Imported, err error) {
 	r := codec.NewReader(b)
 	if Type(r.Byte()) != TypeImport {
 		r.Fail(errors.New("its first byte is not 4"))
 	}
 	next = r.Hash()
-	items = make([]Imported, 0, 8) // about what a chunk holds
 	for r.Len() > 0 {
 		items = append(items, readImported(&r))
 	}

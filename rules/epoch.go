@@ -139,7 +139,8 @@ func ReadUpperImport(b []byte) *UpperImport {
 	if entry.TypeOf(b) != entry.TypeImport { // or else the error would cost more than the rest
 		return nil
 	}
-	next, items, err := entry.ParseImport(b)
+	var few [32]entry.Imported
+	next, items, err := entry.AppendImport(few[:0], b)
 	if err != nil {
 		return nil
 	}

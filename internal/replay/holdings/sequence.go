@@ -161,8 +161,7 @@ func (s *Sequence) join(w *Work) {
 func (s *Sequence) applyTogether(w *Work, before uint64) {
 	v := s.alone.view
 	if v != nil {
-		// An import passes on all its bytes, which are too many to grow into by appends.
-		v.effects, v.period = slices.Grow(w.Effects, w.importBytes), before
+		v.effects, v.period = w.Effects, before
 	}
 	for i := range w.steps {
 		st := &w.steps[i]

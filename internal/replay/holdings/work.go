@@ -24,8 +24,6 @@ type Work struct {
 	// steps has one for each entry, in order.
 	steps []step
 
-	// importBytes is about what its import chunks add to the effects.
-	importBytes int
 	// together says that the entries must be applied one after another.
 	together bool
 	// parts are the holder shards' and then the families'.
@@ -110,6 +108,7 @@ type task struct {
 func (w *Work) Prepare(plan *stage.Plan, c *stage.Chunk) {
 	w.reset(c)
 	w.together = plan.Shards == 0 || plan.RulesWithin(c.First, c.End)
+	importBytes := 0
 	var decoder entry.Decoder
 	var change entry.Change
 	var e stage.Entry
@@ -126,8 +125,7 @@ func (w *Work) Prepare(plan *stage.Plan, c *stage.Chunk) {
 				it.imported = rules.ReadUpperImport(e.Bytes)
 			}
 			if it.imported != nil {
-				const effectHead = 16
-				w.importBytes += effectHead + len(e.Bytes)
+				importBytes += len(e.Bytes)
 			}
 			w.addItem(plan, it)
 			continue
@@ -148,6 +146,8 @@ func (w *Work) Prepare(plan *stage.Plan, c *stage.Chunk) {
 	for ; int(next) < len(routines); next++ {
 		w.addRoutine(plan, next)
 	}
+	// An import passes on all its bytes, and the one goroutine that applies it should not wait for that memory.
+	w.Effects = slices.Grow(w.Effects, importBytes+importBytes/8)
 }
 
 func (w *Work) reset(c *stage.Chunk) {
@@ -156,7 +156,6 @@ func (w *Work) reset(c *stage.Chunk) {
 	w.Effects = w.Effects[:0]
 	w.Skips = w.Skips[:0]
 	w.chunk = c
-	w.importBytes = 0
 	w.items = w.items[:0]
 	w.steps = slices.Grow(w.steps[:0], len(c.Routines.List)*9/8)
 	for i := range w.parts {
