@@ -5,7 +5,7 @@
 At 20 million changes several [slow shapes](../docs/drill.md#slow-shapes) took more than 0.7 of 0.3.0's time. A full-size
 recovery peaked at 11.5 GiB, and a first audit took half as long again as a recovery. Two cores seemed to stand idle for a third of a run.
 
-All figures here are from a Zen 5 virtual machine under a load of 50 to 190, where a timed run got 20 to 28 of the 32 cores.
+All figures here are from a Zen 5 virtual machine under a load of 50 to 290, where a timed run got 10 to 28 of the 32 cores.
 Whole runs are single ones, and other work landed between them, so shares of a profile say more than their seconds.
 
 ## The scan waits for memory
@@ -62,11 +62,19 @@ Shorter spans on short logs were not built: by count they save about as much in 
 |---|---|---|
 | `short-lived-keys` | Each shard kept revoked editors until the dictionary changed, and then looked each up twice in cold memory: 7.3 of the shards' 25 s | A cell is freed at once, and the next grant takes it |
 | | Each shard decoded and hashed every effect twice | Once: 33 s became 25, at 60 million changes |
-| `imported` | One goroutine parsed and hashed the whole import, and each shard then checked all its fields again | Scanners read it, and shards do not check: the shards' 4.9 s became 1.65 |
+| `imported` | One goroutine parsed and hashed the whole import, and each shard then checked all its fields again | Scanners read it, and shards do not check. With 667,000 records the shards' 4.9 s became 1.65. The holdings took 0.44 s for those, and take 0.25 for 3 million. |
 | `one-record` | One shard gets every edit | It fetches nothing for a record that it has just had. It is still one core's work. |
 | Bad signatures | Small sums of points spent more on joining their lanes than on adding | Below |
 | `long-chains`, `second-recovery` | Nothing in the scan: the judge, and the findings | [After the scan](finish.md) |
 | Many records | With 4.4 million, eight shards finished 1.7 s after the scan | A shard for every three cores, not four: 0.3 s |
+
+| Seconds, in turn with 0.3.0 on the same history | Changes | Now | 0.3.0 | Ratio |
+|---|---|---|---|---|
+| `standard` | 60 million | 7.0 | 13.1 | 0.53 |
+| `short-lived-keys`, before and after the effects were decoded once | 60 million | 12.2; 12.3 | 17.6; 21.9 | 0.69; 0.56 |
+| `imported` | 45 million | 9.4, 10.4 | 14.1, 15.2 | 0.67, 0.68 |
+| `long-chains` | 20 million | 4.9 | 8.2 | 0.60 |
+| `bad-signatures-thin`, before the new search | 16 million | 3.6 | 5.6 | 0.65 |
 
 Following the effects is still 13% of `short-lived-keys`. One table of editors for all shards, with the indexes between which each
 holds, would remove that. It was not built, since shards would read it while it is written.
