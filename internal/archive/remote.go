@@ -103,17 +103,24 @@ func readReply(resp *http.Response, limit int64) ([]byte, error) {
 
 // Get fetches a body of at most limit bytes.
 func (r *Remote) Get(ctx context.Context, path string, limit int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, getTimeout)
+	defer cancel()
 	return r.call(ctx, http.MethodGet, path, nil, limit)
 }
 
 // Post sends a body and returns the reply's.
 func (r *Remote) Post(ctx context.Context, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, getTimeout)
+	defer cancel()
+	return r.PostUnlimited(ctx, path, body)
+}
+
+// PostUnlimited is Post for a caller that limits the time itself.
+func (r *Remote) PostUnlimited(ctx context.Context, path string, body []byte) ([]byte, error) {
 	return r.call(ctx, http.MethodPost, path, body, maxReply)
 }
 
 func (r *Remote) call(ctx context.Context, method, path string, body []byte, limit int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, getTimeout)
-	defer cancel()
 	resp, err := r.Do(ctx, method, path, body)
 	if err != nil {
 		return nil, err

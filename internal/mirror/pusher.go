@@ -18,7 +18,9 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 )
@@ -30,7 +32,7 @@ const (
 	// then a size and a proof for each of its own disk and its floor.
 	maxCalls = 6
 
-	// A call may take callTimeout, and a second more for each slowestLink bytes.
+	// A call is made again after callTimeout, and a second more for each slowestLink bytes.
 	callTimeout = 5 * time.Second
 	slowestLink = 256 << 10
 )
@@ -74,15 +76,18 @@ type Pusher struct {
 	aligned bool // next is known, and the entries before it are ours
 }
 
+// patientClient leaves a reply's time limit to each call. A dial outlives its call, so it has its own.
+var patientClient = direct.New(direct.Options{Connect: time.Minute, IdlePerHost: 4})
+
 // NewPusher returns a pusher for the mirror at url. The client may be nil.
 func NewPusher(url string, logKey *sig.PrivateKey, client *http.Client) *Pusher {
-	return &Pusher{remote: archive.NewRemote(url, logKey, client)}
+	return &Pusher{remote: archive.NewRemote(url, logKey, cmp.Or(client, patientClient))}
 }
 
 // Push brings the mirror up to the round's checkpoint and returns its signature
 // lines, unverified. On the way it opens the epoch, moves the mirror off a dead
-// branch and catches it up. Each request has a time limit, but catching up has
-// none, and resumes where it stopped. A refusal is a *gate.Refusal.
+// branch and catches it up. It waits for a silent mirror until ctx ends, and
+// a later push resumes where it stopped. A refusal is a *gate.Refusal.
 func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	s, err := checkpoint.Parse(r.Checkpoint)
 	if err != nil {
@@ -298,14 +303,18 @@ func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signe
 // align finds how much of our log the mirror holds, and has it set aside any
 // entries that are not ours.
 func (p *Pusher) align(ctx context.Context, log logstore.Source, s *checkpoint.Signed) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*(callTimeout+p.slack))
-	defer cancel()
-	theirs, err := tiles.Dial(ctx, p.remote.URL+"/log", p.remote.Client())
-	if err != nil {
-		return err
-	}
-	limit := min(theirs.Size(), s.Size)
-	if p.next, err = merkle.CommonPrefix(log, theirs, limit); err != nil || p.next == limit {
+	type overlap struct{ common, limit uint64 }
+	found, err := outlast.Call(ctx, 2*(callTimeout+p.slack), func(ctx context.Context) (overlap, error) {
+		theirs, err := tiles.Dial(ctx, p.remote.URL+"/log", p.remote.Client())
+		if err != nil {
+			return overlap{}, err
+		}
+		limit := min(theirs.Size(), s.Size)
+		common, err := merkle.CommonPrefix(log, theirs, limit)
+		return overlap{common, limit}, err
+	})
+	p.next = found.common
+	if err != nil || found.common == found.limit {
 		return err
 	}
 	reply, err := p.post(ctx, rewindPath, fmt.Appendf(nil, "%s\n%d\n", s.Origin, p.next))
@@ -322,9 +331,8 @@ func (p *Pusher) post(ctx context.Context, path string, body []byte) ([]byte, er
 }
 
 func (p *Pusher) send(ctx context.Context, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout+p.slack+time.Duration(len(body)/slowestLink)*time.Second)
-	defer cancel()
-	return p.remote.Post(ctx, path, body)
+	usual := callTimeout + p.slack + time.Duration(len(body)/slowestLink)*time.Second
+	return outlast.Call(ctx, usual, func(ctx context.Context) ([]byte, error) { return p.remote.PostUnlimited(ctx, path, body) })
 }
 
 // refusal gives a reply other than 200 the form of a witness's.

@@ -21,6 +21,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -64,10 +65,24 @@ type call struct {
 	limit   int64         // on the reply; maxReply if 0
 	timeout time.Duration // callTimeout if 0
 	once    bool          // do not keep the connection
+	patient bool          // outlast the timeout, since a round cannot do without the reply
 }
 
 // do returns a *gate.Refusal for any status but 200.
 func (c *Client) do(ctx context.Context, to trust.Cosigner, k call) ([]byte, error) {
+	timeout := max(k.timeout, callTimeout)
+	if c.Slack != nil {
+		timeout += c.Slack()
+	}
+	if k.patient {
+		return outlast.Call(ctx, timeout, func(ctx context.Context) ([]byte, error) { return c.exchange(ctx, to, k) })
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.exchange(ctx, to, k)
+}
+
+func (c *Client) exchange(ctx context.Context, to trust.Cosigner, k call) ([]byte, error) {
 	base, method := to.URL, http.MethodGet
 	if other, ok := c.dial[base]; ok {
 		base = other
@@ -78,12 +93,6 @@ func (c *Client) do(ctx context.Context, to trust.Cosigner, k call) ([]byte, err
 	if k.body != nil {
 		method = http.MethodPost
 	}
-	timeout := max(k.timeout, callTimeout)
-	if c.Slack != nil {
-		timeout += c.Slack()
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, base+k.path, bytes.NewReader(k.body))
 	if err != nil {
 		return nil, err
@@ -119,8 +128,9 @@ func refusal(status int, text string) error {
 }
 
 // AddCheckpoint makes one add-checkpoint call, and returns the verified cosignature.
+// It waits for a silent witness until ctx ends.
 func (c *Client) AddCheckpoint(ctx context.Context, to trust.Cosigner, req gate.Request) (checkpoint.Signature, error) {
-	reply, err := c.do(ctx, to, call{path: "/add-checkpoint" + req.Term.Query(), body: req.Marshal()})
+	reply, err := c.do(ctx, to, call{path: "/add-checkpoint" + req.Term.Query(), body: req.Marshal(), patient: true})
 	if err != nil {
 		return checkpoint.Signature{}, err
 	}

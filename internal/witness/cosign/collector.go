@@ -31,7 +31,7 @@ type Options struct {
 	Prove func(old, size uint64) ([]checkpoint.Hash, error)
 	// Push brings a mirror up to the round's checkpoint, and returns its
 	// signature lines. It is called again after a failure, never twice at once
-	// for one mirror, and must limit its own time. If it is nil, Collect waits
+	// for one mirror, and must get past a lost connection by itself. If it is nil, Collect waits
 	// for witnesses only.
 	Push func(ctx context.Context, mirror trust.Cosigner, term gate.Term, round *Round) ([]byte, error)
 	// Client makes the calls to witnesses. It may be nil.
@@ -235,7 +235,7 @@ func (c *Collector) Signers() []Signer {
 	defer c.mu.Unlock()
 	report := append([]Signer(nil), c.signers...)
 	for i, s := range report {
-		if s.Signing && !s.busySince.IsZero() && time.Since(s.busySince) > hangingAfter {
+		if s.Error == "" && !s.busySince.IsZero() && time.Since(s.busySince) > hangingAfter {
 			report[i].Signing, report[i].Error = false, "it is not answering"
 		}
 	}

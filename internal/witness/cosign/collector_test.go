@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/sleep"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -215,4 +217,26 @@ func TestLeaderWhoseTermsStartedAgainIsNotShutOut(t *testing.T) {
 		collect(t, c, chain, log.Tree(uint64(10+i)))
 		c.Close()
 	}
+}
+
+func TestWitnessesWhoseEveryReplyOverrunsTheUsualLimitMakeAQuorum(t *testing.T) {
+	t.Parallel()
+	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 2, 0)))
+	for _, n := range nodes {
+		n.Wrap = func(w *witness.Witness) http.Handler {
+			return http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+				reply := httptest.NewRecorder()
+				w.Handler().ServeHTTP(reply, r)
+				if r.Method == http.MethodPost && reply.Code == http.StatusOK {
+					sleep.For(r.Context(), 5200*time.Millisecond)
+				}
+				rw.WriteHeader(reply.Code)
+				_, _ = reply.Body.WriteTo(rw)
+			})
+		}
+	}
+	wt.Start(nodes...)
+	wt.Wait(nodes...)
+	c := collector(t, chain, cosign.Options{})
+	collect(t, c, chain, log.Tree(10))
 }

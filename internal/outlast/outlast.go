@@ -1,0 +1,60 @@
+// Package outlast makes a call that may be lost, or may only be slow.
+//
+// The caller cannot tell which. A short limit mends a lost call soon, and never
+// lets a slow one end. A long limit does the opposite. So a call that is late
+// stays open, and the same call is made again beside it.
+package outlast
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// firstPatience is how many usual limits the first try gets.
+const firstPatience = 4
+
+// Call returns the result of the first try that ends before its own limit, or ctx's error.
+//
+// At most two tries are open at once. One has a limit that doubles whenever it runs out. The other
+// starts once the usual limit has passed, and is made again each time that passes. So try must
+// be safe to repeat, and must return when its context ends. None is running when Call returns.
+func Call[T any](ctx context.Context, usual time.Duration, try func(context.Context) (T, error)) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, 2)
+	repeat := func(limit, growth time.Duration) {
+		for ; ctx.Err() == nil; limit *= growth {
+			limited, cancel := context.WithTimeout(ctx, limit)
+			value, err := try(limited)
+			// A socket can notice the deadline before the context does.
+			deadline, _ := limited.Deadline()
+			cancel()
+			if err == nil || time.Now().Before(deadline) {
+				results <- result{value, err}
+				return
+			}
+		}
+	}
+	tries.Go(func() { repeat(firstPatience*usual, 2) })
+	tries.Go(func() {
+		if sleep.For(ctx, usual) {
+			repeat(usual, 1)
+		}
+	})
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		var none T
+		return none, ctx.Err()
+	}
+}
