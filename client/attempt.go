@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/api"
 )
@@ -168,6 +169,7 @@ func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
 	d := delivery{to: e}
 	body, err := e.postOn(ctx, pool, r.target, r.body)
 	if err == nil {
+		e.heard.Store(time.Now().UnixNano())
 		err = json.Unmarshal(body, &d.reply)
 	}
 	if err == nil && len(d.reply.Results) != r.count {

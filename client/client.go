@@ -77,6 +77,7 @@ type Client struct {
 	checks  singleflight.Group
 	// comparisons are the searches for a stand-in, by the URL of the replica that is late.
 	comparisons singleflight.Group
+	knocks      singleflight.Group          // by the replica's URL
 	fence       atomic.Pointer[trust.Fence] // see fenceOf
 
 	replicas  atomic.Pointer[[]*endpoint]

@@ -190,6 +190,10 @@ func (c *Client) send(ctx context.Context, open []*write) {
 			}
 			continue
 		}
+		e = t.firstAwake(ctx, e)
+		if e == nil {
+			break
+		}
 		err := c.attempt(ctx, &t, e, open)
 		open = slices.DeleteFunc(open, (*write).settled)
 		if err != nil {

@@ -36,6 +36,8 @@ type endpoint struct {
 	usual atomic.Int64
 	// shunned is when, in Unix nanoseconds, a node that failed is next in turn.
 	shunned atomic.Int64
+	// heard is when, in Unix nanoseconds, it last answered a write or a knock.
+	heard atomic.Int64
 	// compared is the latest search for a stand-in.
 	compared atomic.Pointer[comparison]
 	fenced   fenceClaim

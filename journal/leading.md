@@ -83,7 +83,10 @@ client's writes at that replica. The slowest of 900 updates, on one machine, thr
 | A frozen leader | 3.51, 3.47, 3.52 s | 0.84, 0.84, 0.84 s |
 | The leader's `fsync` takes 450 ms | 2.18, 2.20, 2.21 s | 1.38, 1.24, 1.38 s |
 
-A change that the rules refuse still waits out a frozen replica, and is then unknown. Only that replica could say that it never passed the change on.
+A change that the rules refuse cannot be settled while a frozen replica holds it. That replica passes it on when it wakes, and by then the rules may allow it.
+Voiding that copy would take a record that outlives leaders and that older replicas heed, and was not built. So the client avoids giving it a copy: it does ask for the health
+of a replica first, but only of one that it has not heard from for 1 s. A busy client pays nothing, and an idle one a round trip. If the replica freezes within that second,
+or is the leader and is forwarded the change, the outcome is still unknown.
 
 ## The round trips of a start
 
@@ -117,6 +120,9 @@ Two drills each timed out once on an overloaded machine. We ran them with the wh
 Writes mostly went on, at 3 to 12 s a round. But calls to witnesses and mirrors overran their fixed 5 s, and each retry had the same 5 s.
 That limit now grows with the replicas' own round trips, which include their waits for a processor. Doubling it at each retry was the other
 option, and was not built: after a partition, a call would hang for as long as the limit had grown.
+
+That left cosigners that are slow while the replicas are quick. In tests, a mirror or witnesses that took 5.2 s for each reply never cosigned. So a late call now stays
+open with a doubling limit, and is made again beside itself with the usual one (`internal/outlast`). That costs a slow cosigner a second request every 5 s.
 
 We did not show that this caused the two timeouts. On so little of a core the drills also fail by their own limits, such as 15 s to resume writes.
 
