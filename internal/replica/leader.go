@@ -65,6 +65,9 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	if l.watch.StartsStalled() {
 		l.problem = stalled(cosign.ErrNoQuorum)
 	}
+	if r.published.Load().at.IsZero() { // turns must grow before the first checkpoint too
+		l.watch = lead.NewWatch(time.Since(r.started))
+	}
 	r.leader.Store(l)
 	defer func() {
 		r.leader.Store(nil)

@@ -77,3 +77,15 @@ func TestLeaderThatHangsInAnOutageDoesNotHoldARefusalUp(t *testing.T) {
 		t.Error("the refusal came only when the submission's time ran out")
 	}
 }
+
+// No replica has had a checkpoint yet, so none has one to count the outage from.
+func TestFirstRoundOfAllEndsThoughItOutlastsALeadersUsualTurn(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.intercept.Store(new(func(_ string, r *http.Request) bool {
+		if r.URL.Path == "/add-entries" {
+			time.Sleep(7 * time.Second)
+		}
+		return true
+	}))
+	g.leading()
+}
