@@ -183,7 +183,7 @@ func (w *watcher) poll(ctx context.Context, mirror string) (events []Event, err 
 	if headErr == nil && chain != w.chain {
 		events = w.follow(chain, verified.Tree)
 	}
-	more, err := w.advance(log, w.target)
+	more, err := w.advance(ctx, mirror, log, w.target)
 	events = append(events, more...)
 	if err != nil || headErr != nil {
 		return events, errors.Join(err, headErr)
@@ -191,7 +191,7 @@ func (w *watcher) poll(ctx context.Context, mirror string) (events []Event, err 
 	if verified.Tree.Size < w.next {
 		return events, nil
 	}
-	more, err = w.advance(log, verified.Tree)
+	more, err = w.advance(ctx, mirror, log, verified.Tree)
 	if err == nil && verified.Time.After(w.cosigned) {
 		w.cosigned = verified.Time
 	}
@@ -238,7 +238,9 @@ func (w *watcher) follow(chain *trust.Chain, tree checkpoint.Tree) []Event {
 
 // advance reads the entries up to tree, and returns their events only if they
 // hash to its root.
-func (w *watcher) advance(log *tiles.Client, tree checkpoint.Tree) (events []Event, err error) {
+func (w *watcher) advance(ctx context.Context, mirror string, log *tiles.Client, tree checkpoint.Tree) (events []Event, err error) {
+	ctx, cancel := context.WithCancel(ctx) // which ends any reading ahead
+	defer cancel()
 	var edge merkle.Edge
 	if w.edge != nil {
 		edge = *w.edge
@@ -251,6 +253,12 @@ func (w *watcher) advance(log *tiles.Client, tree checkpoint.Tree) (events []Eve
 		}
 	}
 	subject := *w.subject
+	see := func(index uint64, logged []byte) {
+		if event, ok := subject.see(w.chain, index, logged); ok {
+			events = append(events, event)
+		}
+	}
+	chunks := w.newChunkReader(mirror, log, tree.Size)
 	var buffer segment.Buffer
 	for edge.Size() < tree.Size {
 		first := edge.Size()
@@ -261,15 +269,20 @@ func (w *watcher) advance(log *tiles.Client, tree checkpoint.Tree) (events []Eve
 		} else if lost {
 			end = min(end, hole.First)
 		}
+		if first%segment.ChunkSize == 0 && first+segment.ChunkSize <= tree.Size {
+			if c := chunks.get(ctx, first/segment.ChunkSize); c != nil {
+				edge.AppendSubtree(segment.ChunkLevel, c.hash)
+				c.each(&subject, first, see)
+				continue
+			}
+		}
 		entries, err := log.Read(first, int(end-first), &buffer)
 		if err != nil {
 			return nil, err
 		}
 		for i, logged := range entries {
 			edge.Append(merkle.Leaf(logged))
-			if event, ok := subject.see(w.chain, first+uint64(i), logged); ok {
-				events = append(events, event)
-			}
+			see(first+uint64(i), logged)
 		}
 	}
 	if edge.Root() != tree.Root {

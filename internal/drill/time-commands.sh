@@ -1,7 +1,7 @@
 #!/bin/bash
 # time-commands.sh BIN HISTORY PART...
 # Times the commands that read the log, on a standard history. One line each; "WRONG" if a check fails.
-# Parts: cold, ago, ruling, scan, mirrors, distant (each a bench recover); explain, export, backup and verify ( which use the last one's run/);
+# Parts: cold, ago, ruling, scan, mirrors, distant (each a bench recover); explain, export, backup and verify (which use the last one's run/);
 # live (needs KEEP=1 and room for five copies); whole.
 B=$(realpath $1) D=$(realpath $2); shift 2
 R=$D/run/recovery-1 M=$D/run/data/mirror0 W=${WORK:-$D/run/w} C=$B/cadastre

@@ -1,0 +1,127 @@
+package watch
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+)
+
+const (
+	// mostChunks is how many are decoded at once. Each usually takes 25 MB.
+	mostChunks = 8
+	// largestChunk is the most bytes of entries in one. A larger one is read in tiles.
+	largestChunk = 64 << 20
+)
+
+// A chunkReader gives a watch that is far behind whole chunks, as a mirror stores them.
+// They take half the bytes of tiles and a fraction of the requests, and several are
+// decoded at once. Their hashes are only the mirror's word, until the watch reaches a root.
+type chunkReader struct {
+	fetcher *stored.Fetcher
+	holder  entry.HolderID
+	// held has the chunks from first on. None from end on is wanted.
+	held       []chunk
+	first, end uint64
+}
+
+// A chunk is some entries, and what each is about. It has no entries if it did not come.
+type chunk struct {
+	hash    merkle.Hash
+	entries [][]byte
+	about   []about
+	buffer  segment.Buffer
+}
+
+type about struct {
+	// numbers has no family if the entry has none.
+	numbers number.Range
+	named   bool
+}
+
+// each shows see the entries that may concern a subject, whose numbers see may add to.
+func (c *chunk) each(s *subject, first uint64, see func(index uint64, logged []byte)) {
+	for i := range c.about {
+		a := &c.about[i]
+		if a.named || a.numbers.Family != 0 && len(spans.Overlapping(s.numbers, a.numbers)) > 0 {
+			see(first+uint64(i), c.entries[i])
+		}
+	}
+}
+
+// newChunkReader reads those of a log of this size that have no hole.
+func (w *watcher) newChunkReader(mirror string, log *tiles.Client, size uint64) *chunkReader {
+	// Reads that are under way may outlast the watcher's present records.
+	records := watcher{chain: w.chain}
+	claimed := func(n uint64) (merkle.Hash, bool) {
+		if hole, lost := records.holeFrom(n * segment.ChunkSize); lost && hole.First < (n+1)*segment.ChunkSize {
+			return merkle.Hash{}, false
+		}
+		hash, err := log.Hash(segment.ChunkLevel, n)
+		return hash, err == nil
+	}
+	fetcher := stored.NewFetcher([]*stored.Source{stored.Node(mirror, w.http)}, claimed)
+	return &chunkReader{fetcher: fetcher, holder: w.subject.id, end: size / segment.ChunkSize}
+}
+
+// get returns the nth chunk, valid until the next call, or nil. Ask in ascending order.
+func (r *chunkReader) get(ctx context.Context, n uint64) *chunk {
+	if r.held == nil || n >= r.first+uint64(len(r.held)) {
+		r.fill(ctx, n)
+	}
+	if c := &r.held[n-r.first]; c.entries != nil {
+		return c
+	}
+	return nil
+}
+
+func (r *chunkReader) fill(ctx context.Context, first uint64) {
+	if r.held == nil {
+		r.held = make([]chunk, min(mostChunks, runtime.GOMAXPROCS(0)))
+	}
+	r.first = first
+	r.fetcher.Expect(ctx, first, min(r.end, first+2*uint64(len(r.held))))
+	var wait sync.WaitGroup
+	for n := first; n < min(r.end, first+uint64(len(r.held))); n++ {
+		c := &r.held[n-first]
+		wait.Go(func() {
+			if r.fetcher.Offer(ctx, n, c.decode) {
+				c.describe(r.holder)
+			} else {
+				c.entries = nil
+			}
+		})
+	}
+	wait.Wait()
+}
+
+// decode reports whether p holds entries with this hash.
+func (c *chunk) decode(p *segment.Packed, want entry.Hash) bool {
+	c.buffer.Limit = largestChunk
+	entries, err := p.Decode(&c.buffer)
+	c.entries, c.hash = entries, merkle.Hash(want)
+	return err == nil && merkle.RootOf(entries, 0, nil) == c.hash
+}
+
+func (c *chunk) describe(holder entry.HolderID) {
+	c.about = append(c.about[:0], make([]about, len(c.entries))...)
+	var decoder entry.Decoder
+	var change entry.Change
+	for i, logged := range c.entries {
+		if entry.TypeOf(logged) != entry.TypeChange {
+			continue
+		}
+		if _, err := decoder.Decode(logged, &change); err == nil {
+			c.about[i].numbers, _ = entry.Addresses(change.Op)
+			c.about[i].named = slices.Contains(change.Parties(), holder)
+		}
+	}
+}
