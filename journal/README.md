@@ -25,6 +25,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Unread is not absent](unread.md)
 - [An earlier quarantine counts only by its root](quarantine.md)
 - [Which seals were checked](seals.md)
+- [What comes after an audit](after-an-audit.md)
 - [Simulating the rules of evidence](simulation.md)
 - [Review against the threat model](review.md)
 - [Reading the code against its standards](standards.md)
