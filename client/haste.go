@@ -70,7 +70,7 @@ func (t *failover) noteFailure(e *endpoint, patience time.Duration, err error) {
 // isSlowStart reports whether a connection was not made in time.
 func isSlowStart(err error) bool {
 	failed, ok := errors.AsType[dialError](err)
-	return ok && os.IsTimeout(failed.error) || errors.Is(err, fasthttp.ErrTLSHandshakeTimeout)
+	return ok && os.IsTimeout(failed.error)
 }
 
 // goBack gives the replicas that were left their full time, once no other has answered.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bufio"
-	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -131,19 +130,9 @@ func (p *pipeline) take(burst []*call, l *pipelinedConn) ([]*call, *pipelinedCon
 }
 
 func (p *pipeline) dial() (*pipelinedConn, error) {
-	conn, err := dial(p.pool.Addr, readAttempt)
+	conn, err := p.pool.DialTimeout(p.pool.Addr, readAttempt)
 	if err != nil {
 		return nil, err
-	}
-	if p.pool.IsTLS {
-		config := new(tls.Config)
-		if p.pool.TLSConfig != nil {
-			config = p.pool.TLSConfig.Clone()
-		}
-		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(p.pool.Addr) // it was just dialled
-		}
-		conn = tls.Client(conn, config)
 	}
 	return &pipelinedConn{Conn: conn, replies: bufio.NewReaderSize(conn, 32<<10)}, nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -49,12 +50,15 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 		return nil, fmt.Errorf("%q is not an http or https URL", address)
 	}
 	secure := u.Scheme == "https"
+	connect := dial
+	if secure {
+		connect = dialTLS(config, u.Hostname())
+	}
 	pool := func(size, maxReply int) *fasthttp.HostClient {
 		return &fasthttp.HostClient{
 			Addr:                fasthttp.AddMissingPort(u.Host, secure),
 			IsTLS:               secure,
-			TLSConfig:           config,
-			DialTimeout:         dial,
+			DialTimeout:         connect,
 			MaxConns:            size,
 			MaxConnWaitTimeout:  time.Minute,
 			MaxResponseBodySize: maxReply,
@@ -97,11 +101,32 @@ type dialError struct{ error }
 func (e dialError) Unwrap() error { return e.error }
 
 func dial(address string, timeout time.Duration) (net.Conn, error) {
-	conn, err := net.DialTimeout("tcp", address, min(timeout, readAttempt))
+	conn, err := net.DialTimeout("tcp", address, min(cmp.Or(timeout, readAttempt), readAttempt))
 	if err != nil {
 		return nil, dialError{err}
 	}
 	return conn, nil
+}
+
+// dialTLS returns a dial that ends with the handshake. Package fasthttp would leave that to
+// the first write, where no deadline bounds the wait for a frozen replica's answer.
+func dialTLS(config *tls.Config, host string) fasthttp.DialFuncWithTimeout {
+	config = cmp.Or(config.Clone(), new(tls.Config))
+	config.ServerName = cmp.Or(config.ServerName, host)
+	return func(address string, timeout time.Duration) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(timeout, readAttempt))
+		defer cancel()
+		plain, err := dial(address, timeout)
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(plain, config)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			_ = plain.Close() // it carried no request
+			return nil, dialError{err}
+		}
+		return conn, nil
+	}
 }
 
 // changedNothing reports whether a request that ended in err surely had no effect.
