@@ -124,7 +124,10 @@ option, and was not built: after a partition, a call would hang for as long as t
 That left cosigners that are slow while the replicas are quick. In tests, a mirror or witnesses that took 5.2 s for each reply never cosigned. So a late call now stays
 open with a doubling limit, and is made again beside itself with the usual one (`internal/outlast`). That costs a slow cosigner a second request every 5 s.
 
-We did not show that this caused the two timeouts. On so little of a core the drills also fail by their own limits, such as 15 s to resume writes.
+Run starved again, new clusters changed their leader every 7 s and saved nothing. A turn grew with the time since the last checkpoint, which was taken as 0 before the first.
+With a mirror that takes 7 s for an upload, eight leaders in a row failed. Turns now count from the replica's start until then, and the third leader succeeds.
+
+We did not show that any of this caused the two timeouts. On so little of a core the drills also fail by their own limits, such as 15 s to resume writes.
 
 ## Raw sockets
 

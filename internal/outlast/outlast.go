@@ -31,8 +31,8 @@ func Call[T any](ctx context.Context, usual time.Duration, try func(context.Cont
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result, 2)
-	repeat := func(limit, growth time.Duration) {
-		for ; ctx.Err() == nil; limit *= growth {
+	repeat := func(limit time.Duration, doubling bool) {
+		for ctx.Err() == nil {
 			limited, cancel := context.WithTimeout(ctx, limit)
 			value, err := try(limited)
 			// A socket can notice the deadline before the context does.
@@ -42,12 +42,15 @@ func Call[T any](ctx context.Context, usual time.Duration, try func(context.Cont
 				results <- result{value, err}
 				return
 			}
+			if doubling {
+				limit *= 2
+			}
 		}
 	}
-	tries.Go(func() { repeat(firstPatience*usual, 2) })
+	tries.Go(func() { repeat(firstPatience*usual, true) })
 	tries.Go(func() {
 		if sleep.For(ctx, usual) {
-			repeat(usual, 1)
+			repeat(usual, false)
 		}
 	})
 	select {
