@@ -84,7 +84,7 @@ func (c *coordinator) inform(n *node) error {
 			c.hear(n, unreached, latest.nodes)
 		case !stalled:
 			return err
-		case time.Since(answered) > deadTime:
+		case c.silence(n) > deadTime:
 			return fmt.Errorf("it was silent for %v", deadTime)
 		default:
 			continue
@@ -96,6 +96,13 @@ func (c *coordinator) inform(n *node) error {
 			return context.Cause(n.ctx)
 		}
 	}
+}
+
+// silence is how long ago n last answered or sent a result.
+func (c *coordinator) silence(n *node) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(n.heard)
 }
 
 func (c *coordinator) hear(n *node, unreached []byte, nodes []*node) {
