@@ -38,6 +38,22 @@ func (s *State) recordsStartingIn(r number.Range) iter.Seq2[entry.Name, rules.Re
 // state. A change to anything but a record has the same outcome in them as in s.
 func (s *State) WithoutRecords() (*State, error) {
 	b := NewSerialBuilder()
+	s.CopyUpper(b)
+	return b.Build()
+}
+
+// An UpperWriter takes the layers above the records.
+type UpperWriter interface {
+	PutMeta(m rules.Meta)
+	PutHolder(id entry.HolderID, h rules.Holder)
+	PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact)
+	PutMark(m rules.Mark)
+	PutOrdered(subject rules.Subject, stamp entry.Stamp)
+	PutHolding(h rules.Holding)
+}
+
+// CopyUpper gives b all of those layers, each holder before anything that names it.
+func (s *State) CopyUpper(b UpperWriter) {
 	b.PutMeta(*s.Meta())
 	for id, h := range s.Holders() {
 		b.PutHolder(id, h)
@@ -58,5 +74,4 @@ func (s *State) WithoutRecords() (*State, error) {
 			b.PutHolding(h)
 		}
 	}
-	return b.Build()
 }

@@ -5,7 +5,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -17,27 +16,7 @@ func (t *Tables) Load(from *state.State, opened int) stage.Effects {
 	for range opened {
 		v.note(stage.Effect{Kind: stage.Opened})
 	}
-	v.PutMeta(*from.Meta())
-	for id, h := range from.Holders() {
-		v.PutHolder(id, h)
-		for key, c := range from.Contacts(id) {
-			v.PutContact(id, key, c)
-		}
-		for key, c := range from.Tombstones(id) {
-			v.PutContact(id, key, c)
-		}
-	}
-	for m := range from.Marks() {
-		v.PutMark(m)
-	}
-	for s, stamp := range from.Orders() {
-		v.PutOrdered(s, stamp)
-	}
-	for _, family := range number.Families {
-		for _, h := range from.Holdings(family.All(), nil) {
-			v.PutHolding(h)
-		}
-	}
+	from.CopyUpper(v)
 	return slices.Clip(v.effects)
 }
 
