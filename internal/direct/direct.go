@@ -31,8 +31,9 @@ type Options struct {
 	// TLS configures https connections, unless DialTLS makes them.
 	TLS           *tls.Config
 	Dial, DialTLS DialFunc
-	// Multiplex puts all calls to a host on a few HTTP/2 connections, and drops one that falls silent.
-	Multiplex bool
+	// Multiplex, unless it is 0, puts all calls to a host on a few HTTP/2 connections.
+	// One that is silent for a second is pinged, and dropped if the answer takes so long.
+	Multiplex time.Duration
 	// UseProxy heeds $HTTP_PROXY and $HTTPS_PROXY.
 	UseProxy bool
 }
@@ -65,11 +66,11 @@ func NewTransport(o Options) *Transport {
 	if o.UseProxy {
 		anywhere.Proxy = http.ProxyFromEnvironment
 	}
-	if o.Multiplex {
+	if o.Multiplex > 0 {
 		anywhere.ForceAttemptHTTP2 = true
 		anywhere.MaxConnsPerHost = 4
 		anywhere.IdleConnTimeout = 0
-		anywhere.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
+		anywhere.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: o.Multiplex}
 	}
 	return &Transport{anywhere, loopback}
 }

@@ -20,7 +20,9 @@ import (
 const (
 	// A handshake also waits for processors at both ends, and one that is cut short only starts again.
 	dialTimeout, handshakeTimeout = 2 * time.Second, 30 * time.Second
-	maxReply                      = 256 << 20
+	// briskSilence is how long a near replica gets to show that a connection lives.
+	briskSilence = 2 * time.Second
+	maxReply     = 256 << 20
 )
 
 // ErrNoSuchCall means that a replica does not know a path, or does not serve it yet.
@@ -32,8 +34,10 @@ var ErrUnreached = errors.New("no connection")
 // A Client calls one replica's private listener.
 type Client struct {
 	Member
-	tls  *tls.Config
-	http *http.Client
+	tls *tls.Config
+	// brisk soon drops a silent connection. While starved is set, calls go to patient instead.
+	brisk, patient *http.Client
+	starved        atomic.Bool
 	// roundTrip is in nanoseconds, or 0 while it does not answer. See [Group.Measure].
 	roundTrip atomic.Int64
 }
@@ -53,8 +57,16 @@ func newClient(cert tls.Certificate, to Member) *Client {
 	shared := c.tls.Clone()
 	shared.NextProtos = []string{"h2"}
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx, shared, dialTimeout, nil) }
-	c.http = direct.New(direct.Options{DialTLS: dial, Multiplex: true})
+	c.brisk = direct.New(direct.Options{DialTLS: dial, Multiplex: briskSilence})
+	c.patient = direct.New(direct.Options{DialTLS: dial, Multiplex: handshakeTimeout})
 	return c
+}
+
+func (c *Client) http() *http.Client {
+	if c.starved.Load() {
+		return c.patient
+	}
+	return c.brisk
 }
 
 // Dial opens an authenticated connection of the caller's own, for HTTP/1.1.
@@ -109,7 +121,7 @@ type transport struct {
 func (t transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	for _, id := range t.group.Others() {
 		if "https://"+req.URL.Host == t.group.URL(id) {
-			return t.group.Client(id).http.Transport.RoundTrip(req)
+			return t.group.Client(id).http().Transport.RoundTrip(req)
 		}
 	}
 	return t.Transport.RoundTrip(req)
@@ -124,7 +136,7 @@ func (c *Client) Open(ctx context.Context, path string, body []byte) (io.ReadClo
 	if err != nil {
 		return nil, err
 	}
-	resp, err := c.http.Do(req)
+	resp, err := c.http().Do(req)
 	if err != nil {
 		return nil, err
 	}
@@ -150,4 +162,7 @@ func (c *Client) Call(ctx context.Context, path string, body []byte) ([]byte, er
 }
 
 // Close drops idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.brisk.CloseIdleConnections()
+	c.patient.CloseIdleConnections()
+}

@@ -27,6 +27,7 @@ func (g *Group) Measure(ctx context.Context) {
 				c := g.Client(id)
 				took, err := c.ping(ctx)
 				if err != nil {
+					c.noteLostPing(took, err)
 					recent = nil
 					c.roundTrip.Store(0)
 					continue
@@ -34,10 +35,22 @@ func (g *Group) Measure(ctx context.Context) {
 				// The median of three overlooks one pause, at either end.
 				recent = append(recent[max(0, len(recent)-2):], took)
 				c.roundTrip.Store(int64(slices.Sorted(slices.Values(recent))[(len(recent)-1)/2]))
+				if len(recent) == 3 && slices.Max(recent) < briskSilence/4 {
+					c.starved.Store(false)
+				}
 			}
 		})
 	}
 	wg.Wait()
+}
+
+// noteLostPing moves to the patient connection if the brisk one was dropped for its silence.
+// The replica may only be slow, and then no brisk connection would last long enough to show it.
+func (c *Client) noteLostPing(took time.Duration, err error) {
+	if took >= briskSilence && !errors.Is(err, ErrUnreached) && !c.starved.Load() {
+		c.patient.CloseIdleConnections() // an old one may be dead unnoticed
+		c.starved.Store(true)
+	}
 }
 
 // ping times one call, without any handshakes.
@@ -47,7 +60,7 @@ func (c *Client) ping(ctx context.Context) (time.Duration, error) {
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(new(time.Now())) }}
 	_, err := c.Call(httptrace.WithClientTrace(ctx, trace), PingPath, nil)
 	if err != nil && !errors.Is(err, ErrNoSuchCall) {
-		return 0, err
+		return time.Since(*connected.Load()), err
 	}
 	return max(1, time.Since(*connected.Load())), nil
 }

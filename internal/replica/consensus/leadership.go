@@ -40,6 +40,8 @@ type Leadership struct {
 // lease is how long a leader may act in public on one answer from a majority, once it has arrived.
 const lease = 500 * time.Millisecond
 
+const longestAnswer = 3 * time.Second
+
 func (s *session) beginLeading(term uint64) {
 	lead := &Leadership{s: s, term: term}
 	lead.ctx, lead.cancel = context.WithCancel(s.ctx)
@@ -167,8 +169,9 @@ func (l *Leadership) Holds() bool {
 	return false
 }
 
-// lease counts from the question, so it has to cover the answer's way too.
-func (s *session) lease() time.Duration { return lease + s.Group.RoundTrip() }
+// lease counts from the question, so it has to cover the answer's way too. That part
+// is bounded, because a replica that starts again must outwait a lease that it cannot see.
+func (s *session) lease() time.Duration { return lease + min(s.Group.RoundTrip(), longestAnswer) }
 
 // renew notes that a majority has answered since a time. The caller holds s.mu.
 func (l *Leadership) renew(since time.Time) {

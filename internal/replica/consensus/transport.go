@@ -21,7 +21,7 @@ import (
 
 const (
 	streamPath = "/raft/stream"
-	// A stream's reader sends a byte every pulse. Without one for silence, the
+	// A stream's reader sends a byte every pulse. Without one for silence and four round trips, the
 	// writer redials: TCP can take minutes to recover from a healed partition.
 	pulse       = 250 * time.Millisecond
 	silence     = 2 * time.Second
@@ -143,12 +143,12 @@ func (s *session) stream(id uint64, outbox chan frame) error {
 	if err := req.Write(conn); err != nil {
 		return err
 	}
-	if err := awaitPulse(conn); err != nil {
+	if err := s.awaitPulse(conn); err != nil {
 		return err
 	}
 	go func() {
 		for ctx.Err() == nil {
-			if err := awaitPulse(conn); err != nil || s.Group.Client(id) != client {
+			if err := s.awaitPulse(conn); err != nil || s.Group.Client(id) != client {
 				cancel(err)
 			}
 		}
@@ -167,8 +167,8 @@ func (s *session) stream(id uint64, outbox chan frame) error {
 	return err
 }
 
-func awaitPulse(conn net.Conn) error {
-	_ = conn.SetReadDeadline(time.Now().Add(silence)) // if it fails, so does the read
+func (s *session) awaitPulse(conn net.Conn) error {
+	_ = conn.SetReadDeadline(time.Now().Add(s.Group.Patience(silence))) // if it fails, so does the read
 	var b [1]byte
 	if _, err := io.ReadFull(conn, b[:]); err != nil || b[0] == 0 {
 		return err

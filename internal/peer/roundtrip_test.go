@@ -1,0 +1,97 @@
+package peer_test
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/sig"
+)
+
+// A starvedListener's connections deliver each reply 3.3 s late, while starved is set.
+type starvedListener struct {
+	net.Listener
+	starved atomic.Bool
+}
+
+func (l *starvedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	inner, outer := net.Pipe()
+	go func() {
+		_, _ = io.Copy(outer, conn)
+		_ = outer.Close()
+	}()
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	line := make(chan packet, 1024)
+	go func() {
+		defer close(line)
+		for {
+			data := make([]byte, 4096)
+			n, err := outer.Read(data)
+			if err != nil {
+				return
+			}
+			p := packet{data: data[:n]}
+			if l.starved.Load() {
+				p.due = time.Now().Add(3300 * time.Millisecond)
+			}
+			line <- p
+		}
+	}()
+	go func() {
+		defer conn.Close()
+		for p := range line {
+			time.Sleep(time.Until(p.due))
+			_, _ = conn.Write(p.data)
+		}
+	}()
+	return inner, nil
+}
+
+func TestRoundTripIsMeasuredThoughItOutlastsAConnectionsUsualSilence(t *testing.T) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &starvedListener{Listener: plain}
+	own, other := sig.KeyFromSeed([32]byte{1}), sig.KeyFromSeed([32]byte{2})
+	group, err := peer.NewGroup(own, []peer.Member{{Key: own.Public()}, {Key: other.Public(), Addr: l.Addr().String()}}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer stop()
+	wg.Go(func() {
+		_ = peer.Serve(ctx, l, other, func(sig.PublicKey) bool { return true }, http.NotFoundHandler(), slog.New(slog.DiscardHandler))
+	})
+	wg.Go(func() { group.Measure(ctx) })
+	await := func(least, most time.Duration) {
+		t.Helper()
+		for took := group.RoundTrip(); took < least || took > most; took = group.RoundTrip() {
+			if !sleep.For(ctx, 10*time.Millisecond) {
+				t.Fatalf("the round trip is taken to be %v, want %v to %v", took, least, most)
+			}
+		}
+	}
+	await(1, time.Second)
+	l.starved.Store(true)
+	await(3*time.Second, time.Minute)
+	l.starved.Store(false)
+	await(1, time.Second)
+}
