@@ -129,7 +129,7 @@ With a mirror that takes 7 s for an upload, eight leaders in a row failed. Turns
 
 The round trip itself was measured on a connection that is dropped after 3 s of silence. A longer one therefore read as 0, and every wait shrank to its least when it was needed most.
 After such a drop, calls now use a connection that gets 30 s, and the silence that ends a Raft stream grows with the round trip. With the cluster on one core of a busy machine,
-beside 12 or 16 spinning processes, leaders were then elected sooner in two single comparisons, but no drill passed. The lease stays bounded, so that is where writes still stop.
+beside 12 or 16 spinning processes, leaders were then elected sooner in two single comparisons, but no drill passed. The lease stays bounded at 3.5 s, and one poll there took 13 s.
 
 We did not show that any of this caused the two timeouts. On so little of a core the drills also fail by their own limits, such as 15 s to resume writes.
 
