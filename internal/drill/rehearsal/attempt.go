@@ -187,6 +187,11 @@ func (r *run) serveAgain(ctx context.Context, a *attempt, lap func() float64) (e
 // submitOnceWritesResume sends a change until it is saved or refused for good. Replicas that
 // are short of cores or disk refuse writes for a while, which belongs in the time measured.
 func (r *run) submitOnceWritesResume(ctx context.Context, change *client.Change) (*receipt.Receipt, error) {
+	began := time.Now()
+	defer func() {
+		took := time.Since(began).Round(time.Second)
+		r.expect(took <= time.Minute, "writes were stopped for %v after the first lookup, and must resume within a minute", took)
+	}()
 	for {
 		saved, err := r.client.Submit(ctx, change)
 		refusal, refused := errors.AsType[*client.RefusedError](err)

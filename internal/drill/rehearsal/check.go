@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -98,16 +99,20 @@ func (r *run) checkDamage(planted history.Source, found audit.SourceFinding) {
 	if found.Used < r.expected.Head.Size/2 {
 		return
 	}
+	unread := map[uint64]bool{}
 	for _, index := range planted.Altered {
 		noticed := slices.ContainsFunc(found.Damaged, func(s stitch.Span) bool { return s.First <= index && index < s.End })
 		// Workers share their reads among the sources, so no source is asked for every
 		// chunk. The findings must then say that this one was not read to the end.
 		if !noticed && (r.Workers > 0 || slices.Contains(r.RecoverFlags, "--worker")) {
 			r.expect(found.Unchecked, "entry %d is altered in %s, which is reported as read and whole", index, planted.Name)
+			unread[index/segment.ChunkSize] = true
 			continue
 		}
 		r.expect(noticed, "entry %d is altered in %s, and no damage was reported there", index, planted.Name)
 	}
+	r.expect(found.Used+uint64(len(unread))*segment.ChunkSize <= r.expected.Head.Size,
+		"%s gave %d entries, so one of its %d chunks with unreported damage was read", planted.Name, found.Used, len(unread))
 }
 
 func (r *run) checkDocuments(f *audit.Findings) {

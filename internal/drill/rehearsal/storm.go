@@ -150,8 +150,7 @@ func (s *storm) runCommand(ctx context.Context, flags []string) error {
 	select {
 	case <-s.kills:
 		cancel()
-		<-ended
-		return errKilled
+		return errors.Join(errKilled, <-ended)
 	case err = <-ended:
 	}
 	if err != nil {

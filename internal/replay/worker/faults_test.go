@@ -90,7 +90,8 @@ func TestFrozenWorkerIsPassedOverAndUsedAgainWhenItWakes(t *testing.T) {
 					hang(r, wake)
 				}
 				// The replay must last until the worker has been missed, and has come back.
-				for is(r, "finish") && frozen.Load() && !strings.Contains(s.text(), "is back") && r.Context().Err() == nil {
+				ending := is(r, "finish") || is(r, "mid-finish")
+				for ending && frozen.Load() && !strings.Contains(s.text(), "is back") && r.Context().Err() == nil {
 					time.Sleep(10 * time.Millisecond)
 				}
 			}
