@@ -284,6 +284,37 @@ and takes changes meanwhile. That was one of [three causes](leading.md#refusals-
 Weights are used again only to find which deferred batch failed. No batch joins that sum afterwards, and a bad batch lies in at most five of the ranges
 that are tried, so it passes at most five times in 2^127. `TestNoSumReusesAWeight` now guards the freshness.
 
+## Storms, and the release's last changes
+
+After those runs, workers came to keep placeholders and borrow spans, replicas to exchange a seed's state, and clients to send a late update twice.
+The drill's recoveries have a log of one span, their workers fail only as the replay begins, and no replica waits for a seed. So `--storm` was added.
+Its faults follow lines of progress, since a fixed time falls in another stage whenever the machine's load changes.
+
+All of these ran on 32 cores at load averages of 160 to 270, with 2 to 5 workers, on histories of 1.1 or 1.5 million changes.
+
+| Code | Run | Result |
+|---|---|---|
+| 9343fc3 | 52 storms, over all 16 attacks, some with false or deleted hints | No difference from what was planted. |
+| 1245e11 | 11 storms, of `imported` and `resale` | The same. |
+| 3fc7607, with one more line of progress | 49 storms that struck workers within 0.3 s of the call for the final records, or during a rebuild. No storm before had cut those records short. Two did here. | The same. |
+| 9343fc3 | The five replicas' segments cut to 3 MB, or overwritten, 0.6 s into the replay, and a worker killed | The same. |
+| 9343fc3 | The command frozen for 40 s, once in the replay and once in the delivery | Right roots and verdicts. After the first, two mirrors' last 12 entries were reported as unread, which the rehearsal counts as **two differences**, and the replay finished without its workers. |
+| d271bc0 | `faults`, seed 73, 8 witnesses, 150 s of nine kinds that make updates late | 24,264 operations, and no violation. Coverage showed that every statement of `client/standin.go` ran. |
+
+The storms dealt 610 faults, and in four of them no worker was left.
+
+**Tests that had become looser.** Every test that changed after af5e680 was read again. Four were tightened.
+
+| Test | Hole | Now |
+|---|---|---|
+| The workers' fault tests | A shard's `apply` had become one long call, so a fault at that moment came before any work. No moment lay inside a reply. | Workers are also killed, frozen and hung halfway through the first frame of `apply` and of `finish`. |
+| A witness's late answer to the fence | It passed if the answer was in neither the record nor the findings. | An answer that is sent well within its grace must be in both. |
+| A rehearsal's check of damage | With workers, unreported damage passed in any source that was not read whole. | The source must also have given too few entries to have given that chunk. |
+| A rehearsal's first update | It was sent again for up to five minutes. | More than a minute is a difference, as in Progress. |
+
+The generator still puts no damage between a rewrite's start and the end of its tile, where no audit could name the very entry.
+`TestDamageInTheTileOfARewriteIsNotTakenForIt` covers that stretch.
+
 ## Does the drill have teeth?
 
 Besides the spoiled records in the tests, four bugs were planted in a copy of the product, one at a
