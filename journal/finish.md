@@ -130,6 +130,7 @@ With 139,000 verdicts (`second-recovery`, 20M changes), 2.2 s passed between the
 The seed still waits for the findings, which costs about 0.2 s here. A recovery that was complete without them would have to repeat its audit after a crash, from
 disks that may be gone by then. For the same reason they are written twice if documents are pending; the second time is after writes resume.
 Judging takes 3 to 4 µs a verdict on one core, with no step that stands out. It is a tail only when the verdicts crowd the log's end, and was left alone.
+Reading each group of skips ahead, to overlap the cache misses, gained nothing on 60 million changes of `long-chains` (11.3 s against 10.3 and 11.3).
 
 ## Memory under a limit
 

@@ -80,6 +80,21 @@ scan their own earliest spans while empty ones take later ones. The limit on wha
 
 The memory that workers reserved had done nothing: Go's runtime gave it back within a second of the replay's start. The collector now waits until the heap has filled it.
 
+Those runs were confounded by borrowing. So each lever was then undone by itself in the finished build (0729352), and run in turn with it:
+
+| Seconds of replay | 5 workers | 16 workers | 600 million on 32 | Bytes sent a change, with 16 |
+|---|---|---|---|---|
+| Nothing undone | 7.7, 8.1, 7.0 | 4.4, 3.6, 4.4 | 14.1; just before, 15.2, 15.6, 14.8 | 33 |
+| Values are sent, as in the first design | 8.5, 8.6, 8.7 | 4.0, 4.1, 4.0 | 15.7, 15.0 | 61 |
+| Nothing undone, later | | 3.6, 3.5 | | |
+| TLS records are not joined | | 3.9, 3.9 | | |
+| No memory is reserved | | 4.6, and 7.1 with one machine short of cores | | |
+| Scanners keep their priority | | 3.8, 3.7 | | |
+
+**Placeholders gain less than the roofline promised:** a tenth with 5 workers, and nothing clear with 16 or 32, where no link was as slow that hour as in the table above.
+They are kept for the 5 that an operator is likeliest to have, and because half the bytes leave more room on a bad day. Borrowing was the larger fault.
+The build without the limit on socket buffers was made wrongly and never began its replay, so that limit's own gain rests on the plain TCP figures.
+
 ## What is left
 
 At 600 million changes on 32 workers (c573b99, 26.0 s in all) the holdings were done after 10.3 s of replay, and the last shard after 14.0. A shard took 6.7 s of a core: 3.6 for
@@ -87,5 +102,8 @@ its tuples, 2.75 for the effects, which every shard follows, and 0.4 to unpack. 
 holdings, so that a transfer is one write to an array, would cut both. With scanners at a lower priority the last shard was 0.6 s behind the holdings and not 3.7,
 but a borrowed span held up that run's holdings, and it was no quicker (26.9 s).
 
-Holders, holdings, judging and the trie do not spread. [The holdings](holdings.md) take about 4 s of the coordinator's cores, beside a scan of 6 to 9. Judging takes well under a second.
+With 29 empty workers, each of the three full ones has some 250 reads under way. Its batches then wait so long that it is taken for cut off, and its own share is done again:
+83 to 97 s, where copying the log once took 73. Admitting only a few dozen reads at a time should mend that, and was not tried.
+
+Holders, holdings, judging and the trie do not spread. [The holdings](holdings.md) take about 4 s of the coordinator's cores, beside a scan of 6 to 9. Judging takes well under a second, unless a million verdicts crowd the end of the log.
 Every replica needs the whole trie, so building it in parts would add a second shuffle, by key, and save at most the 2 to 3 s of [building it](finish.md).
