@@ -4,13 +4,30 @@ Current figures are in [figures](../docs/figures.md).
 
 ## Measuring 0.4.0
 
-The 600 million runs are of efab55e, and the smaller Zen 3 runs of 7051a11. For the former, the drill's check for free disk
-was lowered from 8 GiB to 2. The latter build could leave scanners idle, which f3190e1 mended; the Zen 3 runs were not repeated after that.
+The current figures of recoveries on one machine are of 0729352. The runs of 1f44df5 and efab55e used a drill whose check for free disk was lowered.
+
+| 600 million changes, Zen 3 | efab55e | 0729352 |
+|---|---|---|
+| Recovery | 63.7, 62.1, 59.2 s | 57.9, 52.5, 59.4 s |
+| Release 0.3.0, in turn with those | 148.5, 140.8, 133.1 s | 130.7, 143.9, 127.8 s |
+| Peak memory | 11.5 GiB | 7.8 to 8.2 GiB |
+| Hints deleted | 83.5 s | 100.6 s |
+| `cadastre audit` | 93.5 s | 68.3, 58.6 s |
+| A ruling that reaches back 4% | 11.2 s, and it changed no verdict | 8.0 s |
+| `explain key:HEX` | 16.7 s | 1.0 to 2.4 s (1f44df5) |
+
+So the later work saved memory and mended the slow commands, but left the ratio to 0.3.0 at 0.44 on this machine.
+
+The run without hints is slower than before, and each figure is one run. During the later one's batch, cores waited 76 s for the host, against under 2 s
+in each pair, and `crypto/ed25519.Verify` ran at 319,000 a second, against 355,000 to 475,000. That may explain it, but the two builds were not run in turn.
+
+At 60 million changes on Zen 3, 7051a11 took 0.52 of 0.3.0's time, 0.70 with hints deleted, 0.69 with false ones, 0.66 on the log that 0.3.0 wrote, and 0.43 as a plain
+build. That build could leave scanners idle, which f3190e1 mended. At 20 million its ratios were 0.79 for `short-lived-keys`, 0.78 for
+`long-chains` and 0.97 for `second-recovery`, which led to the work on [shapes](shapes.md) and on [the finish](finish.md).
 
 An earlier survey at 20 million changes (3ab7c4b, Zen 3, one run each) found that `every-chunk-damaged` took 32 s and 13 GiB, and had one
 wrong verdict. [Stitching](stitching.md) was mended. The other ratios to 0.3.0 were: standard 0.60, `one-holder` 0.68, `one-record` 0.75,
 `short-lived-keys` 0.77, `long-chains` 0.89, thin and bunched bad signatures 0.77 and 0.67, `resale` 0.58 and `second-recovery` 0.80.
-Why the last is now 0.97, and why an audit takes longer than a recovery, is not known.
 
 ## Recovery in 0.3.0
 
