@@ -233,7 +233,8 @@ Unless said otherwise, all on one 32-core machine that other work shared. "The t
 | d15a7ac | The ten machines' script, rehearsed on one | About 70 | **Failed**: three new replicas got no seed. Its two loads had no violation. |
 | d15a7ac | The same, once it waited for the new replicas | About 30 | Passed: 10,402 operations. |
 | 8924194 | Ten machines | | Passed at the first try. |
-| 99d2422 | The three runs | 22 to 68 | Passed. |
+| 99d2422 | The three runs | 22 to 68 | Passed: 73,122 operations. |
+| 6e3147a | The three runs, the ten machines and 32 storms | 18 to 54, for the three | Each passed at the first try. These are the manual's results. |
 
 The counts at 8a2d419, with 1,924 final refusals:
 
