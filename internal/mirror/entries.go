@@ -123,7 +123,8 @@ func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
 		if a.Signed.Size != u.end || u.end < g.Last.Size {
 			continue
 		}
-		if u.start > next || min(u.end, next)-u.start > maxExcess {
+		rewinding := m.rewindFrom != nil && *m.rewindFrom == u.start
+		if u.start > next || min(u.end, next)-u.start > maxExcess && !rewinding {
 			return nil, nil, &progress{http.StatusConflict, u.end, next}
 		}
 		m.pendingUsed = time.Now()
@@ -164,32 +165,30 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 		return err
 	}
 	log := m.archive.Log
-	size := log.Size()
-	switch {
-	case p.start > size:
+	if p.start > log.Size() {
 		return m.conflict()
-	case p.lost && size < p.end:
-		hole, _ := m.holes.Covering(p.start)
-		return log.AppendHole(hole)
-	case p.lost:
-		return nil
 	}
-	tile, err := log.Read(p.tileStart(), int(p.start-p.tileStart()), new(segment.Buffer))
-	if err != nil {
+	if err := m.provePackage(target, p); err != nil {
 		return err
 	}
-	sub := merkle.RootOf(append(tile, p.entries...), p.tileStart(), m.holes)
-	if err := merkle.CheckSubtree(p.proof, p.tileStart(), p.end, sub, target.Signed.Size, target.Signed.Root); err != nil {
-		return gate.Refuse(http.StatusUnprocessableEntity, "%v", err)
+	if err := m.leaveDeadBranch(p); err != nil {
+		return err
 	}
-	if size >= p.end {
+	size := log.Size()
+	switch {
+	case size >= p.end:
 		return nil
+	case p.lost:
+		hole, _ := m.holes.Covering(p.start)
+		return log.AppendHole(hole)
+	case size < p.start: // the cut was at a hole that starts before the package
+		return m.conflict()
 	}
 	fresh := p.entries[size-p.start:]
 	if err := m.checkDocuments(size, fresh); err != nil {
 		return err
 	}
-	err = log.AppendAround(fresh, m.holes)
+	err := log.AppendAround(fresh, m.holes)
 	// Even after a failure, some of them may be in the log.
 	for i, e := range fresh[:log.Size()-size] {
 		if key, c := archive.Erasure(e); c != nil {
@@ -197,6 +196,22 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 		}
 	}
 	return err
+}
+
+// provePackage checks that p is in the target's tree. The trustees' records vouch for a hole.
+func (m *Mirror) provePackage(target *gate.Approval, p *entryPackage) error {
+	if p.lost {
+		return nil
+	}
+	tile, err := m.archive.Log.Read(p.tileStart(), int(p.start-p.tileStart()), new(segment.Buffer))
+	if err != nil {
+		return err
+	}
+	sub := merkle.RootOf(append(tile, p.entries...), p.tileStart(), m.holes)
+	if err := merkle.CheckSubtree(p.proof, p.tileStart(), p.end, sub, target.Signed.Size, target.Signed.Root); err != nil {
+		return gate.Refuse(http.StatusUnprocessableEntity, "%v", err)
+	}
+	return nil
 }
 
 // checkDocuments refuses entries whose documents have not come. It spares those

@@ -71,7 +71,8 @@ type Mirror struct {
 	fetching atomic.Bool
 	complain rate.Sometimes
 	origins  sync.Map // see tiled
-	// saved is the size up to which the log is known to be fully cosigned.
+	// saved is the size up to which the log is known to be fully cosigned, in any
+	// epoch, or is a recovery's head. An upkeep's head does not count.
 	saved atomic.Uint64
 	// arriving is held while a list of verdicts is stored or checked.
 	arriving sync.Mutex
@@ -82,6 +83,7 @@ type Mirror struct {
 	pending     []*gate.Approval // oldest first
 	pendingUsed time.Time
 	notes       proof.Notes
+	rewindFrom  *uint64   // from where an upload may replace entries, or nil
 	spared      uint64    // the end of the entries that were taken without their documents
 	lacking     bool      // documents of saved entries did not come with them
 	erasures    []erasure // logged, and not yet known to be saved
@@ -148,8 +150,9 @@ func (m *Mirror) followEpoch() error {
 	if err := m.archive.PutRecords(chain.Files()); err != nil {
 		return err
 	}
-	m.epoch, m.holes, m.pending = e, holes, nil
-	m.loadNotes()
+	m.epoch, m.holes = e, holes
+	m.pending, m.rewindFrom = nil, nil
+	m.loadNotes(chain)
 	m.archive.SetPeers(m.peers(), m.config.Key)
 	return nil
 }

@@ -2,21 +2,23 @@ package mirror
 
 import (
 	"net/http"
+	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
 )
 
-// checkWitnessed checks that a quorum of this epoch's witnesses cosigned s.
-func (m *Mirror) checkWitnessed(s *checkpoint.Signed) (proof.Note, error) {
-	tally, err := m.epoch.Tally(s)
+// checkWitnessed checks that a quorum of e's witnesses cosigned s.
+func checkWitnessed(e *trust.Epoch, s *checkpoint.Signed) (proof.Note, error) {
+	tally, err := e.Tally(s)
 	if err != nil {
 		return proof.Note{}, gate.Refuse(http.StatusForbidden, "%v", err)
 	}
 	if !tally.Witnessed {
-		return proof.Note{}, gate.Refuse(http.StatusForbidden, "%d witnesses cosigned the checkpoint, and %d must", len(tally.Witnesses), m.epoch.Config.Witnesses.Quorum)
+		return proof.Note{}, gate.Refuse(http.StatusForbidden, "%d witnesses cosigned the checkpoint, and %d must", len(tally.Witnesses), e.Config.Witnesses.Quorum)
 	}
 	return proof.Note{Signed: tally.Note, Full: tally.Full}, nil
 }
@@ -29,46 +31,89 @@ func (m *Mirror) keep(n proof.Note) error {
 	return m.archive.PutWitnessed(n.Bytes())
 }
 
-// loadNotes starts an epoch's proofs from those on disk. The leader sends again
-// any that is lost.
-func (m *Mirror) loadNotes() {
-	m.notes = proof.New(m.epoch.Record.Head)
+// loadNotes starts the proofs of chain's newest epoch from those on disk. The
+// leader sends again any that is lost.
+func (m *Mirror) loadNotes(chain *trust.Chain) {
+	for _, r := range chain.Records(0) {
+		if r.Kind == trust.Upkeep {
+			m.notes.Upkeep(r.Head)
+		} else {
+			m.notes = proof.New(r.Head)
+		}
+	}
 	m.spared = 0
+	var saved uint64
 	for _, file := range [][]byte{m.archive.Checkpoint(), archive.ReadWitnessed(m.config.Dir)} {
-		s, err := checkpoint.Parse(file)
-		if err != nil {
+		e, n, ok := readNote(chain, file)
+		if !ok || givenUp(chain, e, n.Tree) {
 			continue
 		}
-		if n, err := m.checkWitnessed(s); err == nil {
+		if n.Full && m.holds(n.Tree) {
+			saved = max(saved, n.Size)
+		}
+		if continues(m.epoch, chain, e, n.Tree) {
 			_ = m.notes.Show(n, m.holds, func(proof.Note) error { return nil }) // It is kept already.
 		}
 	}
-	m.saved.Store(0)
+	m.saved.Store(saved)
 	m.markSaved()
 }
 
-// addCosigned stores a checkpoint that the witnesses cosigned, if it is news.
+// readNote returns a stored note and its epoch, unless it is absent or damaged.
+func readNote(chain *trust.Chain, file []byte) (e *trust.Epoch, n proof.Note, ok bool) {
+	s, err := checkpoint.Parse(file)
+	if err != nil {
+		return nil, n, false
+	}
+	if e, err = chain.EpochOf(s.Origin); err != nil {
+		return nil, n, false
+	}
+	n, err = checkWitnessed(e, s)
+	return e, n, err == nil
+}
+
+// givenUp reports whether a recovery after epoch e may have left part of t behind.
+// A record names the ends of the branches that it gives up, and not where they part.
+func givenUp(chain *trust.Chain, e *trust.Epoch, t checkpoint.Tree) bool {
+	return slices.ContainsFunc(chain.Records(e.Number), func(r *trust.Record) bool {
+		return r.Kind == trust.Recovery && (len(r.Abandoned) > 0 || r.Head.Size < t.Size)
+	})
+}
+
+// continues reports whether a note of epoch e, for the tree t, still speaks for the
+// open epoch: only upkeeps came between, and their heads have room for it.
+func continues(open *trust.Epoch, chain *trust.Chain, e *trust.Epoch, t checkpoint.Tree) bool {
+	return e.Number <= open.Number && !slices.ContainsFunc(chain.Records(e.Number), func(r *trust.Record) bool {
+		return r.Kind != trust.Upkeep || r.Head.Size < t.Size
+	})
+}
+
+// addCosigned stores a checkpoint that the witnesses cosigned, if it is news. After
+// an upkeep, one of an earlier epoch tells how much of the head is saved.
 func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.followEpoch(); err != nil {
 		return err
 	}
-	if _, err := m.store.Chain().EpochOf(s.Origin); err != nil {
+	chain := m.store.Chain()
+	e, err := chain.EpochOf(s.Origin)
+	if err != nil {
 		return gate.Refuse(http.StatusNotFound, "%v", err)
 	}
-	if s.Origin != m.epoch.Origin || s.Size < m.notes.Full.Size {
+	if !continues(m.epoch, chain, e, s.Tree) || s.Size < m.notes.Full.Size {
 		return nil
 	}
 	if s.Size == m.notes.Full.Size {
-		m.freshen(s)
+		m.freshen(e, s)
 		return nil
 	}
-	n, err := m.checkWitnessed(s)
+	n, err := checkWitnessed(e, s)
 	if err != nil {
 		return err
 	}
-	if s.Size <= m.archive.Log.Size() && !m.holds(s.Tree) {
+	// What an earlier epoch left in the log may be a dead branch, which the leader is about to replace.
+	if e.Number == m.epoch.Number && s.Size <= m.archive.Log.Size() && !m.holds(s.Tree) {
 		return gate.Refuse(http.StatusUnprocessableEntity, "the checkpoint of size %d is of another branch than the entries held", s.Size)
 	}
 	if err := m.notes.Show(n, m.holds, m.keep); err != nil {
@@ -94,13 +139,14 @@ func (m *Mirror) checkProof(last, next checkpoint.Tree) error {
 }
 
 // freshen shows s if it is the stored checkpoint, fully cosigned at a later time.
-func (m *Mirror) freshen(s *checkpoint.Signed) {
+// Anyone can send it, so only its good lines are kept.
+func (m *Mirror) freshen(e *trust.Epoch, s *checkpoint.Signed) {
 	held, err := checkpoint.Parse(m.archive.Checkpoint())
-	if err != nil || held.Checkpoint != s.Checkpoint || !m.epoch.ClaimedTime(s).After(m.epoch.ClaimedTime(held)) {
+	if err != nil || held.Checkpoint != s.Checkpoint || !e.ClaimedTime(s).After(e.ClaimedTime(held)) {
 		return
 	}
-	if _, err := m.epoch.Verify(s); err == nil {
-		m.archive.Freshen(s.Bytes())
+	if tally, err := e.Tally(s); err == nil && tally.Full && len(tally.Bad) == 0 {
+		m.archive.Freshen(tally.Note.Bytes())
 	}
 }
 

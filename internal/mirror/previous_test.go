@@ -68,3 +68,16 @@ func TestAnotherBranchsCheckpointSparesNoDocument(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestStrangerCannotPadTheServedCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	f.save([]byte("first"))
+	f.save()
+	later := trusttest.Cosign(f.signed(), time.Now().Add(time.Minute), f.chain.Current().Config.Cosigners()...)
+	padded := later.With(checkpoint.Signature{Name: "padding", Data: make([]byte, 50_000)})
+	must(t, f.mirror.addCosigned(padded))
+	if served := f.mirror.archive.Checkpoint(); string(served) != string(later.Bytes()) {
+		t.Fatalf("it serves %d bytes, and the good lines take %d", len(served), len(later.Bytes()))
+	}
+}

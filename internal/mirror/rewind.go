@@ -1,21 +1,26 @@
 package mirror
 
 import (
-	"fmt"
+	"bytes"
+	"errors"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
 )
 
-// rewind sets the log aside as a dead branch and goes on from its first size
-// entries, or fewer. The log key asks for it, so it must cost nothing that this
-// epoch has cosigned or inherited.
+// A mirror cannot tell by itself whether what it took in an earlier epoch is in
+// this epoch's head, and the log key's word for that is worth nothing. So a rewind
+// takes two steps. The call only lets the sender upload again from some size. The
+// log is cut where that upload first differs from it. Each package is proven to be
+// in a checkpoint that extends the head, so no entry of the head can be cut.
+
+// rewind lets an upload replace the entries from size on, and returns where that
+// upload must start.
 func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -25,59 +30,124 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 	if err := m.ready(); err != nil {
 		return 0, err
 	}
-	log, g := m.archive.Log, m.store.State()
+	log := m.archive.Log
 	if size >= log.Size() {
 		return log.Size(), nil
 	}
-	// An epoch's head counts only if it is held: a dead branch may part before its end.
+	if err := m.checkCut(size); err != nil {
+		return 0, err
+	}
+	// The cut needs the chunk's earlier entries, and the comparison needs the rest of the tile.
+	chunkStart := size - size%segment.ChunkSize
+	tileEnd := min(log.Size(), size-size%segment.TileSize+segment.TileSize)
+	_, err := log.Read(chunkStart, int(tileEnd-chunkStart), new(segment.Buffer))
+	if errors.Is(err, logstore.ErrUnavailable) && m.mayDropDamaged(chunkStart) {
+		m.config.Logger.Warn("rewinding further, to the start of a damaged chunk", "error", err)
+		return chunkStart, m.cut(chunkStart)
+	}
+	if err != nil {
+		return 0, err
+	}
+	m.rewindFrom = &size
+	return size, nil
+}
+
+// checkCut refuses to cut the log below what is saved, or what this epoch has
+// cosigned, seen witnessed or inherited.
+func (m *Mirror) checkCut(size uint64) error {
 	keep := m.saved.Load()
-	if hasCosigned(g) || m.holds(g.Last) {
+	if hole, lost := m.holes.Covering(keep); lost {
+		keep = hole.First() // A hole is taken whole, in place of any part of it.
+	}
+	// An epoch's head counts only if it is held: a dead branch may part before its end.
+	if g := m.store.State(); hasCosigned(g) || m.holds(g.Last) {
 		keep = max(keep, g.Last.Size)
 	}
 	if m.holds(m.notes.Witnessed) {
 		keep = max(keep, m.notes.Witnessed.Size)
 	}
 	if size < keep {
-		return 0, gate.Refuse(http.StatusForbidden, "the first %d entries are cosigned or in the epoch's head, and stay", keep)
+		return gate.Refuse(http.StatusForbidden, "the first %d entries are cosigned or in the epoch's head, and stay", keep)
 	}
-	branch, err := m.setAside()
-	if err != nil {
-		return 0, fmt.Errorf("keeping the dead branch: %w", err)
-	}
-	m.config.Logger.Warn("leaving a dead branch, which is kept as evidence", "from", log.Size(), "to", size, "branch", branch)
-	if err = log.Truncate(size); err != nil { // Damage may have spoiled the chunk that the cut falls in.
-		m.config.Logger.Warn("rewinding further, to the start of a chunk", "error", err)
-		err = log.Truncate(size - size%segment.ChunkSize)
-	}
-	m.spared = min(m.spared, log.Size())
-	m.erasures = slices.DeleteFunc(m.erasures, func(e erasure) bool { return e.index >= log.Size() })
-	return log.Size(), err
+	return nil
 }
 
-// setAside clones the archive into the next free directory under branches.
-func (m *Mirror) setAside() (string, error) {
-	dir := filepath.Join(m.config.Dir, branchesDir)
-	if err := durable.MkdirAll(dir, 0o755); err != nil {
-		return "", err
+// mayDropDamaged reports whether the log may be cut at the start of a chunk that no
+// peer can repair. Until the mirror has joined a recovery's epoch it may, since the
+// recovery's seed can be the only copy that has the chunk whole.
+func (m *Mirror) mayDropDamaged(chunkStart uint64) bool {
+	joining := m.epoch.Record.Kind == trust.Recovery && !hasCosigned(m.store.State())
+	return joining || m.checkCut(chunkStart) == nil
+}
+
+// leaveDeadBranch cuts the log where a proven package differs from it, if a rewind allows that.
+func (m *Mirror) leaveDeadBranch(p *entryPackage) error {
+	if m.rewindFrom == nil || p.end <= *m.rewindFrom {
+		return nil
 	}
-	unfinished := filepath.Join(dir, ".new")
-	if err := os.RemoveAll(unfinished); err != nil {
-		return "", err
+	at, differs, err := m.firstDifference(p)
+	if err != nil || !differs {
+		return err
 	}
-	others, err := os.ReadDir(dir)
+	if err := m.checkCut(at); err != nil {
+		return err
+	}
+	return m.cut(at)
+}
+
+// firstDifference finds the first entry of the log that cannot stay if p is true.
+func (m *Mirror) firstDifference(p *entryPackage) (at uint64, differs bool, err error) {
+	log := m.archive.Log
+	end := min(p.end, log.Size())
+	var held [][]byte
+	if !p.lost {
+		if held, err = log.Read(p.start, int(end-p.start), new(segment.Buffer)); err != nil {
+			return 0, false, err
+		}
+	}
+	for at = p.start; at < end; {
+		hole, lost := m.holes.Covering(at)
+		if !lost {
+			if !bytes.Equal(held[at-p.start], p.entries[at-p.start]) {
+				return at, true, nil
+			}
+			at++
+			continue
+		}
+		if same, err := m.hasSubtree(hole); err != nil || !same {
+			return hole.First(), !same, err
+		}
+		at = hole.End()
+	}
+	return 0, false, nil
+}
+
+// hasSubtree reports whether the log has all of a subtree, or its hash.
+func (m *Mirror) hasSubtree(s merkle.Subtree) (bool, error) {
+	if s.End() > m.archive.Log.Size() {
+		return false, nil
+	}
+	hash, err := m.archive.Log.Hash(s.Level, s.N)
+	return hash == s.Hash, err
+}
+
+// cut sets the log aside as a dead branch, and goes on from its first size entries.
+func (m *Mirror) cut(size uint64) error {
+	log := m.archive.Log
+	before := log.Size()
+	branch, err := m.setAside()
 	if err != nil {
-		return "", err
+		return err
 	}
-	if err := m.archive.Log.Seal(); err != nil { // Now the log's files hold still.
-		return "", err
+	err = log.Truncate(size)
+	if err != nil && log.Size() == before {
+		// The log still has all that the copy has, and each new try would leave another.
+		return errors.Join(err, discardBranch(branch))
 	}
-	if err := archive.Clone(m.config.Dir, unfinished); err != nil {
-		return "", err
-	}
-	// Its documents are the mirror's own. A second link would outlive an order to erase one.
-	if err := os.RemoveAll(archive.DocumentDir(unfinished)); err != nil {
-		return "", err
-	}
-	branch := filepath.Join(dir, fmt.Sprintf("%03d-before-epoch-%d", len(others)+1, m.epoch.Number))
-	return branch, durable.Rename(unfinished, branch)
+	m.config.Logger.Warn("left a dead branch, which is kept as evidence", "from", before, "to", log.Size(), "branch", branch)
+	m.rewindFrom = nil
+	m.spared = min(m.spared, log.Size())
+	m.saved.Store(min(m.saved.Load(), log.Size()))
+	m.erasures = slices.DeleteFunc(m.erasures, func(e erasure) bool { return e.index >= log.Size() })
+	return err
 }

@@ -43,10 +43,15 @@ func (m *Mirror) hasVerdicts(r *trust.Record) bool {
 }
 
 // checkVerdicts refuses a recovery's opening checkpoint until its verdicts are here.
-// Later ones are not held up, since a quorum of mirrors has the list by then.
+// Later ones are not held up, since a quorum of mirrors has the list by then. Nor is
+// that one, once it is cosigned here or saved: an idle leader asks for it again, and
+// has no verdicts to send.
 func (m *Mirror) checkVerdicts(t checkpoint.Tree) error {
 	r := m.epoch.Record
 	if m.hasVerdicts(r) || t.Size != r.Head.Size+uint64(len(certificate.Entries(r))) {
+		return nil
+	}
+	if t == m.store.State().Last || t == m.notes.Full {
 		return nil
 	}
 	return gate.Refuse(statusNeedsVerdicts, "send the recovery's verdicts to %s first, as cadastre recover does in releases after 0.3.0", addVerdictsPath)

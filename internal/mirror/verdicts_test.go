@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"net/http/httptest"
+	"os"
 	"testing"
 
 	"meridian.example/cadastre/certificate"
@@ -66,4 +67,19 @@ func TestAMirrorFetchesTheVerdictsOfARecoveryThatItMissed(t *testing.T) {
 	if !archive.KeepsQuarantine(f.config.Dir, list.Root()) {
 		t.Error("it does not keep them")
 	}
+}
+
+func TestLostVerdictsDoNotStopAnIdleLeader(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	list := f.quarantine(func(*trust.Record) {})
+	must(t, archive.PutQuarantine(f.leader.Dir, list))
+	round := f.round()
+	round.Verdicts = archive.QuarantinePath(f.leader.Dir)
+	_, err := f.pusher.Push(t.Context(), round)
+	must(t, err)
+	f.restart(func() { must(t, os.Remove(archive.KeptQuarantinePath(f.config.Dir, list.Root()))) })
+	f.save() // It cosigned that checkpoint itself.
+	f.restart(func() { f.config.Dir = t.TempDir() })
+	f.save() // It is shown that the checkpoint is saved.
 }

@@ -18,15 +18,20 @@ type Note struct {
 // Notes are a mirror's proofs in one epoch.
 type Notes struct {
 	// Witnessed is the newest note kept, and Full the newest that is Full.
-	// Until there is one, each is the epoch's head.
+	// Until there is one, Witnessed is the epoch's head, and Full is the head
+	// of the latest recovery, or the empty tree.
 	Witnessed, Full checkpoint.Tree
 
 	// The longest note of each kind that is yet to be found in the log.
 	nextFull, nextWitnessed Note
 }
 
-// New returns the proofs of a mirror that has been shown none since an epoch's head.
+// New returns the proofs of a mirror that has been shown none since a recovery's head.
 func New(head checkpoint.Tree) Notes { return Notes{Witnessed: head, Full: head} }
+
+// Upkeep moves on to an upkeep's head. That needs only the witnesses' answers, so
+// it may end in rounds that no mirror cosigned, and Full stays where it is.
+func (p *Notes) Upkeep(head checkpoint.Tree) { p.Witnessed = head }
 
 // Show keeps a note if the log holds it, and otherwise lets it wait for its entries.
 // keep makes a note durable, and is called only for news.
