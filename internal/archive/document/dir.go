@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -22,7 +23,8 @@ const cachedPacks = 16
 // writes, and returns only documents that match their keys.
 type Dir struct {
 	path    string
-	mu      sync.Mutex
+	mu      sync.Mutex // guards the maps, and is never held while a file is read
+	locks   map[uint64]*sync.Mutex
 	indexes map[uint64]*index
 }
 
@@ -32,6 +34,10 @@ type index struct {
 	places map[Key]place
 	frames []frame // all of them, since a suspect pack may have a key twice
 	end    int64   // of the last whole frame
+	// gaps says that some bytes before end are in no frame.
+	gaps bool
+	// unread is why the pack may have frames that are not here.
+	unread error
 }
 
 type frame struct {
@@ -40,8 +46,11 @@ type frame struct {
 }
 
 func (x *index) add(f frame) {
-	x.places[f.key] = f.place
-	x.frames = append(x.frames, f)
+	if f.key != blank {
+		x.places[f.key] = f.place
+		x.frames = append(x.frames, f)
+	}
+	x.gaps = x.gaps || f.offset-headLen != x.end
 	x.end = f.offset + int64(f.length)
 }
 
@@ -51,24 +60,77 @@ type place struct {
 }
 
 // NewDir returns a reader for the packs in path.
-func NewDir(path string) *Dir { return &Dir{path: path, indexes: map[uint64]*index{}} }
+func NewDir(path string) *Dir {
+	return &Dir{path: path, locks: map[uint64]*sync.Mutex{}, indexes: map[uint64]*index{}}
+}
 
-// index returns the index of the open pack n. The caller holds d.mu.
+// lock locks pack n and its index. Each pack has its own lock, so that
+// work on an old one holds up no write to the newest.
+func (d *Dir) lock(n uint64) (unlock func()) {
+	d.mu.Lock()
+	mu := d.locks[n]
+	if mu == nil {
+		mu = new(sync.Mutex)
+		d.locks[n] = mu
+	}
+	d.mu.Unlock()
+	mu.Lock()
+	return mu.Unlock
+}
+
+func newIndex(info fs.FileInfo) *index {
+	return &index{of: info, places: map[Key]place{}, end: min(info.Size(), int64(len(packHeader)))}
+}
+
+// index returns the index of the open pack n. The caller holds its lock.
 func (d *Dir) index(n uint64, f *os.File, info fs.FileInfo) (*index, error) {
-	if x := d.indexes[n]; x != nil && segment.SameVersion(x.of, info) {
+	d.mu.Lock()
+	x := d.indexes[n]
+	d.mu.Unlock()
+	if x != nil && segment.SameVersion(x.of, info) {
 		return x, nil
 	}
-	x := &index{of: info, places: map[Key]place{}, end: min(info.Size(), int64(len(packHeader)))}
-	if err := scan(f, func(k Key, offset int64, data []byte) {
-		x.add(frame{k, place{offset, len(data)}})
-	}); err != nil {
+	x = newIndex(info)
+	err := scan(f, func(k Key, offset int64, data []byte) { x.add(frame{k, place{offset, len(data)}}) })
+	if errors.Is(err, errFalseFrames) {
+		x.unread = fmt.Errorf("%s: %w", f.Name(), err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Name(), err)
 	}
+	d.cache(n, x)
+	return x, nil
+}
+
+func (d *Dir) cache(n uint64, x *index) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if len(d.indexes) >= cachedPacks {
-		clear(d.indexes)
+		// Writes go to the newest, and would wait for it to be read again.
+		newest := slices.Max(slices.Collect(maps.Keys(d.indexes)))
+		maps.DeleteFunc(d.indexes, func(n uint64, _ *index) bool { return n != newest })
 	}
 	d.indexes[n] = x
-	return x, nil
+}
+
+// withIndex calls use with pack n open, indexed and locked. It does nothing if there is no such pack.
+func (d *Dir) withIndex(n uint64, use func(*os.File, *index) error) error {
+	if _, err := os.Stat(packPath(d.path, n)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	defer d.lock(n)()
+	f, info, err := segment.OpenRegular(packPath(d.path, n))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	x, err := d.index(n, f, info)
+	if err != nil {
+		return err
+	}
+	return use(f, x)
 }
 
 func (x *index) read(f *os.File, k Key) ([]byte, bool) {
@@ -83,25 +145,19 @@ func (x *index) read(f *os.File, k Key) ([]byte, bool) {
 
 // Get returns one document.
 func (d *Dir) Get(k Key) ([]byte, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	n := k.Index / segment.Size
-	f, info, err := segment.OpenRegular(packPath(d.path, n))
-	if errors.Is(err, fs.ErrNotExist) {
+	var data []byte
+	var held bool
+	err := d.withIndex(k.Index/segment.Size, func(f *os.File, x *index) error {
+		data, held = x.read(f, k)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !held {
 		return nil, fmt.Errorf("%v %w", k, ErrNotHeld)
 	}
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	x, err := d.index(n, f, info)
-	if err != nil {
-		return nil, err
-	}
-	if data, ok := x.read(f, k); ok {
-		return data, nil
-	}
-	return nil, fmt.Errorf("%v %w", k, ErrNotHeld)
+	return data, nil
 }
 
 // Scan visits the documents of the entries [first, end), in no set order and
@@ -127,21 +183,22 @@ func (d *Dir) Scan(first, end uint64, visit func(Key, []byte)) error {
 
 // scanPart goes by the index, so that many short scans read a pack only twice.
 func (d *Dir) scanPart(n, first, end uint64, visit func(Key, int64, []byte)) error {
-	f, info, err := segment.OpenRegular(packPath(d.path, n))
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(packPath(d.path, n)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	unlock := sync.OnceFunc(d.lock(n))
+	defer unlock()
+	f, info, err := segment.OpenRegular(packPath(d.path, n))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	d.mu.Lock()
 	x, err := d.index(n, f, info)
-	var frames []frame
-	if err == nil {
-		frames = x.frames
+	if err != nil {
+		return err
 	}
-	d.mu.Unlock()
+	frames, unread := x.frames, x.unread
+	unlock() // The visitor may be slow.
 	var data []byte
 	for _, at := range frames {
 		if at.key.Index < first || at.key.Index >= end {
@@ -157,7 +214,7 @@ func (d *Dir) scanPart(n, first, end uint64, visit func(Key, int64, []byte)) err
 		}
 		visit(at.key, at.offset, data)
 	}
-	return err
+	return unread
 }
 
 // Stat describes the pack of segment n, or returns nil if it cannot.

@@ -5,8 +5,8 @@
 // share a pack: a header, then frames that a reader can find again after
 // damage. The same bytes carry documents between nodes.
 //
-// Erasing rewrites a pack without the document and notes its name, so that no
-// repair brings it back. A pack shared by hard link is never changed in place.
+// Erasing overwrites the document's frame and notes its name, so that no repair
+// brings it back. A pack shared by hard link is never changed in place.
 package document
 
 import (
@@ -17,7 +17,6 @@ import (
 	"hash/crc32"
 	"io"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -70,7 +69,6 @@ const FrameHead = headLen
 const (
 	keyLen  = 8 + 32
 	headLen = keyLen + 4 + 4 // key, length, checksum of both
-	maxSkip = 2 * entry.MaxDocument
 )
 
 var (
@@ -143,72 +141,4 @@ func writePack(dir string, segment uint64, fill func(Writer) error) error {
 		w := NewWriter(file)
 		return errors.Join(fill(w), w.Flush())
 	})
-}
-
-// ReadPack visits the documents in r that match their keys, passing over any
-// damage. The data is valid only during its visit.
-func ReadPack(r io.Reader, visit func(Key, []byte)) error {
-	return scan(r, func(k Key, _ int64, data []byte) {
-		if k.Matches(data) {
-			visit(k, data)
-		}
-	})
-}
-
-// scan visits each whole frame with the offset of its data. A torn last frame is
-// no error, since a crash leaves one. A read that fails is.
-func scan(in io.Reader, visit func(k Key, offset int64, data []byte)) error {
-	source := &failureKeeper{r: in}
-	r := bufio.NewReaderSize(source, 1<<18)
-	if b, _ := r.Peek(len(packHeader)); durable.OtherStamp(b, packHeader) {
-		return errors.New("the documents have an unknown version; use the release that wrote them")
-	}
-	var large []byte
-	var offset int64
-	for skipped := 0; skipped < maxSkip; {
-		head, err := r.Peek(headLen)
-		if err != nil {
-			return source.err
-		}
-		length := binary.BigEndian.Uint32(head[keyLen:])
-		if length > entry.MaxDocument || !sumHolds(head) { // damage: the next frame may start at any byte
-			_, _ = r.Discard(1) // Peek has it.
-			offset++
-			skipped++
-			continue
-		}
-		key := parseKey(head)
-		_, _ = r.Discard(headLen)
-		var data []byte
-		if int(length) <= r.Size() { // then it need not be copied
-			data, err = r.Peek(int(length))
-			_, _ = r.Discard(len(data))
-		} else {
-			large = slices.Grow(large[:0], int(length))[:length]
-			data = large
-			_, err = io.ReadFull(r, data)
-		}
-		if err != nil {
-			return source.err
-		}
-		visit(key, offset+headLen, data)
-		offset += headLen + int64(length)
-		skipped = 0
-	}
-	return nil
-}
-
-// A failureKeeper tells a reader's failure from its end. The error alone does not: a
-// connection that is cut and a frame that is torn both give io.ErrUnexpectedEOF.
-type failureKeeper struct {
-	r   io.Reader
-	err error
-}
-
-func (k *failureKeeper) Read(b []byte) (int, error) {
-	n, err := k.r.Read(b)
-	if err != nil && err != io.EOF {
-		k.err = err
-	}
-	return n, err
 }

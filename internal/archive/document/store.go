@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -15,15 +14,16 @@ import (
 	"meridian.example/cadastre/internal/durable"
 )
 
-const erasedName = "erased"
-
-var erasedHeader = durable.Stamp("cadastre erased 1")
-
 // A Store is a directory of packs with one writer. It is safe for concurrent use.
 type Store struct {
-	dir    *Dir
-	mu     sync.RWMutex // taken before dir.mu
-	erased map[Key]bool
+	dir *Dir
+
+	// The locks nest in this order, with a pack's lock just before mu.
+	listing  sync.Mutex // orders the writes of the list of erasures
+	removing sync.Map   // of a *sync.Mutex for each pack: see lockRemovals
+	mu       sync.RWMutex
+	erased   map[Key]bool
+	unsaved  bool // erased differs from its file
 }
 
 // Open opens the store in dir, or starts an empty one.
@@ -40,35 +40,6 @@ func Open(dir string) (*Store, error) {
 		s.erased[k] = true
 	}
 	return s, err
-}
-
-// ReadErased returns the documents that the store in dir says were erased.
-func ReadErased(dir string) ([]Key, error) {
-	path := filepath.Join(dir, erasedName)
-	b, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	if durable.OtherStamp(b, erasedHeader) {
-		return nil, fmt.Errorf("%s has an unknown version; use the release that wrote it", path)
-	}
-	var keys []Key
-	for item := range slices.Chunk(b[min(len(b), len(erasedHeader)):], keyLen+4) {
-		if len(item) == keyLen+4 && sumHolds(item) {
-			keys = append(keys, parseKey(item))
-		}
-	}
-	return keys, nil
-}
-
-// Erased reports whether a document was erased.
-func (s *Store) Erased(k Key) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.erased[k]
 }
 
 // Get returns one document.
@@ -98,8 +69,6 @@ func (s *Store) Put(docs ...Document) error {
 		}
 		packs[d.Index/segment.Size] = append(packs[d.Index/segment.Size], d)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for n, docs := range packs {
 		if err := s.append(n, docs); err != nil {
 			return err
@@ -108,9 +77,43 @@ func (s *Store) Put(docs ...Document) error {
 	return nil
 }
 
-func (s *Store) append(n uint64, docs []Document) (err error) {
+func (s *Store) append(n uint64, docs []Document) error {
+	return s.change(n, func(f *os.File, x *index) error {
+		if x.unread != nil {
+			x.end = x.of.Size() // What follows the last frame found may be documents.
+		}
+		var frames []byte
+		var added []frame
+		repeated := map[Key]bool{}
+		for _, d := range docs {
+			if _, held := x.read(f, d.Key); !held && !repeated[d.Key] && !s.Erased(d.Key) {
+				frames = appendFrame(frames, d)
+				repeated[d.Key] = true
+				added = append(added, frame{d.Key, place{x.end + int64(len(frames)-len(d.Data)), len(d.Data)}})
+			}
+		}
+		if x.of.Size() > x.end { // A torn frame would swallow the next ones.
+			if err := f.Truncate(x.end); err != nil {
+				return err
+			}
+		}
+		if _, err := f.WriteAt(frames, x.end); err != nil {
+			return err
+		}
+		for _, at := range added {
+			x.add(at)
+		}
+		return nil
+	})
+}
+
+// change lets edit alter pack n and its index alike, under the pack's lock, and makes
+// that durable. The index follows the file, or the next change would read the whole pack.
+func (s *Store) change(n uint64, edit func(*os.File, *index) error) (err error) {
+	defer s.dir.lock(n)()
 	path := packPath(s.dir.path, n)
-	if err = durable.Unshare(path); errors.Is(err, fs.ErrNotExist) {
+	err = durable.Unshare(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		err = WritePack(s.dir.path, n, nil)
 	}
 	if err != nil {
@@ -121,8 +124,6 @@ func (s *Store) append(n uint64, docs []Document) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	s.dir.mu.Lock()
-	defer s.dir.mu.Unlock()
 	info, err := f.Stat()
 	if err != nil {
 		return err
@@ -131,114 +132,28 @@ func (s *Store) append(n uint64, docs []Document) (err error) {
 	if err != nil {
 		return err
 	}
-	var frames []byte
-	var added []frame
-	repeated := map[Key]bool{}
-	for _, d := range docs {
-		if _, held := x.read(f, d.Key); !held && !repeated[d.Key] && !s.erased[d.Key] {
-			frames = appendFrame(frames, d)
-			repeated[d.Key] = true
-			added = append(added, frame{d.Key, place{x.end + int64(len(frames)-len(d.Data)), len(d.Data)}})
-		}
-	}
-	if info.Size() > x.end { // A torn frame would swallow the next ones.
-		if err := f.Truncate(x.end); err != nil {
-			return err
-		}
-	}
-	if _, err := f.WriteAt(frames, x.end); err != nil {
+	if err := edit(f, x); err != nil {
 		return err
 	}
 	durable.Sync(f) // Even with nothing new: an earlier process may not have got this far.
 	info, err = f.Stat()
-	if err != nil {
-		return err
-	}
-	// The index follows the file, or the next append would read the whole pack again.
-	for _, at := range added {
-		x.add(at)
-	}
-	x.of, x.end = info, info.Size()
-	return nil
-}
-
-// Erase removes documents from this directory for good, whether or not they
-// have arrived yet. Other copies that shared their packs keep them.
-func (s *Store) Erase(keys ...Key) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// The list is written before the packs, so that Tidy can finish what a crash cuts short.
-	if slices.ContainsFunc(keys, func(k Key) bool { return !s.erased[k] }) {
-		erased := maps.Clone(s.erased)
-		for _, k := range keys {
-			erased[k] = true
-		}
-		b := []byte(erasedHeader)
-		for k := range erased {
-			b = appendSum(appendKey(b, k), keyLen)
-		}
-		if err := durable.WriteFile(filepath.Join(s.dir.path, erasedName), b, 0o600); err != nil {
-			return err
-		}
-		s.erased = erased
-	}
-	packs := map[uint64]bool{}
-	for _, k := range keys {
-		packs[k.Index/segment.Size] = true
-	}
-	for n := range packs {
-		if err := s.filter(n, func(k Key) bool { return !s.erased[k] }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Tidy rewrites the pack of segment n if it holds damage or erased documents,
-// as a crash in the middle of Erase leaves it.
-func (s *Store) Tidy(n uint64) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.filter(n, func(k Key) bool { return !s.erased[k] })
-}
-
-// Truncate removes the documents of the entries from index size on.
-func (s *Store) Truncate(size uint64) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	packs, err := s.dir.packs()
-	for _, n := range packs {
-		if n >= size/segment.Size {
-			err = errors.Join(err, s.filter(n, func(k Key) bool { return k.Index < size }))
-		}
+	if err == nil {
+		x.of = info
 	}
 	return err
 }
 
-// filter rewrites pack n unless every byte of it is a true document to keep.
-func (s *Store) filter(n uint64, keep func(Key) bool) error {
-	info, err := os.Stat(packPath(s.dir.path, n))
-	if errors.Is(err, fs.ErrNotExist) {
+// Keys lists the frames in the pack of segment n, whether or not they are sound or erased.
+func (s *Store) Keys(n uint64) (keys []Key, err error) {
+	err = s.dir.withIndex(n, func(_ *os.File, x *index) error {
+		keys = slices.Collect(maps.Keys(x.places))
 		return nil
-	}
-	if err != nil {
-		return err
-	}
-	each := func(visit func(Document)) error {
-		return s.dir.scanPack(n, func(k Key, _ int64, data []byte) {
-			if keep(k) && k.Matches(data) {
-				visit(Document{k, data})
-			}
-		})
-	}
-	length := int64(len(packHeader))
-	if err := each(func(d Document) { length += int64(headLen + len(d.Data)) }); err != nil || length == info.Size() {
-		return err
-	}
-	return writePack(s.dir.path, n, func(w Writer) error { return each(w.Add) })
+	})
+	return keys, err
 }
 
-// Merge takes in the documents and the erasures of the trusted store in dir.
+// Merge takes in the documents of the store in dir, and withholds those that it lists
+// as erased. Nothing is deleted on that list's word.
 func (s *Store) Merge(dir string) error {
 	from := NewDir(dir)
 	packs, err := from.packs()
@@ -260,7 +175,7 @@ func (s *Store) Merge(dir string) error {
 	if err != nil {
 		return err
 	}
-	return s.Erase(erased...)
+	return s.Withhold(erased...)
 }
 
 // Fill stores the documents of segment n that stream shows to add, which must match
@@ -299,9 +214,8 @@ func (s *Store) Fill(n uint64, stream func(add func(Key, []byte))) error {
 
 // commit makes f the pack of segment n, unless a Put or an Erase came first.
 func (s *Store) commit(f *durable.File, n uint64, keys []Key) (bool, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.dir.Stat(n) != nil || slices.ContainsFunc(keys, func(k Key) bool { return s.erased[k] }) {
+	defer s.dir.lock(n)()
+	if s.dir.Stat(n) != nil || slices.ContainsFunc(keys, s.Erased) {
 		return false, nil
 	}
 	return true, f.Commit()
