@@ -99,12 +99,17 @@ func (k Key) Find(c Checkpoint, lines []Signature) (first Signature, ok bool) {
 	return first, ok
 }
 
-// Time returns when a cosignature says it was made.
+// latestSeconds is the start of the year 9999. JSON cannot hold a time much later,
+// and time.Time overflows before a timestamp does, and then sorts as the oldest.
+const latestSeconds = 253_370_764_800
+
+// Time returns when a cosignature says it was made, but no later than the start
+// of the year 9999. A cosignature that says more is valid all the same.
 func (s Signature) Time() time.Time {
 	if len(s.Data) != 8+ed25519.SignatureSize {
 		return time.Time{}
 	}
-	return time.Unix(int64(binary.BigEndian.Uint64(s.Data)), 0).UTC()
+	return time.Unix(int64(min(binary.BigEndian.Uint64(s.Data), latestSeconds)), 0).UTC()
 }
 
 func cosignedMessage(c Checkpoint, seconds uint64) []byte {
