@@ -15,6 +15,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -106,6 +107,15 @@ func (s *Store) Add(req gate.Request, now time.Time) (checkpoint.Signature, erro
 	a, err := s.Check(req, nil)
 	if err != nil {
 		return checkpoint.Signature{}, err
+	}
+	// A record can change the key's role while the witness runs.
+	e, err := s.Chain().EpochOf(a.Signed.Origin)
+	if err != nil {
+		return checkpoint.Signature{}, err
+	}
+	if self, role := e.CosignerByKey(s.key.Public()); role == trust.Mirror {
+		return checkpoint.Signature{}, gate.Refuse(http.StatusForbidden,
+			"in epoch %d this is the key of the mirror %s, whose cosignature says that it holds the entries: run a mirror with it", e.Number, self.Name)
 	}
 	return s.Commit(a, now)
 }
