@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -17,11 +16,6 @@ import (
 )
 
 const (
-	// maxPending is how many recent pending checkpoints an upload may aim at.
-	maxPending = 8
-	// pendingLife is how long they outlive their last use. One whose leader
-	// died before the upload would otherwise bar the next leader's round.
-	pendingLife = 5 * time.Second
 	// maxExcess is how many entries an upload may repeat.
 	maxExcess = segment.ChunkSize
 	// With more than maxUnsealed chunks to seal, the reply to an unfinished
@@ -43,22 +37,15 @@ func (m *Mirror) addCheckpoint(req gate.Request) error {
 	if err := m.followEpoch(); err != nil {
 		return err
 	}
-	if time.Since(m.pendingUsed) > pendingLife {
-		m.pending = nil
-	}
-	var last *gate.Approval
-	if len(m.pending) > 0 {
-		last = m.pending[len(m.pending)-1]
-	}
-	a, err := m.store.Check(req, last)
+	earlier := m.pending.of(req)
+	a, err := m.store.Check(req, earlier.binding())
 	if err != nil {
 		return err
 	}
 	if _, role := m.epoch.CosignerByKey(m.config.Key.Public()); role != trust.Mirror {
 		return gate.Refuse(http.StatusForbidden, "key %s is not a mirror's in epoch %d", m.config.Key.Public(), m.epoch.Number)
 	}
-	m.pending = append(m.pending[max(0, len(m.pending)+1-maxPending):], a)
-	m.pendingUsed = time.Now()
+	earlier.add(a)
 	return nil
 }
 
@@ -86,6 +73,10 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 			m.awaitSealing()
 			return none, &progress{http.StatusAccepted, u.end, m.archive.Log.Size()}
 		}
+		// A package that is yet to be proven may be anyone's junk, so it is hashed without the lock.
+		if err := m.provePackage(target, &p, holes); err != nil {
+			return none, err
+		}
 		if err := m.addPackage(target, &p); err != nil {
 			return none, err
 		}
@@ -109,17 +100,18 @@ func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
 		return nil, nil, err
 	}
 	g := m.store.State()
-	if len(m.pending) == 0 && hasCosigned(g) { // After a restart, the last cosigned is the pending one.
+	if len(m.pending.preferred()) == 0 && hasCosigned(g) { // After a restart, the last cosigned is the pending one.
 		a, err := m.store.Check(gate.Request{Old: g.Last.Size, Signed: m.epoch.Signed(g.Last, g.LogSignature)}, nil)
 		if err == nil {
-			m.pending = append(m.pending, a)
+			m.pending.others.add(a)
 		}
 	}
-	if len(m.pending) == 0 {
+	approved := m.pending.preferred()
+	if len(approved) == 0 {
 		return nil, nil, gate.Refuse(http.StatusUnprocessableEntity, "there is no pending checkpoint; send add-checkpoint first")
 	}
 	next := m.archive.Log.Size()
-	for _, a := range slices.Backward(m.pending) {
+	for _, a := range approved {
 		if a.Signed.Size != u.end || u.end < g.Last.Size {
 			continue
 		}
@@ -127,7 +119,6 @@ func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
 		if u.start > next || min(u.end, next)-u.start > maxExcess && !rewinding {
 			return nil, nil, &progress{http.StatusConflict, u.end, next}
 		}
-		m.pendingUsed = time.Now()
 		return a, m.holes, nil
 	}
 	return nil, nil, m.conflict()
@@ -135,8 +126,8 @@ func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
 
 func (m *Mirror) conflict() error {
 	size := m.store.State().Last.Size
-	if len(m.pending) > 0 {
-		size = m.pending[len(m.pending)-1].Signed.Size
+	if approved := m.pending.preferred(); len(approved) > 0 {
+		size = approved[0].Signed.Size
 	}
 	return &progress{http.StatusConflict, size, m.archive.Log.Size()}
 }
@@ -157,7 +148,7 @@ func (m *Mirror) writable(origin string) error {
 	return nil
 }
 
-// addPackage proves one entry package, and appends what is new in it.
+// addPackage appends what is new in a proven package.
 func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -167,9 +158,6 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 	log := m.archive.Log
 	if p.start > log.Size() {
 		return m.conflict()
-	}
-	if err := m.provePackage(target, p); err != nil {
-		return err
 	}
 	if err := m.leaveDeadBranch(p); err != nil {
 		return err
@@ -199,15 +187,18 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 }
 
 // provePackage checks that p is in the target's tree. The trustees' records vouch for a hole.
-func (m *Mirror) provePackage(target *gate.Approval, p *entryPackage) error {
+func (m *Mirror) provePackage(target *gate.Approval, p *entryPackage, holes merkle.Holes) error {
 	if p.lost {
 		return nil
 	}
 	tile, err := m.archive.Log.Read(p.tileStart(), int(p.start-p.tileStart()), new(segment.Buffer))
+	if errors.Is(err, merkle.ErrBeyond) { // The log was cut meanwhile.
+		return &progress{http.StatusConflict, target.Signed.Size, m.archive.Log.Size()}
+	}
 	if err != nil {
 		return err
 	}
-	sub := merkle.RootOf(append(tile, p.entries...), p.tileStart(), m.holes)
+	sub := merkle.RootOf(append(tile, p.entries...), p.tileStart(), holes)
 	if err := merkle.CheckSubtree(p.proof, p.tileStart(), p.end, sub, target.Signed.Size, target.Signed.Root); err != nil {
 		return gate.Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}

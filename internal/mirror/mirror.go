@@ -77,16 +77,15 @@ type Mirror struct {
 	// arriving is held while a list of verdicts is stored or checked.
 	arriving sync.Mutex
 
-	mu          sync.Mutex
-	epoch       *trust.Epoch // that the fields below are for
-	holes       merkle.Holes
-	pending     []*gate.Approval // oldest first
-	pendingUsed time.Time
-	notes       proof.Notes
-	rewindFrom  *uint64   // from where an upload may replace entries, or nil
-	spared      uint64    // the end of the entries that were taken without their documents
-	lacking     bool      // documents of saved entries did not come with them
-	erasures    []erasure // logged, and not yet known to be saved
+	mu         sync.Mutex
+	epoch      *trust.Epoch // that the fields below are for
+	holes      merkle.Holes
+	pending    pending
+	notes      proof.Notes
+	rewindFrom *uint64   // from where an upload may replace entries, or nil
+	spared     uint64    // the end of the entries that were taken without their documents
+	lacking    bool      // documents of saved entries did not come with them
+	erasures   []erasure // logged, and not yet known to be saved
 }
 
 // Open opens or creates the mirror's directory. Close it.
@@ -151,7 +150,7 @@ func (m *Mirror) followEpoch() error {
 		return err
 	}
 	m.epoch, m.holes = e, holes
-	m.pending, m.rewindFrom = nil, nil
+	m.pending, m.rewindFrom = pending{}, nil
 	m.loadNotes(chain)
 	m.archive.SetPeers(m.peers(), m.config.Key)
 	return nil

@@ -31,10 +31,13 @@ type Gate struct {
 	Last         checkpoint.Tree
 	LogSignature sig.Signature
 
-	ready   bool
-	term    uint64          // the latest heard in this epoch, since the start
-	floor   checkpoint.Tree // must be extended too, if its size is not 0
-	halfway checkpoint.Tree // proven to extend Last, but not yet the floor
+	ready bool
+	term  Term            // the latest heard in this epoch; one that was recalled has no signature
+	floor checkpoint.Tree // must be extended too, if its size is not 0
+
+	// Each of these is proven to extend Last, but not yet the floor. Anyone can
+	// send a checkpoint with no term, so the leader's has a place of its own.
+	leaderHalfway, otherHalfway checkpoint.Tree
 }
 
 // New returns the shut gate of a node that has cosigned nothing in chain's
@@ -171,7 +174,11 @@ func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 // then sends the same checkpoint again with the second.
 func (g *Gate) checkLastAndFloor(req Request) error {
 	tree := req.Signed.Tree
-	if g.floor.Size > 0 && tree == g.halfway {
+	halfway := &g.otherHalfway
+	if req.Term.Number != 0 {
+		halfway = &g.leaderHalfway
+	}
+	if g.floor.Size > 0 && tree == *halfway {
 		return req.Extends(g.floor)
 	}
 	if err := req.Extends(g.Last); err != nil {
@@ -180,7 +187,9 @@ func (g *Gate) checkLastAndFloor(req Request) error {
 	if g.floor.Size == 0 || tree == g.floor {
 		return nil
 	}
-	g.halfway = tree
+	if tree.Size >= g.floor.Size {
+		*halfway = tree
+	}
 	return conflict(g.floor.Size)
 }
 
@@ -201,7 +210,8 @@ func (g *Gate) Advance(a *Approval) (name string, err error) {
 		return "", conflict(g.Last.Size)
 	}
 	g.Last, g.LogSignature = a.Signed.Tree, a.LogSignature
-	g.floor, g.halfway = checkpoint.Tree{}, checkpoint.Tree{}
+	g.floor = checkpoint.Tree{}
+	g.leaderHalfway, g.otherHalfway = checkpoint.Tree{}, checkpoint.Tree{}
 	return self.Name, nil
 }
 

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"crypto/subtle"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -54,22 +55,37 @@ func ParseTerm(query url.Values) (t Term, err error) {
 	return t, nil
 }
 
-// heed notes a later term, even if its checkpoint is then refused, and refuses an earlier one.
+// heed notes a later term, even if its checkpoint is then refused, and refuses an
+// earlier one. A request that passes with a term is the leader's.
 func (g *Gate) heed(t Term) error {
-	if t.Number <= g.term {
+	if t.Number == 0 || t.Number < g.term.Number {
 		return g.checkTerm(t.Number)
 	}
+	// The signature is all that a stranger lacks, so its bytes must not leak by timing.
+	verified := g.term.Signature != sig.Signature{} && t.Number == g.term.Number &&
+		subtle.ConstantTimeCompare(t.Signature[:], g.term.Signature[:]) == 1
 	e := g.Chain.Current()
-	if !sig.Verify(e.Config.LogKey, termDigest(t.Number, e.Origin, g.Key), t.Signature) {
+	if !verified && !sig.Verify(e.Config.LogKey, termDigest(t.Number, e.Origin, g.Key), t.Signature) {
 		return Refuse(http.StatusForbidden, "term %d is not signed by the log for this cosigner", t.Number)
 	}
-	g.term = t.Number
+	g.term = t
 	return nil
 }
 
 func (g *Gate) checkTerm(number uint64) error {
-	if number == 0 || number >= g.term {
+	latest := g.term.Number
+	if number == 0 || number >= latest {
 		return nil
 	}
-	return &Refusal{Status: http.StatusPreconditionFailed, Reason: fmt.Sprintf("the leader of term %d has asked since", g.term), At: g.term}
+	return &Refusal{Status: http.StatusPreconditionFailed, Reason: fmt.Sprintf("the leader of term %d has asked since", latest), At: latest}
+}
+
+// Term returns the latest term that the gate has heard in its epoch.
+func (g *Gate) Term() uint64 { return g.term.Number }
+
+// Recall takes a term that the node heard in this epoch before it started.
+func (g *Gate) Recall(term uint64) {
+	if term > g.term.Number {
+		g.term = Term{Number: term}
+	}
 }
