@@ -126,15 +126,19 @@ func TestDeadBranchesAreLimitedAndNeverPruned(t *testing.T) {
 	}
 }
 
-func TestRecordCanGiveUpWhatWasSaved(t *testing.T) {
+func TestOnlyARulingGivesUpWhatWasSaved(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
 	f.save(logtest.Tiny(0, 0, 600)...)
 	f.save()
 	saved := f.signed().Tree
 	must(t, errors.Join(f.leader.Log.Truncate(300), f.leader.Log.Append(logtest.Tiny(1, 300, 700))))
+	f.upkeep()
+	_, err := f.try([]byte("the record of an upkeep that took a rewritten log"))
+	wantStatus(t, err, http.StatusForbidden)
+	f.previous = nil
 	record := trusttest.Recovery(f.chain.Current(), f.signed().Tree)
-	record.Abandoned = []checkpoint.Tree{saved}
+	record.Pool, record.Abandoned = f.chain.Epoch(1).Record.Pool, []checkpoint.Tree{saved}
 	f.open(record)
 	f.save([]byte("the record"))
 }

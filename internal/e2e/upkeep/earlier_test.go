@@ -1,6 +1,8 @@
 package upkeep
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +22,13 @@ import (
 func TestAuditFindsAnEarlierUpkeepThatDroppedSavedUpdates(t *testing.T) {
 	s := site.FoundSmall(t)
 	rewritten, claimed := rewrite(s)
+	// Their mirrors forgot at each record what was saved. Ours would refuse to leave it.
+	s.Check(s.Stop(s.Mirrors...))
+	for _, m := range s.Mirrors {
+		s.Check(os.RemoveAll(filepath.Join(m.Dir, "checkpoint")))
+	}
+	s.Check(s.Start(t.Context(), s.Mirrors...))
+	s.Check(s.Wait(t.Context(), s.Mirrors...))
 	epoch, next, client := s.Founding.Current(), sig.GenerateKey(), cosign.NewClient(nil)
 	defer client.Close()
 	approve := func(statement trust.Statement) {
