@@ -16,7 +16,8 @@ missing file was looked for and is not there. No `give_up` is offered while anyt
 
 **Progress.** A resumed audit read nothing before its saved size, so it passed when the old segments had since
 vanished. Reading them again would undo the point of saving. It now proves the first and last entries of each
-segment, about three tiles in a million entries, which finds lost and shortened files. Flipped bits take `--scan`.
+segment, about three tiles in a million entries, which finds lost and shortened files. That is still
+the monitor's way. Audits and recoveries read it all after all: see [gaps](gaps.md).
 
 **Signed requests.** A suspect URL could hand on an honest mirror's challenge and read the reply. Putting the node's
 name in the signed digest would have split the protocol in two during an upgrade, with the old half still open to

@@ -156,6 +156,9 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
 	job := r.job
 	job.Pending, job.Documents = r.Findings.Ruling, nil
+	// The decision was made on the entries of the first replay, so each pass must have just those.
+	log := r.Log.Again()
+	job.Stored, job.NewReader, job.Fleet = log.Stored(), log.NewWholeReader, a.Pool.For(log)
 	// Recent progress may be of an audit that voided the same changes, and then only needs extending.
 	if job.From == nil || job.Size-job.From.Size > replay.ChunkSize {
 		job.From = r.undecided

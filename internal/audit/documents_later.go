@@ -26,7 +26,7 @@ func (r *Result) FinishDocuments(ctx context.Context) error {
 	if !r.Findings.DocumentsPending {
 		return nil
 	}
-	err := r.documents.finish(ctx, provenlog.NewLog(r.Log.Tree, r.Log.Skipped()))
+	err := r.documents.finish(ctx, r.Log.Again())
 	r.documents.report(r.Findings, r.Findings.Documents.Erased)
 	r.saved.Documents, r.saved.Tally = r.documents.progress()
 	return err

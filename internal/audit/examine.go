@@ -31,11 +31,18 @@ func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust
 	r, err := a.examine(ctx, s, drafted, keepWaypoints)
 	_, refused := errors.AsType[*Refusal](err)
 	// What seems lost may be in a source that was only slow.
-	if (refused || err == nil && len(r.Holes) > 0) && a.awaitSlowSources(ctx, s) {
+	if (refused || errors.Is(err, errOtherHoles) || err == nil && len(r.Holes) > 0) && a.awaitSlowSources(ctx, s) {
+		r, err = a.examine(ctx, s, drafted, keepWaypoints)
+	}
+	if errors.Is(err, errOtherHoles) {
+		a.progress = func() (*saved, error) { return nil, errOtherHoles }
 		return a.examine(ctx, s, drafted, keepWaypoints)
 	}
 	return r, err
 }
+
+// errOtherHoles ends an examination that went on from progress of other entries than the sources hold.
+var errOtherHoles = errors.New("the entries that are in no source are not the same as then")
 
 func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -96,7 +103,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if keepWaypoints && !a.Scan && f.Ruling.Reach() < tree.Size() {
 		kept.expect(f.Ruling.Reach())
 	}
-	earlier := a.resume(read)
+	earlier := a.resume(tree)
 	var found knownUnwitnessed
 	beside.Go(func() {
 		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed(), earlier)
@@ -169,19 +176,52 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	}
 	job.Fleet = a.Pool.For(read)
 	meter := a.Log.Meter("replay", job.Size)
-	defer meter.Stop()
 	job.Progress = meter.Set
 	r.job = job
 	r.job.KeepWaypoint, r.job.Scanned = nil, nil // they are for this replay alone
-	if r.Replay, err = replay.Run(ctx, job); err != nil {
+	r.Replay, err = replay.Run(ctx, job)
+	meter.Stop()
+	if errors.Is(err, replay.ErrFilled) {
+		return errOtherHoles
+	}
+	if err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
+	}
+	if err := a.confirmHoles(ctx, read, earlier, r.Replay); err != nil {
+		return err
 	}
 	a.Log.Printf("replayed %d changes: %d quarantined", r.Replay.Changes, r.Replay.Ledger.Len())
 	return nil
 }
 
+// confirmHoles checks that the holes which a record would give up are the very ones that
+// the replay went without. For that it reads whatever saved progress spared the replay.
+func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier *saved, result *replay.Result) (err error) {
+	if earlier == nil {
+		if !read.Lacks(result.Gaps) {
+			return errors.New("a source changed while the log was replayed: run again")
+		}
+		return nil
+	}
+	size, gaps := earlier.Tree.Size, earlier.replay.Gaps
+	if isMonitor := a.sealsBehind != nil; isMonitor {
+		err = read.Probe(ctx, size, gaps)
+	} else {
+		a.Log.Printf("checking that the sources still hold those %d entries", size)
+		err = read.ProveRest(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// What the progress says of documents is of the entries that it had, too.
+	if !read.Lacks(result.Gaps) || !slices.Equal(result.Gaps.Within(0, size), gaps) {
+		return errOtherHoles
+	}
+	return nil
+}
+
 // resume returns the saved progress, if there is any that can be built on.
-func (a *Auditor) resume(read *provenlog.Log) *saved {
+func (a *Auditor) resume(tree *stitch.Tree) *saved {
 	if a.Scan { // which is to read every entry again
 		return nil
 	}
@@ -189,7 +229,7 @@ func (a *Auditor) resume(read *provenlog.Log) *saved {
 	s, err := a.progress()
 	a.progress = nil // a later audit must read what this one saves
 	if err == nil {
-		err = s.fits(a.Chain.ID(), read)
+		err = s.fits(a.Chain.ID(), tree)
 	}
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -227,8 +267,6 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 	r.saved = &saved{
 		Registry:    chain.ID(),
 		Tree:        f.Head,
-		Skipped:     read.Skipped(),
-		Repaired:    r.Repaired,
 		Documents:   checked,
 		Tally:       tally,
 		Unwitnessed: found,

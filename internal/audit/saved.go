@@ -13,8 +13,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -27,11 +26,8 @@ const (
 
 // saved is what an audit keeps so that the next pays only for what is new.
 type saved struct {
-	Registry entry.Hash      `json:"registry"`
-	Tree     checkpoint.Tree `json:"tree"`
-	// Skipped is every subtree that the replay went without.
-	Skipped     merkle.Holes     `json:"skipped"`
-	Repaired    []uint64         `json:"repaired"`
+	Registry    entry.Hash       `json:"registry"`
+	Tree        checkpoint.Tree  `json:"tree"`
 	Documents   Documents        `json:"documents"`
 	Tally       documentTally    `json:"tally"`
 	Unwitnessed knownUnwitnessed `json:"strays"`
@@ -112,23 +108,22 @@ func readSaved(dir, name string) (*saved, error) {
 	if s.replay, err = replay.LoadInto(r, dir); err != nil {
 		return nil, err
 	}
-	if s.replay.Size != s.Tree.Size || !s.Skipped.Valid(s.Tree.Size) || s.Documents.Checked < uint64(len(s.Documents.Missing)) {
+	if s.replay.Size != s.Tree.Size || s.Documents.Checked < uint64(len(s.Documents.Missing)) {
 		return nil, errors.New("its parts disagree")
 	}
 	return s, nil
 }
 
-// fits says why the saved replay is not one of a prefix of what r will read.
-// If it is, r takes over its holes and repairs.
-func (s *saved) fits(registry entry.Hash, r *provenlog.Log) error {
+// fits says why the saved replay is not one of a prefix of a tree.
+func (s *saved) fits(registry entry.Hash, tree *stitch.Tree) error {
 	if s.Tally.MoreMissing > 0 {
 		return errors.New("too many documents were missing to remember them, and they must be looked for again")
 	}
-	if s.Registry != registry || !r.Tree.Contains(s.Tree.Size, s.Tree.Root) {
-		return errors.New("it is of a history that the head does not contain")
+	if s.replay.Outdated() {
+		return errors.New("a release up to 0.4.0 saved it, and may have missed a forgery")
 	}
-	if !r.Resume(s.Tree.Size, s.Skipped, s.Repaired) {
-		return errors.New("the entries that are in no source are not the same as then")
+	if s.Registry != registry || !tree.Contains(s.Tree.Size, s.Tree.Root) {
+		return errors.New("it is of a history that the head does not contain")
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
 }
 
 func TestNoFlippedBitInTheProgressIsBelieved(t *testing.T) {
-	line, _ := json.Marshal(saved{Registry: entry.Hash{1}, Repaired: []uint64{7}})
+	line, _ := json.Marshal(saved{Registry: entry.Hash{1}, Documents: Documents{Checked: 7}})
 	whole := []byte(progressHeader + durable.Stamp(string(line)))
 	if _, err := readHeader(bufio.NewReader(bytes.NewReader(whole))); err != nil {
 		t.Fatal(err)

@@ -36,15 +36,27 @@ type Seals struct {
 	Unknowable uint64 `json:"unknowable,omitempty"`
 }
 
+// savedSeals is the content of SealsFile.
+type savedSeals struct {
+	Version int `json:"version"`
+	Seals
+}
+
+// sealsVersion is absent from the files of releases up to 0.4.0, whose check could apply forgeries.
+const sealsVersion = 2
+
 // recallSeals gives the findings what earlier runs found. It checks nothing, so
 // that a recovery never waits for it.
 func (a *Auditor) recallSeals(r *Result) {
 	f := r.Findings
-	var known Seals
+	var known savedSeals
 	if err := readJSON(a.Dir, SealsFile, &known); err != nil {
 		a.Log.Printf("the seals will be checked afresh: %v", err)
+	} else if known.Checked.Size > 0 && known.Version != sealsVersion {
+		a.Log.Printf("the seals will be checked afresh, since another release checked them")
+		a.allSeals = a.allSeals || len(known.False) > 0 // an accusation is settled, and not just dropped
 	} else if known.Checked.Size > 0 && r.Head.Tree.Contains(known.Checked.Size, known.Checked.Root) {
-		f.Seals = known
+		f.Seals = known.Seals
 	}
 	if err := readJSON(a.Dir, AlarmsFile, &f.Alarms); err != nil {
 		a.Log.Printf("WARNING: the monitor's earlier alarms are unknown: %v", err)
@@ -101,10 +113,10 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	}
 	f.Seals.Checked = f.Head
 	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(latestRecoverySize(a.Chain)) != 0
-	return updateJSON(a.Dir, SealsFile, func(saved *Seals) {
+	return updateJSON(a.Dir, SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
-		if saved.Checked.Size <= f.Head.Size || !a.allSeals {
-			*saved = f.Seals
+		if saved.Version != sealsVersion || saved.Checked.Size <= f.Head.Size || !a.allSeals {
+			*saved = savedSeals{sealsVersion, f.Seals}
 		}
 	})
 }
@@ -115,7 +127,7 @@ func (r *Result) stretchAt(index uint64) (job replay.Job, since uint64) {
 	job = r.job
 	job.From = r.Replay
 	// The replay's own log may compare every copy of each chunk, which has been done.
-	log := provenlog.NewLog(r.Log.Tree, r.Log.Skipped())
+	log := r.Log.Again()
 	job.Stored = log.Stored()
 	job.NewReader = log.NewWholeReader
 	if i := slices.IndexFunc(job.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > index }); i >= 0 {

@@ -67,7 +67,7 @@ func (w *waypoints) read(size uint64) (*saved, error) {
 	return readSaved(w.Dir, waypointName(size))
 }
 
-// Load is called before anything is read, when the log knows the holes that the progress had.
+// Load implements replay.Waypoints.
 func (w *waypoints) Load(size uint64) *replay.Result {
 	s, err := w.read(size)
 	if err != nil {
@@ -75,7 +75,7 @@ func (w *waypoints) Load(size uint64) *replay.Result {
 		return nil
 	}
 	sameLog := s.Registry == w.Chain.ID() && s.Tree.Size == size && w.log.Tree.Contains(size, s.Tree.Root)
-	if !sameLog || !slices.Equal(s.Skipped, w.log.Skipped().Within(0, size)) {
+	if !sameLog {
 		return nil
 	}
 	return s.replay
@@ -89,7 +89,6 @@ func (w *waypoints) keep(r *replay.Result) {
 	s := &saved{
 		Registry: w.Chain.ID(),
 		Tree:     checkpoint.Tree{Size: r.Size, Root: root},
-		Skipped:  w.log.Skipped().Within(0, r.Size),
 		replay:   r,
 	}
 	w.writing.Wait()

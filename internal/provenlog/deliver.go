@@ -13,13 +13,15 @@ import (
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay/stage"
 )
 
 // ProvenChunk returns the nth chunk, which an earlier reading found to lack only
 // what was given up. The entries last until the reader is used again.
 func (l *Log) ProvenChunk(reader *stitch.Reader, n uint64) ([][]byte, error) {
-	c := reader.Chunk(n)
+	c := l.chunk(reader, n)
 	for _, h := range c.Holes {
 		if !l.wasGivenUp(h) {
 			return nil, fmt.Errorf("the audit read %s, but no source holds them now: restore the sources and run again", stitch.SpanOf(h))
@@ -78,19 +80,45 @@ func (l *Log) deliverSegment(ctx context.Context, n uint64, chunks []uint64, dir
 }
 
 // keptIn says which chunks of segment n the repairs hold. It reports false if any is
-// not this log's, as may happen when an earlier run had another head or ruling.
+// damaged, or not this log's, as may happen when an earlier run had another head or ruling.
 func (l *Log) keptIn(n uint64) (held [segment.Chunks]bool, ok bool) {
 	if l.Repairs == nil {
 		return held, false
 	}
-	roots, held, err := segment.NewDir(l.Repairs.dir).Roots(n)
+	dir := segment.NewDir(l.Repairs.dir)
+	roots, held, err := dir.Roots(n)
+	if err != nil {
+		return held, false
+	}
+	buf := new(segment.Buffer)
 	for i, root := range roots {
 		if !held[i] {
 			continue
 		}
-		if want, whole := l.ChunkHash(n*segment.Chunks + uint64(i)); !whole || root != want {
+		chunk := n*segment.Chunks + uint64(i)
+		want, _ := l.ChunkHash(chunk)
+		entries := l.kept(chunk, buf)
+		if root != want || entries == nil {
+			return held, false
+		}
+		tiles, err := dir.Tiles(chunk)
+		if err != nil || !slices.Equal(tiles, segment.HashTiles(entries, chunk*stitch.ChunkSize, nil)) {
 			return held, false
 		}
 	}
-	return held, err == nil
+	return held, true
+}
+
+// kept returns the nth chunk if the repairs hold it, whole and true, and otherwise nil.
+func (l *Log) kept(n uint64, buf *segment.Buffer) [][]byte {
+	want, whole := l.ChunkHash(n)
+	if l.Repairs == nil || !whole {
+		return nil
+	}
+	first, entries := n*stitch.ChunkSize, buf.Reset(stitch.ChunkSize)
+	err := segment.NewDir(l.Repairs.dir).Read(first, entries, buf)
+	if err != nil || len(stage.GapsIn(entries, first)) > 0 || merkle.RootOf(entries, first, nil) != want {
+		return nil
+	}
+	return entries
 }

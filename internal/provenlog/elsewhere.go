@@ -34,6 +34,7 @@ func (l *Log) Forget() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.holes = nil
+	clear(l.read)
 	clear(l.repaired)
 	clear(l.used)
 	clear(l.damaged)

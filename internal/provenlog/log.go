@@ -4,11 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
@@ -33,6 +30,7 @@ type Log struct {
 	readers sync.Pool
 
 	mu       sync.Mutex
+	read     map[uint64]bool
 	holes    merkle.Holes
 	repaired map[uint64]bool
 	used     map[uint64]int // the source of each chunk, which may be read more than once
@@ -41,7 +39,7 @@ type Log struct {
 
 // NewLog returns the log under a proven tree, less what the trustees gave up.
 func NewLog(tree *stitch.Tree, lost merkle.Holes) *Log {
-	return &Log{Tree: tree, lost: lost, repaired: map[uint64]bool{}, used: map[uint64]int{}, damaged: map[int][]stitch.Span{}}
+	return &Log{Tree: tree, lost: lost, read: map[uint64]bool{}, repaired: map[uint64]bool{}, used: map[uint64]int{}, damaged: map[int][]stitch.Span{}}
 }
 
 // NewReader gives one of replay's workers its reader. The chunk is hashed here,
@@ -57,7 +55,7 @@ func (l *Log) NewReader() replay.Reader {
 			}
 		}
 		reader.BeforePatience = func() { replay.AwaitTurn(ctx) }
-		c := reader.Chunk(n)
+		c := l.chunk(reader, n)
 		if err := ctx.Err(); err != nil {
 			return nil, err // a search that was cut short must not pass for a hole
 		}
@@ -68,6 +66,26 @@ func (l *Log) NewReader() replay.Reader {
 		}
 		return c.Entries[:count], nil
 	}
+}
+
+// chunk reads the nth chunk from the sources. If they have lost some of it, the repairs may have it.
+func (l *Log) chunk(reader *stitch.Reader, n uint64) stitch.Chunk {
+	c := reader.Chunk(n)
+	if len(c.Holes) == 0 {
+		return c
+	}
+	if kept := l.kept(n, new(segment.Buffer)); kept != nil {
+		c.Entries, c.Holes = kept, nil
+	}
+	return c
+}
+
+// Again returns the same log for a second reading. It has no tallies, and goes without
+// all that l has gone without, even if that turns up.
+func (l *Log) Again() *Log {
+	again := NewLog(l.Tree, l.Skipped())
+	again.Repairs = l.Repairs
+	return again
 }
 
 // NewWholeReader is NewReader for those who cannot go on past a new hole.
@@ -92,6 +110,7 @@ func (l *Log) NewWholeReader() replay.Reader {
 func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.read[n] = true
 	for _, source := range slices.Concat(c.Failed, failed) {
 		l.damaged[source] = append(l.damaged[source], c.Span)
 	}
@@ -101,54 +120,6 @@ func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
 		l.repaired[n] = true
 	}
 	l.holes = append(l.holes, c.Holes...)
-}
-
-// Resume takes over the holes and repairs of an earlier reading of the first size
-// entries, which went without skipped. It does nothing, and reports false, unless the
-// same entries are in no source now.
-func (l *Log) Resume(size uint64, skipped merkle.Holes, repaired []uint64) bool {
-	again := NewLog(l.Tree, l.lost)
-	reader := l.Tree.NewReader()
-	for _, h := range skipped {
-		if l.wasGivenUp(h) {
-			continue
-		}
-		for n := h.First() / stitch.ChunkSize; n*stitch.ChunkSize < h.End(); n++ {
-			again.note(n, reader.Chunk(n), nil)
-		}
-	}
-	again.probe(size)
-	if !slices.Equal(again.Skipped().Within(0, size), skipped) {
-		return false
-	}
-	l.holes = again.holes
-	for _, n := range repaired {
-		l.repaired[n] = true
-	}
-	return true
-}
-
-// probe looks for both ends of each segment of a prefix that will not be read again,
-// and notes the holes where one is gone. It finds files that were lost or cut short
-// since an earlier audit. Other damage takes a scan.
-func (l *Log) probe(size uint64) {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for first := uint64(0); first < size; first += segment.Size {
-		group.Go(func() error {
-			reader := l.Tree.NewReader()
-			end := min(first+segment.Size, size)
-			lastSealed := max(first+1, end-end%stitch.ChunkSize) - 1
-			for _, index := range []uint64{first, lastSealed, end - 1} {
-				if reader.Entry(index) == nil {
-					n := index / stitch.ChunkSize
-					l.note(n, reader.Chunk(n), nil)
-				}
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // no probe fails
 }
 
 // Skipped returns every subtree that readers have gone without, given up or not.

@@ -41,8 +41,8 @@ type Coordinator interface {
 	Skips(ctx context.Context, c *stage.Chunk) ([]stage.Skip, error)
 	// Finish puts the records as they are after the last change.
 	Finish(ctx context.Context, lastChange uint64, into stage.Final) error
-	// Close must be called in any case. It returns where the first chunk with a hole began.
-	Close() (firstHoled uint64)
+	// Close must be called in any case.
+	Close()
 }
 
 // ErrAlone is how a Coordinator leaves its replay to this machine.
@@ -64,10 +64,14 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 			return p.coordinator.Finish(ctx, p.lastChange, builder)
 		})
 	}
-	firstHoled := p.coordinator.Close()
+	p.coordinator.Close()
 	if errors.Is(err, ErrAlone) {
-		// A hole may have been filled since, and its signatures were never checked.
-		if checked := min(p.counted, firstHoled); checked > r.checked().Size && !p.result.forgot {
+		// A gap may have been filled since, and its signatures were never checked.
+		checked := p.counted
+		if gaps := p.result.Gaps; len(gaps) > 0 {
+			checked = gaps[0].First / ChunkSize * ChunkSize
+		}
+		if checked > r.checked().Size && !p.result.forgot {
 			r.From = &Result{Size: checked, bad: p.result.bad}
 		}
 		return r.bulk(ctx, nothingYet())

@@ -33,7 +33,7 @@ func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
 	plan.IgnoreIrregular = r.onlySeals != nil
 	p := &pipeline{run: r, plan: plan.Prepare(), result: *base, counted: base.Size, end: r.Size}
-	p.result.bad = slices.Clip(base.bad)
+	p.result.bad, p.result.Gaps = slices.Clip(base.bad), slices.Clone(base.Gaps)
 	if base.Ledger == nil {
 		p.result.Ledger = newLedger(r.Scratch)
 	}
@@ -76,7 +76,9 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 		})
 	}
 	go func() {
-		p.applyOrdered(q, queues, applied)
+		if err := p.applyOrdered(q, queues, applied); err != nil {
+			fail(err)
+		}
 		for _, queue := range queues {
 			close(queue)
 		}
@@ -92,28 +94,37 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 	return context.Cause(ctx)
 }
 
+// signed is the result that says which signatures are bad, or one of no entries.
+func (r *run) signed() *Result {
+	for _, known := range []*Result{r.onlySeals, r.From} {
+		if known != nil && known.knowsBad() {
+			return known
+		}
+	}
+	return new(Result)
+}
+
 // checked is what is known of the signatures.
 func (r *run) checked() stage.Checked {
-	if known := r.onlySeals; known != nil && !known.forgot {
-		return stage.Checked{Size: known.Size, Bad: known.bad}
-	}
-	if r.From == nil {
-		return stage.Checked{}
-	}
-	return stage.Checked{Size: r.From.Size, Bad: r.From.bad}
+	known := r.signed()
+	return stage.Checked{Size: known.Size, Bad: known.bad}
 }
 
 // applyOrdered takes each chunk through the holdings, and hands it to the shards.
-func (p *pipeline) applyOrdered(q *chunkQueue, queues []chan *pendingChunk, applied chan<- *pendingChunk) {
+func (p *pipeline) applyOrdered(q *chunkQueue, queues []chan *pendingChunk, applied chan<- *pendingChunk) error {
 	defer p.sequence.Drain()
 	for p.counted < p.end {
 		c := q.next()
 		if c == nil {
-			return
+			return nil
+		}
+		if err := p.refuseFilled(&c.Chunk); err != nil {
+			return err
 		}
 		p.count(&c.Chunk)
 		p.sequence.Apply(&c.Work, func() { p.toShards(q, c, queues, applied) })
 	}
+	return nil
 }
 
 func (p *pipeline) toShards(q *chunkQueue, c *pendingChunk, queues []chan *pendingChunk, applied chan<- *pendingChunk) {
@@ -144,6 +155,7 @@ func (p *pipeline) count(c *stage.Chunk) {
 	p.result.Changes += c.Changes
 	p.lastChange = max(p.lastChange, c.LastChange)
 	p.result.noteBad(c.Bad)
+	p.result.Gaps = p.result.Gaps.Join(c.Gaps)
 }
 
 func (p *pipeline) reportDocuments(c *stage.Chunk) {

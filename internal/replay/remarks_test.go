@@ -175,14 +175,15 @@ func TestProgressWithoutRemarksOpensAndHidesNoIrregularChange(t *testing.T) {
 	if err := errors.Join(old.Save(&saved), old.remarks.Save(&none)); err != nil {
 		t.Fatal(err)
 	}
-	// Version 2 is the same but for its header and the list before the snapshot.
+	// Version 2 is the same but for its header, the gaps and the list before the snapshot.
 	var snapshot bytes.Buffer
 	if err := old.State.WriteSnapshot(&snapshot); err != nil {
 		t.Fatal(err)
 	}
-	lists := saved.Bytes()[len(savedHeader) : saved.Len()-snapshot.Len()-none.Len()]
+	older := savedAs(savedHeaderV2, saved.Bytes())
+	lists := older[:len(older)-snapshot.Len()-none.Len()]
 	job := s.job(s.size())
-	job.From = must(Load(bytes.NewReader(slices.Concat([]byte(savedHeaderV2), lists, snapshot.Bytes()))))
+	job.From = must(Load(bytes.NewReader(slices.Concat(lists, snapshot.Bytes()))))
 	if got := s.remarksOf(s.run(job)); !maps.Equal(got, want) {
 		t.Errorf("the remarks are %v, not %v", got, want)
 	}

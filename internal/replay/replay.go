@@ -40,6 +40,10 @@ type (
 	Document = stage.Document
 	// BadSignature is a signature that does not hold.
 	BadSignature = stage.BadSignature
+	// Gap is some consecutive entries that a replay went without.
+	Gap = stage.Gap
+	// Gaps lists them.
+	Gaps = stage.Gaps
 )
 
 // AwaitTurn is for a Reader to call, with its context, before it reads a chunk that may be huge.
@@ -84,7 +88,8 @@ type Job struct {
 
 	// From is an earlier result for a prefix of the same log, or nil. Its
 	// signatures are not checked again, and unless a new ruling reaches into
-	// it, the replay goes on from its state. From is not modified.
+	// it, the replay goes on from its state. From is not modified. If the log
+	// turns out to have an entry that From went without, Run fails with ErrFilled.
 	From *Result
 	// Waypoints, if set, stand in for From's state where a ruling does reach into it.
 	Waypoints Waypoints
@@ -111,10 +116,12 @@ type Job struct {
 	onlySeals *Result
 }
 
-// Result is the outcome of a replay. It depends only on the log and the epochs.
+// Result is the outcome of a replay. It depends only on the log, its Gaps and the epochs.
 type Result struct {
 	Size  uint64
 	State *state.State
+	// Gaps are the entries that it went without, with those of the result that it went on from.
+	Gaps Gaps
 	// Ledger is the verdicts. Quarantine is a copy of them, or nil if there are
 	// more than verdict.MaxListed.
 	Ledger     *Ledger
@@ -130,17 +137,25 @@ type Result struct {
 	forgot bool
 	// repairs has the action of each applied change that may have made a claim lapse.
 	repairs *spill.List
-	// remarks has each Remark. unremarked says that an earlier release, which made none, saved the result.
-	remarks    *spill.List
-	unremarked bool
+	// remarks has each Remark.
+	remarks *spill.List
+	// outdated is as in Outdated.
+	outdated bool
 	// digest is as in run.digest.
 	digest entry.Hash
 	// given is the root of the earlier quarantine that digest covers. It is not saved.
 	given entry.Hash
 }
 
+// Outdated reports whether a release up to 0.4.0 saved r. Those could take an unchecked
+// signature for a good one, and did not record their gaps, so no replay builds on r.
+func (r *Result) Outdated() bool { return r.outdated }
+
 // maxBad is the most bad signatures that a result remembers.
 const maxBad = 1 << 22
+
+// knowsBad reports whether r lists every bad signature of the entries that it saw.
+func (r *Result) knowsBad() bool { return !r.forgot && !r.outdated }
 
 func (r *Result) noteBad(bad []BadSignature) {
 	r.forgot = r.forgot || len(r.bad)+len(bad) > maxBad
@@ -158,11 +173,11 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 		return nil, err
 	}
 	base, checked := r.base(), cmp.Or(r.From, nothingYet()).Size
+	if r.From != nil && !r.From.knowsBad() {
+		r.startOver()
+	}
 	if base != nil && (r.CheckSeals || r.isShortTail(base)) {
 		return r.extend(ctx, base, checked)
-	}
-	if r.From != nil && r.From.forgot {
-		r.startOver()
 	}
 	// A fleet starts from the founding, so it does not pay for the last part of a log.
 	if base != nil && r.Fleet != nil && r.Size-base.Size > r.Size/4 {

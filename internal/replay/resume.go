@@ -3,16 +3,32 @@ package replay
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
+	"fmt"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
 )
 
 // A saved result may be built on only if nothing has changed that shaped it. A later
 // ruling that reaches back into its entries would have given other verdicts.
 
+// ErrFilled is the error of a replay that meets an entry which its Job.From went without.
+var ErrFilled = errors.New("a source has entries that it lacked when the log was read before")
+
+// refuseFilled stops a chunk with entries that the scan took as checked, and that no replay has seen.
+func (r *run) refuseFilled(c *stage.Chunk) error {
+	for _, gap := range r.signed().Gaps.Within(c.First, c.End) {
+		if !c.Gaps.Cover(gap) {
+			return fmt.Errorf("%w: some from %d to %d", ErrFilled, gap.First, gap.End-1)
+		}
+	}
+	return nil
+}
+
 // fits reports whether the run can go on from an earlier result.
 func (r *run) fits(from *Result) bool {
-	if from.unremarked || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
+	if from.outdated || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
 	// The new entries may need to know what an overruled recovery quarantined.
@@ -25,8 +41,8 @@ func (r *run) shapedLike(from *Result) bool {
 	if r.digest(from.Opened, from.Size, r.given) == from.digest {
 		return true
 	}
-	// A result from before the recovery, or of a release up to 0.3.0, names no
-	// quarantine. It will do if it came to the very same verdicts by itself.
+	// A result from before the recovery names no quarantine. It will do if it
+	// came to the very same verdicts by itself.
 	if r.earlier == nil || r.digest(from.Opened, from.Size, entry.Hash{}) != from.digest {
 		return false
 	}

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -19,18 +21,19 @@ import (
 
 // A saved result is this line, the 8-byte length and the SHA-256 of a summary,
 // the summary, the lists of the ledger, the repairs and the remarks, and a state
-// snapshot. Version 2 had no remarks. Version 1 had no lists, and held the other
-// lists in its summary.
+// snapshot. Version 3 had no gaps, and version 2 no remarks. Version 1 had no lists,
+// and held the other lists in its summary. Those are read only to explain old findings.
 const (
-	savedHeader   = "cadastre replay 3\n"
+	savedHeader   = "cadastre replay 4\n"
+	savedHeaderV3 = "cadastre replay 3\n"
 	savedHeaderV2 = "cadastre replay 2\n"
 	savedHeaderV1 = "cadastre replay 1\n"
 )
 
 // Save writes r for Load.
 func (r *Result) Save(w io.Writer) error {
-	if r.unremarked {
-		return errors.New("a replay that an earlier release saved can be built on, but not saved again")
+	if r.outdated {
+		return errors.New("a replay that an earlier release saved can be read, but not saved again")
 	}
 	root := r.State.Root()
 	b := append(root[:], r.digest[:]...)
@@ -49,6 +52,7 @@ func (r *Result) Save(w io.Writer) error {
 	for _, a := range r.Review {
 		b = appendWhole(binary.AppendUvarint(b, a.Index), a)
 	}
+	b = r.Gaps.AppendTo(b)
 	sum := sha256.Sum256(b)
 	head := append(binary.BigEndian.AppendUint64([]byte(savedHeader), uint64(len(b))), sum[:]...)
 	if _, err := w.Write(append(head, b...)); err != nil {
@@ -78,7 +82,7 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 		return nil, err
 	}
 	header := string(head[:len(savedHeader)])
-	if header != savedHeader && header != savedHeaderV2 && header != savedHeaderV1 {
+	if !slices.Contains([]string{savedHeader, savedHeaderV3, savedHeaderV2, savedHeaderV1}, header) {
 		return nil, fmt.Errorf("it does not begin with %q", savedHeader)
 	}
 	head = head[len(savedHeader):]
@@ -106,8 +110,11 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 	} else {
 		err = result.loadLists(&r, in, scratch)
 	}
-	result.unremarked = header != savedHeader
-	if err == nil && !result.unremarked {
+	result.outdated = header != savedHeader
+	if !result.outdated {
+		result.Gaps = stage.ReadGaps(&r)
+	}
+	if err == nil && (header == savedHeader || header == savedHeaderV3) {
 		result.remarks, err = spill.Load(in, scratch)
 	}
 	if err = cmp.Or(r.Finish(), err); err != nil {

@@ -153,5 +153,5 @@ func (w oneWaypoint) Load(uint64) *Result { return w.result }
 
 // signaturesUpTo is a result that no replay extends. It only says which signatures are bad.
 func (r *Result) signaturesUpTo(size uint64) *Result {
-	return &Result{Size: min(size, r.Size), bad: r.bad, forgot: r.forgot}
+	return &Result{Size: min(size, r.Size), Gaps: r.Gaps.Within(0, size), bad: r.bad, forgot: !r.knowsBad()}
 }

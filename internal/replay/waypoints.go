@@ -25,14 +25,15 @@ func (r *run) base() *Result {
 	if r.From != nil && r.fits(r.From) {
 		return r.From
 	}
-	if r.Waypoints == nil || r.From == nil {
+	if r.Waypoints == nil || r.From == nil || r.From.outdated {
 		return nil
 	}
 	for _, size := range slices.Backward(r.Waypoints.Sizes()) {
 		if size > min(r.From.Size, r.Pending.Reach()) {
 			continue
 		}
-		if earlier := r.Waypoints.Load(size); earlier != nil && r.fits(earlier) {
+		earlier := r.Waypoints.Load(size)
+		if earlier != nil && slices.Equal(earlier.Gaps, r.From.Gaps.Within(0, size)) && r.fits(earlier) {
 			return earlier
 		}
 	}
@@ -91,6 +92,7 @@ func (p *pipeline) keepWaypoint(start uint64, tables *holdings.Tables) error {
 		return err
 	}
 	waypoint := p.result
+	waypoint.Gaps = slices.Clone(waypoint.Gaps)
 	if err := p.putState(&waypoint, start, tables); err != nil {
 		return err
 	}

@@ -20,7 +20,9 @@ func (p *plain) scan(s *sorter, entries [][]byte) {
 		p.words = nil
 		p.numbers = map[[stage.WordSize]byte]uint32{}
 	}
-	for place := int(s.chunk.First % stage.ChunkSize); place < len(entries); place++ {
+	start := int(s.chunk.First % stage.ChunkSize)
+	s.chunk.Gaps = stage.GapsIn(entries[start:], s.chunk.First)
+	for place := start; place < len(entries); place++ {
 		if entries[place] == nil {
 			continue
 		}

@@ -25,6 +25,8 @@ type Chunk struct {
 	Leading int
 	// Bad is the signatures that do not hold, in order.
 	Bad []BadSignature
+	// Gaps are the entries that the scan went without.
+	Gaps Gaps
 	// Documents are those that changes name, valid or not, unless their signatures were known.
 	Documents []Document
 

@@ -263,7 +263,7 @@ func (c *coordinator) Finish(ctx context.Context, lastChange uint64, into stage.
 }
 
 // Close implements replay.Coordinator.
-func (c *coordinator) Close() (firstHoled uint64) {
+func (c *coordinator) Close() {
 	c.update(func() { c.fail(nil) })
 	c.running.Wait()
 	c.supply.stopReading()
@@ -272,5 +272,4 @@ func (c *coordinator) Close() (firstHoled uint64) {
 		c.pool.log.Printf("%v", cause)
 		c.log.Forget()
 	}
-	return c.supply.firstHoled()
 }

@@ -2,10 +2,10 @@ package worker
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
@@ -13,7 +13,6 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay/stage"
 )
 
@@ -38,12 +37,12 @@ type supply struct {
 	huge    sync.Mutex
 
 	mu sync.Mutex
-	// holes has, for each chunk that has been read, a hash of the places that it lacks, or zero.
-	holes map[uint64]merkle.Hash
+	// gaps has what each chunk that has been read lacks.
+	gaps map[uint64]stage.Gaps
 }
 
 func newSupply(c *coordinator) *supply {
-	s := &supply{ServeMux: http.NewServeMux(), coordinator: c, readers: make(chan stage.Reader, runtime.GOMAXPROCS(0)), holes: map[uint64]merkle.Hash{}}
+	s := &supply{ServeMux: http.NewServeMux(), coordinator: c, readers: make(chan stage.Reader, runtime.GOMAXPROCS(0)), gaps: map[uint64]stage.Gaps{}}
 	for range cap(s.readers) {
 		s.readers <- nil
 	}
@@ -144,51 +143,28 @@ func (s *supply) read(n uint64) ([]byte, error) {
 		}
 		return nil, err
 	}
-	var places []byte
 	size := 0
-	for place, e := range entries {
+	for _, e := range entries {
 		size += len(e) + 4
-		if e == nil {
-			places = binary.AppendUvarint(places, uint64(place))
-		}
 	}
 	if size > maxBody {
 		s.coordinator.giveUp(errTooLarge)
 		return nil, errTooLarge
 	}
-	s.note(n, places)
+	s.note(n, stage.GapsIn(entries, first))
 	return codec.AppendEntries(make([]byte, 0, size), entries), nil
 }
 
-// note records the places that one read of a chunk lacked, and reports whether it was
+// note records what one read of a chunk lacked, and reports whether it was
 // the first. A replay must not mix two reads that differ, as they can if the only copy
 // of some entries comes or goes.
-func (s *supply) note(n uint64, places []byte) (first bool) {
-	var holes merkle.Hash
-	if len(places) > 0 {
-		holes = merkle.Leaf(places)
-	}
+func (s *supply) note(n uint64, gaps stage.Gaps) (first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before, again := s.holes[n]
-	if again && before != holes {
+	before, again := s.gaps[n]
+	if again && !slices.Equal(before, gaps) {
 		s.coordinator.giveUp(fmt.Errorf("the only copy of some entries from %d on changed between two reads", n*stage.ChunkSize))
 	}
-	if before == (merkle.Hash{}) {
-		s.holes[n] = holes
-	}
+	s.gaps[n] = gaps
 	return !again
-}
-
-// firstHoled is the first entry of the first chunk that lacked some.
-func (s *supply) firstHoled() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	first := s.coordinator.Plan.Size
-	for n, holes := range s.holes {
-		if holes != (merkle.Hash{}) {
-			first = min(first, n*stage.ChunkSize)
-		}
-	}
-	return first
 }

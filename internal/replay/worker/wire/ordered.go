@@ -33,7 +33,7 @@ func (d *dictionary) appendOrdered(b []byte, c *stage.Chunk) []byte {
 		b = codec.AppendBool(binary.AppendUvarint(b, doc.Index-index), doc.Personal)
 		index, hashes[i] = doc.Index, sig.PublicKey(doc.Hash)
 	}
-	b = d.appendNumbers(b, hashes)
+	b = c.Gaps.AppendTo(d.appendNumbers(b, hashes))
 	return codec.AppendBytes(binary.AppendUvarint(b, uint64(c.Leading)), c.Ordered)
 }
 
@@ -52,6 +52,7 @@ func ReadOrdered(part, names []byte, c *stage.Chunk) error {
 		doc.Index, doc.Personal = index, r.Bool()
 	}
 	readNames(&r, names, len(c.Documents), func(i int) *[nameSize]byte { return (*[nameSize]byte)(&c.Documents[i].Hash) })
+	c.Gaps = stage.ReadGaps(&r)
 	c.Leading = int(r.Uint())
 	c.Ordered = append(c.Ordered[:0], r.Bytes()...)
 	return r.Finish()

@@ -17,7 +17,7 @@ func TestNoFieldIsAddedWithoutAnEncoding(t *testing.T) {
 	for _, c := range []struct {
 		value  any
 		fields int
-	}{{stage.Chunk{}, 12}, {stage.Routine{}, 11}, {stage.Batch{}, 3}, {stage.Tuple{}, 9}, {stage.Skip{}, 5}, {rules.Outcome{}, 6}, {rules.Shortfall{}, 6}} {
+	}{{stage.Chunk{}, 13}, {stage.Routine{}, 11}, {stage.Batch{}, 3}, {stage.Tuple{}, 9}, {stage.Skip{}, 5}, {rules.Outcome{}, 6}, {rules.Shortfall{}, 6}} {
 		if got := reflect.TypeOf(c.value).NumField(); got != c.fields {
 			t.Errorf("%T has %d fields, and this package encodes %d: send the new one, and raise the workers' version", c.value, got, c.fields)
 		}
@@ -77,5 +77,14 @@ func TestSkipKeepsAllThatAJudgeReads(t *testing.T) {
 	got, err := ReadSkips(nil, AppendSkips(nil, want))
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v: %v", got, err)
+	}
+}
+
+func TestAChunkKeepsItsGaps(t *testing.T) {
+	want := stage.Gaps{{First: stage.ChunkSize, End: stage.ChunkSize + 1}, {First: stage.ChunkSize + 256, End: 2 * stage.ChunkSize}}
+	names, parts := PackOrdered([]*stage.Chunk{{First: stage.ChunkSize, Gaps: want}})
+	got := stage.Chunk{First: stage.ChunkSize, Gaps: stage.Gaps{{First: 1, End: 2}}}
+	if err := ReadOrdered(parts[0], names, &got); err != nil || !reflect.DeepEqual(got.Gaps, want) {
+		t.Errorf("got %v: %v", got.Gaps, err)
 	}
 }

@@ -1,0 +1,120 @@
+package provenlog
+
+import (
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay"
+)
+
+// A replay that goes on from saved progress does not read the entries before it. Its
+// result stands only if the sources still lack exactly what that progress went without.
+
+// ProveRest proves every chunk that no reader of l has read, and notes its holes.
+// It checks no signature.
+func (l *Log) ProveRest(ctx context.Context) error {
+	var rest []uint64
+	for n := range l.Tree.Chunks() {
+		if !l.read[n] {
+			rest = append(rest, n)
+		}
+	}
+	return l.prove(ctx, rest)
+}
+
+// Probe is a quick ProveRest for a monitor, which certifies nothing. It proves the chunks
+// that had gaps, and those in which either end of a segment is gone. So it finds files
+// that were lost or cut short, and no other damage.
+func (l *Log) Probe(ctx context.Context, size uint64, gaps replay.Gaps) error {
+	suspect := make([][]uint64, (size+segment.Size-1)/segment.Size)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for n := range suspect {
+		group.Go(func() error {
+			suspect[n] = l.goneEnds(uint64(n)*segment.Size, min(uint64(n+1)*segment.Size, size))
+			return nil
+		})
+	}
+	_ = group.Wait() // no probe fails
+	chunks, givenUp := slices.Concat(suspect...), gapsOf(l.lost)
+	for _, gap := range gaps {
+		for n := gap.First / stitch.ChunkSize; n*stitch.ChunkSize < gap.End && !givenUp.Cover(gap); n++ {
+			chunks = append(chunks, n)
+		}
+	}
+	slices.Sort(chunks)
+	return l.prove(ctx, slices.Compact(chunks))
+}
+
+// goneEnds returns the chunks at the ends of part of a segment whose outermost entry is in no source.
+func (l *Log) goneEnds(first, end uint64) (chunks []uint64) {
+	reader := l.Tree.NewReader()
+	lastSealed := max(first+1, end-end%stitch.ChunkSize) - 1
+	for _, index := range []uint64{first, lastSealed, end - 1} {
+		if reader.Entry(index) == nil {
+			chunks = append(chunks, index/stitch.ChunkSize)
+		}
+	}
+	return chunks
+}
+
+// prove reads these chunks as a replay would: as stored, or else with a reader.
+func (l *Log) prove(ctx context.Context, chunks []uint64) error {
+	group, ctx := errgroup.WithContext(ctx)
+	cores := max(1, min(runtime.GOMAXPROCS(0), int(min(memory.Allowed(), 1<<40)/4/hastyBytes)))
+	stored, waiting := l.Stored(), make(chan uint64, cores)
+	group.Go(func() error {
+		defer close(waiting)
+		for _, n := range chunks {
+			if l.isWhole(n) {
+				stored.Expect(ctx, n, n+1)
+			}
+			select {
+			case waiting <- n:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	for range min(cores, len(chunks)) {
+		group.Go(func() error {
+			walker := new(segment.Walker)
+			isTrue := func(p *segment.Packed, want entry.Hash) bool {
+				got, err := walker.Walk(p, func(*segment.Run) error { return nil })
+				return err == nil && entry.Hash(got) == want
+			}
+			for n := range waiting {
+				if stored.Offer(ctx, n, isTrue) {
+					continue
+				}
+				span := l.Tree.ChunkSpan(n)
+				if _, err := l.NewReader()(ctx, span.First, span.Len()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// Lacks reports whether the log's holes, given up or not, are exactly these gaps.
+func (l *Log) Lacks(gaps replay.Gaps) bool {
+	return slices.Equal(gapsOf(l.Skipped()).Within(0, l.Tree.Size()), gaps)
+}
+
+func gapsOf(holes merkle.Holes) (gaps replay.Gaps) {
+	for _, s := range SpansOf(holes) {
+		gaps = append(gaps, replay.Gap(s))
+	}
+	return gaps
+}
