@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,14 +18,18 @@ import (
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 // Options are the optional parts of an Archive.
 type Options struct {
+	// Trust is the trust file. The records that follow from it decide the archive's
+	// epoch and its holes. Only a tool that writes an archive of its own may omit it.
+	Trust *trust.Chain
 	// Unlisted says that the Peers are not named by the trust file. See Guard.
 	Unlisted bool
-	// Seed is an archive to start from. It is used if the directory has no
-	// epoch as late as the seed's, and then replaces the log.
+	// Seed is an archive to start from, and needs Trust. It is used if the directory
+	// has no epoch as late as the seed's, and then replaces the log.
 	Seed string
 	// Peers are the URLs of nodes that can supply what is absent or damaged.
 	Peers []string
@@ -57,6 +60,8 @@ type Archive struct {
 	wake       chan struct{}
 	incomplete atomic.Uint64
 	complete   atomic.Bool
+	epochs     atomic.Pointer[storedEpochs]
+	following  sync.Mutex // orders followRecords
 
 	storing     sync.Mutex // orders PutCheckpoint
 	mu          sync.Mutex
@@ -95,13 +100,14 @@ func (a *Archive) open() (err error) {
 	if a.Documents, err = document.Open(DocumentDir(a.Dir)); err != nil {
 		return err
 	}
-	a.Log, err = logstore.Open(LogDir(a.Dir), logstore.Options{
-		Directories: a.directoryLogs,
-		Peers:       a.peerLogs,
-		Stored:      a.storedChunks,
-		Logger:      a.opts.Logger,
-	})
-	if err != nil {
+	log := logstore.Options{Directories: a.directoryLogs, Peers: a.peerLogs, Stored: a.storedChunks, Logger: a.opts.Logger}
+	if a.opts.Trust != nil {
+		if err := a.loadChain(); err != nil {
+			return err
+		}
+		log.GivenUp = a.givenUp
+	}
+	if a.Log, err = logstore.Open(LogDir(a.Dir), log); err != nil {
 		return err
 	}
 	if a.opts.Seed != "" {
@@ -110,7 +116,10 @@ func (a *Archive) open() (err error) {
 		}
 	}
 	a.checkpoint = ReadCheckpoint(a.Dir)
-	return nil
+	if a.opts.Trust == nil {
+		return nil
+	}
+	return errors.Join(a.mendRecords(), a.unshareState())
 }
 
 // Close releases the archive. Maintain must have returned first.
@@ -120,27 +129,6 @@ func (a *Archive) Close() (err error) {
 		err = a.Log.Close()
 	}
 	return errors.Join(err, a.lock.Close())
-}
-
-// Records returns the epoch records, from the founding on.
-func (a *Archive) Records() [][]byte { return ReadRecords(a.Dir) }
-
-// PutRecord durably stores the record of an epoch, numbered from 1.
-func (a *Archive) PutRecord(number uint64, record []byte) error {
-	return PutRecord(a.Dir, number, record)
-}
-
-// PutRecords stores those of the records, from the founding on, that are missing or differ.
-func (a *Archive) PutRecords(records [][]byte) error {
-	stored := a.Records()
-	for i, record := range records {
-		if i >= len(stored) || !bytes.Equal(stored[i], record) {
-			if err := a.PutRecord(uint64(i+1), record); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // Checkpoint returns the newest fully cosigned checkpoint, or nil. One read

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -37,6 +38,9 @@ var (
 func open(t *testing.T, dir string, opts Options) *Archive {
 	t.Helper()
 	opts.Logger = slog.New(slog.DiscardHandler)
+	if opts.Seed != "" && opts.Trust == nil {
+		opts.Trust = founded(t)
+	}
 	a, err := Open(dir, opts)
 	must(t, err)
 	t.Cleanup(func() { _ = a.Close() })
@@ -56,8 +60,7 @@ func history(t *testing.T) (*Archive, [2]document.Key) {
 	}
 	entries[12] = (&entry.Change{Op: &entry.Erase{Index: 11, Document: keys[1].Hash}}).Bytes()
 	tree := checkpoint.Tree{Size: uint64(len(entries)), Root: logtest.Root(entries)}
-	must(t, errors.Join(a.Log.Append(entries), a.Log.Seal(), a.PutRecord(1, []byte("first")),
-		a.PutCheckpoint(checkpoint.NewSigner("log.example", operator).Sign(tree).Bytes())))
+	must(t, errors.Join(a.Log.Append(entries), a.Log.Seal(), a.PutRecords(founded(t).Files()), a.PutCheckpoint(cosigned(founded(t), tree))))
 	return a, keys
 }
 
@@ -96,10 +99,10 @@ func TestSeededNodeFetchesAllButWhatWasErased(t *testing.T) {
 	old, keys := history(t)
 	for _, location := range []string{old.Dir, serve(t, old)} {
 		seed := t.TempDir()
-		must(t, WriteSeed(seed, Seed{
-			Skeleton: skeleton(t, old, old.Log.Size()), Records: [][]byte{[]byte("first"), []byte("second")},
-			Copies: []string{filepath.Join(seed, "gone"), location}, Erased: keys[1:],
-		}))
+		must(t, WriteSeed(seed, inEpoch(t, 2, Seed{
+			Skeleton: skeleton(t, old, old.Log.Size()),
+			Copies:   []string{filepath.Join(seed, "gone"), location}, Erased: keys[1:],
+		})))
 		a := open(t, t.TempDir(), Options{Seed: seed, Peers: []string{location}, Key: operator})
 		_, err1 := a.Log.Entry(10)
 		_, err2 := a.Document(keys[0])
@@ -116,7 +119,7 @@ func TestArchiveWithALostSourceIsNotCalledComplete(t *testing.T) {
 	t.Parallel()
 	old, _ := history(t)
 	seed := t.TempDir()
-	must(t, WriteSeed(seed, Seed{Skeleton: skeleton(t, old, old.Log.Size()), Records: [][]byte{[]byte("first")}, Copies: []string{filepath.Join(seed, "gone")}}))
+	must(t, WriteSeed(seed, inEpoch(t, 1, Seed{Skeleton: skeleton(t, old, old.Log.Size()), Copies: []string{filepath.Join(seed, "gone")}})))
 	a := open(t, t.TempDir(), Options{Seed: seed})
 	if maintain(t, a, func() bool { return a.Incomplete() > 0 }); a.Complete() {
 		t.Fatal("it has no entries, and says that it is complete")
@@ -140,7 +143,7 @@ func TestASeedsOldSourceCannotRelayTheNewKeysRequestsForDocuments(t *testing.T) 
 	suspect := httptest.NewServer(relay)
 	defer suspect.Close()
 	seed := t.TempDir()
-	must(t, WriteSeed(seed, Seed{Skeleton: skeleton(t, old, old.Log.Size()), Records: [][]byte{[]byte("first")}, Copies: []string{suspect.URL}}))
+	must(t, WriteSeed(seed, inEpoch(t, 1, Seed{Skeleton: skeleton(t, old, old.Log.Size()), Copies: []string{suspect.URL}})))
 	a := open(t, t.TempDir(), Options{Seed: seed, Key: operator})
 	_, _ = a.Document(keys[0])
 	_, err = a.Check(t.Context(), 0)
@@ -153,9 +156,11 @@ func TestSeedReplacesAnOlderEpochAndNeverItsOwn(t *testing.T) {
 	t.Parallel()
 	a, keys := history(t)
 	seed := t.TempDir()
-	must(t, errors.Join(WriteSeed(seed, Seed{Skeleton: skeleton(t, a, 11), Records: [][]byte{[]byte("first"), []byte("second")}}), a.Close()))
+	recovery := skeleton(t, a, 11)
+	recovery.Tail[10] = []byte("the record")
+	must(t, errors.Join(WriteSeed(seed, inEpoch(t, 2, Seed{Skeleton: recovery})), a.Close()))
 	a = open(t, a.Dir, Options{Seed: seed})
-	if !a.Seeded || a.Log.Size() != 11 || !holds(a, keys[0]) || holds(a, keys[1]) || a.Checkpoint() != nil {
+	if !a.Seeded || a.Log.Size() != 11 || !holds(a, keys[0]) || holds(a, keys[1]) || !bytes.Equal(a.Checkpoint(), ReadCheckpoint(seed)) {
 		t.Fatalf("the old epoch's branch survives: size %d", a.Log.Size())
 	}
 	must(t, errors.Join(a.Log.Append([][]byte{{9}}), a.Close()))
@@ -169,7 +174,7 @@ func TestDamagedSeedOrOtherVersionIsRefused(t *testing.T) {
 	a, _ := history(t)
 	must(t, a.Close())
 	logtest.Flip(t, filepath.Join(LogDir(a.Dir), "0000001.tail"), 0.5)
-	if _, err := Open(t.TempDir(), Options{Seed: a.Dir}); err == nil {
+	if _, err := Open(t.TempDir(), Options{Trust: founded(t), Seed: a.Dir}); err == nil {
 		t.Error("a damaged seed was taken")
 	}
 	must(t, os.WriteFile(filepath.Join(a.Dir, markerName), []byte(durable.Stamp("cadastre archive 2")), 0o600))

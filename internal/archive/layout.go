@@ -14,8 +14,8 @@
 // segments and documents, which Maintain then fetches and checks.
 //
 // An Archive is a node's own, and is written to. A Copy is anyone else's, on
-// disk or behind a URL, and is only read. This package checks hashes; whether
-// a record or checkpoint is properly signed is for package trust to say.
+// disk or behind a URL, and is only read. Neither is believed on its epoch or
+// its holes: the records that verify under the trust file decide those.
 package archive
 
 import (
@@ -24,8 +24,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -118,17 +116,6 @@ func ReadRecords(dir string) [][]byte {
 		records = append(records, b)
 		room -= int64(len(b))
 	}
-}
-
-// lastEpoch returns the highest epoch that has a record in dir, readable or not.
-func lastEpoch(dir string) (last uint64, err error) {
-	files, err := os.ReadDir(filepath.Join(dir, epochsName))
-	for _, f := range files {
-		if n, err := strconv.ParseUint(strings.TrimSuffix(f.Name(), ".record"), 10, 64); err == nil {
-			last = max(last, n)
-		}
-	}
-	return last, err
 }
 
 // PutCheckpoint durably stores the newest fully cosigned checkpoint.

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -88,9 +89,12 @@ func readQuarantine(path, scratch string) *verdict.Store {
 	return verdict.NewStore(scratch)
 }
 
-func copyQuarantine(from, to string) error {
-	if err := durable.Copy(QuarantinePath(from), QuarantinePath(to)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// copyQuarantine copies the verdicts of the chain's latest recovery, if from has them.
+// If not, the node finds that it lacks them and asks the others.
+func copyQuarantine(from, to string, chain *trust.Chain) error {
+	recoveries := slices.DeleteFunc(chain.Records(0), func(r *trust.Record) bool { return r.Kind != trust.Recovery })
+	if len(recoveries) == 0 || !HasRoot(QuarantinePath(from), recoveries[len(recoveries)-1].QuarantineRoot) {
+		return nil
 	}
-	return nil
+	return durable.Copy(QuarantinePath(from), QuarantinePath(to))
 }

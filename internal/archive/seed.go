@@ -3,20 +3,14 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/merkle"
 )
 
 // A Seed is what nodes need to start an epoch, besides a state snapshot.
@@ -100,82 +94,4 @@ func (s Seed) writeRepaired(dir string, chunks []uint64) error {
 		}
 	}
 	return w.Commit()
-}
-
-// seed starts the archive from the one in dir, if that has a later epoch.
-func (a *Archive) seed(dir string) error {
-	ours, err := lastEpoch(a.Dir)
-	if err != nil {
-		return err
-	}
-	records := ReadRecords(dir)
-	if ours > 0 && ours >= uint64(len(records)) {
-		return nil
-	}
-	if len(records) == 0 {
-		return errors.New("it holds no epoch record; give the directory that init or recover wrote")
-	}
-	from, err := openDirectory(dir)
-	if err != nil {
-		return err
-	}
-	skeleton, err := logstore.SkeletonOf(from.Log, from.Log.Size(), from.Log.Holes())
-	if err != nil {
-		return err
-	}
-	note := ReadCheckpoint(dir)
-	if err := checkSeed(from.Log.(*logstore.Copy), note); err != nil {
-		return err
-	}
-	copies, err := readCopies(dir)
-	if err != nil {
-		return err
-	}
-	if err := a.SetCopies(append([]string{dir}, copies...)); err != nil {
-		return err
-	}
-	// Each part takes several flushes, and writes are stopped meanwhile. None counts until the records are here.
-	var parts errgroup.Group
-	parts.Go(func() error { return a.Log.Adopt(skeleton) })
-	parts.Go(func() error {
-		return errors.Join(a.Documents.Truncate(skeleton.Size()), a.Documents.Merge(DocumentDir(dir)))
-	})
-	parts.Go(func() error { return takeState(dir, a.Dir, from.seed) })
-	parts.Go(func() error { return copyQuarantine(dir, a.Dir) })
-	if err := parts.Wait(); err != nil {
-		return err
-	}
-	a.Seeded = true
-	return markSeeded(a.Dir, note, records)
-}
-
-// takeState replaces the state file in to with that in from, or with none. It may share
-// storage with one that a recovery wrote, which was on a clean machine.
-func takeState(from, to string, recovered bool) error {
-	_, err := os.Stat(StatePath(from))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return durable.Remove(StatePath(to))
-	case recovered:
-		return durable.Link(StatePath(from), StatePath(to))
-	}
-	return durable.Copy(StatePath(from), StatePath(to))
-}
-
-// checkSeed catches a seed that was damaged on its way here.
-func checkSeed(log *logstore.Copy, note []byte) error {
-	if log.TailDamaged() {
-		return errors.New("its log's tail is damaged; copy the seed again")
-	}
-	if note == nil {
-		return nil
-	}
-	c, err := checkpoint.Parse(note)
-	if err != nil {
-		return fmt.Errorf("its checkpoint: %w", err)
-	}
-	if root, err := merkle.Root(log, c.Size); err != nil || root != c.Root {
-		return errors.Join(errors.New("its log does not match its checkpoint; copy the seed again"), err)
-	}
-	return nil
 }

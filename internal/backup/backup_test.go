@@ -90,7 +90,7 @@ func TestABackupKeepsTheLatestRecoverysVerdicts(t *testing.T) {
 		must(t, err)
 		checked, err := Check(t.Context(), dir, chain, []sig.PublicKey{registrar.Public()})
 		must(t, err)
-		restored, err := archive.Open(t.TempDir(), archive.Options{Seed: dir})
+		restored, err := archive.Open(t.TempDir(), archive.Options{Trust: chain, Seed: dir})
 		must(t, err)
 		if checked.MissingVerdicts || archive.ReadQuarantine(restored.Dir).Root() != verdicts.Root() {
 			t.Errorf("a node that starts from the backup of %s lacks the verdicts", from)

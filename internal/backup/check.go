@@ -10,8 +10,10 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -19,7 +21,7 @@ import (
 // Check reads the whole backup in dir, and writes nothing. It checks the
 // manifest, that the checkpoint is fully cosigned, and that every entry hashes
 // into it. The signer must be one of signers or, if there are none, a registrar
-// key in the backup's latest founding or recovery record.
+// key in the latest founding or recovery record, of the trust file or the backup.
 func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.PublicKey) (*Summary, error) {
 	summary, err := checkManifest(ctx, dir)
 	if err != nil {
@@ -29,14 +31,16 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 	if err != nil {
 		return nil, err
 	}
-	held, err := prove(c, chain)
+	held, err := c.Prove(chain)
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(signers, summary.Signer) && (len(signers) > 0 || !isRegistrar(held.chain, summary.Signer)) {
-		return nil, fmt.Errorf("%s is signed by %s, which is not a known registrar key; if you trust it, name it with --signer", dir, summary.Signer)
+	// Whoever makes a backup chooses its epoch, so the later records count too.
+	latest, _ := chain.SalvageFiles(c.Records()) // Prove has checked those that the log rests on
+	if err := checkSigner(summary.Signer, signers, latest); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
-	if extra := c.Log.Size() - held.skeleton.Size(); extra > 0 {
+	if extra := c.Log.Size() - held.Skeleton.Size(); extra > 0 {
 		return nil, fmt.Errorf("%s holds %d entries beyond its checkpoint, which no backup does; run an audit", dir, extra)
 	}
 	erasedKeys, err := document.ReadErased(archive.DocumentDir(dir))
@@ -48,8 +52,8 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		erased[k] = true
 	}
 	var missing atomic.Int64
-	err = eachSegment(ctx, held.skeleton.Size(), func(_ context.Context, n uint64) error {
-		needed, err := held.checkSegment(c, n)
+	err = eachSegment(ctx, held.Skeleton.Size(), func(_ context.Context, n uint64) error {
+		needed, err := checkSegment(c, held.Skeleton, n)
 		if err != nil {
 			return err
 		}
@@ -58,21 +62,32 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		missing.Add(int64(len(slices.DeleteFunc(needed, func(k document.Key) bool { return found[k] || erased[k] }))))
 		return err
 	})
-	summary.Checkpoint = held.verified.Number
+	summary.Checkpoint = held.Checkpoint.Number
 	summary.MissingDocuments = missing.Load()
-	summary.MissingVerdicts = lacksVerdicts(dir, held.chain)
+	summary.MissingVerdicts = lacksVerdicts(dir, held.Chain)
 	return summary, err
 }
 
-func isRegistrar(chain *trust.Chain, key sig.PublicKey) bool {
-	return slices.ContainsFunc(chain.Registrars().Contacts, func(c entry.Contact) bool { return c.Key == key })
+func checkSigner(key sig.PublicKey, named []sig.PublicKey, chain *trust.Chain) error {
+	if slices.Contains(named, key) {
+		return nil
+	}
+	for _, r := range chain.Records(0) {
+		if slices.ContainsFunc(r.Ruling.Stolen, func(theft rules.Theft) bool { return theft.Key == key }) {
+			return fmt.Errorf("it is signed by %s, which the recovery to epoch %d ruled stolen; if you know that the backup is honest, name that key with --signer", key, r.Epoch)
+		}
+	}
+	isKey := func(c entry.Contact) bool { return c.Key == key }
+	if len(named) > 0 || !slices.ContainsFunc(chain.Registrars().Contacts, isKey) {
+		return fmt.Errorf("it is signed by %s, which is not a known registrar key; if you trust it, name it with --signer", key)
+	}
+	return nil
 }
 
 // checkSegment hashes the entries in the range of segment n, and returns the
 // documents that they name.
-func (held *contents) checkSegment(c *archive.Copy, n uint64) (needed []document.Key, err error) {
+func checkSegment(c *archive.Copy, s logstore.Skeleton, n uint64) (needed []document.Key, err error) {
 	var buf segment.Buffer
-	s := held.skeleton
 	for first := n * segment.Size; first < min(s.Size(), (n+1)*segment.Size); first += segment.ChunkSize {
 		entries := s.Tail // which the root has proven
 		if chunk := first / segment.ChunkSize; chunk < uint64(len(s.Chunks)) {

@@ -11,10 +11,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"runtime"
 	"sync/atomic"
 
@@ -23,10 +21,8 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -43,66 +39,27 @@ type Summary struct {
 	MissingVerdicts bool `json:"missing_verdicts"`
 }
 
-// contents is what a copy proves: its newest checkpoint and the tree under it.
-type contents struct {
-	chain    *trust.Chain
-	verified *trust.Verified
-	skeleton logstore.Skeleton
-}
-
-func prove(c *archive.Copy, chain *trust.Chain) (*contents, error) {
-	chain, err := chain.SalvageFiles(c.Records())
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", c.Name, err)
-	}
-	notes := c.Checkpoints()
-	if len(notes) == 0 {
-		return nil, fmt.Errorf("%s has no fully cosigned checkpoint yet", c.Name)
-	}
-	signed, err := checkpoint.Parse(notes[0])
-	var v *trust.Verified
-	if err == nil {
-		v, err = chain.Verify(signed)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: its checkpoint: %w", c.Name, err)
-	}
-	chain = chain.UpTo(v.Number.Epoch) // Later epochs had not opened here.
-	holes, err := archive.HolesOf(chain)
-	if err != nil {
-		return nil, err
-	}
-	s, err := logstore.SkeletonOf(c.Log, v.Tree.Size, holes)
-	if err != nil || s.Root() != v.Tree.Root {
-		return nil, errors.Join(fmt.Errorf("%s does not hold the log that its checkpoint %v names; run an audit", c.Name, v.Number), err)
-	}
-	return &contents{chain, v, s}, nil
-}
-
 // Make copies the archive at from, a directory or a node's URL, into the new
 // directory to. It checks every entry on the way, and shares no storage with
 // the original. The key signs the manifest, and any requests for documents.
 // If it fails it leaves the directory empty, so that the same call can be made again.
-func Make(ctx context.Context, from, to string, chain *trust.Chain, key *sig.PrivateKey) (*Summary, error) {
-	if files, err := os.ReadDir(to); len(files) > 0 {
-		return nil, fmt.Errorf("%s is not empty; name a new directory", to)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func Make(ctx context.Context, from, to string, chain *trust.Chain, key *sig.PrivateKey) (_ *Summary, err error) {
+	t, err := claim(to)
+	if err != nil {
 		return nil, err
 	}
-	summary, err := write(ctx, from, to, chain, key)
+	defer func() { err = errors.Join(err, t.release()) }()
+	summary, err := write(ctx, from, t.unfinished(), chain, key)
 	if err != nil {
-		files, _ := os.ReadDir(to)
-		for _, file := range files {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(to, file.Name())))
-		}
+		return nil, err
 	}
-	return summary, err
+	return summary, t.publish()
 }
 
 func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.PrivateKey) (*Summary, error) {
 	if !archive.IsURL(from) && archive.Exists(from) {
 		// The snapshot comes before the checkpoint, so that it is not the newer.
-		if err := errors.Join(archive.Create(to), copyIfAny(archive.StatePath(from), archive.StatePath(to))); err != nil {
+		if err := errors.Join(archive.Create(to), archive.CopyState(from, to)); err != nil {
 			return nil, err
 		}
 	}
@@ -110,7 +67,7 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err != nil {
 		return nil, err
 	}
-	held, err := prove(c, chain)
+	held, err := c.Prove(chain)
 	if err != nil {
 		return nil, err
 	}
@@ -122,9 +79,9 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 		return nil, fmt.Errorf("the backup would lack every document; the node must list %s with --operator: %w", key.Public(), err)
 	}
 	seed := archive.Seed{
-		Skeleton:   held.skeleton,
-		Records:    held.chain.Files(),
-		Checkpoint: held.verified.Signed.Bytes(),
+		Skeleton:   held.Skeleton,
+		Records:    held.Chain.Files(),
+		Checkpoint: held.Checkpoint.Signed.Bytes(),
 		Copies:     []string{from},
 	}
 	if !archive.IsURL(from) {
@@ -135,10 +92,10 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err := archive.WriteSeed(to, seed); err != nil {
 		return nil, err
 	}
-	if err := copyVerdicts(ctx, from, to, held.chain); err != nil {
+	if err := copyVerdicts(ctx, from, to, held.Chain); err != nil {
 		return nil, err
 	}
-	missing, err := fill(ctx, from, to, key, archive.Listed(held.chain, from))
+	missing, err := fill(ctx, from, to, key, archive.Listed(held.Chain, from))
 	if err != nil {
 		return nil, fmt.Errorf("copying %s: %w", from, err)
 	}
@@ -146,9 +103,9 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err != nil {
 		return nil, err
 	}
-	summary.Checkpoint = held.verified.Number
+	summary.Checkpoint = held.Checkpoint.Number
 	summary.MissingDocuments = missing
-	summary.MissingVerdicts = lacksVerdicts(to, held.chain)
+	summary.MissingVerdicts = lacksVerdicts(to, held.Chain)
 	return summary, nil
 }
 
@@ -183,11 +140,4 @@ func eachSegment(ctx context.Context, size uint64, do func(ctx context.Context, 
 		})
 	}
 	return group.Wait()
-}
-
-func copyIfAny(from, to string) error {
-	if _, err := os.Stat(from); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return durable.Copy(from, to)
 }

@@ -14,13 +14,8 @@ func nodeLogger() *slog.Logger { return slog.New(slog.NewJSONHandler(os.Stderr, 
 
 // checkSeed refuses another registry's seed before it can replace a node's data.
 func checkSeed(dir string, chain *trust.Chain) error {
-	if dir == "" {
-		return nil
-	}
-	if records := archive.ReadRecords(dir); len(records) > 0 {
-		if other, err := trust.Parse(records[0]); err == nil && other.ID() != chain.ID() {
-			return fmt.Errorf("the seed %s is of another registry than the trust file's: check --seed and --trust", dir)
-		}
+	if dir != "" && archive.OfOtherRegistry(archive.ReadRecords(dir), chain) {
+		return fmt.Errorf("the seed %s is of another registry than the trust file's: check --seed and --trust", dir)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/state"
 )
@@ -28,12 +29,11 @@ type earlyLoad struct {
 
 // follow starts loading the state in dir, unless it is the file that is loaded already.
 func (e *earlyLoad) follow(dir string, starting func()) {
-	f, err := os.Open(archive.StatePath(dir))
+	f, info, err := durable.OpenRegular(archive.StatePath(dir))
 	if err != nil {
 		return
 	}
-	info, err := f.Stat()
-	if err != nil || e.file != nil && os.SameFile(e.file, info) && e.file.ModTime().Equal(info.ModTime()) {
+	if e.file != nil && os.SameFile(e.file, info) && e.file.ModTime().Equal(info.ModTime()) {
 		_ = f.Close() // it was only read
 		return
 	}

@@ -3,8 +3,10 @@ package durable
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -105,23 +107,43 @@ func RemoveTemps(dir string) error {
 	return nil
 }
 
-// Copy replaces to with a copy of from that shares no storage with it.
-func Copy(from, to string) error {
-	src, err := os.Open(from)
+// OpenRegular opens a file on a suspect disk for reading. It refuses pipes
+// and devices, which could block or never end.
+func OpenRegular(path string) (*os.File, fs.FileInfo, error) {
+	f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := f.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is not a regular file", path)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, f.Close())
+	}
+	return f, info, nil
+}
+
+// Copy replaces to with a copy of the regular file from, as long as that was
+// on opening. The two share no storage.
+func Copy(from, to string) error { return CopyAtMost(from, to, math.MaxInt64) }
+
+// CopyAtMost is Copy for a file that must have no more than limit bytes.
+func CopyAtMost(from, to string, limit int64) error {
+	src, info, err := OpenRegular(from)
 	if err != nil {
 		return err
 	}
 	defer src.Close()
-	info, err := src.Stat()
-	if err != nil {
-		return err
+	if info.Size() > limit {
+		return fmt.Errorf("%s has %d bytes; the limit is %d", from, info.Size(), limit)
 	}
 	dst, err := Create(to, info.Mode().Perm())
 	if err != nil {
 		return err
 	}
 	defer dst.Abort()
-	if _, err := io.Copy(dst, src); err != nil {
+	if _, err := io.Copy(dst, io.LimitReader(src, info.Size())); err != nil {
 		return err
 	}
 	return dst.Commit()

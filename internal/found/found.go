@@ -124,7 +124,17 @@ func (f *Founding) keepQuorum() {
 }
 
 func (f *Founding) writeSeed(seed string) error {
-	draft := seed + ".unfinished"
+	work := seed + ".unfinished"
+	if err := durable.MkdirAll(work, 0o755); err != nil {
+		return err
+	}
+	// The lock comes first, or this run could remove what another is writing.
+	lock, err := durable.Lock(work)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	draft := filepath.Join(work, SeedDir)
 	if err := os.RemoveAll(draft); err != nil {
 		return err
 	}
@@ -139,7 +149,10 @@ func (f *Founding) writeSeed(seed string) error {
 	if err := durable.Stream(archive.StatePath(draft), 0o644, f.state.WriteSnapshot); err != nil {
 		return err
 	}
-	return durable.Rename(draft, seed)
+	if err := durable.Rename(draft, seed); err != nil {
+		return err
+	}
+	return os.RemoveAll(work)
 }
 
 // SignWith signs the record with trustees' key files that are at hand.

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/found"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
@@ -181,4 +182,21 @@ func FuzzReadRoster(f *testing.F) {
 			must(t, err)
 		}
 	})
+}
+
+func TestASecondRunLeavesTheUnfinishedSeedOfTheFirstAlone(t *testing.T) {
+	roster, err := readRoster(t, rosterText(4))
+	must(t, err)
+	f, err := found.Draft(roster, nil)
+	must(t, err)
+	tt.Approve(f.Record)
+	dir := t.TempDir()
+	unfinished := filepath.Join(dir, found.SeedDir+".unfinished")
+	must(t, archive.Create(unfinished))
+	first, err := durable.Lock(unfinished)
+	must(t, err)
+	defer first.Close()
+	if _, err := f.Finish(dir); err == nil || !archive.Exists(unfinished) {
+		t.Fatalf("the second run went ahead: %v", err)
+	}
 }

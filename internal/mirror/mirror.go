@@ -17,7 +17,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -92,9 +91,9 @@ type Mirror struct {
 func Open(config Config) (*Mirror, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}}
-	opts := archive.Options{Erases: m.erases, Logger: config.Logger}
+	opts := archive.Options{Trust: config.Chain, Erases: m.erases, Logger: config.Logger}
 	fetching := filepath.Join(config.Dir, fetchingFile)
-	if config.Seed != "" && len(archive.ReadRecords(config.Dir)) == 0 {
+	if config.Seed != "" && archive.IsNew(config.Dir) {
 		opts.Seed = config.Seed
 		if err := errors.Join(durable.MkdirAll(config.Dir, 0o755), durable.WriteFile(fetching, nil, 0o644)); err != nil {
 			return nil, err
@@ -108,19 +107,17 @@ func Open(config Config) (*Mirror, error) {
 	if m.store, err = witness.Open(filepath.Join(config.Dir, cosignerDir), config.Key, config.Chain, config.Logger); err != nil {
 		return nil, errors.Join(err, m.archive.Close())
 	}
-	if err := errors.Join(m.learnRecords(), m.followEpoch()); err != nil {
+	m.learnRecords()
+	if err := m.followEpoch(); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	return m, nil
 }
 
 // learnRecords tells the store of the epochs that the archive came with.
-func (m *Mirror) learnRecords() error {
+func (m *Mirror) learnRecords() {
 	for i, file := range m.archive.Records() {
 		r, err := trust.ParseRecord(file)
-		if err == nil && i == 0 && r.Digest() != m.config.Chain.ID() && r.Config.Approved(r) == nil {
-			return fmt.Errorf("%s holds another registry than the trust file's; check both", m.config.Dir)
-		}
 		if err == nil {
 			err = m.store.Learn(trust.Bundle{Records: []*trust.Record{r}})
 		}
@@ -132,7 +129,6 @@ func (m *Mirror) learnRecords() error {
 	if _, role := m.store.Chain().Current().CosignerByKey(m.config.Key.Public()); role != trust.Mirror {
 		m.config.Logger.Warn("this key is not a mirror's in the newest epoch known, so nothing will be cosigned until one names it", "key", m.config.Key.Public())
 	}
-	return nil
 }
 
 // followEpoch moves to the newest epoch that the store has accepted. It needs m.mu.

@@ -24,7 +24,7 @@ func breakIn(t *testing.T) (s *scene, in *intruder.Intruder, replica string) {
 	s = start(t, history.Standard)
 	chain := s.recover().Verified.Chain.WithAddresses(s.chain.Addresses())
 	replica = t.TempDir()
-	s.check(must(archive.Open(replica, archive.Options{Seed: s.seed()})).Close())
+	s.check(must(archive.Open(replica, archive.Options{Trust: s.chain, Seed: s.seed()})).Close())
 	in = must(intruder.Break(replica, chain, s.options.LogKey))
 	t.Cleanup(func() { _ = in.Close() })
 	return s, in, replica
@@ -106,7 +106,7 @@ func TestASecondRecoveryKeepsTheFirstsQuarantineAndNoErasedData(t *testing.T) {
 		last.Index != forged || last.Class != verdict.Unauthorized {
 		t.Fatalf("epoch %d, last verdict %+v, wrong %q", outcome.Record.Epoch, last, wrong)
 	}
-	next := must(archive.Open(t.TempDir(), archive.Options{Seed: s.seed(), Key: s.options.LogKey}))
+	next := must(archive.Open(t.TempDir(), archive.Options{Trust: s.chain, Seed: s.seed(), Key: s.options.LogKey}))
 	defer func() { s.check(next.Close()) }()
 	if _, err := next.Document(details[0]); !errors.Is(err, document.ErrNotHeld) ||
 		slices.ContainsFunc(outcome.Findings.Documents.Missing, func(d audit.Document) bool { return d.Key() == details[0] }) {

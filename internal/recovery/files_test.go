@@ -82,7 +82,7 @@ func TestACompleteRecoveryWritesALostOrDamagedSeedAgain(t *testing.T) {
 		if !bytes.Equal(must(os.ReadFile(s.file(recovery.CertificateFile))), published) || !bytes.Equal(must(os.ReadFile(archive.StatePath(s.seed()))), state) {
 			t.Fatalf("%s: the certificate or the state is not as it was", name)
 		}
-		s.check(must(archive.Open(t.TempDir(), archive.Options{Seed: s.seed()})).Close())
+		s.check(must(archive.Open(t.TempDir(), archive.Options{Trust: s.chain, Seed: s.seed()})).Close())
 	}
 }
 

@@ -25,6 +25,7 @@ const bootPatience = 10 * time.Second
 
 func (r *Replica) openArchive() (err error) {
 	r.archive, err = archive.Open(r.cfg.Dir, archive.Options{
+		Trust:  r.cfg.Trust,
 		Seed:   r.cfg.Seed,
 		Client: r.web,
 		Erases: r.erasureCounts,
@@ -34,30 +35,14 @@ func (r *Replica) openArchive() (err error) {
 	if err != nil {
 		return err
 	}
-	chain, err := StoredChain(r.cfg.Trust, r.archive)
-	if err == nil {
-		err = r.checkMirrors(chain)
-	}
-	if err != nil {
+	chain := r.archive.Chain() // a peer will supply any records that are damaged
+	if err := r.checkMirrors(chain); err != nil {
 		return errors.Join(err, r.archive.Close())
 	}
 	r.index = logindex.New(r.cfg.Dir, r.archive.Log.Local())
 	r.meetPeers(chain)
 	r.known.Store(storedCheckpoint(chain, r.archive))
 	return nil
-}
-
-// StoredChain returns the chain of an archive's sound records. The trust file
-// stands in for the founding record, and gives the nodes' addresses.
-func StoredChain(trusted *trust.Chain, a *archive.Archive) (*trust.Chain, error) {
-	files := a.Records()
-	if len(files) > 0 {
-		if other, err := trust.Parse(files[0]); err == nil && other.ID() != trusted.ID() {
-			return nil, fmt.Errorf("%s holds another registry than the trust file's: check --dir, --seed and --trust", a.Dir)
-		}
-	}
-	chain, _ := trusted.UpTo(1).SalvageFiles(files) // a peer will supply any that are damaged
-	return chain, nil
 }
 
 // storedCheckpoint returns the archive's checkpoint, if it is sound and from

@@ -38,7 +38,7 @@ func ReadState(a *archive.Archive, chain *trust.Chain, size uint64) (*state.Stat
 // does not say where it belongs: the log's newest seal of its root does, and
 // that size is returned too.
 func readState(path string, log *logstore.Log, chain *trust.Chain, size uint64) (*state.State, uint64, error) {
-	f, err := os.Open(path)
+	f, _, err := durable.OpenRegular(path)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -65,11 +65,16 @@ func (l *Log) replace(next func() (Skeleton, error)) error {
 	err = s.Write(l.dir)
 	// Even after a failure, the files may have changed.
 	l.mu.Lock()
+	holes := l.holes
 	err = errors.Join(err, l.closeTails())
 	if failed := l.load(); failed != nil {
 		err = errors.Join(err, failed, l.closeTails())
 	}
 	l.mu.Unlock()
+	if !slices.Equal(holes, l.Holes()) { // the hashes in memory have blanks where the old holes were
+		l.cache.clear()
+		l.rehashed.clear()
+	}
 	if err != nil {
 		return err
 	}

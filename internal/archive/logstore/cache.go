@@ -14,10 +14,20 @@ const cacheGeneration = 512
 type cache struct {
 	mu         sync.Mutex
 	young, old map[merkle.Subtree]*merkle.Pyramid
+	cleared    int
+}
+
+// clear drops all that is kept, or is being loaded.
+func (c *cache) clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.young, c.old = nil, nil
+	c.cleared++
 }
 
 func (c *cache) get(top merkle.Subtree, load func() (*merkle.Pyramid, error)) (*merkle.Pyramid, error) {
 	c.mu.Lock()
+	cleared := c.cleared
 	p, young := c.young[top]
 	if !young {
 		p = c.old[top]
@@ -34,6 +44,9 @@ func (c *cache) get(top merkle.Subtree, load func() (*merkle.Pyramid, error)) (*
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.cleared != cleared {
+		return p, nil
+	}
 	if c.young == nil || len(c.young) == cacheGeneration {
 		c.young, c.old = map[merkle.Subtree]*merkle.Pyramid{}, c.young
 	}

@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
@@ -34,7 +35,10 @@ type Options struct {
 	Peers       func() []Source
 	// Stored returns a fetcher of the same copies' chunks, by this log's StoredHash.
 	Stored func() *stored.Fetcher
-	Logger *slog.Logger
+	// GivenUp returns the ranges that recoveries gave up. Check then allows the
+	// log no other holes. Without it, the tree file is believed.
+	GivenUp func() merkle.Holes
+	Logger  *slog.Logger
 }
 
 // A Log is safe for concurrent use. It is a Source that checks what it returns.
@@ -90,7 +94,11 @@ func (l *Log) load() error {
 	chunks, holes, err := readTree(l.dir)
 	rebuilt := errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist)
 	if rebuilt {
-		chunks = rebuildTree(l.dir, tails)
+		holes = l.holesOnDisk(tails)
+		chunks = rebuildTree(l.dir, tails, holes)
+		if len(chunks) == 0 && !slices.Contains(tails, 0) {
+			holes = nil // the log starts again from nothing
+		}
 	} else if err != nil {
 		return err
 	}
@@ -112,8 +120,13 @@ func (l *Log) load() error {
 
 // rebuildTree recovers the chunks' hashes from the segments, if the first
 // tail confirms them.
-func rebuildTree(dir string, tails []uint64) []merkle.Hash {
+func rebuildTree(dir string, tails []uint64, holes merkle.Holes) []merkle.Hash {
 	chunks := extendFromSegments(dir, nil)
+	for _, hole := range holes {
+		if hole.Level >= segment.ChunkLevel { // no segment need reach that far
+			chunks = setChunk(chunks, hole.End()/segment.ChunkSize-1, merkle.Hash{})
+		}
+	}
 	if len(tails) == 0 || tails[0] > uint64(len(chunks)) {
 		return nil
 	}
@@ -122,7 +135,7 @@ func rebuildTree(dir string, tails []uint64) []merkle.Hash {
 		return nil
 	}
 	defer f.Close()
-	s := Skeleton{Chunks: chunks[:tails[0]]}
+	s := Skeleton{Chunks: chunks[:tails[0]], Holes: holes}
 	if before, err := readTailHeader(f); err != nil || before != s.Root() {
 		return nil
 	}

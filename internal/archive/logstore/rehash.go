@@ -18,6 +18,12 @@ type rehashing struct {
 	since   time.Time
 }
 
+func (r *rehashing) clear() {
+	r.Lock()
+	defer r.Unlock()
+	r.since = time.Time{}
+}
+
 // rehash computes a chunk's tile hashes from its entries, here or in another
 // directory, in case the stored hashes are all that is wrong. It returns nil if
 // no copy hashes to top. That costs a whole chunk, and every request for one of

@@ -74,6 +74,7 @@ func (l *Log) Check(ctx context.Context, n uint64, visit func(first uint64, entr
 	if visit == nil {
 		visit = func(uint64, [][]byte) {}
 	}
+	unmatched := l.matchHoles(n*segment.Size, (n+1)*segment.Size)
 	first, sealed := l.sealedIn(n)
 	var err error
 	if !l.Lacks(n) {
@@ -86,7 +87,7 @@ func (l *Log) Check(ctx context.Context, n uint64, visit func(first uint64, entr
 		})
 	}
 	from := max(sealed*segment.ChunkSize, n*segment.Size)
-	return errors.Join(err, l.checkTails(ctx, from, min(l.Size(), (n+1)*segment.Size), visit))
+	return errors.Join(unmatched, err, l.checkTails(ctx, from, min(l.Size(), (n+1)*segment.Size), visit))
 }
 
 func (l *Log) checkSealed(ctx context.Context, n, first, end uint64, visit func(uint64, [][]byte)) error {

@@ -9,8 +9,8 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 )
 
@@ -96,22 +96,8 @@ type file struct {
 	slots [Chunks]slot
 }
 
-// OpenRegular opens a file on a suspect disk for reading. It refuses pipes
-// and devices, which could block or never end.
-func OpenRegular(path string) (*os.File, fs.FileInfo, error) {
-	f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, nil, err
-	}
-	info, err := f.Stat()
-	if err == nil && !info.Mode().IsRegular() {
-		err = fmt.Errorf("%s is not a regular file", path)
-	}
-	if err != nil {
-		return nil, nil, errors.Join(err, f.Close())
-	}
-	return f, info, nil
-}
+// OpenRegular is [durable.OpenRegular], by which every file of a copy is opened.
+func OpenRegular(path string) (*os.File, fs.FileInfo, error) { return durable.OpenRegular(path) }
 
 // SameVersion reports whether a file has been neither replaced nor written to.
 func SameVersion(a, b fs.FileInfo) bool {

@@ -34,7 +34,7 @@ func TestForgeryThatHalfAppliesLeavesNoTrace(t *testing.T) {
 	const first = 4_290_000_000
 	sealAfter := func(doomed ...entry.Op) checkpoint.Tree {
 		dir := t.TempDir()
-		a, err := archive.Open(dir, archive.Options{Seed: c.FoundingSeed()})
+		a, err := archive.Open(dir, archive.Options{Trust: chain, Seed: c.FoundingSeed()})
 		must(t, err)
 		must(t, a.Close())
 		in, err := intruder.Break(dir, chain, keys[0])
