@@ -90,5 +90,8 @@ func (c *Client) History(ctx context.Context, s history.Subject, before uint64, 
 		}
 		*h = longer
 	}
+	if err := c.markOrders(ctx, h.Items); err != nil {
+		return nil, err
+	}
 	return h, nil
 }

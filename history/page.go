@@ -59,9 +59,11 @@ type Item struct {
 	Op   string   `json:"op"`
 	ID   entry.ID `json:"id,omitzero"`
 	Says string   `json:"says"`
-	// Signers are the keys whose signatures are good. Order means that they
-	// include enough of the trustees of its day.
+	// Signers are the keys whose signatures are good. Trustees means that they
+	// include a quorum of the trustees of its day. Order means that those are also a party's
+	// last resort. That takes a lookup, so only client.History sets it.
 	Signers  []sig.PublicKey  `json:"signers,omitempty"`
+	Trustees bool             `json:"trustees,omitempty"`
 	Order    bool             `json:"order,omitempty"`
 	Imported bool             `json:"imported,omitempty"`
 	Standing Standing         `json:"standing"`
@@ -157,7 +159,7 @@ func describe(chain *trust.Chain, l Logged, s Subject) Item {
 	}
 	item.Change, item.Op, item.ID, item.Says = change, change.Op.Code().String(), change.ID(), change.Op.String()
 	item.Signers = signers.Of(change)
-	item.Order = signers.Order(signers.EpochAt(chain, l.Index), item.Signers)
+	item.Trustees = signers.Quorum(signers.EpochAt(chain, l.Index), item.Signers)
 	item.Stolen = ruledStolen(chain, slices.Concat(item.Signers, KeysGiven(change, s.Holder)))
 	return item
 }

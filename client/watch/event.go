@@ -43,7 +43,8 @@ type Event struct {
 
 	// about is a subject in whose history the change is.
 	about history.Subject
-	// An event has a change, which may be an order, or else a recovery's record.
+	// An event has a change, or else a recovery's record. order says that a quorum of the
+	// trustees signed the change, until keyring.take finds that the holder refused them.
 	change *entry.Change
 	order  bool
 	record *trust.Record
@@ -105,6 +106,6 @@ func (s *subject) see(chain *trust.Chain, index uint64, logged []byte) (Event, b
 		event.about = history.Subject{Range: r}
 	}
 	event.change = change
-	event.order = signers.Order(signers.EpochAt(chain, index), event.Signers)
+	event.order = signers.Quorum(signers.EpochAt(chain, index), event.Signers)
 	return event, true
 }

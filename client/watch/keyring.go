@@ -16,6 +16,8 @@ type keyring struct {
 	// need is how many managers must sign a change of contacts, and needStamp that of its last write.
 	need      int
 	needStamp entry.Stamp
+	// refused says that the holder enrolled without the trustees as its last resort.
+	refused bool
 }
 
 // A membership is a key's place in a keyring. A removed key keeps one, so that logging
@@ -70,7 +72,9 @@ func (k *keyring) take(e *Event) (own bool) {
 			k.put(c.Key, membership{true, c.Roles, stamp})
 		}
 		k.setNeed(op.Setup.ManageThreshold, stamp)
+		k.refused = !op.LastResort
 	}
+	e.order = e.order && !k.refused
 	own = k.has(e.Signers)
 	if e.Verdict != nil || !e.order && !k.managedBy(e.Signers) {
 		return own

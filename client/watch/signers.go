@@ -40,6 +40,7 @@ func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, st
 		}
 	}
 	k.atStart.need = holder.ManageThreshold
+	k.atStart.refused = !holder.LastResort
 	// The oldest come first, since they may have added the others.
 	byIndex := func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }
 	for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), byIndex) {
@@ -59,7 +60,7 @@ func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact sta
 		return false
 	}
 	item := h.Items[0]
-	rightful := item.ID == holder || item.Order || k.atStart.managedBy(item.Signers)
+	rightful := item.ID == holder || item.Trustees && !k.atStart.refused || k.atStart.managedBy(item.Signers)
 	return rightful && item.Verdict == nil && slices.Contains(history.KeysGiven(item.Change, holder), contact.Key)
 }
 
@@ -90,7 +91,7 @@ func past(ctx context.Context, c *client.Client, holder entry.HolderID, before u
 		for _, item := range h.Items {
 			e := Event{
 				Index: item.Index, ID: item.ID, Says: item.Says, Signers: item.Signers, Standing: item.Standing, Verdict: item.Verdict,
-				about: about, change: item.Change, order: item.Order,
+				about: about, change: item.Change, order: item.Trustees,
 			}
 			if item.Change != nil && keep(&e) {
 				events = append(events, e)

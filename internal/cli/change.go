@@ -205,8 +205,13 @@ Whichever reaches the log first wins, so look the numbers up afterwards.`,
 		if id, err := d.client.HolderOf(d.ctx, transfer.Range); err == nil && id == transfer.To {
 			d.fail(fmt.Errorf("it is too late: %s has already moved, and only a new transfer can bring it back", transfer.Range))
 		}
+		d.fail(checkNotSaved(d.ctx, d.client, change, transfer))
 		if holder != "" {
-			return &entry.Withdraw{Holder: d.holder(holder), Transfer: change.ID()}
+			id := d.holder(holder)
+			if !slices.Contains(change.Parties(), id) { // the log would take it, and it would stop nothing
+				d.fail(fmt.Errorf("%s is neither the seller nor the buyer in %s; name one of them with --holder", holder, d.args[0]))
+			}
+			return &entry.Withdraw{Holder: id, Transfer: change.ID()}
 		}
 		return &entry.Withdraw{Holder: d.signingParty(change.Parties()), Transfer: change.ID()}
 	})

@@ -54,6 +54,8 @@ func historyMarks(item history.Item) (marks string) {
 		marks = "  [imported, not signed by its holder]"
 	case item.Order:
 		marks = "  [ORDER of the trustees]"
+	case item.Trustees:
+		marks = "  [signed by a quorum of the trustees]"
 	case len(item.Signers) == 0:
 		marks = "  [NO GOOD SIGNATURE]"
 	}

@@ -35,5 +35,5 @@ func (m *Mirror) eraseSaved() error {
 // A holder's word is not enough here: its key may be the one that was stolen.
 func (m *Mirror) erases(index uint64, c *entry.Change) bool {
 	epoch := signers.EpochAt(m.store.Chain(), index)
-	return index < m.saved.Load() && c.Context == epoch.Context && signers.Order(epoch, signers.Of(c))
+	return index < m.saved.Load() && c.Context == epoch.Context && signers.Quorum(epoch, signers.Of(c))
 }

@@ -54,6 +54,7 @@ type submission struct {
 	entry     []byte
 	documents map[entry.Hash][]byte
 	fault     error
+	target    erasureTarget
 }
 
 func prepare(s server.Submission) submission {
@@ -107,6 +108,11 @@ func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submissio
 		return decisions
 	}
 	bad := badlySigned(changes)
+	for i, c := range changes {
+		if !bad[i] {
+			prepared[i].target = l.readTarget(c)
+		}
+	}
 	places, refusals := make([]place, len(batch)), make([]error, len(batch))
 	for first := 0; first < len(batch); first += admitAtOnce {
 		l.mu.Lock()

@@ -108,6 +108,9 @@ func (l *leader) admit(c logged, s submission) (place, error) {
 	if err := l.heldBack(act); err != nil {
 		return place{}, &fault{err, l.run, 1}
 	}
+	if err := l.checkErasure(act, s.target); err != nil {
+		return place{}, err
+	}
 	// This costs a multiplication for each key, so only an authorized change gets here.
 	if err := rules.CheckNewKeys(act.Op); err != nil {
 		return place{}, &fault{err, l.run, 1}

@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 )
 
@@ -53,7 +52,7 @@ func (l *leader) heldBack(act *rules.Act) error {
 	}
 	epoch := l.sealed.epoch()
 	p := l.paused(epoch.Number)
-	if p == nil || signers.Order(epoch, act.Signers) {
+	if p == nil || rules.IsOrder(l.txn, act) {
 		return nil
 	}
 	return &rules.Refusal{Code: "paused", Reason: fmt.Sprintf("%s: submit this one again when cadastre status no longer says so", p)}

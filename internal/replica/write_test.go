@@ -201,16 +201,16 @@ func TestErasureReachesAReplicaThatWasAway(t *testing.T) {
 	details := entry.NewDocument([]byte("a home address"))
 	enrolment := g.save(0, g.enrol("ACME", details))
 	other := g.save(0, g.enrol("OTHER", entry.NewDocument(nil)))
-	erase := func(by savedChange, handle string) savedChange {
+	erasure := func(by savedChange, handle string) server.Submission {
 		op := &entry.Erase{Holder: by.Change.ID(), Index: uint64(enrolment.index), Document: details.Hash()}
-		return g.save(0, g.sign(op, testKey(handle)))
+		return g.sign(op, testKey(handle))
 	}
-	g.hold(erase(other, "OTHER"))
+	g.hold(g.saveUnchecked(erasure(other, "OTHER")))
 	if got, err := g.at(2).Document(enrolment.index, details.Hash()); !bytes.Equal(got, details) {
 		t.Fatalf("after another holder's erasure the document is %q: %v", got, err)
 	}
 	g.stop(2)
-	erased := erase(enrolment, "ACME")
+	erased := g.save(0, erasure(enrolment, "ACME"))
 	if _, err := g.at(0).Document(enrolment.index, details.Hash()); !errors.Is(err, server.ErrNotHeld) {
 		t.Fatalf("an erased document is served: %v", err)
 	}

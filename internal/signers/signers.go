@@ -41,7 +41,8 @@ func Trustees(config *trust.Config, keys ...sig.PublicKey) (n int) {
 	return n
 }
 
-// Order reports whether keys include a quorum of an epoch's trustees.
-func Order(e *trust.Epoch, keys []sig.PublicKey) bool {
+// Quorum reports whether keys include a quorum of an epoch's trustees. That makes
+// an order only for a holder that has them as its last resort: see rules.IsOrder.
+func Quorum(e *trust.Epoch, keys []sig.PublicKey) bool {
 	return Trustees(&e.Config, keys...) >= e.Config.TrusteeQuorum
 }

@@ -1,0 +1,48 @@
+// Package erasure keeps a store of documents in step with the erasures in the saved log.
+//
+// Only the saved log decides. A replica asks the saved state, which has the mark of
+// every valid erasure. A mirror has no state, and believes none that the leader shows
+// it, so it keeps a Ledger of the erasures that it has read and acts only on orders.
+// The store's own list of erasures withholds documents until the log bears it out.
+package erasure
+
+import (
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+)
+
+// Saved is what a node knows to be saved at one moment.
+type Saved struct {
+	// Size is that of a fully cosigned tree which the node's log holds. Only a recovery lowers it.
+	Size  uint64
+	Chain *trust.Chain
+	// Marked asks the state at Size. It is nil on a node that has none.
+	Marked func(rules.Mark) bool
+}
+
+// Marks returns the marks of which any one erases document k, given the change at
+// k's index. There are none unless that change names the document. It may be nil.
+func Marks(k document.Key, source *entry.Change) (marks []rules.Mark) {
+	if source == nil {
+		return nil
+	}
+	for _, d := range source.Documents() {
+		if d.Hash != k.Hash {
+			continue
+		}
+		for _, party := range source.Parties() {
+			op := &entry.Erase{Holder: party, Index: k.Index, Document: k.Hash}
+			for _, m := range []rules.Mark{rules.Erasure(op, true), rules.Erasure(op, false)} {
+				if m.Erases(k.Index, source, d) {
+					marks = append(marks, m)
+				}
+			}
+		}
+	}
+	return marks
+}
+
+// Named returns the document that op asks to erase.
+func Named(op *entry.Erase) document.Key { return document.Key{Index: op.Index, Hash: op.Document} }

@@ -1,0 +1,233 @@
+package erasure
+
+import (
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/rules"
+)
+
+// Config is all that a Reconciler needs.
+type Config struct {
+	// Log is the node's own, and does not use the network.
+	Log       logstore.Source
+	Documents *document.Store
+	Saved     func() Saved
+	Verdicts  Verdicts
+	// Recheck asks for a Pass over segment n, and for any documents that it lacks.
+	Recheck func(n uint64)
+}
+
+// A Reconciler carries out a node's erasures. It reads new entries itself, from a cursor.
+// It is shown older ones by the check that reads all the log at each start, so it stores
+// nothing that a crash could lose or an intruder could edit. It is safe for concurrent use.
+type Reconciler struct {
+	config   Config
+	settling sync.Mutex // taken before mu
+	mu       sync.Mutex
+	current  *reading
+}
+
+// A reading is what has been learned of the log since the start, or the latest recovery.
+type reading struct {
+	context entry.Hash
+	ledger  *Ledger
+	listed  func(document.Key) bool
+	// horizon is the log's size when the reading began. The list may be the work of any entry below it.
+	horizon uint64
+
+	mu sync.Mutex
+	// Every entry below cursor was read, except that unread has for some segments an
+	// index below which they may not have been.
+	cursor uint64
+	unread map[uint64]uint64
+	// open are the documents on which nothing is decided yet.
+	open map[document.Key]question
+	// erased were found erased and removed. hashes has their hashes as true, and those of other listed ones as false.
+	erased map[document.Key]bool
+	hashes map[entry.Hash]bool
+}
+
+// A question is what is known of the entry at a document's index.
+type question struct {
+	read, failed bool
+	givenUp      bool
+	marks        []rules.Mark
+}
+
+// New returns a Reconciler that has done nothing yet.
+func New(config Config) *Reconciler { return &Reconciler{config: config} }
+
+// begin returns what is saved, and the reading of it. A recovery can void any
+// erasure, so it starts another.
+func (r *Reconciler) begin() (*reading, Saved) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	saved := r.config.Saved()
+	context := saved.Chain.Current().Context
+	if r.current != nil && r.current.context == context {
+		return r.current, saved
+	}
+	g := &reading{
+		context: context, ledger: NewLedger(saved.Chain, r.config.Verdicts), listed: r.config.Documents.Erased, horizon: r.config.Log.Size(),
+		unread: map[uint64]uint64{}, open: map[document.Key]question{}, erased: map[document.Key]bool{}, hashes: map[entry.Hash]bool{},
+	}
+	for _, k := range r.config.Documents.Listed() {
+		g.open[k] = question{}
+		g.hashes[k.Hash] = false
+	}
+	r.current = g
+	r.skip(g, saved.Size)
+	return g, saved
+}
+
+// skip moves the cursor to end, and leaves the entries between to passes.
+func (r *Reconciler) skip(g *reading, end uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for g.cursor < end {
+		n := g.cursor / segment.Size
+		g.cursor = min(end, (n+1)*segment.Size)
+		g.unread[n] = g.cursor
+		r.config.Recheck(n)
+	}
+}
+
+// follow reads the entries from the cursor to the saved size.
+func (r *Reconciler) follow(g *reading, saved Saved) {
+	var buf segment.Buffer
+	r.skip(g, saved.Size-min(saved.Size, segment.Size)) // or a long jump would hold up the newest erasures
+	for first := g.position(); first < saved.Size; first = g.position() {
+		end := min(saved.Size, first-first%segment.ChunkSize+segment.ChunkSize)
+		entries, err := r.config.Log.Read(first, int(end-first), &buf)
+		g.observe(saved, first, entries)
+		if err != nil {
+			r.skip(g, end)
+		}
+		g.mu.Lock()
+		g.cursor = end
+		g.mu.Unlock()
+	}
+}
+
+func (g *reading) position() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.cursor
+}
+
+// observe opens a question on each document that the saved ones among entries may erase, or bring erased.
+func (g *reading) observe(saved Saved, first uint64, entries [][]byte) {
+	for i, e := range entries {
+		index := first + uint64(i)
+		if index >= saved.Size {
+			return
+		}
+		c := document.ParseUnlessRecord(e)
+		if c == nil {
+			continue
+		}
+		if saved.Marked == nil {
+			g.ledger.Add(saved.Chain, index, c)
+		}
+		if op, erases := c.Op.(*entry.Erase); erases {
+			g.ask(Named(op))
+		}
+		for _, d := range c.Documents() {
+			k := document.Key{Index: index, Hash: d.Hash}
+			marks := Marks(k, c)
+			asked := g.listed(k) || g.marked(saved, k, marks, saved.Size)
+			g.mu.Lock()
+			if _, open := g.open[k]; (open || asked) && !g.erased[k] {
+				g.open[k] = question{read: true, marks: marks}
+			}
+			g.mu.Unlock()
+		}
+	}
+}
+
+func (g *reading) ask(k document.Key) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, open := g.open[k]; !open && !g.erased[k] {
+		g.open[k] = question{}
+	}
+}
+
+// marked reports whether the state, or else an order among the first size entries, has one of the Marks of k.
+func (g *reading) marked(saved Saved, k document.Key, marks []rules.Mark, size uint64) bool {
+	if saved.Marked != nil {
+		return slices.ContainsFunc(marks, saved.Marked)
+	}
+	return g.ledger.ordered(k, marks, size)
+}
+
+// askAboutCopies opens a question on each frame of pack n that has a listed document's hash.
+// A round that was dropped leaves its documents behind, under indexes that no order can know.
+func (r *Reconciler) askAboutCopies(g *reading, n uint64) error {
+	keys, err := r.config.Documents.Keys(n)
+	for _, k := range keys {
+		g.mu.Lock()
+		_, listed := g.hashes[k.Hash]
+		g.mu.Unlock()
+		if listed {
+			g.ask(k)
+		}
+	}
+	return err
+}
+
+// A Pass shows a Reconciler the entries of one segment.
+type Pass struct {
+	reconciler *Reconciler
+	reading    *reading
+	saved      Saved
+	segment    uint64
+}
+
+// Begin starts a pass over segment n.
+func (r *Reconciler) Begin(n uint64) *Pass {
+	g, saved := r.begin()
+	return &Pass{r, g, saved, n}
+}
+
+// Observe takes true entries, with nil for any that is missing.
+func (p *Pass) Observe(first uint64, entries [][]byte) { p.reading.observe(p.saved, first, entries) }
+
+// Finish says that all the segment's entries were shown. Settle then acts on them.
+func (p *Pass) Finish() error {
+	g := p.reading
+	g.mu.Lock()
+	if g.unread[p.segment] <= p.saved.Size {
+		delete(g.unread, p.segment)
+	}
+	anyListed := len(g.hashes) > 0
+	g.mu.Unlock()
+	if !anyListed {
+		return nil
+	}
+	return p.reconciler.askAboutCopies(g, p.segment)
+}
+
+// Excuses reports whether the node is whole without a document that no copy gives it.
+func (r *Reconciler) Excuses(k document.Key) bool {
+	g, saved := r.begin()
+	return k.Index < saved.Size && g.ledger.Excuses(k, r.config.Log)
+}
+
+// InDoubt reports whether a document is withheld that is not known to be erased.
+func (r *Reconciler) InDoubt() bool {
+	g, _ := r.begin()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for k := range g.open {
+		if r.config.Documents.Erased(k) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/erasure"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/rules"
+)
+
+// The rules let any holder log an erasure of any index and hash, since they cannot read the
+// log. A leader can, and refuses one that would be reported as saved and erase nothing.
+
+var errErasureUnchecked = errors.New("the erasure rests on a change that has only just been logged: send it again in a moment")
+
+// An erasureTarget is what the log holds at the index that an erasure names.
+type erasureTarget struct {
+	// marks are those that would erase the document. There are none if the entry does not name it.
+	marks []rules.Mark
+	// beyond says that the log was not yet that long.
+	beyond bool
+	// unread is why that is not known.
+	unread error
+}
+
+// readTarget reads the entry that c names, if c is an erasure. That may take a disk or
+// a peer, so it is not done under l.mu, nor for signers who have no authority.
+func (l *leader) readTarget(c logged) erasureTarget {
+	op, erases := c.Op.(*entry.Erase)
+	if !erases {
+		return erasureTarget{}
+	}
+	tip := l.line.Load().tip()
+	if op.Index >= tip.size() {
+		return erasureTarget{beyond: true}
+	}
+	if !rules.MayErase(tip.state, c.act(), op) {
+		return erasureTarget{unread: errErasureUnchecked}
+	}
+	source, err := l.archive.Log.Entry(op.Index)
+	if err != nil && !errors.Is(err, merkle.ErrHole) {
+		return erasureTarget{unread: fmt.Errorf("entry %d cannot be read just now; send the erasure again later: %w", op.Index, err)}
+	}
+	return erasureTarget{marks: erasure.Marks(erasure.Named(op), document.ParseUnlessRecord(source))}
+}
+
+// checkErasure refuses an erasure, which the rules admit, unless it erases its document. The caller holds l.mu.
+func (l *leader) checkErasure(act *rules.Act, target erasureTarget) error {
+	op, erases := act.Op.(*entry.Erase)
+	if !erases {
+		return nil
+	}
+	var why error
+	switch {
+	case target.unread != nil:
+		return target.unread
+	case target.beyond && op.Index < l.savedSize():
+		return errErasureUnchecked
+	case slices.Contains(target.marks, rules.Erasure(op, rules.IsOrder(l.txn, act))):
+		return nil
+	case len(target.marks) == 0:
+		why = documentFault("entry %d brought no document %s: name the entry that did, once it is saved", op.Index, op.Document.Short())
+	case !slices.Contains(target.marks, rules.Erasure(op, true)):
+		why = documentFault("holder %s is not a party to entry %d: erase the document in the name of one that is", op.Holder.Short(), op.Index)
+	default:
+		why = documentFault("that document is evidence, which only an order erases: a quorum of the trustees must sign, for a party that has them as its last resort")
+	}
+	return &fault{why, l.run, act.Index}
+}
