@@ -63,6 +63,9 @@ func damage(do diskDamage) func(*run) (activeFault, error) {
 	}
 }
 
+// roundsEnd is the time that the last requests of dead replicas get to land.
+const roundsEnd = 300 * time.Millisecond
+
 // mostDisksLost empties or rolls back a majority of the replicas, or all of them.
 // Writes are owed only if the mirrors hold all that witnesses were shown.
 func (r *run) mostDisksLost() (activeFault, error) {
@@ -70,7 +73,7 @@ func (r *run) mostDisksLost() (activeFault, error) {
 	if err := errors.Join(r.bringBack(), r.heal(), r.crash(c.Replicas...)); err != nil {
 		return activeFault{}, err
 	}
-	r.sleep(300 * time.Millisecond)
+	r.sleep(roundsEnd)
 	if !r.mirrorsHoldAll() {
 		return activeFault{}, errors.Join(skipped("a round was open"), r.starter(c.Replicas...)())
 	}

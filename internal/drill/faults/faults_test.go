@@ -77,6 +77,11 @@ func TestDamagedDisksAreRepaired(t *testing.T) {
 	drill(t, small(t), 4, "empty-disk", "old-disk", "torn-write", "flipped-bit", "most-disks-lost", "lost-round")
 }
 
+func TestReplicasWithLongOldLogsRejoin(t *testing.T) {
+	t.Parallel()
+	drill(t, small(t), 17, "old-raft-logs")
+}
+
 func TestFailingDisksAcknowledgeNothing(t *testing.T) {
 	t.Parallel()
 	drill(t, small(t), 5, "full-disk", "failed-fsync")

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"errors"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -46,35 +44,7 @@ func (o *outline) trim(first uint64) {
 	}
 }
 
-// contradicts reports whether the entry at index is known to have another term.
-func (o outline) contradicts(index, term uint64) bool {
-	return index >= o[0].Index && index <= o.last().Index && o[index-o[0].Index].Term != term
-}
-
-var errDiverged = errors.New("the other replicas went on without entries that this one holds as committed")
-
-// agreesWithCommitted checks what the library takes for granted: that a leader
-// has every entry committed here. A leader elected on the witnesses' word (see
-// survey) can lack some, which were then never made public.
-func (s *session) agreesWithCommitted(m *pb.Message) bool {
-	status := s.raft.BasicStatus()
-	commit := status.GetCommit()
-	end := m.GetIndex() + uint64(len(m.GetEntries()))
-	if m.GetTerm() < status.GetTerm() || m.GetIndex() > commit {
-		return true
-	}
-	diverged := s.log.contradicts(m.GetIndex(), m.GetLogTerm())
-	for _, e := range m.GetEntries() {
-		diverged = diverged || e.GetIndex() <= commit && s.log.contradicts(e.GetIndex(), e.GetTerm())
-	}
-	if diverged {
-		s.end(errDiverged)
-		return false
-	}
-	if end < commit && m.GetCommit() < commit {
-		// The library would acknowledge up to commit, unseen. Confirm only what was compared.
-		s.send(&pb.Message{Type: pb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term, Index: &end})
-		return false
-	}
-	return true
+// has reports whether the log is known to hold an entry of this term at index.
+func (o outline) has(index, term uint64) bool {
+	return index >= o[0].Index && index <= o.last().Index && o[index-o[0].Index].Term == term
 }

@@ -57,6 +57,7 @@ type session struct {
 	heard    map[uint64]bool
 	inbound  map[uint64]net.Conn
 	voidTerm uint64 // an election whose votes may include a forgotten one
+	agreed   uint64 // the latest term whose leader was shown to have all that is committed here
 	unsynced int    // writes handed to the disk and not yet done
 	applied  position
 	progress chan struct{} // closed and renewed when applied moves, or a poll is confirmed
@@ -277,7 +278,7 @@ func (s *session) step(m *pb.Message) {
 		if !s.fitToLead() {
 			return
 		}
-	case pb.MsgApp:
+	case pb.MsgApp, pb.MsgSnap:
 		if !s.agreesWithCommitted(m) {
 			return
 		}
