@@ -47,7 +47,7 @@ var irregularities = [...]struct{ name, meaning string }{
 	PartOfName:      {"part-of-name", "it starts a record at only part of its name, which swells other holders' answers"},
 	Crowded:         {"crowded", fmt.Sprintf("%d other records have the same smallest covering prefix", MaxCrowd)},
 	TooLarge:        {"too-large", fmt.Sprintf("it leaves more than %d bytes of fields on one object", MaxTable)},
-	Lapsed:          {"lapsed", "the witnesses saw it only after it had lapsed"},
+	Lapsed:          {"lapsed", "the witnesses do not show it until after it had lapsed"},
 }
 
 func (i Irregularity) String() string {

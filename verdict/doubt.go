@@ -26,7 +26,12 @@ type Doubts struct {
 	prefixes map[number.Range]bool
 	// moved is the numbers of skipped transfers, which drop evidence and records.
 	moved spans.Map[struct{}]
+	// lost says that some entry is in no copy.
+	lost bool
 }
+
+// Lost notes an entry that the replay had to go without. It may have been any change.
+func (d *Doubts) Lost() { d.lost = true }
 
 // Skipped takes a change that failed, wholly or in part.
 func (d *Doubts) Skipped(op entry.Op) {
@@ -72,6 +77,9 @@ type Irregular struct {
 
 // MayBeHonest reports whether an honest leader could have logged c.
 func (d *Doubts) MayBeHonest(c Irregular) bool {
+	if d.lost && c.Kind != rules.BadHandle {
+		return true
+	}
 	if c.Class != 0 {
 		// It may be the missing part that makes it irregular, and no leader logs an unauthorized part.
 		return c.Class != Unauthorized

@@ -109,7 +109,7 @@ func (f *Findings) alarm(chain *trust.Chain) *Alarm {
 	if len(f.Irregular) > 0 {
 		return irregularAlarm(f.Irregular[0])
 	}
-	if index := f.firstFalseSeal(dealtWith); index != 0 {
+	if index := f.FirstFalseSeal(dealtWith); index != 0 {
 		return wrongSealAlarm(index)
 	}
 	if f.WrongSeal {

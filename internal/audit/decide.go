@@ -58,12 +58,19 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 	find := func() []irregular {
 		var lapsed map[uint64]bool
 		lapsed, f.Irregulars.Undated = r.timeline.lapsed(ctx, r.Replay, since)
-		return findIrregular(r.Replay, since, lapsed)
+		return findIrregular(r.Replay, since, firstNewGap(r.Replay.Gaps, f.Lost), lapsed)
 	}
 	r.undecided = r.Replay
-	all, kept := find(), map[uint64]bool{}
+	all, named := find(), map[uint64]bool{}
 	for _, index := range a.Draft.Keep {
-		kept[index] = true
+		named[index] = true
+	}
+	// What the ruling's own stretch excepts is kept too, whatever the flag says.
+	kept := maps.Clone(named)
+	if given := f.Ruling.VoidIrregular; given != nil {
+		for _, index := range given.Except {
+			kept[index] = true
+		}
 	}
 	if decision == Void {
 		var err error
@@ -73,7 +80,7 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 		}
 	}
 	f.listIrregular(all, decisionOn(kept, decision), r.Replay, r.undecided)
-	return cmp.Or(unmatchedKeep(kept, all), f.refuseUndecided(decision)), nil
+	return cmp.Or(unmatchedKeep(named, all), f.refuseUndecided(decision)), nil
 }
 
 // decisionOn gives what became of each change, once Void has taken what it may.
@@ -120,6 +127,9 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 	if given := ruling.VoidIrregular; given != nil {
 		stretch.First = min(stretch.First, given.First)
 		stretch.End = max(stretch.End, given.End)
+		for _, index := range given.Except {
+			excepted[index] = true
+		}
 	}
 	for _, c := range certain {
 		taken[c.index] = true

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -40,7 +41,7 @@ func checkTheft(theft DraftTheft, tree *stitch.Tree) error {
 			continue // it is lost, which the findings say
 		}
 		change, err := entry.ParseChange(b)
-		if err != nil || !slices.ContainsFunc(change.Signatures, func(s entry.Signature) bool { return s.Key == theft.Key }) {
+		if err != nil || !slices.Contains(signers.Of(change), theft.Key) {
 			return fmt.Errorf("the ruling excepts entry %d from the theft of %s, and that key signed no change there: check the index against the findings", index, theft.Key)
 		}
 		if theft.From != nil && index < *theft.From {

@@ -195,7 +195,7 @@ func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, firs
 	if undated > 0 {
 		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated)
 	}
-	found := findIrregular(next, first, lapsed)
+	found := findIrregular(next, first, firstNewGap(next.Gaps, nil), lapsed)
 	if len(found) == 0 {
 		return nil
 	}

@@ -6,11 +6,13 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -46,8 +48,27 @@ type irregular struct {
 	excused bool
 }
 
-// findIrregular returns, in order, the irregular changes from index first on.
-func findIrregular(r *replay.Result, first uint64, lapsed map[uint64]bool) (all []irregular) {
+// firstNewGap returns the first entry that a replay went without and the replicas had,
+// since no earlier recovery gave it up. It is beyond any index if there is none.
+func firstNewGap(gaps replay.Gaps, givenUp []trust.Hole) uint64 {
+	givenUp = slices.SortedFunc(slices.Values(givenUp), func(a, b trust.Hole) int { return cmp.Compare(a.First, b.First) })
+	for _, gap := range gaps {
+		index := gap.First
+		for _, hole := range givenUp {
+			if hole.First <= index && index < hole.End {
+				index = hole.End
+			}
+		}
+		if index < gap.End {
+			return index
+		}
+	}
+	return math.MaxUint64
+}
+
+// findIrregular returns, in order, the irregular changes from index first on. The
+// entry at index lost is the first that the replay lacked.
+func findIrregular(r *replay.Result, first, lost uint64, lapsed map[uint64]bool) (all []irregular) {
 	var doubts verdict.Doubts
 	nextLine, stop := iter.Pull(r.Ledger.Lines(0))
 	defer stop()
@@ -69,6 +90,9 @@ func findIrregular(r *replay.Result, first uint64, lapsed map[uint64]bool) (all 
 				doubts.Skipped(line.Action().Change.Op)
 			}
 			line, _ = nextLine()
+		}
+		if lost < remark.Index {
+			doubts.Lost()
 		}
 		a := remark.Action()
 		c := verdict.Irregular{Kind: kind, Op: a.Change.Op, Signers: a.Signers, Rival: remark.Rival}

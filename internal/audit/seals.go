@@ -61,11 +61,11 @@ func (a *Auditor) recallSeals(r *Result) {
 	if err := readJSON(a.Dir, AlarmsFile, &f.Alarms); err != nil {
 		a.Log.Printf("WARNING: the monitor's earlier alarms are unknown: %v", err)
 	}
-	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(latestRecoverySize(a.Chain)) != 0
+	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(latestRecoverySize(a.Chain)) != 0
 }
 
-// firstFalseSeal is the lowest known from index since on, or 0.
-func (f *Findings) firstFalseSeal(since uint64) uint64 {
+// FirstFalseSeal is the lowest known from index since on, or 0.
+func (f *Findings) FirstFalseSeal(since uint64) uint64 {
 	var known []uint64
 	for _, stretch := range f.Seals.False {
 		known = append(known, stretch.First)
@@ -112,7 +112,7 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 		next = job.Size
 	}
 	f.Seals.Checked = f.Head
-	f.WrongSeal = f.WrongSeal || f.firstFalseSeal(latestRecoverySize(a.Chain)) != 0
+	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(latestRecoverySize(a.Chain)) != 0
 	return updateJSON(a.Dir, SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
 		if saved.Version != sealsVersion || saved.Checked.Size <= f.Head.Size || !a.allSeals {

@@ -78,10 +78,11 @@ func (c Case) Ask(ctx context.Context, dir string, sources []string, question st
 		}
 		answer.Holders = append(answer.Holders, account)
 	}
-	if answer.Changes != nil || answer.Holders != nil {
+	// An intruder can give a holder a handle that reads as a resource, which must not hide the resource.
+	r, err := number.ParseQuery(question)
+	if err != nil && (answer.Changes != nil || answer.Holders != nil) {
 		return answer, nil
 	}
-	r, err := number.ParseQuery(question)
 	if err != nil {
 		return nil, fmt.Errorf("%.80q is no resource, holder, or change that was skipped or is under review: name a change that stands by its entry's index", question)
 	}

@@ -51,7 +51,7 @@ func (c Case) When(change *audit.Change) audit.Period {
 }
 
 // Why is the ground of a change's verdict, in words.
-func Why(change *audit.Change) string {
+func (c Case) Why(change *audit.Change) string {
 	if change.Irregular != rules.Regular {
 		return whyIrregular(change)
 	}
@@ -69,6 +69,9 @@ func Why(change *audit.Change) string {
 		return "it is in " + strings.Join(change.Sources, ", ") + ", but the witnesses never vouched for it"
 	case verdict.Dependent:
 		why += ", because it relied on " + entries(change.ReliedOn)
+	}
+	if doubt := c.Doubt(change); doubt != nil {
+		why += ", but its signers may be honest: " + doubt.String()
 	}
 	if len(change.Skipped) > 0 {
 		return fmt.Sprintf("applied except at %s, where %s", strings.Trim(fmt.Sprint(change.Skipped), "[]"), why)
@@ -127,6 +130,10 @@ type Story struct {
 	Index uint64 `json:"index"`
 	// Change is nil for an entry in the head that was applied in full and is not under review.
 	Change *audit.Change `json:"change,omitempty"`
+	// Doubt is set if the change may have rested on a false seal.
+	Doubt *Doubt `json:"doubt,omitempty"`
+	// Lost is set if the entry is in no source, so that nothing is known of it.
+	Lost bool `json:"lost,omitempty"`
 	// Path is every skipped change that it relied on, however indirectly, newest first.
 	Path []*audit.Change `json:"path,omitempty"`
 	// More is set if Path was cut short.
@@ -154,7 +161,7 @@ func (c Case) Entry(index uint64) (*Story, error) {
 	if index >= c.Head.Size {
 		return nil, fmt.Errorf("the audited log has %d entries, and no source had a change at %d", c.Head.Size, index)
 	}
-	return &Story{Index: index}, nil
+	return &Story{Index: index, Lost: c.isLost(index)}, nil
 }
 
 // matching returns the findings that match: the quarantined, and then those in
@@ -198,7 +205,7 @@ func (c Case) WithID(prefix string) (stories []*Story, more bool) {
 const longPath = 1000
 
 func (c Case) story(change *audit.Change) *Story {
-	s := &Story{Index: change.Index, Change: change, Causes: change.Causes}
+	s := &Story{Index: change.Index, Change: change, Doubt: c.Doubt(change), Causes: change.Causes}
 	if change.Class == verdict.Unwitnessed {
 		return s
 	}

@@ -23,6 +23,8 @@ type Impact struct {
 	Proven    int `json:"proven"`
 	Judged    int `json:"judged"`
 	Dependent int `json:"dependent"`
+	// InDoubt counts the unauthorized changes that are not among Proven, since they may have rested on a false seal.
+	InDoubt int `json:"in_doubt,omitempty"`
 	// Partial is set after a flood, when all but those three are of the listed verdicts only.
 	Partial bool `json:"partial,omitempty"`
 	// First and Last are root causes, and LastUndone is any change that falls.
@@ -76,7 +78,7 @@ func (c Case) Impact() *Impact {
 	}
 	for i := range c.Quarantine {
 		if change := &c.Quarantine[i]; !change.Earlier && change.Class != verdict.Superseded {
-			im.count(change)
+			im.count(change, c.Doubt(change) != nil)
 			im.add(change, party)
 		}
 	}
@@ -109,8 +111,10 @@ func (c Case) Impact() *Impact {
 	return im
 }
 
-func (im *Impact) count(change *audit.Change) {
+func (im *Impact) count(change *audit.Change, inDoubt bool) {
 	switch {
+	case inDoubt:
+		im.InDoubt++
 	case change.Class == verdict.Dependent:
 		im.Dependent++
 	case change.Class == verdict.Voided && change.Forged == rules.None:
@@ -128,14 +132,14 @@ func (im *Impact) count(change *audit.Change) {
 func (im *Impact) countUnlisted(f *audit.Findings) {
 	fresh := func(class verdict.Class) int { return f.Classes[class] - f.EarlierClasses[class] }
 	// Only listed changes say whether they are forged as well as voided, so the rest count as judged.
-	all := max(im.Proven+im.Judged, fresh(verdict.Unauthorized)+fresh(verdict.Voided))
+	all := max(im.Proven+im.Judged, fresh(verdict.Unauthorized)+fresh(verdict.Voided)-im.InDoubt)
 	forged := 0
 	for i := range f.Quarantine {
 		if change := &f.Quarantine[i]; !change.Earlier && change.Forged != rules.None {
 			forged++
 		}
 	}
-	im.Proven = max(im.Proven, fresh(verdict.Unauthorized)+forged)
+	im.Proven = max(im.Proven, fresh(verdict.Unauthorized)+forged-im.InDoubt)
 	im.Judged = max(0, all-im.Proven)
 	im.Dependent = max(im.Dependent, fresh(verdict.Dependent))
 }
@@ -197,7 +201,7 @@ func (t *Touched) Label() string {
 
 // IsEmpty reports whether nothing new falls and nobody loses a key.
 func (im *Impact) IsEmpty() bool {
-	return im.Proven+im.Judged+im.Dependent+len(im.Victims) == 0
+	return im.Proven+im.Judged+im.Dependent+im.InDoubt+len(im.Victims) == 0
 }
 
 // Sentences says what a recovery undoes.
@@ -207,6 +211,9 @@ func (im *Impact) Sentences() []string {
 	}
 	sentences := []string{fmt.Sprintf("Undone: %s, %s by the trustees' ruling alone, and %s that relied on those.",
 		Plural(im.Proven, "proven forgery"), Plural(im.Judged, "change"), Plural(im.Dependent, "later change"))}
+	if im.InDoubt > 0 {
+		sentences = append(sentences, fmt.Sprintf("Also undone: %s that may have rested on a false seal, and whose signers may be honest.", Plural(im.InDoubt, "properly signed change")))
+	}
 	for _, part := range []struct {
 		words   string
 		numbers Amount

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -99,11 +100,11 @@ func (c Case) Signed(ctx context.Context, s *state.State, log Log, selection Sel
 	acts := &Acts{Key: selection.Key, Role: c.roleIn(s, selection.Key), Ops: map[string]int{}, Unread: len(c.Missing)+len(c.Lost) > 0}
 	// The list has nil for a false signature.
 	pick := func(list []*Act, index uint64, b []byte) []*Act {
-		change, signature := selection.match(b)
+		change := selection.match(b)
 		if change == nil {
 			return list
 		}
-		if !sig.Verify(selection.Key, change.ID(), signature) {
+		if !slices.Contains(signers.Of(change), selection.Key) {
 			return append(list, nil)
 		}
 		return append(list, c.act(s, index, change))
@@ -144,21 +145,21 @@ func (c Case) spanOf(selection Selection) (stitch.Span, error) {
 	return stitch.Span{First: max(first, selection.From), End: min(end, c.Head.Size)}, nil
 }
 
-// match returns the change in b if it is selected, with the signature that it has in the key's name.
-func (s *Selection) match(b []byte) (*entry.Change, sig.Signature) {
+// match returns the change in b if it is selected, and has some signature in the key's name.
+func (s *Selection) match(b []byte) *entry.Change {
 	if len(s.Ops) > 0 && !slices.Contains(s.Ops, entry.CodeOf(b)) || !bytes.Contains(b, s.Key[:]) {
-		return nil, sig.Signature{}
+		return nil
 	}
 	change, err := entry.ParseChange(b)
 	if err != nil {
-		return nil, sig.Signature{}
+		return nil
 	}
-	i := slices.IndexFunc(change.Signatures, func(signature entry.Signature) bool { return signature.Key == s.Key })
+	named := slices.ContainsFunc(change.Signatures, func(signature entry.Signature) bool { return signature.Key == s.Key })
 	selected := func(id entry.HolderID) bool { return slices.Contains(s.Holders, id) }
-	if i < 0 || len(s.Holders) > 0 && !slices.ContainsFunc(change.Parties(), selected) {
-		return nil, sig.Signature{}
+	if !named || len(s.Holders) > 0 && !slices.ContainsFunc(change.Parties(), selected) {
+		return nil
 	}
-	return change, change.Signatures[i].Value
+	return change
 }
 
 func (c Case) act(s *state.State, index uint64, change *entry.Change) *Act {
@@ -240,6 +241,8 @@ type NamedKey struct {
 	// Causes counts the new root causes that it signed, of which First is the earliest.
 	Causes int           `json:"causes"`
 	First  *audit.Change `json:"-"`
+	// InDoubt counts, apart from those, its changes that may have rested on a false seal.
+	InDoubt int `json:"in_doubt,omitempty"`
 	// Stolen is set if the audit's ruling names it.
 	Stolen bool `json:"stolen,omitempty"`
 }
@@ -259,6 +262,10 @@ func (c Case) Keys() []*NamedKey {
 		if change := &c.Quarantine[i]; isRootCause(change) && !change.Earlier {
 			for _, key := range change.Signers {
 				k := named(key)
+				if c.Doubt(change) != nil {
+					k.InDoubt++
+					continue
+				}
 				k.Causes++
 				if k.First == nil {
 					k.First = change
@@ -283,26 +290,29 @@ func (c Case) Keys() []*NamedKey {
 }
 
 // FindKey returns the one key that name stands for: its digits or the first of
-// them, "registrar", or the handle of its holder.
+// them, "registrar", or its holder. Members choose their handles, so digits never
+// name a holder unless "holder:" comes first.
 func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
 	if key, err := sig.ParsePublicKey(name); err == nil {
 		return key, nil
 	}
 	found := map[sig.PublicKey]bool{}
-	holders := c.Named(s, name)
-	if name == "registrar" {
+	var holders []entry.HolderID
+	switch digits := strings.ToLower(name); {
+	case name == "registrar":
 		holders = []entry.HolderID{entry.Pool}
+	case len(digits) < shortestID || strings.Trim(digits, "0123456789abcdef") != "":
+		holders = c.Named(s, name)
+	default:
+		for key := range c.knownKeys(s) {
+			if strings.HasPrefix(key.String(), digits) {
+				found[key] = true
+			}
+		}
 	}
 	for _, id := range holders {
 		for _, key := range c.keysAtHead(s, id) {
 			found[key] = true
-		}
-	}
-	if len(holders) == 0 && len(name) >= shortestID {
-		for key := range c.knownKeys(s) {
-			if strings.HasPrefix(key.String(), strings.ToLower(name)) {
-				found[key] = true
-			}
 		}
 	}
 	var choices []string
@@ -313,7 +323,7 @@ func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
 		choices = append(choices, KeyPrefix+key.String())
 	}
 	if len(choices) == 0 {
-		return sig.PublicKey{}, fmt.Errorf("%.80q names no key: give its digits or at least the first %d, a handle, or \"registrar\"; %s by itself lists some", name, shortestID, KeyPrefix)
+		return sig.PublicKey{}, fmt.Errorf("%.80q names no key: give its digits or at least the first %d, a handle (after holder: if it looks like digits), or \"registrar\"; %s by itself lists some", name, shortestID, KeyPrefix)
 	}
 	slices.Sort(choices)
 	return sig.PublicKey{}, fmt.Errorf("%.80q has %d keys, so choose one, by its first %d digits or more:\n  %s", name, len(choices), shortestID, strings.Join(choices, "\n  "))

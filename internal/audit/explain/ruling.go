@@ -18,7 +18,7 @@ const (
 	Stolen Rule = "stolen"
 	// Except: the selected changes are genuine, although the key was stolen by then.
 	Except Rule = "except"
-	// Void: each selected change that stands is undone, and the key stays good.
+	// Void: each selected change is undone, and the key stays good.
 	Void Rule = "void"
 )
 
@@ -30,24 +30,19 @@ type Drafter struct {
 	rule   Rule
 	ruling *audit.Draft
 	size   uint64
-	// settled says that what falls in the findings falls under the ruling too. They may be of another.
-	settled bool
-	acts    []*Act
+	// final reports whether no ruling can make the change at an index stand again.
+	final func(index uint64) bool
+	acts  []*Act
 }
 
 // NewDrafter returns one that amends ruling.
 func (c Case) NewDrafter(rule Rule, ruling *audit.Draft) *Drafter {
-	d := &Drafter{rule: rule, ruling: ruling, size: c.Head.Size, settled: c.Ruling.VoidIrregular == nil}
-	for _, theft := range c.Ruling.Stolen {
-		d.settled = d.settled && slices.ContainsFunc(ruling.Stolen, func(t audit.DraftTheft) bool {
-			return t.Key == theft.Key && t.From != nil && *t.From == theft.From && slices.Equal(t.Except, theft.Except)
-		})
-	}
-	named := voided(ruling)
-	for _, void := range c.Ruling.Void {
-		d.settled = d.settled && named[void.Index]
-	}
-	return d
+	return &Drafter{rule: rule, ruling: ruling, size: c.Head.Size, final: c.setAsideEarlier}
+}
+
+func (c Case) setAsideEarlier(index uint64) bool {
+	change := c.Skipped(index)
+	return change != nil && change.Earlier
 }
 
 func voided(ruling *audit.Draft) map[uint64]bool {
@@ -68,7 +63,8 @@ func (r Rule) Check() error {
 
 // Add selects one more change. They must come in order.
 func (d *Drafter) Add(act *Act) error {
-	if d.rule == Stolen && len(d.acts) > 0 || d.rule == Void && d.settled && act.Class != 0 && !act.Partly {
+	// A change that falls for another reason is named all the same, since a later step can take that reason away.
+	if d.rule == Stolen && len(d.acts) > 0 || d.rule == Void && act.Class != 0 && !act.Partly && d.final(act.Index) {
 		return nil
 	}
 	if len(d.acts) == mostNamed {
@@ -125,7 +121,7 @@ func (d *Drafter) except(theft *audit.DraftTheft) (string, error) {
 
 func (d *Drafter) void(ruling *audit.Draft) (string, error) {
 	if len(d.acts) == 0 {
-		return "", errors.New("no selected change stands, so the ruling is unchanged")
+		return "", errors.New("no change is selected that an earlier recovery has not set aside, so the ruling is unchanged")
 	}
 	named := voided(ruling)
 	for _, act := range d.acts {

@@ -31,7 +31,7 @@ func (p Printer) change(c *audit.Change) {
 	if c.Class != 0 {
 		class = c.Class.String()
 	}
-	p.printf("  entry %d, %s: %s\n      %s\n", c.Index, class, p.Says(c), Why(c))
+	p.printf("  entry %d, %s: %s\n      %s\n", c.Index, class, p.Says(c), p.Why(c))
 }
 
 func list[T any](p Printer, items []T, show func(T)) {
@@ -55,6 +55,10 @@ const howToVoid = "To undo it, and all that relied on it, add {\"index\": %d} to
 
 // Story prints the answer about a change.
 func (p Printer) Story(s *Story) {
+	if s.Lost {
+		p.printf("Entry %d is witnessed, but it is in no source, so it is not applied and nothing is known of it.\n", s.Index)
+		return
+	}
 	if s.Change == nil {
 		p.printf("Entry %d is witnessed, and nothing in it was skipped.\n", s.Index)
 		return
@@ -148,10 +152,10 @@ func (p Printer) Title(t *Title) {
 		}
 		p.printf(" to %s\n", p.party(link.To))
 		if link.Verdict != nil {
-			p.printf("      %s: %s\n", link.Verdict.Class, Why(link.Verdict))
+			p.printf("      %s: %s\n", link.Verdict.Class, p.Why(link.Verdict))
 		}
 		if link.Questioned != nil {
-			p.printf("      TO REVIEW: %s\n", Why(link.Questioned))
+			p.printf("      TO REVIEW: %s\n", p.Why(link.Questioned))
 		}
 	})
 	if len(t.Holders) == 0 {
@@ -242,6 +246,9 @@ func (p Printer) NamedKeys(keys []*NamedKey) {
 		}
 		if k.First != nil {
 			p.printf("; signed %s, the first at entry %d %s", Plural(k.Causes, "root cause"), k.First.Index, During(p.When(k.First)))
+		}
+		if k.InDoubt > 0 {
+			p.printf("; signed %s that may have rested on a false seal, which is no sign of theft", Plural(k.InDoubt, "change"))
 		}
 		p.printf("\n")
 	})

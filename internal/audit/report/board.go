@@ -76,6 +76,8 @@ func headline(c explain.Case, im *explain.Impact) string {
 	switch {
 	case im.Proven > 0:
 		return "The registry's log holds forged changes."
+	case im.InDoubt > 0:
+		return "No forgery is proven, but the registry has served a false state, and changes that may have rested on it fall."
 	case !im.IsEmpty():
 		return "No forgery is proven, but the trustees' ruling undoes changes or removes keys."
 	case c.Irregulars.Found > 0:

@@ -30,11 +30,11 @@ const (
 //go:embed report.html
 var source string
 
-func page() *template.Template {
+func page(c explain.Case) *template.Template {
 	return template.Must(template.New("report").Funcs(template.FuncMap{
 		"n":       explain.Commas,
 		"plural":  explain.Plural,
-		"why":     explain.Why,
+		"why":     c.Why,
 		"when":    explain.During,
 		"percent": func(part, whole uint64) float64 { return 100 * float64(part) / float64(max(whole, 1)) },
 	}).Parse(source))
@@ -43,7 +43,8 @@ func page() *template.Template {
 // Write saves the report in dir.
 func Write(dir string, f *audit.Findings) error {
 	var b bytes.Buffer
-	if err := page().Execute(&b, newView(f)); err != nil {
+	v := newView(f)
+	if err := page(v.Case).Execute(&b, v); err != nil {
 		return fmt.Errorf("rendering the report: %w", err)
 	}
 	return durable.WriteFile(filepath.Join(dir, File), b.Bytes(), 0o644)

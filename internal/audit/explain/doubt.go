@@ -1,0 +1,53 @@
+package explain
+
+import (
+	"fmt"
+
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
+)
+
+// A Doubt is a reason not to call an unauthorized change a forgery. Under a false seal, replicas
+// can prove to a member that it holds numbers which the log never gave it. What it then signs
+// fails, with no skipped change to blame, since a verdict depends only on the log's changes.
+type Doubt struct {
+	// Seal is the first false seal before the change, or 0 if the seals there were not checked.
+	Seal uint64 `json:"seal,omitempty"`
+}
+
+func (d *Doubt) String() string {
+	if d.Seal == 0 {
+		return "replicas have served a false state, and audit --scan tells whether they did so before this change"
+	}
+	return fmt.Sprintf("they may have relied on the false seal at entry %d, or a later one", d.Seal)
+}
+
+// Doubt returns nil unless the change had the authority of its parties, and failed only
+// for want of something that a false seal before it may have shown.
+func (c Case) Doubt(change *audit.Change) *Doubt {
+	lackedState := change.Fault == rules.NotHeld || change.Fault == rules.NoRecord || change.Fault == rules.NoContact
+	if change.Class != verdict.Unauthorized || !lackedState {
+		return nil
+	}
+	since := c.recoveredBefore(change.Index)
+	if seal := c.FirstFalseSeal(since); seal != 0 && seal < change.Index {
+		return &Doubt{Seal: seal}
+	}
+	if c.WrongSeal && !change.Earlier && change.Index > c.Seals.Checked.Size {
+		return &Doubt{}
+	}
+	return nil
+}
+
+// recoveredBefore is where the latest recovery before index put the legitimate state back.
+func (c Case) recoveredBefore(index uint64) (size uint64) {
+	if chain := c.chain(); chain != nil {
+		for _, e := range chain.Effects() {
+			if e.IsRecovery() && e.Index <= index {
+				size = e.Index
+			}
+		}
+	}
+	return size
+}

@@ -1,0 +1,168 @@
+package irregular
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/sig"
+)
+
+func (s *scene) explainArgs(question string, more ...string) []string {
+	return append([]string{"explain", "--dir", s.AuditDir, question}, more...)
+}
+
+// rule has explain add to the ruling in a file, and returns the ruling.
+func (s *scene) rule(file, rule, question string, more ...string) audit.Draft {
+	s.Helper()
+	if text, status := s.Text(s.explainArgs(question, append(more, "--rule", rule, "--ruling", file)...)...); status != 0 {
+		s.Fatalf("--rule %s of %s exits %d:\n%s", rule, question, status, text)
+	}
+	return site.Must(audit.ParseDraft(site.Must(os.ReadFile(file))))
+}
+
+// plant logs op with a false signature in the name of each of named, and then the signers' true ones.
+func (s *scene) plant(op entry.Op, named []sig.PublicKey, signers ...*sig.PrivateKey) (index uint64) {
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		index = in.Size()
+		c := &entry.Change{Context: s.Founding.Current().Effect().Context, Stamp: entry.Stamp{Seen: index}, Op: op}
+		for _, key := range signers {
+			c.Sign(key)
+		}
+		for _, key := range named {
+			c.Signatures = slices.Insert(c.Signatures, 0, entry.Signature{Key: key, Value: sig.Signature{1}})
+		}
+		s.Check(in.Raw(c.Bytes()))
+	})
+	return index
+}
+
+func (s *scene) rename(name string) *entry.SetFields {
+	return &entry.SetFields{Holder: s.acme, Fields: entry.Fields{}.With("name", name)}
+}
+
+func TestAFalseSignatureBeforeTheTrueOneHidesNoTheft(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	key := s.acmeKey.Public()
+	stolen := s.plant(s.rename("Stolen"), []sig.PublicKey{key}, s.acmeKey)
+	s.says(audit.FoundStatus, "Replayed:", s.auditArgs()...)
+	ruling := s.rule(filepath.Join(t.TempDir(), "ruling.json"), "stolen", "key:"+key.String(), "--from", fmt.Sprint(stolen))
+	if from := *ruling.Stolen[0].From; from != stolen {
+		t.Errorf("the key is stolen from entry %d, and the thief signed entry %d", from, stolen)
+	}
+}
+
+func TestARulingExceptsNoChangeThatOnlyNamesTheKey(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	key := s.buyerKey.Public()
+	named := s.plant(s.rename("Named"), []sig.PublicKey{key}, s.acmeKey)
+	s.says(1, "signed no change there", s.auditArgs("--ruling", s.Ruling(theft(key, fmt.Sprintf(`"from": 0, "except": [%d]`, named))))...)
+}
+
+func TestAHandleStandsInNeitherForAKeysDigitsNorForAResource(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	digits := s.acmeKey.Public().String()[:8]
+	for _, handle := range []string{digits, "10.200.0.0/24"} {
+		decoy := sig.GenerateKey()
+		s.forge(site.Enrolment(handle, decoy, entry.Hash{}, false), decoy, s.Registrar())
+	}
+	s.says(audit.FoundStatus, "Replayed:", s.auditArgs()...)
+	if got := s.rule(filepath.Join(t.TempDir(), "ruling.json"), "stolen", "key:"+digits).Stolen[0].Key; got != s.acmeKey.Public() {
+		t.Errorf("the ruling names %s, and not the key that begins with %s", got, digits)
+	}
+	if text := s.says(0, "signed by", s.explainArgs("key:holder:"+digits)...); strings.Contains(text, s.acmeKey.Public().String()) {
+		t.Errorf("the holder with that handle was not asked about:\n%s", text)
+	}
+	s.says(0, "Chain of title", s.explainArgs("10.200.0.0/24")...)
+}
+
+func TestVoidNamesASelectedChangeThatFallsOnlyForNow(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	first := s.forge(&entry.Transfer{From: s.acme, To: s.buyer, Range: site.Block("10.200.0.0/24")}, s.acmeKey, s.buyerKey, s.Registrar())
+	block := site.Block("10.200.0.0/25")
+	record := &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.buyer, Name: entry.Name{Kind: entry.KindAssignment, Range: block}, Addresses: block}
+	relying := s.forge(record, s.buyerKey)
+	s.forge(&entry.SetFields{Holder: s.buyer, Fields: entry.Fields{}.With("name", "Buyer")}, s.buyerKey)
+	s.says(0, "Replayed:", s.auditArgs()...)
+
+	file := filepath.Join(t.TempDir(), "ruling.json")
+	s.rule(file, "stolen", "key:ACME", "--from", fmt.Sprint(first))
+	s.rule(file, "void", "key:BUYER", "--from", fmt.Sprint(relying))
+	s.rule(file, "except", "key:"+s.acmeKey.Public().String(), "--from", fmt.Sprint(first))
+	if f := s.findings(); f.Skipped(first) != nil || f.Skipped(relying) == nil {
+		t.Errorf("the excepted sale's verdict is %+v, and the voided record's is %+v", f.Skipped(first), f.Skipped(relying))
+	}
+}
+
+func TestVoidingAllKeepsWhatTheRulingsOwnStretchExcepts(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	var sales []uint64
+	for i := range 3 {
+		sales = append(sales, s.forge(s.sale(fmt.Sprintf("10.200.%d.0/24", i), time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey))
+	}
+	ruling := s.Ruling(fmt.Sprintf(`{"void_irregular": {"first": %d, "end": %d, "except": [%d]}}`, sales[0], sales[1]+1, sales[1]))
+	s.Recover(0, "--irregular", "void", "--ruling", ruling)
+	s.Serve()
+	s.wantHolders(map[string]string{"10.200.0.0/24": "ACME", "10.200.1.0/24": "BUYER", "10.200.2.0/24": "ACME"})
+}
+
+func TestASaleThatLapsedLongBeforeTheAuditIsListed(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	inTime := s.sale("10.200.1.0/24", time.Now().Add(time.Hour))
+	s.forge(inTime, s.acmeKey, s.buyerKey, s.Registrar())
+	// It was still good at the last checkpoint, and lapses while the log is idle.
+	sale := s.sale("10.200.0.0/24", time.Now())
+	time.Sleep(time.Until(time.Unix(int64(sale.Expires)+1, 0)))
+	late := s.forge(sale, s.acmeKey, s.buyerKey, s.Registrar())
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		for range 260 { // more than a witness shows in one reply
+			site.Must(in.Cosign(t.Context(), site.Must(in.Seal())))
+		}
+	})
+	s.says(audit.FoundStatus, "IRREGULAR:   1", s.auditArgs()...)
+	s.wantIrregular(map[uint64]string{late: "lapsed"})
+}
+
+func TestAMemberWhoReliedOnAFalseSealIsNotAccused(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	block := site.Block("10.200.0.0/25")
+	record := &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.buyer, Name: entry.Name{Kind: entry.KindAssignment, Range: block}, Addresses: block}
+	noExcuse := s.plant(record, nil, s.buyerKey)
+	var seal uint64
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		seal = in.Size()
+		s.Check(in.Raw(entry.Seal(entry.Hash{1})))
+	})
+	record.Holder, record.Addresses = s.acme, site.Block("10.201.0.0/25")
+	record.Name.Range = record.Addresses
+	relied := s.plant(record, nil, s.acmeKey)
+	s.says(audit.FoundStatus, "Replayed:", s.auditArgs()...)
+
+	doubt := fmt.Sprintf("the false seal at entry %d", seal)
+	s.says(0, doubt, s.explainArgs(fmt.Sprint(relied))...)
+	if text := s.says(0, "unauthorized", s.explainArgs(fmt.Sprint(noExcuse))...); strings.Contains(text, "false seal") {
+		t.Errorf("a later seal excuses a change:\n%s", text)
+	}
+	for line := range strings.Lines(s.says(0, s.acmeKey.Public().String(), s.explainArgs("key:")...)) {
+		accused := strings.Contains(line, "root cause")
+		if accused != strings.Contains(line, s.buyerKey.Public().String()) {
+			t.Errorf("the list of keys says: %s", line)
+		}
+	}
+	s.says(0, "1 proven forgery", s.explainArgs("holder:")...)
+}
