@@ -40,6 +40,13 @@ func (a *Archive) SetCopies(locations []string) error {
 	return errors.Join(writeCopies(a.Dir, locations), a.loadCopies())
 }
 
+// Copies returns the directories and URLs to fetch from, besides the peers.
+func (a *Archive) Copies() []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Clone(a.locations)
+}
+
 // SetPeers replaces Options.Peers and Options.Key, as a new epoch may require.
 func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 	a.mu.Lock()

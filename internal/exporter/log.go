@@ -172,29 +172,13 @@ func (l *Log) undone(past Past, then, now *replay.Result) (undone []replay.Actio
 func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result, error) {
 	meter := l.progress.Meter("replay", to.Size)
 	defer meter.Stop()
-	certified, err := l.copies.Quarantine(ctx, l.chain.Records(0)[:to.Epoch], entry.Hash{}, replay.Job{
-		IgnoreExpiries: true,
-		Stored:         l.proven.Stored(),
-		NewReader:      l.proven.NewWholeReader,
-	})
-	if err != nil {
-		return nil, l.copies.OrUnread(fmt.Errorf("nothing was exported: %w; add a --source that has those verdicts: a mirror, a replica or a backup", err))
-	}
-	job := replay.Job{
-		IgnoreExpiries: true,
-		Size:           to.Size,
-		Epochs:         l.chain.Effects()[:to.Epoch],
-		Certified:      certified,
-		Stored:         l.proven.Stored(),
-		NewReader:      l.proven.NewWholeReader,
-		Progress:       meter.Set,
-	}
+	job := replay.Job{Size: to.Size, Progress: meter.Set}
 	if l.known != nil && l.known.Size <= to.Size {
 		job.From = l.known
 	}
-	result, err := replay.Run(ctx, job)
+	result, err := l.copies.Replay(ctx, l.proven, l.chain.UpTo(to.Epoch), job)
 	if err != nil {
-		return nil, l.copies.OrUnread(fmt.Errorf("replaying the log to checkpoint %s: %w", to, err))
+		return nil, fmt.Errorf("nothing was exported: replaying the log to checkpoint %s: %w", to, err)
 	}
 	l.known = result
 	return result, nil

@@ -87,26 +87,34 @@ func (r *Replica) boot(ctx context.Context) (vouched bool, _ error) {
 	defer r.advancing.Unlock()
 	began := time.Now()
 	defer r.takeSeedState() // if it goes unused, it must not stay in memory
-	if r.fetchStateIfQuicker(ctx) {
-		r.log.Info("far behind; took a peer's state in place of the stored one")
-	} else if err := r.load(ctx); isFinal(err) {
+	noState, err := r.loadOrFetch(ctx)
+	if err != nil {
 		return false, err
-	} else if err != nil {
-		if r.group.Size() == 1 {
-			return false, fmt.Errorf("%s cannot be used, and there is no peer to repair it from: give --seed, or run cadastre recover: %w", r.cfg.Dir, err)
-		}
-		r.log.Warn("the data directory is empty or damaged; fetching from the other replicas", "cause", err)
 	}
+	var rebuild *rebuilding
 	for complained := began; ; {
 		o := r.newest(ctx, nil)
 		err := r.advance(ctx, o)
 		if isFinal(err) {
 			return false, err
 		}
+		if r.line.Load() == nil && noState != nil {
+			if rebuild == nil {
+				rebuild = r.startRebuilding(ctx, noState.at)
+				defer rebuild.stop()
+			}
+			if p := rebuild.finished(); p != nil {
+				if err := r.adoptState(p); err != nil {
+					return false, err
+				}
+				began = time.Now() // the peers get their full time to show something newer
+				continue
+			}
+		}
 		if l := r.line.Load(); l != nil && (err == nil || time.Since(began) > bootPatience) {
 			return o != nil && o.vouched, nil
 		}
-		if time.Since(complained) > 5*time.Second {
+		if time.Since(complained) > 5*time.Second && rebuild == nil {
 			complained = time.Now()
 			r.log.Warn("not serving yet: start another replica, or give --seed", "cause", err)
 		}
@@ -114,6 +122,24 @@ func (r *Replica) boot(ctx context.Context) (vouched bool, _ error) {
 			return false, nil
 		}
 	}
+}
+
+// loadOrFetch sets the line if it can do so at once, and fails if the replica cannot go on.
+// If only the state is lacking, it returns where the log ends.
+func (r *Replica) loadOrFetch(ctx context.Context) (noState *noStateError, _ error) {
+	if r.fetchStateIfQuicker(ctx) {
+		r.log.Info("far behind; took a peer's state in place of the stored one")
+		return nil, nil
+	}
+	err := r.load(ctx)
+	if err == nil || isFinal(err) {
+		return nil, err
+	}
+	if !errors.As(err, &noState) && r.group.Size() == 1 {
+		return nil, fmt.Errorf("%s cannot be used, and there is no peer to repair it from: give --seed, or run cadastre recover: %w", r.cfg.Dir, err)
+	}
+	r.log.Warn("the data directory is empty or damaged; fetching from the other replicas", "cause", err)
+	return noState, nil
 }
 
 // fetchStateIfQuicker fetches a peer's state if that is quicker than a replay, and reports
@@ -157,8 +183,11 @@ func (r *Replica) load(ctx context.Context) error {
 		r.log.Warn("the state file cannot be used; trying the seed's", "cause", err)
 		p.state, _, err = readState(archive.StatePath(r.cfg.Seed), r.archive.Log, p.chain, p.size())
 	}
-	if err != nil {
+	if isFinal(err) {
 		return err
+	}
+	if err != nil {
+		return &noStateError{err, sealedState{chain: p.chain, tree: p.tree, note: p.note}}
 	}
 	r.snapshotAt.Store(from)
 	r.recent.reset(p.size())

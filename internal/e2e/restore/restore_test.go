@@ -1,0 +1,93 @@
+// Package restore_test restores a registry that has lost every replica from its backups.
+package restore_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/backup"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/sig"
+)
+
+func TestMain(m *testing.M) { site.Main(m) }
+
+func TestEveryKindOfBackupRestoresARegistryThatLostEveryReplica(t *testing.T) {
+	t.Parallel()
+	s := site.FoundWith(t, cluster.Options{Replicas: 3, Witnesses: 4, Quorum: 3})
+	c := s.Client()
+	acme, key, doc := s.Person(c)
+	restoreEach(s, s.Allocate(c, acme, key, "10.200.0.0/24"), doc, s.Keys.Registrars[0])
+}
+
+func TestEveryKindOfBackupRestoresARecoveredRegistry(t *testing.T) {
+	t.Parallel()
+	s := site.FoundSmall(t)
+	c := s.Client()
+	acme, key, doc := s.Person(c)
+	rival, rivalKey := s.Enrol(c, "RIVAL")
+	s.Allocate(c, acme, key, "10.200.0.0/24")
+	s.StopReplicas()
+	// The log keeps this theft for good, so a restore must leave it out as the recovery did.
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		site.Must(in.Log(&entry.Transfer{From: acme, To: rival, Range: site.Block("10.200.0.0/24")}, site.Keys{rivalKey, s.Registrar()}))
+	})
+	if r := s.Recover(0, "--source", s.Disk); r.Quarantined == 0 {
+		t.Fatal("the recovery quarantined nothing")
+	}
+	s.Serve()
+	transfer := &entry.Transfer{From: entry.Pool, To: acme, Range: site.Block("10.201.0.0/24")}
+	last := site.Must(s.Client().Do(t.Context(), transfer, site.Keys{key, site.Must(sig.ReadKeyFile(s.NewPoolKey))}))
+	restoreEach(s, last, doc, s.NewPoolKey)
+}
+
+// restoreEach makes a backup of each kind that holds the last change, and starts fresh replicas from each in turn.
+func restoreEach(s *site.Site, last *receipt.Receipt, doc document.Key, registrarFile string) {
+	sources := []string{s.Replicas[0].Dir, s.Replicas[0].URL, s.Mirrors[0].Dir, s.Mirrors[0].URL}
+	var backups []string
+	for _, from := range sources {
+		backups = append(backups, backUp(s, from, last.Index))
+	}
+	for i, dir := range backups {
+		s.Log("restoring from a backup of", sources[i])
+		s.Check(s.ReplaceReplicas(s.Context(), dir, s.Keys.Log))
+		s.Check(s.Wait(s.Context(), s.Replicas...))
+		s.Check(s.WaitServing(s.Context()))
+		if holder := s.HolderOf(s.Client(), "10.200.0.0/24"); holder != "ACME" {
+			s.Fatalf("the holder is %s", holder)
+		}
+		site.Must(site.Must(archive.OpenCopy(s.Context(), s.Replicas[0].Dir, nil)).Document(doc))
+		s.JSON(0, "pool", "add", fmt.Sprintf("198.18.%d.0/24", i), "--trust", s.Trust, "--key", registrarFile)
+	}
+}
+
+// backUp makes and checks a backup that has the entry at index. A node stores its checkpoint a little after the receipt.
+func backUp(s *site.Site, from string, index uint64) string {
+	signer := site.Must(sig.ReadKeyFile(s.Keys.Trustees[0])).Public()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); sleep.For(s.Context(), 200*time.Millisecond) {
+		c := site.Must(archive.OpenCopy(s.Context(), from, nil))
+		if held, err := c.Prove(s.Founding); err != nil || held.Checkpoint.Tree.Size <= index {
+			continue
+		}
+		dir := filepath.Join(s.TempDir(), "backup")
+		s.JSON(0, "backup", "--trust", s.Trust, "--key", s.Keys.Trustees[0], "--from", from, "--to", dir)
+		var checked backup.Summary
+		s.Check(json.Unmarshal(s.JSON(0, "backup", "check", dir, "--trust", s.Trust, "--signer", signer.String()).All, &checked))
+		if checked.MissingDocuments > 0 || checked.MissingVerdicts || checked.Checkpoint.Size <= index {
+			s.Fatalf("the backup of %s is not whole: %+v", from, checked)
+		}
+		return dir
+	}
+	s.Fatalf("%s shows no checkpoint with entry %d", from, index)
+	return ""
+}
