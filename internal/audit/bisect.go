@@ -45,15 +45,24 @@ func unusable(c *Copies) (found []SourceFinding) {
 	return found
 }
 
-// excuseUnread takes out of a finding the damage that is only a range that was not
-// read, or that a seed leaves to other copies.
+// excuseUnread takes out of a bisection's finding what rests on a read that failed. A
+// later read of the same entries may succeed, but the bisection is not made again.
 func excuseUnread(s *provenlog.Source, f *SourceFinding) {
-	var unread []stitch.Span
-	unread, f.Unread = s.Unread()
-	f.Damaged = slices.DeleteFunc(f.Damaged, func(d stitch.Span) bool {
-		overlaps := func(u stitch.Span) bool { return u.First < d.End && d.First < u.End }
-		return slices.ContainsFunc(unread, overlaps) || s.Defers(d.First/stitch.ChunkSize)
-	})
+	unread, reason := s.EverUnread()
+	if !f.Exact {
+		f.Unread = reason
+	}
+	f.Damaged = slices.DeleteFunc(f.Damaged, func(d stitch.Span) bool { return slices.ContainsFunc(unread, d.Overlaps) })
+	noteUnread(s, f)
+}
+
+// noteUnread says why a source is unread by now. What a seed leaves to other copies is no damage.
+func noteUnread(s *provenlog.Source, f *SourceFinding) {
+	_, reason := s.Unread()
+	if f.Exact || f.Unread == "" {
+		f.Unread = reason
+	}
+	f.Damaged = slices.DeleteFunc(f.Damaged, func(d stitch.Span) bool { return s.Defers(d.First / stitch.ChunkSize) })
 }
 
 // dateDepartures finds each departure among the witnesses' retained checkpoints. Where

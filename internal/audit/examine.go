@@ -154,6 +154,12 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *Refusal {
 		withholdGiveUp(refusal, r.Copies)
 		return refusal
 	}
+	// A ruling is no reason to give up what a source failed to send this time.
+	if unread := r.Copies.UnreadIn(r.Findings.Missing); len(unread) > 0 {
+		refusal := a.refuseHoles(r)
+		refusal.GiveUp, refusal.WayOn = nil, readFirst(unread)
+		return refusal
+	}
 	if refusal := a.checkUpkeeps(r.Head.Tree, drafted); refusal != nil {
 		return refusal
 	}
@@ -257,7 +263,7 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 		// Past its departure a source is different, which is not damage.
 		damaged := slices.DeleteFunc(read.Failed(i), func(s stitch.Span) bool { return s.End > src.Agreed })
 		src.Damaged = slices.Concat(src.Damaged, damaged)
-		excuseUnread(r.Copies.Opened[i], src)
+		noteUnread(r.Copies.Opened[i], src)
 		src.Damaged = stitch.Join(src.Damaged)
 		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
 	}

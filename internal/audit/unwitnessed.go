@@ -181,7 +181,8 @@ func (d *differ) chunk(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
 		// Up to its departure a source is the head, and is not read. Most have only a short tail.
 		from := max(first, d.agreed[i])
 		end := min(d.ends[i], first+stitch.ChunkSize)
-		have := slices.Concat(want.Entries[:from-first], read[i](from, int(end-from)))
+		own, _ := read[i](from, int(end-from)) // the findings say if a source was unread
+		have := slices.Concat(want.Entries[:from-first], own)
 		extra, moved := d.differing(have, want.Entries), d.differing(want.Entries, have)
 		d.mu.Lock()
 		for id := range moved {

@@ -82,7 +82,7 @@ const (
 
 // Open opens the sources, directories before URLs, and only reads them.
 func (s Sources) Open(ctx context.Context, chain *trust.Chain) *Copies {
-	return s.open(ctx, chain, fromRecords(chain))
+	return s.open(ctx, chain, fromRecords(chain), Lost(chain.Records(0)...))
 }
 
 // OpenAround is Open for those who have no chain, but know what was given up.
@@ -92,7 +92,7 @@ func (s Sources) OpenAround(ctx context.Context, lost merkle.Holes) *Copies {
 		known.AddHash(stitch.SpanOf(h), h.Hash)
 	}
 	s.Key = nil
-	return s.open(ctx, nil, known)
+	return s.open(ctx, nil, known, lost)
 }
 
 // Prove returns the log with this head, less what the trustees gave up, or nil if
@@ -106,12 +106,13 @@ func (c *Copies) Prove(head checkpoint.Tree, lost merkle.Holes) *Log {
 }
 
 // open needs a chain only if there is a Key.
-func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Source) *Copies {
-	tails := s.takeTails()
+func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Source, givenUp merkle.Holes) *Copies {
+	c := &Copies{Given: s}
+	tails, archives := c.readTails()
 	var locations []string
 	attached := map[string]archive.Attached{}
 	add := func(urls bool) {
-		for _, location := range s.Locations {
+		for _, location := range archives {
 			if archive.IsURL(location) == urls && !slices.Contains(locations, location) {
 				locations = append(locations, location)
 			}
@@ -136,14 +137,16 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 				opened[i], errs[i] = a.Open(ctx)
 				return
 			}
-			// The copy goes on using ctx, so only the opening is timed.
-			ctx, cancel := context.WithCancelCause(ctx)
-			defer time.AfterFunc(timeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
-			opened[i], errs[i] = archive.OpenCopyOf(ctx, chain, location, s.Key)
+			errs[i] = unlessFrozen(func() (err error) {
+				// The copy goes on using ctx, so only the opening is timed.
+				ctx, cancel := context.WithCancelCause(ctx)
+				defer time.AfterFunc(timeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
+				opened[i], err = archive.OpenCopyOf(ctx, chain, location, s.Key)
+				return err
+			})
 		})
 	}
 	wg.Wait()
-	c := &Copies{Given: s}
 	var pool []stitch.Source
 	for i, cp := range opened {
 		if errs[i] != nil {
@@ -168,7 +171,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 		c.Notes = append(c.Notes, r.Checkpoint)
 	}
 	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), known})...)
-	c.Pool.NewMender = newMenders(ctx, pool)
+	c.Pool.NewMender, c.Pool.GivenUp, c.Pool.Sound = newMenders(ctx, pool), givenUp, isSound
 	return c
 }
 
@@ -206,6 +209,19 @@ func (s Sources) Extend(chain *trust.Chain) *trust.Chain {
 	}
 	chain, _ = chain.Salvage(records...) // a record that does not follow is only a suspect's claim
 	return chain
+}
+
+// isSound reports false for a change that does not parse, or has a signature that does not hold.
+func isSound(b []byte) bool {
+	if entry.TypeOf(b) != entry.TypeChange {
+		return true
+	}
+	change, err := entry.ParseChange(b)
+	if err != nil {
+		return false
+	}
+	id := change.ID()
+	return !slices.ContainsFunc(change.Signatures, func(s entry.Signature) bool { return !sig.Verify(s.Key, id, s.Value) })
 }
 
 func fromReceipts(receipts []*receipt.Receipt) stitch.Source {

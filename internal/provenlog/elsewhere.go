@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // Workers on other machines read chunks themselves, and say where they found each.
@@ -21,8 +22,11 @@ func (l *Log) Locations() (locations []string) {
 // TookElsewhere is took for a chunk that no other source was compared with.
 func (l *Log) TookElsewhere(n uint64, found stored.Found) {
 	for source, end := range l.ScanTo {
-		settled := source == found.Source || slices.Contains(found.Damaged, source) || slices.Contains(found.Doubted, source)
-		if l.Tree.ChunkSpan(n).End <= end && !settled && !l.holds(source, n) {
+		if l.Tree.ChunkSpan(n).End > end || source == found.Source || slices.Contains(found.Damaged, source) {
+			continue
+		}
+		found.Doubted = slices.DeleteFunc(found.Doubted, func(doubted int) bool { return doubted == source })
+		if l.differs((*stitch.Reader).Scan, source, n) {
 			found.Damaged = append(found.Damaged, source)
 		}
 	}

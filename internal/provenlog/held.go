@@ -37,7 +37,7 @@ func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries ui
 			return list
 		}
 		if err != nil {
-			src.reads.note(request{what: "verdicts"}, err)
+			src.reads.note(request{what: "verdicts"}, false, err)
 		}
 	}
 	// A directory whose log is ruined may still have the list.
@@ -58,7 +58,7 @@ func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries ui
 	list, unread := archive.FindQuarantine(ctx, locations, root, entries, scratch)
 	for _, src := range c.Opened {
 		if err := unread[src.Name()]; err != nil {
-			src.reads.note(request{what: "verdicts"}, err)
+			src.reads.note(request{what: "verdicts"}, false, err)
 		}
 	}
 	return list

@@ -48,13 +48,13 @@ func (l *Log) NewReader() replay.Reader {
 	reader := l.Tree.NewReader()
 	return func(ctx context.Context, first, count uint64) ([][]byte, error) {
 		n := first / stitch.ChunkSize
+		reader.BeforePatience = func() { replay.AwaitTurn(ctx) }
 		var failed []int
 		for source, end := range l.ScanTo {
-			if l.Tree.ChunkSpan(n).End <= end && !reader.Holds(source, n) {
+			if l.Tree.ChunkSpan(n).End <= end && reader.Scan(source, n) == stitch.Different {
 				failed = append(failed, source)
 			}
 		}
-		reader.BeforePatience = func() { replay.AwaitTurn(ctx) }
 		c := l.chunk(reader, n)
 		if err := ctx.Err(); err != nil {
 			return nil, err // a search that was cut short must not pass for a hole
@@ -108,6 +108,9 @@ func (l *Log) NewWholeReader() replay.Reader {
 
 // note tallies a chunk. One that was proven as stored has no Entries.
 func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
+	if l.ScanTo == nil && len(c.Holes) == 0 {
+		l.excuseLimits(n)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.read[n] = true
@@ -116,7 +119,10 @@ func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
 	}
 	if c.Source >= 0 {
 		l.used[n] = c.Source
-	} else if c.Entries == nil || slices.ContainsFunc(c.Entries, func(e []byte) bool { return e != nil }) {
+	}
+	// A chunk with a hole goes into a seed too, since no copy need have just that hole.
+	isPieced := c.Source < 0 || len(c.Holes) > 0
+	if isPieced && (c.Entries == nil || slices.ContainsFunc(c.Entries, func(e []byte) bool { return e != nil })) {
 		l.repaired[n] = true
 	}
 	l.holes = append(l.holes, c.Holes...)
@@ -138,7 +144,7 @@ func (l *Log) Used(source int) (entries uint64) {
 	return entries
 }
 
-// Failed lists the chunks that were asked of a source, and did not come true.
+// Failed lists the chunks that were read from a source, and were different.
 func (l *Log) Failed(source int) []stitch.Span { return slices.Clone(l.damaged[source]) }
 
 // NewHoles returns the holes met so far that were not given up before.

@@ -46,7 +46,7 @@ type sourceView struct {
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
 	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name)}
 	s.sourceView = s.view(true)
-	s.reads.note(request{what: "tail"}, c.UnreadTail)
+	s.reads.note(request{what: "tail"}, false, c.UnreadTail)
 	return s
 }
 
@@ -74,22 +74,15 @@ func (s *Source) Patient() stitch.Source { return s.view(false) }
 // Unread returns the entries whose hashes or bytes did not come, and a reason.
 func (s *Source) Unread() ([]stitch.Span, string) { return s.reads.unread() }
 
-// try runs a read that has no limit but each request's own.
-func (s *Source) try(read func() error) error {
-	if s.stalled.Load() {
-		return errors.New("it stopped answering")
-	}
-	start := time.Now()
-	err := read()
-	if err != nil && s.Remote && time.Since(start) > stallTime {
-		s.stalled.Store(true)
-	}
-	return err
+// EverUnread is Unread with the reads that succeeded at a later try. Whoever has
+// not made that try must not take those entries for different.
+func (s *Source) EverUnread() ([]stitch.Span, string) {
+	return s.reads.list(func(failure) bool { return true })
 }
 
-// read leaves nil whatever does not come, for the hashes to judge the rest. It notes
-// a failure, so that nobody takes what was not read for what is not there.
-func (v sourceView) read(req request, read func(logstore.Source) error) {
+// read leaves nil whatever does not come, for the hashes to judge the rest. It notes and
+// reports a failure, so that nobody takes what was not read for what is not there.
+func (v sourceView) read(req request, read func(logstore.Source) error) (unread bool) {
 	s := v.of
 	err := v.attempt(read)
 	if LeavesUnread(s.Name(), err) {
@@ -97,23 +90,36 @@ func (v sourceView) read(req request, read func(logstore.Source) error) {
 	} else {
 		err = nil
 	}
-	s.reads.note(req, err)
+	s.reads.note(req, v.hasty, err)
+	return err != nil
 }
 
 func (v sourceView) attempt(read func(logstore.Source) error) error {
 	s := v.of
 	node, remote := s.Log.(*tiles.Client)
-	if !v.hasty || !remote {
-		return s.try(func() error { return read(s.Log) })
+	if !remote {
+		return read(s.Log)
 	}
-	if s.slow.Load() {
-		return errors.New("it was too slow")
+	overran, why := &s.stalled, "it stopped answering"
+	if v.hasty {
+		overran, why = &s.slow, "it was too slow"
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, stallTime)
-	defer cancel()
-	err := read(node.Until(ctx))
-	if ctx.Err() != nil {
-		s.slow.Store(true)
+	if overran.Load() {
+		return errors.New(why)
+	}
+	var took time.Duration
+	err := unlessFrozen(func() error {
+		start, ctx := time.Now(), s.ctx
+		defer func() { took = time.Since(start) }()
+		if v.hasty {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, stallTime)
+			defer cancel()
+		}
+		return read(node.Until(ctx))
+	})
+	if err != nil && took >= stallTime {
+		overran.Store(true)
 	}
 	return err
 }
@@ -142,16 +148,17 @@ func (v sourceView) NewReader() stitch.ReadFunc {
 	if v.hasty {
 		buf.Limit = hastyBytes
 	}
-	return func(first uint64, n int) (entries [][]byte) {
+	return func(first uint64, n int) (entries [][]byte, unread bool) {
 		req := request{"entries", stitch.Span{First: first, End: first + uint64(n)}}
-		v.read(req, func(log logstore.Source) (err error) {
+		unread = v.read(req, func(log logstore.Source) (err error) {
 			entries, err = log.Read(first, n, buf)
 			return err
 		})
 		if buf.Full() {
 			v.of.cut.Store(true)
+			unread = true
 			buf = &segment.Buffer{Limit: buf.Limit} // or every worker would keep one this large
 		}
-		return entries
+		return entries, unread
 	}
 }

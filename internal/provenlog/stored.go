@@ -49,7 +49,7 @@ func (l *Log) took(n uint64, found stored.Found) {
 	// That a fetch passed a source over proves nothing: it may have the chunk in a tail,
 	// or stored in a way that the scan leaves to a reader. So a reader has the last word.
 	for _, source := range found.Doubted {
-		if l.Tree.Claims(source, n) && !l.holds(source, n) {
+		if l.Tree.Claims(source, n) && l.differs((*stitch.Reader).Check, source, n) {
 			failed = append(failed, source)
 		}
 	}
@@ -60,13 +60,14 @@ func (l *Log) took(n uint64, found stored.Found) {
 	}
 }
 
-func (l *Log) holds(source int, n uint64) bool {
+// differs reports whether a reader's Check or Scan sees that a source does not hold the nth chunk.
+func (l *Log) differs(read func(*stitch.Reader, int, uint64) stitch.Outcome, source int, n uint64) bool {
 	reader, ok := l.readers.Get().(*stitch.Reader)
 	if !ok {
 		reader = l.Tree.NewReader()
 	}
 	defer l.readers.Put(reader)
-	return reader.Holds(source, n)
+	return read(reader, source, n) == stitch.Different
 }
 
 // Stored returns the log's chunks as they are stored. What a replay accepts is
@@ -89,7 +90,7 @@ func (s *storedLog) Offer(ctx context.Context, n uint64, prove func(*segment.Pac
 				continue
 			}
 			found.Doubted = slices.DeleteFunc(found.Doubted, func(doubted int) bool { return doubted == source })
-			if !s.Holds(ctx, source, n, found.Packed) && !l.holds(source, n) {
+			if !s.Holds(ctx, source, n, found.Packed) && l.differs((*stitch.Reader).Scan, source, n) {
 				found.Damaged = append(found.Damaged, source)
 			}
 		}

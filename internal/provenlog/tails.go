@@ -1,29 +1,33 @@
 package provenlog
 
 import (
-	"slices"
+	"errors"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
 )
 
-// takeTails takes the directories of upkeeps out of Locations, and returns the
-// entries that each kept. One whose tail is unreadable stays, to be reported as
-// a source that does not open.
-func (s *Sources) takeTails() (tails []stitch.Source) {
-	s.Locations = slices.DeleteFunc(slices.Clone(s.Locations), func(location string) bool {
+// readTails returns the entries that upkeeps kept in the given directories, and the
+// locations to open as archives: all but those that hold a tail and no archive.
+func (c *Copies) readTails() (tails []stitch.Source, archives []string) {
+	for _, location := range c.Given.Locations {
 		if archive.IsURL(location) {
-			return false
+			archives = append(archives, location)
+			continue
 		}
 		kept, err := tail.Read(location)
-		if kept == nil || err != nil {
-			return false
+		if errors.Is(err, tail.ErrUnread) || archive.IsAccessError(err) {
+			c.Unopened = append(c.Unopened, Failure{location, err.Error()})
 		}
-		source := stitch.NewSparse(location)
-		source.AddEntries(kept.First, kept.Entries...)
-		tails = append(tails, source)
-		return true
-	})
-	return tails
+		if kept != nil {
+			source := stitch.NewSparse(location)
+			source.AddEntries(kept.First, kept.Entries...)
+			tails = append(tails, source)
+		}
+		if kept == nil || archive.Exists(location) {
+			archives = append(archives, location)
+		}
+	}
+	return tails, archives
 }

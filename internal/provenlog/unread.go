@@ -1,6 +1,7 @@
 package provenlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,10 @@ import (
 
 // A range of a source is true, different or unread. What is unread may be all that
 // is wanted, so it is never called absent, rewritten or true.
+//
+// Nothing is called missing until it has been asked for without haste (package stitch).
+// So if such a read fails, a hole may rest on it, and the source stays unread for the
+// rest of the run. A hasty read that fails is made good by the same one succeeding.
 
 // A Failure is why a source could not be read, or not all of it.
 type Failure struct{ Name, Reason string }
@@ -24,6 +29,17 @@ func (c *Copies) Unread() []Failure {
 	unread := slices.Clone(c.Unopened)
 	for _, src := range c.Opened {
 		if _, reason := src.reads.unread(); reason != "" {
+			unread = append(unread, Failure{src.Name(), reason})
+		}
+	}
+	return unread
+}
+
+// UnreadIn lists the open sources where a read of some of these entries has failed.
+func (c *Copies) UnreadIn(spans []stitch.Span) (unread []Failure) {
+	for _, src := range c.Opened {
+		failed, reason := src.reads.unread()
+		if slices.ContainsFunc(spans, func(s stitch.Span) bool { return slices.ContainsFunc(failed, s.Overlaps) }) {
 			unread = append(unread, Failure{src.Name(), reason})
 		}
 	}
@@ -58,35 +74,67 @@ type request struct {
 	span stitch.Span
 }
 
-// reads remembers the requests that failed, until the same one succeeds.
+// reads remembers the requests that failed.
 type reads struct {
 	mu     sync.Mutex
-	failed map[request]error
+	failed map[request]failure
 }
 
-func (r *reads) note(req request, err error) {
+// A failure is madeGood once the same request has succeeded. It is final once that was
+// tried without haste, and no hasty try changes it then.
+type failure struct {
+	err             error
+	madeGood, final bool
+}
+
+// note records how a request ended.
+func (r *reads) note(req request, hasty bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err == nil {
-		delete(r.failed, req)
+	f, failedBefore := r.failed[req]
+	if err == nil && !failedBefore || f.final && (hasty || !f.madeGood) {
 		return
 	}
 	if r.failed == nil {
-		r.failed = map[request]error{}
+		r.failed = map[request]failure{}
 	}
-	r.failed[req] = err
+	r.failed[req] = failure{err: cmp.Or(err, f.err), madeGood: err == nil, final: !hasty}
+}
+
+// excuseLimits notes that the nth chunk was had elsewhere. A source that claims that
+// very chunk, and was only too large to read in haste, then hides nothing there.
+func (l *Log) excuseLimits(n uint64) {
+	req := request{"entries", l.Tree.ChunkSpan(n)}
+	for i, src := range l.Tree.Sources() {
+		if src, ok := src.(*Source); ok && src.reads.metLimit(req) && l.Tree.Claims(i, n) {
+			src.reads.note(req, true, nil)
+		}
+	}
+}
+
+func (r *reads) metLimit(req request) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Is(r.failed[req].err, segment.ErrLimit)
 }
 
 // unread returns the entries whose hashes or bytes did not come, and one reason.
-func (r *reads) unread() (spans []stitch.Span, reason string) {
+func (r *reads) unread() ([]stitch.Span, string) {
+	return r.list(func(f failure) bool { return !f.madeGood })
+}
+
+func (r *reads) list(wanted func(failure) bool) (spans []stitch.Span, reason string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for req, err := range r.failed {
+	for req, f := range r.failed {
+		if !wanted(f) {
+			continue
+		}
 		if req.span.Len() > 0 {
 			spans = append(spans, req.span)
 		}
 		// The least, so that the report does not depend on the map's order.
-		text := fmt.Sprintf("%.200s", err)
+		text := fmt.Sprintf("%.200s", f.err)
 		if reason == "" || text < reason {
 			reason = text
 		}

@@ -16,11 +16,18 @@ type chunkCopy struct {
 	held    []int32 // held[i] counts the readable entries before position i
 }
 
-func readCopy(src Source, chunk uint64) *chunkCopy {
-	c := &chunkCopy{first: chunk * ChunkSize}
-	if size := src.Size(); size > c.first {
-		c.entries = src.NewReader()(c.first, int(min(size-c.first, ChunkSize)))
+func readCopy(src Source, chunk uint64, givenUp merkle.Holes) *chunkCopy {
+	var entries [][]byte
+	if size, first := src.Size(), chunk*ChunkSize; size > first {
+		entries, _ = src.NewReader()(first, int(min(size-first, ChunkSize)))
 	}
+	return newCopy(chunk, entries, givenUp)
+}
+
+// newCopy hashes a chunk's entries. Where they lack what was given up, its hash stands in.
+func newCopy(chunk uint64, entries [][]byte, givenUp merkle.Holes) *chunkCopy {
+	c := &chunkCopy{first: chunk * ChunkSize, entries: entries}
+	givenUp = givenUp.Within(c.first, c.first+ChunkSize)
 	level := make([]Hash, len(c.entries))
 	c.held = make([]int32, len(c.entries)+1)
 	for i, e := range c.entries {
@@ -31,6 +38,12 @@ func readCopy(src Source, chunk uint64) *chunkCopy {
 		}
 	}
 	for len(level) > 0 {
+		for _, h := range givenUp {
+			at := h.N - c.first>>h.Level
+			if h.Level == len(c.levels) && at < uint64(len(level)) && level[at] == (Hash{}) {
+				level[at] = h.Hash
+			}
+		}
 		c.levels = append(c.levels, level)
 		above := make([]Hash, len(level)/2)
 		for i := range above {

@@ -13,6 +13,7 @@ type copySet struct {
 	memo   memo
 	// foreign has a bit for each source that differs from most others all over.
 	foreign func() uint64
+	sound   func() *chunkCopy
 }
 
 // heldCopies bounds the copies in the copySets that readers hold, at about 25 MB each.
@@ -42,6 +43,7 @@ func (p *Pool) copySet(chunk uint64) *copySet {
 		}
 		wg.Wait()
 		set.foreign = sync.OnceValue(func() uint64 { return set.findForeign(chunk) })
+		set.sound = sync.OnceValue(func() *chunkCopy { return set.soundCopy(chunk) })
 		return set
 	})
 }
@@ -95,7 +97,15 @@ func (set *copySet) guesses(s Span, effort Effort) []guess {
 		if deeper {
 			found = append(found, set.pool.fromChildren(s, effort, set.guesses)...)
 		}
-		return settle(found)
+		found = settle(found)
+		if len(found) < keptGuesses || effort == Quick {
+			return found // no mixture was dropped
+		}
+		if h := set.sound().hash(s); h != (Hash{}) {
+			others := slices.DeleteFunc(found, func(g guess) bool { return g.hash == h })
+			found = slices.Insert(others, 0, guess{hash: h, sources: everySource})
+		}
+		return found
 	})
 }
 

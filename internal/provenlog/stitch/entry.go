@@ -41,7 +41,7 @@ func tileOf(index uint64) Span {
 func (r *Reader) tile(tile Span, chunk Hash) ([][]byte, bool) {
 	for i, src := range r.tree.pool.sources {
 		if h := stored(src, tile); h != (Hash{}) && climb(src, tile, h) == chunk {
-			if entries, ok := r.from(i, tile, h); ok {
+			if entries, outcome := r.from(i, tile, h); outcome == True {
 				return entries, true
 			}
 		}

@@ -38,7 +38,7 @@ type guide struct {
 
 // Guide gives the pool a way to get landmarks, in order of size. It is called at
 // most once, and only if a search fails for having too many mixtures.
-func (p *Pool) Guide(landmarks func() []Landmark) { p.guide.landmarks = landmarks }
+func (p *Pool) Guide(landmarks func() []Landmark) { p.guide.landmarks = sync.OnceValue(landmarks) }
 
 // searchGuided is search, with the landmarks before the end of s pinned. If it
 // fails, it returns the stretch in which it had too many mixtures, if any.
@@ -47,9 +47,9 @@ func (p *Pool) searchGuided(s Span, want Hash) (children [2]Hash, crowded Span, 
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.pool == nil {
-		g.pool = NewPool(p.ctx, p.sources...)
+		g.pool = p.over(p.sources...)
 		g.pool.parent = p
-		g.pool.pins = new(sync.Map)
+		g.pool.pins, g.pool.undecided = new(sync.Map), new(sync.Map)
 		for i := range p.sources {
 			g.pool.members = append(g.pool.members, i)
 		}

@@ -35,7 +35,7 @@ func (t *Tree) childrenInside(node Span, want Hash) (children [2]Hash, ok bool) 
 		return children, false
 	}
 	for i, s := range []Span{left, right} {
-		children[i] = merkle.RootOf(entries[s.First-part.First:][:s.Len()], s.First, nil)
+		children[i] = merkle.RootOf(entries[s.First-part.First:][:s.Len()], s.First, t.pool.GivenUp)
 	}
 	return children, parent(children[0], children[1]) == want
 }
@@ -71,6 +71,9 @@ func copyEntries(entries [][]byte) [][]byte {
 		all = []byte{} // a nil entry would be a hole
 	}
 	for i, e := range entries {
+		if e == nil {
+			continue
+		}
 		copies[i] = all[:len(e):len(e)]
 		all = all[len(e):]
 	}

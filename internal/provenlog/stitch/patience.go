@@ -45,19 +45,20 @@ func (p *Pool) patient() *Pool {
 				sources[i] = hasty.Patient()
 			}
 		}
-		p.patience.pool = NewPool(p.ctx, sources...)
+		p.patience.pool = p.over(sources...)
+		p.patience.pool.guide.landmarks = p.guide.landmarks
 		p.patience.turns = make(chan struct{}, patientReads)
 	})
 	return p.patience.pool
 }
 
-// patientChunk reads a proven chunk without haste, if haste may be why no source
-// held it. The reader is a new one, so that its large buffers are not kept.
-func (r *Reader) patientChunk(s Span, want Hash) (Chunk, bool) {
+// patiently calls read with a reader that has no haste, and reports whether it did: it does
+// not if haste has cost nothing. The reader is a new one, so that its large buffers are not kept.
+func (r *Reader) patiently(read func(*Reader)) bool {
 	t := r.tree
 	pool := t.pool.patient()
 	if pool == nil {
-		return Chunk{}, false
+		return false
 	}
 	if r.BeforePatience != nil {
 		r.BeforePatience()
@@ -65,5 +66,15 @@ func (r *Reader) patientChunk(s Span, want Hash) (Chunk, bool) {
 	t.pool.patience.turns <- struct{}{}
 	defer func() { <-t.pool.patience.turns }()
 	same := &Tree{pool: pool, size: t.size, root: t.root, splits: map[Span]func() [2]Hash{}}
-	return same.NewReader().proven(s, want), true
+	// The right edge stays proven, even if the sources now fail to send it.
+	t.mu.Lock()
+	for node := (Span{0, t.size}); t.splits[node] != nil; _, node = node.children() {
+		if _, _, complete := node.complete(); complete {
+			break
+		}
+		same.splits[node] = t.splits[node]
+	}
+	t.mu.Unlock()
+	read(same.NewReader())
+	return true
 }

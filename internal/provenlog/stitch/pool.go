@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"meridian.example/cadastre/internal/merkle"
 )
 
 // A Pool is a set of sources and what has been learned from reading them.
@@ -13,6 +15,10 @@ type Pool struct {
 	// NewMender, if set before the pool is used, gives each reader a quicker way to
 	// piece a whole chunk together.
 	NewMender func() MendFunc
+	// GivenUp, if set by then, is what earlier recoveries gave up. A copy that lacks only that is whole.
+	GivenUp merkle.Holes
+	// Sound, if set by then, reports whether an entry looks unaltered. It only steers the search.
+	Sound func(entry []byte) bool
 
 	ctx      context.Context
 	sources  []Source
@@ -31,7 +37,7 @@ type Pool struct {
 	// pins is set only in a guide's pool and its pairs. It maps a Span to its Hash.
 	pins      *sync.Map
 	pruned    prunedNodes
-	undecided sync.Map // Hash to Span
+	undecided *sync.Map // Hash to Span
 
 	pairing sync.Once
 	paired  []*Pool
@@ -50,7 +56,7 @@ type copyKey struct {
 // should come first. The order never changes what is proven. Once ctx ends,
 // searches give up early: check ctx before believing that something is missing.
 func NewPool(ctx context.Context, sources ...Source) *Pool {
-	p := &Pool{ctx: ctx, sources: sources}
+	p := &Pool{ctx: ctx, sources: sources, undecided: new(sync.Map)}
 	p.copies.limit = 3 * len(sources)
 	p.copySets.limit = 3
 	whole := 0
@@ -64,6 +70,13 @@ func NewPool(ctx context.Context, sources ...Source) *Pool {
 	return p
 }
 
+// over returns a pool of other sources, that knows the same of the log.
+func (p *Pool) over(sources ...Source) *Pool {
+	other := NewPool(p.ctx, sources...)
+	other.GivenUp, other.Sound, other.undecided = p.GivenUp, p.Sound, p.undecided
+	return other
+}
+
 // Sources returns the pool's sources. Methods name one by its position here.
 func (p *Pool) Sources() []Source { return p.sources }
 
@@ -74,7 +87,7 @@ func (p *Pool) copyOf(source int, chunk uint64) *chunkCopy {
 	if set, ok := p.held.Load(chunk); ok {
 		return set.(*copySet).copies[source]
 	}
-	return p.copies.get(copyKey{source, chunk}, func() *chunkCopy { return readCopy(p.sources[source], chunk) })
+	return p.copies.get(copyKey{source, chunk}, func() *chunkCopy { return readCopy(p.sources[source], chunk, p.GivenUp) })
 }
 
 // guesses returns the hashes that the sources suggest for a tree node.

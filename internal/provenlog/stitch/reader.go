@@ -13,9 +13,9 @@ type Chunk struct {
 	Entries [][]byte
 	// Holes are proven subtrees whose entries are in no source. One may be larger than the chunk.
 	Holes merkle.Holes
-	// Source held the whole chunk, or is -1 if it was pieced together.
+	// Source held the whole chunk but for what was given up, or is -1 if it was pieced together.
 	Source int
-	// Failed lists the sources that were tried and did not hold it whole.
+	// Failed lists the sources that were read, and seen not to hold it whole.
 	Failed []int
 }
 
@@ -56,6 +56,10 @@ func (t *Tree) ChunkSpan(n uint64) Span { return Span{n * ChunkSize, min((n+1)*C
 func (r *Reader) Chunk(n uint64) Chunk {
 	r.near = Span{}
 	c := Chunk{Span: r.tree.ChunkSpan(n), Source: -1}
+	if hole, ok := r.tree.pool.givenUpWhole(c.Span); ok {
+		c.Entries, c.Holes = make([][]byte, c.Len()), merkle.Holes{hole}
+		return c
+	}
 	node, want := r.tree.descend(c.Span)
 	if node != c.Span {
 		c.Entries = make([][]byte, c.Len())
@@ -89,24 +93,35 @@ func (r *Reader) lastChunk(s Span, want Hash) Chunk {
 
 // with returns a whole chunk that shares no list with c.
 func (c *Chunk) with(entries [][]byte) Chunk {
-	return Chunk{Span: c.Span, Entries: entries, Source: c.Source, Failed: slices.Clone(c.Failed)}
+	return Chunk{Span: c.Span, Entries: entries, Holes: slices.Clone(c.Holes), Source: c.Source, Failed: slices.Clone(c.Failed)}
+}
+
+// givenUpWhole returns the hole, if there is one, with which all of s was given up.
+func (p *Pool) givenUpWhole(s Span) (merkle.Subtree, bool) {
+	hole, ok := p.GivenUp.Covering(s.First)
+	return hole, ok && hole.End() >= s.End
 }
 
 // proven reads a chunk whose hash is proven.
 func (r *Reader) proven(s Span, want Hash) Chunk {
-	c := Chunk{Span: s, Source: -1}
+	c, tried := Chunk{Span: s, Source: -1}, 0
 	// A source whose stored hash is wrong is unlikely to have the right entries.
 	for _, likely := range []bool{true, false} {
 		for i, src := range r.tree.pool.sources {
 			if src.Size() < c.End || likely != mayHold(src, s, want) {
 				continue
 			}
-			if entries, ok := r.from(i, c.Span, want); ok {
+			entries, outcome := r.from(i, c.Span, want)
+			if outcome == True {
 				c.Entries, c.Source = entries, i
+				c.Holes = slices.Clone(r.tree.pool.GivenUp.Within(s.First, s.End))
 				return c
 			}
-			c.Failed = append(c.Failed, i)
-			if len(c.Failed) != mendAfter {
+			if outcome == Different {
+				c.Failed = append(c.Failed, i)
+			}
+			tried++
+			if tried != mendAfter {
 				continue
 			}
 			if mended, ok := r.mended(s, want); ok {
@@ -115,14 +130,27 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 			}
 		}
 	}
-	if again, tried := r.patientChunk(s, want); tried {
-		return again
+	readAgain := r.patiently(func(patient *Reader) { c = patient.proven(s, want) })
+	if readAgain {
+		return c
 	}
 	c.Entries = make([][]byte, c.Len())
 	set, release := r.tree.pool.holdCopySet(s.First / ChunkSize)
 	defer release()
 	c.fill(r.tree, set, c.Span, want)
+	// A copy has the hash of what was given up without the entries, so fill passes over those holes.
+	for _, hole := range r.tree.pool.GivenUp.Within(s.First, s.End) {
+		if hasNil(c.Entries[hole.First()-s.First : min(hole.End(), s.End)-s.First]) {
+			c.Holes = append(c.Holes, hole)
+		}
+	}
+	c.Holes = merkle.Outermost(c.Holes)
+	c.Holes.Clear(c.Entries, s.First)
 	return c
+}
+
+func hasNil(entries [][]byte) bool {
+	return slices.ContainsFunc(entries, func(e []byte) bool { return e == nil })
 }
 
 func (r *Reader) mended(s Span, want Hash) (Chunk, bool) {
@@ -149,14 +177,35 @@ func (t *Tree) Claims(source int, n uint64) bool {
 	return src.Size() >= s.End && mayHold(src, s, want)
 }
 
-// from reads part of a chunk from one source, and reports whether it has this hash.
-func (r *Reader) from(source int, s Span, want Hash) ([][]byte, bool) {
+// from reads part of a chunk from one source. It is true if it has this hash, but for
+// what was given up, which is left out.
+func (r *Reader) from(source int, s Span, want Hash) ([][]byte, Outcome) {
 	if r.read[source] == nil {
 		r.read[source] = r.tree.pool.sources[source].NewReader()
 	}
-	entries := r.read[source](s.First, int(s.Len()))
-	whole := uint64(len(entries)) == s.Len() && !slices.ContainsFunc(entries, func(e []byte) bool { return e == nil })
-	return entries, whole && merkle.RootOf(entries, s.First, nil) == want
+	entries, unread := r.read[source](s.First, int(s.Len()))
+	givenUp := r.tree.pool.GivenUp
+	if uint64(len(entries)) == s.Len() && lacksOnly(givenUp, entries, s.First) && merkle.RootOf(entries, s.First, givenUp) == want {
+		givenUp.Clear(entries, s.First)
+		return entries, True
+	}
+	if unread {
+		return nil, Unread
+	}
+	return nil, Different
+}
+
+// lacksOnly reports whether all the nil ones among entries, which start at index first, lie in holes.
+func lacksOnly(holes merkle.Holes, entries [][]byte, first uint64) bool {
+	for i, e := range entries {
+		if e != nil {
+			continue
+		}
+		if _, ok := holes.Covering(first + uint64(i)); !ok {
+			return false
+		}
+	}
+	return true
 }
 
 // fill pieces together a node of the chunk whose hash is proven.
@@ -186,12 +235,28 @@ func (c *Chunk) addHole(s Span, h Hash) {
 	c.Holes = append(c.Holes, merkle.Subtree{Level: level, N: n, Hash: h})
 }
 
-// Holds reports whether one source has the nth chunk whole. It ends the life of
-// the entries that the reader returned before.
-func (r *Reader) Holds(source int, n uint64) bool {
+// Check reads the nth chunk of one source, in haste. It ends the life of the entries
+// that the reader returned before.
+func (r *Reader) Check(source int, n uint64) Outcome {
 	r.near = Span{}
 	s := r.tree.ChunkSpan(n)
-	want, _ := r.tree.Node(s)
-	_, ok := r.from(source, s, want)
-	return ok
+	if _, ok := r.tree.pool.givenUpWhole(s); ok {
+		return True
+	}
+	want, proven := r.tree.Node(s)
+	if !proven {
+		return Unread // there is nothing to compare it with
+	}
+	_, outcome := r.from(source, s, want)
+	return outcome
+}
+
+// Scan is Check, but reads again without haste if that is cut short.
+func (r *Reader) Scan(source int, n uint64) Outcome {
+	outcome := r.Check(source, n)
+	s := r.tree.ChunkSpan(n)
+	if want, proven := r.tree.Node(s); proven && outcome == Unread {
+		r.patiently(func(patient *Reader) { _, outcome = patient.from(source, s, want) })
+	}
+	return outcome
 }

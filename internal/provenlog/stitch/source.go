@@ -50,7 +50,18 @@ type farHasher interface {
 // A ReadFunc returns up to n entries from first on, all within one chunk, with
 // nil for each that is missing or unreadable. The bytes are a private copy,
 // valid until the next call, so that what was hashed is what gets used.
-type ReadFunc func(first uint64, n int) [][]byte
+// If unread is set, the source may well hold those that are nil.
+type ReadFunc func(first uint64, n int) (entries [][]byte, unread bool)
+
+// An Outcome is what one read shows of a source.
+type Outcome int
+
+// The outcomes. Unread says nothing of what the source holds.
+const (
+	Unread Outcome = iota
+	Different
+	True
+)
 
 // A Span is the entries from First up to, but not including, End.
 type Span struct {
@@ -63,6 +74,9 @@ func (s Span) Len() uint64 { return s.End - s.First }
 
 // Contains reports whether all of o lies in s.
 func (s Span) Contains(o Span) bool { return s.First <= o.First && o.End <= s.End }
+
+// Overlaps reports whether s and o share an entry.
+func (s Span) Overlaps(o Span) bool { return s.First < o.End && o.First < s.End }
 
 func (s Span) String() string {
 	if s.Len() == 1 {

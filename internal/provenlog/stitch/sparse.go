@@ -68,15 +68,15 @@ func (s *Sparse) Hash(level int, index uint64) (Hash, bool) {
 
 // NewReader implements Source.
 func (s *Sparse) NewReader() ReadFunc {
-	return func(first uint64, n int) [][]byte {
+	return func(first uint64, n int) ([][]byte, bool) {
 		held := s.entries[first/ChunkSize]
 		if held == nil {
-			return nil
+			return nil, false
 		}
 		entries := make([][]byte, n)
 		for i := range entries {
 			entries[i] = held[first+uint64(i)]
 		}
-		return entries
+		return entries, false
 	}
 }

@@ -22,16 +22,11 @@ func (p *Pool) split(s Span, want Hash, limit Effort) (children [2]Hash, ok bool
 	if ok || limit < Exhaustive || p.pins != nil {
 		return children, ok
 	}
-	searched := p
 	if patient := p.patient(); patient != nil {
-		children, ok = patient.search(s, want, limit)
-		if ok {
-			return children, true
-		}
-		searched = patient
+		return patient.split(s, want, limit)
 	}
 	left, right := s.children()
-	if !searched.pruned.overlap(s, s) || len(searched.guesses(right, limit)) == 0 || len(searched.guesses(left, limit)) == 0 {
+	if !p.pruned.overlap(s, s) || len(p.guesses(right, limit)) == 0 || len(p.guesses(left, limit)) == 0 {
 		return children, false // every mixture was tried, or there is none
 	}
 	children, crowded, ok := p.searchGuided(s, want)
@@ -115,10 +110,10 @@ func (p *Pool) pairs() []*Pool {
 		}
 		for n, i := range whole {
 			for _, j := range whole[:n] {
-				pair := NewPool(p.ctx, p.sources[j], p.sources[i])
+				pair := p.over(p.sources[j], p.sources[i])
 				pair.parent = p
 				pair.members = []int{j, i}
-				pair.pins = p.pins
+				pair.pins, pair.Sound = p.pins, nil // or each pair would check the same signatures
 				pair.copySets.limit = 1
 				p.paired = append(p.paired, pair)
 			}

@@ -30,9 +30,9 @@ func (m *memory) Hash(level int, index uint64) (Hash, bool) {
 }
 
 func (m *memory) NewReader() ReadFunc {
-	return func(first uint64, n int) [][]byte {
+	return func(first uint64, n int) ([][]byte, bool) {
 		size := uint64(len(m.entries))
-		return slices.Clone(m.entries[min(first, size):min(first+uint64(n), size)])
+		return slices.Clone(m.entries[min(first, size):min(first+uint64(n), size)]), false
 	}
 }
 

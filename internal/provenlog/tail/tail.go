@@ -4,10 +4,16 @@
 package tail
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"path/filepath"
 
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
@@ -17,6 +23,8 @@ const (
 	version = 1
 	// maxEntries is many times the rounds that can be open at once.
 	maxEntries = 1 << 20
+	// maxBytes bounds the file that is read.
+	maxBytes = 256 << 20
 )
 
 // A Tail is consecutive entries of the log.
@@ -52,17 +60,41 @@ func (t *Tail) Write(dir string) error {
 	return durable.WriteFile(filepath.Join(dir, file), data, 0o644)
 }
 
-// Read returns the tail in a directory, or nil if it has none. Like any source,
-// it is believed only where it hashes into a head.
+// ErrUnread marks a tail that may be sound, though this release does not read it.
+var ErrUnread = errors.New("if no upkeep left this file, remove it from a copy of the directory")
+
+// Read returns the tail in a directory, or nil if it has none. The directory may be
+// a suspect's. Like any source, a tail is believed only where it hashes into a head.
 func Read(dir string) (*Tail, error) {
-	return durable.Load(filepath.Join(dir, file), func(data []byte) (*Tail, error) {
-		t := new(Tail)
-		if err := json.Unmarshal(data, t); err != nil {
-			return nil, err
-		}
-		if t.Version != version {
-			return nil, fmt.Errorf("it is of version %d, and this release reads %d", t.Version, version)
-		}
-		return t, nil
-	})
+	path := filepath.Join(dir, file)
+	f, info, err := segment.OpenRegular(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if info.Size() > maxBytes {
+		return nil, fmt.Errorf("%s has %d bytes, and the limit is %d: %w", path, info.Size(), maxBytes, ErrUnread)
+	}
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(f, data); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	// An empty entry takes three bytes here, and many times that once it is decoded.
+	if bytes.Count(data, []byte(",")) > maxEntries+1 {
+		return nil, fmt.Errorf("%s has more than the %d entries that an upkeep keeps", path, maxEntries)
+	}
+	t := new(Tail)
+	if err := json.Unmarshal(data, t); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if t.Version > version {
+		return nil, fmt.Errorf("%s is of version %d, and this release reads %d: %w", path, t.Version, version, ErrUnread)
+	}
+	if t.Version != version || t.First > checkpoint.MaxSize {
+		return nil, fmt.Errorf("%s is not the tail of an upkeep", path)
+	}
+	return t, nil
 }
