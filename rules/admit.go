@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -24,7 +23,9 @@ const (
 
 // Limits that admission sets on what changes can build up.
 const (
-	MaxTable    = 32 << 10
+	MaxTable = 32 << 10
+	// MaxRecord bounds all the pieces of a record together. Each has its own copy of the fields.
+	MaxRecord   = 4 * MaxTable
 	MaxContacts = 256
 	MaxEvidence = 256
 	// MaxCrowd is how many records may have the same smallest covering prefix.
@@ -53,6 +54,9 @@ func Admit(d Directory, a *Act, now time.Time) error {
 	if key, signed := stolenSigner(d, a); signed {
 		return refuse(StolenKey.String(), "the trustees ruled that key %s was stolen: sign the change again without it", key)
 	}
+	if err := checkEffort(d, a); err != nil {
+		return err
+	}
 	trial := &trial{Reader: d, act: a}
 	out := Apply(trial, a)
 	if op, ok := a.Op.(*entry.AddNumbers); ok && len(out.Misses) > 0 {
@@ -61,18 +65,24 @@ func Admit(d Directory, a *Act, now time.Time) error {
 	if err := out.Err(); err != nil {
 		return err
 	}
-	if trial.outgrown != Regular {
-		return refuse(RefusedLimit, "it would leave more than %d bytes of fields or %d documents on one object", MaxTable, MaxEvidence)
+	if mayPrevailLater(trial, a) {
+		return refuse(Superseded.String(), "a later order on the same subject was saved first: draft and sign this one again")
 	}
 	m := admission{d, a, out.Order}
+	if trial.outgrown != Regular && !m.order {
+		return m.outgrown()
+	}
 	switch op := a.Op.(type) {
 	case *entry.RecordOp:
-		return m.record(op)
+		return m.record(op, trial.record)
 	case *entry.Transfer:
 		return m.transfer(op, now)
 	case *entry.Enrol:
 		if len(op.Setup.Contacts) > MaxContacts {
 			return refuse(RefusedLimit, "a holder has at most %d contacts", MaxContacts)
+		}
+		if err := op.Setup.CheckStaffed(); err != nil {
+			return refuse(RefusedLockout, "the holder would start in a lockout, since %v: add a contact, or lower the threshold", err)
 		}
 		return m.handle(a.ID, op.Fields.Map()[entry.FieldHandle])
 	case *entry.SetFields:
@@ -82,7 +92,7 @@ func Admit(d Directory, a *Act, now time.Time) error {
 			}
 		}
 		holder, _ := d.Holder(op.Holder)
-		return m.unseen(holder.Last)
+		return m.unseen(holder.Last, holder.Fields.highest(holder.Transfer.Stamp.Max(holder.Manage.Stamp)))
 	case *entry.SetThreshold:
 		// The holder's last write may be an editor's, so only the threshold's own stamp guards it.
 		return m.staffed(op.Holder, op.Role, int(op.Need), nil)
@@ -109,15 +119,27 @@ func stolenSigner(r Reader, a *Act) (sig.PublicKey, bool) {
 }
 
 type admission struct {
-	d     Directory
-	a     *Act
+	d Directory
+	a *Act
+	// order exempts the change from every refusal that a holder's keys could bring about.
 	order bool
+}
+
+func (m admission) outgrown() error {
+	if _, ok := m.a.Op.(*entry.SetFields); ok && m.d.Meta().since4() {
+		return refuse(RefusedLimit, "it would leave more than %d bytes of fields on the holder, removed ones included: removing any field frees the room of those removed before", MaxTable)
+	}
+	return refuse(RefusedLimit, "it would leave more than %d bytes of fields or %d documents on one object", MaxTable, MaxEvidence)
 }
 
 // unseen refuses to overwrite another signer's write that the change's signer had not seen.
 // An order overwrites it all the same, or any key could keep one out.
-func (m admission) unseen(last Write) error {
-	if !m.order && last.Index >= m.a.Stamp.Seen && last.Signer != m.a.write(false).Signer {
+//
+// Only the last write is known, and highest, the object's highest stamp. The signer's own write
+// shows that nobody else wrote since, but only if it was drafted no later than this change.
+func (m admission) unseen(last Write, highest entry.Stamp) error {
+	pipelined := last.Signer == m.a.write(false).Signer && highest.Seen <= m.a.Stamp.Seen
+	if !m.order && last != (Write{}) && last.Index >= m.a.Stamp.Seen && !pipelined {
 		return refuse(RefusedConflict, "entry %d changed the same object after this change was drafted: look again and sign afresh", last.Index)
 	}
 	return nil
@@ -148,7 +170,7 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	was := m.d.Contact(id, next.key)
 	// Nothing that a contact writes may keep it from losing a role.
 	restrains := !next.Live || was.Roles&^next.Roles != 0
-	if err := m.unseen(was.Last); was.Live && !restrains && err != nil {
+	if err := m.unseen(was.Last, was.highest().Max(was.DetailsStamp)); !restrains && err != nil {
 		return err
 	}
 	if next.Live && !was.Live && !m.order && hasNoRoom(m.d, id, next.key) {
@@ -196,50 +218,4 @@ func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 		}
 	}
 	return m.approved("a transfer")
-}
-
-func (m admission) record(op *entry.RecordOp) error {
-	was := m.d.Record(op.Name)
-	exists := isLive(op, was)
-	for p := range was.Pieces(op.Name) {
-		if p.Cell.Live() && p.Range.Overlaps(op.Addresses) {
-			if err := m.unseen(p.Cell.Open().Last); err != nil {
-				return err
-			}
-		}
-	}
-	if op.Action != entry.CodeCreateRecord {
-		if !exists { // its tombstone, under any name, would swell other holders' proofs
-			return refuse(NoRecord.String(), "there is no %s to delete at %s", op.Name, op.Addresses)
-		}
-		return nil
-	}
-	if !exists && op.Addresses != op.Name.Range {
-		return refuse(RefusedOverlap, "a new record covers all of its name: create it as %s", op.Addresses)
-	}
-	if !exists && isCrowded(op.Name, m.a.Index, crowdOf(m.d, op.Name)) {
-		return refuse(RefusedLimit, "%d records, or their tombstones, already lie across the middle of the /%d around %s", MaxCrowd, op.Name.Range.CommonBits(), op.Name.Range)
-	}
-	for name, rec := range m.d.Records(op.Addresses) {
-		assignment := name.Kind == entry.KindAssignment
-		if name == op.Name || name.Kind != op.Name.Kind || assignment && op.Addresses.Contains(name.Range) {
-			continue
-		}
-		for _, run := range liveRuns(name, rec) {
-			nested := assignment && (run.Contains(op.Addresses) || op.Addresses.Contains(run))
-			if run.Overlaps(op.Addresses) && !nested {
-				return refuse(RefusedOverlap, "%s would overlap %s at %s", op.Name, name, run)
-			}
-		}
-	}
-	return nil
-}
-
-func liveRuns(name entry.Name, rec Record) (runs []number.Range) {
-	for p := range rec.Pieces(name) {
-		if p.Cell.Live() {
-			runs = number.Extend(runs, p.Range)
-		}
-	}
-	return runs
 }

@@ -19,6 +19,8 @@ type Editor struct {
 	cells  []byte
 	held   []number.Range
 	out    []byte
+	// namesDeleter says that the change in hand, if it is a delete, leaves its write in the tombstone.
+	namesDeleter bool
 }
 
 // Write applies a record change to old, the record that op names.
@@ -31,6 +33,7 @@ func (e *Editor) Write(up Upper, a *Act, op *entry.RecordOp, old Record) (Record
 	if out.Order {
 		rank, a = rankOf(up, up, a)
 	}
+	e.namesDeleter = up.Meta().since4()
 	rec := e.writePermitted(a, op, old, &out)
 	if out.Effect {
 		rank.remember(up)
@@ -112,6 +115,9 @@ func (e *Editor) written(a *Act, op *entry.RecordOp, old Cell, order bool) (cell
 		e.cells = appendTable(appendLive(e.cells, a.Stamp, false, a.write(order)), op.Fields)
 	} else {
 		e.cells = appendTombstone(e.cells, a.Stamp)
+		if e.namesDeleter {
+			e.cells = appendWriter(e.cells, a.write(order))
+		}
 	}
 	floor, _, fields := old.parts()
 	return e.cells[start:], fields.highest(floor).Less(a.Stamp)

@@ -53,6 +53,12 @@ func (u *update) setFields(op *entry.SetFields) {
 	u.Effect = u.over(h.Floor) && u.require(fresh, Superseded)
 	if u.Effect {
 		h.Fields = fields
+		if u.s.Meta().since4() && emptiesAField(op.Fields) && u.a.Stamp.Seen > 0 {
+			// A holder cannot be created afresh, so nothing else would ever free these rows. What
+			// sets this off is the change alone, so that no recovery makes it happen at another time.
+			h.Floor = h.Floor.Max(highestAt(u.a.Stamp.Seen - 1))
+			h.Fields = h.Fields.withoutEmptied(h.Floor)
+		}
 		h.Last = u.a.write(u.Order)
 		u.s.PutHolder(op.Holder, h)
 	}
@@ -86,10 +92,15 @@ func refer(document entry.Hash, index uint64) DocumentRef {
 	return DocumentRef{index, document}
 }
 
+// highest is the highest of a contact's stamps, but for that of its details.
+func (c Contact) highest() entry.Stamp {
+	return c.Floor.Max(c.RoleStamps[0]).Max(c.RoleStamps[1]).Max(c.RoleStamps[2])
+}
+
 // replaceable requires that the change may replace or remove c. A contact writes
 // its own details, so where rank counts their stamp stops neither.
 func (u *update) replaceable(c Contact) bool {
-	highest := c.Floor.Max(c.RoleStamps[0]).Max(c.RoleStamps[1]).Max(c.RoleStamps[2])
+	highest := c.highest()
 	if !u.s.Meta().ranked() {
 		highest = highest.Max(c.DetailsStamp)
 	}
@@ -125,7 +136,11 @@ func (u *update) removeContact(op *entry.RemoveContact) {
 	c := u.s.Contact(op.Holder, op.Key)
 	u.Effect = u.notReplaced(op.Holder) && u.replaceable(c)
 	if u.Effect {
-		u.s.PutContact(op.Holder, op.Key, Contact{Floor: u.a.Stamp.Max(c.DetailsStamp)})
+		tombstone := Contact{Floor: u.a.Stamp.Max(c.DetailsStamp)}
+		if u.s.Meta().since4() {
+			tombstone.Last = u.a.write(u.Order)
+		}
+		u.s.PutContact(op.Holder, op.Key, tombstone)
 	}
 }
 

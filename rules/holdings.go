@@ -41,7 +41,7 @@ func (u *update) sift(r number.Range, judge func(h *Holding) Fault) (valid []num
 // heldBy judges a change that id makes to a holding.
 func (u *update) heldBy(id entry.HolderID, h *Holding) Fault {
 	switch {
-	case h != nil && !h.Stamp.Less(u.a.Stamp):
+	case h != nil && !h.Stamp.Less(u.judgedBy()):
 		return Superseded
 	case h == nil || h.Holder != id:
 		return NotHeld

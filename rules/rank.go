@@ -3,6 +3,7 @@ package rules
 import (
 	"crypto/sha256"
 	"math"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
@@ -13,11 +14,17 @@ import (
 // version 3 an order is compared only with other orders: the state remembers the
 // stamp of the latest order on each subject. That also makes an order prevail only
 // once, and keeps one that an intruder held back from undoing a later one.
+//
+// A recovery may skip one order and so let another prevail that did not at the time. From
+// version 4 that changes nothing, since an order writes the same stamp either way.
 
 // rankedVersion is the first version of the rules in which rank counts.
 const rankedVersion = 3
 
 func (m *Meta) ranked() bool { return m.Version >= rankedVersion }
+
+// IsRanked reports whether orders outrank other changes in the epoch, and can replace all of a holder's contacts.
+func (e *Epoch) IsRanked() bool { return e.Version >= rankedVersion }
 
 // A Subject names something that orders write.
 type Subject entry.Hash
@@ -40,6 +47,9 @@ const (
 	subjectNumbers
 	subjectChange
 	subjectRecord
+	subjectField
+	subjectRecordField
+	subjectRecordEdits
 )
 
 func subject(kind byte, holder entry.HolderID, detail ...byte) Subject {
@@ -70,12 +80,13 @@ func roleSubject(id entry.HolderID, key sig.PublicKey, role entry.Roles) Subject
 	return subject(subjectRole, id, append(key[:], byte(role))...)
 }
 
+func rolesOf(id entry.HolderID, key sig.PublicKey) []Subject {
+	return []Subject{roleSubject(id, key, entry.RoleEdit), roleSubject(id, key, entry.RoleTransfer), roleSubject(id, key, entry.RoleManage)}
+}
+
 // partsOf lists the subjects within a contact.
 func partsOf(id entry.HolderID, key sig.PublicKey) []Subject {
-	return []Subject{
-		subject(subjectDetails, id, key[:]...),
-		roleSubject(id, key, entry.RoleEdit), roleSubject(id, key, entry.RoleTransfer), roleSubject(id, key, entry.RoleManage),
-	}
+	return append(rolesOf(id, key), subject(subjectDetails, id, key[:]...))
 }
 
 func (s *scope) addContact(id entry.HolderID, key sig.PublicKey) {
@@ -83,24 +94,52 @@ func (s *scope) addContact(id entry.HolderID, key sig.PublicKey) {
 }
 
 // removeContact writes the parts, so that the contact's own subject is that of its latest addition.
-func (s *scope) removeContact(id entry.HolderID, key sig.PublicKey) {
-	for _, part := range partsOf(id, key) {
-		s.write(part)
+func (s *scope) removeContact(meta *Meta, id entry.HolderID, key sig.PublicKey) {
+	s.writes = append(s.writes, partsOf(id, key)...)
+	s.rivals = append(append(s.rivals, rolesOf(id, key)...), subject(subjectContact, id, key[:]...))
+	if !meta.since4() {
+		s.rivals = append(s.rivals, subject(subjectDetails, id, key[:]...))
 	}
-	s.rivals = append(s.rivals, subject(subjectContact, id, key[:]...))
+}
+
+// writeFields adds a subject for each field, so that orders on other fields of one object pass each other.
+func (s *scope) writeFields(kind byte, id entry.HolderID, object []byte, fields entry.Fields) {
+	for name, _, rest := fields.Cut(); len(name) > 0; name, _, rest = rest.Cut() {
+		s.write(subject(kind, id, slices.Concat(object, name)...))
+	}
+}
+
+func (s *scope) record(meta *Meta, op *entry.RecordOp) {
+	name := op.Name.Append(nil)
+	whole, edits := subject(subjectRecord, op.Holder, name...), subject(subjectRecordEdits, op.Holder, name...)
+	switch {
+	case !meta.since4():
+		s.write(whole)
+	case op.Action != entry.CodeEditRecord:
+		s.write(whole, edits)
+	default:
+		s.writeFields(subjectRecordField, op.Holder, name, op.Fields)
+		s.writes, s.rivals = append(s.writes, edits), append(s.rivals, whole)
+	}
 }
 
 // scopeOf is empty for a change that no stamp can stop.
-func scopeOf(a *Act) (s scope) {
+func scopeOf(meta *Meta, a *Act) (s scope) {
 	switch op := a.Op.(type) {
 	case *entry.SetFields:
-		s.write(subject(subjectFields, op.Holder))
+		all := subject(subjectFields, op.Holder)
+		if !meta.since4() {
+			s.write(all)
+			break
+		}
+		s.writeFields(subjectField, op.Holder, nil, op.Fields)
+		s.rivals = append(s.rivals, all) // or orders of version 3 would apply a second time
 	case *entry.SetThreshold:
 		s.write(subject(subjectThreshold, op.Holder, byte(op.Role)))
 	case *entry.AddContact:
 		s.addContact(op.Holder, op.Contact.Key)
 	case *entry.RemoveContact:
-		s.removeContact(op.Holder, op.Key)
+		s.removeContact(meta, op.Holder, op.Key)
 	case *entry.SetRole:
 		s.write(roleSubject(op.Holder, op.Key, op.Role), subject(subjectContact, op.Holder, op.Key[:]...))
 	case *entry.SetDetails:
@@ -119,7 +158,7 @@ func scopeOf(a *Act) (s scope) {
 	case *entry.AddEvidence:
 		s.write(subject(subjectChange, op.Holder, a.ID[:]...), subject(subjectNumbers, op.Holder))
 	case *entry.RecordOp:
-		s.write(subject(subjectRecord, op.Holder, op.Name.Append(nil)...))
+		s.record(meta, op)
 	}
 	return s
 }
@@ -140,6 +179,8 @@ type rank struct {
 	// signed is the order's own stamp.
 	signed   entry.Stamp
 	prevails bool
+	// outranked marks an order on holdings that is judged by signed, and yet writes the highest stamp.
+	outranked bool
 }
 
 // rankOf returns the rank of a, which has passed its screen, and the act to
@@ -156,14 +197,43 @@ func rankOf(up authority, orders Orders, a *Act) (rank, *Act) {
 		}
 		return rank{}, a
 	}
-	r := rank{scope: scopeOf(a), signed: a.Stamp}
-	r.prevails = len(r.rivals) > 0 && laterThan(orders, a.Stamp, append(r.rivals, Adoption))
-	if !r.prevails {
+	r := rank{scope: scopeOf(up.Meta(), a), signed: a.Stamp}
+	if len(r.rivals) == 0 {
 		return r, a
 	}
-	raised := *a
-	raised.Stamp = highestAt(a.Index)
-	return r, &raised
+	r.prevails = laterThan(orders, a.Stamp, append(r.rivals, Adoption))
+	ranked := *a
+	switch code := a.Op.Code(); {
+	case r.prevails:
+		ranked.Stamp = highestAt(a.Index)
+	case !up.Meta().since4():
+	case code == entry.CodeTransfer || code == entry.CodeAddEvidence:
+		// Its rival may be about other numbers of that holder, so the holdings' own stamps decide.
+		r.outranked = true
+		ranked.Stamp = highestAt(a.Index)
+	default:
+		ranked.Stamp = entry.Stamp{} // which is fresh for nothing
+	}
+	return r, &ranked
+}
+
+// judgedBy is the stamp that must exceed a holding's.
+func (u *update) judgedBy() entry.Stamp {
+	if u.rank.outranked {
+		return u.rank.signed
+	}
+	return u.a.Stamp
+}
+
+// mayPrevailLater reports whether a is an order of version 3 that another order keeps from
+// prevailing. If a recovery skipped that one, a would take a higher stamp than it has
+// now, and supersede changes that were saved after it.
+func mayPrevailLater(r Store, a *Act) bool {
+	if r.Meta().since4() {
+		return false
+	}
+	rank, _ := rankOf(authorityOf(r), r, a)
+	return len(rank.rivals) > 0 && !rank.prevails && r.Ordered(Adoption).Less(a.Stamp)
 }
 
 // remember notes an order that had an effect.

@@ -74,9 +74,9 @@ func (rec Record) Expiry(name entry.Name) (period uint64, ok bool) {
 	return period, ok
 }
 
-// Cell is a record at one address: a byte of flags and the floor stamp, then,
-// unless it is a tombstone, the index and four signer bytes of its last write,
-// and a Table. The empty Cell is an address where the record never was.
+// Cell is a record at one address: a byte of flags, the floor stamp, the index and
+// four signer bytes of its last write, and a Table. A tombstone has no Table, and
+// a write only if a delete-record of version 4 left it. The empty Cell is an address where the record never was.
 type Cell []byte
 
 const (
@@ -110,7 +110,7 @@ func (c Cell) imported() bool { return len(c) > 0 && c[0]&cellImported != 0 }
 // parts is Open with results that fit in registers.
 func (c Cell) parts() (floor entry.Stamp, last Write, fields Table) {
 	floor, at := readStamp(c, 1)
-	if c.Live() {
+	if at < len(c) {
 		last.Order = c[0]&cellOrder != 0
 		last.Index, at = codec.UintAt(c, at)
 		if at+4 <= len(c) {
@@ -137,6 +137,9 @@ func appendLive(b []byte, floor entry.Stamp, imported bool, last Write) []byte {
 	if last.Order {
 		flags |= cellOrder
 	}
-	b = binary.AppendUvarint(floor.Append(append(b, flags)), last.Index)
-	return binary.BigEndian.AppendUint32(b, last.Signer)
+	return appendWriter(floor.Append(append(b, flags)), last)
+}
+
+func appendWriter(b []byte, last Write) []byte {
+	return binary.BigEndian.AppendUint32(binary.AppendUvarint(b, last.Index), last.Signer)
 }

@@ -22,9 +22,11 @@ import (
 )
 
 // Version is the newest version of the rules. Version 2 changed only how a skipped
-// change is explained. Version 3 changed validity (rank.go), which therefore
-// follows the version in the state's Meta.
-const Version = 3
+// change is explained. Versions 3 and 4 changed validity, which therefore follows
+// the version in the state's Meta.
+const Version = 4
+
+func (m *Meta) since4() bool { return m.Version >= 4 }
 
 // Act is a change at its place in the log, after its signatures were checked.
 type Act struct {

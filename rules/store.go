@@ -74,7 +74,7 @@ type Write struct {
 // Holder is an organization that can hold numbers.
 type Holder struct {
 	Fields Table
-	// Floor is the stamp of the enrolment, which every later write must exceed.
+	// Floor is the stamp that every write of a field must exceed. It starts as the enrolment's.
 	Floor            entry.Stamp
 	Transfer, Manage Threshold
 	LastResort       bool
@@ -102,7 +102,8 @@ func (h Holder) Need(role entry.Roles) int {
 	return 1
 }
 
-// Contact is one key of one holder. A tombstone has only its Floor.
+// Contact is one key of one holder. A tombstone has only its Floor, and Last
+// if a remove-contact of version 4 left it.
 type Contact struct {
 	Live bool
 	// Floor is the stamp of the last addition or removal.

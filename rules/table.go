@@ -89,6 +89,25 @@ func (t Table) appendEdited(b []byte, edits entry.Fields, stamp entry.Stamp) ([]
 	return append(b, t...), true
 }
 
+// withoutEmptied is t less the rows of removed fields whose stamps floor makes needless.
+func (t Table) withoutEmptied(floor entry.Stamp) (kept Table) {
+	for f := range t.Rows() {
+		if len(f.Value) > 0 || floor.Less(f.Stamp) {
+			kept = appendRow(kept, f.Name, f.Value, f.Stamp)
+		}
+	}
+	return kept
+}
+
+func emptiesAField(edits entry.Fields) bool {
+	for name, value, rest := edits.Cut(); len(name) > 0; name, value, rest = rest.Cut() {
+		if len(value) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // find returns where a field's row begins, has its stamp and ends. If there is
 // none, it begins and ends where it would go. Replay spends much of its time
 // here, so the rows before it are passed over and not decoded.

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 )
@@ -13,6 +15,8 @@ type trial struct {
 	// outgrown is the limit, if any, past which a write would take an object.
 	outgrown Irregularity
 	contact  *keyedContact
+	// record is what a record change leaves.
+	record Record
 }
 
 // Try returns the outcome that a would have on r, and changes nothing. Unless a
@@ -66,7 +70,12 @@ func (t *trial) PutHolding(h Holding) {
 }
 
 func (t *trial) PutRecord(name entry.Name, rec Record) {
-	if op, ok := t.act.Op.(*entry.RecordOp); ok && len(rec) > MaxTable && recordOutgrows(op, t.Record(name), rec) {
+	op, ok := t.act.Op.(*entry.RecordOp)
+	if !ok {
+		return
+	}
+	t.record = slices.Clone(rec)
+	if len(rec) > MaxTable && recordOutgrows(op, t.Record(name), rec) {
 		t.outgrown = TooLarge
 	}
 }

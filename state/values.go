@@ -90,8 +90,11 @@ func decodeHolder(b []byte) (rules.Holder, error) {
 // appendContact leaves out Live, which the key's space says.
 func appendContact(b []byte, c rules.Contact) []byte {
 	b = c.Floor.Append(b)
-	if !c.Live {
+	if !c.Live && c.Last == (rules.Write{}) {
 		return b
+	}
+	if !c.Live {
+		return appendWrite(b, c.Last)
 	}
 	b = append(b, byte(c.Roles))
 	for _, stamp := range c.RoleStamps {
@@ -114,6 +117,8 @@ func decodeContact(b []byte, live bool) (rules.Contact, error) {
 			c.Details = readDocument(&r)
 		}
 		c.DetailsStamp = readStamp(&r)
+	}
+	if live || r.Len() > 0 {
 		c.Last = readWrite(&r)
 	}
 	return c, r.Finish()

@@ -46,7 +46,14 @@ func (c claim) link(v *Verdict) bool {
 	return c != 0
 }
 
-func (j *Judge) on(s seat, role entry.Roles) claim { return j.seats[s][bits.Len8(uint8(role))] }
+// on returns the claim on a seat that counts in judging a skip.
+func (j *Judge) on(s seat, role entry.Roles, skip *Skip) claim {
+	c := j.seats[s][bits.Len8(uint8(role))]
+	if s.isContact && skip.version() >= 4 && uint64(c>>indexShift) < j.replaced[s.holder] {
+		return 0
+	}
+	return c
+}
 
 // An edit says what a change does to a seat's claims, as bits by their position.
 type edit struct {
@@ -103,7 +110,7 @@ func (j *Judge) put(s seat, claims [4]claim) {
 // calls it. Call it yourself only to restore a Judge from saved verdicts.
 func (j *Judge) Claim(op entry.Op, v *Verdict) {
 	if j.seats == nil {
-		*j = Judge{map[seat][4]claim{}, map[entry.HolderID]stretches{}, map[entry.Name]stretches{}}
+		*j = Judge{map[seat][4]claim{}, map[entry.HolderID]uint64{}, map[entry.HolderID]stretches{}, map[entry.Name]stretches{}}
 	}
 	editsOf(op, v.ID, func(e edit) {
 		claims := j.seats[e.seat]
@@ -142,6 +149,21 @@ func (j *Judge) Lapse(op entry.Op) (lapsed bool) {
 		j.put(e.seat, claims)
 	})
 	return lapsed
+}
+
+// Replace is Lapse for the claims on all the contacts of each holder whose contacts op, applied
+// at index, replaced. It is only for an epoch in which the zero key has that meaning.
+// The claims are kept, since verdicts of versions before 4 still go by them.
+func (j *Judge) Replace(op entry.Op, index uint64) {
+	bind, ok := op.(*entry.BindKeys)
+	if !ok || j.replaced == nil { // nothing has been claimed
+		return
+	}
+	for _, b := range bind.Bindings {
+		if b.Replaces() {
+			j.replaced[b.Holder] = index
+		}
+	}
 }
 
 // stretches maps numbers to the index of the latest claim on each. Nearly all

@@ -20,6 +20,8 @@ type Skip struct {
 	Rules uint64
 }
 
+func (s *Skip) version() uint64 { return cmp.Or(s.Rules, rules.Version) }
+
 // Judge turns skips, given in log order, into verdicts.
 //
 // Each skipped change leaves claims: the things that it would have provided.
@@ -27,7 +29,9 @@ type Skip struct {
 // relies on the latest claim on each. Merely touching what a forger touched
 // fails no condition, so it is never a ground. The zero Judge is ready.
 type Judge struct {
-	seats    map[seat][4]claim
+	seats map[seat][4]claim
+	// replaced is the index at which each holder's contacts were last replaced.
+	replaced map[entry.HolderID]uint64
 	holdings map[entry.HolderID]stretches
 	records  map[entry.Name]stretches
 }
@@ -80,7 +84,7 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 			explained = j.explainShortfall(short, s, v) && explained
 		}
 	case rules.NoContact:
-		explained = j.on(contactOf(s.Op), exists).link(v)
+		explained = j.on(contactOf(s.Op), exists, s).link(v)
 	case rules.None:
 		explained = j.explainMisses(s, v)
 		if v.Fault == rules.Superseded {
@@ -100,33 +104,33 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 // replicas usually applied the change that shadows one, and then it was not used.
 func (j *Judge) explainShortfall(short rules.Shortfall, s *Skip, v *Verdict) bool {
 	if short.Absent {
-		return j.on(seat{holder: short.Holder}, exists).link(v)
+		return j.on(seat{holder: short.Holder}, exists, s).link(v)
 	}
 	if short.Role == 0 { // only an order will do, and nothing claims that
 		return false
 	}
 	before := len(v.ReliedOn)
-	if cmp.Or(s.Rules, rules.Version) > 1 && j.makeUp(short, s.Op, v, false) {
+	if s.version() > 1 && j.makeUp(short, s, v, false) {
 		return true
 	}
 	v.ReliedOn = v.ReliedOn[:before]
-	return j.makeUp(short, s.Op, v, true)
+	return j.makeUp(short, s, v, true)
 }
 
 // makeUp links v to the claims on a party's roles and threshold, and reports
 // whether they make up for its shortfall.
-func (j *Judge) makeUp(s rules.Shortfall, op entry.Op, v *Verdict, shadowed bool) bool {
+func (j *Judge) makeUp(s rules.Shortfall, skip *Skip, v *Verdict, shadowed bool) bool {
 	have := s.Have
 	for _, key := range s.Others {
-		if c := j.on(contact(s.Holder, key), s.Role); (shadowed || c&isShadowed == 0) && c.link(v) {
+		if c := j.on(contact(s.Holder, key), s.Role, skip); (shadowed || c&isShadowed == 0) && c.link(v) {
 			have++
 		}
 	}
 	if have >= s.Need {
 		return true
 	}
-	threshold := j.on(seat{holder: s.Holder}, s.Role)
-	return op.Code() != entry.CodeWithdraw && threshold.link(v) && have >= threshold.need()
+	threshold := j.on(seat{holder: s.Holder}, s.Role, skip)
+	return skip.Op.Code() != entry.CodeWithdraw && threshold.link(v) && have >= threshold.need()
 }
 
 // explainMisses sets v.Fault to that of the lowest address that was not merely

@@ -39,6 +39,8 @@ type plainReplay struct {
 
 // A telling is a change that got a verdict or, if it has none, was applied.
 type telling struct {
+	index   uint64
+	ranked  bool
 	op      entry.Op
 	verdict *verdict.Verdict
 }
@@ -123,7 +125,7 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 		if v.Class == verdict.Voided {
 			why.Forged = forged
 		}
-		p.verdicts, p.told = append(p.verdicts, v), append(p.told, telling{c.Op, &v})
+		p.verdicts, p.told = append(p.verdicts, v), append(p.told, telling{op: c.Op, verdict: &v})
 	}
 	if out.Effect {
 		p.applied(act, &out, &why)
@@ -146,8 +148,16 @@ func (p *plainReplay) applied(act *rules.Act, out *rules.Outcome, why *replay.Re
 		p.review = append(p.review, act.Index)
 	}
 	why.Stolen = len(act.Discounted) > 0
-	p.judge.Lapse(act.Op)
-	p.told = append(p.told, telling{op: act.Op})
+	applied := telling{op: act.Op, index: act.Index, ranked: p.txn.Meta().Version >= 3}
+	applied.lapse(p.judge)
+	p.told = append(p.told, applied)
+}
+
+func (t telling) lapse(j *verdict.Judge) {
+	j.Lapse(t.op)
+	if t.ranked {
+		j.Replace(t.op, t.index)
+	}
 }
 
 // soleRival is the one other holder that has the handle which act gives, or zero.
@@ -177,7 +187,7 @@ func (p *plainReplay) forgetUndone() {
 	p.judge = new(verdict.Judge)
 	for _, t := range p.told {
 		if t.verdict == nil {
-			p.judge.Lapse(t.op)
+			t.lapse(p.judge)
 			continue
 		}
 		v := *t.verdict

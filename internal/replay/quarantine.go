@@ -79,13 +79,26 @@ func (r *run) rebuilt(index uint64) int {
 	return 0
 }
 
+// lapse ends the claims that op, which was applied at index, overrode.
+func (r *run) lapse(j *verdict.Judge, index uint64, op entry.Op) {
+	j.Lapse(op)
+	for _, e := range slices.Backward(r.Epochs) {
+		if e.Index <= index {
+			if e.IsRanked() {
+				j.Replace(op, index)
+			}
+			return
+		}
+	}
+}
+
 // claimsOf restores the claims that a ledger and its repairs have left, less
 // those that were undone by the recovery at that position in Epochs.
 func (r *run) claimsOf(l *Ledger, repairs *spill.List, epoch int) *verdict.Judge {
 	j, earlier, repair := new(verdict.Judge), r.earlier.Finder(), repairs.At(0)
 	reach := func(index uint64) {
 		for ; !repair.Done() && repair.Key < index; repair.Next() {
-			j.Lapse(opOf(repair.Record))
+			r.lapse(j, repair.Key, opOf(repair.Record))
 		}
 	}
 	since, place := r.Epochs[epoch].Index, 0

@@ -272,14 +272,12 @@ func (r *run) isShortTail(base *Result) bool {
 // version is that of the rules by which the entry at index is judged: those of
 // the first recovery to judge it, so that what it certified does not change.
 func (r *run) version(index uint64) uint64 {
-	// Later versions explain skips alike, so results saved under version 2 still fit.
-	const lastToDiffer = 2
 	for _, e := range r.Epochs {
 		if e.IsRecovery() && index < e.Index {
-			return min(e.Version, lastToDiffer)
+			return e.Version
 		}
 	}
-	return min(r.ruled[len(r.Epochs)].Version, lastToDiffer)
+	return r.ruled[len(r.Epochs)].Version
 }
 
 // overruled is the latest recovery that a later ruling reaches back before, or -1.

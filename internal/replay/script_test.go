@@ -154,6 +154,9 @@ func (s *script) op(verb string, w []string) entry.Op {
 		return &entry.AddContact{Holder: holder, Contact: entry.Contact{Key: key(w[1]).Public(), Roles: must(entry.ParseRoles(w[2]))}}
 	case "remove":
 		return &entry.RemoveContact{Holder: holder, Key: key(w[1]).Public()}
+	case "set":
+		name, value, _ := strings.Cut(w[1], "=")
+		return &entry.SetFields{Holder: holder, Fields: entry.Fields{}.With(name, value)}
 	case "details":
 		return &entry.SetDetails{Holder: holder, Key: key(w[1]).Public()}
 	case "replace":

@@ -42,10 +42,11 @@ const createdFields fieldSet = 0b011
 // A slot is enough to rebuild a record: when it was created or removed, and when
 // each field was last edited. The values follow from those moments.
 type slot struct {
-	floor  moment
-	edited [len(fieldNames)]moment
-	signer uint32 // key of the last write; 0 if the record is not live
-	block  int32
+	floor   moment
+	edited  [len(fieldNames)]moment
+	signer  uint32 // key of the last write; 0 if the record is not live
+	deleter uint32 // key that deleted it; 0 if it is live, or a transfer dropped it
+	block   int32
 }
 
 // latest is the last write to the slot, which also has its highest stamp.
@@ -230,7 +231,7 @@ func (p *planner) churn(m *move) {
 		for range 16 {
 			if n := p.pick(&p.any); p.slots[n].signer != 0 && p.layout.places[n].position != 0 {
 				s := p.write(m, moveDelete, n)
-				*s = slot{floor: m.at, block: s.block}
+				*s = slot{floor: m.at, deleter: m.key, block: s.block}
 				p.vacant = append(p.vacant, n)
 				return
 			}

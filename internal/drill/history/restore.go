@@ -50,7 +50,10 @@ func (r *restorer) holders() error {
 	byHolder := slices.Clone(r.removals)
 	slices.SortFunc(byHolder, func(a, b removal) int { return cmp.Compare(a.holder, b.holder) })
 	for _, gone := range byHolder {
-		r.store.PutContact(r.members[gone.holder].id, r.keyring.key(gone.key).Public, rules.Contact{Floor: r.stamp(gone.at)})
+		r.compose(&move{kind: moveRemoveContact, at: gone.at, holder: gone.holder, key: gone.key})
+		if err := applyClean(r.store, &r.act); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -112,9 +115,14 @@ type restorer struct {
 // rebuild leaves in r.sofar the record that s describes.
 func (r *restorer) rebuild(s *slot) error {
 	r.sofar = r.sofar[:0]
-	r.act.Signers = append(r.act.Signers[:0], r.keyring.key(s.signer).Public)
-	if s.signer == 0 {
+	r.act.Signers = append(r.act.Signers[:0], r.keyring.key(cmp.Or(s.signer, s.deleter)).Public)
+	if s.deleter != 0 {
 		return r.redo(moveDelete, s.floor, 0)
+	}
+	if s.signer == 0 { // a transfer dropped it
+		err := r.redo(moveCreate, s.floor, 0)
+		r.sofar = append(r.sofar[:0], r.editor.Drop(r.record.Name, r.sofar, []number.Range{r.record.Name.Range}, s.floor.index()+1)...)
+		return err
 	}
 	err := r.recreate(s)
 	for done := s.floor; err == nil; {

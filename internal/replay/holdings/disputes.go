@@ -1,6 +1,8 @@
 package holdings
 
 import (
+	"slices"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
@@ -24,9 +26,13 @@ func (d *Disputes) Add(op entry.Op) {
 }
 
 func (d Disputes) has(op entry.Op) (found bool) {
-	if d != nil {
-		eachSeat(op, func(hash uint32) { found = found || d.hasHash(hash) })
+	if d == nil {
+		return false
 	}
+	if bind, ok := op.(*entry.BindKeys); ok && slices.ContainsFunc(bind.Bindings, entry.Binding.Replaces) {
+		return true // it ends claims on contacts that it does not name
+	}
+	eachSeat(op, func(hash uint32) { found = found || d.hasHash(hash) })
 	return found
 }
 

@@ -36,8 +36,7 @@ type holderShard struct {
 	holders table.Table[entry.HolderID, holder]
 	// contacts are the live ones, which fit in the cache however many are removed.
 	contacts table.Table[contactKey, rules.Contact]
-	// removed has the floor of each tombstone.
-	removed  table.Table[contactKey, entry.Stamp]
+	removed  table.Table[contactKey, tombstone]
 	marks    map[rules.Mark]struct{}
 	enrolled uint32
 }
@@ -52,6 +51,14 @@ type holder struct {
 	number, staff uint32
 	rules.Holder
 }
+
+// A tombstone is as much of a rules.Contact as a removed one has.
+type tombstone struct {
+	floor entry.Stamp
+	last  rules.Write
+}
+
+func (t tombstone) contact() rules.Contact { return rules.Contact{Floor: t.floor, Last: t.last} }
 
 type contactKey struct {
 	holder entry.HolderID
@@ -153,7 +160,7 @@ func (s *holderShard) put(builder *state.Builder, wait *sync.WaitGroup) {
 	for _, page := range s.removed.Pages() {
 		wait.Go(func() {
 			for _, c := range page {
-				builder.PutContact(c.Key.holder, c.Key.key, rules.Contact{Floor: c.Value})
+				builder.PutContact(c.Key.holder, c.Key.key, c.Value.contact())
 			}
 		})
 	}

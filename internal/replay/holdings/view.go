@@ -216,7 +216,7 @@ func (v *view) Contact(id entry.HolderID, key sig.PublicKey) rules.Contact {
 		return c.Value
 	}
 	if c := s.removed.Find(hash, &k); c != nil {
-		return rules.Contact{Floor: c.Value}
+		return c.Value.contact()
 	}
 	return rules.Contact{}
 }
@@ -255,7 +255,7 @@ func (v *view) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact)
 		s.removed.Remove(hash, &k)
 	} else {
 		s.contacts.Remove(hash, &k)
-		s.removed.Get(hash, &k).Value = c.Floor
+		s.removed.Get(hash, &k).Value = tombstone{c.Floor, c.Last}
 	}
 }
 

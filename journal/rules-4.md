@@ -1,0 +1,36 @@
+# Version 4 of the rules
+
+## Problem
+
+Five bugs had no fix under version 3. A recovery dropped an honest sale, because skipping one order raised another's stamp. A stolen key could block an order that
+arrived out of turn. A draft undid a removal that it had not seen. Removed fields filled a holder for good. A replacement of all contacts left a forged claim standing.
+They were designed together, so that the version is raised once. These choices rest on counter-examples, in `internal/replay/testdata/out-of-turn.txt` and
+`adoption-4.txt`. Nothing was timed.
+
+## Orders
+
+| Option | Outcome |
+|---|---|
+| An order that fails by number still writes its subjects | A voided order writes none, so the same loss remains. |
+| The leader refuses what a prevailing order would have superseded | It cannot tell: only the last write of an object is known, and a threshold has none. |
+| The leader refuses every order that does not prevail | Safe, and needs no version, so it guards epochs of version 3. But the trustees must sign again, and a thief gains days. |
+| **An order writes the highest stamp, or nothing** | Chosen. Skipping one order can then only turn another's failure into success, and an honest leader logs no failure. |
+
+An order that loses to a rival now fails, so the subjects had to become as fine as what orders write: one for each field. The coarse subjects of
+version 3 stay as rivals, or its orders would apply again. Holdings have no fine subject, so a transfer that loses to a rival is still judged by its own stamp.
+Orders on different parts of one split record remain rivals, since a subject for each number would need a second map of ranges in the state.
+
+## Removals
+
+The conflict check needs the index and signer of a removal. Keeping them in the leader's memory needs no version, but after a restart it would have to refuse every older
+draft that brings an object back. Giving the tombstone the highest stamp would stop one signer from deleting and creating in one batch. So the tombstone names its writer.
+
+## Removed fields
+
+Any cap on removed rows is a table that an editor can fill. Freeing rows when the table is full would depend on the state, so a recovery could make it happen earlier,
+raise the floor, and supersede a saved edit. Freeing them at every edit would make each edit supersede all older drafts, and validity is as lax as safety allows. So they are freed when a change removes a field.
+
+## Left out
+
+The size of a whole split record is a limit of admission only. As an irregular condition it needs each record's exact size in the replay, which applies a transfer's
+drops only where a change looks. It would not bound an intruder either, whose transfers of single addresses split a record just as well.

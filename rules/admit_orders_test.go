@@ -1,0 +1,157 @@
+package rules_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+)
+
+// under opens an epoch with this version of the rules.
+func (l *leader) under(version uint64) *leader {
+	meta := l.txn.Meta()
+	rules.OpenEpoch(l.txn, rules.Epoch{Index: l.size, Version: version, Context: meta.Context, Trustees: meta.Trustees})
+	l.size++
+	return l
+}
+
+func (l *leader) deletion(name, at string) *entry.RecordOp {
+	op := l.record(entry.CodeDeleteRecord, name, "")
+	op.Addresses, op.Fields = block(at), nil
+	return op
+}
+
+func (l *leader) set(fields map[string]string) *entry.SetFields {
+	return &entry.SetFields{Holder: l.a, Fields: entry.NewFields(fields)}
+}
+
+func TestNothingIsSavedThatARecoveryWouldLetAnOrderSupersede(t *testing.T) {
+	for version, orderIs := range map[uint64]string{3: "superseded", 4: ""} {
+		l := newLeader(t).under(version)
+		order := l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block("10.0.4/24")}, trustee)
+		l.size++
+		resale := l.draft(&entry.Transfer{From: l.b, To: entry.Pool, Range: block("10.0.4/24")}, bob, registrar)
+		l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.a, Range: block("10.1.0/24")}, trustee))
+		l.want(orderIs, order)
+		if orderIs == "" {
+			l.want("superseded", resale)
+		}
+	}
+}
+
+func TestADraftThatNeverSawARemovalDoesNotUndoIt(t *testing.T) {
+	l := newLeader(t)
+	clerk := &entry.AddContact{Holder: l.a, Contact: entry.Contact{Key: bob, Roles: entry.RoleEdit}}
+	l.want("", l.draft(clerk, alice))
+	for removal, back := range map[entry.Op]entry.Op{
+		&entry.RemoveContact{Holder: l.a, Key: bob}: clerk,
+		l.deletion("10.0.0/23", "10.0.0/23"):        l.record(entry.CodeCreateRecord, "10.0.0/23", "back"),
+	} {
+		unaware, aware := l.draft(back, anna), l.draft(back, alice)
+		unaware.Stamp.Seq, aware.Stamp.Seq = 1, 1
+		l.want("", l.draft(removal, alice))
+		l.want(rules.RefusedConflict, unaware)
+		l.want("", aware) // one signer can pipeline
+		l.want("", l.draft(removal, alice))
+		l.want("", l.draft(back, anna))
+	}
+}
+
+func TestAHoldersWritesKeepNoOrderOut(t *testing.T) {
+	l := newLeader(t)
+	evidence := func(n int) entry.Op {
+		return &entry.AddEvidence{Holder: l.a, Range: block("10.0.9.1"), Document: entry.Hash{1, byte(n), byte(n >> 8)}}
+	}
+	for n := range rules.MaxEvidence {
+		l.want("", l.draft(evidence(n), alice))
+	}
+	l.want("", l.draft(l.record(entry.CodeCreateRecord, "10.0.2.127-10.0.2.128", "across"), alice))
+	for i := range rules.MaxCrowd {
+		l.want("", l.draft(l.record(entry.CodeCreateRecord, fmt.Sprintf("10.0.3.127-10.0.3.%d", 128+i), "crowd"), alice))
+	}
+	long := strings.Repeat("x", entry.MaxFieldValue)
+	l.want("", l.draft(l.set(map[string]string{"a": long, "b": long, "c": long}), alice))
+	for op, code := range map[entry.Op]string{
+		evidence(rules.MaxEvidence):                             rules.RefusedLimit,
+		l.record(entry.CodeCreateRecord, "10.0.2.0/25", "edge"): rules.RefusedOverlap,
+		l.record(entry.CodeCreateRecord, "10.0.3.0/24", "33rd"): rules.RefusedLimit,
+		l.set(map[string]string{"d": long}):                     rules.RefusedLimit,
+	} {
+		l.want(code, l.draft(op, alice))
+		l.want("", l.draft(op, trustee))
+	}
+}
+
+func TestRemovedFieldsDoNotFillAHolderForGood(t *testing.T) {
+	l := newLeader(t)
+	junk := map[string]string{}
+	for i := range 500 {
+		junk[fmt.Sprintf("%s%03d", strings.Repeat("f", 57), i)] = ""
+	}
+	l.want("", l.draft(l.set(junk), anna))
+	mailbox := map[string]string{"abuse-mailbox": strings.Repeat("x", 1000)}
+	l.want(rules.RefusedLimit, l.draft(l.set(mailbox), alice))
+	l.want("", l.draft(l.set(map[string]string{"any": ""}), alice))
+	l.want("", l.draft(l.set(mailbox), alice))
+}
+
+func TestEditsOfSingleAddressesCannotGrowARecordWithoutBound(t *testing.T) {
+	l := newLeader(t)
+	editAt := func(n int, value string) *rules.Act {
+		op := l.record(entry.CodeEditRecord, "10.0.0/23", "")
+		op.Addresses, op.Fields = block(fmt.Sprintf("10.0.%d.%d", 2*n/256, 2*n%256+1)), entry.Fields{}.With("note", value)
+		return l.draft(op, alice)
+	}
+	long := l.record(entry.CodeEditRecord, "10.0.0/23", strings.Repeat("x", entry.MaxFieldValue))
+	l.want("", l.draft(long, alice))
+	for n := range 7 {
+		l.want("", editAt(n, "x"))
+	}
+	l.want(rules.RefusedLimit, editAt(7, "x"))
+
+	// Nor can one edit of many small pieces.
+	l.want("", l.draft(l.record(entry.CodeCreateRecord, "10.0.0/23", "short"), alice))
+	for n := range 200 {
+		l.want("", editAt(n, "x"))
+	}
+	l.want(rules.RefusedLimit, l.draft(long, alice))
+	l.want("", l.draft(l.deletion("10.0.0/23", "10.0.0/23"), alice))
+}
+
+func TestWritingPartOfAnAssignmentLeavesItNested(t *testing.T) {
+	l := newLeader(t)
+	l.want("", l.draft(l.record(entry.CodeCreateRecord, "10.0.0.64/26", "inside"), alice))
+	l.want(rules.RefusedOverlap, l.draft(l.deletion("10.0.0/23", "10.0.0.96-10.0.1.255"), alice))
+	l.want("", l.draft(l.deletion("10.0.0/23", "10.0.0.128-10.0.1.255"), alice))
+
+	l.want("", l.draft(l.record(entry.CodeCreateRecord, "10.0.0.128/25", "beside"), alice))
+	lengthen := l.record(entry.CodeCreateRecord, "10.0.0/23", "longer")
+	lengthen.Addresses = block("10.0.0.127-10.0.0.255")
+	l.want("", l.draft(lengthen, alice))
+}
+
+func TestNoHolderIsEnrolledLockedOut(t *testing.T) {
+	l := newLeader(t)
+	op := enrol("GAMMA", bob)
+	op.Setup.TransferThreshold = 16
+	l.want(rules.RefusedLockout, l.draft(op, bob, registrar))
+}
+
+func TestASignersOwnLaterWriteHidesNoConflictFromItsOlderDraft(t *testing.T) {
+	l := newLeader(t)
+	edit := func(name string) entry.Op {
+		op := l.record(entry.CodeEditRecord, "10.0.0/23", "")
+		op.Fields = entry.Fields{}.With(name, "x")
+		return op
+	}
+	set := func(name string) entry.Op { return l.set(map[string]string{name: "x"}) }
+	for _, write := range []func(string) entry.Op{edit, set} {
+		old := l.draft(write("descr"), alice)
+		old.Stamp.Seq = 1
+		l.want("", l.draft(write("descr"), anna))
+		l.want("", l.draft(write("other"), alice))
+		l.want(rules.RefusedConflict, old)
+	}
+}

@@ -1,0 +1,94 @@
+package rules
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+)
+
+// maxEffort bounds the bytes of fields that trying one change may copy. It leaves
+// room for an edit that makes the pieces of a record alike, and so joins them.
+const maxEffort = 8 * MaxRecord
+
+// checkEffort refuses, before the record is built, a change that writes many fields to many pieces.
+func checkEffort(d Directory, a *Act) error {
+	op, ok := a.Op.(*entry.RecordOp)
+	if !ok || isOrder(authorityOf(d), a, op.Holder) {
+		return nil
+	}
+	pieces := 0
+	for p := range d.Record(op.Name).Pieces(op.Name) {
+		if p.Range.Overlaps(op.Addresses) {
+			pieces++
+		}
+	}
+	if pieces*len(op.Fields) > maxEffort {
+		return refuse(RefusedLimit, "%s has %d parts there, too many to write %d bytes to each: delete it, and create it whole", op.Name, pieces, len(op.Fields))
+	}
+	return nil
+}
+
+// record checks a change that would leave the record as is.
+func (m admission) record(op *entry.RecordOp, is Record) error {
+	was := m.d.Record(op.Name)
+	exists := isLive(op, was)
+	for p := range was.Pieces(op.Name) {
+		// A tombstone counts only against bringing the record back.
+		if p.Range.Overlaps(op.Addresses) && (p.Cell.Live() || op.Action == entry.CodeCreateRecord) {
+			cell := p.Cell.Open()
+			if err := m.unseen(cell.Last, cell.highest()); err != nil {
+				return err
+			}
+		}
+	}
+	switch {
+	case !exists && op.Action != entry.CodeCreateRecord: // its tombstone, under any name, would swell other holders' proofs
+		return refuse(NoRecord.String(), "there is no %s to delete at %s", op.Name, op.Addresses)
+	case !exists && op.Addresses != op.Name.Range:
+		return refuse(RefusedOverlap, "a new record covers all of its name: create it as %s", op.Addresses)
+	case m.order:
+		return nil
+	case len(is) > max(MaxRecord, len(was)):
+		return refuse(RefusedLimit, "the parts of %s, each with its own copy of the fields, would take more than %d bytes: make them records of their own", op.Name, MaxRecord)
+	case !exists && isCrowded(op.Name, m.a.Index, crowdOf(m.d, op.Name)):
+		return refuse(RefusedLimit, "%d records, or their tombstones, already lie across the middle of the /%d around %s", MaxCrowd, op.Name.Range.CommonBits(), op.Name.Range)
+	}
+	before := liveRuns(op.Name, was)
+	for _, extent := range liveRuns(op.Name, is) {
+		if slices.Contains(before, extent) {
+			continue
+		}
+		if err := m.nests(op.Name, extent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// nests refuses a new extent of a record that overlaps another record of its kind,
+// unless both are assignments and one contains the other.
+func (m admission) nests(own entry.Name, extent number.Range) error {
+	assignment := own.Kind == entry.KindAssignment
+	for name, rec := range m.d.Records(extent) {
+		if name == own || name.Kind != own.Kind || assignment && extent.Contains(name.Range) {
+			continue
+		}
+		for _, run := range liveRuns(name, rec) {
+			nested := assignment && (run.Contains(extent) || extent.Contains(run))
+			if run.Overlaps(extent) && !nested {
+				return refuse(RefusedOverlap, "%s would overlap %s at %s", own, name, run)
+			}
+		}
+	}
+	return nil
+}
+
+func liveRuns(name entry.Name, rec Record) (runs []number.Range) {
+	for p := range rec.Pieces(name) {
+		if p.Cell.Live() {
+			runs = number.Extend(runs, p.Range)
+		}
+	}
+	return runs
+}
