@@ -18,6 +18,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -30,6 +32,11 @@ const (
 
 	// MaxRequest is the longest body of a signed request, in bytes.
 	MaxRequest = 16 << 20
+	// requestRoom is a guard's memory for those bodies. A signer may be the intruder.
+	requestRoom = 8 * MaxRequest
+
+	// nameMark joins a challenge to the key of the one node that may take the request.
+	nameMark = "."
 )
 
 // A Guard admits only requests signed by keys that it accepts. A signature
@@ -37,15 +44,34 @@ const (
 // node can pass another's challenge on as its own, and so relay the request.
 // So a challenge also names the socket at which it was given, and a client signs
 // only for a node that may see the reply, or one that is at that very socket.
+//
+// Where that is not enough, the signed challenge ends in the key of the node that
+// it is meant for, and no other node takes it.
 type Guard struct {
 	accepts func(sig.PublicKey) bool
 	secret  string
 	started time.Time
+	room    *semaphore.Weighted
+
+	name    string // nameMark and this node's key, or empty
+	insists bool   // on the name, which its challenges then end in
 }
 
 // NewGuard returns a guard that asks accepts about each signer.
 func NewGuard(accepts func(sig.PublicKey) bool) *Guard {
-	return &Guard{accepts, rand.Text(), time.Now()}
+	return &Guard{accepts: accepts, secret: rand.Text(), started: time.Now(), room: semaphore.NewWeighted(requestRoom)}
+}
+
+// At makes g also take requests that name node, which is the one that it guards.
+func (g *Guard) At(node sig.PublicKey) *Guard {
+	g.name = nameMark + node.String()
+	return g
+}
+
+// OnlyAt is At for a guard that takes no others.
+func (g *Guard) OnlyAt(node sig.PublicKey) *Guard {
+	g.insists = true
+	return g.At(node)
 }
 
 // A challenge is the guard's age, the tag of a socket, and a MAC of both.
@@ -79,6 +105,10 @@ func parseChallenge(challenge string) (age time.Duration, tag socketTag, ok bool
 }
 
 func (g *Guard) issued(challenge string) bool {
+	challenge, named := strings.CutSuffix(challenge, g.name)
+	if g.insists && !named {
+		return false
+	}
 	age, tag, ok := parseChallenge(challenge)
 	return ok && hmac.Equal([]byte(challenge), []byte(g.challenge(age, tag))) && time.Since(g.started)-age < challengeLife
 }
@@ -141,7 +171,11 @@ func (g *Guard) Require(next http.HandlerFunc) http.HandlerFunc {
 			// A client that is still sending would see a broken connection instead.
 			_, _ = io.Copy(io.Discard, io.LimitReader(r.Body, MaxRequest))
 			socket := fmt.Sprint(r.Context().Value(http.LocalAddrContextKey))
-			w.Header().Set("WWW-Authenticate", scheme+g.challenge(time.Since(g.started), tagOf(socket)))
+			challenge := g.challenge(time.Since(g.started), tagOf(socket))
+			if g.insists {
+				challenge += g.name
+			}
+			w.Header().Set("WWW-Authenticate", scheme+challenge)
 			http.Error(w, "sign this request with a trustee's key or the log key", http.StatusUnauthorized)
 			return
 		}
@@ -152,6 +186,15 @@ func (g *Guard) Require(next http.HandlerFunc) http.HandlerFunc {
 			http.Error(w, "the request is not signed by a key that may make it", http.StatusForbidden)
 			return
 		}
+		size := r.ContentLength
+		if size < 0 || size > MaxRequest {
+			size = MaxRequest
+		}
+		if !g.room.TryAcquire(size) {
+			http.Error(w, "too many signed uploads at once: try again", http.StatusTooManyRequests)
+			return
+		}
+		defer g.room.Release(size)
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxRequest))
 		if err != nil || hashBody(body) != fields[2] {
 			http.Error(w, fmt.Sprintf("the body is not the one signed, or is over %d bytes", MaxRequest), http.StatusBadRequest)

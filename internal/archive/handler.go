@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -30,6 +31,11 @@ const (
 // and the verdicts are public. Documents go only to signers whom accepts admits.
 func (a *Archive) Handler(accepts func(sig.PublicKey) bool) http.Handler {
 	guard := NewGuard(accepts)
+	a.mu.Lock()
+	if key := a.opts.Key; key != nil {
+		guard.At(key.Public())
+	}
+	a.mu.Unlock()
 	log := tiles.Handler(a.Log.Local(), a.Checkpoint)
 	mux := http.NewServeMux()
 	mux.Handle(logPrefix+"/", http.StripPrefix(logPrefix, log))
@@ -56,13 +62,16 @@ func abort(w http.ResponseWriter) {
 
 func (a *Archive) serveRecord(w http.ResponseWriter, r *http.Request) {
 	number, _ := strconv.ParseUint(r.PathValue("number"), 10, 64)
-	record, err := readFile(recordPath(a.Dir, number), maxRecords)
+	// A record can take megabytes, so it is not held in memory for a slow reader.
+	f, info, err := segment.OpenRegular(recordPath(a.Dir, number))
 	if err != nil {
 		http.Error(w, "no such epoch", http.StatusNotFound)
 		return
 	}
+	defer f.Close()
 	binaryReply(w)
-	_, _ = w.Write(record) // The client has gone.
+	w.Header().Set("Content-Length", strconv.FormatInt(info.Size(), 10))
+	_, _ = io.Copy(w, f) // The client has gone.
 }
 
 func (a *Archive) serveDocument(w http.ResponseWriter, r *http.Request) {

@@ -64,14 +64,14 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 		}
 	}
 	directories := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL)
-	peers := a.peers
+	peers, signer := a.peers, a.opts.Key
 	copies := a.directories
 	a.finder = sync.OnceValue(func() *document.Finder {
 		var sources []document.Source
 		for _, c := range copies() {
 			sources = append(sources, c.DocumentSource())
 		}
-		for _, peer := range peers {
+		for _, peer := range slices.Concat(peers, a.replacedMirrors(signer)) {
 			sources = append(sources, peer.documentSource())
 		}
 		return document.NewFinder(sources)
@@ -86,6 +86,26 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 		}
 		return stored.NewFetcher(sources, a.Log.StoredHash)
 	})
+}
+
+// replacedMirrors returns the mirrors of earlier epochs that the newest has dropped. After
+// a recovery they may have the only copy of a document. They may not read later ones, so
+// each request names its mirror, which then cannot pass it on.
+func (a *Archive) replacedMirrors(key *sig.PrivateKey) (remotes []*Remote) {
+	chain := a.Chain()
+	if chain == nil || key == nil {
+		return nil
+	}
+	seen := map[sig.PublicKey]bool{}
+	for _, e := range slices.Backward(chain.Epochs()) {
+		for _, m := range e.Config.Mirrors.Members {
+			if !seen[m.Key] && e != chain.Current() && m.URL != "" {
+				remotes = append(remotes, NewRemote(m.URL, key, a.opts.Client).OnlyFor(m.Key))
+			}
+			seen[m.Key] = true
+		}
+	}
+	return remotes
 }
 
 func (a *Archive) storedChunks() *stored.Fetcher {

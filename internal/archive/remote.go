@@ -35,12 +35,28 @@ type Remote struct {
 	challenge atomic.Pointer[string]
 	// unlisted is set for a URL that may be anyone's. See Guard.
 	unlisted bool
+	// name is nameMark and the node's key, or empty. With insists, every request names it.
+	name    string
+	insists bool
 }
 
 // NewRemote returns a Remote for a base URL. The key and client may be nil.
 // Give a key only for a node that may see what the key can read.
 func NewRemote(url string, key *sig.PrivateKey, client *http.Client) *Remote {
 	return &Remote{URL: strings.TrimSuffix(url, "/"), key: key, client: cmp.Or(client, defaultClient)}
+}
+
+// For makes r refuse a challenge that names another node than this one.
+func (r *Remote) For(node sig.PublicKey) *Remote {
+	r.name = nameMark + node.String()
+	return r
+}
+
+// OnlyFor is For, and names the node in each request even if its challenge does not. So
+// it is safe for a node that must not see what others hold.
+func (r *Remote) OnlyFor(node sig.PublicKey) *Remote {
+	r.insists = true
+	return r.For(node)
 }
 
 // Client returns the HTTP client in use.
@@ -71,6 +87,13 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 		if r.unlisted && !givenAt(challenge, r.URL) {
 			return nil, fmt.Errorf("nothing was signed for %s, which could pass the request on to another node: "+
 				"use a replica's or mirror's URL as the trust file has it, or the IP address and port at which the node itself listens", r.URL)
+		}
+		bare, _, named := strings.Cut(challenge, nameMark)
+		if named && r.name != "" && challenge != bare+r.name {
+			return nil, fmt.Errorf("nothing was signed for %s, whose challenge names another node's key: check its URL in the trust file", r.URL)
+		}
+		if r.insists {
+			challenge = bare + r.name
 		}
 		r.challenge.Store(&challenge)
 	}

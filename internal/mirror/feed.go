@@ -18,7 +18,9 @@ import (
 func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) func(context.Context, trust.Cosigner, gate.Term, *cosign.Round) ([]byte, error) {
 	var pushers sync.Map
 	return func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
-		stored, _ := pushers.LoadOrStore(to, NewPusher(cmp.Or(dial[to.URL], to.URL), logKey, nil))
+		fresh := NewPusher(cmp.Or(dial[to.URL], to.URL), logKey, nil)
+		fresh.remote.For(to.Key) // or a lying mirror could pass our signed calls on to an honest one
+		stored, _ := pushers.LoadOrStore(to, fresh)
 		p, r := stored.(*Pusher), supply()
 		r.Checkpoint = round.Signed.Bytes()
 		r.Term = term
