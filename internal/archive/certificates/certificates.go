@@ -6,24 +6,19 @@
 package certificates
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/bounded"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
@@ -37,8 +32,8 @@ const (
 const (
 	// maxBytes is room for every record, and the proofs.
 	maxBytes = 2 * trust.MaxFileBytes
-	// A node looks for what it lacks after lookEvery, and ever less often up to longestPause.
-	lookEvery, longestPause = time.Second, time.Minute
+	// maxValues is room for a proof of each cosigner's answer. A value can take twenty times its text in memory.
+	maxValues = 128 * trust.MaxCosigners
 )
 
 func pathOf(dir string, epoch uint64) string {
@@ -54,6 +49,9 @@ func Apart(c *certificate.Certificate) ([]byte, error) {
 
 // check verifies what Apart returned, but for the count of its verdicts.
 func check(chain *trust.Chain, file []byte) (*certificate.Certificate, *certificate.Verified, error) {
+	if countValues(file) > maxValues {
+		return nil, nil, fmt.Errorf("the certificate is over the limit of %d JSON values", maxValues)
+	}
 	c, err := certificate.Parse(file)
 	if err != nil {
 		return nil, nil, err
@@ -65,16 +63,40 @@ func check(chain *trust.Chain, file []byte) (*certificate.Certificate, *certific
 	return c, v, err
 }
 
-// ErrInvalid wraps the reason why Put did not take a file.
-var ErrInvalid = errors.New("that is not a certificate of this registry")
-
-// Put stores what Apart returned in the archive in dir, if it is valid.
-func Put(dir string, chain *trust.Chain, file []byte) error {
-	_, v, err := check(chain, file)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+// countValues counts the commas outside the strings of a JSON text.
+func countValues(file []byte) (count int) {
+	inString := false
+	for i := 0; i < len(file); i++ {
+		switch c := file[i]; {
+		case c == '"':
+			inString = !inString
+		case c == '\\' && inString:
+			i++
+		case c == ',' && !inString:
+			count++
+		}
 	}
-	return durable.WriteFile(pathOf(dir, v.Record.Epoch), file, 0o644)
+	return count
+}
+
+// A valid certificate has passed check.
+type valid struct {
+	*certificate.Certificate
+	proves *certificate.Verified
+}
+
+// provesMore compares two certificates of one recovery. Anyone can strip a certificate
+// of its cosigned head, and of the proofs beyond a quorum, and it stays valid.
+func (c valid) provesMore(than valid) bool {
+	return than.Certificate == nil || slices.Compare(c.strength(), than.strength()) > 0
+}
+
+func (c valid) strength() []int {
+	cosigned := 0
+	if c.Cosigned != nil {
+		cosigned = 1
+	}
+	return []int{len(c.proves.Witnesses) + len(c.proves.Mirrors), cosigned}
 }
 
 // Handler serves Path from the archive in dir, whose epochs chain returns.
@@ -114,61 +136,4 @@ func verdictPaths(dir string, chain *trust.Chain, recovery *trust.Record) []stri
 		paths = append(paths, archive.QuarantinePath(dir))
 	}
 	return paths
-}
-
-// Keep fetches from peers what the archive in dir lacks of each recovery, until ctx ends.
-func Keep(ctx context.Context, dir string, chain func() *trust.Chain, peers func() []string, log *slog.Logger) {
-	whole := map[uint64]bool{}
-	var tried time.Time
-	var pause time.Duration
-	var newest uint64
-	for again := true; again; again = sleep.For(ctx, lookEvery) {
-		known := chain()
-		if known.Current().Number != newest {
-			newest, pause = known.Current().Number, 0
-		}
-		if time.Since(tried) < pause {
-			continue
-		}
-		for _, record := range known.Records(1) {
-			if record.Kind != trust.Recovery || whole[record.Epoch] {
-				continue
-			}
-			err := complete(ctx, dir, known, record, peers())
-			whole[record.Epoch] = err == nil
-			// It warns once, after about a minute: a recovery publishes only when it has ended.
-			if err != nil && pause < longestPause && 2*pause >= longestPause {
-				log.Warn("a recovery's certificate is not served: run cadastre certificate publish", "epoch", record.Epoch, "cause", err)
-			}
-		}
-		tried = time.Now()
-		pause = min(max(2*pause, lookEvery/2), longestPause)
-	}
-}
-
-func complete(ctx context.Context, dir string, chain *trust.Chain, recovery *trust.Record, peers []string) error {
-	held, _ := bounded.ReadFile(pathOf(dir, recovery.Epoch), maxBytes) // one that is damaged is fetched again
-	if _, v, err := check(chain, held); err != nil || v.Record.Epoch != recovery.Epoch {
-		c, _, err := Fetch(ctx, chain, recovery.Epoch, peers)
-		if err != nil {
-			return err
-		}
-		file, err := c.Marshal()
-		if err != nil {
-			return err
-		}
-		if err := Put(dir, chain, file); err != nil {
-			return err
-		}
-	}
-	for _, path := range verdictPaths(dir, chain, recovery) {
-		if archive.HasRoot(path, recovery.QuarantineRoot) {
-			return nil
-		}
-	}
-	list, err := Verdicts(ctx, recovery, peers, dir)
-	if err != nil {
-		return err
-	}
-	return archive.KeepQuarantine(dir, list)
 }

@@ -5,55 +5,100 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
-// Fetch returns the first valid certificate of an epoch that any of the nodes sends.
-// Its verdicts are unlisted, and their count is unchecked.
+// fetchGrace is how long the other nodes get to send a certificate that proves more than the first.
+const fetchGrace = 2 * time.Second
+
+// Fetch returns the valid certificate of an epoch that proves most, of those that the
+// nodes send in good time. Its verdicts are unlisted, and their count is unchecked.
 func Fetch(ctx context.Context, chain *trust.Chain, epoch uint64, nodes []string) (*certificate.Certificate, *certificate.Verified, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type reply struct {
-		c   *certificate.Certificate
-		v   *certificate.Verified
-		err error
+	replies := askAll(ctx, chain, epoch, nodes)
+	failures := []error{errNoneSent(epoch)}
+	var best valid
+	for range nodes {
+		r := <-replies
+		if r.err != nil {
+			failures = append(failures, r.err)
+			continue
+		}
+		if best.Certificate == nil {
+			time.AfterFunc(fetchGrace, cancel)
+		}
+		if r.provesMore(best) {
+			best = r.valid
+		}
 	}
+	if best.Certificate == nil {
+		return nil, nil, errors.Join(failures...)
+	}
+	return best.Certificate, best.proves, nil
+}
+
+func errNoneSent(epoch uint64) error {
+	return fmt.Errorf("no replica or mirror has sent the certificate of epoch %d", epoch)
+}
+
+// A reply is one node's certificate, or why there is none.
+type reply struct {
+	valid
+	node string
+	err  error
+}
+
+// askAll asks all the nodes at once. The channel gets one reply from each.
+func askAll(ctx context.Context, chain *trust.Chain, epoch uint64, nodes []string) <-chan reply {
 	replies := make(chan reply, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			c, v, err := fetchFrom(ctx, chain, epoch, node)
+			c, err := fetchFrom(ctx, chain, epoch, node)
 			if err != nil {
 				err = fmt.Errorf("%s: %w", node, err)
 			}
-			replies <- reply{c, v, err}
+			replies <- reply{c, node, err}
 		}()
 	}
-	failures := []error{fmt.Errorf("no replica or mirror has sent the certificate of epoch %d", epoch)}
-	for range nodes {
-		r := <-replies
-		if r.err == nil {
-			return r.c, r.v, nil
-		}
-		failures = append(failures, r.err)
-	}
-	return nil, nil, errors.Join(failures...)
+	return replies
 }
 
-func fetchFrom(ctx context.Context, chain *trust.Chain, epoch uint64, node string) (*certificate.Certificate, *certificate.Verified, error) {
-	file, err := archive.NewRemote(node, nil, nil).Get(ctx, fmt.Sprint(Path, epoch), maxBytes)
+func fetchFrom(ctx context.Context, chain *trust.Chain, epoch uint64, node string) (valid, error) {
+	file, err := archive.NewRemote(node, nil, nil).Get(ctx, fmt.Sprint(Path, epoch), longestFile(chain, epoch))
 	if err != nil {
-		return nil, nil, err
+		return valid{}, err
 	}
 	c, v, err := check(chain, file)
 	if err == nil && v.Record.Epoch != epoch {
 		err = fmt.Errorf("it sent that of epoch %d", v.Record.Epoch)
 	}
-	return c, v, err
+	return valid{c, v}, err
+}
+
+// longestFile bounds an epoch's certificate by what chain shows of it, since every
+// node is asked at once, and several may lie.
+func longestFile(chain *trust.Chain, epoch uint64) int64 {
+	const (
+		perAnswer   = 16 << 10 // a few proofs of up to 63 hashes
+		jsonEscapes = 6        // bytes for one of a record's, at worst
+	)
+	e := chain.Epoch(epoch)
+	if e == nil {
+		return maxBytes
+	}
+	longest := 2*checkpoint.MaxNoteBytes + perAnswer*(len(e.Record.Answers)+1)
+	for _, file := range chain.UpTo(epoch).Files() {
+		longest += jsonEscapes * len(file)
+	}
+	return min(int64(longest), maxBytes)
 }
 
 // Verdicts returns a recovery's verdicts from any of the nodes. A long list overflows into the directory scratch.
@@ -89,7 +134,7 @@ func Publish(ctx context.Context, chain *trust.Chain, c *certificate.Certificate
 			failures[i] = errors.New("the trust file gives no URL for it")
 			continue
 		}
-		wg.Go(func() { _, failures[i] = archive.NewRemote(m.URL, key, nil).Post(ctx, AddPath, file) })
+		wg.Go(func() { _, failures[i] = archive.NewRemote(m.URL, key, nil).For(m.Key).Post(ctx, AddPath, file) })
 	}
 	wg.Wait()
 	for i, m := range mirrors {
