@@ -99,7 +99,10 @@ func (c *Config) Check() error {
 		err = errors.Join(err, checkQuorum("mirrors", c.Mirrors.Quorum, len(c.Mirrors.Members)))
 	}
 	for _, u := range c.Replicas {
-		err = errors.Join(err, checkURL(u))
+		if bad := checkURL(u); bad != nil { // Only the first is reported, since their number has no limit.
+			err = errors.Join(err, bad)
+			break
+		}
 	}
 	return errors.Join(err, c.checkMembers(), c.checkStock())
 }
@@ -139,17 +142,17 @@ func (c *Config) checkMembers() error {
 		names[name], keys[key] = true, name
 		return nil
 	}
-	err := add("log-key", c.LogKey)
+	faults := []error{add("log-key", c.LogKey)}
 	for _, t := range c.Trustees {
-		err = errors.Join(err, add(t.Name, t.Key))
+		faults = append(faults, add(t.Name, t.Key))
 	}
 	for _, m := range c.Cosigners() {
-		err = errors.Join(err, add(m.Name, m.Key))
+		faults = append(faults, add(m.Name, m.Key))
 		if m.URL != "" {
-			err = errors.Join(err, checkURL(m.URL))
+			faults = append(faults, checkURL(m.URL))
 		}
 	}
-	return err
+	return errors.Join(faults...)
 }
 
 // checkStock makes sure that a fence can be answered without the liars.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"strconv"
 	"strings"
 
@@ -15,6 +16,14 @@ import (
 
 // MaxFileBytes limits a trust file, a statement, or a bundle of them.
 const MaxFileBytes = 32 << 20
+
+// Short lines and values take far more memory parsed than as text. Those that a
+// record can have many of are long, so these limits refuse none that fits in a file.
+const (
+	maxLines       = MaxFileBytes / 48 // not counting comments
+	maxJSONValues  = MaxFileBytes / 8  // on one line
+	maxJSONObjects = 1 << 16
+)
 
 // A file is a run of sections. Each starts with one of these lines.
 const (
@@ -35,29 +44,72 @@ type line struct {
 
 type section []line
 
-// sections splits a file, dropping what editors and mail add: a byte order
+// A rawLine is a line that counts, and where it starts in its file.
+type rawLine struct {
+	number, offset int
+	text           []byte
+}
+
+// rawLines walks a file, dropping what editors and mail add: a byte order
 // mark, carriage returns, outer blanks and empty lines. Comments go too.
-func sections(file []byte) ([]section, error) {
+func rawLines(file []byte) iter.Seq[rawLine] {
+	return func(yield func(rawLine) bool) {
+		rest := bytes.TrimPrefix(file, []byte("\ufeff"))
+		number, offset := 0, len(file)-len(rest)
+		for whole := range bytes.Lines(rest) {
+			number++
+			text := bytes.Trim(whole, " \t\r\n")
+			if len(text) > 0 && text[0] != '#' && !yield(rawLine{number, offset, text}) {
+				return
+			}
+			offset += len(whole)
+		}
+	}
+}
+
+// isHeader reports whether l starts a section, as the first line of a file must.
+func (l rawLine) isHeader(first bool) (bool, error) {
+	switch string(l.text) {
+	case recordHeader, fenceHeader, answerHeader, addressesHeader:
+		return true, nil
+	}
+	if bytes.HasPrefix(l.text, []byte("cadastre ")) {
+		return false, fmt.Errorf("line %d: %.60q is a kind or version of file that this release does not read here", l.number, l.text)
+	}
+	if first {
+		return false, fmt.Errorf("line %d: this is not a trust file or a trustees' statement: those are UTF-8 text, and start with a line such as %q", l.number, recordHeader)
+	}
+	return false, nil
+}
+
+func checkFileSize(file []byte) error {
 	if len(file) > MaxFileBytes {
-		return nil, fmt.Errorf("the file has %d bytes, over the limit of %d", len(file), MaxFileBytes)
+		return fmt.Errorf("the file has %d bytes, over the limit of %d", len(file), MaxFileBytes)
+	}
+	return nil
+}
+
+// sections splits a file.
+func sections(file []byte) ([]section, error) {
+	if err := checkFileSize(file); err != nil {
+		return nil, err
 	}
 	var all []section
-	number := 0
-	for text := range strings.Lines(strings.TrimPrefix(string(file), "\ufeff")) {
-		number++
-		text = strings.Trim(text, " \t\r\n")
-		l := line{number: number, text: text, rest: text}
-		switch {
-		case text == "" || text[0] == '#':
-		case text == recordHeader || text == fenceHeader || text == answerHeader || text == addressesHeader:
-			all = append(all, section{l})
-		case strings.HasPrefix(text, "cadastre "):
-			return nil, fmt.Errorf("line %d: %.60q is a kind or version of file that this release does not read here", number, text)
-		case len(all) == 0:
-			return nil, fmt.Errorf("line %d: this is not a trust file or a trustees' statement: those are UTF-8 text, and start with a line such as %q", number, recordHeader)
-		default:
-			all[len(all)-1] = append(all[len(all)-1], l)
+	count := 0
+	for raw := range rawLines(file) {
+		header, err := raw.isHeader(count == 0)
+		if err != nil {
+			return nil, err
 		}
+		count++
+		if count > maxLines {
+			return nil, fmt.Errorf("line %d: the file is over the limit of %d lines", raw.number, maxLines)
+		}
+		if header {
+			all = append(all, nil)
+		}
+		text := string(raw.text)
+		all[len(all)-1] = append(all[len(all)-1], line{number: raw.number, text: text, rest: text})
 	}
 	return all, nil
 }
@@ -148,7 +200,14 @@ func (l *line) quoted() string {
 	return s
 }
 
-func (l *line) json(into any) { l.fail(json.Unmarshal([]byte(l.remainder()), into)) }
+func (l *line) json(into any) {
+	value := l.remainder()
+	if strings.Count(value, ",") > maxJSONValues || strings.Count(value, "{") > maxJSONObjects {
+		l.fail(fmt.Errorf("it is over the limit of %d values or %d objects", maxJSONValues, maxJSONObjects))
+		return
+	}
+	l.fail(json.Unmarshal([]byte(value), into))
+}
 
 // A text builds a section.
 type text struct{ bytes.Buffer }

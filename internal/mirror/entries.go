@@ -3,6 +3,7 @@ package mirror
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -55,7 +57,7 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 	var none checkpoint.Signature
 	u, err := readUpload(body)
 	if err != nil {
-		return none, gate.Refuse(http.StatusBadRequest, "malformed add-entries request: %v", err)
+		return none, witness.Malformed(fmt.Errorf("malformed add-entries request: %w", err))
 	}
 	target, holes, err := m.target(u)
 	if err != nil {
@@ -67,7 +69,7 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 		p := u.next(at, holes)
 		err := p.read(body, holes, &buf)
 		if err != nil && at == u.start {
-			return none, gate.Refuse(http.StatusBadRequest, "malformed entry package at %d: %v", at, err)
+			return none, witness.Malformed(fmt.Errorf("malformed entry package at %d: %w", at, err))
 		}
 		if err != nil { // a client may stop after any package, and is told where to go on
 			m.awaitSealing()

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"io"
 	"net/http"
 
@@ -18,25 +19,14 @@ const (
 	maxCompressed = 17 << 20
 )
 
-// An inflater unpacks gzipped uploads in bounded memory.
-type inflater struct {
-	arriving *witness.Uploads
-	turns    chan struct{}
-}
-
-func newInflater() *inflater {
-	return &inflater{witness.NewUploads(maxInflating * maxCompressed), make(chan struct{}, maxInflating)}
-}
-
-// inflate calls use with r's body, unpacked.
-func (z *inflater) inflate(w http.ResponseWriter, r *http.Request, use func(io.Reader) error) error {
-	compressed, release, err := z.arriving.ReadUpTo(w, r, maxCompressed)
-	if err != nil {
+// inflate calls use with r's body, unpacked, once one of the turns is free.
+func inflate(r *http.Request, turns chan struct{}, use func(io.Reader) error) error {
+	compressed, err := io.ReadAll(io.LimitReader(r.Body, maxCompressed))
+	if errors.Is(err, witness.ErrCrowdedOut) { // After any other failure, use makes what it can of a part.
 		return err
 	}
-	defer release()
 	// The turn is taken only now, so that no sender decides how long it lasts.
-	done, err := witness.TakeTurn(r, z.turns)
+	done, err := witness.TakeTurn(r, turns)
 	if err != nil {
 		return err
 	}

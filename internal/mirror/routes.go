@@ -29,10 +29,13 @@ const (
 	rewindPath        = "/rewind"
 )
 
+// uploadRoom is the memory for the unsigned bodies that are arriving.
+const uploadRoom = witness.UploadRoom + 32<<20
+
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
-	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey })
-	inflating := newInflater()
+	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
+	inflating := make(chan struct{}, maxInflating)
 	shared := http.NewServeMux()
 	witness.Routes(shared, m.store)
 	held := m.archive.Handler(m.mayRead)
@@ -40,10 +43,6 @@ func (m *Mirror) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
 	mux.Handle("POST "+addCosignedPath, m.loggingFaults(m.serveAddCosigned))
-	mux.Handle("POST "+addDocumentsPath, logKey.Require(m.loggingFaults(m.serveAddDocuments).ServeHTTP))
-	mux.Handle("POST "+addVerdictsPath, logKey.Require(m.loggingFaults(m.serveAddVerdicts).ServeHTTP))
-	mux.Handle("POST "+certificates.AddPath, logKey.Require(m.loggingFaults(m.serveAddCertificate).ServeHTTP))
-	mux.Handle("POST "+rewindPath, logKey.Require(m.loggingFaults(m.serveRewind).ServeHTTP))
 	mux.HandleFunc("POST "+addEntriesPath, func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
@@ -56,12 +55,21 @@ func (m *Mirror) Handler() http.Handler {
 			http.StripPrefix(prefix, log).ServeHTTP(w, r)
 			return
 		}
+		before := m.store.Chain()
 		shared.ServeHTTP(w, r)
-		if r.Method == http.MethodPost {
+		if m.store.Chain() != before {
 			go m.catchUpEpoch() // Not before the reply: a fence must never wait for an upload.
 		}
 	})
-	return mux
+
+	// The guard has its own room for bodies, which strangers cannot take.
+	signed := http.NewServeMux()
+	signed.Handle("POST "+addDocumentsPath, logKey.Require(m.loggingFaults(m.serveAddDocuments).ServeHTTP))
+	signed.Handle("POST "+addVerdictsPath, logKey.Require(m.loggingFaults(m.serveAddVerdicts).ServeHTTP))
+	signed.Handle("POST "+certificates.AddPath, logKey.Require(m.loggingFaults(m.serveAddCertificate).ServeHTTP))
+	signed.Handle("POST "+rewindPath, logKey.Require(m.loggingFaults(m.serveRewind).ServeHTTP))
+	signed.Handle("/", witness.NewUploads(uploadRoom).Charge(boundBundles(mux)))
+	return signed
 }
 
 // monitored returns the tiled log under /ORIGIN-HASH/, if path lies there.
@@ -121,9 +129,9 @@ func (m *Mirror) serveAddCheckpoint(w http.ResponseWriter, r *http.Request) ([]b
 }
 
 func (m *Mirror) serveAddCosigned(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	note, err := io.ReadAll(http.MaxBytesReader(w, r.Body, checkpoint.MaxNoteBytes))
+	note, err := witness.ReadBody(w, r, checkpoint.MaxNoteBytes)
 	if err != nil {
-		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
+		return nil, err
 	}
 	s, err := checkpoint.Parse(note)
 	if err != nil {
@@ -153,9 +161,9 @@ func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, er
 	return fmt.Appendf(nil, "%d\n", size), err
 }
 
-func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflating *inflater) {
+func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflating chan struct{}) {
 	w.Header().Set("Accept-Encoding", "gzip")
-	line, err := m.readEntries(w, r, inflating)
+	line, err := m.readEntries(r, inflating)
 	if p, ok := errors.AsType[*progress](err); ok {
 		w.Header().Set("Content-Type", "text/x.tlog.mirror-info")
 		w.WriteHeader(p.status)
@@ -176,16 +184,16 @@ func (m *Mirror) loggingFaults(serve witness.Handler) witness.Handler {
 	}
 }
 
-func (m *Mirror) readEntries(w http.ResponseWriter, r *http.Request, inflating *inflater) (line checkpoint.Signature, err error) {
+func (m *Mirror) readEntries(r *http.Request, inflating chan struct{}) (line checkpoint.Signature, err error) {
 	add := func(body io.Reader) (err error) {
-		line, err = m.addEntries(bufio.NewReaderSize(body, 1<<16))
+		line, err = m.addEntries(bufio.NewReaderSize(body, 16<<10))
 		return err
 	}
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
 		err = add(r.Body)
 	case "gzip":
-		err = inflating.inflate(w, r, add)
+		err = inflate(r, inflating, add)
 	default:
 		err = gate.Refuse(http.StatusUnsupportedMediaType, "the encoding %.40q is not gzip", encoding)
 	}

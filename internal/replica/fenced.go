@@ -47,7 +47,7 @@ func (r *Replica) watchForFence(ctx context.Context) {
 		}
 		epoch := view.Chain.Epoch(view.Epoch)
 		if r.fenceOf(epoch) == nil {
-			r.seekFence(ctx, epoch, turn)
+			r.seekFence(ctx, view.Chain.UpTo(epoch.Number), turn)
 		}
 		marked := *view
 		marked.Fence = r.fenceOf(epoch)
@@ -57,7 +57,8 @@ func (r *Replica) watchForFence(ctx context.Context) {
 	}
 }
 
-func (r *Replica) seekFence(ctx context.Context, epoch *trust.Epoch, turn int) {
+func (r *Replica) seekFence(ctx context.Context, chain *trust.Chain, turn int) {
+	epoch := chain.Current()
 	if l := r.leader.Load(); l != nil {
 		if a := l.asking.Load(); a != nil && a.epoch == epoch.Number && a.Fence() != nil {
 			r.keepFence(a.Fence())
@@ -73,7 +74,7 @@ func (r *Replica) seekFence(ctx context.Context, epoch *trust.Epoch, turn int) {
 	var wg sync.WaitGroup
 	for i := range min(fenceAsks, len(members)) {
 		wg.Go(func() {
-			bundle, err := r.cosigners.Epochs(ctx, members[(turn+i)%len(members)], epoch.Number)
+			bundle, err := r.cosigners.Statements(ctx, members[(turn+i)%len(members)], chain)
 			if order := bundle.FenceOf(epoch); err == nil && order != nil {
 				r.keepFence(order)
 				cancel()

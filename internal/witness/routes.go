@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -16,17 +17,17 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// smallBundle is the largest bundle that is read without waiting for a turn. A
+// smallBundle is the largest bundle that is parsed without waiting for a turn. A
 // fence order is far smaller, so big or slow uploads cannot keep one out.
 const smallBundle = 128 << 10
 
-// uploadRoom is the memory for the larger bundles that are arriving.
-const uploadRoom = 3 * trust.MaxFileBytes
+// UploadRoom is a witness's memory for the bodies that are arriving.
+const UploadRoom = 3 * trust.MaxFileBytes
 
 // Routes adds the calls that witnesses and mirrors share: fence, epochs, status,
-// retained and healthz.
+// retained and healthz. Serve them through Uploads.Charge.
 func Routes(mux *http.ServeMux, s *Store) {
-	h := &routes{store: s, uploads: NewUploads(uploadRoom), parses: make(chan struct{}, 2), scans: make(chan struct{}, 1)}
+	h := &routes{store: s, parses: make(chan struct{}, 2), scans: make(chan struct{}, 1)}
 	mux.Handle("POST /fence", Handler(h.fence))
 	mux.Handle("POST /epochs", Handler(h.openEpoch))
 	mux.Handle("GET /epochs", Handler(h.epochs))
@@ -64,7 +65,8 @@ func badRequest(err error) error {
 	return &gate.Refusal{Status: http.StatusBadRequest, Reason: err.Error()}
 }
 
-func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
+// ReadBody reads a request's body of at most limit bytes. Its errors are Refusals.
+func ReadBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
 	tooLarge := &gate.Refusal{
 		Status: http.StatusRequestEntityTooLarge,
 		Reason: fmt.Sprintf("the request is over the limit of %d bytes", limit),
@@ -77,14 +79,22 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 		return nil, tooLarge
 	}
 	if err != nil {
-		return nil, badRequest(err)
+		return nil, Malformed(err)
 	}
 	return body, nil
 }
 
+// Malformed returns the refusal of a body that could not be read.
+func Malformed(err error) error {
+	if errors.Is(err, ErrCrowdedOut) {
+		return ErrCrowdedOut
+	}
+	return badRequest(err)
+}
+
 // ReadRequest reads an add-checkpoint request, within its size limit.
 func ReadRequest(w http.ResponseWriter, r *http.Request) (gate.Request, error) {
-	body, err := readBody(w, r, gate.MaxRequestBytes)
+	body, err := ReadBody(w, r, gate.MaxRequestBytes)
 	if err != nil {
 		return gate.Request{}, err
 	}
@@ -97,8 +107,8 @@ func ReadRequest(w http.ResponseWriter, r *http.Request) (gate.Request, error) {
 
 type routes struct {
 	store         *Store
-	uploads       *Uploads
 	parses, scans chan struct{} // turns at the work that takes memory
+	records       recordFiles
 }
 
 // TakeTurn waits a few seconds for one of the turns at some costly work.
@@ -113,38 +123,31 @@ func TakeTurn(r *http.Request, turns chan struct{}) (done func(), err error) {
 }
 
 func (h *routes) bundle(w http.ResponseWriter, r *http.Request) (trust.Bundle, error) {
-	if r.ContentLength >= 0 && r.ContentLength <= smallBundle {
-		body, err := readBody(w, r, smallBundle)
+	body, err := ReadBody(w, r, trust.MaxFileBytes)
+	if err != nil {
+		return trust.Bundle{}, err
+	}
+	if len(body) > smallBundle {
+		// The turn is taken only now, so that no sender decides how long it lasts.
+		done, err := TakeTurn(r, h.parses)
 		if err != nil {
 			return trust.Bundle{}, err
 		}
-		return parseBundle(body)
+		defer done()
 	}
-	upload, release := h.uploads.admit(w, r)
-	defer release()
-	r.Body = upload
-	body, err := readBody(w, r, trust.MaxFileBytes)
-	if upload.wasDropped() {
-		return trust.Bundle{}, gate.Refuse(http.StatusTooManyRequests, "%v", errCrowdedOut)
+	chain := h.store.Chain()
+	b, err := chain.ParseBundle(body)
+	switch {
+	case err == nil:
+		return b, nil
+	case errors.Is(err, trust.ErrGap):
+		err = &gate.Refusal{Status: http.StatusConflict, Reason: err.Error(), At: chain.Current().Number}
+	case errors.Is(err, trust.ErrNotApproved) || errors.Is(err, trust.ErrOtherRecord):
+		err = gate.Refuse(http.StatusForbidden, "%v", err)
+	default:
+		err = badRequest(err)
 	}
-	if err != nil {
-		return trust.Bundle{}, err
-	}
-	// The turn is taken only now, so that no sender decides how long it lasts.
-	done, err := TakeTurn(r, h.parses)
-	if err != nil {
-		return trust.Bundle{}, err
-	}
-	defer done()
-	return parseBundle(body)
-}
-
-func parseBundle(body []byte) (trust.Bundle, error) {
-	b, err := trust.ParseBundle(body)
-	if err != nil {
-		return trust.Bundle{}, badRequest(err)
-	}
-	return b, nil
+	return trust.Bundle{}, err
 }
 
 func (h *routes) fence(w http.ResponseWriter, r *http.Request) ([]byte, error) {
@@ -181,13 +184,34 @@ func (q *numbers) get(name string, otherwise uint64) uint64 {
 	return n
 }
 
-func (h *routes) epochs(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (h *routes) epochs(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	q, g := numbers{r: r}, h.store.State()
 	after := q.get("after", 0)
 	if q.err != nil {
 		return nil, q.err
 	}
-	return trust.Bundle{Records: g.Chain.Records(after), Fence: g.Fence}.Marshal(), nil
+	for _, file := range h.records.after(g.Chain, after) {
+		_, _ = w.Write(file) // The client has gone.
+	}
+	return trust.Bundle{Fence: g.Fence}.Marshal(), nil
+}
+
+// recordFiles holds each record's file once. A record can take megabytes, and
+// anyone can ask for it and then not read the reply.
+type recordFiles struct {
+	mu    sync.Mutex
+	files [][]byte // from the founding on
+}
+
+// after returns the files of chain's records after an epoch. Each chain must extend, or be part of, the one before.
+func (f *recordFiles) after(chain *trust.Chain, epoch uint64) [][]byte {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range chain.Records(uint64(len(f.files))) {
+		f.files = append(f.files, r.Marshal())
+	}
+	newest := chain.Current().Number
+	return f.files[min(epoch, newest):newest]
 }
 
 func (h *routes) status(w http.ResponseWriter, r *http.Request) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -40,6 +41,19 @@ func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler,
 	return nil
 }
 
+// hostOf names the sender at a socket address. One that has IPv6 has a whole /64.
+func hostOf(socket string) string {
+	at, err := netip.ParseAddrPort(socket)
+	if err != nil {
+		return socket
+	}
+	ip := at.Addr().Unmap()
+	if ip.Is4() {
+		return ip.String()
+	}
+	return netip.PrefixFrom(ip, 64).Masked().String()
+}
+
 type hostCounts struct {
 	mu   sync.Mutex
 	open map[string]int
@@ -49,7 +63,7 @@ func (h *hostCounts) track(conn net.Conn, state http.ConnState) {
 	if state != http.StateNew && state != http.StateClosed && state != http.StateHijacked {
 		return
 	}
-	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	host := hostOf(conn.RemoteAddr().String())
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if state == http.StateNew {

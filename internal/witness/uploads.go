@@ -1,10 +1,8 @@
 package witness
 
 import (
-	"cmp"
-	"errors"
+	"context"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,31 +11,52 @@ import (
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
-var errCrowdedOut = errors.New("the upload was dropped to make room for others: try again")
+// ErrCrowdedOut is what reading a body gives once its room went to others.
+var ErrCrowdedOut = gate.Refuse(http.StatusTooManyRequests, "the upload was dropped to make room for others: try again")
 
-// Uploads bounds the memory of the large bodies that are arriving. Anyone may
-// send one, so a body is charged only for the bytes that have come. When room
-// runs out, the host that holds the most loses its oldest upload. So an idle
+// Uploads bounds the memory of the bodies that are in transit. Anyone may send
+// one, so a body is charged only for the bytes that have come. When room runs out,
+// the host that holds the most loses the oldest of its larger uploads. So an idle
 // sender keeps nobody out, and a busy one crowds out only itself.
 type Uploads struct {
 	room int
 
-	mu   sync.Mutex
-	open []*upload // oldest first
+	mu    sync.Mutex
+	open  []*upload // oldest first
+	total int
 }
 
 // NewUploads returns Uploads with room for so many bytes.
 func NewUploads(room int) *Uploads { return &Uploads{room: room} }
 
-// ReadUpTo returns r's body as far as it comes, up to limit bytes. They stay charged until release.
-func (u *Uploads) ReadUpTo(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, release func(), err error) {
-	upload, release := u.admit(w, r)
-	body, _ = io.ReadAll(io.LimitReader(upload, limit)) // the caller makes what it can of a part
-	if upload.wasDropped() {
-		release()
-		return nil, nil, gate.Refuse(http.StatusTooManyRequests, "%v", errCrowdedOut)
-	}
-	return body, release, nil
+// Charge charges each POST's body until next returns. If the body is dropped, the
+// request's context ends too, so that it does not wait for a turn uncharged.
+func (u *Uploads) Charge(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			next.ServeHTTP(w, r)
+			return
+		}
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		body, done := u.admit(r, func() {
+			cancel()
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // else the next read ends it
+		})
+		defer done()
+		r = r.WithContext(ctx)
+		r.Body = body
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Send writes a reply's body, and charges it until the reader has taken it. One
+// that is dropped loses its connection.
+func (u *Uploads) Send(w http.ResponseWriter, r *http.Request, reply []byte) {
+	sending, done := u.admit(r, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	defer done()
+	sending.charge(len(reply))
+	_, _ = w.Write(reply) // The client has gone.
 }
 
 // An upload is a request's body that is charged to uploads.
@@ -45,7 +64,7 @@ type upload struct {
 	io.ReadCloser
 	all  *Uploads
 	host string
-	wake func() // ends a read that is waiting
+	wake func() // ends a read or write that is waiting
 
 	// These are guarded by all.mu.
 	size    int
@@ -53,10 +72,8 @@ type upload struct {
 }
 
 // admit charges r's body until done is called.
-func (u *Uploads) admit(w http.ResponseWriter, r *http.Request) (body *upload, done func()) {
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	body = &upload{ReadCloser: r.Body, all: u, host: host}
-	body.wake = func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) } // else the next read ends it
+func (u *Uploads) admit(r *http.Request, wake func()) (body *upload, done func()) {
+	body = &upload{ReadCloser: r.Body, all: u, host: hostOf(r.RemoteAddr), wake: wake}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.open = append(u.open, body)
@@ -68,42 +85,50 @@ func (u *Uploads) admit(w http.ResponseWriter, r *http.Request) (body *upload, d
 }
 
 func (u *Uploads) remove(body *upload) {
-	u.open = slices.DeleteFunc(u.open, func(other *upload) bool { return other == body })
+	if i := slices.Index(u.open, body); i >= 0 {
+		u.open = slices.Delete(u.open, i, i+1)
+		u.total -= body.size
+	}
 }
 
 func (b *upload) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.all.mu.Lock()
-	defer b.all.mu.Unlock()
-	b.size += n
-	b.all.makeRoom()
-	if b.dropped {
-		return 0, errCrowdedOut
+	if !b.charge(n) {
+		return 0, ErrCrowdedOut
 	}
 	return n, err
 }
 
-// wasDropped reports whether the upload lost its room.
-func (b *upload) wasDropped() bool {
-	b.all.mu.Lock()
-	defer b.all.mu.Unlock()
-	return b.dropped
+// charge adds n bytes, and reports whether the upload still has its room.
+func (b *upload) charge(n int) bool {
+	u := b.all
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !b.dropped {
+		b.size += n
+		u.total += n
+	}
+	for u.total > u.room {
+		victim := u.victim()
+		victim.dropped = true
+		victim.wake()
+		u.remove(victim)
+	}
+	return !b.dropped
 }
 
-// makeRoom drops uploads until the rest fit. The caller holds u.mu.
-func (u *Uploads) makeRoom() {
-	for {
-		total, byHost := 0, map[string]int{}
-		for _, b := range u.open {
-			total += b.size
-			byHost[b.host] += b.size
+// victim returns the upload to drop. Behind a proxy all senders are one host, so
+// it spares those that are small for their host, such as a fence order among junk.
+func (u *Uploads) victim() *upload {
+	bytes, count := map[string]int{}, map[string]int{}
+	heaviest := u.open[0].host
+	for _, b := range u.open {
+		bytes[b.host] += b.size
+		count[b.host]++
+		if bytes[b.host] > bytes[heaviest] {
+			heaviest = b.host
 		}
-		if total <= u.room {
-			return
-		}
-		oldest := slices.MaxFunc(u.open, func(a, b *upload) int { return cmp.Compare(byHost[a.host], byHost[b.host]) })
-		oldest.dropped = true
-		oldest.wake()
-		u.remove(oldest)
 	}
+	large := bytes[heaviest] / count[heaviest] / 2
+	return u.open[slices.IndexFunc(u.open, func(b *upload) bool { return b.host == heaviest && b.size >= large })]
 }

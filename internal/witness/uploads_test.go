@@ -16,11 +16,11 @@ func TestIdleUploadsDoNotKeepALargeRecordOut(t *testing.T) {
 	const size = 2 * smallBundle
 	for name, sent := range map[string]int{"that sent a byte": 1, "that fill the room": size - 1} {
 		t.Run(name, func(t *testing.T) {
-			h := &routes{uploads: &Uploads{room: 2 * size}, parses: make(chan struct{}, 2)}
-			server := httptest.NewServer(Handler(func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-				_, err := h.bundle(w, r)
+			uploads := NewUploads(2 * size)
+			server := httptest.NewServer(uploads.Charge(Handler(func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+				_, err := ReadBody(w, r, size)
 				return nil, err
-			}))
+			})))
 			defer server.Close()
 			for range 2 {
 				conn, err := net.Dial("tcp", server.Listener.Addr().String())
@@ -30,7 +30,7 @@ func TestIdleUploadsDoNotKeepALargeRecordOut(t *testing.T) {
 				defer conn.Close()
 				fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: w\r\nContent-Length: %d\r\n\r\n%s", size, strings.Repeat("#", sent))
 			}
-			for h.uploads.held() < 2*sent {
+			for uploads.held() < 2*sent {
 				time.Sleep(time.Millisecond)
 			}
 			reply, err := http.Post(server.URL, "text/plain", bytes.NewReader(bytes.Repeat([]byte("#\n"), size/2)))
@@ -59,15 +59,31 @@ func TestHostThatFloodsUploadsCrowdsOutOnlyItself(t *testing.T) {
 	send := func(from string, size int) *upload {
 		r := httptest.NewRequest(http.MethodPost, "/epochs", bytes.NewReader(make([]byte, size)))
 		r.RemoteAddr = from + ":1"
-		body, _ := all.admit(httptest.NewRecorder(), r)
+		body, _ := all.admit(r, func() {})
 		_, _ = io.Copy(io.Discard, body)
 		return body
 	}
 	honest := send("192.0.2.1", 100)
 	for range 50 {
 		send("192.0.2.2", 60)
-		if honest.wasDropped() || all.held() > all.room {
-			t.Fatalf("%d bytes are held, and the other host's upload is dropped: %v", all.held(), honest.wasDropped())
+		if honest.dropped || all.held() > all.room {
+			t.Fatalf("%d bytes are held, and the other host's upload is dropped: %v", all.held(), honest.dropped)
 		}
+	}
+}
+
+func TestSmallUploadOutlivesJunkFromItsOwnAddress(t *testing.T) {
+	all := NewUploads(1000)
+	send := func(from string, size int) *upload {
+		body, _ := all.admit(&http.Request{RemoteAddr: from}, func() {})
+		body.charge(size)
+		return body
+	}
+	order, other := send("[2001:db8::1]:1", 10), send("192.0.2.1:1", 400)
+	for i := range 50 { // One sender has all of these addresses.
+		send(fmt.Sprintf("[2001:db8::%x]:1", i+1), 200)
+	}
+	if order.dropped || other.dropped || all.held() > all.room {
+		t.Fatalf("%d bytes are held; dropped: the small upload %v, the other host's %v", all.held(), order.dropped, other.dropped)
 	}
 }

@@ -143,7 +143,7 @@ func (w *Witness) Handler() http.Handler {
 	} else {
 		mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	}
-	return mux
+	return NewUploads(UploadRoom).Charge(mux)
 }
 
 // Serve answers with handler, which is Handler or wraps it, until ctx ends.

@@ -172,7 +172,7 @@ func (a *asker) checkFence(ctx context.Context) {
 		return
 	}
 	a.fenceChecked = time.Now()
-	b, err := c.options.Client.Epochs(ctx, a.to, c.epoch.Number)
+	b, err := c.options.Client.Statements(ctx, a.to, c.chain)
 	if order := b.FenceOf(c.epoch); err == nil && order != nil {
 		c.setFence(order)
 	}

@@ -195,9 +195,18 @@ func (c *Client) send(ctx context.Context, to trust.Cosigner, path string, chain
 	return reply, err
 }
 
-// Epochs returns the records that a cosigner holds after an epoch, and its fence
-// order if it has one. Verify them with Chain.Extend and Epoch.CheckFence.
+// Statements returns the records that a cosigner holds after chain's, as far as the trustees
+// signed them, and its fence order if it has one. Verify them with Chain.Extend and Epoch.CheckFence.
+func (c *Client) Statements(ctx context.Context, from trust.Cosigner, chain *trust.Chain) (trust.Bundle, error) {
+	return c.epochs(ctx, from, chain.Current().Number, chain.ParseBundle)
+}
+
+// Epochs is Statements for a caller that has no chain.
 func (c *Client) Epochs(ctx context.Context, from trust.Cosigner, after uint64) (trust.Bundle, error) {
+	return c.epochs(ctx, from, after, trust.ParseBundle)
+}
+
+func (c *Client) epochs(ctx context.Context, from trust.Cosigner, after uint64, parse func([]byte) (trust.Bundle, error)) (trust.Bundle, error) {
 	path := fmt.Sprintf("/epochs?after=%d", after)
 	reply, err := c.do(ctx, from, call{path: path, limit: smallBundle})
 	if errors.Is(err, errOversized) {
@@ -213,7 +222,11 @@ func (c *Client) Epochs(ctx context.Context, from trust.Cosigner, after uint64) 
 	if err != nil {
 		return trust.Bundle{}, err
 	}
-	return trust.ParseBundle(reply)
+	b, err := parse(reply)
+	if len(b.Records) > 0 { // A bad statement proves nothing about the good ones before it.
+		return b, nil
+	}
+	return b, err
 }
 
 // Status returns what a cosigner says it holds, signed just now.

@@ -132,7 +132,7 @@ func TestRedirectsAreNotFollowed(t *testing.T) {
 		return http.RedirectHandler(nodes[1].URL+"/epochs", http.StatusFound)
 	}
 	wt.Start(nodes...)
-	if _, err := cosign.NewClient(nil).Epochs(t.Context(), nodes[0].Cosigner, 0); err == nil || !strings.Contains(err.Error(), "302") {
+	if _, err := cosign.NewClient(nil).Statements(t.Context(), nodes[0].Cosigner, nodes[0].Chain); err == nil || !strings.Contains(err.Error(), "302") {
 		t.Fatal(err)
 	}
 }

@@ -207,7 +207,7 @@ func (s *surveyor) catchUp(ctx context.Context, w trust.Cosigner, claim gate.Sta
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(unchanged, cancel)()
-	b, err := s.client.Epochs(ctx, w, known.Chain.Current().Number)
+	b, err := s.client.Statements(ctx, w, known.Chain)
 	if err == nil {
 		err = s.learn(b)
 	}
