@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/stored"
@@ -23,8 +26,8 @@ type Copy struct {
 	Name string
 	// Log is as long as it was on opening.
 	Log logstore.Source
-	// UnreadTail is set if a directory's log may be longer than Log, since a file
-	// was out of reach. The rest of the copy is still of use.
+	// UnreadTail is set if the copy may hold a longer log, or a later checkpoint or record,
+	// than it shows, since a file or a reply was out of reach. The rest of the copy is still of use.
 	UnreadTail error
 
 	records    func() [][]byte
@@ -59,9 +62,10 @@ func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed 
 	r.unlisted = !listed
 	// The checkpoints come first, so that the log covers them.
 	var witnessed []byte
+	var witnessedErr error
 	var beside sync.WaitGroup
-	beside.Go(func() { witnessed, _ = r.Get(ctx, WitnessedPath, maxReply) }) // Only a mirror has one.
-	note, _ := r.Get(ctx, checkpointPath, maxReply)
+	beside.Go(func() { witnessed, witnessedErr = r.Get(ctx, WitnessedPath, maxReply) }) // Only a mirror has one.
+	note, noteErr := r.Get(ctx, checkpointPath, maxReply)
 	beside.Wait()
 	log, err := tiles.Dial(ctx, r.URL+logPrefix, r.client)
 	if err != nil {
@@ -70,6 +74,7 @@ func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed 
 	records := func() [][]byte { return r.records(ctx) }
 	return &Copy{
 		Name:       location,
+		UnreadTail: errors.Join(slices.DeleteFunc([]error{noteErr, witnessedErr}, isNotHeld)...),
 		Log:        log,
 		records:    records,
 		checkpoint: note,
@@ -82,8 +87,9 @@ func openDirectory(dir string) (*Copy, error) {
 	if _, err := checkMarker(dir); err != nil {
 		return nil, err
 	}
-	note := ReadCheckpoint(dir)
-	witnessed := ReadWitnessed(dir)
+	note, noteErr := readFile(filepath.Join(dir, checkpointName), checkpoint.MaxNoteBytes)
+	witnessed, witnessedErr := readFile(filepath.Join(dir, witnessedName), checkpoint.MaxNoteBytes)
+	_, recordsErr := readRecords(dir)
 	log, err := logstore.OpenCopy(LogDir(dir))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a replica's or mirror's data, a backup or a seed: %w", dir, err)
@@ -91,7 +97,7 @@ func openDirectory(dir string) (*Copy, error) {
 	records := func() [][]byte { return ReadRecords(dir) }
 	return &Copy{
 		Name:       dir,
-		UnreadTail: errors.Join(slices.DeleteFunc(log.TailErrors(), isSeen)...),
+		UnreadTail: errors.Join(slices.DeleteFunc(append(log.TailErrors(), noteErr, witnessedErr, recordsErr), isSeen)...),
 		Log:        log,
 		records:    records,
 		checkpoint: note,
@@ -103,6 +109,12 @@ func openDirectory(dir string) (*Copy, error) {
 
 // isSeen reports whether an error from a directory is damage, and not a lack of access.
 func isSeen(err error) bool { return !IsAccessError(err) }
+
+// isNotHeld reports whether an error is a node's word that it has no such thing.
+func isNotHeld(err error) bool {
+	status, ok := errors.AsType[*StatusError](err)
+	return ok && status.Code == http.StatusNotFound
+}
 
 // Records returns the epoch records that the copy shows, from the founding on.
 func (c *Copy) Records() [][]byte { return c.records() }

@@ -72,10 +72,13 @@ func readFile(path string, limit int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(f, limit))
 }
 
+// ErrVersion marks an archive that may be sound, and that this release does not read.
+var ErrVersion = errors.New("has an unknown version")
+
 func checkMarker(dir string) (present bool, err error) {
 	b, _ := readFile(filepath.Join(dir, markerName), 1024)
 	if durable.OtherStamp(b, marker) {
-		return false, fmt.Errorf("the archive in %s has an unknown version; use the release that wrote it", dir)
+		return false, fmt.Errorf("the archive in %s %w; use the release that wrote it", dir, ErrVersion)
 	}
 	return string(b) == marker, nil
 }
@@ -107,11 +110,16 @@ func PutRecord(dir string, number uint64, record []byte) error {
 // ReadRecords returns the records of epochs 1, 2 and so on, up to the first
 // that cannot be read.
 func ReadRecords(dir string) [][]byte {
-	var records [][]byte
+	records, _ := readRecords(dir)
+	return records
+}
+
+// readRecords is ReadRecords, and also returns why the next one could not be read.
+func readRecords(dir string) (records [][]byte, next error) {
 	for room := int64(maxRecords); ; {
 		b, err := readFile(recordPath(dir, uint64(len(records))+1), room)
 		if err != nil {
-			return records
+			return records, err
 		}
 		records = append(records, b)
 		room -= int64(len(b))

@@ -71,6 +71,13 @@ type Copies struct {
 	Notes []*checkpoint.Signed
 	// Given is what was opened.
 	Given Sources
+
+	chain *trust.Chain // nil after OpenAround
+}
+
+// IsForeign reports whether an open copy shows the founding record of another registry.
+func (c *Copies) IsForeign(src *Source) bool {
+	return c.chain != nil && archive.OfOtherRegistry(src.Records(), c.chain)
 }
 
 // How long a node may take to say what it holds: while another source may do, and
@@ -107,7 +114,7 @@ func (c *Copies) Prove(head checkpoint.Tree, lost merkle.Holes) *Log {
 
 // open needs a chain only if there is a Key.
 func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Source, givenUp merkle.Holes) *Copies {
-	c := &Copies{Given: s}
+	c := &Copies{Given: s, chain: chain}
 	tails, archives := c.readTails()
 	var locations []string
 	attached := map[string]archive.Attached{}

@@ -60,7 +60,7 @@ func LeavesUnread(location string, err error) bool {
 	switch {
 	case err == nil:
 		return false
-	case errors.Is(err, segment.ErrLimit):
+	case errors.Is(err, segment.ErrLimit), errors.Is(err, archive.ErrVersion):
 		return true
 	case archive.IsURL(location):
 		return !errors.Is(err, merkle.ErrHole) && !errors.Is(err, merkle.ErrBeyond)
