@@ -1,6 +1,10 @@
 package model
 
-import "slices"
+import (
+	"maps"
+	"math"
+	"slices"
+)
 
 // A Fault has its byte in the quarantine.
 type Fault byte
@@ -206,6 +210,9 @@ func (s *State) applyWhole(a Act) Fault {
 			return superseded
 		}
 		h.Object = h.with(a.rank.judged, a.Fields)
+		if s.Version >= 4 && a.rank.judged.Seen > 0 && slices.Contains(slices.Collect(maps.Values(a.Fields)), "") {
+			s.free(&h, Stamp{a.rank.judged.Seen - 1, math.MaxUint64})
+		}
 		s.Holders[a.Holder] = h
 	case SetThreshold:
 		if !a.rank.judged.exceeds(h.Thresholds[a.Role].Stamp) {
@@ -232,6 +239,19 @@ func (s *State) applyWhole(a Act) Fault {
 		return s.applyToContact(a)
 	}
 	return none
+}
+
+// free raises a holder's floor, and drops the removed fields that do not exceed it.
+func (s *State) free(h *Holder, floor Stamp) {
+	if floor.exceeds(h.Floor) {
+		h.Floor = floor
+	}
+	for name, f := range h.Fields {
+		if f.Value == "" && !f.Stamp.exceeds(h.Floor) {
+			delete(h.Fields, name)
+			s.Met[Case{What: "a removed field freed"}]++
+		}
+	}
 }
 
 // withdrew reports whether the party made a withdrawal of id that counts against a.

@@ -86,15 +86,33 @@ func (c *Change) overrides() (things []Thing) {
 type claim struct {
 	Act
 	shadowed bool
+	// replaced is set once the holder's contacts were replaced, which ends the
+	// claim only for entries that are judged by version 4.
+	replaced bool
 }
 
 // claims holds the latest skipped change that would have provided each thing.
 type claims map[Thing]claim
 
-// lapse ends the claims that c, which was applied, overrides.
-func (all claims) lapse(c *Change) {
+// find returns the claim on t that stands when a is judged.
+func (all claims) find(a Act, t Thing) (claim, bool) {
+	c, claimed := all[t]
+	return c, claimed && (a.version < 4 || !c.replaced)
+}
+
+// lapse ends the claims that c, which was applied to s, overrides.
+func (all claims) lapse(s *State, c *Change) {
 	for _, t := range c.overrides() {
 		delete(all, t)
+	}
+	for _, binding := range c.Seats {
+		for t, old := range all {
+			if s.replaces(binding) && t.holder == binding.Holder && (t.kind == "contact" || t.kind == "role") {
+				old.replaced = true
+				all[t] = old
+				s.Met[Case{What: "a claim ended by a replacement"}]++
+			}
+		}
 	}
 }
 
@@ -103,11 +121,12 @@ func (all claims) lapse(c *Change) {
 func (all claims) leave(a Act, skipped Atoms) {
 	for _, t := range a.overrides() {
 		if c, claimed := all[t]; claimed {
-			all[t] = claim{c.Act, true}
+			c.shadowed = true
+			all[t] = c
 		}
 	}
 	for _, t := range a.Provides(skipped) {
-		all[t] = claim{a, false}
+		all[t] = claim{Act: a}
 	}
 }
 
@@ -118,7 +137,7 @@ func (all claims) makeUp(s *State, a Act, d demand, withShadowed bool) (things [
 		role := HasRole(Seat{d.Holder, k}, d.Role)
 		if s.Has(d.Holder, k, d.Role) {
 			have++
-		} else if c, claimed := all[role]; claimed && (withShadowed || !c.shadowed) {
+		} else if c, claimed := all.find(a, role); claimed && (withShadowed || !c.shadowed) {
 			have++
 			things = append(things, role)
 		}
@@ -127,7 +146,7 @@ func (all claims) makeUp(s *State, a Act, d demand, withShadowed bool) (things [
 		return things
 	}
 	threshold := ThresholdOf(d.Holder, d.Role)
-	if c, claimed := all[threshold]; !claimed || a.Op == Withdraw || have < c.Need {
+	if c, claimed := all.find(a, threshold); !claimed || a.Op == Withdraw || have < c.Need {
 		return nil
 	}
 	return append(things, threshold)
@@ -173,7 +192,7 @@ func (all claims) account(s *State, a Act, o Outcome) (links []uint64) {
 		lacked = append(lacked, things...)
 	}
 	for _, t := range lacked {
-		c, claimed := all[t]
+		c, claimed := all.find(a, t)
 		if !claimed {
 			return nil
 		}

@@ -65,7 +65,7 @@ func (s *State) effectAt(a Act, atom Range, renamed map[int]int) {
 	case AddNumbers:
 		s.Holdings[atom] = Holding{Pool, a.rank.judged, nil, s.piece(renamed, 0)}
 	case Move:
-		s.Holdings[atom] = Holding{a.Buyer, a.rank.judged, a.evidence, s.piece(renamed, 0)}
+		s.Holdings[atom] = Holding{a.Buyer, a.rank.moved, a.evidence, s.piece(renamed, 0)}
 		for p, cell := range s.Cells {
 			if kept := p.Name.Assignment && a.Flag; p.Atom == atom && cell.Live && !kept {
 				s.Cells[p] = Cell{Object: Object{Floor: cell.highest()}}

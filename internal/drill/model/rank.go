@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"math"
 	"slices"
 )
@@ -20,6 +21,9 @@ const (
 	ofNumbers
 	ofChange
 	ofRecord
+	ofField
+	ofRecordField
+	ofEdits
 )
 
 func subject(kind byte, holder Hash, detail ...byte) Hash {
@@ -32,20 +36,33 @@ func (s Seat) subject(kind byte, role ...byte) Hash {
 	return subject(kind, s.Holder, slices.Concat(s.Key[:], role)...)
 }
 
-// parts returns the subjects of a contact's details and roles.
-func (s Seat) parts() []Hash {
-	return []Hash{s.subject(ofDetails), s.subject(ofRole, RoleEdit), s.subject(ofRole, RoleTransfer), s.subject(ofRole, RoleManage)}
+func (s Seat) roles() []Hash {
+	return []Hash{s.subject(ofRole, RoleEdit), s.subject(ofRole, RoleTransfer), s.subject(ofRole, RoleManage)}
 }
 
+// parts returns the subjects of a contact's roles and details.
+func (s Seat) parts() []Hash { return append(s.roles(), s.subject(ofDetails)) }
+
 // subjects is the table under Rank. An order also writes the noted subjects, which are no rivals.
-func (c *Change) subjects() (written, further, noted []Hash) {
+func (c *Change) subjects(version int) (written, further, noted []Hash) {
+	record, edits := subject(ofRecord, c.Holder, c.Name.bytes()...), subject(ofEdits, c.Holder, c.Name.bytes()...)
+	switch {
+	case version >= 4:
+	case c.Op == SetFields:
+		return []Hash{subject(ofFields, c.Holder)}, nil, nil
+	case c.Op == RemoveContact:
+		return c.Seat().parts(), []Hash{c.Seat().subject(ofContact)}, nil
+	case c.Op >= CreateRecord:
+		return []Hash{record}, nil, nil
+	}
 	switch c.Op {
 	case SetFields:
-		written = []Hash{subject(ofFields, c.Holder)}
+		written, further = c.fieldSubjects(ofField, nil), []Hash{subject(ofFields, c.Holder)}
 	case SetThreshold:
 		written = []Hash{subject(ofThreshold, c.Holder, c.Role)}
 	case RemoveContact:
-		written, further = c.Seat().parts(), []Hash{c.Seat().subject(ofContact)}
+		written, further = c.Seat().roles(), []Hash{c.Seat().subject(ofContact)}
+		noted = []Hash{c.Seat().subject(ofDetails)}
 	case AddContact:
 		written, further = []Hash{c.Seat().subject(ofContact)}, c.Seat().parts()
 	case SetRole:
@@ -65,14 +82,28 @@ func (c *Change) subjects() (written, further, noted []Hash) {
 		noted = []Hash{subject(ofNumbers, c.Buyer)}
 	case AddEvidence:
 		written, further = []Hash{subject(ofChange, c.Holder, c.ID[:]...)}, []Hash{subject(ofNumbers, c.Holder)}
-	case CreateRecord, EditRecord, DeleteRecord:
-		kind := byte(0)
-		if c.Name.Assignment {
-			kind = 1
-		}
-		written = []Hash{subject(ofRecord, c.Holder, c.Name.Range.append([]byte{kind})...)}
+	case CreateRecord, DeleteRecord:
+		written, further = []Hash{record}, []Hash{edits}
+	case EditRecord:
+		written, further = c.fieldSubjects(ofRecordField, c.Name.bytes()), []Hash{record}
+		noted = []Hash{edits}
 	}
 	return written, further, noted
+}
+
+// fieldSubjects returns a subject for each field that c names. Its detail is prefix, then the field's name.
+func (c *Change) fieldSubjects(kind byte, prefix []byte) (subjects []Hash) {
+	for name := range c.Fields {
+		subjects = append(subjects, subject(kind, c.Holder, slices.Concat(prefix, []byte(name))...))
+	}
+	return subjects
+}
+
+func (n Name) bytes() []byte {
+	if n.Assignment {
+		return n.Range.append([]byte{1})
+	}
+	return n.Range.append([]byte{0})
 }
 
 // firstParty is the holder, a transfer's seller, or the holder of the first binding.
@@ -90,15 +121,24 @@ type rank struct {
 	prevails bool
 	// judged is the stamp with which the change is judged and applied.
 	judged Stamp
+	// moved is the stamp that a transfer writes instead.
+	moved Stamp
 }
 
 func (s *State) rankOf(a Act) rank {
-	r := rank{judged: a.Stamp}
-	written, further, _ := a.subjects()
+	r := rank{judged: a.Stamp, moved: a.Stamp}
+	written, further, _ := a.subjects(s.Version)
 	r.applies = s.Version >= Ranked && len(written) > 0 && s.order(a.firstParty(), a.Keys)
 	r.prevails = r.applies && s.newer(a.Stamp, slices.Concat(written, further, []Hash{adoption})...)
-	if r.prevails {
-		r.judged = Stamp{a.At, math.MaxUint64}
+	top := Stamp{a.At, math.MaxUint64}
+	switch {
+	case r.prevails:
+		r.judged, r.moved = top, top
+	case !r.applies || s.Version < 4:
+	case a.Op == Move || a.Op == AddEvidence:
+		r.moved = top
+	default:
+		r.judged = Stamp{}
 	}
 	return r
 }
@@ -120,7 +160,7 @@ func (s *State) predatesReplacement(a Act, holder Hash) bool {
 
 // writeSubjects notes an order, if any of it was applied.
 func (s *State) writeSubjects(a Act, applied bool) {
-	written, _, noted := a.subjects()
+	written, _, noted := a.subjects(s.Version)
 	write := func(subjects []Hash) {
 		for _, h := range subjects {
 			if applied && s.newer(a.Stamp, h) {
@@ -144,7 +184,7 @@ func (s *State) meet(a Act, applied bool) {
 		s.Met[Case{a.Op, "does not prevail"}]++
 	}
 	if applied && !a.rank.prevails {
-		s.Met[Case{a.Op, "applies with its own stamp"}]++
+		s.Met[Case{a.Op, fmt.Sprint("applies without prevailing in version ", s.Version)}]++
 	}
 }
 

@@ -145,7 +145,7 @@ func (s *State) step(all views, a Act, old *Verdict) *Verdict {
 	for head, view := range all {
 		switch {
 		case v == nil:
-			view.lapse(a.Change)
+			view.lapse(s, a.Change)
 		case old == nil || a.At >= head:
 			view.leave(a, s.skipped(a, v))
 		case old.Skipped != nil:

@@ -23,16 +23,53 @@ type duel struct {
 	applied []*model.Change // the orders that were applied wholly
 }
 
+// A course is the versions of a duel's epochs, which are evenly spaced. After
+// the founding, they are all recoveries or all upkeep.
+type course struct {
+	name       string
+	versions   []uint64
+	recoveries bool
+}
+
+var (
+	underThree = course{"version 3", []uint64{3}, false}
+	underFour  = course{"version 4", []uint64{4}, false}
+	courses    = []course{underThree, underFour, {"upkeep", []uint64{3, 4}, false}, {"recoveries", []uint64{3, 3, 4}, true}}
+)
+
+// onEachCourse runs a test on every course, and each must meet its cases by itself.
+func onEachCourse(t *testing.T, test func(t *testing.T, c course)) {
+	for _, c := range courses {
+		t.Run(c.name, func(t *testing.T) { test(t, c) })
+	}
+}
+
+// advance opens an epoch with the same trustees and no ruling, so that the believed state stays true.
+func (d *duel) advance(version uint64, recovery bool) {
+	e := d.Epochs[len(d.Epochs)-1]
+	e.Index, e.Version, e.Pool = d.Size, version, nil
+	if recovery {
+		e.Context, e.Pool = entry.Hash{1, byte(len(d.Epochs))}, new(d.setup())
+		d.hidden = nil // signed for the old context
+	}
+	d.open(e)
+	d.Size++
+}
+
 // fight lets the contacts write while orders wait. It hands each order to
 // deliver, in the order of drafting or, if shuffled, in any.
-func fight(t *testing.T, seen *tally, seed uint64, shuffled bool, deliver func(d *duel, order []byte)) {
+func (c course) fight(t *testing.T, seen *tally, seed uint64, shuffled bool, deliver func(d *duel, order []byte)) {
 	d := &duel{tangle: newTangle(seed), t: t, seen: seen}
 	d.contested, d.chunks, d.holders = true, nil, []model.Hash{model.Pool}
 	founding := d.epoch(true)
-	founding.Version = model.Newest
+	founding.Version = c.versions[0]
 	d.open(founding)
 	d.Size++
-	for range 500 {
+	const rounds = 500
+	for round := range rounds {
+		if epoch := round * len(c.versions) / rounds; epoch == len(d.Epochs) {
+			d.advance(c.versions[epoch], c.recoveries)
+		}
 		switch roll := d.IntN(100); {
 		case roll < 30:
 			d.draftOrder()
@@ -48,7 +85,7 @@ func fight(t *testing.T, seen *tally, seed uint64, shuffled bool, deliver func(d
 			d.resist()
 		}
 	}
-	agreed(t, "a duel", model.Read(d.Entries), d.Job(d.Size, 1))
+	agreed(t, "a duel", model.Read(d.Entries), d.Job(d.Size, len(d.Epochs)))
 	seen.add(1, "histories")
 	seen.met(d.believed)
 }
@@ -162,9 +199,13 @@ func forEachRankedOp(format string) (cases []string) {
 }
 
 func TestNoContactBlocksOrdersThatArriveInTheOrderOfDrafting(t *testing.T) {
+	onEachCourse(t, noContactBlocksOrders)
+}
+
+func noContactBlocksOrders(t *testing.T, course course) {
 	var seen tally
 	Seeds(t, 12, func(t *testing.T, seed uint64) {
-		fight(t, &seen, seed, false, func(d *duel, b []byte) {
+		course.fight(t, &seen, seed, false, func(d *duel, b []byte) {
 			c := model.ParseChange(b)
 			op, faults := entry.Code(c.Op), d.order(b)
 			if !slices.Contains(rankedOps, op) {
@@ -185,10 +226,14 @@ func TestNoContactBlocksOrdersThatArriveInTheOrderOfDrafting(t *testing.T) {
 }
 
 func TestAnOrderThatIsLoggedAgainChangesNothing(t *testing.T) {
+	onEachCourse(t, ordersApplyOnce)
+}
+
+func ordersApplyOnce(t *testing.T, course course) {
 	var seen tally
 	Seeds(t, 8, func(t *testing.T, seed uint64) {
 		var done [][]byte
-		fight(t, &seen, seed, seed%2 == 0, func(d *duel, b []byte) {
+		course.fight(t, &seen, seed, seed%2 == 0, func(d *duel, b []byte) {
 			if len(d.order(b)) == 0 {
 				done = append(done, b)
 			}
@@ -208,9 +253,13 @@ func TestAnOrderThatIsLoggedAgainChangesNothing(t *testing.T) {
 }
 
 func TestAnOrderThatWasHeldBackUndoesNoLaterOne(t *testing.T) {
+	onEachCourse(t, heldBackOrdersUndoNothing)
+}
+
+func heldBackOrdersUndoNothing(t *testing.T, course course) {
 	var seen tally
 	Seeds(t, 32, func(t *testing.T, seed uint64) {
-		fight(t, &seen, seed, true, func(d *duel, b []byte) {
+		course.fight(t, &seen, seed, true, func(d *duel, b []byte) {
 			c := model.ParseChange(b)
 			standing := slices.DeleteFunc(slices.Clone(d.applied), func(o *model.Change) bool { return o.Stamp.Seq < c.Stamp.Seq || !d.stands(o) })
 			d.order(b)

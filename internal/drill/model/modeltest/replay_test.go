@@ -88,6 +88,21 @@ func (c *tally) note(l *model.Log, s *model.State, q, before model.Quarantine) {
 	}
 }
 
+// versions counts how the version of the rules changed from epoch to epoch, and from recovery to recovery.
+func (c *tally) versions(epochs []rules.Epoch) {
+	var recovered uint64
+	for i, e := range epochs[1:] {
+		if e.Pool == nil {
+			c.add(1, "an upkeep from version %d to %d", epochs[i].Version, e.Version)
+			continue
+		}
+		if recovered > 0 {
+			c.add(1, "a recovery of version %d, then one of %d", recovered, e.Version)
+		}
+		recovered = e.Version
+	}
+}
+
 // met counts the rare cases that the model came across.
 func (c *tally) met(s *model.State) {
 	for m, n := range s.Met {
@@ -120,6 +135,7 @@ func everyCase() []string {
 	cases = append(cases, forEachRankedOp("a %v order prevails")...)
 	cases = append(cases, forEachRankedOp("a %v order does not prevail")...)
 	add("%s", "adoption", "a contact replaced", "a contact spared", "an order older than a replacement", "a withdrawal outranked", "details' stamp kept")
+	add("%s", "a removed field freed", "a claim ended by a replacement", "an upkeep from version 3 to 4", "a recovery of version 3, then one of 4")
 	add("irregular, %s", "bad-handle", "taken-handle", "unapproved", "part-of-name")
 	add("link to class %d", 1, 2, 3, 4)
 	add("applied %v", codes(1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 18, 19, 32, 33, 34)...)
@@ -150,6 +166,7 @@ func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 			_, before = expect(l, h.Job(h.Epochs[first+1].Index, first+2))
 		}
 		seen.note(l, s, q, before)
+		seen.versions(h.Epochs)
 
 		whole.Workers = 1
 		want := agreed(t, "one worker", l, whole)

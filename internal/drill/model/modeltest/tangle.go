@@ -137,7 +137,7 @@ func (g *tangle) either(ordinary, contested int) int {
 // version returns a new epoch's version of the rules. Nothing keeps it from falling.
 func (g *tangle) version() uint64 {
 	if g.contested && len(g.Epochs) > 0 && g.versions.percent(75) {
-		return model.Newest
+		return oneOf[uint64](g.versions, model.Ranked, model.Newest)
 	}
 	return 1 + g.versions.Uint64N(model.Newest)
 }
