@@ -145,8 +145,12 @@ func (c *Copy) DocumentSource() document.Source {
 	if node, ok := c.documents.(remoteDocuments); ok {
 		return node.documentSource()
 	}
+	return localSource(c.documents)
+}
+
+func localSource(docs documents) document.Source {
 	return document.Source{Local: true, Scan: func(_ context.Context, first, end uint64, visit func(document.Key, []byte)) error {
-		return c.documents.Scan(first, end, visit)
+		return docs.Scan(first, end, visit)
 	}}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -21,18 +22,29 @@ func (a *Archive) loadCopies() error {
 	locations, err := readCopies(a.Dir)
 	a.mu.Lock()
 	a.locations = locations
-	a.directories = sync.OnceValue(func() (copies []*Copy) {
-		for _, l := range slices.DeleteFunc(slices.Clone(locations), IsURL) {
-			if c, err := openDirectory(l); err == nil {
-				copies = append(copies, c)
-			}
-		}
-		return copies
-	})
+	a.directories = keepOpen(slices.DeleteFunc(slices.Clone(locations), IsURL))
 	peers, key := a.opts.Peers, a.opts.Key
 	a.mu.Unlock()
 	a.SetPeers(peers, key)
 	return err
+}
+
+// keepOpen returns a function that gives the directories which open. One that does not
+// is tried at each call, since its disk may only be unmounted, or out of reach for a while.
+func keepOpen(dirs []string) func() []*Copy {
+	opened := make([]atomic.Pointer[Copy], len(dirs))
+	return func() (copies []*Copy) {
+		for i, dir := range dirs {
+			if opened[i].Load() == nil {
+				c, _ := openDirectory(dir) // the archive says what it still lacks
+				opened[i].CompareAndSwap(nil, c)
+			}
+			if c := opened[i].Load(); c != nil {
+				copies = append(copies, c)
+			}
+		}
+		return copies
+	}
 }
 
 // SetCopies durably replaces the directories and URLs to fetch from.
@@ -65,11 +77,10 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 	}
 	directories := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL)
 	peers, signer := a.peers, a.opts.Key
-	copies := a.directories
 	a.finder = sync.OnceValue(func() *document.Finder {
 		var sources []document.Source
-		for _, c := range copies() {
-			sources = append(sources, c.DocumentSource())
+		for _, dir := range directories[1:] { // the first is the archive's own
+			sources = append(sources, localSource(document.NewDir(DocumentDir(dir))))
 		}
 		for _, peer := range slices.Concat(peers, a.replacedMirrors(signer)) {
 			sources = append(sources, peer.documentSource())

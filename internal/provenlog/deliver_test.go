@@ -38,3 +38,14 @@ func TestAStitchedChunkThatWasDamagedSinceIsStitchedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondReadingLeavesNothingOpenInTheRepairs(t *testing.T) {
+	t.Parallel()
+	whole, head, _ := twoChunks(t)
+	l, kept := prove(t, head, nil, damagedAt(t, whole, 0.2, 0.8), damagedAt(t, whole, 0.3, 0.7)), t.TempDir()
+	l.Repairs = NewRepairs(kept)
+	readAll(t, l.Again(), true)
+	if files, err := os.ReadDir(kept); err != nil || len(files) > 0 {
+		t.Errorf("it left %v: %v", files, err)
+	}
+}

@@ -84,7 +84,7 @@ func (l *Log) chunk(reader *stitch.Reader, n uint64) stitch.Chunk {
 // all that l has gone without, even if that turns up.
 func (l *Log) Again() *Log {
 	again := NewLog(l.Tree, l.Skipped())
-	again.Repairs = l.Repairs
+	again.Repairs = l.Repairs.forReading()
 	return again
 }
 

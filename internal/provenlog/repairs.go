@@ -17,6 +17,8 @@ import (
 // needs them. It only saves time: Deliver stitches again whatever it lacks.
 type Repairs struct {
 	dir string
+	// closed repairs are only read.
+	closed bool
 
 	mu   sync.Mutex
 	open map[uint64]*repairing
@@ -35,6 +37,14 @@ func NewRepairs(dir string) *Repairs {
 	return &Repairs{dir: dir, open: map[uint64]*repairing{}}
 }
 
+// forReading returns the same repairs for one who will not Flush, and so must add nothing.
+func (r *Repairs) forReading() *Repairs {
+	if r == nil {
+		return nil
+	}
+	return &Repairs{dir: r.dir, closed: true}
+}
+
 func (r *Repairs) keepEntries(chunk uint64, entries [][]byte) {
 	r.keep(chunk, func(w *segment.Writer) error {
 		_, err := w.Add(chunk, entries, nil)
@@ -48,7 +58,7 @@ func (r *Repairs) keepPacked(chunk uint64, root merkle.Hash, p *segment.Packed) 
 
 // keep adds a chunk if it can. A full disk must not end an audit.
 func (r *Repairs) keep(chunk uint64, add func(*segment.Writer) error) {
-	if r == nil {
+	if r == nil || r.closed {
 		return
 	}
 	n := chunk / segment.Chunks
