@@ -99,8 +99,7 @@ func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("give first and end, at most %d entries apart", scanSpan), http.StatusBadRequest)
 		return
 	}
-	binaryReply(w)
-	pack := document.NewWriter(w)
+	pack := document.NewWriter(stream(w))
 	filter := erasureFilter{archive: a}
 	err := a.Documents.Scan(first, end, func(k document.Key, data []byte) {
 		if filter.allows(k) {

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
 )
 
@@ -23,6 +24,9 @@ const (
 	// A node that hangs or trickles must not hold up its reader for ever.
 	getTimeout  = 30 * time.Second
 	scanTimeout = 5 * time.Minute
+	// A node that is too busy to send documents is asked again, after pauses that double.
+	firstBusyPause = 250 * time.Millisecond
+	lastBusyPause  = 2 * time.Second
 )
 
 var defaultClient = direct.New(direct.Options{Connect: 3 * time.Second, Reply: 15 * time.Second, IdlePerHost: 2 * stored.Parallel})
@@ -200,7 +204,13 @@ func (r remoteDocuments) Scan(first, end uint64, visit func(document.Key, []byte
 func (r remoteDocuments) scan(first, end uint64, visit func(document.Key, []byte)) error {
 	ctx, cancel := context.WithTimeout(r.ctx, scanTimeout)
 	defer cancel()
-	resp, err := r.Do(ctx, http.MethodGet, fmt.Sprintf("%s?first=%d&end=%d", DocumentsPath, first, end), nil)
+	path := fmt.Sprintf("%s?first=%d&end=%d", DocumentsPath, first, end)
+	resp, err := r.Do(ctx, http.MethodGet, path, nil)
+	for pause := firstBusyPause; err == nil && resp.StatusCode == http.StatusTooManyRequests && pause <= lastBusyPause; pause *= 2 {
+		_, _ = readReply(resp, 0) // to keep the connection
+		sleep.For(ctx, pause)     // if ctx ends, Do says so
+		resp, err = r.Do(ctx, http.MethodGet, path, nil)
+	}
 	if err != nil {
 		return err
 	}
@@ -209,7 +219,7 @@ func (r remoteDocuments) scan(first, end uint64, visit func(document.Key, []byte
 		return err
 	}
 	defer resp.Body.Close()
-	return document.ReadPack(resp.Body, func(k document.Key, data []byte) {
+	return document.ReadPack(document.Arriving(ctx, resp.Body), func(k document.Key, data []byte) {
 		if k.Index >= first && k.Index < end {
 			visit(k, data)
 		}

@@ -57,9 +57,8 @@ func (a *Archive) serveQuarantine(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			continue
 		}
-		binaryReply(w)
-		_, _ = io.Copy(w, f) // The client has gone.
-		_ = f.Close()        // It was only read.
+		_, _ = io.Copy(stream(w), f) // The client has gone.
+		_ = f.Close()                // It was only read.
 		return
 	}
 	http.Error(w, "no verdicts are held here", http.StatusNotFound)

@@ -128,8 +128,9 @@ func (s *Server) Handle(prefix string, handler fasthttp.RequestHandler) {
 
 // HandleDisk is Handle for a net/http handler that reads the disk, such as the
 // log's tiles. Its requests take turns with their address's other disk reads.
+// A reply is held in memory until the handler returns or flushes.
 func (s *Server) HandleDisk(prefix string, handler http.Handler) {
-	adapted := fasthttpadaptor.NewFastHTTPHandler(handler)
+	adapted := fasthttpadaptor.NewFastHTTPHandler(withRoomForDocuments(handler))
 	s.Handle(prefix, func(ctx *fasthttp.RequestCtx) {
 		call := func() error {
 			return onDisk(ctx, func() error {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/entry"
 )
 
 // A Source is somewhere to look for documents.
@@ -31,6 +33,9 @@ const (
 	stallTime   = 8 * time.Second
 	stallBytes  = 16 << 10
 	stallMemory = time.Minute
+	// A node that is in the middle of a document has not stalled if stallTime brings partBytes.
+	// Nothing proves those bytes yet, so more are asked for.
+	partBytes = 256 << 10
 )
 
 var (
@@ -94,33 +99,79 @@ type Answer struct {
 }
 
 // Find looks for the keys that are not yet found, marks them, and shows each to visit
-// once. It returns an Answer for each source. The keys must be Sorted, and should be
-// most of those that the log names in their range: only they count as progress.
+// once. A node whose reply is cut short is asked for the rest. It returns an Answer for
+// each source. The keys must be Sorted, and should be most of those that the log names
+// in their range: only they count as progress.
 func (f *Finder) Find(ctx context.Context, keys []Key, found []bool, visit func(Key, []byte)) []Answer {
+	var queue []request
 	f.mu.Lock()
-	queue := slices.Clone(f.order)
+	for _, source := range f.order {
+		queue = append(queue, request{source, 0, len(keys)})
+	}
 	f.mu.Unlock()
 	answers := make([]Answer, len(f.sources))
 	windows := slices.Repeat([]time.Duration{firstWindow}, len(f.sources))
-	for from := 0; len(queue) > 0 && slices.Contains(found, false); {
-		source := queue[0]
+	for from := slices.Index(found, false); len(queue) > 0 && slices.Contains(found, false); {
+		r := queue[0]
 		queue = queue[1:]
-		t := turn{keys: keys[from:], found: found[from:], window: windows[source], last: len(queue) == 0}
-		err := f.ask(ctx, source, &t, visit)
-		if errors.Is(err, errOvertaken) {
-			queue = append(queue, source)
-			from = slices.Index(found, false)
-			windows[source] = min(2*windows[source], stallTime)
+		r.first = max(r.first, from)
+		if r.first >= r.end {
 			continue
 		}
-		answers[source].Err = err
-		for i, sent := range t.sent {
-			if !sent {
-				answers[source].Lacks = append(answers[source].Lacks, from+i)
+		otherSource := func(other request) bool { return other.source != r.source }
+		t := turn{keys: keys[r.first:r.end], found: found[r.first:r.end], window: windows[r.source], last: !slices.ContainsFunc(queue, otherSource)}
+		err := f.ask(ctx, r.source, &t, visit)
+		switch {
+		case errors.Is(err, errOvertaken):
+			queue = append(queue, r)
+			from = slices.Index(found, false)
+			windows[r.source] = min(2*windows[r.source], stallTime)
+		case err != nil && ctx.Err() == nil && !f.sources[r.source].Local && !errors.Is(err, errStalled) && t.bytes.Load() >= stallBytes:
+			// The reply was well under way. A time limit or a broken connection cut it.
+			queue = append(queue, r.rest(t.sent, found)...)
+			from = slices.Index(found, false)
+		default:
+			answer := &answers[r.source]
+			answer.Err = cmp.Or(answer.Err, err)
+			for i, sent := range t.sent {
+				if !sent {
+					answer.Lacks = append(answer.Lacks, r.first+i)
+				}
 			}
 		}
 	}
+	for _, answer := range answers {
+		slices.Sort(answer.Lacks)
+	}
 	return answers
+}
+
+// A request asks one source for the keys at the positions [first, end).
+type request struct{ source, first, end int }
+
+// rest returns shorter requests for all that is not found, after the reply to r was cut.
+// It splits r where the reply stopped, since a pack is nearly in order. So the documents
+// that the source lacks do not make it send the same ones again and again.
+func (r request) rest(sent, found []bool) (parts []request) {
+	cut := len(sent)
+	for cut > 0 && !sent[cut-1] {
+		cut--
+	}
+	if cut == len(sent) { // it was out of order
+		cut /= 2
+	}
+	for _, part := range []request{{r.source, r.first + cut, r.end}, {r.source, r.first, r.first + cut}} {
+		for part.first < part.end && found[part.first] {
+			part.first++
+		}
+		for part.first < part.end && found[part.end-1] {
+			part.end--
+		}
+		if part.first < part.end {
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 // FindScattered is Find for when most keys are found already, or most are left out. It
@@ -192,6 +243,8 @@ type turn struct {
 	last bool
 
 	count, bytes atomic.Int64
+	// arrived counts all the bytes of the reply, if the source reads it through Arriving.
+	arrived atomic.Int64
 	// visiting is set while the time goes to the caller, which is not the source's fault.
 	visiting atomic.Bool
 }
@@ -203,7 +256,7 @@ func (t *turn) run(ctx context.Context, source Source, visit func(Key, []byte)) 
 		go t.watch(ctx, cancel)
 	}
 	matcher := Matcher{Keys: t.keys}
-	err := source.Scan(ctx, t.keys[0].Index, t.keys[len(t.keys)-1].Index+1, func(k Key, data []byte) {
+	err := source.Scan(context.WithValue(ctx, arrivedKey{}, &t.arrived), t.keys[0].Index, t.keys[len(t.keys)-1].Index+1, func(k Key, data []byte) {
 		i, ok := matcher.Find(k)
 		if !ok || t.sent[i] {
 			return
@@ -236,7 +289,8 @@ func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	}
 	tick := time.NewTicker(window)
 	defer tick.Stop()
-	for count, bytes := int64(0), int64(0); ; count, bytes = t.count.Load(), t.bytes.Load() {
+	for {
+		count, bytes, arrived := t.count.Load(), t.bytes.Load(), t.arrived.Load()
 		select {
 		case <-ctx.Done():
 			return
@@ -245,7 +299,11 @@ func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 		switch {
 		case t.visiting.Load():
 		case window == stallTime && t.bytes.Load()-bytes < stallBytes:
-			cancel(errStalled)
+			// One large document can outlast a window. More bytes than that, and none true, are a flood.
+			inDocument := t.arrived.Load()-arrived >= partBytes && t.arrived.Load()-t.bytes.Load() <= entry.MaxDocument+partBytes
+			if !inDocument {
+				cancel(errStalled)
+			}
 		case !t.last && (t.count.Load()-count)*turnShare < int64(len(t.keys))-count:
 			cancel(errOvertaken)
 		}
