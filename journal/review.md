@@ -40,6 +40,3 @@ mirror that alone kept a saved round, so this takes a person: `--skip-mirror`, t
   changes over n skipped transfers also still takes n*n time. By reading only. A ruling that names the
   key voids those changes before either cost arises. A rule that fails a change wholly past some
   number of ranges would close the first.
-- **Signed requests do not name their node.** A lying mirror can relay the leader's `rewind` to an
-  honest one. That cannot cut anything cosigned, but can cost it a catch-up and disk. By reading only.
-  Closing it needs each node's key in the signed text.
