@@ -54,12 +54,32 @@ type Prefix = trust.Prefix
 // Marshal returns the certificate's file.
 func (c *Certificate) Marshal() ([]byte, error) {
 	rest := struct {
+		Format  string   `json:"format"`
+		Records []string `json:"records"`
 		*Certificate
 		Quarantine any `json:"quarantine,omitempty"`
-	}{Certificate: c}
+	}{Format: c.Format, Records: c.recordTexts(), Certificate: c}
 	var b bytes.Buffer
 	err := codec.WriteJSONWithList(&b, rest, "quarantine", c.Quarantine)
 	return b.Bytes(), err
+}
+
+// recordTexts returns the records' files. The last has its Branches and its Cosigned note
+// as comments, which a reader that does not know them skips.
+func (c *Certificate) recordTexts() (texts []string) {
+	for i, r := range c.Records {
+		if i < len(c.Records)-1 {
+			texts = append(texts, string(r.Marshal()))
+			continue
+		}
+		last := *r
+		last.Proofs, last.Briefing = nil, nil
+		if c.Cosigned != nil {
+			last.Cosigned = nil
+		}
+		texts = append(texts, string(trust.MarshalDraft(&last)))
+	}
+	return texts
 }
 
 // Parse reads a certificate's file. It checks the form only.

@@ -11,12 +11,8 @@ import (
 func (v *Verified) fenced() *trust.Epoch { return v.Chain.Epoch(v.Record.Epoch - 1) }
 
 // HeadHoldsEverySavedUpdate reports whether no update saved in the fenced epoch
-// can lie outside the head. Without a quorum of witnesses it takes every mirror,
-// since a saved update is only at some of them and one of those may lie.
-func (v *Verified) HeadHoldsEverySavedUpdate() bool {
-	config := v.fenced().Config
-	return len(v.Witnesses) >= config.Witnesses.Quorum || len(v.Mirrors) > 0 && len(v.Mirrors) == len(config.Mirrors.Members)
-}
+// can lie outside the head.
+func (v *Verified) HeadHoldsEverySavedUpdate() bool { return v.Weight.Complete }
 
 // Proven says in plain words what the certificate proves.
 func (v *Verified) Proven() []string {
@@ -28,6 +24,9 @@ func (v *Verified) Proven() []string {
 	witnessed := fmt.Sprintf("Witnessed: epoch %d was fenced, and the head (%d entries, root %s) contains the last checkpoints of %d of its %d witnesses and %d of its %d mirrors.",
 		r.Epoch-1, r.Head.Size, r.Head.Root, len(v.Witnesses), len(old.Witnesses.Members), len(v.Mirrors), len(old.Mirrors.Members))
 	if v.HeadHoldsEverySavedUpdate() {
+		if len(r.Unsaved) > 0 {
+			witnessed += fmt.Sprintf(" The answers prove that nothing was saved on the %d branches that it leaves out.", len(r.Unsaved))
+		}
 		witnessed += " So every update saved in that epoch is in the head."
 	}
 	quarantine := fmt.Sprintf("Quarantine: the %d verdicts listed are exactly those that the trustees signed.", v.Quarantined)
@@ -72,10 +71,10 @@ func (v *Verified) NotProven() []string {
 		}
 	}
 	if !v.HeadHoldsEverySavedUpdate() {
-		lines = append(lines, "That no saved update was on a branch that was given up: that takes every mirror's answer within the head.")
+		lines = append(lines, "That no saved update was on a branch that was given up: a quorum of witnesses, or every mirror, must exclude each.")
 	}
 	if !v.Vouched {
-		lines = append(lines, "That the head's last entries were witnessed: no answer or cosigned checkpoint ends where it does.")
+		lines = append(lines, "That the head's last entries were witnessed. "+strings.Join(v.Weight.Doubts(v.Record.Head), " "))
 	}
 	return append(lines,
 		fmt.Sprintf("That no more than %d witnesses lied. All of the above rests on it.", v.fenced().Config.Witnesses.Liars()),

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -22,7 +21,9 @@ type Verified struct {
 	Trustees []trust.Trustee // who signed the record
 	// Witnesses and Mirrors are those whose answers the head contains.
 	Witnesses, Mirrors []string
-	// Vouched says that the head ends where somebody cosigned, and no later.
+	// Weight is what those and the other answers prove about the head.
+	Weight trust.Weight
+	// Vouched says that a quorum of witnesses is shown to have signed all of the head.
 	Vouched     bool
 	Opening     *trust.Verified
 	Quarantined int
@@ -119,18 +120,17 @@ func (c *Certificate) checkHead(fenced *trust.Epoch, v *Verified) error {
 		return err
 	}
 	v.Witnesses, v.Mirrors = within.Witnesses, within.Mirrors
-	v.Vouched = record.Head == fenced.Record.Head || slices.ContainsFunc(record.Answers, func(a trust.Answer) bool {
-		return a.Tree == record.Head
-	})
-	if c.Cosigned == nil {
-		return nil
+	shown := *record
+	if c.Cosigned != nil {
+		tally, err := fenced.Tally(c.Cosigned)
+		if err != nil || c.Cosigned.Tree != record.Head || !tally.Witnessed {
+			return errors.New("its cosigned head is of another tree, or has too few good cosignatures by witnesses")
+		}
+		shown.Cosigned = c.Cosigned
 	}
-	tally, err := fenced.Tally(c.Cosigned)
-	if err != nil || c.Cosigned.Tree != record.Head || !tally.Witnessed {
-		return errors.New("its cosigned head is of another tree, or has too few good cosignatures by witnesses")
-	}
-	v.Vouched = true
-	return nil
+	v.Weight, err = fenced.WeighHead(&shown, c.Prefixes)
+	v.Vouched = v.Weight.Standing == trust.Vouched
+	return err
 }
 
 func (c *Certificate) checkOpening(record *trust.Record) error {

@@ -23,6 +23,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [What a mirror demands, and how it leaves a dead branch](mirror.md)
 - [An upkeep's head](upkeep.md)
 - [What a give-up keeps](give-up.md)
+- [The round that the fence cuts short](open-round.md)
 - [Unread is not absent](unread.md)
 - [A replay says what it went without](gaps.md)
 - [An earlier quarantine counts only by its root](quarantine.md)

@@ -36,8 +36,8 @@ preferred that to dropping a saved round: its changes still need their signature
 - **A witness that both vouches and excludes** was first counted only as vouching, to spare one that lost its disk.
   That would let nine two-faced liars keep a provably unsaved round in doubt, so it counts as both.
 - **The ordinary head can be provably unsaved too.** With 24 answers at one tree, 7 on a dead branch and 9 liars
-  beyond, the liars' tail contains 33 answers, and 31 exclude it. That is now a refusal, whose ruling leaves the tail out.
-  If the 7 are down instead, only the mirrors exclude it. The head is the witnesses' to define, so it is kept and called unproven.
+  beyond, the liars' tail contains 33 answers, and 31 exclude it. We made that a refusal, and kept a tail that only
+  the mirrors exclude. Both were wrong: see [the open round](open-round.md).
 - **A mirror could withhold every ruling by serving nonsense**, since it then counted as unread. It counts as read if
   it answered with no log and other sources prove the tree that it claims. An error or a timeout still leaves it unread.
 

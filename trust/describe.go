@@ -42,15 +42,21 @@ func (r *Record) Describe() string {
 	}
 	if s := r.Ruling.VoidIrregular; s != nil {
 		t.line("VOIDS every irregular change in entries %d to %d, with %d exceptions.", s.First, s.End-1, len(s.Except))
+		if len(s.Except) > 0 {
+			t.line("  The exceptions are entries %v.", s.Except)
+		}
 	}
 	if r.KeptIrregular > 0 {
 		t.line("KEEPS %d irregular changes: they are valid, but the leader should have refused them. The findings list them.", r.KeptIrregular)
 	}
 	for _, h := range r.Lost {
-		t.line("GIVES UP entries %d to %d. They were witnessed, and may have been saved updates.", h.First, h.End-1)
+		t.line("GIVES UP entries %d to %d. They were witnessed, and may have been saved updates. Their hash is %s.", h.First, h.End-1, h.Hash)
 	}
 	for _, b := range r.Abandoned {
 		t.line("GIVES UP the branch of size %d with root %s. It may hold saved updates.", b.Size, b.Root)
+	}
+	for _, b := range r.Unsaved {
+		t.line("LEAVES OUT the branch of size %d with root %s. The answers prove that nothing on it was saved.", b.Size, b.Root)
 	}
 	if r.Fence != nil {
 		t.line("Head:            %d entries, root %s", r.Head.Size, r.Head.Root)
@@ -71,6 +77,9 @@ func (r *Record) Describe() string {
 		t.line("Registrar keys:  %d must sign a transfer from the pool, and %d a change of keys", r.Pool.TransferThreshold, r.Pool.ManageThreshold)
 		for _, c := range r.Pool.Contacts {
 			t.line("  %s  %v", c.Key, c.Roles)
+			if !c.Details.IsZero() {
+				t.line("    with the details %s", c.Details)
+			}
 		}
 	}
 	r.Config.describe(&t)

@@ -124,7 +124,7 @@ func (e *Epoch) CheckLog(s *checkpoint.Signed) (sig.Signature, error) {
 
 // CheckNext checks all that r itself can show, as the record after e, but its own
 // signatures. Whether its head holds what the witnesses cosigned takes hashes of
-// the log: see CheckHead, without which no trustee may sign.
+// the log: see CheckDraft, without which no trustee may sign.
 func (e *Epoch) CheckNext(r *Record) error {
 	if err := r.Check(); err != nil {
 		return err
@@ -164,7 +164,9 @@ func (e *Epoch) checkAnswers(r *Record) error {
 			return err
 		}
 	}
-	possible := e.answersIn(r, func(t checkpoint.Tree) bool { return t.Size < r.Head.Size || t == r.Head || r.GivesUp() })
+	possible := e.answersIn(r, func(t checkpoint.Tree) bool {
+		return t.Size < r.Head.Size || t == r.Head || r.GivesUp() || slices.Contains(r.Unsaved, t)
+	})
 	if need := e.Config.Witnesses.Quorum; len(possible.Witnesses) < need {
 		return fmt.Errorf("%d witnesses answered the fence within its head, and %d must", len(possible.Witnesses), need)
 	}

@@ -1,7 +1,7 @@
 package trust
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,19 +27,35 @@ func (e *Epoch) ProveHead(r *Record, head Hashes) []Prefix {
 	for _, a := range r.Answers {
 		trees = append(trees, a.Tree)
 	}
-	var prefixes []Prefix
+	if r.Cosigned != nil {
+		trees = append(trees, r.Cosigned.Tree)
+	}
+	return ProvePrefixes(r.Head, head, trees)
+}
+
+// ProvePrefixes returns a proof for each of the trees that a head extends.
+func ProvePrefixes(head checkpoint.Tree, hashes Hashes, trees []checkpoint.Tree) (prefixes []Prefix) {
 	seen := map[checkpoint.Tree]bool{}
 	for _, t := range trees {
-		if seen[t] || t.Size == 0 || t.Size >= r.Head.Size {
+		if seen[t] || t.Size == 0 || t.Size >= head.Size {
 			continue
 		}
 		seen[t] = true
-		proof, err := merkle.ProveConsistency(head, t.Size, r.Head.Size)
-		if err == nil && r.Head.Extends(t, proof) == nil {
+		proof, err := merkle.ProveConsistency(hashes, t.Size, head.Size)
+		if err == nil && head.Extends(t, proof) == nil {
 			prefixes = append(prefixes, Prefix{t, proof})
 		}
 	}
 	return prefixes
+}
+
+func provePrefix(hashes Hashes, size, whole uint64) (Prefix, error) {
+	root, err := merkle.Root(hashes, size)
+	if err != nil {
+		return Prefix{}, err
+	}
+	proof, err := merkle.ProveConsistency(hashes, size, whole)
+	return Prefix{checkpoint.Tree{Size: size, Root: root}, proof}, err
 }
 
 // Within names the cosigners whose answers a head contains.
@@ -64,28 +80,80 @@ func (e *Epoch) answersIn(r *Record, contains func(checkpoint.Tree) bool) Within
 
 // CheckHead checks that the head of r, a record that passes CheckNext, is proven
 // to extend e's head, and that a quorum of witnesses' answers is in it or on
-// branches that r gives up by name.
-//
-// A saved update was cosigned by a quorum, and two quorums share an honest
-// witness, whose answer extends all that it cosigned. So a head that contains a
-// quorum of answers holds every saved update.
+// branches that r leaves out by name. WeighHead says what those answers prove.
 func (e *Epoch) CheckHead(r *Record, prefixes []Prefix) (Within, error) {
-	proven := map[checkpoint.Tree]bool{r.Head: true, checkpoint.EmptyTree(): true}
-	for _, p := range prefixes {
-		if err := r.Head.Extends(p.Tree, p.Proof); err != nil {
-			return Within{}, fmt.Errorf("a proof of what the head contains fails: %w", err)
-		}
-		proven[p.Tree] = true
-	}
-	if !proven[e.Record.Head] {
-		return Within{}, fmt.Errorf("the head is not proven to extend the head of epoch %d", e.Number)
+	proven, err := provenWithin(r.Head, e.Record.Head, prefixes)
+	if err != nil {
+		return Within{}, err
 	}
 	within := e.answersIn(r, func(t checkpoint.Tree) bool { return proven[t] })
-	counted := e.answersIn(r, func(t checkpoint.Tree) bool { return proven[t] || slices.Contains(r.Abandoned, t) })
+	counted := e.answersIn(r, func(t checkpoint.Tree) bool {
+		return proven[t] || slices.Contains(r.Abandoned, t) || slices.Contains(r.Unsaved, t)
+	})
 	if need := e.Config.Witnesses.Quorum; len(counted.Witnesses) < need {
 		return Within{}, fmt.Errorf("the head is proven to contain the answers of %d witnesses, and must contain %d", len(within.Witnesses), need)
 	}
 	return within, nil
+}
+
+// WeighHead weighs the head of r, a record that passes CheckNext, by its answers,
+// its Branches and its Cosigned note.
+func (e *Epoch) WeighHead(r *Record, prefixes []Prefix) (Weight, error) {
+	return e.testimony(r).Weigh(r.Head, prefixes, r.Branches)
+}
+
+func (e *Epoch) testimony(r *Record) *Testimony {
+	t := &Testimony{
+		Quorum: e.Config.Witnesses.Quorum, Credible: e.Config.Witnesses.Credible(),
+		MirrorQuorum: e.Config.Mirrors.Quorum, AllMirrors: len(e.Config.Mirrors.Members), Floor: e.Record.Head,
+	}
+	for _, a := range r.Answers {
+		switch e.members[a.Cosigner].role {
+		case Witness:
+			t.Witnesses = append(t.Witnesses, a.Tree)
+		case Mirror:
+			t.Mirrors = append(t.Mirrors, a.Tree)
+		case NoRole:
+		}
+	}
+	if r.Cosigned != nil {
+		tally, err := e.Tally(r.Cosigned)
+		if err == nil && tally.Witnessed {
+			t.Cosigned = r.Cosigned.Tree
+		}
+	}
+	return t
+}
+
+// ErrExcluded means that a record would apply entries that were provably never saved.
+var ErrExcluded = errors.New("the answers prove that the end of its head was never saved")
+
+// CheckDraft is a trustee's check of the head of r, a record that passes CheckNext, by the
+// proofs that travel with it. The head must hold every saved update that r does not give up
+// in public, and must not end in what was provably never saved.
+func (e *Epoch) CheckDraft(r *Record) (Weight, error) {
+	if _, err := e.CheckHead(r, r.Proofs); err != nil {
+		return Weight{}, fmt.Errorf("%w, so it could drop saved updates", err)
+	}
+	t := e.testimony(r)
+	w, err := t.Weigh(r.Head, r.Proofs, r.Branches)
+	if err != nil {
+		return Weight{}, err
+	}
+	if len(r.Unsaved) > 0 && !w.Complete {
+		return Weight{}, errors.New("the branches that it leaves out as unsaved are not proven to be so, and it could drop saved updates")
+	}
+	// An upkeep completes an open round, and a ruling keeps what the witnesses retain.
+	// Both may go past all the mirrors, but neither past a quorum of witnesses.
+	if r.Kind == Upkeep || len(r.Abandoned) > 0 {
+		t.MirrorQuorum = 0
+		byWitnesses, _ := t.Weigh(r.Head, r.Proofs, r.Branches) // the same proofs passed above
+		w.Standing = byWitnesses.Standing
+	}
+	if w.Standing == Excluded {
+		return Weight{}, fmt.Errorf("%w: it has %d entries, and only %d are shown to be witnessed", ErrExcluded, r.Head.Size, w.Witnessed)
+	}
+	return w, nil
 }
 
 // A BadUpkeep is an upkeep whose head left out what the witnesses had cosigned.
@@ -138,46 +206,4 @@ func (c *Chain) CheckUpkeeps(rootAt func(size uint64) (checkpoint.Hash, bool), g
 		}
 	}
 	return nil
-}
-
-// proofMark starts a line that carries one of a record's Proofs. To every other
-// reader of a record, the line is a comment.
-const proofMark = "#proof "
-
-// MarshalDraft returns the file that trustees pass around: s, and after it any
-// Proofs that they check before they sign.
-func MarshalDraft(s Statement) []byte {
-	file := s.Marshal()
-	r, ok := s.(*Record)
-	if !ok {
-		return file
-	}
-	for _, p := range r.Proofs {
-		file = fmt.Appendf(file, "%s%d %s", proofMark, p.Size, p.Root)
-		for _, h := range p.Proof {
-			file = fmt.Appendf(file, " %s", h)
-		}
-		file = append(file, '\n')
-	}
-	return appendBriefing(file, r.Briefing)
-}
-
-// readProofs returns the proofs that MarshalDraft wrote. A garbled line is only a
-// comment, so CheckHead then misses that proof.
-func readProofs(file []byte) (prefixes []Prefix) {
-	for text := range bytes.Lines(file) {
-		rest, ok := bytes.CutPrefix(bytes.TrimSpace(text), []byte(proofMark))
-		if !ok {
-			continue
-		}
-		l := &line{rest: string(rest)}
-		p := Prefix{Tree: l.tree()}
-		for l.rest != "" && l.err == nil {
-			p.Proof = append(p.Proof, l.root())
-		}
-		if l.err == nil {
-			prefixes = append(prefixes, p)
-		}
-	}
-	return prefixes
 }

@@ -55,7 +55,10 @@ type Record struct {
 	// recovery before, of which every copy was lost.
 	Adopted   Hash
 	Lost      []Hole            // witnessed entries that no copy held
-	Abandoned []checkpoint.Tree // answered branches that the head leaves out
+	Abandoned []checkpoint.Tree // answered branches that the head leaves out by a ruling
+	// Unsaved are answered branches that the head leaves out since the answers prove that
+	// nothing on them was saved. They are listed only if less than a quorum is within the head.
+	Unsaved []checkpoint.Tree
 
 	// All but the founding: the order that closed the epoch before, and the
 	// witnesses' and mirrors' answers to it.
@@ -67,8 +70,12 @@ type Record struct {
 	// Proofs show a trustee that the head contains the answers. They are not
 	// signed or logged, and only MarshalDraft writes them.
 	Proofs []Prefix
-	// Briefing tells a trustee what a recovery's roots stand for. It travels as
-	// Proofs do, and whoever shows it must check it against those roots.
+	// Branches show how the longer answers bear on the head, and Cosigned is the newest
+	// checkpoint within it that a quorum of witnesses cosigned, or nil. They travel as Proofs do.
+	Branches []Branch
+	Cosigned *checkpoint.Signed
+	// Briefing tells a trustee what a recovery's roots stand for, or how an upkeep's head
+	// ends. It travels as Proofs do, and whoever uses it must check it against the record.
 	Briefing []byte
 }
 
@@ -138,6 +145,13 @@ func (r *Record) body() *text {
 	for _, b := range r.Abandoned {
 		t.line("abandoned %d %s", b.Size, b.Root)
 	}
+	// The empty tree, which no head can leave out, starts the unsaved branches. A reader that
+	// knows of none still accepts the record, and errs by taking them as given up.
+	if len(r.Unsaved) > 0 {
+		for _, b := range slices.Concat([]checkpoint.Tree{checkpoint.EmptyTree()}, r.Unsaved) {
+			t.line("abandoned %d %s", b.Size, b.Root)
+		}
+	}
 	if r.Fence != nil {
 		t.line("fence %+q", r.Fence.Reason)
 		r.Fence.Signatures.write(t, "fence-signature")
@@ -187,8 +201,7 @@ func ParseRecord(file []byte) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Proofs = readProofs(file)
-	r.Briefing = readBriefing(file)
+	r.readComments(file)
 	return r, nil
 }
 
@@ -198,6 +211,9 @@ func readRecord(s section) (*Record, error) {
 		return nil, err
 	}
 	r.Config = config.Config
+	if i := slices.Index(r.Abandoned, checkpoint.EmptyTree()); i >= 0 && i+1 < len(r.Abandoned) {
+		r.Abandoned, r.Unsaved = r.Abandoned[:i:i], r.Abandoned[i+1:]
+	}
 	if err := s.matches(r.Marshal()); err != nil {
 		return nil, err
 	}
@@ -279,7 +295,7 @@ func (r *Record) checkKind() error {
 		return errors.New("a founding or a recovery holds a state root, and upkeep holds none")
 	case r.Kind == Upkeep && len(r.Pool.Contacts) > 0:
 		return errors.New("upkeep cannot set the pool's contacts")
-	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.Adopted != zero || r.GivesUp() || !r.Ruling.IsEmpty() || r.KeptIrregular > 0):
+	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.Adopted != zero || r.GivesUp() || len(r.Unsaved) > 0 || !r.Ruling.IsEmpty() || r.KeptIrregular > 0):
 		return errors.New("only a recovery can rule, quarantine or give up entries")
 	}
 	if err := r.Pool.Check(); err != nil && r.Kind != Upkeep {

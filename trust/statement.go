@@ -85,7 +85,7 @@ func ParseStatement(file []byte) (Statement, error) {
 	case err != nil:
 		return nil, err
 	case len(b.Records) == 1 && b.Fence == nil:
-		b.Records[0].Proofs, b.Records[0].Briefing = readProofs(file), readBriefing(file)
+		b.Records[0].readComments(file)
 		return b.Records[0], nil
 	case len(b.Records) == 0 && b.Fence != nil:
 		return b.Fence, nil

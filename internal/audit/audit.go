@@ -57,6 +57,9 @@ type Auditor struct {
 	// Building is as in replay.Job.
 	Building func(*state.Preview)
 
+	// Upkeep has Settle find an upkeep's head, which keeps a round that the fence cut short.
+	Upkeep bool
+
 	// progress yields what Dir holds. It starts loading early, since it is large.
 	progress func() (*saved, error)
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
@@ -97,7 +100,11 @@ type Result struct {
 
 // Learn brings Chain up to date from the sources and the cosigners.
 func (a *Auditor) Learn(ctx context.Context) {
-	a.Chain = cosigners.Learn(ctx, a.Client, a.Sources.Extend(a.Chain))
+	var unsure error
+	// Nothing is settled without a quorum's answers in that very epoch, so it is safe to go on.
+	if a.Chain, unsure = cosigners.Learn(ctx, a.Client, a.Sources.Extend(a.Chain)); unsure != nil {
+		a.Log.Printf("%v", unsure)
+	}
 }
 
 // Prepare starts to load any saved progress in the background. It also has Settle
@@ -191,6 +198,7 @@ func (f *Findings) noteStanding(e *trust.Epoch, s *Standing) {
 	}
 	f.Head = s.Tree()
 	f.Saved = s.Head.Saved
+	f.InDoubt = s.Head.InDoubt
 	f.Unproven = s.Head.Unproven
 	f.Witnesses.Within = s.Head.Within
 	f.Witnesses.Outside = s.Head.Outside

@@ -2,8 +2,12 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/audit/head"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
@@ -25,7 +29,7 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	a.Prepare()
 	a.Draft = DraftOf(record.Ruling)
 	a.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(record))
-	s, err := a.Pin(ctx, a.askLive(ctx)(false), record)
+	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(false), record), record, record.GivesUp())
 	if err != nil {
 		return nil, fmt.Errorf("no copy that could be read holds the record's %d entries, so name one with --source: %w", record.Head.Size, err)
 	}
@@ -40,13 +44,74 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	return r, nil
 }
 
-// StillHeld returns the stretches that a record gives up as lost, although a source has them.
-func (r *Result) StillHeld(record *trust.Record) (held []stitch.Span) {
-	reader := r.Head.Tree.NewReader()
+// withAnswers puts a record's signed answers in place of what their cosigners say now.
+// Those that the drafter left out keep their word.
+func withAnswers(live Heard, record *trust.Record) Heard {
+	for _, answer := range record.Answers {
+		if _, replied := live.Last[answer.Cosigner]; !replied && live.Silent[answer.Cosigner] == nil {
+			live.Silent[answer.Cosigner] = errors.New("it did not answer in time")
+		}
+		live.Last[answer.Cosigner] = answer.Tree
+	}
+	return live
+}
+
+// A RecordFaults is what an audit finds wrong with a record, apart from its roots.
+type RecordFaults struct {
+	// Wrong are reasons not to sign it, and Warnings what a trustee should know besides.
+	Wrong, Warnings []string
+	// Weight is what the record's answers prove about its head, with this audit's proofs.
+	Weight trust.Weight
+}
+
+// FaultsOf checks a record's head, and all that it gives up, against the result of ExamineRecord.
+func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults) {
+	wrong := func(format string, args ...any) { faults.Wrong = append(faults.Wrong, fmt.Sprintf(format, args...)) }
+	fenced, proven := a.Chain.Current(), *record
+	r.Prove(fenced, &proven)
+	var err error
+	if faults.Weight, err = fenced.CheckDraft(&proven); err != nil {
+		wrong("%v", err)
+	}
+	ev := a.evidence(r.heard, r.Copies)
+	ev.KeepOpenRound = len(record.Abandoned) > 0 // as in CheckDraft
+	ev.Cosigned = append(ev.Cosigned, cosignedIn(fenced, proven.Cosigned)...)
+	if err == nil && head.Describe(ev, r.Copies.Pool, r.Head.Tree).Excluded {
+		wrong("cosigners whose answers it lacks prove that the end of its head was never saved, so have it drafted again")
+	}
+	if more := head.LeftOut(ev, r.Copies.Pool, r.Head.Tree); more != nil {
+		wrong("it gives up a history of %d entries, with root %s, that a quorum of witnesses vouches for and that this machine could read", more.Size(), more.Root())
+	}
 	for _, hole := range record.Lost {
-		if reader.Entry(hole.First) != nil || reader.Entry(hole.End-1) != nil {
-			held = append(held, stitch.Span{First: hole.First, End: hole.End})
+		span := stitch.Span{First: hole.First, End: hole.End}
+		_, isSubtree := merkle.SubtreeOf(hole.First, hole.End, hole.Hash)
+		if hash, known := r.Head.Tree.Node(span); !isSubtree || !known || hash != hole.Hash {
+			wrong("the hash that it gives for %s is not the head's", span)
+			continue
+		}
+		held, wholeTile := countHeld(r.Head.Tree, span)
+		text := fmt.Sprintf("it gives up %s as lost, and this machine could read some of them (%d)", span, held)
+		if wholeTile {
+			wrong("%s", text)
+		} else if held > 0 {
+			faults.Warnings = append(faults.Warnings, text)
 		}
 	}
-	return held
+	return faults
+}
+
+// countHeld counts the entries of a hole that can be read. A hole may take in a few that
+// can, so it also reports whether there is a whole tile of them, or nothing else.
+func countHeld(tree *stitch.Tree, hole stitch.Span) (held uint64, wholeTile bool) {
+	reader := tree.NewReader()
+	for first := hole.First; first < hole.End; first += segment.TileSize {
+		end, before := min(first+segment.TileSize, hole.End), held
+		for index := first; index < end; index++ {
+			if reader.Entry(index) != nil {
+				held++
+			}
+		}
+		wholeTile = wholeTile || held-before == end-first
+	}
+	return held, wholeTile
 }

@@ -31,11 +31,44 @@ func (a *Auditor) earlierQuarantine(ctx context.Context, s *Standing, records []
 	if !adopted.IsZero() && provenlog.LastRecovery(chain) < 0 {
 		return nil, errors.New(`the ruling has "adopt_quarantine", but this registry has had no recovery: take that key out`)
 	}
+	// Once a quorum has signed, the list that it adopted stands, whatever turns up later.
+	if last := records[len(records)-1]; !adopted.IsZero() && (last.Epoch == a.Chain.Current().Number || a.Chain.Current().Config.Approved(last) != nil) {
+		if err := checkAdoption(ctx, s.Copies, chain, adopted, job); err != nil {
+			return nil, err
+		}
+	}
 	list, err := s.Copies.Quarantine(ctx, chain, adopted, job)
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
 		return nil, refuseLostQuarantine(lost, provenlog.SpansOf(read.NewHoles()), s.Copies.Unread())
 	}
 	return list, err
+}
+
+// FalseAdoption is the cause when a ruling adopts a list that it may not.
+const FalseAdoption Cause = "false-adoption"
+
+// checkAdoption lets a ruling adopt only what the log gives now, and only for a list that is
+// lost. Anyone can store a list under its own root, so that a source holds it proves nothing.
+func checkAdoption(ctx context.Context, copies *Copies, chain []*trust.Record, adopted entry.Hash, job replay.Job) error {
+	_, err := copies.Quarantine(ctx, chain, entry.Hash{}, job)
+	lost, isLost := errors.AsType[*provenlog.LostQuarantine](err)
+	switch {
+	case err == nil:
+		return &Refusal{
+			Cause:  FalseAdoption,
+			Reason: fmt.Sprintf("the ruling adopts verdicts with root %s, but those of the last recovery are not lost", adopted),
+			WayOn:  `Take "adopt_quarantine" out of the ruling, and run again.`,
+		}
+	case !isLost:
+		return err
+	case lost.Got != adopted:
+		return &Refusal{
+			Cause:  FalseAdoption,
+			Reason: fmt.Sprintf("the ruling adopts verdicts with root %s, and the log gives those with root %s", adopted, lost.Got),
+			WayOn:  `Take "adopt_quarantine" out of the ruling and run again, to learn what may be adopted.`,
+		}
+	}
+	return nil
 }
 
 func refuseLostQuarantine(lost *provenlog.LostQuarantine, missing []stitch.Span, unread []provenlog.Failure) *Refusal {

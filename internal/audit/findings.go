@@ -80,6 +80,8 @@ type Summary struct {
 	// Saved is the size of the newest fully cosigned checkpoint in any source.
 	// Entries from there to the head only may have been saved.
 	Saved uint64 `json:"saved"`
+	// InDoubt is how many of the head's last entries no quorum of witnesses is shown to have signed.
+	InDoubt uint64 `json:"in_doubt,omitempty"`
 	// Unproven is how many of the head's last entries only liars may have reported.
 	Unproven  uint64          `json:"unproven,omitempty"`
 	Witnesses Witnesses       `json:"witnesses"`

@@ -52,7 +52,7 @@ func (r *Refusal) Error() string { return fmt.Sprintf("refused: %s. %s", r.Reaso
 func (*Refusal) ExitCode() int { return 2 }
 
 const (
-	findCopies  = "Look for more copies (mirrors, backups, members' receipts) and run again with --source or --receipt. "
+	findCopies  = "Look for more copies (mirrors, the replicas' disks, backups, members' receipts) and run again with --source or --receipt. "
 	fewerCopies = "The true entries may well be in these sources, so give nothing up yet. Run again with one copy that the intruder never reached, " +
 		"or with --receipt for entries there, or without the sources that are most damaged (--skip-mirror leaves a mirror out). "
 	orRule = `As a last resort, the trustees may give them up: put the "give_up" object from ` + FindingsFile + ` in their ruling, and run again with --ruling.`

@@ -3,6 +3,8 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -36,6 +38,7 @@ func (a *Auditor) timeline(heard Heard) *timeline {
 func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
 	e := a.Chain.Current()
 	ev := head.EvidenceOf(&e.Config, e.Record.Head)
+	ev.KeepOpenRound = a.Upkeep
 	for _, c := range e.Config.Cosigners() {
 		tree, answered := heard.Last[c.Name]
 		if !answered {
@@ -48,24 +51,33 @@ func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
 			ev.Mirrors = append(ev.Mirrors, answer)
 		}
 	}
-	for _, note := range copies.Notes {
-		// A note of an earlier epoch is refused, and the floor covers it.
-		if tally, err := e.Tally(note); err == nil && tally.Witnessed {
-			ev.Cosigned = append(ev.Cosigned, head.Cosigned{Note: tally.Note, Witnesses: tally.Witnesses, Full: tally.Full})
+	ev.Cosigned = cosignedIn(e, copies.Notes...)
+	return ev
+}
+
+// cosignedIn returns those of the notes that a quorum of e's witnesses cosigned. A note of
+// an earlier epoch is refused, and the floor covers it.
+func cosignedIn(e *trust.Epoch, notes ...*checkpoint.Signed) (all []head.Cosigned) {
+	for _, note := range notes {
+		if note == nil {
+			continue
+		}
+		tally, err := e.Tally(note)
+		if err == nil && tally.Witnessed {
+			all = append(all, head.Cosigned{Note: tally.Note, Witnesses: tally.Witnesses, Full: tally.Full})
 		}
 	}
-	return ev
+	return all
 }
 
 // lastWitnessesWait is the longest wait for the last few witnesses, who may be the liars.
 const lastWitnessesWait = 10 * time.Second
 
 // Settle finds the head. It calls hear first for the answers that come promptly.
-// Only if those settle nothing, or a head whose end liars alone may claim, does it
-// call it for every answer that there is to be had.
+// Only if those settle nothing, or a head whose end is in doubt, does it call it for
+// every answer that there is to be had.
 func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Standing, error) {
 	s := &Standing{Basis: Live}
-	var ev head.Evidence
 	var err error
 	for _, effort := range []stitch.Effort{stitch.Quick, stitch.Exhaustive} {
 		all := effort == stitch.Exhaustive
@@ -77,25 +89,31 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 			s.asked = a.timeline(s.heard)
 			s.asked.askAhead(ctx)
 		}
-		s.Copies = a.openCopies(ctx, s.heard, all)
-		ev = a.evidence(s.heard, s.Copies)
-		s.Head, err = head.Find(ev, s.Copies.Pool, effort)
-		if err == nil && (all || s.Head.Unproven == 0) {
-			return s, ctx.Err()
+		err = a.findHead(ctx, s, all, effort)
+		if err == nil && (all || a.needsNoMoreAnswers(s)) {
+			return a.settled(ctx, s)
 		}
 	}
+	if stuck, ok := errors.AsType[*head.Stuck](err); ok && stuck.LacksEntries() {
+		err = a.seekOpenRound(ctx, s, stuck)
+	}
+	if err == nil {
+		return a.settled(ctx, s)
+	}
+	ev := a.evidence(s.heard, s.Copies)
 	ev.Retained = a.timeline(s.heard).lastHeld(ctx, s.Copies.Pool)
 	if _, stuck := errors.AsType[*head.Stuck](err); stuck {
 		// What the witnesses retain shows how much a ruling must keep.
 		s.Head, err = head.Find(ev, s.Copies.Pool, stitch.Exhaustive)
 	}
 	if err == nil {
-		return s, ctx.Err()
+		return a.settled(ctx, s)
 	}
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
 		s.Head = stuck.Settle(ev, a.Draft.GiveUp.Branches)
-		if s.Head != nil && s.Head.Tree.Size() >= a.Draft.GiveUp.KeepAtLeast {
+		if s.Head != nil && a.keepsEnough(s) {
 			s.Basis = Ruled
+			s.Head = head.Describe(ev, s.Copies.Pool, s.Head.Tree)
 			return s, ctx.Err()
 		}
 	}
@@ -106,26 +124,89 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 	return s, ctx.Err()
 }
 
+// findHead opens the sources afresh, and looks in them for the head of what s has heard.
+func (a *Auditor) findHead(ctx context.Context, s *Standing, patient bool, effort stitch.Effort) (err error) {
+	s.Copies = a.openCopies(ctx, s.heard, patient)
+	s.Head, err = head.Find(a.evidence(s.heard, s.Copies), s.Copies.Pool, effort)
+	return err
+}
+
+// needsNoMoreAnswers reports whether slow cosigners are not worth waiting for. Only a recovery
+// applies a round in doubt with no quorum ever cosigning it, so only it waits to learn more.
+func (a *Auditor) needsNoMoreAnswers(s *Standing) bool {
+	recovering := s.heard.Fenced && !a.Upkeep
+	return a.keepsEnough(s) && s.Head.Unproven == 0 && (s.Head.InDoubt == 0 || !recovering)
+}
+
+func (a *Auditor) keepsEnough(s *Standing) bool {
+	return s.Head.Tree.Size() >= a.Draft.GiveUp.KeepAtLeast
+}
+
+// settled returns s, whose answers have settled a head, or the refusal of a ruling that keeps more.
+func (a *Auditor) settled(ctx context.Context, s *Standing) (*Standing, error) {
+	if !a.keepsEnough(s) {
+		s.Refusal = &Refusal{
+			Cause: UnmatchedRuling,
+			Reason: fmt.Sprintf("the ruling keeps at least %d entries, and the answers prove that nothing was saved outside a head of %d",
+				a.Draft.GiveUp.KeepAtLeast, s.Head.Tree.Size()),
+			WayOn: `Tell the trustees that the rest is left out. Then take "branches" and "keep_at_least" out of the ruling, and run again.`,
+		}
+	}
+	return s, ctx.Err()
+}
+
 // Pin returns the standing of a head that was settled before. It fails if the
 // sources no longer prove that head.
 func (a *Auditor) Pin(ctx context.Context, heard Heard, record *trust.Record) (*Standing, error) {
+	return a.pin(ctx, heard, record, false)
+}
+
+// pin is Pin. If it is thorough, it waits for every source even when the first ones would do.
+func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, thorough bool) (*Standing, error) {
 	s := &Standing{Basis: Fenced, heard: heard}
 	if len(record.Abandoned) > 0 {
 		s.Basis = Ruled
 	}
-	var tree *stitch.Tree
-	for _, patient := range []bool{false, true} {
+	prove := func(patient bool) *stitch.Tree {
 		s.Copies = a.openCopies(ctx, heard, patient)
-		tree = s.Copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
-		if tree != nil {
-			break
-		}
+		return s.Copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
+	}
+	tree := prove(thorough)
+	if tree == nil && !thorough {
+		tree = prove(true)
+	}
+	if tree == nil && a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
+		return c.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Quick)
+	}) {
+		tree = prove(true)
 	}
 	if tree == nil {
 		return nil, errors.Join(ctx.Err(), errors.New("the sources no longer hold the head that the record names: give the same sources as before, or other copies of them"))
 	}
 	s.Head = head.Describe(a.evidence(heard, s.Copies), s.Copies.Pool, tree)
 	return s, nil
+}
+
+// Prove gives a record with this head the proofs that trustees and the certificate need.
+// It keeps those that the record came with, which the sources here may lack.
+func (s *Standing) Prove(fenced *trust.Epoch, record *trust.Record) {
+	others := slices.DeleteFunc(slices.Clone(record.Branches), func(b trust.Branch) bool {
+		return slices.ContainsFunc(s.Head.Branches, func(own trust.Branch) bool { return own.Tree == b.Tree })
+	})
+	record.Branches = slices.Concat(s.Head.Branches, others)
+	note := s.Head.Note
+	for _, c := range cosignedIn(fenced, record.Cosigned) {
+		if (note == nil || c.Note.Size > note.Size) && s.Head.Tree.Contains(c.Note.Size, c.Note.Root) {
+			note = c.Note
+		}
+	}
+	record.Cosigned = nil
+	record.Proofs = fenced.ProveHead(record, s.Head.Tree)
+	// A note is long, and the answers alone usually do.
+	if weight, err := fenced.WeighHead(record, record.Proofs); err == nil && note != nil && note.Size > weight.Witnessed {
+		record.Cosigned = note
+		record.Proofs = fenced.ProveHead(record, s.Head.Tree)
+	}
 }
 
 // hearRest adds to the findings the answers that came after the head was settled. They cannot move it.

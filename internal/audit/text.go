@@ -87,6 +87,8 @@ func (f *Findings) WriteText(w io.Writer) {
 		len(f.Witnesses.Within), f.Witnesses.Quorum, len(f.Witnesses.Outside), len(f.Witnesses.Silent))
 	if f.Unproven > 0 {
 		fmt.Fprintf(w, "Tail:        the last %d entries are kept, but UNPROVEN: so few witnesses report them that all of those may be lying\n", f.Unproven)
+	} else if f.InDoubt > 0 {
+		fmt.Fprintf(w, "Tail:        the last %d entries are kept, since they may have been saved, but no quorum of witnesses is shown to have cosigned them\n", f.InDoubt)
 	} else if f.Saved < f.Head.Size {
 		fmt.Fprintf(w, "Tail:        the last %d entries are witnessed and kept, but no source shows that they were saved\n", f.Head.Size-f.Saved)
 	}

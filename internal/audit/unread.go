@@ -3,10 +3,12 @@ package audit
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/provenlog/tail"
 )
 
 // withholdGiveUp takes the offer of a ruling out of a refusal while a source is unread.
@@ -33,6 +35,9 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 	mirrors := a.Chain.Current().Config.Mirrors
 	sources.Locations = slices.Clone(sources.Locations)
 	sources.Patient = patient
+	if openRound := filepath.Join(a.Dir, OpenRoundDir); a.Dir != "" && tail.Exists(openRound) && !slices.Contains(sources.Locations, openRound) {
+		sources.Locations = append(sources.Locations, openRound)
+	}
 	up := heard.Up(mirrors)
 	var silent []provenlog.Failure
 	for _, m := range mirrors.Members {

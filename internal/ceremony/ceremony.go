@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/trust"
 )
@@ -20,6 +21,11 @@ type Review struct {
 	Config *trust.Config
 	// Changes is how a record's config and registrar's keys differ from those before.
 	Changes []string
+	// Weight is what a draft's answers prove about its head. It is nil for anything else.
+	Weight *trust.Weight
+	// Ending, if not nil, has the last entries of an upkeep's head, which no quorum of
+	// mirrors is shown to hold. Whoever signs must keep them.
+	Ending *Ending
 }
 
 // NewReview checks all of s but its own signatures. Only for a founding record
@@ -58,21 +64,39 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 	if err := e.CheckNext(r); err != nil {
 		return nil, err
 	}
-	// Only a draft is held to these. An approved record may come from the log, where it
-	// has no proofs, or from an earlier release.
-	if e.Config.Approved(r) != nil {
-		if _, err := e.CheckHead(r, r.Proofs); err != nil {
-			return nil, fmt.Errorf("record of epoch %d: %w. It could drop saved updates: sign only a whole copy, with its #proof lines, of a draft by this release", r.Epoch, err)
-		}
-		if err := chain.UpTo(e.Number).CheckNoneStolen(&r.Config, r.Ruling); err != nil {
-			return nil, fmt.Errorf("record of epoch %d: %w", r.Epoch, err)
-		}
-	}
-	changes := e.Record.Config.Changes(&r.Config)
+	review := &Review{Statement: r, Config: &e.Record.Config, Changes: e.Record.Config.Changes(&r.Config)}
 	if r.Kind == trust.Recovery {
-		changes = append(changes, registrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)
+		review.Changes = append(review.Changes, registrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)
 	}
-	return &Review{r, &e.Record.Config, changes}, nil
+	// Only a draft is held to more. An approved record may come from the log, where it
+	// has no proofs, or from an earlier release.
+	if e.Config.Approved(r) == nil {
+		return review, nil
+	}
+	if err := review.checkHead(e, r); err != nil {
+		return nil, fmt.Errorf("record of epoch %d: %w. Sign only a whole copy, with its #proof and other # lines, of a draft by this release", r.Epoch, err)
+	}
+	if err := chain.UpTo(e.Number).CheckNoneStolen(&r.Config, r.Ruling); err != nil {
+		return nil, fmt.Errorf("record of epoch %d: %w", r.Epoch, err)
+	}
+	return review, nil
+}
+
+func (r *Review) checkHead(fenced *trust.Epoch, record *trust.Record) error {
+	weight, err := fenced.CheckDraft(record)
+	if err != nil {
+		return err
+	}
+	r.Weight = &weight
+	if record.Kind == trust.Upkeep && LacksMirrors(&fenced.Config, record, weight) {
+		r.Ending, err = readEnding(fenced, record, weight.Mirrored)
+	}
+	return err
+}
+
+// LacksMirrors reports whether the answers leave open that nobody holds the head's last entries.
+func LacksMirrors(fenced *trust.Config, record *trust.Record, weight trust.Weight) bool {
+	return len(fenced.Mirrors.Members) > 0 && weight.Mirrored < record.Head.Size
 }
 
 func epoch(chain *trust.Chain, n uint64) (*trust.Epoch, error) {
@@ -105,13 +129,33 @@ func (r *Review) Progress() string {
 func (r *Review) String() string {
 	record, ok := r.Statement.(*trust.Record)
 	if !ok || record.Kind != trust.Recovery {
-		return r.DescribeWith("")
+		return r.DescribeWith(r.doubts())
 	}
 	effect, err := describeBriefing(record)
 	if err != nil {
 		effect = fmt.Sprintf("WARNING: what this copy says about the changes set aside is false or damaged (%v). Ask for another copy.\n", err)
 	}
-	return r.DescribeWith(effect + "The state root is the drafter's word, until `cadastre trustee check` has recomputed it.\n")
+	if r.Weight != nil && LacksMirrors(r.Config, record, *r.Weight) {
+		effect += fmt.Sprintf("WARNING: no quorum of mirrors answered with entries %d to %d. If nobody holds them, no epoch can follow this record. "+
+			"Sign only after `cadastre trustee check` has read them.\n", r.Weight.Mirrored, record.Head.Size-1)
+	}
+	return r.DescribeWith(r.doubts() + effect + "The state root is the drafter's word, until `cadastre trustee check` has recomputed it.\n")
+}
+
+func (r *Review) doubts() string {
+	if r.Weight == nil {
+		return ""
+	}
+	return DescribeDoubts(*r.Weight, r.Statement.(*trust.Record).Head)
+}
+
+// DescribeDoubts tells a trustee which of a head's entries are not proven witnessed.
+func DescribeDoubts(weight trust.Weight, head checkpoint.Tree) string {
+	doubts := weight.Doubts(head)
+	if len(doubts) == 0 {
+		return ""
+	}
+	return "UNPROVEN: " + strings.Join(doubts, " ") + "\n"
 }
 
 // DescribeWith is String with another account of what a recovery's roots stand for.

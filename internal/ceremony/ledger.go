@@ -27,18 +27,30 @@ func (r *Review) Sign(key *sig.PrivateKey, ledger string, confirm func() error) 
 	if err := confirm(); err != nil {
 		return err
 	}
-	// It is read again, since the key may have signed in another terminal while this one waited.
-	file, err := r.ledgerWith(ledger)
-	if err != nil {
+	if err := r.note(ledger); err != nil {
 		return err
-	}
-	if file != nil {
-		if err := durable.WriteFile(ledger, file, 0o644); err != nil {
-			return err
-		}
 	}
 	r.Statement.Sign(key)
 	return nil
+}
+
+// note adds the statement to the ledger. It reads the ledger again, under a lock, since
+// the key may have signed in another terminal meanwhile, or be signing there now.
+func (r *Review) note(ledger string) error {
+	if file, err := r.ledgerWith(ledger); file == nil {
+		return err
+	}
+	// The ledger itself is replaced by each write, so it cannot hold the lock.
+	lock, err := durable.LockFile(ledger + ".lock")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	file, err := r.ledgerWith(ledger)
+	if file == nil {
+		return err
+	}
+	return durable.WriteFile(ledger, file, 0o644)
 }
 
 const ledgerHeader = "cadastre ledger v1"

@@ -46,7 +46,10 @@ func certificateGetCommand() *cobra.Command {
 			if err := outfile.Check(out); err != nil {
 				return err
 			}
-			chain = newestChain(cmd.Context(), chain, from)
+			chain, unsure := newestChain(cmd.Context(), chain, from)
+			if unsure != nil && epoch == 0 {
+				return fmt.Errorf("the latest recovery is not known: %w. Try again later, or name one with --epoch", unsure)
+			}
 			recovery, err := recoveryOf(chain, epoch)
 			if err != nil {
 				return err
@@ -78,7 +81,7 @@ func certificateGetCommand() *cobra.Command {
 }
 
 // newestChain asks the witnesses, of whom a quorum cannot hide an epoch. Nodes can only add to that.
-func newestChain(ctx context.Context, chain *trust.Chain, nodes []string) *trust.Chain {
+func newestChain(ctx context.Context, chain *trust.Chain, nodes []string) (*trust.Chain, error) {
 	client := cosign.NewClient(nil)
 	defer client.Close()
 	for _, node := range nodes {
@@ -152,7 +155,7 @@ itself. Use this if no mirror took it then, or for a recovery made by release 0.
 			if err != nil {
 				return err
 			}
-			chain = newestChain(cmd.Context(), chain, nil)
+			chain, _ = newestChain(cmd.Context(), chain, nil) // an older chain only has fewer nodes to send to
 			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
 			defer cancel()
 			took, err := certificates.Publish(ctx, chain, c, key)

@@ -13,7 +13,9 @@ import (
 
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -135,12 +137,15 @@ func (f *signingFlags) sign(cmd *cobra.Command, r *ceremony.Review, path, descri
 	if err != nil {
 		return "", err
 	}
-	err = r.Sign(key, cmp.Or(f.ledger, ledgerOf(f.key)), func() error {
+	ledger := cmp.Or(f.ledger, ledgerOf(f.key))
+	err = r.Sign(key, ledger, func() error {
 		fmt.Fprint(cmd.ErrOrStderr(), description)
-		if f.yes {
-			return nil
+		if !f.yes {
+			if err := askToSign(cmd); err != nil {
+				return err
+			}
 		}
-		return askToSign(cmd)
+		return keepEnding(cmd, r, ledger)
 	})
 	if err == nil && f.memberKeys {
 		err = r.SignOrder(key)
@@ -149,6 +154,20 @@ func (f *signingFlags) sign(cmd *cobra.Command, r *ceremony.Review, path, descri
 		return "", err
 	}
 	return writeReview(r, cmp.Or(f.out, path))
+}
+
+// keepEnding saves, beside the ledger, the entries of an upkeep's head that the mirrors may lack.
+// The drafter may be the only other one who has them.
+func keepEnding(cmd *cobra.Command, r *ceremony.Review, ledger string) error {
+	if r.Ending == nil || len(r.Ending.Entries) == 0 {
+		return nil
+	}
+	dir := fmt.Sprintf("%s.%.16s", ledger, r.Statement.Digest().String())
+	if err := durable.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "The head's last %d entries are kept in %s. If the upkeep does not finish, a recovery may need that as a --source.\n", len(r.Ending.Entries), dir)
+	return tail.New(r.Ending.First, r.Ending.Entries).Write(dir)
 }
 
 func trusteeSignCommand() *cobra.Command {

@@ -109,6 +109,9 @@ func reviewOnline(cmd *cobra.Command, a *audit.Auditor, path string) (*ceremony.
 	a.Log = progress.New(cmd.ErrOrStderr())
 	a.Learn(cmd.Context())
 	review, err := ceremony.NewReview(record, a.Chain)
+	if errors.Is(err, trust.ErrExcluded) {
+		return nil, wrongRecord{[]string{err.Error()}}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -127,12 +130,20 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		defer os.RemoveAll(a.Dir)
 	}
 	var result *audit.Result
+	var faults audit.RecordFaults
 	_, err := auditInDir(ctx, a, func(ctx context.Context) (_ *audit.Result, err error) {
-		if result, err = a.ExamineRecord(ctx, record); err != nil || !kept {
+		if result, err = a.ExamineRecord(ctx, record); err != nil {
 			return result, err
+		}
+		faults = a.FaultsOf(result, record)
+		if !kept {
+			return result, nil
 		}
 		return result, errors.Join(result.Save(a.Dir), result.Findings.Write(a.Dir))
 	})
+	if refusal, ok := errors.AsType[*audit.Refusal](err); ok && refusal.Cause == audit.FalseAdoption {
+		return nil, wrongRecord{[]string{refusal.Reason}}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -153,10 +164,12 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives %d verdicts with the root %s, and the record has %s",
 			f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
 	}
-	check.Valid = len(check.Wrong) == 0
 
 	var text strings.Builder
-	writeRecomputed(&text, result, record, check)
+	writeRecomputed(&text, result, record, check.Effect, len(check.Wrong) == 0)
+	writeFaults(&text, result, record, faults)
+	check.Wrong = append(check.Wrong, faults.Wrong...)
+	check.Valid = len(check.Wrong) == 0
 	if kept {
 		fmt.Fprintf(&text, "Your own report is %s\n", filepath.Join(a.Dir, report.File))
 	}
@@ -164,11 +177,13 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 	return check, nil
 }
 
-func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, check *recordCheck) {
-	const mostShown = 30
+// mostShown bounds each list that a trustee is shown.
+const mostShown = 30
+
+func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, effect *explain.Impact, rootsFollow bool) {
 	f := result.Findings
 	c := explain.NewCase(f)
-	if check.Valid {
+	if rootsFollow {
 		fmt.Fprintf(w, "RECOMPUTED on this machine: the log's %s give the record's state root and quarantine root.\n",
 			explain.Plural(int(f.Changes), "change"))
 	} else {
@@ -177,7 +192,7 @@ func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, ch
 	if f.Resumed > 0 {
 		fmt.Fprintf(w, "The first %d entries are taken from the progress in --dir, which must be your own.\n", f.Resumed)
 	}
-	check.Effect.WriteText(w, mostShown)
+	effect.WriteText(w, mostShown)
 	for _, theft := range record.Ruling.Stolen {
 		when := cmp.Or(explain.During(f.Calendar.When(theft.From)), "at no known time")
 		fmt.Fprintf(w, "The stolen key %s is %s. Entry %d, where its theft begins, was logged %s.\n", theft.Key, c.Role(theft.Key), theft.From, when)
@@ -200,7 +215,26 @@ func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, ch
 	if uint64(f.Irregulars.Kept) > record.KeptIrregular {
 		fmt.Fprintf(w, "WARNING: it lets %s stand, and admits to %d.\n", explain.Plural(f.Irregulars.Kept, "irregular change"), record.KeptIrregular)
 	}
-	for _, span := range result.StillHeld(record) {
-		fmt.Fprintf(w, "WARNING: it gives up %s as lost, and this machine could read some of them.\n", span)
+}
+
+func writeFaults(w io.Writer, result *audit.Result, record *trust.Record, faults audit.RecordFaults) {
+	for _, warning := range faults.Warnings {
+		fmt.Fprintf(w, "WARNING: %s.\n", warning)
+	}
+	for _, reason := range faults.Wrong {
+		fmt.Fprintf(w, "WRONG: %s.\n", reason)
+	}
+	if len(faults.Wrong) > 0 {
+		return
+	}
+	fmt.Fprint(w, ceremony.DescribeDoubts(faults.Weight, record.Head))
+	reader, end := result.Head.Tree.NewReader(), min(record.Head.Size, faults.Weight.Witnessed+mostShown)
+	for index := faults.Weight.Witnessed; index < end; index++ {
+		if change, err := entry.ParseChange(reader.Entry(index)); err == nil {
+			fmt.Fprintf(w, "  entry %d: change %s\n", index, change.ID())
+		}
+	}
+	if end < record.Head.Size {
+		fmt.Fprintf(w, "  and %d more entries: `cadastre explain INDEX` describes each\n", record.Head.Size-end)
 	}
 }

@@ -2,6 +2,7 @@ package cosigners
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -11,8 +12,9 @@ import (
 const learnTimeout = 10 * time.Second
 
 // Learn extends a chain with the records that witnesses and mirrors hold. An
-// epoch that ever opened is known to an honest member of every quorum.
-func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) *trust.Chain {
+// epoch that ever opened is known to an honest member of every quorum. If no quorum
+// replies, there may be newer records: it then returns what it has, and an error.
+func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*trust.Chain, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for {
@@ -37,8 +39,12 @@ func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) *trus
 				chain = longer
 			}
 		}
-		if chain == known {
-			return chain
+		if chain != known {
+			continue
 		}
+		if !Quorum(e, poll.Replies) {
+			return chain, fmt.Errorf("no quorum of witnesses replied, so epoch %d may not be the newest", e.Number)
+		}
+		return chain, nil
 	}
 }

@@ -51,13 +51,17 @@ func (s *scene) grow(from round, junk string, n int, witnesses ...*node) round {
 func (s *scene) feed(r round, mirrors ...*node) {
 	a := must(archive.Open(r.dir, archive.Options{}))
 	defer func() { s.check(a.Close()) }()
+	var witnessed []byte
+	if len(r.Signatures) > s.chain.Current().Config.Witnesses.Quorum {
+		witnessed = r.Bytes()
+	}
 	for _, m := range mirrors {
 		for ready := false; !ready && sleep.For(s.Context(), 10*time.Millisecond); {
 			_, err := archive.NewRemote(m.url, nil, nil).Get(s.Context(), "/healthz", 10)
 			ready = err == nil
 		}
 		must(mirror.NewPusher(m.url, s.Key("log"), nil).Push(s.Context(), mirror.Round{
-			Log: a.Log, Documents: a.Document, Records: a.Records(), Checkpoint: r.Bytes(), Previous: r.Bytes(),
+			Log: a.Log, Documents: a.Document, Records: a.Records(), Checkpoint: r.Bytes(), Previous: witnessed,
 		}))
 	}
 }
@@ -112,9 +116,10 @@ func TestALyingMirrorCannotChooseWhatARulingKeeps(t *testing.T) {
 				saved = s.grow(saved, "saved", 100, s.witnesses...)
 				s.feed(saved, s.mirrors[:2]...)
 			}
-			x, y := s.grow(saved, "x", 2, s.witnesses[:20]...), s.grow(saved, "y", 2, s.witnesses[20:]...)
+			s.grow(saved, "x", 2, s.witnesses[:20]...)
+			s.grow(saved, "y", 2, s.witnesses[20:]...)
 			s.claim(claimed, s.mirrors[2])
-			s.options.Sources.Locations = []string{claimed.dir, x.dir, y.dir}
+			s.options.Sources.Locations = []string{claimed.dir}
 			s.giveUp(audit.Scattered, saved)
 		})
 	}
@@ -185,6 +190,7 @@ func TestATailThatOnlyLiarsClaimWaitsForTheSlowWitnesses(t *testing.T) {
 			setDown(down, s.witnesses[24:31]...)
 			head, unproven := s.Head, uint64(0)
 			if down {
+				s.claim(tail, s.mirrors[2]) // or the mirrors would prove it unsaved
 				head, unproven = tail.Tree, 900
 			}
 			if f := s.recover().Findings; f.Head != head || f.Unproven != unproven {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,10 +17,12 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -87,9 +90,20 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 		return nil, fmt.Errorf("%s is damaged: delete %s and run again to write it anew", dir, r.path(unsignedFile))
 	}
 	round := mirror.Round{Log: seed.Log, Gather: seed.GatherDocuments, Records: seed.Records(), Verdicts: archive.QuarantinePath(seed.Dir)}
+	feed := mirror.Feed(r.LogKey, nil, func() mirror.Round { return round })
+	// unfed has the error of each mirror that is waiting for entries which no source gives.
+	var unfed sync.Map
 	collector := cosign.NewCollector(chain, cosign.Options{
 		Prove: seed.Log.ProveConsistency, Client: r.Client,
-		Push: mirror.Feed(r.LogKey, nil, func() mirror.Round { return round }),
+		Push: func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
+			lines, err := feed(ctx, to, term, round)
+			if errors.Is(err, logstore.ErrUnavailable) {
+				unfed.Store(to.Name, err)
+			} else if ctx.Err() == nil {
+				unfed.Delete(to.Name)
+			}
+			return lines, err
+		},
 	})
 	defer collector.Close()
 	waiting, cancel := context.WithTimeout(ctx, cmp.Or(r.Patience, DefaultPatience))
@@ -100,6 +114,12 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 	}
 	if errors.Is(err, cosign.ErrFenced) {
 		return nil, fmt.Errorf("the trustees have since fenced epoch %d, so this recovery cannot be finished: start another in a new --dir, with %s among its sources", r.Record.Epoch, dir)
+	}
+	for name, lack := range unfed.Range {
+		return nil, &audit.Refusal{
+			Cause: audit.MissingEntries, Reason: fmt.Sprintf("%s cannot cosign until it is sent entries that no source gives: %v", name, lack),
+			WayOn: fmt.Sprintf("A source has been damaged or removed since it was read. Restore it and run again, or delete %s and run again with another --source.", r.path(unsignedFile)),
+		}
 	}
 	return nil, &audit.Refusal{
 		Cause: audit.NoQuorum, Reason: fmt.Sprintf("%v%s", err, failures(collector.Signers())),

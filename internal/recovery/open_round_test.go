@@ -1,20 +1,123 @@
 package recovery_test
 
 import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
+// recoverAt fails unless one run certifies exactly want, as all that was saved and with nothing in doubt.
+func (s *scene) recoverAt(want round) {
+	s.Helper()
+	s.recover()
+	_, v := s.certified()
+	doubts := strings.Join(v.NotProven(), "\n")
+	if v.Record.Head != want.Tree || v.Record.GivesUp() || !v.HeadHoldsEverySavedUpdate() || !v.Vouched || strings.Contains(doubts, "branch") {
+		s.Fatalf("the head has %d entries, and %d were saved; not proven: %s", v.Record.Head.Size, want.Size, doubts)
+	}
+}
+
 // Only the open round contains a quorum's answers, and a quorum excludes it too.
-func TestLiarsAndARoundThatTheFenceCutShortCostARulingAndNothingSaved(t *testing.T) {
+func TestLiarsAndARoundThatTheFenceCutShortCostNoRuling(t *testing.T) {
 	s := start(t, history.Standard)
 	base := s.planted()
 	saved := s.grow(base, "saved", 30, s.witnesses...)
 	s.feed(saved, s.mirrors...)
 	open := s.grow(saved, "open", 7, s.witnesses[:10]...)
+	s.feed(open, s.mirrors[0])
 	s.claim(s.grow(base, "invented", 5), s.witnesses[31:]...)
-	s.options.Sources.Locations = []string{open.dir}
-	s.giveUp(audit.Scattered, saved)
+	s.recoverAt(saved)
+}
+
+func TestARoundThatNoQuorumAndNoMirrorSawIsLeftOut(t *testing.T) {
+	s := start(t, history.Standard)
+	saved := s.planted()
+	s.options.Sources.Locations = []string{s.grow(saved, "open", 7, s.witnesses[:20]...).dir}
+	s.recoverAt(saved)
+}
+
+func TestHeldBranchesThatTheAnswersProveUnsavedCostNoRuling(t *testing.T) {
+	s := start(t, history.Standard)
+	saved := s.planted()
+	claimed := s.grow(saved, "claimed", 900)
+	x, y := s.grow(saved, "x", 2, s.witnesses[:20]...), s.grow(saved, "y", 2, s.witnesses[20:]...)
+	s.claim(claimed, s.mirrors[2])
+	s.options.Sources.Locations = []string{claimed.dir, x.dir, y.dir}
+	s.recoverAt(saved)
+}
+
+func TestARoundThatMayHaveBeenSavedStaysAndIsNamed(t *testing.T) {
+	s := start(t, history.Standard)
+	open := s.grow(s.planted(), "open", 7, s.witnesses[:20]...)
+	s.feed(open, s.mirrors[0])
+	f := s.recover().Findings
+	if _, v := s.certified(); v.Record.Head != open.Tree || f.InDoubt != 7 || v.Vouched || v.Weight.Witnessed != s.Head.Size {
+		t.Fatalf("the head has %d entries, %d of them in doubt: %+v", v.Record.Head.Size, f.InDoubt, v.Weight)
+	}
+}
+
+// withReplica lists a replica that serves a copy, and one that is gone.
+func (s *scene) withReplica(dir string) {
+	a := must(archive.Open(dir, archive.Options{Logger: slog.New(slog.DiscardHandler)}))
+	server, gone := httptest.NewServer(a.Handler(func(sig.PublicKey) bool { return false })), httptest.NewServer(new(node))
+	s.Cleanup(func() { server.Close(); gone.Close(); _ = a.Close() })
+	addresses := s.chain.Addresses()
+	addresses.Replicas = []string{gone.URL, server.URL}
+	s.options.Chain = s.chain.WithAddresses(addresses)
+}
+
+func TestAWitnessedRoundThatOnlyTheReplicasHoldIsKept(t *testing.T) {
+	s := start(t, history.Standard)
+	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses...)
+	s.withReplica(witnessed.dir)
+	s.recoverAt(witnessed)
+}
+
+func TestALiveAuditWaitsForARoundInFlight(t *testing.T) {
+	s := start(t, history.Standard)
+	inFlight := s.grow(s.planted(), "in flight", 7, s.witnesses...)
+	s.feed(inFlight, s.mirrors[0])
+	setDown(true, s.mirrors[1:]...)
+	// The round arrives only after the audit has looked twice.
+	var opened atomic.Int32
+	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/log/extent" {
+			opened.Add(1)
+		}
+		if early := strings.HasPrefix(r.URL.Path, "/log/") && opened.Load() <= 2; early {
+			w.WriteHeader(http.StatusNotFound)
+			return true
+		}
+		return false
+	}, s.mirrors[0])
+	if f := must(s.audit(t.Context())).Findings; f.Refusal != nil || f.Head != inFlight.Tree {
+		t.Fatalf("a head of %d entries: %v", f.Head.Size, f.Refusal)
+	}
+}
+
+func TestAHeadShorterThanTheRulingKeepsIsRefused(t *testing.T) {
+	s := start(t, history.Standard)
+	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{KeepAtLeast: s.Head.Size + 1}}
+	_, _ = s.refused(audit.UnmatchedRuling)
+}
+
+// faultsOf checks the record in the recovery's directory as a trustee would, with these sources.
+func (s *scene) faultsOf(edit func(*trust.Record), sources ...string) audit.RecordFaults {
+	s.Helper()
+	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.RecordFile)))))
+	edit(record)
+	a := s.attempt("trustee", sources...).Auditor
+	return a.FaultsOf(must(a.ExamineRecord(s.Context(), record)), record)
 }

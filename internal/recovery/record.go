@@ -74,7 +74,10 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 			return nil, err
 		}
 	}
-	chain, err := r.Chain.Extend(r.Record)
+	// A record that came back from the cosigners has no proofs with it.
+	proven := *r.Record
+	result.Prove(r.Chain.Current(), &proven)
+	chain, err := r.Chain.Extend(&proven)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +96,10 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 	if err != nil {
 		return nil, err
 	}
-	c.Cosigned, c.Checkpoint = result.Head.Note, signer.Sign(opening)
+	c.Checkpoint = signer.Sign(opening)
+	if note := result.Head.Note; note != nil && note.Tree == r.Record.Head {
+		c.Cosigned = note
+	}
 	return c, r.writeSeed(ctx, chain, result.Result, recovered, opening)
 }
 
@@ -112,19 +118,21 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
 	}
-	if result.Head.Abandoned {
+	if result.Basis == audit.Ruled {
 		for _, b := range result.Head.Outside {
 			if slices.Contains(r.Draft.GiveUp.Branches, b.Tree) {
 				record.Abandoned = append(record.Abandoned, b.Tree)
 			}
 		}
+	} else {
+		record.Unsaved = result.Head.Unsaved(r.Chain.Current().Config.Witnesses.Quorum)
 	}
 	for _, branch := range audit.DroppedByUpkeeps(r.Chain, result.Head.Tree) {
 		if slices.Contains(r.Draft.GiveUp.Branches, branch) {
 			record.Abandoned = append(record.Abandoned, branch)
 		}
 	}
-	record.Proofs = r.Chain.Current().ProveHead(record, result.Head.Tree)
+	result.Prove(r.Chain.Current(), record)
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
 	// Trustees at hand have the report, and writes are stopped meanwhile.

@@ -32,14 +32,11 @@ type Doubt struct {
 // can make a branch long.
 func (s *survey) options(pool *stitch.Pool, effort stitch.Effort) []*Option {
 	tips := s.tips()
-	supports := make([]support, len(tips))
-	for i, tip := range tips {
-		supports[i] = s.support(tip)
-	}
+	supports := s.supports(tips)
 	bases := s.vouched(tips, supports, pool, effort)
 	var options []*Option
 	for _, base := range bases {
-		options = append(options, &Option{Head: s.ruled(base)})
+		options = append(options, &Option{Head: s.describe(base)})
 	}
 	for _, t := range s.reported {
 		i := slices.IndexFunc(tips, func(tip *stitch.Tree) bool { return contains(tip, t) })
@@ -48,7 +45,7 @@ func (s *survey) options(pool *stitch.Pool, effort stitch.Effort) []*Option {
 			continue
 		}
 		if doubt := s.doubt(supports[i], t.Size); doubt != nil {
-			options = append(options, &Option{Head: s.ruled(tree), Doubt: doubt})
+			options = append(options, &Option{Head: s.describe(tree), Doubt: doubt})
 		}
 	}
 	for _, o := range options {
@@ -102,12 +99,6 @@ func (s *survey) doubt(sup support, size uint64) *Doubt {
 		return nil
 	}
 	return &Doubt{witnesses, mirrors}
-}
-
-func (s *survey) ruled(tree *stitch.Tree) *Head {
-	h := s.describe(tree)
-	h.Abandoned = true
-	return h
 }
 
 // leavesOut lists the answers, cosigned checkpoints and other options that o lacks.
@@ -207,6 +198,19 @@ func Fallback(ev Evidence, pool *stitch.Pool) *Head {
 	ev.Witnesses, ev.Mirrors = distinct(ev.Witnesses), distinct(ev.Mirrors)
 	if options := ev.survey(pool, stitch.Exhaustive).options(pool, stitch.Exhaustive); len(options) > 0 {
 		return options[0].Head
+	}
+	return nil
+}
+
+// LeftOut returns a history that the sources hold, that a quorum of witnesses vouches
+// for, and that a head does not contain. It returns nil if there is none.
+func LeftOut(ev Evidence, pool *stitch.Pool, head *stitch.Tree) *stitch.Tree {
+	s := ev.survey(pool, stitch.Exhaustive)
+	tips := s.tips()
+	for _, tree := range s.vouched(tips, s.supports(tips), pool, stitch.Exhaustive) {
+		if !contains(head, treeOf(tree)) {
+			return tree
+		}
 	}
 	return nil
 }

@@ -17,6 +17,10 @@ func (ev *Evidence) retain(witnesses []string, h history) *Evidence {
 	return ev
 }
 
+func inOrder(all ...history) []history {
+	return slices.SortedFunc(slices.Values(all), func(a, b history) int { return byTree(a.tree(), b.tree()) })
+}
+
 func TestARulingKeepsWhatTheWitnessesVouchForAndNeverTheLongest(t *testing.T) {
 	old := founding.grow("true", 10)
 	saved := old.grow("true", 5)
@@ -39,16 +43,16 @@ func TestARulingKeepsWhatTheWitnessesVouchForAndNeverTheLongest(t *testing.T) {
 			[]history{saved},
 		},
 		"only the answers vouch, and no checkpoint is where they part": {
-			split().mirrors(founding, founding, fork), []history{x, y, fork},
-			[]history{saved},
+			split().mirrors(founding, fork), []history{x, y, fork},
+			slices.Concat([]history{saved}, inOrder(x, y)),
 		},
 		"answers and retained checkpoints add up": {
 			evidence().answer(13, x).answer(27, withheld).retain(names(13, 25), saved).mirrors(old, old, old), []history{x},
 			[]history{saved},
 		},
 		"a mirror claims an extension that every answer excludes": {
-			split().mirrors(saved, saved, claim), []history{x, y, claim},
-			[]history{saved},
+			split().mirrors(saved, claim), []history{x, y, claim},
+			slices.Concat([]history{saved}, inOrder(x, y)),
 		},
 		"a mirror claims an extension that nothing excludes": {
 			evidence().answer(40, withheld).retain(names(0, 40), saved).mirrors(saved, saved, claim), []history{claim},
@@ -69,10 +73,6 @@ func TestARulingKeepsWhatTheWitnessesVouchForAndNeverTheLongest(t *testing.T) {
 		"either of two rounds may have been saved": {
 			evidence().answer(18, saved).answer(18, rival).mirrors(saved, rival), []history{saved, rival},
 			[]history{old, saved, rival},
-		},
-		"the liars supply the tail that a quorum of answers needs": {
-			evidence().answer(24, saved).answer(7, fork).answer(9, claim).mirrors(saved, saved, claim), []history{fork, claim},
-			[]history{saved},
 		},
 	} {
 		_, err := Find(*test.ev, poolOf(t, test.held...), stitch.Exhaustive)

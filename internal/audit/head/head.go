@@ -4,7 +4,8 @@
 // answers and every checkpoint that a quorum cosigned. A saved update was
 // cosigned by a quorum, two quorums share more witnesses than may lie, and an
 // honest witness's last checkpoint extends all that it cosigned, so the head
-// holds every saved update. Where there is no such history, a ruling may choose
+// holds every saved update. A round that the answers prove unsaved is left out
+// of it (unsaved.go). Where there is no such history, a ruling may choose
 // among those that keep all that a quorum vouches for (support.go, giveup.go).
 //
 // The functions here check no signature and talk to nobody. They take evidence
@@ -52,6 +53,9 @@ type Evidence struct {
 	Retained []Answer
 	// Floor is the head in the trustees' latest record. Every head extends it.
 	Floor checkpoint.Tree
+	// KeepOpenRound is for an upkeep, whose head must contain a quorum's answers. Its
+	// epoch cosigns the round that the fence cut short, so no mirror can exclude that.
+	KeepOpenRound bool
 }
 
 // EvidenceOf starts the evidence of an epoch that has this config and continues floor.
@@ -68,17 +72,22 @@ type Head struct {
 	// Saved is the size of the newest fully cosigned checkpoint that was shown.
 	// Later entries are witnessed, but only may have been saved.
 	Saved uint64
-	// Unproven is how many of the last entries have too few witnesses' word for one
-	// of them to be honest. Only Find and Describe set it.
-	Unproven uint64
-	// Note is the head itself as a quorum cosigned it, if that was shown.
+	// SavedNote is that checkpoint, or nil.
+	SavedNote *checkpoint.Signed
+	// InDoubt is how many of the last entries no quorum of witnesses is shown to have
+	// signed, and Unproven how many have too few witnesses' word for one of them to be
+	// honest. Only Find and Describe set them.
+	InDoubt, Unproven uint64
+	// Excluded says that the answers prove its end unsaved. Find never returns such a head.
+	Excluded bool
+	// Note is the newest checkpoint within the head that a quorum cosigned, or nil.
 	Note *checkpoint.Signed
+	// Branches prove how the longer answers bear on the head, where that matters.
+	Branches []trust.Branch
 	// Within names the witnesses whose answers the head contains.
 	Within []string
 	// Outside is every other answer, and any cosigned checkpoint given up.
 	Outside []Branch
-	// Abandoned is set when a ruling, and not the answers, settled the head.
-	Abandoned bool
 }
 
 // A Branch is a tree that somebody reported and the head does not contain.
@@ -98,26 +107,24 @@ func Find(ev Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, error) {
 	if len(ev.Witnesses) < ev.Quorum {
 		return nil, &TooFew{Have: len(ev.Witnesses), Need: ev.Quorum}
 	}
-	candidates := ev.candidates()
 	excluded := false
 	for effort := stitch.Quick; effort <= limit; effort++ {
 		if conflict := ev.conflict(pool, effort); conflict != nil {
 			return nil, conflict
 		}
-		for _, c := range candidates {
-			tree := pool.Prove(c.Size, c.Root, effort)
-			if tree == nil || !tree.Contains(ev.Floor.Size, ev.Floor.Root) {
-				continue
-			}
-			h := ev.describe(tree)
-			if len(h.Within) < ev.Quorum || slices.ContainsFunc(h.Outside, func(b Branch) bool { return b.Cosigned }) {
-				continue
-			}
-			excluded = ev.weigh(h, pool)
-			if !excluded {
+		h := ev.withQuorum(pool, effort)
+		if h != nil {
+			ev.weigh(h, pool, effort)
+			if h.InDoubt == 0 {
 				return h, nil
 			}
-			break // A longer head would hold the same unwitnessed entries.
+			excluded = h.Excluded
+		}
+		if shorter := ev.withoutUnsaved(h, pool, effort); shorter != nil {
+			return shorter, nil
+		}
+		if h != nil && !excluded {
+			return h, nil
 		}
 	}
 	stuck := ev.stuck(pool, limit)
@@ -125,20 +132,72 @@ func Find(ev Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, error) {
 	return nil, stuck
 }
 
-// weigh sets h.Unproven, and reports whether h's end is proven unwitnessed.
-func (ev *Evidence) weigh(h *Head, pool *stitch.Pool) (excluded bool) {
-	size, ending := h.Tree.Size(), 0
-	for _, a := range ev.Witnesses {
-		if a.Tree == treeOf(h.Tree) {
-			ending++
+// withQuorum returns the shortest history that contains a quorum's answers and
+// every cosigned checkpoint, or nil if the sources prove none.
+func (ev *Evidence) withQuorum(pool *stitch.Pool, effort stitch.Effort) *Head {
+	for _, c := range ev.candidates() {
+		tree := pool.Prove(c.Size, c.Root, effort)
+		if tree == nil || !contains(tree, ev.Floor) {
+			continue
+		}
+		if h := ev.describe(tree); len(h.Within) >= ev.Quorum && !h.leavesOutCosigned() {
+			return h
 		}
 	}
-	if h.Note != nil || size == ev.Floor.Size || ending >= ev.Quorum {
-		return false
+	return nil
+}
+
+func (h *Head) leavesOutCosigned() bool {
+	return slices.ContainsFunc(h.Outside, func(b Branch) bool { return b.Cosigned })
+}
+
+// weigh judges h as a trustee will, from the same proofs, and notes the outcome in h.
+func (ev *Evidence) weigh(h *Head, pool *stitch.Pool, effort stitch.Effort) trust.Weight {
+	t := trust.Testimony{
+		Quorum: ev.Quorum, Credible: ev.Credible, MirrorQuorum: ev.MirrorQuorum, AllMirrors: ev.AllMirrors,
+		Floor: ev.Floor, Witnesses: treesOf(ev.Witnesses), Mirrors: treesOf(ev.Mirrors),
 	}
-	sup := ev.survey(pool, stitch.Quick).support(h.Tree)
-	h.Unproven = size - min(size, max(ev.Floor.Size, sup.vouchedBy(ev.Credible)))
-	return sup.excluded(size)
+	if ev.KeepOpenRound {
+		t.MirrorQuorum = 0
+	}
+	if h.Note != nil {
+		t.Cosigned = h.Note.Tree
+	}
+	head := treeOf(h.Tree)
+	prefixes := trust.ProvePrefixes(head, h.Tree, slices.Concat(t.Witnesses, t.Mirrors, []checkpoint.Tree{t.Floor, t.Cosigned}))
+	// Without the hashes to prove the floor the weight is zero, which claims nothing.
+	w, _ := t.Weigh(head, prefixes, nil)
+	if w.Standing != trust.Vouched || !w.Complete || w.MoreWitnessed {
+		h.Branches = h.proveBranches(pool, effort)
+		w, _ = t.Weigh(head, prefixes, h.Branches)
+	}
+	h.InDoubt, h.Unproven = head.Size-w.Witnessed, head.Size-w.Credible
+	h.Excluded = w.Standing == trust.Excluded
+	return w
+}
+
+// proveBranches proves those of the longer answers that the sources hold.
+func (h *Head) proveBranches(pool *stitch.Pool, effort stitch.Effort) (branches []trust.Branch) {
+	for _, b := range h.Outside {
+		if b.Size <= h.Tree.Size() {
+			continue
+		}
+		tree := pool.Prove(b.Size, b.Root, effort)
+		if tree == nil {
+			continue
+		}
+		if branch, err := trust.ProveBranch(b.Tree, tree, h.Tree.Size()); err == nil {
+			branches = append(branches, branch)
+		}
+	}
+	return branches
+}
+
+func treesOf(answers []Answer) (trees []checkpoint.Tree) {
+	for _, a := range answers {
+		trees = append(trees, a.Tree)
+	}
+	return trees
 }
 
 // distinct keeps the first answer of each key, however many addresses it has.
@@ -158,10 +217,7 @@ func byTree(a, b checkpoint.Tree) int {
 // candidates lists the trees long enough to be the head, shortest first. The
 // shortest history that contains some trees ends where one of them does.
 func (ev *Evidence) candidates() []checkpoint.Tree {
-	var trees []checkpoint.Tree
-	for _, a := range ev.Witnesses {
-		trees = append(trees, a.Tree)
-	}
+	trees := treesOf(ev.Witnesses)
 	slices.SortFunc(trees, byTree)
 	least := max(trees[ev.Quorum-1].Size, ev.Floor.Size)
 	trees = append(trees, ev.Floor)
@@ -201,10 +257,10 @@ func (ev *Evidence) describe(tree *stitch.Tree) *Head {
 			b.Cosigned = true
 			continue
 		}
-		if c.Full {
-			h.Saved = max(h.Saved, c.Note.Size)
+		if c.Full && c.Note.Size > h.Saved {
+			h.Saved, h.SavedNote = c.Note.Size, c.Note
 		}
-		if tree != nil && c.Note.Size == tree.Size() {
+		if tree != nil && (h.Note == nil || c.Note.Size >= h.Note.Size) {
 			h.Note = c.Note
 		}
 	}
@@ -220,6 +276,6 @@ func (ev *Evidence) describe(tree *stitch.Tree) *Head {
 // Describe says how the evidence bears on a head that was settled before.
 func Describe(ev Evidence, pool *stitch.Pool, tree *stitch.Tree) *Head {
 	h := ev.describe(tree)
-	ev.weigh(h, pool)
+	ev.weigh(h, pool, stitch.Exhaustive)
 	return h
 }

@@ -100,13 +100,37 @@ func TestLiarsCannotCutASavedUpdateFromTheHead(t *testing.T) {
 			continue
 		}
 		found++
-		if !h.Tree.Contains(saved.tree().Size, saved.tree().Root) || len(h.Within) < 25 {
+		if !h.Tree.Contains(saved.tree().Size, saved.tree().Root) || len(h.Within) < 25 && !outsideIsUnsaved(ev, h, tail, fork, phantom) {
 			t.Fatalf("seed %d: a head of %d entries with %d answers lacks the saved update", seed, h.Tree.Size(), len(h.Within))
 		}
 	}
 	if found < 100 {
 		t.Fatalf("only %d runs found a head", found)
 	}
+}
+
+// outsideIsUnsaved reports whether a quorum of answers excludes each tree outside the head.
+func outsideIsUnsaved(ev *Evidence, h *Head, branches ...history) bool {
+	for _, branch := range branches {
+		for size := range branch {
+			if tree := branch[:size+1].tree(); contains(h.Tree, tree) {
+				continue
+			}
+			extending := 0
+			for _, a := range ev.Witnesses {
+				if slices.ContainsFunc(branches, func(b history) bool {
+					return size < int(a.Tree.Size) && int(a.Tree.Size) <= len(b) && b[:a.Tree.Size].tree() == a.Tree && b[:size+1].tree() == branch[:size+1].tree()
+				}) {
+					extending++
+				}
+			}
+			if len(ev.Witnesses)-extending < 25 {
+				return false
+			}
+			break // whatever excludes this excludes its extensions
+		}
+	}
+	return true
 }
 
 func TestTheHeadIsTheShortestHistoryThatWillDo(t *testing.T) {

@@ -52,6 +52,11 @@ func (e *Stuck) Error() string {
 	return text + fmt.Sprintf(": some or all of %s are in no source", stitch.Span{First: e.Witnessed, End: e.Missing.Size})
 }
 
+// LacksEntries reports whether somebody answered with a tree that the sources do not hold.
+func (e *Stuck) LacksEntries() bool {
+	return slices.ContainsFunc(e.Branches, func(b Branch) bool { return !b.Held })
+}
+
 func (ev *Evidence) stuck(pool *stitch.Pool, effort stitch.Effort) *Stuck {
 	e := &Stuck{Quorum: ev.Quorum, Branches: ev.describe(nil).Outside}
 	s := ev.survey(pool, effort)

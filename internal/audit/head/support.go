@@ -87,6 +87,14 @@ type support struct {
 	witnesses, mirrors []stance
 }
 
+func (s *survey) supports(tips []*stitch.Tree) []support {
+	supports := make([]support, len(tips))
+	for i, tip := range tips {
+		supports[i] = s.support(tip)
+	}
+	return supports
+}
+
 // support weighs all that was signed against one tree.
 func (s *survey) support(tree *stitch.Tree) support {
 	compared := map[checkpoint.Tree]stance{}

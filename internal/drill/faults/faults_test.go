@@ -111,7 +111,7 @@ func TestLiarsMoveNoNewEpochsHead(t *testing.T) {
 	}
 }
 
-func TestTheRulingOnOfferAfterAnOpenRoundKeepsAllThatWasSaved(t *testing.T) {
+func TestAnOpenRoundAmongLiarsNeedsNoRuling(t *testing.T) {
 	t.Parallel()
 	drill(t, small(t), 16, "recovery-mid-round")
 }

@@ -68,6 +68,7 @@ var kinds = []kind{
 	{name: "upkeep-among-liars", strike: (*run).upkeepAmongLiars, alone: true},
 	{name: "recovery-on-workers", strike: (*run).recoveryOnWorkers, alone: true},
 	{name: "recovery-mid-round", strike: (*run).recoveryMidRound, alone: true},
+	{name: "recovery-unmirrored", strike: (*run).recoveryUnmirrored, alone: true},
 	{name: "old-raft-logs", strike: (*run).oldRaftLogs, alone: true},
 }
 

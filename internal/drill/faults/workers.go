@@ -51,7 +51,7 @@ func (r *run) onFailingWorkers(dir string, args []string) (began int64, _ active
 		return 0, activeFault{}, err
 	}
 	began = r.recorder.Now()
-	if err := r.recoverAmongLiars(dir, args); err != nil {
+	if err := r.must(args...); err != nil {
 		return 0, activeFault{}, errors.Join(err, lies.lift())
 	}
 	if used := int(started.used.Load()); used < len(fates) {

@@ -127,6 +127,9 @@ func (p *replayer) open(r *trust.Record) {
 	if r.Kind == trust.Upkeep {
 		return
 	}
+	if r.Kind == trust.Recovery {
+		p.checkRecoveredHead(r)
+	}
 	p.contacts[entry.Pool] = r.Pool.Contacts
 	p.shown = p.legitimate.clone()
 	p.recovered = len(p.legitimate.holder) > 0

@@ -59,9 +59,17 @@ func (f *fence) recover(found *head.Head, err error) {
 	kept := f.find(treeOf(found.Tree))
 	f.checkHead(kept, f.histories(abandoned))
 	record := f.draft(trust.Recovery, kept.tree)
-	record.Abandoned = abandoned
-	_, err = f.epoch.CheckHead(record, f.epoch.ProveHead(record, found.Tree))
-	f.require(err == nil, stopped, "the certificate for %v would fail: %v", kept, err)
+	record.Abandoned, record.Branches = abandoned, found.Branches
+	if err == nil {
+		f.checkUnruled(kept)
+		record.Unsaved = found.Unsaved(quorum)
+		f.tally.cuts += uint64(min(len(record.Unsaved), 1))
+	}
+	record.Proofs = f.epoch.ProveHead(record, found.Tree)
+	_, err = f.epoch.CheckDraft(record)
+	// The notes here have no signatures, so a record cannot show one.
+	byNote := errors.Is(err, trust.ErrExcluded) && found.Note != nil && found.Note.Tree == kept.tree
+	f.require(err == nil || byNote, stopped, "the trustees refuse the recovery at %v: %v", kept, err)
 	f.replay(record, kept)
 	f.seed, f.tails = kept, nil
 	f.tally.recoveries++
@@ -103,6 +111,7 @@ func (w *world) play() {
 			w.step()
 		}
 		f := w.fence()
+		f.forUpkeep = w.chance(25)
 		found, err := f.settle()
 		if _, few := errors.AsType[*head.TooFew](err); few {
 			return // The rest are down for good, and nothing may be signed.
@@ -110,8 +119,12 @@ func (w *world) play() {
 		if found != nil && found.Unproven == 0 {
 			w.require(w.honestWitnessSaw(w.find(treeOf(found.Tree))), unsaved, "only liars saw the head %v, which passes for proven", treeOf(found.Tree))
 		}
-		if w.chance(25) && f.tryUpkeep(found) {
-			continue
+		if f.forUpkeep {
+			if f.tryUpkeep(found) {
+				continue
+			}
+			f.forUpkeep = false
+			found, err = f.settle()
 		}
 		f.recover(found, err)
 		recoveries--

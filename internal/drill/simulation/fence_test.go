@@ -23,6 +23,8 @@ type fence struct {
 	copies []span
 	notes  []cosigned
 	pool   *stitch.Pool
+	// forUpkeep says which kind of head is looked for.
+	forUpkeep bool
 }
 
 type cosigned struct {
@@ -130,6 +132,7 @@ func signers(h *history) (all []int) {
 // evidence is what came promptly, or all that there is.
 func (f *fence) evidence(all bool) head.Evidence {
 	ev := head.EvidenceOf(&f.epoch.Config, f.floor.tree)
+	ev.KeepOpenRound = f.forUpkeep
 	for i, h := range f.witnesses {
 		if h == nil || f.slow[i] && !all {
 			continue
@@ -159,7 +162,7 @@ func (f *fence) evidence(all bool) head.Evidence {
 // settle hears the slow witnesses only when it must, as an audit does.
 func (f *fence) settle() (*head.Head, error) {
 	h, err := head.Find(f.evidence(false), f.pool, stitch.Quick)
-	if err == nil && h.Unproven == 0 {
+	if err == nil && h.Unproven == 0 && (h.InDoubt == 0 || f.forUpkeep) {
 		for i, slow := range f.slow {
 			if slow {
 				f.witnesses[i] = nil
@@ -176,7 +179,8 @@ func treeOf(t *stitch.Tree) checkpoint.Tree { return checkpoint.Tree{Size: t.Siz
 // draft starts the next epoch's record.
 func (f *fence) draft(kind trust.Kind, head checkpoint.Tree) *trust.Record {
 	r := &trust.Record{Epoch: f.epoch.Number + 1, Kind: kind, Head: head}
-	for _, a := range f.evidence(true).Witnesses {
+	ev := f.evidence(true)
+	for _, a := range slices.Concat(ev.Witnesses, ev.Mirrors) {
 		r.Answers = append(r.Answers, trust.Answer{Cosigner: a.Name, Tree: a.Tree})
 	}
 	return r

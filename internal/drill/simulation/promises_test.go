@@ -73,6 +73,19 @@ func (f *fence) checkHead(head *history, named []*history) {
 	}
 }
 
+// checkUnruled holds a recovery's head, if no ruling chose it, to more.
+func (f *fence) checkUnruled(head *history) {
+	remember := slices.ContainsFunc(f.mirrors[:], func(h *history) bool { return h != nil && h.tree != f.floor.tree })
+	if remember && f.excluding(f.mirrors[:], head) == mirrors && !f.floor.contains(head) {
+		f.require(f.vouched(head), unsaved, "every mirror excludes the head %v", head)
+	}
+	shown := *f // without what witnesses retain, which no record shows
+	shown.retained = [witnesses][]*history{}
+	for _, h := range f.signed {
+		f.require(head.contains(h) || !h.contains(f.floor) || !shown.vouched(h), dropped, "the head %v lacks %v, which is held and has a quorum's word", head, h)
+	}
+}
+
 // checkOptions holds the heads that a refusal offers to the promises.
 func (f *fence) checkOptions(options []*history) {
 	for _, h := range f.signed {

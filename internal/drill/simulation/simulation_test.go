@@ -36,7 +36,7 @@ type rules struct {
 var product = rules{
 	upkeep: continueFrom,
 	approve: func(e *trust.Epoch, r *trust.Record) error {
-		_, err := e.CheckHead(r, r.Proofs)
+		_, err := e.CheckDraft(r)
 		return err
 	},
 	options:    func(_ *fence, stuck *head.Stuck) []*head.Option { return stuck.Options },
@@ -49,7 +49,7 @@ func checkQuarantine(_ *world, recovery *trust.Record, adopted, root entry.Hash)
 }
 
 // A tally counts what schedules came to, so that a change cannot make them toothless.
-type tally struct{ upkeeps, recoveries, rulings, doubts, lostLists uint64 }
+type tally struct{ upkeeps, recoveries, rulings, doubts, lostLists, cuts uint64 }
 
 func founded(t *testing.T) *trust.Epoch {
 	founding := trusttest.Founding(witnesses, quorum, mirrors)
@@ -96,10 +96,10 @@ func TestSchedulesBreakNoPromise(t *testing.T) {
 	wg.Wait()
 	var all tally
 	for _, s := range sums {
-		all = tally{all.upkeeps + s.upkeeps, all.recoveries + s.recoveries, all.rulings + s.rulings, all.doubts + s.doubts, all.lostLists + s.lostLists}
+		all = tally{all.upkeeps + s.upkeeps, all.recoveries + s.recoveries, all.rulings + s.rulings, all.doubts + s.doubts, all.lostLists + s.lostLists, all.cuts + s.cuts}
 	}
 	t.Logf("%d schedules: %+v", *schedules, all)
-	if !t.Failed() && min(all.upkeeps, all.rulings, all.doubts, all.lostLists) < *schedules/100 {
+	if !t.Failed() && min(all.upkeeps, all.rulings, all.doubts, all.lostLists, all.cuts) < *schedules/100 {
 		t.Error("the schedules hardly reach some of the rules")
 	}
 }

@@ -59,8 +59,10 @@ func TestACopyThatTurnsUpSparesTheRuling(t *testing.T) {
 func TestSplitWitnessesAreNamedAsSuchAndARulingMustNameEnoughOfThem(t *testing.T) {
 	s := breakIn(t)
 	left, short := s.Branch(2, 0, 1, 2, 3)
-	right, long := s.Branch(80, 4, 5, 6)
-	sources := words("--source", left, "--source", right)
+	right, long := s.Branch(80, 4, 5)
+	third, _ := s.Branch(9, 6)
+	s.Check(s.Stop(s.Mirrors[0])) // with every mirror's answer, all three branches would be proven unsaved
+	sources := words("--source", left, "--source", right, "--source", third, "--skip-mirror", s.Mirrors[0].Name)
 	s.Refused(audit.Scattered, words("split", "more than 4 of their answers", short.Root.String(), long.Root.String(), "more copies will not help"), sources...)
 	one := s.Ruling(fmt.Sprintf(`{"give_up": {"branches": [%s]}}`, must(json.Marshal(short.Tree))))
 	s.Refused(audit.Scattered, words("does not name enough"), append(sources, "--ruling", one)...)
@@ -71,8 +73,8 @@ func TestASilentWitnessThatCouldSettleASplitIsAskedFor(t *testing.T) {
 	s := breakIn(t)
 	left, signed := s.Branch(2, 0, 1, 2, 3, 4)
 	right, _ := s.Branch(80, 5, 6)
-	s.Check(s.Stop(s.Witnesses[4]))
-	s.Refused(audit.Scattered, words("split", "may settle it: "+s.Witnesses[4].Name), "--source", right, "--source", left)
+	s.Check(s.Stop(s.Witnesses[4], s.Mirrors[0])) // with every mirror's answer, both branches would be proven unsaved
+	s.Refused(audit.Scattered, words("split", "may settle it: "+s.Witnesses[4].Name), "--source", right, "--source", left, "--skip-mirror", s.Mirrors[0].Name)
 	s.Check(s.Start(s.Context(), s.Witnesses[4]))
 	s.Check(s.Wait(s.Context(), s.Witnesses[4]))
 	if r := s.Recover(0, "--source", right, "--source", left); r.Head != signed.Tree {

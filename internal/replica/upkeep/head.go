@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -25,18 +25,18 @@ const (
 // auditor returns what settles the head. It reads the mirrors by itself.
 func (j *Job) auditor(client *cosign.Client, chain *trust.Chain, next *trust.Config) *audit.Auditor {
 	locations := slices.Concat(j.Sources, chain.Current().Config.Replicas, next.Replicas)
-	return &audit.Auditor{Chain: chain, Client: client, Log: j.Log, Sources: audit.Sources{Locations: locations}}
+	return &audit.Auditor{Chain: chain, Client: client, Log: j.Log, Upkeep: true, Sources: audit.Sources{Locations: locations}}
 }
 
 // continueFrom delivers the fence order, and drafts a record with the head that
 // the answers settle.
 func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.Fence) (*trust.Record, error) {
 	fencing := cosigners.Fence(ctx, a.Client, a.Chain, order, nil)
-	tree, unsaved, err := findHead(ctx, a, fencing.Hear)
+	s, unsaved, err := findHead(ctx, a, fencing.Hear)
 	if err != nil {
 		return nil, err
 	}
-	head := checkpoint.Tree{Size: tree.Size(), Root: tree.Root()}
+	head := s.Tree()
 	if err := j.awaitReplica(ctx, head); err != nil {
 		return nil, err
 	}
@@ -47,13 +47,19 @@ func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.F
 	}
 	epoch := j.Chain.Current()
 	record := epoch.Draft(trust.Upkeep, head, order, fencing.Answers())
-	record.Proofs = epoch.ProveHead(record, tree)
-	return record, nil
+	s.Prove(epoch, record)
+	weight, err := epoch.CheckDraft(record)
+	if err != nil || !ceremony.LacksMirrors(&epoch.Config, record, weight) {
+		return record, err
+	}
+	first := max(unsaved.First, weight.Mirrored)
+	record.Briefing, err = ceremony.BriefEnding(s.Head.Tree, s.Head.SavedNote, first, unsaved.Entries[first-unsaved.First:])
+	return record, err
 }
 
 // findHead settles the head, and reads those of its entries that no quorum of
 // mirrors is known to hold.
-func findHead(ctx context.Context, a *audit.Auditor, hear func(all bool) cosigners.Heard) (*stitch.Tree, *tail.Tail, error) {
+func findHead(ctx context.Context, a *audit.Auditor, hear func(all bool) cosigners.Heard) (*audit.Standing, *tail.Tail, error) {
 	const wayOn = "run this again when more witnesses, mirrors and replicas are up, or with a copy of the log as --source. If the log key was misused, run cadastre recover"
 	s, err := a.Settle(ctx, hear)
 	if err != nil {
@@ -66,7 +72,7 @@ func findHead(ctx context.Context, a *audit.Auditor, hear func(all bool) cosigne
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %s", err, wayOn)
 	}
-	return s.Head.Tree, unsaved, nil
+	return s, unsaved, nil
 }
 
 // awaitReplica checks that the replica could go on from head. Trustees sign one

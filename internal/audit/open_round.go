@@ -1,0 +1,113 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/internal/audit/head"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// Witnesses cosign a round before the mirrors have its entries. Until the mirrors do, or
+// for good if a fence comes between, only the replicas hold a round that was witnessed.
+
+// OpenRoundDir is the source, in an audit's directory, with the entries that only replicas had.
+const OpenRoundDir = "open-round"
+
+const (
+	// replicasWait is all the time that replicas get. The intruder may run them.
+	replicasWait = 10 * time.Second
+	// firstPause is how soon the sources are opened again. Each pause is twice the last.
+	firstPause = 100 * time.Millisecond
+)
+
+// seekOpenRound looks further for a head that the sources lack. It returns as head.Find does.
+func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) error {
+	if !s.heard.Fenced {
+		return a.awaitMirrors(ctx, s, stuck)
+	}
+	fetched := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
+		h, err := head.Find(a.evidence(s.heard, c), c.Pool, stitch.Quick)
+		if err != nil {
+			return nil
+		}
+		return h.Tree
+	})
+	if !fetched {
+		return stuck
+	}
+	return a.findHead(ctx, s, true, stitch.Exhaustive)
+}
+
+// awaitMirrors gives a round in flight the time to reach the sources.
+func (a *Auditor) awaitMirrors(ctx context.Context, s *Standing, err error) error {
+	for pause, waited := firstPause, time.Duration(0); waited < withheldAfter; pause *= 2 {
+		if !sleep.For(ctx, pause) {
+			return err
+		}
+		waited += pause
+		found := *s
+		again := a.findHead(ctx, &found, false, stitch.Quick)
+		if again == nil {
+			*s = found
+			return nil
+		}
+		if _, stuck := errors.AsType[*head.Stuck](again); !stuck {
+			break
+		}
+	}
+	return err
+}
+
+// fetchFromReplicas reads the replicas' URLs beside the other sources, and reports whether find
+// then gives a head. What only they held of it is kept in OpenRoundDir. They are no sources
+// themselves: they are about to be shut down, and a dead one must not hold up a ruling.
+func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(*Copies) *stitch.Tree) bool {
+	replicas := slices.Clone(a.Chain.Current().Config.Replicas)
+	if a.Dir == "" || len(replicas) == 0 {
+		return false
+	}
+	a.Log.Printf("witnesses answered with entries that are in no source: asking the replicas")
+	limited, cancel := context.WithTimeout(ctx, replicasWait)
+	defer cancel()
+	wider := *a
+	wider.Sources.Locations = slices.Concat(a.Sources.Locations, slices.DeleteFunc(replicas, func(url string) bool {
+		return slices.Contains(a.Sources.Locations, url)
+	}))
+	tree := find(wider.openCopies(limited, s.heard, false))
+	if tree == nil {
+		return false
+	}
+	last, err := tail.Of(tree, a.heldOf(tree, s))
+	dir := filepath.Join(a.Dir, OpenRoundDir)
+	if err == nil {
+		err = durable.MkdirAll(dir, 0o755)
+	}
+	if err == nil {
+		err = last.Write(dir)
+	}
+	if err != nil {
+		a.Log.Printf("going on without the replicas' entries: %v", err)
+		return false
+	}
+	a.Log.Printf("the replicas had entries %d to %d, which are now in %s", last.First, tree.Size()-1, dir)
+	return true
+}
+
+// heldOf returns the size of a prefix of tree that one of the copies in s holds.
+func (a *Auditor) heldOf(tree *stitch.Tree, s *Standing) uint64 {
+	held := a.Chain.Current().Record.Head.Size
+	for _, opened := range s.Copies.Opened {
+		size := min(opened.Size(), tree.Size())
+		if root, known := tree.RootAt(size); known && size > held && s.Copies.Pool.Prove(size, root, stitch.Quick) != nil {
+			held = size
+		}
+	}
+	return held
+}
