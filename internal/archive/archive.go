@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/durable"
@@ -36,12 +36,9 @@ type Options struct {
 	// Key signs requests for documents, to Peers and to nobody else.
 	Key    *sig.PrivateKey
 	Client *http.Client
-	// Erases reports whether the erasure logged at index counts. Maintain
-	// carries out those that do, in case the node skipped them while away.
-	Erases func(index uint64, c *entry.Change) bool
-	// Erased, if set, returns the erased ones among an entry's documents. Maintain
-	// then never fetches those back, even before it has read their erasures.
-	Erased func(index uint64, logged []byte) []document.Key
+	// Saved says how much of the log is saved, which decides what is erased. With
+	// none, as in a tool, the archive erases nothing and keeps its list as it is.
+	Saved  func() erasure.Saved
 	Logger *slog.Logger
 }
 
@@ -59,7 +56,8 @@ type Archive struct {
 	cancel     context.CancelFunc
 	wake       chan struct{}
 	incomplete atomic.Uint64
-	complete   atomic.Bool
+	progress   progress
+	erasures   *erasure.Reconciler // nil without Options.Saved
 	epochs     atomic.Pointer[storedEpochs]
 	following  sync.Mutex // orders followRecords
 
@@ -116,6 +114,7 @@ func (a *Archive) open() (err error) {
 		}
 	}
 	a.checkpoint = ReadCheckpoint(a.Dir)
+	a.erasures = a.newReconciler()
 	if a.opts.Trust == nil {
 		return nil
 	}

@@ -22,11 +22,13 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -187,7 +189,8 @@ func TestDamagedSeedOrOtherVersionIsRefused(t *testing.T) {
 func TestErasureSkippedWhileAwayIsCarriedOut(t *testing.T) {
 	t.Parallel()
 	peer, keys := history(t)
-	a := open(t, t.TempDir(), Options{Peers: []string{serve(t, peer)}, Key: operator, Erases: func(index uint64, _ *entry.Change) bool { return index == 12 }})
+	saved := erasure.Saved{Size: peer.Log.Size(), Chain: founded(t), Marked: func(m rules.Mark) bool { return m.Index == keys[1].Index }}
+	a := open(t, t.TempDir(), Options{Peers: []string{serve(t, peer)}, Key: operator, Saved: func() erasure.Saved { return saved }})
 	s := skeleton(t, peer, peer.Log.Size())
 	must(t, a.CatchUp(s.Size(), s.Root(), nil))
 	maintain(t, a, func() bool { return holds(a, keys[0]) })

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
@@ -18,7 +18,7 @@ func (a *Archive) FetchAbsent(ctx context.Context) (err error) {
 	absent := a.Log.Absent()
 	slices.Reverse(absent) // erasures come after the documents that they name
 	for some := range slices.Chunk(absent, runtime.GOMAXPROCS(0)) {
-		for _, c := range a.checkTogether(ctx, some) {
+		for _, c := range a.checkTogether(ctx, some, nil) {
 			err = errors.Join(err, c.err)
 		}
 	}
@@ -27,38 +27,41 @@ func (a *Archive) FetchAbsent(ctx context.Context) (err error) {
 
 // Check checks the entries and documents in the range of segment n, and
 // fetches those that are absent or damaged. It returns the documents that no
-// copy has, and an error if that is so of any entry.
+// copy has and the log does not excuse, and an error if no copy has an entry.
 func (a *Archive) Check(ctx context.Context, n uint64) (missing []document.Key, err error) {
-	c := a.checkTogether(ctx, []uint64{n})[0]
+	return a.CheckShowing(ctx, n, nil)
+}
+
+// CheckShowing is Check, and shows visit the true entries, a few at a time.
+func (a *Archive) CheckShowing(ctx context.Context, n uint64, visit func(first uint64, entries [][]byte)) (missing []document.Key, err error) {
+	c := a.checkTogether(ctx, []uint64{n}, visit)[0]
 	return c.missing, c.err
 }
 
 // A segmentCheck is what is known of one segment.
 type segmentCheck struct {
-	n                       uint64
-	absent                  bool
-	needed, erased, missing []document.Key
-	err                     error
+	n               uint64
+	absent          bool
+	needed, missing []document.Key
+	err             error
 }
 
 // checkTogether is Check for several segments at once. It fetches no document
 // until it has carried out the erasures in them all.
-func (a *Archive) checkTogether(ctx context.Context, segments []uint64) []*segmentCheck {
+func (a *Archive) checkTogether(ctx context.Context, segments []uint64, visit func(uint64, [][]byte)) []*segmentCheck {
 	var checks []*segmentCheck
 	var wg sync.WaitGroup
 	for _, n := range segments {
 		c := &segmentCheck{n: n, absent: a.Log.Lacks(n) && (n+1)*segment.Size <= a.Log.Size()}
 		checks = append(checks, c)
-		wg.Go(func() { a.checkEntries(ctx, c) })
+		wg.Go(func() { a.checkEntries(ctx, c, visit) })
 	}
 	wg.Wait()
-	failed := ctx.Err()
-	for _, c := range checks {
-		failed = errors.Join(failed, a.Documents.Erase(c.erased...))
-	}
+	// Even if it fails, it has withheld what must not be fetched. keepErasing reports it, and tries again.
+	_ = a.SettleErasures()
 	for _, c := range checks {
 		wg.Go(func() {
-			err := errors.Join(failed, a.Documents.Tidy(c.n))
+			err := errors.Join(ctx.Err(), a.Documents.Tidy(c.n))
 			if err == nil {
 				c.missing, err = a.fetchDocuments(ctx, c.n, c.needed)
 			}
@@ -70,22 +73,25 @@ func (a *Archive) checkTogether(ctx context.Context, segments []uint64) []*segme
 	return checks
 }
 
-func (a *Archive) checkEntries(ctx context.Context, c *segmentCheck) {
+func (a *Archive) checkEntries(ctx context.Context, c *segmentCheck, visit func(uint64, [][]byte)) {
+	var pass *erasure.Pass
+	if a.erasures != nil {
+		pass = a.erasures.Begin(c.n)
+	}
 	c.err = a.Log.Check(ctx, c.n, func(first uint64, entries [][]byte) {
 		for i, e := range entries {
-			index := first + uint64(i)
-			before := len(c.needed)
-			c.needed = document.Needed(c.needed, index, e)
-			if len(c.needed) > before && a.opts.Erased != nil {
-				c.erased = append(c.erased, slices.DeleteFunc(a.opts.Erased(index, e), a.Documents.Erased)...)
-			}
-			k, change := Erasure(e)
-			pending := change != nil && a.opts.Erases != nil && !a.Documents.Erased(k)
-			if pending && a.opts.Erases(index, change) {
-				c.erased = append(c.erased, k)
-			}
+			c.needed = document.Needed(c.needed, first+uint64(i), e)
+		}
+		if pass != nil {
+			pass.Observe(first, entries)
+		}
+		if visit != nil {
+			visit(first, entries)
 		}
 	})
+	if c.err == nil && pass != nil {
+		c.err = pass.Finish()
+	}
 }
 
 func (a *Archive) noteFetched(c *segmentCheck) {
@@ -106,17 +112,6 @@ func (a *Archive) justFetched(n uint64) bool {
 	return time.Since(when) < time.Hour && !a.Log.Lacks(n)
 }
 
-// Erasure returns the change in e, and the document that it names, if it is an erasure.
-func Erasure(e []byte) (document.Key, *entry.Change) {
-	if entry.CodeOf(e) == entry.CodeErase {
-		if c := document.ParseUnlessRecord(e); c != nil {
-			op := c.Op.(*entry.Erase)
-			return document.Key{Index: op.Index, Hash: op.Document}, c
-		}
-	}
-	return document.Key{}, nil
-}
-
 func (a *Archive) fetchDocuments(ctx context.Context, n uint64, needed []document.Key) (missing []document.Key, err error) {
 	needed = document.Sorted(needed)
 	found, err := a.heldDocuments(needed, func(document.Key, []byte) {})
@@ -125,7 +120,7 @@ func (a *Archive) fetchDocuments(ctx context.Context, n uint64, needed []documen
 	}
 	err = a.Documents.Fill(n, func(add func(document.Key, []byte)) { a.findDocuments(ctx, needed, found, add) })
 	for i, k := range needed {
-		if !found[i] {
+		if !found[i] && (a.erasures == nil || !a.erasures.Excuses(k)) {
 			missing = append(missing, k)
 		}
 	}

@@ -1,14 +1,12 @@
 package archive
 
 import (
-	"slices"
-
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
-// An erasureFilter asks Options.Erased about the documents of one reply. The
-// store's own list lags after a catch-up, until Maintain has read the new entries.
+// An erasureFilter asks the saved state, on a node that has one, about the documents of one
+// reply. The store's own list lags after a catch-up, until Maintain has read the new entries.
 type erasureFilter struct {
 	archive *Archive
 	// entries are those from index first. Documents come nearly in order, so most are in the last block read.
@@ -19,8 +17,11 @@ type erasureFilter struct {
 
 // allows reports whether a document may be served. One whose entry cannot be read may not.
 func (f *erasureFilter) allows(k document.Key) bool {
-	erased, log := f.archive.opts.Erased, f.archive.Log
-	if erased == nil {
+	if f.archive.opts.Saved == nil {
+		return true
+	}
+	saved, log := f.archive.opts.Saved(), f.archive.Log
+	if saved.Marked == nil {
 		return true
 	}
 	if k.Index < f.first || k.Index-f.first >= uint64(len(f.entries)) {
@@ -35,5 +36,5 @@ func (f *erasureFilter) allows(k document.Key) bool {
 		}
 		f.first, f.entries = k.Index, entries
 	}
-	return !slices.Contains(erased(k.Index, f.entries[k.Index-f.first]), k)
+	return !saved.Erases(k, f.entries[k.Index-f.first])
 }

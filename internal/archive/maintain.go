@@ -5,6 +5,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/archive/document"
@@ -24,24 +25,17 @@ const (
 	firstRest = 3 * time.Second
 )
 
-// Recheck makes Maintain check everything again.
-func (a *Archive) Recheck() {
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
-}
-
 // Incomplete returns how many segments Maintain has found lacking, and could not repair.
 func (a *Archive) Incomplete() uint64 { return a.incomplete.Load() }
 
-// Complete reports whether Maintain has checked every segment since the start,
-// and found or fetched all their entries and documents.
-func (a *Archive) Complete() bool { return a.complete.Load() }
-
 // Maintain fetches what the archive lacks, checks all of it at the start and
-// daily, and repairs it from other copies. Then it mends its hints. It returns when ctx ends.
+// daily, and repairs it from other copies. Then it mends its hints. Meanwhile it carries
+// out erasures as they are saved. It returns when ctx ends.
 func (a *Archive) Maintain(ctx context.Context) {
+	var erasing sync.WaitGroup
+	defer erasing.Wait()
+	a.Recheck()
+	erasing.Go(func() { a.keepErasing(ctx) })
 	m := &maintenance{Archive: a, due: map[uint64]bool{}, failed: map[uint64]bool{}, hints: map[uint64]bool{}, pause: firstRetry}
 	daily := time.NewTicker(checkEvery)
 	defer daily.Stop()
@@ -49,7 +43,6 @@ func (a *Archive) Maintain(ctx context.Context) {
 	if a.Log.Size() > largeLog {
 		rested = time.After(firstRest)
 	}
-	a.Recheck()
 	for {
 		if rested == nil && len(m.due)+len(m.hints) > 0 {
 			rested = time.After(0)
@@ -58,12 +51,16 @@ func (a *Archive) Maintain(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-daily.C:
-			a.Recheck()
+			m.startOver() // Nothing is known to be amiss, so the archive stays complete.
 		case <-a.wake:
-			m.startOver()
+			all, some := a.progress.take()
+			maps.Copy(m.due, some)
+			if all {
+				m.startOver()
+			}
 		case n := <-a.Log.Damaged():
 			if !m.failed[n] {
-				m.due[n] = true
+				a.recheckSegment(n)
 			}
 		case <-m.retry:
 			maps.Copy(m.due, m.failed)
@@ -113,7 +110,7 @@ func (m *maintenance) checkNext(ctx context.Context) time.Duration {
 		absent++
 	}
 	start := time.Now()
-	checks := m.checkTogether(ctx, due[:max(1, absent)])
+	checks := m.checkTogether(ctx, due[:max(1, absent)], nil)
 	if ctx.Err() != nil {
 		return 0 // the check was cut short, and proves nothing
 	}
@@ -157,11 +154,12 @@ func (m *maintenance) note(n uint64, missing []document.Key, err error) {
 	}
 	m.incomplete.Store(uint64(len(m.failed)))
 	if len(m.failed) > 0 {
-		m.complete.Store(false)
+		m.progress.setChecked(false)
 		return
 	}
 	m.pause = firstRetry
-	if len(m.due) == 0 && !m.complete.Swap(true) {
-		m.opts.Logger.Info("the archive is complete", "dir", m.Dir)
+	if len(m.due) == 0 {
+		m.progress.setChecked(true)
+		m.reviewProgress()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -43,27 +42,19 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 	if extra := c.Log.Size() - held.Skeleton.Size(); extra > 0 {
 		return nil, fmt.Errorf("%s holds %d entries beyond its checkpoint, which no backup does; run an audit", dir, extra)
 	}
-	erasedKeys, err := document.ReadErased(archive.DocumentDir(dir))
-	if err != nil {
-		return nil, err
-	}
-	erased := map[document.Key]bool{}
-	for _, k := range erasedKeys {
-		erased[k] = true
-	}
-	var missing atomic.Int64
+	documents := newTally(dir, held.Chain)
 	err = eachSegment(ctx, held.Skeleton.Size(), func(_ context.Context, n uint64) error {
-		needed, err := checkSegment(c, held.Skeleton, n)
+		needed, err := checkSegment(c, held.Skeleton, n, documents.read)
 		if err != nil {
 			return err
 		}
 		found := map[document.Key]bool{}
 		err = c.ScanDocuments(n*segment.Size, (n+1)*segment.Size, func(k document.Key, _ []byte) { found[k] = true })
-		missing.Add(int64(len(slices.DeleteFunc(needed, func(k document.Key) bool { return found[k] || erased[k] }))))
+		documents.lacks(slices.DeleteFunc(needed, func(k document.Key) bool { return found[k] }))
 		return err
 	})
 	summary.Checkpoint = held.Checkpoint.Number
-	summary.MissingDocuments = missing.Load()
+	summary.MissingDocuments = documents.missing(c.Log)
 	summary.MissingVerdicts = lacksVerdicts(dir, held.Chain)
 	return summary, err
 }
@@ -84,9 +75,9 @@ func checkSigner(key sig.PublicKey, named []sig.PublicKey, chain *trust.Chain) e
 	return nil
 }
 
-// checkSegment hashes the entries in the range of segment n, and returns the
+// checkSegment hashes the entries in the range of segment n, shows them to visit, and returns the
 // documents that they name.
-func checkSegment(c *archive.Copy, s logstore.Skeleton, n uint64) (needed []document.Key, err error) {
+func checkSegment(c *archive.Copy, s logstore.Skeleton, n uint64, visit func(uint64, [][]byte)) (needed []document.Key, err error) {
 	var buf segment.Buffer
 	for first := n * segment.Size; first < min(s.Size(), (n+1)*segment.Size); first += segment.ChunkSize {
 		entries := s.Tail // which the root has proven
@@ -99,6 +90,7 @@ func checkSegment(c *archive.Copy, s logstore.Skeleton, n uint64) (needed []docu
 					c.Name, first, first+segment.ChunkSize), err)
 			}
 		}
+		visit(first, entries)
 		for i, e := range entries {
 			needed = document.Needed(needed, first+uint64(i), e)
 		}

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,7 +32,7 @@ type Summary struct {
 	Signer     sig.PublicKey     `json:"signer"`
 	Files      int               `json:"files"`
 	Bytes      int64             `json:"bytes"`
-	// MissingDocuments are named by the log, and neither held nor known to be erased.
+	// MissingDocuments are named by the log and not held, although it neither erases them nor quarantines their entries.
 	MissingDocuments int64 `json:"missing_documents"`
 	// MissingVerdicts is set if it lacks the list of what the latest recovery quarantined.
 	MissingVerdicts bool `json:"missing_verdicts"`
@@ -84,18 +83,13 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 		Checkpoint: held.Checkpoint.Signed.Bytes(),
 		Copies:     []string{from},
 	}
-	if !archive.IsURL(from) {
-		if seed.Erased, err = document.ReadErased(archive.DocumentDir(from)); err != nil {
-			return nil, err
-		}
-	}
 	if err := archive.WriteSeed(to, seed); err != nil {
 		return nil, err
 	}
 	if err := copyVerdicts(ctx, from, to, held.Chain); err != nil {
 		return nil, err
 	}
-	missing, err := fill(ctx, from, to, key, archive.Listed(held.Chain, from))
+	missing, err := fill(ctx, from, to, key, held.Chain)
 	if err != nil {
 		return nil, fmt.Errorf("copying %s: %w", from, err)
 	}
@@ -110,22 +104,25 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 }
 
 // fill fetches and checks all that the seed in to lacks.
-func fill(ctx context.Context, from, to string, key *sig.PrivateKey, listed bool) (missingDocuments int64, err error) {
+func fill(ctx context.Context, from, to string, key *sig.PrivateKey, chain *trust.Chain) (missingDocuments int64, err error) {
 	quiet := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	a, err := archive.Open(to, archive.Options{Peers: []string{from}, Key: key, Unlisted: !listed, Logger: quiet})
+	a, err := archive.Open(to, archive.Options{Peers: []string{from}, Key: key, Unlisted: !archive.Listed(chain, from), Logger: quiet})
 	if err != nil {
 		return 0, err
 	}
-	var missing atomic.Int64
+	documents := newTally(to, chain)
 	err = eachSegment(ctx, a.Log.Size(), func(ctx context.Context, n uint64) error {
-		keys, err := a.Check(ctx, n)
-		missing.Add(int64(len(keys)))
+		keys, err := a.CheckShowing(ctx, n, documents.read)
+		documents.lacks(keys)
 		if err != nil {
 			return err
 		}
 		return a.Log.MendHints(ctx, n)
 	})
-	return missing.Load(), errors.Join(err, a.SetCopies(nil), a.Close())
+	if err == nil && !archive.IsURL(from) {
+		err = documents.finishErasing(from, a)
+	}
+	return documents.missing(a.Log.Local()), errors.Join(err, a.SetCopies(nil), a.Close())
 }
 
 func eachSegment(ctx context.Context, size uint64, do func(ctx context.Context, n uint64) error) error {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
@@ -178,14 +177,7 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 	if err := m.checkDocuments(size, fresh); err != nil {
 		return err
 	}
-	err := log.AppendAround(fresh, m.holes)
-	// Even after a failure, some of them may be in the log.
-	for i, e := range fresh[:log.Size()-size] {
-		if key, c := archive.Erasure(e); c != nil {
-			m.erasures = append(m.erasures, erasure{size + uint64(i), c, key})
-		}
-	}
-	return err
+	return log.AppendAround(fresh, m.holes)
 }
 
 // provePackage checks that p is in the target's tree. The trustees' records vouch for a hole.
@@ -260,9 +252,6 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 		m.archive.Recheck()
 	}
 	m.markSaved()
-	if err := m.eraseSaved(); err != nil {
-		return none, err
-	}
 	line, err := m.store.Commit(target, time.Now())
 	if gate.StatusOf(err) == http.StatusConflict {
 		return none, m.conflict()

@@ -115,7 +115,9 @@ func (f *fixture) evidence() ([]byte, document.Key) {
 	return change, k
 }
 
+// holds reports whether the mirror serves k, once it has acted on all that is saved.
 func (f *fixture) holds(k document.Key) bool {
+	must(f.t, f.mirror.archive.SettleErasures())
 	_, err := f.mirror.archive.Documents.Get(k)
 	return err == nil
 }

@@ -81,17 +81,16 @@ type Mirror struct {
 	holes      merkle.Holes
 	pending    pending
 	notes      proof.Notes
-	rewindFrom *uint64   // from where an upload may replace entries, or nil
-	spared     uint64    // the end of the entries that were taken without their documents
-	lacking    bool      // documents of saved entries did not come with them
-	erasures   []erasure // logged, and not yet known to be saved
+	rewindFrom *uint64 // from where an upload may replace entries, or nil
+	spared     uint64  // the end of the entries that were taken without their documents
+	lacking    bool    // documents of saved entries did not come with them
 }
 
 // Open opens or creates the mirror's directory. Close it.
 func Open(config Config) (*Mirror, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}}
-	opts := archive.Options{Trust: config.Chain, Erases: m.erases, Logger: config.Logger}
+	opts := archive.Options{Trust: config.Chain, Saved: m.savedLog, Logger: config.Logger}
 	fetching := filepath.Join(config.Dir, fetchingFile)
 	if config.Seed != "" && archive.IsNew(config.Dir) {
 		opts.Seed = config.Seed

@@ -120,7 +120,7 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 		return err
 	}
 	m.markSaved()
-	return m.eraseSaved()
+	return nil
 }
 
 // checkProof refuses to go more than one round beyond the witnesses, or without

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
-	"slices"
 
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -148,6 +147,5 @@ func (m *Mirror) cut(size uint64) error {
 	m.rewindFrom = nil
 	m.spared = min(m.spared, log.Size())
 	m.saved.Store(min(m.saved.Load(), log.Size()))
-	m.erasures = slices.DeleteFunc(m.erasures, func(e erasure) bool { return e.index >= log.Size() })
 	return err
 }

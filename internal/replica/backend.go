@@ -102,7 +102,7 @@ func (r *Replica) Document(index int64, hash [32]byte) ([]byte, error) {
 	if err != nil {
 		return nil, notHeld(err)
 	}
-	if slices.Contains(r.erasedIn(key.Index, logged), key) {
+	if r.savedLog().Erases(key, logged) {
 		return nil, server.ErrNotHeld
 	}
 	data, err := r.archive.Document(key)

@@ -28,8 +28,7 @@ func (r *Replica) openArchive() (err error) {
 		Trust:  r.cfg.Trust,
 		Seed:   r.cfg.Seed,
 		Client: r.web,
-		Erases: r.erasureCounts,
-		Erased: r.erasedIn,
+		Saved:  r.savedLog,
 		Logger: r.log,
 	})
 	if err != nil {

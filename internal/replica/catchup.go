@@ -77,6 +77,7 @@ func (r *Replica) advance(ctx context.Context, o *offer) (err error) {
 			return err
 		}
 	}
+	defer r.archive.ExpectEntries()() // for their documents, and any erasures among them
 	if err := r.fetchLog(ctx, l, o); err != nil {
 		return err
 	}
@@ -94,7 +95,6 @@ func (r *Replica) advance(ctx context.Context, o *offer) (err error) {
 		return err
 	}
 	r.log.Info("caught up", "checkpoint", p.number(), "from_replica", o.from)
-	r.archive.Recheck() // for the documents, and any erasures among the new entries
 	return nil
 }
 

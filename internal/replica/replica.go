@@ -203,6 +203,10 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
+	// Raft is about to store the open rounds' documents again, and no list may keep them out.
+	if err := r.archive.SettleErasures(); err != nil {
+		r.log.Warn("erasing documents failed, and will be retried", "cause", err)
+	}
 	node := consensus.New(consensus.Config{
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
 		Group: r.group, Machine: machine{r}, Logger: r.log,

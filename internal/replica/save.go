@@ -24,9 +24,6 @@ func (r *Replica) save(l line, i int, note *checkpoint.Signed) error {
 	for _, open := range l[1 : i+1] {
 		r.recent.add(open.changes, open.size())
 		r.metrics.saved.Add(float64(len(open.changes)))
-		if err := r.erase(open.state, open.round.entries); err != nil {
-			return err
-		}
 	}
 	if i > 0 {
 		r.savedIn.Store(new(p.openedIn))

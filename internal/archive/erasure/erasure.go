@@ -7,6 +7,8 @@
 package erasure
 
 import (
+	"slices"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/rules"
@@ -20,6 +22,11 @@ type Saved struct {
 	Chain *trust.Chain
 	// Marked asks the state at Size. It is nil on a node that has none.
 	Marked func(rules.Mark) bool
+}
+
+// Erases reports whether the state erases document k, given the entry at k's index. It needs Marked.
+func (s Saved) Erases(k document.Key, logged []byte) bool {
+	return k.Index < s.Size && slices.ContainsFunc(Marks(k, document.ParseUnlessRecord(logged)), s.Marked)
 }
 
 // Marks returns the marks of which any one erases document k, given the change at

@@ -56,11 +56,16 @@ func NewLedger(chain *trust.Chain, verdicts Verdicts) *Ledger {
 	}
 }
 
-// Add takes the saved change at index, which may be nil. The chain must have its epoch.
-func (l *Ledger) Add(chain *trust.Chain, index uint64, c *entry.Change) {
-	if c == nil {
-		return
+// Add takes the saved entries from index first on. The chain must have their epochs.
+func (l *Ledger) Add(chain *trust.Chain, first uint64, entries [][]byte) {
+	for i, e := range entries {
+		if c := document.ParseUnlessRecord(e); c != nil {
+			l.add(chain, first+uint64(i), c)
+		}
 	}
+}
+
+func (l *Ledger) add(chain *trust.Chain, index uint64, c *entry.Change) {
 	switch op := c.Op.(type) {
 	case *entry.Enrol:
 		if !op.LastResort {
@@ -107,15 +112,22 @@ func (l *Ledger) ordered(k document.Key, marks []rules.Mark, size uint64) bool {
 }
 
 // Excuses reports whether a copy of log is whole without document k. It is if a recovery
-// quarantined the entry, whose document may never have existed, or if an erasure stands.
-// A holder's own counts here although only a replay could check its signers' authority:
-// it can excuse only personal data, and makes nobody delete anything.
+// quarantined the entry, whose document may never have existed, or if the document is Erased.
 func (l *Ledger) Excuses(k document.Key, log logstore.Source) bool {
 	l.mu.Lock()
-	quarantined, requests := l.quarantined(k.Index), l.requests[k]
+	quarantined := l.quarantined(k.Index)
 	l.mu.Unlock()
-	if quarantined || len(requests) == 0 {
-		return quarantined
+	return quarantined || l.Erased(k, log)
+}
+
+// Erased reports whether an erasure of document k stands. A holder's own counts here, although
+// only a replay could check its signers' authority, so it is no reason for a mirror to delete.
+func (l *Ledger) Erased(k document.Key, log logstore.Source) bool {
+	l.mu.Lock()
+	requests := l.requests[k]
+	l.mu.Unlock()
+	if len(requests) == 0 {
+		return false
 	}
 	entries, err := log.Read(k.Index, 1, new(segment.Buffer))
 	if err != nil {

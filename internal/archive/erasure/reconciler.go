@@ -30,6 +30,7 @@ type Reconciler struct {
 	settling sync.Mutex // taken before mu
 	mu       sync.Mutex
 	current  *reading
+	size     uint64 // that was last said to be saved
 }
 
 // A reading is what has been learned of the log since the start, or the latest recovery.
@@ -69,7 +70,9 @@ func (r *Reconciler) begin() (*reading, Saved) {
 	defer r.mu.Unlock()
 	saved := r.config.Saved()
 	context := saved.Chain.Current().Context
-	if r.current != nil && r.current.context == context {
+	shrunk := saved.Size < r.size
+	r.size = saved.Size
+	if r.current != nil && r.current.context == context && !shrunk {
 		return r.current, saved
 	}
 	g := &reading{
@@ -132,7 +135,7 @@ func (g *reading) observe(saved Saved, first uint64, entries [][]byte) {
 			continue
 		}
 		if saved.Marked == nil {
-			g.ledger.Add(saved.Chain, index, c)
+			g.ledger.add(saved.Chain, index, c)
 		}
 		if op, erases := c.Op.(*entry.Erase); erases {
 			g.ask(Named(op))

@@ -1,0 +1,93 @@
+package archive
+
+import (
+	"sync"
+)
+
+// progress is what Maintain has been asked to check, and whether the archive is complete.
+// Operators discard other copies on that word, so whatever may make it untrue clears it at once.
+type progress struct {
+	mu sync.Mutex
+	// all and some are the segments that Maintain has yet to hear of.
+	all  bool
+	some map[uint64]bool
+	// expected counts the callers that are adding entries without their documents.
+	expected int
+	// checked says that Maintain has nothing due, and nothing that failed.
+	checked  bool
+	complete bool
+}
+
+// take hands Maintain the requests.
+func (p *progress) take() (all bool, some map[uint64]bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all, some = p.all, p.some
+	p.all, p.some = false, nil
+	p.checked = p.checked && !all && len(some) == 0
+	return all, some
+}
+
+func (p *progress) setChecked(checked bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.checked = checked
+	p.complete = p.complete && checked
+}
+
+// request changes what is asked of Maintain.
+func (a *Archive) request(change func(*progress)) {
+	p := &a.progress
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change(p)
+	p.complete = false
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Recheck makes Maintain check everything again. Until it has, the archive is not Complete.
+func (a *Archive) Recheck() { a.request(func(p *progress) { p.all = true }) }
+
+func (a *Archive) recheckSegment(n uint64) {
+	a.request(func(p *progress) {
+		if p.some == nil {
+			p.some = map[uint64]bool{}
+		}
+		p.some[n] = true
+	})
+}
+
+// ExpectEntries says that entries are coming without their documents. The archive is not
+// Complete until done is called, and Maintain has checked everything after that.
+func (a *Archive) ExpectEntries() (done func()) {
+	a.request(func(p *progress) { p.expected++ })
+	return func() {
+		a.request(func(p *progress) {
+			p.expected--
+			p.all = true
+		})
+	}
+}
+
+// Complete reports whether Maintain has checked every segment since the start, and since
+// any catch-up or sign of damage, and found or fetched all their entries and documents.
+func (a *Archive) Complete() bool {
+	a.progress.mu.Lock()
+	defer a.progress.mu.Unlock()
+	return a.progress.complete && len(a.Log.Damaged()) == 0
+}
+
+// reviewProgress calls the archive complete if nothing stands against that.
+func (a *Archive) reviewProgress() {
+	inDoubt := a.erasures != nil && a.erasures.InDoubt()
+	p := &a.progress
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.checked && !p.all && len(p.some) == 0 && p.expected == 0 && !inDoubt && !p.complete {
+		p.complete = true
+		a.opts.Logger.Info("the archive is complete", "dir", a.Dir)
+	}
+}

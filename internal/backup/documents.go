@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/erasure"
+	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/trust"
+)
+
+// A tally tells a backup's missing documents from its erased ones. It goes by
+// the proven entries, since whoever has a disk can write its list of erasures.
+type tally struct {
+	chain  *trust.Chain
+	ledger *erasure.Ledger
+	mu     sync.Mutex
+	absent []document.Key
+}
+
+func newTally(dir string, chain *trust.Chain) *tally {
+	return &tally{chain: chain, ledger: erasure.NewLedger(chain, archive.VerdictsIn(dir, ""))}
+}
+
+func (t *tally) read(first uint64, entries [][]byte) { t.ledger.Add(t.chain, first, entries) }
+
+func (t *tally) lacks(keys []document.Key) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.absent = append(t.absent, keys...)
+}
+
+// missing counts the absent documents that log does not excuse, once all of it was read.
+func (t *tally) missing(log logstore.Source) (n int64) {
+	for _, k := range t.absent {
+		if !t.ledger.Excuses(k, log) {
+			n++
+		}
+	}
+	return n
+}
+
+// finishErasing takes over those erasures of the directory from that the log bears
+// out. Its node may have stopped before it removed the documents.
+func (t *tally) finishErasing(from string, backup *archive.Archive) error {
+	listed, err := document.ReadErased(archive.DocumentDir(from))
+	if err != nil {
+		return err
+	}
+	log := backup.Log.Local()
+	return backup.Documents.Erase(slices.DeleteFunc(listed, func(k document.Key) bool { return !t.ledger.Erased(k, log) })...)
+}
