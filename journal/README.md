@@ -21,9 +21,11 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The trust file, and what keeps an old epoch closed](trust-file.md)
 - [The witness: history, relearning and slow peers](witness.md)
 - [What a mirror demands, and how it leaves a dead branch](mirror.md)
+- [A mirror cuts its log only on proof](rewind.md)
 - [An upkeep's head](upkeep.md)
 - [What a give-up keeps](give-up.md)
 - [The round that the fence cuts short](open-round.md)
+- [The signed records decide an archive's epoch and holes](records-decide-holes.md)
 - [Unread is not absent](unread.md)
 - [A replay says what it went without](gaps.md)
 - [An earlier quarantine counts only by its root](quarantine.md)

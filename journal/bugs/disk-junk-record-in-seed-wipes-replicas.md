@@ -10,4 +10,5 @@ A node that lost only its own first record was cut back to its seed too.
 **Fix.** Both sides count only records and checkpoints that verify under the trust file, and the trust file and the seed stand in for lost records. A true record is not enough either, since records are public:
 the seed's log must match a cosigned checkpoint of that epoch, or end in its opening. A log that goes on from the seed's is never replaced. Junk stays on disk and counts for nothing, since it may be a real record with one flipped bit.
 
-**Test.** `TestARecordInTheSeedDoesNotByItselfReplaceALog`, `TestAJunkRecordOfItsOwnDoesNotHideARecoverysSeed`, `TestANodeThatLosesARecordIsNotCutBackToItsSeed`.
+**Test.** `TestARecordInTheSeedDoesNotByItselfReplaceALog`, `TestAJunkRecordOfItsOwnDoesNotHideARecoverysSeed`, `TestANodeThatLosesARecordIsNotCutBackToItsSeed`,
+`TestASeedsLogCountsPastItsCheckpointOnlyIfItContinuesIt`.
