@@ -69,6 +69,17 @@ findings 10 and 11 appeared once the changes crowded on one contact. Below, O1 i
 Each is now a scene. The only difference between model and product was the model's misreading of a withdrawal
 logged after the version had fallen from 3.
 
+It took on version 4 from the page as well, and agreed with the product at the first run. The duels run under version 3, under 4,
+across an upkeep from one to the other, and across a recovery of each. Two properties were added. Under version 4, an order that arrives out
+of turn is superseded only if a later order contradicts it, its numbers changed hands, or its document is there already. And in a registry run by the real
+admission, voiding any one order takes only changes that relied on it. Three things that the page claims are false, of model and product alike:
+
+| | Found | Outcome |
+|---|---|---|
+| 14 | O2 adds a contact, and O1 replaces all contacts and spares it. A recovery voids O2. O1 then ends O2's claim, so what the contact signed is called unauthorized, where version 3 links it to O2. Found by reading. Skipping an addition blamed an honest change in 9 of 160 histories, and in none without replacements. | Open. The property leaves out orders on a contact that precede a replacement at its holder. |
+| 15 | An order removes a contact, and a manager drafts adding it again. A replacement is logged, and then the addition. A recovery voids the removal. The replacement then raises that key's floor, and the addition is superseded. Found by reading. | Open, and left out likewise. |
+| 16 | An order adds evidence. The holder sells the numbers and buys them back, with stamps below the order's. A second copy of the order applies again. Found by reading; the duels' contacts use only the highest stamps. | Open. |
+
 The first draft of the comparison printed hashes cut to eight bytes, and mistook a mutated key for
 its original. That was the only false alarm.
 
@@ -116,6 +127,8 @@ With version 3, after fixes 10 to 13, on new seeds from 1,000:
 | `ReplayNever` | 180 | 0 |
 | `RecoveriesNever` | 12 | 0 |
 
+With version 4, from 1,000, there was no difference in 180 seeds of `ReplayNever`, nor in six times the usual seeds of each duel.
+
 The new rules have not been put through one-line mutations.
 
 ## Not covered
@@ -125,7 +138,7 @@ The new rules have not been put through one-line mutations.
 - An entry in a version 1 recovery's head keeps that version's links, even if only a later ruling makes it fail.
 - The state root's bytes, and who last wrote each thing. Only the roots of the product's engines are compared with each other.
 - Lapsed transfers, which irregular changes are doubtful, and what `--irregular void` chooses. Real recoveries void by a stretch, and keep the rest.
-- Orders on one subject that arrive out of the order of drafting. The earlier has only its own stamp, so a contact can block it.
+- Under version 3, orders on one subject that arrive out of the order of drafting. The earlier has only its own stamp, so a contact can block it.
 - A contact who takes away what an order is about, by selling the numbers or deleting the record first.
 - Mirrors, workers that fail, and a recovery that gives up a branch.
 - An intruder who alters the live state without logging it, or logs what it does not apply. Nothing in

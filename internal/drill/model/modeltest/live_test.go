@@ -37,16 +37,21 @@ type live struct {
 	ruling   rules.Ruling
 }
 
-func corrupted(seed uint64) *live {
+func newLive(seed, version uint64) *live {
 	w := &live{
 		scene: newScene(registrarKeys[0]), dice: dice{rand.New(rand.NewPCG(seed, 4))}, txn: state.Empty().Begin(), holders: []model.Hash{model.Pool},
 		forged: map[uint64]bool{}, provider: map[model.Thing]uint64{}, relied: map[uint64]map[model.Thing]uint64{},
 	}
-	w.Epochs[0].Pool = new(everyRole(registrarKeys...))
+	w.Epochs[0].Version, w.Epochs[0].Pool = version, new(everyRole(registrarKeys...))
 	rules.OpenEpoch(w.txn, w.Epochs[0])
 	for i := range byte(10) {
 		w.atoms = append(w.atoms, model.Range{Family: 4, First: model.Number{15: i}, Last: model.Number{15: i}})
 	}
+	return w
+}
+
+func corrupted(seed uint64) *live {
+	w := newLive(seed, model.Newest)
 	for range 100 {
 		w.behave()
 	}
