@@ -11,14 +11,15 @@ import (
 
 // The codes of refusals that only admission makes.
 const (
-	RefusedConflict = "conflict"
-	RefusedLapsed   = "lapsed"
-	RefusedApproval = "needs-approval"
-	RefusedHandle   = "handle"
-	RefusedOverlap  = "overlap"
-	RefusedLockout  = "lockout"
-	RefusedLimit    = "limit"
-	RefusedVersion  = "rules-version"
+	RefusedConflict  = "conflict"
+	RefusedLapsed    = "lapsed"
+	RefusedApproval  = "needs-approval"
+	RefusedHandle    = "handle"
+	RefusedOverlap   = "overlap"
+	RefusedLockout   = "lockout"
+	RefusedLimit     = "limit"
+	RefusedHalfOrder = "half-order"
+	RefusedVersion   = "rules-version"
 )
 
 // Limits that admission sets on what changes can build up.
@@ -100,7 +101,12 @@ func Admit(d Directory, a *Act, now time.Time) error {
 		if !d.Meta().ranked() && slices.ContainsFunc(op.Bindings, entry.Binding.Replaces) {
 			return refuse(RefusedVersion, "replacing all of a holder's contacts needs version %d of the rules, and this epoch has version %d: the trustees adopt it with `cadastre upkeep`", rankedVersion, d.Meta().Version)
 		}
-	case *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetDetails:
+	case *entry.SetDetails:
+		if IsOrder(d, a) && !out.Order { // Apply ranks it as an order, and does not mark it as one
+			return refuse(RefusedHalfOrder, "both the contact and the trustees signed these details: submit them with the signatures of only one of the two")
+		}
+		return m.contact(op.Holder, trial.contact)
+	case *entry.AddContact, *entry.RemoveContact, *entry.SetRole:
 		return m.contact(op.Parties()[0], trial.contact)
 	}
 	return nil

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -34,11 +36,15 @@ func TestErasureInAdvanceAndARestartDoNotStopWrites(t *testing.T) {
 	g.saveUnchecked(g.sign(&entry.Erase{Holder: holder, Index: key.Index, Document: key.Hash}, testKey("ACME")))
 	setting := g.sign(&entry.SetDetails{Holder: holder, Key: testKey("ACME").Public(), Details: key.Hash}, testKey("ACME"))
 	setting.Documents = [][]byte{details}
-	g.silence("mirror")
+	g.intercept.Store(new(func(_ string, r *http.Request) bool { return r.URL.Path != "/add-documents" }))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	var wg sync.WaitGroup
-	wg.Go(func() { g.submit(0, setting) })
+	first := g.at(0)
+	wg.Go(func() { first.Submit(ctx, []server.Submission{setting}) })
 	g.eventually("the round is open", func() bool { return g.at(0).line.Load().tip().size() > key.Index })
 	g.kill(0)
+	cancel()
 	wg.Wait()
 
 	// Release 0.4.0 erased it at its next start.
