@@ -47,7 +47,7 @@ func (a Attached) Open(ctx context.Context) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	records := func() [][]byte { return c.head.Records }
+	records := func() ([][]byte, error) { return c.head.Records, nil }
 	var unread error
 	if c.head.UnreadTail != "" {
 		unread = fmt.Errorf("%w: %s", ErrDetached, c.head.UnreadTail)

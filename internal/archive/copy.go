@@ -30,7 +30,7 @@ type Copy struct {
 	// than it shows, since a file or a reply was out of reach. The rest of the copy is still of use.
 	UnreadTail error
 
-	records    func() [][]byte
+	records    func() ([][]byte, error)
 	checkpoint []byte
 	witnessed  []byte
 	documents  documents
@@ -71,7 +71,7 @@ func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed 
 	if err != nil {
 		return nil, err
 	}
-	records := func() [][]byte { return r.records(ctx) }
+	records := func() ([][]byte, error) { return r.records(ctx) }
 	return &Copy{
 		Name:       location,
 		UnreadTail: errors.Join(slices.DeleteFunc([]error{noteErr, witnessedErr}, isNotHeld)...),
@@ -89,12 +89,18 @@ func openDirectory(dir string) (*Copy, error) {
 	}
 	note, noteErr := readFile(filepath.Join(dir, checkpointName), checkpoint.MaxNoteBytes)
 	witnessed, witnessedErr := readFile(filepath.Join(dir, witnessedName), checkpoint.MaxNoteBytes)
-	_, recordsErr := readRecords(dir)
+	records := func() ([][]byte, error) {
+		files, next := readRecords(dir)
+		if isSeen(next) {
+			return files, nil
+		}
+		return files, next
+	}
+	_, recordsErr := records()
 	log, err := logstore.OpenCopy(LogDir(dir))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a replica's or mirror's data, a backup or a seed: %w", dir, err)
 	}
-	records := func() [][]byte { return ReadRecords(dir) }
 	return &Copy{
 		Name:       dir,
 		UnreadTail: errors.Join(slices.DeleteFunc(append(log.TailErrors(), noteErr, witnessedErr, recordsErr), isSeen)...),
@@ -117,7 +123,13 @@ func isNotHeld(err error) bool {
 }
 
 // Records returns the epoch records that the copy shows, from the founding on.
-func (c *Copy) Records() [][]byte { return c.records() }
+func (c *Copy) Records() [][]byte {
+	files, _ := c.records()
+	return files
+}
+
+// AllRecords is Records, with an error if the copy may hold later ones that could not be read.
+func (c *Copy) AllRecords() ([][]byte, error) { return c.records() }
 
 // Checkpoints returns the signed checkpoints that the copy shows.
 func (c *Copy) Checkpoints() [][]byte {

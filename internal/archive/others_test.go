@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,4 +25,25 @@ func TestASourceThatWasOutOfReachOnceIsOpenedAgain(t *testing.T) {
 		t.Errorf("once the directory is there: %v", err)
 	}
 	maintain(t, a, func() bool { return holds(a, keys[1]) })
+}
+
+func TestARecordThatANodeFailsToSendIsNotTheEndOfItsChain(t *testing.T) {
+	t.Parallel()
+	a := open(t, t.TempDir(), Options{})
+	must(t, PutRecord(a.Dir, 1, founded(t).Files()[0]))
+	for _, failing := range []string{"", recordsPath + "2"} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == failing {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			a.Handler(nil).ServeHTTP(w, r)
+		}))
+		c, err := OpenCopy(t.Context(), node.URL, nil)
+		must(t, err)
+		if records, err := c.AllRecords(); len(records) != 1 || (err != nil) != (failing != "") {
+			t.Errorf("with %q failing, it has %d records: %v", failing, len(records), err)
+		}
+		node.Close()
+	}
 }

@@ -49,7 +49,10 @@ func (c *Copy) Prove(trusted *trust.Chain) (*Proven, error) {
 // chain returns the trusted chain with the copy's sound records. It fails if the copy
 // marks entries as lost that none of them gives up.
 func (c *Copy) chain(trusted *trust.Chain) (*trust.Chain, error) {
-	records := c.Records()
+	records, err := c.AllRecords()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; try again", c.Name, err)
+	}
 	if OfOtherRegistry(records, trusted) {
 		return nil, fmt.Errorf("%s is of another registry than the trust file's: check both", c.Name)
 	}

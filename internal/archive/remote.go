@@ -155,17 +155,21 @@ func (r *Remote) call(ctx context.Context, method, path string, body []byte, lim
 	return readReply(resp, limit)
 }
 
-func (r *Remote) records(ctx context.Context) (records [][]byte) {
+// records returns the node's epoch records, and an error unless it said that there are no more.
+func (r *Remote) records(ctx context.Context) (records [][]byte, unread error) {
 	const maxEpochs = 10_000
 	for room := int64(maxRecords); len(records) < maxEpochs; {
 		b, err := r.Get(ctx, fmt.Sprintf("%s%d", recordsPath, len(records)+1), room)
-		if err != nil {
+		if isNotHeld(err) {
 			break
+		}
+		if err != nil {
+			return records, fmt.Errorf("the record of epoch %d was not read: %w", len(records)+1, err)
 		}
 		records = append(records, b)
 		room -= int64(len(b))
 	}
-	return records
+	return records, nil
 }
 
 func (r *Remote) documentSource() document.Source {

@@ -29,6 +29,7 @@ func bisect(c *Copies, tree *stitch.Tree) []SourceFinding {
 			f.Probes = d.Probes
 			f.Damaged = d.Damaged
 			f.Rewritten = d.Rewritten
+			f.Foreign = d.Rewritten && d.Agreed == 0 && c.IsForeign(src)
 			f.Unchecked = f.Agreed > 0
 			excuseUnread(src, f)
 		})
@@ -76,9 +77,11 @@ func dateDepartures(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tr
 			continue
 		}
 		wg.Go(func() {
-			if f.Exact && (f.Rewritten || final) {
+			switch {
+			case f.Foreign: // it was never this log, so it left it at no time
+			case f.Exact && (f.Rewritten || final):
 				dateExactly(t.around(ctx, f.Agreed), tree, f)
-			} else {
+			default:
 				dateByWitnesses(ctx, c, t, final, i, f)
 			}
 			if f.Agreed < f.Size {

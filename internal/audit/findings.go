@@ -162,6 +162,8 @@ type SourceFinding struct {
 	Exact  bool   `json:"exact"`
 	// Rewritten says that it parts from the head before either ends.
 	Rewritten bool `json:"rewritten"`
+	// Foreign says that it is so from the first entry, and shows another registry's founding record.
+	Foreign bool `json:"foreign,omitempty"`
 	// Probes counts the hashes compared, and RoundTrips the rounds of questions
 	// to the witnesses, to find all this.
 	Probes     int `json:"probes"`

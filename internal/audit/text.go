@@ -22,6 +22,8 @@ func (s SourceFinding) Describe() string {
 		text = fmt.Sprintf("its stored hashes match to its end, at %d entries; not all entries were read, as --scan would", s.Size)
 	case s.Agreed == s.Size:
 		text = fmt.Sprintf("its history is true to its end, at %d entries", s.Size)
+	case s.Foreign:
+		text = fmt.Sprintf("it is a copy of another registry, with %d entries: check which disk or URL this is", s.Size)
 	case s.Rewritten && !s.Exact:
 		text = fmt.Sprintf("DEPARTS at or after entry %d of its %d, where damage hides the very entry", s.Agreed, s.Size)
 	case s.Rewritten:

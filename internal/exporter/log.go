@@ -74,7 +74,7 @@ func (l *Log) survey(ctx context.Context, locations []string) error {
 			errs[i] = err
 			if err == nil {
 				notes[i] = c.Checkpoints()
-				files[i] = c.Records()
+				files[i], errs[i] = c.AllRecords()
 			}
 		})
 	}

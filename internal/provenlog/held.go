@@ -20,6 +20,17 @@ func (c *Copies) Quarantine(ctx context.Context, records []*trust.Record, adopte
 	return Earlier{Records: records, Adopted: adopted, Held: held, Job: job}.Quarantine(ctx)
 }
 
+// HoldsQuarantine reports whether a source has the latest recovery's own verdicts.
+func (c *Copies) HoldsQuarantine(ctx context.Context, records []*trust.Record, scratch string) bool {
+	last := LastRecovery(records)
+	if last < 0 {
+		return false
+	}
+	record := records[last]
+	list := c.heldQuarantine(ctx, record.QuarantineRoot, record.Head.Size, scratch)
+	return list != nil && list.Root() == record.QuarantineRoot
+}
+
 func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries uint64, scratch string) *verdict.Store {
 	for _, cert := range c.Given.Certificates {
 		if cert.Quarantine.Root() == root {

@@ -30,27 +30,39 @@ func (r *recovery) readDraft() error {
 		if err != nil {
 			return err
 		}
-		signedApart := slices.ContainsFunc(r.Signatures.Copies, func(s trust.Statement) bool { return s.Digest() == record.Digest() })
-		if what == "" || len(record.Signatures) > 0 || signedApart {
+		if what == "" || r.isSigned(record) {
 			r.Record = record
 			return r.checkUnchanged(record)
 		}
-		r.Log.Printf("drafting the record again, with the new %s: destroy any copies of the old draft", what)
-		config, pool := r.chosenKeys(record)
-		r.Config, r.Pool = &config, pool
-		drafted, err := r.rulingOf(record)
-		if err != nil {
+		if err := r.redraft(record, "with the new "+what); err != nil {
 			return err
 		}
-		r.Ruling = cmp.Or(r.Ruling, &drafted)
-		r.Irregular = cmp.Or(r.Irregular, r.Ruling.Irregular, drafted.Irregular)
 	}
+	return r.takeRuling()
+}
+
+// redraft takes from an unsigned draft whatever the options leave out, for a new one.
+func (r *recovery) redraft(record *trust.Record, why string) error {
+	r.Log.Printf("drafting the record again, %s: destroy any copies of the old draft", why)
+	config, pool := r.chosenKeys(record)
+	r.Config, r.Pool = &config, pool
+	drafted, err := r.rulingOf(record)
+	if err != nil {
+		return err
+	}
+	r.Ruling = cmp.Or(r.Ruling, &drafted)
+	r.Irregular = cmp.Or(r.Irregular, r.Ruling.Irregular, drafted.Irregular)
+	return nil
+}
+
+// takeRuling gives the audit the ruling that the next draft is to have, and checks its keys.
+func (r *recovery) takeRuling() error {
 	r.Draft = audit.Draft{}
 	if r.Ruling != nil {
 		r.Draft = *r.Ruling
 	}
 	r.Draft.Irregular = cmp.Or(r.Irregular, r.Draft.Irregular)
-	_, _, err = r.checkNewKeys(nil)
+	_, _, err := r.checkNewKeys(nil)
 	return err
 }
 

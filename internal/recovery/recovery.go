@@ -255,6 +255,11 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 	}
 	if r.Record != nil {
 		order = r.Record.Fence // its answers are to that order, whatever became of the file
+	}
+	if err := r.reconsider(ctx); err != nil {
+		return nil, err
+	}
+	if r.Record != nil {
 		if err := r.approve(r.Record, RecordFile); err != nil {
 			return nil, err
 		}

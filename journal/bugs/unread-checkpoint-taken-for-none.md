@@ -8,6 +8,8 @@ sources. So a `give_up` could be offered that kept less than they held.
 **Cause.** Opening a copy dropped those errors. A directory's unreadable checkpoint or epoch record went the same way.
 
 **Fix.** Each leaves the copy unread. Only a 404, or a file that was looked for and is absent or damaged, means that there is
-none.
+none. A node that fails to send an epoch record is not taken to be at the
+end of its chain: a backup says so and stops.
 
-**Test.** `TestANodeThatFailsToShowItsCheckpointIsUnread`, `TestAnArchiveOfALaterVersionIsUnread`.
+**Test.** `TestANodeThatFailsToShowItsCheckpointIsUnread`, `TestAnArchiveOfALaterVersionIsUnread`,
+`TestARecordThatANodeFailsToSendIsNotTheEndOfItsChain`.

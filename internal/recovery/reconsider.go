@@ -1,0 +1,52 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/trust"
+)
+
+// Signatures take days, and a refusal tells the team to look for more copies meanwhile. So a
+// draft that gives anything up is compared with the sources again, before anybody here signs it.
+
+// reconsider drops such a draft if more is held now. Once a trustee has signed, it can only warn.
+func (r *recovery) reconsider(ctx context.Context) error {
+	record := r.Record
+	if record == nil || !record.GivesUp() && record.Adopted.IsZero() {
+		return nil
+	}
+	ruling, err := r.rulingOf(record)
+	if err != nil {
+		return err
+	}
+	var held string
+	hasVerdicts := !record.Adopted.IsZero() && r.HoldsVerdicts(ctx)
+	if hasVerdicts {
+		held = "the last recovery's own verdicts"
+	} else if record.GivesUp() {
+		held, err = r.HeldAgain(ctx, record, ruling)
+	}
+	if held == "" || err != nil {
+		return err
+	}
+	if r.isSigned(record) {
+		r.Log.Printf("WARNING: the record goes without %s, and a source has that now. It has been signed, so it stays as it is. Keep that source: it is the only evidence of what is lost", held)
+		return nil
+	}
+	if hasVerdicts {
+		ruling.AdoptQuarantine = entry.Hash{}
+		r.Ruling = &ruling
+	}
+	r.Record = nil
+	if err := r.redraft(record, "since a source has "+held); err != nil {
+		return err
+	}
+	return r.takeRuling()
+}
+
+// isSigned reports whether any trustee is known to have signed a record.
+func (r *recovery) isSigned(record *trust.Record) bool {
+	return len(record.Signatures) > 0 || slices.ContainsFunc(r.Signatures.Copies, func(s trust.Statement) bool { return s.Digest() == record.Digest() })
+}
