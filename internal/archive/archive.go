@@ -38,7 +38,9 @@ type Options struct {
 	Client *http.Client
 	// Saved says how much of the log is saved, which decides what is erased. With
 	// none, as in a tool, the archive erases nothing and keeps its list as it is.
-	Saved  func() erasure.Saved
+	Saved func() erasure.Saved
+	// Unread, if set, is told each time that a copy's documents could not be read to the end.
+	Unread func(error)
 	Logger *slog.Logger
 }
 
@@ -118,7 +120,8 @@ func (a *Archive) open() (err error) {
 	if a.opts.Trust == nil {
 		return nil
 	}
-	return errors.Join(a.mendRecords(), a.unshareState())
+	a.unshareState()
+	return a.mendRecords()
 }
 
 // Close releases the archive. Maintain must have returned first.

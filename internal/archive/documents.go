@@ -72,6 +72,9 @@ func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found 
 	for _, answer := range finder().Find(ctx, keys, found, visit) {
 		if answer.Err != nil && ctx.Err() == nil {
 			a.opts.Logger.Warn("a copy did not give its documents", "segment", keys[0].Index/segment.Size, "error", answer.Err)
+			if a.opts.Unread != nil {
+				a.opts.Unread(answer.Err)
+			}
 		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 type Proven struct {
 	// Chain ends with the epoch that the copy's log has reached.
 	Chain *trust.Chain
+	// Latest also has the later records that the trust file or the copy shows.
+	Latest *trust.Chain
 	// Checkpoint is nil for a seed whose epoch has not had one yet.
 	Checkpoint *trust.Verified
 	// Skeleton has the holes of the Chain. Entries outside its tail are still to be checked.
@@ -27,23 +29,23 @@ type Proven struct {
 // Prove checks the copy's records and its checkpoint under the trust file, and returns
 // the log up to that checkpoint. A backup and a seed are both held to this.
 func (c *Copy) Prove(trusted *trust.Chain) (*Proven, error) {
-	chain, err := c.chain(trusted)
+	latest, err := c.chain(trusted)
 	if err != nil {
 		return nil, err
 	}
 	if c.checkpoint == nil {
 		return nil, fmt.Errorf("%s has no fully cosigned checkpoint yet", c.Name)
 	}
-	v, err := verifyNote(chain, c.checkpoint)
+	v, err := verifyNote(latest, c.checkpoint)
 	if err != nil {
 		return nil, fmt.Errorf("%s: its checkpoint: %w", c.Name, err)
 	}
-	chain = chain.UpTo(v.Number.Epoch) // Later epochs had not opened here.
+	chain := latest.UpTo(v.Number.Epoch) // Later epochs had not opened here.
 	s, err := c.skeleton(chain, v.Tree.Size)
 	if err != nil || s.Root() != v.Tree.Root {
 		return nil, errors.Join(fmt.Errorf("%s does not hold the log that its checkpoint %v names; run an audit", c.Name, v.Number), err)
 	}
-	return &Proven{chain, v, s}, nil
+	return &Proven{chain, latest, v, s}, nil
 }
 
 // chain returns the trusted chain with the copy's sound records. It fails if the copy
@@ -79,12 +81,12 @@ func (c *Copy) skeleton(chain *trust.Chain, size uint64) (logstore.Skeleton, err
 // proveOpening is Prove for a log that has no checkpoint of its latest epoch. It must
 // then continue that record's head, and end in the seal of that record's state.
 func (c *Copy) proveOpening(trusted *trust.Chain, epoch uint64) (*Proven, error) {
-	chain, err := c.chain(trusted)
+	latest, err := c.chain(trusted)
 	if err != nil {
 		return nil, err
 	}
 	incomplete := fmt.Errorf("%s has no checkpoint of epoch %d, and its log does not end where that epoch opens; copy it again", c.Name, epoch)
-	chain = chain.UpTo(epoch)
+	chain := latest.UpTo(epoch)
 	record, size := chain.Current().Record, c.Log.Size()
 	if record.Kind == trust.Upkeep || size <= record.Head.Size {
 		return nil, incomplete
@@ -113,5 +115,5 @@ func (c *Copy) proveOpening(trusted *trust.Chain, epoch uint64) (*Proven, error)
 			return nil, errors.Join(incomplete, err)
 		}
 	}
-	return &Proven{Chain: chain, Skeleton: s}, nil
+	return &Proven{Chain: chain, Latest: latest, Skeleton: s}, nil
 }

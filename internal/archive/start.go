@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 )
@@ -75,8 +76,22 @@ func (a *Archive) proveSeed(dir string, epoch uint64) (*Proven, error) {
 		return nil, fmt.Errorf("copy the seed again: %w", err)
 	}
 	// A node's own directory runs on past its checkpoint, with entries that may have been saved.
-	seed.Skeleton, err = from.skeleton(seed.Chain, from.Log.Size())
-	return seed, err
+	if whole, err := from.skeleton(seed.Chain, from.Log.Size()); err == nil && continues(from.Log, whole, seed.Skeleton) {
+		seed.Skeleton = whole
+	}
+	return seed, nil
+}
+
+// continues reports whether one skeleton of src extends a shorter one of it. They can
+// differ only in the chunk where the shorter has entries, and the longer just a hash.
+func continues(src logstore.Source, longer, shorter logstore.Skeleton) bool {
+	chunk := len(shorter.Chunks)
+	if chunk == len(longer.Chunks) || len(shorter.Tail) == 0 {
+		return true
+	}
+	first := uint64(chunk) * segment.ChunkSize
+	entries, _ := src.Read(first, segment.ChunkSize, new(segment.Buffer)) // The hash decides.
+	return merkle.RootOf(entries, first, longer.Holes) == longer.Chunks[chunk]
 }
 
 // adopt replaces the archive's contents with those of the proven seed in dir.
@@ -94,7 +109,12 @@ func (a *Archive) adopt(dir string, seed *Proven) error {
 	parts.Go(func() error {
 		return errors.Join(a.Documents.Truncate(seed.Skeleton.Size()), a.Documents.Merge(DocumentDir(dir)))
 	})
-	parts.Go(func() error { return CopyState(dir, a.Dir) })
+	parts.Go(func() error {
+		if err := CopyState(dir, a.Dir); err != nil { // a replica has other ways to a state
+			a.opts.Logger.Warn("cannot copy the seed's state file", "error", err)
+		}
+		return nil
+	})
 	parts.Go(func() error { return copyQuarantine(dir, a.Dir, seed.Chain) })
 	if err := parts.Wait(); err != nil {
 		return err
@@ -118,9 +138,8 @@ func CopyState(from, to string) error {
 
 // unshareState ends any hard link to the state file, or one flipped bit would spoil
 // both the file and the seed's, on which a replica falls back.
-func (a *Archive) unshareState() error {
-	if err := durable.Unshare(StatePath(a.Dir)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+func (a *Archive) unshareState() {
+	if err := durable.Unshare(StatePath(a.Dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.opts.Logger.Warn("the state file is a link to another, and cannot be copied; make room on the disk", "error", err)
 	}
-	return nil
 }

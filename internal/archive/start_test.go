@@ -16,6 +16,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/trust"
 )
 
@@ -147,10 +149,25 @@ func TestANodeSharesItsStateFileWithNoSeed(t *testing.T) {
 // A failure here is a hang.
 func TestAPipeInASeedHoldsNoNodeUp(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"state", quarantineName, copiesName, checkpointName, "documents/000000.pack", "epochs/000002.record"} {
+	for _, name := range []string{"state", quarantineName, copiesName, checkpointName, "documents/000000.pack", "documents/erased", "epochs/000002.record"} {
 		seed := opening(t, founded(t), foundingEntries(t))
 		path := filepath.Join(seed, name)
 		must(t, errors.Join(os.RemoveAll(path), syscall.Mkfifo(path, 0o600)))
 		restart(t, t.TempDir(), seed)
+	}
+}
+
+func TestASeedsLogCountsPastItsCheckpointOnlyIfItContinuesIt(t *testing.T) {
+	t.Parallel()
+	entries := logtest.Tiny(0, 0, segment.ChunkSize+5)
+	seed := withLog(t, founded(t), entries)
+	must(t, PutCheckpoint(seed, cosigned(founded(t), treeOf(entries[:100]))))
+	if size := restart(t, t.TempDir(), seed); size != uint64(len(entries)) {
+		t.Errorf("%d of %d entries were taken", size, len(entries))
+	}
+	must(t, logstore.Skeleton{Chunks: []merkle.Hash{{1}}, Tail: entries[segment.ChunkSize:]}.Write(LogDir(seed)))
+	a := open(t, t.TempDir(), Options{Seed: seed})
+	if root, err := a.Log.Root(100); err != nil || root != treeOf(entries[:100]).Root {
+		t.Errorf("with a false hash of its chunk, the log does not match its checkpoint: %v", err)
 	}
 }

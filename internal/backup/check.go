@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -35,15 +36,14 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		return nil, err
 	}
 	// Whoever makes a backup chooses its epoch, so the later records count too.
-	latest, _ := chain.SalvageFiles(c.Records()) // Prove has checked those that the log rests on
-	if err := checkSigner(summary.Signer, signers, latest); err != nil {
+	if err := checkSigner(summary.Signer, signers, held.Latest); err != nil {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	if extra := c.Log.Size() - held.Skeleton.Size(); extra > 0 {
 		return nil, fmt.Errorf("%s holds %d entries beyond its checkpoint, which no backup does; run an audit", dir, extra)
 	}
 	documents := newTally(dir, held.Chain)
-	err = eachSegment(ctx, held.Skeleton.Size(), func(_ context.Context, n uint64) error {
+	err = eachSegment(ctx, held.Skeleton.Size(), runtime.GOMAXPROCS(0), func(_ context.Context, n uint64) error {
 		needed, err := checkSegment(c, held.Skeleton, n, documents.read)
 		if err != nil {
 			return err
@@ -56,6 +56,7 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 	summary.Checkpoint = held.Checkpoint.Number
 	summary.MissingDocuments = documents.missing(c.Log)
 	summary.MissingVerdicts = lacksVerdicts(dir, held.Chain)
+	summary.BeforeRecovery = held.Latest.Current().Context != held.Chain.Current().Context
 	return summary, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,8 @@ type Summary struct {
 	MissingDocuments int64 `json:"missing_documents"`
 	// MissingVerdicts is set if it lacks the list of what the latest recovery quarantined.
 	MissingVerdicts bool `json:"missing_verdicts"`
+	// BeforeRecovery is set if a recovery is known to have closed its epoch, so that it starts no replica.
+	BeforeRecovery bool `json:"before_recovery"`
 }
 
 // Make copies the archive at from, a directory or a node's URL, into the new
@@ -100,18 +103,30 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	summary.Checkpoint = held.Checkpoint.Number
 	summary.MissingDocuments = missing
 	summary.MissingVerdicts = lacksVerdicts(to, held.Chain)
+	summary.BeforeRecovery = held.Latest.Current().Context != held.Chain.Current().Context
 	return summary, nil
 }
+
+// maxStreams keeps a backup's documents in transit within what a replica allows one address.
+const maxStreams = 8
 
 // fill fetches and checks all that the seed in to lacks.
 func fill(ctx context.Context, from, to string, key *sig.PrivateKey, chain *trust.Chain) (missingDocuments int64, err error) {
 	quiet := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	a, err := archive.Open(to, archive.Options{Peers: []string{from}, Key: key, Unlisted: !archive.Listed(chain, from), Logger: quiet})
+	var unread atomic.Pointer[error]
+	a, err := archive.Open(to, archive.Options{
+		Peers: []string{from}, Key: key, Unlisted: !archive.Listed(chain, from), Logger: quiet,
+		Unread: func(err error) { unread.Store(&err) },
+	})
 	if err != nil {
 		return 0, err
 	}
 	documents := newTally(to, chain)
-	err = eachSegment(ctx, a.Log.Size(), func(ctx context.Context, n uint64) error {
+	atOnce := runtime.GOMAXPROCS(0)
+	if archive.IsURL(from) {
+		atOnce = min(atOnce, maxStreams)
+	}
+	err = eachSegment(ctx, a.Log.Size(), atOnce, func(ctx context.Context, n uint64) error {
 		keys, err := a.CheckShowing(ctx, n, documents.read)
 		documents.lacks(keys)
 		if err != nil {
@@ -122,12 +137,16 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, chain *trus
 	if err == nil && !archive.IsURL(from) {
 		err = documents.finishErasing(from, a)
 	}
-	return documents.missing(a.Log.Local()), errors.Join(err, a.SetCopies(nil), a.Close())
+	missing := documents.missing(a.Log.Local())
+	if cause := unread.Load(); err == nil && missing > 0 && cause != nil {
+		err = fmt.Errorf("%d documents were not read; run the backup again, or from another node: %w", missing, *cause)
+	}
+	return missing, errors.Join(err, a.SetCopies(nil), a.Close())
 }
 
-func eachSegment(ctx context.Context, size uint64, do func(ctx context.Context, n uint64) error) error {
+func eachSegment(ctx context.Context, size uint64, atOnce int, do func(ctx context.Context, n uint64) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(atOnce)
 	for n := uint64(0); n*segment.Size < size; n++ {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {

@@ -30,7 +30,11 @@ func backupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printBackup(cmd, "Wrote", to, summary)
+			err = printBackup(cmd, "Wrote", to, summary)
+			if err == nil && summary.BeforeRecovery {
+				return lackingBackup{"ends before the latest recovery; make another from a node that has served since"}
+			}
+			return err
 		},
 	}
 	f := cmd.Flags()
@@ -72,7 +76,7 @@ func backupCheckCommand() *cobra.Command {
 }
 
 func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error {
-	return output(cmd, s, func(w io.Writer) {
+	err := output(cmd, s, func(w io.Writer) {
 		fmt.Fprintf(w, "%s %s: %d files, %.1f MB, signed by %s.\n", verb, dir, s.Files, float64(s.Bytes)/1e6, s.Signer)
 		fmt.Fprintf(w, "Every entry is in checkpoint %v, which is fully cosigned. Only an audit says whether they were authorized.\n", s.Checkpoint)
 		if s.MissingVerdicts {
@@ -81,5 +85,19 @@ func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error 
 		if s.MissingDocuments > 0 {
 			fmt.Fprintf(w, "WARNING: %d documents that the log names are missing.\n", s.MissingDocuments)
 		}
+		if s.BeforeRecovery {
+			fmt.Fprintln(w, "WARNING: a recovery has since closed its epoch. It is a source for an audit, but starts no replica.")
+		}
 	})
+	if err == nil && (s.MissingDocuments > 0 || s.MissingVerdicts) {
+		return lackingBackup{"is not whole; make another from a node that has what it lacks"}
+	}
+	return err
 }
+
+// A lackingBackup is sound and is kept, but must not pass for all that a restore needs.
+type lackingBackup struct{ reason string }
+
+func (e lackingBackup) Error() string { return "the backup is sound, but " + e.reason }
+
+func (lackingBackup) ExitCode() int { return statusFound }

@@ -4,6 +4,7 @@ package restore_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -90,4 +91,15 @@ func backUp(s *site.Site, from string, index uint64) string {
 	}
 	s.Fatalf("%s shows no checkpoint with entry %d", from, index)
 	return ""
+}
+
+func TestABackupThatLacksADocumentIsKeptAndDoesNotExitWithZero(t *testing.T) {
+	t.Parallel()
+	s := site.FoundSmall(t)
+	_, _, doc := s.Person(s.Client())
+	whole := backUp(s, s.Disk, doc.Index)
+	s.Check(os.RemoveAll(archive.DocumentDir(whole)))
+	dir := filepath.Join(t.TempDir(), "backup")
+	s.JSON(4, "backup", "--trust", s.Trust, "--key", s.Keys.Registrars[0], "--from", whole, "--to", dir)
+	s.JSON(4, "backup", "check", dir, "--trust", s.Trust)
 }
