@@ -61,18 +61,21 @@ func (as *Approvals) read(l *line) {
 var ErrNotApproved = errors.New("not approved by the trustees")
 
 // Signers returns the trustees of c whose signatures on s are good.
-func (c *Config) Signers(s Statement) []Trustee {
-	digest := s.Digest()
+func (c *Config) Signers(s Statement) []Trustee { return c.signers(s.Digest(), *s.approvals()) }
+
+func (c *Config) signers(digest Hash, signatures Approvals) []Trustee {
 	return slices.DeleteFunc(slices.Clone(c.Trustees), func(t Trustee) bool {
-		return !slices.ContainsFunc(*s.approvals(), func(a Approval) bool {
+		return !slices.ContainsFunc(signatures, func(a Approval) bool {
 			return a.Key == t.Key && sig.Verify(t.Key, digest, a.Signature)
 		})
 	})
 }
 
 // Approved checks that a quorum of c's trustees has signed s.
-func (c *Config) Approved(s Statement) error {
-	if n := len(c.Signers(s)); n < c.TrusteeQuorum {
+func (c *Config) Approved(s Statement) error { return c.approved(s.Digest(), *s.approvals()) }
+
+func (c *Config) approved(digest Hash, signatures Approvals) error {
+	if n := len(c.signers(digest, signatures)); n < c.TrusteeQuorum {
 		return fmt.Errorf("%w: it has %d good signatures and needs %d (any edit voids them)", ErrNotApproved, n, c.TrusteeQuorum)
 	}
 	return nil

@@ -41,19 +41,12 @@ func (c *Chain) ParseBundle(file []byte) (Bundle, error) {
 
 // An unparsed statement is what one pass over its text shows, in constant memory.
 type unparsed struct {
-	Statement // nil: only Digest and approvals are called
-
 	header     string // empty if there are only comments
 	length     int
 	epoch      uint64
 	digest     Hash
 	signatures Approvals
 }
-
-// Digest is what the trustees sign.
-func (s *unparsed) Digest() Hash { return s.digest }
-
-func (s *unparsed) approvals() *Approvals { return &s.signatures }
 
 // scanStatement reads the first section of file. A statement has one spelling, so
 // its digest is that of its lines other than the signatures.
@@ -126,7 +119,7 @@ func (c *Chain) screen(b Bundle, s unparsed) error {
 	} else {
 		return fmt.Errorf("%w: that of epoch %d", ErrGap, signedIn)
 	}
-	if err := config.Approved(&s); err != nil {
+	if err := config.approved(s.digest, s.signatures); err != nil {
 		return fmt.Errorf("the statement for epoch %d: %w", s.epoch, err)
 	}
 	return nil

@@ -22,7 +22,7 @@ func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*tru
 		poll := Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
 			ctx, cancel := context.WithTimeout(ctx, learnTimeout)
 			defer cancel()
-			bundle, err := client.Epochs(ctx, c, e.Number)
+			bundle, err := client.Statements(ctx, c, known)
 			if err != nil {
 				return nil, err
 			}

@@ -198,16 +198,7 @@ func (c *Client) send(ctx context.Context, to trust.Cosigner, path string, chain
 // Statements returns the records that a cosigner holds after chain's, as far as the trustees
 // signed them, and its fence order if it has one. Verify them with Chain.Extend and Epoch.CheckFence.
 func (c *Client) Statements(ctx context.Context, from trust.Cosigner, chain *trust.Chain) (trust.Bundle, error) {
-	return c.epochs(ctx, from, chain.Current().Number, chain.ParseBundle)
-}
-
-// Epochs is Statements for a caller that has no chain.
-func (c *Client) Epochs(ctx context.Context, from trust.Cosigner, after uint64) (trust.Bundle, error) {
-	return c.epochs(ctx, from, after, trust.ParseBundle)
-}
-
-func (c *Client) epochs(ctx context.Context, from trust.Cosigner, after uint64, parse func([]byte) (trust.Bundle, error)) (trust.Bundle, error) {
-	path := fmt.Sprintf("/epochs?after=%d", after)
+	path := fmt.Sprintf("/epochs?after=%d", chain.Current().Number)
 	reply, err := c.do(ctx, from, call{path: path, limit: smallBundle})
 	if errors.Is(err, errOversized) {
 		// Large ones take turns, or a few liars could fill our memory.
@@ -222,7 +213,7 @@ func (c *Client) epochs(ctx context.Context, from trust.Cosigner, after uint64, 
 	if err != nil {
 		return trust.Bundle{}, err
 	}
-	b, err := parse(reply)
+	b, err := chain.ParseBundle(reply)
 	if len(b.Records) > 0 { // A bad statement proves nothing about the good ones before it.
 		return b, nil
 	}
