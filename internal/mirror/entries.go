@@ -252,6 +252,7 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 		m.archive.Recheck()
 	}
 	m.markSaved()
+	m.rewindFrom = nil
 	line, err := m.store.Commit(target, time.Now())
 	if gate.StatusOf(err) == http.StatusConflict {
 		return none, m.conflict()

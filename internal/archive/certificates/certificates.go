@@ -86,17 +86,24 @@ type valid struct {
 }
 
 // provesMore compares two certificates of one recovery. Anyone can strip a certificate
-// of its cosigned head, and of the proofs beyond a quorum, and it stays valid.
+// of its cosigned head, and of all proofs beyond a quorum's, and it stays valid.
 func (c valid) provesMore(than valid) bool {
 	return than.Certificate == nil || slices.Compare(c.strength(), than.strength()) > 0
 }
 
-func (c valid) strength() []int {
-	cosigned := 0
-	if c.Cosigned != nil {
-		cosigned = 1
+// strength lists what a certificate shows, the weightiest first. No proof lowers any of it.
+func (c valid) strength() []uint64 {
+	count := func(shown bool) uint64 {
+		if shown {
+			return 1
+		}
+		return 0
 	}
-	return []int{len(c.proves.Witnesses) + len(c.proves.Mirrors), cosigned}
+	w := c.proves.Weight
+	return []uint64{
+		count(w.Standing != trust.Unproven), count(w.Complete), w.Witnessed, w.Credible, w.Mirrored,
+		uint64(len(c.proves.Witnesses) + len(c.proves.Mirrors)), count(c.Cosigned != nil),
+	}
 }
 
 // Handler serves Path from the archive in dir, whose epochs chain returns.
