@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -78,7 +79,7 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 		return nil, fmt.Errorf("%s is gone: delete %s and run again to write it anew", dir, r.path(unsignedFile))
 	}
 	var mirrors []string
-	for _, m := range chain.Current().Config.Mirrors.Members {
+	for _, m := range slices.Concat(chain.Current().Config.Mirrors.Members, r.handingOver(ctx, chain)) {
 		mirrors = append(mirrors, m.URL)
 	}
 	seed, err := archive.Open(dir, archive.Options{Peers: mirrors, Key: r.LogKey, Logger: slog.New(slog.DiscardHandler)})

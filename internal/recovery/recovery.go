@@ -139,6 +139,9 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	}
 	r.Undelivered = r.sender.Finish(ctx, r.path(audit.SeedDir), r.Record.StateRoot)
 	r.shareCertificate(ctx)
+	if err := r.dismiss(ctx); err != nil {
+		return &r.Outcome, err
+	}
 	if err := r.finishDocuments(ctx); err != nil {
 		return &r.Outcome, fmt.Errorf("the seed is ready, but the report on documents is not final, so run the same command again: %w", err)
 	}
