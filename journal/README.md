@@ -26,6 +26,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [What a give-up keeps](give-up.md)
 - [The round that the fence cuts short](open-round.md)
 - [The signed records decide an archive's epoch and holes](records-decide-holes.md)
+- [The saved log decides erasures](erasures.md)
 - [Unread is not absent](unread.md)
 - [A replay says what it went without](gaps.md)
 - [An earlier quarantine counts only by its root](quarantine.md)

@@ -17,13 +17,10 @@ type erasureFilter struct {
 
 // allows reports whether a document may be served. One whose entry cannot be read may not.
 func (f *erasureFilter) allows(k document.Key) bool {
-	if f.archive.opts.Saved == nil {
+	if f.archive.erasures == nil || !f.archive.erasures.HasState() {
 		return true
 	}
 	saved, log := f.archive.opts.Saved(), f.archive.Log
-	if saved.Marked == nil {
-		return true
-	}
 	if k.Index < f.first || k.Index-f.first >= uint64(len(f.entries)) {
 		end := min(log.Size(), k.Index-k.Index%segment.BlockSize+segment.BlockSize)
 		if k.Index >= end {

@@ -27,6 +27,7 @@ type Config struct {
 // nothing that a crash could lose or an intruder could edit. It is safe for concurrent use.
 type Reconciler struct {
 	config   Config
+	hasState func() bool
 	settling sync.Mutex // taken before mu
 	mu       sync.Mutex
 	current  *reading
@@ -61,7 +62,12 @@ type question struct {
 }
 
 // New returns a Reconciler that has done nothing yet.
-func New(config Config) *Reconciler { return &Reconciler{config: config} }
+func New(config Config) *Reconciler {
+	return &Reconciler{config: config, hasState: sync.OnceValue(func() bool { return config.Saved().Marked != nil })}
+}
+
+// HasState reports whether the node has a state. Unlike Config.Saved, it need not wait for a node that is busy.
+func (r *Reconciler) HasState() bool { return r.hasState() }
 
 // begin returns what is saved, and the reading of it. A recovery can void any
 // erasure, so it starts another.
