@@ -22,6 +22,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The witness: history, relearning and slow peers](witness.md)
 - [What a mirror demands, and how it leaves a dead branch](mirror.md)
 - [A mirror cuts its log only on proof](rewind.md)
+- [A mirror cuts its log only on proof](rewind.md)
 - [An upkeep's head](upkeep.md)
 - [What a give-up keeps](give-up.md)
 - [The round that the fence cuts short](open-round.md)
