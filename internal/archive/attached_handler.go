@@ -31,10 +31,13 @@ const (
 	mostAttachedRead = 512 << 20
 )
 
-var accessErrors = []error{ErrDetached, fs.ErrPermission, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ESTALE, syscall.ETIMEDOUT}
+var accessErrors = []error{
+	ErrDetached, segment.ErrVersion, logstore.ErrTailLimit,
+	fs.ErrPermission, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ESTALE, syscall.ETIMEDOUT,
+}
 
-// IsAccessError reports whether an error from a directory is the fault of the way to it.
-// Its other errors are damage that was seen.
+// IsAccessError reports whether an error from a directory is the fault of the way to it,
+// or of a limit of this reader. Its other errors are damage that was seen.
 func IsAccessError(err error) bool {
 	return slices.ContainsFunc(accessErrors, func(e error) bool { return errors.Is(err, e) })
 }
@@ -48,6 +51,7 @@ type attachedHead struct {
 	Seed                  bool
 	// UnreadTail is the text of Copy.UnreadTail.
 	UnreadTail string
+	TailDamage []logstore.Range
 	// Segments are those of which it has anything.
 	Segments []uint64
 }
@@ -124,6 +128,7 @@ func (h *attachedHandler) serveHead(w http.ResponseWriter, _ *http.Request, c *C
 	}
 	return gob.NewEncoder(w).Encode(attachedHead{
 		UnreadTail: unread,
+		TailDamage: c.TailDamage(),
 		Size:       c.Log.Size(),
 		Holes:      c.Log.Holes(),
 		Records:    c.Records(),

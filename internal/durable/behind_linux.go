@@ -15,3 +15,12 @@ func startWriting(f *os.File) {
 	// This form leaves any failure to be reported by the fsync that follows.
 	_ = conn.Control(func(fd uintptr) { _ = unix.SyncFileRange(int(fd), 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
 }
+
+// dropCached has the next reads of a file go to the disk, but for pages that are yet to be written.
+func dropCached(f *os.File) {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = conn.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) })
+}

@@ -5,3 +5,5 @@ package durable
 import "os"
 
 func startWriting(*os.File) {}
+
+func dropCached(*os.File) {}

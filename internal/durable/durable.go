@@ -23,6 +23,8 @@ const ExitStatus = 74
 // Sync flushes f to the disk, or ends the process.
 func Sync(f *os.File) {
 	if err := f.Sync(); err != nil {
+		// The pages that failed may stay cached as if written, and the next process would take them for stored.
+		dropCached(f)
 		slog.Error("fsync failed, so written data may be lost; check the disk, then restart",
 			"file", f.Name(), "error", err)
 		os.Exit(ExitStatus)

@@ -179,6 +179,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	}
 	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), known})...)
 	c.Pool.NewMender, c.Pool.GivenUp, c.Pool.Sound = newMenders(ctx, pool), givenUp, isSound
+	c.Pool.Rescue = newRescue(ctx, pool, givenUp)
 	return c
 }
 

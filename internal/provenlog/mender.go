@@ -21,6 +21,14 @@ func storedSources(pool []stitch.Source) (sources []*stored.Source) {
 	return sources
 }
 
+// newRescue lets a pool's readers have the tiles of a chunk that cannot be mended whole.
+func newRescue(ctx context.Context, pool []stitch.Source, givenUp merkle.Holes) func(stitch.Span, stitch.Hash) [][]byte {
+	sources := sync.OnceValue(func() []*stored.Source { return storedSources(pool) })
+	return func(s stitch.Span, want stitch.Hash) [][]byte {
+		return stored.Rescue(ctx, sources(), s.First/stitch.ChunkSize, want, givenUp)
+	}
+}
+
 // newMenders lets a pool's readers mend a chunk from its stored bytes, as a scan does.
 func newMenders(ctx context.Context, pool []stitch.Source) func() stitch.MendFunc {
 	// wanted has the hash that each chunk was last asked for with.

@@ -3,6 +3,7 @@ package provenlog
 import (
 	"context"
 	"errors"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,7 @@ type Source struct {
 	// read, so that each costs one timeout and not many.
 	stalled, slow, cut atomic.Bool
 	reads              reads
+	tailDamage         func() []logstore.Range
 }
 
 // A sourceView reads a source's log, with or without haste.
@@ -44,7 +46,7 @@ type sourceView struct {
 
 // NewSource returns a source that works until ctx ends.
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
-	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name)}
+	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), tailDamage: sync.OnceValue(c.TailDamage)}
 	s.sourceView = s.view(true)
 	s.reads.note(request{what: "tail"}, false, c.UnreadTail)
 	return s
@@ -70,6 +72,13 @@ func (s *Source) GaveUp() bool { return s.cut.Load() }
 
 // Patient implements stitch.Hasty.
 func (s *Source) Patient() stitch.Source { return s.view(false) }
+
+// KnowsDamaged reports whether the copy's own checksums show an entry to be damaged or lost.
+func (s *Source) KnowsDamaged(index uint64) bool {
+	damage := s.tailDamage()
+	i := sort.Search(len(damage), func(i int) bool { return damage[i].End > index })
+	return i < len(damage) && damage[i].First <= index
+}
 
 // Unread returns the entries whose hashes or bytes did not come, and a reason.
 func (s *Source) Unread() ([]stitch.Span, string) { return s.reads.unread() }

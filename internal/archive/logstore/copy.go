@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
-	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
@@ -23,83 +21,72 @@ type Copy struct {
 	upper    *merkle.Pyramid
 	tails    map[uint64]*copiedTail
 	cache    cache
+	// The tree file counts sealed chunks. From chunk dead on, the segments hold a branch that the log has left.
+	sealed, dead uint64
+	// unread is why some tails were not read to their ends.
+	unread []error
 }
-
-type copiedTail struct {
-	entries [][]byte
-	// nodes hashes the entries when first asked. An audit opens many copies, and asks few.
-	nodes   func() *merkle.Pyramid
-	gaps    int // places before the last entry that the file has no frame for
-	damaged bool
-	// err is why the file could not be read to its end.
-	err error
-}
-
-// maxGaps bounds the empty places in a copy's tails. Each costs as much memory as
-// an entry and no disk, so a directory of tiny files could otherwise take it all.
-const maxGaps = 4 * segment.ChunkSize
 
 // OpenCopy fails only if dir cannot be listed.
 func OpenCopy(dir string) (*Copy, error) {
 	c := &Copy{dir: dir, segments: segment.NewDir(dir), tails: map[uint64]*copiedTail{}}
 	// Tails come first: one that a live log removes meanwhile is in a segment by then.
-	tails, err := listTails(dir)
-	if err != nil {
+	if err := c.openTails(); err != nil {
 		return nil, err
 	}
-	gaps := 0
-	for i, chunk := range tails {
-		if gaps > maxGaps {
-			tails = tails[:i]
-			break
-		}
-		c.tails[chunk] = copyTail(dir, chunk)
-		gaps += c.tails[chunk].gaps
-	}
 	chunks, holes, _ := readTree(dir) // The segments make the same claims.
+	c.holes, c.sealed, c.dead = holes, uint64(len(chunks)), MaxSize/segment.ChunkSize
 	chunks = extendFromSegments(dir, chunks)
-	sealed := uint64(len(chunks))
-	c.size, c.holes = sealed*segment.ChunkSize, holes
+	tails := slices.Sorted(maps.Keys(c.tails))
 	for _, chunk := range tails {
-		t, first := c.tails[chunk], chunk*segment.ChunkSize
-		// A hole at a tail's end has no frames, and still counts towards the size.
-		for ; gaps <= maxGaps && len(t.entries) < segment.ChunkSize && givenUp(holes, 0, first+uint64(len(t.entries))); gaps++ {
-			t.entries = append(t.entries, nil)
+		if c.sealed <= chunk && chunk < uint64(len(chunks)) && c.contradicts(c.tails[chunk]) {
+			chunks, c.dead = chunks[:chunk], chunk
 		}
-		t.nodes = sync.OnceValue(func() *merkle.Pyramid { return merkle.NewPyramid(0, first, leaves(t.entries), holes) })
+	}
+	c.size = uint64(len(chunks)) * segment.ChunkSize
+	for _, t := range c.tails {
+		t.skipHoles(holes)
 		if len(t.entries) > 0 {
-			c.size = max(c.size, first+uint64(len(t.entries)))
+			c.size = max(c.size, t.end())
 		}
-		if chunk < sealed || len(t.entries) < segment.ChunkSize {
+	}
+	inSegments := uint64(len(chunks))
+	for _, chunk := range tails {
+		if chunk < inSegments || len(c.tails[chunk].entries) < segment.ChunkSize {
 			continue
 		}
-		if top := t.nodes().Row(segment.ChunkLevel); len(top) > 0 {
-			chunks = setChunk(chunks, chunk, top[0])
+		p, err := c.tailNodes(chunk)
+		if err != nil {
+			c.unread = append(c.unread, err)
+			continue
 		}
+		chunks = setChunk(chunks, chunk, p.Row(segment.ChunkLevel)[0])
 	}
 	chunks = append(chunks, make([]merkle.Hash, int(c.size/segment.ChunkSize)-len(chunks))...)
 	c.upper = merkle.NewPyramid(segment.ChunkLevel, 0, chunks, holes)
 	return c, nil
 }
 
-func copyTail(dir string, chunk uint64) *copiedTail {
-	t := new(copiedTail)
-	f, _, err := segment.OpenRegular(filepath.Join(dir, tailName(chunk)))
+// contradicts reports whether a segment has, undamaged, another entry than an intact one of t.
+// The log was then rewound, and its node died before it could remove the old branch.
+func (c *Copy) contradicts(t *copiedTail) bool {
+	tiles, err := c.segments.Tiles(t.first / segment.ChunkSize)
 	if err != nil {
-		t.err = err
-		return t
+		return false
 	}
-	defer f.Close()
-	var room segment.Buffer // for a few large allocations, and not one for each entry
-	t.err = scanTail(f, chunk, func(fr frame) {
-		t.gaps += fr.position - len(t.entries)
-		t.entries = append(t.entries, make([][]byte, fr.position-len(t.entries))...)
-		kept := room.Alloc(len(fr.entry))
-		copy(kept, fr.entry)
-		t.entries = append(t.entries, kept)
-		t.damaged = t.damaged || !fr.intact
-	})
-	return t
+	var buf segment.Buffer
+	for first := t.first; first < t.end(); first += segment.BlockSize {
+		entries := buf.Reset(segment.BlockSize)
+		_ = c.segments.Read(first, entries, &buf) // The hashes decide.
+		before := segment.HashTiles(entries, first, c.holes)
+		_ = t.read(first, entries, &buf, true) // What is not read contradicts nothing.
+		for i, after := range segment.HashTiles(entries, first, c.holes) {
+			if stored := tiles[int(first-t.first)/segment.TileSize+i]; before[i] == stored && after != stored {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func setChunk(chunks []merkle.Hash, n uint64, h merkle.Hash) []merkle.Hash {
@@ -127,27 +114,6 @@ func extendFromSegments(dir string, chunks []merkle.Hash) []merkle.Hash {
 	return chunks
 }
 
-// TailDamaged reports whether an entry in a tail fails its checksum. Read
-// returns it even so, since it may be the checksum that is wrong.
-func (c *Copy) TailDamaged() bool {
-	for _, t := range c.tails {
-		if t.damaged {
-			return true
-		}
-	}
-	return false
-}
-
-// TailErrors returns why any tails could not be read. The log may then be longer than Size.
-func (c *Copy) TailErrors() (errs []error) {
-	for _, chunk := range slices.Sorted(maps.Keys(c.tails)) {
-		if err := c.tails[chunk].err; err != nil {
-			errs = append(errs, err)
-		}
-	}
-	return errs
-}
-
 // Size implements Source.
 func (c *Copy) Size() uint64 { return c.size }
 
@@ -170,22 +136,15 @@ func (c *Copy) Hash(level int, n uint64) (merkle.Hash, error) {
 	if level >= segment.ChunkLevel {
 		return c.upper.Hash(level, n)
 	}
-	chunk := n << level / segment.ChunkSize
-	if t := c.tails[chunk]; t != nil {
-		if h, err := t.nodes().Hash(level, n); err == nil {
-			return h, nil
-		}
-	}
-	top := merkle.Subtree{Level: segment.ChunkLevel, N: chunk}
+	top := merkle.Subtree{Level: segment.ChunkLevel, N: n << level / segment.ChunkSize}
 	if level < segment.TileLevel {
 		top = merkle.Subtree{Level: segment.TileLevel, N: n << level / segment.TileSize}
 	}
 	p, err := c.cache.get(top, func() (*merkle.Pyramid, error) {
 		if top.Level == segment.ChunkLevel {
-			tiles, err := c.segments.Tiles(chunk)
-			return merkle.NewPyramid(segment.TileLevel, top.First()/segment.TileSize, tiles, c.holes), err
+			return c.chunkNodes(top.N)
 		}
-		entries, err := c.Read(top.First(), segment.TileSize, new(segment.Buffer))
+		entries, err := c.readTile(top.First(), new(segment.Buffer))
 		return merkle.NewPyramid(0, top.First(), leaves(entries), c.holes), err
 	})
 	if err != nil {
@@ -194,20 +153,58 @@ func (c *Copy) Hash(level int, n uint64) (merkle.Hash, error) {
 	return p.Hash(level, n)
 }
 
+// chunkNodes returns a chunk's nodes from its tiles up: as its segment stores them, or else from its tail.
+func (c *Copy) chunkNodes(chunk uint64) (*merkle.Pyramid, error) {
+	tiles, err := c.segments.Tiles(chunk)
+	if c.tails[chunk] != nil && (err != nil || chunk >= c.dead) {
+		return c.tailNodes(chunk)
+	}
+	return merkle.NewPyramid(segment.TileLevel, chunk*segment.ChunkSize/segment.TileSize, tiles, c.holes), err
+}
+
+// tailNodes hashes the whole tiles of a tail, with one in memory at a time.
+func (c *Copy) tailNodes(chunk uint64) (*merkle.Pyramid, error) {
+	t := c.tails[chunk]
+	var tiles []merkle.Hash
+	var buf segment.Buffer
+	for first := t.first; first+segment.TileSize <= t.end(); first += segment.TileSize {
+		entries, err := c.readTile(first, &buf)
+		if err != nil {
+			return nil, err
+		}
+		tiles = append(tiles, merkle.RootOf(entries, first, c.holes))
+	}
+	return merkle.NewPyramid(segment.TileLevel, t.first/segment.TileSize, tiles, c.holes), nil
+}
+
+// readTile reads a tile, or as much of it as the log has. A tail stores no hashes, so
+// there the entries beside damage are returned with no error, to be hashed.
+func (c *Copy) readTile(first uint64, buf *segment.Buffer) ([][]byte, error) {
+	entries, err := c.Read(first, int(min(segment.TileSize, c.size-first)), buf)
+	if c.tails[first/segment.ChunkSize] != nil && !segment.Unread(err) {
+		return entries, nil
+	}
+	return entries, err
+}
+
 // Read implements Source.
 func (c *Copy) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
 	out := buf.Reset(count)
 	return out, eachChunk(first, out, func(first uint64, out [][]byte) error {
-		err := c.segments.Read(first, out, buf)
-		if t := c.tails[first/segment.ChunkSize]; t != nil {
-			for i, e := range t.entries[min(len(t.entries), int(first%segment.ChunkSize)):] {
-				if i < len(out) && out[i] == nil {
-					out[i] = e
-				}
-			}
+		chunk := first / segment.ChunkSize
+		var err error
+		if chunk < c.dead {
+			err = c.segments.Read(first, out, buf)
+		}
+		if t := c.tails[chunk]; t != nil {
+			// Until the tree file counts a chunk, its node too believes the tail and not the segment.
+			err = cmp.Or(t.read(first, out, buf, chunk >= c.sealed), err)
 		}
 		if index, ok := firstMissing(out, first, c.holes); ok {
 			return fmt.Errorf("entry %d: %w", index, cmp.Or(err, segment.ErrAbsent))
+		}
+		if segment.Unread(err) && c.tails[chunk] == nil {
+			return err // the entries may lack their words
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"meridian.example/cadastre/internal/archive/segment"
@@ -138,12 +139,24 @@ func (l *Log) holesOnDisk(tails []uint64) merkle.Holes {
 		case hole.Level >= segment.ChunkLevel:
 			return hole.End() > tails[0]*segment.ChunkSize || l.segmentsHold(chunk, hole.End()/segment.ChunkSize)
 		case slices.Contains(tails, chunk):
-			entries, at := copyTail(l.dir, chunk).entries, int(hole.First()%segment.ChunkSize)
+			entries, at := framesOf(l.dir, chunk), int(hole.First()%segment.ChunkSize)
 			followed := at < len(entries) || chunk < tails[len(tails)-1]
-			return !followed || at < len(entries) && entries[at] != nil
+			return !followed || at < len(entries) && entries[at].offset != 0
 		}
 		return true
 	})
+}
+
+// framesOf locates the entries of a tail, as far as it can be read. Loading it reports any error.
+func framesOf(dir string, chunk uint64) []place {
+	f, _, err := segment.OpenRegular(filepath.Join(dir, tailName(chunk)))
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	var t copiedTail
+	_ = scanTail(f, chunk, t.add)
+	return t.entries
 }
 
 func (l *Log) segmentsHold(first, end uint64) bool {

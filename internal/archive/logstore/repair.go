@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -97,12 +98,14 @@ func (l *Log) checkSealed(ctx context.Context, n, first, end uint64, visit func(
 		l.opts.Logger.Info("rewriting a segment that was incomplete or damaged", "dir", l.dir, "segment", n)
 		return l.rewrite(ctx, n)
 	})
+	// The log's own reader keeps dictionaries in memory, which would hide their damage on the disk.
+	disk := segment.NewDir(l.dir)
 	for chunk := first; chunk < end; chunk++ {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		at := chunk * segment.ChunkSize
-		if l.intact(chunk, &buf, func(first uint64, entries [][]byte) { visit(first, entries); at += segment.BlockSize }) {
+		if l.intact(disk, chunk, &buf, func(first uint64, entries [][]byte) { visit(first, entries); at += segment.BlockSize }) {
 			continue
 		}
 		rest := buf.Reset(int((chunk+1)*segment.ChunkSize - at))
@@ -191,7 +194,11 @@ func (l *Log) rewrite(ctx context.Context, n uint64) error {
 // entries too: one bad neighbor is enough to fail a tile of good ones.
 func (l *Log) salvage(w *segment.Writer, chunk uint64, proven [][]byte, buf *segment.Buffer) error {
 	entries := make([][]byte, segment.ChunkSize)
-	absent := errors.Is(l.segments.Read(chunk*segment.ChunkSize, entries, buf), segment.ErrAbsent)
+	err := l.segments.Read(chunk*segment.ChunkSize, entries, buf)
+	if segment.Unread(err) {
+		return fmt.Errorf("the segment is not replaced, since it may hold entries that no copy at hand does: %w", err)
+	}
+	absent := errors.Is(err, segment.ErrAbsent)
 	for i, e := range proven {
 		if e != nil {
 			entries[i], absent = e, false
@@ -203,6 +210,6 @@ func (l *Log) salvage(w *segment.Writer, chunk uint64, proven [][]byte, buf *seg
 	if _, err := l.tiles(chunk); err == nil {
 		return l.addChunk(w, chunk, entries)
 	}
-	_, err := w.Add(chunk, entries, l.Holes())
+	_, err = w.Add(chunk, entries, l.Holes())
 	return err
 }

@@ -96,7 +96,7 @@ func (l *Log) sealChunks(first, end uint64) error {
 	}
 	// The tails hold the only other copy, so they go only once the segment reads back true.
 	for chunk := first; chunk < end; chunk++ {
-		if !l.intact(chunk, &buf, func(uint64, [][]byte) {}) {
+		if !l.intact(l.segments, chunk, &buf, func(uint64, [][]byte) {}) {
 			return errors.New("a new segment does not read back as it was written; check the disk")
 		}
 	}
@@ -131,15 +131,15 @@ func (l *Log) addChunk(w *segment.Writer, chunk uint64, entries [][]byte) error 
 	return err
 }
 
-// intact reports whether the segment here holds a chunk's true entries and
+// intact reports whether the segment, read through from, holds a chunk's true entries and
 // hashes. It shows visit each block that is true, up to the first that is not.
-func (l *Log) intact(chunk uint64, buf *segment.Buffer, visit func(first uint64, entries [][]byte)) bool {
+func (l *Log) intact(from *segment.Dir, chunk uint64, buf *segment.Buffer, visit func(first uint64, entries [][]byte)) bool {
 	holes := l.Holes()
 	if givenUp(holes, segment.ChunkLevel, chunk) {
 		return true
 	}
-	stored, err := l.segments.Tiles(chunk)
-	if err != nil {
+	stored, err := from.Tiles(chunk)
+	if err != nil || from.CheckLength(chunk) != nil {
 		return false
 	}
 	if want, err := l.tiles(chunk); err != nil || !slices.Equal(stored, want) {
@@ -148,7 +148,7 @@ func (l *Log) intact(chunk uint64, buf *segment.Buffer, visit func(first uint64,
 	first := chunk * segment.ChunkSize
 	for want := range slices.Chunk(stored, segment.BlockSize/segment.TileSize) {
 		entries := buf.Reset(segment.BlockSize)
-		if l.segments.Read(first, entries, buf) != nil {
+		if from.Read(first, entries, buf) != nil {
 			return false
 		}
 		holes.Clear(entries, first)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -24,7 +25,7 @@ const (
 	tailMagic     = "cadastre tail 1\n"
 	tailHeaderLen = len(tailMagic) + 32 + 4
 	frameLen      = 2 + 2 + 4 + 4 // position, length, their checksum, the entry's checksum
-	maxSkip       = 1 << 20       // damaged bytes in a row that a scan passes over
+	maxTail       = int64(tailHeaderLen) + segment.ChunkSize*(frameLen+segment.MaxEntry)
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -110,12 +111,12 @@ type frame struct {
 	intact   bool
 }
 
-// scanTail visits each frame that it can find, in rising position. An entry
-// is valid only during its visit.
+// scanTail visits each frame that it can find, in rising position, up to the end of the
+// file however long the damage. An entry is valid only during its visit.
 func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
 	offset := int64(tailHeaderLen)
-	r := bufio.NewReaderSize(io.NewSectionReader(f, offset, 1<<40), 1<<18)
-	for next, skipped := 0, 0; skipped < maxSkip; {
+	r := bufio.NewReaderSize(io.NewSectionReader(f, offset, math.MaxInt64-offset), 1<<18)
+	for next := 0; ; {
 		b, err := r.Peek(frameLen)
 		step := 1
 		if err == nil && headSum(chunk, b[:4]) == binary.BigEndian.Uint32(b[4:]) && int(binary.BigEndian.Uint16(b)) >= next {
@@ -128,7 +129,6 @@ func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
 		if err != nil {
 			return err
 		}
-		skipped++
 		if step > 1 {
 			position := int(binary.BigEndian.Uint16(b))
 			entry := b[frameLen:]
@@ -138,12 +138,22 @@ func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
 				entry:    entry,
 				intact:   crc32.Checksum(entry, castagnoli) == binary.BigEndian.Uint32(b[8:]),
 			})
-			next, skipped = position+1, 0
+			next = position + 1
+		} else if binary.BigEndian.Uint64(b) == 0 {
+			// No head is eight zeros, though one may begin with seven.
+			b, _ = r.Peek(r.Buffered())
+			step = leadingZeros(b) - 7
 		}
 		_, _ = r.Discard(step) // Peek has these bytes.
 		offset += int64(step)
 	}
-	return nil
+}
+
+func leadingZeros(b []byte) (n int) {
+	for n+8 <= len(b) && binary.LittleEndian.Uint64(b[n:]) == 0 {
+		n += 8
+	}
+	return n
 }
 
 // Tails lists the chunks that have a tail in dir, as far as that can be read.

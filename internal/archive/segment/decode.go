@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -25,6 +26,8 @@ type blockDecoder struct {
 	unpacker
 	model
 	words []byte
+	// lacksWord is set once an entry has used a word beyond them.
+	lacksWord bool
 	// room is how many more bytes of entries the block claims to hold.
 	room int
 
@@ -64,11 +67,28 @@ func (v *varints) next() uint64 {
 // decodeBlock fills out with the entries of buf.stored, after the first skip.
 // If it fails, it leaves those that it has decoded.
 func decodeBlock(buf *Buffer, words []byte, skip int, out [][]byte) error {
+	return decodeWithin(buf, words, skip, out, maxStoredBlock)
+}
+
+var errWord = errors.New("it uses a word beyond its chunk's dictionary")
+
+// decodeStrictly also fails for a block that uses a word which its chunk lacks. Its entries
+// may be true here, but beside a longer dictionary they would come out otherwise.
+func decodeStrictly(buf *Buffer, words []byte, skip int, out [][]byte) error {
+	err := decodeBlock(buf, words, skip, out)
+	if err == nil && buf.block.lacksWord {
+		return errWord
+	}
+	return err
+}
+
+// decodeWithin is decodeBlock for a block of at most limit bytes.
+func decodeWithin(buf *Buffer, words []byte, skip int, out [][]byte, limit uint64) error {
 	if buf.block == nil {
 		buf.block = new(blockDecoder)
 	}
 	d := buf.block
-	if err := d.begin(buf.stored, words, maxStoredBlock); err != nil {
+	if err := d.begin(buf.stored, words, limit); err != nil {
 		return err
 	}
 	data := buf.Alloc(d.room + spare)[:0]
@@ -93,7 +113,7 @@ func (d *blockDecoder) begin(stored, words []byte, limit uint64) (err error) {
 		return err
 	}
 	d.model = model{}
-	d.words = words
+	d.words, d.lacksWord = words, false
 	d.forms = d.forms[:0]
 	d.head = [len(d.head)]byte{byte(entry.TypeChange)}
 	d.kinds, d.kindAt = d.columns[colKind], 0
@@ -205,6 +225,7 @@ func (d *blockDecoder) word() (n uint32, word *[wordLen]byte) {
 	}
 	at := uint64(n) * wordLen
 	if at+wordLen > uint64(len(d.words)) {
+		d.lacksWord = true
 		return n, &noWord
 	}
 	return n, (*[wordLen]byte)(d.words[at : at+wordLen])

@@ -89,7 +89,7 @@ func (x *Index) Locate(chunk uint64, root merkle.Hash) (Extent, bool) {
 // Packed returns a chunk, given the bytes that Locate named. It aliases them.
 func (x *Index) Packed(chunk uint64, b []byte) Packed {
 	s := x.slots[chunk%Chunks]
-	return Packed{Words: x.Words[:int(s.firstWord+s.wordCount)*wordLen], Tiles: b[:tilesLen], Blocks: b[tilesLen:]}
+	return Packed{Words: s.wordsIn(x.Words), Tiles: b[:tilesLen], Blocks: b[tilesLen:]}
 }
 
 // IsSegmentOrHints reports whether a file begins as one of those does.

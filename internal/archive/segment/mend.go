@@ -12,6 +12,8 @@ import (
 const (
 	// maxMendedBlock is five times the usual size. A hostile block can decode to 32 times its own.
 	maxMendedBlock = 1 << 20
+	// maxMendedChunk bounds the entries of a copy, at twice those of an import's largest chunk.
+	maxMendedChunk = 128 << 20
 	// maxGathered bounds the bytes that a Mender keeps for its gaps.
 	maxGathered = 48 << 20
 
@@ -24,6 +26,11 @@ const (
 type Mender struct {
 	root merkle.Hash
 	buf  *Buffer
+	// A Rescue sets the chunk's first index, and what was given up in it.
+	first uint64
+	holes merkle.Holes
+	// decoded counts the bytes of all blocks so far, and tried those that went on trying words.
+	decoded, tried int
 
 	// base is the first copy, and words is its dictionary as mended so far.
 	base  *Packed
@@ -48,12 +55,10 @@ func NewMender(root merkle.Hash) *Mender { return &Mender{root: root} }
 func (m *Mender) Uses(p *Packed) bool { return m.base == p }
 
 // Add takes what it can from a copy. It reports whether that is proven not to hold the
-// chunk whole, and whether it gave anything new. A copy with huge blocks is passed over.
+// chunk whole, and whether it gave anything new. A huge copy is passed over.
 func (m *Mender) Add(p *Packed) (damaged, helped bool) {
-	for block := range blockCount {
-		if len(p.block(block)) > maxMendedBlock {
-			return false, false
-		}
+	if p.isHuge() {
+		return false, false
 	}
 	m.buf = mendBuffers.Get().(*Buffer)
 	defer m.releaseBuffer()
@@ -69,6 +74,11 @@ func (m *Mender) Add(p *Packed) (damaged, helped bool) {
 		}
 	}
 	sameWords := bytes.Equal(p.Words, m.words)
+	// Mending words is by far the dearest step, and a whole copy makes it needless.
+	if !sameWords && m.holdsWhole(p) {
+		m.takeWhole(p)
+		return false, true
+	}
 	if !sameWords && m.mendWords(p.Words) {
 		helped = true
 		sameWords = bytes.Equal(p.Words, m.words)
@@ -94,6 +104,43 @@ func (m *Mender) Add(p *Packed) (damaged, helped bool) {
 	return damaged, helped
 }
 
+// isHuge reports whether p takes more to decode than a mender spends on a copy that may be junk.
+func (p *Packed) isHuge() bool {
+	var claimed uint64
+	for block := range blockCount {
+		stored := p.block(block)
+		if len(stored) > maxMendedBlock {
+			return true
+		}
+		total, _ := binary.Uvarint(stored)
+		if total > maxDecoded(len(stored)) {
+			continue // it is damaged, and is not decoded
+		}
+		if total > maxWalkedBlock {
+			return true
+		}
+		claimed += total
+	}
+	return claimed > maxMendedChunk
+}
+
+// takeWhole fills every block from a copy that is whole, in case its owner declines it.
+func (m *Mender) takeWhole(p *Packed) {
+	m.words = p.Words
+	for block := range m.gaps {
+		m.gaps[block] = &gap{stored: bytes.Clone(p.block(block))}
+	}
+}
+
+func (m *Mender) holdsWhole(p *Packed) bool {
+	for block := range blockCount {
+		if m.wrongTiles(block, m.decode(p.block(block), p.Words)) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *Mender) releaseBuffer() {
 	m.buf.stored = nil
 	mendBuffers.Put(m.buf)
@@ -104,7 +151,7 @@ func (m *Mender) releaseBuffer() {
 // then for the base's gaps.
 func (m *Mender) findTiles(p *Packed) bool {
 	claimed := parseTiles(p.Tiles)
-	if claimed.root() == m.root {
+	if m.rootOf(claimed) == m.root {
 		m.tiles = claimed
 	} else {
 		hashed := &m.hashed
@@ -126,6 +173,10 @@ func (m *Mender) findTiles(p *Packed) bool {
 		}
 	}
 	return true
+}
+
+func (m *Mender) rootOf(tiles *hashRow) merkle.Hash {
+	return merkle.NewPyramid(TileLevel, m.first/TileSize, tiles[:], m.holes).Row(ChunkLevel)[0]
 }
 
 // CanMend reports whether the base is damaged, and all its gaps can be filled.
@@ -178,7 +229,14 @@ func appendWholeBlock(dst []byte, entries [][]byte) []byte {
 	return dst
 }
 
-func (m *Mender) decode(stored, words []byte) [][]byte { return decodeLoosely(m.buf, stored, words) }
+// decode is decodeLoosely, with a walk's limit on a block.
+func (m *Mender) decode(stored, words []byte) [][]byte {
+	entries := m.buf.Reset(BlockSize)
+	m.buf.stored = stored
+	_ = decodeWithin(m.buf, words, 0, entries, maxWalkedBlock) // those before a fault may be true
+	m.decoded += len(stored) + len(m.buf.block.memory) + m.buf.used
+	return entries
+}
 
 // decodeLoosely returns a block's entries until buf is next used, with nil for those after a fault.
 func decodeLoosely(buf *Buffer, stored, words []byte) [][]byte {
@@ -191,14 +249,14 @@ func decodeLoosely(buf *Buffer, stored, words []byte) [][]byte {
 func (m *Mender) hashAll(p *Packed) *hashRow {
 	var hashed hashRow
 	for block := range blockCount {
-		copy(hashed.ofBlock(block), hashWholeTiles(m.decode(p.block(block), p.Words)))
+		copy(hashed.ofBlock(block), m.hashTiles(block, m.decode(p.block(block), p.Words)))
 	}
 	return &hashed
 }
 
 // wrongTiles counts the tiles that are not true in a block's entries.
 func (m *Mender) wrongTiles(block int, entries [][]byte) (wrong int) {
-	for i, h := range hashWholeTiles(entries) {
+	for i, h := range m.hashTiles(block, entries) {
 		if h != m.tiles.ofBlock(block)[i] {
 			wrong++
 		}
@@ -206,11 +264,15 @@ func (m *Mender) wrongTiles(block int, entries [][]byte) (wrong int) {
 	return wrong
 }
 
-// hashWholeTiles is HashTiles with zero for a tile that lacks an entry.
-func hashWholeTiles(entries [][]byte) []merkle.Hash {
-	tiles := HashTiles(entries, 0, nil)
+// hashTiles is HashTiles for a block, with zero for a tile that lacks an entry outside the holes.
+func (m *Mender) hashTiles(block int, entries [][]byte) []merkle.Hash {
+	first := m.first + uint64(block)*BlockSize
+	tiles := HashTiles(entries, first, m.holes)
 	for i, e := range entries {
-		if e == nil {
+		if e != nil {
+			continue
+		}
+		if _, givenUp := m.holes.Covering(first + uint64(i)); !givenUp {
 			tiles[i/TileSize] = merkle.Hash{}
 		}
 	}

@@ -41,7 +41,11 @@ func (m *Mender) gather(block int, p *Packed) (helped bool) {
 		g.hasBase = true
 		m.gatherTiles(block, m.decode(m.base.block(block), m.words))
 	}
-	return m.gatherTiles(block, m.decode(p.block(block), p.Words))
+	helped = m.gatherTiles(block, m.decode(p.block(block), p.Words))
+	if !m.gaps[block].closed() && !bytes.Equal(p.Words, m.words) { // its own words may be what is wrong
+		helped = m.gatherTiles(block, m.decode(p.block(block), m.words)) || helped
+	}
+	return helped
 }
 
 func (m *Mender) gatherTiles(block int, entries [][]byte) (helped bool) {

@@ -13,6 +13,10 @@ import (
 // maxDisputedRuns is how many runs of words are tried in every mixture, for one block.
 const maxDisputedRuns = 6
 
+// maxTried bounds the bytes that are decoded to try words, for one chunk. That is
+// every mixture for ten usual blocks, and a few tenths of a second.
+const maxTried = 256 << 20
+
 // A wordRun is consecutive words on which two dictionaries differ, as a lost sector leaves.
 type wordRun struct{ first, end int }
 
@@ -29,11 +33,11 @@ func (m *Mender) mendWords(other []byte) (mended bool) {
 			words = bytes.Clone(m.words) // a dictionary that has been shown never changes
 		}
 		wrong := m.wrongTiles(block, m.decode(m.base.block(block), words))
-		if wrong > 0 {
+		if wrong > 0 && m.tried <= maxTried {
 			var better []wordRun
 			better, wrong = m.bestRuns(block, wrong, words, other, usedRuns(runs, m.buf.block.wordUses))
 			copyRuns(words, other, better)
-			runs = slices.DeleteFunc(runs, func(r wordRun) bool { return slices.Contains(better, r) })
+			runs = differingRuns(words, other)
 			mended = mended || len(better) > 0
 		}
 		if wrong == 0 {
@@ -62,12 +66,14 @@ func (m *Mender) bestRuns(block, wrong int, words, other []byte, runs []wordRun)
 	var best []wordRun
 	for _, some := range mixturesOf(runs) {
 		copyRuns(words, other, some)
+		before := m.decoded
 		left := m.wrongTiles(block, m.decode(m.base.block(block), words))
 		copyRuns(words, m.words, some)
+		m.tried += m.decoded - before
 		if left < wrong {
 			best, wrong = some, left
 		}
-		if wrong == 0 {
+		if wrong == 0 || m.tried > maxTried {
 			break
 		}
 	}
@@ -106,11 +112,16 @@ func differingRuns(a, b []byte) (runs []wordRun) {
 
 // usedRuns returns the runs that hold any of the words with these numbers.
 func usedRuns(runs []wordRun, numbers []uint32) []wordRun {
-	sorted := slices.Sorted(slices.Values(numbers))
-	return slices.DeleteFunc(slices.Clone(runs), func(r wordRun) bool {
-		i, _ := slices.BinarySearch(sorted, uint32(r.first))
-		return i == len(sorted) || int(sorted[i]) >= r.end
-	})
+	if len(runs) == 0 {
+		return nil
+	}
+	used := make([]bool, runs[len(runs)-1].end)
+	for _, n := range numbers {
+		if int(n) < len(used) {
+			used[n] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(runs), func(r wordRun) bool { return !slices.Contains(used[r.first:r.end], true) })
 }
 
 func copyRuns(to, from []byte, runs []wordRun) {

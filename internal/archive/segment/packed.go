@@ -36,8 +36,11 @@ func (d *Dir) Pack(chunk uint64, root merkle.Hash, p *Packed) error {
 	if s.root != root || end < s.blocks() || s.length > MaxPacked {
 		return fmt.Errorf("%s: chunk %d is another, or too large", f.Name(), chunk)
 	}
-	p.Words = d.words(f)
-	p.Words = p.Words[:min(len(p.Words), int(s.firstWord+s.wordCount)*wordLen)]
+	words, err := d.words(f)
+	if err != nil {
+		return err
+	}
+	p.Words = s.wordsIn(words)
 	p.Blocks = slices.Grow(p.Blocks[:0], int(end-s.table()))[:end-s.table()]
 	_, err = f.ReadAt(p.Blocks, int64(s.table()))
 	return err
@@ -55,7 +58,7 @@ func (p *Packed) Decode(buf *Buffer) ([][]byte, error) {
 		if buf.stored, err = blockAt(p.Blocks, i); err != nil {
 			return nil, err
 		}
-		if err := decodeBlock(buf, p.Words, 0, entries[i*BlockSize:][:BlockSize]); err != nil {
+		if err := decodeStrictly(buf, p.Words, 0, entries[i*BlockSize:][:BlockSize]); err != nil {
 			return nil, err
 		}
 	}

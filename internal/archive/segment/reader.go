@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
@@ -87,6 +89,7 @@ type dictionary struct {
 	of    fs.FileInfo
 	once  sync.Once
 	words []byte
+	err   error
 }
 
 // A file is an open segment.
@@ -140,16 +143,17 @@ func (d *Dir) openChunk(chunk uint64) (*file, slot, error) {
 }
 
 // readWords reads the dictionary. Words that cannot be read stay zero, which
-// spoils only the entries that use them.
-func (f *file) readWords() []byte {
-	words := make([]byte, int(wordCount(&f.slots))*wordLen)
+// spoils only the entries that use them, so the rest come with the error.
+func (f *file) readWords() (words []byte, fault error) {
+	words = make([]byte, int(wordCount(&f.slots))*wordLen)
 	for _, s := range f.slots {
-		_, _ = f.ReadAt(words[int(s.firstWord)*wordLen:][:int(s.wordCount)*wordLen], int64(s.offset))
+		_, err := f.ReadAt(words[int(s.firstWord)*wordLen:][:int(s.wordCount)*wordLen], int64(s.offset))
+		fault = cmp.Or(fault, err)
 	}
-	return words
+	return words, fault
 }
 
-func (d *Dir) words(f *file) []byte {
+func (d *Dir) words(f *file) ([]byte, error) {
 	d.mu.Lock()
 	dict := &dictionary{of: f.info}
 	if i := slices.IndexFunc(d.recent, func(c *dictionary) bool { return SameVersion(c.of, f.info) }); i >= 0 {
@@ -160,8 +164,13 @@ func (d *Dir) words(f *file) []byte {
 	}
 	d.recent = append(d.recent, dict)
 	d.mu.Unlock()
-	dict.once.Do(func() { dict.words = f.readWords() })
-	return dict.words
+	dict.once.Do(func() { dict.words, dict.err = f.readWords() })
+	if dict.err != nil { // the next read may succeed
+		d.mu.Lock()
+		d.recent = slices.DeleteFunc(d.recent, func(c *dictionary) bool { return c == dict })
+		d.mu.Unlock()
+	}
+	return dict.words, dict.err
 }
 
 // Roots returns the hashes that segment n claims for its chunks, and which
@@ -194,7 +203,7 @@ func (d *Dir) Tiles(chunk uint64) ([]merkle.Hash, error) {
 
 // Read fills out with the entries from index first on, which must lie in one
 // chunk, keeping their bytes in buf. It leaves alone those that are absent or
-// do not decode, and returns the first fault that it met.
+// do not decode, and returns the first fault that it met, or else one that left something Unread.
 func (d *Dir) Read(first uint64, out [][]byte, buf *Buffer) error {
 	f, s, err := d.openChunk(first / ChunkSize)
 	if err != nil {
@@ -205,8 +214,8 @@ func (d *Dir) Read(first uint64, out [][]byte, buf *Buffer) error {
 	if _, err := f.ReadAt(table[:], int64(s.table())); err != nil {
 		return fmt.Errorf("%s: block table of chunk %d: %w", f.Name(), first/ChunkSize, err)
 	}
-	words := d.words(f)
-	var fault error
+	words, fault := d.words(f)
+	words = s.wordsIn(words)
 	for len(out) > 0 {
 		if buf.Full() {
 			return ErrLimit
@@ -215,15 +224,51 @@ func (d *Dir) Read(first uint64, out [][]byte, buf *Buffer) error {
 		part := out[:min(len(out), BlockSize-skip)]
 		err := f.readBlock(s, table[first%ChunkSize/BlockSize*8:], buf)
 		if err == nil {
-			err = decodeBlock(buf, words, skip, part)
+			err = decodeStrictly(buf, words, skip, part)
 		}
-		if err != nil && fault == nil {
+		if err != nil && (fault == nil || Unread(err)) {
 			fault = fmt.Errorf("%s: block with entry %d: %w", f.Name(), first, err)
 		}
 		first += uint64(len(part))
 		out = out[len(part):]
 	}
 	return fault
+}
+
+// Unread reports whether an error says nothing of the bytes in a file. The others are damage.
+func Unread(err error) bool {
+	_, failed := errors.AsType[syscall.Errno](err)
+	return failed || errors.Is(err, ErrVersion) || errors.Is(err, ErrLimit)
+}
+
+// CheckLength fails if the header and a chunk's block table disagree on where it ends.
+// Read goes by the table, and those who take the chunk as it is stored by the header.
+func (d *Dir) CheckLength(chunk uint64) error {
+	f, s, err := d.openChunk(chunk)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	length, err := f.lengthByTable(s)
+	if err == nil && length != s.length {
+		err = fmt.Errorf("%s: chunk %d has %d bytes by the header, and %d by its table", f.Name(), chunk, s.length, length)
+	}
+	return err
+}
+
+// lengthByTable returns the length of a chunk up to the last block that Read can reach.
+func (f *file) lengthByTable(s slot) (uint64, error) {
+	var table [tableLen]byte
+	if _, err := f.ReadAt(table[:], int64(s.table())); err != nil {
+		return 0, err
+	}
+	var last uint64
+	for b := range slices.Chunk(table[:], 8) {
+		if end := binary.BigEndian.Uint64(b); end <= uint64(f.info.Size())-s.blocks() {
+			last = max(last, end)
+		}
+	}
+	return s.blocks() + last - s.offset, nil
 }
 
 // readBlock loads into buf.stored the block between the next two offsets of table.

@@ -14,10 +14,12 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -55,7 +57,8 @@ const (
 // ErrAbsent reports entries or hashes that a file does not hold.
 var ErrAbsent = errors.New("not stored here")
 
-var errVersion = errors.New("it has an unknown version; use the release that wrote it")
+// ErrVersion reports a segment that this release cannot read, and that may hold anything.
+var ErrVersion = errors.New("it has an unknown version; use the release that wrote it")
 
 // Name returns the file name of segment n.
 func Name(n uint64) string { return fmt.Sprintf("%06d.seg", n) }
@@ -80,6 +83,11 @@ func (s slot) tiles() uint64  { return s.offset + uint64(s.wordCount)*wordLen }
 func (s slot) table() uint64  { return s.tiles() + tilesLen }
 func (s slot) blocks() uint64 { return s.table() + tableLen }
 
+// wordsIn returns the part of the dictionary that the chunk may use: not what later chunks add.
+func (s slot) wordsIn(words []byte) []byte {
+	return words[:min(len(words), int(s.firstWord+s.wordCount)*wordLen)]
+}
+
 func appendHeader(b []byte, n uint64, slots *[Chunks]slot) []byte {
 	b = binary.BigEndian.AppendUint64(append(b, magic...), n)
 	for _, s := range slots {
@@ -92,14 +100,24 @@ func appendHeader(b []byte, n uint64, slots *[Chunks]slot) []byte {
 	return b
 }
 
+// namesOtherVersion tells another version's first line from a damaged one, which need not
+// cost a million entries. The line has no checksum, so no version is one bit away from this one.
+func namesOtherVersion(header []byte) bool {
+	rest, ok := bytes.CutPrefix(header, []byte(kind))
+	isDigit := func(c byte) bool { return '0' <= c && c <= '9' }
+	if !ok || !isDigit(rest[0]) {
+		return false
+	}
+	return isDigit(rest[1]) || rest[1] == '\n' && bits.OnesCount8(rest[0]^magic[len(kind)]) > 1
+}
+
 // parseHeader drops the slots that cannot be right, and keeps the rest.
 func parseHeader(b []byte, fileSize uint64) (slots [Chunks]slot, err error) {
 	if len(b) < headerLen {
 		return slots, io.ErrUnexpectedEOF
 	}
-	// Other damage to the first line need not cost a million entries.
-	if first := string(b[:len(magic)]); first != magic && strings.HasPrefix(first, kind) {
-		return slots, errVersion
+	if namesOtherVersion(b) {
+		return slots, ErrVersion
 	}
 	b = b[len(magic)+8:] // The number is for people; only hashes say where entries belong.
 	for i := range slots {

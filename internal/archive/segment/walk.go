@@ -68,6 +68,9 @@ func (w *Walker) Walk(p *Packed, visit func(*Run) error) (merkle.Hash, error) {
 			if err := d.fill(run); err != nil {
 				return merkle.Hash{}, err
 			}
+			if d.lacksWord {
+				return merkle.Hash{}, errWord
+			}
 			w.hasher.Sum(w.leaves[first:], merkle.LeafPrefix, run.Data, run.Entries[:])
 			if err := visit(run); err != nil {
 				return merkle.Hash{}, err

@@ -46,11 +46,21 @@ func (w *Writer) Keep(end uint64) error {
 		return err
 	}
 	defer old.close()
-	words, wordCount := old.readWords(), 0
+	words, err := old.readWords()
+	if err != nil {
+		return err
+	}
+	wordCount := 0
 	for i, s := range old.slots {
 		if s.offset == 0 || w.n*Chunks+uint64(i) >= end {
 			continue
 		}
+		// Either length may be the damaged one, and what is left out here is gone.
+		length, err := old.lengthByTable(s)
+		if err != nil {
+			return err
+		}
+		s.length = max(s.length, length)
 		from := io.NewSectionReader(old, int64(s.offset), int64(s.length))
 		if _, err := io.CopyBuffer(io.NewOffsetWriter(w.file, int64(w.offset)), from, make([]byte, 1<<20)); err != nil {
 			return err

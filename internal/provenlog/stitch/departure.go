@@ -10,7 +10,7 @@ type Departure struct {
 	// differs at Agreed. More may then agree.
 	Exact bool
 	// Rewritten says that the histories part before either ends: at Agreed if that is
-	// Exact, and otherwise later in the same tile.
+	// Exact, and otherwise later, in or just after damage.
 	Rewritten bool
 	// Probes counts the hashes compared.
 	Probes int
@@ -26,6 +26,8 @@ type bisection struct {
 	source int
 	// cleared is the entry before which the source's hashes are known to be of the true history.
 	cleared uint64
+	// passed is the last run of entries that the source itself knows to be damaged.
+	passed Span
 }
 
 // maxDamaged stops a search that would otherwise read a whole source.
@@ -86,7 +88,7 @@ func (b *bisection) firstDifference(s Span, probe bool) bool {
 			return false
 		}
 		if known && s.Len() == 1 {
-			return b.departsAt(s.First)
+			return b.endsAt(s.First)
 		}
 		if !known && !t.holdsStartOf(s) || s.Len() == 1 {
 			b.Agreed, b.Exact = s.First, false
@@ -107,7 +109,24 @@ func (b *bisection) firstDifference(s Span, probe bool) bool {
 	return false
 }
 
-// departsAt reports whether the search ends at an entry that is not the true one.
+// endsAt reports whether the search ends at an entry that is not the true one.
+func (b *bisection) endsAt(index uint64) bool {
+	if b.passed.End != index {
+		b.passed = Span{index, index}
+	}
+	if src, ok := b.tree.pool.sources[b.source].(checksummed); ok && src.KnowsDamaged(index) {
+		b.noteDamage(b.tree.ChunkSpan(index / ChunkSize))
+		b.passed.End++
+		return false
+	}
+	departs := b.departsAt(index)
+	if departs && b.passed.Len() > 0 { // the rewrite may begin under the damage
+		b.Agreed, b.Exact = b.passed.First, false
+	}
+	return departs
+}
+
+// departsAt is endsAt for an entry of which no checksum tells.
 //
 // No stored hash is finer than a tile's, but that one still tells damage from a rewrite.
 // It was made before the damage, so it fits the tile again once the damaged entries are

@@ -32,7 +32,14 @@ func (t *Tree) childrenInside(node Span, want Hash) (children [2]Hash, ok bool) 
 	}
 	entries := parts.get(part, func() [][]byte { return t.provenPart(part) })
 	if entries == nil {
-		return children, false
+		chunk := t.ChunkSpan(node.First / ChunkSize)
+		if chunk.Len() != ChunkSize {
+			return children, false
+		}
+		root, _ := t.Node(chunk)
+		rescued := t.pool.rescued(chunk, root)
+		children = [2]Hash{rescued.hash(left), rescued.hash(right)}
+		return children, parent(children[0], children[1]) == want
 	}
 	for i, s := range []Span{left, right} {
 		children[i] = merkle.RootOf(entries[s.First-part.First:][:s.Len()], s.First, t.pool.GivenUp)

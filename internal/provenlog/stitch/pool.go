@@ -15,6 +15,9 @@ type Pool struct {
 	// NewMender, if set before the pool is used, gives each reader a quicker way to
 	// piece a whole chunk together.
 	NewMender func() MendFunc
+	// Rescue, if set by then, returns what can be mended of a full chunk that no MendFunc
+	// gives whole, with nil for the rest. Like any guess, an entry counts only if it hashes.
+	Rescue func(s Span, want Hash) [][]byte
 	// GivenUp, if set by then, is what earlier recoveries gave up. A copy that lacks only that is whole.
 	GivenUp merkle.Holes
 	// Sound, if set by then, reports whether an entry looks unaltered. It only steers the search.
@@ -25,6 +28,7 @@ type Pool struct {
 	size     uint64 // the largest that any source claims
 	copies   cache[copyKey, *chunkCopy]
 	copySets cache[uint64, *copySet]
+	rescues  cache[rescueKey, *chunkCopy]
 	memo     memo // guesses for chunks and larger nodes
 	// held maps a chunk to the copySet that a reader holds. Each takes a place in holding,
 	// which bounds their memory.
@@ -52,13 +56,18 @@ type copyKey struct {
 	chunk  uint64
 }
 
+type rescueKey struct {
+	chunk Span
+	want  Hash
+}
+
 // NewPool returns a pool that reads sources in the order given, so the cheapest
 // should come first. The order never changes what is proven. Once ctx ends,
 // searches give up early: check ctx before believing that something is missing.
 func NewPool(ctx context.Context, sources ...Source) *Pool {
 	p := &Pool{ctx: ctx, sources: sources, undecided: new(sync.Map)}
 	p.copies.limit = 3 * len(sources)
-	p.copySets.limit = 3
+	p.copySets.limit, p.rescues.limit = 3, 3
 	whole := 0
 	for _, src := range sources {
 		p.size = max(p.size, src.Size())
@@ -73,7 +82,7 @@ func NewPool(ctx context.Context, sources ...Source) *Pool {
 // over returns a pool of other sources, that knows the same of the log.
 func (p *Pool) over(sources ...Source) *Pool {
 	other := NewPool(p.ctx, sources...)
-	other.GivenUp, other.Sound, other.undecided = p.GivenUp, p.Sound, p.undecided
+	other.GivenUp, other.Sound, other.Rescue, other.undecided = p.GivenUp, p.Sound, p.Rescue, p.undecided
 	return other
 }
 
@@ -88,6 +97,17 @@ func (p *Pool) copyOf(source int, chunk uint64) *chunkCopy {
 		return set.(*copySet).copies[source]
 	}
 	return p.copies.get(copyKey{source, chunk}, func() *chunkCopy { return readCopy(p.sources[source], chunk, p.GivenUp) })
+}
+
+// rescued returns the parts of a chunk that can be mended from its stored bytes. A lost word
+// of a dictionary spoils entries in every tile, too many for a search among decoded entries.
+func (p *Pool) rescued(chunk Span, want Hash) *chunkCopy {
+	if p.Rescue == nil || chunk.Len() != ChunkSize || want == (Hash{}) {
+		return newCopy(chunk.First/ChunkSize, nil, nil)
+	}
+	return p.rescues.get(rescueKey{chunk, want}, func() *chunkCopy {
+		return newCopy(chunk.First/ChunkSize, p.Rescue(chunk, want), p.GivenUp)
+	})
 }
 
 // guesses returns the hashes that the sources suggest for a tree node.

@@ -137,7 +137,7 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 	c.Entries = make([][]byte, c.Len())
 	set, release := r.tree.pool.holdCopySet(s.First / ChunkSize)
 	defer release()
-	c.fill(r.tree, set, c.Span, want)
+	c.fill(r.tree, append(slices.Clip(set.copies), r.tree.pool.rescued(s, want)), c.Span, want)
 	// A copy has the hash of what was given up without the entries, so fill passes over those holes.
 	for _, hole := range r.tree.pool.GivenUp.Within(s.First, s.End) {
 		if hasNil(c.Entries[hole.First()-s.First : min(hole.End(), s.End)-s.First]) {
@@ -209,16 +209,16 @@ func lacksOnly(holes merkle.Holes, entries [][]byte, first uint64) bool {
 }
 
 // fill pieces together a node of the chunk whose hash is proven.
-func (c *Chunk) fill(t *Tree, set *copySet, s Span, want Hash) {
+func (c *Chunk) fill(t *Tree, copies []*chunkCopy, s Span, want Hash) {
 	from, to := s.First-c.First, s.End-c.First
-	if i := slices.IndexFunc(set.copies, func(cc *chunkCopy) bool { return cc.hash(s) == want }); i >= 0 {
-		copy(c.Entries[from:to], set.copies[i].entries[from:to])
+	if i := slices.IndexFunc(copies, func(cc *chunkCopy) bool { return cc.hash(s) == want }); i >= 0 {
+		copy(c.Entries[from:to], copies[i].entries[from:to])
 		return
 	}
 	var children [2]Hash
 	if _, _, complete := s.complete(); !complete {
 		children = t.children(s, want) // the edge was proven with the root
-	} else if s.Len() > 1 && slices.ContainsFunc(set.copies, func(cc *chunkCopy) bool { return cc.holdsAny(s) }) {
+	} else if s.Len() > 1 && slices.ContainsFunc(copies, func(cc *chunkCopy) bool { return cc.holdsAny(s) }) {
 		children, _ = t.pool.split(s, want, Exhaustive)
 	}
 	if children[0] == (Hash{}) {
@@ -226,8 +226,8 @@ func (c *Chunk) fill(t *Tree, set *copySet, s Span, want Hash) {
 		return
 	}
 	leftSpan, rightSpan := s.children()
-	c.fill(t, set, leftSpan, children[0])
-	c.fill(t, set, rightSpan, children[1])
+	c.fill(t, copies, leftSpan, children[0])
+	c.fill(t, copies, rightSpan, children[1])
 }
 
 func (c *Chunk) addHole(s Span, h Hash) {

@@ -47,6 +47,11 @@ type farHasher interface {
 	HashThere(chunk uint64, count int) (Hash, bool)
 }
 
+// A checksummed Source can tell damage to entries for which it stores no hash.
+type checksummed interface {
+	KnowsDamaged(index uint64) bool
+}
+
 // A ReadFunc returns up to n entries from first on, all within one chunk, with
 // nil for each that is missing or unreadable. The bytes are a private copy,
 // valid until the next call, so that what was hashed is what gets used.
