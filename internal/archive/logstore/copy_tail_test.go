@@ -115,3 +115,26 @@ func TestTailsPastTheLimitsAreUnreadAndSpareTheTrueOne(t *testing.T) {
 		t.Error("tails were left out, and nothing says so")
 	}
 }
+
+func TestAFrameInsideAnEntryHidesNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	for name, forged := range map[string][]byte{
+		"the last position": appendFrame(nil, chunk-1, []byte{1}),
+		"the next position": appendFrame(nil, 11, []byte{1}),
+		"a long one":        appendFrame(appendFrame(nil, 11, nil), 12, make([]byte, 9000))[:2*frameLen],
+		"one past the end":  appendFrame(nil, 11, make([]byte, segment.MaxEntry))[:frameLen],
+	} {
+		entries := logtest.Tiny(0, 0, 2000)
+		entries[10] = slices.Concat([]byte("a member's text"), forged)
+		dir := filled(t, entries)
+		logtest.Damage(t, filepath.Join(dir, tailName(0)), func(b []byte) []byte {
+			b[bytes.Index(b, entries[10])-frameLen] ^= 1
+			return b
+		})
+		c := openCopy(t, dir)
+		got, _ := c.Read(0, len(entries), new(segment.Buffer))
+		if c.Size() != 2000 || !slices.EqualFunc(got[11:], entries[11:], bytes.Equal) {
+			t.Errorf("%s: the copy has %d entries, or not the true ones", name, c.Size())
+		}
+	}
+}

@@ -1,13 +1,11 @@
 package logstore
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -101,59 +99,6 @@ func readTailHeader(f io.ReaderAt) (merkle.Hash, error) {
 		return merkle.Hash{}, errVersion
 	}
 	return merkle.Hash(b[len(tailMagic):]), nil
-}
-
-// A frame is one entry found in a tail file.
-type frame struct {
-	position int
-	offset   int64 // of its head
-	entry    []byte
-	intact   bool
-}
-
-// scanTail visits each frame that it can find, in rising position, up to the end of the
-// file however long the damage. An entry is valid only during its visit.
-func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
-	offset := int64(tailHeaderLen)
-	r := bufio.NewReaderSize(io.NewSectionReader(f, offset, math.MaxInt64-offset), 1<<18)
-	for next := 0; ; {
-		b, err := r.Peek(frameLen)
-		step := 1
-		if err == nil && headSum(chunk, b[:4]) == binary.BigEndian.Uint32(b[4:]) && int(binary.BigEndian.Uint16(b)) >= next {
-			step = frameLen + int(binary.BigEndian.Uint16(b[2:]))
-			b, err = r.Peek(step)
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if step > 1 {
-			position := int(binary.BigEndian.Uint16(b))
-			entry := b[frameLen:]
-			visit(frame{
-				position: position,
-				offset:   offset,
-				entry:    entry,
-				intact:   crc32.Checksum(entry, castagnoli) == binary.BigEndian.Uint32(b[8:]),
-			})
-			next = position + 1
-		} else if binary.BigEndian.Uint64(b) == 0 {
-			// No head is eight zeros, though one may begin with seven.
-			b, _ = r.Peek(r.Buffered())
-			step = leadingZeros(b) - 7
-		}
-		_, _ = r.Discard(step) // Peek has these bytes.
-		offset += int64(step)
-	}
-}
-
-func leadingZeros(b []byte) (n int) {
-	for n+8 <= len(b) && binary.LittleEndian.Uint64(b[n:]) == 0 {
-		n += 8
-	}
-	return n
 }
 
 // Tails lists the chunks that have a tail in dir, as far as that can be read.
