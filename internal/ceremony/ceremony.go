@@ -26,6 +26,9 @@ type Review struct {
 	// Ending, if not nil, has the last entries of an upkeep's head, which no quorum of
 	// mirrors is shown to hold. Whoever signs must keep them.
 	Ending *Ending
+
+	// registry is the identity of a later record's registry.
+	registry trust.Hash
 }
 
 // NewReview checks all of s but its own signatures. Only for a founding record
@@ -64,7 +67,7 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 	if err := e.CheckNext(r); err != nil {
 		return nil, err
 	}
-	review := &Review{Statement: r, Config: &e.Record.Config, Changes: e.Record.Config.Changes(&r.Config)}
+	review := &Review{Statement: r, Config: &e.Record.Config, Changes: e.Record.Config.Changes(&r.Config), registry: chain.ID()}
 	if r.Kind == trust.Recovery {
 		review.Changes = append(review.Changes, registrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)
 	}

@@ -216,3 +216,13 @@ func TestTwoRecordsSignedAtOnceLeaveOneUnsigned(t *testing.T) {
 		}
 	}
 }
+
+func TestTrusteeFollowsOnlyOneOfTwoRivalRecords(t *testing.T) {
+	founded, ledger := tt.Found(t, tt.Founding(4, 3, 0)), filepath.Join(t.TempDir(), "ledger")
+	for i, head := range []uint64{10, 11} {
+		chain := tt.Extend(t, founded, tt.Recovery(founded.Current(), log.Tree(head)))
+		if err := recoveryAt(t, chain, head).Sign(tt.Key("trustee-0"), ledger, agree); (err == nil) != (i == 0) {
+			t.Errorf("the record after rival %d: %v", i, err)
+		}
+	}
+}

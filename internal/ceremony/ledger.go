@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"meridian.example/cadastre/internal/durable"
@@ -56,7 +57,7 @@ func (r *Review) note(ledger string) error {
 const ledgerHeader = "cadastre ledger v1"
 
 // ledgerWith returns the ledger with the statement in it, or nil if it needs no note.
-// Witnesses accept one record for each epoch, so two could split them for good.
+// Witnesses accept one record for each epoch, so two could split them, and keep writes stopped.
 func (r *Review) ledgerWith(ledger string) ([]byte, error) {
 	record, ok := r.Statement.(*trust.Record)
 	if !ok || record.Kind == trust.Founding {
@@ -73,15 +74,20 @@ func (r *Review) ledgerWith(ledger string) ([]byte, error) {
 	}
 	slot := fmt.Sprintf("epoch %d after %s: ", record.Epoch, record.Previous)
 	line := slot + record.Digest().String()
+	// After two records for the epoch before, a second one for this epoch may follow the other.
+	suffix := " in registry " + r.registry.String()
+	afterRival := slices.ContainsFunc(strings.Split(string(file), "\n"), func(noted string) bool {
+		return strings.HasPrefix(noted, fmt.Sprintf("epoch %d after ", record.Epoch)) && strings.Contains(noted, suffix)
+	})
 	switch {
 	case strings.Contains(string(file), line):
 		return nil, nil
-	case strings.Contains(string(file), slot):
+	case strings.Contains(string(file), slot) || afterRival:
 		return nil, fmt.Errorf("this key has signed a different record for epoch %d: finish with that one, and correct it in the next epoch. "+
 			"Only if it never got its quorum, and every copy is destroyed, delete its line from %s", record.Epoch, ledger)
 	}
 	if !bytes.HasSuffix(file, []byte("\n")) { // as some editors save it
 		file = append(file, '\n')
 	}
-	return append(file, line+"\n"...), nil
+	return append(file, line+suffix+"\n"...), nil
 }

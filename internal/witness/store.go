@@ -173,7 +173,9 @@ func (s *Store) Learn(b trust.Bundle) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := s.gate
-	if next.Chain != judged { // another record came first
+	// Another record may have come first. And whether the gate may leave its record for a
+	// rival depends on what it has cosigned by now.
+	if own := judged.Current(); next.Chain != judged || trial.Chain.Epoch(own.Number) != own {
 		if changed, err := next.Learn(b); err != nil || !changed {
 			return err
 		}
@@ -202,11 +204,15 @@ func (s *Store) Fence(b trust.Bundle) (trust.Answer, error) {
 	if b.Fence == nil {
 		return trust.Answer{}, badRequest(errors.New("the request holds no fence order"))
 	}
-	if err := s.Learn(b); err != nil {
-		return trust.Answer{}, err
-	}
 	g := s.State()
-	a, err := g.Answer(b.Fence)
+	a, isRival, err := g.AnswerRival(b)
+	if err == nil && !isRival {
+		if err := s.Learn(b); err != nil {
+			return trust.Answer{}, err
+		}
+		g = s.State()
+		a, err = g.Answer(b.Fence)
+	}
 	if err != nil {
 		return trust.Answer{}, err
 	}

@@ -65,9 +65,14 @@ func (g *Gate) Learn(b trust.Bundle) (changed bool, err error) {
 	if len(b.Records) > 0 && b.Records[0].Epoch > have+1 {
 		return false, conflict(have)
 	}
-	chain, err := g.Chain.Extend(b.Records...)
+	chain, err := g.rivalLine(b)
 	if err != nil {
-		return false, Refuse(http.StatusForbidden, "%v", err)
+		return false, err
+	}
+	if chain == nil || chain.Current().Number == have { // a rival is taken only with the record after it
+		if chain, err = g.Chain.Extend(b.Records...); err != nil {
+			return false, Refuse(http.StatusForbidden, "%v", err)
+		}
 	}
 	var fence *trust.Fence
 	if f := b.Fence; f != nil {

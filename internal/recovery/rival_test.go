@@ -1,0 +1,70 @@
+package recovery_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/trust"
+)
+
+// twoRecords has the trustees sign two records for epoch 2. It returns the attempts, and their chains.
+func (s *scene) twoRecords() (attempts [2]recovery.Options, chains [2]*trust.Chain) {
+	for i, name := range []string{"a", "b"} {
+		s.options = s.attempt(name, s.options.Sources.Locations...)
+		for j := range s.options.Signatures.AtHand {
+			s.options.Signatures.AtHand[j].Ledger += name // as on a second machine
+		}
+		s.options.Patience = time.Nanosecond
+		s.onLog(func(line string) {
+			if strings.Contains(line, "opening epoch") {
+				setDown(true, slices.Concat(s.witnesses, s.mirrors)...)
+			}
+		})
+		if _, err := recovery.Run(s.Context(), s.options); err == nil {
+			s.Fatal("it opened with every cosigner down")
+		}
+		setDown(false, slices.Concat(s.witnesses, s.mirrors)...)
+		s.options.Log, s.options.Patience = nil, 0
+		record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.RecordFile)))))
+		attempts[i], chains[i] = s.options, must(s.chain.Extend(record))
+	}
+	return attempts, chains
+}
+
+func (s *scene) teach(chain *trust.Chain, nodes ...*node) {
+	for _, n := range nodes {
+		cosigner, _ := chain.Current().Cosigner(n.name)
+		s.check(s.options.Client.OpenEpoch(s.Context(), cosigner, chain))
+	}
+}
+
+func TestARecoveryGetsPastTwoRecordsThatSplitTheCosigners(t *testing.T) {
+	s := start(t, history.Standard)
+	_, chains := s.twoRecords()
+	s.teach(chains[0], s.witnesses[:20]...)
+	s.teach(chains[1], slices.Concat(s.witnesses[20:], s.mirrors)...)
+	s.options = s.attempt("third", s.options.Sources.Locations...)
+	s.options.Chain = chains[0]
+	if record := s.recover().Record; record.Previous != chains[0].Current().Digest || record.Head != s.Head {
+		t.Fatalf("the record follows %s, with a head of %d entries", record.Previous, record.Head.Size)
+	}
+	s.certified()
+}
+
+func TestARecordThatOpenedIsNotLeftForItsRival(t *testing.T) {
+	s := start(t, history.Standard)
+	attempts, chains := s.twoRecords()
+	s.options = attempts[1]
+	s.recover()
+	s.options = s.attempt("third", s.options.Sources.Locations...)
+	s.options.Chain = chains[0]
+	if _, err := recovery.Run(s.Context(), s.options); err == nil || !strings.Contains(err.Error(), "nothing was fenced") {
+		t.Fatalf("got %v", err)
+	}
+}

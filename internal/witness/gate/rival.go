@@ -1,0 +1,77 @@
+package gate
+
+import (
+	"net/http"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/trust"
+)
+
+// One trustee's key is enough for two records of an epoch to be approved, and they can split
+// the cosigners so that neither opens. The trustees then fence one of them, and go on from it.
+// A gate that took the other, its rival, answers that fence and takes the record after it.
+//
+// It never cosigns under the rival, so at most one of the two opens. And it goes along only if
+// it has cosigned no change under its own record. A saved update and the next epoch's opening
+// each take a quorum, and those share an honest witness, so they cannot both happen.
+
+// rivalLine returns the chain that the records lead to, if they hold another record for the
+// gate's newest epoch. It returns nil if they do not.
+func (g *Gate) rivalLine(b trust.Bundle) (*trust.Chain, error) {
+	own := g.Chain.Current()
+	if own.Number == 1 {
+		return nil, nil
+	}
+	for _, r := range b.Records {
+		if r.Epoch == own.Number && r.Digest() == own.Digest {
+			return nil, nil
+		}
+		if r.Epoch == own.Number {
+			return g.takeRival(b)
+		}
+		if r.Epoch == own.Number+1 && r.Previous != own.Digest {
+			return nil, conflict(own.Number - 1) // the sender starts again with the rival
+		}
+	}
+	if f := b.Fence; f != nil && f.Epoch == own.Number && f.Record != own.Digest {
+		return nil, conflict(own.Number - 1)
+	}
+	return nil, nil
+}
+
+func (g *Gate) takeRival(b trust.Bundle) (*trust.Chain, error) {
+	own := g.Chain.Current()
+	line, err := g.Chain.UpTo(own.Number - 1).Extend(b.Records...)
+	if err != nil {
+		return nil, Refuse(http.StatusForbidden, "%v", err)
+	}
+	// The trustees of the epoch before may be retired, and their keys loose. So those of the
+	// gate's own record must agree.
+	var decision trust.Statement
+	if next := line.Epoch(own.Number + 1); next != nil {
+		decision = next.Record
+	} else if b.Fence != nil && line.Current().CheckFence(b.Fence) == nil {
+		decision = b.Fence
+	}
+	if decision == nil || own.Config.Approved(decision) != nil {
+		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v", own.Number, trust.ErrOtherRecord)
+	}
+	// An epoch starts with its record and a seal.
+	if opening := own.Record.Head.Size + uint64(len(entry.EpochParts(own.Record.Marshal()))) + 1; g.Last.Size > opening {
+		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v, and changes were cosigned under it", own.Number, trust.ErrOtherRecord)
+	}
+	return line, nil
+}
+
+// AnswerRival returns the unsigned answer to a bundle's order, if that closes a rival of the
+// gate's newest record. The answer says that the gate signed nothing under it, which stays true.
+func (g *Gate) AnswerRival(b trust.Bundle) (_ trust.Answer, isRival bool, _ error) {
+	line, err := g.rivalLine(b)
+	if line == nil || line.Current().Number != g.Chain.Current().Number {
+		return trust.Answer{}, false, err
+	}
+	rival := New(g.Key, line)
+	rival.Fence = b.Fence
+	answer, err := rival.Answer(b.Fence)
+	return answer, true, err
+}
