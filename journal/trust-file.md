@@ -34,10 +34,11 @@ So no record is accepted without a quorum of answers from the epoch before.
 
 ## A chain never swaps a record
 
-If the trustees sign two records for one epoch and the witnesses split, the registry is stuck. Letting
+If the trustees sign two records for one epoch and the witnesses split, neither opens. Letting
 the longer chain win would repair that. It was rejected: answers are public, so retired trustees' keys
 could then build a longer chain from the epoch that they once decided. The mistake is prevented at the
-source instead, by a ledger beside each trustee's key. A trustee who signs from two machines defeats it.
+source instead, by a ledger beside each trustee's key. A trustee who signs from two machines defeats it,
+so a cosigner that has cosigned no change [can leave its record](bugs/known-k17-two-records-stick-the-registry.md), on the word of that record's own trustees.
 
 ## A checkpoint's time
 

@@ -29,7 +29,9 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	a.Prepare()
 	a.Draft = DraftOf(record.Ruling)
 	a.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(record))
-	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(false), record), record, record.GivesUp())
+	// A head in doubt is worth waiting for every cosigner that could exclude it.
+	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
+	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(weight.Standing != trust.Vouched), record), record, record.GivesUp())
 	if err != nil {
 		return nil, fmt.Errorf("no copy that could be read holds the record's %d entries, so name one with --source: %w", record.Head.Size, err)
 	}

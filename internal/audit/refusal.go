@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/trust"
 )
 
 // Cause is why a recovery cannot go on.
@@ -112,6 +113,9 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 		}
 	}
 	if len(stuck.Options) == 0 {
+		if epoch.Record.Kind == trust.Upkeep {
+			r.WayOn += "The upkeep's directory may have its last entries, and so may a directory beside the ledger of each trustee who signed it. "
+		}
 		r.WayOn += "No ruling helps without those hashes."
 		return
 	}

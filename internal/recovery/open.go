@@ -100,7 +100,7 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 			lines, err := feed(ctx, to, term, round)
 			if errors.Is(err, logstore.ErrUnavailable) {
 				unfed.Store(to.Name, err)
-			} else if ctx.Err() == nil {
+			} else if err == nil {
 				unfed.Delete(to.Name)
 			}
 			return lines, err

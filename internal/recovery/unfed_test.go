@@ -17,7 +17,7 @@ func TestASourceLostBeforeTheMirrorsAreFedIsNotCalledTooFewCosigners(t *testing.
 	s.check(archive.Clone(s.history.Copy("mirror0"), only))
 	s.startWitnesses()
 	s.loseMirrors()
-	s.options.Sources.Locations, s.options.Patience = []string{only}, 10*time.Second
+	s.options.Sources.Locations, s.options.Patience = []string{only}, 20*time.Second
 	s.onLog(func(line string) {
 		if strings.Contains(line, "opening epoch") {
 			s.check(os.RemoveAll(archive.LogDir(only)))

@@ -66,7 +66,7 @@ func (c Case) Why(change *audit.Change) string {
 		}
 		return "it stands"
 	case verdict.Unwitnessed:
-		return "it is in " + strings.Join(change.Sources, ", ") + ", but the witnesses never vouched for it"
+		return "it is in " + strings.Join(change.Sources, ", ") + ", but not in the head: no quorum of witnesses is shown to vouch for it, or a ruling gave its branch up"
 	case verdict.Dependent:
 		why += ", because it relied on " + entries(change.ReliedOn)
 	}
