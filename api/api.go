@@ -54,3 +54,10 @@ const (
 	CodeInternal   = "internal"    // 500
 	CodeBehind     = "behind"      // 503: this replica has no checkpoint that new
 )
+
+var statusOf = map[string]int{
+	CodeBadRequest: 400, CodeForbidden: 403, CodeNotFound: 404, CodeTooLarge: 413, CodeBusy: 429, CodeInternal: 500, CodeBehind: 503,
+}
+
+// Status returns the HTTP status that goes with e's code, or 0 if no replica has that code.
+func (e *Error) Status() int { return statusOf[e.Code] }

@@ -105,7 +105,7 @@ func (c *Client) takeReceipts(ctx context.Context, d delivery, floor *Head, writ
 			w.doubt = true
 			w.last = headErr
 		default:
-			w.last = c.settle(w, head, r)
+			w.last = c.settle(ctx, w, head, r)
 			if w.last != nil {
 				w.doubt = true
 				err = w.last
@@ -128,6 +128,7 @@ func (c *Client) takeRefusals(ctx context.Context, t *failover, reply api.Submit
 			c.giveUp(w, w.last, true)
 		case r.Retry:
 			t.turnedAway = true
+			c.forgetWhoIsAwake()
 		case r.Final && c.outlived(ctx, w.change):
 			w.doubt = false
 			c.doubtful.Delete(w.id)

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 )
@@ -29,16 +31,17 @@ type Change struct {
 	// Handles name imported parties. A Review uses only one that hashes to a
 	// party's id, so they need not be believed.
 	Handles []string
+	// Checkpoint is the cosigned checkpoint of the stamp. It shows a signer who is offline
+	// that the stamp is not post-dated.
+	Checkpoint *checkpoint.Signed
 }
 
-// Draft stamps op with the registry's newest checkpoint, ready for signing.
+// Draft stamps op with the registry's newest checkpoint, ready for signing. If op
+// depends on lookups, take a Recent head before them, and use DraftAt.
 func (c *Client) Draft(ctx context.Context, op entry.Op, documents ...entry.Document) (*Change, error) {
-	head := c.Head()
-	if head == nil || time.Since(time.Unix(0, c.confirmed.Load())) > 1500*time.Millisecond {
-		var err error
-		if head, err = c.refresh(ctx, true); err != nil {
-			return nil, err
-		}
+	head, err := c.Recent(ctx)
+	if err != nil {
+		return nil, err
 	}
 	change := c.DraftAt(head, op, documents...)
 	if err := change.Check(); err != nil {
@@ -46,6 +49,48 @@ func (c *Client) Draft(ctx context.Context, op entry.Op, documents ...entry.Docu
 	}
 	return change, nil
 }
+
+// Recent returns a head that was a replica's newest a moment ago. No later answer is older.
+func (c *Client) Recent(ctx context.Context) (*Head, error) {
+	if head := c.Head(); head != nil && time.Since(time.Unix(0, c.confirmed.Load())) <= 1500*time.Millisecond {
+		return head, nil
+	}
+	return c.refresh(ctx, true)
+}
+
+// ErrPostdated means that a change's stamp claims to have seen entries that the log does not have.
+// Once the log is that long, it would outrank all that was drafted meanwhile.
+var ErrPostdated = errors.New("the change is post-dated")
+
+// CheckStamp returns nil if the log is proven to have reached the change's stamp. It asks
+// a replica only if neither the change's own checkpoint nor the client's memory shows that.
+func (c *Client) CheckStamp(ctx context.Context, change *Change) error {
+	reaches := func(head *Head) bool {
+		return head != nil && head.context() == change.Context && head.Tree.Size >= change.Stamp.Seen
+	}
+	if chain := c.Chain(); change.Checkpoint != nil {
+		v, err := chain.Verify(change.Checkpoint)
+		if err == nil && chain.Epoch(v.Number.Epoch).Context == change.Context && v.Tree.Size >= change.Stamp.Seen {
+			return nil
+		}
+	}
+	if reaches(c.Head()) {
+		return nil
+	}
+	head, err := c.Refresh(ctx)
+	switch {
+	case err != nil:
+		return err
+	case reaches(head):
+		return nil
+	case head.context() != change.Context:
+		return errOtherContext
+	}
+	return fmt.Errorf("%w: it claims to have seen %d entries and the log has %d, so it would outrank later changes; draft it again",
+		ErrPostdated, change.Stamp.Seen, head.Tree.Size)
+}
+
+var errOtherContext = errors.New("it was drafted for another registry, or before a recovery; draft it again")
 
 // DraftAt stamps op with the head of an answer that op was decided on. If
 // somebody else has written there since, the leader refuses the change.
@@ -57,7 +102,8 @@ func (c *Client) DraftAt(head *Head, op entry.Op, documents ...entry.Document) *
 			Stamp:   entry.Stamp{Seen: head.Tree.Size, Seq: c.nextSequence()},
 			Op:      op,
 		},
-		Documents: documents,
+		Documents:  documents,
+		Checkpoint: head.Signed,
 	}
 }
 
@@ -128,12 +174,13 @@ const changeFormat = "cadastre change v1"
 
 // changeFile holds no summary of what is signed, since a signer might believe one.
 type changeFile struct {
-	Format      string           `json:"format"`
-	Entry       []byte           `json:"entry"`
-	Documents   []entry.Document `json:"documents,omitempty"`
-	InDoubt     bool             `json:"in_doubt,omitempty"`
-	Assignments *int             `json:"assignments,omitempty"`
-	Handles     []string         `json:"handles,omitempty"`
+	Format      string             `json:"format"`
+	Entry       []byte             `json:"entry"`
+	Documents   []entry.Document   `json:"documents,omitempty"`
+	InDoubt     bool               `json:"in_doubt,omitempty"`
+	Assignments *int               `json:"assignments,omitempty"`
+	Handles     []string           `json:"handles,omitempty"`
+	Checkpoint  *checkpoint.Signed `json:"checkpoint,omitempty"`
 }
 
 // Marshal returns the change as a file.
@@ -145,6 +192,7 @@ func (c *Change) Marshal() []byte {
 		InDoubt:     c.InDoubt,
 		Assignments: c.Assignments,
 		Handles:     c.Handles,
+		Checkpoint:  c.Checkpoint,
 	}, "", "  ")
 	if err != nil {
 		panic(err) // bytes always encode
@@ -165,7 +213,7 @@ func ParseChange(file []byte) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Change{Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt, Assignments: f.Assignments, Handles: f.Handles}
+	c := &Change{Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt, Assignments: f.Assignments, Handles: f.Handles, Checkpoint: f.Checkpoint}
 	if err := c.Check(); err != nil {
 		return nil, err
 	}

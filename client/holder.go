@@ -11,7 +11,10 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-var errNoHolder = errors.New("there is no holder")
+var (
+	errNoHolder    = errors.New("there is no holder")
+	errNoOneHolder = errors.New("no one holder holds all")
+)
 
 // Holder returns the one holder with this handle or id, and its contacts.
 // The name may begin with "holder:", as a numeric handle must in a lookup.
@@ -38,10 +41,54 @@ func (c *Client) HolderOf(ctx context.Context, r number.Range) (entry.HolderID, 
 	if err != nil {
 		return entry.HolderID{}, err
 	}
-	if answer.Holder == nil {
-		return entry.HolderID{}, fmt.Errorf("no one holder holds all of %s at checkpoint %s; look it up to see who holds what", r, answer.Head.Number)
+	holder, _, err := c.SoleHolder(ctx, answer)
+	if err != nil {
+		return entry.HolderID{}, err
 	}
-	return answer.Holder.ID, nil
+	if holder == nil {
+		return entry.HolderID{}, fmt.Errorf("%w of %s at checkpoint %s; look it up to see who holds what", errNoOneHolder, r, answer.Head.Number)
+	}
+	return holder.ID, nil
+}
+
+// SoleHolder returns who holds all the numbers that an answer is about, or nil, and the
+// extent of the holdings that have them. A page names that holder only if it has all those
+// holdings, so further pages are read for as long as they may be one holder's.
+func (c *Client) SoleHolder(ctx context.Context, answer *Answer) (holder *state.Holder, extent number.Range, err error) {
+	if answer.Holding != nil {
+		return answer.Holder, answer.Holding.Range, nil
+	}
+	if len(answer.Holdings) == 0 || answer.Query.After != "" {
+		return nil, extent, nil
+	}
+	first, rest := answer.Holdings[0], answer.Query.Range
+	extent = first.Range
+	for page := answer; ; {
+		for _, holding := range page.Holdings {
+			if holding.Holder != first.Holder || rest.Valid() && rest.First.Less(holding.Range.First) {
+				return nil, extent, nil
+			}
+			rest, _ = rest.Above(holding.Range)
+			extent.Last = holding.Range.Last
+		}
+		if page.Next == nil {
+			break
+		}
+		next := *page.Next
+		next.Limit = state.MaxLimit
+		page, err = c.Lookup(ctx, next)
+		if err != nil {
+			return nil, extent, err
+		}
+	}
+	if rest.Valid() || answer.Holder != nil {
+		return answer.Holder, extent, nil
+	}
+	holder, err = c.Holder(ctx, first.Holder.String())
+	if err == nil {
+		holder.Contacts = nil // as in any answer about numbers
+	}
+	return holder, extent, err
 }
 
 // Held returns all the numbers that a holder holds, as the fewest sorted ranges.

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/singleflight"
 
 	"meridian.example/cadastre/api"
@@ -14,46 +14,71 @@ import (
 // A frozen replica passes on what it was sent when it wakes, and by then the rules may allow
 // the change. So once it has a change, no other replica's refusal can settle that change. The
 // cure is not to send it: the client first knocks at a replica that it has not heard from lately.
+// A URL that drops every request, or a proxy with no replica behind it, would leave the same doubt.
 
 // heardLasts is how long a replica counts as awake. A busy client hears from each more often, and never knocks.
 const heardLasts = time.Second
 
 var errSilent = errors.New("another replica answered first")
 
-// firstAwake returns e, unless it is silent and another replica answers before it.
-// It knocks at one more after each firstWait. If none answers, the write may as well go to e.
-// It returns nil if ctx ends first.
+// firstAwake returns e, unless its knock fails or is slow and another replica answers.
+// It knocks at one more after each firstWait, or at once after a failure. If no replica has
+// answered this call, the write may as well go to e. Otherwise it returns nil, as when ctx ends.
 func (t *failover) firstAwake(ctx context.Context, e *endpoint) *endpoint {
 	replicas := *t.client.replicas.Load()
-	if time.Since(time.Unix(0, e.heard.Load())) < heardLasts || len(t.failed)+1 >= len(replicas) {
+	isLast := len(t.failed)+1 >= len(replicas)
+	if time.Since(time.Unix(0, e.heard.Load())) < heardLasts || isLast && !t.turnedAway || len(replicas) == 1 {
 		return e
 	}
-	own := t.client.knock(e)
-	awake := make(chan *endpoint, len(replicas))
-	others := failover{client: t.client, began: t.began, failed: append([]failure{{replica: e}}, t.failed...)}
-	for {
+	type answer struct {
+		from *endpoint
+		err  error
+	}
+	answers, waiting := make(chan answer, len(replicas)+1), 0
+	others := failover{client: t.client, began: t.began, failed: slices.Clone(t.failed)}
+	why := errSilent
+	for next := e; next != nil || waiting > 0; next = others.next() {
+		wait := firstWait
+		if next != nil {
+			others.failed = append(others.failed, failure{replica: next})
+			waiting++
+			go func(to *endpoint) { answers <- answer{to, (<-t.client.knock(to)).Err} }(next)
+		}
+		if isLast { // a far replica must not be taken for a frozen one
+			wait = standInWait
+		}
 		select {
-		case answer := <-own:
-			if !errors.Is(answer.Err, fasthttp.ErrTimeout) { // a write learns of any other error quickly too
+		case a := <-answers:
+			waiting--
+			switch {
+			case a.err == nil && a.from != e:
+				t.fail(e, why)
+				return a.from
+			case a.err == nil:
 				return e
+			case a.from == e:
+				why = a.err
 			}
-		case other := <-awake:
-			t.fail(e, errSilent)
-			return other
 		case <-ctx.Done():
 			return nil
-		case <-time.After(firstWait):
-		}
-		other := others.next()
-		if other == nil {
-			return e
-		}
-		others.failed = append(others.failed, failure{replica: other})
-		go func() {
-			if answer := <-t.client.knock(other); answer.Err == nil {
-				awake <- other
+		case <-time.After(wait):
+			if len(others.failed) >= len(replicas) {
+				waiting = 0
 			}
-		}()
+		}
+	}
+	if t.turnedAway {
+		t.fail(e, why)
+		return nil
+	}
+	return e
+}
+
+// forgetWhoIsAwake makes the next write knock first. In an outage a write goes
+// to every replica in turn, so it would be sure to reach one that has just frozen.
+func (c *Client) forgetWhoIsAwake() {
+	for _, e := range *c.replicas.Load() {
+		e.heard.Store(0)
 	}
 }
 

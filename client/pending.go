@@ -12,6 +12,8 @@ import (
 	"meridian.example/cadastre/internal/durable"
 )
 
+const changeExt = ".change"
+
 // Pending keeps, in a client's memory directory, the changes that were sent and
 // are not known to be saved or refused. A program that is asked for the same
 // thing again finds the change there, and settles it instead of making a second.
@@ -22,7 +24,7 @@ func (c *Client) Pending() Pending { return Pending{filepath.Join(c.memory.dir, 
 
 // Path returns the file of the change that is kept for a request.
 func (p Pending) Path(request entry.Hash) string {
-	return filepath.Join(p.dir, request.Short()+".change")
+	return filepath.Join(p.dir, request.Short()+changeExt)
 }
 
 // Keep notes that change is about to be sent for a request, which is a hash of
@@ -41,28 +43,93 @@ func (p Pending) Find(request entry.Hash) (*Change, error) {
 	return durable.Load(p.Path(request), ParseChange)
 }
 
-// Settle forgets a change whose outcome is known. If it was saved, those about the
-// same thing go too: to ask for one of them after this is to ask for it afresh.
+// Has reports whether a change is kept, for any request. It was then sent before.
+func (p Pending) Has(id entry.ID) (bool, error) {
+	notes, err := p.notes()
+	return slices.ContainsFunc(notes, func(n note) bool { return n.id == id }), err
+}
+
+// Settle forgets a change whose outcome is known. If it was saved, earlier ones about
+// the same thing go too: to ask for one of them after this is to ask for it afresh.
 func (p Pending) Settle(change *Change, saved bool) error {
+	id := change.ID()
+	return p.forget(func(n note) bool { return n.id == id || saved && n.overtakenBy(change, 0) })
+}
+
+// forgetOvertaken forgets the changes that the saved ones among changes have overtaken.
+func (p Pending) forgetOvertaken(changes []*Change, results []Result) error {
+	return p.forget(func(n note) bool {
+		for i, change := range changes {
+			if results[i].Err != nil {
+				continue
+			}
+			// One that was in doubt may have been saved before the noted one, whatever its index.
+			var after uint64
+			if !change.InDoubt {
+				after = results[i].Receipt.Index + 1
+			}
+			if n.overtakenBy(change, after) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// A note is a change that is kept.
+type note struct {
+	*Change
+	id   entry.ID
+	path string
+}
+
+// overtakenBy reports whether a saved change is about the same thing, and later: it has a
+// higher stamp, or it made the log this size after the noted one was drafted. A change
+// that is kept under its own ID is never overtaken, since no request can mean another.
+func (n note) overtakenBy(saved *Change, size uint64) bool {
+	later := n.Stamp.Less(saved.Stamp) || n.Stamp.Seen < size
+	return later && sameObject(n.Change, saved) && saved.ID() != n.id && filepath.Base(n.path) != n.id.Short()+changeExt
+}
+
+func (p Pending) notes() (notes []note, err error) {
+	paths, err := p.list(changeExt)
+	for _, path := range paths {
+		// A file that is damaged is reported when it is asked for.
+		if kept, _ := durable.Load(path, ParseChange); kept != nil {
+			notes = append(notes, note{kept, kept.ID(), path})
+		}
+	}
+	return notes, err
+}
+
+func (p Pending) list(ext string) (paths []string, err error) {
 	files, err := os.ReadDir(p.dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	for _, file := range files {
-		if filepath.Ext(file.Name()) != ".change" {
-			continue
+		if filepath.Ext(file.Name()) == ext {
+			paths = append(paths, filepath.Join(p.dir, file.Name()))
 		}
-		path := filepath.Join(p.dir, file.Name())
-		// A file that is damaged is reported when it is asked for.
-		kept, _ := durable.Load(path, ParseChange)
-		if kept == nil || kept.ID() != change.ID() && (!saved || !sameObject(kept, change)) {
-			continue
-		}
-		if removal := os.Remove(path); !errors.Is(removal, fs.ErrNotExist) {
-			err = cmp.Or(err, removal, durable.Reporting.SyncDir(p.dir))
+	}
+	return paths, err
+}
+
+func (p Pending) forget(goes func(note) bool) error {
+	notes, err := p.notes()
+	for _, n := range notes {
+		if goes(n) {
+			err = cmp.Or(err, removeNote(n.path))
 		}
 	}
 	return err
+}
+
+func removeNote(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.Reporting.SyncDir(filepath.Dir(path))
 }
 
 // sameObject reports whether two changes are about the same numbers, or about one

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,8 +16,10 @@ import (
 // A Review is what a party should read before signing a change. All of it is
 // worked out from the signed bytes and from proven answers, except where it says so.
 type Review struct {
-	ID        entry.ID     `json:"id"`
-	Says      string       `json:"says"`
+	ID   entry.ID `json:"id"`
+	Says string   `json:"says"`
+	// Seen is the size of the log that the stamp claims. Of two orders, the one that has seen more prevails.
+	Seen      uint64       `json:"seen"`
 	Parties   []Party      `json:"parties"`
 	Documents []entry.Hash `json:"documents"`
 	Signers   []Signer     `json:"signers"`
@@ -74,7 +77,7 @@ type Signer struct {
 
 // Review describes the change without asking the registry.
 func (c *Change) Review() *Review {
-	r := &Review{ID: c.ID(), Says: c.Op.String()}
+	r := &Review{ID: c.ID(), Says: c.Op.String(), Seen: c.Stamp.Seen}
 	handles := map[entry.HolderID]string{}
 	for _, handle := range c.Handles {
 		handles[entry.ImportedHolder(handle)] = handle
@@ -127,7 +130,11 @@ func (c *Client) Review(ctx context.Context, change *Change) (*Review, error) {
 	}
 	epoch := c.Chain().Current()
 	if epoch.Context != change.Context {
-		r.warn("it was drafted for another registry, or before a recovery; draft it again")
+		r.warn("%v", errOtherContext)
+	} else if err := c.CheckStamp(ctx, change); errors.Is(err, ErrPostdated) {
+		r.warn("%v", err)
+	} else if err != nil {
+		return nil, err
 	}
 	trustees := 0
 	for _, trustee := range epoch.Config.Trustees {
@@ -155,11 +162,11 @@ func (c *Client) Review(ctx context.Context, change *Change) (*Review, error) {
 		}
 	}
 	if isTransfer {
-		answer, err := c.Lookup(ctx, state.Query{Kind: state.QueryNumbers, Range: transfer.Range, Limit: state.MaxLimit})
-		if err != nil {
+		id, err := c.HolderOf(ctx, transfer.Range)
+		if err != nil && !errors.Is(err, errNoOneHolder) {
 			return nil, err
 		}
-		if answer.Holder == nil || answer.Holder.ID != transfer.From {
+		if err != nil || id != transfer.From {
 			r.warn("%q does not hold all of %s", r.Parties[0].Handle, transfer.Range)
 		}
 		count, err := c.CountAssignments(ctx, transfer.Range)
@@ -200,7 +207,7 @@ func (r *Review) labelContacts(holder *state.Holder) (transferors int) {
 
 func (r *Review) String() string {
 	var s strings.Builder
-	fmt.Fprintf(&s, "change    %s\nsays      %s\n", r.ID, r.Says)
+	fmt.Fprintf(&s, "change    %s\nsays      %s\nstamp     after %d entries of the log\n", r.ID, r.Says, r.Seen)
 	keys := map[entry.HolderID][]sig.PublicKey{}
 	for _, binding := range r.Bindings {
 		keys[binding.Holder] = append(keys[binding.Holder], binding.Key)

@@ -46,7 +46,9 @@ func (e *UnknownError) Unwrap() error { return e.Cause }
 
 // OutcomeOf classifies the error from a write.
 func OutcomeOf(err error) api.Outcome {
-	if _, undone := errors.AsType[*SetAsideError](err); err == nil || undone {
+	_, undone := errors.AsType[*SetAsideError](err)
+	_, undersigned := errors.AsType[*UndersignedError](err)
+	if err == nil || undone || undersigned {
 		return api.Saved
 	}
 	if _, unknown := errors.AsType[*UnknownError](err); unknown {
@@ -56,7 +58,7 @@ func OutcomeOf(err error) api.Outcome {
 }
 
 // A Result is a receipt, or else a *RefusedError or an *UnknownError.
-// A *SetAsideError comes together with the receipt.
+// A *SetAsideError or an *UndersignedError comes together with the receipt.
 type Result struct {
 	Receipt *receipt.Receipt
 	Err     error
@@ -115,17 +117,19 @@ func (c *Client) outlived(ctx context.Context, change *Change) bool {
 }
 
 // Submit sends a signed change until it is saved or refused, or time runs out.
-// The receipt has been checked, and holds every signature that was sent. Any
+// The receipt has been checked, and has all the authority that was sent. Any
 // error is a *RefusedError or an *UnknownError, and is never a refusal if an
 // earlier attempt by this client may have landed. A change that a recovery has
-// undone gives its receipt and a *SetAsideError.
+// undone gives its receipt and a *SetAsideError. One that was logged without a
+// signature that it may need gives its receipt and an *UndersignedError.
 func (c *Client) Submit(ctx context.Context, change *Change) (*receipt.Receipt, error) {
 	result := c.SubmitMany(ctx, []*Change{change})[0]
 	return result.Receipt, result.Err
 }
 
 // SubmitMany is Submit for many changes, which are sent in order, many to a
-// request. Each is saved or refused by itself.
+// request. Each is saved or refused by itself. Those that are saved end the notes
+// in Pending of the changes that they overtake.
 func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 	results := make([]Result, len(changes))
 	var batch []*write
@@ -147,6 +151,7 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 		size += change.size()
 	}
 	c.send(ctx, batch)
+	_ = c.Pending().forgetOvertaken(changes, results) // the outcomes stand, and Settle reports such a failure
 	return results
 }
 
@@ -192,7 +197,7 @@ func (c *Client) send(ctx context.Context, open []*write) {
 		}
 		e = t.firstAwake(ctx, e)
 		if e == nil {
-			break
+			continue
 		}
 		err := c.attempt(ctx, &t, e, open)
 		open = slices.DeleteFunc(open, (*write).settled)
@@ -219,7 +224,7 @@ func (c *Client) giveUp(w *write, cause error, temporary bool) {
 }
 
 // settle checks a replica's claim that w is saved, and ends w if it is proven.
-func (c *Client) settle(w *write, head *Head, r api.Result) error {
+func (c *Client) settle(ctx context.Context, w *write, head *Head, r api.Result) error {
 	logged := w.wire.Entry
 	if r.Entry != nil {
 		logged = r.Entry
@@ -234,27 +239,17 @@ func (c *Client) settle(w *write, head *Head, r api.Result) error {
 	if aside != nil && aside.ID == w.id { // a missing signature may be the very reason
 		w.result.Err = &SetAsideError{*aside}
 	} else if r.Entry != nil {
-		if err := checkSameChange(w, logged); err != nil {
-			return fmt.Errorf("entry %d %w", r.Index, err)
+		copied, err := entry.ParseChange(logged)
+		if err != nil || copied.ID() != w.id {
+			return fmt.Errorf("entry %d is offered as the change, but is another", r.Index)
 		}
+		err = c.checkSigners(ctx, head, r.Index, w.change.Change, copied)
+		if OutcomeOf(err) != api.Saved {
+			return err
+		}
+		w.result.Err = err
 	}
 	c.doubtful.Delete(w.id)
 	w.result.Receipt = head.receipt(r.Index, logged, r.Proof)
-	return nil
-}
-
-// checkSameChange guards against a leader that logs a change without one of its
-// signatures. That entry would have the right ID, and the next recovery would
-// set it aside as unauthorized.
-func checkSameChange(w *write, logged []byte) error {
-	change, err := entry.ParseChange(logged)
-	if err != nil || change.ID() != w.id {
-		return errors.New("is offered as the change, but is another")
-	}
-	for _, sent := range w.change.Signatures {
-		if !slices.ContainsFunc(change.Signatures, func(s entry.Signature) bool { return s.Key == sent.Key && sig.Verify(s.Key, w.id, s.Value) }) {
-			return fmt.Errorf("is the change, but lacks the signature of %s", sent.Key)
-		}
-	}
 	return nil
 }

@@ -115,23 +115,18 @@ func TestUnreachableRegistryIsARefusalUnlessTheFileWasSentBefore(t *testing.T) {
 	}
 }
 
-func TestReceiptMustHoldTheSignersOwnChangeAndSignature(t *testing.T) {
-	for want, edit := range map[string]func(*entry.Change){
-		"lacks the signature": func(c *entry.Change) { c.Signatures = c.Signatures[:1] },
-		"is another":          func(c *entry.Change) { c.Stamp.Seq++; c.Signatures = nil; c.Sign(trusttest.Key("ALICE")) },
-	} {
-		t.Run(want, func(t *testing.T) {
-			r, change := aliceWrites(t)
-			change.Sign(trusttest.Key("second"))
-			url := servertest.Serve(t, leader{r, func(batch []server.Submission) []server.Result {
-				edit(batch[0].Change)
-				return r.Submit(context.Background(), batch)
-			}}, server.Config{})
-			_, err := hasty(t, r.Trust, t.TempDir(), url).Submit(t.Context(), change)
-			if client.OutcomeOf(err) != api.Unknown || !strings.Contains(err.Error(), want) {
-				t.Errorf("got %v", err)
-			}
-		})
+func TestReceiptMustHoldTheSignersOwnChange(t *testing.T) {
+	r, change := aliceWrites(t)
+	url := servertest.Serve(t, leader{r, func(batch []server.Submission) []server.Result {
+		c := batch[0].Change
+		c.Stamp.Seq++
+		c.Signatures = nil
+		c.Sign(trusttest.Key("ALICE"))
+		return r.Submit(context.Background(), batch)
+	}}, server.Config{})
+	_, err := hasty(t, r.Trust, t.TempDir(), url).Submit(t.Context(), change)
+	if client.OutcomeOf(err) != api.Unknown || !strings.Contains(err.Error(), "is another") {
+		t.Errorf("got %v", err)
 	}
 }
 

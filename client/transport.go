@@ -227,7 +227,8 @@ func readReply(resp *fasthttp.Response, use func([]byte) error) error {
 		return use(resp.Body())
 	}
 	var reply api.Error
-	if json.Unmarshal(resp.Body(), &reply) != nil || reply.Code == "" {
+	// A proxy's error may have the same shape, and says nothing of what the replica did.
+	if json.Unmarshal(resp.Body(), &reply) != nil || reply.Status() != resp.StatusCode() {
 		return fmt.Errorf("HTTP status %d", resp.StatusCode())
 	}
 	reply.Message = printable(reply.Message)

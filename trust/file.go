@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Addresses say where nodes are now, when they have moved since the trustees
@@ -16,8 +17,11 @@ type Addresses struct {
 
 func (a Addresses) apply(signed *Config) Config {
 	c := signed.Clone()
-	c.Replicas = append(slices.Clone(a.Replicas),
-		slices.DeleteFunc(c.Replicas, func(u string) bool { return slices.Contains(a.Replicas, u) })...)
+	// A replica that has moved to TLS on its port drops what is sent to its old URL.
+	replaced := func(u string) bool {
+		return slices.Contains(a.Replicas, u) || slices.Contains(a.Replicas, strings.Replace(u, "http://", "https://", 1))
+	}
+	c.Replicas = append(slices.Clone(a.Replicas), slices.DeleteFunc(c.Replicas, replaced)...)
 	for _, members := range [][]Cosigner{c.Witnesses.Members, c.Mirrors.Members} {
 		for i, m := range members {
 			if u, ok := a.Cosigners[m.Name]; ok {

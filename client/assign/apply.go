@@ -2,6 +2,8 @@ package assign
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +22,7 @@ const (
 
 // Apply signs and submits the steps, and returns a result for each. A step that
 // makes room for later ones is settled before them. Others may overtake each other.
+// A step is noted in the client's memory until its outcome is known, for the next Compare.
 func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.PrivateKey) []client.Result {
 	results := make([]client.Result, len(p.Steps))
 	var parts errgroup.Group // whose errors are in the results
@@ -41,7 +44,7 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 					change.Sign(key)
 				}
 			}
-			copy(out, c.SubmitMany(ctx, changes))
+			copy(out, submitNoted(ctx, c, changes))
 			return nil
 		})
 		if alone {
@@ -49,6 +52,40 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 		}
 	}
 	_ = parts.Wait()
+	if !slices.ContainsFunc(results, isUndecided) {
+		for _, batch := range p.earlier {
+			_ = batch.Replace(nil) // a note that stays only makes the next run write more
+		}
+	}
+	return results
+}
+
+// isUndecided reports whether the leader has yet to save a step or to find fault with it.
+func isUndecided(r client.Result) bool {
+	refusal, refused := errors.AsType[*client.RefusedError](r.Err)
+	return refused && refusal.Temporary || client.OutcomeOf(r.Err) == api.Unknown
+}
+
+// submitNoted notes changes before it sends them, since the process may die, and
+// leaves those in the note whose outcome is unknown.
+func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change) []client.Result {
+	noted := make([]*entry.Change, len(changes))
+	for i, change := range changes {
+		noted[i] = change.Change
+	}
+	batch, err := c.Pending().KeepBatch(noted)
+	if err != nil {
+		refusal := &client.RefusedError{Reason: "it was not sent, since it could not be noted first: " + err.Error(), Temporary: true}
+		return slices.Repeat([]client.Result{{Err: refusal}}, len(changes))
+	}
+	results := c.SubmitMany(ctx, changes)
+	var unknown []*entry.Change
+	for i, r := range results {
+		if client.OutcomeOf(r.Err) == api.Unknown {
+			unknown = append(unknown, noted[i])
+		}
+	}
+	_ = batch.Replace(unknown) // a note that stays only makes the next run write more
 	return results
 }
 

@@ -83,8 +83,8 @@ func openTable(file []byte) (*table, error) {
 		t.reader.Comma = separator
 		t.reader.FieldsPerRecord = -1
 		t.reader.TrimLeadingSpace = separator != '\t'
-		cells, line, _ := t.next()                                                  // under the wrong separator it may not parse
-		if len(cells) > 0 && strings.HasPrefix(strings.ToLower(cells[0]), "sep=") { // Excel's hint above the names
+		cells, line, _ := t.next()                                                                     // under the wrong separator it may not parse
+		if len(cells) > 0 && strings.HasPrefix(strings.ToLower(strings.TrimSpace(cells[0])), "sep=") { // Excel's hint above the names
 			cells, line, _ = t.next()
 		}
 		t.columns = columnNames(cells)
@@ -103,7 +103,7 @@ func openTable(file []byte) (*table, error) {
 // columnNames turns headings such as "Abuse Mailbox" into field names.
 func columnNames(headings []string) (names []string) {
 	for _, heading := range headings {
-		names = append(names, strings.Join(strings.FieldsFunc(strings.ToLower(heading), isGap), "-"))
+		names = append(names, strings.Join(strings.FieldsFunc(strings.ToLower(strings.TrimSpace(heading)), isGap), "-"))
 	}
 	return names
 }
@@ -127,16 +127,13 @@ func (t *table) checkColumns() error {
 
 // next returns the next row that is not empty.
 func (t *table) next() (cells []string, line int, err error) {
-	for !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
+	for !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
 		cells, err = t.reader.Read()
 		if errors.Is(err, csv.ErrBareQuote) || errors.Is(err, csv.ErrQuote) {
 			return nil, 0, fmt.Errorf(`%w; put the whole cell in quotes and double those inside it, as in "19"" rack"`, err)
 		}
 		if err != nil {
 			return nil, 0, err
-		}
-		for i := range cells {
-			cells[i] = strings.TrimSpace(cells[i])
 		}
 	}
 	line, _ = t.reader.FieldPos(0)
@@ -146,6 +143,10 @@ func (t *table) next() (cells []string, line int, err error) {
 func (t *table) row(cells []string) (row Row, err error) {
 	if err := t.checkQuotes(cells); err != nil {
 		return row, err
+	}
+	// Not before the check, since a quote that ends its line leaves only that line's end to find.
+	for i := range cells {
+		cells[i] = strings.TrimSpace(cells[i])
 	}
 	row.Fields = map[string]string{}
 	for i := range max(len(cells), len(t.columns)) {

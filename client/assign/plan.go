@@ -27,9 +27,11 @@ type Plan struct {
 	// head is from before anything was read, so that the leader refuses to
 	// overwrite whatever somebody else has written since.
 	head *client.Head
+	// earlier are the notes of the unsettled steps that this plan overtakes.
+	earlier []*client.Batch
 }
 
-// A Step is one change, and the line that asks for it, or 0 for a deletion.
+// A Step is one change, and the line that asks for it, or 0 if it removes an assignment.
 type Step struct {
 	Line int
 	Op   *entry.RecordOp
@@ -76,6 +78,10 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 		return nil, err
 	}
 	plan := &Plan{head: c.Head()}
+	sent, err := plan.readUnsettled(c, holder.ID)
+	if err != nil {
+		return nil, err
+	}
 	held, err := c.Held(ctx, holder.ID)
 	if err != nil {
 		return nil, err
@@ -84,16 +90,25 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	if err := plan.compare(holder.ID, held, existing, selectFields(rows, options), options.Prune); err != nil {
+	rows = selectFields(rows, options)
+	if err := plan.compare(holder.ID, held, existing, rows, options.Prune, nil); err != nil {
 		return nil, err
 	}
 	if err := plan.checkSteps(options); err != nil {
 		return nil, err
 	}
+	if len(sent) == 0 {
+		return plan, nil
+	}
+	// Overtaking writes only what the registry has, or what was checked above.
+	plan.Steps, plan.Unchanged, plan.Unlisted = nil, 0, nil
+	if err := plan.compare(holder.ID, held, existing, rows, options.Prune, sent); err != nil {
+		return nil, err
+	}
 	return plan, nil
 }
 
-func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []state.Record, rows []Row, prune bool) error {
+func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []state.Record, rows []Row, prune bool, sent unsettled) error {
 	add := func(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) {
 		p.Steps = append(p.Steps, Step{line, &entry.RecordOp{
 			Action:    action,
@@ -106,6 +121,13 @@ func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []st
 	wanted := map[number.Range]bool{}
 	for _, row := range rows {
 		wanted[row.Range] = true
+	}
+	if prune {
+		// The leader deletes only what exists, so it takes both steps to leave a higher stamp.
+		for _, name := range sent.unwanted(held, existing, wanted) {
+			add(0, entry.CodeCreateRecord, name, name.Range, nil)
+			add(0, entry.CodeDeleteRecord, name, name.Range, nil)
+		}
 	}
 	// A row names a record by its name, or what is left of one after a split.
 	pieces := map[number.Range][]state.Record{}
@@ -130,8 +152,9 @@ func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []st
 		var covered []number.Range
 		for _, piece := range pieces[row.Range] {
 			covered = append(covered, piece.Range)
-			if edits := differences(piece.Fields, row.Fields); len(edits) > 0 {
-				add(row.Line, entry.CodeEditRecord, piece.Name, piece.Range, edits)
+			action, fields := sent.overtake(piece, row.Fields, differences(piece.Fields, row.Fields))
+			if len(fields) > 0 || action == entry.CodeCreateRecord {
+				add(row.Line, action, piece.Name, piece.Range, fields)
 			}
 		}
 		for _, gap := range row.Range.Without(number.Union(covered...)) {

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -98,13 +99,15 @@ func signChange(change *client.Change, keyFiles []string) error {
 }
 
 func changeSignCommand() *cobra.Command {
+	var flags clientFlags
 	var keyFiles []string
 	var yes bool
 	cmd := &cobra.Command{
 		Use:   "sign FILE [COPY]... --key FILE",
 		Short: "Add a signature to a change, offline",
-		Long:  "Add a signature to FILE, and any that are on copies of it. It says what the change does, and at a terminal asks before signing.",
-		Args:  cobra.MinimumNArgs(1),
+		Long: "Add a signature to FILE, and any that are on copies of it. It says what the change does, and at a terminal asks before signing. " +
+			"With a trust file, a trustee's key signs only a change whose stamp the log is proven to have reached.",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			change, err := readChange(args...)
 			if err != nil {
@@ -114,6 +117,9 @@ func changeSignCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprint(cmd.ErrOrStderr(), change.Review())
+			if err := checkOrderStamp(cmd, &flags, change, keyFiles); err != nil {
+				return err
+			}
 			if !yes && term.IsTerminal(int(os.Stdin.Fd())) {
 				if err := askToSign(cmd); err != nil {
 					return err
@@ -125,11 +131,39 @@ func changeSignCommand() *cobra.Command {
 			return saveDraft(cmd, change, args[0])
 		},
 	}
+	flags.add(cmd)
 	keyFlag(cmd, &keyFiles)
 	// --yes is off so that a person at a terminal reads what is signed.
 	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
 	command.Require(cmd, "key")
 	return cmd
+}
+
+// checkOrderStamp keeps a trustee from signing a post-dated order, which no later order
+// could outrank. Only the trust file tells who is a trustee, and which checkpoints are true.
+func checkOrderStamp(cmd *cobra.Command, flags *clientFlags, change *client.Change, keyFiles []string) error {
+	if flags.trust == "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked without --trust. A trustee must not sign one that the log has yet to reach.")
+		return nil
+	}
+	chain, err := readTrust(flags.trust)
+	if err != nil {
+		return err
+	}
+	keys, err := readSigningKeys(keyFiles)
+	isTrustee := func(key *sig.PrivateKey) bool { return signers.Trustees(&chain.Current().Config, key.Public()) > 0 }
+	if err != nil || !slices.ContainsFunc(keys, isTrustee) {
+		return err
+	}
+	c, err := flags.open(cmd)
+	if err != nil {
+		return err
+	}
+	err = c.CheckStamp(cmd.Context(), change)
+	if _, offline := errors.AsType[*client.UnavailableError](err); offline {
+		return fmt.Errorf("the file has no checkpoint that proves its stamp under this trust file, so have it drafted again, or sign where a replica answers: %w", err)
+	}
+	return err
 }
 
 func changeSubmitCommand() *cobra.Command {
@@ -154,10 +188,13 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err != nil {
 				return err
 			}
-			if err := checkStillWanted(cmd, c, change, drop); err != nil {
+			sent, err := c.Pending().Has(change.ID())
+			if err != nil {
 				return err
 			}
-			return submitChange(cmd, c, change, args[0], flags.receipt)
+			change.InDoubt = change.InDoubt || sent
+			s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
+			return s.run(checkStillWanted(cmd, c, change, drop))
 		},
 	}
 	flags.add(cmd)
@@ -168,9 +205,6 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 
 // checkStillWanted repeats the drafter's checks, since a draft can travel for days.
 func checkStillWanted(cmd *cobra.Command, c *client.Client, change *client.Change, drop bool) error {
-	if change.InDoubt { // it may be saved already, and only sending it tells
-		return nil
-	}
 	switch op := change.Op.(type) {
 	case *entry.Transfer:
 		return checkDropped(cmd, c, change, op, drop)
@@ -193,19 +227,21 @@ Whichever reaches the log first wins, so look the numbers up afterwards.`,
 	cmd.Flags().StringVar(&holder, "holder", "", "the party that withdraws (default: the one that --key is a contact of)")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		change, err := readChange(d.args[0])
-		d.fail(err)
+		d.failToRead(err)
 		if err != nil {
 			return nil
 		}
+		id := change.ID()
+		d.given(id[:])
 		transfer, ok := change.Op.(*entry.Transfer)
 		if !ok {
 			d.fail(fmt.Errorf("only a transfer can be withdrawn, and %s is of kind %s", d.args[0], change.Op.Code()))
 			return nil
 		}
-		if id, err := d.client.HolderOf(d.ctx, transfer.Range); err == nil && id == transfer.To {
-			d.fail(fmt.Errorf("it is too late: %s has already moved, and only a new transfer can bring it back", transfer.Range))
+		d.checkNotSaved(change, transfer)
+		if d.err != nil {
+			return nil
 		}
-		d.fail(checkNotSaved(d.ctx, d.client, change, transfer))
 		if holder != "" {
 			id := d.holder(holder)
 			if !slices.Contains(change.Parties(), id) { // the log would take it, and it would stop nothing

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 
 	"meridian.example/cadastre/client"
@@ -9,23 +8,22 @@ import (
 	"meridian.example/cadastre/history"
 )
 
-// checkNotSaved refuses to withdraw a transfer that is in the log, where its numbers have moved on since.
-func checkNotSaved(ctx context.Context, c *client.Client, change *client.Change, op *entry.Transfer) error {
-	if id, err := c.HolderOf(ctx, op.Range); err == nil && id == op.From {
-		return nil
+// checkNotSaved refuses to withdraw a transfer whose numbers have moved, or that is in the log.
+func (d *drafting) checkNotSaved(change *client.Change, op *entry.Transfer) {
+	if !d.ready() {
+		return
 	}
-	// No change is logged below the size that its signer had seen.
-	for before := uint64(history.Newest); before > change.Stamp.Seen; {
-		h, err := c.History(ctx, history.Subject{Range: op.Range}, before, history.MaxLimit)
-		if err != nil {
-			return fmt.Errorf("learning whether the transfer is already saved: %w", err)
-		}
-		for _, item := range h.Items {
-			if item.ID == change.ID() && item.Standing != history.SetAside {
-				return fmt.Errorf("it is too late: the transfer is entry %d, and only a new transfer can bring %s back", item.Index, op.Range)
-			}
-		}
-		before = h.Next
+	id, err := d.client.HolderOf(d.ctx, op.Range)
+	if err == nil && id == op.To {
+		d.fail(fmt.Errorf("it is too late: %s has already moved, and only a new transfer can bring it back", op.Range))
 	}
-	return nil
+	if err == nil && (id == op.From || id == op.To) {
+		return
+	}
+	item, err := findLogged(d.ctx, d.client, change)
+	if err != nil {
+		d.fail(fmt.Errorf("learning whether the transfer is already saved: %w", err))
+	} else if item != nil && item.Standing != history.SetAside {
+		d.fail(fmt.Errorf("it is too late: the transfer is entry %d, and only a new transfer can bring %s back", item.Index, op.Range))
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
 
@@ -87,7 +88,14 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 		}
-		err = output(cmd, newLookupResult(answer), func(w io.Writer) {
+		var extent number.Range
+		if query.Kind == state.QueryNumbers {
+			answer.Holder, extent, err = c.SoleHolder(cmd.Context(), answer)
+			if err != nil {
+				return err
+			}
+		}
+		err = output(cmd, newLookupResult(answer, extent), func(w io.Writer) {
 			if answer.Fence != nil {
 				fmt.Fprintf(w, "WARNING: %s\n\n", answer.Fence.Warning())
 			}
@@ -108,7 +116,8 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 
 func roundAge(age time.Duration) time.Duration { return max(0, age).Round(time.Second) }
 
-func newLookupResult(a *client.Answer) lookupResult {
+// newLookupResult describes an answer. For numbers with one holder, extent is that of their holdings.
+func newLookupResult(a *client.Answer, extent number.Range) lookupResult {
 	result := lookupResult{
 		Checkpoint: a.Head.Number, Cosigned: a.Head.Time.UTC(), AgeSeconds: roundAge(a.Head.Age(time.Now())).Seconds(),
 		Witnesses: len(a.Head.Witnesses), Mirrors: len(a.Head.Mirrors), Answer: a.Answer,
@@ -126,14 +135,9 @@ func newLookupResult(a *client.Answer) lookupResult {
 	if len(a.Records) > 0 {
 		result.Record = &a.Records[0]
 	}
-	holdings := a.Holdings
-	if a.Holding != nil {
-		holdings = []state.Holding{*a.Holding}
-	}
-	if a.Holder != nil && len(holdings) > 0 {
-		family := a.Query.Range.Family
-		result.First = new(family.Format(holdings[0].Range.First))
-		result.Last = new(family.Format(holdings[len(holdings)-1].Range.Last))
+	if a.Holder != nil {
+		result.First = new(extent.Family.Format(extent.First))
+		result.Last = new(extent.Family.Format(extent.Last))
 	}
 	return result
 }

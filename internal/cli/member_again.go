@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -42,4 +43,34 @@ func repeats(earlier *client.Change, op entry.Op) bool {
 	}
 	again := entry.Change{Context: earlier.Context, Stamp: earlier.Stamp, Op: op}
 	return again.ID() == earlier.ID()
+}
+
+// sendAgain settles the change that the same command sent before. Unless it is in the
+// log, it must pass the checks that drafting has just made: they may have failed for
+// the very reason that it was saved, or because it would wipe something newer.
+func (d *drafting) sendAgain(s *sending) error {
+	id := d.earlier.ID().Short()
+	if d.differs {
+		return fmt.Errorf("%w\nThe outcome of change %s, which this command sent with other files or keys, is still unknown. To settle it: %s",
+			d.err, id, commandLine("change", "submit", d.client.Pending().Path(s.request)))
+	}
+	fmt.Fprintf(d.stderr, "This command has already sent change %s, whose outcome is unknown. Settling that; --afresh would make a second change.\n", id)
+	s.change = d.earlier
+	return s.run(d.err)
+}
+
+// given notes a key or an ID that the command has read, perhaps from a file that has changed.
+func (d *drafting) given(value []byte) {
+	// An erasure names the document, and not the contact by which the command finds it.
+	if d.earlier != nil && d.earlier.Op.Code() != entry.CodeErase && !bytes.Contains(d.earlier.AppendBody(nil), value) {
+		d.differs = true
+	}
+}
+
+// failToRead is fail for an error in the command's own files.
+func (d *drafting) failToRead(err error) {
+	if err != nil && d.earlier != nil { // an error so far may only be the earlier change's effect
+		d.err, d.differs = err, true
+	}
+	d.fail(err)
 }

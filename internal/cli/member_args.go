@@ -18,9 +18,18 @@ import (
 
 func (d *drafting) fail(err error) { d.err = cmp.Or(d.err, err) }
 
+// ready reports whether drafting may go on to ask the registry. It first takes the head that
+// will stamp the change, so that the leader refuses to overwrite what the checks did not see.
+func (d *drafting) ready() bool {
+	if d.err == nil && d.head == nil {
+		d.head, d.err = d.client.Recent(d.ctx)
+	}
+	return d.err == nil
+}
+
 // holder reads a handle or a holder's id.
 func (d *drafting) holder(name string) entry.HolderID {
-	if d.err != nil {
+	if !d.ready() {
 		return entry.HolderID{}
 	}
 	answer, err := d.client.Holder(d.ctx, name)
@@ -34,7 +43,7 @@ func (d *drafting) holder(name string) entry.HolderID {
 
 // holderOf returns the named holder, or else the one who holds r.
 func (d *drafting) holderOf(r number.Range, name string) entry.HolderID {
-	if name != "" || d.err != nil {
+	if name != "" || !d.ready() {
 		return d.holder(name)
 	}
 	id, err := d.client.HolderOf(d.ctx, r)
@@ -45,6 +54,9 @@ func (d *drafting) holderOf(r number.Range, name string) entry.HolderID {
 // contact reads a holder and a key, which must be one of its contacts.
 func (d *drafting) contact(name, keyText string) (id entry.HolderID, contact state.Contact) {
 	key := d.publicKey(keyText)
+	if !d.ready() {
+		return id, contact
+	}
 	holder, err := d.client.Holder(d.ctx, name)
 	d.fail(err)
 	if d.err != nil {
@@ -73,7 +85,8 @@ func (d *drafting) roles(text string) entry.Roles {
 
 func (d *drafting) publicKey(text string) sig.PublicKey {
 	key, err := readPublicKey(text)
-	d.fail(err)
+	d.failToRead(err)
+	d.given(key[:])
 	return key
 }
 
@@ -107,11 +120,13 @@ func (d *drafting) document(path string) entry.Hash {
 		return entry.Hash{}
 	}
 	content, err := bounded.ReadFile(path, entry.MaxDocument-entry.SaltSize)
-	d.fail(err)
+	d.failToRead(err)
 	document := entry.NewDocument(content)
 	// With the same salt, a repeated command drafts the same operation.
 	if n := len(d.documents); d.earlier != nil && n < len(d.earlier.Documents) && bytes.Equal(d.earlier.Documents[n].Content(), content) {
 		document = d.earlier.Documents[n]
+	} else {
+		d.differs = true
 	}
 	d.documents = append(d.documents, document)
 	return document.Hash()

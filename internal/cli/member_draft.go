@@ -30,7 +30,11 @@ type drafting struct {
 	assignments *int
 	// earlier is what the same command sent before, if its outcome is unknown.
 	earlier *client.Change
-	err     error
+	// differs is set once a file or a key is found not to be that of earlier.
+	differs bool
+	// head is from before the first lookup. See ready.
+	head *client.Head
+	err  error
 }
 
 // draftFlags are those of every command that makes a new change.
@@ -57,37 +61,25 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 	if err != nil {
 		return err
 	}
-	pending := d.client.Pending()
-	request := requestOf(cmd, args, d.keys)
+	s := &sending{cmd: cmd, client: d.client, request: requestOf(cmd, args, d.keys), receipt: f.receipt}
 	if f.out == "" && !f.afresh {
-		d.earlier, err = pending.Find(request)
+		d.earlier, err = d.client.Pending().Find(s.request)
 		if err != nil {
 			return err
 		}
 	}
 	op := build(d)
-	// Drafting may fail for the very reason that the earlier change was saved.
 	if d.earlier != nil && (d.err != nil || repeats(d.earlier, op)) {
-		fmt.Fprintf(d.stderr, "This command has already sent change %s, whose outcome is unknown. Settling that; --afresh would make a second change.\n",
-			d.earlier.ID().Short())
-		return submitChange(cmd, d.client, d.earlier, "", f.receipt)
+		return d.sendAgain(s)
 	}
-	change, err := d.sign(op)
+	s.change, err = d.sign(op)
 	if err != nil {
 		return err
 	}
 	if f.out != "" {
-		return saveDraft(cmd, change, f.out)
+		return saveDraft(cmd, s.change, f.out)
 	}
-	// Checked here too, or a change that was never sent would be noted as pending.
-	if err := checkReceipt(f.receipt); err != nil {
-		return err
-	}
-	// Noted before it is sent, so that a run which is killed can still be settled.
-	if err := pending.Keep(request, change); err != nil {
-		return err
-	}
-	return submitChange(cmd, d.client, change, "", f.receipt)
+	return s.run(nil)
 }
 
 func (f *draftFlags) begin(cmd *cobra.Command, args []string) (*drafting, error) {
@@ -116,8 +108,11 @@ func (d *drafting) sign(op entry.Op) (*client.Change, error) {
 	if err := rules.CheckNewKeys(op); err != nil {
 		return nil, err
 	}
-	change, err := d.client.Draft(d.ctx, op, d.documents...)
-	if err != nil {
+	if !d.ready() {
+		return nil, d.err
+	}
+	change := d.client.DraftAt(d.head, op, d.documents...)
+	if err := change.Check(); err != nil {
 		return nil, err
 	}
 	change.Handles, change.Assignments = d.handles, d.assignments

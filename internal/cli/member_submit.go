@@ -2,46 +2,142 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
+	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
 
-// submitChange sends a change that is kept in file, if anywhere.
-func submitChange(cmd *cobra.Command, c *client.Client, change *client.Change, file, receiptFile string) error {
-	if err := checkReceipt(receiptFile); err != nil {
+// A sending takes one signed change to its outcome. Every command does so in the same
+// steps: check, note, send, report, forget. Killed at any of them and run again, it
+// finds the note or has sent nothing, so it makes the change once.
+type sending struct {
+	cmd    *cobra.Command
+	client *client.Client
+	change *client.Change
+	// request is what the change is noted under.
+	request entry.Hash
+	// file is where the change is kept, if anywhere, and receipt where its receipt goes.
+	file, receipt string
+}
+
+// run sends the change. Objection is what the command's checks have against it, or nil.
+func (s *sending) run(objection error) error {
+	if err := checkReceipt(s.receipt); err != nil {
 		return err
 	}
-	r, err := c.Submit(cmd.Context(), change)
-	outcome := client.OutcomeOf(err)
-	result := map[string]any{"outcome": outcome, "id": change.ID(), "says": change.Op.String()}
-	if outcome == api.Unknown {
-		file = cmp.Or(file, change.ID().Short()+".change")
-		result["file"] = file
-		err = keepInDoubt(change, file, err)
-	} else if err := c.Pending().Settle(change, outcome == api.Saved); err != nil {
-		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: the change is settled, but is still noted as pending:", err)
+	if objection != nil && !s.isDecided() {
+		if !s.change.InDoubt {
+			return objection
+		}
+		return s.report(nil, &client.UnknownError{Cause: fmt.Errorf("it was sent before, and is held back this time: %w", objection), Change: s.change})
 	}
+	if err := s.client.Pending().Keep(s.request, s.change); err != nil {
+		return err
+	}
+	surviveClosedOutput()
+	return s.report(s.client.Submit(s.cmd.Context(), s.change))
+}
+
+// isDecided reports whether sending the change can only tell its outcome: it is in the
+// log already, or a recovery has voided it.
+func (s *sending) isDecided() bool {
+	item, _ := findLogged(s.cmd.Context(), s.client, s.change) // without an answer the objection stands
+	chain := s.client.Chain()
+	ended := func(e *trust.Epoch) bool {
+		return e.Context == s.change.Context && e.Context != chain.Current().Context
+	}
+	return item != nil || slices.ContainsFunc(chain.Epochs(), ended)
+}
+
+// findLogged looks for a change in the history of its numbers or its holder. Nil proves nothing.
+func findLogged(ctx context.Context, c *client.Client, change *client.Change) (*history.Item, error) {
+	var subject history.Subject
+	if numbers, ok := entry.Addresses(change.Op); ok {
+		subject.Range = numbers
+	} else if parties := change.Parties(); len(parties) > 0 {
+		subject.Holder = parties[0]
+	}
+	id := change.ID()
+	// No change is logged below the size that its signer had seen.
+	for before := uint64(history.Newest); before > change.Stamp.Seen; {
+		h, err := c.History(ctx, subject, before, history.MaxLimit)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(h.Items, func(item history.Item) bool { return item.ID == id }); i >= 0 {
+			return &h.Items[i], nil
+		}
+		before = h.Next
+	}
+	return nil, nil
+}
+
+// surviveClosedOutput makes a write to a closed pipe fail, where it would end the
+// process before its exit status could tell the outcome.
+func surviveClosedOutput() { signal.Ignore(syscall.SIGPIPE) }
+
+// report tells the outcome. The note of a saved change goes only once its receipt and
+// the output are written. That of a refused one goes first: a new change is then no
+// second one, while the note would leave every later refusal in doubt.
+func (s *sending) report(r *receipt.Receipt, err error) error {
+	outcome := client.OutcomeOf(err)
+	result := map[string]any{"outcome": outcome, "id": s.change.ID(), "says": s.change.Op.String()}
 	if err == nil {
-		err = printSaved(cmd, c.Chain(), change, r, receiptFile, result)
+		err = printSaved(s.cmd, s.client.Chain(), s.change, r, s.receipt, result)
+		if err == nil {
+			s.forget(true)
+		}
 		return afterSaving(fmt.Sprintf("the change is saved as entry %d", r.Index), err)
 	}
-	if aside, ok := errors.AsType[*client.SetAsideError](err); ok {
-		result["index"], result["set_aside"] = r.Index, aside.Verdict
-		err = errors.Join(err, saveReceipt(r, receiptFile))
+	var unkept error
+	switch outcome {
+	case api.Unknown:
+		file := cmp.Or(s.file, s.change.ID().Short()+".change")
+		result["file"] = file
+		err = keepInDoubt(s.change, file, err)
+	case api.Saved: // but not in full force
+		result["index"] = r.Index
+		if aside, ok := errors.AsType[*client.SetAsideError](err); ok {
+			result["set_aside"] = aside.Verdict
+		}
+		if undersigned, ok := errors.AsType[*client.UndersignedError](err); ok {
+			result["missing_signatures"] = undersigned.Missing
+		}
+		unkept = saveReceipt(r, s.receipt)
+		err = errors.Join(err, unkept)
+	default:
+		s.forget(false)
 	}
 	result["error"] = err.Error()
-	_ = output(cmd, result, func(io.Writer) {}) // the outcome's exit status matters more
+	unprinted := output(s.cmd, result, func(w io.Writer) { // the outcome's exit status matters more than a failure here
+		if outcome == api.Saved {
+			fmt.Fprintf(w, "Entry %d is the change, but is not in full force: %s\n", r.Index, s.change.Op)
+		}
+	})
+	if outcome == api.Saved && unkept == nil && unprinted == nil {
+		s.forget(false)
+	}
 	return writeError{err}
+}
+
+func (s *sending) forget(inForce bool) {
+	if err := s.client.Pending().Settle(s.change, inForce); err != nil {
+		fmt.Fprintln(s.cmd.ErrOrStderr(), "Warning: the change is settled, but is still noted as pending:", err)
+	}
 }
 
 // keepInDoubt saves a change whose outcome is unknown, so that anybody can settle it,

@@ -2,13 +2,13 @@ package cli
 
 import (
 	"fmt"
-	"github.com/spf13/cobra"
 	"maps"
 	"slices"
 
+	"github.com/spf13/cobra"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/state"
 )
 
 func init() {
@@ -56,22 +56,16 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 // checkFieldsKept fails if creating a record would wipe fields of one that exists.
 func (d *drafting) checkFieldsKept(op *entry.RecordOp) {
 	given := op.Fields.Map()
-	// A record that is whole covers the addresses, and the pieces of a split one lie inside them.
-	for _, kind := range []state.QueryKind{state.QueryNumbers, state.QueryInside} {
-		answer, err := d.client.LookupAll(d.ctx, state.Query{Kind: kind, Range: op.Addresses, Limit: state.MaxLimit})
-		if err != nil {
-			d.fail(err)
-			return
+	records, err := d.client.Records(d.ctx, op.Addresses)
+	d.fail(err)
+	for _, record := range records {
+		if record.Name != op.Name {
+			continue
 		}
-		for _, record := range answer.Records {
-			if record.Name != op.Name {
-				continue
-			}
-			lost := slices.DeleteFunc(slices.Sorted(maps.Keys(record.Fields)), func(name string) bool { return given[name] != "" })
-			if len(lost) > 0 {
-				d.fail(fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace", op.Name, lost))
-				return
-			}
+		lost := slices.DeleteFunc(slices.Sorted(maps.Keys(record.Fields)), func(name string) bool { return given[name] != "" })
+		if len(lost) > 0 {
+			d.fail(fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace", op.Name, lost))
+			return
 		}
 	}
 }

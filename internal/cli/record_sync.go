@@ -108,6 +108,7 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 	if err != nil {
 		return err
 	}
+	surviveClosedOutput()
 	var worst error
 	receipts := map[string]func() []byte{}
 	for i, r := range plan.Apply(cmd.Context(), c, keys...) {

@@ -10,7 +10,6 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/state"
 )
 
 func init() {
@@ -71,19 +70,16 @@ Both parties and the registrar must sign, so write the change with --out and pas
 }
 
 // checkDropped stops a transfer that would drop more assignments than its drafter
-// chose to, since its signers saw that count. Accepted lifts the limit.
+// chose to, since its signers saw that count. Accepted lifts the limit. It does not
+// ask who holds the numbers, since the seller may get them before the transfer arrives.
 func checkDropped(cmd *cobra.Command, c *client.Client, change *client.Change, op *entry.Transfer, accepted bool) error {
-	answer, err := c.Lookup(cmd.Context(), state.Query{Kind: state.QueryNumbers, Range: op.Range, Limit: state.MaxLimit})
-	if err != nil || answer.Holder == nil || answer.Holder.ID != op.From {
-		return err // it is saved already, or will be refused
-	}
 	count, err := c.CountAssignments(cmd.Context(), op.Range)
 	if err != nil || count == 0 {
 		return err
 	}
 	chosen := *cmp.Or(change.Assignments, new(0))
 	if !op.KeepAssignments && !accepted && count > chosen {
-		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: draft it again, or add --drop-assignments", count, chosen)
+		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: add --drop-assignments, or withdraw it and draft it again", count, chosen)
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), &client.Assignments{Count: &count, Kept: op.KeepAssignments, Proven: true})
 	return nil

@@ -30,16 +30,6 @@ var (
 	errPanic  = errors.New("the request could not be handled")
 )
 
-var statusOf = map[string]int{
-	api.CodeBadRequest: fasthttp.StatusBadRequest,
-	api.CodeForbidden:  fasthttp.StatusForbidden,
-	api.CodeNotFound:   fasthttp.StatusNotFound,
-	api.CodeTooLarge:   fasthttp.StatusRequestEntityTooLarge,
-	api.CodeBusy:       fasthttp.StatusTooManyRequests,
-	api.CodeBehind:     fasthttp.StatusServiceUnavailable,
-	api.CodeInternal:   fasthttp.StatusInternalServerError,
-}
-
 func failure(code, format string, args ...any) error {
 	return &api.Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
@@ -65,7 +55,7 @@ func (s *Server) public(request string, err error) *api.Error {
 func (s *Server) fail(ctx *fasthttp.RequestCtx, err error) {
 	reply := s.public(string(ctx.Path()), err)
 	ctx.Response.Reset()
-	ctx.SetStatusCode(statusOf[reply.Code])
+	ctx.SetStatusCode(reply.Status())
 	_ = writeJSON(ctx, reply) // two strings always encode
 }
 

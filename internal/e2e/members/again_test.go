@@ -15,7 +15,7 @@ import (
 )
 
 // testLostReplies gives its scripts $LOSSY: a replica that saves changes, and
-// whose replies about them never arrive.
+// whose replies about them never arrive. Changes never arrive at $DEAF, and $FIRST is the replica behind both.
 func testLostReplies(t *testing.T, c *cluster.Cluster, binary string) {
 	replica, err := url.Parse(c.Replicas[0].URL)
 	if err != nil {
@@ -31,10 +31,19 @@ func testLostReplies(t *testing.T, c *cluster.Cluster, binary string) {
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	lossy := httptest.NewServer(proxy)
 	t.Cleanup(lossy.Close)
+	deaf := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathSubmit {
+			panic(http.ErrAbortHandler)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(deaf.Close)
 	params := scripts(c, binary, "testdata/lost")
 	setUp := params.Setup
 	params.Setup = func(env *testscript.Env) error {
 		env.Setenv("LOSSY", lossy.URL)
+		env.Setenv("DEAF", deaf.URL)
+		env.Setenv("FIRST", replica.String())
 		return setUp(env)
 	}
 	testscript.Run(t, params)

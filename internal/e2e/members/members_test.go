@@ -87,6 +87,10 @@ func TestMembersDoTheirDailyWork(t *testing.T) {
 	t.Run("together", func(t *testing.T) {
 		t.Run("javascript", func(t *testing.T) { t.Parallel(); testJavaScript(t, c) })
 		t.Run("lost", func(t *testing.T) { t.Parallel(); testLostReplies(t, c, binary) })
+		t.Run("killed", func(t *testing.T) { t.Parallel(); testKilledCommandMakesItsChangeOnce(t, c, binary) })
+		t.Run("killed submit", func(t *testing.T) { t.Parallel(); testKilledSubmitIsNeverCalledRefused(t, c, binary) })
+		t.Run("race", func(t *testing.T) { t.Parallel(); testCreationWipesNothingSavedAfterItsChecks(t, c, binary) })
+		t.Run("post-dated", func(t *testing.T) { t.Parallel(); testTrusteeSignsNoPostdatedOrder(t, c, binary) })
 		testscript.Run(t, scripts(c, binary, "testdata"))
 	})
 	t.Run("alone", func(t *testing.T) { testscript.Run(t, scripts(c, binary, "testdata/outage")) })

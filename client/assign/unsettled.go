@@ -1,0 +1,89 @@
+package assign
+
+import (
+	"maps"
+	"slices"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+// A step that an earlier run left unknown may still be on its way, and would undo a
+// later run that found nothing to do. Sending it again would settle it, but would
+// also make a mistake that the file has since corrected. So the later run overtakes
+// it: it writes what the file wants with a higher stamp, and the leader refuses the old step.
+
+// unsettled holds the steps of earlier runs that may yet be saved, by their record.
+type unsettled map[entry.Name][]*entry.RecordOp
+
+// readUnsettled returns the holder's noted steps, and keeps their notes for Apply to remove.
+func (p *Plan) readUnsettled(c *client.Client, holder entry.HolderID) (unsettled, error) {
+	batches, err := c.Pending().Batches()
+	steps := unsettled{}
+	for _, batch := range batches {
+		if !slices.Contains(batch.Changes[0].Parties(), holder) {
+			continue
+		}
+		p.earlier = append(p.earlier, batch)
+		for _, change := range batch.Changes {
+			if op, ok := change.Op.(*entry.RecordOp); ok {
+				steps[op.Name] = append(steps[op.Name], op)
+			}
+		}
+	}
+	return steps, err
+}
+
+// overtake returns the step that makes edits to a piece whose row wants these fields, and
+// that keeps any unsettled step from undoing the row. An edit with no fields is no step.
+func (u unsettled) overtake(piece state.Record, want, edits map[string]string) (entry.Code, map[string]string) {
+	fields := maps.Clone(edits)
+	for _, op := range u[piece.Name] {
+		if !op.Addresses.Overlaps(piece.Range) {
+			continue
+		}
+		sent := op.Fields.Map()
+		undone := differences(sent, want)
+		if op.Action == entry.CodeDeleteRecord || op.Action == entry.CodeCreateRecord && len(undone) > 0 {
+			// Only a creation outranks those, and it must repeat every field that is to stay.
+			whole := map[string]string{}
+			maps.Copy(whole, piece.Fields)
+			maps.Copy(whole, want)
+			return entry.CodeCreateRecord, differences(nil, whole)
+		}
+		for name, value := range undone {
+			if _, writes := sent[name]; writes {
+				fields[name] = value
+			}
+		}
+	}
+	return entry.CodeEditRecord, fields
+}
+
+// unwanted returns the records that an unsettled step would create, and that neither the
+// file nor the registry has. One that the leader would refuse anyway is left out.
+func (u unsettled) unwanted(held []number.Range, existing []state.Record, wanted map[number.Range]bool) (names []entry.Name) {
+	exists := map[entry.Name]bool{}
+	for _, piece := range existing {
+		exists[piece.Name] = true
+	}
+	for name, ops := range u {
+		creates := slices.ContainsFunc(ops, func(op *entry.RecordOp) bool {
+			return op.Action == entry.CodeCreateRecord && op.Addresses == name.Range
+		})
+		if !creates || wanted[name.Range] || exists[name] {
+			continue
+		}
+		isHeld := slices.ContainsFunc(held, func(r number.Range) bool { return r.Contains(name.Range) })
+		crossed := slices.ContainsFunc(existing, func(piece state.Record) bool {
+			return piece.Range.Overlaps(name.Range) && !piece.Range.Contains(name.Range) && !name.Range.Contains(piece.Range)
+		})
+		if isHeld && !crossed {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, entry.Name.Compare)
+	return names
+}
