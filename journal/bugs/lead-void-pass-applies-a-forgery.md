@@ -11,4 +11,6 @@ its tile was said to be given up.
 also refuse the filled hole by itself. If the only source of some entries loses them between two passes, the command exits 1 and
 must be run again.
 
-**Test.** `TestAPassThatVoidsNeverAppliesAForgery`.
+**Test.** `TestAPassThatVoidsNeverAppliesAForgery`, and `TestTheRecoverCommandCertifiesNoTheftThatTurnsUpBetweenItsPasses`, which
+runs the real program. The finder's script passed with this fix. It then stopped running, because `--irregular void` leaves a
+change after a hole to the trustees. The second test stands in for it, with the irregular change before the hole, and fails on 0.4.0.
