@@ -81,7 +81,13 @@ func backUp(s *site.Site, from string, index uint64) string {
 			continue
 		}
 		dir := filepath.Join(s.TempDir(), "backup")
-		s.JSON(0, "backup", "--trust", s.Trust, "--key", s.Keys.Trustees[0], "--from", from, "--to", dir)
+		text, status := s.Text("backup", "--trust", s.Trust, "--key", s.Keys.Trustees[0], "--from", from, "--to", dir)
+		if status == 4 { // a mirror that missed a round gets its documents later
+			continue
+		}
+		if status != 0 {
+			s.Fatal(text)
+		}
 		var checked backup.Summary
 		s.Check(json.Unmarshal(s.JSON(0, "backup", "check", dir, "--trust", s.Trust, "--signer", signer.String()).All, &checked))
 		if checked.MissingDocuments > 0 || checked.MissingVerdicts || checked.Checkpoint.Size <= index {
@@ -89,7 +95,7 @@ func backUp(s *site.Site, from string, index uint64) string {
 		}
 		return dir
 	}
-	s.Fatalf("%s shows no checkpoint with entry %d", from, index)
+	s.Fatalf("%s gives no whole backup with entry %d", from, index)
 	return ""
 }
 
