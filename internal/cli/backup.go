@@ -31,8 +31,12 @@ func backupCommand() *cobra.Command {
 				return err
 			}
 			err = printBackup(cmd, "Wrote", to, summary)
-			if err == nil && summary.BeforeRecovery {
+			// Only a new backup can do better on these two, so the check of an old one just warns.
+			switch {
+			case err == nil && summary.BeforeRecovery:
 				return lackingBackup{"ends before the latest recovery; make another from a node that has served since"}
+			case err == nil && summary.MissingVerdicts:
+				return lackingBackup{"lacks the latest verdicts; make another from a node that has them"}
 			}
 			return err
 		},
@@ -89,8 +93,8 @@ func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error 
 			fmt.Fprintln(w, "WARNING: a recovery has since closed its epoch. It is a source for an audit, but starts no replica.")
 		}
 	})
-	if err == nil && (s.MissingDocuments > 0 || s.MissingVerdicts) {
-		return lackingBackup{"is not whole; make another from a node that has what it lacks"}
+	if err == nil && s.MissingDocuments > 0 {
+		return lackingBackup{"lacks documents; make another from a node that has them"}
 	}
 	return err
 }
