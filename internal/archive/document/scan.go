@@ -138,7 +138,7 @@ func (w *window) skipDamage() {
 
 // failure returns why r ended, unless it came to its end.
 func (w *window) failure() error {
-	if w.err == io.EOF {
+	if w.err == io.EOF { //nolint:errorlint // A reader's end is io.EOF itself. One that wraps it was cut off.
 		return nil
 	}
 	return w.err
