@@ -108,10 +108,14 @@ func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submissio
 		return decisions
 	}
 	bad := badlySigned(changes)
+	decisions := make([]decision, len(batch))
 	for i, c := range changes {
-		if !bad[i] {
-			prepared[i].target = l.readTarget(c)
+		if bad[i] {
+			decisions[i] = undone(errBadSignature)
+			continue
 		}
+		prepared[i].target = l.readTarget(c)
+		decisions[i] = l.findRepeat(ctx, c)
 	}
 	places, refusals := make([]place, len(batch)), make([]error, len(batch))
 	for first := 0; first < len(batch); first += admitAtOnce {
@@ -120,18 +124,16 @@ func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submissio
 		for i := first; i < min(first+admitAtOnce, len(batch)); i++ {
 			if !stands {
 				refusals[i] = errNotLeading
-			} else if !bad[i] {
+			} else if decisions[i].Outcome == "" {
 				places[i], refusals[i] = l.admit(changes[i], prepared[i])
 			}
 		}
 		l.mu.Unlock()
 	}
-	decisions := make([]decision, len(batch))
 	leads := sync.OnceValue(l.raft.Confirm)
 	for i, c := range changes {
 		switch {
-		case bad[i]:
-			decisions[i] = undone(errBadSignature)
+		case decisions[i].Outcome != "":
 		case refusals[i] != nil:
 			decisions[i] = l.unlessSaved(ctx, c, undone(l.settle(ctx, refusals[i], leads)))
 		default:

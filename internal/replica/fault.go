@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/rules"
@@ -41,14 +42,22 @@ func (r *run) end(why error) {
 	r.ended = why
 }
 
-// blame returns the fault for a change that the speculative state refuses. If
-// the saved state refuses it alike, it need wait for no round. The caller holds l.mu.
+// blame returns the fault for a change that the speculative state refuses. If the saved
+// state refuses it alike, it need wait for no round. That goes for every state that may be
+// saved, since followers can show a round as saved before its leader does. The caller holds l.mu.
 func (l *leader) blame(act *rules.Act, why error) error {
-	base := l.line.Load().base()
-	if same := rules.Admit(base.state, act, time.Now()); same != nil && same.Error() == why.Error() {
-		return &fault{why, l.run, base.size()}
+	allows := func(p *sealedState) bool {
+		same := rules.Admit(p.state, act, time.Now())
+		return same == nil || same.Error() != why.Error()
 	}
-	return &fault{why, l.run, act.Index}
+	line := *l.line.Load()
+	switch {
+	case allows(l.sealed):
+		return &fault{why, l.run, act.Index}
+	case slices.ContainsFunc(line, func(p *sealedState) bool { return p.tree != l.sealed.tree && allows(p) }):
+		return &fault{why, l.run, l.sealed.size()}
+	}
+	return &fault{why, l.run, line.base().size()}
 }
 
 // settle waits until a fault stands, and returns its refusal; or it returns why

@@ -21,7 +21,8 @@ const (
 	// After a lull, the first roundBurst rounds start as soon as there is a change to seal.
 	roundBurst = 16
 	// drainFor is how long a stopping leader gives the changes that it has admitted.
-	drainFor = 2 * time.Second
+	// By then each has had its answer, if only "unknown".
+	drainFor = submitTimeout
 )
 
 // A leader is the work of one Raft leadership.

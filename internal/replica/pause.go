@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/rules"
 )
 
@@ -58,7 +60,7 @@ func (l *leader) heldBack(act *rules.Act) error {
 	return &rules.Refusal{Code: "paused", Reason: fmt.Sprintf("%s: submit this one again when cadastre status no longer says so", p)}
 }
 
-// setPause returns once a majority has the request, and the transfers admitted before it have had time to be saved.
+// setPause returns once a majority has the request, and the transfers admitted before it are saved or dropped.
 func (l *leader) setPause(ctx context.Context, request operator.Pausing) error {
 	if len(request.Reason) > operator.MaxReason {
 		return fmt.Errorf("the reason has %d bytes, and the limit is %d", len(request.Reason), operator.MaxReason)
@@ -78,13 +80,28 @@ func (l *leader) setPause(ctx context.Context, request operator.Pausing) error {
 		return err
 	}
 	l.log.Warn("an operator has paused or resumed transfers", "paused", request.Paused, "reason", request.Reason)
-	l.mu.Lock()
-	admitted := l.sealed.size() + uint64(len(l.next.entries))
-	l.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()
-	l.reach(ctx, l.ctx, admitted)
+	for request.Paused && l.hasUnsavedTransfer() {
+		if !sleep.For(ctx, 50*time.Millisecond) {
+			return errors.New("transfers are paused, but one that was admitted earlier has no quorum yet, and may still be saved: pause again to wait for it")
+		}
+	}
 	return nil
+}
+
+// hasUnsavedTransfer reports whether the draft or an open round has a transfer.
+func (l *leader) hasUnsavedTransfer() bool {
+	isTransfer := func(b []byte) bool { return entry.CodeOf(b) == entry.CodeTransfer }
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	line := *l.line.Load()
+	for _, p := range append(slices.Clone(line), l.sealed) {
+		if p.size() > line.base().size() && p.round != nil && slices.ContainsFunc(p.round.entries, isTransfer) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(l.next.entries, isTransfer)
 }
 
 // checkPeersKnowPause keeps the command from a replica of release 0.3.0, which would

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +22,7 @@ import (
 // stamp says where to start looking. So only refusals cost a search, and only
 // those whose stamp is older than the recent changes kept in memory. A record
 // change is within rules.Window of its stamp. Package logindex lists the others.
+// The few changes that the rules can accept twice are searched for first: see findRepeat.
 
 // generation is how many entries each of recentChanges' two maps covers.
 const generation = 1 << 18
@@ -179,16 +179,20 @@ type searches struct {
 	slots   chan struct{}
 	mu      sync.Mutex
 	reached map[entry.ID]uint64
+	// steps has the IDs of the entries that were read lately, by the first index of their step.
+	// The changes of a batch that is sent again lie side by side.
+	steps map[uint64][]entry.ID
 }
 
 const (
 	maxRememberedSearches = 4096
+	maxRememberedSteps    = 128
 	// searchStep is short because a change is nearly always just after its stamp.
 	searchStep = 4 * segment.TileSize
 )
 
 func newSearches() *searches {
-	return &searches{slots: make(chan struct{}, 2), reached: map[entry.ID]uint64{}}
+	return &searches{slots: make(chan struct{}, 2), reached: map[entry.ID]uint64{}, steps: map[uint64][]entry.ID{}}
 }
 
 func (s *searches) resume(id entry.ID, at uint64) uint64 {
@@ -206,30 +210,58 @@ func (r *Replica) searchLog(ctx context.Context, c logged, first, end uint64, as
 	if first >= end {
 		return 0, false, nil
 	}
-	body := c.AppendBody(nil)
-	var buf segment.Buffer
 	_, unlisted := c.Op.(*entry.RecordOp)
 	for at := r.searches.resume(c.id, first); at < end; {
 		if chunk := at / segment.ChunkSize; !unlisted && chunk < end/segment.ChunkSize && !r.index.MayHold(chunk, c.id) {
 			at = (chunk + 1) * segment.ChunkSize
 			continue
 		}
-		select {
-		case r.searches.slots <- struct{}{}:
-		case <-ctx.Done():
-			return 0, false, context.Cause(ctx)
-		}
-		entries, err := r.archive.Log.Read(at, int(min(end-at, searchStep-at%searchStep)), &buf)
-		<-r.searches.slots
-		for i, b := range entries {
-			if bytes.HasPrefix(b, body) && aside.Find(at+uint64(i)) == nil {
-				return at + uint64(i), true, nil
+		start := at - at%searchStep
+		ids, err := r.readIDs(ctx, start, int(min(end-start, searchStep)))
+		for i, id := range ids {
+			if index := start + uint64(i); id == c.id && index >= at && aside.Find(index) == nil {
+				return index, true, nil
 			}
 		}
 		if err != nil {
 			return 0, false, err
 		}
-		at = r.searches.resume(c.id, at+uint64(len(entries)))
+		at = r.searches.resume(c.id, start+uint64(len(ids)))
 	}
 	return 0, false, nil
+}
+
+// readIDs returns the IDs of count saved entries from the start of a step. Those
+// that are no change have zero, and so have those that an error kept it from reading.
+func (r *Replica) readIDs(ctx context.Context, start uint64, count int) ([]entry.ID, error) {
+	s := r.searches
+	s.mu.Lock()
+	ids := s.steps[start]
+	s.mu.Unlock()
+	if len(ids) >= count {
+		return ids[:count], nil
+	}
+	select {
+	case s.slots <- struct{}{}:
+		defer func() { <-s.slots }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	entries, err := r.archive.Log.Read(start, count, new(segment.Buffer))
+	ids = make([]entry.ID, count)
+	for i, b := range entries {
+		if change, err := entry.ParseChange(b); err == nil {
+			ids[i] = change.ID()
+		}
+	}
+	if err != nil {
+		return ids, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.steps) >= maxRememberedSteps {
+		clear(s.steps)
+	}
+	s.steps[start] = ids
+	return ids, nil
 }

@@ -38,6 +38,9 @@ func (r *Replica) Submit(ctx context.Context, batch []server.Submission) []serve
 		if d.Outcome == api.Saved && !r.reach(ctx, ctx, d.Index+1) {
 			d = inDoubt(errors.New("the leader has saved the change, but this replica cannot prove it yet"))
 		}
+		if d.Outcome == api.Saved && !d.Own {
+			d = r.unlessLoggedAsLess(batch[i].Change, d)
+		}
 		results[i] = server.Result{
 			Outcome: d.Outcome,
 			Index:   int64(d.Index),

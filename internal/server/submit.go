@@ -2,9 +2,11 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/valyala/fasthttp"
 
@@ -12,6 +14,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/direct"
 )
 
@@ -87,6 +90,9 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 		s.receipts <- struct{}{}
 		defer func() { <-s.receipts }()
 	}
+	if viewErr == nil {
+		s.readSaved(results)
+	}
 	for j, r := range results {
 		i := positions[j]
 		result := api.Result{Outcome: r.Outcome, Reason: r.Reason, Retry: r.Retry, Busy: r.Busy, Final: r.Final}
@@ -108,6 +114,28 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 		reply.Results[i] = result
 	}
 	return s.sendResults(ctx, reply)
+}
+
+// readSaved fills in the entries of changes that were saved before. Reading one entry
+// costs as much as reading its tile, so it reads each tile once. It leaves failures to proveSaved.
+func (s *Server) readSaved(results []Result) {
+	tiles := map[int64][]*Result{}
+	for i, r := range results {
+		if r.Outcome == api.Saved && r.Entry == nil {
+			tiles[r.Index/segment.TileSize] = append(tiles[r.Index/segment.TileSize], &results[i])
+		}
+	}
+	for _, wanted := range tiles {
+		slices.SortFunc(wanted, func(a, b *Result) int { return cmp.Compare(a.Index, b.Index) })
+		first, last := wanted[0].Index, wanted[len(wanted)-1].Index
+		entries, err := s.backend.Entries(first, int(last-first+1))
+		if err != nil || int64(len(entries)) <= last-first {
+			continue
+		}
+		for _, r := range wanted {
+			r.Entry = slices.Clone(entries[r.Index-first])
+		}
+	}
 }
 
 func (s *Server) sendResults(ctx *fasthttp.RequestCtx, reply api.SubmitReply) error {

@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
+)
+
+// A lessee is a holder, and a block that it gets from the pool and gives back.
+type lessee struct {
+	*registry
+	id    entry.HolderID
+	block number.Range
+}
+
+func newLessee(t *testing.T) lessee {
+	g := newRegistry(t, 1)
+	key, numbers := testKey("ACME"), g.fresh()
+	g.save(0, numbers)
+	enrolment := g.sign(&entry.Enrol{
+		Fields: entry.NewFields(map[string]string{entry.FieldHandle: "ACME"}), LastResort: true,
+		Setup: entry.Setup{Contacts: []entry.Contact{{Key: key.Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
+	}, key)
+	g.hold(g.save(0, enrolment))
+	return lessee{g, enrolment.Change.ID(), numbers.Change.Op.(*entry.AddNumbers).Range}
+}
+
+func (g lessee) get() server.Submission {
+	return g.sign(&entry.Transfer{From: entry.Pool, To: g.id, Range: g.block}, testKey("ACME"))
+}
+
+func (g lessee) giveBack() server.Submission {
+	return g.sign(&entry.Transfer{From: g.id, To: entry.Pool, Range: g.block}, testKey("ACME"))
+}
+
+func (g lessee) evidence() server.Submission {
+	document := entry.NewDocument(nil)
+	s := g.sign(&entry.AddEvidence{Holder: g.id, Range: g.block, Document: document.Hash()}, testKey("ACME"))
+	s.Documents = [][]byte{document}
+	return s
+}
+
+// restart makes the leader forget which changes are recent.
+func (g lessee) restart() {
+	g.stop(0)
+	g.start(0)
+	g.save(0, g.fresh())
+}
+
+func TestEvidenceIsNotLoggedTwiceAfterItsNumbersWentAndCameBack(t *testing.T) {
+	g := newLessee(t)
+	g.hold(g.save(0, g.get()))
+	out, back := g.giveBack(), g.get()
+	first := g.save(0, g.evidence())
+	g.save(0, out)
+	g.save(0, back)
+	g.restart()
+	if again := g.save(0, first.Submission); again.index != first.index {
+		t.Errorf("entry %d is logged again as %d", first.index, again.index)
+	}
+}
+
+func TestOrderIsNotCalledSavedWhereAContactsCopyWasLogged(t *testing.T) {
+	g := newLessee(t)
+	copied := g.sign(&entry.SetFields{Holder: g.id, Fields: entry.Fields{}.With("name", "Rightful")}, testKey("ACME"))
+	order := &entry.Change{Context: copied.Change.Context, Stamp: copied.Change.Stamp, Op: copied.Change.Op}
+	order.Sign(trusteeKey)
+	first := g.save(0, copied)
+	for range 2 {
+		var result server.Result
+		g.eventually("the order has an outcome", func() bool {
+			result = g.submit(0, server.Submission{Change: order})
+			return result.Outcome != api.Unknown && !result.Retry
+		})
+		if result.Outcome != api.Refused || !strings.Contains(result.Reason, "no order") {
+			t.Errorf("the order is %s at %d, and its copy is at %d: %s", result.Outcome, result.Index, first.index, result.Reason)
+		}
+		g.restart()
+	}
+}
+
+func TestRefusalWaitsIfAnOpenRoundAllowsTheChange(t *testing.T) {
+	g := newLessee(t)
+	saved := func() *sealedState { return g.at(0).line.Load().base() }
+	before := saved()
+	g.hold(g.save(0, g.get()))
+	holding, change := saved(), g.evidence().Change
+	g.hold(g.save(0, g.giveBack()))
+
+	// The leader has yet to see that the holder got the block, and its draft gives the block back.
+	l := &leader{Replica: new(Replica), sealed: holding, run: newRun()}
+	l.line.Store(&line{before, holding})
+	change.Stamp.Seen = before.size()
+	change.Signatures = nil
+	change.Sign(testKey("ACME"))
+	act := logged{Change: change, id: change.ID(), index: holding.size() + 1}.act()
+	why := rules.Admit(saved().state, act, time.Now())
+	if f, _ := errors.AsType[*fault](l.blame(act, why)); why == nil || f.size <= holding.size() {
+		t.Errorf("the refusal stands at size %d, before the rival is saved: %v", f.size, why)
+	}
+}
+
+// stall makes the cosigners keep their answers until the returned function is called, and
+// submits a change. It returns once that is in a round.
+func (g lessee) stall(s server.Submission) (release func() server.Result) {
+	released, result := make(chan struct{}), make(chan server.Result, 1)
+	var asked atomic.Bool
+	r := g.at(0)
+	size := r.line.Load().base().size()
+	g.intercept.Store(new(func(_ string, req *http.Request) bool {
+		if r.line.Load().tip().size() > size {
+			asked.Store(true)
+			select {
+			case <-released:
+			case <-g.t.Context().Done():
+			}
+		}
+		return req.Context().Err() == nil
+	}))
+	go func() { result <- r.Submit(g.t.Context(), []server.Submission{s})[0] }()
+	g.eventually("the change is in a round", asked.Load)
+	return func() server.Result {
+		close(released)
+		return <-result
+	}
+}
+
+func TestStoppingLeaderWaitsForASlowRoundAsLongAsItsWriters(t *testing.T) {
+	g := newLessee(t)
+	release := g.stall(g.get())
+	r, began := g.at(0), time.Now()
+	r.cancel()
+	select {
+	case <-r.done:
+		if took := time.Since(began); took < submitTimeout {
+			t.Errorf("the leader left an admitted change after %v", took)
+		}
+	case <-time.After(3 * time.Second):
+	}
+	release()
+}
+
+func TestPauseDoesNotSucceedBeforeEarlierTransfersAreSaved(t *testing.T) {
+	g := newLessee(t)
+	transfer := g.get()
+	release := g.stall(transfer)
+	pause := func(ctx context.Context) error {
+		l := g.at(g.leading()).leader.Load()
+		if l == nil {
+			return errNotLeading
+		}
+		return l.setPause(ctx, operator.Pausing{Paused: true})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if pause(ctx) == nil {
+		t.Error("the pause succeeded with a transfer still to be saved")
+	}
+	release()
+	g.eventually("the pause succeeds", func() bool { return pause(t.Context()) == nil })
+}
+
+func TestSearchesForABatchReadItsEntriesOnce(t *testing.T) {
+	var batch []logged
+	var entries [][]byte
+	for n := range uint64(2 * searchStep) {
+		c := &entry.Change{Op: &entry.RecordOp{
+			Action: entry.CodeDeleteRecord, Holder: entry.Hash{1},
+			Name:      entry.Name{Kind: entry.KindAssignment, Range: number.Single(number.IPv4, number.From64(n))},
+			Addresses: number.Single(number.IPv4, number.From64(n)),
+		}}
+		batch, entries = append(batch, logged{Change: c, id: c.ID(), index: n}), append(entries, c.Bytes())
+	}
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	check(t, err)
+	defer a.Close()
+	check(t, a.Log.Append(entries))
+	r := &Replica{archive: a, searches: newSearches()}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, c := range slices.Backward(batch) {
+		if index, found, err := r.searchLog(ctx, c, 0, uint64(len(entries)), verdict.List(nil).Store()); !found || index != c.index {
+			t.Fatalf("the change at %d is found at %d: %v", c.index, index, err)
+		}
+		r.searches.slots = nil // so that any further read would wait, and fail
+		cancel()
+	}
+}
