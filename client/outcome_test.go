@@ -147,3 +147,21 @@ func TestOnlyALaterChangeEndsANote(t *testing.T) {
 		t.Error("a later change to the same numbers left the note")
 	}
 }
+
+func TestAddingAContactTakesNoRolesThatItsSignerHadNotSeen(t *testing.T) {
+	r := servertest.New(t)
+	alice := r.Member("ALICE", "10.1.0.0/16")
+	add := func(name string, roles entry.Roles) entry.Op {
+		return &entry.AddContact{Holder: alice, Contact: entry.Contact{Key: trusttest.Key(name).Public(), Roles: roles}}
+	}
+	r.Do(add("colleague", entry.AllRoles), "ALICE")
+	c := open(t, r.Trust, t.TempDir(), r.URL())
+	head := must(c.Refresh(t.Context()))
+	theirs, mine := c.DraftAt(head, add("new", entry.AllRoles)), c.DraftAt(head, add("new", entry.RoleEdit))
+	theirs.Sign(trusttest.Key("colleague"))
+	mine.Sign(trusttest.Key("ALICE"))
+	must(c.Submit(t.Context(), theirs))
+	if _, err := c.Submit(t.Context(), mine); client.OutcomeOf(err) != api.Refused {
+		t.Errorf("the later stamp took the roles away: %v", err)
+	}
+}

@@ -75,6 +75,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 
 - [The public API and the client](client.md)
 - [Safe defaults in members' commands](safe-defaults.md)
+- [One ID, other signatures](same-id.md)
 - [Telling members and the public of an incident](telling.md)
 - [Proving RDAP, WHOIS and history](reading.md)
 - [An RDAP object that shares its range](rdap-same-range.md)

@@ -176,6 +176,9 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	was := m.d.Contact(id, next.key)
 	// Nothing that a contact writes may keep it from losing a role.
 	restrains := !next.Live || was.Roles&^next.Roles != 0
+	if m.a.Op.Code() == entry.CodeAddContact && was.Last.Signer != SignerOf(next.key) {
+		restrains = false // its signer may not know of the roles that another key has just given
+	}
 	if err := m.unseen(was.Last, was.highest().Max(was.DetailsStamp)); !restrains && err != nil {
 		return err
 	}

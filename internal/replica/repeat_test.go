@@ -200,3 +200,18 @@ func TestSearchesForABatchReadItsEntriesOnce(t *testing.T) {
 		cancel()
 	}
 }
+
+// This test is expected to fail, and is skipped when it does. See journal/same-id.md.
+func TestKnownIssueContactUsesUpAnOrdersID(t *testing.T) {
+	g := newLessee(t)
+	copied := g.sign(&entry.SetFields{Holder: g.id, Fields: entry.Fields{}.With("name", "Rightful")}, testKey("ACME"))
+	order := &entry.Change{Context: copied.Change.Context, Stamp: copied.Change.Stamp, Op: copied.Change.Op}
+	order.Sign(trusteeKey)
+	g.submit(0, copied)
+	if result := g.submit(0, server.Submission{Change: order}); result.Outcome != api.Saved {
+		t.Skipf("known issue: the order is %s: %s", result.Outcome, result.Reason)
+	}
+	if g.copies(server.Submission{Change: order}) != 1 {
+		t.Error("the order is called saved, and is not in the log")
+	}
+}

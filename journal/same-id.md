@@ -1,0 +1,19 @@
+# One ID, other signatures
+
+A change's ID does not cover its signatures, and no ID is logged twice. So a submission can meet a logged copy that others signed.
+
+| The logged copy | The outcome |
+|---|---|
+| Has enough authority by itself | Saved, at that index. A second clerk, or a third manager of two, changes nothing. |
+| Is no order, and the submission is one | The leader refuses it, before and after a restart. |
+| Lacks a signature that it may need | The client returns the receipt with an `UndersignedError`, and commands exit 4. |
+
+The last was "unknown", as was the first. But sending a change again cannot alter the log's copy, so "unknown" never ended. The client
+judges by the parties' present contacts. If they have changed since, a sound copy can get status 4, which tells the member to look.
+
+**Rejected: log the order too.** It would take effect, but receipts, history, withdrawals and verdicts all rely on one entry for an ID.
+
+**Not done: a mark in the signed body that only trustees may sign.** It is the only way to keep a contact from using up an order's ID,
+since the leader cannot tell a copy of an order from a contact's own draft. The drafter cannot set it unasked: a draft with no key is also how
+members sign offline. The first trustee could set it when signing, but that changes the ID. Copies that were signed apart, by programs with
+and without the mark, would then not merge, and a withdrawal would name the wrong ID. It needs a version of the change format.
