@@ -11,7 +11,8 @@ own test of what counts, two of them held up writes, and the list was believed f
 | When is a yes final? | At once | Once the whole log is read, since any enrolment may refuse last resort |
 | When is a listed document released? | Once the log that it started with is saved | That, and once the whole log is read |
 
-It reads new entries from a cursor, four times a second. The check that reads the whole log at each start shows it the older
+It reads new entries from a cursor, four times a second, and on a mirror whenever more is saved: with the timer alone,
+mirrors served an ordered document for a moment after the others had erased it. The check that reads the whole log at each start shows it the older
 ones, so the log is not read twice. It keeps all this in memory. The list on disk is a hint that withholds documents while
 the log is being read, and never deletes one.
 

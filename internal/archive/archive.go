@@ -57,6 +57,7 @@ type Archive struct {
 	ctx        context.Context // ends the fetches that reads fall back on
 	cancel     context.CancelFunc
 	wake       chan struct{}
+	moreSaved  chan struct{}
 	incomplete atomic.Uint64
 	progress   progress
 	erasures   *erasure.Reconciler // nil without Options.Saved
@@ -78,7 +79,7 @@ type Archive struct {
 // Open opens and locks the archive in dir, or starts an empty one.
 func Open(dir string, opts Options) (*Archive, error) {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
-	a := &Archive{Dir: dir, opts: opts, fetched: map[uint64]time.Time{}, wake: make(chan struct{}, 1)}
+	a := &Archive{Dir: dir, opts: opts, fetched: map[uint64]time.Time{}, wake: make(chan struct{}, 1), moreSaved: make(chan struct{}, 1)}
 	err := durable.MkdirAll(dir, 0o755)
 	if err == nil {
 		a.lock, err = durable.Lock(dir)

@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/erasure"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -42,11 +41,29 @@ func (a *Archive) SettleErasures() error {
 	return a.erasures.Settle()
 }
 
+// NoteSaved has Maintain look at newly saved entries at once. A node with no state
+// needs that, since it serves an erased document until then. It does not wait.
+func (a *Archive) NoteSaved() {
+	select {
+	case a.moreSaved <- struct{}{}:
+	default:
+	}
+}
+
 // keepErasing settles erasures until ctx ends, and once more then, so that a
 // node which is stopped leaves no erased document in its directory.
 func (a *Archive) keepErasing(ctx context.Context) {
 	for pause, last := eraseEvery, false; !last; {
-		last = !sleep.For(ctx, pause)
+		wake := a.moreSaved
+		if pause > eraseEvery {
+			wake = nil // or a failure would repeat with every round
+		}
+		select {
+		case <-ctx.Done():
+			last = true
+		case <-wake:
+		case <-time.After(pause):
+		}
 		if err := a.SettleErasures(); err != nil {
 			a.opts.Logger.Warn("erasing documents failed, and will be retried", "dir", a.Dir, "error", err)
 			pause = min(2*pause, longestErasePause)

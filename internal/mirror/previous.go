@@ -154,5 +154,6 @@ func (m *Mirror) freshen(e *trust.Epoch, s *checkpoint.Signed) {
 func (m *Mirror) markSaved() {
 	if m.notes.Full.Size > m.saved.Load() && m.holds(m.notes.Full) {
 		m.saved.Store(m.notes.Full.Size)
+		m.archive.NoteSaved()
 	}
 }
