@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 func init() {
@@ -160,8 +161,13 @@ func checkOrderStamp(cmd *cobra.Command, flags *clientFlags, change *client.Chan
 		return err
 	}
 	err = c.CheckStamp(cmd.Context(), change)
+	known := slices.ContainsFunc(c.Chain().Epochs(), func(e *trust.Epoch) bool { return e.Context == change.Context })
+	if !known && !errors.Is(err, client.ErrPostdated) { // a recovery's order on members' keys is signed before its epoch opens
+		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked, since the change is for an epoch that the trust file lacks. Unless a recovery is under way, get a current trust file first.")
+		return nil
+	}
 	if _, offline := errors.AsType[*client.UnavailableError](err); offline {
-		return fmt.Errorf("the file has no checkpoint that proves its stamp under this trust file, so have it drafted again, or sign where a replica answers: %w", err)
+		return fmt.Errorf("no checkpoint in the file proves its stamp, so get a current trust file, have it drafted again, or sign where a replica answers: %w", err)
 	}
 	return err
 }

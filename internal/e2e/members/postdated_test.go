@@ -31,4 +31,9 @@ func testTrusteeSignsNoPostdatedOrder(t *testing.T, c *cluster.Cluster, binary s
 	m.run(1, append(sign, "late.change")...)
 	m.run(1, append(offline, "late.change")...)
 	m.run(0, append(offline, "true.change")...)
+
+	// A recovery's order is signed before any replica or trust file has its epoch.
+	order.Context[0]++
+	m.check(os.WriteFile(filepath.Join(m.dir, "next.change"), order.Marshal(), 0o600))
+	m.run(0, append(sign, "next.change")...)
 }
