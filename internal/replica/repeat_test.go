@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -96,20 +97,24 @@ func TestOrderIsNotCalledSavedWhereAContactsCopyWasLogged(t *testing.T) {
 func TestRefusalWaitsIfAnOpenRoundAllowsTheChange(t *testing.T) {
 	g := newLessee(t)
 	saved := func() *sealedState { return g.at(0).line.Load().base() }
+	g.hold(g.save(0, g.get()))
+	g.hold(g.save(0, g.giveBack()))
 	before := saved()
 	g.hold(g.save(0, g.get()))
-	holding, change := saved(), g.evidence().Change
-	g.hold(g.save(0, g.giveBack()))
+	holding, out := saved(), g.giveBack()
+	change := g.evidence().Change
+	g.hold(g.save(0, out))
 
 	// The leader has yet to see that the holder got the block, and its draft gives the block back.
 	l := &leader{Replica: new(Replica), sealed: holding, run: newRun()}
 	l.line.Store(&line{before, holding})
-	change.Stamp.Seen = before.size()
-	change.Signatures = nil
-	change.Sign(testKey("ACME"))
 	act := logged{Change: change, id: change.ID(), index: holding.size() + 1}.act()
-	why := rules.Admit(saved().state, act, time.Now())
-	if f, _ := errors.AsType[*fault](l.blame(act, why)); why == nil || f.size <= holding.size() {
+	judge := func(p *sealedState) error { return rules.Admit(p.state, act, time.Now()) }
+	why := judge(saved())
+	if judge(holding) != nil || why == nil || fmt.Sprint(judge(before)) != why.Error() {
+		t.Fatalf("the three states say %v, %v and %v", judge(before), judge(holding), why)
+	}
+	if f, _ := errors.AsType[*fault](l.blame(act, why)); f.size <= holding.size() {
 		t.Errorf("the refusal stands at size %d, before the rival is saved: %v", f.size, why)
 	}
 }
