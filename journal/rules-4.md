@@ -20,6 +20,16 @@ An order that loses to a rival now fails, so the subjects had to become as fine 
 version 3 stay as rivals, or its orders would apply again. Holdings have no fine subject, so a transfer that loses to a rival is still judged by its own stamp.
 Orders on different parts of one split record remain rivals, since a subject for each number would need a second map of ranges in the state.
 
+## What we first missed
+
+The model that keeps the reference model worked from the specification alone, and found three claims of it false in the first draft of this version (40456a4).
+
+- **A replacement ended every claim,** also that of a later order whose key it had spared. If a recovery voided that order, the key's honest change was called unauthorized.
+  It now ends only claims that cannot be a later order's. A voided contact that was planted while the replacement was being signed keeps its claim, which errs towards not accusing.
+- **A replacement's tombstones depend on who is a contact.** If a recovery voided an earlier removal, it superseded a saved addition of that key. The state now notes the
+  replacement's index, and the leader refuses a write to a contact that did not see it.
+- **An order to add evidence could apply twice,** after a sale and a return with low stamps. Its own subject now stops it.
+
 ## Removals
 
 The conflict check needs the index and signer of a removal. Keeping them in the leader's memory needs no version, but after a restart it would have to refuse every older

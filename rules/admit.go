@@ -182,6 +182,10 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	if err := m.unseen(was.Last, was.highest().Max(was.DetailsStamp)); !restrains && err != nil {
 		return err
 	}
+	// If a recovery kept the key a contact until then, the replacement would supersede this change.
+	if replaced := m.d.Ordered(subject(subjectReplaced, id)); !restrains && !m.order && !replaced.Less(m.a.Stamp) {
+		return refuse(RefusedConflict, "entry %d replaced the holder's contacts after this change was drafted: look again and sign afresh", replaced.Seen)
+	}
 	if next.Live && !was.Live && !m.order && hasNoRoom(m.d, id, next.key) {
 		return refuse(RefusedLimit, "a holder has at most %d contacts", MaxContacts)
 	}

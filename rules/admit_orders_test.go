@@ -155,3 +155,24 @@ func TestASignersOwnLaterWriteHidesNoConflictFromItsOlderDraft(t *testing.T) {
 		l.want(rules.RefusedConflict, old)
 	}
 }
+
+func TestADraftThatNeverSawAReplacementAddsNoContact(t *testing.T) {
+	l := newLeader(t)
+	add := &entry.AddContact{Holder: l.a, Contact: entry.Contact{Key: bob, Roles: entry.RoleEdit}}
+	unaware := l.draft(add, alice)
+	l.want("", l.draft(&entry.BindKeys{Bindings: []entry.Binding{{Holder: l.a}, {Holder: l.a, Key: alice}}}, trustee))
+	l.want(rules.RefusedConflict, unaware)
+	l.want("", l.draft(add, alice))
+}
+
+func TestAnOrderToAddEvidenceAppliesOnceWhateverIsSoldSince(t *testing.T) {
+	l := newLeader(t)
+	sale := l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block("10.0.4/24")}, alice, bob, registrar)
+	back := l.draft(&entry.Transfer{From: l.b, To: l.a, Range: block("10.0.4/24")}, alice, bob, registrar)
+	order := l.draft(&entry.AddEvidence{Holder: l.a, Range: block("10.0.4/24"), Document: entry.Hash{1}}, trustee)
+	back.Stamp.Seq, order.Stamp.Seq = 1, 2
+	l.want("", order)
+	l.want("", sale)
+	l.want("", back)
+	l.want("superseded", order)
+}

@@ -50,6 +50,8 @@ const (
 	subjectField
 	subjectRecordField
 	subjectRecordEdits
+	// subjectReplaced has the highest stamp at the latest replacement's index, and not an order's own.
+	subjectReplaced
 )
 
 func subject(kind byte, holder entry.HolderID, detail ...byte) Subject {
@@ -207,8 +209,9 @@ func rankOf(up authority, orders Orders, a *Act) (rank, *Act) {
 	case r.prevails:
 		ranked.Stamp = highestAt(a.Index)
 	case !up.Meta().since4():
-	case code == entry.CodeTransfer || code == entry.CodeAddEvidence:
-		// Its rival may be about other numbers of that holder, so the holdings' own stamps decide.
+	case (code == entry.CodeTransfer || code == entry.CodeAddEvidence) && laterThan(orders, a.Stamp, r.writes[:1]):
+		// Its rival may be about other numbers of that holder, so the holdings' own stamps decide,
+		// unless its first subject shows that it was applied before.
 		r.outranked = true
 		ranked.Stamp = highestAt(a.Index)
 	default:
@@ -270,5 +273,8 @@ func removeOthers(s Store, id entry.HolderID, signed, floor entry.Stamp) {
 	}
 	for _, key := range removed {
 		s.PutContact(id, key, Contact{Floor: floor})
+	}
+	if s.Meta().since4() {
+		s.PutOrdered(subject(subjectReplaced, id), floor)
 	}
 }

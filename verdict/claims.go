@@ -6,6 +6,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -25,7 +26,7 @@ func contact(holder entry.HolderID, key sig.PublicKey) seat { return seat{holder
 // exists stands in for a role, to name the claim that a seat exists.
 const exists entry.Roles = 0
 
-// claim is the index of a skipped change above a threshold's value and two
+// claim is the index of a skipped change above a threshold's value and three
 // flags, or 0 for none.
 type claim uint64
 
@@ -33,7 +34,9 @@ const (
 	stands claim = 1 << (8 + iota)
 	// isShadowed is set once a skipped change would have overridden the claim.
 	isShadowed
-	indexShift = 10
+	// isForged is set if the change was unauthorized, and so cannot have been an order.
+	isForged
+	indexShift = 11
 )
 
 func (c claim) need() int { return int(uint8(c)) }
@@ -49,7 +52,7 @@ func (c claim) link(v *Verdict) bool {
 // on returns the claim on a seat that counts in judging a skip.
 func (j *Judge) on(s seat, role entry.Roles, skip *Skip) claim {
 	c := j.seats[s][bits.Len8(uint8(role))]
-	if s.isContact && skip.version() >= 4 && uint64(c>>indexShift) < j.replaced[s.holder] {
+	if s.isContact && skip.version() >= 4 && j.replaced[s.holder].ends(c) {
 		return 0
 	}
 	return c
@@ -110,13 +113,16 @@ func (j *Judge) put(s seat, claims [4]claim) {
 // calls it. Call it yourself only to restore a Judge from saved verdicts.
 func (j *Judge) Claim(op entry.Op, v *Verdict) {
 	if j.seats == nil {
-		*j = Judge{map[seat][4]claim{}, map[entry.HolderID]uint64{}, map[entry.HolderID]stretches{}, map[entry.Name]stretches{}}
+		*j = Judge{map[seat][4]claim{}, map[entry.HolderID]replacement{}, map[entry.HolderID]stretches{}, map[entry.Name]stretches{}}
 	}
 	editsOf(op, v.ID, func(e edit) {
 		claims := j.seats[e.seat]
 		for i, c := range claims {
 			if e.provides>>i&1 != 0 {
 				claims[i] = claim(v.Index)<<indexShift | stands | claim(e.need)
+				if v.Class == Unauthorized {
+					claims[i] |= isForged
+				}
 			} else if e.overrides>>i&1 != 0 && c != 0 {
 				claims[i] |= isShadowed
 			}
@@ -151,17 +157,27 @@ func (j *Judge) Lapse(op entry.Op) (lapsed bool) {
 	return lapsed
 }
 
-// Replace is Lapse for the claims on all the contacts of each holder whose contacts op, applied
-// at index, replaced. It is only for an epoch in which the zero key has that meaning.
+// A replacement is the highest index, and the highest Seen, of the orders that replaced a holder's contacts.
+type replacement struct{ index, seen uint64 }
+
+// ends reports whether the replacement would have removed the contact that c claims. It spares
+// the keys of later orders, and any change logged since it was drafted may have been one.
+func (r replacement) ends(c claim) bool {
+	index := uint64(c >> indexShift)
+	return index < r.seen || index < r.index && c&isForged != 0
+}
+
+// Replace is Lapse for the claims on all the contacts of each holder whose contacts a, which was
+// applied, replaced. It is only for an epoch in which the zero key has that meaning.
 // The claims are kept, since verdicts of versions before 4 still go by them.
-func (j *Judge) Replace(op entry.Op, index uint64) {
-	bind, ok := op.(*entry.BindKeys)
+func (j *Judge) Replace(a *rules.Act) {
+	bind, ok := a.Op.(*entry.BindKeys)
 	if !ok || j.replaced == nil { // nothing has been claimed
 		return
 	}
 	for _, b := range bind.Bindings {
 		if b.Replaces() {
-			j.replaced[b.Holder] = index
+			j.replaced[b.Holder] = replacement{a.Index, max(a.Stamp.Seen, j.replaced[b.Holder].seen)}
 		}
 	}
 }

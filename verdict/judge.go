@@ -29,9 +29,8 @@ func (s *Skip) version() uint64 { return cmp.Or(s.Rules, rules.Version) }
 // relies on the latest claim on each. Merely touching what a forger touched
 // fails no condition, so it is never a ground. The zero Judge is ready.
 type Judge struct {
-	seats map[seat][4]claim
-	// replaced is the index at which each holder's contacts were last replaced.
-	replaced map[entry.HolderID]uint64
+	seats    map[seat][4]claim
+	replaced map[entry.HolderID]replacement
 	holdings map[entry.HolderID]stretches
 	records  map[entry.Name]stretches
 }

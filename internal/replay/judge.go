@@ -118,7 +118,7 @@ func (c *judge) repair(a *rules.Act) {
 	c.repairs = c.own(c.repairs, c.base.repairs)
 	c.repairs.Add(a.Index, appendWhole(nil, stage.NewAction(a)))
 	if c.claims != nil {
-		c.lapse(c.claims, a.Index, a.Op)
+		c.lapse(c.claims, a)
 	}
 }
 

@@ -39,7 +39,7 @@ type plainReplay struct {
 
 // A telling is a change that got a verdict or, if it has none, was applied.
 type telling struct {
-	index   uint64
+	act     *rules.Act
 	ranked  bool
 	op      entry.Op
 	verdict *verdict.Verdict
@@ -148,7 +148,7 @@ func (p *plainReplay) applied(act *rules.Act, out *rules.Outcome, why *replay.Re
 		p.review = append(p.review, act.Index)
 	}
 	why.Stolen = len(act.Discounted) > 0
-	applied := telling{op: act.Op, index: act.Index, ranked: p.txn.Meta().Version >= 3}
+	applied := telling{op: act.Op, act: act, ranked: p.txn.Meta().Version >= 3}
 	applied.lapse(p.judge)
 	p.told = append(p.told, applied)
 }
@@ -156,7 +156,7 @@ func (p *plainReplay) applied(act *rules.Act, out *rules.Outcome, why *replay.Re
 func (t telling) lapse(j *verdict.Judge) {
 	j.Lapse(t.op)
 	if t.ranked {
-		j.Replace(t.op, t.index)
+		j.Replace(t.act)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -79,13 +80,13 @@ func (r *run) rebuilt(index uint64) int {
 	return 0
 }
 
-// lapse ends the claims that op, which was applied at index, overrode.
-func (r *run) lapse(j *verdict.Judge, index uint64, op entry.Op) {
-	j.Lapse(op)
+// lapse ends the claims that a, which was applied, overrode.
+func (r *run) lapse(j *verdict.Judge, a *rules.Act) {
+	j.Lapse(a.Op)
 	for _, e := range slices.Backward(r.Epochs) {
-		if e.Index <= index {
+		if e.Index <= a.Index {
 			if e.IsRanked() {
-				j.Replace(op, index)
+				j.Replace(a)
 			}
 			return
 		}
@@ -98,7 +99,8 @@ func (r *run) claimsOf(l *Ledger, repairs *spill.List, epoch int) *verdict.Judge
 	j, earlier, repair := new(verdict.Judge), r.earlier.Finder(), repairs.At(0)
 	reach := func(index uint64) {
 		for ; !repair.Done() && repair.Key < index; repair.Next() {
-			r.lapse(j, repair.Key, opOf(repair.Record))
+			change := parseAction(repair.Key, repair.Record).Change
+			r.lapse(j, &rules.Act{Index: repair.Key, Stamp: change.Stamp, Op: change.Op})
 		}
 	}
 	since, place := r.Epochs[epoch].Index, 0
