@@ -72,13 +72,14 @@ logged after the version had fallen from 3.
 It took on version 4 from the page as well, and agreed with the product at the first run. The duels run under version 3, under 4,
 across an upkeep from one to the other, and across a recovery of each. Two properties were added. Under version 4, an order that arrives out
 of turn is superseded only if a later order contradicts it, its numbers changed hands, or its document is there already. And in a registry run by the real
-admission, voiding any one order takes only changes that relied on it. Three things that the page claims are false, of model and product alike:
+admission, voiding any one order takes only changes that relied on it. Three things that the page claimed were false, of model and product alike.
+Version 4 was amended before its release, and the model took on the amendments from the page:
 
 | | Found | Outcome |
 |---|---|---|
-| 14 | O2 adds a contact, and O1 replaces all contacts and spares it. A recovery voids O2. O1 then ends O2's claim, so what the contact signed is called unauthorized, where version 3 links it to O2. Found by reading. Skipping an addition blamed an honest change in 9 of 160 histories, and in none without replacements. | Open. The property leaves out orders on a contact that precede a replacement at its holder. |
-| 15 | An order removes a contact, and a manager drafts adding it again. A replacement is logged, and then the addition. A recovery voids the removal. The replacement then raises that key's floor, and the addition is superseded. Found by reading. | Open, and left out likewise. |
-| 16 | An order adds evidence. The holder sells the numbers and buys them back, with stamps below the order's. A second copy of the order applies again. Found by reading; the duels' contacts use only the highest stamps. | Open. |
+| 14 | O2 adds a contact, and O1 replaces all contacts and spares it. A recovery voids O2. O1 then ends O2's claim, so what the contact signed is called unauthorized, where version 3 links it to O2. Found by reading. Skipping an addition blamed an honest change in 9 of 160 histories, and in none without replacements. | A replacement keeps the claim of what may be a later order. It is a scene, and the property leaves out no order. |
+| 15 | An order removes a contact, and a manager drafts adding it again. A replacement is logged, and then the addition. A recovery voids the removal. The replacement then raises that key's floor, and the addition is superseded. Found by reading. | The leader refuses a write to a contact that had not seen the replacement. The model only keeps the subject that admission reads. |
+| 16 | An order adds evidence. The holder sells the numbers and buys them back, with stamps below the order's. A second copy of the order applies again. Found by reading; the duels' contacts use only the highest stamps. | An order that was applied before is fresh for nothing. It is a scene. |
 
 The first draft of the comparison printed hashes cut to eight bytes, and mistook a mutated key for
 its original. That was the only false alarm.
@@ -128,6 +129,7 @@ With version 3, after fixes 10 to 13, on new seeds from 1,000:
 | `RecoveriesNever` | 12 | 0 |
 
 With version 4, from 1,000, there was no difference in 180 seeds of `ReplayNever`, nor in six times the usual seeds of each duel.
+After fixes 14 to 16, skipping each order in turn blamed no honest change in 160 histories under each of versions 3 and 4.
 
 The new rules have not been put through one-line mutations.
 

@@ -85,6 +85,7 @@ func (c *Change) overrides() (things []Thing) {
 // A claim is a skipped change. Being shadowed matters only for a role.
 type claim struct {
 	Act
+	class    Class
 	shadowed bool
 	// replaced is set once the holder's contacts were replaced, which ends the
 	// claim only for entries that are judged by version 4.
@@ -107,7 +108,8 @@ func (all claims) lapse(s *State, c *Change) {
 	}
 	for _, binding := range c.Seats {
 		for t, old := range all {
-			if s.replaces(binding) && t.holder == binding.Holder && (t.kind == "contact" || t.kind == "role") {
+			onContact := t.holder == binding.Holder && (t.kind == "contact" || t.kind == "role")
+			if s.replaces(binding) && onContact && (old.class == ClassUnauthorized || old.At < c.Stamp.Seen) {
 				old.replaced = true
 				all[t] = old
 				s.Met[Case{What: "a claim ended by a replacement"}]++
@@ -118,7 +120,7 @@ func (all claims) lapse(s *State, c *Change) {
 
 // leave shadows the claims that a, which was skipped at these atoms, would have
 // ended, and then adds its own.
-func (all claims) leave(a Act, skipped Atoms) {
+func (all claims) leave(a Act, class Class, skipped Atoms) {
 	for _, t := range a.overrides() {
 		if c, claimed := all[t]; claimed {
 			c.shadowed = true
@@ -126,7 +128,7 @@ func (all claims) leave(a Act, skipped Atoms) {
 		}
 	}
 	for _, t := range a.Provides(skipped) {
-		all[t] = claim{Act: a}
+		all[t] = claim{Act: a, class: class}
 	}
 }
 

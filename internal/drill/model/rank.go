@@ -24,6 +24,7 @@ const (
 	ofField
 	ofRecordField
 	ofEdits
+	ofReplaced
 )
 
 func subject(kind byte, holder Hash, detail ...byte) Hash {
@@ -135,7 +136,7 @@ func (s *State) rankOf(a Act) rank {
 	case r.prevails:
 		r.judged, r.moved = top, top
 	case !r.applies || s.Version < 4:
-	case a.Op == Move || a.Op == AddEvidence:
+	case (a.Op == Move || a.Op == AddEvidence) && s.newer(a.Stamp, subject(ofChange, a.Holder, a.ID[:]...)):
 		r.moved = top
 	default:
 		r.judged = Stamp{}
@@ -192,11 +193,15 @@ func (s *State) meet(a Act, applied bool) {
 func (s *State) replaces(binding Seat) bool { return s.Version >= Ranked && binding.Key == Key{} }
 
 func (s *State) replace(a Act, holder Hash) {
+	floor := Stamp{a.At, math.MaxUint64}
+	if s.Version >= 4 {
+		s.Subjects[subject(ofReplaced, holder)] = floor
+	}
 	for seat, c := range s.Contacts {
 		switch {
 		case seat.Holder != holder || !c.Live:
 		case s.newer(a.Stamp, seat.subject(ofContact)):
-			s.Contacts[seat] = Contact{Floor: Stamp{a.At, math.MaxUint64}}
+			s.Contacts[seat] = Contact{Floor: floor}
 			s.Met[Case{What: "a contact replaced"}]++
 		default:
 			s.Met[Case{What: "a contact spared"}]++

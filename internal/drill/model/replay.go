@@ -147,9 +147,9 @@ func (s *State) step(all views, a Act, old *Verdict) *Verdict {
 		case v == nil:
 			view.lapse(s, a.Change)
 		case old == nil || a.At >= head:
-			view.leave(a, s.skipped(a, v))
+			view.leave(a, v.Class, s.skipped(a, v))
 		case old.Skipped != nil:
-			view.leave(a, slices.DeleteFunc(s.skipped(a, v), func(atom Range) bool { return slices.Contains(a.barred, atom) }))
+			view.leave(a, v.Class, slices.DeleteFunc(s.skipped(a, v), func(atom Range) bool { return slices.Contains(a.barred, atom) }))
 		}
 	}
 	return v

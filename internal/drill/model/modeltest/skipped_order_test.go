@@ -51,17 +51,6 @@ func governed(seed, version uint64) (w *live, orders []rules.Void) {
 	return w, orders
 }
 
-// precedesReplacement reports whether the change at index is about a contact whose holder's
-// contacts are replaced later. What a replacement writes depends on such a change, so the
-// property is false of it: see findings 14 and 15 in journal/reference-model.md.
-func precedesReplacement(l *model.Log, index uint64, c *model.Change) bool {
-	return slices.ContainsFunc(l.Entries, func(p model.Parsed) bool {
-		return p.Index > index && slices.ContainsFunc(seatsOf(c), func(seat model.Seat) bool {
-			return slices.Contains(p.Change.Seats, model.Seat{Holder: seat.Holder})
-		})
-	})
-}
-
 func TestSkippingOneOrderTakesOnlyWhatReliedOnIt(t *testing.T) {
 	for _, version := range []uint64{3, 4} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
@@ -76,9 +65,6 @@ func TestSkippingOneOrderTakesOnlyWhatReliedOnIt(t *testing.T) {
 				w.recover(spareKeys[0], rules.Ruling{})
 				for i, order := range orders {
 					c := model.ParseChange(w.Entries[order.Index])
-					if precedesReplacement(l, order.Index, c) {
-						continue
-					}
 					w.Epochs[1].Ruling.Void = []rules.Void{order}
 					job := w.Job(w.Size, 2)
 					job.Workers = 1

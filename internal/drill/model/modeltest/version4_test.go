@@ -76,3 +76,35 @@ func TestFreeingARemovedFieldLetsNoOlderWriteBack(t *testing.T) {
 	s.log(s.Entries[first.Index])
 	s.superseded(t, s.Size-1)
 }
+
+func TestAReplacementKeepsTheClaimOnlyOfWhatMayBeALaterOrder(t *testing.T) {
+	s := newScene(registrar)
+	earlier := s.do(addition(stale, entry.AllRoles), trusteeKeys[0])
+	held := signed(s.draft(replacement(registrar)), trusteeKeys[:1])
+	s.forge(addition(outsider, entry.AllRoles))
+	later := s.do(addition(current, entry.AllRoles), trusteeKeys[0])
+	s.log(held)
+	byEarlier, byForged, byLater := s.use(stale), s.use(outsider), s.use(current)
+	s.recover(registrar, rules.Ruling{Void: []rules.Void{earlier, later}})
+	s.links(t, byEarlier)
+	s.links(t, byForged)
+	s.links(t, byLater, later.Index)
+}
+
+func TestAnOrderAddsEvidenceOnceThoughTheNumbersLeaveAndReturn(t *testing.T) {
+	s, own := newScene(registrar), memberKeys[4]
+	other := s.do(&entry.Enrol{Setup: everyRole(own)}, own).ID
+	numbers := theirRange(model.Range{Family: 1, First: model.Number{15: 1}, Last: model.Number{15: 1}})
+	s.use(registrar)
+	sale := signed(s.draft(&entry.Transfer{From: entry.Pool, To: other, Range: numbers}), []model.Key{registrar, own})
+	s.Size++
+	purchase := signed(s.draft(&entry.Transfer{From: other, To: entry.Pool, Range: numbers}), []model.Key{registrar, own})
+	s.Size++
+	order := s.do(&entry.AddEvidence{Holder: entry.Pool, Range: numbers, Document: entry.Hash{1}}, trusteeKeys[0])
+	s.log(sale)
+	s.log(purchase)
+	s.log(s.Entries[order.Index])
+	s.superseded(t, s.Size-1)
+	s.Epochs[0].Version = 3
+	s.superseded(t)
+}
