@@ -60,6 +60,15 @@ func (c *Client) checkSameHistory(ctx context.Context, e *endpoint, a, b *Head) 
 	})
 }
 
+// unproven returns why a proof from e failed at head. The replica may mean another
+// checkpoint with the same number, which is worth far more as evidence than a bad proof.
+func (c *Client) unproven(ctx context.Context, e *endpoint, head *Head, failure error) error {
+	if _, err := c.fetchHead(ctx, e, "at="+head.Number.String()); fatal(err) {
+		return err
+	}
+	return failure
+}
+
 // provePrefix returns the proven root of tree's first size entries.
 func provePrefix(ctx context.Context, e *endpoint, size uint64, tree checkpoint.Tree) (*api.Consistency, error) {
 	var reply api.Consistency

@@ -63,35 +63,63 @@ func (c *Client) History(ctx context.Context, s history.Subject, before uint64, 
 	}
 	h := history.Start(s, before)
 	for h.Next > 0 && len(h.Items) < limit {
-		target := fmt.Sprintf("%s?q=%s&before=%d&limit=%d&",
-			api.PathHistory, url.QueryEscape(s.String()), min(h.Next, checkpoint.MaxSize), min(limit-len(h.Items), history.MaxLimit))
-		var longer history.History
-		err := c.read(ctx, func(e *endpoint, floor *Head) (*Head, error) {
-			var page history.Page
-			if err := e.getJSON(ctx, target+floor.floor(), &page); err != nil {
-				return nil, err
-			}
-			head, err := c.resolve(ctx, e, floor, page.Checkpoint, 0)
-			if err != nil {
-				return nil, err
-			}
-			longer = *h // the same page may be asked for again, at a fresher checkpoint
-			if err := c.checkFenceClaim(ctx, e, head); err != nil {
-				return nil, err
-			}
-			if order := c.fenceOf(head); order != nil {
-				longer.Fenced = true
-				longer.Warning = order.Warning()
-			}
-			return head, longer.Add(head.chain, head.Verified, page)
-		})
+		longer, err := c.nextPage(ctx, h, limit-len(h.Items))
 		if err != nil {
 			return nil, err
 		}
-		*h = longer
+		h = longer
+		if h == nil {
+			h = history.Start(s, before)
+		}
 	}
 	if err := c.markOrders(ctx, h.Items); err != nil {
 		return nil, err
 	}
 	return h, nil
+}
+
+// errNoVerdicts has the code of an honest replica that lacks them, since waiting does not help.
+var errNoVerdicts = &api.Error{Code: api.CodeNotFound, Message: "it did not show what the recovery made of the entries"}
+
+// nextPage returns h with one more page, or nil if a recovery has outdated the pages so far.
+// A page without a recovery's verdicts is taken only if no replica shows them.
+func (c *Client) nextPage(ctx context.Context, h *history.History, limit int) (*history.History, error) {
+	target := fmt.Sprintf("%s?q=%s&before=%d&limit=%d&",
+		api.PathHistory, url.QueryEscape(h.Subject.String()), min(h.Next, checkpoint.MaxSize), min(limit, history.MaxLimit))
+	var whole, withoutVerdicts *history.History
+	err := c.read(ctx, func(e *endpoint, floor *Head) (*Head, error) {
+		var page history.Page
+		if err := e.getJSON(ctx, target+floor.floor(), &page); err != nil {
+			return nil, err
+		}
+		head, err := c.resolve(ctx, e, floor, page.Checkpoint, 0)
+		if err != nil {
+			return nil, err
+		}
+		if len(h.Items) > 0 && history.RecoveredBetween(head.chain, h.Checkpoint.Epoch, head.Number.Epoch) {
+			whole = nil
+			return head, nil
+		}
+		if err := c.checkFenceClaim(ctx, e, head); err != nil {
+			return nil, err
+		}
+		longer := h.Copy() // the same page may be asked for again
+		if order := c.fenceOf(head); order != nil {
+			longer.Fenced = true
+			longer.Warning = order.Warning()
+		}
+		if err := longer.Add(head.chain, head.Verified, page); err != nil {
+			return nil, c.unproven(ctx, e, head, err)
+		}
+		if history.AnyUnknown(longer.Items[len(h.Items):]) {
+			withoutVerdicts = longer
+			return nil, errNoVerdicts
+		}
+		whole = longer
+		return head, nil
+	})
+	if err != nil && !fatal(err) && withoutVerdicts != nil {
+		return withoutVerdicts, nil
+	}
+	return whole, err
 }

@@ -178,12 +178,7 @@ func (c *Client) nextAnswer(ctx context.Context, reply *api.Answer, e *endpoint,
 	}
 	found, err := state.Verify(head.StateRoot, q, proof)
 	if err != nil {
-		// The replica may mean another checkpoint with the same number, which
-		// would be worth far more as evidence than a bad proof.
-		if _, err := c.fetchHead(ctx, e, "at="+head.Number.String()); fatal(err) {
-			return nil, err
-		}
-		return nil, fmt.Errorf("its answer to %s is not proven at checkpoint %s: %w", q, head.Number, err)
+		return nil, c.unproven(ctx, e, head, fmt.Errorf("its answer to %s is not proven at checkpoint %s: %w", q, head.Number, err))
 	}
 	return &Answer{Answer: found, Head: head, Replica: e.url, Fence: c.fenceOf(head), proof: proof}, nil
 }

@@ -36,7 +36,8 @@ type History struct {
 	Fenced  bool   `json:"fenced,omitempty"`
 	Warning string `json:"warning,omitempty"`
 
-	file file
+	file  file
+	chain *trust.Chain
 }
 
 // A file holds only evidence, so there is nothing in it to misread.
@@ -57,11 +58,39 @@ func Start(s Subject, before uint64) *History {
 	return &History{Subject: s, Items: []Item{}, Next: before, file: file{Format: format, Subject: s}}
 }
 
-// Add checks the next page and adds it. After an error, h is as it was.
+// Chain returns the epochs that the last page was checked with.
+func (h *History) Chain() *trust.Chain { return h.chain }
+
+// Copy returns a history to which pages can be added without changing h.
+func (h *History) Copy() *History {
+	other := *h
+	other.Items, other.file.Pages = slices.Clip(h.Items), slices.Clone(h.file.Pages)
+	return &other
+}
+
+// RecoveredBetween reports whether a recovery opened an epoch after older, up to newer.
+func RecoveredBetween(chain *trust.Chain, older, newer uint64) bool {
+	recovery := LatestRecovery(chain, newer)
+	return recovery != nil && recovery.Epoch > older
+}
+
+// Add checks the next page and adds it. After an error, h is as it was. If a recovery
+// came since the page before, what it made of the items so far is unknown.
 func (h *History) Add(chain *trust.Chain, at *trust.Verified, p Page) error {
 	items, err := p.Check(chain, at, h.Subject, h.Next)
 	if err != nil {
 		return err
+	}
+	if len(h.Items) > 0 && RecoveredBetween(chain, h.Checkpoint.Epoch, at.Number.Epoch) {
+		if chain.GaveUpBetween(h.Checkpoint.Epoch, at.Number.Epoch) {
+			return fmt.Errorf("a recovery gave entries up between the pages of checkpoints %s and %s: ask for the history again", h.Checkpoint, at.Number)
+		}
+		h.Items = slices.Clone(h.Items)
+		for i := range h.Items {
+			if item := &h.Items[i]; item.Standing != SetAside { // which no later recovery takes back
+				item.Standing, item.Verdict = Unknown, nil
+			}
+		}
 	}
 	h.Items = append(h.Items, items...)
 	h.Next = p.Next
@@ -70,7 +99,7 @@ func (h *History) Add(chain *trust.Chain, at *trust.Verified, p Page) error {
 	if last := len(h.file.Pages) - 1; last >= 0 && len(h.file.Pages[last].Entries) == 0 {
 		h.file.Pages = h.file.Pages[:last] // it proved nothing
 	}
-	h.file.Records = chain.Records(1)
+	h.chain, h.file.Records = chain, chain.Records(1)
 	h.file.Pages = append(h.file.Pages, savedPage{at.Signed, p})
 	return nil
 }

@@ -202,3 +202,8 @@ func Caveats(chain *trust.Chain, epoch uint64) []string {
 	}
 	return caveats
 }
+
+// AnyUnknown reports whether a replica left out what a recovery made of one of the items.
+func AnyUnknown(items []Item) bool {
+	return slices.ContainsFunc(items, func(item Item) bool { return item.Standing == Unknown })
+}

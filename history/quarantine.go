@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -45,6 +46,22 @@ func (n *Neighbours) Find(root entry.Hash, index uint64) (*verdict.Verdict, erro
 		return nil, errQuarantine
 	}
 	return n.Verdicts.Find(index), nil
+}
+
+// ListBytes is about the most that the verdicts' lists take as JSON. n may be nil.
+func (n *Neighbours) ListBytes() (size int) {
+	const ipv4Range, ipv6Range, link = 34, 82, 16
+	if n == nil {
+		return 0
+	}
+	for _, v := range n.Verdicts {
+		each := ipv4Range
+		if len(v.Skipped) > 0 && v.Skipped[0].Family == number.IPv6 {
+			each = ipv6Range
+		}
+		size += each*len(v.Skipped) + link*len(v.ReliedOn)
+	}
+	return size
 }
 
 // A Quarantine is a recovery's verdicts, hashed for proving.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -99,11 +100,16 @@ func checkIsHolder(ctx context.Context, c *client.Client, subject history.Subjec
 func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, before uint64, limit int) error {
 	items := []history.Item{}
 	tracer := c.NewTracer()
+	var epoch uint64
 	for listed := 0; ; {
 		h, err := c.History(cmd.Context(), subject, before, min(limit-listed, history.MaxLimit))
 		if err != nil {
 			return err
 		}
+		if listed > 0 && history.RecoveredBetween(c.Chain(), epoch, h.Checkpoint.Epoch) {
+			return errors.New("the registry was recovered while this history was read, so its first entries may no longer stand: run the command again")
+		}
+		epoch = h.Checkpoint.Epoch
 		addCauses(cmd, tracer, h)
 		first := listed == 0
 		before, listed = h.Next, listed+len(h.Items)

@@ -83,10 +83,12 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 	return page, read, x.prove(chain, page)
 }
 
-// prove leaves the rest to the next page if proofs take long, as on a cold disk.
+// prove leaves the rest to the next page if proofs take long, as on a cold disk, or
+// take much room: each entry carries its neighbouring verdicts, with all their ranges.
 func (x *Index) prove(chain *trust.Chain, page *history.Page) (err error) {
 	began := time.Now()
 	recovery := history.LatestRecovery(chain, page.Checkpoint.Epoch)
+	verdictBytes := 0
 	for i := range page.Entries {
 		l := &page.Entries[i]
 		if i > 0 && time.Since(began) > maxPeriod {
@@ -103,6 +105,11 @@ func (x *Index) prove(chain *trust.Chain, page *history.Page) (err error) {
 			l.Quarantine = page.Entries[i-1].Quarantine
 		} else if q := x.Verdicts(recovery); q != nil {
 			l.Quarantine = q.Around(l.Index)
+		}
+		verdictBytes += l.Quarantine.ListBytes()
+		if i > 0 && verdictBytes > maxBytes {
+			page.Entries, page.Next = page.Entries[:i], l.Index+1
+			break
 		}
 	}
 	return nil

@@ -1,0 +1,11 @@
+# One partly applied change made unrelated histories unreadable
+
+**Found by** a model acting as tester of the client.
+
+**How it showed.** A page had 12.6 MB, and clients take 8 MiB.
+
+**Cause.** A page's size counted entries only, and each entry carries its neighbouring verdicts with all their ranges.
+
+**Fix.** Verdicts count towards the page, so such a history takes more requests. Still open: two neighbouring verdicts that together pass 8 MiB, which takes about 100,000 IPv6 ranges or 250,000 of IPv4.
+
+**Test.** `TestAWideVerdictDoesNotSwellItsNeighboursPagesPastReading`.
