@@ -201,7 +201,11 @@ func (c *Client) accept(ctx context.Context, e *endpoint, h *Head) error {
 			return err
 		}
 		var moved bool
-		if err := c.memory.locked(func() (err error) { moved, err = c.advance(base, h); return err }); err != nil {
+		err = c.withStored(func() (err error) {
+			moved, err = c.advance(base, h)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		if !moved {
@@ -216,14 +220,28 @@ func (c *Client) catchUpWithMemory() error {
 	if !c.memory.changed() {
 		return nil
 	}
-	return c.memory.locked(c.takeStored)
+	return c.withStored(func() error { return nil })
 }
 
-// takeStored runs under the memory's lock, and adopts its head if that is newer.
-func (c *Client) takeStored() error {
-	onDisk, err := c.memory.load()
-	if newest := c.Head(); onDisk != nil && (newest == nil || newest.Number.Less(onDisk.Number)) {
-		c.setNewest(onDisk)
+// withStored adopts the memory's head if that is newer, and calls then, both under the memory's lock.
+// It announces afterwards, since Notify may call the client. Another process has met those
+// recoveries, but this one has answers of its own to revise, and no proof that they were kept.
+func (c *Client) withStored(then func() error) error {
+	var was, adopted *Head
+	err := c.memory.locked(func() error {
+		onDisk, err := c.memory.load()
+		was = c.Head()
+		if onDisk != nil && (was == nil || was.Number.Less(onDisk.Number)) {
+			c.setNewest(onDisk)
+			adopted = onDisk
+		}
+		if err != nil {
+			return err
+		}
+		return then()
+	})
+	if was != nil && adopted != nil {
+		c.announce(was, adopted, false)
 	}
 	return err
 }
@@ -231,9 +249,6 @@ func (c *Client) takeStored() error {
 // advance runs under the memory's lock. It reports whether the newest head has
 // moved from base, which h is linked to.
 func (c *Client) advance(base, h *Head) (moved bool, err error) {
-	if err := c.takeStored(); err != nil {
-		return false, err
-	}
 	newest := c.Head()
 	if newest != nil && (base == nil || newest.Number != base.Number) {
 		return true, nil
