@@ -58,9 +58,9 @@ func (c *chunk) each(s *subject, first uint64, see func(index uint64, logged []b
 }
 
 // newChunkReader reads those of a log of this size that have no hole.
-func (w *watcher) newChunkReader(mirror string, log *tiles.Client, size uint64) *chunkReader {
-	// Reads that are under way may outlast the watcher's present records.
-	records := watcher{chain: w.chain}
+func (r *reader) newChunkReader(mirror string, log *tiles.Client, size uint64) *chunkReader {
+	// Reads that are under way may outlast the reader's present records.
+	records := reader{chain: r.chain}
 	claimed := func(n uint64) (merkle.Hash, bool) {
 		if hole, lost := records.holeFrom(n * segment.ChunkSize); lost && hole.First < (n+1)*segment.ChunkSize {
 			return merkle.Hash{}, false
@@ -68,8 +68,8 @@ func (w *watcher) newChunkReader(mirror string, log *tiles.Client, size uint64) 
 		hash, err := log.Hash(segment.ChunkLevel, n)
 		return hash, err == nil
 	}
-	fetcher := stored.NewFetcher([]*stored.Source{stored.Node(mirror, w.http)}, claimed)
-	return &chunkReader{fetcher: fetcher, holder: w.subject.id, end: size / segment.ChunkSize}
+	fetcher := stored.NewFetcher([]*stored.Source{stored.Node(mirror, r.http)}, claimed)
+	return &chunkReader{fetcher: fetcher, holder: r.subject.id, end: size / segment.ChunkSize}
 }
 
 // get returns the nth chunk, valid until the next call, or nil. Ask in ascending order.

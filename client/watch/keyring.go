@@ -1,146 +1,122 @@
 package watch
 
 import (
+	"maps"
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/state"
 )
 
 // A keyring is the keys that a holder itself, or the trustees, made its contacts.
-// The registry's own list will not do, since an intruder can write to that.
+// The registry's own list will not do, since an intruder can write to that. So the
+// rules are applied afresh, to a state that has this holder alone.
 type keyring struct {
-	holder  entry.HolderID
-	members map[sig.PublicKey]membership
-	// need is how many managers must sign a change of contacts, and needStamp that of its last write.
-	need      int
-	needStamp entry.Stamp
-	// refused says that the holder enrolled without the trustees as its last resort.
-	refused bool
+	holder entry.HolderID
+	state  *state.Txn
+	// opened is how many epochs the state has entered.
+	opened int
+	// listedAt is the entry at which the contacts were copied from a list, or 0.
+	listedAt uint64
 }
 
-// A membership is a key's place in a keyring. A removed key keeps one, so that logging
-// its old addition again does not bring it back.
-type membership struct {
-	live  bool
-	roles entry.Roles
-	stamp entry.Stamp
-}
-
+// newKeyring returns the keyring before the log's first entry. The holder starts
+// as an imported one does, and an enrolment replaces that.
 func newKeyring(holder entry.HolderID) *keyring {
-	return &keyring{holder: holder, members: map[sig.PublicKey]membership{}, need: 1}
+	k := &keyring{holder: holder, state: state.Empty().Begin()}
+	k.setHolder(1, true)
+	return k
+}
+
+func (k *keyring) setHolder(need int, lastResort bool) {
+	k.state.PutHolder(k.holder, rules.Holder{Transfer: rules.Threshold{Need: 1}, Manage: rules.Threshold{Need: uint8(need)}, LastResort: lastResort})
+}
+
+// listedKeyring returns the keyring at an entry, with a list's contacts and threshold.
+func listedKeyring(listed *state.Holder, epochs []rules.Epoch, index uint64) *keyring {
+	k := newKeyring(listed.ID)
+	k.open(epochs, index)
+	k.listedAt = index
+	k.setHolder(max(listed.ManageThreshold, 1), listed.LastResort)
+	for key := range maps.Collect(k.state.Contacts(k.holder)) { // the pool's, from its epoch record
+		k.state.PutContact(k.holder, key, rules.Contact{Floor: entry.Stamp{Seq: 1}})
+	}
+	for _, c := range listed.Contacts {
+		k.state.PutContact(k.holder, c.Key, rules.Contact{Live: true, Roles: c.Roles})
+	}
+	return k
+}
+
+// open enters the epochs whose records lie below an entry.
+func (k *keyring) open(epochs []rules.Epoch, index uint64) {
+	for ; k.opened < len(epochs) && epochs[k.opened].Index < index; k.opened++ {
+		rules.OpenEpoch(k.state, epochs[k.opened])
+	}
 }
 
 // has reports whether one of the keys is a contact.
 func (k *keyring) has(keys []sig.PublicKey) bool {
-	return slices.ContainsFunc(keys, func(key sig.PublicKey) bool { return k.members[key].live })
+	return slices.ContainsFunc(keys, func(key sig.PublicKey) bool { return k.state.Contact(k.holder, key).Live })
 }
 
-// managedBy reports whether the keys, which differ, include enough managers to change the contacts.
-func (k *keyring) managedBy(keys []sig.PublicKey) bool {
-	managers := 0
-	for _, key := range keys {
-		if s := k.members[key]; s.live && s.roles&entry.RoleManage != 0 {
-			managers++
-		}
-	}
-	return managers >= max(k.need, 1)
-}
-
-func (k *keyring) setNeed(need uint8, stamp entry.Stamp) {
-	if !stamp.Less(k.needStamp) {
-		k.need, k.needStamp = int(need), stamp
-	}
-}
-
-func (k *keyring) put(key sig.PublicKey, s membership) {
-	if old, known := k.members[key]; !known || old.stamp.Less(s.stamp) {
-		k.members[key] = s
-	}
-}
-
-// take follows one event, and reports whether a contact signed it.
+// take follows one change, in the epoch that is open, and reports whether a contact signed it.
 func (k *keyring) take(e *Event) (own bool) {
-	if e.record != nil {
-		k.open(e.record)
-		return true
+	if op, ok := e.change.Op.(*entry.Enrol); ok {
+		k.enrol(e, op)
 	}
-	stamp := e.change.Stamp
-	if op, ok := e.change.Op.(*entry.Enrol); ok && e.ID == k.holder {
-		for _, c := range op.Setup.Contacts {
-			k.put(c.Key, membership{true, c.Roles, stamp})
-		}
-		k.setNeed(op.Setup.ManageThreshold, stamp)
-		k.refused = !op.LastResort
-	}
-	e.order = e.order && !k.refused
+	holder, _ := k.state.Holder(k.holder)
+	e.order = e.order && holder.LastResort
 	own = k.has(e.Signers)
-	if e.Verdict != nil || !e.order && !k.managedBy(e.Signers) {
-		return own
-	}
-	if e.order { // it outranks whatever the holder's keys wrote while it was being signed
-		stamp = entry.Stamp{Seen: e.Index}
-	}
-	if op, ok := e.change.Op.(*entry.BindKeys); ok && e.order {
-		k.bind(op, stamp)
-	} else if slices.Contains(e.change.Parties(), k.holder) {
-		k.manage(e.change.Op, stamp)
+	if op := k.partOf(e.change); op != nil && e.Verdict == nil {
+		k.apply(e, op)
 	}
 	return own
 }
 
-func (k *keyring) manage(op entry.Op, stamp entry.Stamp) {
-	switch op := op.(type) {
-	case *entry.AddContact:
-		k.put(op.Contact.Key, membership{true, op.Contact.Roles, stamp})
-	case *entry.RemoveContact:
-		k.put(op.Key, membership{stamp: stamp})
-	case *entry.SetThreshold:
-		if op.Role == entry.RoleManage {
-			k.setNeed(op.Need, stamp)
-		}
-	case *entry.SetRole:
-		s := k.members[op.Key]
-		s.roles &^= op.Role
-		if op.Grant {
-			s.roles |= op.Role
-		}
-		if !stamp.Less(s.stamp) {
-			k.members[op.Key] = s
-		}
-	}
+func (k *keyring) apply(e *Event, op entry.Op) {
+	rules.ApplyUpper(k.state, &rules.Act{Index: e.Index, ID: e.ID, Context: e.change.Context, Stamp: e.change.Stamp, Op: op, Signers: e.Signers})
 }
 
-func (k *keyring) bind(op *entry.BindKeys, stamp entry.Stamp) {
-	if slices.Contains(op.Bindings, entry.Binding{Holder: k.holder}) {
-		k.removeAll(stamp)
-	}
-	for _, b := range op.Bindings {
-		if b.Holder == k.holder && !b.Replaces() {
-			k.members[b.Key] = membership{true, entry.AllRoles, stamp}
-		}
-	}
-}
-
-func (k *keyring) removeAll(stamp entry.Stamp) {
-	for key := range k.members {
-		k.members[key] = membership{stamp: stamp}
-	}
-}
-
-// open follows the founding or a recovery.
-func (k *keyring) open(r *trust.Record) {
-	stamp := entry.Stamp{Seen: r.Head.Size}
-	for _, theft := range r.Ruling.Stolen {
-		k.members[theft.Key] = membership{stamp: stamp}
-	}
-	if k.holder != entry.Pool {
+// enrol takes the holder's enrolment, unless it has been taken. Its id is the holder's own, so
+// nobody else can have written it, and it counts even if a recovery has set it aside.
+func (k *keyring) enrol(e *Event, op *entry.Enrol) {
+	holder, _ := k.state.Holder(k.holder)
+	if e.ID != k.holder || holder.Last.Index != 0 || e.change.Stamp.Seen < k.listedAt {
 		return
 	}
-	k.removeAll(stamp)
-	k.setNeed(r.Pool.ManageThreshold, stamp)
-	for _, c := range r.Pool.Contacts {
-		k.members[c.Key] = membership{true, c.Roles, stamp}
+	stamp := e.change.Stamp
+	holder.Manage = rules.Threshold{Need: max(op.Setup.ManageThreshold, 1), Stamp: stamp}
+	holder.LastResort, holder.Last.Index = op.LastResort, e.Index
+	k.state.PutHolder(k.holder, holder)
+	for _, c := range op.Setup.Contacts {
+		k.state.PutContact(k.holder, c.Key, rules.Contact{Live: true, Roles: c.Roles, Floor: stamp})
 	}
+}
+
+// partOf returns what a change does to the holder's contacts, or nil. A list has no
+// stamps, so a change that was signed before it, and may be a copy, can only take away.
+func (k *keyring) partOf(c *entry.Change) entry.Op {
+	mayBeCopy := c.Stamp.Seen < k.listedAt
+	switch op := c.Op.(type) {
+	case *entry.RemoveContact:
+		return op
+	case *entry.SetRole:
+		if !mayBeCopy || !op.Grant {
+			return op
+		}
+	case *entry.AddContact, *entry.SetThreshold:
+		if !mayBeCopy {
+			return op
+		}
+	case *entry.BindKeys:
+		own := slices.DeleteFunc(slices.Clone(op.Bindings), func(b entry.Binding) bool {
+			return b.Holder != k.holder || mayBeCopy && !b.Replaces()
+		})
+		if len(own) > 0 {
+			return &entry.BindKeys{Bindings: own}
+		}
+	}
+	return nil
 }

@@ -4,9 +4,17 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
+
+// foundedKeyring is in an epoch whose one trustee is the key {9}.
+func foundedKeyring(holder entry.HolderID) *keyring {
+	k := newKeyring(holder)
+	k.open([]rules.Epoch{{Version: rules.Version, Trustees: entry.Trustees{Keys: []sig.PublicKey{{9}}, Threshold: 1}}}, 1)
+	return k
+}
 
 func TestOnlyAManagerOrAnOrderMakesAKeyTheHoldersOwn(t *testing.T) {
 	holder, other := entry.HolderID{1}, entry.HolderID{2}
@@ -35,7 +43,7 @@ func TestOnlyAManagerOrAnOrderMakesAKeyTheHoldersOwn(t *testing.T) {
 		"added by a self-made manager":  {[]Event{by(clerk, 4, promote), by(clerk, 5, add)}, false},
 		"added, and set aside":          {[]Event{voided}, false},
 		"added again by a replay":       {[]Event{by(manager, 5, add), by(manager, 6, &entry.RemoveContact{Holder: holder, Key: key}), by(manager, 5, add)}, false},
-		"removed by a stranger":         {[]Event{by(manager, 5, add), by(sig.PublicKey{9}, 6, &entry.RemoveContact{Holder: holder, Key: key})}, true},
+		"removed by a stranger":         {[]Event{by(manager, 5, add), by(sig.PublicKey{8}, 6, &entry.RemoveContact{Holder: holder, Key: key})}, true},
 		"added by one of two needed":    {[]Event{promoted, raised, by(manager, 5, add)}, false},
 		"added by both that are needed": {[]Event{promoted, raised, byBoth}, true},
 		"added after one lowered that":  {[]Event{promoted, raised, by(manager, 4, need(1)), by(manager, 5, add)}, false},
@@ -44,8 +52,9 @@ func TestOnlyAManagerOrAnOrderMakesAKeyTheHoldersOwn(t *testing.T) {
 		"bound without an order":        {[]Event{by(manager, 5, bind)}, false},
 		"bound, and replaced by order ": {[]Event{ordered, replacing}, false},
 	} {
-		k := newKeyring(holder)
-		k.members[manager], k.members[clerk] = membership{live: true, roles: entry.AllRoles}, membership{live: true, roles: entry.RoleEdit}
+		k := foundedKeyring(holder)
+		k.state.PutContact(holder, manager, rules.Contact{Live: true, Roles: entry.AllRoles})
+		k.state.PutContact(holder, clerk, rules.Contact{Live: true, Roles: entry.RoleEdit})
 		for _, step := range c.steps {
 			k.take(&step)
 		}

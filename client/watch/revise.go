@@ -7,15 +7,16 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/history"
 )
 
 const (
-	// maxReported is how many changes a watch remembers. Older ones are found in the holder's history.
+	// maxReported is how many changes a watch remembers. Older ones are found in histories.
 	maxReported = 100_000
 	// reviseEvery separates tries while the replicas of a recovered registry are not up yet.
 	reviseEvery = 2 * time.Second
+	// onceRevisesFor bounds a try of a watch that is to stop, and so has no events to hold up.
+	onceRevisesFor = 15 * time.Minute
 )
 
 // reported is what a watch has said, and must take back if a recovery undoes it.
@@ -23,46 +24,79 @@ type reported struct {
 	events []Event
 	// before is the entry below which events were reported and are not remembered.
 	before uint64
-	// owed says that a recovery has yet to be held against them. tried is when that last failed.
-	owed  bool
-	tried time.Time
+	// revised are the changes below that which have been taken back, by index.
+	revised map[uint64]Event
+	// owed is nil unless a recovery has yet to be held against all those.
+	owed *debt
 }
 
-// annotate returns a poll's events as they are to be reported, with the revisions that are due.
-func (w *watcher) annotate(ctx context.Context, c *client.Client, fresh []Event, trouble func(error)) (events []Event) {
-	// Replicas that lag behind the mirror, or are down, are asked again later.
-	answering := w.judge(ctx, c, fresh)
-	if err := w.contacts.mark(ctx, c, fresh); err != nil {
-		trouble(fmt.Errorf("the holder's history could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
+// A debt is the work that recoveries have left a watch. It outlasts the tries that fail.
+type debt struct {
+	// since is the entry of the first of the recoveries. A watch that starts there owes the same.
+	since uint64
+	// keysUnknown are those that were reported without the holder's history, and may lack lost keys.
+	keysUnknown []Event
+	// judged are the events that were remembered at the first try, with the standings learnt so far.
+	judged []Event
+	past   *past
+	failed time.Time
+}
+
+// owe starts the work afresh for a recovery at an entry.
+func (r *reported) owe(index uint64) {
+	if r.owed == nil {
+		r.owed = &debt{since: index}
+	}
+	r.owed = &debt{since: min(index, r.owed.since), keysUnknown: r.owed.keysUnknown}
+}
+
+// annotate returns a poll's events as they are to be reported.
+func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) {
+	if len(fresh) == 0 {
+		return nil
+	}
+	// An event that the replicas do not judge is followed by its recovery, which asks again.
+	judging, cancel := context.WithTimeout(ctx, holdEventsFor)
+	defer cancel()
+	_ = w.judge(judging, fresh)
+	marking, cancel := context.WithTimeout(ctx, holdEventsFor)
+	defer cancel()
+	err := w.contacts.mark(marking, w.client, w.chain, fresh)
+	if err != nil {
+		w.options.Trouble(fmt.Errorf("the holder's history could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
 	}
 	w.holdings.mark(fresh)
 	for _, e := range fresh {
 		events = append(events, e)
 		events = append(events, w.reported.note(e)...)
-	}
-	r := &w.reported
-	r.owed = r.owed || !answering
-	if r.owed && time.Since(r.tried) > reviseEvery {
-		revised, err := w.revise(ctx, c)
-		if err != nil && r.tried.IsZero() {
-			trouble(fmt.Errorf("what the recovery made of earlier changes is not known yet: %w", err))
-		}
-		events = append(events, revised...)
-		r.owed, r.tried = err != nil, time.Time{}
-		if r.owed {
-			r.tried = time.Now()
+		if err != nil && e.Recovery && len(e.record.Ruling.Stolen) > 0 {
+			w.reported.owed.keysUnknown = append(w.reported.owed.keysUnknown, e)
 		}
 	}
-	tracer := c.NewTracer()
+	w.addCauses(ctx, events)
+	return events
+}
+
+// patience bounds questions to the replicas that new events would have to wait for.
+func (w *watcher) patience() time.Duration {
+	if w.options.Once {
+		return onceRevisesFor
+	}
+	return holdEventsFor
+}
+
+func (w *watcher) addCauses(ctx context.Context, events []Event) {
+	ctx, cancel := context.WithTimeout(ctx, 2*holdEventsFor)
+	defer cancel()
+	tracer := w.client.NewTracer()
 	for i := range events {
 		causes, err := tracer.Causes(ctx, events[i].Verdict)
 		events[i].Causes = causes
 		if err != nil {
-			trouble(fmt.Errorf("the root causes of entry %d and later ones are not shown: %w", events[i].Index, err))
-			break
+			w.options.Trouble(fmt.Errorf("the root causes of entry %d and later ones are not shown: %w", events[i].Index, err))
+			return
 		}
 	}
-	return events
 }
 
 // note remembers a change. For a recovery, it returns the changes that lay beyond its head.
@@ -82,37 +116,107 @@ func (r *reported) note(e Event) (leftOut []Event) {
 	}
 	r.events = r.events[:kept]
 	r.before = min(r.before, e.Index)
-	r.owed = true
+	r.owe(e.Index)
 	return leftOut
 }
 
-var errNoVerdicts = errors.New("no replica of the recovered registry answers")
-
-// revise returns the changes reported so far that the latest recovery did not let stand.
-func (w *watcher) revise(ctx context.Context, c *client.Client) ([]Event, error) {
-	r := &w.reported
-	judged := slices.Clone(r.events)
-	if !w.judge(ctx, c, judged) {
+// revise returns the changes reported so far that the latest recovery did not let stand, as far as the
+// replicas show them. Without an error nothing more is owed, once those have been reported.
+func (w *watcher) revise(ctx context.Context) ([]Event, error) {
+	owed := w.reported.owed
+	if owed == nil {
+		return nil, nil
+	}
+	if len(w.recoveries) > 0 || !w.options.Once && time.Since(owed.failed) < reviseEvery {
 		return nil, errNoVerdicts
 	}
-	revised, err := past(ctx, c, w.subject.id, r.before, func(e *Event) bool { return e.Verdict != nil })
-	if err != nil {
-		return nil, err
+	asking, cancel := context.WithTimeout(ctx, w.patience())
+	defer cancel()
+	if owed.past == nil {
+		owed.past = newPast(w.subject, w.reported.before)
+		owed.judged = slices.Clone(w.reported.events)
 	}
-	if r.before > 0 && c.Head().Number.Epoch < history.LatestRecovery(w.chain, w.chain.Current().Number).Epoch {
-		return nil, errNoVerdicts
-	}
-	for i, e := range judged {
-		was := r.events[i]
-		if e.Standing != history.Kept && e.Standing != was.Standing || e.Verdict != nil && was.Verdict != nil && !slices.Equal(e.Verdict.Skipped, was.Verdict.Skipped) {
-			revised = append(revised, e)
-		}
-	}
+	older, pastErr := w.revisePast(asking, owed)
+	newer, rememberedErr := w.reviseRemembered(asking, owed)
+	revised := append(older, newer...)
 	for i := range revised {
 		revised[i].Revised = true
 		w.contacts.undo(&revised[i])
 		w.holdings.undo(&revised[i])
 	}
-	r.events = judged
-	return revised, nil
+	w.addCauses(ctx, revised)
+	recoveries, keysErr := w.reviseLostKeys(asking, owed)
+	err := errors.Join(pastErr, rememberedErr, keysErr)
+	if err != nil {
+		err = fmt.Errorf("what the recovery made of earlier changes is not known yet: %w", err)
+		if owed.failed.IsZero() && !w.options.Once {
+			w.options.Trouble(err)
+		}
+		owed.failed = time.Now()
+	}
+	return append(revised, recoveries...), err
+}
+
+func (w *watcher) revisePast(ctx context.Context, owed *debt) (revised []Event, err error) {
+	r := &w.reported
+	found, err := owed.past.find(ctx, w.client, w.latestRecovery())
+	if r.revised == nil {
+		r.revised = map[uint64]Event{}
+	}
+	for _, e := range found {
+		if differs(e, r.revised[e.Index]) {
+			revised = append(revised, e)
+			r.revised[e.Index] = e
+		}
+	}
+	return revised, err
+}
+
+func (w *watcher) reviseRemembered(ctx context.Context, owed *debt) (revised []Event, err error) {
+	r := &w.reported
+	err = w.judge(ctx, owed.judged)
+	for _, e := range owed.judged {
+		if e.Standing == history.Unknown {
+			continue
+		}
+		i, remembered := slices.BinarySearchFunc(r.events, e, byIndex)
+		if !remembered {
+			if differs(e, Event{}) {
+				revised = append(revised, e)
+			}
+			continue
+		}
+		if differs(e, r.events[i]) {
+			revised = append(revised, e)
+		}
+		r.events[i] = e
+	}
+	owed.judged = slices.DeleteFunc(owed.judged, func(e Event) bool { return e.Standing != history.Unknown })
+	return revised, err
+}
+
+// differs reports whether a recovery has undone more of a change than was last said.
+func differs(e, was Event) bool {
+	if e.Verdict != nil && was.Verdict != nil {
+		return !slices.Equal(e.Verdict.Skipped, was.Verdict.Skipped)
+	}
+	return e.Standing != history.Kept && e.Standing != was.Standing
+}
+
+// reviseLostKeys returns again the recoveries that took more of the holder's keys than was said.
+func (w *watcher) reviseLostKeys(ctx context.Context, owed *debt) (recoveries []Event, err error) {
+	if len(owed.keysUnknown) == 0 {
+		return nil, nil
+	}
+	if err := w.contacts.complete(ctx, w.client); err != nil {
+		return nil, err
+	}
+	for _, e := range owed.keysUnknown {
+		if lost := w.contacts.lostTo(e.record); !slices.Equal(lost, e.LostKeys) {
+			e.LostKeys = lost
+			recoveries = append(recoveries, e)
+		}
+	}
+	owed.keysUnknown = nil
+	return recoveries, nil
 }

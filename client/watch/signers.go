@@ -3,29 +3,28 @@ package watch
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
-// askFor bounds each question to the replicas, which may be down just when a watch matters.
-const askFor = 5 * time.Second
-
 // contacts says whose signatures are the holder's own, at each point of a watch.
 type contacts struct {
-	// start is the watch's first entry, and atStart the keys known to be contacts there.
-	start   uint64
-	atStart *keyring
-	// whole says that atStart lacks no key.
-	whole bool
-	// steps are the events since that bear on contacts, and now is what they lead to.
+	holder entry.HolderID
+	epochs []rules.Epoch
+	// start is the watch's first entry. listed has keys that are known to be contacts there, until
+	// earlier has found every step before it. believed says that listed lacks none.
+	start    uint64
+	listed   *state.Holder
+	believed bool
+	earlier  *search
+	// steps are the changes that bear on contacts, and now is what they lead to.
 	steps []Event
 	now   *keyring
 }
@@ -33,80 +32,50 @@ type contacts struct {
 // newContacts takes the registry's word for a watch that starts now. For one that
 // catches up, it takes only the keys whose last write shows that no intruder added them.
 func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, start uint64, catchingUp bool) *contacts {
-	k := &contacts{start: start, atStart: newKeyring(holder.ID), whole: !catchingUp}
+	listed := *holder
+	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, listed: &listed, believed: !catchingUp}
+	k.earlier = &search{about: history.Subject{Holder: holder.ID}, before: start, keep: bearsOnContacts}
 	if catchingUp {
-		for _, step := range recordsBefore(c.Chain(), start) {
-			k.atStart.open(step.record)
+		ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
+		defer cancel()
+		listed.Contacts = nil
+		// The oldest come first, since they may have added the others.
+		byIndex := func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }
+		for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), byIndex) {
+			if contact.Index < start && k.vouchedFor(ctx, c, contact) {
+				listed.Contacts = append(listed.Contacts, contact)
+			}
 		}
 	}
-	k.atStart.need = holder.ManageThreshold
-	k.atStart.refused = !holder.LastResort
-	// The oldest come first, since they may have added the others.
-	byIndex := func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }
-	for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), byIndex) {
-		if !catchingUp || contact.Index < start && k.vouchedFor(ctx, c, contact) {
-			k.atStart.members[contact.Key] = membership{live: true, roles: contact.Roles}
-		}
-	}
-	k.replay()
+	k.now = k.keyringAt(start)
 	return k
 }
 
-// vouchedFor reports whether a contact came with the enrolment, or from an order or enough known managers.
+// vouchedFor reports whether a contact came with the enrolment, or from an order or enough
+// known managers, and that change was not in the log before.
 func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact state.Contact) bool {
-	holder := k.atStart.holder
-	h, err := page(ctx, c, history.Subject{Holder: holder}, contact.Index+1, 1)
+	about := history.Subject{Holder: k.holder}
+	h, err := page(ctx, c, about, contact.Index+1, 1)
 	if err != nil || len(h.Items) == 0 || h.Items[0].Change == nil {
 		return false
 	}
 	item := h.Items[0]
-	rightful := item.ID == holder || item.Trustees && !k.atStart.refused || k.atStart.managedBy(item.Signers)
-	return rightful && item.Verdict == nil && slices.Contains(history.KeysGiven(item.Change, holder), contact.Key)
-}
-
-func page(ctx context.Context, c *client.Client, s history.Subject, before uint64, limit int) (*history.History, error) {
-	ctx, cancel := context.WithTimeout(ctx, askFor)
-	defer cancel()
-	return c.History(ctx, s, before, limit)
-}
-
-// recordsBefore returns the founding, and the recoveries before an entry, as steps.
-func recordsBefore(chain *trust.Chain, index uint64) (steps []Event) {
-	for _, record := range chain.Records(0) {
-		if record.Kind != trust.Upkeep && record.Head.Size < index {
-			steps = append(steps, Event{Index: record.Head.Size, record: record})
+	managers := 0
+	for _, known := range k.listed.Contacts {
+		if known.Roles&entry.RoleManage != 0 && slices.Contains(item.Signers, known.Key) {
+			managers++
 		}
 	}
-	return steps
-}
-
-// past returns the holder's changes below an entry that keep picks, oldest first.
-func past(ctx context.Context, c *client.Client, holder entry.HolderID, before uint64, keep func(*Event) bool) (events []Event, err error) {
-	about := history.Subject{Holder: holder}
-	for before > 0 {
-		h, err := page(ctx, c, about, before, history.MaxLimit)
-		if err != nil {
-			return nil, err
-		}
-		for _, item := range h.Items {
-			e := Event{
-				Index: item.Index, ID: item.ID, Says: item.Says, Signers: item.Signers, Standing: item.Standing, Verdict: item.Verdict,
-				about: about, change: item.Change, order: item.Trustees,
-			}
-			if item.Change != nil && keep(&e) {
-				events = append(events, e)
-			}
-		}
-		before = h.Next
+	rightful := item.ID == k.holder || item.Trustees && k.listed.LastResort || managers >= max(k.listed.ManageThreshold, 1)
+	if !rightful || item.Verdict != nil || !slices.Contains(history.KeysGiven(item.Change, k.holder), contact.Key) {
+		return false
 	}
-	slices.Reverse(events)
-	return events, nil
+	// A first copy, or a removal that outranks it, would lie between its stamp and its place.
+	rivals := search{about: about, first: item.Change.Stamp.Seen, before: item.Index, keep: bearsOnContacts}
+	return rivals.run(ctx, c, nil) == nil && len(rivals.found) == 0
 }
 
 func bearsOnContacts(e *Event) bool {
-	if e.record != nil {
-		return true
-	}
 	switch e.change.Op.(type) {
 	case *entry.Enrol, *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetThreshold, *entry.BindKeys:
 		return true
@@ -116,46 +85,51 @@ func bearsOnContacts(e *Event) bool {
 
 func byIndex(a, b Event) int { return cmp.Compare(a.Index, b.Index) }
 
-func (k *contacts) replay() {
-	now := *k.atStart
-	now.members = maps.Clone(now.members)
-	k.now = &now
-	for i := range k.steps {
-		k.now.take(&k.steps[i])
+// keyringAt returns the keyring just before an entry, which is no earlier than the start.
+func (k *contacts) keyringAt(index uint64) *keyring {
+	ring := newKeyring(k.holder)
+	if k.listed != nil {
+		ring = listedKeyring(k.listed, k.epochs, k.start)
 	}
+	for i := 0; i < len(k.steps) && k.steps[i].Index < index; i++ {
+		ring.open(k.epochs, k.steps[i].Index)
+		ring.take(&k.steps[i])
+	}
+	ring.open(k.epochs, index)
+	return ring
 }
 
-// complete works out the contacts at the start from the holder's history. That can
-// be long, so it waits until a signer is not known. A failure only marks more as foreign.
+// complete puts the holder's history in place of the list. That can be long, so it waits until
+// a signer is not known, and goes on where it last stopped. A failure only marks more as foreign.
 func (k *contacts) complete(ctx context.Context, c *client.Client) error {
-	steps, err := past(ctx, c, k.atStart.holder, k.start, bearsOnContacts)
-	if err != nil {
+	if k.listed == nil {
+		return nil
+	}
+	if err := k.earlier.run(ctx, c, nil); err != nil {
 		return err
 	}
-	steps = append(steps, recordsBefore(c.Chain(), k.start)...)
-	slices.SortStableFunc(steps, byIndex)
-	k.atStart = newKeyring(k.atStart.holder)
-	k.whole = true
-	for i := range steps {
-		k.atStart.take(&steps[i])
-	}
-	k.replay()
+	slices.SortFunc(k.earlier.found, byIndex)
+	k.steps = append(k.earlier.found, k.steps...)
+	k.listed, k.earlier, k.now = nil, nil, nil
 	return nil
 }
 
 // mark sets Foreign and LostKeys on events, which are the next in order.
-func (k *contacts) mark(ctx context.Context, c *client.Client, events []Event) (err error) {
+func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chain, events []Event) (err error) {
+	k.epochs = chain.Effects()
 	for i := range events {
 		e := &events[i]
-		if !k.whole && err == nil && !k.knows(e) {
+		if e.record != nil { // later steps are of a branch that was given up
+			k.steps, k.now = slices.DeleteFunc(k.steps, func(step Event) bool { return step.Index >= e.Index }), nil
+		}
+		if err == nil && !k.knows(e) {
 			err = k.complete(ctx, c)
 		}
 		if e.record != nil {
 			e.LostKeys = k.lostTo(e.record)
-			k.steps = slices.DeleteFunc(k.steps, func(step Event) bool { return step.Index >= e.Index }) // a branch that was given up
-			k.replay()
+			continue
 		}
-		e.Foreign = !k.now.take(e)
+		e.Foreign = !k.before(e).take(e)
 		if bearsOnContacts(e) {
 			k.steps = append(k.steps, *e)
 		}
@@ -163,20 +137,33 @@ func (k *contacts) mark(ctx context.Context, c *client.Client, events []Event) (
 	return err
 }
 
-// knows reports whether no key that atStart may lack could change what is said of e.
+// before returns the keyring just before the next event.
+func (k *contacts) before(e *Event) *keyring {
+	if k.now == nil {
+		k.now = k.keyringAt(e.Index)
+	}
+	k.now.open(k.epochs, e.Index)
+	return k.now
+}
+
+// knows reports whether the holder's history could not change what is said of e.
 func (k *contacts) knows(e *Event) bool {
 	switch {
+	case k.listed == nil:
+		return true
 	case e.record != nil:
-		return len(e.record.Ruling.Stolen) == 0
+		return k.believed || len(e.record.Ruling.Stolen) == 0
 	case bearsOnContacts(e):
-		return false // only the history shows the threshold of that day
+		// Only the history shows the threshold of that day, and whether an old change is a copy.
+		return k.believed && e.change.Stamp.Seen >= k.start
 	}
-	return k.now.has(e.Signers)
+	return k.believed || k.before(e).has(e.Signers)
 }
 
 func (k *contacts) lostTo(recovery *trust.Record) (lost []sig.PublicKey) {
+	ring := k.keyringAt(recovery.Head.Size)
 	for _, theft := range recovery.Ruling.Stolen {
-		if k.now.members[theft.Key].live {
+		if ring.has([]sig.PublicKey{theft.Key}) {
 			lost = append(lost, theft.Key)
 		}
 	}
@@ -186,7 +173,6 @@ func (k *contacts) lostTo(recovery *trust.Record) (lost []sig.PublicKey) {
 // undo takes back a step that a recovery has since set aside.
 func (k *contacts) undo(e *Event) {
 	if i := slices.IndexFunc(k.steps, func(step Event) bool { return step.Index == e.Index && step.ID == e.ID }); i >= 0 {
-		k.steps[i].Verdict = e.Verdict
-		k.replay()
+		k.steps[i].Verdict, k.now = e.Verdict, nil
 	}
 }

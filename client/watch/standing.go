@@ -1,47 +1,69 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
+
+func (w *watcher) latestRecovery() *trust.Record {
+	return history.LatestRecovery(w.chain, w.chain.Current().Number)
+}
+
+// setsNothingAside reports whether the record itself shows that there are no verdicts to ask for.
+func setsNothingAside(recovery *trust.Record) bool {
+	return recovery.QuarantineRoot == verdict.List{}.Root()
+}
 
 // judge marks each event that came before the latest recovery with what that made
 // of it. Replicas supply the verdicts, proven against the root that the trustees
-// signed. One that they do not show is marked as unknown. It reports
-// whether the replicas answered.
-func (w *watcher) judge(ctx context.Context, c *client.Client, events []Event) (answering bool) {
-	recovery := history.LatestRecovery(w.chain, w.chain.Current().Number)
+// signed. If they do not show one, it is marked as unknown, and judge fails.
+func (w *watcher) judge(ctx context.Context, events []Event) (failure error) {
+	recovery := w.latestRecovery()
 	if recovery == nil {
-		return true
+		return nil
 	}
 	// A page runs backwards from an entry, so going backwards finds most events in one already fetched.
 	shown := map[uint64]history.Item{}
-	answering = true
+	answering := true
 	for i := range slices.Backward(events) {
 		e := &events[i]
 		if e.Recovery || e.Index >= recovery.Head.Size {
 			continue
 		}
+		if hole, lost := w.holeFrom(e.Index); lost && hole.First <= e.Index {
+			e.Standing, e.Verdict = history.LeftOut, nil
+			continue
+		}
+		if setsNothingAside(recovery) {
+			e.Standing = history.Kept
+			continue
+		}
 		if _, ok := shown[e.Index]; !ok && answering {
 			clear(shown)
-			h, err := page(ctx, c, e.about, e.Index+1, min(i+1, history.MaxLimit))
-			answering = err == nil && h.Checkpoint.Epoch >= recovery.Epoch
+			h, err := page(ctx, w.client, e.about, e.Index+1, min(i+1, history.MaxLimit))
+			answering, failure = err == nil && h.Checkpoint.Epoch >= recovery.Epoch, cmp.Or(err, failure)
 			if answering {
 				for _, item := range h.Items {
 					shown[item.Index] = item
 				}
 			}
 		}
-		e.Standing = history.Unknown
-		if item, ok := shown[e.Index]; ok && item.ID == e.ID {
+		switch item, ok := shown[e.Index]; {
+		case !ok || item.Standing == history.Unknown:
+			e.Standing, failure = history.Unknown, cmp.Or(failure, errNoVerdicts)
+		case item.ID != e.ID:
+			e.Standing, e.Verdict = history.LeftOut, nil
+		default:
 			e.Standing, e.Verdict = item.Standing, item.Verdict
 		}
 	}
-	return answering
+	return failure
 }
 
 // standingLine is what Event.String says of a recovery's verdict.
@@ -52,7 +74,7 @@ func (e Event) standingLine() string {
 	case history.Partly:
 		return fmt.Sprintf("\n  QUARANTINED IN PART: set aside by a recovery at %v (%s)", v.Skipped, v.Grounds())
 	case history.LeftOut:
-		return "\n  LEFT OUT: it was on a branch that a recovery gave up, so it has no effect"
+		return "\n  LEFT OUT: it was among the entries that a recovery gave up, so it has no effect"
 	case history.Unknown:
 		return "\n  MAY have been set aside: no replica showed the recovery's verdict on it"
 	case history.Kept, history.Unaudited:

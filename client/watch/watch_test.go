@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // A mirror serves a test registry's log, with junk in place of the entries that
@@ -157,6 +158,7 @@ func TestResumingAfterABranchWasGivenUpMissesNothing(t *testing.T) {
 	_, stopped := follow(branch, Position{})
 	r.Recover(func(record *trust.Record) {
 		record.Abandoned = []checkpoint.Tree{{Size: stopped.Next, Root: branch.View().Tree.Hash}}
+		record.QuarantineRoot = verdict.List{}.Root() // this replica has no history to ask for verdicts
 	})
 	rename(r, "new")
 	for _, from := range []Position{stopped, {Next: stopped.Next}} {

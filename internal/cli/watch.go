@@ -22,7 +22,7 @@ func watchCommand() *cobra.Command {
 		Short: "Report every logged change to a holder or its numbers, through a mirror",
 		Long: `Report every logged change that names a holder or touches its numbers.
 
-The log is read from a mirror and checked against cosigned checkpoints, so the
+The log is read from the mirrors and checked against cosigned checkpoints, so the
 replicas cannot hide a change. With --json, each event is one line, and the last
 line says where to resume.`,
 		Args: cobra.ExactArgs(1),
@@ -36,7 +36,7 @@ line says where to resume.`,
 				if err != nil {
 					return fmt.Errorf("--from: %w", err)
 				}
-				options.Epoch = position.Epoch
+				options.Epoch, options.Holder = position.Epoch, position.Holder
 				options.From = max(position.Next, 1) // Entry 0 is the founding record, and 0 means now.
 			}
 			options.Trouble = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", printable(err.Error())) }
@@ -54,6 +54,6 @@ line says where to resume.`,
 	flags.add(cmd)
 	cmd.Flags().StringArrayVar(&options.Mirrors, "mirror", nil, "read from this `URL`, not the mirrors in the trust file (repeatable)")
 	cmd.Flags().StringVar(&from, "from", "", "start at the `position` that the last watch printed, or at an entry, such as 0 for the whole log (default: now)")
-	cmd.Flags().BoolVar(&options.Once, "once", false, "stop on reaching the present")
+	cmd.Flags().BoolVar(&options.Once, "once", false, "stop on reaching the present, and fail if no checkpoint of the last 30 s shows that it has")
 	return cmd
 }

@@ -1,0 +1,114 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"net/http"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/trust"
+)
+
+const readAtOnce = 16 * segment.TileSize
+
+// A reader is a place in the log. It replaces what it points to and never changes
+// that, so a copy for each mirror can read on by itself.
+type reader struct {
+	http    *http.Client
+	subject *subject
+	chain   *trust.Chain
+	// target is the newest verified tree that must be read.
+	target checkpoint.Tree
+	// next is the first entry not yet read. Edge, once a mirror has supplied
+	// one that leads to a target, is the tree of the entries before it.
+	next uint64
+	edge *merkle.Edge
+}
+
+// reached reports whether the reader has read up to tree, and no further.
+func (r *reader) reached(tree checkpoint.Tree) bool { return r.edge != nil && r.target == tree }
+
+// read advances to tree through one mirror.
+func (r *reader) read(ctx context.Context, mirror string, tree checkpoint.Tree) ([]Event, error) {
+	log, err := tiles.Dial(ctx, mirror+"/log", r.http)
+	if err != nil {
+		return nil, err
+	}
+	return r.advance(ctx, mirror, log, tree)
+}
+
+// advance reads the entries up to tree, and returns their events only if they
+// hash to its root.
+func (r *reader) advance(ctx context.Context, mirror string, log *tiles.Client, tree checkpoint.Tree) (events []Event, err error) {
+	ctx, cancel := context.WithCancel(ctx) // which ends any reading ahead
+	defer cancel()
+	var edge merkle.Edge
+	if r.edge != nil {
+		edge = *r.edge
+	} else {
+		if hole, lost := r.holeFrom(r.next); lost && hole.First < r.next {
+			r.next = hole.End
+		}
+		if edge, err = merkle.EdgeOf(log, 0, r.next); err != nil {
+			return nil, err
+		}
+	}
+	subject := *r.subject
+	see := func(index uint64, logged []byte) {
+		if event, ok := subject.see(r.chain, index, logged); ok {
+			events = append(events, event)
+		}
+	}
+	chunks := r.newChunkReader(mirror, log, tree.Size)
+	var buffer segment.Buffer
+	for edge.Size() < tree.Size {
+		first := edge.Size()
+		end := min(tree.Size, (edge.Size()/readAtOnce+1)*readAtOnce)
+		if hole, lost := r.holeFrom(first); lost && hole.First == first {
+			edge.AppendSubtree(bits.TrailingZeros64(hole.End-hole.First), hole.Hash)
+			continue
+		} else if lost {
+			end = min(end, hole.First)
+		}
+		if first%segment.ChunkSize == 0 && first+segment.ChunkSize <= tree.Size {
+			if c := chunks.get(ctx, first/segment.ChunkSize); c != nil {
+				edge.AppendSubtree(segment.ChunkLevel, c.hash)
+				c.each(&subject, first, see)
+				continue
+			}
+		}
+		entries, err := log.Read(first, int(end-first), &buffer)
+		if err != nil {
+			return nil, err
+		}
+		for i, logged := range entries {
+			edge.Append(merkle.Leaf(logged))
+			see(first+uint64(i), logged)
+		}
+	}
+	if edge.Root() != tree.Root {
+		return nil, fmt.Errorf("its entries do not hash to the cosigned checkpoint of size %d", tree.Size)
+	}
+	r.edge = &edge
+	r.next = tree.Size
+	r.target = tree
+	r.subject = &subject
+	return events, nil
+}
+
+// holeFrom returns the first range that the trustees gave up and that ends after
+// index. A mirror's own list of holes could hide anything.
+func (r *reader) holeFrom(index uint64) (first trust.Hole, found bool) {
+	for _, record := range r.chain.Records(1) {
+		for _, hole := range record.Lost {
+			if hole.End > index && (!found || hole.First < first.First || hole.First == first.First && hole.End > first.End) {
+				first, found = hole, true
+			}
+		}
+	}
+	return first, found
+}
