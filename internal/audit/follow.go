@@ -49,8 +49,10 @@ func (a *Auditor) Follow(ctx context.Context) error {
 
 // follow takes turns of auditing and following. It calls audited after each clean audit.
 func (a *Auditor) follow(ctx context.Context, audited func()) error {
-	waitingFor, lastHeld := "", uint64(0)
+	waitingFor := ""
+	var wait auditWait
 	for ctx.Err() == nil {
+		asked := time.Now()
 		r, err := a.Run(ctx)
 		if err != nil {
 			return err
@@ -58,21 +60,19 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 		if alarm := r.Findings.alarm(a.Chain); alarm != nil {
 			return alarm
 		}
-		if outage := r.outage(); outage != "" {
+		if outage := a.outage(r); outage != "" {
 			if outage != waitingFor {
 				a.Log.Printf("WARNING: nothing new can be checked, since %s; waiting", outage)
 			}
-			waitingFor = outage
+			waitingFor, wait = outage, auditWait{}
 			sleep.For(ctx, staleEvery)
 			continue
 		}
 		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause == MissingEntries {
 			// Witnesses cosign a long round before the mirrors have taken it all in.
-			held := r.Findings.entriesHeld()
-			if held == lastHeld {
+			if a.stillMissing(ctx, &wait, asked, r.Findings) {
 				return newAlarm(AlarmWithheld, r.Findings.Head.Size, refusal.Reason)
 			}
-			lastHeld = held
 			sleep.For(ctx, withheldAfter)
 			continue
 		}
@@ -83,7 +83,7 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 		if r.Replay == nil {
 			return errors.New("the witnesses have cosigned nothing yet: start the replicas first")
 		}
-		waitingFor, lastHeld = "", 0
+		waitingFor, wait = "", auditWait{}
 		audited()
 		if err := a.followFrom(ctx, r); err != nil {
 			return err
@@ -108,26 +108,76 @@ func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
 	return f.run(ctx)
 }
 
-// entriesHeld sums the sources' sizes, so it grows while any of them does.
-func (f *Findings) entriesHeld() (sum uint64) {
-	for _, s := range f.Sources {
-		sum += s.Size
+// An auditWait is a wait for the entries that audits have missed.
+type auditWait struct {
+	entryWait
+	// wanted is the witnesses' newest size when it began, and blindSince when the first audit missed any.
+	wanted     uint64
+	blindSince time.Time
+}
+
+// stillMissing reports whether the entries that an audit missed count as withheld. Under load each
+// audit may miss a later round, so the wait starts afresh once the last one has come.
+func (a *Auditor) stillMissing(ctx context.Context, wait *auditWait, asked time.Time, f *Findings) bool {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	found, _ := a.Client.Survey(ctx, a.Chain, nil) // without an answer the wait goes on
+	sizes := f.sourceSizes()
+	switch {
+	case wait.blindSince.IsZero():
+		wait.wanted, wait.blindSince = found.Newest.Size, asked
+	case found.Newest.Size > wait.wanted && reachedBy(sizes, wait.wanted) >= a.feedingQuorum():
+		wait.entryWait, wait.wanted = entryWait{}, found.Newest.Size
 	}
-	return sum
+	if time.Since(wait.blindSince) > staleAfter {
+		a.Log.Printf("WARNING: nothing new can be checked, since %s; waiting", f.Refusal.Reason)
+		wait.blindSince = time.Now()
+	}
+	return wait.overdue(asked, sizes, 0, a.feedingQuorum())
+}
+
+// sourceSizes has the size of each source that could be opened.
+func (f *Findings) sourceSizes() map[string]uint64 {
+	sizes := map[string]uint64{}
+	for _, s := range f.Sources {
+		if s.Error == "" {
+			sizes[s.Name] = s.Size
+		}
+	}
+	return sizes
+}
+
+func reachedBy(sizes map[string]uint64, size uint64) (sources int) {
+	for _, held := range sizes {
+		if held >= size {
+			sources++
+		}
+	}
+	return sources
+}
+
+// feedingQuorum is how many of the followed sources, at the least, take in a round that is being saved.
+func (a *Auditor) feedingQuorum() int {
+	return max(1, a.Chain.Current().Config.Mirrors.Quorum-len(a.Sources.SkipMirrors))
 }
 
 // outage says why the audit was refused, if that is only for nodes that do not answer.
-func (r *Result) outage() string {
+// A saved round is at a quorum of the mirrors, so fewer unread sources do not explain missing entries.
+func (a *Auditor) outage(r *Result) string {
 	refusal := r.Findings.Refusal
 	switch {
 	case refusal == nil || refusal.Cause == TooManyLiars:
 		return ""
 	case refusal.Cause == NoQuorum && r.Replay == nil:
 		return "no quorum of witnesses answers"
-	case refusal.Cause != NoQuorum && len(r.Copies.Unread()) > 0:
-		return r.Copies.Unread()[0].Name + " cannot be read"
+	case refusal.Cause == NoQuorum:
+		return ""
 	}
-	return ""
+	unread := r.Copies.Unread()
+	if len(unread) == 0 || refusal.Cause == MissingEntries && len(unread) < a.feedingQuorum() {
+		return ""
+	}
+	return unread[0].Name + " cannot be read"
 }
 
 // keepAuditing runs beside the follower, which must never pause. It checks the seals

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,8 +25,13 @@ type follower struct {
 	// audited is where following began, and rounds the sealed trees since then.
 	audited *stitch.Tree
 	rounds  map[checkpoint.Tree]bool
-	// stuckSince is when the witnesses first vouched for what no source has.
-	stuckSince time.Time
+	// awaited is the first tree that no source could show, or the zero Tree. It is asked for
+	// until it comes: a newer one may be on its way at every turn, and none be withheld.
+	awaited checkpoint.Tree
+	wait    entryWait
+	// credible and claimed are sizes that the witnesses are at without a tree in common:
+	// more of them than may lie, and any one.
+	credible, claimed sizeAhead
 	// best is the source that supplied the last entries.
 	best string
 	// trouble is the last thing logged about the witnesses.
@@ -45,7 +51,15 @@ func (f *follower) run(ctx context.Context) error {
 		if !ok || target.Size > f.edge.Size()+maxBacklog || len(f.rounds) > maxBacklog {
 			return ctx.Err()
 		}
-		if target.Size > f.edge.Size() {
+		if f.awaited.Size > 0 {
+			if err := f.advance(ctx, f.awaited); err != nil {
+				return err
+			}
+		}
+		if f.awaited.Size == 0 {
+			if f.leftBehind(heard, target) {
+				return ctx.Err()
+			}
 			if err := f.advance(ctx, target); err != nil {
 				return err
 			}
@@ -81,6 +95,29 @@ func (f *follower) ask(ctx context.Context, heard gate.Survey) (checkpoint.Tree,
 	return found.Floor, err != nil || found.Chain.Current().Number == f.Chain.Current().Number
 }
 
+// leftBehind reports whether the witnesses have gone on to where the floor does not follow. The log key
+// can show each its own sizes, and so save a forgery under a tree that none of them lists any more.
+// Such a checkpoint may be a liar's, so only its size is used, to start an audit.
+func (f *follower) leftBehind(heard gate.Survey, floor checkpoint.Tree) bool {
+	e := f.Chain.Current()
+	known := max(floor.Size, f.edge.Size())
+	var ahead []uint64
+	for _, status := range heard {
+		if n := len(status.Recent); n == 0 || status.Recent[n-1].Size <= known {
+			continue
+		}
+		last, err := status.Last(e)
+		if err == nil && last.Size > known {
+			ahead = append(ahead, last.Size)
+		}
+	}
+	slices.Sort(ahead)
+	slices.Reverse(ahead)
+	// A survey ends with the quickest quorum, in which one honest witness may be all that shows a saved round.
+	// But one is also all that a dead leader's last round may have reached, so it gets longer.
+	return f.credible.overdue(known, ahead, e.Config.Witnesses.Credible(), withheldAfter) || f.claimed.overdue(known, ahead, 1, staleAfter)
+}
+
 // fork notices an honest witness on another branch. Otherwise an intruder could
 // lead the monitor down a long, harmless branch, and save a forgery on a short one.
 func (f *follower) fork(heard gate.Survey) *Alarm {
@@ -112,18 +149,20 @@ func (f *follower) fork(heard gate.Survey) *Alarm {
 // advance checks the entries up to target, and returns an *Alarm for the first that is wrong.
 func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	start := f.edge.Size()
-	entries := f.fetch(ctx, target)
+	if target.Size <= start {
+		return nil
+	}
+	asked := time.Now()
+	entries, sizes, slow := f.fetch(ctx, target)
 	if entries == nil {
-		if f.stuckSince.IsZero() {
-			f.stuckSince = time.Now()
-		}
-		if time.Since(f.stuckSince) < withheldAfter || ctx.Err() != nil {
+		f.awaited = target
+		if !f.wait.overdue(asked, sizes, slow, f.feedingQuorum()) || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		reason := fmt.Sprintf("the witnesses have cosigned %d entries, and no source shows entries from %d on that lead to their root: either the sources are down, or someone else has the log key", target.Size, start)
 		return newAlarm(AlarmWithheld, start, reason)
 	}
-	f.stuckSince = time.Time{}
+	f.awaited, f.wait = checkpoint.Tree{}, entryWait{}
 	read := func(_ context.Context, first, count uint64) ([][]byte, error) {
 		chunk := make([][]byte, count) // replay looks only at those from start on
 		copy(chunk[max(first, start)-first:], entries[max(first, start)-start:])
@@ -158,15 +197,18 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	return nil
 }
 
-// fetch returns the entries that lead from the edge to target.
+// fetch returns the entries that lead from the edge to target. Failing that, it returns the sizes
+// of the sources that lack them, and how many had not finished answering.
 // The source that worked last gets a short start, so the others are seldom asked.
-func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) [][]byte {
+func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [][]byte, sizes map[string]uint64, slow int) {
 	type fetched struct {
 		location string
 		entries  [][]byte
+		size     uint64
+		slow     bool
 	}
 	locations := f.followed()
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout+time.Duration(target.Size-f.edge.Size())*50*time.Microsecond)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout+f.wait.extra+time.Duration(target.Size-f.edge.Size())*50*time.Microsecond)
 	defer cancel()
 	results := make(chan fetched, len(locations))
 	edge := f.edge
@@ -176,16 +218,23 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) [][]byte {
 			if best != "" && location != best {
 				sleep.For(ctx, followEvery/2)
 			}
-			results <- fetched{location, provenlog.Extension(ctx, location, edge, target)}
+			entries, size := provenlog.Extension(ctx, location, edge, target)
+			results <- fetched{location, entries, size, ctx.Err() != nil}
 		}()
 	}
+	sizes = map[string]uint64{}
 	for range locations {
-		if r := <-results; r.entries != nil {
+		switch r := <-results; {
+		case r.entries != nil:
 			f.best = r.location
-			return r.entries
+			return r.entries, nil, 0
+		case r.slow:
+			slow++
+		case r.size > 0:
+			sizes[r.location] = r.size
 		}
 	}
-	return nil
+	return nil, sizes, slow
 }
 
 // firstIrregular returns the alarm for the first irregular change that the follower

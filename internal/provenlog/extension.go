@@ -9,24 +9,28 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 )
 
-// Extension returns one source's entries after edge, if they hash to target.
-func Extension(ctx context.Context, location string, edge merkle.Edge, target checkpoint.Tree) [][]byte {
+// Extension returns one source's entries after edge, if they hash to target, and the size that it claims.
+func Extension(ctx context.Context, location string, edge merkle.Edge, target checkpoint.Tree) (entries [][]byte, size uint64) {
 	if ctx.Err() != nil {
-		return nil
+		return nil, 0
 	}
 	c, err := archive.OpenCopy(ctx, location, nil)
-	if err != nil || c.Log.Size() < target.Size {
-		return nil
+	if err != nil {
+		return nil, 0
 	}
-	entries, _ := c.Log.Read(edge.Size(), int(target.Size-edge.Size()), new(segment.Buffer))
+	size = c.Log.Size()
+	if size < target.Size {
+		return nil, size
+	}
+	entries, _ = c.Log.Read(edge.Size(), int(target.Size-edge.Size()), new(segment.Buffer))
 	for _, e := range entries {
 		if e == nil {
-			return nil
+			return nil, size
 		}
 		edge.Append(merkle.Leaf(e))
 	}
 	if edge.Size() != target.Size || edge.Root() != target.Root {
-		return nil
+		return nil, size
 	}
-	return entries
+	return entries, size
 }
