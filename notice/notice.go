@@ -64,8 +64,8 @@ type Notice struct {
 	// Exists is false for a holder whose enrolment was set aside. It then has no Handle.
 	Exists bool   `json:"exists"`
 	Handle string `json:"handle,omitempty"`
-	// LostKeys are the contacts that this recovery removed as stolen. Keyless says that
-	// too few are left to manage the holder, or that it never had enough.
+	// LostKeys are the contacts that this recovery, or one that it overtook, removed as stolen.
+	// Keyless says that too few are left to manage the holder, or that it never had enough.
 	LostKeys []sig.PublicKey `json:"lost_keys"`
 	Keyless  bool            `json:"keyless"`
 	Undone   []Undone        `json:"undone"`
@@ -113,7 +113,7 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 	}
 	n := &Notice{
 		Registry: v.Chain.Name(), Epoch: v.Record.Epoch, Holder: f.Holder, Exists: roster.Exists, Handle: roster.Holder.Handle(),
-		LostKeys: lostKeys(v.Record, roster), Keyless: isKeyless(roster), Undone: []Undone{}, NotProven: f.caveats(v),
+		LostKeys: lostKeys(Untold(v.Chain, v.Record.Epoch), roster), Keyless: isKeyless(roster), Undone: []Undone{}, NotProven: f.caveats(v),
 	}
 	items := map[uint64]*history.Item{}
 	for i, logged := range f.Entries {
@@ -164,12 +164,15 @@ func (n *Notice) addDrafts(v *certificate.Verified, drafted []uint64) error {
 	return nil
 }
 
-func lostKeys(recovery *trust.Record, roster *state.Roster) []sig.PublicKey {
+func lostKeys(recoveries []*trust.Record, roster *state.Roster) []sig.PublicKey {
 	lost := []sig.PublicKey{}
-	for _, theft := range recovery.Ruling.Stolen {
-		// No logged change can leave this floor, since none has seen the head.
-		if c, removed := roster.Removed[theft.Key]; removed && c.Floor == (entry.Stamp{Seen: recovery.Head.Size}) {
-			lost = append(lost, theft.Key)
+	for _, recovery := range recoveries {
+		for _, theft := range recovery.Ruling.Stolen {
+			// No logged change can leave this floor, since none has seen the head.
+			c, removed := roster.Removed[theft.Key]
+			if removed && c.Floor == (entry.Stamp{Seen: recovery.Head.Size}) && !slices.Contains(lost, theft.Key) {
+				lost = append(lost, theft.Key)
+			}
 		}
 	}
 	return lost

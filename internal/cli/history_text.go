@@ -68,8 +68,12 @@ func historyMarks(item history.Item) (marks string) {
 	case history.Kept:
 		marks += "  [kept by a recovery]"
 	case history.Unknown:
-		marks += "  [MAY have been set aside: this replica did not show the recovery's verdicts]"
-	case history.Unaudited, history.LeftOut:
+		marks += "  [MAY have been set aside: a later recovery's verdict on it is not shown]"
+	case history.LeftOut:
+		marks += "  [LEFT OUT: it was on a branch that a recovery gave up]"
+	case givenUp:
+		marks += "  [GIVEN UP: the trustees went on without it]"
+	case history.Unaudited:
 	}
 	return marks
 }

@@ -84,8 +84,12 @@ An innocent change that could stand is drafted again, as NAME.ID.change, for its
 
 // finishedRecovery returns dir, or if that has since been used again, the folder in it that keeps the last recovery.
 func finishedRecovery(dir string) (found string, err error) {
-	if _, err := os.Stat(filepath.Join(dir, recovery.CertificateFile)); !errors.Is(err, fs.ErrNotExist) {
-		return dir, nil
+	c, err := readText(filepath.Join(dir, recovery.CertificateFile), maxEvidence, certificate.Parse)
+	if err == nil {
+		return recovery.IncidentDir(dir, c), nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
 	files, err := os.ReadDir(dir)
 	var newest uint64

@@ -89,12 +89,12 @@ func verifyReceipt(cmd *cobra.Command, known knownHistory, file []byte) error {
 		if f.undone() || f.Standing == history.Kept && told.LaterRecovery == known.recovery.Epoch {
 			told.LaterRecovery = 0 // the line above has the certificate's word
 		}
-		fmt.Fprint(w, known.describe(f, proven), told.Describe())
+		fmt.Fprint(w, known.describe(f, proven.Answer != nil), told.Describe())
 	})
-	if err == nil && f.undone() {
-		return undoneError{known.recovery.Epoch}
+	if err != nil {
+		return err
 	}
-	return err
+	return known.outcome(f)
 }
 
 func verifyFork(cmd *cobra.Command, known knownHistory, file []byte) error {

@@ -40,21 +40,44 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 		if err != nil {
 			return err
 		}
-		result := map[string]any{"valid": true, "kind": kind, "answers": answers}
-		return output(cmd, result, func(w io.Writer) {
-			for _, a := range answers {
+		type judged struct {
+			reading.Proven
+			fate
+		}
+		var all []judged
+		var fates []fate
+		for _, a := range answers {
+			f := known.fateOfAnswers(a.Epoch, a.Answers...)
+			all, fates = append(all, judged{a, f}), append(fates, f)
+		}
+		result := map[string]any{"valid": true, "kind": kind, "answers": all}
+		err = output(cmd, result, func(w io.Writer) {
+			for _, a := range all {
+				fmt.Fprint(w, known.describe(a.fate, true))
 				fmt.Fprintf(w, "Proven: this was the whole answer to %q at checkpoint %s of %s, cosigned as of %s.\n",
 					a.Request, a.Checkpoint, a.Registry, a.Cosigned)
 				if a.Warning != "" {
 					fmt.Fprintln(w, "WARNING:", a.Warning)
 				}
-				if a.LaterRecovery != 0 {
+				if a.LaterRecovery != 0 && (a.Standing == "" || a.LaterRecovery != known.recovery.Epoch) {
 					fmt.Fprintf(w, "The recovery that opened epoch %d came later. Its certificate says what it set aside.\n", a.LaterRecovery)
 				}
 			}
 			fmt.Fprintln(w, "Not proven: that it is what you asked, that it is still the answer, or that every change behind it was authorized.")
 		})
+		if err != nil {
+			return err
+		}
+		return known.outcome(fates...)
 	}
+}
+
+// hasLaterWord reports whether the certificate knows more of an item than its history, of an epoch, proves.
+func (h knownHistory) hasLaterWord(epoch uint64, item *history.Item) bool {
+	if h.recovery == nil || history.RecoveredBetween(h.chain, h.recovery.Epoch, epoch) {
+		return false
+	}
+	return h.recovery.Epoch > epoch || item.Standing == history.Unknown
 }
 
 func verifyHistory(cmd *cobra.Command, known knownHistory, file []byte) error {
@@ -62,10 +85,11 @@ func verifyHistory(cmd *cobra.Command, known knownHistory, file []byte) error {
 	if err != nil {
 		return err
 	}
+	known.chain = h.Chain()
 	for i := range h.Items {
 		item := &h.Items[i]
-		if standing, v := known.standing(h.Checkpoint.Epoch, item.Index, item.ID); v != nil || standing == history.Kept {
-			item.Standing, item.Verdict = standing, v
+		if known.hasLaterWord(h.Checkpoint.Epoch, item) {
+			item.Standing, item.Verdict = known.standing(h.Checkpoint.Epoch, item.Index, item.ID)
 		}
 	}
 	return output(cmd, struct {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -116,49 +117,90 @@ func (f fate) undone() bool {
 	return slices.Contains([]history.Standing{history.SetAside, history.Partly, history.LeftOut, givenUp}, f.Standing)
 }
 
-// fateOf judges a receipt's change, or the changes that an answer names as its origins.
-func (h knownHistory) fateOf(p *receipt.Proven) (f fate) {
-	if p.Answer == nil {
-		f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, p.Index, p.ID)
-		return f
-	}
-	if h.recovery == nil || p.Checkpoint.Epoch >= h.recovery.Epoch {
-		return f
-	}
-	for _, origin := range originsOf(p.Answer) {
-		f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, origin.Index, entry.ID{})
-		if f.undone() {
-			return f
-		}
-	}
-	// An answer names only the last change to each of its parts, so it may rest on others.
-	return fate{}
+// statusUndecided is the exit status when a certificate cannot tell whether a proof's content stands.
+const statusUndecided = 3
+
+type undecidedError struct{ epoch uint64 }
+
+func (e undecidedError) Error() string {
+	return fmt.Sprintf("the proof is genuine, but the certificate of epoch %d cannot tell whether what it shows still stands: ask the registry again", e.epoch)
 }
 
-func originsOf(a *state.Answer) (origins []state.Origin) {
-	if a.Holding != nil {
-		origins = append(origins, a.Holding.Origin)
+func (undecidedError) ExitCode() int { return statusUndecided }
+
+// outcome is the error that the worst of some fates calls for, or nil.
+func (h knownHistory) outcome(fates ...fate) error {
+	switch {
+	case slices.ContainsFunc(fates, fate.undone):
+		return undoneError{h.recovery.Epoch}
+	case slices.ContainsFunc(fates, func(f fate) bool { return f.Standing == history.Unknown }):
+		return undecidedError{h.recovery.Epoch}
 	}
-	for _, holding := range a.Holdings {
-		origins = append(origins, holding.Origin)
+	return nil
+}
+
+// fateOf judges a receipt's change, or its answer.
+func (h knownHistory) fateOf(p *receipt.Proven) (f fate) {
+	if p.Answer != nil {
+		return h.fateOfAnswers(p.Checkpoint.Epoch, p.Answer)
 	}
-	for _, record := range a.Records {
-		origins = append(origins, record.Origin)
+	f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, p.Index, p.ID)
+	return f
+}
+
+// fateOfAnswers judges the changes that answers of an epoch name as their origins. An answer names
+// only the last change to each of its parts, and none for what is absent, and its state may never have
+// followed from the log. So a certificate can show that it was undone, and never that it stands.
+func (h knownHistory) fateOfAnswers(epoch uint64, answers ...*state.Answer) (f fate) {
+	if h.recovery == nil || epoch >= h.recovery.Epoch {
+		return f
 	}
-	if a.Holder != nil {
-		origins = append(origins, a.Holder.Origin)
-		for _, contact := range a.Holder.Contacts {
-			origins = append(origins, contact.Origin)
+	for _, answer := range answers {
+		for _, part := range partsOf(answer) {
+			f.Standing, f.Verdict = h.standing(epoch, part.index, entry.ID{})
+			spared := f.Standing == history.Partly && part.numbers.Valid() && !slices.ContainsFunc(f.Verdict.Skipped, part.numbers.Overlaps)
+			if f.undone() && !spared {
+				return f
+			}
 		}
 	}
-	return origins
+	return fate{Standing: history.Unknown}
+}
+
+// An answerPart is the entry that last wrote something, and its numbers if it has any.
+type answerPart struct {
+	index   uint64
+	numbers number.Range
+}
+
+func partsOf(a *state.Answer) (parts []answerPart) {
+	if a.Holding != nil {
+		parts = append(parts, answerPart{a.Holding.Index, a.Holding.Range})
+	}
+	for _, holding := range a.Holdings {
+		parts = append(parts, answerPart{holding.Index, holding.Range})
+	}
+	for _, record := range a.Records {
+		parts = append(parts, answerPart{record.Index, record.Range})
+	}
+	if a.Holder != nil {
+		parts = append(parts, answerPart{index: a.Holder.Index})
+		for _, contact := range a.Holder.Contacts {
+			parts = append(parts, answerPart{index: contact.Index})
+		}
+	}
+	return parts
 }
 
 // describe says in plain words what became of a change or an answer.
-func (h knownHistory) describe(f fate, p *receipt.Proven) string {
+func (h knownHistory) describe(f fate, isAnswer bool) string {
 	what := "this change"
-	if p.Answer != nil {
+	if isAnswer {
 		what = "a change that this answer rests on"
+	}
+	if isAnswer && f.Standing == history.Unknown {
+		return fmt.Sprintf("UNDECIDED: this answer is from before the recovery of epoch %d. Its certificate undoes none of the last changes "+
+			"that the answer names, but may undo earlier ones: look it up again.\n", h.recovery.Epoch)
 	}
 	v := f.Verdict
 	switch f.Standing {

@@ -88,11 +88,13 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 	if err != nil {
 		return nil, err
 	}
-	removal := entry.Stamp{Seen: r.Record.Head.Size}
-	for id := range r.state.Holders() {
-		for _, theft := range r.Record.Ruling.Stolen {
-			if c := r.state.Contact(id, theft.Key); !c.Live && c.Floor == removal && t.undone[id] == nil {
-				t.undone[id] = []uint64{}
+	for _, record := range notice.Untold(r.Chain, r.Record.Epoch) {
+		removal := entry.Stamp{Seen: record.Head.Size}
+		for id := range r.state.Holders() {
+			for _, theft := range record.Ruling.Stolen {
+				if c := r.state.Contact(id, theft.Key); !c.Live && c.Floor == removal && t.undone[id] == nil {
+					t.undone[id] = []uint64{}
+				}
 			}
 		}
 	}

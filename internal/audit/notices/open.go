@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -43,8 +44,13 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	if err != nil || r.state.Root() != r.Record.StateRoot || r.verdicts.Root() != r.Record.QuarantineRoot {
 		return nil, errors.Join(fmt.Errorf("%s is damaged: run the same cadastre recover again, which writes it anew", seed), err)
 	}
+	if findings.Head != r.Record.Head {
+		return nil, fmt.Errorf("the findings in %s are of %d entries, and not those of the recovery, whose head has %d: without its own, "+
+			"old verdicts cannot be told from new, so put its %s back", dir, findings.Head.Size, r.Record.Head.Size, audit.FindingsFile)
+	}
+	told := notice.ToldBelow(r.Chain, r.Record.Epoch)
 	for _, change := range findings.Quarantine {
-		if change.Earlier && findings.Head == r.Record.Head {
+		if change.Earlier && change.Index < told {
 			r.earlier[change.Index] = true
 		}
 	}

@@ -142,12 +142,16 @@ type Proven struct {
 	LaterRecovery uint64 `json:"later_recovery,omitempty"`
 	// Warning is set if the answer proves that its epoch was fenced.
 	Warning string `json:"warning,omitempty"`
+	// Epoch is Checkpoint's, and Answers are what the answer was written from.
+	Epoch   uint64          `json:"-"`
+	Answers []*state.Answer `json:"-"`
 }
 
 // Proven describes a verifier's reading, once its answer has been compared.
 func (r *Reading) Proven(chain *trust.Chain) Proven {
 	p := Proven{Registry: r.Registry, Checkpoint: r.Checkpoint, Cosigned: r.Cosigned, Request: r.Request, Warning: r.Warning}
 	n, _ := checkpoint.ParseNumber(r.Checkpoint) // newHead wrote it
+	p.Epoch, p.Answers = n.Epoch, r.verified
 	for _, record := range chain.Records(n.Epoch) {
 		if record.Kind == trust.Recovery {
 			p.LaterRecovery = record.Epoch

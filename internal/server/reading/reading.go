@@ -47,6 +47,8 @@ type Reading struct {
 	proof  []byte // so far
 	unread codec.Reader
 	err    error
+	// verified are the answers that a verifier has had.
+	verified []*state.Answer
 }
 
 var readings = sync.Pool{New: func() any { return new(Reading) }}
@@ -110,6 +112,7 @@ func (r *Reading) Ask(q state.Query) *state.Answer {
 			r.proof = append(r.proof, r.unread.Take(uint64(binary.BigEndian.Uint32(size)))...)
 		}
 		answer, r.err = state.Verify(r.root, q, r.proof[start:])
+		r.verified = append(r.verified, answer)
 	}
 	binary.BigEndian.PutUint32(r.proof[start-4:], uint32(len(r.proof)-start))
 	if r.err != nil {

@@ -1,0 +1,68 @@
+package notice
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/trust"
+)
+
+// Untold returns the recoveries that the notices of the one which opened an epoch tell of, oldest
+// first. Besides that one, they are those just before it that were overtaken before they took
+// effect. Such a recovery has no certificate, and so no notices of its own.
+func Untold(chain *trust.Chain, epoch uint64) []*trust.Record {
+	untold := []*trust.Record{chain.Epoch(epoch).Record}
+	for ; epoch > 2 && !opened(chain.Epoch(epoch-1), chain.Epoch(epoch).Record); epoch-- {
+		if record := chain.Epoch(epoch - 1).Record; record.Kind == trust.Recovery {
+			untold = append(untold, record)
+		}
+	}
+	slices.Reverse(untold)
+	return untold
+}
+
+// opened reports whether the next record shows that a checkpoint of e was saved. Where it
+// does not tell, the answer is no: a notice that is repeated does less harm than none.
+func opened(e *trust.Epoch, next *trust.Record) bool {
+	mirrors := e.Config.Mirrors
+	holding, lacking := 0, 0
+	for _, answer := range next.Answers {
+		if _, role := e.Cosigner(answer.Cosigner); role != trust.Mirror {
+			continue
+		}
+		if answer.Tree.Size > e.Record.Head.Size {
+			holding++
+		} else {
+			lacking++
+		}
+	}
+	// An epoch starts with its record and a seal. Anything after those was written in service.
+	served := next.Head.Size > e.Record.Head.Size+uint64(len(entry.EpochParts(e.Record.Marshal())))+1
+	return holding >= mirrors.Quorum || served && len(mirrors.Members)-lacking >= mirrors.Quorum
+}
+
+// ToldBelow returns an entry below which the earlier verdicts are those that holders have been told of.
+func ToldBelow(chain *trust.Chain, epoch uint64) (end uint64) {
+	untold := Untold(chain, epoch)
+	for _, record := range chain.UpTo(untold[0].Epoch - 1).Records(1) {
+		if record.Kind == trust.Recovery {
+			end = record.Head.Size
+		}
+	}
+	// A ruling may reach back into what an earlier recovery had kept.
+	for _, record := range untold[:len(untold)-1] {
+		for _, theft := range record.Ruling.Stolen {
+			end = min(end, theft.From)
+		}
+		for _, void := range record.Ruling.Void {
+			end = min(end, void.Index)
+		}
+		if stretch := record.Ruling.VoidIrregular; stretch != nil {
+			end = min(end, stretch.First)
+		}
+		for _, hole := range record.Lost {
+			end = min(end, hole.First)
+		}
+	}
+	return end
+}
