@@ -69,15 +69,25 @@ func (e *Editor) writePermitted(a *Act, op *entry.RecordOp, old Record, out *Out
 
 // permit makes the checks that do not read the record, and sets e.held.
 func (e *Editor) permit(up Upper, a *Act, op *entry.RecordOp, out *Outcome) bool {
-	out.Fault = a.screen(up.Meta())
-	if out.Fault == None && late(a.Index, a.Stamp) {
-		out.Fault = Expired
-	}
-	if out.Fault != None || !out.authorize(up, a, op.Holder, entry.RoleEdit) {
+	if !out.screenRecordChange(up, a, op) {
 		return false
 	}
 	e.held = up.Held(op.Holder, op.Addresses, e.held[:0])
 	return true
+}
+
+func (o *Outcome) screenRecordChange(up Upper, a *Act, op *entry.RecordOp) bool {
+	o.Fault = a.screen(up.Meta())
+	if o.Fault == None && late(a.Index, a.Stamp) {
+		o.Fault = Expired
+	}
+	return o.Fault == None && o.authorize(up, a, op.Holder, entry.RoleEdit)
+}
+
+// IsJudgedByNumber reports whether Write will read the record and the holdings. If not, the
+// change fails as a whole, and a caller need not fetch them.
+func IsJudgedByNumber(up Upper, a *Act, op *entry.RecordOp) bool {
+	return new(Outcome).screenRecordChange(up, a, op)
 }
 
 // covers reports whether a permitted change may write all of its record.

@@ -53,11 +53,15 @@ func (u *update) heldBy(id entry.HolderID, h *Holding) Fault {
 // in their place: one that is a whole run is left for that to replace.
 func (u *update) cut(holdings []Holding, runs []number.Range, take func(Holding)) {
 	for _, h := range holdings {
-		if slices.Contains(runs, h.Range) {
-			take(h)
+		// Both lists ascend, so no later holding meets a run that ends below this one.
+		for len(runs) > 0 && runs[0].Last.Less(h.Range.First) {
+			runs = runs[1:]
+		}
+		if len(runs) == 0 || !runs[0].Overlaps(h.Range) {
 			continue
 		}
-		if !slices.ContainsFunc(runs, h.Range.Overlaps) {
+		if runs[0] == h.Range {
+			take(h)
 			continue
 		}
 		u.s.DeleteHolding(h)

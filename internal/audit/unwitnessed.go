@@ -12,8 +12,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
@@ -22,6 +21,9 @@ import (
 const (
 	// maxUnwitnessed bounds the list, since an intruder can write any number.
 	maxUnwitnessed = 1 << 20
+	// maxLargeBytes bounds together the listed changes of over largeChange bytes, and so their
+	// signatures. They have a limit of their own so that they crowd out no ordinary change.
+	largeChange, maxLargeBytes = 640, 16 << 20
 	// maxExtraChunks is how far past the head a source is read, and how far past
 	// its departure a node is. A node can invent entries for ever.
 	maxExtraChunks = maxUnwitnessed / stitch.ChunkSize
@@ -43,6 +45,8 @@ type differ struct {
 	extra map[entry.ID]*extraChange
 	moved map[entry.ID]bool // in the head, where some source has something else
 	more  bool
+	// largeBytes is the size of the large changes that were added to extra.
+	largeBytes int
 	// forgotten is set if moved is incomplete, so that extra may hold changes of the head.
 	forgotten bool
 	// stamps, unless nil, are those in extra. No other change need be hashed.
@@ -227,18 +231,29 @@ func (d *differ) differing(entries, others [][]byte) map[entry.ID]int {
 func (d *differ) add(id entry.ID, index uint64, b []byte, sources []int) {
 	s := d.extra[id]
 	if s == nil {
-		if len(d.extra) >= maxUnwitnessed {
+		if len(d.extra) >= maxUnwitnessed || !d.makeRoom(b) {
 			d.more = true
 			return
 		}
-		s = new(extraChange)
+		s = &extraChange{index: index, entry: bytes.Clone(b)}
 		d.extra[id] = s
-	}
-	// Chunks finish in any order, and the list must not depend on it.
-	if s.entry == nil || cmp.Or(cmp.Compare(sources[0], s.sources[0]), cmp.Compare(index, s.index)) < 0 {
+	} else if cmp.Or(cmp.Compare(sources[0], s.sources[0]), cmp.Compare(index, s.index)) < 0 && d.makeRoom(b) {
+		// Chunks finish in any order, and the list must not depend on it.
 		s.index, s.entry = index, bytes.Clone(b)
 	}
 	s.sources = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.sources, sources))))
+}
+
+// makeRoom charges a large entry to their limit, and reports whether b may be kept.
+func (d *differ) makeRoom(b []byte) bool {
+	if len(b) <= largeChange {
+		return true
+	}
+	if d.largeBytes+len(b) > maxLargeBytes {
+		return false
+	}
+	d.largeBytes += len(b)
+	return true
 }
 
 func (d *differ) list() []Change {
@@ -246,17 +261,16 @@ func (d *differ) list() []Change {
 		return cmp.Or(cmp.Compare(d.extra[a].index, d.extra[b].index), bytes.Compare(a[:], b[:]))
 	})
 	changes := make([]Change, len(ids))
-	for i, id := range ids {
-		s := d.extra[id]
-		change, _ := entry.ParseChange(s.entry) // it parsed before
-		act := rules.NewAct(s.index, id, change, func(n int) bool {
-			return sig.Verify(change.Signatures[n].Key, id, change.Signatures[n].Value)
-		})
-		changes[i] = describe(s.index, change, act.Signers)
-		changes[i].ID, changes[i].Class = id, verdict.Unwitnessed
-		for _, source := range s.sources {
-			changes[i].Sources = append(changes[i].Sources, d.copies.Opened[source].Name())
+	inParts(len(ids), runtime.GOMAXPROCS(0), func(_, from, to int) {
+		for i := from; i < to; i++ {
+			s := d.extra[ids[i]]
+			change, _ := entry.ParseChange(s.entry) // it parsed before
+			changes[i] = describe(s.index, change, signers.Of(change))
+			changes[i].Class = verdict.Unwitnessed
+			for _, source := range s.sources {
+				changes[i].Sources = append(changes[i].Sources, d.copies.Opened[source].Name())
+			}
 		}
-	}
+	})
 	return changes
 }

@@ -3,6 +3,7 @@ package replay
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"iter"
@@ -20,7 +21,10 @@ type Ledger struct {
 	*verdict.Store
 	// lines has, for each verdict, its causes, itself and its action.
 	lines *spill.List
-	b     []byte
+	// causes has those of the verdicts that have any, again. Following a link then reads no change,
+	// which may be large. Only a ledger that is being written has it.
+	causes *spill.List
+	b      []byte
 	// recent has the causes of some of the latest verdicts, which most links lead to.
 	recent [1 << 10]struct {
 		// end is the verdict's index plus one.
@@ -60,35 +64,40 @@ func (l *Line) Size() int {
 }
 
 func newLedger(dir string) *Ledger {
-	return &Ledger{Store: verdict.NewStore(dir), lines: spill.New(dir)}
+	return &Ledger{Store: verdict.NewStore(dir), lines: spill.New(dir), causes: spill.New(dir)}
 }
 
 func (l *Ledger) add(v *verdict.Verdict, action []byte) {
-	causes := v.Causes(func(link uint64) []uint64 {
-		if known := &l.recent[link%uint64(len(l.recent))]; known.end == link+1 {
-			return known.causes
-		}
-		b, _ := l.lines.Find(link)
-		r := codec.NewReader(b)
-		return readCauses(&r)
-	})
+	causes := v.Causes(l.causesOf)
 	known := &l.recent[v.Index%uint64(len(l.recent))]
 	known.end, known.causes = v.Index+1, causes
 	l.b = binary.AppendUvarint(l.b[:0], uint64(len(causes)))
 	for _, index := range causes {
 		l.b = binary.AppendUvarint(l.b, index)
 	}
+	if len(causes) > 0 {
+		l.causes.Add(v.Index, l.b)
+	}
 	l.b = append(v.Append(l.b), action...)
 	l.lines.Add(v.Index, l.b)
 	l.Add(v)
 }
 
+func (l *Ledger) causesOf(index uint64) []uint64 {
+	known := &l.recent[index%uint64(len(l.recent))]
+	if known.end != index+1 {
+		known.end, known.causes = index+1, nil
+		if b, found := l.causes.Find(index); found {
+			r := codec.NewReader(b)
+			known.causes = readCauses(&r)
+		}
+	}
+	return known.causes
+}
+
 // Err is why the ledger is incomplete.
 func (l *Ledger) Err() error {
-	if err := l.lines.Err(); err != nil {
-		return err
-	}
-	return l.Store.Err()
+	return cmp.Or(l.lines.Err(), l.causes.Err(), l.Store.Err())
 }
 
 func readCauses(r *codec.Reader) (causes []uint64) {

@@ -6,6 +6,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
@@ -50,7 +51,7 @@ func (ap *applier) apply(at ref, a *rules.Act) result {
 	if held || !out.Clean() {
 		r.skip = &stage.Skip{Act: a, Outcome: out}
 		if out.Fault == rules.Voided && !why.Voided {
-			r.skip.Unruled = new(rules.Try(ap.state, stage.Unruled(a)))
+			r.skip.Unruled = new(ap.tryUnruled(stage.Unruled(a)))
 		}
 	}
 	if out.Effect {
@@ -61,6 +62,21 @@ func (ap *applier) apply(at ref, a *rules.Act) result {
 	}
 	return r
 }
+
+// tryUnruled gives the outcome of a voided change, as far as stage.MostTried allows.
+func (ap *applier) tryUnruled(a *rules.Act) rules.Outcome {
+	r, byNumber := entry.Addresses(a.Op)
+	if !byNumber || !ap.state.HoldingsExceed(r, stage.MostTried) {
+		return rules.Try(ap.state, a)
+	}
+	a.Barred = []number.Range{r}
+	return rules.Try(withoutHoldings{ap.state}, a)
+}
+
+// withoutHoldings is a state for a change that is judged at no number.
+type withoutHoldings struct{ rules.Reader }
+
+func (withoutHoldings) Holdings(_ number.Range, dst []rules.Holding) []rules.Holding { return dst }
 
 // quickAlone is quickContact or quickTransfer, for a view of all the tables.
 func (ap *applier) quickAlone(c *stage.Chunk, r *stage.Routine) bool {

@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
@@ -25,6 +26,8 @@ import (
 type State interface {
 	// Directory has no records if the plan has shards.
 	rules.Directory
+	// HoldingsExceed reports whether more than most holdings overlap r, and reads no more than that.
+	HoldingsExceed(r number.Range, most int) bool
 	OpenEpoch(e rules.Epoch)
 	Apply(a *rules.Act) rules.Outcome
 	// Other handles an entry that is not a change. If the plan has shards, it has been read as an import.
@@ -226,6 +229,6 @@ func (s *Sequence) Finish() Tally {
 // Tally is that of the chunks so far, once they are drained. Later ones do not change it.
 func (s *Sequence) Tally() Tally {
 	t := s.tally.copy()
-	t.Review = t.Review[max(0, len(t.Review)-MaxReview):]
+	t.trimReview()
 	return t
 }

@@ -302,6 +302,10 @@ func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 	return append(dst, v.found...)
 }
 
+func (v *view) HoldingsExceed(r number.Range, most int) bool {
+	return v.tables.holdings[familyOf(r.Family)].Exceeds(r, most)
+}
+
 func (v *view) PutHolding(h rules.Holding) {
 	if len(v.kept) > 0 && v.kept[0].Range == h.Range { // as for most transfers, and without a second search
 		v.kept[0].Value = pack(&h)

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
@@ -46,8 +47,10 @@ func (s *Shard) writeWhole(index uint64) {
 func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	a := &s.act
 	held := s.plan.Settle(a, s.earlier)
-	was := s.reader.current(r, &op.Name, &op.Addresses)
-	s.upper.near = append(s.upper.near[:0], s.reader.near...)
+	var was rules.Record
+	if rules.IsJudgedByNumber(&s.upper, a, op) { // junk may name every holding
+		was = s.read(op, r)
+	}
 	is, out := s.editor.Write(&s.upper, a, op, was)
 	s.outcome = out // so that out stays off the heap
 	var why stage.Reasons
@@ -75,13 +78,33 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	if skipped {
 		skip := stage.Skip{Act: &kept, Outcome: out}
 		if out.Fault == rules.Voided && !why.Voided {
-			skip.Unruled = new(s.editor.Try(&s.upper, stage.Unruled(&kept), op, was))
+			skip.Unruled = new(s.tryUnruled(stage.Unruled(&kept), op, r))
 		}
 		s.skips = append(s.skips, skip)
 	}
 	if why.Irregular != rules.Regular {
 		s.skips = append(s.skips, stage.Skip{Act: &kept, Remark: new(why)})
 	}
+}
+
+// read returns r's value at op's addresses, and lets the rules see the titles there.
+func (s *Shard) read(op *entry.RecordOp, r *record) rules.Record {
+	value := s.reader.current(r, &op.Name, &op.Addresses)
+	s.upper.near = append(s.upper.near[:0], s.reader.near...)
+	return value
+}
+
+// tryUnruled gives the outcome of a voided change, as far as stage.MostTried allows.
+func (s *Shard) tryUnruled(a *rules.Act, op *entry.RecordOp, r *record) rules.Outcome {
+	if s.upper.titles.Exceeds(op.Addresses, stage.MostTried) {
+		a.Barred, s.upper.near = []number.Range{op.Addresses}, s.upper.near[:0]
+		return s.editor.Try(&s.upper, a, op, nil)
+	}
+	out := s.editor.Try(&s.upper, a, op, s.read(op, r))
+	if r.tag == 0 {
+		r.title = nil // the place is still anyone's
+	}
+	return out
 }
 
 // Identify computes a change's ID again. So few need it that this is cheaper than passing it along.

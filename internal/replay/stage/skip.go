@@ -40,6 +40,10 @@ type Reasons struct {
 	Forged rules.Fault
 }
 
+// MostTried is the most holdings at which a voided change is tried, to tell a report whether
+// it was a forgery anyway. A wider one is tried only for its authority, so that voiding it spares its cost.
+const MostTried = 1024
+
 // Unruled is a, with its signers, as it would be if no ruling or recovery touched it.
 func Unruled(a *rules.Act) *rules.Act {
 	return &rules.Act{Index: a.Index, ID: a.ID, Context: a.Context, Stamp: a.Stamp, Op: a.Op, Signers: a.Signers}
