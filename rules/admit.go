@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -51,7 +53,27 @@ func FoldHandle(handle string) string { return strings.ToUpper(handle) }
 // Admit reports, as a *Refusal, why a live leader should not log a. It changes
 // nothing. If it returns nil, Apply of a on the same state is clean, and Admit
 // refuses a on every later state.
-func Admit(d Directory, a *Act, now time.Time) error {
+func Admit(r Registry, a *Act, now time.Time) error {
+	_, err := AdmitWithin(r, a, now, math.MaxInt)
+	return err
+}
+
+// AdmitWithin is Admit, but gives up with ErrTooWide once it has made more than
+// limit reads. It also returns how many it made.
+func AdmitWithin(r Registry, a *Act, now time.Time, limit int) (reads int, err error) {
+	// The first miss is enough to refuse a change. Tries that grow find it at
+	// a cost that depends on where it is, and not on the change's range.
+	for most := min(FewReads, limit); ; most = min(8*most, limit) {
+		m := &meter{Registry: r, limit: most}
+		err = admit(m, a, now)
+		reads += m.reads
+		if !errors.Is(err, ErrTooWide) || most == limit {
+			return reads, err
+		}
+	}
+}
+
+func admit(d *meter, a *Act, now time.Time) error {
 	if key, signed := stolenSigner(d, a); signed {
 		return refuse(StolenKey.String(), "the trustees ruled that key %s was stolen: sign the change again without it", key)
 	}
@@ -59,13 +81,27 @@ func Admit(d Directory, a *Act, now time.Time) error {
 		return err
 	}
 	trial := &trial{Reader: d, act: a}
-	out := Apply(trial, a)
+	out := trial.run()
+	out.Misses = d.known(out.Misses)
 	if op, ok := a.Op.(*entry.AddNumbers); ok && len(out.Misses) > 0 {
 		return refuse(RefusedOverlap, "%s overlaps %s, which is already in the registry", op.Range, out.Misses[0].Range)
 	}
 	if err := out.Err(); err != nil {
 		return err
 	}
+	if d.exhausted() {
+		return ErrTooWide
+	}
+	err := admitValid(d, trial, out, now)
+	if d.exhausted() {
+		return ErrTooWide
+	}
+	return err
+}
+
+// admitValid judges a change whose trial was clean.
+func admitValid(d Directory, trial *trial, out Outcome, now time.Time) error {
+	a := trial.act
 	if mayPrevailLater(trial, a) {
 		return refuse(Superseded.String(), "a later order on the same subject was saved first: draft and sign this one again")
 	}
@@ -220,7 +256,7 @@ func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 	if isOrder(authorityOf(m.d), m.a, op.From) {
 		return nil // the seller could always put an assignment across its edge
 	}
-	for name, rec := range m.d.Records(op.Range) {
+	for name, rec := range recordsAtEnds(m.d, op.Range) {
 		if name.Kind != entry.KindAssignment || op.Range.Contains(name.Range) {
 			continue
 		}

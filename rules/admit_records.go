@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"iter"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -70,7 +71,11 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 // unless both are assignments and one contains the other.
 func (m admission) nests(own entry.Name, extent number.Range) error {
 	assignment := own.Kind == entry.KindAssignment
-	for name, rec := range m.d.Records(extent) {
+	others := m.d.Records(extent)
+	if assignment {
+		others = recordsAtEnds(m.d, extent)
+	}
+	for name, rec := range others {
 		if name == own || name.Kind != own.Kind || assignment && extent.Contains(name.Range) {
 			continue
 		}
@@ -82,6 +87,20 @@ func (m admission) nests(own entry.Name, extent number.Range) error {
 		}
 	}
 	return nil
+}
+
+// recordsAtEnds yields, perhaps twice, the records whose name has the first or the last
+// number of r. Any other that overlaps r lies within it.
+func recordsAtEnds(d Reader, r number.Range) iter.Seq2[entry.Name, Record] {
+	return func(yield func(entry.Name, Record) bool) {
+		for _, end := range [...]number.Number{r.First, r.Last} {
+			for name, rec := range d.Records(number.Single(r.Family, end)) {
+				if !yield(name, rec) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func liveRuns(name entry.Name, rec Record) (runs []number.Range) {

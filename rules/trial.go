@@ -22,11 +22,14 @@ type trial struct {
 // Try returns the outcome that a would have on r, and changes nothing. Unless a
 // is a record change, it reads no record.
 func Try(r Reader, a *Act) Outcome {
-	t := &trial{Reader: r, act: a}
-	if _, ok := a.Op.(*entry.RecordOp); ok {
-		return Apply(t, a)
+	return (&trial{Reader: r, act: a}).run()
+}
+
+func (t *trial) run() Outcome {
+	if _, ok := t.act.Op.(*entry.RecordOp); ok {
+		return Apply(t, t.act)
 	}
-	return ApplyUpper(t, a)
+	return ApplyUpper(t, t.act)
 }
 
 // Try is that function for a record change.

@@ -26,14 +26,14 @@ import (
 	"meridian.example/cadastre/trie"
 )
 
-// A State is the registry at one point of the log. It is a rules.Directory,
+// A State is the registry at one point of the log. It is a rules.Registry,
 // and safe for concurrent use.
 type State struct {
 	view
 	tree trie.Tree
 }
 
-var _ rules.Directory = (*State)(nil)
+var _ rules.Registry = (*State)(nil)
 
 // Empty is the state before the founding.
 func Empty() *State { return &State{view: view{meta: new(rules.Meta)}} }
@@ -214,6 +214,19 @@ func (w *walker) free() {
 
 // Holdings implements rules.Reader.
 func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
+	v.eachHolding(r, func(h rules.Holding) bool {
+		dst = append(dst, h)
+		return true
+	})
+	return dst
+}
+
+// EachHolding implements rules.Registry.
+func (v *view) EachHolding(r number.Range) iter.Seq[rules.Holding] {
+	return func(yield func(rules.Holding) bool) { v.eachHolding(r, yield) }
+}
+
+func (v *view) eachHolding(r number.Range, yield func(rules.Holding) bool) {
 	// Every record change asks, and nearly always one holding contains r.
 	var key keyBuffer
 	var container item
@@ -228,16 +241,15 @@ func (v *view) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 	})
 	if len(container.body) > 0 {
 		h, _ := decodeHolding(container)
-		return append(dst, h)
+		yield(h)
+		return
 	}
 	w := v.walker()
 	defer w.free()
 	w.holdings(r, func(it item) bool {
 		h, _ := decodeHolding(it)
-		dst = append(dst, h)
-		return true
+		return yield(h)
 	})
-	return dst
 }
 
 // Record implements rules.Reader.

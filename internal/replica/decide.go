@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
@@ -27,6 +29,8 @@ type decision struct {
 	Again bool `json:"again,omitempty"`
 	// Starting comes with Again. It means that the same leader is worth asking, once it has had a quorum.
 	Starting bool `json:"starting,omitempty"`
+	// Reads is how many holdings and records the leader read to judge the change.
+	Reads int `json:"reads,omitempty"`
 }
 
 // undone is the decision on a change that did not enter the log, because of err.
@@ -38,7 +42,7 @@ func undone(err error) decision {
 		Outcome:  api.Refused,
 		Reason:   err.Error(),
 		Retry:    !atFault,
-		Busy:     errors.Is(err, errOverloaded),
+		Busy:     errors.Is(err, errOverloaded) || errors.Is(err, errWideBusy),
 		Again:    again,
 		Starting: starting,
 	}
@@ -117,30 +121,72 @@ func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submissio
 		prepared[i].target = l.readTarget(c)
 		decisions[i] = l.findRepeat(ctx, c)
 	}
-	places, refusals := make([]place, len(batch)), make([]error, len(batch))
-	for first := 0; first < len(batch); first += admitAtOnce {
-		l.mu.Lock()
-		stands := l.senders.note(a) // under the lock, so that the attempt which voids it sees what it did
-		for i := first; i < min(first+admitAtOnce, len(batch)); i++ {
-			if !stands {
-				refusals[i] = errNotLeading
-			} else if decisions[i].Outcome == "" {
-				places[i], refusals[i] = l.admit(changes[i], prepared[i])
-			}
-		}
-		l.mu.Unlock()
-	}
+	admissions := l.admitInOrder(ctx, a, changes, prepared, decisions)
 	leads := sync.OnceValue(l.raft.Confirm)
 	for i, c := range changes {
-		switch {
+		switch result := admissions[i]; {
 		case decisions[i].Outcome != "":
-		case refusals[i] != nil:
-			decisions[i] = l.unlessSaved(ctx, c, undone(l.settle(ctx, refusals[i], leads)))
+		case result.refusal != nil:
+			decisions[i] = l.unlessSaved(ctx, c, undone(l.settle(ctx, result.refusal, leads)))
 		default:
-			decisions[i] = l.await(ctx, c, places[i])
+			decisions[i] = l.await(ctx, c, result.place)
 		}
+		decisions[i].Reads = admissions[i].reads
 	}
 	return decisions
+}
+
+// An admission is a change's place, or why it has none.
+type admission struct {
+	allowance
+	place   place
+	refusal error
+}
+
+// admitInOrder admits the changes that have no decision yet. Once one has missed
+// its turn, the rest are turned away too, since they may build on it.
+func (l *leader) admitInOrder(ctx context.Context, a attempt, changes []logged, prepared []submission, decisions []decision) []admission {
+	admissions := make([]admission, len(changes))
+	var denied error
+	// admitRun takes the lock once, and returns the first change that it left.
+	admitRun := func(first, end, limit int) (next int, held time.Duration) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		began := time.Now()
+		if first > 0 { // a long request stops when its sender's time is up
+			denied = cmp.Or(denied, context.Cause(ctx))
+		}
+		stands := l.senders.note(a) // under the lock, so that the attempt which voids it sees what it did
+		for next = first; next < end; next++ {
+			result := &admissions[next]
+			result.limit, result.denied = limit, denied
+			if !stands {
+				result.refusal = errNotLeading
+			} else if decisions[next].Outcome == "" {
+				result.place, result.refusal = l.admit(changes[next], prepared[next], &result.allowance)
+			}
+			if errors.Is(result.refusal, rules.ErrTooWide) {
+				break
+			}
+		}
+		return next, time.Since(began)
+	}
+	giveUp := time.Now().Add(widePatience)
+	for next := 0; next < len(changes); {
+		end := min(next+admitAtOnce, len(changes))
+		next, _ = admitRun(next, end, rules.FewReads)
+		if next == end {
+			continue
+		}
+		if !l.wide.take(ctx, giveUp) {
+			denied = errWideBusy
+			continue
+		}
+		var held time.Duration
+		next, held = admitRun(next, next+1, unlimitedReads)
+		l.wide.end(held)
+	}
+	return admissions
 }
 
 // await waits until the change at a place is saved, or will not be by this leader.

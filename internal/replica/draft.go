@@ -89,12 +89,15 @@ func (l *leader) closedTo(changes []logged) error {
 
 // admit gives a well-signed change a place in the log, or says why not. The
 // error is a *fault if the change is at fault. The caller holds l.mu.
-func (l *leader) admit(c logged, s submission) (place, error) {
+func (l *leader) admit(c logged, s submission, allowed *allowance) (place, error) {
 	if at, ok := l.placeOf(c); ok {
 		return at, nil
 	}
 	if err := l.closed(); err != nil {
 		return place{}, err
+	}
+	if allowed.denied != nil {
+		return place{}, allowed.denied
 	}
 	if s.fault != nil {
 		return place{}, &fault{s.fault, l.run, 1}
@@ -102,7 +105,16 @@ func (l *leader) admit(c logged, s submission) (place, error) {
 	d := l.next
 	c.index = l.sealed.size() + uint64(len(d.entries))
 	act := c.act()
-	if err := rules.Admit(l.txn, act, time.Now()); err != nil {
+	limit := allowed.limit
+	if rules.IsOrder(l.txn, act) { // or a holder could keep it out, by taking every turn
+		limit = unlimitedReads
+	}
+	reads, err := rules.AdmitWithin(l.txn, act, time.Now(), limit)
+	allowed.reads += reads
+	if errors.Is(err, rules.ErrTooWide) {
+		return place{}, err
+	}
+	if err != nil {
 		return place{}, l.blame(act, err)
 	}
 	if err := l.heldBack(act); err != nil {

@@ -40,22 +40,32 @@ func (c logged) act() *rules.Act {
 
 var verifiers = sync.Pool{New: func() any { return batch.New() }}
 
+// signaturesAtOnce is enough for a sale: the seller, the buyer and the registrar.
+const signaturesAtOnce = 4
+
 // badlySigned reports, for each change, whether any of its signatures fails.
 func badlySigned(changes []logged) []bool {
 	bad := make([]bool, len(changes))
 	check := func(first int, part []logged) {
 		v, _ := verifiers.Get().(*batch.Verifier)
 		defer verifiers.Put(v)
-		var owners []int
-		for i := range part {
-			for j := range part[i].Signatures {
-				s := &part[i].Signatures[j]
-				v.Add(&s.Key, (*[32]byte)(&part[i].id), &s.Value)
-				owners = append(owners, first+i)
+		// Finding a bad signature costs many times as much as checking a good one. So those
+		// of a change are checked a few at a time, and none after a bad one.
+		for from := 0; ; from += signaturesAtOnce {
+			var owners []int
+			for i := range part {
+				signatures := part[i].Signatures
+				for j := from; j < min(from+signaturesAtOnce, len(signatures)) && !bad[first+i]; j++ {
+					v.Add(&signatures[j].Key, (*[32]byte)(&part[i].id), &signatures[j].Value)
+					owners = append(owners, first+i)
+				}
 			}
-		}
-		for _, position := range v.Verify() {
-			bad[owners[position]] = true
+			if len(owners) == 0 {
+				return
+			}
+			for _, position := range v.Verify() {
+				bad[owners[position]] = true
+			}
 		}
 	}
 	share := max(512, len(changes)/runtime.GOMAXPROCS(0)+1)

@@ -47,7 +47,8 @@ func (r *run) end(why error) {
 // saved, since followers can show a round as saved before its leader does. The caller holds l.mu.
 func (l *leader) blame(act *rules.Act, why error) error {
 	allows := func(p *sealedState) bool {
-		same := rules.Admit(p.state, act, time.Now())
+		// A wide change is not judged again: its refusal waits, as if the states differed.
+		_, same := rules.AdmitWithin(p.state, act, time.Now(), rules.FewReads)
 		return same == nil || same.Error() != why.Error()
 	}
 	line := *l.line.Load()

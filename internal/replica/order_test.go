@@ -26,7 +26,7 @@ func (g *registry) saveUnchecked(s server.Submission) savedChange {
 			return false
 		}
 		l.mu.Lock()
-		at, err := l.admit(c, prepared)
+		at, err := l.admit(c, prepared, &allowance{limit: unlimitedReads})
 		l.mu.Unlock()
 		if err == nil {
 			d = l.await(g.t.Context(), c, at)

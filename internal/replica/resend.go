@@ -118,14 +118,26 @@ func (r *Replica) findOld(ctx context.Context, chain *trust.Chain, c logged, end
 	if index, found, err = r.searchLog(ctx, c, first, min(last, end), aside); found || err != nil {
 		return index, found, err
 	}
-	select { // the list may be as long as the log
-	case r.searches.slots <- struct{}{}:
-		defer func() { <-r.searches.slots }()
+	return r.searches.findAside(ctx, aside, c.id)
+}
+
+// findAside looks for id among the entries that a recovery set aside. They may be as
+// many as the log's, so the walks have a slot of their own and hold up no other search.
+func (s *searches) findAside(ctx context.Context, aside *verdict.Store, id entry.ID) (index uint64, found bool, err error) {
+	if aside.Len() == 0 {
+		return 0, false, nil
+	}
+	select {
+	case s.asideSlot <- struct{}{}:
+		defer func() { <-s.asideSlot }()
 	case <-ctx.Done():
 		return 0, false, context.Cause(ctx)
 	}
 	for v := range aside.All() {
-		if v.ID == c.id && (!found || v.Partly()) {
+		if ctx.Err() != nil {
+			return 0, false, context.Cause(ctx)
+		}
+		if v.ID == id && (!found || v.Partly()) {
 			index, found = v.Index, true
 		}
 	}
@@ -176,9 +188,10 @@ func (r *Replica) tooLate(c *entry.Change) (refusal decision, late bool) {
 // searches limits the reading of old entries, which anyone can cause, and
 // remembers how far each search got, so that sending a change again continues it.
 type searches struct {
-	slots   chan struct{}
-	mu      sync.Mutex
-	reached map[entry.ID]uint64
+	slots     chan struct{}
+	asideSlot chan struct{}
+	mu        sync.Mutex
+	reached   map[entry.ID]uint64
 	// steps has the IDs of the entries that were read lately, by the first index of their step.
 	// The changes of a batch that is sent again lie side by side.
 	steps map[uint64][]entry.ID
@@ -192,7 +205,10 @@ const (
 )
 
 func newSearches() *searches {
-	return &searches{slots: make(chan struct{}, 2), reached: map[entry.ID]uint64{}, steps: map[uint64][]entry.ID{}}
+	return &searches{
+		slots: make(chan struct{}, 2), asideSlot: make(chan struct{}, 1),
+		reached: map[entry.ID]uint64{}, steps: map[uint64][]entry.ID{},
+	}
 }
 
 func (s *searches) resume(id entry.ID, at uint64) uint64 {

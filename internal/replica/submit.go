@@ -48,6 +48,7 @@ func (r *Replica) Submit(ctx context.Context, batch []server.Submission) []serve
 			Retry:   d.Retry,
 			Busy:    d.Busy,
 			Final:   d.Final,
+			Reads:   d.Reads,
 		}
 		if d.Own {
 			results[i].Entry = batch[i].Change.Bytes()

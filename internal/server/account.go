@@ -75,13 +75,21 @@ func (l *accountTable) close(address netip.Prefix, a *account) {
 	if a.connections > 0 {
 		return
 	}
-	// The account outlives its connections until its rate has refilled, so
-	// that reconnecting gains nothing.
+	l.forgetLater(address, a)
+}
+
+// forgetLater lets an account outlive its connections until its rate has
+// refilled, so that reconnecting gains nothing.
+func (l *accountTable) forgetLater(address netip.Prefix, a *account) {
 	time.AfterFunc(time.Second, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.accounts[address] == a && a.connections == 0 && a.work.Tokens() >= float64(l.limits.Rate) {
+		switch {
+		case l.accounts[address] != a || a.connections > 0:
+		case a.work.Tokens() >= float64(l.limits.Rate):
 			delete(l.accounts, address)
+		default:
+			l.forgetLater(address, a)
 		}
 	})
 }
@@ -134,6 +142,20 @@ func (c *conn) spend(cost int) bool {
 	c.credit -= cost
 	c.spent += cost
 	return true
+}
+
+// owe charges for work that is done already. The address is refused more until its rate has paid for it.
+func (c *conn) owe(cost int) {
+	perSecond := c.table.limits.Rate
+	for cost > 0 {
+		now := time.Now()
+		part := min(cost, perSecond, int(c.work.TokensAt(now))+mostDebt*perSecond)
+		if part <= 0 {
+			return
+		}
+		c.work.ReserveN(now, part)
+		cost -= part
+	}
 }
 
 // reserve claims memory, which release gives back. Anything larger than an

@@ -58,6 +58,8 @@ type Result struct {
 	Busy bool
 	// Final marks a refusal that settles every submission of the change.
 	Final bool
+	// Reads is how many holdings and records the leader read to judge the change.
+	Reads int
 }
 
 // ErrNotHeld means that a replica does not have the data asked for: it was

@@ -38,7 +38,19 @@ const (
 	costLookup = 1
 	costChange = 20  // signature checks
 	costSlow   = 100 // a disk read
+	// costSignature is for each signature of a change that was not saved, past
+	// includedSignatures. Finding a bad one takes far longer than checking a good one.
+	costSignature = 100
+	// costRead is for each holding or record that the leader read, past includedReads.
+	// It is more than the read's time, because all other writes wait meanwhile.
+	costRead = 16
 )
+
+// What costChange pays for.
+const includedSignatures, includedReads = 4, 16
+
+// mostDebt is how many seconds of its rate an address can owe for work that was done.
+const mostDebt = 5
 
 const (
 	// catchUpWait is how long a request waits for a checkpoint that its client

@@ -73,6 +73,8 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 	defer cancel()
 	results := s.backend.Submit(wait, batch)
 
+	connOf(ctx.Conn()).owe(extraCost(batch, results))
+
 	var last int64 = -1
 	for _, r := range results {
 		if r.Outcome == api.Saved {
@@ -114,6 +116,17 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 		reply.Results[i] = result
 	}
 	return s.sendResults(ctx, reply)
+}
+
+// extraCost is what a batch turned out to cost, beyond what was charged for it beforehand.
+func extraCost(batch []Submission, results []Result) (cost int) {
+	for i, r := range results {
+		cost += costRead * max(0, r.Reads-includedReads)
+		if r.Outcome != api.Saved && !r.Retry {
+			cost += costSignature * max(0, len(batch[i].Change.Signatures)-includedSignatures)
+		}
+	}
+	return cost
 }
 
 // readSaved fills in the entries of changes that were saved before. Reading one entry
