@@ -3,10 +3,13 @@ package watch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
@@ -118,5 +121,24 @@ func TestARunningWatchAsksAgainForVerdictsThatWereNotShown(t *testing.T) {
 	})
 	if setAside != 2 {
 		t.Errorf("%d changes were said to be set aside: %v", setAside, err)
+	}
+}
+
+func TestAResumedWatchNamesTheEntriesOfABranchThatWasGivenUp(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	before, branch := r.Clone(), r.Clone()
+	steal(branch, alice, thief, "10.1.5.0/24")
+	_, stopped, err := once(t, branch, "ALICE", Position{})
+	logtest.Must(t, err)
+	want := fmt.Sprintf("entry %d to %d is LEFT OUT", r.View().Tree.N, stopped.Next-1)
+	r.Recover(func(record *trust.Record) {
+		record.Abandoned = []checkpoint.Tree{{Size: stopped.Next, Root: branch.View().Tree.Hash}}
+		record.QuarantineRoot = verdict.List{}.Root()
+	})
+	for name, replicas := range map[string]*servertest.Registry{"new": r, "old": before} {
+		events, _, err := once(t, replicas, "ALICE", stopped, new(mirror).serve(t, r))
+		if err != nil || len(events) != 1 || !strings.Contains(events[0].Says, want) {
+			t.Errorf("with the %s replicas: %v, %v", name, events, err)
+		}
 	}
 }

@@ -249,7 +249,8 @@ func (w *watcher) follow(chain *trust.Chain, head *trust.Verified) {
 		}
 	}
 	w.chain = chain
-	w.recoveries = append(w.recoveries, Position{}.recoveries(records, 0)...)
+	resumed := Position{Epoch: w.options.Epoch, Next: w.options.From}
+	w.recoveries = append(w.recoveries, resumed.recoveries(records, 0)...)
 }
 
 func (w *watcher) stale() bool { return time.Since(w.cosigned) > quietAfter }
