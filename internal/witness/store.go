@@ -274,6 +274,9 @@ func (s *Store) note(p retained) *checkpoint.Signed {
 	}
 	note := e.Signed(p.tree, p.logSignature)
 	self, role := e.CosignerByKey(s.key.Public())
+	if role == trust.NoRole { // it had another key then, and vouches with the one that it has now
+		self, role = s.Chain().Current().CosignerByKey(s.key.Public())
+	}
 	if _, err := e.CheckLog(note); err != nil || role == trust.NoRole {
 		return nil
 	}
