@@ -66,6 +66,13 @@ func runExport(cmd *cobra.Command, flags exportFlags) (err error) {
 	if err != nil {
 		return err
 	}
+	if flags.dir != "" {
+		lock, err := exporter.Lock(flags.dir)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
 	log, err := exporter.Open(cmd.Context(), chain, flags.sources, progress.New(cmd.ErrOrStderr()))
 	if err == nil && flags.dir != "" {
 		err = log.Resume(flags.dir)

@@ -41,6 +41,8 @@ type row struct {
 	source
 	// asImported says that nobody has written the record since the import.
 	asImported bool
+	// assigned is the parts of a row of several AS numbers that assignments describe.
+	assigned []number.Range
 }
 
 // A source is an object's fields, and the means to tell who wrote each.
@@ -149,16 +151,38 @@ type table struct {
 	// ids and orgs are the holders' names in delegated files and in RPSL. No
 	// two holders share one.
 	ids, orgs map[entry.HolderID]string
+	// labelled is the reverse of orgs, by rules.FoldHandle.
+	labelled map[string]entry.HolderID
 }
 
 func newTable(v View) *table {
-	t := &table{ids: map[entry.HolderID]string{}, orgs: map[entry.HolderID]string{}}
+	t := &table{ids: map[entry.HolderID]string{}, orgs: map[entry.HolderID]string{}, labelled: map[string]entry.HolderID{}}
 	for _, f := range number.Families {
 		t.rows = append(t.rows, rows(v.State, f)...)
 	}
+	t.findAssigned(v.State)
 	t.registry = registryName(t.rows, v.Registry)
 	t.nameHolders(v.State)
 	return t
+}
+
+// findAssigned sets the rows' assigned numbers. RPSL has one object for each AS number,
+// so the row's own record stands only for those that have no other.
+func (t *table) findAssigned(s *state.State) {
+	for i := range t.rows {
+		r := &t.rows[i]
+		if r.Family != number.ASN || r.First == r.Last || r.Span().Lo >= rpsl.MaxAutNums {
+			continue
+		}
+		for name, rec := range s.Records(r.Range) {
+			for p := range rec.Pieces(name) {
+				if name.Kind == entry.KindAssignment && p.Cell.Live() && p.Range != r.Range && r.Contains(p.Range) {
+					r.assigned = append(r.assigned, p.Range)
+				}
+			}
+		}
+		r.assigned = number.Union(r.assigned...)
+	}
 }
 
 // registryName is the name that most rows were imported with, if any was.
@@ -185,7 +209,7 @@ func (t *table) nameHolders(s *state.State) {
 			handles[name]++
 			labels[name]++
 		}
-		if org := rules.FoldHandle(h.Fields.Get(rpsl.FieldOrganisation)); org != rules.FoldHandle(h.Handle()) {
+		if org := rules.FoldHandle(importedLabel(h)); org != rules.FoldHandle(h.Handle()) {
 			labels[org]++
 		}
 	}
@@ -194,8 +218,15 @@ func (t *table) nameHolders(s *state.State) {
 			t.ids[id] = handle
 		}
 		t.orgs[id] = t.ids[id]
-		if org := h.Fields.Get(rpsl.FieldOrganisation); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
+		if org := importedLabel(h); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
 			t.orgs[id] = org
 		}
+		t.labelled[rules.FoldHandle(t.orgs[id])] = id
 	}
+}
+
+// importedLabel is the key of the holder's organisation object in the import. Any editor
+// can write that field, so a later value names nobody.
+func importedLabel(h rules.Holder) string {
+	return source{h.Fields, h.Imported}.importedValue(rpsl.FieldOrganisation)
 }

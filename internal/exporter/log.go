@@ -41,13 +41,22 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 		}
 		return archive.Nodes(l.chain)
 	}
-	var failures error
+	patience := surveyTimeout
+	if len(copies) > 0 {
+		patience = namedTimeout
+	}
+	var unread, failures error
 	for asked := []string(nil); !slices.Equal(asked, locations()); { // a new epoch names new nodes
 		asked = locations()
-		failures = l.survey(ctx, asked)
+		unread, failures = l.survey(ctx, asked, patience)
 	}
-	if l.head == nil {
-		return nil, errors.Join(errors.New("no copy shows a fully cosigned checkpoint of this registry; name one with --source"), failures)
+	switch {
+	case l.head == nil:
+		return nil, errors.Join(errors.New("no copy shows a fully cosigned checkpoint of this registry; name one with --source"), unread, failures)
+	case unread != nil && len(copies) > 0:
+		return nil, errors.Join(errors.New("nothing was exported, since a source that could not be read may hold a newer checkpoint; try again, or leave it out"), unread)
+	case unread != nil:
+		log.Printf("WARNING: these nodes were not read, and may hold a newer checkpoint: %v", unread)
 	}
 	l.copies = provenlog.Sources{Locations: locations(), Patient: len(copies) > 0}.Open(ctx, l.chain)
 	l.proven = l.copies.Prove(l.head.Tree, provenlog.Lost(l.chain.Records(0)...))
@@ -57,12 +66,13 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	return l, nil
 }
 
-// surveyTimeout is how long a node may take to show its checkpoint.
-const surveyTimeout = 5 * time.Second
+// How long a node may take to show its checkpoint, and a source that the user named.
+const surveyTimeout, namedTimeout = 5 * time.Second, 2 * time.Minute
 
 // survey moves the head to the newest checkpoint that any copy shows, as last cosigned.
-func (l *Log) survey(ctx context.Context, locations []string) error {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+// It says which copies could not be read, and what was wrong with the checkpoints of the rest.
+func (l *Log) survey(ctx context.Context, locations []string, patience time.Duration) (unread, failures error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	notes := make([][][]byte, len(locations))
 	files := make([][][]byte, len(locations))
@@ -80,6 +90,9 @@ func (l *Log) survey(ctx context.Context, locations []string) error {
 	}
 	wg.Wait()
 	for i := range locations {
+		if errs[i] != nil {
+			unread = errors.Join(unread, fmt.Errorf("%s: %w", locations[i], errs[i]))
+		}
 		var records []*trust.Record
 		for _, file := range files[i] {
 			if r, err := trust.ParseRecord(file); err == nil {
@@ -93,13 +106,13 @@ func (l *Log) survey(ctx context.Context, locations []string) error {
 			}
 			chain, head, err := l.chain.Follow(signed, records...)
 			if err != nil {
-				errs = append(errs, fmt.Errorf("%s: %w", locations[i], err))
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", locations[i], err))
 			} else if l.head == nil || l.head.Number.Less(head.Number) || l.head.Number == head.Number && head.Time.After(l.head.Time) {
 				l.chain, l.head = chain, head
 			}
 		}
 	}
-	return errors.Join(errs...)
+	return unread, failures
 }
 
 // Export returns the registry at the head and, unless since is zero, what it

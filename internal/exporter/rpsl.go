@@ -104,7 +104,7 @@ func namesHolder(r row) bool {
 func (p *rpslWriter) organisations(v View) {
 	referred := map[entry.HolderID]bool{}
 	for _, r := range p.rows {
-		referred[r.holder] = referred[r.holder] || namesHolder(r) && p.org(r) == p.orgs[r.holder]
+		referred[r.holder] = referred[r.holder] || namesHolder(r) && p.org(r) == p.orgs[r.holder] && len(r.Without(r.assigned)) > 0
 	}
 	for id, h := range v.State.Holders() {
 		described := h.Fields.Get(rpsl.FieldOrganisation) != ""
@@ -116,10 +116,13 @@ func (p *rpslWriter) organisations(v View) {
 }
 
 // org is the holder's name, except that an imported object keeps its own
-// organisation: the delegated file says who holds those numbers.
+// organisation, unless that name stands for another holder: the delegated file says who holds those numbers.
 func (p *rpslWriter) org(r row) string {
 	if r.asImported && fromRow(r.fields) {
-		return r.fields.Get("org")
+		org := r.fields.Get("org")
+		if holder, taken := p.labelled[rules.FoldHandle(org)]; !taken || holder == r.holder {
+			return org
+		}
 	}
 	return p.orgs[r.holder]
 }
@@ -128,7 +131,7 @@ func (p *rpslWriter) row(r row) {
 	if r.holder == entry.Pool {
 		p.load(r.source)
 		if len(p.attrs) > 0 {
-			p.numbers(r.Range)
+			p.ownNumbers(r)
 		}
 		return
 	}
@@ -139,7 +142,13 @@ func (p *rpslWriter) row(r row) {
 	if len(r.fields) == 0 {
 		p.attrs = append(p.attrs, attr("status", status(r)))
 	}
-	p.numbers(r.Range)
+	p.ownNumbers(r)
+}
+
+func (p *rpslWriter) ownNumbers(r row) {
+	for _, part := range r.Without(r.assigned) {
+		p.numbers(part)
+	}
 }
 
 func (p *rpslWriter) assignment(r number.Range, s source) {

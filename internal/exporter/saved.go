@@ -24,6 +24,16 @@ const (
 	progressHeader = "cadastre export progress 1 %d %d %x\n"
 )
 
+// Lock keeps other exports out of dir. Hold it from before Open until after Save, or a slow export
+// would replace what a later one wrote. It locks a folder of its own, since an audit may share dir.
+func Lock(dir string) (io.Closer, error) {
+	lock := filepath.Join(dir, "export-lock")
+	if err := durable.MkdirAll(lock, 0o755); err != nil {
+		return nil, err
+	}
+	return durable.Lock(lock)
+}
+
 // Save keeps the replay of the last Export in dir, for Resume.
 func (l *Log) Save(dir string) error {
 	if err := durable.MkdirAll(dir, 0o755); err != nil {

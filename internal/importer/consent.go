@@ -12,16 +12,18 @@ import (
 
 // The losses that an operator can accept.
 const (
-	LossLongFields = "long-fields"
-	LossOrphans    = "orphans"
-	LossIncomplete = "incomplete-dump"
+	LossLongFields  = "long-fields"
+	LossOrphans     = "orphans"
+	LossIncomplete  = "incomplete-dump"
+	LossOtherHolder = "other-holder"
 )
 
 // losses says how to avoid each loss.
 var losses = map[string]string{
-	LossLongFields: "shorten it, leave it out with --omit FIELD",
-	LossOrphans:    "correct it, add its row",
-	LossIncomplete: "download the dump again",
+	LossLongFields:  "shorten it, leave it out with --omit FIELD",
+	LossOrphans:     "correct it, add its row",
+	LossIncomplete:  "download the dump again",
+	LossOtherHolder: "take both files from the same day",
 }
 
 // Options are the operator's decisions. An import cannot be repeated or taken back,

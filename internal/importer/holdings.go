@@ -122,6 +122,11 @@ func (l *loader) pairOrganisations() map[string]*holder {
 			continue
 		}
 		h := rows[0].holder
+		if other := l.holders[org]; other != nil && other != h {
+			l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and %s at %s, which is the one that counts", o.Range, other, h, rows[0].at)
+		} else if known, ok := holders[org]; ok && known != h && !mixed[org] && other == nil {
+			l.report.add(o.at, Note, "%s has objects for the rows of both %s and %s, so it describes neither; check that both files are of the same day", get(o.fields, "org"), known, h)
+		}
 		if known, ok := holders[org]; ok && known != h {
 			mixed[org] = true
 		}

@@ -82,6 +82,8 @@ func (l *loader) addParagraph(p *paragraph) {
 	switch {
 	case err != nil:
 		l.report.add(p.at, Conflict, "%v", err)
+	case class == "organisation" && get(fields, entry.FieldHandle) != "" && !strings.EqualFold(get(fields, entry.FieldHandle), key):
+		l.report.add(p.at, Conflict, "the attribute %q has a name that the import itself fills in; rename it", entry.FieldHandle)
 	case class == "organisation":
 		l.orgs = append(l.orgs, organisation{key, fields, p.at})
 	default:

@@ -1,0 +1,47 @@
+package exporter
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/rpsl"
+)
+
+const twoRows = `2|example|1|2|20100101|20260101|+0000
+example|BR|ipv4|10.0.0.0|256|20010203|allocated|310248
+example|PE|ipv4|10.1.0.0|256|20010203|allocated|F36B9F4B
+`
+
+func TestNoFieldOrHandleMakesAHolderTheOrganisationOfAnothersNumbers(t *testing.T) {
+	for _, field := range []string{rpsl.FieldOrganisation, entry.FieldHandle} {
+		r := newRegistry(t, saved(t, twoRows, "inetnum: 10.0.0.0/24\norg: ORG-A\nsource: EXAMPLE\n")...)
+		r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{field: "ORG-A", "org-name": "Usurper"})}, "bob")
+		dump := r.export("rpsl", everything)
+		if strings.Contains(dump, "10.0.0.255\norg:            ORG-A\n") && strings.Contains(dump, "organisation:   ORG-A\norg-name:       Usurper") {
+			t.Errorf("by its %s, a holder has taken another's object:\n%s", field, dump)
+		}
+	}
+}
+
+func TestARowOfSeveralASNumbersIsExportedAsTheObjectsThatCameIn(t *testing.T) {
+	files := saved(t, strings.Replace(twoRows, "ipv4|10.0.0.0|256", "asn|64500|2", 1),
+		"aut-num: AS64500\nas-name: A\nsource: EXAMPLE\n\naut-num: AS64501\nas-name: B\nsource: EXAMPLE\n\ninetnum: 10.1.0.0/24\nsource: EXAMPLE\n")
+	r := newRegistry(t, files...)
+	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
+	if must(importer.Load(saved(t, rows, dump)...)).Report.Manifest != must(importer.Load(files...)).Report.Manifest {
+		t.Errorf("the export imports as another registry:\n%s", dump)
+	}
+}
+
+func TestAnExportPassesOverNoSourceThatWasNamed(t *testing.T) {
+	r := newRegistry(t, samples...)
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer down.Close()
+	if _, err := Open(t.Context(), r.founding, []string{r.archive.Dir, down.URL}, nil); err == nil || !strings.Contains(err.Error(), down.URL) {
+		t.Errorf("got %v", err)
+	}
+}
