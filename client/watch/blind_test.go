@@ -162,3 +162,24 @@ func TestARunningWatchMovesToTheMirrorsOfANewEpoch(t *testing.T) {
 		t.Errorf("the theft was not reported: %v", err)
 	}
 }
+
+func TestAClockThatIsBehindDoesNotMakeSilencePassForSafety(t *testing.T) {
+	r := servertest.New(t)
+	r.Clock = func() time.Time { return time.Now().Add(time.Hour) }
+	r.Member("ALICE", "10.1.0.0/16")
+	if _, _, err := once(t, r, "ALICE", Position{}); err == nil || !strings.Contains(err.Error(), "clock") {
+		t.Errorf("one run got %v", err)
+	}
+
+	warnings := 0
+	w, err := newWatcher(t.Context(), open(t, r), "ALICE", Options{Trouble: func(error) { warnings++ }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.complained = time.Now().Add(-2 * quietAfter)
+	w.renewed = w.complained
+	w.warnIfBlind(nil)
+	if warnings != 1 {
+		t.Errorf("after a minute with no new checkpoint, a running watch warned %d times", warnings)
+	}
+}

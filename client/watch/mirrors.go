@@ -111,7 +111,7 @@ func (w *watcher) askForHeads(ctx context.Context) {
 	for _, mirror := range w.mirrors() {
 		w.heads.ask(ctx, mirror, func() (*trust.Chain, *trust.Verified, error) { return fetchCheckpoint(ctx, http, chain, mirror) })
 	}
-	if time.Since(w.cosigned) < askReplicasAfter {
+	if w.age() < askReplicasAfter {
 		return
 	}
 	// A retired mirror never shows the epoch that retired it. The client asks the witnesses too.

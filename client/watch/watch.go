@@ -61,9 +61,9 @@ type watcher struct {
 	heads   heads
 	// quickest is the mirror that supplied the last entries.
 	quickest string
-	// cosigned is the time of the freshest checkpoint that has been read up to.
-	// complained is when the watch last said that this is old.
-	cosigned, complained time.Time
+	// cosigned is the time of the freshest checkpoint that has been read up to, and renewed when
+	// the watch got it. complained is when the watch last said that it is old.
+	cosigned, renewed, complained time.Time
 	// recoveries are those that are known, and yet to be reported.
 	recoveries []Event
 
@@ -144,7 +144,7 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 			subject: &subject{id: holder.ID, numbers: numbers},
 			chain:   c.Chain().UpTo(head.Number.Epoch), target: head.Tree, next: head.Tree.Size,
 		},
-		client: c, options: options, heads: newHeads(), cosigned: head.Time, complained: time.Now(),
+		client: c, options: options, heads: newHeads(), cosigned: head.Time, renewed: time.Now(), complained: time.Now(),
 	}
 	if options.From > 0 {
 		from := Position{Epoch: options.Epoch, Next: options.From}
@@ -230,7 +230,7 @@ func (w *watcher) poll(ctx context.Context) (events []Event, err error) {
 			continue
 		}
 		if head.Time.After(w.cosigned) {
-			w.cosigned = head.Time
+			w.cosigned, w.renewed = head.Time, time.Now()
 		}
 		events = append(events, more...)
 		break
@@ -253,12 +253,15 @@ func (w *watcher) follow(chain *trust.Chain, head *trust.Verified) {
 	w.recoveries = append(w.recoveries, resumed.recoveries(records, 0)...)
 }
 
-func (w *watcher) stale() bool { return time.Since(w.cosigned) > quietAfter }
+// age is at least how long the watch has had its checkpoint, which holds even if this machine's clock is behind.
+func (w *watcher) age() time.Duration { return max(time.Since(w.cosigned), time.Since(w.renewed)) }
+
+func (w *watcher) stale() bool { return w.age() > quietAfter }
 
 // blind says why a change may have been saved that the watch has not seen.
 func (w *watcher) blind(cause error) error {
 	return errors.Join(fmt.Errorf("no entry from %d on has been seen; the newest checkpoint is %s old by this machine's clock",
-		w.next, time.Since(w.cosigned).Round(time.Second)), cause, w.heads.failures())
+		w.next, w.age().Round(time.Second)), cause, w.heads.failures())
 }
 
 // checkPresent fails unless the last poll, which returned readErr, reached the present.
@@ -267,6 +270,9 @@ func (w *watcher) checkPresent(readErr error) error {
 	fenced := w.client.Fence() != nil && w.client.Head().Number.Epoch == w.chain.Current().Number
 	if readErr != nil || w.stale() && !fenced {
 		return w.blind(readErr)
+	}
+	if ahead := time.Until(w.cosigned); ahead > quietAfter {
+		return fmt.Errorf("the newest checkpoint is dated %s ahead of this machine's clock, so its age is not known: put the clock right", ahead.Round(time.Second))
 	}
 	return nil
 }
