@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -39,7 +40,9 @@ line says where to resume.`,
 				options.Epoch, options.Holder = position.Epoch, position.Holder
 				options.From = max(position.Next, 1) // Entry 0 is the founding record, and 0 means now.
 			}
-			options.Trouble = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", printable(err.Error())) }
+			options.Trouble = func(err error) {
+				fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", printable(strings.ReplaceAll(err.Error(), "\n", "; ")))
+			}
 			next, err := watch.Follow(cmd.Context(), c, args[0], options, func(e watch.Event) error {
 				return output(cmd, e, func(w io.Writer) { fmt.Fprintln(w, e) })
 			})
