@@ -63,16 +63,38 @@ func parseKeyFile(text string) (*PrivateKey, error) {
 // It never replaces a file, because a lost key cannot be made again; the error
 // then matches fs.ErrExist.
 func WriteKeyFile(path string, key *PrivateKey) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	err := writeWhole(path, fmt.Appendf(nil, keyFileFormat, key.Public(), key.Seed()))
 	if errors.Is(err, os.ErrExist) {
-		return fmt.Errorf("write key file: %w: a key is never replaced, so choose another name", err)
+		return fmt.Errorf("write key file %s: %w: a key is never replaced, so choose another name", path, os.ErrExist)
 	}
 	if err != nil {
-		return fmt.Errorf("write key file: %w", err)
+		return fmt.Errorf("write key file %s: %w", path, err)
 	}
-	_, err = fmt.Fprintf(f, keyFileFormat, key.Public(), key.Seed())
-	if err = errors.Join(err, f.Sync(), f.Close(), durable.Reporting.SyncDir(filepath.Dir(path))); err != nil {
+	if err := durable.Reporting.SyncDir(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("write key file %s: %w", path, errors.Join(err, os.Remove(path)))
 	}
 	return nil
+}
+
+// writeWhole gives a new file its name only once it is written, so that a kill leaves no empty key.
+func writeWhole(path string, text []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
+	if err != nil {
+		return errors.Unwrap(err) // the temporary name would mean nothing to whoever chose path
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(text)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	err = os.Link(f.Name(), path)
+	if err == nil || errors.Is(err, os.ErrExist) {
+		return err
+	}
+	// A trustee's USB stick may have no links. There the name is taken first, and then replaced.
+	taken, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(taken.Close(), os.Rename(f.Name(), path))
 }
