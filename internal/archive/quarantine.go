@@ -80,13 +80,20 @@ func HasRoot(path string, root entry.Hash) bool {
 func ReadQuarantine(dir string) *verdict.Store { return readQuarantine(QuarantinePath(dir), dir) }
 
 func readQuarantine(path, scratch string) *verdict.Store {
-	if f, err := OpenQuarantine(path); err == nil {
-		defer f.Close()
-		if store, err := verdict.ReadStore(f, scratch); err == nil {
-			return store
-		}
+	if store, err := copyVerdicts(path, scratch); err == nil {
+		return store
 	}
 	return verdict.NewStore(scratch)
+}
+
+// copyVerdicts reads such a file into a store that keeps a long list in scratch.
+func copyVerdicts(path, scratch string) (*verdict.Store, error) {
+	f, err := OpenQuarantine(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return verdict.ReadStore(f, scratch)
 }
 
 // copyQuarantine copies the verdicts of the chain's latest recovery, if from has them.

@@ -71,6 +71,7 @@ func FindQuarantine(ctx context.Context, locations []string, root entry.Hash, en
 	if empty := verdict.NewStore(scratch); empty.Root() == root {
 		return empty, nil
 	}
+	unread := map[string]error{}
 	var urls []string
 	for _, location := range locations {
 		if IsURL(location) {
@@ -78,7 +79,13 @@ func FindQuarantine(ctx context.Context, locations []string, root entry.Hash, en
 			continue
 		}
 		for _, path := range []string{KeptQuarantinePath(location, root), QuarantinePath(location)} {
-			if list := LoadQuarantine(path, scratch, root); list.Root() == root {
+			if !HasRoot(path, root) {
+				continue
+			}
+			list, err := copyVerdicts(path, scratch)
+			if err != nil {
+				unread[location] = err
+			} else if list.Root() == root {
 				return list, nil
 			}
 		}
@@ -98,7 +105,6 @@ func FindQuarantine(ctx context.Context, locations []string, root entry.Hash, en
 			replies <- reply{url, list, err}
 		}()
 	}
-	unread := map[string]error{}
 	for range urls {
 		r := <-replies
 		if r.list != nil {

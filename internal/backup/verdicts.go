@@ -2,10 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // copyVerdicts stores what each recovery quarantined. A later recovery needs the
@@ -17,11 +21,10 @@ func copyVerdicts(ctx context.Context, from, to string, chain *trust.Chain) erro
 		if r.Kind != trust.Recovery {
 			continue
 		}
-		list, _ := archive.FindQuarantine(ctx, []string{from}, r.QuarantineRoot, r.Head.Size, to)
-		if list == nil && r.Epoch == latest.Epoch {
-			list, _ = archive.FindQuarantine(ctx, archive.Nodes(chain), r.QuarantineRoot, r.Head.Size, to)
+		list, err := findVerdicts(ctx, []string{from}, r, to)
+		if list == nil && err == nil && r.Epoch == latest.Epoch {
+			list, err = findVerdicts(ctx, archive.Nodes(chain), r, to)
 		}
-		var err error
 		switch {
 		case list == nil: // the summary says so if it matters
 		case r.Epoch == latest.Epoch:
@@ -34,6 +37,17 @@ func copyVerdicts(ctx context.Context, from, to string, chain *trust.Chain) erro
 		}
 	}
 	return ctx.Err()
+}
+
+// findVerdicts fails if a copy has the list and this machine's disk does not take it.
+func findVerdicts(ctx context.Context, locations []string, r *trust.Record, to string) (*verdict.Store, error) {
+	list, unread := archive.FindQuarantine(ctx, locations, r.QuarantineRoot, r.Head.Size, to)
+	for _, err := range unread {
+		if _, local := errors.AsType[*fs.PathError](err); local {
+			return nil, fmt.Errorf("copying the verdicts of epoch %d into %s: %w", r.Epoch, to, err)
+		}
+	}
+	return list, nil
 }
 
 func lacksVerdicts(dir string, chain *trust.Chain) bool {
