@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/trust"
 )
 
 // maxState bounds a state file that is copied unread, in bytes.
@@ -38,7 +39,7 @@ func (a *Archive) seed(dir string) error {
 	if theirs == 0 {
 		return errors.New("it holds no sound epoch record; give the directory that init or recover wrote, or a backup")
 	}
-	seed, err := a.proveSeed(dir, theirs)
+	seed, err := proveSeed(dir, a.opts.Trust, theirs)
 	if err != nil && ours == theirs {
 		a.opts.Logger.Warn("the seed cannot be used", "seed", dir, "error", err)
 		return nil
@@ -59,8 +60,18 @@ func (a *Archive) seed(dir string) error {
 	return a.adopt(dir, seed)
 }
 
+// CheckSeed says why no archive could start from the seed in dir, as it is now.
+func CheckSeed(dir string, trusted *trust.Chain) error {
+	_, epoch := storedChain(dir, trusted)
+	if epoch == 0 || uint64(len(ReadRecords(dir))) > epoch {
+		return errors.New("an epoch record is missing or damaged")
+	}
+	_, err := proveSeed(dir, trusted, epoch)
+	return err
+}
+
 // proveSeed checks the seed in dir, whose latest sound record is of that epoch.
-func (a *Archive) proveSeed(dir string, epoch uint64) (*Proven, error) {
+func proveSeed(dir string, trusted *trust.Chain, epoch uint64) (*Proven, error) {
 	from, err := openDirectory(dir)
 	if err != nil {
 		return nil, err
@@ -69,9 +80,9 @@ func (a *Archive) proveSeed(dir string, epoch uint64) (*Proven, error) {
 		return nil, errors.New("its log's tail is damaged; copy the seed again")
 	}
 	if from.checkpoint == nil {
-		return from.proveOpening(a.opts.Trust, epoch)
+		return from.proveOpening(trusted, epoch)
 	}
-	seed, err := from.Prove(a.opts.Trust)
+	seed, err := from.Prove(trusted)
 	if err != nil {
 		return nil, fmt.Errorf("copy the seed again: %w", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replica"
@@ -36,10 +37,13 @@ func (f *replicaFlags) awaitSeed(ctx context.Context, cfg *replica.Config) error
 	if err != nil {
 		return fmt.Errorf("--await-seed needs the new log key as the first --log-key: %w", err)
 	}
-	if delivery.Opened(cfg.Dir, logKey.Public()) || delivery.Opened(cfg.Seed, logKey.Public()) {
+	if delivery.Opened(cfg.Dir, logKey.Public()) {
 		return nil
 	}
-	release := touchMemory(min(usualState, memory.Allowed()/8))
+	release := func() {}
+	if !delivery.Opened(cfg.Seed, logKey.Public()) { // or else there may be nothing to wait for
+		release = touchMemory(min(usualState, memory.Allowed()/8))
+	}
 	defer release()
 	l, err := net.Listen("tcp", f.peerListen)
 	if err != nil {
@@ -47,6 +51,12 @@ func (f *replicaFlags) awaitSeed(ctx context.Context, cfg *replica.Config) error
 	}
 	cfg.Logger.Info("waiting for the seed", "seed", cfg.Seed, "log_key", logKey.Public())
 	receiver := delivery.Receiver{Seed: cfg.Seed, Key: cfg.Key, LogKey: logKey, Logger: cfg.Logger, Arriving: release}
+	receiver.Check = func(dir string) error {
+		if checkSeed(dir, cfg.Trust) != nil {
+			return nil // no wait mends that, and it is reported below
+		}
+		return archive.CheckSeed(dir, cfg.Trust)
+	}
 	if cfg.SeedState, err = receiver.Await(ctx, l); err != nil {
 		return err
 	}

@@ -3,8 +3,10 @@ package delivery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -21,6 +23,9 @@ import (
 // lookEvery is how often a waiting replica looks for a seed that came some other way.
 const lookEvery = 10 * time.Millisecond
 
+// checkEvery is how often it checks one that is still being copied.
+const checkEvery = 250 * time.Millisecond
+
 // A Receiver is a replica that has no seed yet.
 type Receiver struct {
 	// Seed is the directory that is to hold it.
@@ -28,6 +33,8 @@ type Receiver struct {
 	// Key is the replica's own, and LogKey that of the epoch which the seed opens.
 	Key, LogKey *sig.PrivateKey
 	Logger      *slog.Logger
+	// Check, if set, says why a seed that came by other means is not whole, apart from its state.
+	Check func(dir string) error
 	// Arriving, if set, is called before a state is loaded.
 	Arriving func()
 
@@ -46,8 +53,8 @@ type Receiver struct {
 }
 
 // Await returns once the seed is in its directory, whether it was delivered on l
-// or put there by other means. It closes l. The channel, if any, yields what the
-// seed's state file holds, if that is a state. The caller must check its root.
+// or put there by other means. It closes l. The channel yields what the
+// seed's state file holds. The caller must check its root.
 func (r *Receiver) Await(ctx context.Context, l net.Listener) (<-chan *state.State, error) {
 	r.caller.key = r.LogKey
 	defer r.close()
@@ -61,6 +68,7 @@ func (r *Receiver) Await(ctx context.Context, l net.Listener) (<-chan *state.Sta
 	for !r.hasSeed() && sleep.For(serving, lookEvery) {
 		early.follow(filepath.Clean(r.Seed)+PartialSuffix, r.arriving)
 	}
+	copied := r.awaitWhole(serving, &early)
 	// The call that delivered the seed has been answered once it lets go.
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -68,14 +76,58 @@ func (r *Receiver) Await(ctx context.Context, l net.Listener) (<-chan *state.Sta
 	if err := cmp.Or(<-served, ctx.Err()); err != nil {
 		return nil, err
 	}
-	if r.delivered == nil {
-		early.follow(r.Seed, r.arriving)
-		return early.result, nil
-	}
 	loaded := make(chan *state.State, 1)
-	loaded <- r.delivered
+	loaded <- cmp.Or(r.delivered, copied)
 	close(loaded)
 	return loaded, nil
+}
+
+// awaitWhole waits for the end of a copy that may be under way, and returns the seed's state.
+// It returns nil if the seed was delivered, or ctx ends.
+func (r *Receiver) awaitWhole(ctx context.Context, early *earlyLoad) *state.State {
+	var told string
+	for ctx.Err() == nil && !r.isDelivered() {
+		s, err := r.readWhole(ctx, early)
+		if err == nil {
+			return s
+		}
+		if err.Error() != told {
+			told = err.Error()
+			r.Logger.Info("waiting for the rest of the seed; if its copy has ended, copy it again", "seed", r.Seed, "lacking", err)
+		}
+		sleep.For(ctx, checkEvery)
+	}
+	return nil
+}
+
+func (r *Receiver) isDelivered() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.delivered != nil
+}
+
+func (r *Receiver) readWhole(ctx context.Context, early *earlyLoad) (*state.State, error) {
+	if r.Check != nil {
+		if err := r.Check(r.Seed); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := os.Stat(archive.StatePath(r.Seed)); err != nil {
+		return nil, err
+	}
+	early.follow(r.Seed, r.arriving)
+	if early.result == nil {
+		return nil, errors.New("its state file cannot be opened")
+	}
+	select {
+	case s := <-early.result:
+		if s == nil {
+			return nil, errors.New("its state file is cut short or damaged")
+		}
+		return s, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (r *Receiver) close() {

@@ -13,7 +13,7 @@ import (
 // PartialSuffix ends the name under which a recovery writes a seed, until it is cosigned.
 const PartialSuffix = ".partial"
 
-// Load starts reading the state of the seed in dir. The channel, if any, is as Await's.
+// Load starts reading the state of the seed in dir. The channel, if any, yields it if the file holds one.
 func Load(dir string) <-chan *state.State {
 	var early earlyLoad
 	early.follow(dir, func() {})
@@ -33,7 +33,7 @@ func (e *earlyLoad) follow(dir string, starting func()) {
 	if err != nil {
 		return
 	}
-	if e.file != nil && os.SameFile(e.file, info) && e.file.ModTime().Equal(info.ModTime()) {
+	if e.file != nil && os.SameFile(e.file, info) && e.file.ModTime().Equal(info.ModTime()) && e.file.Size() == info.Size() {
 		_ = f.Close() // it was only read
 		return
 	}
