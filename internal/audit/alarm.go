@@ -24,6 +24,10 @@ type Alarm struct {
 	Index  uint64    `json:"index"`
 	Reason string    `json:"reason"`
 	Time   time.Time `json:"time"`
+	// Epoch is the one that it was raised in. Releases up to 0.4.0 noted none.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// DealtWith is set in the findings if a recovery has followed. Index may then be of a branch that it left out.
+	DealtWith bool `json:"dealt_with,omitempty"`
 	// Change is the first forgery, or irregular change.
 	Change *Change `json:"change,omitempty"`
 }
@@ -46,12 +50,30 @@ const FoundStatus = 4
 const AlarmsFile = "alarms.json"
 
 // record adds the alarm to those in dir, unless it was raised before.
-func (a *Alarm) record(dir string) error {
+func (a *Alarm) record(dir string, chain *trust.Chain) error {
+	a.Epoch = max(a.Epoch, chain.Current().Number)
 	return updateJSON(dir, AlarmsFile, func(all *[]Alarm) {
-		if !slices.ContainsFunc(*all, func(old Alarm) bool { return old.Kind == a.Kind && old.Index == a.Index }) {
+		if !slices.ContainsFunc(*all, func(old Alarm) bool {
+			return old.Kind == a.Kind && old.Index == a.Index && !old.precedesRecovery(chain)
+		}) {
 			*all = append(*all, *a)
 		}
 	})
+}
+
+func (a *Alarm) precedesRecovery(chain *trust.Chain) bool {
+	latest := history.LatestRecovery(chain, chain.Current().Number)
+	return a.Epoch != 0 && latest != nil && a.Epoch < latest.Epoch
+}
+
+// readAlarms returns those raised in dir.
+func readAlarms(dir string, chain *trust.Chain) ([]Alarm, error) {
+	var all []Alarm
+	err := readJSON(dir, AlarmsFile, &all)
+	for i := range all {
+		all[i].DealtWith = all[i].precedesRecovery(chain)
+	}
+	return all, err
 }
 
 // Found is the error of an audit that ran to the end, and found something wrong.
@@ -102,7 +124,14 @@ func latestRecoverySize(chain *trust.Chain) uint64 {
 
 // alarm returns the first thing wrong that no recovery has dealt with, or nil.
 func (f *Findings) alarm(chain *trust.Chain) *Alarm {
-	dealtWith := latestRecoverySize(chain)
+	alarm := f.alarmSince(latestRecoverySize(chain))
+	if alarm != nil {
+		alarm.Epoch = chain.Current().Number
+	}
+	return alarm
+}
+
+func (f *Findings) alarmSince(dealtWith uint64) *Alarm {
 	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith }); i >= 0 {
 		return forgeryAlarm(f.Quarantine[i])
 	}

@@ -42,7 +42,7 @@ func (a *Auditor) Follow(ctx context.Context) error {
 	stop(err)
 	beside.Wait()
 	if alarm, raised := errors.AsType[*Alarm](context.Cause(ctx)); raised {
-		return errors.Join(alarm, alarm.record(a.Dir))
+		return errors.Join(alarm, alarm.record(a.Dir, a.Chain))
 	}
 	return err
 }

@@ -23,12 +23,12 @@ func (f *Findings) noteIrregular(dir string) error {
 // change that no recovery has dealt with.
 func (a *Auditor) KnowsOfIrregular() bool {
 	var last lastIrregular
-	var alarms []Alarm
-	if readJSON(a.Dir, irregularFile, &last) != nil || readJSON(a.Dir, AlarmsFile, &alarms) != nil {
+	alarms, err := readAlarms(a.Dir, a.Chain)
+	if readJSON(a.Dir, irregularFile, &last) != nil || err != nil {
 		return true // an audit finds out
 	}
 	since := max(latestRecoverySize(a.Chain), 1) // index 0 means that none was found
 	return last.Index >= since || slices.ContainsFunc(alarms, func(alarm Alarm) bool {
-		return alarm.Kind == AlarmIrregular && alarm.Index >= since
+		return alarm.Kind == AlarmIrregular && alarm.Index >= since && !alarm.DealtWith
 	})
 }

@@ -31,12 +31,20 @@ func readJSON(dir, name string, value any) error {
 // updating orders the writers within a monitor. The directory's lock keeps other processes out.
 var updating sync.Mutex
 
-// updateJSON rewrites such a file. One that cannot be read is begun again.
+// updateJSON rewrites such a file. One that is damaged is begun again, and kept
+// under another name, since a person can still read it.
 func updateJSON[T any](dir, name string, update func(*T)) error {
 	updating.Lock()
 	defer updating.Unlock()
 	value := new(T)
-	if readJSON(dir, name, value) != nil {
+	err := readJSON(dir, name, value)
+	if _, unread := errors.AsType[*fs.PathError](err); unread {
+		return err
+	}
+	if err != nil {
+		if err := setAside(filepath.Join(dir, name)); err != nil {
+			return err
+		}
 		value = new(T)
 	}
 	update(value)
@@ -45,4 +53,15 @@ func updateJSON[T any](dir, name string, update func(*T)) error {
 		return err
 	}
 	return durable.WriteFile(filepath.Join(dir, name), append(b, '\n'), 0o644)
+}
+
+// setAside renames a damaged file, and replaces none that was set aside before.
+func setAside(path string) error {
+	to := path + ".damaged"
+	for n := 2; ; n++ {
+		if _, err := os.Lstat(to); err != nil {
+			return durable.Rename(path, to)
+		}
+		to = fmt.Sprint(path, ".damaged-", n)
+	}
 }

@@ -58,7 +58,8 @@ func (a *Auditor) recallSeals(r *Result) {
 	} else if known.Checked.Size > 0 && r.Head.Tree.Contains(known.Checked.Size, known.Checked.Root) {
 		f.Seals = known.Seals
 	}
-	if err := readJSON(a.Dir, AlarmsFile, &f.Alarms); err != nil {
+	var err error
+	if f.Alarms, err = readAlarms(a.Dir, a.Chain); err != nil {
 		a.Log.Printf("WARNING: the monitor's earlier alarms are unknown: %v", err)
 	}
 	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(latestRecoverySize(a.Chain)) != 0
@@ -71,7 +72,7 @@ func (f *Findings) FirstFalseSeal(since uint64) uint64 {
 		known = append(known, stretch.First)
 	}
 	for _, alarm := range f.Alarms {
-		if alarm.Kind == AlarmWrongSeal {
+		if alarm.Kind == AlarmWrongSeal && !alarm.DealtWith {
 			known = append(known, alarm.Index)
 		}
 	}
