@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/provenlog"
@@ -66,6 +67,8 @@ type wanted struct {
 type documentTally struct {
 	Restored uint64            `json:"restored"`
 	Bad      map[string]uint64 `json:"bad"` // by source
+	// Directories are the sources whose every document was checked.
+	Directories []string `json:"directories,omitempty"`
 	// MoreMissing counts those that the list had no room for. Only releases up to 0.3.0 saved any.
 	MoreMissing int `json:"more_missing,omitempty"`
 	// MoreUnread counts those of them that an unread source may hold.
@@ -85,9 +88,25 @@ func newDocumentCheck(c *Copies, agreed func() []uint64, size uint64) *documentC
 	}
 	for _, src := range c.Opened {
 		d.names = append(d.names, src.Name())
+		if !archive.IsURL(src.Name()) {
+			d.tally.Directories = append(d.tally.Directories, src.Name())
+		}
 	}
 	d.checks.SetLimit(runtime.GOMAXPROCS(0)/4 + 1)
 	return d
+}
+
+// covers reports whether an earlier run checked each of these directories.
+func (t documentTally) covers(directories []string) bool {
+	return !slices.ContainsFunc(directories, func(name string) bool { return !slices.Contains(t.Directories, name) })
+}
+
+// checkAgain puts off the documents of the first size entries, which the replay will not name.
+func (d *documentCheck) checkAgain(size uint64) {
+	d.fresh.First = size
+	for first := uint64(0); first < size; first += segment.Size {
+		d.putOff = append(d.putOff, &wanted{span: stitch.Span{First: first, End: min(first+segment.Size, size)}})
+	}
 }
 
 // resume takes over an earlier run's results for the first size entries, and looks

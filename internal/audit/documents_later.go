@@ -98,9 +98,7 @@ func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *Findings, more 
 	if r.Log == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("the sources no longer hold the %d entries whose documents are to be checked: name a copy with --source", f.Head.Size))
 	}
-	for first := uint64(0); first < f.Head.Size; first += segment.Size {
-		r.documents.putOff = append(r.documents.putOff, &wanted{span: stitch.Span{First: first, End: min(first+segment.Size, f.Head.Size)}})
-	}
+	r.documents.checkAgain(f.Head.Size)
 	return r, nil
 }
 

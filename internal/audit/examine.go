@@ -177,7 +177,13 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	job.Building = a.Building
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
-		docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
+		// What a source held then says nothing of what it holds now. Only a monitor's turns,
+		// and the quick audits that try out a ruling, go by it.
+		if (a.sealsBehind != nil || a.NoSeals) && earlier.Tally.covers(docs.tally.Directories) {
+			docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
+		} else {
+			docs.checkAgain(earlier.Tree.Size)
+		}
 		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
 	}
 	job.Fleet = a.Pool.For(read)

@@ -11,11 +11,13 @@ import (
 	"strings"
 	"sync"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 // shortestID is the fewest digits that are taken for the start of a change's ID.
@@ -116,9 +118,27 @@ func (c Case) State(dir string) (*state.State, error) {
 		}
 		errSaved = err
 	}
-	f, err := os.Open(archive.StatePath(filepath.Join(dir, audit.SeedDir)))
+	s, err := SeedState(dir, c.Head, c.QuarantineRoot)
 	if err != nil {
 		return nil, fmt.Errorf("%s holds no state for its findings, so run the audit again: %w", dir, errors.Join(errSaved, err))
+	}
+	return s, nil
+}
+
+// SeedState reads the state of the seed in a recovery's directory, if that recovery had this head and these verdicts.
+func SeedState(dir string, head checkpoint.Tree, quarantine entry.Hash) (*state.State, error) {
+	seed := filepath.Join(dir, audit.SeedDir)
+	records := archive.ReadRecords(seed)
+	if len(records) == 0 {
+		return nil, fmt.Errorf("there is no seed in %s", seed)
+	}
+	record, err := trust.ParseRecord(records[len(records)-1])
+	if err != nil || record.Head != head || record.QuarantineRoot != quarantine {
+		return nil, errors.Join(fmt.Errorf("%s is of another audit", seed), err)
+	}
+	f, err := os.Open(archive.StatePath(seed))
+	if err != nil {
+		return nil, err
 	}
 	defer f.Close()
 	return state.ReadSnapshot(f)

@@ -87,6 +87,9 @@ func (d *Drafter) Amend(key sig.PublicKey) (string, error) {
 		}
 		return d.except(&ruling.Stolen[i])
 	}
+	if i >= 0 && len(d.acts) == 0 {
+		return "", errors.New("no change is selected, and the ruling has this key as stolen already, so it is unchanged: select the first change that the thief signed")
+	}
 	if i < 0 {
 		i, ruling.Stolen = len(ruling.Stolen), append(ruling.Stolen, audit.DraftTheft{Key: key})
 	}
