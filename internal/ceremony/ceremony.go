@@ -79,7 +79,7 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 	if err := review.checkHead(e, r); err != nil {
 		return nil, fmt.Errorf("record of epoch %d: %w. Sign only a whole copy, with its #proof and other # lines, of a draft by this release", r.Epoch, err)
 	}
-	if err := chain.UpTo(e.Number).CheckNoneStolen(&r.Config, r.Ruling); err != nil {
+	if err := chain.UpTo(e.Number).CheckNextConfig(&r.Config, r.Pool, r.Ruling); err != nil {
 		return nil, fmt.Errorf("record of epoch %d: %w", r.Epoch, err)
 	}
 	return review, nil

@@ -21,6 +21,8 @@ type Signatures struct {
 	AtHand []Trustee
 	// Copies are fence orders and records that trustees signed apart.
 	Copies []trust.Statement
+	// Returned is what lies in an inbox. Unlike Copies, it may be of any statement.
+	Returned []trust.Statement
 }
 
 // Waiting is the error of work that needs more trustees' signatures.

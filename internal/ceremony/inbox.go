@@ -14,13 +14,7 @@ import (
 // file itself, or on copies in the directory inbox. It returns every copy if any has a
 // new signature, and says which files seem to be meant for it and are of no use.
 func (w *Waiting) Returned(inbox string) (copies []trust.Statement, useless []string) {
-	paths := []string{w.File}
-	files, _ := os.ReadDir(inbox) // there need be none
-	for _, f := range files {
-		if !f.IsDir() && f.Name()[0] != '.' {
-			paths = append(paths, filepath.Join(inbox, f.Name()))
-		}
-	}
+	paths := append([]string{w.File}, inboxFiles(inbox)...)
 	signed := map[string]bool{}
 	for _, path := range paths {
 		s, err := readCopy(path)
@@ -47,6 +41,26 @@ func (w *Waiting) Returned(inbox string) (copies []trust.Statement, useless []st
 		return nil, useless
 	}
 	return copies, useless
+}
+
+// ReadInbox returns every statement in the directory. Returned says what is wrong with the other files.
+func ReadInbox(inbox string) (all []trust.Statement) {
+	for _, path := range inboxFiles(inbox) {
+		if s, err := readCopy(path); err == nil {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+func inboxFiles(inbox string) (paths []string) {
+	files, _ := os.ReadDir(inbox) // there need be none
+	for _, f := range files {
+		if !f.IsDir() && f.Name()[0] != '.' {
+			paths = append(paths, filepath.Join(inbox, f.Name()))
+		}
+	}
+	return paths
 }
 
 func readCopy(path string) (trust.Statement, error) {

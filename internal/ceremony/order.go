@@ -119,6 +119,14 @@ func OrderSigners(record *trust.Record, order *client.Change) (count int) {
 	return count
 }
 
+// KeepTrustees leaves on an order only the valid signatures of the record's trustees. Those who
+// sign the record are of the epoch before, and the key of one who is ruled stolen gets it refused.
+func KeepTrustees(record *trust.Record, order *client.Change) {
+	order.Signatures = slices.DeleteFunc(order.Signatures, func(s entry.Signature) bool {
+		return signers.Trustees(&record.Config, s.Key) == 0 || !sig.Verify(s.Key, order.ID(), s.Value)
+	})
+}
+
 // describeOrder puts the enclosed order in plain words, with each holder as the
 // record's state root proves it. It is "" if there is none.
 func describeOrder(s trust.Statement) (string, error) {
@@ -135,8 +143,8 @@ func describeOrder(s trust.Statement) (string, error) {
 		}
 		if !binding.Replaces() {
 			fmt.Fprintf(&text, "  %q gets the key %s, with every role\n", answer.Holder.Handle, binding.Key)
-		} else if left := len(answer.Holder.Contacts); left > 0 {
-			fmt.Fprintf(&text, "  %q LOSES the %d key(s) that it still has\n", answer.Holder.Handle, left)
+		} else if len(answer.Holder.Contacts) > 0 { // the proof is of the first alone
+			fmt.Fprintf(&text, "  %q LOSES ALL the keys that it still has\n", answer.Holder.Handle)
 		}
 	}
 	fmt.Fprintf(&text, "The record's digest does not cover the order, so compare its ID too: %s\n", order.ID())
@@ -155,10 +163,16 @@ func (r *Review) CheckOrder() error {
 	return nil
 }
 
+// ErrNotNextTrustee is why SignOrder leaves an order unsigned.
+var ErrNotNextTrustee = errors.New("this key is not a trustee's in the new epoch, so it does not sign the order on members' keys")
+
 // SignOrder signs the enclosed order.
 func (r *Review) SignOrder(key *sig.PrivateKey) error {
 	if err := r.CheckOrder(); err != nil {
 		return err
+	}
+	if signers.Trustees(&r.Statement.(*trust.Record).Config, key.Public()) == 0 {
+		return ErrNotNextTrustee
 	}
 	order := Enclosed(r.Statement)
 	order.Sign(key)

@@ -94,7 +94,7 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 		return o, err
 	}
 	if f.keyDir != "" {
-		if err := f.makeKeys(o.Chain); err != nil {
+		if err := f.makeKeys(cmd.Context(), o.Auditor); err != nil {
 			return o, err
 		}
 	}
@@ -123,7 +123,7 @@ func (f *recoverFlags) readNewKeys(o *recovery.Options) error {
 		if roster.Config.LogKey != o.LogKey.Public() || roster.Registry != o.Chain.Name() {
 			return fmt.Errorf("%s must name the registry %s and the new log key %s", f.roster, o.Chain.Name(), o.LogKey.Public())
 		}
-		o.Config, o.Pool = &roster.Config, roster.Pool
+		o.Config, o.Pool, o.RosterEpoch = &roster.Config, roster.Pool, roster.Epoch
 		return nil
 	}
 	o.Pool = entry.Setup{TransferThreshold: f.poolThreshold, ManageThreshold: f.poolThreshold}

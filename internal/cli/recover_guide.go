@@ -63,7 +63,7 @@ func (w guidedWait) Error() string {
 func (w guidedWait) Unwrap() error { return w.Waiting }
 
 // waitingGuide is for the two stops at which the trustees sign. order may be nil.
-func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, order *client.Change) (*guide, error) {
+func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, moved trust.Addresses, order *client.Change) (*guide, error) {
 	g := new(guide)
 	name := filepath.Base(w.File)
 	inbox := filepath.Join(f.dir, inboxDir)
@@ -101,7 +101,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, ord
 		return g, nil
 	}
 	// The seed appears before the command ends, so these are needed beforehand.
-	starts, err := f.replicaCommands(record)
+	starts, err := f.replicaCommands(record, moved)
 	if len(starts) > 0 {
 		g.add("Operations", `ready a clean machine for each of these, and run it there once the recovery says "replicas can start".`, starts...)
 	}
@@ -134,11 +134,11 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 	if o.Earlier {
 		g.Done = fmt.Sprintf("The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --log-key, or a new directory for --new-keys.", f.dir, record.Epoch)
 	}
-	if err := durable.WriteFile(trustFile, o.Verified.Chain.Marshal(), 0o644); err != nil {
+	if err := durable.WriteFile(trustFile, o.Verified.Chain.WithAddresses(o.Addresses).Marshal(), 0o644); err != nil {
 		return nil, err
 	}
 	seed := filepath.Join(f.dir, audit.SeedDir)
-	starts, err := f.replicaCommands(record)
+	starts, err := f.replicaCommands(record, o.Addresses)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,10 +12,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -39,8 +42,25 @@ func (d keyDir) key(name string) (string, sig.PublicKey, error) {
 	return path, key.Public(), nil
 }
 
+// nodeKey is key for one that no record names. Its public half stays beside it, so that
+// no other is made once it has been handed over.
+func (d keyDir) nodeKey(name string) (string, sig.PublicKey, error) {
+	path, half := filepath.Join(string(d), name+".key"), filepath.Join(string(d), name+".pub")
+	noted, _ := durable.Load(half, func(text []byte) (sig.PublicKey, error) { // a damaged one is written again
+		return sig.ParsePublicKey(strings.TrimSpace(string(text)))
+	})
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && noted != (sig.PublicKey{}) {
+		return path, noted, nil
+	}
+	_, key, err := d.key(name)
+	if err == nil && key != noted {
+		err = durable.WriteFile(half, []byte(key.String()+"\n"), 0o644)
+	}
+	return path, key, err
+}
+
 // makeKeys stands in for --log-key and --pool-key, where they are not given.
-func (f *recoverFlags) makeKeys(chain *trust.Chain) (err error) {
+func (f *recoverFlags) makeKeys(ctx context.Context, a audit.Auditor) (err error) {
 	if f.logKey == "" {
 		if f.logKey, _, err = keyDir(f.keyDir).key("log"); err != nil {
 			return err
@@ -49,12 +69,24 @@ func (f *recoverFlags) makeKeys(chain *trust.Chain) (err error) {
 	if len(f.poolKeys) > 0 {
 		return nil
 	}
+	logKey, err := sig.ReadKeyFile(f.logKey)
+	if err != nil {
+		return err
+	}
+	// A signed record has fixed the registrar's keys, which may have gone to their keepers since.
+	if record := recovery.SignedRecord(f.dir, logKey.Public()); record != nil {
+		for _, c := range record.Pool.Contacts {
+			f.poolKeys = append(f.poolKeys, c.Key.String())
+		}
+		return nil
+	}
+	a.Learn(ctx) // the trust file may be from before the registrar's last keys
 	// A resumed run must name the same keys, even if its trust file has gained a record.
 	made := func(n int) bool {
 		_, err := os.Stat(filepath.Join(f.keyDir, fmt.Sprintf("registrar-%d.key", n)))
 		return err == nil
 	}
-	before := chain.Registrars()
+	before := a.Chain.Registrars()
 	for n := 1; n <= max(len(before.Contacts), int(f.poolThreshold)) || made(n); n++ {
 		path, _, err := keyDir(f.keyDir).key(fmt.Sprint("registrar-", n))
 		if err != nil {
@@ -70,15 +102,16 @@ const firstPeerPort = 7000
 
 // replicaCommands makes a key for the replica at each of a record's URLs, and returns the commands that
 // start them. It returns none if the replicas have keys of their own.
-func (f *recoverFlags) replicaCommands(record *trust.Record) (commands []string, err error) {
+func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Addresses) (commands []string, err error) {
 	if f.keyDir == "" || len(f.deliver) > 0 {
 		return nil, nil
 	}
-	_, operator, err := keyDir(f.keyDir).key("operator")
+	_, operator, err := keyDir(f.keyDir).nodeKey("operator")
 	if err != nil {
 		return nil, err
 	}
-	urls := record.Config.Replicas
+	urls := moved.ReplicasOf(&record.Config)
+	urls = urls[:min(len(urls), max(len(moved.Replicas), len(record.Config.Replicas)))] // clients try them all
 	shared := []string{"--operator", operator.String()}
 	own := make([][]string, len(urls))
 	onHost := map[string]int{}
@@ -88,7 +121,7 @@ func (f *recoverFlags) replicaCommands(record *trust.Record) (commands []string,
 			return nil, err
 		}
 		name := fmt.Sprint("replica-", i+1)
-		path, key, err := keyDir(f.keyDir).key(name)
+		path, key, err := keyDir(f.keyDir).nodeKey(name)
 		if err != nil {
 			return nil, err
 		}

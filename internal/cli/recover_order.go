@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/ceremony"
@@ -49,11 +51,14 @@ func (f *recoverFlags) gatherOrder(record *trust.Record, from ceremony.Signature
 	if order == nil && len(f.members) == 0 {
 		return nil, nil
 	}
-	recovered, err := recoveredState(f.dir, record)
-	if err != nil {
-		return nil, err
+	// The order that travels with the record has its proofs, and needs no state.
+	var recovered *state.State
+	if enclosed := ceremony.Enclosed(record); order == nil || enclosed == nil || enclosed.ID() != order.ID() || !givesKeys(order, f.members) {
+		if recovered, err = recoveredState(f.dir, record); err != nil {
+			return nil, err
+		}
 	}
-	if len(f.members) > 0 {
+	if len(f.members) > 0 && recovered != nil {
 		drafted, err := ceremony.DraftOrder(record, recovered, f.members)
 		if err != nil {
 			return nil, err
@@ -61,16 +66,20 @@ func (f *recoverFlags) gatherOrder(record *trust.Record, from ceremony.Signature
 		if order == nil || order.ID() != drafted.ID() {
 			order = drafted
 		}
+	}
+	if len(f.members) > 0 {
 		for _, trustee := range from.AtHand {
 			order.Sign(trustee.Key)
 		}
 	}
 	// A trustee may have signed the directory's own file.
-	for _, s := range append([]trust.Statement{record}, from.Copies...) {
+	for _, s := range slices.Concat([]trust.Statement{record}, from.Copies, from.Returned) {
 		if signed := ceremony.Enclosed(s); signed != nil && signed.ID() == order.ID() {
+			ceremony.KeepTrustees(record, signed)
 			err = errors.Join(err, order.Merge(signed))
 		}
 	}
+	ceremony.KeepTrustees(record, order)
 	if err := errors.Join(err, durable.WriteFile(path, order.Marshal(), 0o644)); err != nil || awaiting == "" {
 		return order, err
 	}
@@ -80,8 +89,32 @@ func (f *recoverFlags) gatherOrder(record *trust.Record, from ceremony.Signature
 	return order, durable.WriteFile(awaiting, trust.MarshalDraft(record), 0o644)
 }
 
+// givesKeys reports whether an order is the one that these keys, if any, ask for.
+func givesKeys(order *client.Change, members []ceremony.MemberKey) bool {
+	op, ok := order.Op.(*entry.BindKeys)
+	if !ok || len(members) == 0 {
+		return ok
+	}
+	handles := map[entry.HolderID]string{}
+	var given []entry.Binding
+	for _, b := range op.Bindings {
+		if !b.Replaces() {
+			given = append(given, b)
+		} else if n := len(handles); n < len(order.Handles) {
+			handles[b.Holder] = order.Handles[n]
+		}
+	}
+	return slices.EqualFunc(given, members, func(b entry.Binding, m ceremony.MemberKey) bool {
+		return b.Key == m.Key && (m.Holder == handles[b.Holder] || m.Holder == b.Holder.String())
+	})
+}
+
 // recoveredState reads the state with the record's root from a recovery's directory.
 func recoveredState(dir string, record *trust.Record) (*state.State, error) {
+	// The findings may be the monitor's by now.
+	if s, err := explain.SeedState(dir, record.Head, record.QuarantineRoot); err == nil && s.Root() == record.StateRoot {
+		return s, nil
+	}
 	c, err := explain.Open(dir)
 	if err != nil {
 		return nil, err

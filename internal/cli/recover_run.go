@@ -33,6 +33,7 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 	given := options.Signatures.Copies
 	returned := inbox{dir: filepath.Join(f.dir, inboxDir), log: options.Log, told: map[string]bool{}}
 	for {
+		options.Signatures.Returned = ceremony.ReadInbox(returned.dir)
 		reached := f.runOnce(cmd, options)
 		waiting, ok := errors.AsType[*ceremony.Waiting](reached.err)
 		if !ok {
@@ -106,7 +107,7 @@ func (f *recoverFlags) runOnce(cmd *cobra.Command, options recovery.Options) sto
 	case err != nil:
 		return stop{err: fmt.Errorf("epoch %d is open, but the order on members' keys is not drafted. Run again once this is put right: %w", record.Epoch, err)}
 	case waits:
-		guide, err := f.waitingGuide(cmd, waiting, order)
+		guide, err := f.waitingGuide(cmd, waiting, outcome.Addresses, order)
 		return stop{outcome, guide, cmp.Or[error](err, guidedWait{waiting})}
 	}
 	guide, err := f.finalGuide(outcome, order)

@@ -61,9 +61,13 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 	if err := a.Irregular.Check(); err != nil {
 		return nil, nil, fmt.Errorf("--irregular: %w", err)
 	}
+	newest := *a
+	if len(f.skipMirrors) > 0 {
+		newest.Learn(cmd.Context())
+	}
 	for _, name := range f.skipMirrors {
-		if _, role := chain.Current().Cosigner(name); role != trust.Mirror {
-			return nil, nil, fmt.Errorf("--skip-mirror: the trust file's newest epoch has no mirror named %q", name)
+		if _, role := newest.Chain.Current().Cosigner(name); role != trust.Mirror {
+			return nil, nil, fmt.Errorf("--skip-mirror: the newest epoch has no mirror named %q", name)
 		}
 	}
 	for _, path := range f.receipts {

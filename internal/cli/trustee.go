@@ -150,7 +150,9 @@ func (f *signingFlags) sign(cmd *cobra.Command, r *ceremony.Review, path, descri
 	if err == nil && f.memberKeys {
 		err = r.SignOrder(key)
 	}
-	if err != nil {
+	if errors.Is(err, ceremony.ErrNotNextTrustee) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Only the record is signed: %v.\n", err)
+	} else if err != nil {
 		return "", err
 	}
 	return writeReview(r, cmp.Or(f.out, path))

@@ -165,6 +165,10 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 			f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
 	}
 
+	if err := trust.CheckNeverRegistrar(result.Replay.State, record.Pool); err != nil {
+		faults.Wrong = append(faults.Wrong, err.Error())
+	}
+
 	var text strings.Builder
 	writeRecomputed(&text, result, record, check.Effect, len(check.Wrong) == 0)
 	writeFaults(&text, result, record, faults)

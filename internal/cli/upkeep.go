@@ -53,7 +53,7 @@ signatures are awaited.`,
 		if job.Chain, err = readTrust(trustFile); err != nil {
 			return err
 		}
-		if job.Edit, err = configEdit(job.Chain, logKey, roster); err != nil {
+		if err := setEdit(&job, logKey, roster); err != nil {
 			return err
 		}
 		if job.Trustees, err = trustees.read(); err != nil {
@@ -77,26 +77,31 @@ signatures are awaited.`,
 	})
 }
 
-func configEdit(chain *trust.Chain, logKey, rosterFile string) (func(*trust.Config), error) {
+// setEdit tells the job what the flags change in the config.
+func setEdit(job *upkeep.Job, logKey, rosterFile string) error {
 	if rosterFile == "" && logKey == "" {
-		return func(*trust.Config) {}, nil
+		job.Edit = func(*trust.Config) {}
+		return nil
 	}
 	if rosterFile == "" {
 		key, err := sig.ParsePublicKey(logKey)
 		if err != nil {
-			return nil, fmt.Errorf("--log-key takes the public key that `cadastre key show` prints: %w", err)
+			return fmt.Errorf("--log-key takes the public key that `cadastre key show` prints: %w", err)
 		}
-		return func(c *trust.Config) { c.LogKey = key }, nil
+		job.Edit = func(c *trust.Config) { c.LogKey = key }
+		return nil
 	}
 	roster, err := found.ReadRoster(rosterFile)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if roster.Registry != chain.Name() {
-		return nil, fmt.Errorf("%s is for the registry %s, not %s", rosterFile, roster.Registry, chain.Name())
+	if roster.Registry != job.Chain.Name() {
+		return fmt.Errorf("%s is for the registry %s, not %s", rosterFile, roster.Registry, job.Chain.Name())
 	}
-	return func(c *trust.Config) {
+	job.RosterEpoch = roster.Epoch
+	job.Edit = func(c *trust.Config) {
 		roster.Config.Rules = c.Rules // a roster names no version
 		*c = roster.Config.Clone()
-	}, nil
+	}
+	return nil
 }

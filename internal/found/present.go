@@ -15,8 +15,9 @@ func PresentRoster(chain *trust.Chain) string {
 	line := func(words ...any) { fmt.Fprintln(&b, words...) }
 	c := &chain.Current().Config
 	line("registry", chain.Name())
+	line("epoch", chain.Current().Number)
 	line("log-key", c.LogKey)
-	for _, url := range c.Replicas {
+	for _, url := range chain.Addresses().ReplicasOf(&chain.Current().Record.Config) {
 		line("replica", url)
 	}
 	line("\nregistrar-quorum", chain.Registrars().TransferThreshold)

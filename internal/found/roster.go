@@ -17,8 +17,10 @@ import (
 // A Roster says who will hold which key. docs/founding.md gives its file form.
 type Roster struct {
 	Registry string
-	Config   trust.Config
-	Pool     entry.Setup
+	// Epoch is the one that it was printed for, or 0.
+	Epoch  uint64
+	Config trust.Config
+	Pool   entry.Setup
 }
 
 // DefaultQuorum is five eighths of n, rounded up: 25 of 40.
@@ -27,6 +29,7 @@ func DefaultQuorum(n int) int { return (5*n + 7) / 8 }
 // rosterLines gives each keyword's words. Those in brackets may be left out.
 var rosterLines = map[string]string{
 	"registry":         "NAME",
+	"epoch":            "NUMBER",
 	"log-key":          "KEY",
 	"replica":          "URL",
 	"registrar":        "KEY [ROLES]",
@@ -58,7 +61,7 @@ func ReadRoster(path string) (*Roster, error) {
 			return fmt.Errorf("%s is given twice", keyword)
 		}
 		once[keyword] = form == "NUMBER" || keyword == "registry" || keyword == "log-key"
-		if form != "NUMBER" {
+		if !strings.HasSuffix(keyword, "-quorum") {
 			return r.read(keyword, words)
 		}
 		n, err := strconv.ParseUint(words[0], 10, 16)
@@ -100,6 +103,10 @@ func (r *Roster) read(keyword string, words []string) (err error) {
 	case "registry":
 		r.Registry = words[0]
 		return trust.CheckName(r.Registry)
+	case "epoch":
+		if r.Epoch, err = strconv.ParseUint(words[0], 10, 64); err != nil {
+			return fmt.Errorf("%.40q is not an epoch's number", words[0])
+		}
 	case "log-key":
 		c.LogKey, err = readKey(words[0])
 	case "replica":

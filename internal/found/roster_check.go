@@ -1,35 +1,18 @@
 package found
 
 import (
-	"errors"
 	"fmt"
-	"net/netip"
-	"net/url"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
-// These checks are not in trust.Config.Check, which decides whether a signed
-// record is valid: records that fail them exist, and must still verify.
-
-// readURL refuses an address that is secret or cannot work. No error quotes a password.
 func readURL(text string) (string, error) {
-	u, err := url.Parse(text)
-	if err != nil && strings.Contains(text, "@") || err == nil && u.User != nil {
-		return "", errors.New("the URL holds a user name or a password, and the trust file is public: remove it")
-	}
-	if err != nil {
-		return "", fmt.Errorf("%w: write https://HOST[:PORT]", err)
-	}
-	if port, err := strconv.ParseUint(u.Port(), 10, 16); u.Port() != "" && (err != nil || port == 0) {
-		return "", fmt.Errorf("%.200s has the port %.20s, and ports run from 1 to 65535", text, u.Port())
-	}
-	if host, err := netip.ParseAddr(u.Hostname()); u.Host != "" && u.Hostname() == "" || err == nil && host.IsUnspecified() {
-		return "", fmt.Errorf("%.200s is an address to listen on: write the one at which others reach it", text)
-	}
-	return strings.TrimRight(text, "/"), nil
+	return strings.TrimRight(text, "/"), trust.CheckNewURL(text)
 }
 
 // readKey refuses a key that nobody can sign with.
@@ -57,4 +40,45 @@ func (r *Roster) checkSharing() error {
 		}
 	}
 	return nil
+}
+
+// CheckUndoesNothing refuses a config, from a roster that was printed for an earlier epoch, that
+// undoes a change made since. printedFor is 0 for a roster that names no epoch.
+func CheckUndoesNothing(next *trust.Config, printedFor uint64, chain *trust.Chain) error {
+	if printedFor == 0 {
+		return nil
+	}
+	newest := chain.Current()
+	if printedFor > newest.Number {
+		return fmt.Errorf("the roster was printed for epoch %d, and the newest that is known is %d: give the newest trust file", printedFor, newest.Number)
+	}
+	then, now, asked := settings(&chain.Epoch(printedFor).Record.Config), settings(&newest.Record.Config), settings(next)
+	for _, changed := range []map[string]string{then, now} {
+		for _, what := range slices.Sorted(maps.Keys(changed)) {
+			if then[what] != now[what] && asked[what] == then[what] {
+				return fmt.Errorf("the roster was printed for epoch %d, and would undo a later change of %s: "+
+					"print it again from the newest trust file, or if that is meant, write \"epoch %d\" in it", printedFor, what, newest.Number)
+			}
+		}
+	}
+	return nil
+}
+
+// settings gives the value of each thing that a roster sets.
+func settings(c *trust.Config) map[string]string {
+	all := map[string]string{
+		"the log key":           c.LogKey.String(),
+		"the replicas":          strings.Join(c.Replicas, " "),
+		"the trustees' quorum":  strconv.Itoa(c.TrusteeQuorum),
+		"the witnesses' quorum": strconv.Itoa(c.Witnesses.Quorum),
+		"the mirrors' quorum":   strconv.Itoa(c.Mirrors.Quorum),
+	}
+	for _, t := range c.Trustees {
+		all["trustee "+t.Name] = t.Key.String()
+	}
+	for _, m := range c.Cosigners() {
+		all[m.Name] = fmt.Sprint(m.Key, m.Stock)
+		all["the URL of "+m.Name] = m.URL
+	}
+	return all
 }

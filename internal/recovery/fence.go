@@ -45,6 +45,9 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := r.checkRoom(leastBytes(r.Ruling)); err != nil {
+		return nil, err
+	}
 	if err := checkAddresses(r.Chain.Addresses(), &next); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,7 +24,7 @@ const keptPrefix = "epoch-"
 var (
 	findingsFiles = []string{report.File, audit.VerdictsFile, audit.FindingsFile}
 	recoveryFiles = []string{
-		documentsOwed, TrustFile, FenceFile, answersFile, RecordFile, rulingFile, sumsFile,
+		documentsOwed, TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
 	}
 )
@@ -101,30 +102,30 @@ func linkPresent(from, to string, names []string) error {
 }
 
 // clearForNext clears the directory of a complete recovery for the next one. Only the
-// audit's progress stays.
-func (r *recovery) clearForNext(c *certificate.Certificate) (err error) {
+// audit's progress stays, and the seed until writes are fenced.
+func (r *recovery) clearForNext(ctx context.Context, c *certificate.Certificate) (err error) {
 	// Even with no witness in reach, the next fence must not be of the epoch that c closed.
 	if r.Chain, err = r.Chain.Extend(c.Records...); err != nil {
 		return fmt.Errorf("%s does not follow from the trust file: %w", r.path(CertificateFile), err)
 	}
+	r.Learn(ctx)
 	if _, _, err := r.checkNewKeys(nil); err != nil {
+		return err
+	}
+	if err := r.Sources.Check(); err != nil {
 		return err
 	}
 	if err := keep(r.Dir, c); err != nil {
 		return err
 	}
-	// The seed itself takes the place of its links, in case it was written again since.
-	for _, name := range []string{partialSeed, audit.SeedDir} {
-		if !r.has(name) {
-			continue
-		}
-		to := filepath.Join(keptDir(r.Dir, c), audit.SeedDir)
-		if err := os.RemoveAll(to); err != nil {
-			return err
-		}
-		if err := durable.Rename(r.path(name), to); err != nil {
-			return err
-		}
+	if err := r.write(seedOwnerFile, []byte(filepath.Base(keptDir(r.Dir, c)))); err != nil {
+		return err
+	}
+	if err := r.checkEarlierSeedUnused(); err != nil {
+		return errors.Join(err, durable.Remove(r.path(seedOwnerFile)))
+	}
+	if err := r.moveSeed(partialSeed, keptDir(r.Dir, c)); err != nil {
+		return err
 	}
 	if err := os.RemoveAll(r.path(draftsDir)); err != nil {
 		return err
@@ -136,6 +137,58 @@ func (r *recovery) clearForNext(c *certificate.Certificate) (err error) {
 	}
 	r.Log.Printf("the recovery that opened epoch %d is kept in %s", recordOf(c).Epoch, keptDir(r.Dir, c))
 	return nil
+}
+
+// seedOwnerFile names the directory of the earlier recovery whose seed is still in place,
+// since replicas are started with it for as long as their epoch takes writes.
+const seedOwnerFile = "seed.owner"
+
+func (r *recovery) earlierSeedsOwner() (string, error) {
+	return durable.Load(r.path(seedOwnerFile), func(name []byte) (string, error) {
+		if kept, _ := filepath.Match(keptPrefix+"*", string(name)); !kept || !r.has(string(name)) {
+			return "", fmt.Errorf("it is damaged: write in it the name of the latest %sN directory", keptPrefix)
+		}
+		return r.path(string(name)), nil
+	})
+}
+
+// checkEarlierSeedUnused refuses a source that this recovery is going to move away.
+func (r *recovery) checkEarlierSeedUnused() error {
+	kept, err := r.earlierSeedsOwner()
+	if kept == "" {
+		return err
+	}
+	seed, _ := os.Stat(r.path(audit.SeedDir)) // no source is the same as one that is gone
+	for _, location := range r.Sources.Locations {
+		if source, err := os.Stat(location); err == nil && os.SameFile(source, seed) {
+			return fmt.Errorf("the source %s will make way for the new seed: give %s instead", location, filepath.Join(kept, audit.SeedDir))
+		}
+	}
+	return nil
+}
+
+// retireEarlierSeed makes way for this recovery's.
+func (r *recovery) retireEarlierSeed() error {
+	kept, err := r.earlierSeedsOwner()
+	if kept == "" {
+		return err
+	}
+	if err := r.moveSeed(audit.SeedDir, kept); err != nil {
+		return err
+	}
+	return durable.Remove(r.path(seedOwnerFile))
+}
+
+// moveSeed puts a seed in the place of its links, in case it was written again since.
+func (r *recovery) moveSeed(name, kept string) error {
+	if !r.has(name) {
+		return nil
+	}
+	to := filepath.Join(kept, audit.SeedDir)
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	return durable.Rename(r.path(name), to)
 }
 
 func exists(dir, name string) bool {

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -29,6 +30,8 @@ import (
 
 // DefaultPatience is long enough for a mirror to leave a dead branch.
 const DefaultPatience = 30 * time.Second
+
+func (r *recovery) patience() time.Duration { return cmp.Or(r.Patience, DefaultPatience) }
 
 // open has the witnesses and mirrors cosign the certificate's checkpoint, which
 // completes the recovery, once saved has returned.
@@ -40,8 +43,7 @@ func (r *recovery) open(ctx context.Context, c *certificate.Certificate, saved f
 	if chain.Current().Number != r.Record.Epoch {
 		return fmt.Errorf("the trust file is already at epoch %d, so the recovery in %s is out of date: give a new --dir", chain.Current().Number, r.Dir)
 	}
-	r.Log.Printf("opening epoch %d at the witnesses and mirrors", r.Record.Epoch)
-	if c.Checkpoint, err = r.collect(ctx, chain, c.Checkpoint); err != nil {
+	if c.Checkpoint, err = r.cosignOpening(ctx, chain, c); err != nil {
 		return err
 	}
 	// Each of these is slow if the verdicts are many.
@@ -69,6 +71,12 @@ func (r *recovery) open(ctx context.Context, c *certificate.Certificate, saved f
 	}
 	if err := r.write(CertificateFile, file); err != nil {
 		return err
+	}
+	// After the loss of its certificate, this recovery has a seed already.
+	if delivery.Opened(r.path(audit.SeedDir), r.LogKey.Public()) {
+		if err := os.RemoveAll(r.path(audit.SeedDir)); err != nil {
+			return err
+		}
 	}
 	return r.finish(c, verified)
 }
@@ -107,7 +115,7 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 		},
 	})
 	defer collector.Close()
-	waiting, cancel := context.WithTimeout(ctx, cmp.Or(r.Patience, DefaultPatience))
+	waiting, cancel := context.WithTimeout(ctx, r.patience())
 	defer cancel()
 	cosigned, err := collector.Collect(waiting, opening)
 	if err == nil || ctx.Err() != nil {

@@ -9,6 +9,8 @@ import (
 	"reflect"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -48,7 +50,10 @@ func (r *recovery) checkNewKeys(ruled rules.Reader) (trust.Config, entry.Setup, 
 	if len(r.Pool.Contacts) == 0 {
 		return config, pool, errors.New("no new key for the registrar: make one with `cadastre key new` and give it with --pool-key, or on a registrar line of the roster")
 	}
-	if err := errors.Join(config.Check(), pool.Check()); err != nil {
+	if err := found.CheckUndoesNothing(&config, r.RosterEpoch, r.Chain); err != nil {
+		return config, pool, err
+	}
+	if err := pool.Check(); err != nil {
 		return config, pool, fmt.Errorf("the new epoch's keys: %w", err)
 	}
 	if err := pool.CheckStaffed(); err != nil {
@@ -67,11 +72,19 @@ func (r *recovery) checkNewKeys(ruled rules.Reader) (trust.Config, entry.Setup, 
 		keys = append(keys, c.Key)
 	}
 	for _, key := range keys {
-		if suspect[key] || ruled != nil && ruled.Contact(entry.Pool, key).Live {
+		if suspect[key] {
 			return config, pool, fmt.Errorf("the key %s was the log's or the registrar's before, or is ruled stolen: make a new one with `cadastre key new`", key)
 		}
 	}
-	return config, pool, r.Chain.CheckNoneStolen(&config, pending)
+	if ruled != nil {
+		if err := trust.CheckNeverRegistrar(ruled, pool); err != nil {
+			return config, pool, err
+		}
+	}
+	if err := r.Chain.CheckNextConfig(&config, pool, pending); err != nil {
+		return config, pool, fmt.Errorf("the next epoch's keys and URLs: %w", err)
+	}
+	return config, pool, nil
 }
 
 // exposedKeys returns the keys that the intruder must be assumed to have: every log key
@@ -90,41 +103,56 @@ func exposedKeys(chain *trust.Chain) map[sig.PublicKey]bool {
 	return exposed
 }
 
+// checkRoom refuses a record of so many bytes, if it takes over half of the room that is left in
+// a trust file. The rest is for its signatures, for the trustees' briefing and for later epochs.
+func (r *recovery) checkRoom(size int) error {
+	if room := (trust.MaxFileBytes - len(r.Chain.Marshal())) / 2; size > room {
+		return fmt.Errorf("the ruling is too long: its record would take %d bytes, and the trust file has room for %d. "+
+			"Name fewer changes: rule a key stolen from an entry on, or use --irregular void", size, room)
+	}
+	return nil
+}
+
+// leastBytes is a lower bound on the lines of a record that has this ruling.
+func leastBytes(ruling *audit.Draft) int {
+	if ruling == nil {
+		return 0
+	}
+	return (len(ruling.Void) + len(ruling.Stolen)) * len("void 0 "+entry.ID{}.String()+"\n")
+}
+
 // changedOption names the first option that asks for something else than a record has.
-func (r *recovery) changedOption(record *trust.Record) (string, error) {
+func (r *recovery) changedOption(record *trust.Record) string {
 	config, pool := r.chosenKeys(record)
 	switch {
 	case len(record.Config.Changes(&config)) > 0:
-		return "log key, replicas or roster", nil
+		return "log key, replicas or roster"
 	case !reflect.DeepEqual(pool, record.Pool):
-		return "registrar's keys", nil
+		return "registrar's keys"
 	case r.Ruling == nil && r.Irregular == "":
-		return "", nil
+		return ""
 	}
-	drafted, err := r.rulingOf(record)
-	if err != nil {
-		return "", err
-	}
+	drafted := r.rulingOf(record)
 	asked := *cmp.Or(r.Ruling, &drafted)
 	asked.Irregular = cmp.Or(r.Irregular, asked.Irregular, drafted.Irregular)
 	if asked.Irregular != drafted.Irregular && drafted.Irregular != "" {
-		return "decision on irregular changes", nil
+		return "decision on irregular changes"
 	}
 	// A record that was drafted without a decision needed none.
 	asked.Irregular = drafted.Irregular
 	// Drafts are plain data, so they always encode.
 	given, _ := json.Marshal(asked)
 	if before, _ := json.Marshal(drafted); !bytes.Equal(given, before) {
-		return "ruling", nil
+		return "ruling"
 	}
-	return "", nil
+	return ""
 }
 
 // checkUnchanged refuses to pass over an option that a signed record overrules.
 func (r *recovery) checkUnchanged(record *trust.Record) error {
-	what, err := r.changedOption(record)
-	if what == "" || err != nil {
-		return err
+	what := r.changedOption(record)
+	if what == "" {
+		return nil
 	}
 	return fmt.Errorf("the record of epoch %d has been signed, and these options ask for a different %s. Finish that recovery with its own options, "+
 		"or with only its --log-key; then run another in %s, with new keys, for epoch %d. Witnesses accept only one record for each epoch", record.Epoch, what, r.Dir, record.Epoch+1)

@@ -17,11 +17,9 @@ func (r *recovery) reconsider(ctx context.Context) error {
 	if record == nil || !record.GivesUp() && record.Adopted.IsZero() {
 		return nil
 	}
-	ruling, err := r.rulingOf(record)
-	if err != nil {
-		return err
-	}
+	ruling := r.rulingOf(record)
 	var held string
+	var err error
 	hasVerdicts := !record.Adopted.IsZero() && r.HoldsVerdicts(ctx)
 	if hasVerdicts {
 		held = "the last recovery's own verdicts"
@@ -40,13 +38,11 @@ func (r *recovery) reconsider(ctx context.Context) error {
 		r.Ruling = &ruling
 	}
 	r.Record = nil
-	if err := r.redraft(record, "since a source has "+held); err != nil {
-		return err
-	}
+	r.redraft(record, "since a source has "+held)
 	return r.takeRuling()
 }
 
 // isSigned reports whether any trustee is known to have signed a record.
 func (r *recovery) isSigned(record *trust.Record) bool {
-	return len(record.Signatures) > 0 || slices.ContainsFunc(r.Signatures.Copies, func(s trust.Statement) bool { return s.Digest() == record.Digest() })
+	return len(record.Signatures) > 0 || slices.ContainsFunc(r.copies(), func(s trust.Statement) bool { return s.Digest() == record.Digest() })
 }

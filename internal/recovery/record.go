@@ -26,33 +26,24 @@ func (r *recovery) readDraft() error {
 		if err := r.checkDrafted(record); err != nil {
 			return err
 		}
-		what, err := r.changedOption(record)
-		if err != nil {
-			return err
-		}
+		what := r.changedOption(record)
 		if what == "" || r.isSigned(record) {
 			r.Record = record
 			return r.checkUnchanged(record)
 		}
-		if err := r.redraft(record, "with the new "+what); err != nil {
-			return err
-		}
+		r.redraft(record, "with the new "+what)
 	}
 	return r.takeRuling()
 }
 
 // redraft takes from an unsigned draft whatever the options leave out, for a new one.
-func (r *recovery) redraft(record *trust.Record, why string) error {
+func (r *recovery) redraft(record *trust.Record, why string) {
 	r.Log.Printf("drafting the record again, %s: destroy any copies of the old draft", why)
 	config, pool := r.chosenKeys(record)
 	r.Config, r.Pool = &config, pool
-	drafted, err := r.rulingOf(record)
-	if err != nil {
-		return err
-	}
+	drafted := r.rulingOf(record)
 	r.Ruling = cmp.Or(r.Ruling, &drafted)
 	r.Irregular = cmp.Or(r.Irregular, r.Ruling.Irregular, drafted.Irregular)
-	return nil
 }
 
 // takeRuling gives the audit the ruling that the next draft is to have, and checks its keys.
@@ -82,7 +73,7 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 		if recovered, err = r.draft(ctx, result, order); err != nil {
 			return nil, err
 		}
-		if err := r.approve(r.Record, RecordFile); err != nil {
+		if err := r.approveRecord(); err != nil {
 			return nil, err
 		}
 	}
@@ -147,6 +138,9 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	result.Prove(r.Chain.Current(), record)
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
+	if err := r.checkRoom(len(record.Marshal())); err != nil {
+		return nil, err
+	}
 	// Trustees at hand have the report, and writes are stopped meanwhile.
 	if !r.trusteesAreAtHand() {
 		read := result.Head.Tree.NewReader().Entry
@@ -159,7 +153,10 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 		return nil, err
 	}
 	r.Record = record
-	return recovered, r.noteDraft(record, r.Draft)
+	if err := r.noteDraft(record, r.Draft); err != nil {
+		return nil, err
+	}
+	return recovered, r.write(decidedFile(record), result.decided)
 }
 
 func (r *recovery) trusteesAreAtHand() bool {

@@ -74,6 +74,8 @@ type Options struct {
 	// Config, if set, replaces the old epoch's. Replicas, if set, replaces its URLs.
 	Config   *trust.Config
 	Replicas []string
+	// RosterEpoch is the epoch whose roster Config starts from, or 0.
+	RosterEpoch uint64
 
 	Signatures ceremony.Signatures
 	// Patience is how long to wait for the new checkpoint's cosignatures.
@@ -89,6 +91,8 @@ type Outcome struct {
 	// Record is nil until it is drafted, and Verified until the recovery is complete.
 	Record   *trust.Record
 	Verified *certificate.Verified
+	// Addresses are those of the trust file that still hold under Record.
+	Addresses trust.Addresses
 	// Earlier is set if it was complete before this run.
 	Earlier bool
 	// Undelivered are the addresses in Deliver that did not take the seed.
@@ -103,6 +107,10 @@ type recovery struct {
 	early *earlyState
 	// certificate is set once the recovery is complete.
 	certificate *certificate.Certificate
+	// accepted is the record that follows the fenced epoch, if the cosigners have one.
+	accepted *trust.Record
+	// returned are those of Signatures.Returned that were drafted here and signed by a trustee.
+	returned []trust.Statement
 	// examined is this run's audit, if it has led to a seed.
 	examined *audit.Result
 }
@@ -134,7 +142,9 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	r.sender = delivery.NewSender(ctx, r.LogKey, r.Deliver, r.Log)
 	defer r.sender.Wait()
 	defer cancel()
-	if err := r.run(ctx); err != nil {
+	err = r.run(ctx)
+	r.Addresses = r.nextAddresses()
+	if err != nil {
 		return &r.Outcome, err
 	}
 	r.Undelivered = r.sender.Finish(ctx, r.path(audit.SeedDir), r.Record.StateRoot)
@@ -148,17 +158,29 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	return &r.Outcome, nil
 }
 
+// nextAddresses keeps every cosigner's, since the epoch is opened at those.
+func (r *recovery) nextAddresses() trust.Addresses {
+	addresses := r.Chain.Addresses()
+	if r.Record == nil {
+		return addresses
+	}
+	if closed := r.Chain.Epoch(r.Record.Epoch - 1); closed != nil {
+		addresses.Replicas = addresses.Outlasting(&closed.Record.Config, &r.Record.Config).Replicas
+	}
+	return addresses
+}
+
 func (r *recovery) run(ctx context.Context) error {
 	c, err := durable.Load(r.path(CertificateFile), certificate.Parse)
 	if err != nil {
-		return err
+		return r.damagedCertificate(err)
 	}
 	if c != nil {
 		// Every recovery has a log key of its own, so another key means another incident.
 		if recordOf(c).Config.LogKey == r.LogKey.Public() {
 			return r.resumeComplete(ctx, c)
 		}
-		if err := r.clearForNext(c); err != nil {
+		if err := r.clearForNext(ctx, c); err != nil {
 			return err
 		}
 	}
@@ -240,6 +262,10 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 	if err := r.Sources.Check(); err != nil {
 		return nil, err
 	}
+	if err := r.checkEarlierSeedUnused(); err != nil {
+		return nil, err
+	}
+	r.returned = r.signedHere(r.Signatures.Returned)
 	if err := addKeptVerdicts(&r.Auditor); err != nil {
 		return nil, err
 	}
@@ -253,6 +279,9 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := r.retireEarlierSeed(); err != nil {
+		return nil, err
+	}
 	if err := r.readDraft(); err != nil {
 		return nil, err
 	}
@@ -263,7 +292,7 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 		return nil, err
 	}
 	if r.Record != nil {
-		if err := r.approve(r.Record, RecordFile); err != nil {
+		if err := r.approveRecord(); err != nil {
 			return nil, err
 		}
 	}
@@ -297,13 +326,18 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 		return nil, err
 	}
 	r.Findings = result.Findings
-	return &examined{result, answers.list()}, nil
+	if r.Record != nil {
+		r.recallDecided(result.Findings)
+	}
+	return &examined{result, answers.list(), marshalDecided(result.Findings)}, nil
 }
 
 // examined is an audit and the answers that its head rests on.
 type examined struct {
 	*audit.Result
 	answers []trust.Answer
+	// decided is to be saved with a draft (decided.go).
+	decided []byte
 }
 
 func (r *recovery) publish(dir string, f *audit.Findings) error {

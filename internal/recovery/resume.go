@@ -82,16 +82,27 @@ func (r *recovery) resumeFrom(c *certificate.Certificate) (err error) {
 	if err := r.checkUnchanged(r.Record); err != nil {
 		return err
 	}
-	return r.install(r.Record)
+	if err := r.install(r.Record); err != nil {
+		return err
+	}
+	return r.writeChanged(finalFile, r.Record.Marshal())
+}
+
+func (r *recovery) damagedCertificate(err error) error {
+	return fmt.Errorf("%s is damaged: put back a copy of it, or delete it and run again: %w", r.path(CertificateFile), err)
 }
 
 // resumeComplete makes sure that a recovery with a certificate also has its seed.
 func (r *recovery) resumeComplete(ctx context.Context, c *certificate.Certificate) error {
 	verified, err := c.VerifyApart(r.Chain, nil)
 	if err != nil {
-		return fmt.Errorf("%s is damaged: put back a copy of it, or delete it and run again: %w", r.path(CertificateFile), err)
+		return r.damagedCertificate(err)
 	}
 	if err := r.resumeFrom(c); err != nil {
+		return err
+	}
+	// The next recovery may have been killed as it began, and the seed is still this one's.
+	if err := durable.Remove(r.path(seedOwnerFile)); err != nil {
 		return err
 	}
 	damage := r.checkComplete(c)

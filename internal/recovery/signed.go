@@ -1,12 +1,10 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -41,20 +39,28 @@ func (r *recovery) noteDraft(record *trust.Record, ruling audit.Draft) error {
 
 func (r *recovery) has(name string) bool { return exists(r.Dir, name) }
 
-// rulingOf returns the ruling that a record was drafted from. For a record that
-// was drafted elsewhere, that is the ruling as the record itself has it.
-func (r *recovery) rulingOf(record *trust.Record) (audit.Draft, error) {
-	if r.has(draftFile(record)) {
-		return durable.Load(r.path(draftFile(record)), audit.ParseDraft)
-	}
+// rulingOf returns the ruling that a record was drafted from. For a record that was drafted
+// elsewhere, or if both copies are damaged, that is the ruling as the record itself has it.
+func (r *recovery) rulingOf(record *trust.Record) audit.Draft {
+	copies := []string{draftFile(record)}
 	own, _ := durable.Load(r.path(RecordFile), trust.ParseRecord) // readDraft reports its damage
-	if own != nil && own.Digest() == record.Digest() && r.has(rulingFile) {
-		return durable.Load(r.path(rulingFile), audit.ParseDraft)
+	if own != nil && own.Digest() == record.Digest() {
+		copies = append(copies, rulingFile)
+	}
+	for _, name := range copies {
+		if !r.has(name) {
+			continue
+		}
+		ruling, err := durable.Load(r.path(name), audit.ParseDraft)
+		if err == nil {
+			return ruling
+		}
+		r.Log.Printf("passing over %s, which is damaged or cannot be read", r.path(name))
 	}
 	ruling := audit.DraftOf(record.Ruling)
 	ruling.GiveUp = audit.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record)), Branches: record.Abandoned}
 	ruling.AdoptQuarantine = record.Adopted
-	return ruling, nil
+	return ruling
 }
 
 // approved reports whether a quorum of the trustees has signed a record.
@@ -71,11 +77,25 @@ func (r *recovery) checkDrafted(record *trust.Record) error {
 	return fmt.Errorf("%s is not a record that was drafted here, so it is damaged: delete it and run again, with any copies that were signed", r.path(RecordFile))
 }
 
+// signedHere picks the records that were drafted in this directory, and that a trustee has signed.
+// The inbox also has the copies of earlier incidents, and whatever else was put there.
+func (r *recovery) signedHere(returned []trust.Statement) []trust.Statement {
+	fenced, _ := durable.Load(r.path(TrustFile), trust.Parse) // checkStillOpen reports its damage
+	trustees := &cmp.Or(fenced, r.Chain).Current().Config
+	return slices.DeleteFunc(slices.Clone(returned), func(s trust.Statement) bool {
+		record, ok := s.(*trust.Record)
+		return !ok || !r.has(draftFile(record)) || len(trustees.Signers(record)) == 0
+	})
+}
+
+// copies are all that trustees are known to have signed apart.
+func (r *recovery) copies() []trust.Statement { return slices.Concat(r.Signatures.Copies, r.returned) }
+
 // signedRecords merges the copies of each record that trustees signed apart,
 // with the signatures that own already has.
 func (r *recovery) signedRecords(own *trust.Record) ([]*trust.Record, error) {
 	var records []*trust.Record
-	for _, s := range r.Signatures.Copies {
+	for _, s := range r.copies() {
 		signed, ok := s.(*trust.Record)
 		if !ok || signed.Kind != trust.Recovery {
 			continue
@@ -111,9 +131,10 @@ func (r *recovery) adoptSigned(ctx context.Context) error {
 	}
 	i := slices.IndexFunc(records, r.approved)
 	if i < 0 {
-		if i, err = r.wantedAgain(own, records); i < 0 || err != nil {
-			return err
-		}
+		i = r.wantedAgain(own, records)
+	}
+	if i < 0 {
+		return nil
 	}
 	record := records[i]
 	if accepted := r.Chain.Epoch(record.Epoch); accepted != nil && accepted.Digest == record.Digest() {
@@ -130,14 +151,14 @@ func (r *recovery) adoptSigned(ctx context.Context) error {
 
 // wantedAgain finds, among records that lack a quorum, an earlier draft that the
 // options ask for in place of own. It returns -1 if there is none.
-func (r *recovery) wantedAgain(own *trust.Record, records []*trust.Record) (int, error) {
+func (r *recovery) wantedAgain(own *trust.Record, records []*trust.Record) int {
 	if own != nil {
 		signed := len(own.Signatures) > 0 || slices.ContainsFunc(records, func(s *trust.Record) bool { return s.Digest() == own.Digest() })
-		if what, err := r.changedOption(own); signed || what == "" {
-			return -1, err
+		if signed || r.changedOption(own) == "" {
+			return -1
 		}
 	}
-	return slices.IndexFunc(records, func(s *trust.Record) bool { return r.has(draftFile(s)) }), nil
+	return slices.IndexFunc(records, func(s *trust.Record) bool { return r.has(draftFile(s)) })
 }
 
 // install writes a record, and the files that lead up to it, where they differ.
@@ -146,21 +167,14 @@ func (r *recovery) install(record *trust.Record) error {
 	if err := closed.Current().CheckNext(record); err != nil {
 		return err
 	}
-	ruling, err := r.rulingOf(record)
-	if err != nil {
-		return err
-	}
-	if err := r.noteDraft(record, ruling); err != nil {
+	if err := r.noteDraft(record, r.rulingOf(record)); err != nil {
 		return err
 	}
 	for _, f := range []struct {
 		name string
 		data []byte
 	}{{TrustFile, closed.Marshal()}, {FenceFile, record.Fence.Marshal()}, {RecordFile, trust.MarshalDraft(record)}} {
-		if have, err := os.ReadFile(r.path(f.name)); err == nil && bytes.Equal(have, f.data) {
-			continue
-		}
-		if err := r.write(f.name, f.data); err != nil {
+		if err := r.writeChanged(f.name, f.data); err != nil {
 			return err
 		}
 	}
@@ -182,6 +196,9 @@ func (r *recovery) checkStillOpen(ctx context.Context) error {
 		return nil // nothing is decided yet, and the order will be drafted for the newest epoch
 	}
 	r.Learn(ctx)
+	if next := r.Chain.Epoch(fenced.Current().Number + 1); next != nil {
+		r.accepted = next.Record
+	}
 	return r.checkNoRival(fenced.Current().Number, own)
 }
 

@@ -6,22 +6,30 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
-func check(now, next *trust.Config, report *operator.Report) error {
-	if len(now.Changes(next)) == 0 {
+func (j *Job) check(next *trust.Config, report *operator.Report) error {
+	if err := found.CheckUndoesNothing(next, j.RosterEpoch, j.Chain); err != nil {
+		return err
+	}
+	if len(j.Chain.Current().Record.Config.Changes(next)) == 0 {
 		return errors.New("nothing would change, so nothing was done")
 	}
-	if err := next.Check(); err != nil {
+	if err := j.Chain.CheckNextConfig(next, entry.Setup{}, rules.Ruling{}); err != nil {
 		return err
 	}
 	if !slices.Contains(report.LogKeys, next.LogKey) {
@@ -55,21 +63,28 @@ func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
 // since that cosigner may have left its old URL already.
 func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.Config) (*trust.Chain, error) {
 	addresses := j.Chain.Addresses()
+	moved := addresses.Outlasting(&j.Chain.Current().Record.Config, next).Cosigners
 	var mirrors []string
 	for _, m := range next.Mirrors.Members {
-		mirrors = append(mirrors, cmp.Or(addresses.Cosigners[m.Name], m.URL))
+		mirrors = append(mirrors, cmp.Or(moved[m.Name], m.URL))
 	}
 	if exposed, err := direct.CheckURLs(ctx, mirrors); len(mirrors)-exposed < next.Mirrors.Quorum {
 		return nil, fmt.Errorf("the next epoch would have too few mirrors that can be sent documents:\n%w", err)
 	}
 	reached := map[string]string{}
 	maps.Copy(reached, addresses.Cosigners)
-	for _, group := range []trust.Group{next.Witnesses, next.Mirrors} {
+	for _, group := range []*trust.Group{&next.Witnesses, &next.Mirrors} {
 		members := slices.Clone(group.Members)
 		for i, c := range members {
-			members[i].URL = cmp.Or(addresses.Cosigners[c.Name], c.URL)
+			members[i].URL = cmp.Or(moved[c.Name], c.URL)
 		}
-		poll := cosigners.Statuses(ctx, client, j.Chain, members)
+		poll := cosigners.Ask(ctx, members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
+			status, err := client.Status(ctx, c, j.Chain)
+			if err == nil && group == &next.Mirrors {
+				err = checkIsMirror(ctx, c)
+			}
+			return status, err
+		})
 		enough := func() bool { return len(poll.Replies) >= group.Quorum }
 		poll.Wait(enough, cosigners.Grace)
 		if !enough() {
@@ -85,6 +100,16 @@ func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.C
 	}
 	addresses.Cosigners = reached
 	return j.Chain.WithAddresses(addresses), nil
+}
+
+// checkIsMirror tells a mirror from a witness, whose status looks the same.
+// A mirror refuses documents to a stranger, and a witness has no such path.
+func checkIsMirror(ctx context.Context, c trust.Cosigner) error {
+	_, err := archive.NewRemote(c.URL, nil, nil).Get(ctx, archive.DocumentsPath, 1<<12)
+	if reply, ok := errors.AsType[*archive.StatusError](err); ok && reply.Code == http.StatusNotFound {
+		return fmt.Errorf("%s is a witness, and keeps no copy of the log", c.URL)
+	}
+	return nil
 }
 
 func listFaults(byName map[string]error) string {

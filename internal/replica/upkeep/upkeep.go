@@ -36,6 +36,8 @@ type Job struct {
 	// Edit turns a copy of the present config into the next.
 	// Its Rules become the newest version if every replica knows that.
 	Edit func(*trust.Config)
+	// RosterEpoch is the epoch whose roster Edit starts from, or 0.
+	RosterEpoch uint64
 	// NewestRules makes it an error if some replica does not.
 	NewestRules bool
 	// Sources are copies of the log, besides the replicas' and mirrors' URLs.
@@ -90,6 +92,8 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 	if err := j.Replica.Upkeep(ctx, record); err != nil {
 		return nil, fmt.Errorf("writes stay stopped until this is run again and succeeds: %w", err)
 	}
+	closed := &j.Chain.Epoch(record.Epoch - 1).Record.Config
+	j.Chain = j.Chain.WithAddresses(j.Chain.Addresses().Outlasting(closed, &record.Config))
 	return record, j.saveChain()
 }
 
@@ -138,11 +142,11 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 		return nil, err
 	}
 	// A fence cannot be undone, so first catch what would stop the record.
-	if err := check(&epoch.Record.Config, &config, report); err != nil {
+	if err := j.check(&config, report); err != nil {
 		return nil, err
 	}
-	if err := j.Chain.CheckNoneStolen(&config, rules.Ruling{}); err != nil {
-		return nil, err
+	for _, change := range epoch.Record.Config.Changes(&config) {
+		j.Log.Printf("epoch %d: %s", epoch.Number+1, change)
 	}
 	client := cosign.NewClient(nil)
 	defer client.Close()

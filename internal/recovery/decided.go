@@ -1,0 +1,40 @@
+package recovery
+
+import (
+	"encoding/json"
+	"path/filepath"
+
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/trust"
+)
+
+// decided is the part of the findings that says how a record came by its ruling. An audit under
+// the record cannot find it again: a date has become an index, and an irregular change a void one.
+type decided struct {
+	Irregular  []audit.Change   `json:"irregular"`
+	Irregulars audit.Irregulars `json:"irregulars"`
+	Dates      []audit.Date     `json:"dates"`
+}
+
+func decidedFile(record *trust.Record) string {
+	return filepath.Join(draftsDir, record.Digest().String()+".decided")
+}
+
+func marshalDecided(f *audit.Findings) []byte {
+	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates}) // findings always encode
+	return file
+}
+
+// recallDecided puts in the findings what those of the record's draft said.
+func (r *recovery) recallDecided(f *audit.Findings) {
+	d, err := durable.Load(r.path(decidedFile(r.Record)), func(file []byte) (*decided, error) {
+		d := new(decided)
+		return d, json.Unmarshal(file, d)
+	})
+	if err != nil {
+		r.Log.Printf("the findings will not say which voided changes were irregular: %v", err)
+	} else if d != nil {
+		f.Irregular, f.Irregulars, f.Dates = d.Irregular, d.Irregulars, d.Dates
+	}
+}

@@ -1,0 +1,86 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/certificates"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// Cosigners sign one opening of an epoch, and sign it only until the log moves on. So what
+// they were offered is offered again, and what they signed is found again.
+
+// finalFile is the record as it is offered. Its signatures are part of the log, though not
+// of its digest, and a trustee may yet add one to RecordFile.
+const finalFile = RecordFile + ".final"
+
+// fetchFor bounds what a silent node adds to a refusal, while a published certificate is looked for.
+const fetchFor = 10 * time.Second
+
+// SignedRecord returns the record in a recovery's directory that has this log key and any signature, or nil.
+func SignedRecord(dir string, logKey sig.PublicKey) *trust.Record {
+	for _, name := range []string{finalFile, RecordFile} {
+		record, _ := durable.Load(filepath.Join(dir, name), trust.ParseRecord) // Run deals with damage
+		if record != nil && record.Config.LogKey == logKey && len(record.Signatures) > 0 {
+			return record
+		}
+	}
+	return nil
+}
+
+// approveRecord gathers a quorum's signatures on Record, and settles for good which they are.
+func (r *recovery) approveRecord() error {
+	final, _ := durable.Load(r.path(finalFile), trust.ParseRecord) // the cosigners have it too
+	for _, offered := range []*trust.Record{final, r.accepted} {
+		if offered != nil && offered.Digest() == r.Record.Digest() && r.approved(offered) {
+			r.Record.Signatures = offered.Signatures
+			break
+		}
+	}
+	if err := r.approve(r.Record, RecordFile); err != nil {
+		return err
+	}
+	return r.writeChanged(finalFile, r.Record.Marshal())
+}
+
+func (r *recovery) writeChanged(name string, data []byte) error {
+	if have, err := os.ReadFile(r.path(name)); err == nil && bytes.Equal(have, data) {
+		return nil
+	}
+	return r.write(name, data)
+}
+
+// cosignOpening returns the opening checkpoint, fully cosigned by an earlier run or else now.
+func (r *recovery) cosignOpening(ctx context.Context, chain *trust.Chain, c *certificate.Certificate) (*checkpoint.Signed, error) {
+	isOpening := func(s *checkpoint.Signed) bool {
+		v, err := chain.Verify(s)
+		return err == nil && v.Number.Epoch == r.Record.Epoch && s.Tree == c.Checkpoint.Tree
+	}
+	for _, dir := range []string{r.Dir, keptDir(r.Dir, c)} {
+		if s, err := checkpoint.Parse(archive.ReadCheckpoint(filepath.Join(dir, audit.SeedDir))); err == nil && isOpening(s) {
+			return s, nil
+		}
+	}
+	r.Log.Printf("opening epoch %d at the witnesses and mirrors", r.Record.Epoch)
+	cosigned, failure := r.collect(ctx, chain, c.Checkpoint)
+	if failure == nil {
+		return cosigned, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(r.patience(), fetchFor))
+	defer cancel()
+	published, _, err := certificates.Fetch(ctx, chain, r.Record.Epoch, archive.Nodes(chain))
+	if err == nil && isOpening(published.Checkpoint) {
+		return published.Checkpoint, nil
+	}
+	return nil, failure
+}

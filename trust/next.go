@@ -1,0 +1,161 @@
+package trust
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// These checks are for those who draft or sign a record. They are not in Config.Check, which
+// decides whether a signed record is valid: records that fail them exist, and must still verify.
+
+// CheckNextConfig refuses keys and addresses that the epoch after the chain's newest should not
+// have. pool is a recovery's new registrar, and has no contacts in an upkeep. What the newest
+// epoch has already is let through, so that an old mistake cannot hold up a recovery.
+func (c *Chain) CheckNextConfig(next *Config, pool entry.Setup, ruling rules.Ruling) error {
+	if err := next.Check(); err != nil {
+		return err
+	}
+	if err := c.CheckNoneStolen(next, ruling); err != nil {
+		return err
+	}
+	now := &c.Current().Record.Config
+	had := now.urls()
+	for _, u := range next.urls() {
+		if slices.Contains(had, u) {
+			continue
+		}
+		if err := CheckNewURL(u); err != nil {
+			return err
+		}
+	}
+	registrars := pool.Contacts
+	if len(registrars) == 0 {
+		registrars = c.Registrars().Contacts
+	}
+	for _, registrar := range registrars {
+		role := next.RoleOf(registrar.Key)
+		if role != "" && (len(pool.Contacts) > 0 || now.RoleOf(registrar.Key) == "") {
+			return fmt.Errorf("a registrar and %s have the same key: each needs its own", role)
+		}
+	}
+	for _, contact := range pool.Contacts {
+		if err := contact.Key.CheckUsable(); err != nil {
+			return fmt.Errorf("the registrar's new key: %w", err)
+		}
+	}
+	return c.checkNewKeys(next)
+}
+
+// checkNewKeys refuses a key that gains a role, if nobody can sign with it or if it was retired.
+// A cosigner may come back, since one alone decides nothing, and its history goes with its key.
+func (c *Chain) checkNewKeys(next *Config) error {
+	present := map[sig.PublicKey]bool{}
+	for _, key := range c.Current().Config.keys() {
+		present[key] = true
+	}
+	lastUsed := map[sig.PublicKey]uint64{}
+	for _, e := range c.epochs {
+		lastUsed[e.Config.LogKey] = e.Number
+		for _, t := range e.Config.Trustees {
+			lastUsed[t.Key] = e.Number
+		}
+	}
+	for _, key := range next.keys() {
+		if present[key] {
+			continue
+		}
+		if err := key.CheckUsable(); err != nil {
+			return fmt.Errorf("%s: %w", next.RoleOf(key), err)
+		}
+		if last, retired := lastUsed[key]; retired {
+			return fmt.Errorf("the key %s was retired after epoch %d, and would be %s again: print the roster from the newest trust file, or make a new key",
+				key, last, next.RoleOf(key))
+		}
+	}
+	return nil
+}
+
+func (c *Config) keys() []sig.PublicKey {
+	keys := []sig.PublicKey{c.LogKey}
+	for _, t := range c.Trustees {
+		keys = append(keys, t.Key)
+	}
+	for _, m := range c.Cosigners() {
+		keys = append(keys, m.Key)
+	}
+	return keys
+}
+
+func (c *Config) urls() []string {
+	urls := slices.Clone(c.Replicas)
+	for _, m := range c.Cosigners() {
+		urls = append(urls, m.URL)
+	}
+	return urls
+}
+
+// CheckNewURL refuses an address that is secret or cannot work. No error quotes a password.
+func CheckNewURL(text string) error {
+	u, err := url.Parse(text)
+	if err != nil && strings.Contains(text, "@") || err == nil && u.User != nil {
+		return errors.New("the URL holds a user name or a password, and the trust file is public: remove it")
+	}
+	if err != nil {
+		return fmt.Errorf("%w: write https://HOST[:PORT]", err)
+	}
+	if port, err := strconv.ParseUint(u.Port(), 10, 16); u.Port() != "" && (err != nil || port == 0) {
+		return fmt.Errorf("%.200s has the port %.20s, and ports run from 1 to 65535", text, u.Port())
+	}
+	if host, err := netip.ParseAddr(u.Hostname()); u.Host != "" && u.Hostname() == "" || err == nil && host.IsUnspecified() {
+		return fmt.Errorf("%.200s is an address to listen on: write the one at which others reach it", text)
+	}
+	return nil
+}
+
+// CheckNeverRegistrar refuses a new registrar's key that the pool in s has, or ever had.
+// The intruder must be assumed to have those.
+func CheckNeverRegistrar(s rules.Reader, pool entry.Setup) error {
+	for _, contact := range pool.Contacts {
+		if s.Contact(entry.Pool, contact.Key) != (rules.Contact{}) {
+			return fmt.Errorf("the key %s was the registrar's before: make a new one with `cadastre key new`", contact.Key)
+		}
+	}
+	return nil
+}
+
+// Outlasting returns the addresses that still hold once next follows the config now. One
+// that next replaces by a signed URL does not, and nor does that of a cosigner who has left.
+func (a Addresses) Outlasting(now, next *Config) Addresses {
+	kept := Addresses{Cosigners: map[string]string{}}
+	if slices.Equal(now.Replicas, next.Replicas) {
+		kept.Replicas = slices.Clone(a.Replicas)
+	}
+	signed := map[string]string{}
+	for _, m := range now.Cosigners() {
+		signed[m.Name] = m.URL
+	}
+	for _, m := range next.Cosigners() {
+		if moved, ok := a.Cosigners[m.Name]; ok && (m.URL == "" || m.URL == signed[m.Name]) {
+			kept.Cosigners[m.Name] = moved
+		}
+	}
+	return kept
+}
+
+// ReplicasOf lists each of a signed config's replicas once, where the addresses say that it is.
+// They do not say which has moved, so if only some have, the list has old URLs too.
+func (a Addresses) ReplicasOf(signed *Config) []string {
+	if len(a.Replicas) >= len(signed.Replicas) {
+		return slices.Clone(a.Replicas)
+	}
+	return a.apply(signed).Replicas
+}
