@@ -97,6 +97,9 @@ type Record struct {
 	extent number.Range
 }
 
+// Extent is the unbroken run of live pieces that r belongs to.
+func (r Record) Extent() number.Range { return r.extent }
+
 // Meta is the registry's own facts.
 type Meta struct {
 	RulesVersion uint64         `json:"rules_version"`

@@ -26,10 +26,14 @@ type evaluation struct {
 	q            Query
 	out          *Answer
 	items, bytes int
+	// holdingBytes is how many bytes of holdings a page of inside: may pass, or 0 for any number.
+	holdingBytes int
+	cut          bool
 }
 
-func evaluate(w *walker, q Query, out *Answer) {
-	e := evaluation{walker: w, q: q, out: out}
+// evaluate reports whether the page ended because it had passed holdingBytes.
+func evaluate(w *walker, q Query, holdingBytes int, out *Answer) (cut bool) {
+	e := evaluation{walker: w, q: q, out: out, holdingBytes: holdingBytes}
 	switch q.Kind {
 	case QueryNumbers:
 		e.numbers()
@@ -46,6 +50,7 @@ func evaluate(w *walker, q Query, out *Answer) {
 	case QueryMeta:
 		e.meta()
 	}
+	return e.cut
 }
 
 // fits counts one more value towards the page, unless the page is full. listed
@@ -149,7 +154,22 @@ func (e *evaluation) inside() {
 	if resumed && from.First.Less(last.Range.First) {
 		from.First = last.Range.First
 	}
-	e.records(from, func(it item) bool {
+	passed := 0
+	// Holdings are not listed, but the proof shows each one that the walk passes.
+	holdingsFit := func(at number.Range, holding item) bool {
+		passed += len(holding.body)
+		if e.holdingBytes == 0 || passed <= e.holdingBytes {
+			return true
+		}
+		done, _ := from.Below(at)
+		if !done.Valid() || done.Last == from.First { // the next page must start higher than this one
+			return true
+		}
+		e.cut = true
+		e.moreAfter(entry.Name{Kind: entry.KindAssignment, Range: number.Single(r.Family, done.Last)})
+		return false
+	}
+	e.records(from, holdingsFit, func(it item) bool {
 		if resumed && it.Compare(last) <= 0 {
 			return true
 		}

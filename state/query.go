@@ -109,6 +109,15 @@ func ParseQuery(s string) (Query, error) {
 	return q, q.Check()
 }
 
+// HolderName returns the handle or id in text, which may have "holder:" before it.
+func HolderName(text string) string {
+	const prefix = "holder:"
+	if len(text) >= len(prefix) && strings.EqualFold(text[:len(prefix)], prefix) {
+		return text[len(prefix):]
+	}
+	return text
+}
+
 // readID sets id if text is one. Unlike entry.ParseHash, it allocates nothing.
 func readID(id *entry.HolderID, text string) bool {
 	var buf entry.HolderID

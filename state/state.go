@@ -265,7 +265,7 @@ func (v *view) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
 	return func(yield func(entry.Name, rules.Record) bool) {
 		w := v.walker()
 		defer w.free()
-		w.records(r, func(it item) bool { return yield(it.Name, it.body) })
+		w.records(r, nil, func(it item) bool { return yield(it.Name, it.body) })
 	}
 }
 

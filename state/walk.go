@@ -129,18 +129,19 @@ func (w *walker) holdingsUnder(n trie.Node, r number.Range, yield func(item) boo
 }
 
 // records visits the records whose name overlaps r, in the order of their
-// names, until yield returns false.
-func (w *walker) records(r number.Range, yield func(item) bool) {
+// names, until yield returns false. It also stops if goOn does, which may be nil. That is
+// shown each block that is entered, and its holding, once every record that starts lower is yielded.
+func (w *walker) records(r number.Range, goOn func(at number.Range, holding item) bool, yield func(item) bool) {
 	w.pending = w.pending[:0]
-	if w.recordsUnder(w.top(r.Family), r, yield) {
+	if w.recordsUnder(w.top(r.Family), r, goOn, yield) {
 		w.release(len(w.pending), yield)
 	}
 }
 
 // recordsUnder holds each record back until the walk has passed its first
 // number, because one that is not a prefix sits above others that start lower.
-func (w *walker) recordsUnder(n trie.Node, r number.Range, yield func(item) bool) bool {
-	at, b, _, ok := w.enter(n, r)
+func (w *walker) recordsUnder(n trie.Node, r number.Range, goOn func(number.Range, item) bool, yield func(item) bool) bool {
+	at, b, holding, ok := w.enter(n, r)
 	if !ok {
 		return true
 	}
@@ -148,7 +149,7 @@ func (w *walker) recordsUnder(n trie.Node, r number.Range, yield func(item) bool
 	for passed < len(w.pending) && w.pending[passed].Range.First.Less(at.First) {
 		passed++
 	}
-	if !w.release(passed, yield) {
+	if !w.release(passed, yield) || goOn != nil && !goOn(at, holding) {
 		return false
 	}
 	for it, rest := b.cut(); len(it.body) > 0; it, rest = rest.cut() {
@@ -158,11 +159,11 @@ func (w *walker) recordsUnder(n trie.Node, r number.Range, yield func(item) bool
 		}
 	}
 	depth := len(w.held)
-	if !w.recordsUnder(w.child(n, at, 0, r), r, yield) {
+	if !w.recordsUnder(w.child(n, at, 0, r), r, goOn, yield) {
 		return false
 	}
 	w.held = w.held[:depth]
-	return w.recordsUnder(w.child(n, at, 1, r), r, yield)
+	return w.recordsUnder(w.child(n, at, 1, r), r, goOn, yield)
 }
 
 // release yields and drops the first n pending records.
