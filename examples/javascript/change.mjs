@@ -16,20 +16,60 @@ export function hex(text) {
 }
 
 export function uint(value) {
-  need(BigInt(value) >= 0n, `${value} is negative`);
+  need((typeof value === 'bigint' || Number.isSafeInteger(value)) && value >= 0 && value < 2 ** 64, `${value} is not a whole number from 0 up`);
   const out = [];
   for (var n = BigInt(value); n > 127n; n >>= 7n) out.push(Number(n & 127n) | 128);
   return join(out, Number(n));
 }
 
+// A slip in an operation must be an error. Whatever is signed in its place may well be saved.
+function object(value, names) {
+  need(value?.constructor === Object, `${value} is not a plain object`);
+  for (const name of Object.keys(value)) need(!names || names.includes(name), `"${name}" is not one of: ${names?.join(', ')}`);
+  return value;
+}
+
+function flag(on, name) {
+  need(typeof on === 'boolean', `${name} must be true or false`);
+  return on ? 1 : 0;
+}
+
+function threshold(n) {
+  need(Number.isInteger(n) && n >= 1 && n <= 255, `a threshold of ${n} is not 1 to 255`);
+  return n;
+}
+
+function place(name, names) {
+  need(names.includes(name), `"${name}" is not one of: ${names.join(', ')}`);
+  return names.indexOf(name);
+}
+
+// roles reads a list as the Go client does: in any case, with commas or spaces.
+function roles(names) {
+  const listed = names.toLowerCase().split(/[, ]/).filter((name) => name !== '' && name !== 'none');
+  return listed.reduce((set, name) => set | (1 << place(name, ['edit', 'transfer', 'manage'])), 0);
+}
+
+function text(value) {
+  need(typeof value === 'string' && value.isWellFormed(), `${value} is not text`);
+  return bytes(value);
+}
+
+function contact(c) {
+  object(c, ['key', 'roles', 'details']);
+  return join(key(c.key), roles(c.roles), optional(c.details));
+}
+
+function binding(b) {
+  object(b, ['holder', 'key']);
+  return join(hex(b.holder), key(b.key));
+}
+
 const bytes = (b) => join(uint(Buffer.byteLength(b)), b);
 export const list = (items, encode) => join(uint(items.length), items.map(encode));
-const flag = (on) => (on ? 1 : 0);
-const key = (text) => join(1, hex(text));
-const optional = (hash) => (hash ? join(1, hex(hash)) : 0);
-const roles = (text) => ['edit', 'transfer', 'manage'].reduce((set, role, i) => set | (flag(text.split(',').includes(role)) << i), 0);
-const contact = (c) => join(key(c.key), roles(c.roles), optional(c.details));
-const fields = (values = {}) => bytes(join(Object.keys(values).sort().flatMap((name) => [bytes(name), bytes(values[name])])));
+const key = (digits) => join(1, hex(digits));
+const optional = (hash) => (hash === undefined || hash === null ? 0 : join(1, hex(hash)));
+const fields = (values = {}) => bytes(join(Object.keys(object(values)).sort().flatMap((name) => [text(name), text(values[name])])));
 
 // number returns the family and big-endian bytes of "AS64496", "192.0.2.1" or "2001:db8::1".
 export function number(text) {
@@ -45,33 +85,41 @@ export function number(text) {
 
 // A range is [first, last].
 export function range(ends) {
+  need(Array.isArray(ends) && ends.length === 2, `${ends} is not [first, last]`);
   const [[family, first], [other, last]] = ends.map(number);
   need(family === other && first.compare(last) <= 0, `${ends.join('-')} is not a range`);
   return join(family, first, last);
 }
 
 function record(op) {
-  const part = op.addresses && !range(op.addresses).equals(range(op.range));
-  return [hex(op.holder), flag(op.kind === 'assignment'), range(op.range), part ? join(1, range(op.addresses)) : 0, fields(op.fields)];
+  const part = op.addresses !== undefined && !range(op.addresses).equals(range(op.range));
+  return [hex(op.holder), place(op.kind, ['holding', 'assignment']), range(op.range), part ? join(1, range(op.addresses)) : 0, fields(op.fields)];
 }
 
+const RECORD = 'holder kind range addresses fields';
+
+// Each operation has its code, the members that it takes, and its encoding.
 const operations = {
-  enrol: [1, (op) => [fields(op.fields), op.transfer_threshold, op.manage_threshold, list(op.contacts, contact), flag(op.last_resort)]],
-  'set-fields': [2, (op) => [hex(op.holder), fields(op.fields)]],
-  'set-threshold': [3, (op) => [hex(op.holder), roles(op.role), op.need]],
-  'add-contact': [4, (op) => [hex(op.holder), contact(op.contact)]],
-  'remove-contact': [5, (op) => [hex(op.holder), key(op.key)]],
-  'set-role': [6, (op) => [hex(op.holder), key(op.key), roles(op.role), flag(op.grant)]],
-  'set-details': [7, (op) => [hex(op.holder), key(op.key), optional(op.details)]],
-  'bind-keys': [8, (op) => [list(op.bindings, (b) => join(hex(b.holder), key(b.key)))]],
-  erase: [9, (op) => [hex(op.holder), uint(op.index), hex(op.document)]],
-  'add-numbers': [16, (op) => [range(op.range)]],
-  transfer: [17, (op) => [hex(op.from), hex(op.to), range(op.range), flag(op.keep_assignments), uint(op.expires ?? 0), list(op.evidence ?? [], hex)]],
-  'add-evidence': [18, (op) => [hex(op.holder), range(op.range), hex(op.document)]],
-  withdraw: [19, (op) => [hex(op.holder), hex(op.transfer)]],
-  'create-record': [32, record],
-  'edit-record': [33, record],
-  'delete-record': [34, record],
+  enrol: [1, 'fields transfer_threshold manage_threshold contacts last_resort', (op) => [
+    fields(op.fields), threshold(op.transfer_threshold), threshold(op.manage_threshold), list(op.contacts, contact), flag(op.last_resort, 'last_resort'),
+  ]],
+  'set-fields': [2, 'holder fields', (op) => [hex(op.holder), fields(op.fields)]],
+  'set-threshold': [3, 'holder role need', (op) => [hex(op.holder), roles(op.role), threshold(op.need)]],
+  'add-contact': [4, 'holder contact', (op) => [hex(op.holder), contact(op.contact)]],
+  'remove-contact': [5, 'holder key', (op) => [hex(op.holder), key(op.key)]],
+  'set-role': [6, 'holder key role grant', (op) => [hex(op.holder), key(op.key), roles(op.role), flag(op.grant, 'grant')]],
+  'set-details': [7, 'holder key details', (op) => [hex(op.holder), key(op.key), optional(op.details)]],
+  'bind-keys': [8, 'bindings', (op) => [list(op.bindings, binding)]],
+  erase: [9, 'holder index document', (op) => [hex(op.holder), uint(op.index), hex(op.document)]],
+  'add-numbers': [16, 'range', (op) => [range(op.range)]],
+  transfer: [17, 'from to range keep_assignments expires evidence', (op) => [
+    hex(op.from), hex(op.to), range(op.range), flag(op.keep_assignments ?? false, 'keep_assignments'), uint(op.expires ?? 0), list(op.evidence ?? [], hex),
+  ]],
+  'add-evidence': [18, 'holder range document', (op) => [hex(op.holder), range(op.range), hex(op.document)]],
+  withdraw: [19, 'holder transfer', (op) => [hex(op.holder), hex(op.transfer)]],
+  'create-record': [32, RECORD, record],
+  'edit-record': [33, RECORD, record],
+  'delete-record': [34, RECORD, record],
 };
 
 // The DER wrapping in which node:crypto takes an Ed25519 seed (RFC 8410).
@@ -79,7 +127,9 @@ const PKCS8 = Buffer.from('302e020100300506032b657004220420', 'hex');
 
 // signChange returns a change's body, ID and log entry. Seeds are hexadecimal.
 export function signChange({ context, seen, seq, op }, seeds) {
-  const [code, encode] = operations[op.type];
+  need(Object.hasOwn(operations, op.type), `there is no operation "${op.type}"`);
+  const [code, members, encode] = operations[op.type];
+  object(op, ['type', ...members.split(' ')]);
   const body = join(1, code, hex(context), uint(seen), uint(seq), encode(op));
   const id = sha256('cadastre/change/v1\n', body);
   const signatures = list(seeds, (seed) => {

@@ -1,11 +1,12 @@
-// Checks this client. The Go tests run both forms:
+// Checks this client. The Go tests run all three forms:
 //
 //   node check.mjs vectors VECTORS.json
+//   node check.mjs malformed
 //   node check.mjs live URL POLICY_FILE REGISTRAR_KEY_FILE
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { readFileSync } from 'node:fs';
-import { documentHash, join, signChange } from './change.mjs';
+import { documentHash, join, sha256, signChange } from './change.mjs';
 import { Client } from './client.mjs';
 import { checkConsistency } from './log.mjs';
 import { holderOf } from './state.mjs';
@@ -21,6 +22,33 @@ function vectors(path) {
     }
   }
   console.log(`${changes.length} vectors match`);
+}
+
+function malformed() {
+  const id = '11'.repeat(32);
+  const range = ['192.0.2.0', '192.0.2.255'];
+  const body = (op) => signChange({ context: id, seen: 1, seq: 1, op }, []).body;
+  const contact = (roles) => ({ type: 'add-contact', holder: id, contact: { key: id, roles } });
+  assert.deepEqual(body(contact('Edit, transfer manage')), body(contact('edit,transfer,manage')));
+  for (const [op, problem] of [
+    [contact('edit,tranfser'), /tranfser/],
+    [{ type: 'set-threshold', holder: id, role: 'transfer', need: 257 }, /threshold/],
+    [{ type: 'create-record', holder: id, kind: 'Assignment', range }, /Assignment/],
+    [{ type: 'create-record', holder: id, kind: 'holding', range, fields: new Map([['a', 'b']]) }, /plain object/],
+    [{ type: 'delete-record', holder: id, kind: 'holding', range, adresses: range }, /adresses/],
+    [{ type: 'enrol', transfer_threshold: 1, manage_threshold: 1, contacts: [] }, /last_resort/],
+    [{ type: 'set-role', holder: id, key: id, role: 'edit' }, /grant/],
+    [{ type: 'transfer', from: id, to: id, range, keep_assignments: 'false' }, /keep_assignments/],
+    [{ type: 'transfer', from: id, to: id, range, keepAssignments: true }, /keepAssignments/],
+    [{ type: 'transfer', from: id, to: id, range, expires: '' }, /whole number/],
+  ]) {
+    assert.throws(() => body(op), problem);
+  }
+
+  // A state whose one key is a byte longer than an IPv4 address.
+  const [key, value] = [Buffer.of(4, 192, 0, 2, 1, 0), Buffer.alloc(32)];
+  assert.throws(() => holderOf(sha256(1, 0, 48, key, value), join(1, 65, 48, key, value), '192.0.2.1'), /too long/);
+  console.log('malformed input is refused');
 }
 
 async function live(url, policyFile, keyFile) {
@@ -55,4 +83,4 @@ async function live(url, policyFile, keyFile) {
 }
 
 const [mode, ...args] = process.argv.slice(2);
-await { vectors, live }[mode](...args);
+await { vectors, malformed, live }[mode](...args);

@@ -99,9 +99,14 @@ const overlap = (a, b) => a.first.compare(b.last) <= 0 && b.first.compare(a.last
 // holderOf returns the id of whoever holds one number, or null.
 export function holderOf(root, proof, text) {
   const [top, [family, wanted]] = [open(root, proof), number(text)];
-  const holdings = along(top, toBits(join(family, wanted))).flatMap((node) => holdingsAt(node, wanted.length));
+  const key = toBits(join(family, wanted));
+  const path = along(top, key);
+  const holdings = path.flatMap((node) => holdingsAt(node, wanted.length));
   need(holdings.every((a) => holdings.every((b) => a === b || !overlap(a, b))), 'the state has holdings that overlap');
   const holder = holdings.find((holding) => overlap(holding, { first: wanted, last: wanted }))?.holder;
+  // That nobody holds the number also rests on the first node that leaves its path.
+  const beyond = path.length === 0 ? top : path.at(-1).children[key[path.at(-1).key.length]];
+  need(holder || !beyond?.key.startsWith(key.slice(0, 8)) || beyond.key.length <= key.length, 'a key is too long for its family');
   need(!holder || get(top, join(0x80, holder)), 'a holding names a missing holder');
   return holder?.toString('hex') ?? null;
 }

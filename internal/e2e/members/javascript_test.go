@@ -28,6 +28,10 @@ func TestJavaScriptSignsTheVectorsAlike(t *testing.T) {
 	expect(t, "vectors", node(t, "check.mjs", "vectors", "../../api/vectors.json"), "16 vectors match")
 }
 
+func TestJavaScriptSignsNoSlipWithAnotherMeaning(t *testing.T) {
+	expect(t, "malformed", node(t, "check.mjs", "malformed"), "is refused")
+}
+
 func testJavaScript(t *testing.T, c *cluster.Cluster) {
 	chain, err := c.Chain()
 	if err != nil {
