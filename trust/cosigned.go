@@ -106,6 +106,11 @@ func (e *Epoch) Cosignatures(s *checkpoint.Signed) []checkpoint.Signature {
 // every honest witness that was not sent the later checkpoints, can all cosign
 // an old one afresh.
 func (e *Epoch) ClaimedTime(s *checkpoint.Signed) time.Time {
+	return e.ClaimedTimeOf(s, e.Config.Witnesses.Quorum)
+}
+
+// ClaimedTimeOf returns the oldest time that the n newest witnesses on s claim, or zero if it has fewer.
+func (e *Epoch) ClaimedTimeOf(s *checkpoint.Signed, n int) time.Time {
 	var times []time.Time
 	for _, line := range e.claimed(s) {
 		if e.members[line.Name].role == Witness {
@@ -113,7 +118,7 @@ func (e *Epoch) ClaimedTime(s *checkpoint.Signed) time.Time {
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	if i := len(times) - e.Config.Witnesses.Quorum; i >= 0 {
+	if i := len(times) - n; i >= 0 {
 		return times[i]
 	}
 	return time.Time{}

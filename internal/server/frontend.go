@@ -3,11 +3,13 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"sync"
 
 	"github.com/valyala/fasthttp"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/server/reading"
 )
 
@@ -40,6 +42,10 @@ func (s *Server) Answer(c net.Conn, request string, long bool, write func(*readi
 	r := reading.Begin(v.head(), v.State, request)
 	defer r.Free()
 	write(r)
+	if errors.Is(r.Err(), reading.ErrTooLong) {
+		connOf(c).owe(r.Cost())
+		return failure(api.CodeTooLarge, "%v", r.Err())
+	}
 	if r.Err() != nil {
 		return s.public(request, r.Err())
 	}

@@ -32,6 +32,9 @@ func isAutnum(h state.Holding) bool { return h.Range.Family == number.ASN }
 
 // holder answers for a holder, with a page of its holdings.
 func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
+	if r.Version >= 3 {
+		key = state.HolderName(key)
+	}
 	q, err := state.ParseQuery("holdings:" + key)
 	if err != nil {
 		return http.StatusBadRequest, err.Error()

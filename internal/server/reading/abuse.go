@@ -1,5 +1,7 @@
 package reading
 
+import "slices"
+
 // AbuseField is the field that says where to report abuse.
 const AbuseField = "abuse-mailbox"
 
@@ -16,4 +18,24 @@ func (r *Reading) AbuseContact(objects []Object, i int) int {
 		}
 	}
 	return -1
+}
+
+// MailboxOf returns the abuse mailbox that answers for an object from any list:
+// its own, that of the nearest object around it, or its holder's.
+func (r *Reading) MailboxOf(o Object) string {
+	if own := o.Fields[AbuseField]; own != "" {
+		return own
+	}
+	around, a := r.covering(o.Range)
+	// What comes before o itself is more specific, and has the same range.
+	around = around[max(0, slices.IndexFunc(around, func(c Object) bool { return c.Name == o.Name })):]
+	for _, c := range around {
+		if mailbox := c.Fields[AbuseField]; mailbox != "" {
+			return mailbox
+		}
+	}
+	if a.Holder == nil {
+		return ""
+	}
+	return a.Holder.Fields[AbuseField]
 }

@@ -118,9 +118,25 @@ func TestAnswerWithoutItsEpochRecordsNeedsThemInTheTrustFile(t *testing.T) {
 }
 
 // The files are what release 0.3.0 answered where version 2 answers otherwise.
-func TestAnswersSavedInVersion1StillVerify(t *testing.T) {
-	files, _ := filepath.Glob("testdata/saved-v1/*.*")
-	file, _ := os.ReadFile("testdata/saved-v1/trust")
+func TestAnswersSavedInVersion1StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v1") }
+
+// The files are what release 0.4.0 answered where version 3 answers otherwise.
+func TestAnswersSavedInVersion2StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v2") }
+
+// The files are from release 0.3.0, at a checkpoint whose cosignatures differ in their second.
+func TestTheDateThatVersion1ShowsIsNoAlterationAndIsNotBelieved(t *testing.T) {
+	for answer, proven := range verifySaved(t, "testdata/saved-v1-uneven") {
+		if strings.Contains(answer, proven.Cosigned) {
+			t.Errorf("the time that the answer shows, %s, is reported as proven", proven.Cosigned)
+		}
+	}
+}
+
+// verifySaved checks each file in dir, and returns what its first answer proves, by the file's content.
+func verifySaved(t *testing.T, dir string) map[string]reading.Proven {
+	all := map[string]reading.Proven{}
+	files, _ := filepath.Glob(dir + "/*.*")
+	file, _ := os.ReadFile(dir + "/trust")
 	chain, err := trust.Parse(file)
 	if err != nil || len(files) == 0 {
 		t.Fatalf("%d files, %v", len(files), err)
@@ -131,10 +147,13 @@ func TestAnswersSavedInVersion1StillVerify(t *testing.T) {
 		if rdap.Is(answer) {
 			verify = rdap.Verify
 		}
-		if _, err := verify(chain, answer); err != nil {
-			t.Errorf("%s: %v", path, err)
+		proven, err := verify(chain, answer)
+		if err != nil {
+			t.Fatalf("%s: %v", path, err)
 		}
+		all[string(answer)] = proven[0]
 	}
+	return all
 }
 
 func TestAssignmentInheritsTheNearestAbuseMailbox(t *testing.T) {

@@ -34,6 +34,9 @@ type Head struct {
 	Packed string
 	// Warning is empty unless Packed also holds the order that fenced the checkpoint's epoch.
 	Warning string
+
+	// provenTime is the checkpoint's time. An answer of version 1 shows cosignedInVersion1 in its place.
+	provenTime, cosignedInVersion1 string
 }
 
 func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *state.Answer, packed string, fence *trust.Fence) *Head {
@@ -44,6 +47,7 @@ func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *sta
 		Service:    serviceOf(pool),
 		Packed:     packed,
 	}
+	h.provenTime = h.Cosigned
 	if fence != nil {
 		h.Warning = fence.Warning()
 	}
@@ -90,27 +94,27 @@ func openHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, err er
 	if root, err = receipt.StateRoot(seal.Checkpoint.Tree, seal.Entry, seal.Proof); err != nil {
 		return nil, root, err
 	}
-	if err := checkFence(chain, seal, fence); err != nil {
+	epoch, err := epochOf(chain, seal)
+	if err == nil && fence != nil {
+		err = epoch.CheckFence(fence)
+	}
+	if err != nil {
 		return nil, root, err
 	}
 	pool, err := state.Verify(root, serviceQuery, serviceProof)
-	return newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed, fence), root, err
+	head := newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed, fence)
+	// Version 1 dated a checkpoint by the fewest witnesses among whom one must be honest.
+	head.cosignedInVersion1 = epoch.ClaimedTimeOf(seal.Checkpoint, epoch.Config.Witnesses.Credible()).UTC().Format(time.RFC3339)
+	return head, root, err
 }
 
-// checkFence accepts no order, or one that closed the epoch of a verified seal.
-func checkFence(chain *trust.Chain, seal *receipt.Receipt, fence *trust.Fence) error {
-	if fence == nil {
-		return nil
-	}
+// epochOf returns the epoch of a verified seal.
+func epochOf(chain *trust.Chain, seal *receipt.Receipt) (*trust.Epoch, error) {
 	chain, err := chain.Extend(seal.Records...)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	epoch, err := chain.EpochOf(seal.Checkpoint.Origin)
-	if err != nil {
-		return err
-	}
-	return epoch.CheckFence(fence)
+	return chain.EpochOf(seal.Checkpoint.Origin)
 }
 
 func unpack(packed string) (seal *receipt.Receipt, serviceProof []byte, fence *trust.Fence, err error) {
@@ -149,7 +153,7 @@ type Proven struct {
 
 // Proven describes a verifier's reading, once its answer has been compared.
 func (r *Reading) Proven(chain *trust.Chain) Proven {
-	p := Proven{Registry: r.Registry, Checkpoint: r.Checkpoint, Cosigned: r.Cosigned, Request: r.Request, Warning: r.Warning}
+	p := Proven{Registry: r.Registry, Checkpoint: r.Checkpoint, Cosigned: r.provenTime, Request: r.Request, Warning: r.Warning}
 	n, _ := checkpoint.ParseNumber(r.Checkpoint) // newHead wrote it
 	p.Epoch, p.Answers = n.Epoch, r.verified
 	for _, record := range chain.Records(n.Epoch) {

@@ -1,7 +1,6 @@
 package reading
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 
@@ -55,8 +54,51 @@ func AppendOrigin(b []byte, o state.Origin) []byte {
 }
 
 // Covering returns the objects that contain numbers, the most specific first,
-// and the holder of those numbers if there is just one.
+// and the holder of those numbers if there is just one. An object that reaches
+// into another's numbers is then cut to this holder's.
 func (r *Reading) Covering(numbers number.Range) ([]Object, *state.Holder) {
+	objects, a := r.covering(numbers)
+	if r.Version < 3 || a.Holder == nil {
+		return objects, a.Holder
+	}
+	held := extentOf(a)
+	for i, o := range objects {
+		if !held.Contains(o.Range) {
+			held = r.widen(held, a.Holder.ID, o.Range)
+			objects[i].Range, _ = o.Range.Intersect(held)
+		}
+	}
+	return objects, a.Holder
+}
+
+// extentOf returns the numbers of the holdings in an answer that has one holder.
+func extentOf(a *state.Answer) number.Range {
+	if a.Holding != nil {
+		return a.Holding.Range
+	}
+	extent := a.Holdings[0].Range
+	extent.Last = a.Holdings[len(a.Holdings)-1].Range.Last
+	return extent
+}
+
+// widen returns held, which is all id's, together with id's adjoining holdings
+// in within, as far as one page shows them.
+func (r *Reading) widen(held number.Range, id entry.HolderID, within number.Range) number.Range {
+	if r.full() {
+		return held
+	}
+	own := []number.Range{held}
+	for _, h := range r.Ask(state.Query{Kind: state.QueryNumbers, Range: within, Limit: state.MaxLimit}).Holdings {
+		if h.Holder == id {
+			own = append(own, h.Range)
+		}
+	}
+	runs := number.Union(own...)
+	return runs[slices.IndexFunc(runs, held.Overlaps)]
+}
+
+// covering gives every object the holder of numbers, however far it reaches.
+func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 	a := r.Ask(state.Query{Kind: state.QueryNumbers, Range: numbers})
 	var party *Party
 	if a.Holder != nil {
@@ -73,7 +115,7 @@ func (r *Reading) Covering(numbers number.Range) ([]Object, *state.Holder) {
 	if a.Holding != nil && !described {
 		objects = append(objects, Bare(*a.Holding))
 	}
-	return objects, a.Holder
+	return objects, a
 }
 
 // Overlaps reports whether anyone, the pool included, holds any of numbers.
@@ -89,7 +131,7 @@ func (r *Reading) Held(q state.Query) ([]Object, *state.Answer) {
 	var objects []Object
 	for i, h := range a.Holdings {
 		o := Bare(h)
-		covering, _ := r.Covering(h.Range)
+		covering, _ := r.covering(h.Range)
 		if own := slices.IndexFunc(covering, func(c Object) bool { return c.Name.Kind == entry.KindHolding }); own >= 0 {
 			o.Fields, o.Origin = covering[own].Fields, covering[own].Origin
 		}
@@ -100,118 +142,4 @@ func (r *Reading) Held(q state.Query) ([]Object, *state.Answer) {
 		}
 	}
 	return objects, a
-}
-
-// Inside returns a page of the objects that are more specific than q.Range, in
-// order, and the query for the next page. With outermost, it leaves out those
-// that lie within another.
-func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next *state.Query) {
-	if !outermost {
-		return r.inside(q)
-	}
-	// Short steps, each of which jumps over what the last object contains.
-	const step = 16
-	limit := q.Limit
-	for next = &q; next != nil && len(objects) < cmp.Or(limit, state.DefaultLimit) && !r.full(); {
-		next.Limit = step
-		var page []Object
-		page, next = r.inside(*next)
-		for _, o := range page {
-			if len(objects) == 0 || !objects[len(objects)-1].Range.Contains(o.Range) {
-				objects = append(objects, o)
-			}
-		}
-		if next != nil && len(objects) > 0 {
-			if end := lastName(objects[len(objects)-1].Range); cursor(next.After).Compare(end) < 0 {
-				next.After = string(end.Append(nil))
-			}
-		}
-	}
-	if next != nil {
-		next.Limit = limit
-	}
-	return objects, next
-}
-
-// inside merges a page of records with a page of the holdings that they lie in,
-// and ends where the shorter one does.
-func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
-	rest, after := q.Range, cursor(q.After)
-	if q.After != "" && rest.First.Less(after.Range.First) {
-		rest.First = after.Range.First
-	}
-	if q.After != "" && after == lastName(after.Range) {
-		// Nothing else starts there, and its holding must not fill the page again.
-		var more bool
-		rest, more = rest.Above(after.Range)
-		if !more {
-			return nil, nil
-		}
-	}
-	records := r.Ask(q)
-	var end entry.Name
-	next = records.Next
-	if next != nil {
-		end = cursor(next.After)
-	}
-	held := r.Ask(state.Query{Kind: state.QueryNumbers, Range: rest, Limit: q.Limit})
-	holdings := held.Holdings
-	if held.Holding != nil {
-		holdings = []state.Holding{*held.Holding}
-	}
-	if held.Next != nil {
-		if last := lastName(cursor(held.Next.After).Range); next == nil || last.Compare(end) < 0 {
-			next, end = &q, last
-			next.After = string(end.Append(nil))
-		}
-	}
-	for _, record := range records.Records {
-		if next == nil || record.Name.Compare(end) <= 0 {
-			objects = append(objects, Object{record, holderOf(holdings, record.Range)})
-		}
-	}
-	listed := objects
-	for _, h := range holdings {
-		o := Bare(h)
-		described := func(p Object) bool { return p.Name.Kind == entry.KindHolding && p.Range.Contains(h.Range) }
-		onPage := (after == entry.Name{} || after.Compare(o.Name) < 0) && (next == nil || o.Name.Compare(end) <= 0)
-		if onPage && q.Range.Contains(h.Range) && h.Range != q.Range && !slices.ContainsFunc(listed, described) {
-			objects = append(objects, o)
-		}
-	}
-	slices.SortStableFunc(objects, func(a, b Object) int { return cmp.Or(a.Range.Compare(b.Range), cmp.Compare(a.Name.Kind, b.Name.Kind)) })
-	return objects, next
-}
-
-// holderOf returns who has every one of numbers, as far as holdings show.
-func holderOf(holdings []state.Holding, numbers number.Range) (party *Party) {
-	for _, h := range holdings {
-		if !h.Range.Overlaps(numbers) {
-			continue
-		}
-		if numbers.First.Less(h.Range.First) || party != nil && party.ID != h.Holder {
-			return nil
-		}
-		party = &Party{h.Holder, h.Handle}
-		var more bool
-		numbers, more = numbers.Above(h.Range)
-		if !more {
-			return party
-		}
-	}
-	return nil
-}
-
-// cursor is the name in a checked query's After, or the zero name.
-func cursor(after string) entry.Name {
-	if after == "" {
-		return entry.Name{}
-	}
-	r, _ := number.Decode([]byte(after[1:]))
-	return entry.Name{Kind: entry.Kind(after[0]), Range: r}
-}
-
-// lastName is the last name that starts within r.
-func lastName(r number.Range) entry.Name {
-	return entry.Name{Kind: entry.KindAssignment, Range: number.Single(r.Family, r.Last)}
 }

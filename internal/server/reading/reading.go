@@ -27,13 +27,19 @@ import (
 
 // Version is the first byte of an answer's proof. It names the wording of the answer
 // too, since a verifier must write it again. Every version from 1 on can be verified.
-const Version = 2
+const Version = 3
 
 // headVersion is the first byte of a packed [Head].
 const headVersion = 1
 
 // pageBytes is the size of proof past which a long answer takes no more items.
 const pageBytes = 1 << 20
+
+// mostBytes bounds the proof of a page whose objects each take a query of their own.
+const mostBytes = 16 << 20
+
+// ErrTooLong means that a replica gave up an answer whose proof passed mostBytes.
+var ErrTooLong = fmt.Errorf("the answer's proof would pass %d MiB: ask for a smaller range, or with limit=1", mostBytes>>20)
 
 // A Reading is one request's view of the registry.
 type Reading struct {
@@ -79,6 +85,9 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Version == 1 {
+		r.Cosigned = r.cosignedInVersion1
+	}
 	r.unread = codec.NewReader(b)
 	r.Request = string(r.unread.Bytes())
 	r.proof = codec.AppendBytes([]byte{r.Version}, r.Request)
@@ -104,6 +113,8 @@ func (r *Reading) Ask(q state.Query) *state.Answer {
 	r.proof = append(r.proof, 0, 0, 0, 0)
 	switch {
 	case r.err != nil:
+	case r.state != nil && start > mostBytes:
+		r.err = ErrTooLong
 	case r.state != nil:
 		answer, r.err = r.state.Lookup(q)
 		r.proof = r.state.AppendProof(r.proof, q)

@@ -30,12 +30,15 @@ const (
 `
 )
 
+// briefPage is the most objects on a page of -b with -m or -M. Each takes a proof of its own.
+const briefPage = 25
+
 var errNotFound = fault{"101: no entries found", "That there are none is proven below."}
 
 // appendAnswer appends the answer to q, which is r's request. Only its end has
 // two blank lines in a row, as clients of -k expect.
 func appendAnswer(b []byte, r *reading.Reading, q query) []byte {
-	p := printer{b: b, query: q, source: strings.ToUpper(r.Registry)}
+	p := printer{b: b, query: q, source: strings.ToUpper(r.Registry), version: r.Version}
 	p.raw(banner, r.Registry, "\n% Checkpoint ", r.Checkpoint, ", cosigned ", r.Cosigned, "\n\n")
 	if r.Warning != "" {
 		p.raw("% WARNING: ", r.Warning, "\n\n")
@@ -70,7 +73,14 @@ func appendError(b []byte, f fault) []byte {
 func (p *printer) search(r *reading.Reading) *state.Query {
 	switch q := p.Query; q.Kind {
 	case state.QueryInside:
+		inherit := p.brief && r.Version >= 3
+		if inherit {
+			q.Limit = min(cmp.Or(q.Limit, briefPage), briefPage)
+		}
 		objects, next := r.Inside(q, p.scope == 'm')
+		for i := 0; inherit && i < len(objects); i++ {
+			objects[i].Fields = map[string]string{abuseField: r.MailboxOf(objects[i])}
+		}
 		p.list(objects, nil)
 		return next
 	case state.QueryHoldings:

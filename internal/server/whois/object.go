@@ -17,8 +17,10 @@ import (
 const (
 	// lineBytes bounds a value's line. Debian's client breaks a line at 2,000
 	// bytes, and what followed would begin a line of its own.
-	lineBytes  = 1024
-	abuseField = reading.AbuseField
+	lineBytes = 1024
+	// mostAutNumBytes is the size of answer past which a run of AS numbers is not written out.
+	mostAutNumBytes = 1 << 20
+	abuseField      = reading.AbuseField
 )
 
 type attribute = rpsl.Attribute[string]
@@ -29,6 +31,7 @@ type printer struct {
 	b       []byte
 	source  string
 	objects int
+	version byte
 }
 
 func (p *printer) raw(parts ...string) {
@@ -50,7 +53,8 @@ func shownRange(r, asked number.Range) number.Range {
 func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 	for _, o := range objects {
 		class, key := rpsl.Key(o.Range)
-		if !p.wants(class) {
+		autNums := p.wantsAutNumsOf(o.Range)
+		if !p.wants(class) && !autNums {
 			continue
 		}
 		attrs := make([]attribute, 0, 24)
@@ -68,10 +72,35 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 		if o.Holder != nil {
 			attrs = append(attrs, attribute{Name: "org", Value: oneLine(o.Holder.Name())})
 		}
-		p.object(class, key, o.Origin, attrs)
+		if autNums {
+			p.autNums(o, attrs)
+		} else {
+			p.object(class, key, o.Origin, attrs)
+		}
 	}
 	if p.objects > 0 && holder != nil && !p.alone && !p.brief {
 		p.organisation(holder)
+	}
+}
+
+// wantsAutNumsOf reports whether a list is to show a run of AS numbers as the aut-nums
+// that it stands for, since they are wanted and its as-block is not.
+func (p *printer) wantsAutNumsOf(r number.Range) bool {
+	short := r.Family == number.ASN && r.First != r.Last && r.Span().Lo < rpsl.MaxAutNums
+	return p.version >= 3 && p.long() && short && p.wants("aut-num") && !p.wants("as-block")
+}
+
+// autNums prints an aut-num for each number of o. Once the answer is long, it prints the
+// run as one object, since each would repeat all of its fields.
+func (p *printer) autNums(o reading.Object, attrs []attribute) {
+	for rest := o.Range; rest.Valid(); {
+		shown := number.Single(number.ASN, rest.First)
+		if len(p.b) > mostAutNumBytes {
+			shown = rest
+		}
+		class, key := rpsl.Key(shown)
+		p.object(class, key, o.Origin, slices.Clone(attrs))
+		rest, _ = rest.Above(shown)
 	}
 }
 

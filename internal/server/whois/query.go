@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/state"
 )
 
@@ -50,7 +51,10 @@ var classNames = map[string]string{
 	"route": "", "route6": "", "domain": "", "person": "", "role": "", "mntner": "", "irt": "", "as-set": "", "route-set": "",
 }
 
-func parse(line string) (q query) {
+func parse(line string) query { return parseAs(reading.Version, line) }
+
+// parseAs reads a line as that version of the wording does.
+func parseAs(version byte, line string) (q query) {
 	words := strings.Fields(line)
 	key := words[:0]
 	for i := 0; i < len(words); i++ {
@@ -82,6 +86,9 @@ func parse(line string) (q query) {
 		}
 	}
 	q.key = strings.Join(key, " ")
+	if q.inverse && version >= 3 {
+		q.key = state.HolderName(q.key)
+	}
 	q.readKey()
 	return q
 }

@@ -33,7 +33,7 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the WHOIS answer at line %d: %w", at+1, err)
 		}
-		written := appendAnswer(nil, r, parse(r.Request))
+		written := appendAnswer(nil, r, parseAs(r.Version, r.Request))
 		if err := r.Err(); err != nil {
 			return nil, fmt.Errorf("the proof of the WHOIS answer at line %d fails: %w", at+1, err)
 		}

@@ -1,0 +1,201 @@
+package reading
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+// Pages go by the names of records. So every piece of a split record comes on the page of
+// its name, which may be well before the page of the numbers that the piece lies at.
+
+// Inside returns a page of the objects that are more specific than q.Range, in
+// order, and the query for the next page. With outermost, it leaves out those
+// that lie within another.
+func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next *state.Query) {
+	if !outermost {
+		return r.inside(q)
+	}
+	// Short steps, each of which jumps over what the last object contains.
+	const step = 16
+	limit := q.Limit
+	for next = &q; next != nil && len(objects) < cmp.Or(limit, state.DefaultLimit) && !r.full(); {
+		next.Limit = step
+		asked := *next
+		var page []Object
+		page, next = r.inside(asked)
+		for _, o := range page {
+			if !r.liesInAnother(o, objects, asked) {
+				objects = append(objects, o)
+			}
+		}
+		if next != nil {
+			next.After = string(r.jump(cursor(next.After), objects).Append(nil))
+		}
+	}
+	if r.Version >= 3 {
+		slices.SortStableFunc(objects, byRange)
+	}
+	if next != nil {
+		next.Limit = limit
+	}
+	return objects, next
+}
+
+// liesInAnother reports whether o, from the page that q asks for, lies within
+// one of the objects that are listed, in this answer or on another page.
+func (r *Reading) liesInAnother(o Object, listed []Object, q state.Query) bool {
+	contains := func(other Object) bool { return other.Range.Contains(o.Range) }
+	if r.Version < 3 {
+		return len(listed) > 0 && contains(listed[len(listed)-1])
+	}
+	if slices.ContainsFunc(listed, contains) || len(r.listedBefore(q, o.Range)) > 0 {
+		return true
+	}
+	if o.Range.First == o.Name.Range.First {
+		return false
+	}
+	// What contains a later piece of a record may be on a later page.
+	covering, _ := r.covering(o.Range)
+	return slices.ContainsFunc(covering, func(c Object) bool { return c.Range != o.Range && c.Range != q.Range && q.Range.Contains(c.Range) })
+}
+
+// listedBefore returns the pieces that contain numbers, of the records on the pages before q's.
+func (r *Reading) listedBefore(q state.Query, numbers number.Range) []Object {
+	if q.After == "" {
+		return nil
+	}
+	covering, _ := r.covering(numbers)
+	return slices.DeleteFunc(covering, func(o Object) bool {
+		extent := o.Extent() // a bare holding has none
+		return !extent.Valid() || !q.Range.Contains(extent) || extent == q.Range || o.Name.Compare(cursor(q.After)) > 0
+	})
+}
+
+// jump moves a cursor past the object that it is in.
+func (r *Reading) jump(after entry.Name, objects []Object) entry.Name {
+	if r.Version < 3 {
+		objects = objects[max(0, len(objects)-1):]
+	}
+	for _, o := range objects {
+		// Other objects lie between the cursor and a piece that starts above it.
+		reached := r.Version < 3 || !after.Range.First.Less(o.Range.First)
+		if end := lastName(o.Range); reached && after.Compare(end) < 0 {
+			after = end
+		}
+	}
+	return after
+}
+
+// inside merges a page of records with a page of the holdings that they lie in,
+// and ends where the shorter one does.
+func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
+	rest, after := q.Range, cursor(q.After)
+	if q.After != "" && rest.First.Less(after.Range.First) {
+		rest.First = after.Range.First
+	}
+	if q.After != "" && after == lastName(after.Range) {
+		// Nothing else starts there, and its holding must not fill the page again.
+		var more bool
+		rest, more = rest.Above(after.Range)
+		if !more {
+			return nil, nil
+		}
+	}
+	records := r.Ask(q)
+	var end entry.Name
+	next = records.Next
+	if next != nil {
+		end = cursor(next.After)
+	}
+	held := r.Ask(state.Query{Kind: state.QueryNumbers, Range: rest, Limit: q.Limit})
+	holdings := held.Holdings
+	if held.Holding != nil {
+		holdings = []state.Holding{*held.Holding}
+	}
+	if held.Next != nil {
+		if last := lastName(cursor(held.Next.After).Range); next == nil || last.Compare(end) < 0 {
+			next, end = continued(q, last), last
+		}
+	}
+	var bare []Object
+	start := len(r.proof)
+	for _, h := range holdings {
+		o := Bare(h)
+		describes := func(p state.Record) bool { return p.Name.Kind == entry.KindHolding && p.Range.Contains(h.Range) }
+		onPage := (after == entry.Name{} || after.Compare(o.Name) < 0) && (next == nil || o.Name.Compare(end) <= 0)
+		if !onPage || !q.Range.Contains(h.Range) || h.Range == q.Range || slices.ContainsFunc(records.Records, describes) {
+			continue
+		}
+		if r.Version < 3 || !slices.ContainsFunc(r.listedBefore(q, h.Range), func(p Object) bool { return describes(p.Record) }) {
+			bare = append(bare, o)
+		}
+		if len(r.proof)-start > pageBytes {
+			next, end = continued(q, o.Name), o.Name
+			break
+		}
+	}
+	for _, record := range records.Records {
+		if next != nil && record.Name.Compare(end) > 0 {
+			continue
+		}
+		party := holderOf(holdings, record.Range)
+		// The page's holdings may stop short of a piece, or start after it.
+		unseen := !rest.Contains(record.Range) || held.Next != nil && cursor(held.Next.After).Range.Last.Less(record.Range.Last)
+		if party == nil && unseen && r.Version >= 3 && len(r.proof)-start <= 2*pageBytes {
+			if h := r.Ask(state.Query{Kind: state.QueryNumbers, Range: record.Range, Limit: state.MaxLimit}).Holder; h != nil {
+				party = &Party{h.ID, h.Handle}
+			}
+		}
+		objects = append(objects, Object{record, party})
+	}
+	objects = append(objects, bare...)
+	slices.SortStableFunc(objects, byRange)
+	return objects, next
+}
+
+// continued is q for the page after a name.
+func continued(q state.Query, after entry.Name) *state.Query {
+	q.After = string(after.Append(nil))
+	return &q
+}
+
+func byRange(a, b Object) int {
+	return cmp.Or(a.Range.Compare(b.Range), cmp.Compare(a.Name.Kind, b.Name.Kind))
+}
+
+// holderOf returns who has every one of numbers, as far as holdings show.
+func holderOf(holdings []state.Holding, numbers number.Range) (party *Party) {
+	for _, h := range holdings {
+		if !h.Range.Overlaps(numbers) {
+			continue
+		}
+		if numbers.First.Less(h.Range.First) || party != nil && party.ID != h.Holder {
+			return nil
+		}
+		party = &Party{h.Holder, h.Handle}
+		var more bool
+		numbers, more = numbers.Above(h.Range)
+		if !more {
+			return party
+		}
+	}
+	return nil
+}
+
+// cursor is the name in a checked query's After, or the zero name.
+func cursor(after string) entry.Name {
+	if after == "" {
+		return entry.Name{}
+	}
+	r, _ := number.Decode([]byte(after[1:]))
+	return entry.Name{Kind: entry.Kind(after[0]), Range: r}
+}
+
+// lastName is the last name that starts within r.
+func lastName(r number.Range) entry.Name {
+	return entry.Name{Kind: entry.KindAssignment, Range: number.Single(r.Family, r.Last)}
+}
