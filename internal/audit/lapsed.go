@@ -47,13 +47,11 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (
 		}
 		before, _ := b.vouched(b.last)
 		transfers = slices.DeleteFunc(transfers, func(e expiry) bool {
-			switch {
-			case !when.Before.IsZero() && !rules.HasLapsed(e.op, when.Before):
+			switch timing := timingOf(e.op, when); {
+			case timing == inTime:
 			case e.index < before.Tree.Size:
 				return false // it is in an earlier checkpoint, which the next turn dates
-			case !when.Before.IsZero() || rules.HasLapsed(e.op, when.After):
-				// If the witnesses have thinned the checkpoints around its expiry, it may have been
-				// in time. Only the trustees can say, which is why such a change is always doubtful.
+			case timing == perhapsLate:
 				lapsed[e.index] = true
 			default:
 				undated++
@@ -62,4 +60,27 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (
 		})
 	}
 	return lapsed, undated
+}
+
+// A timing is what the witnesses' checkpoints show of a transfer and its expiry.
+type timing int
+
+const (
+	notDated timing = iota
+	inTime
+	// perhapsLate includes a transfer around whose expiry the witnesses have thinned their
+	// checkpoints. Only the trustees can tell, which is why a lapsed change is always doubtful.
+	perhapsLate
+)
+
+func timingOf(op *entry.Transfer, logged Period) timing {
+	switch {
+	case !logged.Before.IsZero() && !rules.HasLapsed(op, logged.Before):
+		return inTime
+	case logged.After.IsZero(): // witnesses that joined since saw everything late
+		return notDated
+	case !logged.Before.IsZero() || rules.HasLapsed(op, logged.After):
+		return perhapsLate
+	}
+	return notDated
 }

@@ -57,6 +57,14 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if err != nil {
 		return err
 	}
+	if spared := drafter.SpareCopies(c, explain.NewCase(findings)); spared > 0 {
+		did = fmt.Sprintf("The ruling voids %d change(s) by name. It leaves out %d that fall anyway, since a copy of each stands on other signatures.", len(ruling.Void), spared)
+		a = f.auditorFor(cmd, c, ruling)
+		findings, err = auditInDir(cmd.Context(), a, a.Run)
+		if err != nil {
+			return err
+		}
+	}
 	if r := findings.Refusal; r != nil && r.Cause == audit.UnmatchedRuling {
 		return r
 	}

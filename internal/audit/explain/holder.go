@@ -29,6 +29,8 @@ type Account struct {
 type Undone struct {
 	*audit.Change
 	Remedy Remedy `json:"remedy"`
+	// Doubt is set if it may have rested on a false seal.
+	Doubt *Doubt `json:"doubt,omitempty"`
 }
 
 // Remedy says what can be done about an undone change.
@@ -79,7 +81,7 @@ func (c Case) holder(s *state.State, whole func() (*state.State, error), id entr
 		}
 	}
 	for _, change := range undone {
-		a.Undone = append(a.Undone, Undone{change, t.remedy(change)})
+		a.Undone = append(a.Undone, Undone{change, t.remedy(change), c.Doubt(change)})
 	}
 	for _, change := range c.LeftStanding() {
 		if slices.Contains(change.Parties, id) {

@@ -115,6 +115,7 @@ func (im *Impact) count(change *audit.Change, inDoubt bool) {
 	switch {
 	case inDoubt:
 		im.InDoubt++
+		return
 	case change.Class == verdict.Dependent:
 		im.Dependent++
 	case change.Class == verdict.Voided && change.Forged == rules.None:

@@ -122,7 +122,7 @@ func (u Undone) heading() string {
 	switch {
 	case u.Remedy == SignAgain:
 		return headingSignAgain
-	case u.Remedy == NeedsTitle:
+	case u.Remedy == NeedsTitle || u.Doubt != nil:
 		return headingNeedsTitle
 	case u.Class == verdict.Dependent:
 		return headingRelied

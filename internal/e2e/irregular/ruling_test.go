@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/report"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/sig"
@@ -165,4 +166,31 @@ func TestAMemberWhoReliedOnAFalseSealIsNotAccused(t *testing.T) {
 		}
 	}
 	s.says(0, "1 proven forgery", s.explainArgs("holder:")...)
+	if text := s.says(0, doubt, s.explainArgs("ACME")...); strings.Contains(text, "Forged") {
+		t.Errorf("the member's change is listed as forged:\n%s", text)
+	}
+	page := string(site.Must(os.ReadFile(filepath.Join(s.AuditDir, report.File))))
+	if strings.Contains(page, "forged or voided change: create assignment 10.201.0.0/25") {
+		t.Error("the report's timeline calls the member's change forged")
+	}
+}
+
+func TestVoidingAFailedCopyLeavesTheChangeThatItsPartiesSigned(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	thief := sig.GenerateKey()
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		c := entry.Change{Context: s.Founding.Current().Context, Stamp: entry.Stamp{Seen: in.Size()}, Op: s.sale("10.200.0.0/24", time.Now().AddDate(1, 0, 0))}
+		failed, honest := c, c
+		failed.Sign(thief)
+		for _, key := range (site.Keys{s.acmeKey, s.buyerKey, s.Registrar()}) {
+			honest.Sign(key)
+		}
+		s.Check(in.Raw(failed.Bytes(), honest.Bytes()))
+	})
+	s.says(audit.FoundStatus, "1 quarantined", s.auditArgs()...)
+	ruling := s.rule(filepath.Join(t.TempDir(), "ruling.json"), "void", "key:"+thief.Public().String())
+	if n := s.findings().Quarantined; n != 1 || len(ruling.Void) > 0 {
+		t.Errorf("%d changes fall, by a ruling that voids %d", n, len(ruling.Void))
+	}
 }
