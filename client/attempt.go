@@ -25,14 +25,20 @@ func (c *Client) attempt(ctx context.Context, t *failover, e *endpoint, open []*
 	if err != nil {
 		return err
 	}
+	request.limit = t.writeLimit(request.body)
 	var replies []api.SubmitReply
 	var heard []delivery
 	for d := range c.deliver(ctx, t, e, request) {
 		if d.err == nil {
 			replies = append(replies, d.reply)
-			d.err = c.takeReceipts(ctx, d, floor, open)
+			turn, cancel := context.WithTimeout(ctx, request.limit)
+			d.err = c.takeReceipts(turn, d, floor, open)
+			cancel()
 		} else {
 			noteLoss(d, open)
+		}
+		if d.to == e && isTimeout(d.err) {
+			t.timeouts++
 		}
 		if fatal(d.err) {
 			t.fail(d.to, d.err)
@@ -65,6 +71,14 @@ func (c *Client) attempt(ctx context.Context, t *failover, e *endpoint, open []*
 		}
 	}
 	return nil
+}
+
+// writeLimit is how long a request with body may take. The time to upload doubles with each request
+// that ran out of time, and the rest with each round of them, so that no link is too slow.
+func (t *failover) writeLimit(body []byte) time.Duration {
+	const most = 10 // doublings
+	rounds := t.timeouts / len(*t.client.replicas.Load())
+	return writeAttempt<<min(rounds, most) + uploadTime(body)<<min(t.timeouts, most)
 }
 
 func firstOpen(writes []*write) *write {
@@ -149,6 +163,7 @@ type writeRequest struct {
 	body         []byte
 	count        int
 	hasDocuments bool
+	limit        time.Duration // on each request
 }
 
 func newWriteRequest(floor *Head, writes []*write) (r *writeRequest, err error) {
@@ -168,9 +183,11 @@ func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
 		pool = e.documents
 	}
 	d := delivery{to: e}
+	ctx, cancel := context.WithTimeout(ctx, r.limit)
+	defer cancel()
 	body, err := e.postOn(ctx, pool, r.target, r.body)
 	if err == nil {
-		e.heard.Store(time.Now().UnixNano())
+		e.heard.setToNow()
 		err = json.Unmarshal(body, &d.reply)
 	}
 	if err == nil && len(d.reply.Results) != r.count {

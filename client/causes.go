@@ -31,19 +31,12 @@ func (t *Tracer) Causes(ctx context.Context, v *verdict.Verdict) ([]history.Item
 
 // fetch reads an entry only to learn in whose history it is. That history proves its verdict.
 func (t *Tracer) fetch(ctx context.Context, index uint64) (*history.Item, error) {
-	var hint api.Entry
-	err := t.client.read(ctx, func(e *endpoint, floor *Head) (*Head, error) {
-		if err := e.getJSON(ctx, fmt.Sprintf("%s?index=%d&%s", api.PathEntry, index, floor.floor()), &hint); err != nil {
-			return nil, err
+	hint, err := read(ctx, t.client, func(ctx context.Context, e *endpoint, floor *Head) (hint api.Entry, head *Head, err error) {
+		err = e.getJSON(ctx, fmt.Sprintf("%s?index=%d&%s", api.PathEntry, index, floor.floor()), &hint)
+		if err == nil {
+			head, err = t.client.resolve(ctx, e, floor, hint.Checkpoint, 0)
 		}
-		head, err := t.client.resolve(ctx, e, floor, hint.Checkpoint, 0)
-		if err != nil {
-			return nil, err
-		}
-		if err := head.Tree.Includes(index, hint.Entry, hint.Proof); err != nil {
-			return nil, t.client.unproven(ctx, e, head, fmt.Errorf("entry %d: %w", index, err))
-		}
-		return head, nil
+		return hint, head, err
 	})
 	if err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"sync"
@@ -33,7 +34,7 @@ import (
 )
 
 const (
-	// One replica gets at most this long before the next is asked.
+	// One replica gets at most this long before the next is asked. A read stays open after that.
 	readAttempt  = 2 * time.Second
 	writeAttempt = 3 * time.Second
 	// A replica that failed goes to the back of the queue for this long.
@@ -82,8 +83,8 @@ type Client struct {
 
 	replicas  atomic.Pointer[[]*endpoint]
 	turn      atomic.Uint32
-	surveyed  atomic.Int64 // when, in Unix nanoseconds, others were last asked for news
-	confirmed atomic.Int64 // when a replica last offered a head
+	surveys   surveyor
+	confirmed sharedMoment // when a replica last offered a head
 	debt      atomic.Int64 // see moveCost
 	throttled atomic.Bool  // a call is waiting out the replicas' limits
 	sequence  atomic.Uint64
@@ -91,6 +92,9 @@ type Client struct {
 
 	mu        sync.Mutex
 	endpoints map[string]*endpoint
+	// untilClose is the context of work that calls share.
+	untilClose context.Context
+	stopWork   context.CancelFunc
 }
 
 // Open returns a client for the registry of a trust file. It makes no request.
@@ -113,6 +117,7 @@ func New(chain *trust.Chain, options Options) (*Client, error) {
 		options.Notify = logNotice
 	}
 	c := &Client{options: options, trusted: chain, endpoints: map[string]*endpoint{}}
+	c.untilClose, c.stopWork = context.WithCancel(context.Background())
 	c.turn.Store(uint32(time.Now().UnixMicro())) // spreads short-lived clients over the replicas
 	for _, url := range options.Replicas {
 		if _, err := c.endpoint(url); err != nil {
@@ -141,9 +146,20 @@ func (c *Client) Chain() *trust.Chain {
 	return c.trusted
 }
 
-// Close closes idle connections. Everything remembered is already on disk.
+// background returns the context for work that calls share, and that may outlast the one that began it.
+func (c *Client) background() (context.Context, context.CancelFunc) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return context.WithTimeout(c.untilClose, c.options.Timeout)
+}
+
+// Close closes idle connections, and stops the work that calls left running. Everything remembered is already on disk.
 func (c *Client) Close() {
-	c.memory.replaceKnown(nil)
+	c.mu.Lock()
+	c.stopWork()
+	c.untilClose, c.stopWork = context.WithCancel(context.Background())
+	c.mu.Unlock()
+	c.memory.release()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, e := range c.endpoints {

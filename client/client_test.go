@@ -89,12 +89,13 @@ func keys(names ...string) (list []*sig.PrivateKey) {
 }
 
 func TestCosignaturesAreFetchedOncePerCheckpoint(t *testing.T) {
+	began := time.Now()
 	r := servertest.New(t)
-	r.Clock = func() time.Time { return time.Now().Add(time.Hour) } // never stale, however slow the test
 	r.Member("ALICE", "10.1.0.0/16")
 	var heads atomic.Int32
 	c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
-		if req.URL.Path == api.PathHead {
+		// A test that is slow sees the checkpoint grow old, and then a survey asks for any newer one.
+		if req.URL.Path == api.PathHead && (req.URL.Query().Has("at") || time.Since(began) < time.Second) {
 			heads.Add(1)
 		}
 		return forward()

@@ -14,23 +14,17 @@ import (
 
 // Entry returns the log's entry at index, proven.
 func (c *Client) Entry(ctx context.Context, index uint64) (*receipt.Receipt, error) {
-	var r *receipt.Receipt
-	err := c.read(ctx, func(e *endpoint, floor *Head) (*Head, error) {
+	return read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (*receipt.Receipt, *Head, error) {
 		var reply api.Entry
 		if err := e.getJSON(ctx, fmt.Sprintf("%s?index=%d&%s", api.PathEntry, index, floor.floor()), &reply); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		head, err := c.resolve(ctx, e, floor, reply.Checkpoint, 0)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		r = head.receipt(index, reply.Entry, reply.Proof)
-		return head, head.Tree.Includes(index, reply.Entry, reply.Proof)
+		return head.receipt(index, reply.Entry, reply.Proof), head, head.Tree.Includes(index, reply.Entry, reply.Proof)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return r, nil
 }
 
 // Document fetches a document that the change at index brought. The key must
@@ -46,16 +40,11 @@ func (c *Client) Document(ctx context.Context, index uint64, hash entry.Hash, ke
 	if err != nil {
 		return nil, err
 	}
-	var document entry.Document
-	err = c.read(ctx, func(e *endpoint, floor *Head) (_ *Head, err error) {
+	return read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (document entry.Document, _ *Head, err error) {
 		document, err = e.postOn(ctx, e.documents, api.PathDocument+"?"+floor.floor(), body)
 		if err == nil && document.Hash() != hash {
 			err = errors.New("it sent a document that does not match its hash")
 		}
-		return nil, err
+		return document, nil, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return document, nil
 }

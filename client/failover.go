@@ -33,13 +33,17 @@ func (c *Client) listReplicas(later []string) {
 	if len(urls) == 0 {
 		urls = slices.Concat(later, c.Chain().Current().Config.Replicas)
 	}
-	var list []*endpoint
+	c.replicas.Store(new(c.endpointsAt(urls)))
+}
+
+// endpointsAt returns an endpoint for each URL that is valid, once.
+func (c *Client) endpointsAt(urls []string) (list []*endpoint) {
 	for _, url := range urls {
 		if e, err := c.endpoint(url); err == nil && !slices.Contains(list, e) {
 			list = append(list, e)
 		}
 	}
-	c.replicas.Store(&list)
+	return list
 }
 
 // A failover asks the replicas in turn on behalf of one call.
@@ -49,6 +53,10 @@ type failover struct {
 	// failed holds the replicas that have failed in this round, and why.
 	failed []failure
 	rounds int
+	// open counts a read's attempts that are under way, at each replica.
+	open map[*endpoint]int
+	// timeouts counts a write's requests that ran out of time.
+	timeouts int
 	// left are those that a short lookup did not wait out. Once it is patient, it leaves no more.
 	left    []*endpoint
 	patient bool
@@ -82,7 +90,7 @@ func (t *failover) next() *endpoint {
 			continue
 		}
 		// Just one call finds out whether a shunned replica is back.
-		if until == 0 || until < t.began.UnixNano() && e.shunned.CompareAndSwap(until, t.began.Add(shunTime).UnixNano()) {
+		if until == 0 || until < momentOf(t.began) && e.shunned.CompareAndSwap(until, momentOf(t.began.Add(shunTime))) {
 			return e
 		}
 		if fallback == nil || until < fallback.shunned.Load() {
@@ -109,8 +117,13 @@ func isSwamped(e *endpoint, replicas []*endpoint) bool {
 func (t *failover) fail(e *endpoint, err error) {
 	t.failed = append(t.failed, failure{e, err})
 	if !hasCode(err, api.CodeNotFound, api.CodeForbidden) {
-		e.shunned.Store(time.Now().Add(shunTime).UnixNano())
+		e.shunned.Store(momentOf(time.Now().Add(shunTime)))
 	}
+}
+
+// forgive lets e be asked again in this round.
+func (t *failover) forgive(e *endpoint) {
+	t.failed = slices.DeleteFunc(t.failed, func(f failure) bool { return f.replica == e })
 }
 
 func (t *failover) succeed(e *endpoint) {
@@ -130,7 +143,7 @@ func (t *failover) again(ctx context.Context, patience time.Duration) bool {
 		}
 		defer t.client.throttled.Store(false)
 	}
-	if t.client.survey(ctx) {
+	if t.surveyAfterFailure(ctx) {
 		t.failed = nil
 		return true
 	}
@@ -161,11 +174,6 @@ func (t *failover) pastLimits() bool {
 	return 2*busy > len(t.failed)
 }
 
-// over reports whether the call has had its time.
-func (t *failover) over(ctx context.Context) bool {
-	return ctx.Err() != nil || len(t.failed) > 0 && time.Since(t.began) > t.client.options.Timeout
-}
-
 // An UnavailableError says why each replica failed.
 type UnavailableError struct{ Causes []error }
 
@@ -183,6 +191,9 @@ func (t *failover) err(ctx context.Context) error {
 	for _, f := range t.failed {
 		causes = append(causes, fmt.Errorf("%s: %w", f.replica.url, f.err))
 	}
+	if t.client.memory.blocked.Load() {
+		causes = append(causes, t.client.memory.errBlocked())
+	}
 	if ctx.Err() != nil {
 		causes = append(causes, ctx.Err())
 	}
@@ -191,9 +202,12 @@ func (t *failover) err(ctx context.Context) error {
 
 // hopeless reports whether every replica failed in a way that waiting will not mend.
 func (t *failover) hopeless() bool {
-	return !slices.ContainsFunc(t.failed, func(f failure) bool {
-		return !errors.Is(f.err, trust.ErrUnknownOrigin) && !errors.Is(f.err, direct.ErrPlain) && !hasCode(f.err, api.CodeBadRequest, api.CodeTooLarge, api.CodeForbidden, api.CodeNotFound)
-	})
+	return !slices.ContainsFunc(t.failed, func(f failure) bool { return !isLasting(f.err) })
+}
+
+func isLasting(err error) bool {
+	return errors.Is(err, trust.ErrUnknownOrigin) || errors.Is(err, direct.ErrPlain) ||
+		hasCode(err, api.CodeBadRequest, api.CodeTooLarge, api.CodeForbidden, api.CodeNotFound)
 }
 
 // allPlain reports whether the only obstacle was that no replica's URL is fit for documents.
@@ -211,51 +225,4 @@ func fatal(err error) bool {
 	_, fork := errors.AsType[*ForkError](err)
 	_, memory := errors.AsType[memoryError](err)
 	return fork || memory
-}
-
-// read calls ask with one replica after another, until one gives a proven
-// answer no older than floor. Ask returns the head that the answer rests on.
-func (c *Client) read(ctx context.Context, ask func(e *endpoint, floor *Head) (*Head, error)) error {
-	return c.readWithin(ctx, false, func(e *endpoint, floor *Head, _ time.Duration) (*Head, error) { return ask(e, floor) })
-}
-
-// readWithin is read for an ask that is told how long to wait. Only a short one gets less than readAttempt.
-func (c *Client) readWithin(ctx context.Context, short bool, ask func(e *endpoint, floor *Head, patience time.Duration) (*Head, error)) error {
-	if err := c.catchUpWithMemory(); err != nil {
-		return err
-	}
-	t := failover{client: c, began: time.Now(), patient: !short}
-	for !t.over(ctx) {
-		e := t.next()
-		if e == nil && t.goBack() {
-			continue
-		}
-		if e == nil {
-			patience := refusalPatience
-			if t.hopeless() {
-				patience = 0
-			}
-			if !t.again(ctx, patience) {
-				break
-			}
-			continue
-		}
-		patience := t.patienceWith(e)
-		h, err := ask(e, c.Head(), patience)
-		if err == nil {
-			t.succeed(e)
-			// An old checkpoint may be all there is, or all that this replica
-			// cares to show. Only the others can tell.
-			if h != nil && h.Age(t.began) > staleAfter && c.survey(ctx) {
-				continue
-			}
-			return nil
-		}
-		if fatal(err) {
-			return err
-		}
-		t.noteFailure(e, patience, err)
-		t.fail(e, err)
-	}
-	return t.err(ctx)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -57,14 +58,18 @@ func (c *Client) noteAnswer(e *endpoint, took time.Duration) {
 }
 
 // noteFailure records a move, if err only says that the patience with e ran out.
-func (t *failover) noteFailure(e *endpoint, patience time.Duration, err error) {
-	if patience == readAttempt || !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, os.ErrDeadlineExceeded) && !isSlowStart(err) {
+func (t *failover) noteFailure(e *endpoint, err error) {
+	if !isTimeout(err) {
 		return
 	}
 	t.left = append(t.left, e)
 	if e.shunned.Load() == 0 {
 		t.client.debt.Add(moveCost)
 	}
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, fasthttp.ErrTimeout) || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || isSlowStart(err)
 }
 
 // isSlowStart reports whether a connection was not made in time.
@@ -78,7 +83,9 @@ func (t *failover) goBack() bool {
 	if len(t.left) == 0 {
 		return false
 	}
-	t.failed = slices.DeleteFunc(t.failed, func(f failure) bool { return slices.Contains(t.left, f.replica) })
+	for _, e := range t.left {
+		t.forgive(e)
+	}
 	t.left, t.patient = nil, true
 	return true
 }

@@ -24,7 +24,8 @@ type Head struct {
 
 	chain *trust.Chain
 	wire  api.Head
-	min   string // the query argument that asks for nothing older
+	seen  time.Time // when the client first had it, by the monotonic clock
+	min   string    // the query argument that asks for nothing older
 }
 
 func newHead(chain *trust.Chain, verified *trust.Verified, wire api.Head) (*Head, error) {
@@ -32,7 +33,7 @@ func newHead(chain *trust.Chain, verified *trust.Verified, wire api.Head) (*Head
 	if err != nil {
 		return nil, err
 	}
-	return &Head{Verified: verified, StateRoot: root, chain: chain, wire: wire, min: "min=" + verified.Number.String()}, nil
+	return &Head{Verified: verified, StateRoot: root, chain: chain, wire: wire, seen: time.Now(), min: "min=" + verified.Number.String()}, nil
 }
 
 // floor is the query argument that asks for nothing older than h, which may be nil.
@@ -92,10 +93,10 @@ func (c *Client) checkFresh(n checkpoint.Number, floor *Head) error {
 // floor. Concurrent callers share one fetch for each replica, so that a slow
 // replica holds up only the calls that it answered.
 func (c *Client) resolve(ctx context.Context, e *endpoint, floor *Head, n checkpoint.Number, cosigned int64) (*Head, error) {
-	return c.resolveWithin(ctx, e, floor, n, cosigned, readAttempt)
+	return c.resolveWithin(ctx, e, floor, n, cosigned, 0)
 }
 
-// resolveWithin is resolve for a lookup that may move on if its patience is less than readAttempt. The fetch goes on.
+// resolveWithin is resolve for a lookup that moves on, unless its patience is 0. The fetch goes on.
 func (c *Client) resolveWithin(ctx context.Context, e *endpoint, floor *Head, n checkpoint.Number, cosigned int64, patience time.Duration) (*Head, error) {
 	if err := c.checkFresh(n, floor); err != nil {
 		return nil, err
@@ -106,11 +107,16 @@ func (c *Client) resolveWithin(ctx context.Context, e *endpoint, floor *Head, n 
 	if h := c.recent.find(n, cosigned); h != nil {
 		return h, nil
 	}
-	fetch := c.fetches.DoChan(e.url+" "+n.String(), func() (any, error) {
-		return c.fetchHead(context.WithoutCancel(ctx), e, "at="+n.String())
+	key := e.url + " " + n.String()
+	fetch := c.fetches.DoChan(key, func() (any, error) {
+		ctx, cancel := c.background()
+		defer cancel()
+		// A fetch that is late may be lost, so later callers do not wait for it.
+		defer time.AfterFunc(readAttempt, func() { c.fetches.Forget(key) }).Stop()
+		return c.fetchHead(ctx, e, "at="+n.String())
 	})
 	var moveOn <-chan time.Time
-	if patience < readAttempt {
+	if patience != 0 {
 		moveOn = time.After(max(2*patience, firstWait)) // the head, then its proof
 	}
 	select {
@@ -182,7 +188,7 @@ func (c *Client) follow(chain *trust.Chain, s *checkpoint.Signed, records []*tru
 
 // fetchRecords returns the unchecked records that a node has beyond chain.
 func fetchRecords(ctx context.Context, e *endpoint, path string, chain *trust.Chain) (records []*trust.Record, err error) {
-	err = e.exchange(e.records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), nil, deadline(ctx, writeAttempt), func(body []byte) error {
+	err = e.exchange(e.records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), nil, deadline(ctx, 0), func(body []byte) error {
 		bundle, err := trust.ParseBundle(slices.Clone(body))
 		records = bundle.Records
 		return err
@@ -192,7 +198,8 @@ func fetchRecords(ctx context.Context, e *endpoint, path string, chain *trust.Ch
 
 // accept proves h consistent with the newest head, and makes it the newest if
 // it is. No lock is held while a replica is asked, so the newest may move in
-// the meantime, here or in another process. Then the proof is sought again.
+// the meantime, here or in another process. Then the proof is sought again,
+// but only while h is ahead: every later head extends one that h does not pass.
 func (c *Client) accept(ctx context.Context, e *endpoint, h *Head) error {
 	for {
 		base := c.Head()
@@ -200,11 +207,13 @@ func (c *Client) accept(ctx context.Context, e *endpoint, h *Head) error {
 		if err != nil {
 			return err
 		}
+		if base != nil && !base.Number.Less(h.Number) {
+			c.memory.guarded(func() { c.keep(h) })
+			return nil
+		}
 		var moved bool
-		err = c.withStored(func() (err error) {
-			moved, err = c.advance(base, h)
-			return err
-		})
+		locked := func(update func() error) error { return c.memory.locked(ctx, update) }
+		err = c.withStored(locked, func() (err error) { moved, err = c.advance(base, h); return err })
 		if err != nil {
 			return err
 		}
@@ -220,15 +229,15 @@ func (c *Client) catchUpWithMemory() error {
 	if !c.memory.changed() {
 		return nil
 	}
-	return c.withStored(func() error { return nil })
+	return c.withStored(c.memory.reread, func() error { return nil })
 }
 
-// withStored adopts the memory's head if that is newer, and calls then, both under the memory's lock.
+// withStored adopts the memory's head if that is newer, and calls then, both within guard.
 // It announces afterwards, since Notify may call the client. Another process has met those
 // recoveries, but this one has answers of its own to revise, and no proof that they were kept.
-func (c *Client) withStored(then func() error) error {
+func (c *Client) withStored(guard func(func() error) error, then func() error) error {
 	var was, adopted *Head
-	err := c.memory.locked(func() error {
+	err := guard(func() error {
 		onDisk, err := c.memory.load()
 		was = c.Head()
 		if onDisk != nil && (was == nil || was.Number.Less(onDisk.Number)) {
@@ -247,25 +256,27 @@ func (c *Client) withStored(then func() error) error {
 }
 
 // advance runs under the memory's lock. It reports whether the newest head has
-// moved from base, which h is linked to.
+// moved from base, which h extends.
 func (c *Client) advance(base, h *Head) (moved bool, err error) {
 	newest := c.Head()
 	if newest != nil && (base == nil || newest.Number != base.Number) {
 		return true, nil
 	}
-	switch {
-	case newest == nil || newest.Number.Less(h.Number):
-		if err := c.memory.save(h); err != nil {
-			return false, err
-		}
-		c.setNewest(h)
-		c.confirmed.Store(time.Now().UnixNano())
-	case newest.Number == h.Number && h.Time.After(newest.Time):
+	if err := c.memory.save(h); err != nil {
+		return false, err
+	}
+	c.setNewest(h)
+	c.confirmed.setToNow()
+	return false, nil
+}
+
+// keep runs under the memory's mutex, for a head of the client's history that is not past the newest.
+func (c *Client) keep(h *Head) {
+	if newest := c.Head(); newest.Number == h.Number && h.Time.After(newest.Time) {
 		c.setNewest(h) // fresher cosignatures are not worth a write
-	default:
+	} else {
 		c.recent.add(h)
 	}
-	return false, nil
 }
 
 // Refresh asks a replica for its newest checkpoint.
@@ -273,29 +284,31 @@ func (c *Client) Refresh(ctx context.Context) (*Head, error) { return c.refresh(
 
 // refresh is Refresh. If short is set, it leaves a silent replica as a short lookup does.
 func (c *Client) refresh(ctx context.Context, short bool) (*Head, error) {
-	var h *Head
-	err := c.readWithin(ctx, short, func(e *endpoint, floor *Head, patience time.Duration) (*Head, error) {
+	h, err := readShort(ctx, c, short, func(ctx context.Context, e *endpoint, floor *Head, patience time.Duration) (*Head, *Head, error) {
+		if patience != 0 {
+			patience = max(patience, firstWait)
+		}
 		began := time.Now()
-		body, err := e.lookup(api.PathHead+"?"+floor.floor(), false, deadline(ctx, max(patience, firstWait)))
+		body, err := e.lookup(api.PathHead+"?"+floor.floor(), false, deadline(ctx, patience))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if short {
 			c.noteAnswer(e, time.Since(began))
 		}
 		var wire api.Head
 		if err := json.Unmarshal(body, &wire); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		h, err = c.checkHead(ctx, e, wire)
+		h, err := c.checkHead(ctx, e, wire)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return h, c.checkFresh(h.Number, floor)
+		return h, h, c.checkFresh(h.Number, floor)
 	})
 	if err != nil {
 		return nil, err
 	}
-	c.confirmed.Store(time.Now().UnixNano())
+	c.confirmed.setToNow()
 	return h, nil
 }

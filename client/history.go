@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
@@ -86,22 +87,22 @@ var errNoVerdicts = &api.Error{Code: api.CodeNotFound, Message: "it did not show
 func (c *Client) nextPage(ctx context.Context, h *history.History, limit int) (*history.History, error) {
 	target := fmt.Sprintf("%s?q=%s&before=%d&limit=%d&",
 		api.PathHistory, url.QueryEscape(h.Subject.String()), min(h.Next, checkpoint.MaxSize), min(limit, history.MaxLimit))
-	var whole, withoutVerdicts *history.History
-	err := c.read(ctx, func(e *endpoint, floor *Head) (*Head, error) {
+	h = h.Copy() // a late attempt outlasts the call
+	var withoutVerdicts atomic.Pointer[history.History]
+	whole, err := read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (*history.History, *Head, error) {
 		var page history.Page
 		if err := e.getJSON(ctx, target+floor.floor(), &page); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		head, err := c.resolve(ctx, e, floor, page.Checkpoint, 0)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if len(h.Items) > 0 && history.RecoveredBetween(head.chain, h.Checkpoint.Epoch, head.Number.Epoch) {
-			whole = nil
-			return head, nil
+			return nil, head, nil
 		}
 		if err := c.checkFenceClaim(ctx, e, head); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		longer := h.Copy() // the same page may be asked for again
 		if order := c.fenceOf(head); order != nil {
@@ -109,17 +110,16 @@ func (c *Client) nextPage(ctx context.Context, h *history.History, limit int) (*
 			longer.Warning = order.Warning()
 		}
 		if err := longer.Add(head.chain, head.Verified, page); err != nil {
-			return nil, c.unproven(ctx, e, head, err)
+			return nil, nil, c.unproven(ctx, e, head, err)
 		}
 		if history.AnyUnknown(longer.Items[len(h.Items):]) {
-			withoutVerdicts = longer
-			return nil, errNoVerdicts
+			withoutVerdicts.Store(longer)
+			return nil, nil, errNoVerdicts
 		}
-		whole = longer
-		return head, nil
+		return longer, head, nil
 	})
-	if err != nil && !fatal(err) && withoutVerdicts != nil {
-		return withoutVerdicts, nil
+	if err != nil && !fatal(err) && withoutVerdicts.Load() != nil {
+		return withoutVerdicts.Load(), nil
 	}
 	return whole, err
 }

@@ -27,7 +27,7 @@ var errSilent = errors.New("another replica answered first")
 func (t *failover) firstAwake(ctx context.Context, e *endpoint) *endpoint {
 	replicas := *t.client.replicas.Load()
 	isLast := len(t.failed)+1 >= len(replicas)
-	if time.Since(time.Unix(0, e.heard.Load())) < heardLasts || isLast && !t.turnedAway || len(replicas) == 1 {
+	if e.heard.since() < heardLasts || isLast && !t.turnedAway || len(replicas) == 1 {
 		return e
 	}
 	type answer struct {
@@ -87,7 +87,7 @@ func (c *Client) knock(e *endpoint) <-chan singleflight.Result {
 	return c.knocks.DoChan(e.url, func() (any, error) {
 		err := e.exchange(e.writes, api.PathHealth, nil, time.Now().Add(writeAttempt), func([]byte) error { return nil })
 		if err == nil {
-			e.heard.Store(time.Now().UnixNano())
+			e.heard.setToNow()
 		}
 		return nil, err
 	})

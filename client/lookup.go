@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/api"
@@ -58,27 +59,22 @@ func (c *Client) Lookup(ctx context.Context, q state.Query) (*Answer, error) {
 	target := api.PathLookup + "?q=" + url.QueryEscape(q.String()) + "&"
 	// A long page would hold up the lookups behind it.
 	short := (q.Limit != 0 || q.Kind != state.QueryInside && q.Kind != state.QueryHoldings) && q.Limit < state.DefaultLimit
-	var answer *Answer
-	err := c.readWithin(ctx, short, func(e *endpoint, floor *Head, patience time.Duration) (*Head, error) {
+	return readShort(ctx, c, short, func(ctx context.Context, e *endpoint, floor *Head, patience time.Duration) (*Answer, *Head, error) {
 		began := time.Now()
 		body, err := e.lookup(target+floor.floor(), short && !c.options.NoPipelining, deadline(ctx, patience))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if short {
 			c.noteAnswer(e, time.Since(began))
 		}
 		reply, head, err := c.openAnswer(ctx, e, floor, body, patience)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		answer, err = c.nextAnswer(ctx, &reply, e, head, q)
-		return head, err
+		answer, err := c.nextAnswer(ctx, &reply, e, head, q)
+		return answer, head, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return answer, nil
 }
 
 // LookupMany answers queries in order, many to a request. A long list may span
@@ -86,7 +82,7 @@ func (c *Client) Lookup(ctx context.Context, q state.Query) (*Answer, error) {
 func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answer, error) {
 	answers := make([]*Answer, 0, len(queries))
 	for done := 0; done < len(queries); done = len(answers) {
-		batch := queries[done:min(len(queries), done+api.MaxBulkLookups)]
+		batch := slices.Clone(queries[done:min(len(queries), done+api.MaxBulkLookups)]) // a late attempt outlasts the call
 		var request []byte
 		for _, q := range batch {
 			if err := q.Check(); err != nil {
@@ -94,28 +90,28 @@ func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answ
 			}
 			request = append(append(request, q.String()...), '\n')
 		}
-		err := c.read(ctx, func(e *endpoint, floor *Head) (*Head, error) {
+		some, err := read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (some []*Answer, _ *Head, _ error) {
 			body, err := e.post(ctx, api.PathLookups+"?"+floor.floor(), request)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			reply, head, err := c.openAnswer(ctx, e, floor, body, readAttempt)
+			reply, head, err := c.openAnswer(ctx, e, floor, body, 0)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			answers = answers[:done]
 			for i := 0; i == 0 || i < len(batch) && reply.More(); i++ {
 				answer, err := c.nextAnswer(ctx, &reply, e, head, batch[i])
 				if err != nil {
-					return nil, err
+					return nil, nil, err
 				}
-				answers = append(answers, answer)
+				some = append(some, answer)
 			}
-			return head, nil
+			return some, head, nil
 		})
 		if err != nil {
 			return nil, err
 		}
+		answers = append(answers, some...)
 	}
 	return answers, nil
 }

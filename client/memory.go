@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -14,9 +15,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
@@ -49,8 +52,13 @@ type memory struct {
 	dir     string
 	trusted *trust.Chain
 
-	mu   sync.Mutex
-	file []byte // the head file, as last read or written
+	// writer holds a token for the one goroutine that has or awaits the directory's lock.
+	writer chan struct{}
+	// blocked is set if another process had that lock at the last try.
+	blocked atomic.Bool
+
+	mu   sync.Mutex // never held during a wait for another process
+	file []byte     // the head file, as last read or written
 
 	// known is the head file as the client last took it in. Saving is set while
 	// the client itself replaces it, when no other can be ahead.
@@ -77,7 +85,7 @@ func openMemory(dir string, chain *trust.Chain) (_ *memory, err error) {
 		}
 	}
 	id := chain.ID()
-	m := &memory{dir: filepath.Join(dir, hex.EncodeToString(id[:16])), trusted: chain}
+	m := &memory{dir: filepath.Join(dir, hex.EncodeToString(id[:16])), trusted: chain, writer: make(chan struct{}, 1)}
 	if err := durable.Reporting.MkdirAll(m.dir, 0o700); err != nil {
 		return nil, fmt.Errorf("making a place to remember checkpoints: %w; set CADASTRE_MEMORY to a writable directory", err)
 	}
@@ -99,6 +107,10 @@ func (m *memory) load() (*Head, error) {
 	h, err := m.parse(file)
 	if err != nil {
 		return nil, memoryError{fmt.Errorf("%s: %w; if it is damaged, remove it, and this client forgets what it has seen", m.path(), err)}
+	}
+	// Its writer may not have synced the directory yet, and a crash must not take back what a call was shown.
+	if err := durable.Reporting.SyncDir(m.dir); err != nil {
+		return nil, memoryError{err}
 	}
 	m.file = file
 	return h, nil
@@ -153,14 +165,14 @@ func (m *memory) changed() bool {
 	return known == nil || !os.SameFile(known.info, info)
 }
 
-// hold marks the head file as known. If it cannot, the next call reads it again.
-func (m *memory) hold() {
-	var held *heldFile
-	if file, err := os.Open(m.path()); err == nil {
-		info, _ := file.Stat() // nil is the same as no file
-		held = &heldFile{file, info}
+// open returns the head file, to be marked as known. If it cannot, it returns nil, and the next call reads it again.
+func (m *memory) open() *heldFile {
+	file, err := os.Open(m.path())
+	if err != nil {
+		return nil
 	}
-	m.replaceKnown(held)
+	info, _ := file.Stat() // nil is the same as no file
+	return &heldFile{file, info}
 }
 
 func (m *memory) replaceKnown(held *heldFile) {
@@ -169,25 +181,79 @@ func (m *memory) replaceKnown(held *heldFile) {
 	}
 }
 
-// locked runs update, which must take in the head on disk, while no other
-// goroutine or process may.
-func (m *memory) locked(update func() error) error {
+// guarded runs update while no other goroutine takes in a head.
+func (m *memory) guarded(update func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	update()
+}
+
+// release waits for any write under way, and closes the head file.
+func (m *memory) release() { m.guarded(func() { m.replaceKnown(nil) }) }
+
+// reread runs take, which must take in the head on disk. That is replaced by renaming, so no lock is needed.
+func (m *memory) reread(take func() error) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	held := m.open() // first, so that it is no newer than what is taken in
+	err := take()
+	if err != nil && held != nil {
+		_ = held.Close() // it was never written
+		held = nil
+	}
+	m.replaceKnown(held)
+	return err
+}
+
+// locked runs update, which must take in the head on disk, while no other
+// goroutine or process may replace it.
+func (m *memory) locked(ctx context.Context, update func() error) error {
+	select {
+	case m.writer <- struct{}{}:
+		defer func() { <-m.writer }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	dir, err := os.Open(m.dir)
 	if err != nil {
 		return memoryError{err}
 	}
 	defer dir.Close() // which unlocks it
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
-		return memoryError{err}
+	if err := m.lock(ctx, dir); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if ctx.Err() != nil { // the client may have been closed
+		return ctx.Err()
 	}
 	defer m.saving.Store(false)
 	if err := update(); err != nil {
 		return err
 	}
-	m.hold()
+	m.replaceKnown(m.open())
 	return nil
+}
+
+// lock takes the directory's lock. It polls, since a wait in flock cannot be ended.
+func (m *memory) lock(ctx context.Context, dir *os.File) error {
+	for pause := time.Millisecond; ; pause = min(2*pause, 8*time.Millisecond) {
+		err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		blocked := errors.Is(err, syscall.EWOULDBLOCK)
+		m.blocked.Store(blocked)
+		switch {
+		case err == nil:
+			return nil
+		case !blocked:
+			return memoryError{err}
+		case !sleep.For(ctx, pause):
+			return ctx.Err()
+		}
+	}
+}
+
+func (m *memory) errBlocked() error {
+	return fmt.Errorf("another process holds the lock on %s, so no newer checkpoint can be remembered; if it is stopped, continue it or end it", m.dir)
 }
 
 // A memoryError is this machine's fault, so no other replica is asked.

@@ -35,6 +35,9 @@ type Margin struct {
 }
 
 func (m Margin) String() string {
+	if m.Total == 0 {
+		return "unknown, since no leader answered"
+	}
 	if m.Signing < m.Quorum {
 		return fmt.Sprintf("%d of %d signing, %d too few", m.Signing, m.Total, m.Quorum-m.Signing)
 	}
@@ -56,11 +59,15 @@ type Node struct {
 // Status asks every replica how it is doing.
 func (c *Client) Status(ctx context.Context) *Status {
 	s := &Status{Registry: c.trusted.Name()}
+	began := time.Now()
 	head, err := c.Refresh(ctx)
 	if err == nil {
 		s.Checkpoint = head.Number
 		s.AgeSeconds = max(0, head.Age(time.Now())).Round(time.Second).Seconds()
 	}
+	// Reports get longer where the read was slow.
+	ctx, cancel := context.WithTimeout(ctx, min(max(readAttempt, 2*time.Since(began)), c.options.Timeout))
+	defer cancel()
 	replicas := *c.replicas.Load()
 	reports := make([]api.Status, len(replicas))
 	failures := make([]error, len(replicas))
@@ -93,9 +100,13 @@ func (c *Client) Status(ctx context.Context) *Status {
 		s.Mirrors = s.addGroup("mirror", config.Mirrors, leader.Mirrors)
 		s.Witnesses = s.addGroup("witness", config.Witnesses, leader.Witnesses)
 	}
+	if leader == nil && err == nil && head.Age(began) <= quorumLasts {
+		s.Leader = namedLeader(reports, s.Checkpoint.Epoch)
+	}
 	switch {
 	case err != nil:
 		s.Problem = err.Error()
+	case leader == nil && s.Leader != "": // its margins are unknown, but the checkpoint shows that it has its quorum
 	case leader == nil:
 		s.Problem = "reads work, but no replica leads, so writes are refused"
 	case leader.Problem != "":
@@ -104,6 +115,26 @@ func (c *Client) Status(ctx context.Context) *Status {
 		s.Problem = "reads work, but too few witnesses or mirrors are signing, so no write can be saved"
 	}
 	return s
+}
+
+// quorumLasts is the age of a checkpoint at which its leader no longer counts as having a quorum.
+// An idle leader renews the cosignatures every 2 s, they take up to 2 s, and times are whole seconds.
+const quorumLasts = 5 * time.Second
+
+// namedLeader returns the leader that the follower with the latest term names, or "".
+func namedLeader(reports []api.Status, epoch uint64) string {
+	var latest api.Status
+	for _, report := range reports {
+		if report.Serving && report.Checkpoint.Epoch >= epoch && (report.Term > latest.Term || report.Term == latest.Term && latest.Leader == "") {
+			latest = report
+		}
+	}
+	for _, report := range reports {
+		if report.Name == latest.Leader { // it answered, and does not lead
+			return ""
+		}
+	}
+	return printable(latest.Leader)
 }
 
 func (s *Status) lag(size uint64) *uint64 {

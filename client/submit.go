@@ -86,9 +86,9 @@ func (c *Client) Do(ctx context.Context, op entry.Op, keys []*sig.PrivateKey, do
 // recoveredSince reports whether a recovery has voided the draft, which was
 // stamped moments before the client heard of it.
 func (c *Client) recoveredSince(ctx context.Context, draft *Change) bool {
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	ctx, cancel := context.WithTimeout(ctx, readAttempt)
 	defer cancel()
-	head, err := c.Refresh(ctx)
+	head, err := c.refresh(ctx, true)
 	return err == nil && head.context() != draft.Context
 }
 
@@ -110,9 +110,9 @@ func (c *Client) outlived(ctx context.Context, change *Change) bool {
 	if shows(c.Head()) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	ctx, cancel := context.WithTimeout(ctx, readAttempt)
 	defer cancel()
-	head, err := c.Refresh(ctx)
+	head, err := c.refresh(ctx, true)
 	return err == nil && shows(head)
 }
 
@@ -179,7 +179,9 @@ func (w *write) settled() bool { return *w.result != Result{} }
 // send gives every write a result.
 func (c *Client) send(ctx context.Context, open []*write) {
 	t := failover{client: c, began: time.Now()}
-	for len(open) > 0 && !t.over(ctx) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	for len(open) > 0 && ctx.Err() == nil {
 		e := t.next()
 		if e == nil {
 			patience := refusalPatience

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/trust"
@@ -13,74 +14,181 @@ import (
 const (
 	// staleAfter is the age at which a checkpoint prompts a second opinion.
 	staleAfter = 3 * time.Second
-	// A survey waits surveyTime for slow nodes, and the next is surveyGap later.
+	// A survey waits at least surveyTime for slow nodes, and the next is surveyGap later.
 	surveyTime = 750 * time.Millisecond
 	surveyGap  = time.Second
+	// newEpochTime is for a later epoch's replicas: two connections, the head, the records and a proof.
+	newEpochTime = 3 * readAttempt
 	// surveyWitnesses is how many witnesses are asked, besides every mirror.
 	surveyWitnesses = 8
 )
 
-// survey looks for a newer checkpoint than the client has: at every replica,
-// and at the replicas of any epoch that the mirrors or witnesses know of. It
-// reports whether it found one. Only one call at a time pays for it.
-func (c *Client) survey(ctx context.Context) bool {
-	last, now := c.surveyed.Load(), time.Now()
-	if now.UnixNano() < last || !c.surveyed.CompareAndSwap(last, now.Add(surveyGap+2*surveyTime).UnixNano()) {
-		return false
+// A survey looks for a newer checkpoint than the client has: at every replica, and at the
+// replicas of any epoch that the mirrors or witnesses know of. All calls share one.
+type survey struct {
+	// settled is closed once only the slowest nodes are still to answer. What they say still counts.
+	settled chan struct{}
+	// ended is closed once a later epoch's replicas have been asked, or no request is open.
+	ended chan struct{}
+	end   func()
+	// heard is set once any node has answered.
+	heard atomic.Bool
+	// lead is the newest epoch that a cosigner has shown, or 0.
+	lead atomic.Uint64
+}
+
+// surveyor holds a client's latest survey.
+type surveyor struct {
+	mu      sync.Mutex
+	latest  *survey
+	running bool
+	settled sharedMoment
+}
+
+// joinSurvey returns the latest survey, and reports whether it has just started it.
+func (c *Client) joinSurvey() (s *survey, started bool) {
+	c.surveys.mu.Lock()
+	defer c.surveys.mu.Unlock()
+	if c.surveys.running || c.surveys.settled.since() < surveyGap {
+		return c.surveys.latest, false
 	}
-	defer func() { c.surveyed.Store(time.Now().Add(surveyGap).UnixNano()) }()
+	s = &survey{settled: make(chan struct{}), ended: make(chan struct{})}
+	s.end = sync.OnceFunc(func() { close(s.ended) })
+	c.surveys.latest, c.surveys.running = s, true
+	go c.runSurvey(s)
+	return s, true
+}
+
+// awaitSurvey returns once the other nodes have been asked for anything newer, now or within
+// staleAfter. So in a long outage, when every answer is old, only one call at a time waits.
+func (c *Client) awaitSurvey(ctx context.Context) {
+	s, started := c.joinSurvey()
+	if started || c.surveys.settled.since() > staleAfter {
+		await(ctx, s.settled)
+	}
+}
+
+// surveyAfterFailure is for a call that no replica has served. It reports whether the client's head moved.
+func (t *failover) surveyAfterFailure(ctx context.Context) bool {
+	c := t.client
 	before := c.Head()
-	if len(c.options.Replicas) == 0 {
-		if later := c.findLaterEpoch(ctx); later != nil {
-			c.listReplicas(later.Config.Replicas)
-		}
+	s, _ := c.joinSurvey()
+	if t.turnedAway { // the replicas are there, and the caller should hear soon what they say
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, surveyTime)
+		defer cancel()
 	}
-	inParallel(ctx, *c.replicas.Load(), func(ctx context.Context, e *endpoint) {
-		_, _ = c.fetchHead(ctx, e, "") // a replica that fails here fails the next call too, which reports it
-	})
+	await(ctx, s.settled)
+	// If nobody has answered, it may be the client's own link that is slow.
+	if t.countOpen() == 0 && (!s.heard.Load() || s.lead.Load() > c.Chain().Current().Number) {
+		await(ctx, s.ended)
+	}
 	after := c.Head()
 	return after != nil && (before == nil || before.Number.Less(after.Number))
 }
 
-// findLaterEpoch returns the newest epoch that the trustees have signed, if it
-// is past the client's. It may never have opened, so it is only a lead.
-func (c *Client) findLaterEpoch(ctx context.Context) *trust.Epoch {
-	chain := c.Chain()
+func await(ctx context.Context, done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+func (c *Client) runSurvey(s *survey) {
+	ctx, cancel := c.background()
+	defer cancel()
+	var open, phases sync.WaitGroup
+	phases.Go(func() { c.askForHeads(ctx, s, &open, *c.replicas.Load(), readAttempt) })
+	if len(c.options.Replicas) == 0 {
+		chain := c.Chain()
+		askAll(&open, c.someCosigners(chain), readAttempt, func(e *endpoint) bool {
+			records, err := fetchRecords(ctx, e, "/epochs", chain)
+			if err != nil {
+				return false
+			}
+			s.heard.Store(true)
+			longer, _ := chain.Salvage(records...) // a bad record is only this node's fault
+			c.followLead(ctx, s, &open, longer.Current())
+			return true
+		})
+	}
+	phases.Wait()
+	if s.lead.Load() != 0 {
+		<-s.ended
+	}
+	c.surveys.mu.Lock()
+	c.surveys.running = false
+	c.surveys.settled.setToNow()
+	c.surveys.mu.Unlock()
+	close(s.settled)
+	open.Wait()
+	s.end()
+}
+
+// followLead asks the replicas of an epoch that the trustees have signed, if it is
+// past the client's and the survey's. It may never have opened, so it is only a lead.
+func (c *Client) followLead(ctx context.Context, s *survey, open *sync.WaitGroup, later *trust.Epoch) {
+	for {
+		known := s.lead.Load()
+		if later.Number <= max(known, c.Chain().Current().Number) {
+			return
+		}
+		if s.lead.CompareAndSwap(known, later.Number) {
+			break
+		}
+	}
+	c.listReplicas(later.Config.Replicas)
+	c.askForHeads(ctx, s, open, c.endpointsAt(later.Config.Replicas), newEpochTime)
+	if s.lead.Load() == later.Number {
+		s.end()
+	}
+}
+
+func (c *Client) askForHeads(ctx context.Context, s *survey, open *sync.WaitGroup, replicas []*endpoint, limit time.Duration) {
+	askAll(open, replicas, limit, func(e *endpoint) bool {
+		_, err := c.fetchHead(ctx, e, "") // a replica that fails here fails the next call too, which reports it
+		if err == nil {
+			s.heard.Store(true)
+		}
+		return err == nil
+	})
+}
+
+// someCosigners returns every mirror, and some of the witnesses that know of epochs.
+func (c *Client) someCosigners(chain *trust.Chain) []*endpoint {
 	config := chain.Current().Config
 	witnesses := slices.DeleteFunc(slices.Clone(config.Witnesses.Members), func(w trust.Cosigner) bool { return w.Stock })
 	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	var nodes []*endpoint
+	var urls []string
 	for _, cosigner := range slices.Concat(config.Mirrors.Members, witnesses[:min(len(witnesses), surveyWitnesses)]) {
-		if e, err := c.endpoint(cosigner.URL); err == nil {
-			nodes = append(nodes, e)
-		}
+		urls = append(urls, cosigner.URL)
 	}
-	var mu sync.Mutex
-	newest := chain.Current()
-	inParallel(ctx, nodes, func(ctx context.Context, e *endpoint) {
-		records, err := fetchRecords(ctx, e, "/epochs", chain)
-		if err != nil {
-			return
-		}
-		longer, _ := chain.Salvage(records...) // a bad record is only this node's fault
-		mu.Lock()
-		defer mu.Unlock()
-		if longer.Current().Number > newest.Number {
-			newest = longer.Current()
-		}
-	})
-	if newest == chain.Current() {
-		return nil
-	}
-	return newest
+	return c.endpointsAt(urls)
 }
 
-func inParallel(ctx context.Context, nodes []*endpoint, ask func(context.Context, *endpoint)) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
-	defer cancel()
-	var wg sync.WaitGroup
+// askAll asks the nodes at once, as part of open. It waits until all have ended, or for limit. Once
+// half have answered, the others get only as long again, or surveyTime. It stops no request.
+func askAll(open *sync.WaitGroup, nodes []*endpoint, limit time.Duration, ask func(*endpoint) (answered bool)) {
+	began := time.Now()
+	ends := make(chan bool, len(nodes))
 	for _, e := range nodes {
-		wg.Go(func() { ask(ctx, e) })
+		open.Go(func() { ends <- ask(e) })
 	}
-	wg.Wait()
+	over := time.NewTimer(limit)
+	defer over.Stop()
+	answers := 0
+	for range nodes {
+		select {
+		case <-over.C:
+			return
+		case answered := <-ends:
+			if !answered {
+				continue
+			}
+			answers++
+			if took := time.Since(began); answers == (len(nodes)+1)/2 {
+				over.Reset(min(limit, max(surveyTime, 2*took)) - took)
+			}
+		}
+	}
 }

@@ -35,10 +35,10 @@ type endpoint struct {
 	reading atomic.Int32
 	// usual is the smoothed time of a short lookup in nanoseconds, or 0 before the first.
 	usual atomic.Int64
-	// shunned is when, in Unix nanoseconds, a node that failed is next in turn.
-	shunned atomic.Int64
-	// heard is when, in Unix nanoseconds, it last answered a write or a knock.
-	heard atomic.Int64
+	// shunned is when a node that failed is next in turn, or 0.
+	shunned sharedMoment
+	// heard is when it last answered a write or a knock.
+	heard sharedMoment
 	// compared is the latest search for a stand-in.
 	compared atomic.Pointer[comparison]
 	fenced   fenceClaim
@@ -101,7 +101,7 @@ type dialError struct{ error }
 func (e dialError) Unwrap() error { return e.error }
 
 func dial(address string, timeout time.Duration) (net.Conn, error) {
-	conn, err := net.DialTimeout("tcp", address, min(cmp.Or(timeout, readAttempt), readAttempt))
+	conn, err := net.DialTimeout("tcp", address, cmp.Or(timeout, readAttempt))
 	if err != nil {
 		return nil, dialError{err}
 	}
@@ -147,12 +147,15 @@ func (e *endpoint) close() {
 }
 
 // get sends a GET for target, a path with its query. The reply is only valid
-// during use. It starts no goroutine, so it heeds ctx's deadline but notices a
-// cancellation only when the attempt ends.
+// during use. It starts no goroutine, so it lasts until ctx's deadline, and
+// notices a cancellation only before it begins.
 func (e *endpoint) get(ctx context.Context, target string, use func([]byte) error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	e.reading.Add(1)
 	defer e.reading.Add(-1)
-	return e.exchange(e.reads, target, nil, deadline(ctx, readAttempt), use)
+	return e.exchange(e.reads, target, nil, deadline(ctx, 0), use)
 }
 
 // lookup is get for a reply to keep. If shared is set, it may be pipelined.
@@ -160,7 +163,11 @@ func (e *endpoint) lookup(target string, shared bool, until time.Time) (body []b
 	others := e.reading.Add(1) - 1
 	defer e.reading.Add(-1)
 	if shared && others >= pipelineAfter {
-		return e.pipeline.get(target, until)
+		body, err = e.pipeline.get(target, until)
+		// A shared connection waits only readAttempt. A lookup that has longer goes on alone.
+		if !isTimeout(err) || time.Until(until) < readAttempt {
+			return body, err
+		}
 	}
 	err = e.exchange(e.reads, target, nil, until, func(b []byte) error {
 		body = slices.Clone(b)
@@ -182,7 +189,7 @@ func (e *endpoint) post(ctx context.Context, target string, body []byte) ([]byte
 func (e *endpoint) postOn(ctx context.Context, pool *fasthttp.HostClient, target string, body []byte) ([]byte, error) {
 	var reply []byte
 	done := make(chan error, 1)
-	until := deadline(ctx, writeAttempt+uploadTime(body))
+	until := deadline(ctx, 0)
 	go func() {
 		done <- e.exchange(pool, target, body, until, func(b []byte) error {
 			reply = append(reply, b...)
@@ -246,10 +253,11 @@ func printable(text string) string {
 	}, text[:min(len(text), limit)])
 }
 
-// deadline returns the end of an attempt that may take limit.
+// deadline returns the end of a request that may take limit, or with 0, as long as ctx lasts.
+// Every call puts a deadline on its context.
 func deadline(ctx context.Context, limit time.Duration) time.Time {
-	until := time.Now().Add(limit)
-	if d, ok := ctx.Deadline(); ok && d.Before(until) {
+	until := time.Now().Add(cmp.Or(limit, readAttempt))
+	if d, ok := ctx.Deadline(); ok && (limit == 0 || d.Before(until)) {
 		return d
 	}
 	return until

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -83,8 +84,12 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !answer.Head.AgeIsKnown(time.Now()) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: checkpoint %s is dated %s, later than this machine's clock, so its age is unknown: set the clock\n",
+				answer.Head.Number, answer.Head.Time.UTC().Format(time.RFC3339))
+		}
 		if save != "" {
-			if err := saveReceipt(answer.Receipt(), save); err != nil {
+			if err := saveAnswer(cmd.Context(), answer, save); err != nil {
 				return err
 			}
 		}
@@ -112,6 +117,18 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// saveAnswer returns when ctx ends, even if path is a pipe that nobody reads.
+func saveAnswer(ctx context.Context, answer *client.Answer, path string) error {
+	saved := make(chan error, 1)
+	go func() { saved <- saveReceipt(answer.Receipt(), path) }()
+	select {
+	case err := <-saved:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("saving the answer to %s: %w", path, context.Cause(ctx))
+	}
 }
 
 func roundAge(age time.Duration) time.Duration { return max(0, age).Round(time.Second) }

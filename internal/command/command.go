@@ -4,15 +4,12 @@ package command
 
 import (
 	"bufio"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"slices"
-	"syscall"
 
 	"github.com/spf13/cobra"
 )
@@ -62,7 +59,7 @@ func (p *Program) Main() int {
 			return p.Print(cmd, version, func(w io.Writer) { fmt.Fprintln(w, p.Name, "version", version) })
 		},
 	})
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := untilSignal()
 	defer stop()
 	stdout := &checkedOutput{to: os.Stdout}
 	root.SetOut(stdout)

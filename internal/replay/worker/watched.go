@@ -15,12 +15,12 @@ import (
 // shows that it is alive, and fails soon if it does not.
 type watchedTransport struct {
 	*member
-	// silentUntil is a Unix time in nanoseconds. Before it, reads fail at once.
-	silentUntil atomic.Int64
+	// Before silentUntil, reads fail at once.
+	silentUntil atomic.Pointer[time.Time]
 }
 
 func (t *watchedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
-	if time.Now().UnixNano() < t.silentUntil.Load() {
+	if until := t.silentUntil.Load(); until != nil && time.Now().Before(*until) {
 		return nil, errQuiet
 	}
 	ctx, cancel := context.WithCancelCause(req.Context())
@@ -40,7 +40,7 @@ func (t *watchedTransport) watch(ctx context.Context, cancel context.CancelCause
 		_, err := t.call(pinging, pingPath, nil)
 		stop()
 		if err != nil && ctx.Err() == nil {
-			t.silentUntil.Store(time.Now().Add(deadTime).UnixNano())
+			t.silentUntil.Store(new(time.Now().Add(deadTime)))
 			cancel(errQuiet)
 		}
 	}
