@@ -76,8 +76,12 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		wrong("%v", err)
 	}
 	ev := a.evidence(r.heard, r.Copies)
-	ev.KeepOpenRound = len(record.Abandoned) > 0 // as in CheckDraft
 	ev.Cosigned = append(ev.Cosigned, cosignedIn(fenced, proven.Cosigned)...)
+	if len(record.Abandoned) > 0 {
+		// As in CheckDraft, but a drafter can name any branch, so only if the answers do call for a ruling.
+		_, unsettled := head.Find(ev, r.Copies.Pool, stitch.Exhaustive)
+		ev.KeepOpenRound = unsettled != nil
+	}
 	if err == nil && head.Describe(ev, r.Copies.Pool, r.Head.Tree).Excluded {
 		wrong("cosigners whose answers it lacks prove that the end of its head was never saved, so have it drafted again")
 	}

@@ -3,6 +3,7 @@ package cosigners
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -12,19 +13,24 @@ import (
 const learnTimeout = 10 * time.Second
 
 // Learn extends a chain with the records that witnesses and mirrors hold. An
-// epoch that ever opened is known to an honest member of every quorum. If no quorum
-// replies, there may be newer records: it then returns what it has, and an error.
+// epoch that has a successor is fenced at an honest member of every quorum. That one may have
+// been replaced, and so lack the record, so a fence makes it wait for every cosigner. If no quorum
+// replies, or a fence leaves some unheard, there may be newer records: it then returns what it has, and an error.
 func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*trust.Chain, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for {
 		known, e := chain, chain.Current()
+		var fenced atomic.Bool
 		poll := Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
 			ctx, cancel := context.WithTimeout(ctx, learnTimeout)
 			defer cancel()
 			bundle, err := client.Statements(ctx, c, known)
 			if err != nil {
 				return nil, err
+			}
+			if bundle.Fence != nil && e.CheckFence(bundle.Fence) == nil {
+				fenced.Store(true)
 			}
 			// A bad record proves nothing about the good ones before it.
 			longer, leftOut := known.Salvage(bundle.Records...)
@@ -33,18 +39,28 @@ func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*tru
 			}
 			return longer, nil
 		})
-		poll.Wait(func() bool { return Quorum(e, poll.Replies) }, 0)
-		for _, longer := range poll.Replies {
-			if longer.Current().Number > chain.Current().Number {
-				chain = longer
-			}
-		}
+		poll.Wait(func() bool {
+			return Quorum(e, poll.Replies) && (!fenced.Load() || longest(known, poll.Replies) != known)
+		}, 0)
+		chain = longest(known, poll.Replies)
 		if chain != known {
 			continue
 		}
 		if !Quorum(e, poll.Replies) {
 			return chain, fmt.Errorf("no quorum of witnesses replied, so epoch %d may not be the newest", e.Number)
 		}
+		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); fenced.Load() && unheard > 0 {
+			return chain, fmt.Errorf("epoch %d is fenced and %d cosigners did not reply, so it may not be the newest", e.Number, unheard)
+		}
 		return chain, nil
 	}
+}
+
+func longest(chain *trust.Chain, replies map[string]*trust.Chain) *trust.Chain {
+	for _, other := range replies {
+		if other.Current().Number > chain.Current().Number {
+			chain = other
+		}
+	}
+	return chain
 }

@@ -7,9 +7,9 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// RivalOpened reports whether a quorum of witnesses has cosigned in the chain's newest epoch,
-// but under another record than the chain's.
-func RivalOpened(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool {
+// RivalMayHaveOpened reports whether a quorum of witnesses may have cosigned in the chain's newest
+// epoch, but under another record than the chain's. If any has, the silent ones may have too.
+func RivalMayHaveOpened(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e := chain.Current()
@@ -33,5 +33,6 @@ func RivalOpened(ctx context.Context, client *cosign.Client, chain *trust.Chain)
 	poll.Wait(func() bool {
 		return onRival() >= witnesses.Quorum || len(poll.Replies)-onRival() > len(witnesses.Members)-witnesses.Quorum
 	}, 0)
-	return onRival() >= witnesses.Quorum
+	elsewhere := len(poll.Replies) - onRival()
+	return onRival() > 0 && len(witnesses.Members)-elsewhere >= witnesses.Quorum
 }

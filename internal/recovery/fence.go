@@ -37,8 +37,8 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	r.Learn(ctx)
 	e := r.Chain.Current()
 	// Cosigners would leave that record for this one, and the clients that followed it could not.
-	if e.Number > 1 && cosigners.RivalOpened(ctx, r.Client, r.Chain) {
-		return nil, fmt.Errorf("nothing was fenced, since another record than %s has opened epoch %d: run again with a trust file that ends before that epoch, and without sources that hold this record", e.Digest, e.Number)
+	if e.Number > 1 && cosigners.RivalMayHaveOpened(ctx, r.Client, r.Chain) {
+		return nil, fmt.Errorf("nothing was fenced, since another record than %s has opened epoch %d, unless witnesses that are silent can show otherwise: bring those online, or run again with a trust file that ends before that epoch, and without sources that hold this record", e.Digest, e.Number)
 	}
 	// A fence cannot be undone, so first catch what would stop the record.
 	next, _, err := r.checkNewKeys(nil)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/trust"
@@ -66,5 +67,49 @@ func TestARecordThatOpenedIsNotLeftForItsRival(t *testing.T) {
 	s.options.Chain = chains[0]
 	if _, err := recovery.Run(s.Context(), s.options); err == nil || !strings.Contains(err.Error(), "nothing was fenced") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestARecordThatMayHaveOpenedIsNotLeftWhileWitnessesAreSilent(t *testing.T) {
+	s := start(t, history.Standard)
+	attempts, chains := s.twoRecords()
+	s.teach(chains[0], s.witnesses[25:]...)
+	s.options = attempts[1]
+	s.recover()
+	setDown(true, s.witnesses[0])
+	s.options = s.attempt("third", s.options.Sources.Locations...)
+	s.options.Chain = chains[0]
+	if _, err := recovery.Run(s.Context(), s.options); err == nil || !strings.Contains(err.Error(), "nothing was fenced") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestACosignerThatLeftItsRecordServesTheOneThatItTook(t *testing.T) {
+	s := start(t, history.Standard)
+	_, chains := s.twoRecords()
+	s.teach(chains[0], s.witnesses[:20]...)
+	s.teach(chains[1], slices.Concat(s.witnesses[20:], s.mirrors)...)
+	moved, _ := s.chain.Current().Cosigner(s.witnesses[39].name)
+	must(s.options.Client.Statements(s.Context(), moved, s.chain))
+	s.options = s.attempt("third", s.options.Sources.Locations...)
+	s.options.Chain = chains[0]
+	next := must(chains[0].Extend(s.recover().Record))
+	s.teach(next, s.witnesses[39])
+	if b, err := s.options.Client.Statements(s.Context(), moved, s.chain); err != nil || len(b.Records) != 2 || b.Records[0].Digest() != chains[0].Current().Digest {
+		t.Fatalf("its %d records are not those of the chain that it took: %v", len(b.Records), err)
+	}
+}
+
+func TestAMadeUpBranchExcusesNoRoundThatWasNeverSaved(t *testing.T) {
+	s := start(t, history.Standard)
+	saved := s.planted()
+	open := s.grow(saved, "open", 7, s.witnesses[:20]...)
+	s.options.Sources.Locations = []string{open.dir}
+	s.recoverAt(saved)
+	for _, madeUp := range []checkpoint.Tree{checkpoint.EmptyTree(), {Size: 5, Root: checkpoint.Hash{1}}} {
+		faults := s.faultsOf(func(r *trust.Record) { r.Head, r.Unsaved, r.Abandoned = open.Tree, nil, []checkpoint.Tree{madeUp} }, open.dir)
+		if !strings.Contains(strings.Join(faults.Wrong, "\n"), "never saved") {
+			t.Errorf("with a branch of size %d, the faults are %q", madeUp.Size, faults.Wrong)
+		}
 	}
 }

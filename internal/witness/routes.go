@@ -200,18 +200,23 @@ func (h *routes) epochs(w http.ResponseWriter, r *http.Request) ([]byte, error) 
 // anyone can ask for it and then not read the reply.
 type recordFiles struct {
 	mu    sync.Mutex
-	files [][]byte // from the founding on
+	files map[trust.Hash][]byte // by digest, since a gate can leave a record for its rival
 }
 
-// after returns the files of chain's records after an epoch. Each chain must extend, or be part of, the one before.
-func (f *recordFiles) after(chain *trust.Chain, epoch uint64) [][]byte {
+// after returns the files of chain's records after an epoch.
+func (f *recordFiles) after(chain *trust.Chain, epoch uint64) (files [][]byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, r := range chain.Records(uint64(len(f.files))) {
-		f.files = append(f.files, r.Marshal())
+	if f.files == nil {
+		f.files = map[trust.Hash][]byte{}
 	}
-	newest := chain.Current().Number
-	return f.files[min(epoch, newest):newest]
+	for _, e := range chain.Epochs()[min(epoch, chain.Current().Number):] {
+		if f.files[e.Digest] == nil {
+			f.files[e.Digest] = e.Record.Marshal()
+		}
+		files = append(files, f.files[e.Digest])
+	}
+	return files
 }
 
 func (h *routes) status(w http.ResponseWriter, r *http.Request) ([]byte, error) {

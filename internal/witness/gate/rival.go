@@ -60,6 +60,11 @@ func (g *Gate) takeRival(b trust.Bundle) (*trust.Chain, error) {
 	if opening := own.Record.Head.Size + uint64(len(entry.EpochParts(own.Record.Marshal()))) + 1; g.Last.Size > opening {
 		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v, and changes were cosigned under it", own.Number, trust.ErrOtherRecord)
 	}
+	// The opening is the first checkpoint to save an open round at the end of the record's head.
+	kept := line.Epoch(own.Number).Record.Head
+	if g.Last.Size > own.Record.Head.Size && kept != own.Record.Head && kept.Size <= own.Record.Head.Size {
+		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v, and its opening was cosigned, which may have saved more than the other's head holds: go on from the record with the longer head", own.Number, trust.ErrOtherRecord)
+	}
 	return line, nil
 }
 

@@ -16,9 +16,14 @@ func TestAGateLeavesItsRecordOnlyIfItsTrusteesSaySoAndItCosignedNoChange(t *test
 		last  uint64
 		moves bool
 	}{
-		"it cosigned nothing":      {nil, 10, true},
-		"it cosigned the opening":  {nil, 12, true},
-		"it cosigned a change too": {nil, 13, false},
+		"it cosigned nothing": {nil, 10, true},
+		"it cosigned the opening": {func(r *trust.Record) {
+			*r = *tt.Recovery(founded.Current(), log.Tree(9))
+			r.StateRoot[0]++
+		}, 11, true},
+		// That checkpoint is the first to save the open round at the end of its head.
+		"it cosigned the opening of a longer head": {nil, 12, false},
+		"it cosigned a change too":                 {nil, 13, false},
 		"its record has other trustees": {func(r *trust.Record) {
 			r.Config.Trustees = r.Config.Trustees[2:]
 		}, 10, false},
