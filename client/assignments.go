@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -59,6 +60,7 @@ func (s *recordSearch) take(answer *Answer, within number.Range) {
 }
 
 // Records returns every piece of a record that overlaps one of the ranges, cut to that range.
+// Each is proven, but they may be of several checkpoints between two recoveries.
 func (c *Client) Records(ctx context.Context, ranges ...number.Range) ([]state.Record, error) {
 	s := recordSearch{seen: map[recordPiece]bool{}}
 	for _, r := range ranges {
@@ -66,6 +68,7 @@ func (c *Client) Records(ctx context.Context, ranges ...number.Range) ([]state.R
 		s.ask(state.Query{Kind: state.QueryInside, Range: r, Limit: state.MaxLimit}, r)
 		s.askEnds(r, r)
 	}
+	var first *Answer
 	for len(s.queries) > 0 {
 		answers, err := c.LookupMany(ctx, s.queries)
 		if err != nil {
@@ -74,6 +77,10 @@ func (c *Client) Records(ctx context.Context, ranges ...number.Range) ([]state.R
 		within := s.within
 		s.queries, s.within = nil, nil
 		for i, answer := range answers {
+			first = cmp.Or(first, answer)
+			if err := first.restOn(answer); err != nil {
+				return nil, err
+			}
 			s.take(answer, within[i])
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
@@ -19,7 +18,7 @@ var (
 // Holder returns the one holder with this handle or id, and its contacts.
 // The name may begin with "holder:", as a numeric handle must in a lookup.
 func (c *Client) Holder(ctx context.Context, name string) (*state.Holder, error) {
-	q, err := state.ParseQuery("holder:" + strings.TrimPrefix(name, "holder:"))
+	q, err := state.ParseQuery("holder:" + state.HolderName(name))
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +52,8 @@ func (c *Client) HolderOf(ctx context.Context, r number.Range) (entry.HolderID, 
 
 // SoleHolder returns who holds all the numbers that an answer is about, or nil, and the
 // extent of the holdings that have them. A page names that holder only if it has all those
-// holdings, so further pages are read for as long as they may be one holder's.
+// holdings, so further pages are read for as long as they may be one holder's. If those are
+// of another state, it sets the answer's Span.
 func (c *Client) SoleHolder(ctx context.Context, answer *Answer) (holder *state.Holder, extent number.Range, err error) {
 	if answer.Holding != nil {
 		return answer.Holder, answer.Holding.Range, nil
@@ -76,7 +76,7 @@ func (c *Client) SoleHolder(ctx context.Context, answer *Answer) (holder *state.
 		}
 		next := *page.Next
 		next.Limit = state.MaxLimit
-		page, err = c.Lookup(ctx, next)
+		page, err = c.lookupFurther(ctx, answer, next)
 		if err != nil {
 			return nil, extent, err
 		}
@@ -84,11 +84,21 @@ func (c *Client) SoleHolder(ctx context.Context, answer *Answer) (holder *state.
 	if rest.Valid() || answer.Holder != nil {
 		return answer.Holder, extent, nil
 	}
-	holder, err = c.Holder(ctx, first.Holder.String())
-	if err == nil {
-		holder.Contacts = nil // as in any answer about numbers
+	named, err := c.lookupFurther(ctx, answer, state.Query{Kind: state.QueryHolder, Holder: first.Holder, Limit: 1})
+	if err != nil || named.Holder == nil {
+		return nil, extent, err
 	}
-	return holder, extent, err
+	named.Holder.Contacts = nil // as in any answer about numbers
+	return named.Holder, extent, nil
+}
+
+// lookupFurther asks a question whose answer adds to an earlier one.
+func (c *Client) lookupFurther(ctx context.Context, earlier *Answer, q state.Query) (*Answer, error) {
+	page, err := c.Lookup(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	return page, earlier.restOn(page)
 }
 
 // Held returns all the numbers that a holder holds, as the fewest sorted ranges.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"iter"
 	"net/url"
 	"slices"
 	"time"
@@ -23,6 +22,8 @@ type Answer struct {
 	// Fence is the trustees' order that closed Head's epoch, verified. A recovery may then
 	// undo the answer. Nil proves nothing, since an intruder's replica would not tell.
 	Fence *trust.Fence
+	// Span is nil unless the answer rests on pages of different states.
+	Span *Span
 
 	proof []byte
 }
@@ -114,45 +115,6 @@ func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answ
 		answers = append(answers, some...)
 	}
 	return answers, nil
-}
-
-// Pages yields the answer to q and then each further page, until an error.
-// Each page is proven by itself, and may be at a later checkpoint than the last.
-func (c *Client) Pages(ctx context.Context, q state.Query) iter.Seq2[*Answer, error] {
-	return func(yield func(*Answer, error) bool) {
-		for next := &q; next != nil; {
-			page, err := c.Lookup(ctx, *next)
-			if !yield(page, err) || err != nil {
-				return
-			}
-			next = page.Next
-		}
-	}
-}
-
-// LookupAll joins every page of q into one answer, under the last page's Head.
-// If there was more than one, its Receipt is nil.
-func (c *Client) LookupAll(ctx context.Context, q state.Query) (*Answer, error) {
-	var all *Answer
-	for page, err := range c.Pages(ctx, q) {
-		if err != nil {
-			return nil, err
-		}
-		if all == nil {
-			all = page
-			continue
-		}
-		if q.Kind == state.QueryHolder && all.Holder != nil && page.Holder != nil {
-			all.Holder.Contacts = append(all.Holder.Contacts, page.Holder.Contacts...)
-		}
-		all.Records = append(all.Records, page.Records...)
-		all.Holdings = append(all.Holdings, page.Holdings...)
-		all.Head = page.Head
-		all.Fence = page.Fence
-		all.Next = nil
-		all.proof = nil
-	}
-	return all, nil
 }
 
 func (c *Client) openAnswer(ctx context.Context, e *endpoint, floor *Head, body []byte, patience time.Duration) (api.Answer, *Head, error) {

@@ -51,6 +51,8 @@ type lookupResult struct {
 	Witnesses  int               `json:"witnesses"`
 	Mirrors    int               `json:"mirrors"`
 	Answer     *state.Answer     `json:"answer"`
+	// Span is set if the answer joins pages of different states.
+	Span *client.Span `json:"span,omitempty"`
 	// Fenced says that the trustees have closed the answer's epoch, and Warning what that means.
 	Fenced  bool   `json:"fenced,omitempty"`
 	Warning string `json:"warning,omitempty"`
@@ -65,7 +67,11 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().BoolVar(&all, "all", prefix != "", "fetch every page of a long answer")
 	cmd.Args = cobra.MinimumNArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		query, err := state.ParseQuery(prefix + strings.Join(args, " "))
+		text := strings.Join(args, " ")
+		if prefix != "" {
+			text = prefix + state.HolderName(text)
+		}
+		query, err := state.ParseQuery(text)
 		if err != nil {
 			return err
 		}
@@ -105,6 +111,12 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 				fmt.Fprintf(w, "WARNING: %s\n\n", answer.Fence.Warning())
 			}
 			printAnswer(w, answer.Answer)
+			if span := answer.Span; span != nil {
+				fmt.Fprintf(w, "\nEach page is proven at its own checkpoint, from %s to %s. The registry changed meanwhile, so together they may be the state of none.\n", span.First, span.Last)
+				fmt.Fprintf(w, "Checkpoint %s is %s old, cosigned by %d witnesses and %d mirrors.\n",
+					answer.Head.Number, roundAge(answer.Head.Age(time.Now())), len(answer.Head.Witnesses), len(answer.Head.Mirrors))
+				return
+			}
 			fmt.Fprintf(w, "\nProven at checkpoint %s, %s old, cosigned by %d witnesses and %d mirrors.\n",
 				answer.Head.Number, roundAge(answer.Head.Age(time.Now())), len(answer.Head.Witnesses), len(answer.Head.Mirrors))
 		})
@@ -137,7 +149,7 @@ func roundAge(age time.Duration) time.Duration { return max(0, age).Round(time.S
 func newLookupResult(a *client.Answer, extent number.Range) lookupResult {
 	result := lookupResult{
 		Checkpoint: a.Head.Number, Cosigned: a.Head.Time.UTC(), AgeSeconds: roundAge(a.Head.Age(time.Now())).Seconds(),
-		Witnesses: len(a.Head.Witnesses), Mirrors: len(a.Head.Mirrors), Answer: a.Answer,
+		Witnesses: len(a.Head.Witnesses), Mirrors: len(a.Head.Mirrors), Answer: a.Answer, Span: a.Span,
 	}
 	if a.Fence != nil {
 		result.Fenced = true
