@@ -112,8 +112,10 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	if err != nil {
 		return err
 	}
-	// What an earlier epoch left in the log may be a dead branch, which the leader is about to replace.
-	if e.Number == m.epoch.Number && s.Size <= m.archive.Log.Size() && !m.holds(s.Tree) {
+	// Whatever the mirror has not cosigned in this epoch may be a dead branch, which the
+	// leader is about to replace. A note that reaches into that waits for its entries.
+	g := m.store.State()
+	if e.Number == m.epoch.Number && hasCosigned(g) && s.Size <= min(g.Last.Size, m.archive.Log.Size()) && !m.holds(s.Tree) {
 		return gate.Refuse(http.StatusUnprocessableEntity, "the checkpoint of size %d is of another branch than the entries held", s.Size)
 	}
 	if err := m.notes.Show(n, m.holds, m.keep); err != nil {
