@@ -8,4 +8,4 @@
 
 **Fix.** They drop the prefix with `state.HolderName`, RDAP and WHOIS from version 3 of the wording. `state.ParseQuery` is unchanged, since saved receipts hold its text.
 
-**Test.** `TestAHoldersHoldingsAreFoundWithThePrefixToo`.
+**Test.** `TestAHoldersHoldingsAreFoundWithThePrefixToo`, and for the command `TestEachAffectedHolderGetsANoticeThatProvesItself`.

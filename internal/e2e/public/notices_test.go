@@ -76,6 +76,7 @@ func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
 		r.says(0, []string{"change", "submit", r.file("signed", draft.Marshal())})
 	}
 	r.says(0, []string{"lookup", "100.73.0.1"}, "BUYER", "HONEST")
+	r.says(0, []string{"holdings", "holder:BUYER"}, "held by BUYER")
 
 	victim, buyer := site.Must(os.ReadFile(files["VICTIM"])), decode[notice.File](site.Must(os.ReadFile(files["BUYER"])))
 	for name, alter := range map[string]func(*notice.File){
