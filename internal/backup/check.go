@@ -43,7 +43,7 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		return nil, fmt.Errorf("%s holds %d entries beyond its checkpoint, which no backup does; run an audit", dir, extra)
 	}
 	documents := newTally(dir, held.Chain)
-	err = eachSegment(ctx, held.Skeleton.Size(), runtime.GOMAXPROCS(0), func(_ context.Context, n uint64) error {
+	err = eachSegment(ctx, 0, held.Skeleton.Size(), runtime.GOMAXPROCS(0), func(_ context.Context, n uint64) error {
 		needed, err := checkSegment(c, held.Skeleton, n, documents.read)
 		if err != nil {
 			return err
@@ -54,7 +54,7 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		return err
 	})
 	summary.Checkpoint = held.Checkpoint.Number
-	summary.MissingDocuments = documents.missing(c.Log)
+	summary.MissingDocuments = int64(len(documents.missing(c.Log)))
 	summary.MissingVerdicts = lacksVerdicts(dir, held.Chain)
 	summary.BeforeRecovery = held.Latest.Current().Context != held.Chain.Current().Context
 	return summary, err

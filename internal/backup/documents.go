@@ -32,14 +32,14 @@ func (t *tally) lacks(keys []document.Key) {
 	t.absent = append(t.absent, keys...)
 }
 
-// missing counts the absent documents that log does not excuse, once all of it was read.
-func (t *tally) missing(log logstore.Source) (n int64) {
-	for _, k := range t.absent {
-		if !t.ledger.Excuses(k, log) {
-			n++
-		}
-	}
-	return n
+// forget drops the absent documents of the entries from first on, which are to be read again.
+func (t *tally) forget(first uint64) {
+	t.absent = slices.DeleteFunc(t.absent, func(k document.Key) bool { return k.Index >= first })
+}
+
+// missing returns the absent documents that log does not excuse, once all of it was read.
+func (t *tally) missing(log logstore.Source) []document.Key {
+	return slices.DeleteFunc(slices.Clone(t.absent), func(k document.Key) bool { return t.ledger.Excuses(k, log) })
 }
 
 // finishErasing takes over those erasures of the directory from that the log bears

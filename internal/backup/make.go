@@ -92,7 +92,7 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err := copyVerdicts(ctx, from, to, held.Chain); err != nil {
 		return nil, err
 	}
-	missing, err := fill(ctx, from, to, key, held.Chain)
+	held, missing, err := fillPastErasures(ctx, from, to, key, held)
 	if err != nil {
 		return nil, fmt.Errorf("copying %s: %w", from, err)
 	}
@@ -101,7 +101,7 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 		return nil, err
 	}
 	summary.Checkpoint = held.Checkpoint.Number
-	summary.MissingDocuments = missing
+	summary.MissingDocuments = int64(len(missing))
 	summary.MissingVerdicts = lacksVerdicts(to, held.Chain)
 	summary.BeforeRecovery = held.Latest.Current().Context != held.Chain.Current().Context
 	return summary, nil
@@ -110,23 +110,46 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 // maxStreams keeps a backup's documents in transit within what a replica allows one address.
 const maxStreams = 8
 
-// fill fetches and checks all that the seed in to lacks.
-func fill(ctx context.Context, from, to string, key *sig.PrivateKey, chain *trust.Chain) (missingDocuments int64, err error) {
+// fillPastErasures fills the seed in to, and returns where the backup ends and which documents it lacks.
+func fillPastErasures(ctx context.Context, from, to string, key *sig.PrivateKey, held *archive.Proven) (*archive.Proven, []document.Key, error) {
+	documents := newTally(to, held.Chain)
+	var filled uint64
+	for extensions := 0; ; extensions++ {
+		missing, err := fill(ctx, from, to, key, held, filled/segment.Size, documents)
+		if err != nil || len(missing) == 0 || extensions == maxExtensions {
+			return held, missing, err
+		}
+		later, err := pastErasures(ctx, from, key, held, missing)
+		if later == nil {
+			return held, missing, err
+		}
+		filled, held = held.Skeleton.Size(), later
+	}
+}
+
+// fill brings the archive in to up to held, and fetches and checks its segments from number first on.
+func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archive.Proven, first uint64, documents *tally) (missing []document.Key, err error) {
 	quiet := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	var unread atomic.Pointer[error]
 	a, err := archive.Open(to, archive.Options{
-		Peers: []string{from}, Key: key, Unlisted: !archive.Listed(chain, from), Logger: quiet,
+		Peers: []string{from}, Key: key, Unlisted: !archive.Listed(held.Chain, from), Logger: quiet,
 		Unread: func(err error) { unread.Store(&err) },
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	documents := newTally(to, chain)
+	defer func() { err = errors.Join(err, a.SetCopies(nil), a.Close()) }()
+	if a.Log.Size() < held.Skeleton.Size() {
+		if err := extend(a, from, held); err != nil {
+			return nil, err
+		}
+	}
+	documents.forget(first * segment.Size)
 	atOnce := runtime.GOMAXPROCS(0)
 	if archive.IsURL(from) {
 		atOnce = min(atOnce, maxStreams)
 	}
-	err = eachSegment(ctx, a.Log.Size(), atOnce, func(ctx context.Context, n uint64) error {
+	err = eachSegment(ctx, first, a.Log.Size(), atOnce, func(ctx context.Context, n uint64) error {
 		keys, err := a.CheckShowing(ctx, n, documents.read)
 		documents.lacks(keys)
 		if err != nil {
@@ -137,17 +160,27 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, chain *trus
 	if err == nil && !archive.IsURL(from) {
 		err = documents.finishErasing(from, a)
 	}
-	missing := documents.missing(a.Log.Local())
-	if cause := unread.Load(); err == nil && missing > 0 && cause != nil {
-		err = fmt.Errorf("%d documents were not read; run the backup again, or from another node: %w", missing, *cause)
+	missing = documents.missing(a.Log.Local())
+	if cause := unread.Load(); err == nil && len(missing) > 0 && cause != nil {
+		err = fmt.Errorf("%d documents were not read; run the backup again, or from another node: %w", len(missing), *cause)
 	}
-	return missing, errors.Join(err, a.SetCopies(nil), a.Close())
+	return missing, err
 }
 
-func eachSegment(ctx context.Context, size uint64, atOnce int, do func(ctx context.Context, n uint64) error) error {
+func extend(a *archive.Archive, from string, held *archive.Proven) error {
+	if err := a.SetCopies([]string{from}); err != nil {
+		return err
+	}
+	if err := a.CatchUp(held.Skeleton.Size(), held.Skeleton.Root(), held.Skeleton.Holes); err != nil {
+		return err
+	}
+	return a.PutCheckpoint(held.Checkpoint.Signed.Bytes())
+}
+
+func eachSegment(ctx context.Context, first, size uint64, atOnce int, do func(ctx context.Context, n uint64) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for n := uint64(0); n*segment.Size < size; n++ {
+	for n := first; n*segment.Size < size; n++ {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err

@@ -96,19 +96,27 @@ func parseManifest(file []byte) (body string, signer sig.PublicKey, err error) {
 	return string(file[:at]), signer, nil
 }
 
-// checkManifest checks that dir holds exactly the files that were signed for.
-func checkManifest(ctx context.Context, dir string) (*Summary, error) {
+// readManifest is parseManifest for the manifest in dir.
+func readManifest(dir string) (body string, signer sig.PublicKey, err error) {
 	f, _, err := segment.OpenRegular(filepath.Join(dir, manifestName))
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a finished backup: %w", dir, err)
+		return "", signer, fmt.Errorf("%s is not a finished backup: %w", dir, err)
 	}
 	file, err := io.ReadAll(io.LimitReader(f, maxManifest))
 	if err := errors.Join(err, f.Close()); err != nil {
-		return nil, err
+		return "", signer, err
 	}
-	signed, signer, err := parseManifest(file)
+	if body, signer, err = parseManifest(file); err != nil {
+		return "", signer, fmt.Errorf("%s: %w", f.Name(), err)
+	}
+	return body, signer, nil
+}
+
+// checkManifest checks that dir holds exactly the files that were signed for.
+func checkManifest(ctx context.Context, dir string) (*Summary, error) {
+	signed, signer, err := readManifest(dir)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.Name(), err)
+		return nil, err
 	}
 	found, summary, err := list(ctx, dir)
 	if err != nil {

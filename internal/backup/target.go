@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"meridian.example/cadastre/internal/durable"
 )
@@ -31,17 +34,54 @@ func claim(dir string) (*target, error) {
 		return nil, err
 	}
 	t := &target{dir, lock}
-	files, err := os.ReadDir(dir)
-	if slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != unfinishedName }) {
-		err = fmt.Errorf("%s is not empty; name a new directory", dir)
-	}
-	if err == nil {
-		err = os.RemoveAll(t.unfinished()) // of a run that was killed
-	}
-	if err != nil {
+	if err := t.clear(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return t, nil
+}
+
+// clear removes what an unfinished run left. If anything else is there, it fails and removes nothing.
+func (t *target) clear() error {
+	files, err := os.ReadDir(t.dir)
+	if err != nil {
+		return err
+	}
+	moved := slices.DeleteFunc(files, func(f os.DirEntry) bool { return f.Name() == unfinishedName })
+	if len(moved) > 0 && !t.isHalfPublished() {
+		return fmt.Errorf("%s is not empty; name a new directory", t.dir)
+	}
+	for _, f := range moved {
+		if err := os.RemoveAll(filepath.Join(t.dir, f.Name())); err != nil {
+			return err
+		}
+	}
+	// The manifest vouches for the files above, so it must outlast them in a crash.
+	if err := durable.SyncDir(t.dir); err != nil {
+		return err
+	}
+	return os.RemoveAll(t.unfinished())
+}
+
+// isHalfPublished reports whether a manifest that is yet to be moved lists every file in place.
+func (t *target) isHalfPublished() bool {
+	signed, _, err := readManifest(t.unfinished())
+	if err != nil {
+		return false
+	}
+	listed := map[string]bool{}
+	for line := range strings.Lines(signed) {
+		_, path, _ := strings.Cut(strings.TrimSpace(line), ` "`)
+		listed[`"`+path] = true
+	}
+	return fs.WalkDir(os.DirFS(t.dir), ".", func(path string, d fs.DirEntry, err error) error {
+		if path == unfinishedName {
+			return fs.SkipDir
+		}
+		if err == nil && !d.IsDir() && !listed[strconv.Quote(path)] {
+			return fs.ErrExist
+		}
+		return err
+	}) == nil
 }
 
 func (t *target) unfinished() string { return filepath.Join(t.dir, unfinishedName) }
@@ -66,7 +106,11 @@ func (t *target) publish() error {
 	return move(manifestName)
 }
 
-// release removes what was not published, and unlocks the directory.
+// release removes all but a finished backup, and unlocks the directory.
 func (t *target) release() error {
-	return errors.Join(os.RemoveAll(t.unfinished()), t.lock.Close())
+	var err error
+	if t.isHalfPublished() {
+		err = t.clear()
+	}
+	return errors.Join(err, os.RemoveAll(t.unfinished()), t.lock.Close())
 }
