@@ -15,7 +15,8 @@ import (
 const (
 	checkEvery = 24 * time.Hour
 	firstRetry = 2 * time.Second
-	lastRetry  = time.Hour
+	// lastRetry lets a node be whole within a minute of a copy's return.
+	lastRetry = 30 * time.Second
 	// restFactor keeps checking to a quarter of one core, so that it does not slow serving.
 	restFactor  = 3
 	longestRest = 5 * time.Second

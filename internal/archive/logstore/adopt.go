@@ -1,15 +1,19 @@
 package logstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/sleep"
 )
 
 // Adopt replaces the log with s, durably. The segments here that belong to s
@@ -62,12 +66,54 @@ func (l *Log) replace(next func() (Skeleton, error)) error {
 	if err := s.check(); err != nil {
 		return err
 	}
+	before, err := skeletonFiles(l.dir)
+	if err != nil {
+		return err
+	}
 	err = s.Write(l.dir)
-	// Even after a failure, the files may have changed.
+	// Loading takes room, and cuts a damaged tail short. So a failure that changed no file leaves the log open as it is.
+	if err != nil {
+		if after, unread := skeletonFiles(l.dir); unread == nil && maps.EqualFunc(before, after, os.SameFile) {
+			return err
+		}
+	}
+	if err := errors.Join(err, l.reload()); err != nil {
+		return err
+	}
+	return l.dropChunks(uint64(len(s.Chunks)))
+}
+
+// skeletonFiles returns the tree file and the tails in dir, by name.
+func skeletonFiles(dir string) (map[string]os.FileInfo, error) {
+	tails, err := listTails(dir)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{treeName}
+	for _, chunk := range tails {
+		names = append(names, tailName(chunk))
+	}
+	files := map[string]os.FileInfo{}
+	for _, name := range names {
+		info, err := os.Stat(filepath.Join(dir, name))
+		if err == nil {
+			files[name] = info
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// reload reads the files afresh. If that fails the log is closed, until a later try
+// in the background succeeds. The caller holds l.files and l.write.
+func (l *Log) reload() error {
 	l.mu.Lock()
 	holes := l.holes
-	err = errors.Join(err, l.closeTails())
-	if failed := l.load(); failed != nil {
+	err := l.closeTails()
+	failed := l.load()
+	l.unloaded.Store(failed != nil)
+	if failed != nil {
 		err = errors.Join(err, failed, l.closeTails())
 	}
 	l.mu.Unlock()
@@ -75,10 +121,27 @@ func (l *Log) replace(next func() (Skeleton, error)) error {
 		l.cache.clear()
 		l.rehashed.clear()
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// Unloaded reports whether the log failed to read its files again, and is empty until it can.
+func (l *Log) Unloaded() bool { return l.unloaded.Load() }
+
+// keepLoaded tries again to load a log that is unloaded, until ctx ends.
+func (l *Log) keepLoaded(ctx context.Context) {
+	for sleep.For(ctx, time.Second) {
+		if !l.Unloaded() {
+			continue
+		}
+		l.files.Lock()
+		l.write.Lock()
+		err := l.reload()
+		l.write.Unlock()
+		l.files.Unlock()
+		if err != nil {
+			l.opts.Logger.Error("loading the log failed, and will be retried", "dir", l.dir, "error", err)
+		}
 	}
-	return l.dropChunks(uint64(len(s.Chunks)))
 }
 
 // dropChunks removes the chunks from end on from the segments.

@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/stored"
@@ -52,6 +53,7 @@ type Log struct {
 	damaged  chan uint64
 	wake     chan struct{}
 	stop     func()
+	unloaded atomic.Bool
 
 	// The locks nest in this order.
 	files sync.Mutex   // held to replace segments or the tree file

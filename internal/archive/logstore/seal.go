@@ -23,6 +23,7 @@ func (l *Log) startSealer() {
 		cancel()
 		wg.Wait()
 	}
+	wg.Go(func() { l.keepLoaded(ctx) })
 	wg.Go(func() {
 		var retry <-chan time.Time
 		for {
