@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -31,19 +30,23 @@ type foreignLog struct {
 // OriginHash is how tlog-witness names a log in a URL.
 func OriginHash(origin string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(origin))) }
 
-func openForeignLog(dir, origin string, key checkpoint.Key, signer *checkpoint.Signer) (*foreignLog, error) {
-	l := &foreignLog{key: key, signer: signer, path: filepath.Join(dir, OriginHash(origin))}
+// load reads the last checkpoint, unless that is done. The caller holds l.mu, or is alone.
+func (l *foreignLog) load() error {
+	if l.last != nil {
+		return nil
+	}
 	note, err := os.ReadFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return l, nil
-	}
-	if err == nil {
-		l.last, err = checkpoint.Parse(note)
+		return nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the last checkpoint of %s, in %s: %w: restore that file, or remove it to trust the log afresh", origin, l.path, err)
+		return err
 	}
-	return l, nil
+	last, err := checkpoint.Parse(note)
+	if err == nil {
+		l.last = last
+	}
+	return err
 }
 
 func (l *foreignLog) add(req gate.Request, now time.Time) (checkpoint.Signature, error) {
@@ -53,6 +56,9 @@ func (l *foreignLog) add(req gate.Request, now time.Time) (checkpoint.Signature,
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.load() != nil { // starting afresh could cosign a fork
+		return checkpoint.Signature{}, gate.Refuse(http.StatusServiceUnavailable, "this witness cannot read its last checkpoint of this log: tell its operator")
+	}
 	last := checkpoint.EmptyTree()
 	if l.last != nil {
 		last = l.last.Tree

@@ -113,9 +113,11 @@ func (w *Witness) openForeignLogs(signer *checkpoint.Signer) error {
 		if w.foreign[OriginHash(origin)] != nil {
 			return fmt.Errorf("the log %s is listed twice", origin)
 		}
-		w.foreign[OriginHash(origin)], err = openForeignLog(dir, origin, key, signer)
-		if err != nil {
-			return err
+		l := &foreignLog{key: key, signer: signer, path: filepath.Join(dir, OriginHash(origin))}
+		w.foreign[OriginHash(origin)] = l
+		if err := l.load(); err != nil {
+			w.config.Logger.Error("cannot cosign for one log: restore the file of its last checkpoint, or remove it to trust the log afresh",
+				"origin", origin, "file", l.path, "error", err)
 		}
 	}
 	return durable.RemoveTemps(dir)
