@@ -11,6 +11,7 @@
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -156,6 +157,9 @@ func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 		return nil, Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}
 	tree := req.Signed.Tree
+	if err := g.checkTermless(req.Term.Number, tree); err != nil {
+		return nil, err
+	}
 	a := &Approval{Signed: e.Signed(tree, logSignature), LogSignature: logSignature, term: req.Term.Number}
 	if pending != nil && pending.Signed.Origin == e.Origin && g.checkTerm(pending.term) == nil && slices.Contains(pending.extends, g.Last) {
 		a.extends = slices.Clone(pending.extends[slices.Index(pending.extends, g.Last):])
@@ -206,7 +210,7 @@ func (g *Gate) Advance(a *Approval) (name string, err error) {
 	}
 	self, err := g.self()
 	if err == nil {
-		err = g.checkTerm(a.term)
+		err = cmp.Or(g.checkTerm(a.term), g.checkTermless(a.term, a.Signed.Tree))
 	}
 	if err != nil {
 		return "", err

@@ -16,13 +16,17 @@ import (
 // round. If some cosigners then signed it, they could never sign again. So a
 // cosigner that has heard from a later leader refuses it.
 //
-// The zero Term names no leader, and is never refused.
+// The zero Term names no leader. See [Gate.checkTermless] for when it is refused.
 type Term struct {
 	Number uint64
 	// Signature is the log's. It names one cosigner, so that a liar who has
 	// talked the leader into a huge number cannot pass that on.
 	Signature sig.Signature
 }
+
+// LeaptTerm is above every term that elections alone reach. Replicas leap past
+// it when they go on without hearing enough others, and so may have lost a round.
+const LeaptTerm = 1 << 19
 
 // NewTerm signs a term for the cosigner with key to.
 func NewTerm(number uint64, origin string, to sig.PublicKey, logKey *sig.PrivateKey) Term {
@@ -78,6 +82,17 @@ func (g *Gate) checkTerm(number uint64) error {
 		return nil
 	}
 	return &Refusal{Status: http.StatusPreconditionFailed, Reason: fmt.Sprintf("the leader of term %d has asked since", latest), At: latest}
+}
+
+// checkTermless refuses to let a request with no term move a cosigner that has heard
+// a leapt one. Anyone who was shown a lost round could pass it on that way. A recovery
+// opens an epoch with no term, so a cosigner that has signed nothing in it is exempt.
+func (g *Gate) checkTermless(number uint64, tree checkpoint.Tree) error {
+	latest := g.term.Number
+	if number != 0 || latest < LeaptTerm || tree == g.Last || g.Last == g.Chain.Current().Record.Head {
+		return nil
+	}
+	return &Refusal{Status: http.StatusPreconditionFailed, Reason: fmt.Sprintf("the request has no term, and the leader of term %d has asked", latest), At: latest}
 }
 
 // Term returns the latest term that the gate has heard in its epoch.
