@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 )
@@ -66,26 +67,26 @@ func (r *Replica) serveDisk(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-// watchDisk hands over if this leader's disk is slow and another's is not.
-func (l *leader) watchDisk() {
-	node := l.node.Load()
-	for sleep.For(l.ctx, diskCheckEvery) {
-		if !node.Disk().Limps() {
+// watchDisk hands over whenever this replica leads, its disk is slow and another's is not.
+// It runs outside [leader], since a replica whose disk hangs can win an election and never get that far.
+func (r *Replica) watchDisk(ctx context.Context, node *consensus.Node) {
+	for sleep.For(ctx, diskCheckEvery) {
+		if node.Status().Role != "leader" || !node.Disk().Limps() {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(l.ctx, l.group.Patience(newestTimeout))
-		heir, _ := askOthers(ctx, l.Replica, diskPath, func(other lead.Disk) bool { return node.Disk().YieldsTo(other) })
+		asking, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
+		heir, _ := askOthers(asking, r, diskPath, func(other lead.Disk) bool { return node.Disk().YieldsTo(other) })
 		cancel()
 		if heir != 0 {
-			l.handOver(heir, "its disk is quicker")
+			r.handOver(heir, "its disk is quicker")
 		}
-		sleep.For(l.ctx, firstScoutPause)
+		sleep.For(ctx, firstScoutPause)
 	}
 }
 
-func (l *leader) handOver(heir uint64, why string) {
-	l.log.Warn("handing over the lead", "to", heir, "cause", why)
-	l.raft.HandTo(heir)
+func (r *Replica) handOver(heir uint64, why string) {
+	r.log.Warn("handing over the lead", "to", heir, "cause", why)
+	r.node.Load().HandTo(heir)
 }
 
 // pingCosigners returns once this replica has reached a quorum of witnesses and of mirrors, or cannot.

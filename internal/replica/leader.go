@@ -77,7 +77,6 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 		cancel()
 		l.asking.Load().close()
 	}()
-	go l.watchDisk()
 	// The first pass finishes an inherited round. With none, it still proves
 	// that the witnesses know of nothing newer, before this leader adds to it.
 	for {
@@ -148,7 +147,26 @@ func (l *leader) propose(p *sealedState) error {
 	defer l.metrics.time("commit_round")()
 	l.proposed.Store(p)
 	defer l.proposed.Store(nil)
-	return l.raft.Propose(p.size(), p.round.command())
+	return l.commit(p.size(), p.round.command())
+}
+
+var errNoMajority = errors.New("writes have stopped until a majority of the replicas can store them: check the replicas' disks and links")
+
+// commit proposes a command, and refuses writes if that takes too long. Followers
+// whose disks hang still answer heartbeats, so Raft itself notices nothing.
+func (l *leader) commit(size uint64, command []byte) error {
+	began := time.Now()
+	refused := make(chan struct{})
+	late := time.AfterFunc(l.watch.CommitPatience(l.group.RoundTrip()), func() {
+		l.refuse(errNoMajority)
+		close(refused)
+	})
+	err := l.raft.Propose(size, command)
+	if !late.Stop() {
+		<-refused // or it could undo the accept that follows
+	}
+	l.watch.Committed(time.Since(began))
+	return err
 }
 
 var errLineMoved = errors.New("a peer or a cosigner showed newer history than this leader's")
@@ -175,7 +193,7 @@ func (l *leader) saveTip() error {
 			return err
 		}
 		done := l.metrics.time("commit_cosignatures")
-		if err := l.raft.Propose(tip.size(), cosignedCommand(note)); err != nil {
+		if err := l.commit(tip.size(), cosignedCommand(note)); err != nil {
 			return err
 		}
 		done()

@@ -230,6 +230,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { r.serveOnceCurrent(working, vouched); return nil })
 	tasks.Go(func() error { r.watchForFence(working); return nil })
 	tasks.Go(func() error { r.keepCertificates(working); return nil })
+	tasks.Go(func() error { r.watchDisk(working, node); return nil })
 	tasks.Go(func() error { r.keepWarm(working); return nil })
 	tasks.Go(func() error { r.repairQuarantine(working); return nil })
 	tasks.Go(func() error { r.keepSnapshots(working); return nil })

@@ -159,7 +159,9 @@ func (a *applier) compact() error {
 	if err != nil {
 		return fatal{err}
 	}
+	a.busy.Store(new(time.Now())) // no command is applied while the machine waits for its disk
 	machine, err := a.Machine.Snapshot()
+	a.busy.Store(nil)
 	if err != nil {
 		a.Logger.Warn("cannot compact the Raft log", "cause", err)
 		return nil

@@ -14,16 +14,20 @@ type diskTimer struct {
 	began          time.Time // of the open write, or zero
 }
 
-// time runs one write.
-func (t *diskTimer) time(write func()) {
-	t.mu.Lock()
-	t.began = time.Now()
-	t.mu.Unlock()
-	write()
+func (t *diskTimer) start() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.previous = t.last
-	t.last = time.Since(t.began)
+	t.began = time.Now()
+}
+
+// stop ends the open write. One that had nothing to sync says nothing of the disk.
+func (t *diskTimer) stop(synced bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if synced {
+		t.previous = t.last
+		t.last = time.Since(t.began)
+	}
 	t.began = time.Time{}
 }
 

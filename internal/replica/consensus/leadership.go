@@ -180,11 +180,15 @@ func (l *Leadership) renew(since time.Time) {
 	}
 }
 
-// HandTo asks one follower to take over.
-func (l *Leadership) HandTo(id uint64) {
-	l.s.do(func() {
-		if l.s.lead == l {
-			l.s.raft.TransferLeader(id)
+// HandTo asks one follower to take over, if this node has been elected.
+func (n *Node) HandTo(id uint64) {
+	s := n.current.Load()
+	if s == nil {
+		return
+	}
+	s.do(func() {
+		if s.raft.BasicStatus().RaftState == raft.StateLeader {
+			s.raft.TransferLeader(id)
 		}
 	})
 }

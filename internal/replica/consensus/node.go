@@ -74,6 +74,7 @@ type Node struct {
 	current atomic.Pointer[session]
 	starts  atomic.Uint64
 	disk    diskTimer
+	vain    vainWaits
 
 	mu       sync.RWMutex
 	status   Status

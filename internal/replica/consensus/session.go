@@ -23,8 +23,8 @@ const (
 	electionTicks  = 12 // so an election starts after 300 to 600 ms of silence, or 3 to 6 round trips
 	// A node that keeps failing, as on a full disk, pauses ever longer between incarnations.
 	firstRestart, lastRestart = 100 * time.Millisecond, 2 * time.Second
-	// patienceTicks is how long a node waits, without a leader, for a log as long as
-	// the one its survey found. That log's holder may have died since.
+	// patienceTicks is how long a node first waits, without a leader, for a log as long as
+	// the one its survey found. That log's holder may have died since. See [vainWaits].
 	patienceTicks = 80
 	// stalled is how long one command may take before the node declines to lead.
 	stalled = time.Second
@@ -47,7 +47,11 @@ type session struct {
 	publish func(Status)
 	starts  *atomic.Uint64 // see [Node.Starts]
 	disk    *diskTimer
-	busy    atomic.Pointer[time.Time] // when the machine began its present command
+	vain    vainWaits // as they were when the session began
+	holders []uint64  // the other replicas whose logs set the floor
+	// arriving is set, by replica number - 1, when a part of an unfinished frame has come.
+	arriving []atomic.Bool
+	busy     atomic.Pointer[time.Time] // when the machine began its present command
 
 	mu       sync.Mutex
 	raft     *raft.RawNode // nil until the survey ends
@@ -63,7 +67,7 @@ type session struct {
 	progress chan struct{} // closed and renewed when applied moves, or a poll is confirmed
 	lead     *Leadership
 	leading  sync.Mutex // held while Machine.Lead runs
-	ledAt    time.Time  // when a leader was last known
+	ledAt    time.Time  // when a leader was last known, or a write was last open
 }
 
 func (n *Node) newSession(parent context.Context, store *store) *session {
@@ -72,6 +76,7 @@ func (n *Node) newSession(parent context.Context, store *store) *session {
 		appends: newQueue(), applies: newQueue(), outbox: map[uint64]chan frame{},
 		names: make([]uint64, n.cfg.Group.Size()), heard: map[uint64]bool{}, inbound: map[uint64]net.Conn{},
 		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts, disk: &n.disk,
+		vain: n.vain, arriving: make([]atomic.Bool, n.cfg.Group.Size()),
 	}
 	for _, id := range s.Group.Others() {
 		s.outbox[id] = make(chan frame, 1024)
@@ -99,6 +104,7 @@ func (n *Node) runSession(parent context.Context) error {
 	s.wg.Wait()
 
 	err = context.Cause(s.ctx)
+	n.vain = s.vain.after(err, s.holders)
 	if errors.Is(err, errDiverged) {
 		return errors.Join(err, store.discard())
 	}
@@ -217,11 +223,13 @@ func (s *session) announce() {
 
 func (s *session) tick() {
 	status := s.raft.BasicStatus()
-	if status.Lead != raft.None {
+	// An election may be waiting for the vote that is on its way to this disk.
+	if status.Lead != raft.None || s.unsynced > 0 {
 		s.ledAt = time.Now()
-	} else if !s.caughtUp() && time.Since(s.ledAt) > patienceTicks*s.period() {
-		s.end(errors.New("no replica with a long enough log has come forward"))
+	} else if !s.caughtUp() && time.Since(s.ledAt) > s.vain.patience(s.period()) {
+		s.end(fmt.Errorf("%w: see whether replicas %v can reach the others, and write to their disks", errNoHolder, s.holders))
 	}
+	s.heedArrivals(status)
 	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None && s.busyFor() > 2*stalled {
 		s.handOver()
 	}
@@ -237,7 +245,11 @@ func (s *session) tick() {
 
 func (s *session) caughtUp() bool { return s.raft != nil && !s.log.last().behind(s.floor) }
 
-func (s *session) fitToLead() bool { return s.caughtUp() && s.busyFor() < stalled }
+// fitToLead allows a stalled machine only once nobody else has come forward, as when no
+// other log is long enough. The node then leads just long enough to pass its log on.
+func (s *session) fitToLead() bool {
+	return s.caughtUp() && (s.busyFor() < stalled || time.Since(s.ledAt) > patienceTicks*s.period())
+}
 
 func (s *session) busyFor() time.Duration {
 	if since := s.busy.Load(); since != nil {
@@ -257,7 +269,10 @@ func (s *session) route(m *pb.Message) {
 		s.applies.put(m)
 	case to == s.Group.Self():
 		s.step(m)
-	case m.GetType() == pb.MsgPreVote && !s.fitToLead():
+	case m.GetType() == pb.MsgPreVote && (!s.fitToLead() || s.unsynced > 0):
+		// The others' votes would elect this node even if its disk has hung.
+	case m.GetType() == pb.MsgHeartbeatResp && string(m.GetContext()) == arrivalContext:
+		s.send(signOfLife(m))
 	default:
 		s.send(m)
 	}

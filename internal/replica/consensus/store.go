@@ -98,6 +98,9 @@ func (s *store) begin(term, self uint64) error {
 // save carries out the library's MsgStorageAppend requests. They share one
 // sync, so that a slow disk falls no further behind however many come.
 func (s *store) save(requests []*pb.Message, timer *diskTimer) error {
+	synced := false
+	timer.start() // before the lock, which a compaction holds while it waits for the disk
+	defer func() { timer.stop(synced) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var records []byte
@@ -130,7 +133,8 @@ func (s *store) save(requests []*pb.Message, timer *diskTimer) error {
 	if _, err := s.file.Write(records); err != nil {
 		return err
 	}
-	timer.time(func() { durable.Sync(s.file) })
+	durable.Sync(s.file)
+	synced = true
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ type report struct {
 	Held uint64   `json:"held"`
 	// Sure means that the replica has caught up since its own start.
 	Sure bool `json:"sure"`
+
+	from uint64
 }
 
 func (s *session) report() report {
@@ -85,18 +88,28 @@ func (s *session) survey() (term uint64, floor position, err error) {
 				best.Last = r.Last
 			}
 		}
+		s.holders = nil
+		for _, r := range reports {
+			if !r.Last.behind(best.Last) {
+				s.holders = append(s.holders, r.from)
+			}
+		}
 		if conclusive(reports, size) {
 			return best.Term, best.Last, nil
 		}
 		why := fmt.Errorf("%d of %d other replicas answer", len(reports), size-1)
 		// The wait outlasts any lease that this node's former self gave a leader,
 		// and the calls made under it. It also lets replicas that start together meet.
-		if len(reports)+1 >= majority(size) && time.Since(began) > 2*s.lease() {
+		waited := time.Since(began) > 2*s.lease()
+		if len(reports)+1 >= majority(size) && waited {
 			why = s.askWitnesses(max(best.Last.Mark, best.Held))
 			if why == nil {
-				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports))
+				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports), "left_out", s.vain.leftOut())
 				return leap(best.Term, rand.Uint64()), best.Last, nil
 			}
+		}
+		if waited {
+			s.vain.holders = nil // the rest cannot go on alone, so all are asked again
 		}
 		if time.Since(complained) > 5*time.Second {
 			complained = time.Now()
@@ -129,8 +142,11 @@ func (s *session) askPeers() (reports []report) {
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, id := range s.Group.Others() {
+		if slices.Contains(s.vain.leftOut(), id) {
+			continue
+		}
 		wg.Go(func() {
-			var r report
+			r := report{from: id}
 			reply, err := s.Group.Client(id).Call(ctx, surveyPath, s.greeting())
 			if err != nil || json.Unmarshal(reply, &r) != nil {
 				s.Logger.Debug("no report", "replica", id, "cause", err)

@@ -200,7 +200,7 @@ func (s *session) serveStream(w http.ResponseWriter, r *http.Request, from, name
 	}()
 	for err == nil {
 		var f frame
-		f, err = readFrame(buffered, len(s.names))
+		f, err = readFrame(frameReader{buffered, &s.arriving[from-1]}, len(s.names))
 		s.do(func() {
 			switch {
 			case s.inbound[from] != conn || s.Group.Caller(r) != from:

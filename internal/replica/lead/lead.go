@@ -35,6 +35,7 @@ type Watch struct {
 	hadQuorum bool
 	quorumAt  time.Duration
 	took      [2]time.Duration // the last two waits that ended in a quorum
+	commits   [2]time.Duration // the last two waits for a majority of the replicas
 
 	// These are of the present wait.
 	began, turnBegan, reclaimAt time.Duration
@@ -128,6 +129,14 @@ func (w *Watch) Saved(now, took time.Duration) {
 	w.hadQuorum, w.quorumAt = true, now
 	w.took = [2]time.Duration{w.took[1], took}
 }
+
+// CommitPatience returns how long a command may wait for a majority of the replicas before new changes are refused.
+func (w *Watch) CommitPatience(roundTrip time.Duration) time.Duration {
+	return max(stallAfter+4*roundTrip, 2*min(w.commits[0], w.commits[1]))
+}
+
+// Committed notes how long a command waited for a majority of the replicas.
+func (w *Watch) Committed(took time.Duration) { w.commits = [2]time.Duration{w.commits[1], took} }
 
 // QuorumIsStale reports whether to see that the quorum is still there before
 // sealing. A sealed change can no longer be refused.
