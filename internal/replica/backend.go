@@ -72,7 +72,7 @@ func (r *Replica) mayReadDocuments(key sig.PublicKey) bool {
 
 // View implements server.Backend.
 func (r *Replica) View() *server.View {
-	if !r.serving.Load() {
+	if !r.serving.Load() || r.archive.Log.Unloaded() {
 		return nil
 	}
 	return r.view.Load()

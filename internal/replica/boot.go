@@ -35,13 +35,23 @@ func (r *Replica) openArchive() (err error) {
 		return err
 	}
 	chain := r.archive.Chain() // a peer will supply any records that are damaged
-	if err := r.checkMirrors(chain); err != nil {
+	// An empty or old disk is in an epoch whose mirrors may be long gone.
+	if err := r.checkMirrors(r.withTrustFile(chain)); err != nil {
 		return errors.Join(err, r.archive.Close())
 	}
 	r.index = logindex.New(r.cfg.Dir, r.archive.Log.Local())
 	r.meetPeers(chain)
 	r.known.Store(storedCheckpoint(chain, r.archive))
 	return nil
+}
+
+// withTrustFile returns chain and any later epochs that the trust file has.
+func (r *Replica) withTrustFile(chain *trust.Chain) *trust.Chain {
+	longer, err := chain.Extend(r.cfg.Trust.Records(1)...)
+	if err != nil {
+		return chain
+	}
+	return longer
 }
 
 // storedCheckpoint returns the archive's checkpoint, if it is sound and from
@@ -57,11 +67,29 @@ func storedCheckpoint(chain *trust.Chain, a *archive.Archive) *cosigned {
 
 // meetPeers tells the archive where to fetch what it lacks in chain's epoch.
 func (r *Replica) meetPeers(chain *trust.Chain) {
+	r.meeting.Lock()
+	defer r.meeting.Unlock()
+	r.keyless = nil
 	key, err := r.logKey(&chain.Current().Config)
 	if err != nil {
+		r.keyless = chain
 		r.log.Warn("this replica cannot lead or fetch documents", "cause", err)
 	}
 	r.archive.SetPeers(r.copyURLs(chain), key)
+}
+
+// awaitLogKey gives the archive a log key whose file comes after its epoch has begun.
+func (r *Replica) awaitLogKey(ctx context.Context) {
+	for sleep.For(ctx, time.Second) {
+		r.meeting.Lock()
+		if chain := r.keyless; chain != nil {
+			if key, err := r.logKey(&chain.Current().Config); err == nil {
+				r.keyless = nil
+				r.archive.SetPeers(r.copyURLs(chain), key)
+			}
+		}
+		r.meeting.Unlock()
+	}
 }
 
 // copyURLs lists the other replicas' archives, then the mirrors'.
@@ -80,22 +108,32 @@ func (r *Replica) mirrorURLs(chain *trust.Chain) (urls []string) {
 }
 
 // boot loads the line from the archive, and brings it up to the newest
-// checkpoint that a peer shows. It reports whether a peer that answers reads vouches for that checkpoint.
-func (r *Replica) boot(ctx context.Context) (vouched bool, _ error) {
+// checkpoint that a peer shows. It returns that offer, reached or not, or nil if there was none.
+func (r *Replica) boot(ctx context.Context) (*offer, error) {
 	r.advancing.Lock()
 	defer r.advancing.Unlock()
 	began := time.Now()
 	defer r.takeSeedState() // if it goes unused, it must not stay in memory
 	noState, err := r.loadOrFetch(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	var rebuild *rebuilding
 	for complained := began; ; {
 		o := r.newest(ctx, nil)
 		err := r.advance(ctx, o)
+		if !isFinal(err) && r.line.Load() == nil && noState == nil {
+			// A mirror that has what the archive lacks may have started since.
+			again := r.load(ctx)
+			errors.As(again, &noState)
+			if again == nil {
+				began = time.Now()
+				continue
+			}
+			err = errors.Join(err, again)
+		}
 		if isFinal(err) {
-			return false, err
+			return nil, err
 		}
 		if r.line.Load() == nil && noState != nil {
 			if rebuild == nil {
@@ -104,21 +142,21 @@ func (r *Replica) boot(ctx context.Context) (vouched bool, _ error) {
 			}
 			if p := rebuild.finished(); p != nil {
 				if err := r.adoptState(p); err != nil {
-					return false, err
+					return nil, err
 				}
 				began = time.Now() // the peers get their full time to show something newer
 				continue
 			}
 		}
 		if l := r.line.Load(); l != nil && (err == nil || time.Since(began) > bootPatience) {
-			return o != nil && o.vouched, nil
+			return o, nil
 		}
 		if time.Since(complained) > 5*time.Second && rebuild == nil {
 			complained = time.Now()
-			r.log.Warn("not serving yet: start another replica, or give --seed", "cause", err)
+			r.log.Warn("not serving yet: start a mirror or another replica, or give --seed", "cause", err)
 		}
 		if !sleep.For(ctx, retryPause) {
-			return false, nil
+			return nil, nil
 		}
 	}
 }
@@ -134,7 +172,8 @@ func (r *Replica) loadOrFetch(ctx context.Context) (noState *noStateError, _ err
 	if err == nil || isFinal(err) {
 		return nil, err
 	}
-	if !errors.As(err, &noState) && r.group.Size() == 1 {
+	// The mirrors can supply the entries of a sound checkpoint, if not yet then later.
+	if !errors.As(err, &noState) && r.group.Size() == 1 && r.known.Load().note == nil {
 		return nil, fmt.Errorf("%s cannot be used, and there is no peer to repair it from: give --seed, or run cadastre recover: %w", r.cfg.Dir, err)
 	}
 	r.log.Warn("the data directory is empty or damaged; fetching from the other replicas", "cause", err)

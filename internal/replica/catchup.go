@@ -22,21 +22,30 @@ const (
 	statePath = "/replica/state"
 	// staleAfter is how long without news from a leader before the peers are asked.
 	staleAfter = 2 * lead.RefreshAfter
+	// surveyEvery separates the looks for a missed upkeep, which would add to any overload that has stopped writes.
+	surveyEvery = 10 * time.Second
 )
 
 var errRecovered = errors.New("the other replicas serve a recovered registry: start this one with the recovery's --seed")
 
-// keepUp takes newer checkpoints from peers while no leader supplies them.
+// keepUp takes newer checkpoints from peers or mirrors while no leader supplies them.
 func (r *Replica) keepUp(ctx context.Context) error {
+	var surveyed time.Time
 	for sleep.For(ctx, time.Second) {
 		if time.Since(r.published.Load().at) < staleAfter {
+			surveyed = time.Now()
 			continue
 		}
 		o := r.newest(ctx, nil)
-		if r.raftStatus().Role == "joining" && (o == nil || !r.known.Load().number().Less(o.number())) {
-			if shown, err := r.surveyCosigners(ctx); err == nil {
-				o = r.newestAtMirrors(ctx, shown.chain)
+		if known := r.known.Load(); o == nil || !known.number().Less(o.number()) {
+			chain := known.chain
+			if r.raftStatus().Role == "joining" || time.Since(surveyed) > surveyEvery {
+				surveyed = time.Now()
+				if shown, err := r.surveyCosigners(ctx); err == nil {
+					chain = shown.chain
+				}
 			}
+			o = r.newestAtMirrors(ctx, chain)
 		}
 		if err := r.take(ctx, o); isFinal(err) {
 			return err

@@ -87,7 +87,7 @@ func (r *Replica) applyRound(ctx context.Context, rd *round) error {
 	}
 	p := r.proposed.Load()
 	if p == nil || p.tree != rd.to {
-		chain, err := extend(l.tip().chain, rd)
+		chain, err := l.chainOf(i, rd)
 		if err != nil {
 			return invalid(rd.from.Size, "%v", err)
 		}
@@ -118,10 +118,11 @@ func (r *Replica) momentOf(term uint64) lead.Moment {
 	return m
 }
 
-// extend returns the chain with the round's upkeep record, if it has one.
-func extend(chain *trust.Chain, rd *round) (*trust.Chain, error) {
+// chainOf returns the chain that ends with the epoch of a round that starts at place i.
+// The tip may be in a later epoch, since a new incarnation applies dropped rounds again.
+func (l line) chainOf(i int, rd *round) (*trust.Chain, error) {
 	if len(rd.record) == 0 {
-		return chain, nil
+		return l[i].chain, nil
 	}
 	record, err := trust.ParseRecord(rd.record)
 	if err != nil {
@@ -130,7 +131,12 @@ func extend(chain *trust.Chain, rd *round) (*trust.Chain, error) {
 	if record.Kind != trust.Upkeep || record.Head != rd.from {
 		return nil, fmt.Errorf("the record of epoch %d is not upkeep that continues from size %d", record.Epoch, rd.from.Size)
 	}
-	return chain.Extend(record)
+	// The record may take the place of an earlier record's round, and only the tip has that one.
+	chain, err := l.tip().chain.Extend(record)
+	if err != nil {
+		return nil, err
+	}
+	return chain.UpTo(record.Epoch), nil
 }
 
 // store puts a round in the archive, which may have it from before a restart.

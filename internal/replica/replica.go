@@ -116,6 +116,10 @@ type Replica struct {
 	sender       uint64
 	lostRequests atomic.Uint64
 
+	meeting sync.Mutex
+	// keyless is the chain of the last meetPeers, if that found no log key. It is guarded by meeting.
+	keyless *trust.Chain
+
 	persisting sync.Mutex
 	persisted  checkpoint.Number // of the archive's checkpoint, once this process has written it
 	// snapshotAt is the log size of the state file.
@@ -199,7 +203,7 @@ func openReplica(cfg Config) (*Replica, error) {
 // takePart loads the state, then follows or leads until ctx ends.
 func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	r.loadFence()
-	vouched, err := r.boot(ctx)
+	newest, err := r.boot(ctx)
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -227,9 +231,10 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { return r.keepUp(working) })
 	tasks.Go(func() error { r.keepPersisting(working); return nil })
 	// Serving starts only now, or a change would find no node to wait at, and be refused at once.
-	tasks.Go(func() error { r.serveOnceCurrent(working, vouched); return nil })
+	tasks.Go(func() error { r.serveOnceCurrent(working, newest); return nil })
 	tasks.Go(func() error { r.watchForFence(working); return nil })
 	tasks.Go(func() error { r.keepCertificates(working); return nil })
+	tasks.Go(func() error { r.awaitLogKey(working); return nil })
 	tasks.Go(func() error { r.watchDisk(working, node); return nil })
 	tasks.Go(func() error { r.keepWarm(working); return nil })
 	tasks.Go(func() error { r.repairQuarantine(working); return nil })

@@ -21,8 +21,6 @@ import (
 const (
 	surveyTimeout = 2 * time.Second
 	fetchTimeout  = 5 * time.Second
-	// currentPatience bounds the wait for what witnesses have seen, which may never be saved.
-	currentPatience = 5 * time.Second
 	// maxLostEntries bounds the entries beyond the newest checkpoint that any copy
 	// proves saved. A mirror is at most two rounds beyond its own.
 	maxLostEntries = 4 * maxRoundChanges
@@ -37,6 +35,11 @@ type shown struct {
 	witnesses map[checkpoint.Tree]int
 	// floor is a size that an honest witness, or a quorum of mirrors, has reached in that epoch.
 	floor uint64
+	// witnessed is the newest tree of that epoch that an honest witness has signed, or the zero Tree.
+	witnessed checkpoint.Tree
+	// saved is a size that the witnesses' answers prove saved, or 0.
+	saved  uint64
+	fenced bool
 }
 
 // beyond returns the trees that are larger than size, the most witnessed first.
@@ -54,11 +57,7 @@ func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (
 	defer cancel()
 	own := r.line.Load().tip().chain
 	heard := gate.Survey{}
-	start, err := own.Extend(r.cfg.Trust.Records(1)...) // a newer trust file may name other witnesses
-	if err != nil {
-		start = own
-	}
-	found, err := r.cosigners.Survey(ctx, start, heard)
+	found, err := r.cosigners.Survey(ctx, r.withTrustFile(own), heard) // a newer trust file may name other witnesses
 	if err != nil {
 		return nil, err
 	}
@@ -69,12 +68,15 @@ func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (
 		}
 	}
 	epoch := s.chain.Current()
-	s.floor = heard.Floor(epoch).Size
+	s.witnessed = heard.Floor(epoch)
+	s.floor = s.witnessed.Size
+	s.fenced = found.Fence != nil
 	if epoch.Number != own.Current().Number {
 		r.meetPeers(s.chain)
 	}
 	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard)
 	s.count(heard)
+	s.saved = savedSize(epoch, heard)
 	return s, nil
 }
 
@@ -117,29 +119,6 @@ func (s *shown) count(heard gate.Survey) {
 func lastTree(epoch *trust.Epoch, status gate.Status) (checkpoint.Tree, bool) {
 	tree, err := status.Last(epoch)
 	return tree, err == nil && tree != epoch.Record.Head
-}
-
-// serveOnceCurrent holds back reads, for a while, if the witnesses are ahead.
-// Replicas that start together cannot tell from each other that all their disks are old.
-func (r *Replica) serveOnceCurrent(ctx context.Context, vouched bool) {
-	if vouched {
-		r.beginServing()
-		return
-	}
-	if s, err := r.surveyCosigners(ctx); err == nil {
-		epoch := s.chain.Current()
-		ctx, cancel := context.WithTimeout(ctx, currentPatience)
-		defer cancel()
-		r.reach(ctx, ctx, max(s.floor, epoch.Record.Head.Size+1))
-	}
-	if ctx.Err() == nil {
-		r.beginServing()
-	}
-}
-
-func (r *Replica) beginServing() {
-	r.serving.Store(true)
-	r.log.Info("serving", "checkpoint", r.line.Load().base().number(), "after", time.Since(r.started))
 }
 
 // A lostRound is entries that cosigners were shown, with any documents that came along.

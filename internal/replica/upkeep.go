@@ -73,7 +73,7 @@ func (l *leader) stateAfterUpkeep(record *trust.Record) (*sealedState, error) {
 			record.Head.Size, now.tip().size())
 	}
 	rd := &round{from: record.Head, record: record.Marshal()}
-	chain, err := extend(now.tip().chain, rd)
+	chain, err := now.chainOf(i, rd)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/gate"
+)
+
+// logs returns a flag that is set once a replica has logged message.
+func (g *registry) logs(message string) *atomic.Bool {
+	seen := new(atomic.Bool)
+	g.onLog.Store(new(func(got string) {
+		if got == message {
+			seen.Store(true)
+		}
+	}))
+	return seen
+}
+
+// awaitWitnesses waits until every witness has signed the leader's tip.
+func (g *registry) awaitWitnesses() {
+	r := g.at(g.leading())
+	g.eventually("every witness has signed the tip", func() bool {
+		s, err := r.surveyCosigners(g.t.Context(), g.chain.Current().Config.Witnesses.Members...)
+		return err == nil && s.witnesses[r.line.Load().tip().tree] == 4
+	})
+}
+
+func TestOldDisksAnswerNoReadWhileTheMirrorIsDown(t *testing.T) {
+	// One round is told by a majority that lacks it, and two by the witnesses alone.
+	for _, c := range []struct{ rounds, replicas int }{{1, 1}, {2, 3}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			g := newRegistry(t, c.replicas)
+			g.hold(g.save(0, g.fresh()))
+			g.stop(0)
+			old := t.TempDir()
+			check(t, os.CopyFS(old, os.DirFS(g.data(0))))
+			g.start(0)
+			var saved savedChange
+			for range c.rounds {
+				saved = g.save(0, g.fresh())
+				g.awaitWitnesses()
+			}
+			for i := range c.replicas {
+				g.stop(i)
+			}
+			g.wipe(0)
+			check(t, os.Rename(old, g.data(0)))
+			g.silence("mirror")
+			warned := g.logs(notServing)
+			g.start(0)
+			g.eventually("it serves, or says why not", func() bool { return warned.Load() || g.at(0).View() != nil })
+			if v := g.at(0).View(); v != nil {
+				t.Fatalf("it answers at size %d, before saved entry %d", v.Tree.N, saved.index)
+			}
+			g.silence()
+			for i := 1; i < c.replicas; i++ {
+				g.start(i)
+			}
+			g.hold(saved)
+		})
+	}
+}
+
+func TestOneOpenRoundDoesNotStopReadsAfterARestart(t *testing.T) {
+	g := newRegistry(t, 3)
+	saved := g.save(0, g.fresh())
+	g.hold(saved)
+	missed := g.follower()
+	change := g.fresh()
+	g.stop(missed)
+	leader := g.at(g.leading())
+	size := leader.line.Load().tip().size()
+	g.intercept.Store(new(func(name string, _ *http.Request) bool {
+		return name != "mirror" || leader.line.Load().tip().size() == size
+	}))
+	ctx, cancel := context.WithCancel(t.Context())
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for ok := true; ok; ok = sleep.For(ctx, retryPause) {
+			leader.Submit(ctx, []server.Submission{change})
+		}
+	})
+	g.eventually("a round is open", func() bool { return leader.line.Load().tip().size() > size })
+	cancel()
+	wg.Wait()
+	g.awaitWitnesses()
+	g.kill((missed + 1) % 3)
+	g.kill((missed + 2) % 3)
+	g.start(missed) // alone, and without the round
+	g.hold(saved)
+	g.stop(missed)
+	for i := range 3 {
+		g.start(i)
+	}
+	g.hold(saved)
+}
+
+func TestOneLyingWitnessCannotStopReads(t *testing.T) {
+	epoch := newRegistry(t, 1).chain.Current()
+	heard := gate.Survey{}
+	for i, want := range []uint64{0, 100} {
+		size := uint64(1000 - 900*i)
+		heard[epoch.Config.Witnesses.Members[i].Key] = gate.Status{Epoch: 1, Recent: []checkpoint.Tree{{Size: size}, {Size: size + 2}}}
+		if got := savedSize(epoch, heard); got != want {
+			t.Errorf("%d witnesses prove size %d saved, not %d", i+1, got, want)
+		}
+	}
+}

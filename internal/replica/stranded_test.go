@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+)
+
+// This test is expected to fail, and is skipped when it does. See journal/bugs/record-known-k11-witnesses-stranded.md.
+func TestKnownIssueWitnessThatSignedALostRoundIsStranded(t *testing.T) {
+	g := newRegistry(t, 3)
+	d := &delay{release: make(chan struct{}), only: "w1"}
+	lost, next := g.fresh(), g.fresh()
+	leader := loseRound(g, lost, d)
+	g.intercept.Store(new(func(name string, _ *http.Request) bool { return name != "w1" }))
+	close(d.release)
+	g.start((leader + 1) % 3)
+	g.start((leader + 2) % 3)
+	g.hold(g.save((leader+1)%3, next))
+	g.silence()
+	var last string
+	g.eventually("w1 cosigns, or refuses the log's branch", func() bool {
+		for _, w := range g.at(g.leading()).Status().Witnesses {
+			if w.Name == "w1" {
+				last = w.Error
+				return w.Signing || last != "" && !strings.Contains(last, "down")
+			}
+		}
+		return false
+	})
+	if last != "" {
+		t.Skipf("known issue: w1 answers: %s", last)
+	}
+}
