@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -63,6 +64,10 @@ type Archive struct {
 	erasures   *erasure.Reconciler // nil without Options.Saved
 	epochs     atomic.Pointer[storedEpochs]
 	following  sync.Mutex // orders followRecords
+
+	documentTurns outlast.Turns
+	// tileLimit is the time for each request of a catch-up.
+	tileLimit outlast.Limit
 
 	storing     sync.Mutex // orders PutCheckpoint
 	mu          sync.Mutex

@@ -3,22 +3,15 @@ package archive
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/outlast"
 )
 
-// documentSources returns the other copies' documents, nearest first.
-func (a *Archive) documentSources(ctx context.Context) (sources []documents) {
-	directories, peers := a.others()
-	for _, c := range directories {
-		sources = append(sources, c.documents)
-	}
-	for _, p := range peers {
-		sources = append(sources, remoteDocuments{ctx, p})
-	}
-	return sources
-}
+// documentTurn is how long a peer has to send a document before the next is asked too.
+const documentTurn = time.Second
 
 // Document returns a document from here or, unless it was erased, from another
 // copy. If no copy has it, the error wraps document.ErrNotHeld.
@@ -27,9 +20,22 @@ func (a *Archive) Document(k document.Key) ([]byte, error) {
 	if err == nil || a.Documents.Erased(k) {
 		return data, err
 	}
-	for _, src := range a.documentSources(a.ctx) {
-		if data, err := src.Get(k); err == nil {
+	directories, peers := a.others()
+	for _, c := range directories {
+		if data, err := c.documents.Get(k); err == nil {
 			return data, nil
+		}
+	}
+	type reply struct {
+		data []byte
+		err  error
+	}
+	for r := range outlast.InTurn(a.ctx, &a.documentTurns, documentTurn, peers, func(ctx context.Context, p *Remote) reply {
+		data, err := remoteDocuments{ctx, p}.Get(k)
+		return reply{data, err}
+	}) {
+		if r.err == nil {
+			return r.data, nil
 		}
 	}
 	return nil, err

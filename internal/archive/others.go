@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -141,13 +143,18 @@ func (a *Archive) directoryLogs() (logs []*logstore.Copy) {
 	return logs
 }
 
-func (a *Archive) peerLogs() (logs []logstore.Source) {
+func (a *Archive) peerLogs() []logstore.Source { return a.peerLogsWithin(tiles.RequestTimeout) }
+
+func (a *Archive) peerLogsWithin(limit time.Duration) (logs []logstore.Source) {
 	_, peers := a.others()
 	for _, p := range peers {
-		logs = append(logs, tiles.NewClient(a.ctx, p.URL+logPrefix, p.client))
+		logs = append(logs, tiles.NewClient(a.ctx, p.URL+logPrefix, p.client).Within(limit))
 	}
 	return logs
 }
+
+// longestTileWait lets the largest bundles, as many as are asked for at once, cross a link of 2 Mbit/s.
+const longestTileWait = 20 * time.Minute
 
 // CatchUp extends the log, from the first copy that can, to the tree with that
 // size and root. The caller trusts those and the holes. Maintain then fetches
@@ -157,7 +164,8 @@ func (a *Archive) CatchUp(size uint64, root merkle.Hash, holes merkle.Holes) err
 		return a.Log.CatchUp(a.Log, size, root, holes)
 	}
 	defer a.Recheck()
-	sources := a.peerLogs()
+	limit := a.tileLimit.Between(tiles.RequestTimeout, longestTileWait)
+	sources := a.peerLogsWithin(limit)
 	for _, c := range a.directoryLogs() {
 		if c.Size() >= size {
 			// A directory is quicker than any peer.
@@ -168,9 +176,13 @@ func (a *Archive) CatchUp(size uint64, root merkle.Hash, holes merkle.Holes) err
 	for _, src := range sources {
 		err := a.Log.CatchUp(src, size, root, holes)
 		if err == nil || errors.Is(err, logstore.ErrDiverged) {
+			a.tileLimit.Took(0)
 			return err
 		}
 		faults = errors.Join(faults, err)
+	}
+	if errors.Is(faults, context.DeadlineExceeded) { // it may be this node's own link that is slow
+		a.tileLimit.Took(limit)
 	}
 	return faults
 }

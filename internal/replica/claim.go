@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/trust"
 )
 
@@ -95,12 +96,29 @@ func (r *Replica) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 // newestAtMirrors returns the newest checkpoint that chain's mirrors show. If
 // most replicas' disks have gone back in time, they still hold what was saved.
 func (r *Replica) newestAtMirrors(ctx context.Context, chain *trust.Chain) (best *offer) {
+	ctx, done := r.limit(ctx, &r.limits.mirrors, newestTimeout)
+	defer done(true)
+	var mirrors []trust.Cosigner
 	for _, url := range r.mirrorURLs(chain) {
-		ctx, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
-		b, _ := archive.NewRemote(url, nil, r.web).Get(ctx, "/log/checkpoint", checkpoint.MaxNoteBytes)
-		cancel()
-		note, _ := checkpoint.Parse(b) // either failure leaves no note to verify
-		if o, err := r.verify(claim{Note: note, Records: chain.Records(1)}, 0); err == nil && (best == nil || best.number().Less(o.number())) {
+		mirrors = append(mirrors, trust.Cosigner{Name: url, URL: url})
+	}
+	poll := cosigners.Ask(ctx, mirrors, func(ctx context.Context, m trust.Cosigner) (*offer, error) {
+		b, err := archive.NewRemote(m.URL, nil, r.web).Get(ctx, "/log/checkpoint", checkpoint.MaxNoteBytes)
+		if err != nil {
+			return nil, err
+		}
+		note, err := checkpoint.Parse(b)
+		if err != nil {
+			return nil, err
+		}
+		return r.verify(claim{Note: note, Records: chain.Records(1)}, 0)
+	})
+	poll.Wait(func() bool { return len(poll.Replies) >= chain.Current().Config.Mirrors.Quorum }, cosigners.Grace)
+	for url, err := range poll.Errors {
+		r.log.Debug("a mirror showed no checkpoint", "mirror", url, "cause", err)
+	}
+	for _, o := range poll.Replies {
+		if best == nil || best.number().Less(o.number()) {
 			best = o
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/durable"
@@ -68,13 +69,18 @@ func (r *Replica) seekFence(ctx context.Context, chain *trust.Chain, turn int) {
 	if time.Since(r.published.Load().at) < quietAfter {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, fenceWait)
+	ctx, done := r.limit(ctx, &r.limits.fence, fenceWait)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var heard atomic.Bool
 	members := slices.Concat(epoch.Config.Mirrors.Members, epoch.Config.Witnesses.Members)
 	var wg sync.WaitGroup
 	for i := range min(fenceAsks, len(members)) {
 		wg.Go(func() {
 			bundle, err := r.cosigners.Statements(ctx, members[(turn+i)%len(members)], chain)
+			if err == nil {
+				heard.Store(true)
+			}
 			if order := bundle.FenceOf(epoch); err == nil && order != nil {
 				r.keepFence(order)
 				cancel()
@@ -82,6 +88,7 @@ func (r *Replica) seekFence(ctx context.Context, chain *trust.Chain, turn int) {
 		})
 	}
 	wg.Wait()
+	done(!heard.Load())
 }
 
 func (r *Replica) keepFence(order *trust.Fence) {

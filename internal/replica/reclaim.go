@@ -118,26 +118,36 @@ func (l *leader) roundTowards(s *shown, tree checkpoint.Tree, prevailed bool) (*
 		if from != now.tip() && (!prevailed || from.epoch().Number != now.tip().epoch().Number) {
 			return nil, fmt.Errorf("cosigners are on two branches after size %d: if writes stay stopped, run cadastre recover", from.size())
 		}
-		if err := l.gatherDocuments(rd, found.documents); err != nil {
+		if err := l.gatherDocuments(l.ctx, rd, found.documents); err != nil {
 			return nil, err
 		}
 		return follow(from, from.chain, rd)
 	}
 }
 
-func (r *Replica) gatherDocuments(rd *round, atHand []document.Document) error {
+// gatherDocuments gives rd its documents, from those at hand or any copy.
+func (r *Replica) gatherDocuments(ctx context.Context, rd *round, atHand []document.Document) error {
+	have := map[document.Key][]byte{}
+	for _, d := range atHand {
+		have[d.Key] = d.Data
+	}
+	var needed []document.Key
 	for i, b := range rd.entries {
-		for _, key := range document.Needed(nil, rd.from.Size+uint64(i), b) {
-			if i := slices.IndexFunc(atHand, func(d document.Document) bool { return d.Key == key }); i >= 0 {
-				rd.documents = append(rd.documents, atHand[i])
-				continue
-			}
-			data, err := r.archive.Document(key)
-			if err != nil {
-				return fmt.Errorf("document %s of entry %d: %w", key.Hash, key.Index, err)
-			}
-			rd.documents = append(rd.documents, document.Document{Key: key, Data: data})
+		needed = document.Needed(needed, rd.from.Size+uint64(i), b)
+	}
+	lacking := slices.DeleteFunc(slices.Clone(needed), func(key document.Key) bool { return have[key] != nil })
+	err := r.archive.GatherDocuments(ctx, lacking, func(key document.Key, data []byte) { have[key] = slices.Clone(data) })
+	if err != nil {
+		return err
+	}
+	for _, key := range needed {
+		if have[key] == nil { // a copy that was set aside as slow may have it
+			have[key], err = r.archive.Document(key)
 		}
+		if err != nil {
+			return fmt.Errorf("document %s of entry %d: %w", key.Hash, key.Index, err)
+		}
+		rd.documents = append(rd.documents, document.Document{Key: key, Data: have[key]})
 	}
 	return nil
 }

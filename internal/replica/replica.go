@@ -88,6 +88,7 @@ type Replica struct {
 	archive   *archive.Archive
 	web       *http.Client // reaches peers' and mirrors' archives
 	cosigners *cosign.Client
+	limits    limits
 	metrics   *metrics
 	recent    *recentChanges
 	searches  *searches

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -53,11 +54,11 @@ func (s *shown) beyond(size uint64) []checkpoint.Tree {
 // surveyCosigners asks a quorum of witnesses, then those of the mirrors and of
 // also that are quick. No liar can add a tree, since each must bear the log's signature.
 func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (*shown, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(surveyTimeout))
-	defer cancel()
 	own := r.line.Load().tip().chain
 	heard := gate.Survey{}
-	found, err := r.cosigners.Survey(ctx, r.withTrustFile(own), heard) // a newer trust file may name other witnesses
+	limited, done := r.limit(ctx, &r.limits.witnesses, surveyTimeout)
+	found, err := r.cosigners.Survey(limited, r.withTrustFile(own), heard) // a newer trust file may name other witnesses
+	took := done(true)
 	if err != nil {
 		return nil, err
 	}
@@ -74,15 +75,15 @@ func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (
 	if epoch.Number != own.Current().Number {
 		r.meetPeers(s.chain)
 	}
-	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard)
+	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(took, longestLimit/2))
 	s.count(heard)
 	s.saved = savedSize(epoch, heard)
 	return s, nil
 }
 
 // poll adds to heard the statuses of the cosigners that answer quickly.
-func (r *Replica) poll(ctx context.Context, chain *trust.Chain, whom []trust.Cosigner, heard gate.Survey) {
-	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
+func (r *Replica) poll(ctx context.Context, chain *trust.Chain, whom []trust.Cosigner, heard gate.Survey, atLeast time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, max(atLeast, r.group.Patience(newestTimeout)))
 	defer cancel()
 	poll := cosigners.Statuses(ctx, r.cosigners, chain, whom)
 	poll.Wait(func() bool { return false }, 0)
@@ -135,13 +136,19 @@ func (r *Replica) fetchLostRound(ctx context.Context, chain *trust.Chain, saved 
 	}
 	var wg sync.WaitGroup
 	outer := ctx
-	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(fetchTimeout))
+	ctx, done := r.limit(ctx, &r.limits.lostRound, fetchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	urls := r.copyURLs(chain)
+	var cutShort atomic.Int32
 	found := make(chan [][]byte, 1)
-	for _, url := range r.copyURLs(chain) {
+	for _, url := range urls {
 		wg.Go(func() {
-			entries, err := tiles.NewClient(ctx, url+"/log", r.web).Read(saved, int(tree.Size-saved), new(segment.Buffer))
+			entries, err := tiles.NewClient(ctx, url+"/log", r.web).Within(longestLimit).Read(saved, int(tree.Size-saved), new(segment.Buffer))
 			if err != nil {
+				if ctx.Err() != nil {
+					cutShort.Add(1)
+				}
 				return
 			}
 			if got, err := grow(r.archive.Log, saved, entries); err == nil && got == tree {
@@ -154,6 +161,7 @@ func (r *Replica) fetchLostRound(ctx context.Context, chain *trust.Chain, saved 
 		})
 	}
 	wg.Wait()
+	done(len(found) > 0 || int(cutShort.Load()) > 1) // one silent copy is no reason to wait longer
 	if len(found) == 0 {
 		if dropped := r.findDropped(outer, saved, tree); dropped != nil {
 			return dropped, nil

@@ -3,6 +3,7 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
@@ -22,6 +23,36 @@ func (l *Log) CatchUp(src Source, size uint64, root merkle.Hash, holes merkle.Ho
 		}
 		return fmt.Errorf("at size %d: %w", size, ErrDiverged)
 	}
+	rest := &beyondHeld{Source: src, held: l.Local()}
+	err := l.catchUp(rest, size, root, holes)
+	if err == nil || !rest.usedHeld || rest.failed {
+		return err
+	}
+	// Either side may have the wrong entries, and only the source's whole chunks tell which.
+	return l.catchUp(src, size, root, holes)
+}
+
+// beyondHeld is a source that is asked only for the entries that a log lacks.
+type beyondHeld struct {
+	Source
+	held Source
+	// usedHeld and failed say whether any entries came from the log, and whether the source failed to give any.
+	usedHeld, failed bool
+}
+
+func (b *beyondHeld) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
+	size := b.held.Size()
+	ours, err := b.held.Read(min(first, size), int(min(size-min(first, size), uint64(count))), new(segment.Buffer))
+	if err != nil {
+		ours = nil
+	}
+	theirs, err := b.Source.Read(first+uint64(len(ours)), count-len(ours), buf)
+	b.usedHeld = b.usedHeld || len(ours) > 0
+	b.failed = b.failed || err != nil
+	return slices.Concat(ours, theirs), err
+}
+
+func (l *Log) catchUp(src Source, size uint64, root merkle.Hash, holes merkle.Holes) error {
 	s, err := SkeletonOf(src, size, holes)
 	if err != nil {
 		return err

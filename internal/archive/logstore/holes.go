@@ -70,9 +70,16 @@ func (l *Log) lacksPartOf(hole merkle.Subtree) bool {
 // record that gives it up may only be damaged here.
 func (l *Log) fillHole(hole merkle.Subtree, given merkle.Holes) error {
 	inner := slices.DeleteFunc(slices.Clone(given.Within(hole.First(), hole.End())), func(h merkle.Subtree) bool { return h.Level >= hole.Level })
-	for src := range l.copies() {
-		chunks, entries, proven := inside(src, hole, inner)
-		if !proven {
+	type contents struct {
+		chunks  []merkle.Hash
+		entries [][]byte
+		proven  bool
+	}
+	for found := range askCopies(l.view, int(1+(hole.End()-hole.First())/segment.TileSize), func(src Source) (c contents) {
+		c.chunks, c.entries, c.proven = inside(src, hole, inner)
+		return c
+	}) {
+		if !found.proven {
 			continue
 		}
 		l.opts.Logger.Warn("fetching entries that were marked as lost, though no recovery gave them up", "dir", l.dir, "first", hole.First(), "end", hole.End())
@@ -84,9 +91,9 @@ func (l *Log) fillHole(hole merkle.Subtree, given merkle.Holes) error {
 			}
 			s.Holes = slices.Concat(s.Holes[:at], inner, s.Holes[at+1:])
 			if hole.First() >= s.tailStart() {
-				copy(s.Tail[hole.First()-s.tailStart():], entries)
+				copy(s.Tail[hole.First()-s.tailStart():], found.entries)
 			} else {
-				copy(s.Chunks[hole.First()/segment.ChunkSize:], chunks) // Check then fetches the entries
+				copy(s.Chunks[hole.First()/segment.ChunkSize:], found.chunks) // Check then fetches the entries
 			}
 			return s, nil
 		})

@@ -26,6 +26,7 @@ import (
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/outlast"
 )
 
 // Options are the optional parts of a Log.
@@ -45,15 +46,16 @@ type Options struct {
 // A Log is safe for concurrent use. It is a Source that checks what it returns.
 type Log struct {
 	view
-	dir      string
-	opts     Options
-	segments *segment.Dir
-	cache    cache
-	rehashed rehashing
-	damaged  chan uint64
-	wake     chan struct{}
-	stop     func()
-	unloaded atomic.Bool
+	dir       string
+	opts      Options
+	segments  *segment.Dir
+	cache     cache
+	rehashed  rehashing
+	peerTurns outlast.Turns
+	damaged   chan uint64
+	wake      chan struct{}
+	stop      func()
+	unloaded  atomic.Bool
 
 	// The locks nest in this order.
 	files sync.Mutex   // held to replace segments or the tree file

@@ -1,15 +1,18 @@
 package logstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/outlast"
 )
 
 // ErrUnavailable reports entries or hashes that are absent or damaged here,
@@ -40,17 +43,24 @@ func (v view) Holes() merkle.Holes {
 	return slices.Clip(v.l.holes)
 }
 
-// copies yields the other copies, nearest first.
-func (v view) copies() iter.Seq[Source] {
-	return func(yield func(Source) bool) {
+// A peer has a second for each tile, up to longestTurn, before the next is asked too.
+const longestTurn = 15
+
+// askCopies yields what each other copy gives for some tiles: the directories first, and then the
+// peers as they answer. Ask may outlast the loop, so it must share no memory with it.
+func askCopies[T any](v view, tiles int, ask func(Source) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
 		for _, c := range v.l.directories() {
-			if !yield(c) {
+			if !yield(ask(c)) {
 				return
 			}
 		}
-		if v.peers && v.l.opts.Peers != nil {
-			slices.Values(v.l.opts.Peers())(yield)
+		if !v.peers || v.l.opts.Peers == nil {
+			return
 		}
+		turn := time.Duration(min(tiles, longestTurn)) * time.Second
+		// A Source's methods take no context. Each request has a limit of its own.
+		outlast.InTurn(context.Background(), &v.l.peerTurns, turn, v.l.opts.Peers(), func(_ context.Context, src Source) T { return ask(src) })(yield)
 	}
 }
 
@@ -123,8 +133,11 @@ func (v view) chunkNodes(chunk uint64) (*merkle.Pyramid, error) {
 			return p, nil
 		}
 		v.l.report(chunk)
-		for src := range v.copies() {
-			if proven(src.Hashes(segment.TileLevel, chunk*tiles, tiles)) {
+		for hashes := range askCopies(v, 1, func(src Source) []merkle.Hash {
+			hashes, _ := src.Hashes(segment.TileLevel, chunk*tiles, tiles) // they are checked
+			return hashes
+		}) {
+			if proven(hashes, nil) {
 				return p, nil
 			}
 		}
@@ -234,9 +247,11 @@ func (v view) prove(level int, first uint64, entries [][]byte) (borrowed int, er
 		return 0, nil
 	}
 	v.l.report(first / segment.ChunkSize)
-	for src := range v.copies() {
-		from := bad[0]
-		theirs, _ := src.Read(first+uint64(from*width), (bad[len(bad)-1]+1-from)*width, new(segment.Buffer))
+	from, count := bad[0], (bad[len(bad)-1]+1-bad[0])*width
+	for theirs := range askCopies(v, 1+count/segment.TileSize, func(src Source) [][]byte {
+		theirs, _ := src.Read(first+uint64(from*width), count, new(segment.Buffer)) // they are checked
+		return theirs
+	}) {
 		bad = slices.DeleteFunc(bad, func(i int) bool {
 			group := theirs[(i-from)*width:][:width]
 			if !good(group, i) {

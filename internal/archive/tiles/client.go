@@ -28,9 +28,11 @@ const (
 	// Parallel is how many requests one read keeps in flight.
 	Parallel = 16
 
-	requestTimeout = 15 * time.Second
-	maxBundle      = segment.TileSize * (2 + segment.MaxEntry)
-	cachedTiles    = 512
+	// RequestTimeout is how long a request may take, unless the client is made Within another limit.
+	RequestTimeout = 15 * time.Second
+
+	maxBundle   = segment.TileSize * (2 + segment.MaxEntry)
+	cachedTiles = 512
 )
 
 // errRefused marks a server that answered, so that its other tiles are worth asking for.
@@ -44,6 +46,7 @@ type Client struct {
 	ctx    context.Context // a Source's methods take none
 	prefix string
 	http   *http.Client
+	limit  time.Duration
 	size   uint64
 	holes  merkle.Holes
 	cache  *hashTiles
@@ -118,6 +121,13 @@ func (c *Client) Until(ctx context.Context) *Client {
 	return &other
 }
 
+// Within returns a client of the same log whose requests may each take limit.
+func (c *Client) Within(limit time.Duration) *Client {
+	other := *c
+	other.limit = limit
+	return &other
+}
+
 // Checkpoint fetches the signed checkpoint.
 func (c *Client) Checkpoint() ([]byte, error) {
 	return c.Get("checkpoint", checkpoint.MaxNoteBytes)
@@ -127,7 +137,7 @@ func (c *Client) Checkpoint() ([]byte, error) {
 func (c *Client) Get(path string, limit int64) ([]byte, error) { return c.get(c.ctx, path, limit) }
 
 func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.limit, RequestTimeout))
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.prefix+path, nil)
 	if err != nil {

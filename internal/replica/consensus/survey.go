@@ -15,10 +15,9 @@ import (
 )
 
 const (
-	surveyPath     = "/raft/survey"
-	surveyTimeout  = 500 * time.Millisecond
-	surveyPause    = 50 * time.Millisecond
-	witnessTimeout = 3 * time.Second
+	surveyPath    = "/raft/survey"
+	surveyTimeout = 500 * time.Millisecond
+	surveyPause   = 50 * time.Millisecond
 	// leapChoices makes equal leaps rare, and leaves room for 2^26 below the cosigners' highest term.
 	leapChoices = 1 << 16
 )
@@ -126,9 +125,7 @@ func (s *session) survey() (term uint64, floor position, err error) {
 func leap(term, random uint64) uint64 { return term + lead.TermLeap*(1+random%leapChoices) }
 
 func (s *session) askWitnesses(held uint64) error {
-	ctx, cancel := context.WithTimeout(s.ctx, witnessTimeout+3*s.Group.Patience(0))
-	defer cancel()
-	public, err := s.Machine.Witnessed(ctx)
+	public, err := s.Machine.Witnessed(s.ctx) // it limits its own waits
 	if err == nil && public > held {
 		return fmt.Errorf("witnesses have seen %d entries, but the replicas that answer hold %d", public, held)
 	}

@@ -6,7 +6,10 @@
 // and carries out what comes back. Times count from the start of the leadership.
 package lead
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// RoundInterval is how often a round starts under steady load.
@@ -23,6 +26,8 @@ const (
 	longestTurn = 2 * time.Minute
 	// firstRoundTrips is more than a new leader needs to connect to a mirror, align it and feed it.
 	firstRoundTrips = 24
+	// slowWaits is how many slow waits a leader remembers.
+	slowWaits = 8
 	// reclaimEvery separates a stalled leader's looks for a lost round.
 	reclaimEvery = 5 * time.Second
 )
@@ -35,11 +40,12 @@ type Watch struct {
 	hadQuorum bool
 	quorumAt  time.Duration
 	took      [2]time.Duration // the last two waits that ended in a quorum
+	slow      []time.Duration  // the last slowWaits slow ones, since a new checkpoint was quick
 	commits   [2]time.Duration // the last two waits for a majority of the replicas
 
 	// These are of the present wait.
 	began, turnBegan, reclaimAt time.Duration
-	failing                     bool
+	refreshing, failing         bool
 	failingSince                time.Duration
 }
 
@@ -52,9 +58,19 @@ func (w *Watch) StartsStalled() bool { return w.quiet > RefreshAfter+stallAfter 
 // usual is what a round takes. One long wait was an outage, and two in a row are a slow network.
 func (w *Watch) usual() time.Duration { return min(w.took[0], w.took[1]) }
 
-// Ask notes that the leader has started to gather a checkpoint's cosignatures. It returns
+// patience is how long a wait may last before writes are refused. On a slow disk, waits differ with what
+// a cosigner has to write, and a refresh may need no write at all. So it goes by the second longest of late.
+func (w *Watch) patience() time.Duration {
+	if len(w.slow) < 2 || w.refreshing && w.took[1] < scoutAfter {
+		return stallAfter
+	}
+	return max(stallAfter, 2*slices.Sorted(slices.Values(w.slow))[len(w.slow)-2])
+}
+
+// Ask notes that the leader has started to gather a checkpoint's cosignatures, or to refresh them. It returns
 // how long to wait before finding out whether another replica reaches the cosigners better.
-func (w *Watch) Ask(now time.Duration) (scoutIn time.Duration) {
+func (w *Watch) Ask(now time.Duration, refreshing bool) (scoutIn time.Duration) {
+	w.refreshing = refreshing
 	w.began = now
 	w.turnBegan = now
 	w.reclaimAt = now
@@ -91,7 +107,7 @@ func (w *Watch) Waiting(now time.Duration, wait Wait) Steps {
 		w.failingSince = now
 	}
 	w.failing = wait.Failing
-	if !wait.Fenced && !wait.Failing && now-w.began <= max(stallAfter, 2*w.usual()) {
+	if !wait.Fenced && !wait.Failing && now-w.began <= w.patience() {
 		return Steps{}
 	}
 	if now >= w.reclaimAt {
@@ -115,6 +131,8 @@ func (w *Watch) turnIsOver(now, roundTrip time.Duration) bool {
 	if w.failing && now-w.failingSince > turn {
 		return true
 	}
+	// The last wait may be the first of a slow network. A leader that left now would never learn that.
+	turn = max(turn, min(2*w.took[1], longestTurn))
 	if !w.hadQuorum {
 		turn = max(turn, min(w.quiet, longestTurn))
 	}
@@ -128,6 +146,12 @@ func (w *Watch) Reclaimed(now time.Duration) { w.reclaimAt = now + reclaimEvery 
 func (w *Watch) Saved(now, took time.Duration) {
 	w.hadQuorum, w.quorumAt = true, now
 	w.took = [2]time.Duration{w.took[1], took}
+	switch {
+	case took >= scoutAfter:
+		w.slow = append(w.slow[max(0, len(w.slow)+1-slowWaits):], took)
+	case !w.refreshing:
+		w.slow = nil
+	}
 }
 
 // CommitPatience returns how long a command may wait for a majority of the replicas before new changes are refused.

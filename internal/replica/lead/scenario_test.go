@@ -103,7 +103,7 @@ func (s *scene) do(command string, words []string) string {
 		return those(map[string]bool{"refuse": s.watch.StartsStalled()})
 	case "ask":
 		s.asked = a.time("at")
-		return fmt.Sprint("scout in ", s.watch.Ask(s.asked))
+		return fmt.Sprint("scout in ", s.watch.Ask(s.asked, slices.Contains(words, "refresh")))
 	case "wait":
 		steps := s.watch.Waiting(a.time("at"), lead.Wait{
 			Fenced: slices.Contains(words, "fenced"), Failing: slices.Contains(words, "failing"), RoundTrip: a.time("trip"),

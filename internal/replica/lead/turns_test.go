@@ -16,7 +16,7 @@ func turns(random *rand.Rand, round, roundTrip, limit time.Duration) time.Durati
 	for clock < limit {
 		clock += 3 * roundTrip // the election
 		watch := lead.NewWatch(clock)
-		watch.Ask(0)
+		watch.Ask(0, false)
 		needs := round + time.Duration(random.Int64N(int64(round/4)))
 		for now, resigned := step, false; !resigned; now, clock = now+step, clock+step {
 			if now >= needs {

@@ -92,6 +92,7 @@ func (a *asker) try(ctx context.Context, r *Round) bool {
 	}
 	c.update(a.index, func(s *Signer) {
 		s.busySince, s.round = time.Time{}, nil
+		s.answered, s.abandoned = false, err != nil && ctx.Err() != nil
 		s.failed, s.Error = nil, ""
 		s.Signing = err == nil
 		if err != nil {
@@ -152,6 +153,7 @@ func (a *asker) askWitness(ctx context.Context, r *Round) (checkpoint.Signature,
 			return none, fmt.Errorf("%w, of size %d: it lies, the replicas have lost a round, or someone else has the log key", errAhead, at)
 		case conflict:
 			a.size = at
+			c.update(a.index, func(s *Signer) { s.answered = true })
 		case gate.StatusOf(err) == http.StatusNotFound && !opened && !a.to.Stock:
 			if err := c.options.Client.OpenEpoch(ctx, a.to, c.chain); err != nil {
 				return none, fmt.Errorf("opening epoch %d: %w", c.epoch.Number, err)

@@ -28,7 +28,12 @@ import (
 )
 
 const (
-	callTimeout     = 5 * time.Second
+	// A call that has taken callTimeout stays open, and is made again beside itself.
+	callTimeout = 5 * time.Second
+	// pollTimeout ends a call whose caller must report a cosigner that is silent.
+	pollTimeout = 20 * time.Second
+	// connectTimeout ends a dial or a handshake, which outlives a call that is abandoned.
+	connectTimeout  = 30 * time.Second
 	transferTimeout = time.Minute // for records, which can be megabytes
 	maxReply        = 32 << 10
 	smallBundle     = 256 << 10
@@ -52,7 +57,7 @@ type Client struct {
 // NewClient returns a client. A cosigner whose URL is a key of dial, which may be
 // nil, is called at that key's value instead.
 func NewClient(dial map[string]string) *Client {
-	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true})}
+	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true, Connect: connectTimeout})}
 }
 
 // Close drops idle connections.
@@ -63,9 +68,9 @@ type call struct {
 	path    string
 	body    []byte
 	limit   int64         // on the reply; maxReply if 0
-	timeout time.Duration // callTimeout if 0
+	timeout time.Duration // before the call is made again; callTimeout if 0
 	once    bool          // do not keep the connection
-	patient bool          // outlast the timeout, since a round cannot do without the reply
+	patient bool          // only the context ends it, since the caller cannot do without a reply
 }
 
 // do returns a *gate.Refusal for any status but 200.
@@ -74,12 +79,12 @@ func (c *Client) do(ctx context.Context, to trust.Cosigner, k call) ([]byte, err
 	if c.Slack != nil {
 		timeout += c.Slack()
 	}
-	if k.patient {
-		return outlast.Call(ctx, timeout, func(ctx context.Context) ([]byte, error) { return c.exchange(ctx, to, k) })
+	if !k.patient {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout+pollTimeout-callTimeout)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return c.exchange(ctx, to, k)
+	return outlast.Call(ctx, timeout, func(ctx context.Context) ([]byte, error) { return c.exchange(ctx, to, k) })
 }
 
 func (c *Client) exchange(ctx context.Context, to trust.Cosigner, k call) ([]byte, error) {
@@ -222,13 +227,14 @@ func (c *Client) Statements(ctx context.Context, from trust.Cosigner, chain *tru
 
 // Status returns what a cosigner says it holds, signed just now.
 func (c *Client) Status(ctx context.Context, from trust.Cosigner, chain *trust.Chain) (gate.Status, error) {
-	return c.status(ctx, from, chain, callTimeout)
+	return c.status(ctx, from, chain, call{})
 }
 
-func (c *Client) status(ctx context.Context, from trust.Cosigner, chain *trust.Chain, timeout time.Duration) (gate.Status, error) {
+func (c *Client) status(ctx context.Context, from trust.Cosigner, chain *trust.Chain, k call) (gate.Status, error) {
 	var nonce trust.Hash
 	_, _ = rand.Read(nonce[:]) // never fails
-	reply, err := c.do(ctx, from, call{path: "/status?nonce=" + nonce.String(), timeout: timeout, once: true})
+	k.path, k.once = "/status?nonce="+nonce.String(), true
+	reply, err := c.do(ctx, from, k)
 	if err != nil {
 		return gate.Status{}, err
 	}

@@ -78,6 +78,8 @@ type Signer struct {
 	busySince time.Time
 	round     *Round
 	abandon   context.CancelFunc
+	// answered is set once the open try has had a reply, and abandoned if the try before it was given up.
+	answered, abandoned bool
 	// failed is the round that its last finished call failed on.
 	failed *Round
 }
@@ -131,7 +133,7 @@ func (c *Collector) Collect(ctx context.Context, s *checkpoint.Signed) (*checkpo
 	}
 	// Stock witnesses cap a request at 10 KiB, so send the log's signature only.
 	r := c.begin(c.epoch.Signed(s.Tree, logSignature))
-	defer time.AfterFunc(impatience, func() { c.hurry(r) }).Stop()
+	defer time.AfterFunc(impatience, func() { c.hurry(r, false) }).Stop()
 	select {
 	case <-r.full:
 		r.awaitTimely(ctx)
@@ -164,17 +166,23 @@ func (c *Collector) begin(s *checkpoint.Signed) *Round {
 	c.round = newRound(s, c.epoch.Config.Witnesses.Quorum, mirrors, len(c.signers))
 	c.round.refresh = last.Signed != nil && last.Signed.Tree == s.Tree
 	close(last.superseded)
-	return c.round
+	r := c.round
+	time.AfterFunc(lastImpatience, func() { c.hurry(r, true) })
+	return r
 }
 
 // impatience is how long a round does without the witnesses that are still busy
-// with an earlier one.
-const impatience = 50 * time.Millisecond
+// with an earlier one. After lastImpatience, it also stops sparing those it gave up last time.
+const impatience, lastImpatience = 50 * time.Millisecond, 500 * time.Millisecond
 
 // hurry abandons calls about earlier rounds, if r still lacks witnesses. Those
 // that were slow a second ago may be the quick ones now. Calls about r itself are
 // never abandoned, so a slow witness that the quorum needs gets its time.
-func (c *Collector) hurry(r *Round) {
+//
+// Abandoning a call closes its connection, so a far witness that met this in every round would never
+// finish one. So one that has answered within its try is spared, and unless the
+// need is pressing, so is one whose last try was abandoned.
+func (c *Collector) hurry(r *Round, pressing bool) {
 	select {
 	case <-r.witnessed:
 		return
@@ -183,7 +191,7 @@ func (c *Collector) hurry(r *Round) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.signers {
-		if c.round == r && !s.Mirror && s.round != nil && s.round != r {
+		if c.round == r && !s.Mirror && s.round != nil && s.round != r && !s.answered && (pressing || !s.abandoned) {
 			s.abandon()
 		}
 	}

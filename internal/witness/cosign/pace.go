@@ -64,6 +64,6 @@ func (p *pacer) pause(short int) time.Duration {
 	return max(time.Duration(short)*400*time.Microsecond, 250*time.Millisecond/time.Duration(p.witnesses), 5*time.Millisecond)
 }
 
-// timeout is how long a call may take. In a crowd, a call that is dropped and made
-// again only adds to the work that made it slow.
+// timeout is how long a call may take before it is made again. In a crowd, a second
+// call only adds to the work that made it slow.
 func (p *pacer) timeout() time.Duration { return max(callTimeout, 3*p.mostPatience) }

@@ -168,7 +168,7 @@ func (s *surveyor) take(r reply) {
 }
 
 func (s *surveyor) ask(ctx context.Context, w trust.Cosigner, timeout time.Duration) (gate.Status, error) {
-	status, err := s.client.status(ctx, w, s.snapshot().Chain, timeout)
+	status, err := s.client.status(ctx, w, s.snapshot().Chain, call{timeout: timeout, patient: true})
 	if err == nil {
 		err = s.catchUp(ctx, w, status)
 	}

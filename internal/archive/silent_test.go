@@ -1,0 +1,38 @@
+package archive
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+)
+
+func TestFrozenPeerIsNotWaitedOutNorAskedAgain(t *testing.T) {
+	t.Parallel()
+	source, keys := history(t)
+	var asked atomic.Int32
+	thaw := make(chan struct{})
+	frozen := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		asked.Add(1)
+		<-thaw
+	}))
+	defer frozen.Close()
+	defer close(thaw)
+	a := open(t, t.TempDir(), Options{})
+	if err := a.Log.Adopt(skeleton(t, source, source.Log.Size())); err != nil {
+		t.Fatal(err)
+	}
+	a.SetPeers([]string{frozen.URL, serve(t, source)}, operator)
+	for range 3 {
+		if _, err := a.Log.Entry(0); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := a.Document(keys[0]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// Each read asked it first. A loaded machine may make the other peer late once, too.
+	if n := asked.Load(); n > 4 {
+		t.Errorf("the frozen peer was asked %d times", n)
+	}
+}

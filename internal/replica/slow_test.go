@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+)
+
+func TestSlowCosignersAreHeardAtALaterTry(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	g.hold(g.save(0, g.fresh()))
+	g.intercept.Store(new(func(_ string, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/status") || strings.HasSuffix(r.URL.Path, "/log/checkpoint") {
+			return sleep.For(r.Context(), 2300*time.Millisecond)
+		}
+		return true
+	}))
+	r := g.at(0)
+	within := func(what string, try func() bool) {
+		for range 6 {
+			if try() {
+				return
+			}
+		}
+		t.Errorf("six tries did not hear %s", what)
+	}
+	within("the witnesses", func() bool { _, err := r.surveyCosigners(t.Context()); return err == nil })
+	within("the mirror", func() bool { return r.newestAtMirrors(t.Context(), g.chain) != nil })
+}
