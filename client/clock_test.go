@@ -24,7 +24,8 @@ func TestPuttingTheClockBackProlongsNoWait(t *testing.T) {
 	c.replicas.Store(&[]*endpoint{failed, other})
 	(&failover{client: c}).fail(failed, errors.New("it is down"))
 	call := failover{client: c, began: later}
-	if call.next() != failed && call.next() != failed {
+	first, second := call.next(), call.next()
+	if first != failed && second != failed {
 		t.Error("a replica that failed a minute ago is still shunned")
 	}
 }

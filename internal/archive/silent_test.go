@@ -36,3 +36,15 @@ func TestFrozenPeerIsNotWaitedOutNorAskedAgain(t *testing.T) {
 		t.Errorf("the frozen peer was asked %d times", n)
 	}
 }
+
+// This test is expected to fail, and is skipped when it does. See journal/bugs/client-returning-reader-needs-a-mirror.md.
+func TestKnownIssueSeedAloneCannotLinkAnOldCheckpoint(t *testing.T) {
+	t.Parallel()
+	old, _ := history(t)
+	seed := t.TempDir()
+	must(t, WriteSeed(seed, inEpoch(t, 2, Seed{Skeleton: skeleton(t, old, old.Log.Size())})))
+	a := open(t, t.TempDir(), Options{Seed: seed})
+	if _, err := a.Log.ProveConsistency(5, a.Log.Size()); err != nil {
+		t.Skipf("known issue: %v", err)
+	}
+}
