@@ -2,9 +2,12 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/trust"
 )
 
@@ -13,6 +16,9 @@ import (
 
 // reconsider drops such a draft if more is held now. Once a trustee has signed, it can only warn.
 func (r *recovery) reconsider(ctx context.Context) error {
+	if err := r.dropExcluded(); err != nil {
+		return err
+	}
 	record := r.Record
 	if record == nil || !record.GivesUp() && record.Adopted.IsZero() {
 		return nil
@@ -39,6 +45,27 @@ func (r *recovery) reconsider(ctx context.Context) error {
 	}
 	r.Record = nil
 	r.redraft(record, "since a source has "+held)
+	return r.takeRuling()
+}
+
+// dropExcluded drops a draft whose head the answers exclude, which trustees refuse. An
+// earlier release may have left one.
+func (r *recovery) dropExcluded() error {
+	record := r.Record
+	if record == nil {
+		return nil
+	}
+	_, err := ceremony.NewReview(record, r.Chain)
+	if !errors.Is(err, trust.ErrExcluded) {
+		return nil
+	}
+	if r.isSigned(record) {
+		return fmt.Errorf("%s cannot get more signatures under this release: %w. If the trustees who have not signed it make a quorum, move it and its copies away, "+
+			"run this again, and have those trustees sign the new draft. Otherwise have the rest sign it with the release that drafted it, and give their copies with --signed",
+			r.path(RecordFile), trust.ErrExcluded)
+	}
+	r.Record = nil
+	r.redraft(record, "since the end of its head was never saved")
 	return r.takeRuling()
 }
 

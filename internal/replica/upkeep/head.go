@@ -47,14 +47,51 @@ func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.F
 	}
 	epoch := j.Chain.Current()
 	record := epoch.Draft(trust.Upkeep, head, order, fencing.Answers())
+	return record, addEvidence(epoch, record, s, unsaved)
+}
+
+// addEvidence gives a draft the unsigned lines by which a trustee checks its head.
+func addEvidence(epoch *trust.Epoch, record *trust.Record, s *audit.Standing, unsaved *tail.Tail) error {
 	s.Prove(epoch, record)
 	weight, err := epoch.CheckDraft(record)
 	if err != nil || !ceremony.LacksMirrors(&epoch.Config, record, weight) {
-		return record, err
+		return err
 	}
 	first := max(unsaved.First, weight.Mirrored)
 	record.Briefing, err = ceremony.BriefEnding(s.Head.Tree, s.Head.SavedNote, first, unsaved.Entries[first-unsaved.First:])
-	return record, err
+	return err
+}
+
+// renewEvidence mends a draft from disk that trustees would refuse for lack of those
+// lines. Its head and digest stay, since some trustees may have signed it.
+func (j *Job) renewEvidence(ctx context.Context, record *trust.Record) error {
+	epoch := j.Chain.Current()
+	if _, err := ceremony.NewReview(record, j.Chain); err == nil || epoch.CheckNext(record) != nil {
+		return nil // gather reports a record that is wrong in itself
+	}
+	client := cosign.NewClient(nil)
+	defer client.Close()
+	reached, err := j.rollCall(ctx, client, &record.Config)
+	if err != nil {
+		return err
+	}
+	a := j.auditor(client, reached, &record.Config)
+	if tail.Exists(j.Dir) {
+		a.Sources.Locations = append(a.Sources.Locations, j.Dir)
+	}
+	s, err := a.Pin(ctx, cosigners.Fence(ctx, client, reached, record.Fence, nil).Hear(false), record)
+	if err != nil {
+		return err
+	}
+	unsaved, err := unsavedEnd(s, epoch)
+	if err != nil {
+		return err
+	}
+	return addEvidence(epoch, record, s, unsaved)
+}
+
+func unsavedEnd(s *audit.Standing, epoch *trust.Epoch) (*tail.Tail, error) {
+	return tail.Of(s.Head.Tree, max(s.Head.Saved, epoch.Record.Head.Size))
 }
 
 // findHead settles the head, and reads those of its entries that no quorum of
@@ -68,7 +105,7 @@ func findHead(ctx context.Context, a *audit.Auditor, hear func(all bool) cosigne
 	if s.Refusal != nil {
 		return nil, nil, fmt.Errorf("%s: %s", s.Refusal.Reason, wayOn)
 	}
-	unsaved, err := tail.Of(s.Head.Tree, max(s.Head.Saved, a.Chain.Current().Record.Head.Size))
+	unsaved, err := unsavedEnd(s, a.Chain.Current())
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %s", err, wayOn)
 	}

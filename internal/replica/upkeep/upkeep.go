@@ -82,6 +82,9 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 		return nil, err
 	}
 	if j.Chain.Epoch(record.Epoch) == nil {
+		if err := j.renewEvidence(ctx, record); err != nil {
+			return nil, fmt.Errorf("%s lacks what trustees need to check its head: %w", j.path(recordFile), err)
+		}
 		if err := j.gather(record, recordFile); err != nil {
 			return nil, err
 		}
