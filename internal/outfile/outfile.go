@@ -19,9 +19,9 @@ import (
 	"meridian.example/cadastre/internal/durable"
 )
 
-// The starts of the files that no output replaces.
+// The starts of the files that no output replaces. A key may have other lines above it.
 var (
-	privateKey = regexp.MustCompile(`^(cadastre-private-key|-----BEGIN [A-Z0-9 ]*PRIVATE KEY)|\n-----BEGIN [A-Z0-9 ]*PRIVATE KEY`)
+	privateKey = regexp.MustCompile(`(?m)^\s*(cadastre-private-key|-----BEGIN [A-Z0-9 ]*PRIVATE KEY)`)
 	ledger     = regexp.MustCompile(`^cadastre ledger v`)
 	signed     = regexp.MustCompile(`^(\{\s*"format":\s*"cadastre change |cadastre (record|fence) v)`)
 )
@@ -186,7 +186,7 @@ func checkReplaceable(path string, rewriting bool) error {
 	if err != nil {
 		return err
 	}
-	start = bytes.TrimSpace(bytes.TrimPrefix(start, []byte("\ufeff")))
+	start = bytes.TrimSpace(asASCII(start))
 	if privateKey.Match(start) {
 		return fmt.Errorf("%s holds a private key, which is never replaced: choose another name", path)
 	}
@@ -197,4 +197,13 @@ func checkReplaceable(path string, rewriting bool) error {
 		return fmt.Errorf("%s is a trust file, a statement or a change, and may hold signatures: remove it or choose another name", path)
 	}
 	return nil
+}
+
+// asASCII drops a byte order mark, and the zero bytes with which UTF-16 pads ASCII.
+func asASCII(text []byte) []byte {
+	text = bytes.ReplaceAll(text, []byte{0}, nil)
+	for _, mark := range []string{"\ufeff", "\xff\xfe", "\xfe\xff"} {
+		text = bytes.TrimPrefix(text, []byte(mark))
+	}
+	return text
 }

@@ -83,3 +83,24 @@ func TestCheckFindsWhatWouldStopTheWrite(t *testing.T) {
 		t.Errorf("checking left files behind: %v", left)
 	}
 }
+
+func TestNoOutputReplacesAKeyThatAnEditorSaved(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(t, sig.WriteKeyFile("me.key", sig.GenerateKey()))
+	key := read(t, "me.key")
+	letters := strings.Split(key, "")
+	for name, text := range map[string]string{
+		"UTF-16LE":            "\xff\xfe" + strings.Join(letters, "\x00") + "\x00",
+		"UTF-16BE":            "\xfe\xff\x00" + strings.Join(letters, "\x00"),
+		"UTF-16 with no mark": strings.Join(letters, "\x00") + "\x00",
+		"commented":           "# the office's key\r\n" + key,
+		"commented and inset": "my key:\n\t" + key,
+	} {
+		must(t, os.WriteFile(name, []byte(text), 0o600))
+		if err := outfile.Write(name, nil, 0o644); err == nil || read(t, name) != text {
+			t.Errorf("a key that is %s was replaced: %v", name, err)
+		}
+	}
+	must(t, os.WriteFile("notes", []byte("A key starts with cadastre-private-key.\n"), 0o600))
+	must(t, outfile.Write("notes", nil, 0o644))
+}
