@@ -171,3 +171,22 @@ func TestASeedsLogCountsPastItsCheckpointOnlyIfItContinuesIt(t *testing.T) {
 		t.Errorf("with a false hash of its chunk, the log does not match its checkpoint: %v", err)
 	}
 }
+
+func TestSeedWithNoCheckpointReplacesAnOlderEpochAndNeverItsOwn(t *testing.T) {
+	t.Parallel()
+	a, keys := history(t)
+	head := skeleton(t, a, 11).Tail
+	chain := recovered(t, treeOf(head))
+	entries := append(head, certificate.Entries(chain.Current().Record)...)
+	seed, size := opening(t, chain, entries), uint64(len(entries))
+	must(t, a.Close())
+	a = open(t, a.Dir, Options{Seed: seed})
+	root, err := a.Log.Root(a.Log.Size())
+	if err != nil || !a.Seeded || root != treeOf(entries).Root || !holds(a, keys[0]) || a.Checkpoint() != nil {
+		t.Fatalf("the old epoch's branch or checkpoint survives: size %d, %v", a.Log.Size(), err)
+	}
+	must(t, errors.Join(a.Log.Append([][]byte{{9}}), a.Close()))
+	if a = open(t, a.Dir, Options{Seed: seed}); a.Seeded || a.Log.Size() != size+1 {
+		t.Fatalf("a restart with the same seed left %d entries", a.Log.Size())
+	}
+}

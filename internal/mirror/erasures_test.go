@@ -65,7 +65,7 @@ func TestTrusteesSignaturesThatAreNoOrderEraseNothing(t *testing.T) {
 	f.save(f.byTrustees(refuser, refused).Bytes(), f.byTrustees(stranger, foreign).Bytes(), f.byTrustees(party, ordered).Bytes())
 	f.save()
 	f.eventually("the true order is carried out", func() bool { return !f.holds(ordered) && f.mirror.archive.Complete() })
-	if !f.holds(refused) || !f.holds(foreign) {
+	if !f.keeps(refused) || !f.keeps(foreign) {
 		t.Errorf("held are the evidence of the holder that refused last resort: %t, and of another holder: %t", f.holds(refused), f.holds(foreign))
 	}
 }
@@ -93,7 +93,7 @@ func TestOrderRemovesADroppedRoundsCopyAndNoOtherEntrysEvidence(t *testing.T) {
 	f.save(f.byTrustees(entry.Pool, ordered).Bytes())
 	f.save()
 	f.eventually("only the other entry's copy is left", func() bool { return !f.holds(ordered) && f.copiesOnDisk(data) <= 1 })
-	if !f.holds(again) || f.copiesOnDisk(unrelated) != 1 {
+	if !f.keeps(again) || f.copiesOnDisk(unrelated) != 1 {
 		t.Error("the order took a document that it does not name")
 	}
 }

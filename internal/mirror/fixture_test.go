@@ -115,9 +115,14 @@ func (f *fixture) evidence() ([]byte, document.Key) {
 	return change, k
 }
 
-// holds reports whether the mirror serves k, once it has acted on all that is saved.
-func (f *fixture) holds(k document.Key) bool {
+// keeps is holds once all that is saved was acted on. It cannot show that the mirror erases unasked.
+func (f *fixture) keeps(k document.Key) bool {
 	must(f.t, f.mirror.archive.SettleErasures())
+	return f.holds(k)
+}
+
+// holds reports whether the mirror serves k.
+func (f *fixture) holds(k document.Key) bool {
 	_, err := f.mirror.archive.Documents.Get(k)
 	return err == nil
 }

@@ -219,12 +219,11 @@ func TestOnlyASavedOrderErases(t *testing.T) {
 	}
 	f.save(erase("holder"), erase("trustee-0", "trustee-1"))
 	f.save(erase("trustee-0", "trustee-1", "trustee-2"))
-	if !f.holds(key) {
+	if !f.keeps(key) {
 		t.Fatal("erased without an order that is known to be saved")
 	}
-	if f.save(); f.holds(key) {
-		t.Fatal("the order was not carried out")
-	}
+	f.save()
+	f.eventually("the order is carried out", func() bool { return !f.holds(key) })
 }
 
 func BenchmarkRound(b *testing.B) {

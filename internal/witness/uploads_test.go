@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"meridian.example/cadastre/internal/trusttest"
 )
 
 func TestIdleUploadsDoNotKeepALargeRecordOut(t *testing.T) {
@@ -17,10 +19,14 @@ func TestIdleUploadsDoNotKeepALargeRecordOut(t *testing.T) {
 	for name, sent := range map[string]int{"that sent a byte": 1, "that fill the room": size - 1} {
 		t.Run(name, func(t *testing.T) {
 			uploads := NewUploads(2 * size)
-			server := httptest.NewServer(uploads.Charge(Handler(func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-				_, err := ReadBody(w, r, size)
-				return nil, err
-			})))
+			store, err := OpenSimulated(t.TempDir(), trusttest.Key("witness-0"), trusttest.Found(t, trusttest.Founding(1, 1, 0)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer store.Close()
+			mux := http.NewServeMux()
+			Routes(mux, store)
+			server := httptest.NewServer(uploads.Charge(mux))
 			defer server.Close()
 			for range 2 {
 				conn, err := net.Dial("tcp", server.Listener.Addr().String())
@@ -28,18 +34,18 @@ func TestIdleUploadsDoNotKeepALargeRecordOut(t *testing.T) {
 					t.Fatal(err)
 				}
 				defer conn.Close()
-				fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: w\r\nContent-Length: %d\r\n\r\n%s", size, strings.Repeat("#", sent))
+				fmt.Fprintf(conn, "POST /epochs HTTP/1.1\r\nHost: w\r\nContent-Length: %d\r\n\r\n%s", size, strings.Repeat("#", sent))
 			}
 			for uploads.held() < 2*sent {
 				time.Sleep(time.Millisecond)
 			}
-			reply, err := http.Post(server.URL, "text/plain", bytes.NewReader(bytes.Repeat([]byte("#\n"), size/2)))
+			reply, err := http.Post(server.URL+"/epochs", "text/plain", bytes.NewReader(bytes.Repeat([]byte("#\n"), size/2)))
 			if err != nil {
 				t.Fatal(err)
 			}
 			defer reply.Body.Close()
-			if reply.StatusCode == http.StatusTooManyRequests {
-				t.Fatal("the upload was turned away")
+			if reply.StatusCode != http.StatusOK {
+				t.Fatalf("the upload was turned away: %s", reply.Status)
 			}
 		})
 	}
