@@ -53,15 +53,27 @@ func OpenQuarantine(path string) (*os.File, error) {
 	return f, nil
 }
 
-// LoadQuarantine returns the verdicts in such a file, from anyone, or none unless
-// they have this root. A long list is copied into the directory scratch. Compare
-// the root again, since the file may change or the copy fail.
-func LoadQuarantine(path, scratch string, root entry.Hash) *verdict.Store {
-	// Hashing first keeps a false list from taking memory or disk.
-	if HasRoot(path, root) {
-		return readQuarantine(path, scratch)
+// ErrOtherVerdicts means that a file does not hold the verdicts that are wanted.
+var ErrOtherVerdicts = errors.New("it does not hold the recovery's verdicts")
+
+// LoadQuarantine returns the verdicts in such a file, from anyone, if they have
+// this root. A long list is copied into the directory scratch.
+func LoadQuarantine(path, scratch string, root entry.Hash) (*verdict.Store, error) {
+	if empty := verdict.NewStore(scratch); empty.Root() == root {
+		return empty, nil
 	}
-	return verdict.NewStore(scratch)
+	// Hashing first keeps a false list from taking memory or disk.
+	if !HasRoot(path, root) {
+		return nil, fmt.Errorf("%s: %w", path, ErrOtherVerdicts)
+	}
+	list, err := copyVerdicts(path, scratch)
+	if err != nil {
+		return nil, fmt.Errorf("the verdicts in %s are sound, but cannot be copied into %s: make room there: %w", path, scratch, err)
+	}
+	if list.Root() != root { // The file has changed since.
+		return nil, fmt.Errorf("%s: %w", path, ErrOtherVerdicts)
+	}
+	return list, nil
 }
 
 // HasRoot reports whether such a file holds the verdicts with this root.
@@ -77,13 +89,11 @@ func HasRoot(path string, root entry.Hash) bool {
 
 // ReadQuarantine returns the verdicts in one's own archive, or none if they are
 // absent, malformed or of another version. Compare their root with the recovery's.
-func ReadQuarantine(dir string) *verdict.Store { return readQuarantine(QuarantinePath(dir), dir) }
-
-func readQuarantine(path, scratch string) *verdict.Store {
-	if store, err := copyVerdicts(path, scratch); err == nil {
+func ReadQuarantine(dir string) *verdict.Store {
+	if store, err := copyVerdicts(QuarantinePath(dir), dir); err == nil {
 		return store
 	}
-	return verdict.NewStore(scratch)
+	return verdict.NewStore(dir)
 }
 
 // copyVerdicts reads such a file into a store that keeps a long list in scratch.

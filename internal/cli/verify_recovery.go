@@ -65,7 +65,10 @@ func readKnownHistory(chain *trust.Chain, paths []string) (knownHistory, error) 
 		h.recovery = v.Record
 		h.verdicts = c.Quarantine.Store()
 		if c.Unlisted > 0 {
-			h.verdicts = archive.LoadQuarantine(path+certificate.VerdictsSuffix, os.TempDir(), v.Record.QuarantineRoot)
+			h.verdicts, err = archive.LoadQuarantine(path+certificate.VerdictsSuffix, os.TempDir(), v.Record.QuarantineRoot)
+			if err != nil {
+				return h, err
+			}
 		}
 		if h.verdicts.Root() != v.Record.QuarantineRoot {
 			return h, fmt.Errorf("the verdicts of %s could not be read again: check the file, and the room in %s", path, os.TempDir())

@@ -38,7 +38,7 @@ func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries ui
 		}
 	}
 	for _, path := range c.Given.Verdicts {
-		if list := archive.LoadQuarantine(path, scratch, root); list.Root() == root {
+		if list, err := archive.LoadQuarantine(path, scratch, root); err == nil {
 			return list
 		}
 	}

@@ -32,8 +32,11 @@ func (r *Replica) repairQuarantine(ctx context.Context) {
 	restores := func(list *verdict.Store) bool {
 		return list.Root() == recovery.QuarantineRoot && r.index.PutVerdicts(list) == nil
 	}
-	seeded := archive.QuarantinePath(r.cfg.Seed)
-	for pause := retryPause; r.cfg.Seed == "" || !restores(archive.LoadQuarantine(seeded, r.cfg.Dir, recovery.QuarantineRoot)); pause = min(2*pause, time.Minute) {
+	restoresFromSeed := func() bool {
+		list, err := archive.LoadQuarantine(archive.QuarantinePath(r.cfg.Seed), r.cfg.Dir, recovery.QuarantineRoot)
+		return err == nil && restores(list)
+	}
+	for pause := retryPause; r.cfg.Seed == "" || !restoresFromSeed(); pause = min(2*pause, time.Minute) {
 		for _, id := range r.group.Others() {
 			if list, err := r.fetchQuarantine(ctx, id); err == nil && restores(list) {
 				return

@@ -7,6 +7,6 @@
 **Cause.** A failure to write the list's temporary file was turned into an empty list.
 
 **Fix.** `FindQuarantine` reports it, and a backup fails on an error of its own machine's disk. `LoadQuarantine`, which `notices` and
-`verify` use, still returns an empty list then.
+`verify` use, reports it too. Both compared roots, so neither acted on the empty list, but `notices` called a sound seed damaged.
 
-**Test.** `TestVerdictsThatTheDiskDoesNotTakeAreNotCalledMissing`.
+**Test.** `TestVerdictsThatTheDiskDoesNotTakeAreNotCalledMissing`, `TestVerdictsThatCannotBeCopiedAreNeitherEmptyNorDamaged`.

@@ -39,9 +39,15 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	if r.Verified, err = r.bare.VerifyRecord(founding); err != nil {
 		return nil, err
 	}
-	r.verdicts = &history.Quarantine{Store: archive.LoadQuarantine(archive.QuarantinePath(seed), os.TempDir(), r.Record.QuarantineRoot)}
-	r.state, err = readState(archive.StatePath(seed))
-	if err != nil || r.state.Root() != r.Record.StateRoot || r.verdicts.Root() != r.Record.QuarantineRoot {
+	verdicts, err := archive.LoadQuarantine(archive.QuarantinePath(seed), os.TempDir(), r.Record.QuarantineRoot)
+	if err != nil && !errors.Is(err, archive.ErrOtherVerdicts) {
+		return nil, err
+	}
+	if err == nil {
+		r.verdicts = &history.Quarantine{Store: verdicts}
+		r.state, err = readState(archive.StatePath(seed))
+	}
+	if err != nil || r.state.Root() != r.Record.StateRoot {
 		return nil, errors.Join(fmt.Errorf("%s is damaged: run the same cadastre recover again, which writes it anew", seed), err)
 	}
 	if findings.Head != r.Record.Head {
