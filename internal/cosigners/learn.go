@@ -10,7 +10,8 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-const learnTimeout = 10 * time.Second
+// learnTimeout is as long as any other question gets, and also bounds the transfer of large records.
+const learnTimeout = 20 * time.Second
 
 // Learn extends a chain with the records that witnesses and mirrors hold. An
 // epoch that has a successor is fenced at an honest member of every quorum. That one may have
