@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/signers"
@@ -43,6 +44,13 @@ func documentEraseCommand() *cobra.Command {
 		Args:  cobra.RangeArgs(2, 3),
 	}, func(d *drafting) entry.Op {
 		holder := d.holder(d.args[0])
+		if d.err != nil {
+			return nil
+		}
+		index, err := strconv.ParseUint(d.args[1], 10, 62)
+		if err == nil && erasure.GivenUp(d.client.Chain(), index) {
+			return d.eraseGivenUp(holder, index)
+		}
 		found, err := findDocument(d.ctx, d.client, d.args[1:])
 		d.fail(err)
 		if d.err != nil {
@@ -57,6 +65,16 @@ func documentEraseCommand() *cobra.Command {
 		}
 		return &entry.Erase{Holder: holder, Index: found.index, Document: found.Hash}
 	})
+}
+
+// eraseGivenUp drafts the erasure of a document whose entry cannot say what it brought, or for whom.
+func (d *drafting) eraseGivenUp(holder entry.HolderID, index uint64) entry.Op {
+	hash, err := entry.ParseHash(d.args[len(d.args)-1])
+	if err != nil || holder != entry.Pool {
+		d.fail(fmt.Errorf("entry %d was given up, so only the trustees can erase its documents: name the pool as the holder, and give the whole hash", index))
+		return nil
+	}
+	return &entry.Erase{Holder: holder, Index: index, Document: hash}
 }
 
 func (d *drafting) isTrustee(key *sig.PrivateKey) bool {

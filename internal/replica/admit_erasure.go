@@ -21,6 +21,8 @@ var errErasureUnchecked = errors.New("the erasure rests on a change that has onl
 type erasureTarget struct {
 	// marks are those that would erase the document. There are none if the entry does not name it.
 	marks []rules.Mark
+	// givenUp says that a recovery went on without the entry.
+	givenUp bool
 	// beyond says that the log was not yet that long.
 	beyond bool
 	// unread is why that is not known.
@@ -45,7 +47,10 @@ func (l *leader) readTarget(c logged) erasureTarget {
 	if err != nil && !errors.Is(err, merkle.ErrHole) {
 		return erasureTarget{unread: fmt.Errorf("entry %d cannot be read just now; send the erasure again later: %w", op.Index, err)}
 	}
-	return erasureTarget{marks: erasure.Marks(erasure.Named(op), document.ParseUnlessRecord(source))}
+	return erasureTarget{
+		marks:   erasure.Marks(tip.chain, erasure.Named(op), document.ParseUnlessRecord(source)),
+		givenUp: erasure.GivenUp(tip.chain, op.Index),
+	}
 }
 
 // checkErasure refuses an erasure, which the rules admit, unless it erases its document. The caller holds l.mu.
@@ -62,6 +67,8 @@ func (l *leader) checkErasure(act *rules.Act, target erasureTarget) error {
 		return errErasureUnchecked
 	case slices.Contains(target.marks, rules.Erasure(op, rules.IsOrder(l.txn, act))):
 		return nil
+	case target.givenUp:
+		why = documentFault("entry %d was given up, so only an order erases its documents: a quorum of the trustees must sign, for the pool", op.Index)
 	case len(target.marks) == 0:
 		why = documentFault("entry %d brought no document %s: name the entry that did, once it is saved", op.Index, op.Document.Short())
 	case !slices.Contains(target.marks, rules.Erasure(op, true)):

@@ -26,12 +26,31 @@ type Saved struct {
 
 // Erases reports whether the state erases document k, given the entry at k's index. It needs Marked.
 func (s Saved) Erases(k document.Key, logged []byte) bool {
-	return k.Index < s.Size && slices.ContainsFunc(Marks(k, document.ParseUnlessRecord(logged)), s.Marked)
+	return k.Index < s.Size && slices.ContainsFunc(Marks(s.Chain, k, document.ParseUnlessRecord(logged)), s.Marked)
 }
 
 // Marks returns the marks of which any one erases document k, given the change at
-// k's index. There are none unless that change names the document. It may be nil.
-func Marks(k document.Key, source *entry.Change) (marks []rules.Mark) {
+// k's index, which may be nil. There are none unless that change names the document, or was
+// given up. Nobody can tell who was a party to it then, so the pool stands in, by order only.
+func Marks(chain *trust.Chain, k document.Key, source *entry.Change) []rules.Mark {
+	marks := partiesMarks(k, source)
+	if GivenUp(chain, k.Index) {
+		marks = append(marks, rules.Erasure(&entry.Erase{Holder: entry.Pool, Index: k.Index, Document: k.Hash}, true))
+	}
+	return marks
+}
+
+// GivenUp reports whether a recovery went on without the entry at index.
+func GivenUp(chain *trust.Chain, index uint64) bool {
+	for n := chain.Current().Number; n > 1; n-- {
+		if slices.ContainsFunc(chain.Epoch(n).Record.Lost, func(h trust.Hole) bool { return h.First <= index && index < h.End }) {
+			return true
+		}
+	}
+	return false
+}
+
+func partiesMarks(k document.Key, source *entry.Change) (marks []rules.Mark) {
 	if source == nil {
 		return nil
 	}

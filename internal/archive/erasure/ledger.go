@@ -22,6 +22,7 @@ type Verdicts func(root entry.Hash) *verdict.Store
 // A Ledger is what the saved entries say of erasure to a reader that has no state. It
 // takes them in any order, and holds until the next recovery. It is safe for concurrent use.
 type Ledger struct {
+	chain    *trust.Chain
 	rulings  *rules.Rulings
 	recovery *trust.Record // the latest, or nil
 	load     Verdicts
@@ -48,6 +49,7 @@ func NewLedger(chain *trust.Chain, verdicts Verdicts) *Ledger {
 		epochs = append(epochs, r.Effect())
 	}
 	return &Ledger{
+		chain:    chain,
 		rulings:  rules.NewRulings(epochs),
 		recovery: history.LatestRecovery(chain, chain.Current().Number),
 		load:     verdicts,
@@ -133,7 +135,7 @@ func (l *Ledger) Erased(k document.Key, log logstore.Source) bool {
 	if err != nil {
 		return false
 	}
-	marks := Marks(k, document.ParseUnlessRecord(entries[0]))
+	marks := Marks(l.chain, k, document.ParseUnlessRecord(entries[0]))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.ContainsFunc(requests, func(r request) bool { return l.stands(r, marks) })

@@ -148,7 +148,7 @@ func (g *reading) observe(saved Saved, first uint64, entries [][]byte) {
 		}
 		for _, d := range c.Documents() {
 			k := document.Key{Index: index, Hash: d.Hash}
-			marks := Marks(k, c)
+			marks := Marks(saved.Chain, k, c)
 			asked := g.listed(k) || g.marked(saved, k, marks, saved.Size)
 			g.mu.Lock()
 			if _, open := g.open[k]; (open || asked) && !g.erased[k] {

@@ -60,7 +60,7 @@ func (r *Reconciler) decide(g *reading, saved Saved) (d decisions) {
 			continue
 		}
 		if !q.read {
-			q = r.readEntry(g, k, q, listed)
+			q = r.readEntry(g, saved, k, q, listed)
 		}
 		marked := q.read && g.marked(saved, k, q.marks, cursor)
 		switch {
@@ -85,7 +85,7 @@ func (r *Reconciler) decide(g *reading, saved Saved) (d decisions) {
 }
 
 // readEntry reads the entry at k's index, unless k can wait for the pass that is due there.
-func (r *Reconciler) readEntry(g *reading, k document.Key, q question, listed bool) question {
+func (r *Reconciler) readEntry(g *reading, saved Saved, k document.Key, q question, listed bool) question {
 	n := k.Index / segment.Size
 	g.mu.Lock()
 	_, due := g.unread[n]
@@ -101,7 +101,7 @@ func (r *Reconciler) readEntry(g *reading, k document.Key, q question, listed bo
 		g.unread[n] = max(g.unread[n], k.Index+1)
 		r.config.Recheck(n)
 	} else {
-		q = question{read: true, givenUp: entries[0] == nil, marks: Marks(k, document.ParseUnlessRecord(entries[0]))}
+		q = question{read: true, givenUp: entries[0] == nil, marks: Marks(saved.Chain, k, document.ParseUnlessRecord(entries[0]))}
 	}
 	if !g.open[k].read {
 		g.open[k] = q
