@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -78,7 +79,7 @@ func (a *applier) apply(m *pb.Message) error {
 	}
 	a.busy.Store(nil)
 	a.do(func() {
-		a.applied = a.at
+		a.applied, a.replaced = a.at, slices.Clone(a.replacements)
 		a.announce()
 		for _, response := range m.GetResponses() {
 			a.route(response)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -62,11 +63,21 @@ func (l *Leadership) Propose(mark uint64, command []byte) error {
 
 // Replace gives the place of the replica with key old to next, on every replica.
 func (l *Leadership) Replace(old sig.PublicKey, next peer.Member) error {
-	switch group := l.s.Group; {
-	case group.Number(old) == 0 && group.Number(next.Key) != 0:
+	l.s.mu.Lock()
+	made := l.s.replaced
+	l.s.mu.Unlock()
+	replacing := func(key sig.PublicKey) int {
+		return slices.IndexFunc(made, func(r replacement) bool { return r.Old == key })
+	}
+	switch group, earlier := l.s.Group, replacing(old); {
+	case earlier >= 0 && made[earlier].New == next && group.Number(next.Key) != 0:
 		return nil // already done
+	case earlier >= 0 && group.Number(old) == 0:
+		return fmt.Errorf("key %s was replaced before, by %s: to change that, make another key and replace %s with it", old, made[earlier].New, made[earlier].New.Key)
 	case group.Number(old) == 0:
 		return fmt.Errorf("no replica has key %s", old)
+	case replacing(next.Key) >= 0: // every start repeats the replacements, and would lock it out again
+		return fmt.Errorf("key %s was replaced, and can have no place again: make a new key for the new replica", next.Key)
 	case group.Number(next.Key) != 0:
 		return fmt.Errorf("key %s already belongs to a replica: make a new key for the new one", next.Key)
 	case group.Number(old) == group.Self():

@@ -64,6 +64,7 @@ type session struct {
 	agreed   uint64 // the latest term whose leader was shown to have all that is committed here
 	unsynced int    // writes handed to the disk and not yet done
 	applied  position
+	replaced []replacement // up to applied
 	progress chan struct{} // closed and renewed when applied moves, or a poll is confirmed
 	lead     *Leadership
 	leading  sync.Mutex // held while Machine.Lead runs
