@@ -176,3 +176,25 @@ func TestAnOrderToAddEvidenceAppliesOnceWhateverIsSoldSince(t *testing.T) {
 	l.want("", back)
 	l.want("superseded", order)
 }
+
+func TestARecordThatSalesHaveCutCanStillBeCorrectedAndSlowsNobody(t *testing.T) {
+	l := newLeader(t)
+	stock := &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: entry.Pool, Name: entry.Name{Kind: entry.KindHolding, Range: block("10.128/9")}, Addresses: block("10.128/9")}
+	stock.Fields = entry.Fields{}.With("remarks", strings.Repeat("x", 800))
+	l.want("", l.draft(stock, registrar))
+	for i := range 200 {
+		l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.a, Range: block(fmt.Sprintf("10.200.%d.0/25", i))}, registrar, alice))
+	}
+	correction := *stock
+	correction.Action, correction.Addresses, correction.Fields = entry.CodeEditRecord, block("10.200.0.128/25"), entry.Fields{}.With("abuse-mailbox", "desk@example.net")
+	l.want("", l.draft(&correction, registrar))
+	cut := correction
+	cut.Addresses = block("10.130.0.1")
+	l.want(rules.RefusedLimit, l.draft(&cut, registrar))
+
+	assignment := l.draft(l.record(entry.CodeCreateRecord, "10.200.7.0/28", "new"), alice)
+	assignment.Index = l.size
+	if reads, err := rules.AdmitWithin(l.txn, assignment, now, rules.FewReads); err != nil {
+		t.Errorf("a new assignment under that record took %d reads: %v", reads, err)
+	}
+}

@@ -57,7 +57,13 @@ func (m *meter) Record(name entry.Name) Record {
 func (m *meter) Records(r number.Range) iter.Seq2[entry.Name, Record] {
 	return func(yield func(entry.Name, Record) bool) {
 		for name, rec := range m.Registry.Records(r) {
-			m.count(len(rec))
+			// Sales make a holding's own record large, and nearly every change around it passes over it
+			// by its name. A transfer that rewrites it pays through Record.
+			if name.Kind == entry.KindHolding {
+				m.count(0)
+			} else {
+				m.count(len(rec))
+			}
 			if m.exhausted() || !yield(name, rec) {
 				return
 			}
