@@ -36,27 +36,27 @@ func drill(t *testing.T, c cluster.Options, seed uint64, kinds ...string) *promi
 }
 
 func TestCrashesLoseNothing(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 1, "kill", "pause", "restart", "restart-all", "two-down", "mirror-loss", "quorum-loss")
 }
 
 func TestPartitionsNeverForkTheLog(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 2, "partition", "one-way", "cut-leader", "slow-links")
 }
 
 func TestBrokenConnectionsLogNothingThatWasRefused(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 9, "resets", "resets-without-quorum")
 }
 
 func TestReadsGoOnWithoutMirrorsOrAMajority(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 10, "long-mirror-loss", "three-down")
 }
 
 func TestDistantReplicasResumeWritesAfterARestart(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 11, "distant-restart")
 }
 
@@ -66,59 +66,59 @@ func TestLimpingLeaderHandsOver(t *testing.T) {
 }
 
 func TestLeaderDyingMidRoundLeavesOneBranch(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	if report := drill(t, small(t), 3, "leader-dies-each-step"); report.FaultsByKind["leader-dies"] == 0 {
 		t.Error("no leader died")
 	}
 }
 
 func TestDamagedDisksAreRepaired(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 4, "empty-disk", "old-disk", "torn-write", "flipped-bit", "most-disks-lost", "lost-round")
 }
 
 func TestReplicasWithLongOldLogsRejoin(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 17, "old-raft-logs")
 }
 
 func TestFailingDisksAcknowledgeNothing(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 5, "full-disk", "failed-fsync")
 }
 
 func TestLiesAreRejected(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	if report := drill(t, small(t), 6, "bad-witnesses", "hostile-replica"); report.Lies == 0 {
 		t.Error("no client met the hostile replicas")
 	}
 }
 
 func TestWrongClocksDoNotDateAnAnswer(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 8, "wrong-clocks")
 }
 
 func TestABrokenHandoverLosesNothing(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 13, "broken-handover")
 }
 
 func TestLiarsMoveNoNewEpochsHead(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	if report := drill(t, small(t), 14, "upkeep-among-liars", "recovery-on-workers"); report.Quarantined == 0 {
 		t.Error("the recovery set nothing aside")
 	}
 }
 
 func TestAnOpenRoundAmongLiarsNeedsNoRuling(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 16, "recovery-mid-round")
 }
 
 // No earlier release is at hand here, so only the rules are old.
 func TestRollingRestartAndNewRulesLoseNothing(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	c := small(t)
 	c.Rules = rules.Version - 1
 	report, err := faults.Run(t.Context(), faults.Options{Cluster: c, Seed: 15, Rate: 40, UpgradeFrom: binary, Narration: t.Output()})
@@ -131,7 +131,7 @@ func TestRollingRestartAndNewRulesLoseNothing(t *testing.T) {
 }
 
 func TestUpkeepUnderLoadLeavesTheClusterRunning(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	o := small(t)
 	before, err := cluster.Up(t.Context(), o)
 	if err != nil {
