@@ -34,7 +34,7 @@ faults: it wants a self link in a notice, and its test for the two notices compa
 `profile_test.go` holds each response to the profile in its place.
 
 One weakness stays. A "bad query" answer quotes the standard library's message, so a Go release could change its
-wording. The pinned answers have one such message, not all.
+wording. `TestWordingOfBadAddressesOutlivesAGoRelease` pins the 17 messages of `net/netip` that a query can get, so such a release fails the tests.
 
 ## C2SP
 
