@@ -31,6 +31,7 @@ get huge entries witnessed, and a link can be slow. The options, of which only t
 
 Where only the liar claims a witnessed tail, patience is what it wants. Nothing tells it from an honest
 mirror that alone kept a saved round, so this takes a person: `--skip-mirror`, then the usual ruling.
+The wait is [bounded](bugs/known-k7-lying-mirror-holds-a-recovery.md).
 
 ## Open
 

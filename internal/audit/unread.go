@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/trust"
 )
 
 // withholdGiveUp takes the offer of a ruling out of a refusal while a source is unread.
@@ -54,6 +56,7 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 	}
 	copies := sources.Open(ctx, a.Chain)
 	copies.Unopened = append(copies.Unopened, silent...)
+	a.rationLoneMirror(heard, copies)
 	// A refusal gives a mirror's name, which is what --skip-mirror takes.
 	for i, u := range copies.Unopened {
 		for _, m := range mirrors.Members {
@@ -67,6 +70,31 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 		return a.timeline(heard).landmarks(ctx)
 	})
 	return copies
+}
+
+// loneMirrorTime is how long a mirror may take over slow reads of entries that it alone claims.
+const loneMirrorTime = time.Minute
+
+// rationLoneMirror keeps one mirror from holding up a fenced registry with entries that all
+// the others answer that they lack. It may be honest, so an operator can name it as a source.
+func (a *Auditor) rationLoneMirror(heard Heard, copies *Copies) {
+	mirrors := slices.Clone(a.Chain.Current().Config.Mirrors.Members)
+	silent := func(m trust.Cosigner) bool { _, answered := heard.Last[m.Name]; return !answered }
+	if !heard.Fenced || len(mirrors) < 2 || slices.ContainsFunc(mirrors, silent) {
+		return
+	}
+	for _, src := range copies.Opened {
+		var others uint64
+		for _, m := range mirrors {
+			if m.URL != src.Name() {
+				others = max(others, heard.Last[m.Name].Size)
+			}
+		}
+		// A liar may answer the fence with less than it serves, so its own answer is not looked at.
+		if src.Remote && src.Size() > others && !slices.Contains(a.Sources.Locations, src.Name()) {
+			src.Ration(others, loneMirrorTime)
+		}
+	}
 }
 
 // awaitSlowSources waits for the sources that s went without, and reports whether any came.

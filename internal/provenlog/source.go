@@ -34,6 +34,7 @@ type Source struct {
 	// read, so that each costs one timeout and not many.
 	stalled, slow, cut atomic.Bool
 	reads              reads
+	ration             atomic.Pointer[ration]
 	tailDamage         func() []logstore.Range
 }
 
@@ -93,7 +94,7 @@ func (s *Source) EverUnread() ([]stitch.Span, string) {
 // reports a failure, so that nobody takes what was not read for what is not there.
 func (v sourceView) read(req request, read func(logstore.Source) error) (unread bool) {
 	s := v.of
-	err := v.attempt(read)
+	err := v.attempt(req, read)
 	if LeavesUnread(s.Name(), err) {
 		s.cut.Store(true)
 	} else {
@@ -103,7 +104,7 @@ func (v sourceView) read(req request, read func(logstore.Source) error) (unread 
 	return err != nil
 }
 
-func (v sourceView) attempt(read func(logstore.Source) error) error {
+func (v sourceView) attempt(req request, read func(logstore.Source) error) error {
 	s := v.of
 	node, remote := s.Log.(*tiles.Client)
 	if !remote {
@@ -116,17 +117,27 @@ func (v sourceView) attempt(read func(logstore.Source) error) error {
 	if overran.Load() {
 		return errors.New(why)
 	}
+	limit, rationed := stallTime, s.ration.Load()
+	if v.hasty || rationed != nil && req.span.End <= rationed.from {
+		rationed = nil
+	}
+	if rationed != nil {
+		limit = time.Duration(rationed.left.Load())
+	}
 	var took time.Duration
 	err := unlessFrozen(func() error {
 		start, ctx := time.Now(), s.ctx
 		defer func() { took = time.Since(start) }()
-		if v.hasty {
+		if v.hasty || rationed != nil {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, stallTime)
+			ctx, cancel = context.WithTimeout(ctx, limit)
 			defer cancel()
 		}
 		return read(node.Until(ctx))
 	})
+	if rationed != nil && rationed.left.Add(-int64(took)) <= 0 && err != nil {
+		return &overRation{s.Name(), rationed.from} // It may still be read below that.
+	}
 	if err != nil && took >= stallTime {
 		overran.Store(true)
 	}

@@ -126,6 +126,7 @@ func (r *reads) unread() ([]stitch.Span, string) {
 func (r *reads) list(wanted func(failure) bool) (spans []stitch.Span, reason string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	var over *overRation
 	for req, f := range r.failed {
 		if !wanted(f) {
 			continue
@@ -133,11 +134,15 @@ func (r *reads) list(wanted func(failure) bool) (spans []stitch.Span, reason str
 		if req.span.Len() > 0 {
 			spans = append(spans, req.span)
 		}
+		errors.As(f.err, &over)
 		// The least, so that the report does not depend on the map's order.
 		text := fmt.Sprintf("%.200s", f.err)
 		if reason == "" || text < reason {
 			reason = text
 		}
+	}
+	if over != nil { // Only this one says how to go on.
+		reason = over.Error()
 	}
 	return stitch.Join(spans), reason
 }

@@ -1,0 +1,31 @@
+package provenlog
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// A ration is the time that a node has left for patient reads past an index.
+type ration struct {
+	from uint64
+	left atomic.Int64
+}
+
+// Ration bounds the time that patient reads of a node's entries from an index on may take
+// in all. What has not come by then is unread, so nothing can be given up on that ground.
+func (s *Source) Ration(from uint64, total time.Duration) {
+	r := &ration{from: from}
+	r.left.Store(int64(total))
+	s.ration.Store(r)
+}
+
+// overRation is the failure of a read that outlasted the ration.
+type overRation struct {
+	url  string
+	from uint64
+}
+
+func (e *overRation) Error() string {
+	return fmt.Sprintf("it alone claims the entries from %d on, and is too slow with them; to wait for it, give --source %s", e.from, e.url)
+}
