@@ -36,7 +36,13 @@ func (t *Tracer) fetch(ctx context.Context, index uint64) (*history.Item, error)
 		if err == nil {
 			head, err = t.client.resolve(ctx, e, floor, hint.Checkpoint, 0)
 		}
-		return hint, head, err
+		if err != nil {
+			return hint, nil, err
+		}
+		if err := head.Tree.Includes(index, hint.Entry, hint.Proof); err != nil {
+			return hint, nil, t.client.unproven(ctx, e, head, fmt.Errorf("entry %d: %w", index, err))
+		}
+		return hint, head, nil
 	})
 	if err != nil {
 		return nil, err

@@ -9,3 +9,5 @@
 **Fix.** A page with an unknown standing is that replica's failure, and is returned only if all fail. A watch goes on owing it. The entry is proven. Where no replica has the verdicts and one is down, a page takes 2.5 s.
 
 **Test.** `TestOneReplicaHidesNeitherAVerdictNorItsCause`, `TestARunningWatchAsksAgainForVerdictsThatWereNotShown`.
+
+The change to how clients ask replicas (5e0f2f2) dropped the proof of a cause's entry by accident. The test caught that, and the check is back.

@@ -3,6 +3,6 @@ package faults_test
 import "testing"
 
 func TestARecoveryLeavesOutARoundThatNoQuorumAndNoMirrorSaw(t *testing.T) {
-	t.Parallel()
+	besideOthers(t)
 	drill(t, small(t), 16, "recovery-unmirrored")
 }
