@@ -3,9 +3,11 @@ package upkeep
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -20,7 +22,9 @@ func TestUpkeepAddsTheLastEntriesToADraftThatLacksThem(t *testing.T) {
 	}
 	s.Check(os.RemoveAll(only)) // The upkeep's directory has kept the entries.
 	draft := filepath.Join(r.dir, "record")
-	r.record.Briefing, r.record.Signatures = nil, r.record.Signatures[:2]
+	last := site.Must(sig.ReadKeyFile(s.Keys.Trustees[2])).Public()
+	others := slices.DeleteFunc(r.record.Signatures, func(a trust.Approval) bool { return a.Key == last })
+	r.record.Briefing, r.record.Signatures = nil, others[:2]
 	s.Check(os.WriteFile(draft, trust.MarshalDraft(r.record), 0o644))
 	s.Check(os.WriteFile(filepath.Join(r.dir, "trust"), s.Founding.Marshal(), 0o644))
 
