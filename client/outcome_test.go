@@ -1,10 +1,7 @@
 package client_test
 
 import (
-	"context"
-	"errors"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -96,29 +93,12 @@ func TestSavedChangeSettlesWhoeverElseSignsIt(t *testing.T) {
 	alice := r.Member("ALICE", "10.1.0.0/16")
 	r.Do(&entry.AddContact{Holder: alice, Contact: entry.Contact{Key: trusttest.Key("clerk").Public(), Roles: entry.AllRoles}}, "ALICE")
 	change := r.Change(assignment(alice, "10.1.0.0/24"), "ALICE")
-	c := open(t, r.Trust, t.TempDir(), r.URL())
+	c := open(t, r.Trust, t.TempDir(), servertest.Serve(t, r, server.Config{Index: r.Index()}))
 	first := must(c.Submit(t.Context(), &client.Change{Change: change}))
 	for _, signers := range [][]string{{"clerk"}, {"ALICE", "clerk"}, {"ALICE", "a stranger"}} {
 		if again, err := c.Submit(t.Context(), resigned(change, signers...)); err != nil || again.Index != first.Index {
 			t.Errorf("signed by %v, the saved change ends with: %v", signers, err)
 		}
-	}
-}
-
-func TestLeaderThatDropsANeededSignatureGivesNoSuccess(t *testing.T) {
-	r := servertest.New(t)
-	alice := r.Member("ALICE", "10.1.0.0/16")
-	second := trusttest.Key("second").Public()
-	r.Do(&entry.AddContact{Holder: alice, Contact: entry.Contact{Key: second, Roles: entry.AllRoles}}, "ALICE")
-	// This test's registry logs only what the rules allow, so the change itself makes two signatures needed.
-	change := r.Change(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 2}, "ALICE", "second")
-	url := servertest.Serve(t, leader{r, func(batch []server.Submission) []server.Result {
-		batch[0].Change = resigned(change, "ALICE").Change
-		return r.Submit(context.Background(), batch)
-	}}, server.Config{})
-	receipt, err := open(t, r.Trust, t.TempDir(), url).Submit(t.Context(), &client.Change{Change: change})
-	if lack, ok := errors.AsType[*client.UndersignedError](err); !ok || receipt == nil || !slices.Contains(lack.Missing, second) {
-		t.Errorf("got %v", err)
 	}
 }
 

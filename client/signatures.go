@@ -4,9 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
@@ -28,44 +32,76 @@ func (e *UndersignedError) Error() string {
 		e.Index, e.Missing)
 }
 
-// checkSigners returns an *UndersignedError if logged, the entry at index, has less authority
-// than sent. Any other error means that it could not tell.
-func (c *Client) checkSigners(ctx context.Context, head *Head, index uint64, sent, logged *entry.Change) error {
-	have, all := signers.Of(logged), signers.Of(logged)
-	var missing []sig.PublicKey
-	for _, key := range signers.Of(sent) {
-		if !slices.Contains(have, key) {
-			missing, all = append(missing, key), append(all, key)
-		}
-	}
+// judgeFor bounds the reading of histories, whose length the replica chooses.
+const judgeFor = 5 * time.Second
+
+// checkSigners returns an *UndersignedError if logged, the entry at index, may have less authority than w.
+func (c *Client) checkSigners(ctx context.Context, head *Head, index uint64, w *write, logged *entry.Change) error {
+	have := signers.Of(logged)
+	missing := slices.DeleteFunc(signers.Of(w.change.Change), func(key sig.PublicKey) bool { return slices.Contains(have, key) })
 	if len(missing) == 0 {
 		return nil
 	}
 	undersigned := &UndersignedError{index, missing}
-	byTrustees := signers.Quorum(signers.EpochAt(head.chain, index), have)
-	if !byTrustees && signers.Quorum(head.chain.Current(), all) {
+	// The leader may have made this copy out of what it was sent. It also seals
+	// the state and can leave entries out of a history, so neither clears it.
+	if index >= w.unsentBelow {
 		return undersigned
 	}
-	// The pool's contacts are the registrars, of whom one approves a transfer or a handle.
-	for _, id := range append(sent.Parties(), entry.Pool) {
-		holder, err := c.Holder(ctx, id.String())
-		if err != nil {
-			return fmt.Errorf("entry %d is the change, with other signatures, which could not be checked: %w", index, err)
-		}
-		if !slices.Contains(sent.Parties(), id) {
-			if !byTrustees && countSigned(holder, entry.RoleTransfer, have) == 0 && countSigned(holder, entry.RoleTransfer, missing) > 0 {
-				return undersigned
-			}
-			continue
-		}
-		if ordered := byTrustees && holder.LastResort; !ordered && !isEnough(holder, sent.Op, have) {
+	byTrustees := signers.Quorum(signers.EpochAt(head.chain, index), have)
+	if !byTrustees && signers.Quorum(head.chain.Current(), slices.Concat(have, missing)) {
+		return undersigned
+	}
+	ctx, cancel := context.WithTimeout(ctx, judgeFor)
+	defer cancel()
+	before := index
+	if logged.Op.Code() == entry.CodeEnrol { // which is signed by the contacts that it brings
+		before++
+	}
+	authorises := func(holder *state.Holder) bool {
+		return byTrustees && holder.LastResort || isEnough(holder, logged.Op, have)
+	}
+	for _, id := range logged.Parties() {
+		if !c.wasSo(ctx, head, id, before, authorises) {
 			return undersigned
 		}
+	}
+	approves := func(pool *state.Holder) bool { return countSigned(pool, entry.RoleTransfer, have) > 0 }
+	if !byTrustees && rules.NeedsApproval(logged.Op) && !c.wasSo(ctx, head, entry.Pool, index, approves) {
+		return undersigned
 	}
 	return nil
 }
 
-// isEnough reports whether keys may sign op for a holder, as its contacts are today.
+// wasSo reports whether a holder's contacts and thresholds are shown to have passed test just before an entry.
+func (c *Client) wasSo(ctx context.Context, head *Head, id entry.HolderID, index uint64, test func(*state.Holder) bool) bool {
+	epochs := head.chain.Effects()
+	if id == entry.Pool {
+		// Its history has every allocation. Keys that the trustees gave it, and that it still has, need none.
+		given := keyring.New(id)
+		given.Open(epochs, index)
+		present, err := c.Holder(ctx, id.String())
+		if err == nil && test(given.Holder()) && test(present) {
+			return true
+		}
+	}
+	var steps []keyring.Step
+	for before := index; before > 0; {
+		h, err := c.History(ctx, history.Subject{Holder: id}, before, history.MaxLimit)
+		if err != nil {
+			return false
+		}
+		for _, item := range h.Items {
+			if item.Change != nil && keyring.BearsOn(item.Change.Op) {
+				steps = append(steps, keyring.Step{Index: item.Index, ID: item.ID, Change: item.Change, Signers: item.Signers, SetAside: item.Verdict != nil})
+			}
+		}
+		before = h.Next
+	}
+	return test(keyring.Before(index, id, epochs, steps).Holder())
+}
+
+// isEnough reports whether keys may sign op for a holder.
 func isEnough(holder *state.Holder, op entry.Op, keys []sig.PublicKey) bool {
 	switch op := op.(type) {
 	case *entry.RecordOp, *entry.SetFields, *entry.AddEvidence:

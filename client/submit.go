@@ -121,7 +121,8 @@ func (c *Client) outlived(ctx context.Context, change *Change) bool {
 // error is a *RefusedError or an *UnknownError, and is never a refusal if an
 // earlier attempt by this client may have landed. A change that a recovery has
 // undone gives its receipt and a *SetAsideError. One that was logged without a
-// signature that it may need gives its receipt and an *UndersignedError.
+// signature that it may need gives its receipt and an *UndersignedError. Any missing
+// signature counts as such in an entry beyond Head, so call Refresh first if others may have sent the change.
 func (c *Client) Submit(ctx context.Context, change *Change) (*receipt.Receipt, error) {
 	result := c.SubmitMany(ctx, []*Change{change})[0]
 	return result.Receipt, result.Err
@@ -143,6 +144,9 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 		if _, doubtful := c.doubtful.Load(w.id); doubtful {
 			w.doubt = true
 		}
+		if head := c.Head(); head != nil && !w.doubt {
+			w.unsentBelow = head.Tree.Size
+		}
 		if len(batch) == api.MaxBulkChanges || size+change.size() > maxSubmission {
 			c.send(ctx, batch)
 			batch, size = nil, 0
@@ -163,6 +167,8 @@ type write struct {
 	doubt  bool  // some attempt may have landed
 	last   error // why the latest attempt did not settle it
 	result *Result
+	// unsentBelow is a size that the log had before the change was sent, or 0 if none is known.
+	unsentBelow uint64
 }
 
 func newWrite(change *Change, result *Result) *write {
@@ -245,11 +251,7 @@ func (c *Client) settle(ctx context.Context, w *write, head *Head, r api.Result)
 		if err != nil || copied.ID() != w.id {
 			return fmt.Errorf("entry %d is offered as the change, but is another", r.Index)
 		}
-		err = c.checkSigners(ctx, head, r.Index, w.change.Change, copied)
-		if OutcomeOf(err) != api.Saved {
-			return err
-		}
-		w.result.Err = err
+		w.result.Err = c.checkSigners(ctx, head, r.Index, w, copied)
 	}
 	c.doubtful.Delete(w.id)
 	w.result.Receipt = head.receipt(r.Index, logged, r.Proof)

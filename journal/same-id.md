@@ -4,12 +4,13 @@ A change's ID does not cover its signatures, and no ID is logged twice. So a sub
 
 | The logged copy | The outcome |
 |---|---|
-| Has enough authority by itself | Saved, at that index. A second clerk, or a third manager of two, changes nothing. |
+| Was logged before the submission, and had enough authority by itself | Saved, at that index. A second clerk, or a third manager of two, changes nothing. |
 | Is no order, and the submission is one | The leader refuses it, before and after a restart. |
 | Lacks a signature that it may need | The client returns the receipt with an `UndersignedError`, and commands exit 4. |
 
-The last was "unknown", as was the first. But sending a change again cannot alter the log's copy, so "unknown" never ended. The client
-judges by the parties' present contacts. If they have changed since, a sound copy can get status 4, which tells the member to look.
+The last was "unknown", as was the first. But sending a change again cannot alter the log's copy, so "unknown" never ended. A copy that may have been
+made from the submission gets status 4 for any missing signature. An older one is judged by the contacts just before it, from the parties' signed histories:
+see [the bug](bugs/submit-succeeds-without-a-needed-signature.md) of judging by the state.
 
 **Rejected: log the order too.** It would take effect, but receipts, history, withdrawals and verdicts all rely on one entry for an ID.
 

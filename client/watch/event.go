@@ -44,7 +44,7 @@ type Event struct {
 	// about is a subject in whose history the change is.
 	about history.Subject
 	// An event has a change, or else a recovery's record. order says that a quorum of the
-	// trustees signed the change, until keyring.take finds that the holder refused them.
+	// trustees signed the change, until take finds that the holder refused them.
 	change *entry.Change
 	order  bool
 	record *trust.Record

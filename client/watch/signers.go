@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -26,7 +27,7 @@ type contacts struct {
 	earlier  *search
 	// steps are the changes that bear on contacts, and now is what they lead to.
 	steps []Event
-	now   *keyring
+	now   *keyring.Ring
 }
 
 // newContacts takes the registry's word for a watch that starts now. For one that
@@ -75,27 +76,28 @@ func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact sta
 	return rivals.run(ctx, c, nil) == nil && len(rivals.found) == 0
 }
 
-func bearsOnContacts(e *Event) bool {
-	switch e.change.Op.(type) {
-	case *entry.Enrol, *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetThreshold, *entry.BindKeys:
-		return true
-	}
-	return false
+func bearsOnContacts(e *Event) bool { return keyring.BearsOn(e.change.Op) }
+
+// take has the ring follow an event, and reports whether a contact signed it.
+func take(ring *keyring.Ring, e *Event) (own bool) {
+	own = ring.Take(&keyring.Step{Index: e.Index, ID: e.ID, Change: e.change, Signers: e.Signers, SetAside: e.Verdict != nil})
+	e.order = e.order && ring.LastResort()
+	return own
 }
 
 func byIndex(a, b Event) int { return cmp.Compare(a.Index, b.Index) }
 
 // keyringAt returns the keyring just before an entry, which is no earlier than the start.
-func (k *contacts) keyringAt(index uint64) *keyring {
-	ring := newKeyring(k.holder)
+func (k *contacts) keyringAt(index uint64) *keyring.Ring {
+	ring := keyring.New(k.holder)
 	if k.listed != nil {
-		ring = listedKeyring(k.listed, k.epochs, k.start)
+		ring = keyring.Listed(k.listed, k.epochs, k.start)
 	}
 	for i := 0; i < len(k.steps) && k.steps[i].Index < index; i++ {
-		ring.open(k.epochs, k.steps[i].Index)
-		ring.take(&k.steps[i])
+		ring.Open(k.epochs, k.steps[i].Index)
+		take(ring, &k.steps[i])
 	}
-	ring.open(k.epochs, index)
+	ring.Open(k.epochs, index)
 	return ring
 }
 
@@ -129,7 +131,7 @@ func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chai
 			e.LostKeys = k.lostTo(e.record)
 			continue
 		}
-		e.Foreign = !k.before(e).take(e)
+		e.Foreign = !take(k.before(e), e)
 		if bearsOnContacts(e) {
 			k.steps = append(k.steps, *e)
 		}
@@ -138,11 +140,11 @@ func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chai
 }
 
 // before returns the keyring just before the next event.
-func (k *contacts) before(e *Event) *keyring {
+func (k *contacts) before(e *Event) *keyring.Ring {
 	if k.now == nil {
 		k.now = k.keyringAt(e.Index)
 	}
-	k.now.open(k.epochs, e.Index)
+	k.now.Open(k.epochs, e.Index)
 	return k.now
 }
 
@@ -157,13 +159,13 @@ func (k *contacts) knows(e *Event) bool {
 		// Only the history shows the threshold of that day, and whether an old change is a copy.
 		return k.believed && e.change.Stamp.Seen >= k.start
 	}
-	return k.believed || k.before(e).has(e.Signers)
+	return k.believed || k.before(e).Has(e.Signers)
 }
 
 func (k *contacts) lostTo(recovery *trust.Record) (lost []sig.PublicKey) {
 	ring := k.keyringAt(recovery.Head.Size)
 	for _, theft := range recovery.Ruling.Stolen {
-		if ring.has([]sig.PublicKey{theft.Key}) {
+		if ring.Has([]sig.PublicKey{theft.Key}) {
 			lost = append(lost, theft.Key)
 		}
 	}

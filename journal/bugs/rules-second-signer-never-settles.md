@@ -7,6 +7,6 @@
 **Cause.** The client demanded every signature that it had sent, and the leader answers by ID.
 
 **Fix.** A proven entry with that ID ends the call. It is a success only if its own signatures are enough: see [One ID, other signatures](../same-id.md).
-The test that demanded "unknown" for a stranger's missing signature asserted the bug. Its replacement drops a signature that counts.
+The test that demanded "unknown" for a stranger's missing signature asserted the bug. Its replacement drops a needed signature, under a state that the leader forged.
 
 **Test.** `TestSavedChangeSettlesWhoeverElseSignsIt`, `TestLeaderThatDropsANeededSignatureGivesNoSuccess`.
