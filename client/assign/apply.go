@@ -2,7 +2,6 @@ package assign
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -52,18 +51,8 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 		}
 	}
 	_ = parts.Wait()
-	if !slices.ContainsFunc(results, isUndecided) {
-		for _, batch := range p.earlier {
-			_ = batch.Replace(nil) // a note that stays only makes the next run write more
-		}
-	}
+	p.forgetOvertaken(results)
 	return results
-}
-
-// isUndecided reports whether the leader has yet to save a step or to find fault with it.
-func isUndecided(r client.Result) bool {
-	refusal, refused := errors.AsType[*client.RefusedError](r.Err)
-	return refused && refusal.Temporary || client.OutcomeOf(r.Err) == api.Unknown
 }
 
 // submitNoted notes changes before it sends them, since the process may die, and

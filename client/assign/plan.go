@@ -27,7 +27,7 @@ type Plan struct {
 	// head is from before anything was read, so that the leader refuses to
 	// overwrite whatever somebody else has written since.
 	head *client.Head
-	// earlier are the notes of the unsettled steps that this plan overtakes.
+	// earlier are the notes of the holder's unsettled steps, which this plan may overtake.
 	earlier []*client.Batch
 }
 

@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -34,6 +35,47 @@ func (p *Plan) readUnsettled(c *client.Client, holder entry.HolderID) (unsettled
 		}
 	}
 	return steps, err
+}
+
+// forgetOvertaken removes from the notes the steps that can no longer be saved.
+// The rest stay, even if this plan agrees with them, since the next file may not.
+func (p *Plan) forgetOvertaken(results []client.Result) {
+	if len(p.earlier) == 0 {
+		return
+	}
+	saved := map[entry.Name][]*entry.RecordOp{}
+	for i, step := range p.Steps {
+		if results[i].Err == nil {
+			saved[step.Op.Name] = append(saved[step.Op.Name], step.Op)
+		}
+	}
+	isOver := func(change *entry.Change) bool {
+		op, ok := change.Op.(*entry.RecordOp)
+		return !ok || p.head.Tree.Size > change.Stamp.Seen+rules.Window ||
+			slices.ContainsFunc(saved[op.Name], func(later *entry.RecordOp) bool { return outranks(later, op) })
+	}
+	for _, batch := range p.earlier {
+		if left := slices.DeleteFunc(slices.Clone(batch.Changes), isOver); len(left) < len(batch.Changes) {
+			_ = batch.Replace(left) // a note that stays only makes the next run write more
+		}
+	}
+}
+
+// outranks reports whether a saved step makes the leader refuse an earlier one to the same record.
+func outranks(later, earlier *entry.RecordOp) bool {
+	if !later.Addresses.Overlaps(earlier.Addresses) {
+		return false
+	}
+	if later.Action != entry.CodeEditRecord {
+		return true
+	}
+	written := later.Fields.Map()
+	for name := range earlier.Fields.Map() {
+		if _, both := written[name]; both && earlier.Action == entry.CodeEditRecord {
+			return true
+		}
+	}
+	return false
 }
 
 // overtake returns the step that makes edits to a piece whose row wants these fields, and
