@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -21,7 +20,8 @@ import (
 // Check reads the whole backup in dir, and writes nothing. It checks the
 // manifest, that the checkpoint is fully cosigned, and that every entry hashes
 // into it. The signer must be one of signers or, if there are none, a registrar
-// key in the latest founding or recovery record, of the trust file or the backup.
+// key in the latest founding or recovery record, of the trust file or the backup,
+// as the pool's own changes in the backup leave them.
 func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.PublicKey) (*Summary, error) {
 	summary, err := checkManifest(ctx, dir)
 	if err != nil {
@@ -35,16 +35,18 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 	if err != nil {
 		return nil, err
 	}
-	// Whoever makes a backup chooses its epoch, so the later records count too.
-	if err := checkSigner(summary.Signer, signers, held.Latest); err != nil {
-		return nil, fmt.Errorf("%s: %w", dir, err)
-	}
 	if extra := c.Log.Size() - held.Skeleton.Size(); extra > 0 {
 		return nil, fmt.Errorf("%s holds %d entries beyond its checkpoint, which no backup does; run an audit", dir, extra)
 	}
 	documents := newTally(dir, held.Chain)
+	// Whoever makes a backup chooses its epoch, so the later records count too.
+	pool := &registrars{chain: held.Latest}
+	visit := func(first uint64, entries [][]byte) {
+		documents.read(first, entries)
+		pool.read(first, entries)
+	}
 	err = eachSegment(ctx, 0, held.Skeleton.Size(), runtime.GOMAXPROCS(0), func(_ context.Context, n uint64) error {
-		needed, err := checkSegment(c, held.Skeleton, n, documents.read)
+		needed, err := checkSegment(c, held.Skeleton, n, visit)
 		if err != nil {
 			return err
 		}
@@ -53,6 +55,11 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		documents.lacks(slices.DeleteFunc(needed, func(k document.Key) bool { return found[k] }))
 		return err
 	})
+	if err == nil {
+		if err := checkSigner(summary.Signer, signers, pool); err != nil {
+			return nil, fmt.Errorf("%s: %w", dir, err)
+		}
+	}
 	summary.Checkpoint = held.Checkpoint.Number
 	summary.MissingDocuments = int64(len(documents.missing(c.Log)))
 	summary.MissingVerdicts = lacksVerdicts(dir, held.Chain)
@@ -60,17 +67,16 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 	return summary, err
 }
 
-func checkSigner(key sig.PublicKey, named []sig.PublicKey, chain *trust.Chain) error {
+func checkSigner(key sig.PublicKey, named []sig.PublicKey, pool *registrars) error {
 	if slices.Contains(named, key) {
 		return nil
 	}
-	for _, r := range chain.Records(0) {
+	for _, r := range pool.chain.Records(0) {
 		if slices.ContainsFunc(r.Ruling.Stolen, func(theft rules.Theft) bool { return theft.Key == key }) {
 			return fmt.Errorf("it is signed by %s, which the recovery to epoch %d ruled stolen; if you know that the backup is honest, name that key with --signer", key, r.Epoch)
 		}
 	}
-	isKey := func(c entry.Contact) bool { return c.Key == key }
-	if len(named) > 0 || !slices.ContainsFunc(chain.Registrars().Contacts, isKey) {
+	if len(named) > 0 || !pool.has(key) {
 		return fmt.Errorf("it is signed by %s, which is not a known registrar key; if you trust it, name it with --signer", key)
 	}
 	return nil

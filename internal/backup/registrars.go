@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/keyring"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// registrars follows the pool's contacts from the latest founding or recovery through a log.
+type registrars struct {
+	chain *trust.Chain
+	mu    sync.Mutex
+	steps []keyring.Step
+}
+
+// read takes entries in any order. A recovery replaces the contacts, so changes of earlier contexts do not count.
+func (r *registrars) read(first uint64, entries [][]byte) {
+	for i, logged := range entries {
+		if entry.TypeOf(logged) != entry.TypeChange {
+			continue
+		}
+		change, err := entry.ParseChange(logged)
+		if err != nil || !keyring.BearsOn(change.Op) || change.Context != r.chain.Current().Context || !slices.Contains(change.Op.Parties(), entry.Pool) {
+			continue
+		}
+		change, _ = entry.ParseChange(slices.Clone(logged)) // the step outlives the read's buffer
+		step := keyring.Step{Index: first + uint64(i), ID: change.ID(), Change: change, Signers: signers.Of(change)}
+		r.mu.Lock()
+		r.steps = append(r.steps, step)
+		r.mu.Unlock()
+	}
+}
+
+// has reports whether key is a contact after all that was read.
+func (r *registrars) has(key sig.PublicKey) bool {
+	return keyring.Before(math.MaxUint64, entry.Pool, r.chain.Effects(), r.steps).Has([]sig.PublicKey{key})
+}

@@ -1,0 +1,46 @@
+package backup
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/sig"
+)
+
+func TestCheckFollowsTheRegistrarsOwnChangesOfKey(t *testing.T) {
+	t.Parallel()
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	e, next, intruder := chain.Current(), trusttest.Key("next registrar"), trusttest.Key("intruder")
+	entries := logtest.Tiny(0, 0, saved)
+	put := func(index uint64, signer *sig.PrivateKey, op entry.Op) {
+		change := &entry.Change{Context: e.Context, Stamp: entry.Stamp{Seen: index, Seq: 1}, Op: op}
+		change.Sign(signer)
+		entries[index] = change.Bytes()
+	}
+	add := func(key *sig.PrivateKey) entry.Op {
+		return &entry.AddContact{Holder: entry.Pool, Contact: entry.Contact{Key: key.Public(), Roles: entry.AllRoles}}
+	}
+	put(5, registrar, add(next))
+	put(6, next, &entry.RemoveContact{Holder: entry.Pool, Key: registrar.Public()})
+	put(7, registrar, add(intruder))
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	must(t, err)
+	defer a.Close()
+	note := trusttest.Cosign(trusttest.Sign(e, checkpoint.Tree{Size: saved, Root: logtest.Root(entries)}), time.Unix(1e9, 0), e.Config.Cosigners()...)
+	must(t, errors.Join(a.Log.Append(entries), a.Log.Seal(), a.PutRecord(1, e.Record.Marshal()), a.PutCheckpoint(note.Bytes())))
+	for key, passes := range map[*sig.PrivateKey]bool{registrar: false, next: true, intruder: false} {
+		dir := filepath.Join(t.TempDir(), "backup")
+		_, err := Make(t.Context(), a.Dir, dir, chain, key)
+		must(t, err)
+		if _, err := Check(t.Context(), dir, chain, nil); (err == nil) != passes {
+			t.Errorf("the backup by %s should pass: %t; got %v", key.Public(), passes, err)
+		}
+	}
+}
