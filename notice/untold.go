@@ -51,18 +51,25 @@ func ToldBelow(chain *trust.Chain, epoch uint64) (end uint64) {
 	}
 	// A ruling may reach back into what an earlier recovery had kept.
 	for _, record := range untold[:len(untold)-1] {
-		for _, theft := range record.Ruling.Stolen {
-			end = min(end, theft.From)
-		}
-		for _, void := range record.Ruling.Void {
-			end = min(end, void.Index)
-		}
-		if stretch := record.Ruling.VoidIrregular; stretch != nil {
-			end = min(end, stretch.First)
-		}
-		for _, hole := range record.Lost {
-			end = min(end, hole.First)
-		}
+		end = min(end, ReachesBackTo(record))
 	}
 	return end
+}
+
+// ReachesBackTo returns an entry below which a recovery changes nothing that earlier ones decided.
+func ReachesBackTo(record *trust.Record) uint64 {
+	first := record.Head.Size
+	for _, theft := range record.Ruling.Stolen {
+		first = min(first, theft.From)
+	}
+	for _, void := range record.Ruling.Void {
+		first = min(first, void.Index)
+	}
+	if stretch := record.Ruling.VoidIrregular; stretch != nil {
+		first = min(first, stretch.First)
+	}
+	for _, hole := range record.Lost {
+		first = min(first, hole.First)
+	}
+	return first
 }

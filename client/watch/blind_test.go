@@ -39,7 +39,7 @@ func once(t *testing.T, r *servertest.Registry, name string, from Position, mirr
 	if len(mirrors) == 0 {
 		mirrors = []string{new(mirror).serve(t, r)}
 	}
-	options := Options{Mirrors: mirrors, Epoch: from.Epoch, From: from.Next, Holder: from.Holder, Once: true}
+	options := Options{Mirrors: mirrors, Epoch: from.Epoch, From: from.Next, Holder: from.Holder, Stolen: from.Stolen, Once: true}
 	next, err = Follow(t.Context(), open(t, r), name, options, func(e Event) error { events = append(events, e); return nil })
 	return events, next, err
 }

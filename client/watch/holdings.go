@@ -17,6 +17,8 @@ type holdings struct {
 	// with heldAt, the size of the log when it began, it is what the holder had there.
 	atStart []number.Range
 	heldAt  uint64
+	// stolen is the part of atStart that an earlier watch saw taken.
+	stolen []number.Range
 	// transfers are those to or from the holder since, and now is what they lead to.
 	transfers []Event
 	now       spans.Map[bool]
@@ -64,14 +66,37 @@ func (h *holdings) rewind(events []Event) {
 			h.set(applied(&e, op), false)
 		}
 	}
-	h.atStart, h.heldAt = nil, 0
+	h.set(h.stolen, true)
+	h.atStart, h.heldAt = rangesOf(&h.now), 0
+}
+
+// stolenBefore returns the numbers that count as the holder's at an entry although they were moved away.
+func (h *holdings) stolenBefore(index uint64) []number.Range {
+	var stolen spans.Map[bool]
+	for _, r := range h.stolen {
+		stolen.Set(r, true)
+	}
+	for i := 0; i < len(h.transfers) && h.transfers[i].Index < index; i++ {
+		e := &h.transfers[i]
+		op := h.transferIn(e)
+		for _, r := range applied(e, op) {
+			stolen.Set(r, op.To != h.holder && !signedAway(e))
+		}
+	}
+	return number.Union(rangesOf(&stolen)...)
+}
+
+func signedAway(e *Event) bool { return !e.Foreign && e.Standing != history.Unknown }
+
+func rangesOf(m *spans.Map[bool]) (ranges []number.Range) {
 	for _, family := range number.Families {
-		for span := range h.now.Overlapping(number.Prefix(family, number.Number{}, 0)) {
+		for span := range m.Overlapping(number.Prefix(family, number.Number{}, 0)) {
 			if span.Value {
-				h.atStart = append(h.atStart, span.Range)
+				ranges = append(ranges, span.Range)
 			}
 		}
 	}
+	return ranges
 }
 
 // transferIn returns the event's transfer, if that is to or from the holder.
@@ -92,7 +117,7 @@ func (h *holdings) take(e *Event) {
 	op := h.transferIn(e)
 	if op.To == h.holder {
 		h.set(applied(e, op), true)
-	} else if !e.Foreign && e.Standing != history.Unknown {
+	} else if signedAway(e) {
 		h.set(applied(e, op), false)
 	}
 }

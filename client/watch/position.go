@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/trust"
 )
 
@@ -18,25 +20,57 @@ type Position struct {
 	Next uint64
 	// Holder is the id of the holder that was watched, or empty if that is not known.
 	Holder string
+	// Stolen are the numbers that were taken from the holder without its signature, with commas
+	// between. The registry shows them as another's, and a replica could hide the theft.
+	Stolen string
 }
 
 func (p Position) String() string {
-	return strings.TrimSuffix(fmt.Sprintf("%d:%d:%s", p.Epoch, p.Next, p.Holder), ":")
+	return strings.TrimSuffix(fmt.Sprintf("%d:%d:%s", p.Epoch, p.Next, p.Holder), ":") + strings.TrimSuffix(","+p.Stolen, ",")
 }
 
-// ParsePosition reads EPOCH:ENTRY:HOLDER, EPOCH:ENTRY, or ENTRY alone.
+// maxStolen keeps a position short enough to be an argument of a command.
+const maxStolen = 1000
+
+// formatStolen writes sorted ranges. Of too many it joins neighbours, which only flags more.
+func formatStolen(ranges []number.Range) string {
+	var texts []string
+	together := (len(ranges) + maxStolen - 1) / maxStolen
+	for len(ranges) > 0 {
+		r, n := ranges[0], 1
+		for ; n < min(together, len(ranges)) && ranges[n].Family == r.Family; n++ {
+			r.Last = ranges[n].Last
+		}
+		texts, ranges = append(texts, r.String()), ranges[n:]
+	}
+	return strings.Join(texts, ",")
+}
+
+func parseStolen(text string) (ranges []number.Range, err error) {
+	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+		r, err := number.Parse(part)
+		if err != nil {
+			return nil, fmt.Errorf("the position's stolen numbers cannot be read, so give it as the last watch printed it: %w", err)
+		}
+		ranges = append(ranges, r)
+	}
+	return ranges, nil
+}
+
+// ParsePosition reads EPOCH:ENTRY:HOLDER with any stolen numbers after it, EPOCH:ENTRY, or ENTRY alone.
 func ParsePosition(text string) (Position, error) {
 	epochText, nextText, hasEpoch := strings.Cut(text, ":")
 	if !hasEpoch {
 		epochText, nextText = "0", text
 	}
 	nextText, holder, _ := strings.Cut(nextText, ":")
+	holder, stolen, _ := strings.Cut(holder, ",")
 	epoch, epochErr := strconv.ParseUint(epochText, 10, 64)
 	next, nextErr := strconv.ParseUint(nextText, 10, 64)
 	if epochErr != nil || nextErr != nil {
 		return Position{}, fmt.Errorf("%.60q is not a position: write what the last watch printed, or an entry's index", text)
 	}
-	return Position{epoch, next, holder}, nil
+	return Position{epoch, next, holder, stolen}, nil
 }
 
 // start returns the first entry of chain's history that a watch which stopped at
@@ -49,6 +83,22 @@ func (p Position) start(chain *trust.Chain) uint64 {
 		}
 	}
 	return next
+}
+
+// revisedBelow returns an entry below which a watch that stopped at p has reported every verdict
+// of chain's recoveries. It passed a recovery only after that, and later ones may reach back.
+func (p Position) revisedBelow(chain *trust.Chain) (end uint64) {
+	start := p.start(chain)
+	for _, record := range chain.Records(1) {
+		switch {
+		case record.Kind != trust.Recovery:
+		case record.Epoch <= p.Epoch && record.Head.Size < start:
+			end = record.Head.Size
+		default:
+			end = min(end, notice.ReachesBackTo(record))
+		}
+	}
+	return end
 }
 
 // reach bounds the checkpoints that were cosigned before a recovery: an honest

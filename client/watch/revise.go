@@ -163,8 +163,9 @@ func (w *watcher) revisePast(ctx context.Context, owed *debt) (revised []Event, 
 	if r.revised == nil {
 		r.revised = map[uint64]Event{}
 	}
+	told := Position{Epoch: w.options.Epoch, Next: w.options.From}.revisedBelow(w.chain)
 	for _, e := range found {
-		if differs(e, r.revised[e.Index]) {
+		if e.Index >= told && differs(e, r.revised[e.Index]) {
 			revised = append(revised, e)
 			r.revised[e.Index] = e
 		}

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -45,6 +46,8 @@ type Options struct {
 	// Holder is that of the same Position. Without it, an intruder who moves
 	// a handle to another holder turns a watch of that handle away.
 	Holder string
+	// Stolen is that of the same Position. Without it, numbers that were stolen before From are not followed.
+	Stolen string
 	// Once stops the watch when it reaches the present. It fails if it cannot
 	// show that it has, or cannot learn what a recovery undid.
 	Once bool
@@ -87,7 +90,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 	}
 	w, err := newWatcher(ctx, c, holder, options)
 	if err != nil {
-		return Position{options.Epoch, options.From, options.Holder}, err
+		return Position{options.Epoch, options.From, options.Holder, options.Stolen}, err
 	}
 	defer w.http.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx) // which ends the questions to slow mirrors
@@ -126,6 +129,10 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 }
 
 func newWatcher(ctx context.Context, c *client.Client, name string, options Options) (*watcher, error) {
+	stolen, err := parseStolen(options.Stolen)
+	if err != nil {
+		return nil, err
+	}
 	holder, err := findHolder(ctx, c, name, options)
 	if err != nil {
 		return nil, err
@@ -134,6 +141,7 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	if err != nil {
 		return nil, err
 	}
+	numbers = number.Union(append(numbers, stolen...)...)
 	if order := c.Fence(); order != nil {
 		options.Trouble(errors.New(order.Warning()))
 	}
@@ -154,6 +162,7 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	}
 	w.contacts = newContacts(ctx, c, holder, w.next, options.From > 0)
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
+	w.holdings.stolen = stolen
 	return w, nil
 }
 
@@ -197,7 +206,7 @@ func (w *watcher) at(next uint64) Position {
 	if owed := w.reported.owed; owed != nil {
 		next = min(next, owed.since)
 	}
-	return Position{w.chain.Current().Number, next, w.subject.id.String()}
+	return Position{w.chain.Current().Number, next, w.subject.id.String(), formatStolen(w.holdings.stolenBefore(next))}
 }
 
 // inOrder puts among events the recoveries that the watch has passed.
