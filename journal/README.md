@@ -7,6 +7,8 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 `reserved-tombstones`, which are lost, so their figures in [signatures](signatures.md) and [replay](replay.md) cannot be reproduced.
 "The design" is the plan from which the first version was built. It is not in the repository, and an entry that departs from it says what it asked.
 
+[Bugs](bugs/README.md) has an entry for each bug that testers found in release 0.4.0, or in its fixes.
+
 ## Rules and state
 
 - [The shape of the rules](rules.md)
@@ -21,7 +23,6 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The trust file, and what keeps an old epoch closed](trust-file.md)
 - [The witness: history, relearning and slow peers](witness.md)
 - [What a mirror demands, and how it leaves a dead branch](mirror.md)
-- [A mirror cuts its log only on proof](rewind.md)
 - [A mirror cuts its log only on proof](rewind.md)
 - [An upkeep's head](upkeep.md)
 - [What a give-up keeps](give-up.md)

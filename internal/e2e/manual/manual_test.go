@@ -122,6 +122,19 @@ func TestEveryJournalEntryIsInItsIndex(t *testing.T) {
 	}
 }
 
+func TestEveryBugIsInItsIndex(t *testing.T) {
+	index := read(t, root+"/journal/bugs/README.md")
+	bugs, err := filepath.Glob(root + "/journal/bugs/*.md")
+	if err != nil || len(bugs) < 2 {
+		t.Fatalf("found %d entries: %v", len(bugs), err)
+	}
+	for _, bug := range bugs {
+		if name := filepath.Base(bug); name != "README.md" && !strings.Contains(index, "]("+name+")") {
+			t.Errorf("add %s to journal/bugs/README.md", name)
+		}
+	}
+}
+
 var (
 	// A command is a line of a shell block, or is in backticks.
 	shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")

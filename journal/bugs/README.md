@@ -1,0 +1,254 @@
+# Bugs
+
+Each entry says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. The testers and those who fixed the bugs were models.
+An entry is named after the script that first showed its bug. Scripts are kept only for bugs that are [still open](../../README.md#known-issues).
+
+| Entry | What went wrong |
+|---|---|
+| [audit-stays-in-epoch-of-replaced-witnesses](audit-stays-in-epoch-of-replaced-witnesses.md) | An audit stayed in a closed epoch, and exited 0 over a forgery |
+| [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
+| [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
+| [client-clock-step-stops-following](client-clock-step-stops-following.md) | After its clock was put back, a running client could not follow a recovery |
+| [client-concurrent-calls-take-stale-answer](client-concurrent-calls-take-stale-answer.md) | While one call looked for a newer checkpoint, the others returned the old one |
+| [client-create-wipes-after-restamp](client-create-wipes-after-restamp.md) | `record create` and `contact add` wiped a colleague's change |
+| [client-cut-assignments-uncounted](client-cut-assignments-uncounted.md) | An assignment across the edge of a range was not counted |
+| [client-dead-url-makes-refusals-unknown](client-dead-url-makes-refusals-unknown.md) | A URL that drops requests made refusals unknown for good |
+| [client-ditto-marks-swallow-a-row](client-ditto-marks-swallow-a-row.md) | Ditto marks in a CSV file hid a row |
+| [client-empty-argument-changes-meaning](client-empty-argument-changes-meaning.md) | An empty argument was taken for one that was left out |
+| [client-far-client-misses-recovery](client-far-client-misses-recovery.md) | A client 260 ms away never followed a recovery that moved the replicas |
+| [client-gateway-error-called-refused](client-gateway-error-called-refused.md) | A proxy's error in JSON made a saved change "refused" |
+| [client-history-pages-hide-a-recovery](client-history-pages-hide-a-recovery.md) | A history with pages of two epochs showed a voided theft as kept |
+| [client-holdings-denies-prefixed-holder](client-holdings-denies-prefixed-holder.md) | `holdings holder:HANDLE` proved that the holder did not exist |
+| [client-in-doubt-skips-drop-check](client-in-doubt-skips-drop-check.md) | After an unknown outcome, a transfer dropped assignments unasked |
+| [client-js-signs-what-was-not-meant](client-js-signs-what-was-not-meant.md) | The JavaScript example signed malformed operations with another meaning |
+| [client-killed-after-save-repeats](client-killed-after-save-repeats.md) | A command that died before its report made a second change |
+| [client-killed-submit-called-refused](client-killed-submit-called-refused.md) | `change submit`, run again after a kill, called a saved change refused |
+| [client-object-shown-with-two-holders](client-object-shown-with-two-holders.md) | RDAP and WHOIS gave a holder numbers that another held |
+| [client-old-certificate-unmarks-a-theft](client-old-certificate-unmarks-a-theft.md) | An old certificate turned a proven "set aside" into "kept" |
+| [client-one-replica-hides-verdicts](client-one-replica-hides-verdicts.md) | One replica kept a recovery's verdicts from `watch` and `history` |
+| [client-pages-of-two-states](client-pages-of-two-states.md) | `lookup --all` printed a mixture of two states as proven at one checkpoint |
+| [client-paused-process-hangs-all](client-paused-process-hangs-all.md) | One stopped client hung every other that shared its memory |
+| [client-returning-reader-needs-a-mirror](client-returning-reader-needs-a-mirror.md) | A newly seeded replica cannot serve a returning client while no other copy answers |
+| [client-settling-drops-other-note](client-settling-drops-other-note.md) | Settling one change dropped the note of a later one |
+| [client-shared-memory-hides-recovery](client-shared-memory-hides-recovery.md) | A running client was not told of a recovery that another process met first |
+| [client-slow-clock-misses-recovery](client-slow-clock-misses-recovery.md) | With a clock that is behind, a client took a closed epoch's state for fresh |
+| [client-slow-clock-silences-watch](client-slow-clock-silences-watch.md) | With a clock that is behind, `watch` never warned |
+| [client-slow-link-never-finishes](client-slow-link-never-finishes.md) | On a slow link, a large document could be neither fetched nor sent |
+| [client-slow-replica-hangs-calls](client-slow-replica-hangs-calls.md) | One slow replica held a call for ever |
+| [client-status-denies-working-writes](client-status-denies-working-writes.md) | `status` said that writes were refused when it only could not reach the leader |
+| [client-sync-leaves-stale-note](client-sync-leaves-stale-note.md) | After `record sync`, a repeated command said "Saved" and changed nothing |
+| [client-two-liars-use-up-a-call](client-two-liars-use-up-a-call.md) | A lying replica got 10 s of a read |
+| [client-verify-passes-undone-answer](client-verify-passes-undone-answer.md) | `verify --certificate` exited 0 for answers that the recovery undid |
+| [client-watch-follows-the-handle](client-watch-follows-the-handle.md) | Moving a handle turned a resumed watch to another holder |
+| [client-watch-held-by-one-mirror](client-watch-held-by-one-mirror.md) | One dragging mirror kept a watch silent for minutes |
+| [client-watch-loses-revisions](client-watch-loses-revisions.md) | A watch that ended before the verdicts came never revised anything |
+| [client-watch-once-blinded](client-watch-once-blinded.md) | `watch --once` passed over a theft that two mirrors served |
+| [client-watch-revises-only-named](client-watch-revises-only-named.md) | A resumed watch revised only the changes that name the holder |
+| [client-watch-stays-with-old-mirrors](client-watch-stays-with-old-mirrors.md) | A running watch went blind when an epoch replaced the mirrors |
+| [client-whois-denies-aut-nums](client-whois-denies-aut-nums.md) | WHOIS proved that a holder had no `aut-num`, and showed one when asked for it |
+| [client-whois-more-specific](client-whois-more-specific.md) | WHOIS `-M` listed an object twice across pages, and `-b` inherited nothing with it |
+| [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
+| [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
+| [core-empty-replica-exits-after-move-to-tls](core-empty-replica-exits-after-move-to-tls.md) | After the mirrors moved to TLS, a replica with an empty disk could not start |
+| [core-follower-with-hung-disk-wins-election](core-follower-with-hung-disk-wins-election.md) | A follower whose disk hung won an election, and led without doing anything |
+| [core-frozen-tls-witnesses-use-up-descriptors](core-frozen-tls-witnesses-use-up-descriptors.md) | The leader leaked two sockets a second for each frozen HTTPS witness |
+| [core-hung-majority-never-refuses](core-hung-majority-never-refuses.md) | While a majority's disks hung, the leader refused no change |
+| [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
+| [core-refused-for-a-rival-that-is-lost](core-refused-for-a-rival-that-is-lost.md) | A valid change was refused because of a sale that was never logged |
+| [core-slow-cosigners-topple-every-leader](core-slow-cosigners-topple-every-leader.md) | If the quorum took over 5 s, every leader resigned in its second round |
+| [core-slow-mirror-disk-refuses-most-writes](core-slow-mirror-disk-refuses-most-writes.md) | With a slow disk in the quorum, the leader refused half of all changes |
+| [cosigner-audit-calls-a-hole-damage](cosigner-audit-calls-a-hole-damage.md) | After a `give_up`, every audit called sound copies damaged |
+| [cosigner-far-witness-never-rejoins](cosigner-far-witness-never-rejoins.md) | A far witness that restarted cosigned nothing while members kept writing |
+| [cosigner-full-disk-rewind-drops-saved-entries](cosigner-full-disk-rewind-drops-saved-entries.md) | On a full disk, a rewind cut below what the mirror had cosigned |
+| [cosigner-log-key-empties-mirrors-after-upkeep](cosigner-log-key-empties-mirrors-after-upkeep.md) | After an upkeep, the log key could make every mirror drop the saved log |
+| [cosigner-mirror-keeps-a-false-certificate](cosigner-mirror-keeps-a-false-certificate.md) | Honest nodes served a certificate that did not verify |
+| [cosigner-mirror-misses-an-erasure-order](cosigner-mirror-misses-an-erasure-order.md) | A mirror that restarted just after an order kept the document |
+| [cosigner-mirror-never-takes-a-hole](cosigner-mirror-never-takes-a-hole.md) | After entries were given up, the mirrors that had lost them stayed incomplete for ever |
+| [cosigner-new-key-hides-witness-history](cosigner-new-key-hides-witness-history.md) | A witness that changed its key gave none of its earlier history |
+| [cosigner-one-request-kills-a-witness](cosigner-one-request-kills-a-witness.md) | One unsigned statement cost a node 3 GB |
+| [cosigner-one-witness-dates-the-future](cosigner-one-witness-dates-the-future.md) | One witness dated a checkpoint in the year 292277026596 |
+| [cosigner-plain-uploads-kill-a-mirror](cosigner-plain-uploads-kill-a-mirror.md) | Each connection could take 16 MiB of a mirror's memory |
+| [cosigner-replay-shuts-out-restarted-witness](cosigner-replay-shuts-out-restarted-witness.md) | Replaying a public checkpoint kept a restarted cosigner from cosigning |
+| [cosigner-slow-witnesses-stop-every-restart](cosigner-slow-witnesses-stop-every-restart.md) | Slow witnesses counted for a checkpoint, but not for a survey |
+| [cosigner-upkeep-saves-sale-without-evidence](cosigner-upkeep-saves-sale-without-evidence.md) | An upkeep let a change be saved whose evidence no mirror had |
+| [cosigner-witness-cosigns-as-a-mirror](cosigner-witness-cosigns-as-a-mirror.md) | A running witness cosigned as a mirror |
+| [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
+| [disk-cached-words-hide-bit-rot](disk-cached-words-hide-bit-rot.md) | A node's check did not read the dictionary from the disk |
+| [disk-check-misses-held-middle](disk-check-misses-held-middle.md) | `trustee check` missed entries in the middle of a hole |
+| [disk-damaged-alarms-file-is-overwritten](disk-damaged-alarms-file-is-overwritten.md) | A damaged `alarms.json` was overwritten by the next alarm |
+| [disk-export-passes-over-a-slow-source](disk-export-passes-over-a-slow-source.md) | An export passed over a slow source, and replaced the published file with an older one |
+| [disk-failed-load-is-never-retried](disk-failed-load-is-never-retried.md) | Damaged replicas that started before the mirrors never served again |
+| [disk-half-copied-seed-is-taken-for-good](disk-half-copied-seed-is-taken-for-good.md) | A founding seed that was cut short was accepted, and the whole one was then ignored |
+| [disk-junk-record-in-seed-wipes-replicas](disk-junk-record-in-seed-wipes-replicas.md) | A junk file in the seed cut replicas back to it, and then hid a real recovery's seed |
+| [disk-last-resort-ignored-by-pause](disk-last-resort-ignored-by-pause.md) | Trustees' signatures counted as an order for a holder that had refused them |
+| [disk-overlapping-exports-go-back](disk-overlapping-exports-go-back.md) | Of two exports with one `--dir`, the slower put the file and the progress back |
+| [disk-pipe-in-a-source-hangs](disk-pipe-in-a-source-hangs.md) | A named pipe in a copy hung `backup --from` and a node's `--seed` |
+| [disk-rebuilt-tree-forgets-holes](disk-rebuilt-tree-forgets-holes.md) | A rebuilt tree file had no holes, so the node stayed incomplete for good |
+| [disk-replica-buffers-a-whole-pack](disk-replica-buffers-a-whole-pack.md) | A replica held a whole pack of documents in memory for each request |
+| [disk-state-file-shared-with-seed](disk-state-file-shared-with-seed.md) | A replica's state file was a hard link to the seed's, so one flipped bit spoiled both |
+| [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
+| [drills-run-out-of-descriptors](drills-run-out-of-descriptors.md) | The fault tests ran out of file descriptors on a busy machine |
+| [explain-empty-selection-moves-a-theft](explain-empty-selection-moves-a-theft.md) | A second `--rule stolen` that selected nothing moved the theft to the head |
+| [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
+| [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
+| [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
+| [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
+| [known-damaged-draft-ruling-blocks-recovery](known-damaged-draft-ruling-blocks-recovery.md) | One flipped bit in a draft's ruling blocked a signed recovery |
+| [known-k10-contact-blocks-an-order](known-k10-contact-blocks-an-order.md) | A stolen key blocked its own removal, if a later order arrived first |
+| [known-k12-lapsed-sale-escapes-the-audit](known-k12-lapsed-sale-escapes-the-audit.md) | A sale that was logged after its expiry was certified, and never listed |
+| [known-k14-honest-change-called-a-forgery](known-k14-honest-change-called-a-forgery.md) | An honest member's change was called a forgery, and its key was listed as the one that signed it |
+| [known-k17-two-records-stick-the-registry](known-k17-two-records-stick-the-registry.md) | Two records for one epoch stopped the registry for good |
+| [known-k18-resumed-recovery-misses-damage](known-k18-resumed-recovery-misses-damage.md) | A resumed recovery was certified though no source held 2,048 saved entries |
+| [known-k23-frozen-audit-calls-mirrors-unread](known-k23-frozen-audit-calls-mirrors-unread.md) | After a pause of the command, an honest mirror was reported as too slow and as tainted |
+| [known-k5-huge-entries-take-unbounded-memory](known-k5-huge-entries-take-unbounded-memory.md) | One chunk of huge entries takes several times its size in memory |
+| [known-k6-copies-wrong-by-turns](known-k6-copies-wrong-by-turns.md) | A recovery offered to give up a round of which every entry was in a source |
+| [known-k7-lying-mirror-holds-a-recovery](known-k7-lying-mirror-holds-a-recovery.md) | One mirror held a recovery by dragging a tail that only it had |
+| [known-k9-lying-mirror-relays-a-rewind](known-k9-lying-mirror-relays-a-rewind.md) | A lying mirror kept an honest one from catching up, by relaying rewinds |
+| [known-keep-at-least-ignored](known-keep-at-least-ignored.md) | `keep_at_least` was ignored when the answers settled a head |
+| [known-no-notice-after-unopened-epoch](known-no-notice-after-unopened-epoch.md) | Victims of a recovery that was overtaken got no notice |
+| [known-unheld-document-never-complete](known-unheld-document-never-complete.md) | A quarantined forgery that named a made-up document kept every node incomplete |
+| [known-upkeep-takes-a-made-up-head](known-upkeep-takes-a-made-up-head.md) | Trustees signed an upkeep whose head did not exist |
+| [known-void-flag-overrides-except](known-void-flag-overrides-except.md) | `--irregular void` voided a change that the ruling excepted |
+| [known-withheld-silent-with-a-mirror-down](known-withheld-silent-with-a-mirror-down.md) | With one mirror down, the monitor never raised `withheld` |
+| [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
+| [lead-enrolment-above-its-contacts](lead-enrolment-above-its-contacts.md) | The leader saved an enrolment whose threshold nobody could meet |
+| [lead-history-misses-a-fork](lead-history-misses-a-fork.md) | `history` took a fork of the same size for a bad proof |
+| [lead-pack-not-read-past-damage](lead-pack-not-read-past-damage.md) | Damage hid every later document of a pack, and the node then deleted them |
+| [lead-replace-keeps-a-forged-claim](lead-replace-keeps-a-forged-claim.md) | After `contact replace`, a theft by the removed key was classed as dependent |
+| [lead-rerun-ignores-a-changed-file](lead-rerun-ignores-a-changed-file.md) | A command whose file could not be used reported the earlier change as its own |
+| [lead-review-list-keeps-whole-changes](lead-review-list-keeps-whole-changes.md) | Valid changes by a registrar's key cost an audit four times their size in memory |
+| [lead-seal-check-trusts-bad-signatures](lead-seal-check-trusts-bad-signatures.md) | Past 2^22 bad signatures, the check of seals applied forgeries |
+| [lead-stale-chunk-hides-a-true-tail](lead-stale-chunk-hides-a-true-tail.md) | After a kill in a rewind, a dead chunk hid the saved entries on that disk |
+| [lead-sync-overtaken-by-its-unknown](lead-sync-overtaken-by-its-unknown.md) | A step that a sync left unknown landed after a later sync |
+| [lead-void-pass-applies-a-forgery](lead-void-pass-applies-a-forgery.md) | One run of `recover --irregular void` certified an unchecked theft |
+| [lead-watch-revives-removed-key](lead-watch-revives-removed-key.md) | An old order or grant, logged again, made a theft look like the holder's own change |
+| [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
+| [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
+| [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
+| [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
+| [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
+| [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
+| [operator-backup-restores-no-replica](operator-backup-restores-no-replica.md) | A backup that passed its check could not start a replica |
+| [operator-check-accepts-stolen-registrar](operator-check-accepts-stolen-registrar.md) | `backup check` accepted a registrar's key that a recovery had ruled stolen |
+| [operator-checked-backup-drops-entries](operator-checked-backup-drops-entries.md) | A re-signed backup with a false hole passed its check, and hollowed out every node seeded from it |
+| [operator-damaged-certificate-advice-fails](operator-damaged-certificate-advice-fails.md) | Deleting a damaged certificate, as advised, made every run fail |
+| [operator-erased-list-is-believed](operator-erased-list-is-believed.md) | A line in a disk's list of erasures made evidence vanish, with a clean check |
+| [operator-export-doubles-aut-nums](operator-export-doubles-aut-nums.md) | The RPSL export had two objects for one AS number |
+| [operator-export-org-taken-by-a-field](operator-export-org-taken-by-a-field.md) | One member's field made the RPSL export show it as another's organisation |
+| [operator-failed-backup-deletes-a-good-one](operator-failed-backup-deletes-a-good-one.md) | A backup that failed deleted the finished backup of another run |
+| [operator-full-disk-backup-drops-verdicts](operator-full-disk-backup-drops-verdicts.md) | A backup onto a full disk left the verdicts out, and blamed the nodes |
+| [operator-import-drops-a-handle](operator-import-drops-a-handle.md) | An import dropped an organisation's `handle:` attribute unseen |
+| [operator-import-passes-two-holders](operator-import-passes-two-holders.md) | An import said nothing when the row and the object named different holders |
+| [operator-late-signature-sticks-a-recovery](operator-late-signature-sticks-a-recovery.md) | One more trustee's signature left a recovery refused for ever |
+| [operator-old-roster-undoes-rotation](operator-old-roster-undoes-rotation.md) | A roster printed from an old trust file put retired keys back |
+| [operator-order-keeps-a-stolen-trustee](operator-order-keeps-a-stolen-trustee.md) | A stolen trustee's signature got the members' order refused |
+| [operator-public-trust-drops-addresses](operator-public-trust-drops-addresses.md) | A recovery's `public.trust` lost the addresses of nodes that had moved |
+| [operator-record-too-large-to-open](operator-record-too-large-to-open.md) | Trustees signed a record too large for any program to read |
+| [operator-recovery-publishes-a-bad-url](operator-recovery-publishes-a-bad-url.md) | `recover --replica` put a password or an impossible address in the record |
+| [operator-recovery-takes-a-former-registrar-key](operator-recovery-takes-a-former-registrar-key.md) | A recovery took a key that had been the registrar's during an intrusion |
+| [operator-replace-says-done-and-is-not](operator-replace-says-done-and-is-not.md) | `operator replace` printed "Replaced" when it had changed nothing |
+| [operator-returning-key-exits-for-good](operator-returning-key-exits-for-good.md) | A replica that was given its place back exited at every start |
+| [operator-second-recovery-forgets-registrars](operator-second-recovery-forgets-registrars.md) | `--new-keys` counted the registrar's keys of an old epoch |
+| [operator-slow-link-backup-lacks-documents](operator-slow-link-backup-lacks-documents.md) | A backup by URL lacked the documents that did not fit into 30 seconds |
+| [operator-trustee-signs-two-records](operator-trustee-signs-two-records.md) | One key signed two records for an epoch, when both runs came at once |
+| [operator-unusable-registrar-key](operator-unusable-registrar-key.md) | A recovery took a registrar's key that nobody can sign with |
+| [operator-upgrade-after-recovery-stops-writes](operator-upgrade-after-recovery-stops-writes.md) | A mirror without a recovery's verdicts stopped an idle leader |
+| [operator-upkeep-takes-key-with-two-roles](operator-upkeep-takes-key-with-two-roles.md) | An upkeep took a registrar's key as a trustee's |
+| [operator-voided-erasure-stays-erased](operator-voided-erasure-stays-erased.md) | An erasure that a recovery set aside stayed in force on old directories |
+| [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
+| [record-frozen-mirror-stalls-repair](record-frozen-mirror-stalls-repair.md) | One frozen mirror stopped writes for 30 s for each document of a lost round |
+| [record-known-k1-unwitnessed-round-applied](record-known-k1-unwitnessed-round-applied.md) | A recovery applied a round that no quorum had witnessed |
+| [record-known-k11-witnesses-stranded](record-known-k11-witnesses-stranded.md) | Witnesses that signed a lost round cosign nothing more in that epoch (open) |
+| [record-known-k15-frozen-replica-not-refused](record-known-k15-frozen-replica-not-refused.md) | In an outage, changes went to a frozen replica and ended unknown |
+| [record-known-k16-old-disks-serve-stale](record-known-k16-old-disks-serve-stale.md) | Replicas on old disks served a state from before a saved change |
+| [record-known-k2-lost-round-and-liar](record-known-k2-lost-round-and-liar.md) | After a lost round, one lying witness stopped writes |
+| [record-known-k3-fence-among-liars](record-known-k3-fence-among-liars.md) | A recovery needed a ruling when the fence cut a round among liars |
+| [record-mirror-keeps-dropped-copy](record-mirror-keeps-dropped-copy.md) | Mirrors kept a dropped round's copy of an erased document |
+| [record-resent-batch-stays-unknown](record-resent-batch-stays-unknown.md) | A saved batch that was sent again timed out at every try |
+| [record-slow-witnesses-block-a-restart](record-slow-witnesses-block-a-restart.md) | A replica that restarted never voted while the witnesses took over 2 s |
+| [record-survivors-never-catch-up](record-survivors-never-catch-up.md) | With a majority down, the other replicas never took the mirrors' checkpoint |
+| [record-upkeep-then-false-alarm-exit](record-upkeep-then-false-alarm-exit.md) | An honest replica exited with the alarm for a hostile leader |
+| [recovery-adopted-list-can-be-made-up](recovery-adopted-list-can-be-made-up.md) | A ruling could adopt any list of verdicts |
+| [recovery-alarm-outlives-its-branch](recovery-alarm-outlives-its-branch.md) | An alarm on a branch that a recovery left out stopped the monitor for good |
+| [recovery-await-seed-exits-during-copy](recovery-await-seed-exits-during-copy.md) | A waiting replica exited while the seed was being copied to it |
+| [recovery-check-passes-held-branch](recovery-check-passes-held-branch.md) | `trustee check` passed a record that dropped a saved branch which it could read |
+| [recovery-check-passes-unwitnessed-head](recovery-check-passes-unwitnessed-head.md) | `trustee check` passed a head with entries that no witness saw |
+| [recovery-damaged-source-called-no-quorum](recovery-damaged-source-called-no-quorum.md) | A damaged source was reported as too few cosigners |
+| [recovery-explain-answers-from-old-seed](recovery-explain-answers-from-old-seed.md) | `explain` named a holder from the previous recovery's state |
+| [recovery-fence-under-load-is-refused](recovery-fence-under-load-is-refused.md) | A recovery of a busy, healthy registry was refused after its fence |
+| [recovery-final-findings-forget-irregular](recovery-final-findings-forget-irregular.md) | The final findings forgot the irregular changes that were voided |
+| [recovery-foreign-copy-called-a-departure](recovery-foreign-copy-called-a-departure.md) | Another registry's copy was reported as this one's, departing at entry 0 |
+| [recovery-found-copy-still-given-up](recovery-found-copy-still-given-up.md) | An unsigned draft kept giving up saved updates after their copies had turned up |
+| [recovery-handle-shadows-key-digits](recovery-handle-shadows-key-digits.md) | A handle that looked like a key's digits made `explain` rule another key stolen |
+| [recovery-hole-makes-void-take-honest-sale](recovery-hole-makes-void-take-honest-sale.md) | After entries were given up, `--irregular void` took honest changes |
+| [recovery-kill-leaves-empty-new-key](recovery-kill-leaves-empty-new-key.md) | A kill left an empty key file, on which the same command failed for ever |
+| [recovery-live-audit-false-refusal](recovery-live-audit-false-refusal.md) | An audit of a healthy registry was refused |
+| [recovery-monitor-false-withheld](recovery-monitor-false-withheld.md) | The monitor raised `withheld` on a healthy registry |
+| [recovery-new-mirrors-never-get-documents](recovery-new-mirrors-never-get-documents.md) | A recovery that replaced every mirror left the documents behind |
+| [recovery-notices-repeat-old-incident](recovery-notices-repeat-old-incident.md) | After another audit, `notices` sent out earlier incidents as new |
+| [recovery-order-signatures-lost-on-retry](recovery-order-signatures-lost-on-retry.md) | A refused run dropped the trustees' signatures on the members' order |
+| [recovery-order-understates-lost-keys](recovery-order-understates-lost-keys.md) | Trustees were told that an order removes one key, however many it removed |
+| [recovery-padded-signature-hides-theft](recovery-padded-signature-hides-theft.md) | A padded list of signatures hid a thief's changes from the ruling |
+| [recovery-resumed-audit-wrong-on-documents](recovery-resumed-audit-wrong-on-documents.md) | A resumed audit skipped a new source's documents, and blamed a clean one for an old one's |
+| [recovery-rule-void-drops-selected-change](recovery-rule-void-drops-selected-change.md) | `explain --rule void` left out selected changes, and a later step brought them back |
+| [recovery-same-command-fails-after-step-5](recovery-same-command-fails-after-step-5.md) | The same `recover` failed once keys were handed over, or the monitor had run |
+| [recovery-signed-record-is-redrafted](recovery-signed-record-is-redrafted.md) | A record whose signed copies were in the inbox was drafted again |
+| [recovery-staggered-witnesses-blind-monitor](recovery-staggered-witnesses-blind-monitor.md) | The log key could save a forgery past a running monitor |
+| [recovery-verify-takes-mirror-for-witness](recovery-verify-takes-mirror-for-witness.md) | `verify` took one mirror's answer as proof that a head was witnessed |
+| [replay-filled-hole-applies-a-forgery](replay-filled-hole-applies-a-forgery.md) | A resumed recovery applied a transfer whose signatures were never checked |
+| [replay-junk-blocks-stall-the-mender](replay-junk-blocks-stall-the-mender.md) | Junk blocks cost a recovery over a minute for each chunk |
+| [replay-junk-tails-exhaust-memory](replay-junk-tails-exhaust-memory.md) | Junk tails took unbounded memory when a source was opened |
+| [replay-links-reread-spilled-verdicts](replay-links-reread-spilled-verdicts.md) | Each small dependent change made the judge read 100 MB of spilled verdicts again |
+| [replay-one-bit-loses-a-segment](replay-one-bit-loses-a-segment.md) | One flipped bit in a segment's first line lost all its entries |
+| [replay-one-lost-entry-takes-the-chunk](replay-one-lost-entry-takes-the-chunk.md) | One lost entry turned off the mending of its whole chunk |
+| [replay-passing-errors-called-missing](replay-passing-errors-called-missing.md) | A few passing errors from an honest mirror ended in "damaged", or in an offer to give entries up |
+| [replay-proven-chunk-unreadable-once-copied](replay-proven-chunk-unreadable-once-copied.md) | A chunk that was proven as stored could not be read once copied |
+| [replay-resumed-recovery-keeps-given-up-entries](replay-resumed-recovery-keeps-given-up-entries.md) | A resumed recovery gave entries up, and certified a state that still had them |
+| [replay-ruling-does-not-spare-wide-transfers](replay-ruling-does-not-spare-wide-transfers.md) | A ruling did not spare a recovery the cost of the wide changes that it voided |
+| [replay-scan-calls-large-chunk-damaged](replay-scan-calls-large-chunk-damaged.md) | `audit --scan` called a flawless copy damaged once a chunk had over 128 MiB |
+| [replay-tail-damage-called-rewrite](replay-tail-damage-called-rewrite.md) | A flipped bit in a tail was reported as a rewrite |
+| [replay-tail-json-hides-a-source](replay-tail-json-hides-a-source.md) | A file named `tail.json` hid a whole source from the audit, or hung it |
+| [replay-tail-not-read-past-damage](replay-tail-not-read-past-damage.md) | A tail was not read past 1 MiB of damage |
+| [replay-unwitnessed-signatures-stall-recovery](replay-unwitnessed-signatures-stall-recovery.md) | One mirror's unwitnessed round held a recovery for minutes |
+| [replay-wide-junk-stalls-recovery](replay-wide-junk-stalls-recovery.md) | Unsigned junk with a wide range cost a recovery a pass over every holding |
+| [replica-catch-up-refetches-the-tail](replica-catch-up-refetches-the-tail.md) | A replica that was two entries behind fetched the whole tail again |
+| [replica-complete-while-documents-absent](replica-complete-while-documents-absent.md) | The archive was called complete while a catch-up's documents were absent |
+| [replica-flipped-length-spoils-next-seal](replica-flipped-length-spoils-next-seal.md) | A flipped length passed the check, and the next seal cut the chunk |
+| [replica-frozen-peer-holds-a-write](replica-frozen-peer-holds-a-write.md) | One frozen peer held a write past 10 s, at a replica that lacked a segment |
+| [replica-large-round-topples-leader](replica-large-round-topples-leader.md) | A large document toppled every leader that tried to save it |
+| [replica-late-log-key-never-fetches-documents](replica-late-log-key-never-fetches-documents.md) | A replica that got the new log key late never fetched a document |
+| [replica-log-closed-after-full-disk](replica-log-closed-after-full-disk.md) | A repair that met a full disk closed the log for good |
+| [replica-one-replica-blocks-four](replica-one-replica-blocks-four.md) | One replica that answered surveys and could not lead blocked the other four |
+| [replica-returning-replicas-ack-what-they-lack](replica-returning-replicas-ack-what-they-lack.md) | Returning replicas acknowledged Raft entries that they never stored |
+| [replica-slow-disks-never-elect](replica-slow-disks-never-elect.md) | On slow disks, replicas that were behind started over before any election could end |
+| [rival-recovery-drops-what-an-upkeep-saved](rival-recovery-drops-what-an-upkeep-saved.md) | The way past two records dropped a change that an upkeep's opening had saved |
+| [rules-delete-at-leaves-overlap](rules-delete-at-leaves-overlap.md) | `record delete --at` left two assignments that overlapped without nesting |
+| [rules-draft-undoes-a-later-removal](rules-draft-undoes-a-later-removal.md) | A draft that never saw a removal undid it |
+| [rules-editor-freezes-holder-fields](rules-editor-freezes-holder-fields.md) | An edit contact filled a holder's table with removed fields, for good |
+| [rules-erased-before-it-arrives](rules-erased-before-it-arrives.md) | An erasure of a future entry's document, and a restart, stopped all writes |
+| [rules-erasures-stop-all-writes](rules-erasures-stop-all-writes.md) | Each erasure rewrote a whole pack while all writes waited |
+| [rules-evidence-logged-twice](rules-evidence-logged-twice.md) | The same evidence was logged twice |
+| [rules-holder-blocks-orders-by-admission](rules-holder-blocks-orders-by-admission.md) | A holder's own writes stopped orders on evidence and records |
+| [rules-inside-page-has-no-bound](rules-inside-page-has-no-bound.md) | A page of `inside:` had no bound |
+| [rules-mirror-erases-without-an-order](rules-mirror-erases-without-an-order.md) | Mirrors deleted evidence on trustees' signatures that were no order |
+| [rules-one-holder-shown-as-none](rules-one-holder-shown-as-none.md) | A block in more than a page of holdings was shown with no holder |
+| [rules-order-swallowed-by-its-own-id](rules-order-swallowed-by-its-own-id.md) | A contact used up an order's ID, and the order was called saved |
+| [rules-postdated-order-undoes-a-later-one](rules-postdated-order-undoes-a-later-one.md) | A post-dated order outranked the trustees' later ones |
+| [rules-recovery-drops-an-unrelated-sale](rules-recovery-drops-an-unrelated-sale.md) | A recovery dropped an honest sale of a block that no thief had touched |
+| [rules-saved-but-does-nothing](rules-saved-but-does-nothing.md) | A withdrawal and an erasure were reported as saved, and did nothing |
+| [rules-second-signer-never-settles](rules-second-signer-never-settles.md) | A saved change with one more signature stayed unknown for ever |
+| [rules-split-record-has-no-limit](rules-split-record-has-no-limit.md) | One member's edits of single addresses made a record of any size |
+| [rules-wide-changes-hold-the-leader](rules-wide-changes-hold-the-leader.md) | One anonymous request stopped all writes for minutes |
+| [ruling-innocent-purchase-listed-as-forged](ruling-innocent-purchase-listed-as-forged.md) | A change that rested on a false seal was still listed as forged |
+| [ruling-new-witnesses-make-honest-sales-lapsed](ruling-new-witnesses-make-honest-sales-lapsed.md) | After most witnesses were replaced, honest sales were listed as lapsed |
+| [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
+| [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
+| [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
+| [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
+| [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
+| [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
+| [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
+| [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |
+| [upgrade-old-replicas-seal-false-states-under-version-4](upgrade-old-replicas-seal-false-states-under-version-4.md) | Replicas of 0.4.0 served an epoch of version 4 by the rules of version 3 |
+| [upkeep-draft-of-040-is-refused](upkeep-draft-of-040-is-refused.md) | An upkeep that release 0.4.0 drafted with few mirrors could not be finished |
+| [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |
