@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
@@ -99,6 +100,11 @@ func (r *Replica) applyRound(ctx context.Context, rd *round) error {
 		return err
 	} else if tree != rd.to {
 		return invalid(rd.from.Size, "the round's entries do not have the root that it claims")
+	}
+	if len(rd.record) > 0 {
+		if err := archive.MarkRules(r.cfg.Dir, p.epoch().Config.Rules); err != nil {
+			return err
+		}
 	}
 	r.line.Store(new(l[:i+1]))
 	if err := r.store(rd); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -46,6 +47,10 @@ func (r *Replica) persist(p *sealedState) error {
 		return nil
 	}
 	if p.epoch().Number != r.persisted.Epoch {
+		// A replica that caught up has not applied the epoch's round.
+		if err := archive.MarkRules(r.cfg.Dir, p.epoch().Config.Rules); err != nil {
+			return err
+		}
 		if err := r.archive.PutRecords(p.chain.Files()); err != nil {
 			return err
 		}
