@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -59,6 +60,17 @@ const (
 	orRule = `As a last resort, the trustees may give them up: put the "give_up" object from ` + FindingsFile + ` in their ruling, and run again with --ruling.`
 )
 
+// onOtherRecord quotes the first cosigner that refused because it holds another record, or returns "".
+func onOtherRecord(heard Heard) string {
+	for _, name := range slices.Sorted(maps.Keys(heard.Silent)) {
+		// The error has come over the network, as text.
+		if why := heard.Silent[name].Error(); strings.Contains(why, trust.ErrOtherRecord.Error()) {
+			return fmt.Sprintf("%s: %.400q", name, why)
+		}
+	}
+	return ""
+}
+
 // refuse explains an error of head.Find.
 func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 	r := &Refusal{Reason: err.Error()}
@@ -67,6 +79,9 @@ func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 		r.WayOn = fmt.Sprintf("Bring %d more online and run again; answers to a fence are kept, so they need not all be up at once. No ruling replaces a quorum.", few.Need-few.Have)
 		if few.Have == 0 {
 			r.WayOn = "The findings say why each was silent; check the network and the trust file. " + r.WayOn
+		}
+		if why := onOtherRecord(s.heard); why != "" {
+			r.WayOn = fmt.Sprintf("Cosigners that are online refuse, since they took another record for this epoch (%s). See docs/recovery.md on two records. If others are only down: %s", why, r.WayOn)
 		}
 	}
 	if conflict, ok := errors.AsType[*head.Conflict](err); ok {

@@ -21,6 +21,12 @@ func TestAGateLeavesItsRecordOnlyIfItsTrusteesSaySoAndItCosignedNoChange(t *test
 			*r = *tt.Recovery(founded.Current(), log.Tree(9))
 			r.StateRoot[0]++
 		}, 11, true},
+		"it cosigned the opening of a shorter head": {func(r *trust.Record) {
+			*r = *tt.Recovery(founded.Current(), log.Tree(8))
+		}, 10, true},
+		"it cosigned a change after a shorter head": {func(r *trust.Record) {
+			*r = *tt.Recovery(founded.Current(), log.Tree(8))
+		}, 11, false},
 		// That checkpoint is the first to save the open round at the end of its head.
 		"it cosigned the opening of a longer head": {nil, 12, false},
 		"it cosigned a change too":                 {nil, 13, false},
