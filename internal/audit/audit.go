@@ -59,6 +59,8 @@ type Auditor struct {
 
 	// Upkeep has Settle find an upkeep's head, which keeps a round that the fence cut short.
 	Upkeep bool
+	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
+	FencedHere uint64
 
 	// progress yields what Dir holds. It starts loading early, since it is large.
 	progress func() (*saved, error)
@@ -102,7 +104,7 @@ type Result struct {
 func (a *Auditor) Learn(ctx context.Context) {
 	var unsure error
 	// Nothing is settled without a quorum's answers in that very epoch, so it is safe to go on.
-	if a.Chain, unsure = cosigners.Learn(ctx, a.Client, a.Sources.Extend(a.Chain)); unsure != nil {
+	if a.Chain, unsure = cosigners.LearnAfterFence(ctx, a.Client, a.Sources.Extend(a.Chain), a.FencedHere); unsure != nil {
 		a.Log.Printf("%v", unsure)
 	}
 }

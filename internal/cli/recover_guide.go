@@ -17,13 +17,11 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// The files that recover adds to those of package recovery.
-const (
-	// inboxDir takes the copies that trustees have signed.
-	inboxDir = "signed"
-	// publicTrustFile is the trust file with the new record, for newcomers.
-	publicTrustFile = "public.trust"
-)
+// inboxDir, in a recovery's directory, takes the copies that trustees have signed.
+const inboxDir = "signed"
+
+// needsThisRelease is said since a recovery names the newest rules, and cannot ask the replicas first.
+const needsThisRelease = "The replicas need this release or a later one."
 
 // A guide tells people where a recovery stands, and what comes next.
 type guide struct {
@@ -103,7 +101,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	// The seed appears before the command ends, so these are needed beforehand.
 	starts, err := f.replicaCommands(record, moved)
 	if len(starts) > 0 {
-		g.add("Operations", `ready a clean machine for each of these, and run it there once the recovery says "replicas can start".`, starts...)
+		g.add("Operations", `ready a clean machine for each of these, and run it there once the recovery says "replicas can start". `+needsThisRelease, starts...)
 	}
 	return g, err
 }
@@ -126,23 +124,20 @@ func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *audit.Refusal) *guide
 	return g
 }
 
-// finalGuide writes the files that the last steps need, and lists those steps. order may be nil.
+// finalGuide lists the last steps. order may be nil.
 func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*guide, error) {
 	record := o.Record
-	trustFile := filepath.Join(f.dir, publicTrustFile)
+	trustFile := filepath.Join(f.dir, recovery.PublicTrustFile)
 	g := &guide{Done: fmt.Sprintf("Epoch %d is open, with state root %s. Its certificate has been verified.", record.Epoch, record.StateRoot)}
 	if o.Earlier {
 		g.Done = fmt.Sprintf("The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --log-key, or a new directory for --new-keys.", f.dir, record.Epoch)
-	}
-	if err := durable.WriteFile(trustFile, o.Verified.Chain.WithAddresses(o.Addresses).Marshal(), 0o644); err != nil {
-		return nil, err
 	}
 	seed := filepath.Join(f.dir, audit.SeedDir)
 	starts, err := f.replicaCommands(record, o.Addresses)
 	if err != nil {
 		return nil, err
 	}
-	g.add("Operations", fmt.Sprintf("take the old replicas off the network. Start fresh ones on clean machines, with the log key %s and --seed %s. Writes resume then.", f.logKey, seed), starts...)
+	g.add("Operations", fmt.Sprintf("take the old replicas off the network. Start fresh ones on clean machines, with the log key %s and --seed %s. %s Writes resume then.", f.logKey, seed, needsThisRelease), starts...)
 	for _, address := range o.Undelivered {
 		g.add("Operations", fmt.Sprintf("The replica at %s did not take the seed. Unless it has one, run this again, or copy the seed to it.", address))
 	}

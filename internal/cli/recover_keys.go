@@ -42,9 +42,9 @@ func (d keyDir) key(name string) (string, sig.PublicKey, error) {
 	return path, key.Public(), nil
 }
 
-// nodeKey is key for one that no record names. Its public half stays beside it, so that
-// no other is made once it has been handed over.
-func (d keyDir) nodeKey(name string) (string, sig.PublicKey, error) {
+// notedKey is key, but the public half stays beside it, so that no other is made once it
+// has been handed over.
+func (d keyDir) notedKey(name string) (string, sig.PublicKey, error) {
 	path, half := filepath.Join(string(d), name+".key"), filepath.Join(string(d), name+".pub")
 	noted, _ := durable.Load(half, func(text []byte) (sig.PublicKey, error) { // a damaged one is written again
 		return sig.ParsePublicKey(strings.TrimSpace(string(text)))
@@ -59,10 +59,28 @@ func (d keyDir) nodeKey(name string) (string, sig.PublicKey, error) {
 	return path, key, err
 }
 
+func (d keyDir) has(name string) bool {
+	_, err := os.Stat(filepath.Join(string(d), name))
+	return err == nil
+}
+
+// makeLogKey refuses to replace a log key that has left, since another would start another recovery.
+func (f *recoverFlags) makeLogKey() (string, error) {
+	d := keyDir(f.keyDir)
+	// Release 0.4.0 noted no public halves, but made these keys only for a drafted record.
+	_, noRecord := os.Stat(filepath.Join(f.dir, recovery.RecordFile))
+	used := d.has("log.pub") || noRecord == nil && (d.has("operator.key") || d.has("replica-1.key"))
+	if used && !d.has("log.key") {
+		return "", fmt.Errorf("--new-keys: %s has served a recovery, and its log.key is gone. To go on with that recovery, put the key back or give it with --log-key. Another recovery needs a new directory", d)
+	}
+	path, _, err := d.notedKey("log")
+	return path, err
+}
+
 // makeKeys stands in for --log-key and --pool-key, where they are not given.
 func (f *recoverFlags) makeKeys(ctx context.Context, a audit.Auditor) (err error) {
 	if f.logKey == "" {
-		if f.logKey, _, err = keyDir(f.keyDir).key("log"); err != nil {
+		if f.logKey, err = f.makeLogKey(); err != nil {
 			return err
 		}
 	}
@@ -80,19 +98,20 @@ func (f *recoverFlags) makeKeys(ctx context.Context, a audit.Auditor) (err error
 		}
 		return nil
 	}
+	a.FencedHere = recovery.FencedEpoch(f.dir)
 	a.Learn(ctx) // the trust file may be from before the registrar's last keys
 	// A resumed run must name the same keys, even if its trust file has gained a record.
+	d := keyDir(f.keyDir)
 	made := func(n int) bool {
-		_, err := os.Stat(filepath.Join(f.keyDir, fmt.Sprintf("registrar-%d.key", n)))
-		return err == nil
+		return d.has(fmt.Sprintf("registrar-%d.key", n)) || d.has(fmt.Sprintf("registrar-%d.pub", n))
 	}
 	before := a.Chain.Registrars()
 	for n := 1; n <= max(len(before.Contacts), int(f.poolThreshold)) || made(n); n++ {
-		path, _, err := keyDir(f.keyDir).key(fmt.Sprint("registrar-", n))
+		_, key, err := d.notedKey(fmt.Sprint("registrar-", n))
 		if err != nil {
 			return err
 		}
-		f.poolKeys = append(f.poolKeys, path)
+		f.poolKeys = append(f.poolKeys, key.String())
 	}
 	return nil
 }
@@ -106,7 +125,7 @@ func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Address
 	if f.keyDir == "" || len(f.deliver) > 0 {
 		return nil, nil
 	}
-	_, operator, err := keyDir(f.keyDir).nodeKey("operator")
+	_, operator, err := keyDir(f.keyDir).notedKey("operator")
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +140,7 @@ func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Address
 			return nil, err
 		}
 		name := fmt.Sprint("replica-", i+1)
-		path, key, err := keyDir(f.keyDir).nodeKey(name)
+		path, key, err := keyDir(f.keyDir).notedKey(name)
 		if err != nil {
 			return nil, err
 		}
@@ -132,7 +151,7 @@ func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Address
 			local = u.Hostname()
 		}
 		own[i] = []string{
-			"replica", "--trust", f.trust, "--seed", filepath.Join(f.dir, audit.SeedDir), "--log-key", f.logKey,
+			"replica", "--trust", filepath.Join(f.dir, recovery.PublicTrustFile), "--seed", filepath.Join(f.dir, audit.SeedDir), "--log-key", f.logKey,
 			"--key", path, "--dir", fmt.Sprintf("%s-epoch-%d", name, record.Epoch),
 			"--listen", net.JoinHostPort(local, cmp.Or(u.Port(), u.Scheme)), "--peer-listen", net.JoinHostPort(local, peerPort),
 		}

@@ -18,6 +18,12 @@ const learnTimeout = 20 * time.Second
 // been replaced, and so lack the record, so a fence makes it wait for every cosigner. If no quorum
 // replies, or a fence leaves some unheard, there may be newer records: it then returns what it has, and an error.
 func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*trust.Chain, error) {
+	return LearnAfterFence(ctx, client, chain, 0)
+}
+
+// LearnAfterFence is Learn for a caller that has itself fenced an epoch, and keeps writes stopped while
+// it waits. That fence is no sign of a successor, so cosigners beyond a quorum get only their Grace.
+func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFence uint64) (*trust.Chain, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for {
@@ -30,7 +36,7 @@ func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*tru
 			if err != nil {
 				return nil, err
 			}
-			if bundle.Fence != nil && e.CheckFence(bundle.Fence) == nil {
+			if e.Number != ownFence && bundle.Fence != nil && e.CheckFence(bundle.Fence) == nil {
 				fenced.Store(true)
 			}
 			// A bad record proves nothing about the good ones before it.
@@ -40,9 +46,13 @@ func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*tru
 			}
 			return longer, nil
 		})
+		var grace time.Duration
+		if e.Number == ownFence {
+			grace = Grace
+		}
 		poll.Wait(func() bool {
 			return Quorum(e, poll.Replies) && (!fenced.Load() || longest(known, poll.Replies) != known)
-		}, 0)
+		}, grace)
 		chain = longest(known, poll.Replies)
 		if chain != known {
 			continue

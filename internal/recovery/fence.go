@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -123,6 +124,17 @@ func parseAnswers(file []byte) ([]trust.Answer, error) {
 		}
 	}
 	return list, nil
+}
+
+// FencedEpoch returns the epoch for whose fence an unfinished recovery in dir holds answers, or 0.
+func FencedEpoch(dir string) uint64 {
+	// Run reports damage to either file.
+	order, _ := durable.Load(filepath.Join(dir, FenceFile), trust.ParseFence)
+	held, _ := durable.Load(filepath.Join(dir, answersFile), parseAnswers)
+	if order == nil || len(held) == 0 || exists(dir, CertificateFile) {
+		return 0
+	}
+	return order.Epoch
 }
 
 // fence sends the order to every witness and mirror.

@@ -78,7 +78,7 @@ func (r *recovery) cosignOpening(ctx context.Context, chain *trust.Chain, c *cer
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(r.patience(), fetchFor))
 	defer cancel()
-	published, _, err := certificates.Fetch(ctx, chain, r.Record.Epoch, archive.Nodes(chain))
+	published, _, err := certificates.Fetch(ctx, chain, r.Record.Epoch, archive.Nodes(r.atNewAddresses(chain)))
 	if err == nil && isOpening(published.Checkpoint) {
 		return published.Checkpoint, nil
 	}

@@ -86,8 +86,10 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 	if !archive.Exists(dir) {
 		return nil, fmt.Errorf("%s is gone: delete %s and run again to write it anew", dir, r.path(unsignedFile))
 	}
+	replaced := r.handingOver(ctx, chain) // at their old addresses
+	chain = r.atNewAddresses(chain)
 	var mirrors []string
-	for _, m := range slices.Concat(chain.Current().Config.Mirrors.Members, r.handingOver(ctx, chain)) {
+	for _, m := range slices.Concat(chain.Current().Config.Mirrors.Members, replaced) {
 		mirrors = append(mirrors, m.URL)
 	}
 	seed, err := archive.Open(dir, archive.Options{Peers: mirrors, Key: r.LogKey, Logger: slog.New(slog.DiscardHandler)})
@@ -152,6 +154,9 @@ func failures(signers []cosign.Signer) string {
 // would leave the witnesses unable to cosign the certificate's checkpoint.
 func (r *recovery) finish(c *certificate.Certificate, verified *certificate.Verified) error {
 	r.certificate, r.Verified = c, verified
+	if err := r.writeChanged(PublicTrustFile, r.atNewAddresses(verified.Chain).Marshal()); err != nil {
+		return err
+	}
 	if _, err := os.Stat(r.path(partialSeed)); !errors.Is(err, fs.ErrNotExist) {
 		if err := durable.Rename(r.path(partialSeed), r.path(audit.SeedDir)); err != nil {
 			return err

@@ -14,7 +14,7 @@ const publishFor = 2 * time.Second
 func (r *recovery) shareCertificate(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, publishFor)
 	defer cancel()
-	took, err := certificates.Publish(ctx, r.Chain, r.certificate, r.LogKey)
+	took, err := certificates.Publish(ctx, r.atNewAddresses(r.Chain), r.certificate, r.LogKey)
 	if len(took) == 0 {
 		r.Log.Printf("no mirror took the certificate, so the public cannot fetch it yet: run cadastre certificate publish. %v", err)
 	}

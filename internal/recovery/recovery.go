@@ -52,6 +52,8 @@ const (
 	RecordFile      = "record"
 	// TrustFile is the chain up to the fenced epoch, for trustees to check against.
 	TrustFile = "fenced.trust"
+	// PublicTrustFile is the chain with the new record, for the new replicas and for newcomers.
+	PublicTrustFile = "public.trust"
 
 	answersFile  = "answers"
 	rulingFile   = "record.ruling"
@@ -102,7 +104,9 @@ type Outcome struct {
 type recovery struct {
 	Options
 	Outcome
-	sender *delivery.Sender
+	// trusted is the trust file's newest epoch, for which its addresses were written.
+	trusted uint64
+	sender  *delivery.Sender
 	// early is the state that is being written ahead of the seed, or nil.
 	early *earlyState
 	// certificate is set once the recovery is complete.
@@ -123,7 +127,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 			err = fmt.Errorf("%w\nThe disk is full. Nothing is lost: make room for %s, or move it whole to a larger disk, and run the same command again", err, options.Dir)
 		}
 	}()
-	r := &recovery{Options: options}
+	r := &recovery{Options: options, trusted: options.Chain.Current().Number}
 	if r.LogKey == nil {
 		return &r.Outcome, errors.New("no new log key: make one with `cadastre key new` and give it with --log-key")
 	}
@@ -138,12 +142,15 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	if err := durable.RemoveTemps(r.Dir); err != nil {
 		return &r.Outcome, err
 	}
+	r.FencedHere = FencedEpoch(r.Dir)
 	ctx, cancel := context.WithCancel(ctx)
 	r.sender = delivery.NewSender(ctx, r.LogKey, r.Deliver, r.Log)
 	defer r.sender.Wait()
 	defer cancel()
 	err = r.run(ctx)
-	r.Addresses = r.nextAddresses()
+	if r.Record != nil {
+		r.Addresses = r.addressesUnder(r.Record)
+	}
 	if err != nil {
 		return &r.Outcome, err
 	}
@@ -156,18 +163,6 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		return &r.Outcome, fmt.Errorf("the seed is ready, but the report on documents is not final, so run the same command again: %w", err)
 	}
 	return &r.Outcome, nil
-}
-
-// nextAddresses keeps every cosigner's, since the epoch is opened at those.
-func (r *recovery) nextAddresses() trust.Addresses {
-	addresses := r.Chain.Addresses()
-	if r.Record == nil {
-		return addresses
-	}
-	if closed := r.Chain.Epoch(r.Record.Epoch - 1); closed != nil {
-		addresses.Replicas = addresses.Outlasting(&closed.Record.Config, &r.Record.Config).Replicas
-	}
-	return addresses
 }
 
 func (r *recovery) run(ctx context.Context) error {

@@ -105,6 +105,7 @@ func (r *recovery) signedRecords(own *trust.Record) ([]*trust.Record, error) {
 			merged := *signed
 			merged.Signatures = nil
 			if own != nil && own.Digest() == signed.Digest() {
+				merged = *own // whose briefing may hold signatures on the members' order
 				merged.Signatures = slices.Clone(own.Signatures)
 			}
 			i, records = len(records), append(records, &merged)

@@ -1,0 +1,34 @@
+package recovery
+
+import "meridian.example/cadastre/trust"
+
+// addressesUnder returns those of the trust file's addresses that no later record has replaced,
+// up to and including this one. A trust file that has the record keeps its cosigners' addresses,
+// so that the epoch can be opened even if a signed URL is wrong.
+func (r *recovery) addressesUnder(record *trust.Record) trust.Addresses {
+	addresses := r.Chain.Addresses()
+	closed := r.Chain.Epoch(record.Epoch - 1)
+	if closed == nil {
+		return addresses
+	}
+	for n := r.trusted; n < closed.Number; n++ {
+		now := r.Chain.Epoch(n)
+		kept := addresses.Outlasting(&now.Record.Config, &r.Chain.Epoch(n+1).Record.Config)
+		for name, url := range addresses.Cosigners {
+			if _, member := now.Cosigner(name); member == trust.NoRole {
+				kept.Cosigners[name] = url // it was written for a later epoch
+			}
+		}
+		addresses = kept
+	}
+	kept := addresses.Outlasting(&closed.Record.Config, &record.Config)
+	if r.trusted >= record.Epoch {
+		kept.Cosigners = addresses.Cosigners
+	}
+	return kept
+}
+
+// atNewAddresses returns chain with the addresses at which the new epoch's nodes are called.
+func (r *recovery) atNewAddresses(chain *trust.Chain) *trust.Chain {
+	return chain.WithAddresses(r.addressesUnder(r.Record))
+}

@@ -1,0 +1,11 @@
+# `recover` started replicas at an address that an upkeep had replaced
+
+**Found by** a model acting as tester of the fixes to recovery and upkeep.
+
+**How it showed.** With a trust file from before the upkeep, the printed commands and `public.trust` had the old address.
+
+**Cause.** Only the last record was asked which addresses outlast it.
+
+**Fix.** Every record after the trust file's newest is asked. An upkeep that is given an older trust file may have the same gap, which was not tried.
+
+**Test.** `TestNewReplicasAreNotSentToAnAddressThatALearntEpochReplaced`.
