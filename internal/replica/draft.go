@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
@@ -109,7 +108,7 @@ func (l *leader) admit(c logged, s submission, allowed *allowance) (place, error
 	if rules.IsOrder(l.txn, act) { // or a holder could keep it out, by taking every turn
 		limit = unlimitedReads
 	}
-	reads, err := rules.AdmitWithin(l.txn, act, time.Now(), limit)
+	reads, err := rules.AdmitWithin(l.txn, act, l.witnessedNow(), limit)
 	allowed.reads += reads
 	if errors.Is(err, rules.ErrTooWide) {
 		return place{}, err

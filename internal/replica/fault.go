@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/rules"
 )
@@ -48,7 +47,7 @@ func (r *run) end(why error) {
 func (l *leader) blame(act *rules.Act, why error) error {
 	allows := func(p *sealedState) bool {
 		// A wide change is not judged again: its refusal waits, as if the states differed.
-		_, same := rules.AdmitWithin(p.state, act, time.Now(), rules.FewReads)
+		_, same := rules.AdmitWithin(p.state, act, l.witnessedNow(), rules.FewReads)
 		return same == nil || same.Error() != why.Error()
 	}
 	line := *l.line.Load()

@@ -52,6 +52,8 @@ type registry struct {
 	intercept atomic.Pointer[func(cosigner string, r *http.Request) bool]
 	// onLog, if set, sees each message that a replica logs, and holds up the goroutine that logs it.
 	onLog atomic.Pointer[func(message string)]
+	// ahead, if set, has how far each witness's clock is ahead of the replicas'.
+	ahead atomic.Pointer[map[string]time.Duration]
 
 	mu      sync.Mutex
 	running []*running
@@ -171,7 +173,13 @@ func (g *registry) startCosigner(name string, l net.Listener) {
 		wg.Go(func() { m.Run(ctx); _ = server.Close(); _ = m.Close() })
 		return
 	}
-	w, err := witness.New(witness.Config{Dir: dir, Key: testKey(name), Chain: g.chain, Logger: quiet})
+	now := func() time.Time {
+		if ahead := g.ahead.Load(); ahead != nil {
+			return time.Now().Add((*ahead)[name])
+		}
+		return time.Now()
+	}
+	w, err := witness.New(witness.Config{Dir: dir, Key: testKey(name), Chain: g.chain, Logger: quiet, Now: now})
 	check(g.t, err)
 	wg.Go(func() { _ = w.Serve(ctx, l, gated(w.Handler())); _ = w.Close() })
 }

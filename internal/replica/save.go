@@ -52,6 +52,6 @@ func (r *Replica) publish(l line) error {
 		r.meetPeers(p.chain)
 	}
 	r.line.Store(&l)
-	r.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass()
+	r.published.Swap(&publication{at: time.Now(), witnessed: witnessedAt(p), next: newRelay()}).next.pass()
 	return nil
 }

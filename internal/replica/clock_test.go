@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+)
+
+func TestWitnessesClocksDecideWhetherATransferHasLapsed(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		ahead   map[string]time.Duration
+		expires time.Duration // by the leader's clock
+		lapsed  bool
+	}{
+		"the leader is behind":  {map[string]time.Duration{"w1": 2 * day, "w2": 2 * day, "w3": 2 * day}, day, true},
+		"the leader is ahead":   {map[string]time.Duration{"w1": -2 * day, "w2": -2 * day, "w3": -2 * day}, -day, false},
+		"one witness is ahead":  {map[string]time.Duration{"w1": 2 * day}, day, false},
+		"one witness is behind": {map[string]time.Duration{"w1": -2 * day}, -day, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRegistry(t, 1)
+			g.ahead.Store(&c.ahead)
+			g.silence("w4") // so that every checkpoint has w1's line
+			r, err := number.Parse("AS7")
+			check(t, err)
+			acme := g.holding("ACME", entry.NewDocument(nil), r).Change.ID()
+			sale := &entry.Transfer{From: acme, To: entry.Pool, Range: r, Expires: uint64(time.Now().Add(c.expires).Unix())}
+			why := g.refusal(g.sign(sale, testKey("ACME")))
+			if c.lapsed && !strings.Contains(why, "lapsed") || !c.lapsed && why != "" {
+				t.Errorf("the answer is %q", why)
+			}
+		})
+	}
+}
