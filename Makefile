@@ -16,7 +16,7 @@ SOURCE  := README.md CHANGELOG.md LICENSE Makefile go.mod go.sum .ci .gitattribu
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
-.PHONY: build install demo test test-portable test-race test-interop lint dist
+.PHONY: build install demo test test-portable test-race test-interop known-issues lint dist
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -58,6 +58,10 @@ test-race:
 
 test-interop:
 	cd interop && $(GO) $(TEST) ./...
+
+# These scripts show bugs that are still open, and are expected to fail. Each runs a cluster.
+known-issues: build
+	$(GO) test -tags known -count=1 -v -parallel $(PACKAGES_AT_ONCE) -timeout 30m ./internal/e2e/known
 
 # The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
 lint:
