@@ -118,7 +118,7 @@ func (a *Archive) adopt(dir string, seed *Proven) error {
 	var parts errgroup.Group
 	parts.Go(func() error { return a.Log.Adopt(seed.Skeleton) })
 	parts.Go(func() error {
-		return errors.Join(a.Documents.Truncate(seed.Skeleton.Size()), a.Documents.Merge(DocumentDir(dir)))
+		return errors.Join(a.Documents.Truncate(seed.Skeleton.Size()), a.Documents.Merge(DocumentDir(dir), seed.Skeleton.Size()))
 	})
 	parts.Go(func() error {
 		if err := CopyState(dir, a.Dir); err != nil { // a replica has other ways to a state

@@ -1,6 +1,9 @@
 package durable
 
 import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,5 +29,27 @@ func TestCopyRefusesWhatCouldBlockOrNeverEnd(t *testing.T) {
 	}
 	if err := CopyAtMost(huge, to, 1<<20-1); err == nil || !strings.Contains(err.Error(), "limit") {
 		t.Errorf("copying a file past the limit gave %v", err)
+	}
+}
+
+func TestCopyOfASparseFileHasTheSameBytes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	from, to := filepath.Join(t.TempDir(), "from"), filepath.Join(t.TempDir(), "to")
+	for range 20 {
+		want := make([]byte, 1+random.IntN(1<<18))
+		f, err := os.Create(from)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range random.IntN(6) {
+			at := random.IntN(len(want))
+			want[at] = 1
+			_, failed := f.WriteAt(want[at:at+1], int64(at))
+			err = errors.Join(err, failed)
+		}
+		err = errors.Join(err, f.Truncate(int64(len(want))), f.Close(), Copy(from, to))
+		if got, _ := os.ReadFile(to); err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("the copy has %d bytes of %d, or other ones: %v", len(got), len(want), err)
+		}
 	}
 }

@@ -125,7 +125,8 @@ func OpenRegular(path string) (*os.File, fs.FileInfo, error) {
 }
 
 // Copy replaces to with a copy of the regular file from, as long as that was
-// on opening. The two share no storage.
+// on opening. The two share no storage. Holes stay holes, since a sparse file
+// of any size costs an intruder nothing.
 func Copy(from, to string) error { return CopyAtMost(from, to, math.MaxInt64) }
 
 // CopyAtMost is Copy for a file that must have no more than limit bytes.
@@ -143,10 +144,28 @@ func CopyAtMost(from, to string, limit int64) error {
 		return err
 	}
 	defer dst.Abort()
-	if _, err := io.Copy(dst, io.LimitReader(src, info.Size())); err != nil {
+	if err := copyData(dst.File, src, info.Size()); err != nil {
 		return err
 	}
 	return dst.Commit()
+}
+
+// copyData gives the empty file dst the first size bytes of src, and writes none for its holes.
+func copyData(dst, src *os.File, size int64) error {
+	for at := NextData(src, 0); at < size; {
+		end := min(nextHole(src, at), size)
+		_, badSrc := src.Seek(at, io.SeekStart)
+		_, badDst := dst.Seek(at, io.SeekStart)
+		if err := errors.Join(badSrc, badDst); err != nil {
+			return err
+		}
+		copied, err := io.Copy(dst, io.LimitReader(src, end-at))
+		if err != nil || copied < end-at { // src was cut short meanwhile
+			return err
+		}
+		at = max(end, NextData(src, end))
+	}
+	return dst.Truncate(size)
 }
 
 // Link replaces to with the immutable file from: a hard link where the file

@@ -54,7 +54,7 @@ func TestListAloneDeletesNothing(t *testing.T) {
 	dir, seed := t.TempDir(), t.TempDir()
 	must(t, open(t, seed).Erase(doc(1).Key))
 	s := open(t, dir, doc(1))
-	must(t, errors.Join(s.Merge(seed), s.Tidy(0), s.rewrite(0)))
+	must(t, errors.Join(s.Merge(seed, 1<<20), s.Tidy(0), s.rewrite(0)))
 	if held(s, doc(1)) != 0 {
 		t.Error("a listed document is served")
 	}

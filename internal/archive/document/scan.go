@@ -128,7 +128,7 @@ func (w *window) skipDamage() {
 	if isFile && zeros == len(w.ahead) && w.err == nil {
 		// A sparse file of any size costs an intruder nothing, so its holes are not read.
 		read := w.offset + int64(zeros)
-		w.offset = max(w.offset+1, nextData(f, read)-headLen+1)
+		w.offset = max(w.offset+1, durable.NextData(f, read)-headLen+1)
 		w.ahead = nil
 		_, w.err = f.Seek(w.offset, io.SeekStart)
 		return

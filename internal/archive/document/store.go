@@ -1,14 +1,18 @@
 package document
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
@@ -152,30 +156,51 @@ func (s *Store) Keys(n uint64) (keys []Key, err error) {
 	return keys, err
 }
 
-// Merge takes in the documents of the store in dir, and withholds those that it lists
-// as erased. Nothing is deleted on that list's word.
-func (s *Store) Merge(dir string) error {
+// holeBytes is the length of the smallest hole in a file, on the usual file systems.
+const holeBytes = 4096
+
+// Merge takes in the documents that the store in dir has for the entries below end, and
+// withholds those that it lists as erased. Nothing is deleted on that list's word.
+//
+// It writes no more than the packs in dir take of their disk. So it leaves any document that
+// may lie partly in a hole, for the caller to fetch once an entry is seen to name it.
+func (s *Store) Merge(dir string, end uint64) error {
 	from := NewDir(dir)
 	packs, err := from.packs()
 	if err != nil {
 		return err
 	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, n := range packs {
-		if _, err = os.Stat(packPath(s.dir.path, n)); errors.Is(err, fs.ErrNotExist) {
-			err = durable.Copy(packPath(dir, n), packPath(s.dir.path, n))
-		} else {
-			batch := s.NewBatch()
-			err = errors.Join(from.Scan(n*segment.Size, (n+1)*segment.Size, batch.Add), batch.Flush())
+		if n*segment.Size < end {
+			group.Go(func() error { return s.mergePack(from, n, end) })
 		}
-		if err != nil {
-			return err
-		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	erased, err := ReadErased(dir)
 	if err != nil {
 		return err
 	}
 	return s.Withhold(erased...)
+}
+
+func (s *Store) mergePack(from *Dir, n, end uint64) error {
+	hole := make([]byte, holeBytes)
+	var unread error
+	err := s.Fill(n, func(add func(Key, []byte)) {
+		unread = from.scanPack(n, func(k Key, _ int64, data []byte) {
+			if k.Index/segment.Size == n && k.Index < end && !bytes.Contains(data, hole) && k.Matches(data) {
+				add(k, data)
+			}
+		})
+	})
+	if errors.Is(unread, errFalseFrames) { // As with other damage, the rest comes from other copies.
+		return err
+	}
+	return errors.Join(unread, err)
 }
 
 // Fill stores the documents of segment n that stream shows to add, which must match

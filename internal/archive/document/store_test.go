@@ -52,10 +52,10 @@ func TestErasedDocumentLeavesTheDiskAndNeverReturns(t *testing.T) {
 	dir, shared := t.TempDir(), t.TempDir()
 	secret, neighbor, far := doc(1), doc(2), doc(segment.Size+1)
 	s := open(t, dir, secret, neighbor, far)
-	must(t, open(t, shared).Merge(dir))
+	must(t, open(t, shared).Merge(dir, 2*segment.Size))
 	must(t, errors.Join(s.Erase(secret.Key), s.Put(secret)))
 	s = open(t, dir, secret)
-	must(t, s.Merge(shared))
+	must(t, s.Merge(shared, 2*segment.Size))
 	if _, err := s.Get(secret.Key); !errors.Is(err, ErrNotHeld) || onDisk(t, dir, secret) {
 		t.Fatalf("the erased document survives: %v", err)
 	}
@@ -78,7 +78,7 @@ func TestCrashInTheMiddleOfErasingIsFinished(t *testing.T) {
 func TestPutDoesNotReachAHardLinkedCopy(t *testing.T) {
 	dir, shared := t.TempDir(), t.TempDir()
 	s := open(t, dir, doc(1))
-	must(t, errors.Join(open(t, shared).Merge(dir), s.Put(doc(2))))
+	must(t, errors.Join(open(t, shared).Merge(dir, 2*segment.Size), s.Put(doc(2))))
 	if held(s, doc(1), doc(2)) != 2 || onDisk(t, shared, doc(2)) {
 		t.Fatal("the two copies were not kept apart")
 	}
