@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/certificates"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/witness"
@@ -138,17 +137,6 @@ func (m *Mirror) serveAddCosigned(w http.ResponseWriter, r *http.Request) ([]byt
 		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}
 	return nil, m.addCosigned(s)
-}
-
-func (m *Mirror) serveAddDocuments(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
-	if g := m.store.State(); g.Fence != nil {
-		return nil, gate.Refuse(http.StatusGone, "epoch %d is fenced", g.Fence.Epoch)
-	}
-	batch := m.archive.Documents.NewBatch()
-	if err := document.ReadPack(r.Body, batch.Add); err != nil {
-		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
-	}
-	return nil, batch.Flush()
 }
 
 func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, error) {

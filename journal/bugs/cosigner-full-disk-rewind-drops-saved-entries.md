@@ -12,7 +12,6 @@ was not compared with what must stay.
 and not below what must stay. The one exception is a mirror that has yet to join a recovery's epoch: the recovery's seed may
 be the only whole copy, and refusing would block the recovery. An epoch may leave 64 branches, and further ones are refused.
 
-Documents that no entry names still have no bound. A quota would need to delete some, and those past the log's end may be a
-dead branch's evidence. Nor would it help, since the log key can fill a disk with entries too.
+Documents that no entry names are [a bug of their own](mirror-keeps-documents-that-no-entry-names.md).
 
 **Test.** `TestFailedRewindLeavesWhatWasCosigned`, `TestDeadBranchesAreLimitedAndNeverPruned`.
