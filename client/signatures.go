@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
@@ -32,10 +31,13 @@ func (e *UndersignedError) Error() string {
 		e.Index, e.Missing)
 }
 
-// judgeFor bounds the reading of histories, whose length the replica chooses.
-const judgeFor = 5 * time.Second
+const (
+	// maxJudged is the longest log that is read to clear a copy, and judgeFor bounds the reading.
+	maxJudged = 1 << 20
+	judgeFor  = 5 * time.Second
+)
 
-// checkSigners returns an *UndersignedError if logged, the entry at index, may have less authority than w.
+// checkSigners returns an *UndersignedError unless logged, the entry at index, is proven to have all the authority of w.
 func (c *Client) checkSigners(ctx context.Context, head *Head, index uint64, w *write, logged *entry.Change) error {
 	have := signers.Of(logged)
 	missing := slices.DeleteFunc(signers.Of(w.change.Change), func(key sig.PublicKey) bool { return slices.Contains(have, key) })
@@ -43,62 +45,35 @@ func (c *Client) checkSigners(ctx context.Context, head *Head, index uint64, w *
 		return nil
 	}
 	undersigned := &UndersignedError{index, missing}
-	// The leader may have made this copy out of what it was sent. It also seals
-	// the state and can leave entries out of a history, so neither clears it.
-	if index >= w.unsentBelow {
-		return undersigned
-	}
 	byTrustees := signers.Quorum(signers.EpochAt(head.chain, index), have)
-	if !byTrustees && signers.Quorum(head.chain.Current(), slices.Concat(have, missing)) {
+	if index >= maxJudged || !byTrustees && signers.Quorum(head.chain.Current(), slices.Concat(have, missing)) {
 		return undersigned
 	}
 	ctx, cancel := context.WithTimeout(ctx, judgeFor)
 	defer cancel()
+	steps, err := c.stepsUpTo(ctx, head, index+1, append(slices.Clip(logged.Parties()), entry.Pool))
+	if err != nil {
+		return undersigned
+	}
 	before := index
 	if logged.Op.Code() == entry.CodeEnrol { // which is signed by the contacts that it brings
 		before++
 	}
-	authorises := func(holder *state.Holder) bool {
-		return byTrustees && holder.LastResort || isEnough(holder, logged.Op, have)
+	holderThen := func(id entry.HolderID) *state.Holder {
+		earlier := slices.DeleteFunc(slices.Clone(steps[id]), func(s keyring.Step) bool { return s.Index >= before })
+		return keyring.Before(before, id, head.chain.Effects(), earlier).Holder()
 	}
 	for _, id := range logged.Parties() {
-		if !c.wasSo(ctx, head, id, before, authorises) {
+		holder := holderThen(id)
+		isOrder := byTrustees && holder.LastResort
+		if !isOrder && !isEnough(holder, logged.Op, have) {
 			return undersigned
 		}
 	}
-	approves := func(pool *state.Holder) bool { return countSigned(pool, entry.RoleTransfer, have) > 0 }
-	if !byTrustees && rules.NeedsApproval(logged.Op) && !c.wasSo(ctx, head, entry.Pool, index, approves) {
+	if !byTrustees && rules.NeedsApproval(logged.Op) && countSigned(holderThen(entry.Pool), entry.RoleTransfer, have) == 0 {
 		return undersigned
 	}
 	return nil
-}
-
-// wasSo reports whether a holder's contacts and thresholds are shown to have passed test just before an entry.
-func (c *Client) wasSo(ctx context.Context, head *Head, id entry.HolderID, index uint64, test func(*state.Holder) bool) bool {
-	epochs := head.chain.Effects()
-	if id == entry.Pool {
-		// Its history has every allocation. Keys that the trustees gave it, and that it still has, need none.
-		given := keyring.New(id)
-		given.Open(epochs, index)
-		present, err := c.Holder(ctx, id.String())
-		if err == nil && test(given.Holder()) && test(present) {
-			return true
-		}
-	}
-	var steps []keyring.Step
-	for before := index; before > 0; {
-		h, err := c.History(ctx, history.Subject{Holder: id}, before, history.MaxLimit)
-		if err != nil {
-			return false
-		}
-		for _, item := range h.Items {
-			if item.Change != nil && keyring.BearsOn(item.Change.Op) {
-				steps = append(steps, keyring.Step{Index: item.Index, ID: item.ID, Change: item.Change, Signers: item.Signers, SetAside: item.Verdict != nil})
-			}
-		}
-		before = h.Next
-	}
-	return test(keyring.Before(index, id, epochs, steps).Holder())
 }
 
 // isEnough reports whether keys may sign op for a holder.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -11,6 +12,9 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // twoManagers returns a registry whose holder has the keys ALICE and second, of which one is enough.
@@ -26,6 +30,7 @@ func TestLeaderThatDropsANeededSignatureGivesNoSuccess(t *testing.T) {
 		"now":                                  {showsHistory: true},
 		"now, hiding the threshold in history": {showsHistory: true, hidesThreshold: true},
 		"earlier":                              {loggedEarlier: true, showsHistory: true},
+		"earlier, hiding the threshold":        {loggedEarlier: true, showsHistory: true, hidesThreshold: true},
 		"earlier, showing no history":          {loggedEarlier: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,5 +73,70 @@ func TestSavedChangeIsJudgedByTheContactsBeforeIt(t *testing.T) {
 	must(c.Submit(t.Context(), &client.Change{Change: change}))
 	if _, err := c.Submit(t.Context(), resigned(change, "second")); err != nil {
 		t.Errorf("one signature was enough to raise the threshold, and yet: %v", err)
+	}
+}
+
+// A censor gives a seal in place of one entry, in its tiles too.
+type censor struct {
+	leader
+	hidden int64
+}
+
+func (c censor) Entries(first int64, n int) ([][]byte, error) {
+	entries, err := c.leader.Entries(first, n)
+	entries = slices.Clone(entries)
+	if i := c.hidden - first; i >= 0 && i < int64(len(entries)) {
+		entries[i] = entry.Seal(entry.Hash{})
+	}
+	return entries, err
+}
+
+func TestLeaderThatAltersTheLogClearsNoCopy(t *testing.T) {
+	r, alice := twoManagers(t)
+	raised := r.View().Tree.N
+	r.Do(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 2}, "ALICE")
+	change := r.Change(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 1}, "ALICE", "second")
+	r.Forge(change, resigned(change, "ALICE").Change)
+	liar := censor{leader{r, func(batch []server.Submission) []server.Result { return r.Submit(context.Background(), batch) }}, raised}
+	c := open(t, r.Trust, t.TempDir(), servertest.Serve(t, liar, server.Config{Index: r.Index(uint64(raised))}))
+	must(c.Refresh(t.Context()))
+	_, err := c.Submit(t.Context(), &client.Change{Change: change})
+	if _, ok := errors.AsType[*client.UndersignedError](err); !ok {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The second clerk has seen no checkpoint, and the contacts are several tiles back.
+func TestClerkWhoRacesAnotherIsToldSaved(t *testing.T) {
+	r, alice := twoManagers(t)
+	for i := range 300 {
+		r.Do(assignment(alice, fmt.Sprintf("10.1.%d.%d", i/256, i%256)), "ALICE")
+	}
+	change := r.Change(assignment(alice, "10.1.9.0/24"), "ALICE")
+	must(open(t, r.Trust, t.TempDir(), r.URL()).Submit(t.Context(), &client.Change{Change: change}))
+	if _, err := open(t, r.Trust, t.TempDir(), r.URL()).Submit(t.Context(), resigned(change, "second")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestContactThatARecoverySetAsideClearsNoCopy(t *testing.T) {
+	r := servertest.New(t)
+	alice := r.Member("ALICE", "10.1.0.0/16")
+	added := uint64(r.View().Tree.N)
+	id := r.Do(&entry.AddContact{Holder: alice, Contact: entry.Contact{Key: trusttest.Key("thief").Public(), Roles: entry.AllRoles}}, "ALICE")
+	verdicts := verdict.List{{Index: added, ID: id, Class: verdict.Voided, Fault: rules.Voided}}
+	r.Recover(func(record *trust.Record) { record.QuarantineRoot = verdicts.Root() })
+	index := r.Index()
+	if err := index.PutVerdicts(verdicts.Store()); err != nil {
+		t.Fatal(err)
+	}
+	c := open(t, r.Trust, t.TempDir(), servertest.Serve(t, r, server.Config{Index: index}))
+	for block, signers := range map[string][]string{"10.1.1.0/24": {"thief", "ALICE"}, "10.1.2.0/24": {"ALICE", "thief"}} {
+		change := r.Change(assignment(alice, block), signers...)
+		r.Forge(change, resigned(change, signers[0]).Change)
+		_, err := c.Submit(t.Context(), &client.Change{Change: change})
+		if _, lacks := errors.AsType[*client.UndersignedError](err); lacks != (signers[0] == "thief") || !lacks && err != nil {
+			t.Errorf("logged with the signature of %s alone: %v", signers[0], err)
+		}
 	}
 }

@@ -122,7 +122,7 @@ func (c *Client) outlived(ctx context.Context, change *Change) bool {
 // earlier attempt by this client may have landed. A change that a recovery has
 // undone gives its receipt and a *SetAsideError. One that was logged without a
 // signature that it may need gives its receipt and an *UndersignedError. Any missing
-// signature counts as such in an entry beyond Head, so call Refresh first if others may have sent the change.
+// signature counts as such unless the client can read the log up to that entry within seconds.
 func (c *Client) Submit(ctx context.Context, change *Change) (*receipt.Receipt, error) {
 	result := c.SubmitMany(ctx, []*Change{change})[0]
 	return result.Receipt, result.Err
@@ -144,9 +144,6 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 		if _, doubtful := c.doubtful.Load(w.id); doubtful {
 			w.doubt = true
 		}
-		if head := c.Head(); head != nil && !w.doubt {
-			w.unsentBelow = head.Tree.Size
-		}
 		if len(batch) == api.MaxBulkChanges || size+change.size() > maxSubmission {
 			c.send(ctx, batch)
 			batch, size = nil, 0
@@ -167,8 +164,6 @@ type write struct {
 	doubt  bool  // some attempt may have landed
 	last   error // why the latest attempt did not settle it
 	result *Result
-	// unsentBelow is a size that the log had before the change was sent, or 0 if none is known.
-	unsentBelow uint64
 }
 
 func newWrite(change *Change, result *Result) *write {

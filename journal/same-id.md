@@ -4,13 +4,13 @@ A change's ID does not cover its signatures, and no ID is logged twice. So a sub
 
 | The logged copy | The outcome |
 |---|---|
-| Was logged before the submission, and had enough authority by itself | Saved, at that index. A second clerk, or a third manager of two, changes nothing. |
+| Is proven to have had enough authority by itself | Saved, at that index. A second clerk, or a third manager of two, changes nothing. |
 | Is no order, and the submission is one | The leader refuses it, before and after a restart. |
 | Lacks a signature that it may need | The client returns the receipt with an `UndersignedError`, and commands exit 4. |
 
-The last was "unknown", as was the first. But sending a change again cannot alter the log's copy, so "unknown" never ended. A copy that may have been
-made from the submission gets status 4 for any missing signature. An older one is judged by the contacts just before it, from the parties' signed histories:
-see [the bug](bugs/submit-succeeds-without-a-needed-signature.md) of judging by the state.
+The last was "unknown", as was the first. But sending a change again cannot alter the log's copy, so "unknown" never ended. A copy is judged by
+the contacts just before it, which the client works out from the whole log, if that is short enough to read:
+see [the bug](bugs/submit-succeeds-without-a-needed-signature.md) of judging by the state, and then by histories.
 
 **Rejected: log the order too.** It would take effect, but receipts, history, withdrawals and verdicts all rely on one entry for an ID.
 

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -201,9 +199,6 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 				return err
 			}
 			change.InDoubt = change.InDoubt || sent
-			if !change.InDoubt {
-				learnHead(cmd.Context(), c)
-			}
 			s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
 			return s.run(checkStillWanted(cmd, c, change, drop))
 		},
@@ -212,14 +207,6 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 	// --drop-assignments is off because the signers saw a lower count. Turn it on once they agree to the new one.
 	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop more assignments than its drafter counted")
 	return cmd
-}
-
-// learnHead lets the client see that a colleague's copy of a change was logged before it sent
-// its own. It waits only briefly, since a failure can only make it doubt such a copy.
-func learnHead(ctx context.Context, c *client.Client) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	_, _ = c.Refresh(ctx)
 }
 
 // checkStillWanted repeats the drafter's checks, since a draft can travel for days.

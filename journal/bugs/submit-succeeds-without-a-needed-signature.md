@@ -9,12 +9,16 @@ exited 0, and the next recovery set the change aside. The other way round, a sec
 
 **Cause.** The client judged the logged signatures by the present state. That comes after the change, and the leader seals it.
 
-**Fix.** If the entry lies beyond the head that the client had before it sent the change, or the change was in doubt, any missing signature gives status 4.
-That rests on nothing that the leader says. `change submit` first asks for the head, for at most 2 s. An older entry is judged by the contacts just before it, which
-package `keyring` works out from signed history, as it does for a watch. For the pool it is enough that both the epoch's record and the state accept the signers.
-History alone would not do for a new entry, since a leader can leave out the change that raised the threshold.
+**Fix.** Any missing signature gives status 4, unless the log itself shows that the others were enough. The client reads every entry up to the change,
+hashes them into the cosigned checkpoint, and has package `keyring` work out the contacts just before it. What a recovery set aside is proven against its record.
 
-It costs a false status 4 for a clerk who races another, or whose holder's history takes over 5 s to read. One gap stays: if the change is submitted again after
-a status 4, or by a colleague, a leader that also hides part of the history gets status 0. Only reading the whole log would close it.
+The first fix judged an older entry by the parties' histories. A history is not proven complete, so a leader that also left out the change that raised the threshold
+got status 0 from a second submission, or from a colleague. Nothing short of the log closes that: any entry can add a contact or raise a threshold, and the state has no
+past that the leader did not seal. The first fix also doubted every entry beyond the client's head, which gave a clerk who raced another a false status 4. That rule is gone.
+
+**Cost.** A second clerk whose signature is not in the log's copy gets status 4, with the receipt, whenever the log cannot be read: from 1,048,576 entries, on a link too slow
+to read it in a write's turn of 3 s, or once a recovery has lost entries. So on a large registry it is the usual answer. It says that the entry *may* lack force, which is true.
 
 **Test.** `TestLeaderThatDropsANeededSignatureGivesNoSuccess`, whose first form dropped a signature that was not needed, and `TestSavedChangeIsJudgedByTheContactsBeforeIt`.
+Both fail on the code before the first fix. The case "earlier, hiding the threshold", `TestLeaderThatAltersTheLogClearsNoCopy`, `TestClerkWhoRacesAnotherIsToldSaved`
+and `TestContactThatARecoverySetAsideClearsNoCopy` fail on the first fix.

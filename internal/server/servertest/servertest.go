@@ -92,6 +92,7 @@ func Serve(t testing.TB, backend server.Backend, config server.Config) string {
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
 	s := server.New(backend, config)
+	s.HandleDisk("/log/", entryTiles(backend))
 	go func() { _ = s.Serve(t.Context(), ln) }()
 	if config.TLS != nil {
 		return "https://" + ln.Addr().String()
