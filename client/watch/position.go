@@ -23,10 +23,13 @@ type Position struct {
 	// Stolen are the numbers that were taken from the holder without its signature, with commas
 	// between. The registry shows them as another's, and a replica could hide the theft.
 	Stolen string
+	// Told stands for the verdicts that have been reported, so that a later ruling does not bring them up again.
+	Told string
 }
 
 func (p Position) String() string {
-	return strings.TrimSuffix(fmt.Sprintf("%d:%d:%s", p.Epoch, p.Next, p.Holder), ":") + strings.TrimSuffix(","+p.Stolen, ",")
+	return strings.TrimSuffix(fmt.Sprintf("%d:%d:%s", p.Epoch, p.Next, p.Holder), ":") + strings.TrimSuffix(","+p.Stolen, ",") +
+		strings.TrimSuffix("@"+p.Told, "@")
 }
 
 // maxStolen keeps a position short enough to be an argument of a command.
@@ -57,12 +60,13 @@ func parseStolen(text string) (ranges []number.Range, err error) {
 	return ranges, nil
 }
 
-// ParsePosition reads EPOCH:ENTRY:HOLDER with any stolen numbers after it, EPOCH:ENTRY, or ENTRY alone.
+// ParsePosition reads EPOCH:ENTRY:HOLDER with any stolen numbers and verdicts after it, EPOCH:ENTRY, or ENTRY alone.
 func ParsePosition(text string) (Position, error) {
 	epochText, nextText, hasEpoch := strings.Cut(text, ":")
 	if !hasEpoch {
 		epochText, nextText = "0", text
 	}
+	nextText, told, _ := strings.Cut(nextText, "@")
 	nextText, holder, _ := strings.Cut(nextText, ":")
 	holder, stolen, _ := strings.Cut(holder, ",")
 	epoch, epochErr := strconv.ParseUint(epochText, 10, 64)
@@ -70,7 +74,7 @@ func ParsePosition(text string) (Position, error) {
 	if epochErr != nil || nextErr != nil {
 		return Position{}, fmt.Errorf("%.60q is not a position: write what the last watch printed, or an entry's index", text)
 	}
-	return Position{epoch, next, holder, stolen}, nil
+	return Position{epoch, next, holder, stolen, told}, nil
 }
 
 // start returns the first entry of chain's history that a watch which stopped at

@@ -9,7 +9,9 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -58,4 +60,44 @@ func TestAResumedWatchDoesNotRepeatAnEarlierRecoverysRevisions(t *testing.T) {
 	if revised, _, err := r.revisedFrom(t, stopped); err != nil || !slices.Equal(revised, []uint64{index}) {
 		t.Errorf("revised %v, want only %d: %v", revised, index, err)
 	}
+}
+
+func TestARulingThatReachesBackRepeatsNoRevision(t *testing.T) {
+	r := newRobbery(t)
+	alice, err := open(t, r.Registry).Holder(t.Context(), "ALICE")
+	logtest.Must(t, err)
+	sale := r.verdicts[0]
+	r.verdicts = r.verdicts[1:] // the first recovery lets the sale stand
+	partial := verdict.Verdict{Index: uint64(r.View().Tree.N), Class: verdict.Voided, Fault: rules.Voided}
+	partial.ID = r.Do(&entry.Transfer{From: alice.ID, To: entry.Pool, Range: servertest.Range("10.1.8.0/23")}, "ALICE", "registrar")
+	partial.Skipped = []number.Range{servertest.Range("10.1.8.0/24")}
+	r.verdicts = append(r.verdicts, partial)
+	position := r.before
+	run := func(want ...uint64) {
+		t.Helper()
+		revised, next, err := r.revisedFrom(t, position)
+		if err != nil || !slices.Equal(revised, want) {
+			t.Fatalf("from %s it revised %v, want %v: %v", position, revised, want, err)
+		}
+		position, err = ParsePosition(next.String())
+		logtest.Must(t, err)
+	}
+	rule := func() {
+		r.Recover(func(record *trust.Record) {
+			record.QuarantineRoot = r.verdicts.Root()
+			record.Ruling.Void = []rules.Void{{Index: sale.Index, ID: sale.ID}}
+		})
+		logtest.Must(t, r.index.PutVerdicts(r.verdicts.Store()))
+	}
+	run()
+	r.recover()
+	logtest.Must(t, r.index.PutVerdicts(r.verdicts.Store()))
+	run(r.verdicts[0].Index, partial.Index)
+	run() // what was told outlasts a run that sees nothing
+	r.verdicts = slices.Insert(r.verdicts, 0, sale)
+	rule()
+	run(sale.Index)
+	r.verdicts[2].Skipped = nil // more of it is undone, which is news
+	rule()
+	run(partial.Index)
 }

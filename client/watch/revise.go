@@ -163,9 +163,9 @@ func (w *watcher) revisePast(ctx context.Context, owed *debt) (revised []Event, 
 	if r.revised == nil {
 		r.revised = map[uint64]Event{}
 	}
-	told := Position{Epoch: w.options.Epoch, Next: w.options.From}.revisedBelow(w.chain)
+	settled := Position{Epoch: w.options.Epoch, Next: w.options.From}.revisedBelow(w.chain)
 	for _, e := range found {
-		if e.Index >= told && differs(e, r.revised[e.Index]) {
+		if e.Index >= settled && !w.told.has(e.Verdict) && differs(e, r.revised[e.Index]) {
 			revised = append(revised, e)
 			r.revised[e.Index] = e
 		}

@@ -57,6 +57,7 @@ func (r *robbery) follow(ctx context.Context, t *testing.T, from Position, optio
 	logtest.Must(t, err)
 	defer c.Close()
 	options.Mirrors, options.Epoch, options.From = []string{new(mirror).serve(t, r.Registry)}, from.Epoch, from.Next
+	options.Told = from.Told
 	return Follow(ctx, c, "ALICE", options, func(e Event) error { report(e); return nil })
 }
 

@@ -48,6 +48,8 @@ type Options struct {
 	Holder string
 	// Stolen is that of the same Position. Without it, numbers that were stolen before From are not followed.
 	Stolen string
+	// Told is that of the same Position. Without it, a ruling that reaches back before an earlier recovery repeats that one's revisions.
+	Told string
 	// Once stops the watch when it reaches the present. It fails if it cannot
 	// show that it has, or cannot learn what a recovery undid.
 	Once bool
@@ -73,6 +75,7 @@ type watcher struct {
 	contacts *contacts
 	holdings *holdings
 	reported reported
+	told     told
 }
 
 // Run is Follow for a caller that keeps only the entry to resume from.
@@ -90,7 +93,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 	}
 	w, err := newWatcher(ctx, c, holder, options)
 	if err != nil {
-		return Position{options.Epoch, options.From, options.Holder, options.Stolen}, err
+		return Position{options.Epoch, options.From, options.Holder, options.Stolen, options.Told}, err
 	}
 	defer w.http.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx) // which ends the questions to slow mirrors
@@ -104,12 +107,14 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 			if err := report(event); err != nil {
 				return w.at(min(event.Index, w.next)), err
 			}
+			w.told.note(event)
 		}
 		revised, reviseErr := w.revise(ctx)
 		for _, event := range revised {
 			if err := report(event); err != nil {
 				return w.at(w.next), err
 			}
+			w.told.note(event)
 		}
 		if reviseErr == nil {
 			w.reported.owed = nil
@@ -133,6 +138,10 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	if err != nil {
 		return nil, err
 	}
+	told, err := parseTold(options.Told)
+	if err != nil {
+		return nil, err
+	}
 	holder, err := findHolder(ctx, c, name, options)
 	if err != nil {
 		return nil, err
@@ -152,7 +161,7 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 			subject: &subject{id: holder.ID, numbers: numbers},
 			chain:   c.Chain().UpTo(head.Number.Epoch), target: head.Tree, next: head.Tree.Size,
 		},
-		client: c, options: options, heads: newHeads(), cosigned: head.Time, renewed: time.Now(), complained: time.Now(),
+		client: c, options: options, told: told, heads: newHeads(), cosigned: head.Time, renewed: time.Now(), complained: time.Now(),
 	}
 	if options.From > 0 {
 		from := Position{Epoch: options.Epoch, Next: options.From}
@@ -206,7 +215,7 @@ func (w *watcher) at(next uint64) Position {
 	if owed := w.reported.owed; owed != nil {
 		next = min(next, owed.since)
 	}
-	return Position{w.chain.Current().Number, next, w.subject.id.String(), formatStolen(w.holdings.stolenBefore(next))}
+	return Position{w.chain.Current().Number, next, w.subject.id.String(), formatStolen(w.holdings.stolenBefore(next)), w.told.String()}
 }
 
 // inOrder puts among events the recoveries that the watch has passed.

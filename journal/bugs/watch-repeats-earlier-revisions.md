@@ -7,6 +7,12 @@
 **Cause.** What had been taken back was only in memory.
 
 **Fix.** A position passes a recovery only once its revisions are printed. So verdicts below that recovery's head are left out, as far as no later ruling reaches back.
-From the entry that one reaches back to, some may still repeat: a verdict does not say which recovery first gave it, and a repeat does less harm than a gap.
 
-**Test.** `TestAResumedWatchDoesNotRepeatAnEarlierRecoverysRevisions`.
+That first fix still repeated those from the entry that a later ruling reaches back to, since a verdict does not say which recovery first gave it. Now the position also
+carries the verdicts that were printed, at about two bytes each, with a digest of the numbers for one that set aside only a part. Guessing from a verdict's class and causes
+was rejected: a new ruling can undo a change with no link to it, and a gap does more harm than a repeat.
+
+**Still open.** A position must fit in an argument of a command, so it keeps the newest 24 kB, which is over 10,000 verdicts. Older ones can repeat after such a ruling, and none is missed.
+
+**Test.** `TestAResumedWatchDoesNotRepeatAnEarlierRecoverysRevisions`, `TestARulingThatReachesBackRepeatsNoRevision`.
+`TestKnownIssueAPositionForgetsTheOldestOfVeryManyVerdicts` is skipped while it fails.
