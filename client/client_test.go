@@ -89,13 +89,15 @@ func keys(names ...string) (list []*sig.PrivateKey) {
 }
 
 func TestCosignaturesAreFetchedOncePerCheckpoint(t *testing.T) {
-	began := time.Now()
 	r := servertest.New(t)
+	cosigned := time.Now().Truncate(time.Second) // as a cosignature has it
+	r.Clock = func() time.Time { return cosigned }
 	r.Member("ALICE", "10.1.0.0/16")
 	var heads atomic.Int32
 	c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
-		// A test that is slow sees the checkpoint grow old, and then a survey asks for any newer one.
-		if req.URL.Path == api.PathHead && (req.URL.Query().Has("at") || time.Since(began) < time.Second) {
+		// Only a checkpoint that is over 3 s old excuses a survey, which asks for any newer one.
+		old := time.Since(cosigned) > 3*time.Second
+		if req.URL.Path == api.PathHead && (req.URL.Query().Has("at") || !old) {
 			heads.Add(1)
 		}
 		return forward()

@@ -6,8 +6,20 @@
 
 **Cause.** The consistency proof needs hashes inside a chunk, and a seed has one hash for each chunk.
 
-**Fix.** None: this is open. Nobody in reach holds those hashes, and the client cannot have kept them, since they cover entries after its checkpoint.
-A seed with every leaf's hash would take 19 GB for 600 million entries. Going on without the proof would give up the check for a fork.
-The lookups work again once any copy answers, or the replica has the chunk.
+**Fix.** None: this is open, and no seed of bounded size can fix it while the client checks for forks. The lookups work again once any copy answers, or the replica has the chunk.
+
+Say that the client's checkpoint ends at entry *m*, inside a chunk. To tie it to the chunk's hash, a verifier needs the hash of each right sibling on the path from *m* to the
+top of the chunk. Those cover entries that were logged after the client's last call, so the client cannot have kept them. They cannot be derived from the chunk's hash
+without inverting SHA-256, and the trigger puts every copy out of reach. So they can only come from the seed. A client may remember any checkpoint, and the seed's writer cannot
+know which. Every round ends in one, so the seed would need about a hash for each entry: 19 GB for 600 million, to be written while writes are stopped.
+
+| Considered | Why not |
+|---|---|
+| The client keeps the hashes up to the end of its chunk | They do not exist yet when it last calls. |
+| The seed keeps the leaf hashes of its last few chunks | It would pass the tester's script, whose log has one chunk, and fail for any member who stayed away longer. |
+| The client checks only its whole chunks, or trusts the record, or checks later | The promise is that it goes without a proof only if the record gives something up. Its newest entries are the ones that a faulty recovery would drop, and a replica could withhold the proof for ever. |
+| The witnesses vouch that their checkpoints are consistent | Forks are checked for because a quorum of them may lie, and they keep old checkpoints only hourly. |
+
+So two promises meet: that reads need only one replica, and that a client proves each step. The client keeps the second, since a refusal is no wrong answer.
 
 **Test.** `TestKnownIssueSeedAloneCannotLinkAnOldCheckpoint`, which is skipped while it fails.
