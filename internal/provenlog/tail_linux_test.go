@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // withoutPrivilege runs do so that files' modes hold, even if the test runs as root.
@@ -34,7 +35,7 @@ func TestATailThatCannotBeReadIsNotTakenForAShorterLog(t *testing.T) {
 		var c *archive.Copy
 		withoutPrivilege(func() { c, err = archive.OpenCopy(t.Context(), dir, nil) })
 		if errors.Is(err, os.ErrPermission) {
-			t.Skip("other users cannot reach the temporary directory:", err)
+			testenv.Lacks(t, "other users cannot reach the temporary directory: %v", err)
 		}
 		logtest.Must(t, err)
 		_, reason := provenlog.NewSource(t.Context(), c).Unread()

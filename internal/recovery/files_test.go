@@ -127,10 +127,20 @@ func TestADirectoryOfAClosedEpochSaysSoAndFencesNothing(t *testing.T) {
 				t.Fatalf("the stale directory gave: %v", err)
 			}
 			// A recovery waits only for a quorum, so a slow witness may still be in the fenced epoch 1.
+			// It learns the new one from the replicas, which the fault drill's recoveries check.
+			open := 0
 			for i, n := range s.witnesses {
-				if fence := n.witness.Store().State().Fence; fence != nil && fence.Epoch != 1 {
-					t.Errorf("witness %d is fenced in epoch %d", i, fence.Epoch)
+				state := n.witness.Store().State()
+				if state.Chain.Current().Number == 1 {
+					continue
 				}
+				open++
+				if state.Fence != nil {
+					t.Errorf("witness %d knows the new epoch, and is fenced in epoch %d", i, state.Fence.Epoch)
+				}
+			}
+			if quorum := s.chain.Current().Config.Witnesses.Quorum; open < quorum {
+				t.Errorf("%d witnesses are in the new epoch, and writes need %d", open, quorum)
 			}
 		})
 	}

@@ -4,6 +4,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"meridian.example/cadastre/internal/drill/cluster"
 )
 
 // distance returns how long bytes take to travel one way. Unlike a delay, it
@@ -12,6 +14,12 @@ func (n *network) distance(w way) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.distances[w]
+}
+
+func (n *network) lag(node *cluster.Node) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.lags[node]
 }
 
 // A delayedWriter writes to a connection in order, each write after its own time.

@@ -16,6 +16,9 @@ import (
 // errStuck ends the episodes early. Its cause has been recorded as a violation.
 var errStuck = errors.New("the cluster did not heal")
 
+// maxTries is enough for a fault that needs luck, such as a moment between two rounds.
+const maxTries = 20
+
 func (r *run) episodes(deck []kind) error {
 	var hand []kind
 	var err error
@@ -72,8 +75,10 @@ func (r *run) episode(hand []kind) (again []kind, err error) {
 		if reason, ok := errors.AsType[skipped](failure); ok {
 			r.say("%s: skipped: %s", k.name, reason)
 			k.skips++
-			if k.skips < 4 {
+			if k.skips < maxTries {
 				again = append(again, k)
+			} else {
+				r.miss(k.name, reason)
 			}
 			continue
 		}

@@ -35,7 +35,7 @@ type Options struct {
 	Cluster cluster.Options
 	Seed    uint64
 	// Duration is how long episodes go on starting. Dealing every kind once
-	// takes about two minutes.
+	// takes several minutes.
 	Duration time.Duration
 	// Kinds, if given, are the only kinds of fault. Each is then dealt at least
 	// once, however long that takes.
@@ -46,6 +46,8 @@ type Options struct {
 	UpgradeFrom string
 	// Narration hears of each fault.
 	Narration io.Writer
+	// Missed, if set, hears of each fault, or part of one, that was given up since it could not strike.
+	Missed func(what string)
 }
 
 // RecordFile is where in the cluster's directory the latest run's record is kept.
@@ -201,6 +203,13 @@ func (r *run) drill(deck []kind) (*promises.Report, error) {
 func (r *run) say(format string, args ...any) {
 	if r.Narration != nil {
 		fmt.Fprintf(r.Narration, "%s %s\n", time.Now().UTC().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *run) miss(what string, reason skipped) {
+	r.say("%s: given up: %s", what, reason)
+	if r.Missed != nil {
+		r.Missed(what + ": " + string(reason))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster/clustertest"
 	"meridian.example/cadastre/internal/drill/faults"
 	"meridian.example/cadastre/internal/drill/promises"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
@@ -22,15 +23,24 @@ func small(t *testing.T) cluster.Options {
 // drill deals each kind once. The tests of package promises deal long-quorum-loss and recovery.
 func drill(t *testing.T, c cluster.Options, seed uint64, kinds ...string) *promises.Report {
 	t.Helper()
-	report, err := faults.Run(t.Context(), faults.Options{Cluster: c, Seed: seed, Rate: 40, Kinds: kinds, Narration: t.Output()})
+	var missed []string
+	report, err := faults.Run(t.Context(), faults.Options{
+		Cluster: c, Seed: seed, Rate: 40, Kinds: kinds, Narration: t.Output(),
+		Missed: func(what string) { missed = append(missed, what) },
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	if report.Describe(t.Output()); report.Violations > 0 {
 		t.Fatal("a promise was broken")
 	}
-	if report.Faults == 0 {
-		t.Skip("no fault could strike on this machine")
+	if missed != nil {
+		testenv.Lacks(t, "some faults could not strike: %q", missed)
+	}
+	for _, kind := range kinds {
+		if report.FaultsByKind[kind] == 0 {
+			t.Errorf("%s never struck", kind)
+		}
 	}
 	return report
 }
@@ -67,8 +77,8 @@ func TestLimpingLeaderHandsOver(t *testing.T) {
 
 func TestLeaderDyingMidRoundLeavesOneBranch(t *testing.T) {
 	besideOthers(t)
-	if report := drill(t, small(t), 3, "leader-dies-each-step"); report.FaultsByKind["leader-dies"] == 0 {
-		t.Error("no leader died")
+	if report := drill(t, small(t), 3, "leader-dies-each-step"); report.FaultsByKind["leader-dies"] != 11 {
+		t.Errorf("a leader died at %d of the 11 steps", report.FaultsByKind["leader-dies"])
 	}
 }
 

@@ -149,10 +149,9 @@ func (r *run) leaderDies() (activeFault, error) {
 func (r *run) leaderDiesEachStep() (activeFault, error) {
 	for _, s := range r.steps() {
 		began := r.recorder.Now()
-		b, err := r.killLeaderAt(s)
+		b, err := r.insistOnKillingAt(s)
 		if reason, ok := errors.AsType[skipped](err); ok {
-			r.say("leader-dies: skipped %q: %s", s.name, reason)
-			clear(r.busy)
+			r.miss(fmt.Sprintf("leader-dies %q", s.name), reason)
 			continue
 		} else if err != nil {
 			return activeFault{}, err
@@ -168,6 +167,25 @@ func (r *run) leaderDiesEachStep() (activeFault, error) {
 		}
 	}
 	return activeFault{detail: "done"}, nil
+}
+
+// insistOnKillingAt tries again if there was no leader, or it lost its place before the step.
+func (r *run) insistOnKillingAt(s step) (activeFault, error) {
+	for try := 1; ; try++ {
+		b, err := r.killLeaderAt(s)
+		reason, isSkipped := errors.AsType[skipped](err)
+		if !isSkipped {
+			return b, err
+		}
+		r.say("leader-dies: skipped %q: %s", s.name, reason)
+		clear(r.busy)
+		if try == maxTries {
+			return b, err
+		}
+		if err := r.heal(); err != nil {
+			return activeFault{}, err
+		}
+	}
 }
 
 // lostRound hides a committed round. Of the three replicas that have it, the leader

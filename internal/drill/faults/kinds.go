@@ -70,6 +70,11 @@ var kinds = []kind{
 	{name: "recovery-mid-round", strike: (*run).recoveryMidRound, alone: true},
 	{name: "recovery-unmirrored", strike: (*run).recoveryUnmirrored, alone: true},
 	{name: "old-raft-logs", strike: (*run).oldRaftLogs, alone: true},
+	{name: "narrow-links", strike: (*run).narrowLinks, alone: true},
+	{name: "narrow-clients", strike: (*run).narrowClients, alone: true},
+	{name: "slow-witnesses", strike: (*run).slowWitnesses, alone: true},
+	{name: "slow-mirrors", strike: (*run).slowMirrors, alone: true},
+	{name: "restart-among-slow-witnesses", strike: (*run).restartAmongSlowWitnesses, alone: true},
 }
 
 // Kinds lists the kinds of fault.

@@ -41,6 +41,10 @@ type network struct {
 	killSwitch *killSwitch
 	// distances are described at [network.distance].
 	distances map[way]time.Duration
+	// lags are how late all that a slow node sends is. Unlike a distance, a lag spares the handshake.
+	lags map[*cluster.Node]time.Duration
+	// narrow has the links of limited rate, with the time at which each is next free.
+	narrow map[way]time.Time
 	// asker is the replica that last showed a cosigner a checkpoint.
 	asker *cluster.Node
 	// asked is the largest log that a replica has asked to have cosigned.
@@ -58,7 +62,7 @@ func newNetwork(recorder *promises.Recorder) *network {
 	n := &network{
 		recorder: recorder, proxies: map[route]string{}, cuts: map[way]int{}, delays: map[way]time.Duration{}, pipes: map[*pipe]bool{},
 		shown: map[promises.SeenCheckpoint]bool{}, tentative: map[promises.SeenCheckpoint]bool{}, diskless: map[*cluster.Node]uint64{},
-		distances: map[way]time.Duration{},
+		distances: map[way]time.Duration{}, lags: map[*cluster.Node]time.Duration{}, narrow: map[way]time.Time{},
 	}
 	n.changed = sync.NewCond(&n.mu)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -112,6 +116,7 @@ func (n *network) cross(w way, size int) bool {
 	delay, a := n.delays[w], n.killSwitch
 	n.mu.Unlock()
 	time.Sleep(delay)
+	n.squeeze(w, size)
 	return n.ctx.Err() == nil && a.lets(w, size)
 }
 
@@ -185,7 +190,7 @@ func (n *network) pump(p *pipe, w way, from, to net.Conn) []byte {
 		if !n.cross(w, size) || err != nil {
 			return nil
 		}
-		if err := wire.write(buffer[:size], n.distance(w)); err != nil {
+		if err := wire.write(buffer[:size], n.distance(w)+n.lag(w.from)); err != nil {
 			return nil
 		}
 	}
@@ -225,7 +230,7 @@ func (n *network) openCalls(r route) (address string, stop func() error, err err
 		if diskless && signs > since && reply.Status == http.StatusOK {
 			n.recorder.Saw(promises.P1, "%s cosigned size %d, which its disk could not store", r.to.Name, signs)
 		}
-		time.Sleep(n.distance(way{r.to, r.from}))
+		time.Sleep(n.distance(way{r.to, r.from}) + n.lag(r.to))
 		if !n.cross(way{r.to, r.from}, len(reply.Body)) {
 			return nil
 		}

@@ -2,7 +2,9 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +21,13 @@ const oldLogCommands = 1200
 // rest, whose Raft logs are far longer than the new one, as they are after months of service.
 func (r *run) oldRaftLogs() (activeFault, error) {
 	c := r.cluster
-	if err := errors.Join(r.bringBack(), r.heal(), r.ageRaftLogs(), r.crash(c.Replicas...)); err != nil {
+	if err := errors.Join(r.bringBack(), r.heal()); err != nil {
+		return activeFault{}, err
+	}
+	if err := r.ageRaftLogs(); err != nil {
+		return activeFault{}, err
+	}
+	if err := r.crash(c.Replicas...); err != nil {
 		return activeFault{}, err
 	}
 	r.sleep(roundsEnd)
@@ -66,13 +74,22 @@ func (r *run) ageRaftLogs() error {
 		return err
 	}
 	defer replica.Close()
+	var committed atomic.Int32
 	var calls errgroup.Group
 	calls.SetLimit(50) // each waits for the open round
 	for range oldLogCommands {
 		calls.Go(func() error {
-			_ = replica.Pause(r.ctx, operator.Pausing{}) // one that meets an election only leaves the log shorter
+			if replica.Pause(r.ctx, operator.Pausing{}) == nil {
+				committed.Add(1)
+			}
 			return r.ctx.Err()
 		})
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	if n := committed.Load(); n < oldLogCommands { // as after an election
+		return skipped(fmt.Sprintf("only %d of %d commands aged the logs", n, oldLogCommands))
+	}
+	return nil
 }

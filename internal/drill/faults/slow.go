@@ -65,8 +65,9 @@ func (r *run) distantRestart() (activeFault, error) {
 // slowLeader slows the leader's disk, and then cuts the next leader off from the witnesses.
 func (r *run) slowLeader() (activeFault, error) {
 	disk, err := r.limp("a slow disk", func(leader *cluster.Node) (func() error, error) { return slowSyncs(leader.PID) })
-	if reason, ok := errors.AsType[skipped](err); ok {
-		disk = "no slow disk: " + string(reason)
+	if reason, ok := errors.AsType[skipped](err); ok && reason != noVictim {
+		r.miss("slow-leader's slow disk", reason)
+		disk = "no slow disk"
 	} else if err != nil {
 		return activeFault{}, err
 	}

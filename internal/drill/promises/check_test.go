@@ -132,6 +132,7 @@ var breakages = []breakage{
 // also the short set's test of quorum loss and of recovery under load.
 func TestCheckerCatchesEachBrokenPromise(t *testing.T) {
 	o := faults.Options{Cluster: cluster.Options{Dir: t.TempDir(), Witnesses: 8}, Seed: 1, Rate: 50, Kinds: []string{"long-quorum-loss", "recovery"}, Narration: t.Output()}
+	o.Missed = func(what string) { t.Errorf("a fault could not strike: %s", what) }
 	report, err := faults.Run(t.Context(), o)
 	must(t, err)
 	if report.Describe(t.Output()); report.Violations > 0 || report.Quarantined == 0 {

@@ -196,7 +196,7 @@ func (r *run) submitOnceWritesResume(ctx context.Context, change *client.Change)
 		saved, err := r.client.Submit(ctx, change)
 		refusal, refused := errors.AsType[*client.RefusedError](err)
 		notYet := refused && refusal.Temporary || client.OutcomeOf(err) == api.Unknown
-		if !notYet || !sleep.For(ctx, 100*time.Millisecond) {
+		if !notYet || time.Since(began) > time.Minute || !sleep.For(ctx, 100*time.Millisecond) {
 			return saved, err
 		}
 		r.Log.Printf("the first update is sent again: %v", err)

@@ -93,18 +93,15 @@ func (r *run) checkSources(f *audit.Findings) {
 	r.wrong = append(r.wrong, history.CompareUnwitnessed(r.expected.Unwitnessed, reported, intact)...)
 }
 
-// checkDamage checks that altered entries were noticed, in a source that gave most
-// of the log. A recovery need not read a source that it has no use for.
+// checkDamage checks that altered entries were noticed. A recovery need not read a source
+// that it has no use for, and workers share their reads among the sources. The findings
+// must then say that the source was not read to the end.
 func (r *run) checkDamage(planted history.Source, found audit.SourceFinding) {
-	if found.Used < r.expected.Head.Size/2 {
-		return
-	}
+	mayBeUnread := found.Used < r.expected.Head.Size/2 || r.Workers > 0 || slices.Contains(r.RecoverFlags, "--worker")
 	unread := map[uint64]bool{}
 	for _, index := range planted.Altered {
 		noticed := slices.ContainsFunc(found.Damaged, func(s stitch.Span) bool { return s.First <= index && index < s.End })
-		// Workers share their reads among the sources, so no source is asked for every
-		// chunk. The findings must then say that this one was not read to the end.
-		if !noticed && (r.Workers > 0 || slices.Contains(r.RecoverFlags, "--worker")) {
+		if !noticed && mayBeUnread {
 			r.expect(found.Unchecked, "entry %d is altered in %s, which is reported as read and whole", index, planted.Name)
 			unread[index/segment.ChunkSize] = true
 			continue

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 var (
@@ -19,19 +21,33 @@ var (
 	smallJunk = flag.Int("small.junk", 100, "how many junk entries the log has")
 )
 
-// Mounting takes root, so this runs only if asked to. Package recovery has a test
-// that makes writes fail with a limit on the size of files.
-func TestARecoveryOnAFullDiskSaysSoAndGoesOnWhenThereIsRoom(t *testing.T) {
-	if *smallDisk == "" {
-		t.Skip("give -small.disk")
+// smallFileSystem returns -small.disk, or else mounts a tmpfs, which takes root.
+func smallFileSystem(t *testing.T) string {
+	if *smallDisk != "" {
+		return *smallDisk
 	}
+	dir := t.TempDir()
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", dir).CombinedOutput(); err != nil {
+		testenv.Lacks(t, "a tmpfs cannot be mounted here, so give -small.disk: %v: %s", err, out)
+	}
+	t.Cleanup(func() {
+		if out, err := exec.Command("umount", "--lazy", dir).CombinedOutput(); err != nil {
+			t.Errorf("unmounting %s: %v: %s", dir, err, out)
+		}
+	})
+	return dir
+}
+
+// Package recovery has a test that needs no root, and makes writes fail with a limit on the size of files.
+func TestARecoveryOnAFullDiskSaysSoAndGoesOnWhenThereIsRoom(t *testing.T) {
+	disk := smallFileSystem(t)
 	var fs syscall.Statfs_t
-	if err := syscall.Statfs(*smallDisk, &fs); err != nil || fs.Blocks*uint64(fs.Bsize) > 1<<30 {
-		t.Fatalf("%s must be on a file system of at most 1 GiB: %v", *smallDisk, err)
+	if err := syscall.Statfs(disk, &fs); err != nil || fs.Blocks*uint64(fs.Bsize) > 1<<30 {
+		t.Fatalf("%s must be on a file system of at most 1 GiB: %v", disk, err)
 	}
 	s := breakIn(t)
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) { s.Check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, *smallJunk)...)) })
-	root := must(os.MkdirTemp(*smallDisk, ""))
+	root := must(os.MkdirTemp(disk, ""))
 	t.Cleanup(func() { _ = os.RemoveAll(root) })
 	s.AuditDir = filepath.Join(root, "audit")
 	ballast := must(os.Create(filepath.Join(root, "ballast")))
