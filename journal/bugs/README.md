@@ -127,6 +127,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [lead-watch-revives-removed-key](lead-watch-revives-removed-key.md) | An old order or grant, logged again, made a theft look like the holder's own change |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
+| [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror kept any amount of documents that no entry names |
 | [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
 | [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
 | [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
@@ -256,6 +257,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
+| [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
 | [sync-of-another-file-drops-the-note](sync-of-another-file-drops-the-note.md) | A sync of another file forgot a step whose outcome was unknown |
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
