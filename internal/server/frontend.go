@@ -23,17 +23,27 @@ type Frontend func(ctx context.Context, s *Server) error
 func (s *Server) Limits() Limits { return s.limits }
 
 // Answer runs write on a reading of the newest view, and charges c for the work.
-// A long answer waits its address's turn. An error is fit to show to the client.
+// A long answer waits its address's turn, as does one that proves to be long.
+// An error is fit to show to the client.
 func (s *Server) Answer(c net.Conn, request string, long bool, write func(*reading.Reading)) error {
 	if !Spend(c, costLookup) {
 		return errRate
 	}
+	turns, hasTurn := connOf(c).cores, false
+	awaitTurn := func() error {
+		err := takeTurn(turns)
+		hasTurn = err == nil
+		return err
+	}
+	defer func() {
+		if hasTurn {
+			turns.Release(1)
+		}
+	}()
 	if long {
-		turns := connOf(c).cores
-		if err := takeTurn(turns); err != nil {
+		if err := awaitTurn(); err != nil {
 			return err
 		}
-		defer turns.Release(1)
 	}
 	v, err := s.Current()
 	if err != nil {
@@ -41,6 +51,9 @@ func (s *Server) Answer(c net.Conn, request string, long bool, write func(*readi
 	}
 	r := reading.Begin(v.head(), v.State, request)
 	defer r.Free()
+	if !long {
+		r.AwaitTurn = awaitTurn
+	}
 	write(r)
 	if errors.Is(r.Err(), reading.ErrTooLong) {
 		connOf(c).owe(r.Cost())

@@ -105,6 +105,9 @@ func (w *writer) holdings(name string, list []state.Holding) {
 func (w *writer) entities(r *reading.Reading, objects []reading.Object, i int, holder *state.Holder) {
 	contact := r.AbuseContact(objects, i)
 	own := contact >= 0
+	if objects[i].Holder == nil { // it has the numbers that were asked for, but is not shown to have all of the object
+		holder = nil
+	}
 	if holder == nil && !own {
 		return
 	}

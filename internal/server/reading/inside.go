@@ -112,10 +112,7 @@ func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
 		end = cursor(next.After)
 	}
 	held := r.Ask(state.Query{Kind: state.QueryNumbers, Range: rest, Limit: q.Limit})
-	holdings := held.Holdings
-	if held.Holding != nil {
-		holdings = []state.Holding{*held.Holding}
-	}
+	holdings := holdingsIn(held)
 	if held.Next != nil {
 		if last := lastName(cursor(held.Next.After).Range); next == nil || last.Compare(end) < 0 {
 			next, end = continued(q, last), last

@@ -55,46 +55,35 @@ func AppendOrigin(b []byte, o state.Origin) []byte {
 
 // Covering returns the objects that contain numbers, the most specific first,
 // and the holder of those numbers if there is just one. An object that reaches
-// into another's numbers is then cut to this holder's.
+// into another's numbers is then cut to this holder's. One whose holdings
+// are too many to prove stays whole, and has no holder.
 func (r *Reading) Covering(numbers number.Range) ([]Object, *state.Holder) {
 	objects, a := r.covering(numbers)
-	if r.Version < 3 || a.Holder == nil {
+	holdings := holdingsIn(a)
+	if r.Version < 3 || len(objects) == 0 || len(holdings) == 0 {
 		return objects, a.Holder
 	}
-	held := extentOf(a)
+	held := holdings[0].Range
+	held.Last = holdings[len(holdings)-1].Range.Last
+	party := holderOf(holdings, held)
+	if party == nil || a.Holder == nil && a.Next == nil {
+		return objects, nil
+	}
+	run, ended := r.runAround(held, party.ID, objects)
+	if !run.Contains(numbers) {
+		return objects, nil
+	}
 	for i, o := range objects {
-		if !held.Contains(o.Range) {
-			held = r.widen(held, a.Holder.ID, o.Range)
-			objects[i].Range, _ = o.Range.Intersect(held)
+		objects[i].Holder = nil
+		if ended || run.Contains(o.Range) {
+			objects[i].Holder = party
+			objects[i].Range, _ = o.Range.Intersect(run)
 		}
+	}
+	if a.Holder == nil { // numbers has more holdings than a page
+		return objects, r.Ask(state.Query{Kind: state.QueryHolder, Holder: party.ID, Limit: 1}).Holder
 	}
 	return objects, a.Holder
-}
-
-// extentOf returns the numbers of the holdings in an answer that has one holder.
-func extentOf(a *state.Answer) number.Range {
-	if a.Holding != nil {
-		return a.Holding.Range
-	}
-	extent := a.Holdings[0].Range
-	extent.Last = a.Holdings[len(a.Holdings)-1].Range.Last
-	return extent
-}
-
-// widen returns held, which is all id's, together with id's adjoining holdings
-// in within, as far as one page shows them.
-func (r *Reading) widen(held number.Range, id entry.HolderID, within number.Range) number.Range {
-	if r.full() {
-		return held
-	}
-	own := []number.Range{held}
-	for _, h := range r.Ask(state.Query{Kind: state.QueryNumbers, Range: within, Limit: state.MaxLimit}).Holdings {
-		if h.Holder == id {
-			own = append(own, h.Range)
-		}
-	}
-	runs := number.Union(own...)
-	return runs[slices.IndexFunc(runs, held.Overlaps)]
 }
 
 // covering gives every object the holder of numbers, however far it reaches.

@@ -35,6 +35,9 @@ const headVersion = 1
 // pageBytes is the size of proof past which a long answer takes no more items.
 const pageBytes = 1 << 20
 
+// shortBytes is the size of proof past which a reading is a long one.
+const shortBytes = 32 << 10
+
 // mostBytes bounds the proof of a page whose objects each take a query of their own.
 const mostBytes = 16 << 20
 
@@ -47,6 +50,8 @@ type Reading struct {
 	Request string
 	// Version is the wording to write: that of a saved answer, or else the newest.
 	Version byte
+	// AwaitTurn, if set, is called before the first query that makes a replica's reading a long one.
+	AwaitTurn func() error
 
 	state  *state.State // nil in a verifier
 	root   [32]byte
@@ -108,6 +113,9 @@ func decode(text string, newest byte) (version byte, rest []byte, err error) {
 
 // Ask answers a query. After a failure, which Err reports, answers are empty.
 func (r *Reading) Ask(q state.Query) *state.Answer {
+	if r.AwaitTurn != nil && r.err == nil && (q.Limit > state.DefaultLimit || len(r.proof) > shortBytes) {
+		r.err, r.AwaitTurn = r.AwaitTurn(), nil
+	}
 	var answer *state.Answer
 	start := len(r.proof) + 4
 	r.proof = append(r.proof, 0, 0, 0, 0)
