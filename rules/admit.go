@@ -266,5 +266,8 @@ func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 			}
 		}
 	}
+	if err := m.cuts(op); err != nil {
+		return err
+	}
 	return m.approved("a transfer")
 }

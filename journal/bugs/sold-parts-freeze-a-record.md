@@ -6,6 +6,6 @@
 
 **Cause.** Transfers cut a record whatever its size, and the limit held their pieces against the next edit.
 
-**Fix.** A change that adds no piece has 2 KiB more for each cut that a transfer made.
+**Fix.** A change that adds no piece has 2 KiB more for each cut that a transfer made, up to 2 MiB.
 
 **Test.** `TestARecordThatSalesHaveCutCanStillBeCorrectedAndSlowsNobody` in `rules`.
