@@ -11,10 +11,15 @@ import (
 // first. Besides that one, they are those just before it that were overtaken before they took
 // effect. Such a recovery has no certificate, and so no notices of its own.
 func Untold(chain *trust.Chain, epoch uint64) []*trust.Record {
-	untold := []*trust.Record{chain.Epoch(epoch).Record}
-	for ; epoch > 2 && !opened(chain.Epoch(epoch-1), chain.Epoch(epoch).Record); epoch-- {
-		if record := chain.Epoch(epoch - 1).Record; record.Kind == trust.Recovery {
-			untold = append(untold, record)
+	return untoldBy(chain, chain.Epoch(epoch).Record)
+}
+
+func untoldBy(chain *trust.Chain, next *trust.Record) []*trust.Record {
+	untold := []*trust.Record{next}
+	for next.Epoch > 2 && !opened(chain.Epoch(next.Epoch-1), next) {
+		next = chain.Epoch(next.Epoch - 1).Record
+		if next.Kind == trust.Recovery {
+			untold = append(untold, next)
 		}
 	}
 	slices.Reverse(untold)
@@ -42,8 +47,18 @@ func opened(e *trust.Epoch, next *trust.Record) bool {
 }
 
 // ToldBelow returns an entry below which the earlier verdicts are those that holders have been told of.
-func ToldBelow(chain *trust.Chain, epoch uint64) (end uint64) {
-	untold := Untold(chain, epoch)
+func ToldBelow(chain *trust.Chain, epoch uint64) uint64 {
+	return toldBelow(chain, Untold(chain, epoch))
+}
+
+// Overtakes reports whether a recovery overtakes others, and if so what ToldBelow will return for it.
+// Its record may be a draft with only the epoch, the head and the answers.
+func Overtakes(chain *trust.Chain, draft *trust.Record) (end uint64, overtakes bool) {
+	untold := untoldBy(chain, draft)
+	return toldBelow(chain, untold), len(untold) > 1
+}
+
+func toldBelow(chain *trust.Chain, untold []*trust.Record) (end uint64) {
 	for _, record := range chain.UpTo(untold[0].Epoch - 1).Records(1) {
 		if record.Kind == trust.Recovery {
 			end = record.Head.Size

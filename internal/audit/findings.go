@@ -50,6 +50,9 @@ type Findings struct {
 	Owners map[sig.PublicKey]entry.HolderID `json:"owners,omitempty"`
 	// EarlierClasses counts the verdicts of the latest recovery, if some verdicts are Unlisted.
 	EarlierClasses map[verdict.Class]int `json:"earlier_classes,omitempty"`
+	// UntoldFrom is set by a recovery that overtakes others before they took effect. Earlier
+	// verdicts from that entry on may be theirs, of which no holder has been told.
+	UntoldFrom *uint64 `json:"untold_from,omitempty"`
 	// Calendar dates the head's entries. Trust is the trust file that the audit went by.
 	Calendar Calendar `json:"calendar,omitempty"`
 	Trust    string   `json:"trust,omitempty"`
@@ -65,6 +68,11 @@ type Findings struct {
 	lines  replay.Lines
 	// These stand for Quarantine and Review in findings that were skimmed.
 	foldedQuarantine, foldedReview foldedList
+}
+
+// Told reports whether a recovery that took effect has already set a change aside.
+func (f *Findings) Told(c *Change) bool {
+	return c.Earlier && (f.UntoldFrom == nil || c.Index < *f.UntoldFrom)
 }
 
 // Summary is the part of the findings that a command prints.

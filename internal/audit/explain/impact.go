@@ -16,7 +16,7 @@ import (
 )
 
 // Impact is what the findings come to, in holders and numbers. It leaves out what
-// earlier recoveries set aside.
+// was set aside by earlier recoveries that took effect.
 type Impact struct {
 	// Proven counts the forgeries that the log itself proves, and Judged the changes that
 	// fall only by the ruling. Dependent ones relied on either.
@@ -77,7 +77,7 @@ func (c Case) Impact() *Impact {
 		return touched[id]
 	}
 	for i := range c.Quarantine {
-		if change := &c.Quarantine[i]; !change.Earlier && change.Class != verdict.Superseded {
+		if change := &c.Quarantine[i]; !c.Told(change) && change.Class != verdict.Superseded {
 			im.count(change, c.Doubt(change) != nil)
 			im.add(change, party)
 		}
@@ -131,12 +131,16 @@ func (im *Impact) count(change *audit.Change, inDoubt bool) {
 
 // countUnlisted raises the counts to those of all the verdicts that no earlier recovery gave.
 func (im *Impact) countUnlisted(f *audit.Findings) {
-	fresh := func(class verdict.Class) int { return f.Classes[class] - f.EarlierClasses[class] }
+	told := f.EarlierClasses
+	if f.UntoldFrom != nil && *f.UntoldFrom == 0 {
+		told = nil
+	}
+	fresh := func(class verdict.Class) int { return f.Classes[class] - told[class] }
 	// Only listed changes say whether they are forged as well as voided, so the rest count as judged.
 	all := max(im.Proven+im.Judged, fresh(verdict.Unauthorized)+fresh(verdict.Voided)-im.InDoubt)
 	forged := 0
 	for i := range f.Quarantine {
-		if change := &f.Quarantine[i]; !change.Earlier && change.Forged != rules.None {
+		if change := &f.Quarantine[i]; !f.Told(change) && change.Forged != rules.None {
 			forged++
 		}
 	}

@@ -259,7 +259,7 @@ func (c Case) Keys() []*NamedKey {
 		return keys[key]
 	}
 	for i := range c.Quarantine {
-		if change := &c.Quarantine[i]; isRootCause(change) && !change.Earlier {
+		if change := &c.Quarantine[i]; isRootCause(change) && !c.Told(change) {
 			for _, key := range change.Signers {
 				k := named(key)
 				if c.Doubt(change) != nil {
