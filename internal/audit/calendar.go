@@ -126,7 +126,7 @@ func (r *Result) DateCauses(ctx context.Context) {
 	for _, c := range roots[:min(len(roots), chief)] {
 		dated[c] = true
 	}
-	roots = slices.DeleteFunc(roots, func(c *Change) bool { return c.Earlier })
+	roots = slices.DeleteFunc(roots, r.Findings.Told)
 	if len(roots) > 0 {
 		inOrder := func(a, b *Change) int { return cmp.Compare(a.Index, b.Index) }
 		dated[slices.MinFunc(roots, inOrder)], dated[slices.MaxFunc(roots, inOrder)] = true, true

@@ -324,7 +324,11 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	if r.Record != nil {
 		r.recallDecided(result.Findings)
 	}
-	return &examined{result, answers.list(), marshalDecided(result.Findings)}, nil
+	// Answers may still come, and the findings must go by those that the record has.
+	given := answers.list()
+	draft := &trust.Record{Epoch: r.Chain.Current().Number + 1, Head: result.Tree(), Answers: given}
+	result.Findings.NoteUntold(r.Chain, cmp.Or(r.Record, draft))
+	return &examined{result, given, marshalDecided(result.Findings)}, nil
 }
 
 // examined is an audit and the answers that its head rests on.

@@ -86,4 +86,7 @@ func TestVictimsOfARecoveryThatWasOvertakenGetTheirNotices(t *testing.T) {
 	if got, want := r.noticed(), []string{"BUYER", "THIEF", "VICTIM"}; !slices.Equal(got, want) {
 		t.Errorf("notices went to %v, want %v", got, want)
 	}
+	if listed, _ := r.Text("explain", "--dir", r.AuditDir, "holder:", "--all"); !strings.Contains(listed, "VICTIM") {
+		t.Errorf("the victim is not among those to write to:\n%s", listed)
+	}
 }
