@@ -165,7 +165,7 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 			f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
 	}
 
-	if err := trust.CheckNeverRegistrar(result.Replay.State, record.Pool); err != nil {
+	if err := audit.CheckNewKeys(result.Replay, record.Config.LogKey, record.Pool); err != nil {
 		faults.Wrong = append(faults.Wrong, err.Error())
 	}
 

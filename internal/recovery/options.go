@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -43,8 +44,8 @@ func (r *recovery) chosenKeys(from *trust.Record) (trust.Config, entry.Setup) {
 	return config, pool
 }
 
-// checkNewKeys checks the new epoch's keys. ruled, if known, is the pool as audited.
-func (r *recovery) checkNewKeys(ruled rules.Reader) (trust.Config, entry.Setup, error) {
+// checkNewKeys checks the new epoch's keys. audited is nil before the replay.
+func (r *recovery) checkNewKeys(audited *replay.Result) (trust.Config, entry.Setup, error) {
 	config, pool := r.chosenKeys(r.Chain.Current().Record)
 	config.Rules = rules.Version
 	if len(r.Pool.Contacts) == 0 {
@@ -76,8 +77,8 @@ func (r *recovery) checkNewKeys(ruled rules.Reader) (trust.Config, entry.Setup, 
 			return config, pool, fmt.Errorf("the key %s was the log's or the registrar's before, or is ruled stolen: make a new one with `cadastre key new`", key)
 		}
 	}
-	if ruled != nil {
-		if err := trust.CheckNeverRegistrar(ruled, pool); err != nil {
+	if audited != nil {
+		if err := audit.CheckNewKeys(audited, config.LogKey, pool); err != nil {
 			return config, pool, err
 		}
 	}

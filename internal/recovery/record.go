@@ -108,7 +108,7 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 
 // draft sets Record, and returns the state that it certifies.
 func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fence) (*state.State, error) {
-	config, pool, err := r.checkNewKeys(result.Replay.State)
+	config, pool, err := r.checkNewKeys(result.Replay)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** A removed contact counts too, in `recover` and `trustee check`. That takes the audited state, so it comes after the fence and
 before the record: the command is run again with another key. A key that only a quarantined change tried to add is not in the state,
-and is refused only if the ruling names it.
+and [needed a fix of its own](recovery-takes-a-key-that-the-intruder-gave-the-registrar.md).
 
 **Test.** `TestAFormerRegistrarsKeyDoesNotComeBack`.
