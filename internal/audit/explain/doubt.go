@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -26,28 +25,11 @@ func (d *Doubt) String() string {
 // Doubt returns nil unless the change had the authority of its parties, and failed only
 // for want of something that a false seal before it may have shown.
 func (c Case) Doubt(change *audit.Change) *Doubt {
-	lackedState := change.Fault == rules.NotHeld || change.Fault == rules.NoRecord || change.Fault == rules.NoContact
-	if change.Class != verdict.Unauthorized || !lackedState {
+	if change.Class != verdict.Unauthorized {
 		return nil
 	}
-	since := c.recoveredBefore(change.Index)
-	if seal := c.FirstFalseSeal(since); seal != 0 && seal < change.Index {
+	if seal, may := c.MayRestOnFalseSeal(c.chain(), change.Index, change.Fault); may {
 		return &Doubt{Seal: seal}
 	}
-	if c.WrongSeal && !change.Earlier && change.Index > c.Seals.Checked.Size {
-		return &Doubt{}
-	}
 	return nil
-}
-
-// recoveredBefore is where the latest recovery before index put the legitimate state back.
-func (c Case) recoveredBefore(index uint64) (size uint64) {
-	if chain := c.chain(); chain != nil {
-		for _, e := range chain.Effects() {
-			if e.IsRecovery() && e.Index <= index {
-				size = e.Index
-			}
-		}
-	}
-	return size
 }

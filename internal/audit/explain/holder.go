@@ -105,7 +105,7 @@ func (c Case) LeftStanding() (changes []*audit.Change) {
 // innocence judges as the members' notices will, so that the two agree.
 func (c Case) innocence(s *state.State) *notices.Innocence {
 	_ = c.Unfold() // findings that do not decode fail every other question too
-	in := &notices.Innocence{State: s, Rulings: []rules.Ruling{c.Ruling}, Forgers: notices.Forgers(c.Quarantine)}
+	in := &notices.Innocence{State: s, Rulings: []rules.Ruling{c.Ruling}, Forgers: notices.Forgers(c.Findings)}
 	if chain := c.chain(); chain != nil {
 		for _, record := range chain.Records(1) {
 			in.Rulings = append(in.Rulings, record.Ruling)

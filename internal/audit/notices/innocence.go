@@ -20,18 +20,30 @@ type Innocence struct {
 	Forgers map[sig.PublicKey]bool
 }
 
-// Forgers returns the keys that signed the proven forgeries among changes. A forgery
+// Forgers returns the keys that signed the proven forgeries that the findings list. A forgery
 // that a ruling names is only voided, so its class does not tell.
-func Forgers(changes []audit.Change) map[sig.PublicKey]bool {
+func Forgers(f *audit.Findings) map[sig.PublicKey]bool {
 	forgers := map[sig.PublicKey]bool{}
-	for i := range changes {
-		if c := &changes[i]; c.Class == verdict.Unauthorized || c.Forged != rules.None {
+	proves := proofOfForgery(f)
+	for i := range f.Quarantine {
+		c := &f.Quarantine[i]
+		if c.Class == verdict.Unauthorized && proves(c.Index, c.Fault) || c.Forged != rules.None && proves(c.Index, c.Forged) {
 			for _, key := range c.Signers {
 				forgers[key] = true
 			}
 		}
 	}
 	return forgers
+}
+
+// proofOfForgery returns a function that reports whether the fault of an unauthorized change
+// proves it a forgery. It does not if its signers may have been shown a false state.
+func proofOfForgery(f *audit.Findings) func(index uint64, fault rules.Fault) bool {
+	chain := f.Chain()
+	return func(index uint64, fault rules.Fault) bool {
+		_, misled := f.MayRestOnFalseSeal(chain, index, fault)
+		return !misled
+	}
 }
 
 // Covers reports whether every party can be seen to have wanted the change at index: a key

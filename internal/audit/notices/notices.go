@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
@@ -32,7 +33,8 @@ type Recovery struct {
 	// earlier holds the indexes of the verdicts that an earlier recovery's notices told of.
 	earlier map[uint64]bool
 	// forgers are those that the findings list. After a flood, the verdicts show more.
-	forgers map[sig.PublicKey]bool
+	forgers       map[sig.PublicKey]bool
+	provesForgery func(index uint64, fault rules.Fault) bool
 }
 
 // A Letter is one holder's notice, with the changes that it offers for signing.
@@ -84,7 +86,14 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 		}
 	}
 	verdicts := r.verdicts.Finder()
-	err := r.eachChange(ctx, fresh, func(index uint64, change *entry.Change) { t.add(change, verdicts.Find(index)) })
+	err := r.eachChange(ctx, fresh, func(index uint64, change *entry.Change) {
+		t.add(change, index)
+		if v := verdicts.Find(index); v.Class == verdict.Unauthorized && r.provesForgery(index, v.Fault) {
+			for _, key := range signers.Of(change) {
+				t.forgers[key] = true
+			}
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -101,18 +110,13 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 	return t, r.verdicts.Err()
 }
 
-func (t *tally) add(change *entry.Change, v *verdict.Verdict) {
+func (t *tally) add(change *entry.Change, index uint64) {
 	for _, id := range change.Parties() {
 		list := t.undone[id]
 		if len(list) == maxUndone {
 			t.more[id] = true
-		} else if len(list) == 0 || list[len(list)-1] != v.Index { // a change may name a holder twice
-			t.undone[id] = append(list, v.Index)
-		}
-	}
-	if v.Class == verdict.Unauthorized {
-		for _, key := range signers.Of(change) {
-			t.forgers[key] = true
+		} else if len(list) == 0 || list[len(list)-1] != index { // a change may name a holder twice
+			t.undone[id] = append(list, index)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", seed, err)
 	}
-	r := &Recovery{bare: c.WithoutVerdicts(), earlier: map[uint64]bool{}, forgers: Forgers(findings.Quarantine)}
+	r := &Recovery{bare: c.WithoutVerdicts(), earlier: map[uint64]bool{}, forgers: Forgers(findings), provesForgery: proofOfForgery(findings)}
 	if r.Verified, err = r.bare.VerifyRecord(founding); err != nil {
 		return nil, err
 	}

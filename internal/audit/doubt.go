@@ -1,0 +1,30 @@
+package audit
+
+import (
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+)
+
+// MayRestOnFalseSeal reports whether a change with this fault had the authority of its parties, and
+// failed only for want of something that a false seal before it may have shown. It returns the
+// first such seal, or 0 if the seals there were not checked. chain is what Chain returns.
+func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault rules.Fault) (seal uint64, may bool) {
+	if fault != rules.NotHeld && fault != rules.NoRecord && fault != rules.NoContact {
+		return 0, false
+	}
+	// A recovery puts the legitimate state back, so only the seals since then count.
+	since, recoveredLater := uint64(0), false
+	if chain != nil {
+		for _, r := range chain.Records(1) {
+			if r.Kind == trust.Recovery && r.Head.Size <= index {
+				since = r.Head.Size
+			} else if r.Kind == trust.Recovery {
+				recoveredLater = true
+			}
+		}
+	}
+	if seal := f.FirstFalseSeal(since); seal != 0 && seal < index {
+		return seal, true
+	}
+	return 0, f.WrongSeal && !recoveredLater && index > f.Seals.Checked.Size
+}

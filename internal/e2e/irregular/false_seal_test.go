@@ -1,0 +1,36 @@
+package irregular
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/e2e/site"
+)
+
+func TestAMemberWhoReliedOnAFalseSealStillGetsItsDrafts(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	writeOutsideHoldings := func(holder entry.HolderID, keys site.Keys) {
+		block := site.Block("10.201.0.0/25")
+		s.plant(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: holder, Name: entry.Name{Kind: entry.KindAssignment, Range: block}, Addresses: block}, nil, keys...)
+	}
+	writeOutsideHoldings(s.buyer, site.Keys{s.buyerKey}) // with no false seal to excuse it
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) { s.Check(in.Raw(entry.Seal(entry.Hash{1}))) })
+	writeOutsideHoldings(s.acme, site.Keys{s.acmeKey})
+	from := s.forge(&entry.Transfer{From: entry.Pool, To: s.acme, Range: site.Block("10.202.0.0/24")}, s.acmeKey, s.Registrar())
+	s.forge(&entry.Transfer{From: entry.Pool, To: s.buyer, Range: site.Block("10.203.0.0/24")}, s.buyerKey, s.Registrar())
+	s.says(audit.FoundStatus, "Replayed:", s.auditArgs()...)
+	s.Recover(0, "--irregular", "keep", "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, s.Registrar().Public(), from)))
+
+	out := t.TempDir()
+	s.JSON(0, "notices", "--dir", s.AuditDir, "--out", out)
+	for handle, want := range map[string]int{"ACME": 1, "BUYER": 0} {
+		if drafts := site.Must(filepath.Glob(filepath.Join(out, handle+"-*.change"))); len(drafts) != want {
+			t.Errorf("%s gets %d drafts, want %d", handle, len(drafts), want)
+		}
+	}
+}
