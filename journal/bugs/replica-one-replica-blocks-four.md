@@ -15,5 +15,8 @@ Leaving them out at once would be quicker, but the longest log may have the only
 So a slow holder gets its time, and one whose machine is stalled stands after 2 s without a leader, to pass its log on. In that double fault, a holder
 that never can lead still loses the pause, as one that is down does.
 
+Leaving holders out lost a confirmed pause, and a copy of their log has since taken its place: see
+[pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md).
+
 **Test.** `TestNodeWithTheLongestLogThatCannotCallOutBlocksNobody` and `TestStalledMachineStandsOnlyOnceNobodyElseHas` in
 `internal/replica/consensus`.

@@ -171,5 +171,10 @@ func (a *applier) compact() error {
 	keep := a.compacted
 	a.compacted, a.bytes = a.at.Index, 0
 	a.do(func() { a.log.trim(keep) })
-	return a.store.compact(a.at.Index, keep, data)
+	if err := a.store.compact(a.at.Index, keep, data); err != nil {
+		return err
+	}
+	snapshot, _ := a.store.Snapshot() // never fails in memory
+	a.do(func() { a.whole.compact(snapshot) })
+	return nil
 }

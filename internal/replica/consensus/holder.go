@@ -1,43 +1,89 @@
 package consensus
 
 import (
+	"context"
 	"errors"
-	"slices"
+	"fmt"
+	"io"
+	"net/http"
 	"time"
 )
 
+// The holder of the longest log may answer surveys and never be able to lead. The others
+// cannot go on without that log, since it may have the only copy of a pause or a replacement.
+// So they copy it. Each start allows for a disk with any earlier log on it, and this is no worse.
+
+const logPath = "/raft/log"
+
 var errNoHolder = errors.New("no replica with a long enough log has come forward")
 
-// waitsForHolder is how many sessions in a row wait for the longest log before a survey
-// leaves its holders out. That log may have the only copy of a pause or a replacement.
-const waitsForHolder = 3
-
-// vainWaits are the latest sessions in a row that ended in errNoHolder. The holder of
-// the longest log may only be slow, or it may answer surveys and never be able to lead.
-type vainWaits struct {
-	count   int
-	holders []uint64
-}
+// vainWaits counts the latest sessions in a row that ended in errNoHolder.
+type vainWaits int
 
 // patience doubles with each, so that an election on slow disks gets the time that it needs.
 func (v vainWaits) patience(period time.Duration) time.Duration {
-	return patienceTicks * period << min(v.count, waitsForHolder)
+	return patienceTicks * period << min(v, 3)
 }
 
-// leftOut returns the replicas that the next survey treats as down. That is as safe as their being down.
-func (v vainWaits) leftOut() []uint64 {
-	if v.count < waitsForHolder {
+// copyLimit doubles for longer, so that a large log gets across a thin link in the end.
+func (v vainWaits) copyLimit(period time.Duration) time.Duration {
+	return patienceTicks * period << min(v, 8)
+}
+
+// after adds a session that ended with err.
+func (v vainWaits) after(err error) vainWaits {
+	if !errors.Is(err, errNoHolder) {
+		return 0
+	}
+	return v + 1
+}
+
+// serveLog touches no disk, since the holder's may be what has hung.
+func (s *session) serveLog(w http.ResponseWriter, _ *http.Request, _, _ uint64) {
+	s.mu.Lock()
+	whole := s.whole
+	s.mu.Unlock()
+	_, _ = w.Write(whole.encode(s.Cluster, whole.last().Term)) // the caller sees a short log
+}
+
+// copyLongestLog replaces this node's log with one that reaches the survey's floor,
+// if a holder gives it. It runs before the library starts.
+func (s *session) copyLongestLog(term uint64, floor position) error {
+	if !s.log.last().behind(floor) {
 		return nil
 	}
-	return v.holders
+	for _, id := range s.holders {
+		whole, err := s.fetchLog(id)
+		if err == nil && (whole.last().behind(floor) || whole.last().Term > term) {
+			err = errors.New("it is not the log that the survey found")
+		}
+		if err != nil {
+			s.Logger.Warn("cannot copy the longest log", "from", id, "cause", err)
+			continue
+		}
+		if err := s.store.load(whole); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.whole, s.log = whole, s.store.outline()
+		s.mu.Unlock()
+		s.Logger.Warn("copied the longest log, since its holder has not come forward", "from", id)
+		return nil
+	}
+	return nil
 }
 
-// after adds a session that ended with err, and whose floor was the log of holders.
-func (v vainWaits) after(err error, holders []uint64) vainWaits {
-	if !errors.Is(err, errNoHolder) {
-		return vainWaits{}
+func (s *session) fetchLog(id uint64) (wholeLog, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.vain.copyLimit(s.period()))
+	defer cancel()
+	reply, err := s.Group.Client(id).Open(ctx, logPath, s.greeting())
+	if err != nil {
+		return wholeLog{}, err
 	}
-	all := slices.Concat(v.leftOut(), holders)
-	slices.Sort(all)
-	return vainWaits{v.count + 1, slices.Compact(all)}
+	defer reply.Close()
+	data, err := io.ReadAll(io.LimitReader(reply, 2*maxRecord))
+	if err != nil {
+		return wholeLog{}, fmt.Errorf("after %d bytes: %w", len(data), err)
+	}
+	return decodeLog(data, s.Cluster)
 }

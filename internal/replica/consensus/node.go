@@ -93,6 +93,7 @@ func New(cfg Config) *Node {
 // Mount adds the calls that other nodes make to the private listener's mux.
 func (n *Node) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+surveyPath, n.greeted((*session).serveSurvey))
+	mux.Handle("POST "+logPath, n.greeted((*session).serveLog))
 	mux.Handle("POST "+streamPath, n.greeted((*session).serveStream))
 }
 

@@ -140,23 +140,9 @@ func TestNodeWithTheLongestLogThatCannotCallOutBlocksNobody(t *testing.T) {
 	check(t, store.save([]*pb.Message{{Entries: []*pb.Entry{extra}}}, new(diskTimer)))
 	store.close()
 
-	members := g.members
-	g.members = slices.Clone(members)
-	for i := 1; i < 5; i++ {
-		g.members[i].Addr = freeAddr(t)
-	}
-	g.start(0)
-	g.members = members
+	g.startMute(0)
 	for i := 1; i < 5; i++ {
 		g.start(i)
-	}
-	// Each wait for the holder has a deadline of its own.
-	for range waitsForHolder {
-		s := g.nodes[1].current.Load()
-		g.eventually("node 2 starts over, or follows", func() bool {
-			now := g.nodes[1].current.Load()
-			return now != nil && now != s || g.nodes[1].Status().Leader != 0
-		})
 	}
 	g.save(1)
 	g.stop(0)

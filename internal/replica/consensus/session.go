@@ -56,6 +56,7 @@ type session struct {
 	mu       sync.Mutex
 	raft     *raft.RawNode // nil until the survey ends
 	log      outline
+	whole    wholeLog // what log outlines, for others to copy
 	floor    position // this node supports no log behind it
 	names    []uint64 // each replica's incarnation as last met, by number - 1
 	heard    map[uint64]bool
@@ -73,7 +74,7 @@ type session struct {
 
 func (n *Node) newSession(parent context.Context, store *store) *session {
 	s := &session{
-		Config: n.cfg, name: rand.Uint64() | 1, store: store, log: store.outline(),
+		Config: n.cfg, name: rand.Uint64() | 1, store: store, log: store.outline(), whole: store.contents(),
 		appends: newQueue(), applies: newQueue(), outbox: map[uint64]chan frame{},
 		names: make([]uint64, n.cfg.Group.Size()), heard: map[uint64]bool{}, inbound: map[uint64]net.Conn{},
 		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts, disk: &n.disk,
@@ -105,7 +106,7 @@ func (n *Node) runSession(parent context.Context) error {
 	s.wg.Wait()
 
 	err = context.Cause(s.ctx)
-	n.vain = s.vain.after(err, s.holders)
+	n.vain = s.vain.after(err)
 	if errors.Is(err, errDiverged) {
 		return errors.Join(err, store.discard())
 	}
@@ -113,9 +114,8 @@ func (n *Node) runSession(parent context.Context) error {
 }
 
 func (s *session) run() error {
-	snapshot, _ := s.store.Snapshot() // never fails in memory
 	machine := &applier{session: s}
-	if err := machine.restoreGroup(snapshot); err != nil {
+	if err := machine.restoreGroup(s.whole.snapshot); err != nil {
 		return fatal{err}
 	}
 	// The streams open during the survey. They carry nothing until it has ended.
@@ -126,6 +126,12 @@ func (s *session) run() error {
 	if err != nil {
 		return err
 	}
+	if s.vain > 0 {
+		if err := s.copyLongestLog(term, floor); err != nil {
+			return err
+		}
+	}
+	snapshot := s.whole.snapshot
 	if err := s.begin(term, floor); err != nil {
 		return err
 	}
@@ -264,6 +270,7 @@ func (s *session) route(m *pb.Message) {
 	switch to := m.GetTo(); {
 	case to == raft.LocalAppendThread:
 		s.log.record(m.GetSnapshot(), m.GetEntries())
+		s.whole.record(m.GetSnapshot(), m.GetEntries())
 		s.unsynced++
 		s.appends.put(m)
 	case to == raft.LocalApplyThread:

@@ -70,19 +70,27 @@ func openStore(cfg Config) (*store, error) {
 	return s, nil
 }
 
+// load replaces the log in memory. It comes before begin, which stores the result.
+func (s *store) load(whole wholeLog) error {
+	s.MemoryStorage = raft.NewMemoryStorage()
+	if err := s.ApplySnapshot(whole.snapshot); err != nil {
+		return err
+	}
+	return s.Append(whole.entries)
+}
+
 func (s *store) outline() (o outline) {
-	o.record(s.contents())
+	whole := s.contents()
+	o.record(whole.snapshot, whole.entries)
 	return o
 }
 
-// contents returns the snapshot and the entries after it.
-func (s *store) contents() (snapshot *pb.Snapshot, entries []*pb.Entry) {
-	snapshot, _ = s.Snapshot() // none of these fail in memory
-	last, _ := s.LastIndex()
-	if base := snapshot.GetMetadata().GetIndex(); last > base {
-		entries, _ = s.Entries(base+1, last+1, math.MaxUint64)
+func (s *store) contents() (whole wholeLog) {
+	whole.snapshot, _ = s.Snapshot() // none of these fail in memory
+	if last, _ := s.LastIndex(); last > whole.base() {
+		whole.entries, _ = s.Entries(whole.base()+1, last+1, math.MaxUint64)
 	}
-	return snapshot, entries
+	return whole
 }
 
 // begin spends this node's vote in term on itself. Only the snapshot counts as
@@ -155,11 +163,7 @@ func (s *store) compact(index, keep uint64, data []byte) error {
 }
 
 func (s *store) rewrite() error {
-	snapshot, entries := s.contents()
-	data := appendRecord(walHeader(s.cluster), &pb.Message{Term: s.hard.Term, Snapshot: snapshot})
-	for _, e := range entries {
-		data = appendRecord(data, &pb.Message{Entries: []*pb.Entry{e}})
-	}
+	data := s.contents().encode(s.cluster, s.hard.GetTerm())
 	s.close()
 	if err := durable.WriteFile(s.path, data, 0o600); err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -103,12 +102,9 @@ func (s *session) survey() (term uint64, floor position, err error) {
 		if len(reports)+1 >= majority(size) && waited {
 			why = s.askWitnesses(max(best.Last.Mark, best.Held))
 			if why == nil {
-				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports), "left_out", s.vain.leftOut())
+				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports))
 				return leap(best.Term, rand.Uint64()), best.Last, nil
 			}
-		}
-		if waited {
-			s.vain.holders = nil // the rest cannot go on alone, so all are asked again
 		}
 		if time.Since(complained) > 5*time.Second {
 			complained = time.Now()
@@ -139,9 +135,6 @@ func (s *session) askPeers() (reports []report) {
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, id := range s.Group.Others() {
-		if slices.Contains(s.vain.leftOut(), id) {
-			continue
-		}
 		wg.Go(func() {
 			r := report{from: id}
 			reply, err := s.Group.Client(id).Call(ctx, surveyPath, s.greeting())
