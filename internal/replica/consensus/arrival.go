@@ -3,27 +3,44 @@ package consensus
 import (
 	"io"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A large entry can take longer than an election timeout to cross a link, and the
-// leader's heartbeats wait behind it. So its bytes count as heartbeats while they arrive.
+// leader's heartbeats wait behind it. So its bytes count as heartbeats while they arrive,
+// unless it is only the leader's links that are thin.
 
 // arrivalContext marks a heartbeat that a follower gave itself.
 const arrivalContext = "a frame is arriving"
 
-// A frameReader sets arriving whenever a read yields a part of what was asked for.
-type frameReader struct {
+// An arrival is one frame on its way in.
+type arrival struct {
 	io.Reader
-	arriving *atomic.Bool
+	bytes atomic.Int64
+	fresh atomic.Bool // a part has come since the last tick
+
+	// These are guarded by s.mu.
+	began    time.Time // when a tick first saw a part
+	sampled  time.Time // when the other links were last sampled
+	sampling bool
+	outrun   bool // the other links are clearly quicker
 }
 
-func (r frameReader) Read(b []byte) (int, error) {
-	n, err := r.Reader.Read(b)
+// expect returns the reader for replica id's next frame.
+func (s *session) expect(id uint64, stream io.Reader) *arrival {
+	a := &arrival{Reader: stream}
+	s.arriving[id-1].Store(a)
+	return a
+}
+
+func (a *arrival) Read(b []byte) (int, error) {
+	n, err := a.Reader.Read(b)
+	a.bytes.Add(int64(n))
 	if n > 0 && n < len(b) {
-		r.arriving.Store(true)
+		a.fresh.Store(true)
 	}
 	return n, err
 }
@@ -32,13 +49,36 @@ func (r frameReader) Read(b []byte) (int, error) {
 // That heartbeat commits nothing and answers no poll, so it only puts off an election.
 func (s *session) heedArrivals(status raft.BasicStatus) {
 	for _, id := range s.Group.Others() {
-		if s.arriving[id-1].Swap(false) && id == status.Lead {
-			s.step(&pb.Message{
-				Type: pb.MsgHeartbeat.Enum(), From: &id, To: new(s.Group.Self()),
-				Term: new(status.GetTerm()), Context: []byte(arrivalContext),
-			})
+		a := s.arriving[id-1].Load()
+		if a == nil || !a.fresh.Swap(false) || id != status.Lead || a.outrun {
+			continue
 		}
+		s.step(&pb.Message{
+			Type: pb.MsgHeartbeat.Enum(), From: &id, To: new(s.Group.Self()),
+			Term: new(status.GetTerm()), Context: []byte(arrivalContext),
+		})
+		s.compareLinks(a, id)
 	}
+}
+
+// compareLinks samples the other links once a frame has taken sampleTime, and again whenever its age has doubled.
+func (s *session) compareLinks(a *arrival, leader uint64) {
+	if a.began.IsZero() {
+		a.began, a.sampled = time.Now(), time.Now()
+	}
+	age := time.Since(a.began)
+	if a.sampling || age < max(sampleTime, 2*a.sampled.Sub(a.began)) {
+		return
+	}
+	a.sampling = true
+	rate := float64(a.bytes.Load()) / age.Seconds()
+	s.wg.Go(func() {
+		outrun := s.othersOutrun(s.ctx, leader, rate)
+		if outrun {
+			s.Logger.Warn("the link from the leader is much slower than those from the others", "leader", leader, "bytes_per_second", int64(rate))
+		}
+		s.do(func() { a.sampled, a.sampling, a.outrun = time.Now(), false, outrun })
+	})
 }
 
 // signOfLife takes the place of the reply to such a heartbeat, on which a leader that is

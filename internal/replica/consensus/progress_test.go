@@ -46,7 +46,7 @@ func TestEntryThatIsSlowToArriveTopplesNoLeader(t *testing.T) {
 	follower.sent(2)
 	var wire bytes.Buffer
 	check(t, frame{slices.Clone(follower.names), &pb.Message{Entries: []*pb.Entry{{Data: make([]byte, 200)}}}}.writeTo(&wire))
-	_, err := readFrame(frameReader{tickingReader{iotest.OneByteReader(&wire), follower}, &follower.arriving[1]}, 5)
+	_, err := readFrame(follower.expect(2, tickingReader{iotest.OneByteReader(&wire), follower}), 5)
 	check(t, err)
 	if follower.stood() {
 		t.Fatal("the follower stood for election")

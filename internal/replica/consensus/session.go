@@ -49,8 +49,8 @@ type session struct {
 	disk    *diskTimer
 	vain    vainWaits // as they were when the session began
 	holders []uint64  // the other replicas whose logs set the floor
-	// arriving is set, by replica number - 1, when a part of an unfinished frame has come.
-	arriving []atomic.Bool
+	// arriving is the frame that is being read from each replica, by number - 1.
+	arriving []atomic.Pointer[arrival]
 	busy     atomic.Pointer[time.Time] // when the machine began its present command
 
 	mu       sync.Mutex
@@ -78,7 +78,7 @@ func (n *Node) newSession(parent context.Context, store *store) *session {
 		appends: newQueue(), applies: newQueue(), outbox: map[uint64]chan frame{},
 		names: make([]uint64, n.cfg.Group.Size()), heard: map[uint64]bool{}, inbound: map[uint64]net.Conn{},
 		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts, disk: &n.disk,
-		vain: n.vain, arriving: make([]atomic.Bool, n.cfg.Group.Size()),
+		vain: n.vain, arriving: make([]atomic.Pointer[arrival], n.cfg.Group.Size()),
 	}
 	for _, id := range s.Group.Others() {
 		s.outbox[id] = make(chan frame, 1024)

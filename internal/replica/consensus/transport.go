@@ -16,6 +16,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -126,21 +127,26 @@ func (s *session) sendTo(id uint64, outbox chan frame) {
 	}
 }
 
-func (s *session) stream(id uint64, outbox chan frame) error {
-	client := s.Group.Client(id)
-	conn, err := client.Dial(s.ctx)
+// open makes a call on a connection of its own, which closes when ctx ends.
+func (s *session) open(ctx context.Context, client *peer.Client, path string) (net.Conn, error) {
+	conn, err := client.Dial(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, client.URL(path), bytes.NewReader(s.greeting()))
+	if err != nil {
+		return nil, err
+	}
+	return conn, req.Write(conn)
+}
+
+func (s *session) stream(id uint64, outbox chan frame) error {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, client.URL(streamPath), bytes.NewReader(s.greeting()))
+	client := s.Group.Client(id)
+	conn, err := s.open(ctx, client, streamPath)
 	if err != nil {
-		return err
-	}
-	if err := req.Write(conn); err != nil {
 		return err
 	}
 	if err := s.awaitPulse(conn); err != nil {
@@ -200,7 +206,7 @@ func (s *session) serveStream(w http.ResponseWriter, r *http.Request, from, name
 	}()
 	for err == nil {
 		var f frame
-		f, err = readFrame(frameReader{buffered, &s.arriving[from-1]}, len(s.names))
+		f, err = readFrame(s.expect(from, buffered), len(s.names))
 		s.do(func() {
 			switch {
 			case s.inbound[from] != conn || s.Group.Caller(r) != from:
