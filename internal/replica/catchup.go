@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -16,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 const (
@@ -29,31 +33,57 @@ const (
 var errRecovered = errors.New("the other replicas serve a recovered registry: start this one with the recovery's --seed")
 
 // keepUp takes newer checkpoints from peers or mirrors while no leader supplies them.
+// Peers, mirrors and witnesses are asked side by side, since a question to silent cosigners lasts up to longestLimit.
 func (r *Replica) keepUp(ctx context.Context) error {
-	var surveyed time.Time
+	tasks, ctx := errgroup.WithContext(ctx)
+	var surveyed atomic.Pointer[trust.Chain]
+	tasks.Go(func() error { r.keepSurveying(ctx, &surveyed); return nil })
+	tasks.Go(func() error { return r.takeWhileStale(ctx, func() *offer { return r.newest(ctx, nil) }) })
+	tasks.Go(func() error {
+		return r.takeWhileStale(ctx, func() *offer {
+			o, known := r.newest(ctx, nil), r.known.Load()
+			if o != nil && known.number().Less(o.number()) {
+				return nil // a peer is the better source, since it has the state too
+			}
+			chain := known.chain
+			if later := surveyed.Load(); later != nil && later.Current().Number > chain.Current().Number {
+				chain = later
+			}
+			return r.newestAtMirrors(ctx, chain)
+		})
+	})
+	return tasks.Wait()
+}
+
+func (r *Replica) stale() bool { return time.Since(r.published.Load().at) >= staleAfter }
+
+func (r *Replica) takeWhileStale(ctx context.Context, find func() *offer) error {
 	for sleep.For(ctx, time.Second) {
-		if time.Since(r.published.Load().at) < staleAfter {
-			surveyed = time.Now()
+		if !r.stale() {
 			continue
 		}
-		o := r.newest(ctx, nil)
-		if known := r.known.Load(); o == nil || !known.number().Less(o.number()) {
-			chain := known.chain
-			if r.raftStatus().Role == "joining" || time.Since(surveyed) > surveyEvery {
-				surveyed = time.Now()
-				if shown, err := r.surveyCosigners(ctx); err == nil {
-					chain = shown.chain
-				}
-			}
-			o = r.newestAtMirrors(ctx, chain)
-		}
-		if err := r.take(ctx, o); isFinal(err) {
+		if err := r.take(ctx, find()); isFinal(err) {
 			return err
 		} else if err != nil && ctx.Err() == nil {
 			r.log.Warn("cannot catch up", "cause", err)
 		}
 	}
 	return nil
+}
+
+// keepSurveying looks for an upkeep that this replica has missed, and stores the chain that the witnesses show.
+func (r *Replica) keepSurveying(ctx context.Context, surveyed *atomic.Pointer[trust.Chain]) {
+	var last time.Time
+	for sleep.For(ctx, time.Second) {
+		if !r.stale() {
+			last = time.Now()
+		} else if r.raftStatus().Role == "joining" || time.Since(last) > surveyEvery {
+			last = time.Now()
+			if shown, err := r.surveyCosigners(ctx); err == nil {
+				surveyed.Store(shown.chain)
+			}
+		}
+	}
 }
 
 // take is advance for a caller that does not hold r.advancing.

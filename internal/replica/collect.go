@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -75,7 +76,7 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 	a, err := l.askerFor(tip.chain)
 	if err != nil {
 		l.refuse(err)
-		if moved, _ := l.reclaim(); moved { // the key may be missing because its epoch is over
+		if moved, _ := l.reclaim(l.ctx); moved { // the key may be missing because its epoch is over
 			return nil, nil, errLineMoved
 		}
 		l.raft.Resign()
@@ -106,11 +107,15 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 		l.refuse(stalled(err))
 		switch {
 		case steps.Reclaim:
-			if moved, _ := l.reclaim(); moved {
+			note, moved := l.reclaimUntilQuorum(a, signed)
+			if moved {
 				return nil, nil, errLineMoved
 			}
+			if note != nil {
+				return note, nil, nil
+			}
 			l.watch.Reclaimed(l.age())
-			continue // the quorum may have come back meanwhile
+			continue
 		case steps.Resign:
 			l.raft.Resign()
 		case fenced:
@@ -122,6 +127,22 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 		default:
 		}
 	}
+}
+
+// reclaimUntilQuorum looks for a lost round, but stops if signed gets its quorum after all.
+// A question to cosigners that were silent can outlast their outage by longestLimit.
+func (l *leader) reclaimUntilQuorum(a *asker, signed *checkpoint.Signed) (note *checkpoint.Signed, moved bool) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if note, _ = a.Collect(ctx, signed); note != nil {
+			cancel()
+		}
+	})
+	moved, _ = l.reclaim(ctx)
+	cancel()
+	wg.Wait()
+	return note, moved
 }
 
 // keepWarm holds connections to the witnesses open, so that after an election

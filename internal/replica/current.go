@@ -3,8 +3,10 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -17,17 +19,13 @@ const currentPatience = 5 * time.Second
 
 // serveOnceCurrent begins to answer reads. The offer is the newest that a peer showed at the start, or nil.
 func (r *Replica) serveOnceCurrent(ctx context.Context, newest *offer) {
-	var saved uint64
-	if newest != nil {
-		saved = newest.note.Size
-	}
 	// Replicas that start together cannot tell from each other that all their disks are old.
 	if newest == nil || !newest.vouched {
-		saved = max(saved, r.askWhatWasSaved(ctx))
+		r.awaitWitnessed(ctx)
 	}
-	if held := r.line.Load().base().size(); held < saved {
-		r.log.Warn(notServing, "size", held, "saved", saved)
-		r.reach(ctx, ctx, saved)
+	if held := r.line.Load().base().size(); newest != nil && held < newest.note.Size {
+		r.log.Warn(notServing, "size", held, "saved", newest.note.Size)
+		r.reach(ctx, ctx, newest.note.Size)
 	}
 	if ctx.Err() == nil {
 		r.beginServing()
@@ -41,35 +39,63 @@ func (r *Replica) beginServing() {
 
 const notServing = "not serving yet, since this disk is old: start a mirror or an up-to-date replica, or give a newer --seed"
 
-// askWhatWasSaved returns a size that the cosigners prove saved, or 0 if they prove nothing
-// or are out of reach. It first gives the replica time to reach what they have seen, and
-// goes on waiting for as long as that is a round which the replicas have forgotten.
-func (r *Replica) askWhatWasSaved(ctx context.Context) uint64 {
+// awaitWitnessed returns once the replica has what the cosigners have seen, or at once if they are out of reach.
+// After currentPatience it also returns as soon as nothing shows that what it still lacks was saved.
+func (r *Replica) awaitWitnessed(ctx context.Context) {
 	s, err := r.surveyCosigners(ctx)
 	if err != nil {
-		return 0
+		return
 	}
 	seen := max(s.floor, s.chain.Current().Record.Head.Size+1)
-	for {
-		patient, cancel := context.WithTimeout(ctx, currentPatience)
-		reached := r.reach(patient, patient, seen)
-		cancel()
-		if reached || ctx.Err() != nil {
-			return 0
-		}
-		// If the witnesses have gone since, their earlier answers stand.
-		if again, err := r.surveyCosigners(ctx, s.chain.Current().Config.Witnesses.Members...); err == nil {
-			s = again
-		}
-		saved := s.saved
-		if o := r.newestAtMirrors(ctx, s.chain); o != nil {
-			saved = max(saved, o.note.Size)
-		}
+	if base := r.line.Load().base(); base.note != nil && base.size() >= seen {
+		return
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, reached := context.WithCancel(ctx)
+	defer reached()
+	wg.Go(func() {
+		r.reach(ctx, ctx, seen)
+		reached()
+	})
+
+	// The first questions share the wait, so that silent cosigners add nothing to it.
+	known := hindsight{shown: s}
+	patient, cancel := context.WithTimeout(ctx, currentPatience)
+	defer cancel()
+	r.lookBack(patient, &known)
+	<-patient.Done()
+	for ctx.Err() == nil {
 		held := r.line.Load().base().size()
-		if saved > held || !r.forgotRound(ctx, s, held) {
-			return saved
+		saved := max(known.saved, known.atMirrors)
+		if saved <= held && !r.forgotRound(ctx, known.shown, held) {
+			return
 		}
-		r.log.Warn(notServing, "size", held, "witnessed", s.witnessed.Size)
+		r.log.Warn(notServing, "size", held, "saved", saved, "witnessed", known.witnessed.Size)
+		if sleep.For(ctx, currentPatience) {
+			r.lookBack(ctx, &known)
+		}
+	}
+}
+
+// hindsight is what the cosigners have told a starting replica. If they go away, their earlier answers stand.
+type hindsight struct {
+	*shown
+	atMirrors uint64 // the size of the newest fully cosigned checkpoint that a mirror has shown
+}
+
+// lookBack asks every witness and mirror again.
+func (r *Replica) lookBack(ctx context.Context, known *hindsight) {
+	chain := known.chain
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() {
+		if o := r.newestAtMirrors(ctx, chain); o != nil {
+			known.atMirrors = max(known.atMirrors, o.note.Size)
+		}
+	})
+	if s, err := r.surveyCosigners(ctx, chain.Current().Config.Witnesses.Members...); err == nil {
+		known.shown = s
 	}
 }
 
@@ -90,6 +116,18 @@ func savedSize(epoch *trust.Epoch, heard gate.Survey) uint64 {
 	}
 	slices.Sort(passed)
 	return passed[len(passed)-credible]
+}
+
+// mirrorsBelow reports whether a quorum of mirrors has signed nothing as large as size.
+func mirrorsBelow(epoch *trust.Epoch, heard gate.Survey, size uint64) bool {
+	below := 0
+	for _, m := range epoch.Config.Mirrors.Members {
+		status, answered := heard[m.Key]
+		if last, err := status.Last(epoch); answered && err == nil && last.Size < size {
+			below++
+		}
+	}
+	return below >= epoch.Config.Mirrors.Quorum
 }
 
 // forgotRound reports whether the witnesses' last round may be saved, and cannot be merely

@@ -2,16 +2,20 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
@@ -41,20 +45,13 @@ func TestOldDisksAnswerNoReadWhileTheMirrorIsDown(t *testing.T) {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			g := newRegistry(t, c.replicas)
 			g.hold(g.save(0, g.fresh()))
-			g.stop(0)
-			old := t.TempDir()
-			check(t, os.CopyFS(old, os.DirFS(g.data(0))))
-			g.start(0)
 			var saved savedChange
-			for range c.rounds {
-				saved = g.save(0, g.fresh())
-				g.awaitWitnesses()
-			}
-			for i := range c.replicas {
-				g.stop(i)
-			}
-			g.wipe(0)
-			check(t, os.Rename(old, g.data(0)))
+			g.rollBack(func() {
+				for range c.rounds {
+					saved = g.save(0, g.fresh())
+					g.awaitWitnesses()
+				}
+			})
 			g.silence("mirror")
 			warned := g.logs(notServing)
 			g.start(0)
@@ -115,4 +112,93 @@ func TestOneLyingWitnessCannotStopReads(t *testing.T) {
 			t.Errorf("%d witnesses prove size %d saved, not %d", i+1, got, want)
 		}
 	}
+}
+
+// rollBack stops every replica, and gives the first the disk that it had before rounds were made.
+func (g *registry) rollBack(rounds func()) {
+	g.stop(0)
+	old := g.t.TempDir()
+	check(g.t, os.CopyFS(old, os.DirFS(g.data(0))))
+	g.start(0)
+	rounds()
+	for i := range g.running {
+		g.stop(i)
+	}
+	g.wipe(0)
+	check(g.t, os.Rename(old, g.data(0)))
+}
+
+func TestOldDiskThatGetsOneRoundShortStillAnswersNoRead(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	var between *offer
+	var last savedChange
+	g.rollBack(func() {
+		g.hold(g.save(0, g.fresh()))
+		between = &offer{cosigned: *g.at(0).known.Load()}
+		last = g.save(0, g.fresh())
+		g.awaitWitnesses()
+	})
+	g.silence("mirror")
+	warned := g.logs(notServing)
+	g.start(0)
+	r := g.at(0)
+	g.eventually("it says why it does not serve", warned.Load)
+
+	// Only this test gets entries from the mirror, and only those of the first round.
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		return name != "mirror" || r.Status().LogSize < int64(between.note.Size) && strings.Contains(req.URL.Path, "/tile/")
+	}))
+	g.eventually("it takes the first round", func() bool { return r.take(t.Context(), between) == nil })
+	warned = g.logs(notServing)
+	g.eventually("it serves, or says why not", func() bool { return warned.Load() || r.View() != nil })
+	if v := r.View(); v != nil && v.Tree.N <= last.index {
+		t.Fatalf("it answers at size %d, before saved entry %d", v.Tree.N, last.index)
+	}
+	g.silence()
+	g.hold(last)
+}
+
+func TestFenceEndsTheWaitForRoundsThatNoMirrorSigned(t *testing.T) {
+	g := newRegistry(t, 1)
+	saved := g.save(0, g.fresh())
+	g.hold(saved)
+	g.awaitWitnesses()
+	r := g.at(0)
+	size := r.line.Load().tip().size()
+	g.stop(0)
+
+	// Someone with the log key leads the witnesses two rounds on.
+	a, err := archive.Open(g.data(0), archive.Options{})
+	check(t, err)
+	epoch, client := g.chain.Current(), cosign.NewClient(nil)
+	defer client.Close()
+	signer, err := epoch.Signer(logKey)
+	check(t, err)
+	for old := size; old < size+2; old++ {
+		check(t, a.Log.Append([][]byte{[]byte("junk")}))
+		root, err := a.Log.Root(old + 1)
+		check(t, err)
+		proof, err := a.Log.ProveConsistency(old, old+1)
+		check(t, err)
+		for _, w := range epoch.Config.Witnesses.Members {
+			_, err := client.AddCheckpoint(t.Context(), w, gate.Request{
+				Old: old, Proof: proof, Signed: signer.Sign(checkpoint.Tree{Size: old + 1, Root: root}),
+				Term: gate.NewTerm(1<<50, epoch.Origin, w.Key, logKey),
+			})
+			check(t, err)
+		}
+	}
+	check(t, errors.Join(a.Log.Truncate(size), a.Close()))
+
+	warned := g.logs(notServing)
+	g.start(0)
+	g.eventually("it says why it does not serve", warned.Load)
+	order := epoch.Fence("an intruder")
+	order.Sign(trusteeKey)
+	for _, w := range epoch.Config.Witnesses.Members {
+		_, err := client.Fence(t.Context(), w, g.chain, order)
+		check(t, err)
+	}
+	g.hold(saved)
 }

@@ -156,15 +156,23 @@ var errNoMajority = errors.New("writes have stopped until a majority of the repl
 // whose disks hang still answer heartbeats, so Raft itself notices nothing.
 func (l *leader) commit(size uint64, command []byte) error {
 	began := time.Now()
-	refused := make(chan struct{})
-	late := time.AfterFunc(l.watch.CommitPatience(l.group.RoundTrip()), func() {
+	waiting, stop := context.WithCancel(l.ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		// The patience grows if this very command shows that the disk has become slow.
+		left := func() time.Duration {
+			return l.watch.CommitPatience(l.group.RoundTrip(), l.node.Load().Disk()) - time.Since(began)
+		}
+		for wait := left(); wait > 0; wait = left() {
+			if !sleep.For(waiting, wait) {
+				return
+			}
+		}
 		l.refuse(errNoMajority)
-		close(refused)
 	})
 	err := l.raft.Propose(size, command)
-	if !late.Stop() {
-		<-refused // or it could undo the accept that follows
-	}
+	stop()
+	wg.Wait() // or a refusal could undo the accept that follows
 	l.watch.Committed(time.Since(began))
 	return err
 }

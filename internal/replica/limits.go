@@ -18,13 +18,15 @@ type limits struct{ witnesses, mirrors, lostRound, fence outlast.Limit }
 // If that tells how slow the others are, the next try gets twice as long.
 func (r *Replica) limit(ctx context.Context, l *outlast.Limit, least time.Duration) (_ context.Context, done func(telling bool) time.Duration) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, l.Between(r.group.Patience(least), longestLimit))
-	return ctx, func(telling bool) time.Duration {
+	limited, cancel := context.WithTimeout(ctx, l.Between(r.group.Patience(least), longestLimit))
+	return limited, func(telling bool) time.Duration {
 		cancel()
 		took := time.Since(began)
-		if telling {
+		switch {
+		case ctx.Err() != nil: // the caller cut it short
+		case telling:
 			l.Took(took)
-		} else {
+		default:
 			l.Took(0)
 		}
 		return took

@@ -27,7 +27,7 @@ func (l *leader) settleDoubt() (moved bool) {
 	defer cancel()
 	ahead := l.asking.Load().AwaitTries(ctx)
 	for {
-		moved, err := l.reclaim(ahead...)
+		moved, err := l.reclaim(l.ctx, ahead...)
 		if moved || err == nil || !lead.AwaitsLostRound(l.age()) || !sleep.For(l.ctx, retryPause) {
 			return moved
 		}
@@ -37,18 +37,18 @@ func (l *leader) settleDoubt() (moved bool) {
 // reclaim brings the line up to what the cosigners were shown, and says why
 // any of that is still missing. If the line moved, the leader must start afresh. The
 // witnesses in ahead are heard even if a quorum is quicker.
-func (l *leader) reclaim(ahead ...trust.Cosigner) (moved bool, err error) {
+func (l *leader) reclaim(ctx context.Context, ahead ...trust.Cosigner) (moved bool, err error) {
 	before := l.line.Load().tip().tree
-	s, err := l.surveyCosigners(l.ctx, ahead...)
+	s, err := l.surveyCosigners(ctx, ahead...)
 	if err != nil {
 		return false, nil // the stalled round reports this
 	}
 	if s.chain.Current().Number != l.line.Load().tip().epoch().Number || len(l.missingTrees(s)) > 0 {
-		err = l.take(l.ctx, l.newestAtMirrors(l.ctx, s.chain))
+		err = l.take(ctx, l.newestAtMirrors(ctx, s.chain))
 	}
 	for err == nil {
 		var p *sealedState
-		p, err = l.nextLostRound(s)
+		p, err = l.nextLostRound(ctx, s)
 		if p == nil {
 			break
 		}
@@ -56,7 +56,7 @@ func (l *leader) reclaim(ahead ...trust.Cosigner) (moved bool, err error) {
 		l.refuse(errors.New("the leader is taking back a round that the replicas had lost"))
 		err = l.propose(p)
 	}
-	if err != nil && l.ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil {
 		l.log.Warn("cannot take back what cosigners were shown", "cause", err)
 	}
 	return l.line.Load().tip().tree != before, err
@@ -74,17 +74,17 @@ func (l *leader) missingTrees(s *shown) (trees []checkpoint.Tree) {
 }
 
 // nextLostRound returns the next round towards what was shown, or nil if there is none.
-func (l *leader) nextLostRound(s *shown) (*sealedState, error) {
+func (l *leader) nextLostRound(ctx context.Context, s *shown) (*sealedState, error) {
 	now := l.line.Load()
 	if next := s.chain.Epoch(now.tip().epoch().Number + 1); next != nil {
 		if now.find(next.Record.Head) >= 0 {
 			return l.stateAfterUpkeep(next.Record)
 		}
-		return l.roundTowards(s, next.Record.Head, true)
+		return l.roundTowards(ctx, s, next.Record.Head, true)
 	}
 	var failures error
 	for _, tree := range l.missingTrees(s) {
-		p, err := l.roundTowards(s, tree, s.witnesses[tree] >= s.chain.Current().Config.Witnesses.Quorum)
+		p, err := l.roundTowards(ctx, s, tree, s.witnesses[tree] >= s.chain.Current().Config.Witnesses.Quorum)
 		if p != nil {
 			return p, nil
 		}
@@ -96,9 +96,9 @@ func (l *leader) nextLostRound(s *shown) (*sealedState, error) {
 // roundTowards returns the first round on the way to tree that the line lacks.
 // It takes an open round's place only if tree has prevailed, so that the open
 // one can never be saved.
-func (l *leader) roundTowards(s *shown, tree checkpoint.Tree, prevailed bool) (*sealedState, error) {
+func (l *leader) roundTowards(ctx context.Context, s *shown, tree checkpoint.Tree, prevailed bool) (*sealedState, error) {
 	now := *l.line.Load()
-	found, err := l.fetchLostRound(l.ctx, s.chain, now.base().size(), tree)
+	found, err := l.fetchLostRound(ctx, s.chain, now.base().size(), tree)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func (l *leader) roundTowards(s *shown, tree checkpoint.Tree, prevailed bool) (*
 		if from != now.tip() && (!prevailed || from.epoch().Number != now.tip().epoch().Number) {
 			return nil, fmt.Errorf("cosigners are on two branches after size %d: if writes stay stopped, run cadastre recover", from.size())
 		}
-		if err := l.gatherDocuments(l.ctx, rd, found.documents); err != nil {
+		if err := l.gatherDocuments(ctx, rd, found.documents); err != nil {
 			return nil, err
 		}
 		return follow(from, from.chain, rd)

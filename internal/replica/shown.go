@@ -78,6 +78,10 @@ func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (
 	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(took, longestLimit/2))
 	s.count(heard)
 	s.saved = savedSize(epoch, heard)
+	// Only an honest leader saves one round before it seals the next, and a fence is how an intrusion ends.
+	if s.fenced && mirrorsBelow(epoch, heard, s.saved) {
+		s.saved = 0
+	}
 	return s, nil
 }
 

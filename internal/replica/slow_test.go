@@ -3,6 +3,7 @@ package replica
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,4 +31,26 @@ func TestSlowCosignersAreHeardAtALaterTry(t *testing.T) {
 	}
 	within("the witnesses", func() bool { _, err := r.surveyCosigners(t.Context()); return err == nil })
 	within("the mirror", func() bool { return r.newestAtMirrors(t.Context(), g.chain) != nil })
+}
+
+func TestQuorumThatReturnsEndsTheLookForALostRound(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	r := g.at(0)
+	r.limits.witnesses.Took(longestLimit)
+	var asked, back atomic.Bool
+	g.intercept.Store(new(func(_ string, req *http.Request) bool {
+		if strings.HasSuffix(req.URL.Path, "/status") {
+			asked.Store(true)
+			<-req.Context().Done()
+		}
+		return back.Load()
+	}))
+	defer g.silence()
+	g.eventually("the leader looks for a lost round", asked.Load)
+	back.Store(true)
+	g.save(0, g.fresh())
+	if r.limits.witnesses.Between(0, time.Hour) != 2*longestLimit {
+		t.Fatal("no change was saved until the question had run out of time")
+	}
 }

@@ -28,6 +28,10 @@ const (
 	firstRoundTrips = 24
 	// slowWaits is how many slow waits a leader remembers.
 	slowWaits = 8
+	// mostSyncs is how many syncs in a row a command may wait for: its own, and those of a compaction before it.
+	mostSyncs = 10
+	// slowestSync is the slowest at which writes are promised to go on.
+	slowestSync = 3500 * time.Millisecond
 	// reclaimEvery separates a stalled leader's looks for a lost round.
 	reclaimEvery = 5 * time.Second
 )
@@ -155,8 +159,11 @@ func (w *Watch) Saved(now, took time.Duration) {
 }
 
 // CommitPatience returns how long a command may wait for a majority of the replicas before new changes are refused.
-func (w *Watch) CommitPatience(roundTrip time.Duration) time.Duration {
-	return max(stallAfter+4*roundTrip, 2*min(w.commits[0], w.commits[1]))
+// A quick command takes one sync of the replicas' disks, and so does a write to the leader's own.
+func (w *Watch) CommitPatience(roundTrip time.Duration, own Disk) time.Duration {
+	usual := min(w.commits[0], w.commits[1])
+	oneSync := min(max(usual, own.Last), slowestSync)
+	return max(stallAfter+4*roundTrip, 2*usual, mostSyncs*oneSync)
 }
 
 // Committed notes how long a command waited for a majority of the replicas.

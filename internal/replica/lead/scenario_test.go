@@ -101,6 +101,11 @@ func (s *scene) do(command string, words []string) string {
 	case "lead":
 		s.watch = lead.NewWatch(a.time("quiet"))
 		return those(map[string]bool{"refuse": s.watch.StartsStalled()})
+	case "committed":
+		s.watch.Committed(a.time("took"))
+		return ""
+	case "commit":
+		return fmt.Sprint("refuse after ", s.watch.CommitPatience(a.time("trip"), lead.Disk{Last: a.time("sync")}))
 	case "ask":
 		s.asked = a.time("at")
 		return fmt.Sprint("scout in ", s.watch.Ask(s.asked, slices.Contains(words, "refresh")))
