@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -42,7 +43,7 @@ func (s *scene) grow(from round, junk string, n int, witnesses ...*node) round {
 	signed := must(s.chain.Current().Signer(s.Key("log"))).Sign(tree)
 	request := gate.Request{Old: from.Size, Proof: must(a.Log.ProveConsistency(from.Size, tree.Size)), Signed: signed}
 	for _, w := range witnesses {
-		signed = signed.With(must(w.witness.Store().Add(request, time.Now())))
+		signed = signed.With(must(s.add(w, request)))
 	}
 	return round{dir, signed}
 }
@@ -60,8 +61,10 @@ func (s *scene) feed(r round, mirrors ...*node) {
 			_, err := archive.NewRemote(m.url, nil, nil).Get(s.Context(), "/healthz", 10)
 			ready = err == nil
 		}
-		must(mirror.NewPusher(m.url, s.Key("log"), nil).Push(s.Context(), mirror.Round{
-			Log: a.Log, Documents: a.Document, Records: a.Records(), Checkpoint: r.Bytes(), Previous: witnessed,
+		must(intruder.InTerm(r.Origin, s.Key(m.name).Public(), s.Key("log"), func(term gate.Term) ([]byte, error) {
+			return mirror.NewPusher(m.url, s.Key("log"), nil).Push(s.Context(), mirror.Round{
+				Log: a.Log, Documents: a.Document, Records: a.Records(), Checkpoint: r.Bytes(), Previous: witnessed, Term: term,
+			})
 		}))
 	}
 }
@@ -198,4 +201,12 @@ func TestATailThatOnlyLiarsClaimWaitsForTheSlowWitnesses(t *testing.T) {
 			}
 		})
 	}
+}
+
+// add puts a checkpoint to one witness, as someone with the log key.
+func (s *scene) add(w *node, request gate.Request) (checkpoint.Signature, error) {
+	return intruder.InTerm(request.Signed.Origin, s.Key(w.name).Public(), s.Key("log"), func(term gate.Term) (checkpoint.Signature, error) {
+		request.Term = term
+		return w.witness.Store().Add(request, time.Now())
+	})
 }

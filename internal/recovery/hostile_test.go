@@ -85,7 +85,7 @@ func (s *scene) witnessJunk(name string, junk [][]byte) (tree checkpoint.Tree) {
 		signed := must(s.chain.Current().Signer(s.Key("log"))).Sign(tree)
 		for _, n := range s.witnesses {
 			old := n.witness.Store().State().Last.Size
-			must(n.witness.Store().Add(gate.Request{Old: old, Proof: must(a.Log.ProveConsistency(old, tree.Size)), Signed: signed}, time.Now()))
+			must(s.add(n, gate.Request{Old: old, Proof: must(a.Log.ProveConsistency(old, tree.Size)), Signed: signed}))
 		}
 	})
 	return tree

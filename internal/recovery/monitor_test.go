@@ -56,7 +56,7 @@ func (s *scene) showWitnesses(dir string, witnesses []*node, checkpoints ...*che
 	for _, w := range witnesses {
 		for _, signed := range checkpoints {
 			add := func(old uint64) error {
-				_, err := w.witness.Store().Add(gate.Request{Old: old, Proof: must(a.Log.ProveConsistency(old, signed.Size)), Signed: signed}, time.Now())
+				_, err := s.add(w, gate.Request{Old: old, Proof: must(a.Log.ProveConsistency(old, signed.Size)), Signed: signed})
 				return err
 			}
 			err := add(0)

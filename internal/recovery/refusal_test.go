@@ -135,7 +135,7 @@ func (s *scene) branch(junk string, witnesses []*node) (*checkpoint.Signed, *rec
 	signed := must(s.chain.Current().Signer(s.Key("log"))).Sign(tree)
 	request := gate.Request{Old: s.Head.Size, Proof: must(a.Log.ProveConsistency(s.Head.Size, tree.Size)), Signed: signed}
 	for _, w := range witnesses {
-		signed = signed.With(must(w.witness.Store().Add(request, time.Now())))
+		signed = signed.With(must(s.add(w, request)))
 	}
 	return signed, &receipt.Receipt{Index: s.Head.Size, Entry: []byte(junk), Proof: must(a.Log.ProveInclusion(s.Head.Size, tree.Size)), Checkpoint: signed}
 }

@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/mirror"
 )
 
 func TestMain(m *testing.M) { site.Main(m) }
@@ -32,8 +31,7 @@ func TestTheOfferedRulingKeepsTheSavedRound(t *testing.T) {
 		site.Must(in.Log(&entry.Transfer{From: entry.Pool, To: rival, Range: site.Block("10.201.0.0/24")}, site.Keys{rivalKey, s.Registrar()}))
 	})
 	a := site.Must(archive.Open(other, archive.Options{}))
-	site.Must(mirror.NewPusher(s.Mirrors[0].URL, s.LogKey, nil).Push(t.Context(), mirror.Round{
-		Log: a.Log, Documents: a.Document, Records: a.Records(), Previous: a.Checkpoint(), Checkpoint: unwitnessed.Bytes()}))
+	s.Push(a, 0, unwitnessed, a.Checkpoint())
 	s.Check(a.Close())
 
 	// The member's round is saved, by the witnesses and the two other mirrors. The intruder keeps no copy.
@@ -68,8 +66,7 @@ func TestTheOfferedRulingKeepsManySavedRounds(t *testing.T) {
 	push := func(dir string, to int, signed *checkpoint.Signed, previous []byte) []byte {
 		a := site.Must(archive.Open(dir, archive.Options{}))
 		defer a.Close()
-		return site.Must(mirror.NewPusher(s.Mirrors[to].URL, s.LogKey, nil).Push(t.Context(), mirror.Round{
-			Log: a.Log, Documents: a.Document, Records: a.Records(), Previous: previous, Checkpoint: signed.Bytes()}))
+		return s.Push(a, to, signed, previous)
 	}
 	const rounds = 30
 	other, served, previous := s.Clone(s.Disk), s.Clone(s.Disk), archive.ReadCheckpoint(s.Disk)

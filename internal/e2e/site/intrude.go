@@ -6,6 +6,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 )
@@ -54,10 +55,9 @@ func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *ch
 			if recent := Must(client.Status(s.Context(), w, s.Founding)).Recent; len(recent) > 0 {
 				old = recent[len(recent)-1].Size
 			}
-			return client.AddCheckpoint(s.Context(), w, gate.Request{
-				Old:    old,
-				Proof:  Must(a.Log.ProveConsistency(old, bare.Size)),
-				Signed: bare,
+			proof := Must(a.Log.ProveConsistency(old, bare.Size))
+			return intruder.InTerm(bare.Origin, w.Key, s.LogKey, func(term gate.Term) (checkpoint.Signature, error) {
+				return client.AddCheckpoint(s.Context(), w, gate.Request{Old: old, Proof: proof, Signed: bare, Term: term})
 			})
 		}
 		line, err := add()
@@ -67,6 +67,16 @@ func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *ch
 		signed = signed.With(line)
 	}
 	return signed
+}
+
+// Push has one mirror take the log of an archive and cosign a checkpoint of it, and returns its reply.
+func (s *Site) Push(a *archive.Archive, to int, signed *checkpoint.Signed, previous []byte) []byte {
+	m := s.Founding.Current().Config.Mirrors.Members[to]
+	return Must(intruder.InTerm(signed.Origin, m.Key, s.LogKey, func(term gate.Term) ([]byte, error) {
+		return mirror.NewPusher(s.Mirrors[to].URL, s.LogKey, nil).Push(s.Context(), mirror.Round{
+			Log: a.Log, Documents: a.Document, Records: a.Records(), Previous: previous, Checkpoint: signed.Bytes(), Term: term,
+		})
+	}))
 }
 
 // Bare returns a checkpoint with only the log's signature.

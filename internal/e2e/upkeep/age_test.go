@@ -17,7 +17,6 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
@@ -40,9 +39,8 @@ func TestAgeGivesAnOldCheckpointAway(t *testing.T) {
 	})
 	note := s.Show(s.Disk, newer, site.Span(10, 40)...)
 	a := site.Must(archive.Open(s.Disk, archive.Options{}))
-	for _, m := range s.Mirrors {
-		lines := site.Must(mirror.NewPusher(m.URL, s.LogKey, nil).Push(t.Context(), mirror.Round{
-			Log: a.Log, Documents: a.Document, Records: a.Records(), Previous: note.Bytes(), Checkpoint: newer.Bytes()}))
+	for i := range s.Mirrors {
+		lines := s.Push(a, i, newer, note.Bytes())
 		note = site.Must(checkpoint.Parse(append(note.Bytes(), lines...)))
 	}
 	s.Check(a.PutCheckpoint(note.Bytes()))

@@ -9,13 +9,20 @@ import (
 )
 
 func TestLostRoundThatIsPassedOnWithNoTermMovesNobody(t *testing.T) {
+	// The term does not leap if every replica answers, though the round's holders lost their disks.
+	for _, term := range []uint64{1001, 2 + lead.TermLeap} {
+		passOnLostRound(t, term)
+	}
+}
+
+func passOnLostRound(t *testing.T, term uint64) {
 	g := at(t, log, 12)
 	lost := request(g, fork, 12, 20)
 	approved, err := g.Check(lost, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := add(g, inTerm(g, 2+lead.TermLeap, request(g, log, 12, 12))); err != nil {
+	if err := add(g, inTerm(g, term, request(g, log, 12, 12))); err != nil {
 		t.Fatal(err)
 	}
 	if err := add(g, lost); gate.StatusOf(err) != http.StatusPreconditionFailed {
@@ -27,7 +34,7 @@ func TestLostRoundThatIsPassedOnWithNoTermMovesNobody(t *testing.T) {
 	if err := add(g, request(g, log, 12, 12)); err != nil {
 		t.Fatalf("a mirror's own call, for the tree that it is at: %v", err)
 	}
-	if err := add(g, inTerm(g, 2+lead.TermLeap, request(g, log, 12, 30))); err != nil {
+	if err := add(g, inTerm(g, term, request(g, log, 12, 30))); err != nil {
 		t.Fatalf("the rival round: %v", err)
 	}
 }
