@@ -205,7 +205,11 @@ func TestATailThatOnlyLiarsClaimWaitsForTheSlowWitnesses(t *testing.T) {
 
 // add puts a checkpoint to one witness, as someone with the log key.
 func (s *scene) add(w *node, request gate.Request) (checkpoint.Signature, error) {
-	return intruder.InTerm(request.Signed.Origin, s.Key(w.name).Public(), s.Key("log"), func(term gate.Term) (checkpoint.Signature, error) {
+	logKey := s.Key("log")
+	if request.Signed.Origin != s.chain.Current().Origin { // the first recovery's epoch
+		logKey = s.Key("first log")
+	}
+	return intruder.InTerm(request.Signed.Origin, s.Key(w.name).Public(), logKey, func(term gate.Term) (checkpoint.Signature, error) {
 		request.Term = term
 		return w.witness.Store().Add(request, time.Now())
 	})

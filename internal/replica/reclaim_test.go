@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -25,7 +26,8 @@ import (
 type delay struct {
 	release chan struct{}
 	held    atomic.Int32
-	only    string // if set, loseRound's calls to other witnesses never arrive
+	term    atomic.Uint64 // the highest of the calls that were held
+	only    string        // if set, loseRound's calls to other witnesses never arrive
 }
 
 func shows(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/add-checkpoint") }
@@ -33,6 +35,10 @@ func shows(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/add-ch
 func (d *delay) hold(r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(bytes.NewReader(body))
+	term, _ := gate.ParseTerm(r.URL.Query())
+	for old := d.term.Load(); old < term.Number; old = d.term.Load() {
+		d.term.CompareAndSwap(old, term.Number)
+	}
 	d.held.Add(1)
 	<-d.release
 }
@@ -114,10 +120,10 @@ func TestRoundThatItsLastHolderDroppedIsTakenBack(t *testing.T) {
 	lost, next := g.enrol("ACME", details), g.fresh()
 	leader := loseRound(g, lost, d)
 	// The mirror hears of the next leader's round at once, and the witnesses too
-	// late. They know of no terms, like stock ones or those that have just restarted.
+	// late. They hear of no later term, like stock ones, and so cannot tell the leaders apart.
 	g.intercept.Store(new(func(name string, r *http.Request) bool {
 		if shows(r) {
-			r.URL.RawQuery = ""
+			r.URL.RawQuery = gate.NewTerm(d.term.Load(), g.chain.Current().Origin, testKey(name).Public(), logKey).Query()[1:]
 		}
 		if shows(r) && name != "mirror" && g.sealed((leader+1)%3, (leader+2)%3) {
 			rival.hold(r)

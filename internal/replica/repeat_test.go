@@ -108,6 +108,7 @@ func TestRefusalWaitsIfAnOpenRoundAllowsTheChange(t *testing.T) {
 	// The leader has yet to see that the holder got the block, and its draft gives the block back.
 	l := &leader{Replica: new(Replica), sealed: holding, run: newRun()}
 	l.line.Store(&line{before, holding})
+	l.published.Store(&publication{})
 	act := logged{Change: change, id: change.ID(), index: holding.size() + 1}.act()
 	judge := func(p *sealedState) error { return rules.Admit(p.state, act, time.Now()) }
 	why := judge(saved())
