@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -21,6 +22,11 @@ const (
 // keeps tables without pointers and makes little garbage: the collections are then few and
 // cheap, but the garbage would still fill whatever room it is given. GOGC overrides it.
 func Frugal() (done func()) { return frugal(frugalFrom) }
+
+// FrugalWhile is Frugal for a heap of any size, until the large value that holder keeps is collected.
+func FrugalWhile[T any](holder *T) {
+	runtime.AddCleanup(holder, func(done func()) { done() }, frugal(0))
+}
 
 func frugal(from uint64) (done func()) {
 	if os.Getenv("GOGC") != "" {

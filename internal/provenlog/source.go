@@ -30,6 +30,8 @@ type Source struct {
 	ctx context.Context // a stitch.Source's methods take none
 	// Remote is set for a node.
 	Remote bool
+	// mostBytes is about how much of a chunk one read may hold.
+	mostBytes int
 	// stalled is set once a node has hung, and slow once it has overrun a hasty
 	// read, so that each costs one timeout and not many.
 	stalled, slow, cut atomic.Bool
@@ -47,7 +49,7 @@ type sourceView struct {
 
 // NewSource returns a source that works until ctx ends.
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
-	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), tailDamage: sync.OnceValue(c.TailDamage)}
+	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), mostBytes: hastyBytes, tailDamage: sync.OnceValue(c.TailDamage)}
 	s.sourceView = s.view(true)
 	s.reads.note(request{what: "tail"}, false, c.UnreadTail)
 	return s
@@ -72,7 +74,7 @@ func (s *Source) Name() string { return s.Copy.Name }
 func (s *Source) GaveUp() bool { return s.cut.Load() }
 
 // Patient implements stitch.Hasty.
-func (s *Source) Patient() stitch.Source { return s.view(false) }
+func (s *Source) Patient() stitch.Source { return patientView{s.view(false)} }
 
 // KnowsDamaged reports whether the copy's own checksums show an entry to be damaged or lost.
 func (s *Source) KnowsDamaged(index uint64) bool {
@@ -166,7 +168,7 @@ func (v sourceView) Hash(level int, n uint64) (h stitch.Hash, ok bool) {
 func (v sourceView) NewReader() stitch.ReadFunc {
 	buf := new(segment.Buffer)
 	if v.hasty {
-		buf.Limit = hastyBytes
+		buf.Limit = v.of.mostBytes
 	}
 	return func(first uint64, n int) (entries [][]byte, unread bool) {
 		req := request{"entries", stitch.Span{First: first, End: first + uint64(n)}}
@@ -181,4 +183,43 @@ func (v sourceView) NewReader() stitch.ReadFunc {
 		}
 		return entries, unread
 	}
+}
+
+// A patientView reads a source without haste.
+type patientView struct{ sourceView }
+
+// ReadOrHash returns some entries of one chunk or, if they are huge, only their leaf hashes.
+func (v patientView) ReadOrHash(first uint64, n int) (entries [][]byte, leaves []stitch.Hash, unread bool) {
+	req := request{"entries", stitch.Span{First: first, End: first + uint64(n)}}
+	unread = v.read(req, func(log logstore.Source) (err error) {
+		buf := &segment.Buffer{Limit: v.of.mostBytes}
+		entries, err = log.Read(first, n, buf)
+		leaves = nil
+		if buf.Full() || errors.Is(err, segment.ErrLimit) {
+			entries, buf.Limit = nil, 0
+			leaves, err = v.hashLeaves(log, req.span, buf)
+		}
+		return err
+	})
+	return entries, leaves, unread
+}
+
+// hashLeaves returns the last error that leaves something unread. The hashes show any damage.
+func (v patientView) hashLeaves(log logstore.Source, s stitch.Span, buf *segment.Buffer) (leaves []stitch.Hash, unread error) {
+	leaves = make([]stitch.Hash, s.Len())
+	for at := s.First; at < s.End; at += stitch.RunSize {
+		entries, err := log.Read(at, int(min(stitch.RunSize, s.End-at)), buf)
+		for i, e := range entries {
+			if e != nil {
+				leaves[at-s.First+uint64(i)] = merkle.Leaf(e)
+			}
+		}
+		if LeavesUnread(v.Name(), err) {
+			unread = err
+		}
+		if unread != nil && v.of.Remote { // or each run would wait for it again
+			break
+		}
+	}
+	return leaves, unread
 }

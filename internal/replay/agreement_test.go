@@ -136,6 +136,8 @@ func compareEveryWay(t *testing.T, h *history, job replay.Job, want outcome) {
 	job.Workers, job.Shards, job.Stored = 1+h.IntN(4), pick(h.dice, 1, 1, 2, 5), h.log.store(t)
 	compare(t, "from stored segments", job, want)
 
+	compare(t, "in pieces, as if every chunk were huge", replay.InPieces(job, 200*job.Workers*job.Workers*job.Workers), want)
+
 	if job.Earlier != nil && !h.holed {
 		// Only the quarantine voids what an earlier recovery found irregular, which shows in the remarks.
 		job.Earlier, want.remarks, want.documents = nil, nil, nil

@@ -158,12 +158,12 @@ func (p *pipeline) count(c *stage.Chunk) {
 	p.result.Gaps = p.result.Gaps.Join(c.Gaps)
 }
 
-func (p *pipeline) reportDocuments(c *stage.Chunk) {
+func (p *pipeline) reportDocuments(c *stage.Chunk, documents []Document) {
 	if p.From != nil && c.End <= p.From.Size {
 		return
 	}
 	if p.Documents != nil {
-		p.Documents(c.Index(0), c.Documents)
+		p.Documents(c.Index(0), documents)
 	}
 	if p.Scanned != nil && p.coordinator == nil {
 		p.Scanned(c)

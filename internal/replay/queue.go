@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -21,19 +22,22 @@ type pendingChunk struct {
 	charged int
 	// huge says that it was read without a limit.
 	huge bool
+	// documents are those that the earlier pieces of a huge chunk name.
+	documents []Document
 	// standsIn says that it has only the First, End and Skips of a chunk whose memory was taken back.
 	standsIn bool
 }
 
 // A chunkQueue is the chunks between the scan and the judge. It puts them in order, and
-// holds the scanners back when they take too much memory. It is a scan.Sink.
+// holds the scanners back when they take too much memory. It is a scan.Sink and a scan.Splitter.
 type chunkQueue struct {
 	plan   *stage.Plan
 	budget int
 	// least is how many of the oldest entries are admitted whatever they take.
 	least uint64
-	// inspect sees each chunk on its scanner's goroutine.
-	inspect func(*stage.Chunk)
+	// inspect sees each chunk, or its last piece, and the documents of all of it, on its scanner's goroutine.
+	inspect    func(*stage.Chunk, []Document)
+	pieceBytes int
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -53,7 +57,7 @@ type chunkQueue struct {
 const usualChunk = 6 << 20
 
 // newChunkQueue returns a chunkQueue from the entry at start, which lasts until stop is called.
-func newChunkQueue(plan *stage.Plan, start uint64, budget int, inspect func(*stage.Chunk)) *chunkQueue {
+func newChunkQueue(plan *stage.Plan, start uint64, budget int, inspect func(*stage.Chunk, []Document)) *chunkQueue {
 	q := &chunkQueue{plan: plan, budget: budget, least: 1, inspect: inspect, ordered: start, done: start, taken: map[uint64]*pendingChunk{}, scanned: map[uint64]*pendingChunk{}}
 	q.changed = sync.NewCond(&q.mu)
 	return q
@@ -162,9 +166,40 @@ func (q *chunkQueue) Put(c *stage.Chunk) {
 	p := q.taken[c.First]
 	delete(q.taken, c.First)
 	q.mu.Unlock()
-	q.inspect(c)
+	documents := c.Documents
+	if len(p.documents) > 0 {
+		documents = append(p.documents, documents...)
+	}
+	q.inspect(c, documents)
 	p.Prepare(q.plan, c)
 	q.update(func() { q.scanned[c.First] = p })
+}
+
+// usualPiece is the bytes of entries in one piece of a huge chunk.
+const usualPiece = 16 << 20
+
+// PieceBytes implements scan.Splitter.
+func (q *chunkQueue) PieceBytes() int { return cmp.Or(q.pieceBytes, usualPiece) }
+
+// PutPiece implements scan.Splitter. A huge chunk's memory is never given to another, so it serves the next piece.
+func (q *chunkQueue) PutPiece(_ context.Context, c *stage.Chunk) error {
+	q.mu.Lock()
+	p := q.taken[c.First]
+	delete(q.taken, c.First)
+	q.mu.Unlock()
+	p.documents = append(p.documents, c.Documents...)
+	p.Prepare(q.plan, c)
+	end := c.End
+	q.update(func() { q.scanned[c.First] = p })
+
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.await(func() bool { return q.done == end }) {
+		return context.Canceled
+	}
+	c.First, p.charged = end, 0
+	q.taken[end] = p
+	return nil
 }
 
 // next returns the next chunk in order, or nil if the queue was stopped.

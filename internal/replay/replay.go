@@ -105,7 +105,10 @@ type Job struct {
 	Documents func(first uint64, needed []Document)
 	// Scanned, if set, is shown each chunk that has entries after From's, unless a Fleet
 	// scanned it. Scanners call it, in any order, and it must keep nothing of the chunk.
+	// Of a huge chunk it sees only the last piece.
 	Scanned func(*stage.Chunk)
+	// pieceBytes, unless 0, replaces usualPiece.
+	pieceBytes int
 	// Progress, if set, is told how many entries are done.
 	Progress func(done uint64)
 	// Building, if set, is shown each state that is built from scratch, as in state.Builder.ShowTo.

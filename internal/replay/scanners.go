@@ -22,6 +22,7 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	longest := max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), allowed/4/usualChunk*2/3/scanners))
 	chunks := scanners*longest*3/2 + 4
 	q := newChunkQueue(p.plan, start, chunks*usualChunk, p.reportDocuments)
+	q.pieceBytes = p.pieceBytes
 	var appliers []applier
 	for n, shard := range p.shards {
 		appliers = append(appliers, func(_ context.Context, c *pendingChunk) ([]stage.Skip, error) {

@@ -12,28 +12,49 @@ import (
 type chunkCopy struct {
 	first   uint64
 	entries [][]byte
-	levels  [][]Hash
-	held    []int32 // held[i] counts the readable entries before position i
+	// source is set for a huge copy, which has no entries. A loader reads them from there.
+	source Source
+	levels [][]Hash
+	held   []int32 // held[i] counts the readable entries before position i
 }
 
 func readCopy(src Source, chunk uint64, givenUp merkle.Holes) *chunkCopy {
-	var entries [][]byte
-	if size, first := src.Size(), chunk*ChunkSize; size > first {
-		entries, _ = src.NewReader()(first, int(min(size-first, ChunkSize)))
+	size, first := src.Size(), chunk*ChunkSize
+	if size <= first {
+		return newCopy(chunk, nil, givenUp)
+	}
+	entries, leaves, _ := readOrHash(src, first, int(min(size-first, ChunkSize)))
+	if leaves != nil {
+		return hugeCopy(src, chunk, leaves, givenUp)
 	}
 	return newCopy(chunk, entries, givenUp)
 }
 
-// newCopy hashes a chunk's entries. Where they lack what was given up, its hash stands in.
 func newCopy(chunk uint64, entries [][]byte, givenUp merkle.Holes) *chunkCopy {
-	c := &chunkCopy{first: chunk * ChunkSize, entries: entries}
-	givenUp = givenUp.Within(c.first, c.first+ChunkSize)
-	level := make([]Hash, len(c.entries))
-	c.held = make([]int32, len(c.entries)+1)
-	for i, e := range c.entries {
-		c.held[i+1] = c.held[i]
+	leaves := make([]Hash, len(entries))
+	for i, e := range entries {
 		if e != nil {
-			level[i] = merkle.Leaf(e)
+			leaves[i] = merkle.Leaf(e)
+		}
+	}
+	c := hashedCopy(chunk, leaves, givenUp)
+	c.entries = entries
+	return c
+}
+
+func hugeCopy(src Source, chunk uint64, leaves []Hash, givenUp merkle.Holes) *chunkCopy {
+	c := hashedCopy(chunk, leaves, givenUp)
+	c.source = src
+	return c
+}
+
+// hashedCopy builds on the hashes of a chunk's entries. Where they lack what was given up, its hash stands in.
+func hashedCopy(chunk uint64, level []Hash, givenUp merkle.Holes) *chunkCopy {
+	c := &chunkCopy{first: chunk * ChunkSize, held: make([]int32, len(level)+1)}
+	givenUp = givenUp.Within(c.first, c.first+ChunkSize)
+	for i, leaf := range level {
+		c.held[i+1] = c.held[i]
+		if leaf != (Hash{}) {
 			c.held[i+1]++
 		}
 	}
@@ -54,9 +75,20 @@ func newCopy(chunk uint64, entries [][]byte, givenUp merkle.Holes) *chunkCopy {
 	return c
 }
 
+// len is the number of entries that the copy covers.
+func (c *chunkCopy) len() int { return len(c.held) - 1 }
+
+// leaf returns the hash of the entry at a place, zero if it is not readable.
+func (c *chunkCopy) leaf(place int) Hash {
+	if place >= c.len() || c.held[place+1] == c.held[place] {
+		return Hash{}
+	}
+	return c.levels[0][place]
+}
+
 // hash returns the hash of a tree node in this chunk, zero if entries are missing.
 func (c *chunkCopy) hash(s Span) Hash {
-	if s.End > c.first+uint64(len(c.entries)) {
+	if s.End > c.first+uint64(c.len()) {
 		return Hash{}
 	}
 	level, _, ok := s.complete()
@@ -69,7 +101,7 @@ func (c *chunkCopy) hash(s Span) Hash {
 
 // holdsAny reports whether any entry of s is readable.
 func (c *chunkCopy) holdsAny(s Span) bool {
-	n := uint64(len(c.entries))
+	n := uint64(c.len())
 	return c.held[min(s.End-c.first, n)] > c.held[min(s.First-c.first, n)]
 }
 

@@ -9,7 +9,7 @@ import (
 // alternate returns two copies that are wrong by turns, at random, about once in
 // each so many entries. Both are rehashed, so nothing in them says which is right.
 func alternate(log [][]byte, each int, seed uint64) []Source {
-	copies, random := []*memory{copyOf(log), copyOf(log)}, rand.New(rand.NewPCG(seed, 0))
+	copies, random := []*inMemory{copyOf(log), copyOf(log)}, rand.New(rand.NewPCG(seed, 0))
 	for first := 0; first+each <= len(log); first += each {
 		copies[random.IntN(2)].forge(first + random.IntN(each))
 	}

@@ -17,7 +17,7 @@ type Hasty interface {
 	Patient() Source
 }
 
-// patientReads bounds the chunks being read without limits, each of up to 4 GiB.
+// patientReads bounds the chunks being read without haste.
 const patientReads = 4
 
 // patience is a Pool's second try.

@@ -36,6 +36,7 @@ type Pool struct {
 	holding chan struct{}
 
 	patience patience
+	huge     *hugeChunks
 
 	guide guide
 	// pins is set only in a guide's pool and its pairs. It maps a Span to its Hash.
@@ -65,7 +66,7 @@ type rescueKey struct {
 // should come first. The order never changes what is proven. Once ctx ends,
 // searches give up early: check ctx before believing that something is missing.
 func NewPool(ctx context.Context, sources ...Source) *Pool {
-	p := &Pool{ctx: ctx, sources: sources, undecided: new(sync.Map)}
+	p := &Pool{ctx: ctx, sources: sources, undecided: new(sync.Map), huge: new(hugeChunks)}
 	p.copies.limit = 3 * len(sources)
 	p.copySets.limit, p.rescues.limit = 3, 3
 	whole := 0
@@ -83,6 +84,7 @@ func NewPool(ctx context.Context, sources ...Source) *Pool {
 func (p *Pool) over(sources ...Source) *Pool {
 	other := NewPool(p.ctx, sources...)
 	other.GivenUp, other.Sound, other.Rescue, other.undecided = p.GivenUp, p.Sound, p.Rescue, p.undecided
+	other.huge = p.huge
 	return other
 }
 

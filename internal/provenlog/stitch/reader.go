@@ -104,6 +104,9 @@ func (p *Pool) givenUpWhole(s Span) (merkle.Subtree, bool) {
 
 // proven reads a chunk whose hash is proven.
 func (r *Reader) proven(s Span, want Hash) Chunk {
+	if kept, ok := r.keptHuge(s, want); ok {
+		return kept
+	}
 	c, tried := Chunk{Span: s, Source: -1}, 0
 	// A source whose stored hash is wrong is unlikely to have the right entries.
 	for _, likely := range []bool{true, false} {
@@ -111,11 +114,16 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 			if src.Size() < c.End || likely != mayHold(src, s, want) {
 				continue
 			}
-			entries, outcome := r.from(i, c.Span, want)
+			entries, huge, outcome := r.wholeFrom(i, s, want)
 			if outcome == True {
-				c.Entries, c.Source = entries, i
-				c.Holes = slices.Clone(r.tree.pool.GivenUp.Within(s.First, s.End))
-				return c
+				holes := slices.Clone(r.tree.pool.GivenUp.Within(s.First, s.End))
+				whole := Chunk{Span: s, Entries: entries, Holes: holes, Source: i, Failed: c.Failed}
+				if huge == nil {
+					return whole
+				}
+				if whole, ok := r.loaded(whole, huge, want); ok {
+					return whole
+				}
 			}
 			if outcome == Different {
 				c.Failed = append(c.Failed, i)
@@ -134,10 +142,20 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 	if readAgain {
 		return c
 	}
-	c.Entries = make([][]byte, c.Len())
 	set, release := r.tree.pool.holdCopySet(s.First / ChunkSize)
 	defer release()
-	c.fill(r.tree, append(slices.Clip(set.copies), r.tree.pool.rescued(s, want)), c.Span, want)
+	if !slices.ContainsFunc(set.copies, func(cc *chunkCopy) bool { return cc.source != nil }) {
+		return r.pieced(c, set, want)
+	}
+	c, _ = r.tree.pool.huge.load(s, want, func() (Chunk, bool) { return r.pieced(c, set, want), true })
+	return c
+}
+
+// pieced completes c, which no source holds whole.
+func (r *Reader) pieced(c Chunk, set *copySet, want Hash) Chunk {
+	s := c.Span
+	c.Entries = make([][]byte, c.Len())
+	c.fill(r.tree, append(slices.Clip(set.copies), r.tree.pool.rescued(s, want)), loader{}, s, want)
 	// A copy has the hash of what was given up without the entries, so fill passes over those holes.
 	for _, hole := range r.tree.pool.GivenUp.Within(s.First, s.End) {
 		if hasNil(c.Entries[hole.First()-s.First : min(hole.End(), s.End)-s.First]) {
@@ -184,6 +202,10 @@ func (r *Reader) from(source int, s Span, want Hash) ([][]byte, Outcome) {
 		r.read[source] = r.tree.pool.sources[source].NewReader()
 	}
 	entries, unread := r.read[source](s.First, int(s.Len()))
+	return r.compare(entries, unread, s, want)
+}
+
+func (r *Reader) compare(entries [][]byte, unread bool, s Span, want Hash) ([][]byte, Outcome) {
 	givenUp := r.tree.pool.GivenUp
 	if uint64(len(entries)) == s.Len() && lacksOnly(givenUp, entries, s.First) && merkle.RootOf(entries, s.First, givenUp) == want {
 		givenUp.Clear(entries, s.First)
@@ -209,11 +231,12 @@ func lacksOnly(holes merkle.Holes, entries [][]byte, first uint64) bool {
 }
 
 // fill pieces together a node of the chunk whose hash is proven.
-func (c *Chunk) fill(t *Tree, copies []*chunkCopy, s Span, want Hash) {
+func (c *Chunk) fill(t *Tree, copies []*chunkCopy, load loader, s Span, want Hash) {
 	from, to := s.First-c.First, s.End-c.First
-	if i := slices.IndexFunc(copies, func(cc *chunkCopy) bool { return cc.hash(s) == want }); i >= 0 {
-		copy(c.Entries[from:to], copies[i].entries[from:to])
-		return
+	for _, cc := range copies {
+		if cc.hash(s) == want && load.copyTo(c.Entries[from:to], cc, int(from)) {
+			return
+		}
 	}
 	var children [2]Hash
 	if _, _, complete := s.complete(); !complete {
@@ -226,8 +249,8 @@ func (c *Chunk) fill(t *Tree, copies []*chunkCopy, s Span, want Hash) {
 		return
 	}
 	leftSpan, rightSpan := s.children()
-	c.fill(t, copies, leftSpan, children[0])
-	c.fill(t, copies, rightSpan, children[1])
+	c.fill(t, copies, load, leftSpan, children[0])
+	c.fill(t, copies, load, rightSpan, children[1])
 }
 
 func (c *Chunk) addHole(s Span, h Hash) {
@@ -256,7 +279,7 @@ func (r *Reader) Scan(source int, n uint64) Outcome {
 	outcome := r.Check(source, n)
 	s := r.tree.ChunkSpan(n)
 	if want, proven := r.tree.Node(s); proven && outcome == Unread {
-		r.patiently(func(patient *Reader) { _, outcome = patient.from(source, s, want) })
+		r.patiently(func(patient *Reader) { _, _, outcome = patient.wholeFrom(source, s, want) })
 	}
 	return outcome
 }

@@ -1,9 +1,6 @@
 package stitch
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
 // Two copies that are wrong by turns defeat every ranking by agreement. But an entry that
 // was altered seldom still has signatures that hold, so one more mixture is worth a try:
@@ -13,42 +10,43 @@ import (
 // the checks of a chunk stop. A rewritten history disputes every entry, and signs each.
 const maxUntold = 16
 
-// soundCopy returns the chunk with the sound version of each disputed entry. It returns
-// an empty one if that tells no dispute.
+// soundCopy returns the hashes of the chunk with the sound version of each disputed entry. It returns
+// none if that tells no dispute.
 func (set *copySet) soundCopy(chunk uint64) *chunkCopy {
-	var entries, versions [][]byte
-	told, untold := false, 0
+	var leaves []Hash
+	var versions []*chunkCopy
+	load, told, untold := loader{}, false, 0
 	for place := 0; set.pool.Sound != nil && untold < maxUntold && set.pool.ctx.Err() == nil; place++ {
 		versions = versions[:0]
 		within := false
 		for _, c := range set.copies {
-			if place >= len(c.entries) {
-				continue
-			}
-			within = true
-			e := c.entries[place]
-			if e != nil && !slices.ContainsFunc(versions, func(v []byte) bool { return bytes.Equal(v, e) }) {
-				versions = append(versions, e)
+			within = within || place < c.len()
+			h := c.leaf(place)
+			if h != (Hash{}) && !slices.ContainsFunc(versions, func(v *chunkCopy) bool { return v.leaf(place) == h }) {
+				versions = append(versions, c)
 			}
 		}
 		if !within {
 			break
 		}
-		var chosen []byte
+		var chosen Hash
 		if len(versions) > 0 {
-			chosen = versions[0]
+			chosen = versions[0].leaf(place)
 		}
 		if len(versions) > 1 {
-			sound := slices.DeleteFunc(versions, func(v []byte) bool { return !set.pool.Sound(v) })
+			sound := slices.DeleteFunc(versions, func(v *chunkCopy) bool {
+				e := load.entry(v, place)
+				return e == nil || !set.pool.Sound(e)
+			})
 			untold++
 			if len(sound) == 1 {
-				chosen, told, untold = sound[0], true, 0
+				chosen, told, untold = sound[0].leaf(place), true, 0
 			}
 		}
-		entries = append(entries, chosen)
+		leaves = append(leaves, chosen)
 	}
 	if !told {
-		entries = nil
+		leaves = nil
 	}
-	return newCopy(chunk, entries, set.pool.GivenUp)
+	return hashedCopy(chunk, leaves, set.pool.GivenUp)
 }

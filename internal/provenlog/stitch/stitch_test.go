@@ -12,16 +12,16 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 )
 
-// A memory source stores a hash for each whole chunk, as an archive does.
-type memory struct {
+// A inMemory source stores a hash for each whole chunk, as an archive does.
+type inMemory struct {
 	entries [][]byte
 	hashes  map[uint64]Hash
 	size    uint64
 }
 
-func (m *memory) Name() string { return "memory" }
-func (m *memory) Size() uint64 { return max(m.size, uint64(len(m.entries))) }
-func (m *memory) Hash(level int, index uint64) (Hash, bool) {
+func (m *inMemory) Name() string { return "memory" }
+func (m *inMemory) Size() uint64 { return max(m.size, uint64(len(m.entries))) }
+func (m *inMemory) Hash(level int, index uint64) (Hash, bool) {
 	if level != ChunkLevel {
 		return Hash{}, false
 	}
@@ -29,14 +29,14 @@ func (m *memory) Hash(level int, index uint64) (Hash, bool) {
 	return h, ok
 }
 
-func (m *memory) NewReader() ReadFunc {
+func (m *inMemory) NewReader() ReadFunc {
 	return func(first uint64, n int) ([][]byte, bool) {
 		size := uint64(len(m.entries))
 		return slices.Clone(m.entries[min(first, size):min(first+uint64(n), size)]), false
 	}
 }
 
-func (m *memory) rehash() *memory {
+func (m *inMemory) rehash() *inMemory {
 	m.hashes = map[uint64]Hash{}
 	for i := range len(m.entries) / ChunkSize {
 		m.hashes[uint64(i)] = merkle.RootOf(m.entries[i*ChunkSize:][:ChunkSize], 0, nil)
@@ -44,19 +44,19 @@ func (m *memory) rehash() *memory {
 	return m
 }
 
-func (m *memory) forge(indexes ...int) *memory {
+func (m *inMemory) forge(indexes ...int) *inMemory {
 	for _, i := range indexes {
 		m.entries[i] = fmt.Appendf(nil, "forged %d", i)
 	}
 	return m
 }
 
-func (m *memory) lose(first, end int) *memory {
+func (m *inMemory) lose(first, end int) *inMemory {
 	clear(m.entries[first:end])
 	return m
 }
 
-func copyOf(log [][]byte) *memory { return (&memory{entries: slices.Clone(log)}).rehash() }
+func copyOf(log [][]byte) *inMemory { return (&inMemory{entries: slices.Clone(log)}).rehash() }
 
 func makeLog(n int) [][]byte {
 	log := make([][]byte, n)
@@ -114,8 +114,8 @@ func readAllOf(t *testing.T, tree *Tree, log [][]byte) []Span {
 func TestDamagedCopiesAddUpToTheTruth(t *testing.T) {
 	log := makeLog(2*ChunkSize + 1000)
 	const second, tail = ChunkSize, 2 * ChunkSize
-	destroy := func(m *memory) *memory { m.hashes = nil; return m }
-	falsify := func(m *memory) *memory { m.hashes[1] = Hash{1}; return m }
+	destroy := func(m *inMemory) *inMemory { m.hashes = nil; return m }
+	falsify := func(m *inMemory) *inMemory { m.hashes[1] = Hash{1}; return m }
 	cases := map[string]func() []Source{
 		"a wrong majority": func() []Source {
 			wrong := copyOf(log).forge(7, tail+5).rehash()
@@ -140,7 +140,7 @@ func TestDamagedCopiesAddUpToTheTruth(t *testing.T) {
 			return []Source{falsify(copyOf(log)), falsify(copyOf(log))}
 		},
 		"an absurd length": func() []Source {
-			return []Source{&memory{size: 1 << 62}, copyOf(log)}
+			return []Source{&inMemory{size: 1 << 62}, copyOf(log)}
 		},
 	}
 	for name, sources := range cases {
@@ -176,7 +176,7 @@ func TestAWrongMajorityIsFoundWhenNoTwoCopiesSuffice(t *testing.T) {
 	for seed := range uint64(10) {
 		log := makeLog(3000)
 		places := rand.New(rand.NewPCG(seed, 1)).Perm(len(log))
-		foreign := &memory{entries: slices.Clone(log)}
+		foreign := &inMemory{entries: slices.Clone(log)}
 		sources := []Source{foreign.forge(places...)}
 		for i := range foreign.entries {
 			foreign.entries[i] = append(foreign.entries[i], '!')
@@ -235,7 +235,7 @@ func TestASourceThatChangesAfterTheProofIsNotBelieved(t *testing.T) {
 
 func TestPhantomRootsAreNotProven(t *testing.T) {
 	log := makeLog(1024)
-	pool := NewPool(t.Context(), copyOf(log), &memory{size: 1 << 62})
+	pool := NewPool(t.Context(), copyOf(log), &inMemory{size: 1 << 62})
 	for _, size := range []uint64{0, 1, 512, 1000, 1024, 1025, 1 << 40, 1<<60 + 1, 1<<64 - 1} {
 		if pool.Prove(size, Hash{9}, Exhaustive) != nil {
 			t.Errorf("proved a made-up root at size %d", size)
@@ -277,7 +277,7 @@ func TestDepartureIsExactInLogarithmicProbes(t *testing.T) {
 
 // A tiled source also stores the hashes between tiles and chunks, as an archive does.
 type tiled struct {
-	*memory
+	*inMemory
 	hashed [][]byte
 }
 
@@ -292,7 +292,7 @@ func TestDamageUnderTrueHashesIsNotTakenForTheRewrite(t *testing.T) {
 	log := makeLog(2 * ChunkSize)
 	const head, rewritten = 2*ChunkSize - 1000, ChunkSize + 40_000
 	for _, damaged := range []int{ChunkSize, ChunkSize + 300, ChunkSize + 32_767, rewritten - 256} {
-		for want, hashed := range map[uint64]*memory{rewritten: copyOf(log).forge(rewritten), head: copyOf(log)} {
+		for want, hashed := range map[uint64]*inMemory{rewritten: copyOf(log).forge(rewritten), head: copyOf(log)} {
 			source := tiled{copyOf(hashed.entries).forge(damaged), hashed.entries}
 			d := prove(t, log[:head], source, copyOf(log)).Departure(0)
 			if d.Agreed != want || !d.Exact || !slices.Equal(d.Damaged, []Span{{ChunkSize, head}}) {

@@ -26,6 +26,15 @@ type Sink interface {
 	Put(c *stage.Chunk)
 }
 
+// A Splitter is a Sink that takes a huge chunk in pieces, so that the later stages never hold all of it.
+type Splitter interface {
+	// PieceBytes is about how many bytes of entries a piece should have.
+	PieceBytes() int
+	// PutPiece is Put for a chunk whose End was brought forward. It waits until that has
+	// passed all stages, and makes c the next piece, which Put or PutPiece takes in turn.
+	PutPiece(ctx context.Context, c *stage.Chunk) error
+}
+
 // A Scanner scans spans of the log, on one goroutine. Keep it for the next span.
 type Scanner struct {
 	Plan *stage.Plan
@@ -158,14 +167,37 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 	if uint64(len(entries)) != c.End-first {
 		return fmt.Errorf("asked for entries %d to %d of the log, and got %d", first, c.End, len(entries))
 	}
-	s.sorter.begin(s.Plan, s.Checked, c)
-	s.plain.scan(&s.sorter, entries)
-	s.sorter.sizes.measure(c)
-	sink.Filled(c)
+	splitter, splits := sink.(Splitter)
+	for end := c.End; ; {
+		if huge && splits {
+			c.End = c.First + uint64(countWithin(entries[c.First-first:], splitter.PieceBytes()))
+		}
+		s.sorter.begin(s.Plan, s.Checked, c)
+		s.plain.scan(&s.sorter, entries[:c.End-first])
+		s.sorter.sizes.measure(c)
+		sink.Filled(c)
+		if c.End == end {
+			break
+		}
+		if err := splitter.PutPiece(ctx, c); err != nil {
+			return err
+		}
+	}
 	if huge { // let go of all that points into it
 		s.read = nil
 		s.plain = nil
 		s.sorter = sorter{}
 	}
 	return nil
+}
+
+// countWithin counts the first entries, up to the one with which they reach so many bytes.
+func countWithin(entries [][]byte, bytes int) int {
+	for i, e := range entries {
+		bytes -= len(e)
+		if bytes <= 0 {
+			return i + 1
+		}
+	}
+	return len(entries)
 }

@@ -1,0 +1,150 @@
+package provenlog
+
+import (
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+)
+
+// openAsHuge opens copies for which a chunk of over so many bytes is huge.
+func openAsHuge(t *testing.T, bytes int, lost merkle.Holes, dirs ...string) *Copies {
+	t.Helper()
+	copies := Sources{Locations: dirs}.OpenAround(t.Context(), lost)
+	for _, src := range copies.Opened {
+		src.mostBytes = bytes
+	}
+	return copies
+}
+
+func junk(seed byte, count, size int) (entries [][]byte) {
+	random := rand.NewChaCha8([32]byte{seed})
+	for range count {
+		e := make([]byte, size)
+		_, _ = random.Read(e)
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+func logOf(t *testing.T, entries [][]byte, lost merkle.Holes) string {
+	t.Helper()
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	must(t, err)
+	must(t, errors.Join(a.Log.AppendAround(entries, lost), a.Close()))
+	return a.Dir
+}
+
+func headOf(entries [][]byte) checkpoint.Tree {
+	return checkpoint.Tree{Size: uint64(len(entries)), Root: merkle.RootOf(entries, 0, nil)}
+}
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // for pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// It is not parallel, since it measures the heap.
+func TestAHugeChunkIsHeldOnceHoweverManyCopiesAndReaders(t *testing.T) {
+	const count, size = 8200, 4096
+	entries := junk(0, count, size)
+	head := headOf(entries)
+	dirs := []string{logOf(t, junk(1, count, size), nil), logOf(t, junk(2, count, size), nil), logOf(t, entries, nil), logOf(t, entries, nil)}
+	before := liveHeap()
+	l := openAsHuge(t, 1<<20, nil, dirs...).Prove(head, nil)
+	var read [][][]byte
+	for range 3 {
+		got, err := l.NewWholeReader()(t.Context(), 0, count)
+		must(t, err)
+		read = append(read, got)
+	}
+	if held := liveHeap() - before; held > 2*count*size {
+		t.Errorf("a chunk of %d bytes takes %d", count*size, held)
+	}
+	for _, got := range read {
+		if !slices.EqualFunc(got, entries, slices.Equal) {
+			t.Error("the entries differ")
+		}
+	}
+	runtime.KeepAlive(l)
+}
+
+func TestHugeCopiesGiveWhatSmallOnesDo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		entries := junk(byte(seed), 4500+random.IntN(2000), 600)
+		head := headOf(entries)
+		var lost merkle.Holes
+		if seed%3 == 0 {
+			lost = merkle.Holes{{Level: 3, N: 65, Hash: merkle.RootOf(entries[520:528], 520, nil)}}
+		}
+		var dirs []string
+		inAll := random.IntN(len(entries))
+		for range 1 + random.IntN(3) {
+			own := slices.Clone(entries)
+			for range random.IntN(3) {
+				own[random.IntN(len(own))] = []byte("forged")
+			}
+			if seed%4 == 1 {
+				own[inAll] = []byte("forged")
+			}
+			lost.Clear(own, 0)
+			dirs = append(dirs, logOf(t, own, lost))
+		}
+		copies := openAsHuge(t, 1, lost, dirs...)
+		small, huge := prove(t, head, lost, dirs...), copies.Prove(head, lost)
+		if small == nil || huge == nil {
+			if small != huge {
+				t.Errorf("seed %d: only one of the two is proven", seed)
+			}
+			continue
+		}
+		want, got := small.Tree.NewReader().Chunk(0), huge.Tree.NewReader().Chunk(0)
+		if !slices.EqualFunc(got.Entries, want.Entries, slices.Equal) || !slices.Equal(got.Holes, want.Holes) || got.Source != want.Source {
+			t.Errorf("seed %d: source %d with holes %v, and not %d with %v", seed, got.Source, got.Holes, want.Source, want.Holes)
+		}
+	}
+}
+
+// A fickle log alters an entry in every read of one run but the first few.
+type fickle struct {
+	logstore.Source
+	honest *int
+}
+
+func (f fickle) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
+	entries, err := f.Source.Read(first, count, buf)
+	if first == stitch.RunSize {
+		*f.honest--
+		if *f.honest < 0 {
+			entries[0] = []byte("forged")
+		}
+	}
+	return entries, err
+}
+
+func TestAHugeCopyThatChangesAfterItWasHashedGivesNothingFalse(t *testing.T) {
+	t.Parallel()
+	entries := junk(0, 5000, 600)
+	dirs := []string{logOf(t, entries, nil), logOf(t, entries, nil)}
+	for honest := range 4 {
+		copies := openAsHuge(t, 1, nil, dirs...)
+		copies.Opened[0].Log = fickle{copies.Opened[0].Log, &honest}
+		got, err := copies.Prove(headOf(entries), nil).NewWholeReader()(t.Context(), 0, uint64(len(entries)))
+		if err != nil || !slices.EqualFunc(got, entries, slices.Equal) {
+			t.Errorf("the entries differ: %v", err)
+		}
+	}
+}

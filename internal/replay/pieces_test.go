@@ -1,0 +1,52 @@
+package replay
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/replay/stage"
+)
+
+// InPieces returns the job with every chunk read as a huge one, and cut into pieces of so many bytes.
+func InPieces(job Job, bytes int) Job {
+	newReader := job.NewReader
+	job.Stored, job.pieceBytes = nil, bytes
+	job.NewReader = func() Reader {
+		read := newReader()
+		return func(ctx context.Context, first, count uint64) ([][]byte, error) {
+			AwaitTurn(ctx)
+			return read(ctx, first, count)
+		}
+	}
+	return job
+}
+
+func TestAHugeChunkIsNeverCopiedWholeAndItsDocumentsAreToldOnce(t *testing.T) {
+	const count, piece = 400, 64 << 10
+	s := parseScript(t, "times 400 junk x")
+	first := len(s.log) - count
+	for i := range count {
+		s.log[first+i] = slices.Repeat([]byte{0xff}, 8<<10)
+	}
+	s.log[first], _ = logtest.Evidence(0)
+	s.log[first+count-1], _ = logtest.Evidence(1)
+	job := InPieces(s.job(s.size()), piece)
+	var mu sync.Mutex
+	var told []int
+	job.Documents = func(_ uint64, needed []Document) {
+		mu.Lock()
+		defer mu.Unlock()
+		told = append(told, len(slices.DeleteFunc(needed, func(d Document) bool { return d.Index < uint64(first) })))
+	}
+	job.Scanned = func(c *stage.Chunk) {
+		if len(c.Ordered) > 2*piece {
+			t.Errorf("the scan holds %d bytes of entries", len(c.Ordered))
+		}
+	}
+	if got := s.run(job); len(got.Quarantine) != count || !slices.Equal(told, []int{2}) {
+		t.Errorf("%d of %d entries have verdicts, and the documents were told as %v", len(got.Quarantine), count, told)
+	}
+}
