@@ -186,7 +186,7 @@ func (j *Judge) Replace(a *rules.Act) {
 // have one range, which needs no tree.
 type stretches struct {
 	only spans.Span[uint64]
-	many *spans.Map[uint64]
+	many *claimTree
 }
 
 // with adds the claims of a change that names whole and got the verdict v.
@@ -206,18 +206,18 @@ func (s *stretches) set(r number.Range, index uint64) {
 		return
 	}
 	if s.many == nil {
-		s.many = new(spans.Map[uint64])
-		s.many.Set(s.only.Range, s.only.Value)
+		s.many = newClaimTree(s.only.Range, s.only.Value)
 	}
-	s.many.Set(r, index)
+	s.many = s.many.with(r, index)
 }
 
-func (s stretches) overlapping(r number.Range, visit func(number.Range, uint64)) {
+// on returns at least the lowest MaxLinks indexes of the claims on r, and reports whether all of r is claimed.
+func (s stretches) on(r number.Range) (links []uint64, whole bool) {
+	var c cover
 	if s.many != nil {
-		for span := range s.many.Overlapping(r) {
-			visit(span.Range, span.Value)
-		}
+		s.many.gather(&c, r, false, false)
 	} else if s.only.Range.Overlaps(r) {
-		visit(s.only.Range, s.only.Value)
+		c.add(s.only.Range, false, s.only.Value)
 	}
+	return c.links, len(c.links) > 0 && !c.hasGaps && c.extent.Contains(r)
 }

@@ -150,11 +150,9 @@ func (j *Judge) explainMisses(s *Skip, v *Verdict) bool {
 		if v.Fault == rules.Superseded {
 			v.Fault = m.Fault
 		}
-		var claimed []number.Range
-		claims.overlapping(m.Range, func(r number.Range, index uint64) {
-			claimed, v.ReliedOn = append(claimed, r), append(v.ReliedOn, index)
-		})
-		explained = explained && len(m.Range.Without(claimed)) == 0
+		links, claimed := claims.on(m.Range)
+		v.ReliedOn = append(v.ReliedOn, links...)
+		explained = explained && claimed
 	}
 	return explained
 }

@@ -1,19 +1,30 @@
-# One chunk of huge entries takes several times its size in memory
+# One chunk of huge entries took several times its size in memory
 
 **Found by** a model reproducing known issues.
 
 **How it showed.** 24,576 witnessed junk entries of 64 KiB, which are 1.5 GiB, took a recovery past 5 GiB. A full chunk is 4 GiB.
 
-**Cause.** Reading, proving and replaying all take a chunk of 65,536 entries whole, and a patient read has no limit on bytes.
+**Cause.** Each source's copy, each reader and the replay's scan held the chunk whole, and a patient read has no limit on bytes.
 
-**Fix.** Open, and not attempted. A limit on the patient read would only turn the crash into a refusal that no second run gets past,
-since the entries are witnessed. The design, untried:
+**Fix.** One huge chunk is in memory at a time, once.
 
-1. When a read meets `segment.ErrLimit`, read the chunk a tile at a time, at most 16 MiB, and keep only the leaf hashes, 2 MiB in all.
-   Stitch and prove the chunk from those.
-2. Deliver it to the replay in runs of tiles, each read again and checked against its proven hashes.
-3. Write the seed's tail and repaired chunks from such runs. `logstore.Skeleton.Tail` and `Seed.Repaired` hold whole chunks.
+1. A patient read of over 128 MiB returns only leaf hashes, and all stitching works on those.
+2. The proven entries are read again, checked against those hashes, and shared by all of a pool's readers. A copy that changes
+   between the two reads is passed over.
+3. The replay takes the chunk in pieces of 16 MiB, each of which passes every stage before the next is scanned.
+4. The collector runs when the heap has grown by a fifth. Without that, the first three steps gave 2.9 to 3.0 GiB, with 1.9 in use.
 
-Each step alone leaves the peak at one chunk or more, and the second changes what the replay and its workers take as a batch.
+A recovery over a full chunk of 4 GiB of random junk peaked at 5.5 GiB. The finder's entries are all equal, so sharing them by
+content would have passed its script and fixed nothing. A limit on the patient read would only turn the crash into a refusal that no
+second run gets past, since the entries are witnessed. The cost is reading a huge chunk twice.
 
-**Test.** None in the project: showing it takes 6 GiB.
+**What is left.** A bound of a tile would need the seed's tail and every `stitch.Reader` to stream, and was not tried. Workers are
+still sent a huge chunk whole, and nodes read one whole to seal it. The 4 GiB run reached its opening checkpoint, and then timed
+out feeding an empty mirror. A second run was not tried.
+
+Forgeries that leave claims still take memory each: `TestKnownIssueEachForgedContactTakesMemory`. Any claim may explain a later
+change, so none can be dropped, and a table on disk was not tried.
+
+**Test.** `TestAHugeChunkIsHeldOnceHoweverManyCopiesAndReaders`, `TestHugeCopiesGiveWhatSmallOnesDo`,
+`TestAHugeCopyThatChangesAfterItWasHashedGivesNothingFalse`, `TestAHugeChunkIsNeverCopiedWholeAndItsDocumentsAreToldOnce`.
+`TestTheFastReplayAgreesWithThePlainRules` also replays each history in small pieces.

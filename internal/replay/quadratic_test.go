@@ -1,0 +1,45 @@
+package replay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// eachAddress repeats a line for so many addresses from 10.0.0.0 on, step apart.
+func eachAddress(line string, count, step int) string {
+	var text strings.Builder
+	for i := 0; i < count*step; i += step {
+		fmt.Fprintf(&text, "%s 10.0.%d.%d/32\n", line, i/256, i%256)
+	}
+	return text.String()
+}
+
+const twoHolders = "registrar add 10/8\na enrol alpha a\nb enrol beta b\n"
+
+func TestAWideChangeCostsNoMoreOverMoreForgedTransfers(t *testing.T) {
+	const forged = 4096
+	for _, step := range []int{1, 2} { // with and without gaps between the claims
+		cost := func(numbers string) uint64 {
+			s := parseScript(t, twoHolders+eachAddress("a transfer pool alpha", forged, step)+"times 400 a+b transfer alpha beta "+numbers)
+			return allocatedBy(func() { s.run(s.job(s.size())) })
+		}
+		if narrow, wide := cost("10.0.0.0/26"), cost("10.0.0.0/20"); wide > narrow+16<<20 {
+			t.Errorf("the replay allocates %d MiB, and %d MiB if the changes are narrow", wide>>20, narrow>>20)
+		}
+	}
+}
+
+func TestKnownIssueVerdictsOverScatteredHoldingsGrowAsTheSquare(t *testing.T) {
+	size := func(n int) int {
+		s := parseScript(t, twoHolders+eachAddress("registrar+a transfer pool alpha", n, 2)+fmt.Sprintf("times %d a create alpha 10.0.0.0/16 descr=wide", n))
+		ranges := 0
+		for _, v := range s.run(s.job(s.size())).Quarantine {
+			ranges += len(v.Skipped)
+		}
+		return ranges
+	}
+	if small, large := size(10), size(40); large > 8*small {
+		t.Skipf("known issue: four times the entries give verdicts with %d ranges, and not four times %d", large, small)
+	}
+}
