@@ -21,7 +21,7 @@ var layers = []struct{ name, packages string }{
 	{"audit", "internal/audit internal/provenlog"},
 	{"jobs", "internal/exporter internal/recovery internal/replica"},
 	{"commands", "internal/cli internal/command cmd/cadastre"},
-	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/archive/logtest internal/direct/directtest internal/replay/worker/workertest internal/trusttest internal/server/servertest internal/witness/witnesstest"},
+	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/archive/logtest internal/direct/directtest internal/replay/worker/workertest internal/testenv internal/trusttest internal/server/servertest internal/witness/witnesstest"},
 }
 
 // layerOf goes by the longest name that fits.
