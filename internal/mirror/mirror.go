@@ -191,6 +191,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	defer client.Close()
 	if m.store.Relearn(ctx, client) == nil {
 		m.catchUpEpoch()
+		m.store.ReviewFloor(ctx, client)
 	}
 	wg.Wait()
 }

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -34,6 +35,7 @@ type Store struct {
 	lock    io.Closer
 	history *history
 	log     *slog.Logger
+	refused atomic.Bool // a checkpoint, since ReviewFloor last looked
 
 	mu      sync.Mutex
 	closed  bool
@@ -124,7 +126,11 @@ func (s *Store) Add(req gate.Request, now time.Time) (checkpoint.Signature, erro
 func (s *Store) Check(req gate.Request, pending *gate.Approval) (*gate.Approval, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.gate.Check(req, pending)
+	a, err := s.gate.Check(req, pending)
+	if err != nil {
+		s.refused.Store(true)
+	}
+	return a, err
 }
 
 // Commit stores an approved checkpoint and cosigns it, in one step with respect

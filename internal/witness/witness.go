@@ -163,7 +163,9 @@ func (w *Witness) StartRelearning(ctx context.Context) (stop func()) {
 		relearning.Go(func() {
 			client := cosign.NewClient(nil)
 			defer client.Close()
-			_ = w.store.Relearn(ctx, client) // fails only when stopped
+			if w.store.Relearn(ctx, client) == nil { // it fails only when stopped
+				w.store.ReviewFloor(ctx, client)
+			}
 		})
 	}
 	return func() {

@@ -58,6 +58,18 @@ func (g *Gate) Open(floor checkpoint.Tree) {
 	}
 }
 
+// HasFloor reports whether the gate has yet to cosign anything that extends its floor.
+func (g *Gate) HasFloor() bool { return g.floor.Size > 0 }
+
+// RaiseFloor takes as the floor a tree at least as large that a quorum of witnesses holds.
+// Either that tree extends the old floor, or no quorum can ever have signed the old one.
+func (g *Gate) RaiseFloor(heard Survey) {
+	e := g.Chain.Current()
+	if tree := heard.largestHeldBy(e, e.Config.Witnesses.Quorum); g.HasFloor() && tree.Size >= g.floor.Size {
+		g.floor = tree
+	}
+}
+
 // Learn accepts records and a fence order, and reports whether any was new.
 // A record moves the gate to its head, even off a branch that the gate cosigned:
 // that branch is dead, and the record's fence answers account for it.

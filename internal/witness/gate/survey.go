@@ -91,6 +91,10 @@ func (s Survey) Short(e *trust.Epoch) int {
 // Floor returns the largest tree of e that more witnesses hold than may lie, or
 // the zero Tree.
 func (s Survey) Floor(e *trust.Epoch) checkpoint.Tree {
+	return s.largestHeldBy(e, e.Config.Witnesses.Credible())
+}
+
+func (s Survey) largestHeldBy(e *trust.Epoch, witnesses int) checkpoint.Tree {
 	holders := make(map[checkpoint.Tree]int)
 	for _, w := range e.Config.Witnesses.Members {
 		if status := s[w.Key]; status.Epoch == e.Number {
@@ -101,7 +105,7 @@ func (s Survey) Floor(e *trust.Epoch) checkpoint.Tree {
 			}
 		}
 	}
-	maps.DeleteFunc(holders, func(_ checkpoint.Tree, n int) bool { return n < e.Config.Witnesses.Credible() })
+	maps.DeleteFunc(holders, func(_ checkpoint.Tree, n int) bool { return n < witnesses })
 	if len(holders) == 0 {
 		return checkpoint.Tree{}
 	}

@@ -28,6 +28,7 @@ type Node struct {
 
 	t       testing.TB
 	handler atomic.Pointer[http.Handler]
+	muted   atomic.Bool
 	stop    func()
 }
 
@@ -66,11 +67,14 @@ func New(t testing.TB, chain *trust.Chain) (*trust.Chain, []*Node) {
 
 func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h := n.handler.Load()
-	if h == nil {
+	if h == nil || n.muted.Load() {
 		panic(http.ErrAbortHandler)
 	}
 	(*h).ServeHTTP(w, r)
 }
+
+// Mute makes a running node answer as if it were stopped, or ends that.
+func (n *Node) Mute(muted bool) { n.muted.Store(muted) }
 
 // Start starts nodes as the witness command does. They then relearn from each other.
 func Start(nodes ...*Node) {
