@@ -14,13 +14,13 @@
 3. The replay takes the chunk in pieces of 16 MiB, each of which passes every stage before the next is scanned.
 4. The collector runs when the heap has grown by a fifth. Without that, the first three steps gave 2.9 to 3.0 GiB, with 1.9 in use.
 
-A recovery over a full chunk of 4 GiB of random junk peaked at 5.5 GiB. The finder's entries are all equal, so sharing them by
+A recovery over a full chunk of 4 GiB of random junk peaked at 5.5 and 6.3 GiB in two trials. The finder's entries are all equal, so sharing them by
 content would have passed its script and fixed nothing. A limit on the patient read would only turn the crash into a refusal that no
 second run gets past, since the entries are witnessed. The cost is reading a huge chunk twice.
 
 **What is left.** A bound of a tile would need the seed's tail and every `stitch.Reader` to stream, and was not tried. Workers are
-still sent a huge chunk whole, and nodes read one whole to seal it. The 4 GiB run reached its opening checkpoint, and then timed
-out feeding an empty mirror. A second run was not tried.
+still sent a huge chunk whole, and nodes read one whole to seal it. Feeding 4 GiB to empty mirrors outlasts the wait
+for the opening checkpoint: `recover` exited 2 three times, and the fourth run completed.
 
 Forgeries that leave claims still take memory each: `TestKnownIssueEachForgedContactTakesMemory`. Any claim may explain a later
 change, so none can be dropped, and a table on disk was not tried.
