@@ -23,8 +23,7 @@ var (
 // A Chain is the verified records of epochs 1, 2, ... of one registry. It is
 // immutable: extending it gives a new one.
 type Chain struct {
-	epochs    []*Epoch
-	addresses Addresses
+	epochs []*Epoch
 }
 
 // NewChain starts a chain from a founding record. That record vouches for
@@ -84,7 +83,7 @@ func (c *Chain) UpTo(n uint64) *Chain {
 	if n >= c.Current().Number {
 		return c
 	}
-	return &Chain{c.epochs[:n:n], c.addresses}
+	return &Chain{c.epochs[:n:n]}
 }
 
 // GaveUpBetween reports whether a recovery gave entries up after one epoch and
@@ -94,7 +93,8 @@ func (c *Chain) GaveUpBetween(older, newer uint64) bool {
 }
 
 // Extend returns the chain with more records, given oldest first. Those that it
-// has already are skipped, and if none is new it returns c itself.
+// has already are skipped, and if none is new it returns c itself. A cosigner's
+// address gives way to a URL that one of the new records changes.
 //
 // A signed record may be an attempt that never opened. Clients use Follow.
 func (c *Chain) Extend(records ...*Record) (*Chain, error) {
@@ -119,7 +119,10 @@ func (c *Chain) Extend(records ...*Record) (*Chain, error) {
 		if r.Kind == Recovery {
 			context = r.Context()
 		}
-		c = &Chain{append(slices.Clip(c.epochs), newEpoch(r, context, c.addresses)), c.addresses}
+		// A replica's address is only tried first, so it can stay. A cosigner's would hide the signed URL.
+		addresses := last.addresses.Outlasting(&last.Record.Config, &r.Config)
+		addresses.Replicas = last.addresses.Replicas
+		c = &Chain{append(slices.Clip(c.epochs), newEpoch(r, context, addresses))}
 	}
 	return c, nil
 }

@@ -20,7 +20,8 @@ type Epoch struct {
 	Context Hash   // what changes are signed for
 	Config  Config // the record's, with the chain's Addresses applied
 
-	members map[string]member
+	members   map[string]member
+	addresses Addresses
 }
 
 // Role is what a cosigner's signature means.
@@ -40,7 +41,7 @@ type member struct {
 }
 
 func newEpoch(r *Record, context Hash, addresses Addresses) *Epoch {
-	e := &Epoch{Number: r.Epoch, Record: r, Digest: r.Digest(), Context: context, Config: addresses.apply(&r.Config)}
+	e := &Epoch{Number: r.Epoch, Record: r, Digest: r.Digest(), Context: context, Config: addresses.apply(&r.Config), addresses: addresses}
 	e.Origin = fmt.Sprintf("%s/%d/%s", r.Registry, r.Epoch, e.Digest)
 	e.members = make(map[string]member)
 	for role, g := range map[Role]Group{Witness: e.Config.Witnesses, Mirror: e.Config.Mirrors} {

@@ -32,8 +32,8 @@ func (a Addresses) apply(signed *Config) Config {
 	return c
 }
 
-// Addresses returns a copy of the chain's addresses.
-func (c *Chain) Addresses() Addresses { return c.addresses.clone() }
+// Addresses returns a copy of the addresses that hold in the chain's newest epoch.
+func (c *Chain) Addresses() Addresses { return c.Current().addresses.clone() }
 
 func (a Addresses) clone() Addresses {
 	return Addresses{slices.Clone(a.Replicas), maps.Clone(a.Cosigners)}
@@ -41,7 +41,7 @@ func (a Addresses) clone() Addresses {
 
 // WithAddresses returns the chain with these addresses in place of its own.
 func (c *Chain) WithAddresses(a Addresses) *Chain {
-	moved := &Chain{addresses: a.clone()}
+	moved, a := &Chain{}, a.clone()
 	for _, e := range c.epochs {
 		moved.epochs = append(moved.epochs, newEpoch(e.Record, e.Context, a))
 	}
@@ -52,7 +52,7 @@ func (c *Chain) WithAddresses(a Addresses) *Chain {
 func (c *Chain) Marshal() []byte {
 	var t text
 	t.Write(Bundle{Records: c.Records(0)}.Marshal())
-	if a := c.addresses; len(a.Replicas)+len(a.Cosigners) > 0 {
+	if a := c.Current().addresses; len(a.Replicas)+len(a.Cosigners) > 0 {
 		t.line("\n" + addressesHeader)
 		for _, u := range a.Replicas {
 			t.line("replica %s", u)
@@ -97,7 +97,10 @@ func parseFile(file []byte) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.WithAddresses(addresses).Extend(b.Records[1:]...)
+	if c, err = c.Extend(b.Records[1:]...); err != nil {
+		return nil, err
+	}
+	return c.WithAddresses(addresses), nil
 }
 
 func readAddresses(s section) (Addresses, error) {

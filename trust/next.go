@@ -3,6 +3,7 @@ package trust
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -134,18 +135,20 @@ func CheckNeverRegistrar(s rules.Reader, pool entry.Setup) error {
 
 // Outlasting returns the addresses that still hold once next follows the config now. One
 // that next replaces by a signed URL does not, and nor does that of a cosigner who has left.
+// The address of one that now lacks was written for a later epoch, and stays.
 func (a Addresses) Outlasting(now, next *Config) Addresses {
 	kept := Addresses{Cosigners: map[string]string{}}
 	if slices.Equal(now.Replicas, next.Replicas) {
 		kept.Replicas = slices.Clone(a.Replicas)
 	}
-	signed := map[string]string{}
-	for _, m := range now.Cosigners() {
-		signed[m.Name] = m.URL
-	}
+	maps.Copy(kept.Cosigners, a.Cosigners)
+	staying := map[string]string{}
 	for _, m := range next.Cosigners() {
-		if moved, ok := a.Cosigners[m.Name]; ok && (m.URL == "" || m.URL == signed[m.Name]) {
-			kept.Cosigners[m.Name] = moved
+		staying[m.Name] = m.URL
+	}
+	for _, m := range now.Cosigners() {
+		if url, stays := staying[m.Name]; !stays || url != "" && url != m.URL {
+			delete(kept.Cosigners, m.Name)
 		}
 	}
 	return kept

@@ -1,6 +1,10 @@
 package recovery
 
-import "meridian.example/cadastre/trust"
+import (
+	"slices"
+
+	"meridian.example/cadastre/trust"
+)
 
 // addressesUnder returns those of the trust file's addresses that no later record has replaced,
 // up to and including this one. A trust file that has the record keeps its cosigners' addresses,
@@ -12,14 +16,9 @@ func (r *recovery) addressesUnder(record *trust.Record) trust.Addresses {
 		return addresses
 	}
 	for n := r.trusted; n < closed.Number; n++ {
-		now := r.Chain.Epoch(n)
-		kept := addresses.Outlasting(&now.Record.Config, &r.Chain.Epoch(n+1).Record.Config)
-		for name, url := range addresses.Cosigners {
-			if _, member := now.Cosigner(name); member == trust.NoRole {
-				kept.Cosigners[name] = url // it was written for a later epoch
-			}
+		if !slices.Equal(r.Chain.Epoch(n).Record.Config.Replicas, r.Chain.Epoch(n+1).Record.Config.Replicas) {
+			addresses.Replicas = nil
 		}
-		addresses = kept
 	}
 	kept := addresses.Outlasting(&closed.Record.Config, &record.Config)
 	if r.trusted >= record.Epoch {

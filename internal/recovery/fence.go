@@ -32,8 +32,9 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 		return nil, fmt.Errorf("%s holds a recovery of another registry: give a new --dir", r.Dir)
 	}
 	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
-		r.Chain = fenced.WithAddresses(r.Chain.Addresses())
-		return order, nil
+		// The addresses were written for the trust file's newest epoch.
+		r.Chain, err = fenced.UpTo(r.trusted).WithAddresses(r.Chain.Addresses()).Extend(fenced.Records(r.trusted)...)
+		return order, err
 	}
 	r.Learn(ctx)
 	e := r.Chain.Current()
