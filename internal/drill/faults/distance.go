@@ -19,7 +19,10 @@ func (n *network) distance(w way) time.Duration {
 func (n *network) lag(node *cluster.Node) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.lags[node]
+	if lags := n.lags[node]; lags != nil {
+		return lags[n.rounds%len(lags)]
+	}
+	return 0
 }
 
 // A delayedWriter writes to a connection in order, each write after its own time.

@@ -41,8 +41,10 @@ type network struct {
 	killSwitch *killSwitch
 	// distances are described at [network.distance].
 	distances map[way]time.Duration
-	// lags are how late all that a slow node sends is. Unlike a distance, a lag spares the handshake.
-	lags map[*cluster.Node]time.Duration
+	// lags are how late all that a slow node sends is, for each round in turn. Unlike a distance, a lag spares the handshake.
+	lags map[*cluster.Node][]time.Duration
+	// rounds counts the times that asked has grown.
+	rounds int
 	// narrow has the links of limited rate, with the time at which each is next free.
 	narrow map[way]time.Time
 	// asker is the replica that last showed a cosigner a checkpoint.
@@ -62,7 +64,7 @@ func newNetwork(recorder *promises.Recorder) *network {
 	n := &network{
 		recorder: recorder, proxies: map[route]string{}, cuts: map[way]int{}, delays: map[way]time.Duration{}, pipes: map[*pipe]bool{},
 		shown: map[promises.SeenCheckpoint]bool{}, tentative: map[promises.SeenCheckpoint]bool{}, diskless: map[*cluster.Node]uint64{},
-		distances: map[way]time.Duration{}, lags: map[*cluster.Node]time.Duration{}, narrow: map[way]time.Time{},
+		distances: map[way]time.Duration{}, lags: map[*cluster.Node][]time.Duration{}, narrow: map[way]time.Time{},
 	}
 	n.changed = sync.NewCond(&n.mu)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -255,6 +257,7 @@ func (n *network) noteRound(from *cluster.Node, body []byte) (point promises.See
 	}
 	if point.Tree.Size > n.asked {
 		n.asked = point.Tree.Size
+		n.rounds++
 		n.killSwitch.on(asking, from)
 	}
 	return point

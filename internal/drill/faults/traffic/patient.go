@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +19,9 @@ const slowPatience = 3 * Patience
 
 // A Sale is what SellPatiently saw.
 type Sale struct {
-	// Tries counts the calls that it took.
-	Tries int
-	Took  time.Duration
+	// Tries counts the calls that it took, and Refusals those of replicas, which a call may outlast.
+	Tries, Refusals int
+	Took            time.Duration
 }
 
 // SellPatiently sells a number that no other action touches, with evidence of a given size, and reads
@@ -60,9 +61,20 @@ func (l *Load) SellPatiently(ctx context.Context, size int) (Sale, error) {
 		}
 		result = l.deliver(sending, u, change)[0]
 	}
-	sale.Took = time.Since(began)
+	sale.Took, sale.Refusals = time.Since(began), l.countRefusals(change.Bytes())
 	if _, err := c.Document(ctx, result.Index, evidence.Hash(), (*l.registrars.Load())[0]); err != nil {
 		return sale, fmt.Errorf("the evidence of entry %d could not be read back: %w", result.Index, err)
 	}
 	return sale, nil
+}
+
+func (l *Load) countRefusals(change []byte) (n int) {
+	l.recorder.With(func(r *promises.Record) {
+		for _, s := range r.Submissions {
+			if s.Result.Outcome == api.Refused && bytes.Equal(s.Entry, change) {
+				n++
+			}
+		}
+	})
+	return n
 }
