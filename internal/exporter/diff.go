@@ -66,6 +66,7 @@ type touched struct {
 func (p Past) touched(now *state.State) touched {
 	t := touched{map[entry.HolderID]bool{}, map[entry.Name]bool{}, nil}
 	var moved []number.Range
+	renamed := map[entry.HolderID]bool{}
 	for _, a := range p.Undone {
 		if a.Change == nil {
 			continue
@@ -81,6 +82,11 @@ func (p Past) touched(now *state.State) touched {
 			t.numbers = append(t.numbers, op.Range)
 		case *entry.Enrol:
 			t.holders[a.Change.ID()] = true
+		case *entry.SetFields:
+			t.holders[op.Holder] = true
+			if _, set := op.Fields.Map()[entry.FieldHandle]; set {
+				renamed[op.Holder] = true
+			}
 		default:
 			for _, id := range op.Parties() {
 				t.holders[id] = true
@@ -92,8 +98,23 @@ func (p Past) touched(now *state.State) touched {
 			t.records[name] = true
 		}
 	}
-	t.numbers = number.Union(append(t.numbers, moved...)...)
+	t.numbers = number.Union(slices.Concat(t.numbers, moved, heldBy(now, renamed))...)
 	return t
+}
+
+// heldBy returns the numbers of some holders. A holding shows its holder's handle.
+func heldBy(s *state.State, holders map[entry.HolderID]bool) (held []number.Range) {
+	if len(holders) == 0 {
+		return nil
+	}
+	for _, f := range number.Families {
+		for _, h := range s.Holdings(f.All(), nil) {
+			if holders[h.Holder] {
+				held = append(held, h.Range)
+			}
+		}
+	}
+	return held
 }
 
 type differ struct {

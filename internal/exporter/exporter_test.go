@@ -219,3 +219,11 @@ func TestSerialRisesAcrossARecoveryThatGaveUpEntries(t *testing.T) {
 		t.Errorf("got %d and then %d", before, after)
 	}
 }
+
+func TestDifferencesRestoreTheHoldingsUnderAForgedHandle(t *testing.T) {
+	r := newRegistry(t, samples...)
+	r.forge(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With(entry.FieldHandle, "THIEF")}, []string{"alice"}, "thief")
+	d, since := r.copyOf(), r.number()
+	r.recover(rules.Ruling{})
+	r.catchUp(d, since)
+}

@@ -11,9 +11,11 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
 
@@ -24,6 +26,8 @@ type Log struct {
 	copies   *provenlog.Copies
 	proven   *provenlog.Log
 	progress *progress.Log
+	// recovered says that a recovery's record has been found, and has ended the epoch of the head.
+	recovered bool
 	// known is the longest replay so far, from which the next goes on.
 	known *replay.Result
 }
@@ -49,8 +53,14 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	for asked := []string(nil); !slices.Equal(asked, locations()); { // a new epoch names new nodes
 		asked = locations()
 		unread, failures = l.survey(ctx, asked, patience)
+		if len(copies) == 0 { // the nodes that answered may all be the old epoch's
+			l.askCosigners(ctx)
+		}
 	}
 	switch {
+	case l.head == nil && l.recovered:
+		return nil, errors.Join(fmt.Errorf("nothing was exported, since a recovery has replaced the state that the copies show, and none shows a checkpoint of epoch %d; "+
+			"try again once the new replicas serve, or give the recovery's seed with --source", l.chain.Current().Number), unread)
 	case l.head == nil:
 		return nil, errors.Join(errors.New("no copy shows a fully cosigned checkpoint of this registry; name one with --source"), unread, failures)
 	case unread != nil && len(copies) > 0:
@@ -112,7 +122,34 @@ func (l *Log) survey(ctx context.Context, locations []string, patience time.Dura
 			}
 		}
 	}
+	// Mirrors have a recovery's record before any replica has given them a checkpoint of its epoch.
+	for i := range locations {
+		longer, _ := l.chain.SalvageFiles(files[i]) // a bad record proves nothing
+		l.followRecoveries(longer)
+	}
 	return unread, failures
+}
+
+// askCosigners looks for a recovery at the witnesses and mirrors.
+func (l *Log) askCosigners(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	client := cosign.NewClient(nil)
+	defer client.Close()
+	longer, unsure := cosigners.Learn(ctx, client, l.chain)
+	if unsure != nil {
+		l.progress.Printf("WARNING: %v", unsure)
+	}
+	l.followRecoveries(longer)
+}
+
+// followRecoveries drops the head if longer has a recovery after it. An upkeep changes no state.
+func (l *Log) followRecoveries(longer *trust.Chain) {
+	for _, r := range longer.Records(l.chain.Current().Number) {
+		if r.Kind == trust.Recovery {
+			l.chain, l.head, l.recovered = longer.UpTo(r.Epoch), nil, true
+		}
+	}
 }
 
 // Export returns the registry at the head and, unless since is zero, what it
