@@ -10,7 +10,6 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
-	"meridian.example/cadastre/trust"
 )
 
 // withholdGiveUp takes the offer of a ruling out of a refusal while a source is unread.
@@ -75,23 +74,23 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 // loneMirrorTime is how long a mirror may take over slow reads of entries that it alone claims.
 const loneMirrorTime = time.Minute
 
-// rationLoneMirror keeps one mirror from holding up a fenced registry with entries that all
-// the others answer that they lack. It may be honest, so an operator can name it as a source.
+// rationLoneMirror keeps one mirror from holding up a fenced registry with entries that no other
+// mirror claims. A silent one claims none, or the liar could lift the limit by not answering. It may be honest,
+// so an operator can name it as a source.
 func (a *Auditor) rationLoneMirror(heard Heard, copies *Copies) {
-	mirrors := slices.Clone(a.Chain.Current().Config.Mirrors.Members)
-	silent := func(m trust.Cosigner) bool { _, answered := heard.Last[m.Name]; return !answered }
-	if !heard.Fenced || len(mirrors) < 2 || slices.ContainsFunc(mirrors, silent) {
+	if !heard.Fenced {
 		return
 	}
 	for _, src := range copies.Opened {
 		var others uint64
-		for _, m := range mirrors {
-			if m.URL != src.Name() {
-				others = max(others, heard.Last[m.Name].Size)
+		compared := false
+		for _, m := range a.Chain.Current().Config.Mirrors.Members {
+			if last, answered := heard.Last[m.Name]; answered && m.URL != src.Name() {
+				others, compared = max(others, last.Size), true
 			}
 		}
 		// A liar may answer the fence with less than it serves, so its own answer is not looked at.
-		if src.Remote && src.Size() > others && !slices.Contains(a.Sources.Locations, src.Name()) {
+		if compared && src.Remote && src.Size() > others && !slices.Contains(a.Sources.Locations, src.Name()) {
 			src.Ration(others, loneMirrorTime)
 		}
 	}

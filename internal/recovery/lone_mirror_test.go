@@ -14,10 +14,19 @@ import (
 )
 
 func TestAMirrorThatDragsATailOfItsOwnIsNamedAndCanStillBeWaitedFor(t *testing.T) {
+	dragTail(t, false)
+}
+
+func TestAMirrorThatDragsATailIsNamedWhileAnotherIsSilent(t *testing.T) {
+	dragTail(t, true)
+}
+
+func dragTail(t *testing.T, anotherIsDown bool) {
 	s := generate(t, "takeover", history.MinChanges)
 	s.startWitnesses()
 	head := s.witnessJunk("mirror0", junk(segment.ChunkSize-1-int(s.Head.Size), 0))
 	s.startMirrors()
+	setDown(anotherIsDown, s.mirrors[1])
 	var prompt atomic.Bool
 	s.lie(func(_ http.ResponseWriter, r *http.Request, path string) bool {
 		if strings.HasPrefix(path, "tile/entries/") && !prompt.Load() {

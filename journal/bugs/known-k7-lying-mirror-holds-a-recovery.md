@@ -15,7 +15,7 @@ Two designs were not built. A least rate in bytes separates nothing, since the l
 must be allowed. A limit on all of a mirror's patient reads would refuse a large honest recovery after one slow chunk, since a node is
 read patiently from then on.
 
-Still open: the limit does not apply while a mirror is silent, nor to a tail whose every chunk comes within 10 s. Such a tail cannot be
+It [later came to apply while a mirror is silent](lying-mirror-holds-a-recovery-while-another-is-silent.md). Still open: it does not apply to a tail whose every chunk comes within 10 s. Such a tail cannot be
 told from a flood that an honest mirror holds, which must need no decision.
 
 **Test.** `TestAMirrorThatDragsATailOfItsOwnIsNamedAndCanStillBeWaitedFor`, `TestANodeThatOutlastsItsRationIsUnreadOnlyPastIt`.
