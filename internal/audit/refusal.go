@@ -20,6 +20,7 @@ type Cause string
 // The causes.
 const (
 	NoQuorum       Cause = "no-quorum"
+	EpochOpen      Cause = "epoch-open"
 	MissingEntries Cause = "missing-entries"
 	Undecided      Cause = "undecided-copies"
 	Scattered      Cause = "scattered-witnesses"

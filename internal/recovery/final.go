@@ -3,6 +3,8 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/certificates"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -76,11 +79,42 @@ func (r *recovery) cosignOpening(ctx context.Context, chain *trust.Chain, c *cer
 	if failure == nil {
 		return cosigned, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(r.patience(), fetchFor))
+	fetching, cancel := context.WithTimeout(ctx, min(r.patience(), fetchFor))
 	defer cancel()
-	published, _, err := certificates.Fetch(ctx, chain, r.Record.Epoch, archive.Nodes(r.atNewAddresses(chain)))
+	published, _, err := certificates.Fetch(fetching, chain, r.Record.Epoch, archive.Nodes(r.atNewAddresses(chain)))
 	if err == nil && isOpening(published.Checkpoint) {
 		return published.Checkpoint, nil
 	}
+	if _, refused := errors.AsType[*audit.Refusal](failure); refused {
+		if refusal := r.refuseIfMovedOn(ctx, chain, c.Checkpoint.Size); refusal != nil {
+			return nil, refusal
+		}
+	}
 	return nil, failure
+}
+
+// refuseIfMovedOn returns a refusal if so many witnesses have gone past the opening that
+// one of them is honest, and that the rest could not cosign it.
+func (r *recovery) refuseIfMovedOn(ctx context.Context, chain *trust.Chain, opening uint64) *audit.Refusal {
+	ctx, cancel := context.WithTimeout(ctx, fetchFor)
+	defer cancel()
+	witnesses := chain.Current().Config.Witnesses
+	heard := cosigners.AskLive(ctx, r.Client, r.atNewAddresses(chain)).Hear(true)
+	past := 0
+	for _, w := range witnesses.Members {
+		if heard.Last[w.Name].Size > opening {
+			past++
+		}
+	}
+	if past < witnesses.Credible() || len(witnesses.Members)-past >= witnesses.Quorum {
+		return nil
+	}
+	return &audit.Refusal{
+		Cause: audit.EpochOpen,
+		Reason: fmt.Sprintf("epoch %d is open already, and %d witnesses have cosigned entries after its opening, so they cannot cosign that again. "+
+			"No node that answers serves the certificate, and no seed here has the cosigned opening", r.Record.Epoch, past),
+		WayOn: fmt.Sprintf("Put a copy of the certificate at %s, or a copy of the seed at %s, and run again. Replicas need neither if they start from a backup of this epoch, "+
+			"which cadastre backup can take from a mirror. If every copy is lost and a certificate is needed, recover again with a new --dir and new keys.",
+			r.path(CertificateFile), r.path(audit.SeedDir)),
+	}
 }
