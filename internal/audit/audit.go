@@ -139,6 +139,10 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		r = a.Survey(ctx, s)
 	}
 	documentsErr := r.FinishDocuments(ctx)
+	// A monitor's next turn has the erasure in its head.
+	if isMonitor := a.sealsBehind != nil; s.Basis == Live && !isMonitor {
+		r.ExcuseLaterErasures(ctx, a.Chain)
+	}
 	var beside sync.WaitGroup
 	beside.Go(func() { r.DateCauses(ctx) })
 	if r.Replay != nil {

@@ -53,6 +53,10 @@ type documentCheck struct {
 	overflow documentTally
 	// overflowChecked is how many documents those spans name.
 	overflowChecked uint64
+	// erased is set once the replay has ended, since overflow cannot be corrected later.
+	erased map[document.Key]bool
+	// erasedLater is what ExcuseLaterErasures found. It is never saved.
+	erasedLater []Document
 }
 
 // wanted is the documents of some entries of one segment. It has the span, its keys or
@@ -190,7 +194,7 @@ func (d *documentCheck) flush() {
 
 // check scans every directory, to say which copies were tampered with, and asks a URL
 // only for what no directory holds. It notes nothing, and reports false, if ctx ends,
-// or if it is hasty and would have to read much or to ask a URL.
+// or if it is hasty and would have to read much, to ask a URL or to know the erasures.
 func (d *documentCheck) check(ctx context.Context, w *wanted, hasty bool) bool {
 	if len(w.keys) == 0 {
 		return true
@@ -221,8 +225,7 @@ func (d *documentCheck) check(ctx context.Context, w *wanted, hasty bool) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	d.note(w, found, answers)
-	return true
+	return d.note(w, found, answers, hasty)
 }
 
 // exceptions returns the documents that some source lacks, or that none has, by position.
@@ -254,7 +257,8 @@ func (d *documentCheck) exceptions(keys []document.Key, found []bool, answers []
 	return docs
 }
 
-func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer) {
+// note adds the outcome of a check, and reports whether it could.
+func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer, hasty bool) bool {
 	docs := d.exceptions(w.keys, found, answers)
 	missing := 0
 	for i := range docs {
@@ -272,7 +276,11 @@ func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer)
 	tally, checked := &d.tally, &d.found.Checked
 	// With no room to remember each missing document, the whole span is left to the next run.
 	overflows := missing > 0 && w.span.Len() > 0 && len(d.found.Missing)+missing > maxMissing
+	if overflows && hasty {
+		return false
+	}
 	if overflows {
+		maps.DeleteFunc(docs, func(i int, _ *Document) bool { return d.erased[w.keys[i]] })
 		d.tally.Again = append(d.tally.Again, w.span)
 		tally, checked = &d.overflow, &d.overflowChecked
 	}
@@ -297,4 +305,5 @@ func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer)
 			tally.MoreMissing++
 		}
 	}
+	return true
 }

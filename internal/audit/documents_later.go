@@ -26,6 +26,10 @@ func (r *Result) FinishDocuments(ctx context.Context) error {
 	if !r.Findings.DocumentsPending {
 		return nil
 	}
+	r.documents.erased = map[document.Key]bool{}
+	for _, doc := range r.Findings.Documents.Erased {
+		r.documents.erased[doc.Key()] = true
+	}
 	err := r.documents.finish(ctx, r.Log.Again())
 	r.documents.report(r.Findings, r.Findings.Documents.Erased)
 	r.saved.Documents, r.saved.Tally = r.documents.progress()

@@ -42,7 +42,7 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 		tally.Bad[name] += count
 	}
 	gone := map[document.Key]bool{}
-	for _, doc := range erased {
+	for _, doc := range slices.Concat(erased, d.erasedLater) {
 		gone[doc.Key()] = true
 	}
 	without := func(list []Document) []Document {
@@ -57,7 +57,7 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 		slices.SortFunc(list, byKey)
 		return list
 	}
-	docs.Erased = erased
+	docs.Erased, docs.ErasedLater = erased, d.erasedLater
 	docs.Missing = without(docs.Missing)
 	docs.Restored = without(docs.Restored)
 	tally.Restored -= uint64(len(d.found.Restored) - len(docs.Restored))

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
@@ -66,5 +67,21 @@ func TestAnAuditResumesWithMoreMissingDocumentsThanItRemembers(t *testing.T) {
 	second := newDocumentCheck(new(Copies), nil, count)
 	if second.resume(docs, tally, count); len(second.putOff) != 1 || second.putOff[0].span != tally.Again[0] {
 		t.Errorf("the next run does not check those entries again")
+	}
+}
+
+func TestErasedDocumentsAreNotMissingPastWhatACheckRemembers(t *testing.T) {
+	const count = maxMissing + 1
+	keys := make([]document.Key, count)
+	for i := range keys {
+		keys[i].Index = uint64(i)
+	}
+	d := newDocumentCheck(new(Copies), nil, count)
+	d.start(&wanted{span: d.fresh, keys: keys}) // beside the replay, when no erasure is known yet
+	d.wait()
+	r := &Result{Findings: new(Findings), documents: d, saved: new(saved), Log: provenlog.NewLog(new(stitch.Tree), nil)}
+	d.report(r.Findings, []Document{{Index: 3}, {Index: 5}})
+	if err := r.FinishDocuments(t.Context()); err != nil || r.Findings.DocumentsMissing != count-2 {
+		t.Errorf("%d are missing, want %d: %v", r.Findings.DocumentsMissing, count-2, err)
 	}
 }

@@ -89,6 +89,10 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		if err := result.FinishDocuments(ctx); err != nil {
 			return err
 		}
+		result.ExcuseLaterErasures(ctx, r.atNewAddresses(r.Verified.Chain))
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if err := r.publish(dir, f); err != nil {
 			return err
 		}

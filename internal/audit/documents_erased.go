@@ -1,0 +1,82 @@
+package audit
+
+import (
+	"context"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/erasure"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/trust"
+)
+
+// Documents are checked after the head is settled, and a registry that takes writes goes on erasing
+// meanwhile. Only the saved log can excuse an absent document: a node's own word would hide any loss.
+
+// ExcuseLaterErasures takes out of the findings the absent documents that a change saved
+// after the head asks to erase. The audit whose head has that change will judge it.
+// chain must end with the epoch that now takes writes. Call it after FinishDocuments.
+func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
+	f, d := r.Findings, r.documents
+	if d == nil {
+		return
+	}
+	absent := map[document.Key]bool{}
+	for _, doc := range slices.Concat(d.found.Missing, d.found.Restored) {
+		absent[doc.Key()] = true
+	}
+	for _, doc := range f.Documents.Erased {
+		delete(absent, doc.Key())
+	}
+	if len(absent) == 0 {
+		return
+	}
+	// The copies are opened anew, since each shows the checkpoint that it had when it was opened.
+	locations := slices.Concat(f.Locations, mirrorURLs(chain, d.copies.Given.SkipMirrors))
+	tree := savedPast(Sources{Locations: locations}.Open(ctx, chain), chain, f)
+	if tree == nil {
+		return
+	}
+	reader := tree.NewReader()
+	for index := f.Head.Size; index < tree.Size() && len(absent) > 0 && ctx.Err() == nil; index++ {
+		change := document.ParseUnlessRecord(reader.Entry(index))
+		if change == nil {
+			continue
+		}
+		if op, ok := change.Op.(*entry.Erase); ok && absent[erasure.Named(op)] {
+			delete(absent, erasure.Named(op))
+			d.erasedLater = append(d.erasedLater, Document{Index: op.Index, Hash: op.Document})
+		}
+	}
+	d.report(f, f.Documents.Erased)
+}
+
+func mirrorURLs(chain *trust.Chain, skipped []string) (urls []string) {
+	for _, m := range chain.Current().Config.Mirrors.Members {
+		if archive.IsURL(m.URL) && !slices.Contains(skipped, m.Name) {
+			urls = append(urls, m.URL)
+		}
+	}
+	return urls
+}
+
+// savedPast returns the longest fully cosigned history of the chain's newest epoch that
+// the copies prove to continue the head, or nil.
+func savedPast(copies *provenlog.Copies, chain *trust.Chain, f *Findings) (longest *stitch.Tree) {
+	size := f.Head.Size
+	for _, note := range copies.Notes {
+		if note.Size <= size {
+			continue
+		}
+		if _, err := chain.Current().Verify(note); err != nil {
+			continue
+		}
+		if tree := copies.Pool.Prove(note.Size, note.Root, stitch.Quick); tree != nil && tree.Contains(f.Head.Size, f.Head.Root) {
+			longest, size = tree, note.Size
+		}
+	}
+	return longest
+}
