@@ -43,22 +43,35 @@ func NewSender(ctx context.Context, logKey *sig.PrivateKey, replicas []peer.Memb
 	s := &Sender{caller: caller{key: logKey}, replicas: replicas, log: log}
 	ask := func(m peer.Member) error {
 		_, err := s.post(ctx, m, readyPath, nil, nil, hopPatience)
-		return err
+		return s.unlessSeeded(ctx, m, err)
 	}
 	s.waiting = sync.OnceValue(func() (waiting []peer.Member) {
 		// By the end of a replay these connections may be dead, and nothing would show it.
 		defer s.close()
 		for i, err := range each(replicas, ask) {
-			if err != nil {
-				log.Printf("the replica at %s is not waiting for this seed, and will be tried again at the end: %v", replicas[i].Addr, err)
-			} else {
+			if err == nil {
 				waiting = append(waiting, replicas[i])
+			} else if !errors.Is(err, errSeeded) {
+				log.Printf("the replica at %s is not waiting for this seed, and will be tried again at the end: %v", replicas[i].Addr, err)
 			}
 		}
 		return waiting
 	})
 	s.sending.Go(func() { s.waiting() })
 	return s
+}
+
+var errSeeded = errors.New("it has the seed already")
+
+// unlessSeeded returns errSeeded if that is why a call failed, and otherwise the call's error.
+func (s *Sender) unlessSeeded(ctx context.Context, m peer.Member, failure error) error {
+	if failure == nil || errors.Is(failure, errStalled) {
+		return failure
+	}
+	if _, err := s.post(ctx, m, SeededPath, nil, nil, hopPatience); err != nil {
+		return failure
+	}
+	return errSeeded
 }
 
 // StartPreview starts sending a state that is likely to become the seed's, in place of any earlier one.
@@ -112,14 +125,18 @@ func (s *Sender) spread(ctx context.Context, snapshot string, write func(io.Writ
 func (s *Sender) Wait() { s.sending.Wait() }
 
 // Finish delivers the complete seed in dir, whose state has this root. It returns
-// the addresses of the replicas that did not take it.
+// the addresses of the replicas that neither took it nor had it.
 func (s *Sender) Finish(ctx context.Context, dir string, root entry.Hash) (missed []string) {
 	defer s.close()
 	if !s.started {
 		s.start(ctx, root.String(), storedState(dir))
 	}
 	deliver := func(m peer.Member) error {
-		err := s.finishOne(ctx, m, dir, root.String())
+		err := s.unlessSeeded(ctx, m, s.finishOne(ctx, m, dir, root.String()))
+		if errors.Is(err, errSeeded) {
+			s.log.Printf("the replica at %s has the seed already", m.Addr)
+			return nil
+		}
 		if err != nil {
 			s.log.Printf("the seed was not delivered to %s: %v", m.Addr, err)
 		} else {

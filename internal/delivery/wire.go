@@ -43,6 +43,8 @@ const (
 	// completePath takes nothing, and makes a seed of those files and the state. The reply is
 	// empty, or else the number of the first piece that is missing.
 	completePath = "/seed/2/complete"
+	// SeededPath takes nothing. A replica that waits no more answers it, if it has the epoch of the caller's log key.
+	SeededPath = "/seed/2/seeded"
 )
 
 const (

@@ -47,6 +47,8 @@ type Group struct {
 	self      uint64
 	cert      tls.Certificate
 	operators []sig.PublicKey
+	// Guest, if set before Serve, lets more keys connect. ForReplicas and ForOperators keep them out.
+	Guest func(sig.PublicKey) bool
 
 	mu      sync.RWMutex
 	clients []*Client // by number - 1

@@ -56,9 +56,12 @@ func pinned(cert tls.Certificate, known func(sig.PublicKey) bool) *tls.Config {
 	}
 }
 
-// Serve runs h on l, for replicas and operators only, until ctx ends.
+// Serve runs h on l, for replicas, operators and guests only, until ctx ends.
 func (g *Group) Serve(ctx context.Context, l net.Listener, h http.Handler, log *slog.Logger) error {
-	return serve(ctx, l, g.cert, func(key sig.PublicKey) bool { return g.Number(key) != 0 || slices.Contains(g.operators, key) }, h, log)
+	known := func(key sig.PublicKey) bool {
+		return g.Number(key) != 0 || slices.Contains(g.operators, key) || g.Guest != nil && g.Guest(key)
+	}
+	return serve(ctx, l, g.cert, known, h, log)
 }
 
 // Serve runs h on l, as the holder of key and for the keys that are known, until ctx ends.

@@ -97,7 +97,7 @@ type Outcome struct {
 	Addresses trust.Addresses
 	// Earlier is set if it was complete before this run.
 	Earlier bool
-	// Undelivered are the addresses in Deliver that did not take the seed.
+	// Undelivered are the addresses in Deliver that neither took the seed nor had it.
 	Undelivered []string
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/operator"
@@ -35,6 +36,8 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	files := g.ForReplicas(r.archiveHandler(func() bool { return r.line.Load() != nil }))
 	mux.Handle("/log/", files)
 	mux.Handle("/archive/", files)
+
+	mux.HandleFunc("POST "+delivery.SeededPath, r.serveSeeded)
 
 	mux.Handle(operator.PathReport, g.ForOperators(r.serveReport))
 	mux.Handle("POST "+operator.PathRules, g.ForOperators(r.serveRules))

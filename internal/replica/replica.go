@@ -193,6 +193,7 @@ func openReplica(cfg Config) (*Replica, error) {
 		cfg: cfg, log: cfg.Logger.With("replica", group.Self()), group: group, started: time.Now(), sender: rand.Uint64(),
 		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(),
 	}
+	group.Guest = r.isLogKey
 	r.cosigners.Slack = func() time.Duration { return group.Patience(0) }
 	r.web = direct.Client(group.Transport(direct.NewTransport(direct.Options{Connect: 2 * time.Second, Reply: 30 * time.Second})))
 	r.web.Timeout = time.Minute

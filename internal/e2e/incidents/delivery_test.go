@@ -39,6 +39,9 @@ func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
 	}
 	s.Check(s.WaitServing(s.Context()))
 	s.JSON(0, "pool", "add", "203.0.113.0/24", "--trust", s.Trust, "--key", s.NewPoolKey)
+	if missed() {
+		t.Error("a replica that serves the new epoch is listed as undelivered")
+	}
 
 	// With the same flags, and no seed left, it starts from its own directory.
 	s.Check(s.Kill(replica))

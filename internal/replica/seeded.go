@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"net/http"
+
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/sig"
+)
+
+// A recovery that is run again asks each replica whether it has the seed already. It has only
+// the new log key to show, so that key may connect, and this is all that it may ask.
+
+// isLogKey reports whether key is the log key of the newest epoch in this replica's own log.
+func (r *Replica) isLogKey(key sig.PublicKey) bool {
+	l := r.line.Load()
+	return l != nil && l.tip().chain.Current().Config.LogKey == key
+}
+
+func (r *Replica) serveSeeded(w http.ResponseWriter, req *http.Request) {
+	if !r.isLogKey(peer.CallerKey(req)) {
+		http.Error(w, "this replica has no epoch of that log key", http.StatusForbidden)
+	}
+}
