@@ -133,6 +133,18 @@ func CheckNeverRegistrar(s rules.Reader, pool entry.Setup) error {
 	return nil
 }
 
+// AddressesSince returns the chain's addresses, without those of the replicas if a record after an
+// epoch has changed their URLs. That epoch is the newest of the trust file that gave them.
+func (c *Chain) AddressesSince(epoch uint64) Addresses {
+	addresses := c.Addresses()
+	for n := epoch; n < c.Current().Number; n++ {
+		if !slices.Equal(c.Epoch(n).Record.Config.Replicas, c.Epoch(n+1).Record.Config.Replicas) {
+			addresses.Replicas = nil
+		}
+	}
+	return addresses
+}
+
 // Outlasting returns the addresses that still hold once next follows the config now. One
 // that next replaces by a signed URL does not, and nor does that of a cosigner who has left.
 // The address of one that now lacks was written for a later epoch, and stays.

@@ -1,25 +1,17 @@
 package recovery
 
-import (
-	"slices"
-
-	"meridian.example/cadastre/trust"
-)
+import "meridian.example/cadastre/trust"
 
 // addressesUnder returns those of the trust file's addresses that no later record has replaced,
 // up to and including this one. A trust file that has the record keeps its cosigners' addresses,
 // so that the epoch can be opened even if a signed URL is wrong.
 func (r *recovery) addressesUnder(record *trust.Record) trust.Addresses {
-	addresses := r.Chain.Addresses()
 	closed := r.Chain.Epoch(record.Epoch - 1)
 	if closed == nil {
-		return addresses
+		return r.Chain.Addresses()
 	}
-	for n := r.trusted; n < closed.Number; n++ {
-		if !slices.Equal(r.Chain.Epoch(n).Record.Config.Replicas, r.Chain.Epoch(n+1).Record.Config.Replicas) {
-			addresses.Replicas = nil
-		}
-	}
+	addresses := r.Chain.Addresses()
+	addresses.Replicas = r.Chain.UpTo(closed.Number).AddressesSince(r.trusted).Replicas
 	kept := addresses.Outlasting(&closed.Record.Config, &record.Config)
 	if r.trusted >= record.Epoch {
 		kept.Cosigners = addresses.Cosigners

@@ -6,6 +6,6 @@
 
 **Cause.** Only the last record was asked which addresses outlast it.
 
-**Fix.** Every record after the trust file's newest is asked. An upkeep that is given an older trust file may have the same gap, which was not tried.
+**Fix.** Every record after the trust file's newest is asked. An upkeep that is given an older trust file had [the same gap](upkeep-keeps-superseded-addresses.md).
 
 **Test.** `TestNewReplicasAreNotSentToAnAddressThatALearntEpochReplaced`.

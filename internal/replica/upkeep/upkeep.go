@@ -125,7 +125,17 @@ func (j *Job) resume(record *trust.Record) error {
 	if err != nil || saved == nil {
 		return err
 	}
-	j.Chain, err = j.Chain.Extend(saved.Records(0)...)
+	return j.learn(saved.UpTo(record.Epoch-1).Records(0), saved.Records(record.Epoch-1))
+}
+
+// learn extends the chain, and drops the addresses that the earlier records replace.
+// Run does that for the job's own record, once its epoch is open.
+func (j *Job) learn(earlier, own []*trust.Record) error {
+	longer, err := j.Chain.Extend(earlier...)
+	if err != nil {
+		return err
+	}
+	j.Chain, err = longer.WithAddresses(longer.AddressesSince(j.Chain.Current().Number)).Extend(own...)
 	return err
 }
 
@@ -135,7 +145,7 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if j.Chain, err = j.Chain.Extend(report.Records...); err != nil {
+	if err := j.learn(report.Records, nil); err != nil {
 		return nil, err
 	}
 	epoch := j.Chain.Current()
