@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
@@ -72,13 +73,16 @@ func findLogged(ctx context.Context, c *client.Client, change *client.Change) (*
 		subject.Holder = parties[0]
 	}
 	id := change.ID()
+	// An order can still be logged after a copy that the trustees did not sign.
+	order := signers.Quorum(c.Chain().Current(), signers.Of(change.Change))
+	same := func(item history.Item) bool { return item.ID == id && (item.Trustees || !order) }
 	// No change is logged below the size that its signer had seen.
 	for before := uint64(history.Newest); before > change.Stamp.Seen; {
 		h, err := c.History(ctx, subject, before, history.MaxLimit)
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(h.Items, func(item history.Item) bool { return item.ID == id }); i >= 0 {
+		if i := slices.IndexFunc(h.Items, same); i >= 0 {
 			return &h.Items[i], nil
 		}
 		before = h.Next

@@ -101,7 +101,7 @@ const admitAtOnce = 256
 func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submission) []decision {
 	changes, prepared := make([]logged, len(batch)), make([]submission, len(batch))
 	for i, s := range batch {
-		changes[i] = logged{Change: s.Change, id: s.Change.ID()}
+		changes[i] = l.submitted(s.Change)
 		prepared[i] = prepare(s)
 	}
 	if why := l.closedTo(changes); why != nil { // before the signatures, or refusing would cost as much as saving
@@ -208,7 +208,7 @@ func (l *leader) await(ctx context.Context, c logged, at place) decision {
 		return inDoubt(errors.New("the change is in the log, but not yet cosigned by a quorum"))
 	}
 	// An open round can be replaced, so its index alone proves nothing.
-	if index, ok := l.recent.find(c.id); !ok || index != at.index || l.line.Load().base().size() <= index {
+	if index, ok, _ := l.recent.search(c); !ok || index != at.index || l.line.Load().base().size() <= index {
 		return decision{Outcome: api.Unknown, Again: true}
 	}
 	return decision{Outcome: api.Saved, Index: at.index, Own: at.own}

@@ -53,13 +53,17 @@ type place struct {
 
 // placeOf finds a change that was sent before. The caller holds l.mu.
 func (l *leader) placeOf(c logged) (place, bool) {
-	for _, d := range []*draft{l.next, l.last} {
-		if index, ok := d.changes[c.id]; ok {
-			return place{index: index, draft: d}, true
+	for key := range c.keys {
+		for _, d := range []*draft{l.next, l.last} {
+			if index, ok := d.changes[key]; ok {
+				return place{index: index, draft: d}, true
+			}
+		}
+		if index, ok := l.locate(key); ok {
+			return place{index: index}, true
 		}
 	}
-	index, ok := l.locate(c.id)
-	return place{index: index}, ok
+	return place{}, false
 }
 
 // closed returns why no new change is admitted just now, or nil. The caller holds l.mu.
@@ -128,7 +132,7 @@ func (l *leader) admit(c logged, s submission, allowed *allowance) (place, error
 	}
 	rules.Apply(l.txn, act)
 	d.entries = append(d.entries, s.entry)
-	d.changes[c.id] = c.index
+	d.changes[c.keyIn(l.sealed.epoch())] = c.index
 	d.bytes += len(s.entry)
 	for hash, data := range s.documents {
 		d.documents = append(d.documents, document.Document{Key: document.Key{Index: c.index, Hash: hash}, Data: data})

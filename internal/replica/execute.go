@@ -32,6 +32,8 @@ type logged struct {
 	*entry.Change
 	id    entry.ID
 	index uint64
+	// order marks a submission that is one, and so is not the same change as a copy without the trustees' signatures.
+	order bool
 }
 
 func (c logged) act() *rules.Act {
@@ -90,7 +92,7 @@ func execute(txn *state.Txn, chain *trust.Chain, first uint64, entries [][]byte)
 			if err != nil {
 				return nil, invalid(index, "%v", err)
 			}
-			changes = append(changes, logged{c, c.ID(), index})
+			changes = append(changes, logged{Change: c, id: c.ID(), index: index})
 		}
 	}
 	if i := slices.Index(badlySigned(changes), true); i >= 0 {
@@ -134,7 +136,7 @@ func follow(from *sealedState, chain *trust.Chain, rd *round) (*sealedState, err
 		brought[d.Key] = entry.Document(d.Data).Hash() == d.Hash
 	}
 	for _, c := range changes {
-		p.changes[c.id] = c.index
+		p.changes[c.keyIn(from.epoch())] = c.index
 		for _, needed := range c.Documents() {
 			if !brought[document.Key{Index: c.index, Hash: needed.Hash}] {
 				return nil, invalid(c.index, "its document %s is missing", needed.Hash)

@@ -59,7 +59,7 @@ func (r *Replica) ask(caller context.Context, status consensus.Status, batch []s
 	if refusal := r.askIfClosed(ctx, status.Leader, patience); refusal != nil {
 		decisions := make([]decision, len(batch))
 		for i, s := range batch {
-			decisions[i] = r.unlessSaved(caller, logged{Change: s.Change, id: s.Change.ID()}, *refusal)
+			decisions[i] = r.unlessSaved(caller, r.submitted(s.Change), *refusal)
 		}
 		return decisions
 	}

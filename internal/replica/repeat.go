@@ -12,9 +12,40 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// No ID is logged twice. The rules see to that for most changes, but evidence leaves no
-// stamp, and a transfer clears it from the holding. And an ID does not cover the signatures,
-// so the rules take an order although a contact has had the same change logged.
+// No change is logged twice. The rules see to that for most, but evidence leaves no
+// stamp, and a transfer clears it from the holding.
+//
+// An ID does not cover the signatures, and a contact can sign an order's draft as its own change.
+// That must not use the order up. So an order is the same change only as a copy that the
+// trustees signed, while any other submission is the same as any copy.
+
+// submitted prepares the search for a submission.
+func (r *Replica) submitted(c *entry.Change) logged {
+	l := r.line.Load()
+	order := l != nil && namesTrustees(l.tip().epoch(), c) && rules.IsOrder(l.tip().state, logged{Change: c}.act())
+	return logged{Change: c, id: c.ID(), order: order}
+}
+
+// orderKey stands for an ID, in the maps of changes, where the trustees signed the copy.
+func orderKey(id entry.ID) entry.ID {
+	id[0] = ^id[0]
+	return id
+}
+
+// keyIn is the key of a change that is logged in that epoch.
+func (c logged) keyIn(e *trust.Epoch) entry.ID {
+	if namesTrustees(e, c.Change) {
+		return orderKey(c.id)
+	}
+	return c.id
+}
+
+// keys yields the keys of the copies that are the same change as c, in the order in which they can be logged.
+func (c logged) keys(yield func(entry.ID) bool) {
+	if c.order || yield(c.id) {
+		yield(orderKey(c.id))
+	}
+}
 
 // findRepeat looks in the log for a change that the rules might accept a second time.
 // The decision has no outcome if the change is not there.
@@ -23,7 +54,7 @@ func (l *leader) findRepeat(ctx context.Context, c logged) decision {
 	if c.Op.Code() != entry.CodeAddEvidence && !namesTrustees(chain.Current(), c.Change) {
 		return decision{}
 	}
-	_, recent, end := l.recent.search(c.id)
+	_, recent, end := l.recent.search(c)
 	if recent || c.Stamp.Seen >= end { // admit finds it, if it is there
 		return decision{}
 	}
@@ -39,6 +70,9 @@ func (l *leader) findRepeat(ctx context.Context, c logged) decision {
 
 // namesTrustees reports whether c bears signatures, good or not, of a quorum of the trustees.
 func namesTrustees(e *trust.Epoch, c *entry.Change) bool {
+	if len(c.Signatures) < e.Config.TrusteeQuorum {
+		return false
+	}
 	keys := make([]sig.PublicKey, len(c.Signatures))
 	for i, s := range c.Signatures {
 		keys[i] = s.Key
@@ -48,6 +82,7 @@ func namesTrustees(e *trust.Epoch, c *entry.Change) bool {
 
 // unlessLoggedAsLess returns saved, unless c is an order and the log's copy is none.
 // That copy had no rank, so whatever it wrote may have been overwritten by its signer.
+// It is named where the rules refuse the order, and by a leader of release 0.4.0.
 func (r *Replica) unlessLoggedAsLess(c *entry.Change, saved decision) decision {
 	base := r.line.Load().base()
 	if !namesTrustees(base.epoch(), c) || c.Context != base.epoch().Context {
@@ -56,17 +91,26 @@ func (r *Replica) unlessLoggedAsLess(c *entry.Change, saved decision) decision {
 	if !rules.IsOrder(base.state, &rules.Act{Op: c.Op, Signers: signers.Of(c)}) {
 		return saved
 	}
-	b, err := r.archive.Log.Entry(saved.Index)
-	var copied *entry.Change
-	if err == nil {
-		copied, err = entry.ParseChange(b)
-	}
+	signed, err := r.trusteesSigned(saved.Index)
 	if err != nil {
-		return inDoubt(fmt.Errorf("entry %d has its ID, and cannot be read: %w", saved.Index, err))
+		return inDoubt(err)
 	}
-	if signers.Quorum(signers.EpochAt(base.chain, saved.Index), signers.Of(copied)) {
+	if signed {
 		return saved
 	}
 	return undone(&rules.Refusal{Code: "not-an-order", Reason: fmt.Sprintf(
-		"entry %d is this change without the trustees' signatures, so it is no order: draft it again, and keep the draft from the holder's keys", saved.Index)})
+		"entry %d is this change without the trustees' signatures, so it is no order, and this one could not follow it: look at what that did, and draft again whatever is still wanted", saved.Index)})
+}
+
+// trusteesSigned reports whether a quorum of the trustees of its day signed the saved change at index.
+func (r *Replica) trusteesSigned(index uint64) (bool, error) {
+	b, err := r.archive.Log.Entry(index)
+	var c *entry.Change
+	if err == nil {
+		c, err = entry.ParseChange(b)
+	}
+	if err != nil {
+		return false, fmt.Errorf("entry %d has its ID, and cannot be read: %w", index, err)
+	}
+	return signers.Quorum(signers.EpochAt(r.line.Load().tip().chain, index), signers.Of(c)), nil
 }

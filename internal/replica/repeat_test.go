@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/replica/operator"
@@ -72,25 +70,6 @@ func TestEvidenceIsNotLoggedTwiceAfterItsNumbersWentAndCameBack(t *testing.T) {
 	g.restart()
 	if again := g.save(0, first.Submission); again.index != first.index {
 		t.Errorf("entry %d is logged again as %d", first.index, again.index)
-	}
-}
-
-func TestOrderIsNotCalledSavedWhereAContactsCopyWasLogged(t *testing.T) {
-	g := newLessee(t)
-	copied := g.sign(&entry.SetFields{Holder: g.id, Fields: entry.Fields{}.With("name", "Rightful")}, testKey("ACME"))
-	order := &entry.Change{Context: copied.Change.Context, Stamp: copied.Change.Stamp, Op: copied.Change.Op}
-	order.Sign(trusteeKey)
-	first := g.save(0, copied)
-	for range 2 {
-		var result server.Result
-		g.eventually("the order has an outcome", func() bool {
-			result = g.submit(0, server.Submission{Change: order})
-			return result.Outcome != api.Unknown && !result.Retry
-		})
-		if result.Outcome != api.Refused || !strings.Contains(result.Reason, "no order") {
-			t.Errorf("the order is %s at %d, and its copy is at %d: %s", result.Outcome, result.Index, first.index, result.Reason)
-		}
-		g.restart()
 	}
 }
 
@@ -204,20 +183,5 @@ func TestSearchesForABatchReadItsEntriesOnce(t *testing.T) {
 		}
 		r.searches.slots = nil // so that any further read would wait, and fail
 		cancel()
-	}
-}
-
-// This test is expected to fail, and is skipped when it does. See journal/same-id.md.
-func TestKnownIssueContactUsesUpAnOrdersID(t *testing.T) {
-	g := newLessee(t)
-	copied := g.sign(&entry.SetFields{Holder: g.id, Fields: entry.Fields{}.With("name", "Rightful")}, testKey("ACME"))
-	order := &entry.Change{Context: copied.Change.Context, Stamp: copied.Change.Stamp, Op: copied.Change.Op}
-	order.Sign(trusteeKey)
-	g.submit(0, copied)
-	if result := g.submit(0, server.Submission{Change: order}); result.Outcome != api.Saved {
-		t.Skipf("known issue: the order is %s: %s", result.Outcome, result.Reason)
-	}
-	if g.copies(server.Submission{Change: order}) != 1 {
-		t.Error("the order is called saved, and is not in the log")
 	}
 }

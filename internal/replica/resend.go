@@ -56,18 +56,29 @@ func (rc *recentChanges) add(changes map[entry.ID]uint64, size uint64) {
 	}
 }
 
-func (rc *recentChanges) find(id entry.ID) (index uint64, ok bool) {
-	index, ok, _ = rc.search(id)
+func (rc *recentChanges) find(key entry.ID) (index uint64, ok bool) {
+	rc.mu.RLock()
+	defer rc.mu.RUnlock()
+	return rc.get(key)
+}
+
+// get is find for a caller that holds rc.mu.
+func (rc *recentChanges) get(key entry.ID) (index uint64, ok bool) {
+	index, ok = rc.young[[16]byte(key[:])]
+	if !ok {
+		index, ok = rc.old[[16]byte(key[:])]
+	}
 	return index, ok
 }
 
-// search also returns the index from which its answer is complete.
-func (rc *recentChanges) search(id entry.ID) (index uint64, ok bool, from uint64) {
+// search looks for c under each of its keys. It also returns the index from which its answer is complete.
+func (rc *recentChanges) search(c logged) (index uint64, ok bool, from uint64) {
 	rc.mu.RLock()
 	defer rc.mu.RUnlock()
-	index, ok = rc.young[[16]byte(id[:])]
-	if !ok {
-		index, ok = rc.old[[16]byte(id[:])]
+	for key := range c.keys {
+		if index, ok = rc.get(key); ok {
+			break
+		}
 	}
 	return index, ok, rc.from
 }
@@ -87,10 +98,12 @@ func (r *Replica) unlessSaved(ctx context.Context, c logged, refusal decision) d
 	if l == nil || refusal.Again {
 		return refusal
 	}
-	if _, ok := l.open(c.id); ok {
-		return inDoubt(fmt.Errorf("the change is in the log, but not yet saved: %s", refusal.Reason))
+	for key := range c.keys {
+		if _, ok := l.open(key); ok {
+			return inDoubt(fmt.Errorf("the change is in the log, but not yet saved: %s", refusal.Reason))
+		}
 	}
-	index, found, end := r.recent.search(c.id)
+	index, found, end := r.recent.search(c)
 	if !found {
 		var err error
 		if index, found, err = r.findOld(ctx, l.tip().chain, c, end); err != nil {
@@ -99,6 +112,10 @@ func (r *Replica) unlessSaved(ctx context.Context, c logged, refusal decision) d
 	}
 	if found {
 		return decision{Outcome: api.Saved, Index: index}
+	}
+	if c.order && !refusal.Retry { // a contact's copy may be why, and unlessLoggedAsLess then says so
+		c.order = false
+		return r.unlessSaved(ctx, c, refusal)
 	}
 	return refusal
 }
@@ -227,7 +244,11 @@ func (r *Replica) searchLog(ctx context.Context, c logged, first, end uint64, as
 		return 0, false, nil
 	}
 	_, unlisted := c.Op.(*entry.RecordOp)
-	for at := r.searches.resume(c.id, first); at < end; {
+	search := c.id // an order's search passes copies at which the other must stop
+	if c.order {
+		search = orderKey(c.id)
+	}
+	for at := r.searches.resume(search, first); at < end; {
 		if chunk := at / segment.ChunkSize; !unlisted && chunk < end/segment.ChunkSize && !r.index.MayHold(chunk, c.id) {
 			at = (chunk + 1) * segment.ChunkSize
 			continue
@@ -235,14 +256,21 @@ func (r *Replica) searchLog(ctx context.Context, c logged, first, end uint64, as
 		start := at - at%searchStep
 		ids, err := r.readIDs(ctx, start, int(min(end-start, searchStep)))
 		for i, id := range ids {
-			if index := start + uint64(i); id == c.id && index >= at && aside.Find(index) == nil {
+			index := start + uint64(i)
+			if id != c.id || index < at || aside.Find(index) != nil {
+				continue
+			}
+			if !c.order {
 				return index, true, nil
+			}
+			if signed, err := r.trusteesSigned(index); signed || err != nil {
+				return index, signed, err
 			}
 		}
 		if err != nil {
 			return 0, false, err
 		}
-		at = r.searches.resume(c.id, start+uint64(len(ids)))
+		at = r.searches.resume(search, start+uint64(len(ids)))
 	}
 	return 0, false, nil
 }

@@ -72,7 +72,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 	var waiting []int
 	for i, s := range batch {
 		if refusal, late := r.tooLate(s.Change); late {
-			decisions[i] = r.unlessSaved(ctx, logged{Change: s.Change, id: s.Change.ID()}, refusal)
+			decisions[i] = r.unlessSaved(ctx, r.submitted(s.Change), refusal)
 		} else {
 			waiting = append(waiting, i)
 		}
@@ -110,7 +110,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 		} else if decisions[i].Starting {
 			refusal.Reason = decisions[i].Reason
 		}
-		decisions[i] = r.unlessSaved(ctx, logged{Change: batch[i].Change, id: batch[i].Change.ID()}, refusal)
+		decisions[i] = r.unlessSaved(ctx, r.submitted(batch[i].Change), refusal)
 	}
 	return decisions
 }

@@ -6,7 +6,8 @@
 
 **Cause.** The leader matched changes by ID, which does not cover the signatures, and looked only among recent ones.
 
-**Fix.** Partial. Such an order is refused with the reason, and is never logged twice. It still has no effect, so the trustees must draft it again, or use
-`contact replace`, which no contact can sign. [One ID, other signatures](../same-id.md) says why.
+**Fix.** The leader takes an order for the same change only as a copy that the trustees signed. So the order is logged after the contact's copy, once, and prevails.
+The rules always took it, so no version changes. The first fix only refused the order with a reason, and a contact could repeat the trick with each new draft.
+[One ID, other signatures](../same-id.md) has the options.
 
-**Test.** `TestOrderIsNotCalledSavedWhereAContactsCopyWasLogged`. `TestKnownIssueContactUsesUpAnOrdersID` shows what is left.
+**Test.** `TestAContactsCopyOfAnOrderDoesNotUseItUp`, `TestAnOrderAndItsCopyInOneRequestAreLoggedOnceEach`, `TestACopyOfALoggedOrderIsNotLogged`, `TestOrderIsNotCalledSavedWhereOnlyAContactsCopyIs`.
