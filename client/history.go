@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -91,7 +92,8 @@ func (c *Client) nextPage(ctx context.Context, h *history.History, limit int) (*
 	var withoutVerdicts atomic.Pointer[history.History]
 	whole, err := read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (*history.History, *Head, error) {
 		var page history.Page
-		if err := e.getJSON(ctx, target+floor.floor(), &page); err != nil {
+		decode := func(body []byte) error { return json.Unmarshal(body, &page) }
+		if err := e.getOn(ctx, e.histories, target+floor.floor(), decode); err != nil {
 			return nil, nil, err
 		}
 		head, err := c.resolve(ctx, e, floor, page.Checkpoint, 0)

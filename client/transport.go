@@ -18,6 +18,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/trust"
 )
@@ -26,8 +27,10 @@ import (
 type endpoint struct {
 	url string
 	// Writes hold their connection for a second or more, so they have a pool
-	// of their own and cannot keep reads waiting. Only epoch records may be huge.
+	// of their own and cannot keep reads waiting.
 	reads, writes, records *fasthttp.HostClient
+	// histories is for pages of history, which may carry wide verdicts. So may the reply to a write.
+	histories *fasthttp.HostClient
 	// documents is writes, or without TLS a pool that stays on this machine.
 	documents *fasthttp.HostClient
 	pipeline  *pipeline
@@ -70,10 +73,11 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 		}
 	}
 	e := &endpoint{
-		url:     strings.TrimSuffix(address, "/"),
-		reads:   pool(1024, 8<<20),
-		writes:  pool(4096, 16<<20),
-		records: pool(4, trust.MaxFileBytes),
+		url:       strings.TrimSuffix(address, "/"),
+		reads:     pool(1024, 8<<20),
+		writes:    pool(4096, history.MaxReplyBytes),
+		histories: pool(1024, history.MaxReplyBytes),
+		records:   pool(4, trust.MaxFileBytes),
 	}
 	e.documents = e.writes
 	if !secure {
@@ -143,6 +147,7 @@ func (e *endpoint) close() {
 	e.writes.CloseIdleConnections()
 	e.documents.CloseIdleConnections()
 	e.records.CloseIdleConnections()
+	e.histories.CloseIdleConnections()
 	e.pipeline.close()
 }
 
@@ -150,12 +155,17 @@ func (e *endpoint) close() {
 // during use. It starts no goroutine, so it lasts until ctx's deadline, and
 // notices a cancellation only before it begins.
 func (e *endpoint) get(ctx context.Context, target string, use func([]byte) error) error {
+	return e.getOn(ctx, e.reads, target, use)
+}
+
+// getOn is get on the connections of one pool.
+func (e *endpoint) getOn(ctx context.Context, pool *fasthttp.HostClient, target string, use func([]byte) error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	e.reading.Add(1)
 	defer e.reading.Add(-1)
-	return e.exchange(e.reads, target, nil, deadline(ctx, 0), use)
+	return e.exchange(pool, target, nil, deadline(ctx, 0), use)
 }
 
 // lookup is get for a reply to keep. If shared is set, it may be pipelined.

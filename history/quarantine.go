@@ -48,6 +48,14 @@ func (n *Neighbours) Find(root entry.Hash, index uint64) (*verdict.Verdict, erro
 	return n.Verdicts.Find(index), nil
 }
 
+// A verdict's hash covers its index and all of its ranges at once, so a neighbour can only be shown whole.
+const (
+	// MaxListBytes is the most ListBytes that a replica sends for one entry. It is about 800,000 IPv6 ranges.
+	MaxListBytes = 64 << 20
+	// MaxReplyBytes is the largest reply that carries verdicts.
+	MaxReplyBytes = MaxListBytes + 16<<20
+)
+
 // ListBytes is about the most that the verdicts' lists take as JSON. n may be nil.
 func (n *Neighbours) ListBytes() (size int) {
 	const ipv4Range, ipv6Range, link = 34, 82, 16

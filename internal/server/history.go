@@ -13,6 +13,9 @@ import (
 // entriesPerLookup is how many entries of a search count as one lookup.
 const entriesPerLookup = 16
 
+// verdictBytesPerLookup is how many bytes of verdicts' lists in a reply count as one lookup.
+const verdictBytesPerLookup = 256
+
 func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	q, err := historyRequest(ctx)
 	if err != nil {
@@ -34,7 +37,11 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrNotHeld, err)
 		}
-		if !Spend(ctx.Conn(), read/entriesPerLookup+len(page.Entries)*costSlow) {
+		cost := read / entriesPerLookup
+		for _, l := range page.Entries {
+			cost += costSlow + l.Quarantine.ListBytes()/verdictBytesPerLookup
+		}
+		if !Spend(ctx.Conn(), cost) {
 			return errRate
 		}
 		v.markFenced(ctx)

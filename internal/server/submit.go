@@ -95,6 +95,7 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 	if viewErr == nil {
 		s.readSaved(results)
 	}
+	verdictBytes := 0
 	for j, r := range results {
 		i := positions[j]
 		result := api.Result{Outcome: r.Outcome, Reason: r.Reason, Retry: r.Retry, Busy: r.Busy, Final: r.Final}
@@ -103,8 +104,11 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 		case r.Outcome != api.Saved:
 		case viewErr != nil:
 			err = viewErr
+		case verdictBytes > batchVerdictBytes:
+			result = api.Result{Outcome: api.Unknown, Reason: "the reply has no room for this change's proof; send the change again"}
 		default:
 			result, err = s.proveSaved(v, r, changes[i].Entry)
+			verdictBytes += result.Quarantine.ListBytes()
 		}
 		if err != nil {
 			s.log.Warn("a saved change could not be proven", "index", r.Index, "error", err)
@@ -115,8 +119,13 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 		}
 		reply.Results[i] = result
 	}
+	connOf(ctx.Conn()).owe(verdictBytes / verdictBytesPerLookup)
 	return s.sendResults(ctx, reply)
 }
+
+// batchVerdictBytes is the size of verdicts' lists past which a reply proves no further change.
+// Each change from before a recovery carries its neighbouring verdicts, with all their ranges.
+const batchVerdictBytes = 4 << 20
 
 // extraCost is what a batch turned out to cost, beyond what was charged for it beforehand.
 func extraCost(batch []Submission, results []Result) (cost int) {

@@ -6,6 +6,6 @@
 
 **Cause.** A page's size counted entries only, and each entry carries its neighbouring verdicts with all their ranges.
 
-**Fix.** Verdicts count towards the page, so such a history takes more requests. Still open: two neighbouring verdicts that together pass 8 MiB, which takes about 100,000 IPv6 ranges or 250,000 of IPv4.
+**Fix.** Verdicts count towards the page, so such a history takes more requests. That left [two neighbours that together pass 8 MiB](two-wide-verdicts-block-history.md).
 
 **Test.** `TestAWideVerdictDoesNotSwellItsNeighboursPagesPastReading`.

@@ -107,6 +107,9 @@ func (x *Index) prove(chain *trust.Chain, page *history.Page) (err error) {
 			l.Quarantine = q.Around(l.Index)
 		}
 		verdictBytes += l.Quarantine.ListBytes()
+		if l.Quarantine.ListBytes() > history.MaxListBytes {
+			l.Quarantine = nil // its standing is unknown, but the history goes on
+		}
 		if i > 0 && verdictBytes > maxBytes {
 			page.Entries, page.Next = page.Entries[:i], l.Index+1
 			break
