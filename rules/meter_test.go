@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -69,4 +70,36 @@ func TestAssignmentsWithinAChangesRangeAreNotRead(t *testing.T) {
 			t.Errorf("%s: %v", a.Op, err)
 		}
 	}
+}
+
+func TestAChangeIsNeverAdmittedOnPartOfTheRecordsThatItMeets(t *testing.T) {
+	l := newLeader(t)
+	own := func(name string) *rules.Act {
+		op := l.record(entry.CodeCreateRecord, name, "own")
+		op.Name.Kind = entry.KindHolding
+		return l.draft(op, alice)
+	}
+	for i := range 2 * rules.FewReads {
+		l.want("", l.draft(l.record(entry.CodeCreateRecord, fmt.Sprintf("10.0.%d/24", 2+i), "customer"), alice))
+	}
+	// The one record in the way comes after all of those.
+	l.want("", own("10.0.255/24"))
+	wide := own("10.0/16")
+	wide.Index = l.size
+	if _, err := rules.AdmitWithin(l.txn, wide, now, rules.FewReads); !errors.Is(err, rules.ErrTooWide) {
+		t.Errorf("within few reads: %v", err)
+	}
+	l.want(rules.RefusedOverlap, wide)
+}
+
+func TestAChangeIsRefusedBeforeItsFieldsAreCopiedToManyPieces(t *testing.T) {
+	l := newLeader(t)
+	for n := range 100 {
+		op := l.record(entry.CodeEditRecord, "10.0.0/23", "x")
+		op.Addresses = block(fmt.Sprint("10.0.0.", 2*n+1))
+		l.want("", l.draft(op, alice))
+	}
+	// Each would join the 201 pieces into one, so only the work of trying it is too large.
+	l.want(rules.RefusedLimit, l.draft(l.record(entry.CodeCreateRecord, "10.0.0/23", strings.Repeat("x", 6000)), alice))
+	l.want("", l.draft(l.record(entry.CodeCreateRecord, "10.0.0/23", strings.Repeat("x", 5000)), alice))
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -66,5 +67,43 @@ func TestACutPageCannotPassForTheLast(t *testing.T) {
 	q.Range = number.Single(number.IPv4, number.From64(7))
 	if _, err := Verify(s.Root(), q, s.AppendProof([]byte{cutPage}, q)); err == nil {
 		t.Error("a whole page verifies with the mark")
+	}
+}
+
+func TestTheNextPageStartsJustWhereACutOneEnded(t *testing.T) {
+	const holdings = 1300
+	for _, kind := range []entry.Kind{entry.KindHolding, entry.KindAssignment} {
+		x := Empty().Begin()
+		x.PutHolder(entry.Pool, rules.Holder{})
+		for i := range uint64(holdings) {
+			name := entry.Name{Kind: kind, Range: number.Single(number.IPv4, number.From64(i))}
+			x.PutHolding(rules.Holding{Range: name.Range, Evidence: make([]rules.DocumentRef, rules.MaxEvidence)})
+			x.PutRecord(name, imported(name, nil))
+		}
+		s := x.Commit()
+		listed, cut := uint64(0), 0
+		for q := (&Query{Kind: QueryInside, Range: number.IPv4.All(), Limit: MaxLimit}); q != nil; {
+			proof := s.AppendProof(nil, *q)
+			proven, err := Verify(s.Root(), *q, proof)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if local, err := s.Lookup(*q); err != nil || !reflect.DeepEqual(local.Next, proven.Next) {
+				t.Fatalf("after %d records, a lookup and its proof lead to different pages: %v", listed, err)
+			}
+			for _, r := range proven.Records {
+				if r.Range.First != number.From64(listed) {
+					t.Fatalf("%s comes after %d records", r.Name, listed)
+				}
+				listed++
+			}
+			if proof[0] == cutPage {
+				cut++
+			}
+			q = proven.Next
+		}
+		if listed != holdings || cut == 0 {
+			t.Errorf("%d records are listed, with %d cut pages", listed, cut)
+		}
 	}
 }

@@ -42,7 +42,7 @@ func TestRecentChangesNeverClaimWhatTheyDropped(t *testing.T) {
 		recent.add(map[entry.ID]uint64{id(index): index}, index+stride)
 	}
 	for index := uint64(10); index < 4*generation; index += stride {
-		if got, ok, from := recent.search(logged{id: id(index)}); ok != (index >= from) || ok && got != index || from == 10 {
+		if got, ok, from := recent.search(id(index)); ok != (index >= from) || ok && got != index || from == 10 {
 			t.Fatalf("entry %d: found %v at %d, complete from %d", index, ok, got, from)
 		}
 	}

@@ -178,7 +178,7 @@ func (l *leader) admitInOrder(ctx context.Context, a attempt, changes []logged, 
 		if next == end {
 			continue
 		}
-		if !l.wide.take(ctx, giveUp) {
+		if !l.wide.take(ctx, actingHolder(changes[next]), giveUp) {
 			denied = errWideBusy
 			continue
 		}
@@ -208,7 +208,7 @@ func (l *leader) await(ctx context.Context, c logged, at place) decision {
 		return inDoubt(errors.New("the change is in the log, but not yet cosigned by a quorum"))
 	}
 	// An open round can be replaced, so its index alone proves nothing.
-	if index, ok, _ := l.recent.search(c); !ok || index != at.index || l.line.Load().base().size() <= index {
+	if !l.recent.shows(c, at.index) || l.line.Load().base().size() <= at.index {
 		return decision{Outcome: api.Unknown, Again: true}
 	}
 	return decision{Outcome: api.Saved, Index: at.index, Own: at.own}

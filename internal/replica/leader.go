@@ -32,7 +32,7 @@ type leader struct {
 	raft     *consensus.Leadership
 	senders  *senders
 	pace     *rate.Limiter
-	wide     wideTurns
+	wide     *wideTurns
 	wake     chan struct{} // a change was admitted
 	upkeeps  chan upkeepRequest
 	asking   atomic.Pointer[asker]
@@ -56,7 +56,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{
 		Replica: r, ctx: ctx, raft: raft, senders: senders, pace: rate.NewLimiter(rate.Every(lead.RoundInterval), roundBurst),
-		wide: make(wideTurns, 1), wake: make(chan struct{}, 1), upkeeps: make(chan upkeepRequest), run: newRun(), began: time.Now(),
+		wide: newWideTurns(), wake: make(chan struct{}, 1), upkeeps: make(chan upkeepRequest), run: newRun(), began: time.Now(),
 	}
 	l.restart(r.line.Load().tip(), nil)
 	l.outlook = lead.NewOutlook(l.sealed.size(), *r.savedIn.Load(), r.momentOf(raft.Term()))

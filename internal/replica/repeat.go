@@ -40,6 +40,14 @@ func (c logged) keyIn(e *trust.Epoch) entry.ID {
 	return c.id
 }
 
+// firstKey is the first of c's keys.
+func (c logged) firstKey() entry.ID {
+	if c.order {
+		return orderKey(c.id)
+	}
+	return c.id
+}
+
 // keys yields the keys of the copies that are the same change as c, in the order in which they can be logged.
 func (c logged) keys(yield func(entry.ID) bool) {
 	if c.order || yield(c.id) {
@@ -51,10 +59,11 @@ func (c logged) keys(yield func(entry.ID) bool) {
 // The decision has no outcome if the change is not there.
 func (l *leader) findRepeat(ctx context.Context, c logged) decision {
 	chain := l.line.Load().tip().chain
-	if c.Op.Code() != entry.CodeAddEvidence && !namesTrustees(chain.Current(), c.Change) {
+	_, ordered := l.locate(orderKey(c.id)) // admit would find that copy, and miss an older one
+	if !ordered && c.Op.Code() != entry.CodeAddEvidence && !namesTrustees(chain.Current(), c.Change) {
 		return decision{}
 	}
-	_, recent, end := l.recent.search(c)
+	_, recent, end := l.recent.search(c.firstKey())
 	if recent || c.Stamp.Seen >= end { // admit finds it, if it is there
 		return decision{}
 	}

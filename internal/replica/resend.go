@@ -56,31 +56,30 @@ func (rc *recentChanges) add(changes map[entry.ID]uint64, size uint64) {
 	}
 }
 
-func (rc *recentChanges) find(key entry.ID) (index uint64, ok bool) {
-	rc.mu.RLock()
-	defer rc.mu.RUnlock()
-	return rc.get(key)
-}
-
-// get is find for a caller that holds rc.mu.
-func (rc *recentChanges) get(key entry.ID) (index uint64, ok bool) {
-	index, ok = rc.young[[16]byte(key[:])]
-	if !ok {
-		index, ok = rc.old[[16]byte(key[:])]
-	}
+func (rc *recentChanges) find(id entry.ID) (index uint64, ok bool) {
+	index, ok, _ = rc.search(id)
 	return index, ok
 }
 
-// search looks for c under each of its keys. It also returns the index from which its answer is complete.
-func (rc *recentChanges) search(c logged) (index uint64, ok bool, from uint64) {
+// search also returns the index from which its answer is complete.
+func (rc *recentChanges) search(id entry.ID) (index uint64, ok bool, from uint64) {
 	rc.mu.RLock()
 	defer rc.mu.RUnlock()
-	for key := range c.keys {
-		if index, ok = rc.get(key); ok {
-			break
-		}
+	index, ok = rc.young[[16]byte(id[:])]
+	if !ok {
+		index, ok = rc.old[[16]byte(id[:])]
 	}
 	return index, ok, rc.from
+}
+
+// shows reports whether a copy of c was recently saved at index.
+func (rc *recentChanges) shows(c logged, index uint64) bool {
+	for key := range c.keys {
+		if at, ok := rc.find(key); ok && at == index {
+			return true
+		}
+	}
+	return false
 }
 
 // locate finds a change that is open or recently saved. A round enters recent
@@ -103,7 +102,9 @@ func (r *Replica) unlessSaved(ctx context.Context, c logged, refusal decision) d
 			return inDoubt(fmt.Errorf("the change is in the log, but not yet saved: %s", refusal.Reason))
 		}
 	}
-	index, found, end := r.recent.search(c)
+	// An older copy comes before a recent one that the trustees signed.
+	ordered, isOrdered := r.recent.find(orderKey(c.id))
+	index, found, end := r.recent.search(c.firstKey())
 	if !found {
 		var err error
 		if index, found, err = r.findOld(ctx, l.tip().chain, c, end); err != nil {
@@ -112,6 +113,9 @@ func (r *Replica) unlessSaved(ctx context.Context, c logged, refusal decision) d
 	}
 	if found {
 		return decision{Outcome: api.Saved, Index: index}
+	}
+	if isOrdered {
+		return decision{Outcome: api.Saved, Index: ordered}
 	}
 	if c.order && !refusal.Retry { // a contact's copy may be why, and unlessLoggedAsLess then says so
 		c.order = false
@@ -244,10 +248,7 @@ func (r *Replica) searchLog(ctx context.Context, c logged, first, end uint64, as
 		return 0, false, nil
 	}
 	_, unlisted := c.Op.(*entry.RecordOp)
-	search := c.id // an order's search passes copies at which the other must stop
-	if c.order {
-		search = orderKey(c.id)
-	}
+	search := c.firstKey() // an order's search passes copies at which any other must stop
 	for at := r.searches.resume(search, first); at < end; {
 		if chunk := at / segment.ChunkSize; !unlisted && chunk < end/segment.ChunkSize && !r.index.MayHold(chunk, c.id) {
 			at = (chunk + 1) * segment.ChunkSize

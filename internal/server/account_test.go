@@ -3,6 +3,8 @@ package server
 import (
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -23,4 +25,26 @@ func TestConnectionsDoNotForfeitTheirAddressesRate(t *testing.T) {
 			t.Errorf("at a rate of %d, with %d lookups on each connection, %d are served", c.rate, c.each, served)
 		}
 	}
+}
+
+func TestAnAccountIsKeptUntilItsDebtIsPaidAndThenForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newAccountTable(Limits{Rate: 100}.withDefaults())
+		a := l.open(netip.Prefix{})
+		(&conn{account: a, table: l}).owe(450)
+		l.close(netip.Prefix{}, a)
+		keptAfter := func(wait time.Duration) bool {
+			time.Sleep(wait)
+			synctest.Wait()
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return len(l.accounts) > 0
+		}
+		if !keptAfter(4 * time.Second) {
+			t.Error("hanging up ended the debt")
+		}
+		if keptAfter(2 * time.Second) {
+			t.Error("the account is kept after its debt was paid")
+		}
+	})
 }
