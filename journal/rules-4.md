@@ -42,5 +42,5 @@ raise the floor, and supersede a saved edit. Freeing them at every edit would ma
 
 ## Left out
 
-The size of a whole split record is a limit of admission only. As an irregular condition it needs each record's exact size in the replay, which applies a transfer's
-drops only where a change looks. It would not bound an intruder either, whose transfers of single addresses split a record just as well.
+A transfer that cuts a record past its limit is refused at admission, and is not irregular, since the replay of holdings reads no record. The same limit on record changes
+was at first left out too, and [that was a bug](bugs/intruder-splits-a-record-unlisted.md).

@@ -50,7 +50,7 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 		return refuse(RefusedOverlap, "a new record covers all of its name: create it as %s", op.Addresses)
 	case m.order:
 		return nil
-	case outgrowsWhole(op.Name, was, is):
+	case outgrowsWhole(op.Name, m.a.Index, was, is):
 		return refuse(RefusedLimit, "the parts of %s, each with its own copy of the fields, would take more than %d bytes: make them records of their own", op.Name, MaxRecord)
 	case !exists && isCrowded(op.Name, m.a.Index, crowdOf(m.d, op.Name)):
 		return refuse(RefusedLimit, "%d records, or their tombstones, already lie across the middle of the /%d around %s", MaxCrowd, op.Name.Range.CommonBits(), op.Name.Range)
@@ -65,30 +65,6 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 		}
 	}
 	return nil
-}
-
-// roomPerSale is how much more a record may take for each cut that a transfer has made in it.
-const roomPerSale = 2 << 10
-
-// outgrowsWhole reports whether a change grows all of a record's pieces together past their limit.
-// Transfers cut a record whatever its size, so a change that cuts it no further has room for those.
-func outgrowsWhole(name entry.Name, was, is Record) bool {
-	if len(is) <= max(MaxRecord, len(was)) {
-		return false
-	}
-	count := func(rec Record) (pieces, deleted int) {
-		for p := range rec.Pieces(name) {
-			pieces++
-			if !p.Cell.Live() && p.Cell.Open().Last != (Write{}) {
-				deleted++
-			}
-		}
-		return pieces, deleted
-	}
-	before, _ := count(was)
-	after, deleted := count(is)
-	sales := len(liveRuns(name, is)) - 1 - deleted
-	return after > before || len(is) > MaxRecord+sales*roomPerSale
 }
 
 // nests refuses a new extent of a record that overlaps another record of its kind,

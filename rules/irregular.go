@@ -35,6 +35,8 @@ const (
 	TooLarge        Irregularity = 8
 	// Lapsed needs the witnesses' times, so an audit finds it and no replay does.
 	Lapsed Irregularity = 9
+	// TooManyParts holds from version 4 of the rules. Honest leaders logged such changes before.
+	TooManyParts Irregularity = 10
 )
 
 var irregularities = [...]struct{ name, meaning string }{
@@ -48,6 +50,7 @@ var irregularities = [...]struct{ name, meaning string }{
 	Crowded:         {"crowded", fmt.Sprintf("%d other records have the same smallest covering prefix", MaxCrowd)},
 	TooLarge:        {"too-large", fmt.Sprintf("it leaves more than %d bytes of fields on one object", MaxTable)},
 	Lapsed:          {"lapsed", "the witnesses do not show it until after it had lapsed"},
+	TooManyParts:    {"too-many-parts", fmt.Sprintf("it grows the parts of one record past %d bytes together, which swells other holders' answers", MaxRecord)},
 }
 
 func (i Irregularity) String() string {

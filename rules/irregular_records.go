@@ -13,7 +13,12 @@ type RecordWrite struct {
 	Op      *entry.RecordOp
 	Was, Is Record
 	Outcome *Outcome
+	// Meta is that of the state. If ReadsWholeRecord, Was must be exact at every number of its name.
+	Meta *Meta
 }
+
+// ReadsWholeRecord reports whether the test of a record change reads the record beyond the change's addresses.
+func (m *Meta) ReadsWholeRecord() bool { return m.since4() }
 
 // MayBeIrregular is all that a replay need ask about an ordinary edit. is is the
 // record that op leaves.
@@ -41,18 +46,18 @@ func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularit
 	if recordOutgrows(w.Op, w.Was, w.Is) {
 		return TooLarge
 	}
+	if w.Meta.ReadsWholeRecord() && outgrowsWhole(w.Op.Name, w.Act.Index, w.Was, w.Is) {
+		return TooManyParts
+	}
 	return Regular
 }
 
 func irregularInState(r Reader, a *Act, op *entry.RecordOp) Irregularity {
 	was := r.Record(op.Name)
-	if op.Action == entry.CodeEditRecord && !mayOutgrowTable(len(was), op.Fields) {
-		return Regular
-	}
 	e := editors.Get().(*Editor)
 	defer editors.Put(e)
 	is, out := e.Write(upper{&trial{Reader: r, act: a}}, a, op, was)
-	return RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out}.Irregular(crowdOf(r, op.Name))
+	return RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out, Meta: r.Meta()}.Irregular(crowdOf(r, op.Name))
 }
 
 // isLive reports whether rec exists at any of op's addresses.
@@ -76,6 +81,38 @@ func recordOutgrows(op *entry.RecordOp, was, is Record) bool {
 		return size
 	}
 	return len(is) > MaxTable && outgrows(largest(was), largest(is))
+}
+
+// A record may take roomPerSale more for each cut that a transfer has made in it, up to mostAllowed in all.
+const (
+	roomPerSale = 2 << 10
+	mostAllowed = 2 << 20
+)
+
+// outgrowsWhole reports whether the change at index grows all of a record's pieces together past their limit.
+// Transfers cut a record further than that, so a change that adds no piece has room for those.
+func outgrowsWhole(name entry.Name, index uint64, was, is Record) bool {
+	if len(is) <= MaxRecord {
+		return false
+	}
+	// Expired tombstones are gone from is, and may or may not be from was.
+	was = new(Editor).Prune(name, was, index)
+	if len(is) <= len(was) {
+		return false
+	}
+	count := func(rec Record) (pieces, deleted int) {
+		for p := range rec.Pieces(name) {
+			pieces++
+			if !p.Cell.Live() && p.Cell.Open().Last != (Write{}) {
+				deleted++
+			}
+		}
+		return pieces, deleted
+	}
+	before, _ := count(was)
+	after, deleted := count(is)
+	sales := len(liveRuns(name, is)) - 1 - deleted
+	return after > before || len(is) > min(MaxRecord+sales*roomPerSale, mostAllowed)
 }
 
 // CoveringPrefix is the smallest aligned block that contains r.

@@ -104,6 +104,9 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 	case *entry.AddEvidence:
 		return d.wasMoved(op.Range)
 	case *entry.RecordOp:
+		if c.Kind == rules.TooManyParts && d.wasMoved(op.Name.Range) {
+			return true // the leader saw other cuts in the record
+		}
 		// A record that was removed long enough ago no longer counts towards a crowd.
 		prefix := rules.CoveringPrefix(op.Name.Range)
 		return d.records[op.Name] || c.Kind == rules.Crowded && (d.prefixes[prefix] || d.wasMoved(prefix))

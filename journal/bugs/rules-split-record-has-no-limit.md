@@ -7,6 +7,6 @@
 **Cause.** The limit measured the largest piece, and nothing bounded their sum.
 
 **Fix.** The leader refuses a change that grows a whole record past 128 KiB. Before it builds the record, it refuses one that would copy more than 1 MiB of fields.
-Orders and transfers pass. It is not an irregular condition, for the reasons in [version 4](../rules-4.md#left-out), so nothing that 0.4.0 logged becomes voidable.
+Orders pass. So did transfers and [the log key](intruder-splits-a-record-unlisted.md), until later fixes.
 
 **Test.** `TestEditsOfSingleAddressesCannotGrowARecordWithoutBound` in `rules`.

@@ -14,6 +14,7 @@ type reader struct {
 	edits  []rules.Field
 	near   []*title
 	kept   rules.Record
+	live   []liveRun
 }
 
 // keep copies a result of the editor, which may not be given its own results.
@@ -32,12 +33,51 @@ func (d *reader) current(r *record, name *entry.Name, addresses *number.Range) r
 		value = d.keep(d.editor.Redo(value, d.edits, rules.Write{Index: r.last, Signer: r.signer}))
 	}
 	d.near = s.upper.locate(d.near[:0], r, &name.Range, addresses)
+	live := d.liveRuns(r, name, value)
 	for _, t := range d.near {
-		if dropped := t.Value.dropped[name.Kind]; dropped > 0 && len(value) > 0 && (!r.whole || r.last < dropped) {
+		// Both lists ascend. Each drop copies the record, so those that it has had already are passed over.
+		for len(live) > 0 && live[0].Last.Less(t.Range.First) {
+			live = live[1:]
+		}
+		if dropped := t.Value.dropped[name.Kind]; dropped > 0 && writtenBefore(live, t.Range, dropped) {
 			value = d.keep(d.editor.Drop(*name, value, []number.Range{t.Range}, dropped))
 		}
 	}
 	return value
+}
+
+// A liveRun is a live piece of a record, with the index of its last write.
+type liveRun struct {
+	number.Range
+	written uint64
+}
+
+// liveRuns lists the live pieces of r, whose value is given.
+func (d *reader) liveRuns(r *record, name *entry.Name, value rules.Record) []liveRun {
+	d.live = d.live[:0]
+	if r.whole {
+		d.live = append(d.live, liveRun{name.Range, r.last})
+		return d.live
+	}
+	for p := range value.Pieces(*name) {
+		if p.Cell.Live() {
+			d.live = append(d.live, liveRun{p.Range, p.Cell.Open().Last.Index})
+		}
+	}
+	return d.live
+}
+
+// writtenBefore reports whether any of the leading runs that overlap r was last written before index.
+func writtenBefore(runs []liveRun, r number.Range, index uint64) bool {
+	for _, run := range runs {
+		if !run.Overlaps(r) {
+			break
+		}
+		if run.written < index {
+			return true
+		}
+	}
+	return false
 }
 
 // final is r's value as the state has it after the change at index.

@@ -49,13 +49,17 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	held := s.plan.Settle(a, s.earlier)
 	var was rules.Record
 	if rules.IsJudgedByNumber(&s.upper, a, op) { // junk may name every holding
-		was = s.read(op, r)
+		at := &op.Addresses
+		if r.size > 0 && s.upper.meta.ReadsWholeRecord() {
+			at = &op.Name.Range
+		}
+		was = s.read(&op.Name, at, r)
 	}
 	is, out := s.editor.Write(&s.upper, a, op, was)
 	s.outcome = out // so that out stays off the heap
 	var why stage.Reasons
 	if rules.MayBeIrregular(op, is) {
-		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome}.Irregular(s.crowd(&op.Name))
+		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome, Meta: &s.upper.meta}.Irregular(s.crowd(&op.Name))
 		why.Voided = why.Irregular != rules.Regular && s.plan.VoidsIrregular(a.Index)
 	}
 	if why.Voided {
@@ -87,9 +91,9 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	}
 }
 
-// read returns r's value at op's addresses, and lets the rules see the titles there.
-func (s *Shard) read(op *entry.RecordOp, r *record) rules.Record {
-	value := s.reader.current(r, &op.Name, &op.Addresses)
+// read returns r's value at some addresses, and lets the rules see the titles there.
+func (s *Shard) read(name *entry.Name, addresses *number.Range, r *record) rules.Record {
+	value := s.reader.current(r, name, addresses)
 	s.upper.near = append(s.upper.near[:0], s.reader.near...)
 	return value
 }
@@ -100,7 +104,7 @@ func (s *Shard) tryUnruled(a *rules.Act, op *entry.RecordOp, r *record) rules.Ou
 		a.Barred, s.upper.near = []number.Range{op.Addresses}, s.upper.near[:0]
 		return s.editor.Try(&s.upper, a, op, nil)
 	}
-	out := s.editor.Try(&s.upper, a, op, s.read(op, r))
+	out := s.editor.Try(&s.upper, a, op, s.read(&op.Name, &op.Addresses, r))
 	if r.tag == 0 {
 		r.title = nil // the place is still anyone's
 	}
