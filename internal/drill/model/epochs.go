@@ -128,7 +128,7 @@ func (s *State) Load(index uint64, c *chunk) bool {
 		case it.what == importRecord:
 			for _, a := range atoms {
 				if _, taken := s.Cells[Place{it.name, a}]; !taken {
-					s.Cells[Place{it.name, a}] = Cell{newObject(stamp, it.fields), true}
+					s.Cells[Place{it.name, a}] = Cell{Object: newObject(stamp, it.fields), Live: true, Imported: true, Write: Write{Index: index}}
 				}
 			}
 		}

@@ -19,8 +19,8 @@ func (s *Stretch) takes(index uint64) bool {
 	return s != nil && s.First <= index && index < s.End && !slices.Contains(s.Except, index)
 }
 
-// trial returns the state that a would leave, and its outcome.
-func (s *State) trial(a Act) (*State, Outcome) {
+// Trial returns the state that a would leave, and its outcome.
+func (s *State) Trial(a Act) (*State, Outcome) {
 	after := *s
 	after.Holders, after.Contacts, after.Marks = maps.Clone(s.Holders), maps.Clone(s.Contacts), maps.Clone(s.Marks)
 	after.Subjects, after.Holdings, after.Cells = maps.Clone(s.Subjects), maps.Clone(s.Holdings), maps.Clone(s.Cells)
@@ -30,7 +30,7 @@ func (s *State) trial(a Act) (*State, Outcome) {
 
 // irregularity returns the kind of an irregular change, or "" for a regular one.
 func (s *State) irregularity(a Act) string {
-	after, o := s.trial(a)
+	after, o := s.Trial(a)
 	named := s.Atoms.In(a.Numbers)
 	effective := slices.DeleteFunc(slices.Clone(named), func(atom Range) bool {
 		return o.Misses[atom] != none || slices.Contains(a.barred, atom)
@@ -73,6 +73,8 @@ func (s *State) irregularity(a Act) string {
 	case (a.Op == Enrol || a.Op == SetFields) && outgrows(s.Holders[holder].size(), after.Holders[holder].size()),
 		a.Op >= CreateRecord && outgrows(s.largest(a.Name, named), after.largest(a.Name, named)):
 		return "too-large"
+	case a.Op >= CreateRecord && s.Version >= 4 && tooManyParts(s.Whole(a.Name, a.At), after.Whole(a.Name, a.At)):
+		return "too-many-parts"
 	}
 	return ""
 }
@@ -120,9 +122,11 @@ func (r Range) coveringPrefix() Range {
 
 func outgrows(before, after int) bool { return after > 32768 && after > before }
 
+// width is the length of a uint.
+func width(v uint64) int { return len(binary.AppendUvarint(nil, v)) }
+
 // size is the length of the object's table in docs/state.md.
 func (o Object) size() (n int) {
-	width := func(v uint64) int { return len(binary.AppendUvarint(nil, v)) }
 	for name, f := range o.Fields {
 		n += width(uint64(len(name))) + len(name) + width(uint64(len(f.Value))) + len(f.Value) + width(f.Stamp.Seen) + width(f.Stamp.Seq)
 	}

@@ -159,7 +159,16 @@ type Place struct {
 // A Cell that is not Live is a tombstone.
 type Cell struct {
 	Object
-	Live bool
+	Live     bool
+	Imported bool
+	Write    Write
+}
+
+// A Write names the entry that last wrote a cell. It is zero for a tombstone that names none.
+type Write struct {
+	Index  uint64
+	Signer uint32
+	Order  bool
 }
 
 // A Mark is a fact that holds for ever. Its kinds are those of docs/state.md.

@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 func (s *State) applyByNumber(a Act) Outcome {
 	withdrew := func(party Hash) bool { return s.withdrew(a, party, a.ID) }
@@ -76,12 +79,23 @@ func (s *State) effectAt(a Act, atom Range, renamed map[int]int) {
 		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), a.Hash), s.piece(renamed, h.Piece)
 		s.Holdings[atom] = h
 	case CreateRecord:
-		s.Cells[place] = Cell{newObject(a.rank.judged, a.Fields), true}
+		s.Cells[place] = Cell{Object: newObject(a.rank.judged, a.Fields), Live: true, Write: s.write(a)}
 	case EditRecord:
-		s.Cells[place] = Cell{s.Cells[place].with(a.rank.judged, a.Fields), true}
+		cell := s.Cells[place]
+		cell.Object, cell.Write = cell.with(a.rank.judged, a.Fields), s.write(a)
+		s.Cells[place] = cell
 	case DeleteRecord:
-		s.Cells[place] = Cell{Object: Object{Floor: a.rank.judged}}
+		cell := Cell{Object: Object{Floor: a.rank.judged}}
+		if s.Version >= 4 {
+			cell.Write = s.write(a)
+			cell.Write.Order = false // a tombstone has the flags 0
+		}
+		s.Cells[place] = cell
 	}
+}
+
+func (s *State) write(a Act) Write {
+	return Write{a.At, binary.BigEndian.Uint32(a.Keys[0][:]), s.order(a.Holder, a.Keys)}
 }
 
 func (c Cell) leftOut(index uint64) bool { return !c.Live && c.Floor.Seen>>16+65 <= index>>16 }

@@ -165,7 +165,7 @@ func stateFacts(s *state.State, atoms model.Atoms) facts {
 			for piece := range record.Pieces(name) {
 				c := piece.Cell.Open()
 				for _, atom := range split(piece.Range) {
-					f.put(model.Cell{Object: objectOf(c.Floor, c.Fields), Live: c.Live}, "cell %v", model.Place{Name: nameOf(name), Atom: atom})
+					f.put(model.Cell{Object: objectOf(c.Floor, c.Fields), Live: c.Live, Imported: c.Imported, Write: model.Write(c.Last)}, "cell %v", model.Place{Name: nameOf(name), Atom: atom})
 				}
 			}
 		}
