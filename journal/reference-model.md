@@ -81,6 +81,12 @@ Version 4 was amended before its release, and the model took on the amendments f
 | 15 | An order removes a contact, and a manager drafts adding it again. A replacement is logged, and then the addition. A recovery voids the removal. The replacement then raises that key's floor, and the addition is superseded. Found by reading. | The leader refuses a write to a contact that had not seen the replacement. The model only keeps the subject that admission reads. |
 | 16 | An order adds evidence. The holder sells the numbers and buys them back, with stamps below the order's. A second copy of the order applies again. Found by reading; the duels' contacts use only the highest stamps. | An order that was applied before is fresh for nothing. It is a scene. |
 
+It took on `too-many-parts` from the page, and agreed with the product at the first run. Pieces depend on the bytes of cells, so the model now keeps
+each cell's write and imported flag, and every comparison checks them. A flood cuts up one record and steers its size to within a byte of 128 KiB and of
+its allowance, under version 4 and across an upkeep from 3. There was no difference in its 12 seeds, nor in 96 from 1,000. Scenes cover what it missed: the highest
+allowance, a piece gained at the same size, cells that differ only in their writes, and the very change at which a tombstone is left out.
+Of nine one-line mutations of the condition, two survived until the last two scenes were written.
+
 The first draft of the comparison printed hashes cut to eight bytes, and mistook a mutated key for
 its original. That was the only false alarm.
 
@@ -131,14 +137,14 @@ With version 3, after fixes 10 to 13, on new seeds from 1,000:
 With version 4, from 1,000, there was no difference in 180 seeds of `ReplayNever`, nor in six times the usual seeds of each duel.
 After fixes 14 to 16, skipping each order in turn blamed no honest change in 160 histories under each of versions 3 and 4.
 
-The new rules have not been put through one-line mutations.
+The other new rules have not been put through one-line mutations.
 
 ## Not covered
 
 - Ground truth across recoveries. The corrupted live registry has one, so finding 8 rests on scenes and
   on agreement with the model.
 - An entry in a version 1 recovery's head keeps that version's links, even if only a later ruling makes it fail.
-- The state root's bytes, and who last wrote each thing. Only the roots of the product's engines are compared with each other.
+- The state root's bytes, and who last wrote anything but a cell. Only the roots of the product's engines are compared with each other.
 - Lapsed transfers, which irregular changes are doubtful, and what `--irregular void` chooses. Real recoveries void by a stretch, and keep the rest.
 - Under version 3, orders on one subject that arrive out of the order of drafting. The earlier has only its own stamp, so a contact can block it.
 - A contact who takes away what an order is about, by selling the numbers or deleting the record first.

@@ -214,3 +214,34 @@ func TestGainingAPieceAtTheSameSizeDoesNotDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestCellsThatDifferOnlyInTheirWritesArePiecesInBoth(t *testing.T) {
+	f := newSplinter(0, 20, 4, &tally{})
+	stamp := entry.Stamp{Seen: f.Size, Seq: 1}
+	for at := range f.numbers {
+		c := f.draft(f.write(model.CreateRecord, f.run(at, 1), "a", 8000))
+		c.Stamp = stamp
+		f.log(signed(c, []model.Key{registrar}))
+	}
+	f.compare(t)
+	if f.seen.counts["too-many-parts"] == 0 {
+		t.Error("no change was irregular")
+	}
+}
+
+func TestATombstoneCountsInBothUntilTheChangeThatLeavesItOut(t *testing.T) {
+	for index, want := range map[uint64]int{65<<16 - 1: 1, 65 << 16: 0} {
+		f := newSplinter(0, 17, 4, &tally{})
+		f.apply(f.write(model.DeleteRecord, f.run(16, 1), "", 0), registrar)
+		for at := range 15 {
+			f.apply(f.write(model.CreateRecord, f.run(at, 1), "a", 8192), registrar)
+		}
+		f.Size = index
+		s, _ := f.believed.Trial(f.act(f.write(model.EditRecord, f.run(15, 1), "a", 2000), registrar))
+		f.apply(f.write(model.EditRecord, f.run(15, 1), "a", 2000+partsLimit-s.Whole(f.name, 65<<16).Size), registrar)
+		f.compare(t)
+		if got := f.seen.counts["too-many-parts"]; got != want {
+			t.Errorf("at entry %d, %d changes were irregular, want %d", index, got, want)
+		}
+	}
+}
