@@ -25,6 +25,7 @@ const (
 	Undecided      Cause = "undecided-copies"
 	Scattered      Cause = "scattered-witnesses"
 	TooManyLiars   Cause = "conflicting-histories"
+	RivalOpening   Cause = "rival-opening"
 )
 
 // A Refusal says why the evidence supports no recovery, and what would.

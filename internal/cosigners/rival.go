@@ -2,7 +2,9 @@ package cosigners
 
 import (
 	"context"
+	"slices"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
@@ -35,4 +37,51 @@ func RivalMayHaveOpened(ctx context.Context, client *cosign.Client, chain *trust
 	}, 0)
 	elsewhere := len(poll.Replies) - onRival()
 	return onRival() > 0 && len(witnesses.Members)-elsewhere >= witnesses.Quorum
+}
+
+// RivalHeads returns the heads of any other records for the chain's newest epoch, which is not the
+// first. It asks all whose answers to its fence show nothing cosigned under the chain's own.
+// enough says that the record of a quorum of witnesses is known.
+func RivalHeads(ctx context.Context, client *cosign.Client, chain *trust.Chain, answers []trust.Answer) (heads []checkpoint.Tree, enough bool) {
+	ctx, cancel := context.WithTimeout(ctx, learnTimeout)
+	defer cancel()
+	e := chain.Current()
+	before := chain.UpTo(e.Number - 1)
+	known := map[string]*trust.Epoch{}
+	for _, answer := range answers {
+		if answer.Tree != e.Record.Head {
+			known[answer.Cosigner] = e
+		}
+	}
+	// Quorums that have cosigned under this record leave none for a rival, and need nobody from its side.
+	if Quorum(e, known) && mirrorQuorum(e, known) {
+		return nil, true
+	}
+	whom := slices.DeleteFunc(e.Config.Cosigners(), func(c trust.Cosigner) bool { return known[c.Name] != nil })
+	poll := Ask(ctx, whom, func(ctx context.Context, c trust.Cosigner) (*trust.Epoch, error) {
+		bundle, err := client.Statements(ctx, c, before)
+		if err != nil {
+			return nil, err
+		}
+		theirs, _ := before.Salvage(bundle.Records...) // a record that no trustees signed is no rival
+		return theirs.Epoch(e.Number), nil
+	})
+	poll.Wait(func() bool { return Quorum(e, known, poll.Replies) && mirrorQuorum(e, known, poll.Replies) }, Grace)
+	for _, theirs := range poll.Replies {
+		if theirs != nil && theirs.Digest != e.Digest && !slices.Contains(heads, theirs.Record.Head) {
+			heads = append(heads, theirs.Record.Head)
+		}
+	}
+	slices.SortFunc(heads, func(a, b checkpoint.Tree) int { return slices.Compare(a.Root[:], b.Root[:]) })
+	return heads, Quorum(e, known, poll.Replies)
+}
+
+func mirrorQuorum(e *trust.Epoch, byName ...map[string]*trust.Epoch) bool {
+	n := 0
+	for _, m := range e.Config.Mirrors.Members {
+		if slices.ContainsFunc(byName, func(names map[string]*trust.Epoch) bool { _, ok := names[m.Name]; return ok }) {
+			n++
+		}
+	}
+	return n >= e.Config.Mirrors.Quorum
 }

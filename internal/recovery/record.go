@@ -130,8 +130,8 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	} else {
 		record.Unsaved = result.Head.Unsaved(r.Chain.Current().Config.Witnesses.Quorum)
 	}
-	for _, branch := range audit.DroppedByUpkeeps(r.Chain, result.Head.Tree) {
-		if slices.Contains(r.Draft.GiveUp.Branches, branch) {
+	for _, branch := range slices.Concat(audit.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads) {
+		if slices.Contains(r.Draft.GiveUp.Branches, branch) && !slices.Contains(record.Abandoned, branch) {
 			record.Abandoned = append(record.Abandoned, branch)
 		}
 	}

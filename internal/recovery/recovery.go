@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/report"
@@ -328,7 +329,11 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	given := answers.list()
 	draft := &trust.Record{Epoch: r.Chain.Current().Number + 1, Head: result.Tree(), Answers: given}
 	result.Findings.NoteUntold(r.Chain, cmp.Or(r.Record, draft))
-	return &examined{result, given, marshalDecided(result.Findings)}, nil
+	done := &examined{Result: result, answers: given, decided: marshalDecided(result.Findings)}
+	if r.Record == nil {
+		r.checkRivalHeads(ctx, done)
+	}
+	return done, nil
 }
 
 // examined is an audit and the answers that its head rests on.
@@ -337,6 +342,8 @@ type examined struct {
 	answers []trust.Answer
 	// decided is to be saved with a draft (decided.go).
 	decided []byte
+	// rivalHeads are to be given up by a draft (rival.go).
+	rivalHeads []checkpoint.Tree
 }
 
 func (r *recovery) publish(dir string, f *audit.Findings) error {

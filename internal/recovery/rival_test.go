@@ -9,15 +9,19 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/trust"
 )
 
-// twoRecords has the trustees sign two records for epoch 2. It returns the attempts, and their chains.
-func (s *scene) twoRecords() (attempts [2]recovery.Options, chains [2]*trust.Chain) {
+// twoRecords has the trustees sign two records for epoch 2, with a ruling each or none. It returns the attempts, and their chains.
+func (s *scene) twoRecords(rulings ...*audit.Draft) (attempts [2]recovery.Options, chains [2]*trust.Chain) {
 	for i, name := range []string{"a", "b"} {
 		s.options = s.attempt(name, s.options.Sources.Locations...)
+		if len(rulings) > 0 {
+			s.options.Ruling = rulings[i]
+		}
 		for j := range s.options.Signatures.AtHand {
 			s.options.Signatures.AtHand[j].Ledger += name // as on a second machine
 		}

@@ -6,6 +6,13 @@
 
 **Cause.** A cosigner that has cosigned an opening moves only to the same head or a longer one, since that opening may have saved a round. See [the bug that this rule ended](rival-recovery-drops-what-an-upkeep-saved.md).
 
-**Fix.** Open. The refusal quotes the cosigners' reason. Two ways were weighed, and neither was built. A tie broken by the root lets cosigners leave an opening that saved a change, with only the check before the fence in the way, which liars can pass. Signed statuses could prove that an opening had no quorum, but they need a new message, and with a near-even split the tolerated liars could have completed either quorum.
+**Fix.** A ruling. Such a cosigner now answers the fence of the other record, which binds it to nothing. It takes the next record only if that lists its own head as abandoned, and it has cosigned nothing past its opening.
+Before it drafts, `recover` asks the cosigners that show nothing under the fenced record which one they took. If that has a head on another branch, the refusal is `rival-opening`, with the `give_up` that names it.
+So a change that the other opening saved is lost only as any other can be: the record, the certificate and clients say so. No format changes. The check before the fence still stands.
 
-**Test.** `TestKnownIssueTwoOpeningsOnHeadsOfOneSizeStickTheCosigners`, which is expected to fail.
+No way without a ruling is safe. Take 40 witnesses, a quorum of 30 and 9 liars, where 16 report opening A, 15 report B and 9 are silent. The silent may be the liars, and then neither opened. Or they are honest and signed A, and 9 of the 15 are liars who signed both: then A had 34, and saved its head.
+The same holds with A and B exchanged, and the reports are the same in all three cases. So a tie broken by the root can drop a saved change unannounced, and signed statuses settle only the easy splits.
+
+What is left: a record that is drafted while every cosigner of the other side is silent gives nothing up, and they do not follow it. `recover` drafts only once it knows the record of a quorum of witnesses, so that takes the mirrors' silence, or liars. A fenced epoch that never served costs one more question.
+
+**Test.** `TestARulingGetsPastTwoOpeningsOnHeadsOfOneSize`, and `TestAGateLeavesItsOpeningForAHeadOfOneSizeOnlyIfTheTrusteesGiveItsOwnUp` in place of the test that was expected to fail.

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"net/http"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/trust"
@@ -62,8 +63,16 @@ func (g *Gate) takeRival(b trust.Bundle) (*trust.Chain, error) {
 	}
 	// The opening is the first checkpoint to save an open round at the end of the record's head.
 	kept := line.Epoch(own.Number).Record.Head
-	if g.Last.Size > own.Record.Head.Size && kept != own.Record.Head && kept.Size <= own.Record.Head.Size {
+	if g.Last.Size <= own.Record.Head.Size || kept == own.Record.Head || kept.Size > own.Record.Head.Size {
+		return line, nil
+	}
+	if kept.Size < own.Record.Head.Size {
 		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v, and its opening was cosigned, which may have saved more than the other's head holds: go on from the record with the longer head", own.Number, trust.ErrOtherRecord)
+	}
+	// Neither head is the longer. An answer to the fence binds the gate to nothing, but it
+	// takes the next record only if the trustees say there that its own head is lost.
+	if next, isRecord := decision.(*trust.Record); isRecord && !slices.Contains(next.Abandoned, own.Record.Head) {
+		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v, and its opening was cosigned, which may have saved a head that the next record does not give up", own.Number, trust.ErrOtherRecord)
 	}
 	return line, nil
 }

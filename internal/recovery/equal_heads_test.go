@@ -1,0 +1,74 @@
+package recovery_test
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/trust"
+)
+
+// cosignOpeningAt resumes an attempt while only some nodes are up, until each has cosigned its opening.
+func (s *scene) cosignOpeningAt(attempt recovery.Options, chain *trust.Chain, nodes ...*node) {
+	all := slices.Concat(s.witnesses, s.mirrors)
+	setDown(true, all...)
+	defer setDown(false, all...)
+	setDown(false, nodes...)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	attempt.Patience = time.Hour
+	running.Go(func() {
+		defer cancel()
+		_, _ = recovery.Run(ctx, attempt) // It has no quorum.
+	})
+	e := chain.Current()
+	for _, n := range nodes {
+		cosigner, _ := e.Cosigner(n.name)
+		for {
+			status, err := attempt.Client.Status(ctx, cosigner, chain)
+			if last, _ := status.Last(e); err == nil && last.Size > e.Record.Head.Size {
+				break
+			}
+			if !sleep.For(ctx, 20*time.Millisecond) {
+				s.Fatalf("%s never cosigns the opening", n.name)
+			}
+		}
+	}
+}
+
+func TestARulingGetsPastTwoOpeningsOnHeadsOfOneSize(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	rounds := []round{s.grow(base, "x", 2, s.witnesses[:20]...), s.grow(base, "y", 2, s.witnesses[20:]...)}
+	s.feed(rounds[0], s.mirrors[0])
+	s.feed(rounds[1], s.mirrors[1])
+	s.options.Sources.Locations = []string{rounds[0].dir, rounds[1].dir}
+	scattered, _ := s.refused(audit.Scattered)
+	var rulings []*audit.Draft
+	for _, r := range rounds {
+		at := slices.IndexFunc(scattered.Choices, func(c audit.Choice) bool { return c.Head == r.Tree })
+		rulings = append(rulings, &audit.Draft{GiveUp: scattered.Choices[at].GiveUp})
+	}
+	attempts, chains := s.twoRecords(rulings...)
+	s.cosignOpeningAt(attempts[0], chains[0], slices.Concat(s.witnesses[:20], s.mirrors[:1])...)
+	s.cosignOpeningAt(attempts[1], chains[1], slices.Concat(s.witnesses[20:], s.mirrors[1:])...)
+
+	s.options = s.attempt("third", rounds[0].dir, filepath.Join(attempts[0].Dir, "seed.partial"))
+	s.options.Chain = chains[0]
+	refusal, _ := s.refused(audit.RivalOpening)
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	record := s.recover().Record
+	if record.Previous != chains[0].Current().Digest || !slices.Contains(record.Abandoned, rounds[1].Tree) {
+		t.Errorf("the record follows %s, and gives up %v", record.Previous, record.Abandoned)
+	}
+	s.certified()
+}

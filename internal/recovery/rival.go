@@ -1,0 +1,48 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/cosigners"
+)
+
+// Two records for the fenced epoch may have heads on different branches. The opening of the one that
+// is left may have saved the end of its head, and with liars among the witnesses no answers need
+// settle that. So the trustees give that head up in public, and only then do its cosigners follow.
+
+// checkRivalHeads notes the heads that the record must give up for that reason. It puts a
+// refusal in the findings unless the ruling names them all.
+func (r *recovery) checkRivalHeads(ctx context.Context, result *examined) {
+	f, fenced := result.Findings, r.Chain.Current()
+	if fenced.Number == 1 || f.Refusal != nil {
+		return
+	}
+	heads, enough := cosigners.RivalHeads(ctx, r.Client, r.Chain, result.answers)
+	// Cosigners do not leave a longer head, ruling or not.
+	result.rivalHeads = slices.DeleteFunc(heads, func(head checkpoint.Tree) bool {
+		return head.Size > fenced.Record.Head.Size || result.Head.Tree.Contains(head.Size, head.Root)
+	})
+	named := r.Draft.GiveUp
+	unnamed := slices.DeleteFunc(slices.Clone(result.rivalHeads), func(head checkpoint.Tree) bool { return slices.Contains(named.Branches, head) })
+	switch {
+	case len(unnamed) > 0:
+		named.Branches = slices.Concat(named.Branches, unnamed)
+		f.Refusal = &audit.Refusal{
+			Cause: audit.RivalOpening, GiveUp: &named,
+			Reason: fmt.Sprintf("some cosigners took another record for epoch %d, whose head of %d entries with root %s is on another branch, and its opening may have saved the end of that head",
+				fenced.Number, unnamed[0].Size, unnamed[0].Root),
+			WayOn: `Members must send again any change that only that branch has. To go on, the trustees say so in public: put the "give_up" object from ` +
+				audit.FindingsFile + ` in their ruling, and run again with --ruling.`,
+		}
+	case !enough:
+		f.Refusal = &audit.Refusal{
+			Cause:  audit.NoQuorum,
+			Reason: fmt.Sprintf("too many that answered the fence have cosigned nothing in epoch %d, and do not say now which record they took for it", fenced.Number),
+			WayOn:  "Bring those witnesses online, and run again.",
+		}
+	}
+}
