@@ -15,4 +15,4 @@ Reading the whole record only once its stored form is large would be wrong: sale
 
 An intruder's transfers split a record too. Without the registrar's key they are `unapproved`. With it they are regular, and a ruling on that key lists them for review.
 
-**Test.** `TestEveryReplayFindsChangesThatSplitARecordPastItsLimit` and `TestWhatAnEarlierReleaseAdmittedSplitsNoRecordTooFar` in `internal/replay`.
+**Test.** `TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour`, `TestASkippedTransferPutsTooManyPartsInDoubt`, `TestEveryReplayFindsChangesThatSplitARecordPastItsLimit` and `TestWhatAnEarlierReleaseAdmittedSplitsNoRecordTooFar` in `internal/replay`.

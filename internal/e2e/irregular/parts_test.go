@@ -1,0 +1,38 @@
+package irregular
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/e2e/site"
+)
+
+func TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	s.forge(s.sale("10.200.3.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey, s.Registrar())
+	name := entry.Name{Kind: entry.KindAssignment, Range: site.Block("10.200.0.0-10.200.2.255")}
+	long := strings.Repeat("x", 8000)
+	fields := entry.NewFields(map[string]string{"a": long, "b": long, "c": long, "d": long})
+	s.forge(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.acme, Name: name, Addresses: name.Range, Fields: fields}, s.acmeKey)
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		for i := range 150 {
+			at := site.Block(fmt.Sprintf("10.200.%d.%d", i/100, 2*(i%100)+1))
+			edit := &entry.RecordOp{Action: entry.CodeEditRecord, Holder: s.acme, Name: name, Addresses: at, Fields: entry.Fields{}.With("note", "x")}
+			site.Must(in.Log(edit, site.Keys{s.acmeKey}))
+		}
+	})
+	// The first edit leaves three copies of the fields, which an honest leader allows.
+	s.says(audit.FoundStatus, "IRREGULAR:   149", s.auditArgs()...)
+	if r := s.Recover(0, "--irregular", "void"); r.Quarantined != 149 {
+		t.Errorf("%d are quarantined", r.Quarantined)
+	}
+	s.Verify(0, "--log", s.Disk)
+	s.Serve()
+	s.wantHolders(map[string]string{"10.200.3.1": "BUYER"})
+}
