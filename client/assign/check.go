@@ -55,16 +55,19 @@ func (p *Plan) checkSteps(options Options) error {
 	return errors.Join(problems...)
 }
 
-// selectFields returns the rows without the fields that options leave alone.
-func selectFields(rows []Row, options Options) []Row {
-	rows = slices.Clone(rows)
-	for i := range rows {
-		rows[i].Fields = maps.Clone(rows[i].Fields)
-		maps.DeleteFunc(rows[i].Fields, func(name, value string) bool {
-			return slices.Contains(options.Omit, name) || value == "" && options.EmptyCells == KeepFields
-		})
+// selectFields returns the fields that a row is to write, and the names of its empty cells that keep theirs.
+func (o Options) selectFields(row Row) (want map[string]string, kept []string) {
+	want = map[string]string{}
+	for name, value := range row.Fields {
+		switch {
+		case slices.Contains(o.Omit, name):
+		case value == "" && o.EmptyCells == KeepFields:
+			kept = append(kept, name)
+		default:
+			want[name] = value
+		}
 	}
-	return rows
+	return want, kept
 }
 
 // normalised returns the options with their names as the columns have them. A

@@ -31,7 +31,7 @@ type Plan struct {
 	earlier []*client.Batch
 }
 
-// A Step is one change, and the line that asks for it, or 0 if it removes an assignment.
+// A Step is one change, and the line that asks for it, or 0 if the file does not list its assignment.
 type Step struct {
 	Line int
 	Op   *entry.RecordOp
@@ -90,8 +90,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	rows = selectFields(rows, options)
-	if err := plan.compare(holder.ID, held, existing, rows, options.Prune, nil); err != nil {
+	if err := plan.compare(holder.ID, held, existing, rows, options, nil); err != nil {
 		return nil, err
 	}
 	if err := plan.checkSteps(options); err != nil {
@@ -102,13 +101,13 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 	// Overtaking writes only what the registry has, or what was checked above.
 	plan.Steps, plan.Unchanged, plan.Unlisted = nil, 0, nil
-	if err := plan.compare(holder.ID, held, existing, rows, options.Prune, sent); err != nil {
+	if err := plan.compare(holder.ID, held, existing, rows, options, sent); err != nil {
 		return nil, err
 	}
 	return plan, nil
 }
 
-func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []state.Record, rows []Row, prune bool, sent unsettled) error {
+func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []state.Record, rows []Row, options Options, sent unsettled) error {
 	add := func(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) {
 		p.Steps = append(p.Steps, Step{line, &entry.RecordOp{
 			Action:    action,
@@ -122,13 +121,6 @@ func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []st
 	for _, row := range rows {
 		wanted[row.Range] = true
 	}
-	if prune {
-		// The leader deletes only what exists, so it takes both steps to leave a higher stamp.
-		for _, name := range sent.unwanted(held, existing, wanted) {
-			add(0, entry.CodeCreateRecord, name, name.Range, nil)
-			add(0, entry.CodeDeleteRecord, name, name.Range, nil)
-		}
-	}
 	// A row names a record by its name, or what is left of one after a split.
 	pieces := map[number.Range][]state.Record{}
 	after := slices.Clone(rows)
@@ -138,10 +130,21 @@ func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []st
 			pieces[piece.Name.Range] = append(pieces[piece.Name.Range], piece)
 		case wanted[piece.Range]:
 			pieces[piece.Range] = append(pieces[piece.Range], piece)
-		case prune:
+		case options.Prune:
 			add(0, entry.CodeDeleteRecord, piece.Name, piece.Range, nil)
 		default:
 			p.Unlisted, after = append(p.Unlisted, piece.Name), append(after, Row{Range: piece.Range})
+			if sent.deletes(piece) {
+				add(0, entry.CodeCreateRecord, piece.Name, piece.Range, piece.Fields)
+			}
+		}
+	}
+	if options.Prune {
+		// The leader deletes only what exists, so it takes both steps to leave a higher stamp.
+		// They follow the deletions, which may make room for them.
+		for _, name := range sent.unwanted(held, existing, wanted) {
+			add(0, entry.CodeCreateRecord, name, name.Range, nil)
+			add(0, entry.CodeDeleteRecord, name, name.Range, nil)
 		}
 	}
 	if err := checkRows(held, after); err != nil {
@@ -149,16 +152,17 @@ func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []st
 	}
 	for _, row := range rows {
 		steps := len(p.Steps)
+		want, kept := options.selectFields(row)
 		var covered []number.Range
 		for _, piece := range pieces[row.Range] {
 			covered = append(covered, piece.Range)
-			action, fields := sent.overtake(piece, row.Fields, differences(piece.Fields, row.Fields))
+			action, fields := sent.overtake(piece, want, kept)
 			if len(fields) > 0 || action == entry.CodeCreateRecord {
 				add(row.Line, action, piece.Name, piece.Range, fields)
 			}
 		}
 		for _, gap := range row.Range.Without(number.Union(covered...)) {
-			add(row.Line, entry.CodeCreateRecord, entry.Name{Kind: entry.KindAssignment, Range: row.Range}, gap, differences(nil, row.Fields))
+			add(row.Line, entry.CodeCreateRecord, entry.Name{Kind: entry.KindAssignment, Range: row.Range}, gap, differences(nil, want))
 		}
 		if len(p.Steps) == steps {
 			p.Unchanged++

@@ -78,16 +78,31 @@ func outranks(later, earlier *entry.RecordOp) bool {
 	return false
 }
 
-// overtake returns the step that makes edits to a piece whose row wants these fields, and
-// that keeps any unsettled step from undoing the row. An edit with no fields is no step.
-func (u unsettled) overtake(piece state.Record, want, edits map[string]string) (entry.Code, map[string]string) {
-	fields := maps.Clone(edits)
+// deletes reports whether an unsettled step would delete some of a piece.
+func (u unsettled) deletes(piece state.Record) bool {
+	return slices.ContainsFunc(u[piece.Name], func(op *entry.RecordOp) bool {
+		return op.Action == entry.CodeDeleteRecord && op.Addresses.Overlaps(piece.Range)
+	})
+}
+
+// overtake returns the step that gives a piece the fields that its row wants, and that keeps any
+// unsettled step from undoing those or removing a kept one. An edit with no fields is no step.
+//
+// A step that writes a value where the row has none is left to land: it undoes nothing
+// that the row asks for, and may be that of another file's run that is still going.
+func (u unsettled) overtake(piece state.Record, want map[string]string, kept []string) (entry.Code, map[string]string) {
+	fields := differences(piece.Fields, want)
 	for _, op := range u[piece.Name] {
 		if !op.Addresses.Overlaps(piece.Range) {
 			continue
 		}
 		sent := op.Fields.Map()
 		undone := differences(sent, want)
+		for _, name := range kept {
+			if sent[name] == "" && piece.Fields[name] != "" {
+				undone[name] = piece.Fields[name]
+			}
+		}
 		if op.Action == entry.CodeDeleteRecord || op.Action == entry.CodeCreateRecord && len(undone) > 0 {
 			// Only a creation outranks those, and it must repeat every field that is to stay.
 			whole := map[string]string{}
@@ -105,7 +120,7 @@ func (u unsettled) overtake(piece state.Record, want, edits map[string]string) (
 }
 
 // unwanted returns the records that an unsettled step would create, and that neither the
-// file nor the registry has. One that the leader would refuse anyway is left out.
+// file nor the registry has. One that the leader would refuse even after pruning is left out.
 func (u unsettled) unwanted(held []number.Range, existing []state.Record, wanted map[number.Range]bool) (names []entry.Name) {
 	exists := map[entry.Name]bool{}
 	for _, piece := range existing {
@@ -120,7 +135,8 @@ func (u unsettled) unwanted(held []number.Range, existing []state.Record, wanted
 		}
 		isHeld := slices.ContainsFunc(held, func(r number.Range) bool { return r.Contains(name.Range) })
 		crossed := slices.ContainsFunc(existing, func(piece state.Record) bool {
-			return piece.Range.Overlaps(name.Range) && !piece.Range.Contains(name.Range) && !name.Range.Contains(piece.Range)
+			stays := wanted[piece.Name.Range] || wanted[piece.Range]
+			return stays && piece.Range.Overlaps(name.Range) && !piece.Range.Contains(name.Range) && !name.Range.Contains(piece.Range)
 		})
 		if isHeld && !crossed {
 			names = append(names, name)
