@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 )
@@ -31,20 +30,6 @@ func requestOf(cmd *cobra.Command, args []string, keys []*sig.PrivateKey) entry.
 	return entry.Sum("cadastre/command/v1\n", fmt.Appendf(nil, "%q %q %q", cmd.CommandPath(), args, parts))
 }
 
-// repeats reports whether op is what the earlier run sent. It may not be, if a
-// file that the command names has changed since.
-func repeats(earlier *client.Change, op entry.Op) bool {
-	if transfer, ok := op.(*entry.Transfer); ok {
-		if first, ok := earlier.Op.(*entry.Transfer); ok {
-			again := *transfer
-			again.Expires = first.Expires
-			op = &again
-		}
-	}
-	again := entry.Change{Context: earlier.Context, Stamp: earlier.Stamp, Op: op}
-	return again.ID() == earlier.ID()
-}
-
 // sendAgain settles the change that the same command sent before. Unless it is in the
 // log, it must pass the checks that drafting has just made: they may have failed for
 // the very reason that it was saved, or because it would wipe something newer.
@@ -60,9 +45,46 @@ func (d *drafting) sendAgain(s *sending) error {
 }
 
 // given notes a key or an ID that the command has read, perhaps from a file that has changed.
+// A command reads them in the order that its operation has them, so a swap shows too.
 func (d *drafting) given(value []byte) {
-	// An erasure names the document, and not the contact by which the command finds it.
-	if d.earlier != nil && d.earlier.Op.Code() != entry.CodeErase && !bytes.Contains(d.earlier.AppendBody(nil), value) {
+	if d.earlier == nil {
+		return
+	}
+	if erase, ok := d.earlier.Op.(*entry.Erase); ok {
+		d.givenToErase(erase, value)
+		return
+	}
+	at := bytes.Index(d.earlier.AppendBody(nil)[d.matched:], value)
+	if at < 0 {
+		d.differs = true
+		return
+	}
+	d.matched += at + len(value)
+}
+
+// givenToErase is given for an erasure, which names the document and not its contact.
+// The entry that brought the document has the two side by side.
+func (d *drafting) givenToErase(earlier *entry.Erase, key []byte) {
+	logged, err := d.client.Entry(d.ctx, earlier.Index)
+	if err != nil {
+		d.fail(err)
+		return
+	}
+	brought, err := entry.ParseChange(logged.Entry)
+	if err != nil {
+		d.fail(err)
+		return
+	}
+	var contacts []entry.Contact
+	switch op := brought.Op.(type) {
+	case *entry.Enrol:
+		contacts = op.Setup.Contacts
+	case *entry.AddContact:
+		contacts = []entry.Contact{op.Contact}
+	case *entry.SetDetails:
+		contacts = []entry.Contact{{Key: op.Key, Details: op.Details}}
+	}
+	if !slices.ContainsFunc(contacts, func(c entry.Contact) bool { return c.Details == earlier.Document && bytes.Equal(c.Key[:], key) }) {
 		d.differs = true
 	}
 }

@@ -32,6 +32,8 @@ type drafting struct {
 	earlier *client.Change
 	// differs is set once a file or a key is found not to be that of earlier.
 	differs bool
+	// matched is how far into the body of earlier the values given so far reach.
+	matched int
 	// head is from before the first lookup. See ready.
 	head *client.Head
 	err  error
@@ -69,7 +71,9 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		}
 	}
 	op := build(d)
-	if d.earlier != nil && (d.err != nil || repeats(d.earlier, op)) {
+	// Only the command's files tell a new request. The operation also differs
+	// once the registry has moved on, as when the numbers have a new holder.
+	if d.earlier != nil && (d.err != nil || !d.differs) {
 		return d.sendAgain(s)
 	}
 	s.change, err = d.sign(op)
