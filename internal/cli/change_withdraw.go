@@ -8,16 +8,14 @@ import (
 	"meridian.example/cadastre/history"
 )
 
-// checkNotSaved refuses to withdraw a transfer whose numbers have moved, or that is in the log.
+// checkNotSaved refuses to withdraw a transfer that is in the log. That the buyer holds the
+// numbers does not tell, since a return can be signed before the sale that it undoes.
 func (d *drafting) checkNotSaved(change *client.Change, op *entry.Transfer) {
 	if !d.ready() {
 		return
 	}
 	id, err := d.client.HolderOf(d.ctx, op.Range)
-	if err == nil && id == op.To {
-		d.fail(fmt.Errorf("it is too late: %s has already moved, and only a new transfer can bring it back", op.Range))
-	}
-	if err == nil && (id == op.From || id == op.To) {
+	if err == nil && id == op.From {
 		return
 	}
 	item, err := findLogged(d.ctx, d.client, change)
