@@ -45,3 +45,12 @@ func TestAnExportPassesOverNoSourceThatWasNamed(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestThePoolsNumbersAreNotExportedAsAHolders(t *testing.T) {
+	rows := strings.Replace(twoRows, "|2|", "|3|", 1) + "example|ZZ|ipv4|10.2.0.0|256||available|\n"
+	const dump = "inetnum: 10.0.0.0/24\norg: ORG-A\nsource: EXAMPLE\n\ninetnum: 10.2.0.0/24\nnetname: FREE\norg: ORG-A\nsource: EXAMPLE\n\norganisation: ORG-A\nsource: EXAMPLE\n"
+	exported := newRegistry(t, saved(t, rows, dump)...).export("rpsl", everything)
+	if strings.Count(exported, "org:            ORG-A") != 1 || !strings.Contains(exported, "FREE") {
+		t.Errorf("want the free block, and one block of ORG-A:\n%s", exported)
+	}
+}

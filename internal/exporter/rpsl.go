@@ -129,7 +129,11 @@ func (p *rpslWriter) org(r row) string {
 
 func (p *rpslWriter) row(r row) {
 	if r.holder == entry.Pool {
-		p.load(r.source)
+		var except []string
+		if holder, taken := p.labelled[rules.FoldHandle(r.importedValue("org"))]; taken && holder != entry.Pool {
+			except = []string{"org"} // the delegated file says that the numbers are free
+		}
+		p.load(r.source, except...)
 		if len(p.attrs) > 0 {
 			p.ownNumbers(r)
 		}

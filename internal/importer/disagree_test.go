@@ -31,3 +31,25 @@ func TestAnOrganisationsHandleIsNotDroppedUnseen(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnObjectWithAFreeRowsRangeIsAFinding(t *testing.T) {
+	rows, _ := registry(3)
+	rows = strings.Replace(rows, "20200101|allocated|H2", "|available|", 1)
+	const held = "inetnum: 10.0.0.0/24\norg: ORG-A\nsource: EXAMPLE\n\n"
+	for free, stops := range map[string]bool{
+		"org: H1":                          true,
+		"org: ORG-A\nstatus: ALLOCATED PA": true,
+		"org: ORG-B\nstatus: ALLOCATED PA": false,
+		"netname: RESERVED":                false,
+	} {
+		dump := held + "inetnum: 10.2.0.0/24\n" + free + "\nsource: EXAMPLE\n"
+		_, err := loadWith(t, Options{}, rows, dump)
+		if stops != (err != nil) || stops && !strings.Contains(err.Error(), "10.2.0.0/24 has two holders") {
+			t.Errorf("%q: got %v", free, err)
+		}
+		r, err := loadWith(t, Options{AcceptLoss: []string{LossOtherHolder}}, rows, dump)
+		if err != nil || r.Report.Count(Orphan) != 1 {
+			t.Errorf("%q, with the loss accepted: got no orphan, and %v", free, err)
+		}
+	}
+}

@@ -142,3 +142,19 @@ func (l *loader) pairOrganisations() map[string]*holder {
 	}
 	return holders
 }
+
+// checkFreeRows finds the objects that give a holder the very numbers that a row calls free.
+// An organisation under another id counts only for a delegation, since the registry's own may describe its stock.
+func (l *loader) checkFreeRows(paired map[string]*holder) {
+	for i := range l.objects {
+		o := &l.objects[i]
+		org := strings.ToUpper(get(o.fields, "org"))
+		h := l.holders[org]
+		if h == nil && direct(o) {
+			h = paired[org]
+		}
+		if rows := spans.Overlapping(l.rows, o.Range); h != nil && len(rows) == 1 && rows[0].Range == o.Range && rows[0].holder == nil {
+			l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and the pool at %s, which is the one that counts", o.Range, h, rows[0].at)
+		}
+	}
+}

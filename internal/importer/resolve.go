@@ -37,6 +37,7 @@ func (l *loader) resolve(m *entry.Manifest) {
 	l.sortObjects()
 	slices.SortStableFunc(l.orgs, func(a, b organisation) int { return strings.Compare(a.id, b.id) })
 	paired := l.pairOrganisations()
+	l.checkFreeRows(paired)
 	holderOf := func(org string, at Place) *holder {
 		if h := paired[strings.ToUpper(org)]; h != nil {
 			return h
@@ -195,6 +196,9 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 		if h := &over[0]; h.Range == group[0].Range {
 			h.own, group = &group[0], group[1:]
 			counts.Holdings++
+			if h.holder == nil {
+				l.report.add(h.own.at, Orphan, "%s is %s at %s; this object is kept as the record of that holding of the pool", h.Range, get(h.row, rpsl.FieldStatus), h.at)
+			}
 			if len(group) == 0 {
 				continue
 			}
