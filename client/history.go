@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/signers"
 )
 
 // Subject reads what a history is to be about: numbers, or a holder by its id or by
@@ -78,6 +79,32 @@ func (c *Client) History(ctx context.Context, s history.Subject, before uint64, 
 		return nil, err
 	}
 	return h, nil
+}
+
+// FindLogged returns those of changes that the history of s shows. That one is missing proves nothing.
+func (c *Client) FindLogged(ctx context.Context, s history.Subject, changes ...*entry.Change) (found []history.Item, err error) {
+	sought := map[entry.ID]*entry.Change{}
+	floor := uint64(history.Newest)
+	for _, change := range changes {
+		sought[change.ID()] = change
+		floor = min(floor, change.Stamp.Seen) // no change is logged below the size that its signer had seen
+	}
+	for before := uint64(history.Newest); before > floor && len(sought) > 0; {
+		h, err := c.History(ctx, s, before, history.MaxLimit)
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range h.Items {
+			// An order can still be logged after a copy that the trustees did not sign.
+			change := sought[item.ID]
+			if change != nil && (item.Trustees || !signers.Quorum(c.Chain().Current(), signers.Of(change))) {
+				delete(sought, item.ID)
+				found = append(found, item)
+			}
+		}
+		before = h.Next
+	}
+	return found, nil
 }
 
 // errNoVerdicts has the code of an honest replica that lacks them, since waiting does not help.

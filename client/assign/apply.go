@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
 )
 
@@ -23,8 +24,16 @@ const (
 // makes room for later ones is settled before them. Others may overtake each other.
 // A step is noted in the client's memory until its outcome is known, for the next Compare.
 func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.PrivateKey) []client.Result {
+	results, _ := p.ApplyAndKeep(ctx, c, nil, keys...) // only keeping can fail
+	return results
+}
+
+// ApplyAndKeep is Apply, and hands keep the receipts: those of the steps, and those of earlier
+// runs' noted steps that turn out to be saved. A saved step stays noted until keep has taken its receipt,
+// so after an error or a crash the next run hands it over. Keep may be called concurrently, or be nil.
+func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*receipt.Receipt) error, keys ...*sig.PrivateKey) ([]client.Result, error) {
 	results := make([]client.Result, len(p.Steps))
-	var parts errgroup.Group // whose errors are in the results
+	var parts errgroup.Group // whose first error is kept for the last Wait
 	parts.SetLimit(inFlight)
 	for first := 0; first < len(p.Steps); {
 		end, alone := p.part(first)
@@ -43,21 +52,27 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 					change.Sign(key)
 				}
 			}
-			copy(out, submitNoted(ctx, c, changes))
-			return nil
+			settled, err := submitNoted(ctx, c, changes, keep)
+			copy(out, settled)
+			return err
 		})
 		if alone {
 			_ = parts.Wait()
 		}
 	}
-	_ = parts.Wait()
-	p.forgetOvertaken(results)
-	return results
+	err := parts.Wait()
+	if err == nil && keep != nil {
+		err = p.keepEarlier(ctx, c, keep)
+	}
+	if err == nil {
+		p.forgetOvertaken(results)
+	}
+	return results, err
 }
 
 // submitNoted notes changes before it sends them, since the process may die, and
-// leaves those in the note whose outcome is unknown.
-func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change) []client.Result {
+// leaves those in the note whose outcome is unknown, or whose receipts keep fails to take.
+func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change, keep func([]*receipt.Receipt) error) ([]client.Result, error) {
 	noted := make([]*entry.Change, len(changes))
 	for i, change := range changes {
 		noted[i] = change.Change
@@ -65,17 +80,26 @@ func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change
 	batch, err := c.Pending().KeepBatch(noted)
 	if err != nil {
 		refusal := &client.RefusedError{Reason: "it was not sent, since it could not be noted first: " + err.Error(), Temporary: true}
-		return slices.Repeat([]client.Result{{Err: refusal}}, len(changes))
+		return slices.Repeat([]client.Result{{Err: refusal}}, len(changes)), nil
 	}
 	results := c.SubmitMany(ctx, changes)
-	var unknown []*entry.Change
+	if keep != nil {
+		var receipts []*receipt.Receipt
+		for _, r := range results {
+			if r.Receipt != nil {
+				receipts = append(receipts, r.Receipt)
+			}
+		}
+		err = keep(receipts)
+	}
+	var left []*entry.Change
 	for i, r := range results {
-		if client.OutcomeOf(r.Err) == api.Unknown {
-			unknown = append(unknown, noted[i])
+		if client.OutcomeOf(r.Err) == api.Unknown || r.Receipt != nil && err != nil {
+			left = append(left, noted[i])
 		}
 	}
-	_ = batch.Replace(unknown) // a note that stays only makes the next run write more
-	return results
+	_ = batch.Replace(left) // a note that stays only makes the next run write more
+	return results, err
 }
 
 // part returns where the request that starts at step first ends. It must go

@@ -26,7 +26,8 @@ type Plan struct {
 
 	// head is from before anything was read, so that the leader refuses to
 	// overwrite whatever somebody else has written since.
-	head *client.Head
+	head   *client.Head
+	holder entry.HolderID
 	// earlier are the notes of the holder's unsettled steps, which this plan may overtake.
 	earlier []*client.Batch
 }
@@ -77,7 +78,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{head: c.Head()}
+	plan := &Plan{head: c.Head(), holder: holder.ID}
 	sent, err := plan.readUnsettled(c, holder.ID)
 	if err != nil {
 		return nil, err

@@ -49,11 +49,15 @@ func (p *Plan) forgetOvertaken(results []client.Result) {
 			saved[step.Op.Name] = append(saved[step.Op.Name], step.Op)
 		}
 	}
-	isOver := func(change *entry.Change) bool {
+	p.forget(func(change *entry.Change) bool {
 		op, ok := change.Op.(*entry.RecordOp)
 		return !ok || p.head.Tree.Size > change.Stamp.Seen+rules.Window ||
 			slices.ContainsFunc(saved[op.Name], func(later *entry.RecordOp) bool { return outranks(later, op) })
-	}
+	})
+}
+
+// forget removes some steps from the notes of earlier runs.
+func (p *Plan) forget(isOver func(*entry.Change) bool) {
 	for _, batch := range p.earlier {
 		if left := slices.DeleteFunc(slices.Clone(batch.Changes), isOver); len(left) < len(batch.Changes) {
 			_ = batch.Replace(left) // a note that stays only makes the next run write more

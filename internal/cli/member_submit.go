@@ -17,7 +17,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
@@ -72,22 +71,11 @@ func findLogged(ctx context.Context, c *client.Client, change *client.Change) (*
 	} else if parties := change.Parties(); len(parties) > 0 {
 		subject.Holder = parties[0]
 	}
-	id := change.ID()
-	// An order can still be logged after a copy that the trustees did not sign.
-	order := signers.Quorum(c.Chain().Current(), signers.Of(change.Change))
-	same := func(item history.Item) bool { return item.ID == id && (item.Trustees || !order) }
-	// No change is logged below the size that its signer had seen.
-	for before := uint64(history.Newest); before > change.Stamp.Seen; {
-		h, err := c.History(ctx, subject, before, history.MaxLimit)
-		if err != nil {
-			return nil, err
-		}
-		if i := slices.IndexFunc(h.Items, same); i >= 0 {
-			return &h.Items[i], nil
-		}
-		before = h.Next
+	items, err := c.FindLogged(ctx, subject, change.Change)
+	if err != nil || len(items) == 0 {
+		return nil, err
 	}
-	return nil, nil
+	return &items[0], nil
 }
 
 // surviveClosedOutput makes a write to a closed pipe fail, where it would end the

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/receipt"
 )
 
 type recordSync struct {
@@ -94,10 +95,10 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 		err = s.apply(cmd, c, plan, &result)
 	}
 	printErr := output(cmd, result, func(w io.Writer) { s.print(w, result) })
-	if _, unsaved := errors.AsType[writeError](err); unsaved || result.Saved == 0 {
+	if err != nil || result.Saved == 0 {
 		return errors.Join(err, printErr)
 	}
-	return afterSaving("every change is saved", errors.Join(err, printErr))
+	return afterSaving("every change is saved", printErr)
 }
 
 func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Plan, result *syncResult) error {
@@ -109,9 +110,13 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 		return err
 	}
 	surviveClosedOutput()
+	var keep func([]*receipt.Receipt) error
+	if s.receipts != "" {
+		keep = s.saveReceipts
+	}
+	results, err := plan.ApplyAndKeep(cmd.Context(), c, keep, keys...)
 	var worst error
-	receipts := map[string]func() []byte{}
-	for i, r := range plan.Apply(cmd.Context(), c, keys...) {
+	for i, r := range results {
 		step := &result.Steps[i]
 		step.Outcome = client.OutcomeOf(r.Err)
 		if r.Err != nil {
@@ -122,17 +127,19 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 		} else {
 			result.Saved++
 		}
-		if r.Receipt != nil {
-			receipts[fmt.Sprintf("%d.tlog-proof", r.Receipt.Index)] = r.Receipt.Marshal
-		}
-	}
-	if s.receipts != "" {
-		err = outfile.WriteFiles(s.receipts, receipts, 0o644)
 	}
 	if worst != nil {
 		return errors.Join(writeError{fmt.Errorf("%d change(s) are not in effect; for one, %w", len(plan.Steps)-result.Saved, worst)}, err)
 	}
-	return err
+	return afterSaving("every change is saved", err)
+}
+
+func (s *recordSync) saveReceipts(receipts []*receipt.Receipt) error {
+	files := map[string]func() []byte{}
+	for _, r := range receipts {
+		files[fmt.Sprintf("%d.tlog-proof", r.Index)] = r.Marshal
+	}
+	return outfile.WriteFiles(s.receipts, files, 0o644)
 }
 
 func (s *recordSync) print(w io.Writer, result syncResult) {
