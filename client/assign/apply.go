@@ -110,7 +110,8 @@ func (p *Plan) part(first int) (end int, alone bool) {
 	for end = first; end < len(p.Steps) && end-first < api.MaxBulkChanges && size < partBytes; end++ {
 		op := p.Steps[end].Op
 		size += len(op.Fields)
-		alone = alone || op.Action == entry.CodeCreateRecord && op.Addresses != op.Name.Range ||
+		again := end > 0 && p.Steps[end-1].Op.Name == op.Name
+		alone = alone || op.Action == entry.CodeCreateRecord && (op.Addresses != op.Name.Range || again) ||
 			op.Action == entry.CodeDeleteRecord && end+1 < len(p.Steps) && p.Steps[end+1].Op.Action != entry.CodeDeleteRecord
 	}
 	return end, alone

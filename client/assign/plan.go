@@ -163,13 +163,38 @@ func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []st
 			}
 		}
 		for _, gap := range row.Range.Without(number.Union(covered...)) {
-			add(row.Line, entry.CodeCreateRecord, entry.Name{Kind: entry.KindAssignment, Range: row.Range}, gap, differences(nil, want))
+			at, has := withNeighbour(gap, pieces[row.Range])
+			add(row.Line, entry.CodeCreateRecord, entry.Name{Kind: entry.KindAssignment, Range: row.Range}, at, recreated(has, want))
 		}
 		if len(p.Steps) == steps {
 			p.Unchanged++
 		}
 	}
 	return nil
+}
+
+// withNeighbour returns a gap in a record joined to a piece beside it, if there is one, and
+// that piece's fields. The leader refuses to create a part of a record where none of it exists.
+func withNeighbour(gap number.Range, pieces []state.Record) (number.Range, map[string]string) {
+	for _, piece := range pieces {
+		if piece.Range.Abuts(gap) {
+			gap.First = piece.Range.First
+			return gap, piece.Fields
+		}
+		if gap.Abuts(piece.Range) {
+			gap.Last = piece.Range.Last
+			return gap, piece.Fields
+		}
+	}
+	return gap, nil
+}
+
+// recreated returns the fields of a creation, which must repeat every one that is to stay.
+func recreated(have, want map[string]string) map[string]string {
+	whole := map[string]string{}
+	maps.Copy(whole, have)
+	maps.Copy(whole, want)
+	return differences(nil, whole)
 }
 
 // differences leaves out what is already so, because a change vouches for

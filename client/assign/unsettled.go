@@ -1,7 +1,6 @@
 package assign
 
 import (
-	"maps"
 	"slices"
 
 	"meridian.example/cadastre/client"
@@ -108,11 +107,7 @@ func (u unsettled) overtake(piece state.Record, want map[string]string, kept []s
 			}
 		}
 		if op.Action == entry.CodeDeleteRecord || op.Action == entry.CodeCreateRecord && len(undone) > 0 {
-			// Only a creation outranks those, and it must repeat every field that is to stay.
-			whole := map[string]string{}
-			maps.Copy(whole, piece.Fields)
-			maps.Copy(whole, want)
-			return entry.CodeCreateRecord, differences(nil, whole)
+			return entry.CodeCreateRecord, recreated(piece.Fields, want) // only a creation outranks those
 		}
 		for name, value := range undone {
 			if _, writes := sent[name]; writes {
