@@ -48,6 +48,8 @@ type Event struct {
 	change *entry.Change
 	order  bool
 	record *trust.Record
+	// unsure says that Foreign was set for want of the holder's history.
+	unsure bool
 }
 
 func (e Event) String() string {

@@ -19,13 +19,19 @@ type holdings struct {
 	heldAt  uint64
 	// stolen is the part of atStart that an earlier watch saw taken.
 	stolen []number.Range
+	// carried is what an earlier watch knew the holder to have. It counts whatever the registry shows,
+	// until a recovery, which may have undone purchases that this watch never saw.
+	carried []number.Range
+	// listedAt is the first value of heldAt. recoveries are the entries of those that the watch has passed.
+	listedAt   uint64
+	recoveries []uint64
 	// transfers are those to or from the holder since, and now is what they lead to.
 	transfers []Event
 	now       spans.Map[bool]
 }
 
 func newHoldings(holder entry.HolderID, held []number.Range, heldAt uint64) *holdings {
-	h := &holdings{holder: holder, atStart: held, heldAt: heldAt}
+	h := &holdings{holder: holder, atStart: held, heldAt: heldAt, listedAt: heldAt}
 	h.replay()
 	return h
 }
@@ -39,6 +45,7 @@ func (h *holdings) mark(events []Event) {
 		switch {
 		case e.record != nil:
 			h.transfers = slices.DeleteFunc(h.transfers, func(t Event) bool { return t.Index >= e.Index }) // a branch that was given up
+			h.recoveries = append(h.recoveries, e.Index)
 			h.replay()
 		case h.transferIn(e) != nil:
 			h.transfers = append(h.transfers, *e)
@@ -55,6 +62,8 @@ func (h *holdings) rewind(events []Event) {
 	if !slices.ContainsFunc(events, func(e Event) bool { return e.change != nil && e.Index < h.heldAt }) {
 		return
 	}
+	h.now = spans.Map[bool]{}
+	h.set(h.atStart, true)
 	for _, e := range slices.Backward(events) {
 		op := h.transferIn(&e)
 		switch {
@@ -68,6 +77,7 @@ func (h *holdings) rewind(events []Event) {
 	}
 	h.set(h.stolen, true)
 	h.atStart, h.heldAt = rangesOf(&h.now), 0
+	h.replay()
 }
 
 // stolenBefore returns the numbers that count as the holder's at an entry although they were moved away.
@@ -84,6 +94,42 @@ func (h *holdings) stolenBefore(index uint64) []number.Range {
 		}
 	}
 	return number.Union(rangesOf(&stolen)...)
+}
+
+// heldBefore returns the numbers that are known to count as the holder's at an entry.
+func (h *holdings) heldBefore(index uint64) []number.Range {
+	if index < h.heldAt { // the registry's list has not been worked back
+		return h.carried
+	}
+	then := holdings{holder: h.holder, atStart: h.atStart, carried: h.carried}
+	for _, recovery := range h.recoveries {
+		if recovery >= index {
+			continue
+		}
+		if recovery >= h.listedAt { // the list may be an intruder's, and must not outlast the recovery
+			return nil
+		}
+		then.carried = nil
+	}
+	end, _ := slices.BinarySearchFunc(h.transfers, Event{Index: index}, byIndex)
+	then.transfers = h.transfers[:end]
+	then.replay()
+	return number.Union(rangesOf(&then.now)...)
+}
+
+// inDoubt reports whether a transfer may yet turn out to be the holder's own sale.
+func (h *holdings) inDoubt(e Event) bool {
+	return h.transferIn(&e).To != h.holder && (e.unsure || !e.Foreign && e.Standing == history.Unknown)
+}
+
+// rejudge settles the transfers that were flagged for want of the holder's history.
+func (h *holdings) rejudge(own func(*Event) bool) {
+	for i := range h.transfers {
+		if e := &h.transfers[i]; e.unsure {
+			e.Foreign, e.unsure = !own(e), false
+		}
+	}
+	h.replay()
 }
 
 func signedAway(e *Event) bool { return !e.Foreign && e.Standing != history.Unknown }
@@ -151,15 +197,22 @@ func (h *holdings) holdsAny(r number.Range) bool {
 func (h *holdings) replay() {
 	h.now = spans.Map[bool]{}
 	h.set(h.atStart, true)
+	if len(h.recoveries) == 0 {
+		h.set(h.carried, true)
+	}
 	for i := range h.transfers {
 		h.take(&h.transfers[i])
 	}
 }
 
-// undo takes back a transfer that a recovery has since set aside.
-func (h *holdings) undo(e *Event) {
+// settle notes what a recovery made of a transfer.
+func (h *holdings) settle(e *Event) {
 	if i := slices.IndexFunc(h.transfers, func(t Event) bool { return t.Index == e.Index && t.ID == e.ID }); i >= 0 {
-		h.transfers[i].Verdict = e.Verdict
-		h.replay()
+		t := &h.transfers[i]
+		changed := t.Standing == history.Unknown || t.Verdict != e.Verdict
+		t.Standing, t.Verdict = e.Standing, e.Verdict
+		if changed {
+			h.replay()
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -115,10 +116,15 @@ func (w *watcher) askForHeads(ctx context.Context) {
 		return
 	}
 	// A retired mirror never shows the epoch that retired it. The client asks the witnesses too.
+	holder, cosigned := w.subject.id, w.cosigned
 	w.heads.ask(ctx, theReplicas, func() (*trust.Chain, *trust.Verified, error) {
 		head, err := c.Refresh(ctx)
 		if err != nil {
 			return nil, nil, err
+		}
+		if !head.Time.After(cosigned) && c.Fence() == nil {
+			// Only a lookup's answer tells of a fence. If it fails, the next turn asks again.
+			_, _ = c.Lookup(ctx, state.Query{Kind: state.QueryHolder, Holder: holder, Limit: 1})
 		}
 		return c.Chain().UpTo(head.Number.Epoch), head.Verified, nil
 	})

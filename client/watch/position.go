@@ -25,11 +25,15 @@ type Position struct {
 	Stolen string
 	// Told stands for the verdicts that have been reported, so that a later ruling does not bring them up again.
 	Told string
+	// Held are the numbers that the holder had, in the form of Stolen. An intruder decides what the registry shows later.
+	Held string
+	// Keys are the fingerprints of keys that were its contacts, with commas between.
+	Keys string
 }
 
 func (p Position) String() string {
 	return strings.TrimSuffix(fmt.Sprintf("%d:%d:%s", p.Epoch, p.Next, p.Holder), ":") + strings.TrimSuffix(","+p.Stolen, ",") +
-		strings.TrimSuffix("@"+p.Told, "@")
+		strings.TrimSuffix("+"+p.Held, "+") + strings.TrimSuffix("="+p.Keys, "=") + strings.TrimSuffix("@"+p.Told, "@")
 }
 
 // maxStolen keeps a position short enough to be an argument of a command.
@@ -49,24 +53,31 @@ func formatStolen(ranges []number.Range) string {
 	return strings.Join(texts, ",")
 }
 
+// formatHeld writes sorted ranges. Of too many it keeps the first, since joining them would flag the neighbours' changes.
+func formatHeld(ranges []number.Range) string {
+	return formatStolen(ranges[:min(len(ranges), maxStolen)])
+}
+
 func parseStolen(text string) (ranges []number.Range, err error) {
 	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
 		r, err := number.Parse(part)
 		if err != nil {
-			return nil, fmt.Errorf("the position's stolen numbers cannot be read, so give it as the last watch printed it: %w", err)
+			return nil, fmt.Errorf("the position's numbers cannot be read, so give it as the last watch printed it: %w", err)
 		}
 		ranges = append(ranges, r)
 	}
 	return ranges, nil
 }
 
-// ParsePosition reads EPOCH:ENTRY:HOLDER with any stolen numbers and verdicts after it, EPOCH:ENTRY, or ENTRY alone.
+// ParsePosition reads EPOCH:ENTRY:HOLDER with any numbers, keys and verdicts after it, EPOCH:ENTRY, or ENTRY alone.
 func ParsePosition(text string) (Position, error) {
 	epochText, nextText, hasEpoch := strings.Cut(text, ":")
 	if !hasEpoch {
 		epochText, nextText = "0", text
 	}
 	nextText, told, _ := strings.Cut(nextText, "@")
+	nextText, keys, _ := strings.Cut(nextText, "=")
+	nextText, held, _ := strings.Cut(nextText, "+")
 	nextText, holder, _ := strings.Cut(nextText, ":")
 	holder, stolen, _ := strings.Cut(holder, ",")
 	epoch, epochErr := strconv.ParseUint(epochText, 10, 64)
@@ -74,7 +85,7 @@ func ParsePosition(text string) (Position, error) {
 	if epochErr != nil || nextErr != nil {
 		return Position{}, fmt.Errorf("%.60q is not a position: write what the last watch printed, or an entry's index", text)
 	}
-	return Position{epoch, next, holder, stolen, told}, nil
+	return Position{epoch, next, holder, stolen, told, held, keys}, nil
 }
 
 // start returns the first entry of chain's history that a watch which stopped at

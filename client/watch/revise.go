@@ -65,6 +65,10 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	if err != nil {
 		w.options.Trouble(fmt.Errorf("the holder's history could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
 	}
+	unsure := slices.ContainsFunc(w.holdings.transfers, func(e Event) bool { return e.unsure })
+	if unsure && err == nil && w.contacts.complete(marking, w.client) == nil {
+		w.holdings.rejudge(func(e *Event) bool { return w.contacts.keyringAt(e.Index).Has(e.Signers) })
+	}
 	w.holdings.mark(fresh)
 	for _, e := range fresh {
 		events = append(events, e)
@@ -142,7 +146,7 @@ func (w *watcher) revise(ctx context.Context) ([]Event, error) {
 	for i := range revised {
 		revised[i].Revised = true
 		w.contacts.undo(&revised[i])
-		w.holdings.undo(&revised[i])
+		w.holdings.settle(&revised[i])
 	}
 	w.addCauses(ctx, revised)
 	recoveries, keysErr := w.reviseLostKeys(asking, owed)
@@ -179,6 +183,9 @@ func (w *watcher) reviseRemembered(ctx context.Context, owed *debt) (revised []E
 	for _, e := range owed.judged {
 		if e.Standing == history.Unknown {
 			continue
+		}
+		if e.Standing == history.Kept { // which is not reported again
+			w.holdings.settle(&e)
 		}
 		i, remembered := slices.BinarySearchFunc(r.events, e, byIndex)
 		if !remembered {

@@ -3,7 +3,10 @@ package watch
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -31,8 +34,9 @@ type contacts struct {
 }
 
 // newContacts takes the registry's word for a watch that starts now. For one that
-// catches up, it takes only the keys whose last write shows that no intruder added them.
-func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, start uint64, catchingUp bool) *contacts {
+// catches up, it takes only the keys whose last write shows that no intruder added them,
+// and that were not removed since. carried is the position's Keys.
+func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, start uint64, catchingUp bool, carried string) *contacts {
 	listed := *holder
 	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, listed: &listed, believed: !catchingUp}
 	k.earlier = &search{about: history.Subject{Holder: holder.ID}, before: start, keep: bearsOnContacts}
@@ -43,7 +47,8 @@ func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, st
 		// The oldest come first, since they may have added the others.
 		byIndex := func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }
 		for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), byIndex) {
-			if contact.Index < start && k.vouchedFor(ctx, c, contact) {
+			if contact.Index < start && k.vouchedFor(ctx, c, contact) &&
+				(slices.Contains(strings.Split(carried, ","), fingerprint(contact.Key)) || k.neverRemoved(ctx, c, contact)) {
 				listed.Contacts = append(listed.Contacts, contact)
 			}
 		}
@@ -74,6 +79,46 @@ func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact sta
 	// A first copy, or a removal that outranks it, would lie between its stamp and its place.
 	rivals := search{about: about, first: item.Change.Stamp.Seen, before: item.Index, keep: bearsOnContacts}
 	return rivals.run(ctx, c, nil) == nil && len(rivals.found) == 0
+}
+
+// neverRemoved reports whether nothing between a contact's last write and the start can have removed it.
+func (k *contacts) neverRemoved(ctx context.Context, c *client.Client, contact state.Contact) bool {
+	for _, record := range c.Chain().Records(1) {
+		for _, theft := range record.Ruling.Stolen {
+			if theft.Key == contact.Key {
+				return false
+			}
+		}
+	}
+	removes := func(e *Event) bool {
+		switch op := e.change.Op.(type) {
+		case *entry.RemoveContact:
+			return op.Key == contact.Key
+		case *entry.BindKeys:
+			return slices.ContainsFunc(op.Bindings, func(b entry.Binding) bool { return b.Holder == k.holder && b.Replaces() })
+		}
+		return false
+	}
+	removals := search{about: history.Subject{Holder: k.holder}, first: contact.Index + 1, before: k.start, keep: removes}
+	return removals.run(ctx, c, nil) == nil && len(removals.found) == 0
+}
+
+// fingerprints names the keys that are known to be contacts just before an entry.
+func (k *contacts) fingerprints(index uint64) string {
+	if index < k.start {
+		return ""
+	}
+	var texts []string
+	for _, contact := range k.keyringAt(index).Holder().Contacts {
+		texts = append(texts, fingerprint(contact.Key))
+	}
+	slices.Sort(texts)
+	return strings.Join(texts, ",")
+}
+
+func fingerprint(key sig.PublicKey) string {
+	sum := sha256.Sum256([]byte(key.String()))
+	return hex.EncodeToString(sum[:12])
 }
 
 func bearsOnContacts(e *Event) bool { return keyring.BearsOn(e.change.Op) }
@@ -132,6 +177,7 @@ func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chai
 			continue
 		}
 		e.Foreign = !take(k.before(e), e)
+		e.unsure = e.Foreign && err != nil
 		if bearsOnContacts(e) {
 			k.steps = append(k.steps, *e)
 		}

@@ -50,13 +50,22 @@ type Options struct {
 	Stolen string
 	// Told is that of the same Position. Without it, a ruling that reaches back before an earlier recovery repeats that one's revisions.
 	Told string
+	// Held is that of the same Position. Without it, a forgery that takes numbers and does not name the holder is missed.
+	Held string
+	// Keys is that of the same Position. Without it, the holder's history is searched for the removal of each key.
+	Keys string
 	// Once stops the watch when it reaches the present. It fails if it cannot
 	// show that it has, or cannot learn what a recovery undid.
 	Once bool
 	TLS  *tls.Config
-	// Trouble, if set, hears when the watch starts in a fenced epoch, is not keeping up,
+	// Trouble, if set, hears when the epoch is fenced, or the watch is not keeping up,
 	// or lacks an answer from the replicas. It goes on trying.
 	Trouble func(error)
+}
+
+// Resume sets the options that make a watch go on from p.
+func (o *Options) Resume(p Position) {
+	o.Epoch, o.From, o.Holder, o.Stolen, o.Told, o.Held, o.Keys = p.Epoch, p.Next, p.Holder, p.Stolen, p.Told, p.Held, p.Keys
 }
 
 type watcher struct {
@@ -71,6 +80,8 @@ type watcher struct {
 	cosigned, renewed, complained time.Time
 	// recoveries are those that are known, and yet to be reported.
 	recoveries []Event
+	// fenced is the last epoch whose fence the watch has warned of.
+	fenced uint64
 
 	contacts *contacts
 	holdings *holdings
@@ -93,7 +104,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 	}
 	w, err := newWatcher(ctx, c, holder, options)
 	if err != nil {
-		return Position{options.Epoch, options.From, options.Holder, options.Stolen, options.Told}, err
+		return Position{options.Epoch, options.From, options.Holder, options.Stolen, options.Told, options.Held, options.Keys}, err
 	}
 	defer w.http.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx) // which ends the questions to slow mirrors
@@ -103,6 +114,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 			return w.at(w.next), errors.New("the registry has no mirror to watch through; name a copy of its log")
 		}
 		events, readErr := w.poll(ctx)
+		w.warnOfFence()
 		for _, event := range w.annotate(ctx, w.inOrder(events)) {
 			if err := report(event); err != nil {
 				return w.at(min(event.Index, w.next)), err
@@ -138,6 +150,10 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	if err != nil {
 		return nil, err
 	}
+	carried, err := parseStolen(options.Held)
+	if err != nil {
+		return nil, err
+	}
 	told, err := parseTold(options.Told)
 	if err != nil {
 		return nil, err
@@ -151,14 +167,11 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 		return nil, err
 	}
 	numbers = number.Union(append(numbers, stolen...)...)
-	if order := c.Fence(); order != nil {
-		options.Trouble(errors.New(order.Warning()))
-	}
 	head := c.Head()
 	w := &watcher{
 		reader: reader{
 			http:    direct.New(direct.Options{TLS: options.TLS, IdlePerHost: tiles.Parallel}),
-			subject: &subject{id: holder.ID, numbers: numbers},
+			subject: &subject{id: holder.ID, numbers: number.Union(slices.Concat(numbers, carried)...)},
 			chain:   c.Chain().UpTo(head.Number.Epoch), target: head.Tree, next: head.Tree.Size,
 		},
 		client: c, options: options, told: told, heads: newHeads(), cosigned: head.Time, renewed: time.Now(), complained: time.Now(),
@@ -169,9 +182,14 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 		w.recoveries = from.recoveries(w.chain.Records(1), w.next)
 		w.reported.before = w.next
 	}
-	w.contacts = newContacts(ctx, c, holder, w.next, options.From > 0)
+	if w.next != options.From { // the keys are those of another entry
+		options.Keys = ""
+	}
+	w.contacts = newContacts(ctx, c, holder, w.next, options.From > 0, options.Keys)
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
-	w.holdings.stolen = stolen
+	w.holdings.stolen, w.holdings.carried = stolen, carried
+	w.holdings.replay()
+	w.warnOfFence()
 	return w, nil
 }
 
@@ -210,12 +228,19 @@ func findHolder(ctx context.Context, c *client.Client, name string, options Opti
 	return answer.Holder, nil
 }
 
-// at is the position of an entry. It never passes a recovery whose revisions are owed.
+// at is the position of an entry. It never passes a recovery whose revisions are owed,
+// nor a transfer that may be either a sale or a theft.
 func (w *watcher) at(next uint64) Position {
 	if owed := w.reported.owed; owed != nil {
 		next = min(next, owed.since)
 	}
-	return Position{w.chain.Current().Number, next, w.subject.id.String(), formatStolen(w.holdings.stolenBefore(next)), w.told.String()}
+	if i := slices.IndexFunc(w.holdings.transfers, w.holdings.inDoubt); i >= 0 {
+		next = min(next, w.holdings.transfers[i].Index)
+	}
+	return Position{
+		Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Told: w.told.String(),
+		Stolen: formatStolen(w.holdings.stolenBefore(next)), Held: formatHeld(w.holdings.heldBefore(next)), Keys: w.contacts.fingerprints(next),
+	}
 }
 
 // inOrder puts among events the recoveries that the watch has passed.
@@ -285,7 +310,7 @@ func (w *watcher) blind(cause error) error {
 // checkPresent fails unless the last poll, which returned readErr, reached the present.
 func (w *watcher) checkPresent(readErr error) error {
 	// A fenced epoch has no fresh checkpoints, and the watch has warned of the fence.
-	fenced := w.client.Fence() != nil && w.client.Head().Number.Epoch == w.chain.Current().Number
+	fenced := w.fenced == w.chain.Current().Number
 	if readErr != nil || w.stale() && !fenced {
 		return w.blind(readErr)
 	}
@@ -293,6 +318,14 @@ func (w *watcher) checkPresent(readErr error) error {
 		return fmt.Errorf("the newest checkpoint is dated %s ahead of this machine's clock, so its age is not known: put the clock right", ahead.Round(time.Second))
 	}
 	return nil
+}
+
+// warnOfFence tells once of each fence. The client learns of one when checkpoints stop, and the replicas are asked.
+func (w *watcher) warnOfFence() {
+	if order := w.client.Fence(); order != nil && order.Epoch > w.fenced {
+		w.fenced = order.Epoch
+		w.options.Trouble(errors.New(order.Warning()))
+	}
 }
 
 func (w *watcher) warnIfBlind(cause error) {

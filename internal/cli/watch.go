@@ -37,8 +37,7 @@ line says where to resume.`,
 				if err != nil {
 					return fmt.Errorf("--from: %w", err)
 				}
-				options.Epoch, options.Holder, options.Stolen = position.Epoch, position.Holder, position.Stolen
-				options.Told = position.Told
+				options.Resume(position)
 				options.From = max(position.Next, 1) // Entry 0 is the founding record, and 0 means now.
 			}
 			options.Trouble = func(err error) {

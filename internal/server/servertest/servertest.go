@@ -264,3 +264,10 @@ func (r *Registry) admit(s server.Submission) (int64, error) {
 	r.append(s.Change.Bytes())
 	return index, nil
 }
+
+// Fence has the replica show an order, until its next change.
+func (r *Registry) Fence(order *trust.Fence) {
+	fenced := *r.View()
+	fenced.Fence = order
+	r.view.Store(&fenced)
+}

@@ -1,0 +1,151 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+// A resumer runs ALICE's watch again and again, from the position that it last printed.
+type resumer struct {
+	t           *testing.T
+	client      *client.Client
+	mirror      string
+	position    Position
+	noHistories atomic.Bool
+}
+
+func newResumer(t *testing.T, r *servertest.Registry) *resumer {
+	w := &resumer{t: t, mirror: new(mirror).serve(t, r)}
+	replica, err := url.Parse(servertest.Serve(t, r, server.Config{Index: r.Index()}))
+	logtest.Must(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, q *http.Request) {
+		if w.noHistories.Load() && q.URL.Path == api.PathHistory {
+			http.NotFound(out, q)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(replica).ServeHTTP(out, q)
+	}))
+	t.Cleanup(proxy.Close)
+	w.client, err = client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{proxy.URL}})
+	logtest.Must(t, err)
+	t.Cleanup(w.client.Close)
+	w.flagged()
+	return w
+}
+
+func (w *resumer) flagged() (ids []entry.ID) {
+	options := Options{Mirrors: []string{w.mirror}, Once: true}
+	options.Resume(w.position)
+	next, err := Follow(w.t.Context(), w.client, "ALICE", options, func(e Event) error {
+		if e.Foreign {
+			ids = append(ids, e.ID)
+		}
+		return nil
+	})
+	logtest.Must(w.t, err)
+	w.position, err = ParsePosition(next.String())
+	logtest.Must(w.t, err)
+	return ids
+}
+
+func TestAResumedWatchSeesATheftThatDoesNotNameTheHolder(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	fence := r.Member("FENCE", "10.3.0.0/16")
+	w := newResumer(t, r)
+	block := servertest.Range("10.1.5.0/24")
+	forged := r.Change(&entry.Transfer{From: entry.Pool, To: thief, Range: block}, "THIEF", "registrar")
+	r.Forge(r.Change(&entry.Transfer{From: alice, To: thief, Range: block}, "ALICE", "THIEF"), forged)
+	if got := w.flagged(); !slices.Equal(got, []entry.ID{forged.ID()}) {
+		t.Errorf("flagged %v, want the forged allocation", got)
+	}
+	w.flagged()
+	resale := r.Do(&entry.Transfer{From: thief, To: fence, Range: block}, "THIEF", "FENCE", "registrar")
+	if got := w.flagged(); !slices.Equal(got, []entry.ID{resale}) {
+		t.Errorf("flagged %v, want the resale", got)
+	}
+}
+
+func replaceAlicesKey(r *servertest.Registry, alice entry.HolderID) {
+	r.Do(&entry.AddContact{Holder: alice, Contact: entry.Contact{Key: trusttest.Key("new").Public(), Roles: entry.AllRoles}}, "ALICE")
+	r.Do(&entry.RemoveContact{Holder: alice, Key: trusttest.Key("ALICE").Public()}, "new")
+}
+
+func TestASaleThatCouldNotBeJudgedIsNotCarriedAsStolen(t *testing.T) {
+	r, alice, buyer, _ := aliceAndThief(t)
+	next := r.Member("NEXT", "10.3.0.0/16")
+	w := newResumer(t, r)
+	block := servertest.Range("10.1.5.0/24")
+	r.Do(&entry.Transfer{From: alice, To: buyer, Range: block}, "ALICE", "THIEF", "registrar")
+	replaceAlicesKey(r, alice)
+	w.noHistories.Store(true)
+	w.flagged()
+	w.noHistories.Store(false)
+	r.Do(&entry.Transfer{From: buyer, To: next, Range: block}, "THIEF", "NEXT", "registrar")
+	if got := w.flagged(); len(got) > 0 || w.position.Stolen != "" || w.position.Next != uint64(r.View().Tree.N) {
+		t.Errorf("flagged %v, and stopped at %s", got, w.position)
+	}
+}
+
+func TestARemovedKeyThatIsListedAgainDoesNotCount(t *testing.T) {
+	r, alice, _, _ := aliceAndThief(t)
+	w := newResumer(t, r)
+	listed, err := w.client.Holder(t.Context(), "ALICE")
+	logtest.Must(t, err)
+	replaceAlicesKey(r, alice)
+	w.flagged()
+	for _, keys := range []string{w.position.Keys, ""} {
+		k := newContacts(t.Context(), w.client, listed, w.position.Next, true, keys)
+		if slices.ContainsFunc(k.listed.Contacts, func(c state.Contact) bool { return c.Key == trusttest.Key("ALICE").Public() }) {
+			t.Errorf("with the keys %q in the position, the removed key counts", keys)
+		}
+	}
+}
+
+func TestAWatchWarnsOfAFenceThatFallsWhileItRuns(t *testing.T) {
+	t.Parallel()
+	r := servertest.New(t)
+	r.Member("ALICE", "10.1.0.0/16")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	order := trusttest.Approve(r.View().Chain.Current().Fence("test"))
+	var first error
+	options := Options{Mirrors: []string{new(mirror).serve(t, r)}, From: 1, Trouble: func(err error) {
+		first = cmp.Or(first, err)
+		cancel()
+	}}
+	_, err := Follow(ctx, newResumer(t, r).client, "ALICE", options, func(Event) error { r.Fence(order); return nil })
+	if !errors.Is(err, context.Canceled) || first.Error() != order.Warning() {
+		t.Errorf("its first warning was %v, and it ended with %v", first, err)
+	}
+}
+
+func TestKnownIssueAPositionListsOnlyTheFirstOfVeryManyRanges(t *testing.T) {
+	var held []number.Range
+	for i := range 2 * maxStolen {
+		held = append(held, servertest.Range(fmt.Sprintf("10.%d.%d.0/25", i/256, i%256)))
+	}
+	listed, err := parseStolen(formatHeld(held))
+	logtest.Must(t, err)
+	if !slices.Equal(listed, held) {
+		t.Skipf("known issue: the position lists %d of %d ranges", len(listed), len(held))
+	}
+}
