@@ -37,6 +37,8 @@ type Head struct {
 
 	// provenTime is the checkpoint's time. An answer of version 1 shows cosignedInVersion1 in its place.
 	provenTime, cosignedInVersion1 string
+	// rules is the version of the epoch's rules, in a verifier.
+	rules uint32
 }
 
 func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *state.Answer, packed string, fence *trust.Fence) *Head {
@@ -103,6 +105,7 @@ func openHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, err er
 	}
 	pool, err := state.Verify(root, serviceQuery, serviceProof)
 	head := newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed, fence)
+	head.rules = epoch.Config.Rules
 	// Version 1 dated a checkpoint by the fewest witnesses among whom one must be honest.
 	head.cosignedInVersion1 = epoch.ClaimedTimeOf(seal.Checkpoint, epoch.Config.Witnesses.Credible()).UTC().Format(time.RFC3339)
 	return head, root, err

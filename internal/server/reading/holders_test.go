@@ -1,6 +1,7 @@
 package reading_test
 
 import (
+	"encoding/base64"
 	"fmt"
 	"regexp"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/servertest"
 )
 
@@ -124,6 +126,42 @@ func TestAListHasTheAutNumsOfAShortRun(t *testing.T) {
 	for _, query := range []string{"-r -T aut-num -i org ALPHA", "-T aut-num -M AS64000-AS65000"} {
 		if got := text.listed(t, r, query); !slices.Equal(got, want) {
 			t.Errorf("%s gives %q", query, got)
+		}
+	}
+}
+
+func TestTheOutermostIncludeOneThatReachesOutOfAnother(t *testing.T) {
+	r := servertest.Sample(t)
+	beta := r.View().State.HoldersByHandle("BETA")[0]
+	for _, block := range []string{"10.8.0.0/24", "10.8.1.0/24"} {
+		r.Do(&entry.Transfer{From: entry.Pool, To: beta, Range: servertest.Range(block)}, "BETA", "registrar")
+	}
+	for i := range 20 {
+		r.Describe("BETA", entry.KindAssignment, fmt.Sprintf("10.8.0.%d/30", 4*i), "netname", "SMALL")
+		r.Describe("BETA", entry.KindAssignment, fmt.Sprintf("10.8.0.%d", 200+i), "netname", "TINY")
+	}
+	r.Describe("BETA", entry.KindAssignment, "10.8.0.192-10.8.1.63", "netname", "ACROSS")
+	r.Describe("BETA", entry.KindAssignment, "10.8.1.0/30", "netname", "WITHIN")
+	_, text := protocols(t, r)
+	want := []string{"10.8.0.0 - 10.8.0.255 BETA", "10.8.0.192 - 10.8.1.63 BETA", "10.8.1.0 - 10.8.1.255 BETA"}
+	for _, limit := range []int{1, 100} {
+		if got := text.listed(t, r, fmt.Sprint("-m 10.8.0.0/17 limit=", limit)); !slices.Equal(got, want) {
+			t.Errorf("-m in pages of %d gives %q", limit, got)
+		}
+	}
+}
+
+func TestAnOldWordingIsRefusedWhereNoOldReleaseCanServe(t *testing.T) {
+	r := servertest.Sample(t)
+	_, text := protocols(t, r)
+	var head string
+	for _, match := range regexp.MustCompile(`(?m)^% proof-head: *(.*)`).FindAllStringSubmatch(text.ask("10.1.1.5"), -1) {
+		head += match[1]
+	}
+	for version := byte(1); version <= reading.Version; version++ {
+		_, err := reading.Open(r.Trust, head, base64.StdEncoding.EncodeToString([]byte{version, 0}))
+		if (err == nil) != (version >= 3) {
+			t.Errorf("wording %d: %v", version, err)
 		}
 	}
 }

@@ -33,7 +33,8 @@ func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next 
 			}
 		}
 		if next != nil {
-			next.After = string(r.jump(cursor(next.After), objects).Append(nil))
+			from := cursor(next.After)
+			next.After = string(r.shorten(from, r.jump(from, objects), q.Range).Append(nil))
 		}
 	}
 	if r.Version >= 3 {
@@ -88,6 +89,25 @@ func (r *Reading) jump(after entry.Name, objects []Object) entry.Name {
 		}
 	}
 	return after
+}
+
+// shorten ends a jump before the first object that it would pass, and that reaches beyond it.
+func (r *Reading) shorten(from, to entry.Name, within number.Range) entry.Name {
+	beyond, more := within.Above(to.Range)
+	if r.Version < 3 || to == from || !more {
+		return to
+	}
+	covering, _ := r.covering(number.Single(beyond.Family, beyond.First))
+	for _, o := range covering {
+		if o.Name.Compare(from) <= 0 || o.Name.Compare(to) > 0 {
+			continue
+		}
+		if o.Name.Range.First == from.Range.First {
+			return from
+		}
+		to = lastName(number.Single(beyond.Family, o.Name.Range.First.Prev()))
+	}
+	return to
 }
 
 // inside merges a page of records with a page of the holdings that they lie in,
