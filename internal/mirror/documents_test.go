@@ -2,12 +2,17 @@ package mirror
 
 import (
 	"bytes"
+	"context"
+	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/number"
 )
@@ -79,4 +84,67 @@ func TestFeedGetsPastMoreDocumentsThanCanWait(t *testing.T) {
 			t.Fatalf("the document of entry %d is not stored", i)
 		}
 	}
+}
+
+// A leader that lacks a quorum resigns after a while, and the next starts afresh.
+func TestFeedKeepsWhatEachLeaderSent(t *testing.T) {
+	t.Parallel()
+	const count, perTurn = 10, 4 // documents, of which each fills a request
+	for _, saved := range []bool{false, true} {
+		f := setUp(t)
+		data := entry.NewDocument(make([]byte, entry.MaxDocument-entry.SaltSize))
+		change := (&entry.Change{Op: &entry.AddEvidence{Range: number.IPv4.All(), Document: data.Hash()}}).Bytes()
+		for i := range uint64(count) {
+			must(t, f.leader.Documents.Put(document.Document{Key: document.Key{Index: i, Hash: data.Hash()}, Data: data}))
+			must(t, f.leader.Log.Append([][]byte{change}))
+		}
+		if saved {
+			f.previous = trusttest.Cosign(f.witnessed(), time.Now(), f.chain.Current().Config.Mirrors.Members...).Bytes()
+			must(t, f.leader.Log.Append(logtest.Tiny(0, count, count+1)))
+		}
+		honest := f.mirror.Handler()
+		turn := func() error {
+			ctx, resign := context.WithCancel(t.Context())
+			defer resign()
+			var sent atomic.Int32
+			f.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == addDocumentsPath && r.Header.Get("Authorization") != "" && sent.Add(1) > perTurn {
+					resign()
+					panic(http.ErrAbortHandler)
+				}
+				honest.ServeHTTP(w, r)
+			}))))
+			_, err := NewPusher(f.url, trusttest.Key("log-1"), nil).Push(ctx, f.round())
+			return err
+		}
+		for turns := 1; turn() != nil; turns++ {
+			if turns == count {
+				t.Fatalf("saved %v: after %d leaders the mirror has %d entries", saved, turns, f.mirror.archive.Log.Size())
+			}
+		}
+		for i := range uint64(count) {
+			if !f.holds(document.Key{Index: i, Hash: data.Hash()}) {
+				t.Fatalf("saved %v: the document of entry %d is not stored", saved, i)
+			}
+		}
+	}
+}
+
+func TestMirrorThatTakesOnlyWholePackagesIsStillFed(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	honest := f.mirror.Handler()
+	f.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == addEntriesPath {
+			r.URL.RawQuery = "" // as release 0.4.0 ignores it
+		}
+		honest.ServeHTTP(w, r)
+	}))))
+	data := entry.NewDocument(make([]byte, entry.MaxDocument-entry.SaltSize))
+	change := (&entry.Change{Op: &entry.AddEvidence{Range: number.IPv4.All(), Document: data.Hash()}}).Bytes()
+	for i := range uint64(5) {
+		must(t, f.leader.Documents.Put(document.Document{Key: document.Key{Index: i, Hash: data.Hash()}, Data: data}))
+		must(t, f.leader.Log.Append([][]byte{change}))
+	}
+	f.save()
 }

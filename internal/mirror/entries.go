@@ -50,8 +50,8 @@ func (m *Mirror) addCheckpoint(req gate.Request) error {
 }
 
 // addEntries takes an add-entries body. It returns the cosignature, or a
-// *progress if the client should go on from somewhere else.
-func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
+// *progress if the client should go on from somewhere else. It takes no entry from until on.
+func (m *Mirror) addEntries(body *bufio.Reader, until uint64) (checkpoint.Signature, error) {
 	var none checkpoint.Signature
 	u, err := readUpload(body)
 	if err != nil {
@@ -77,8 +77,11 @@ func (m *Mirror) addEntries(body *bufio.Reader) (checkpoint.Signature, error) {
 		if err := m.provePackage(target, &p, holes); err != nil {
 			return none, err
 		}
-		if err := m.addPackage(target, &p); err != nil {
+		if err := m.addPackage(target, &p, until); err != nil {
 			return none, err
+		}
+		if until < p.end {
+			return none, &progress{http.StatusAccepted, u.end, m.archive.Log.Size()}
 		}
 		at = p.end
 	}
@@ -148,8 +151,8 @@ func (m *Mirror) writable(origin string) error {
 	return nil
 }
 
-// addPackage appends what is new in a proven package.
-func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
+// addPackage appends what is new in a proven package, before the index until.
+func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage, until uint64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.writable(target.Signed.Origin); err != nil {
@@ -164,7 +167,7 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 	}
 	size := log.Size()
 	switch {
-	case size >= p.end:
+	case size >= min(p.end, until):
 		return nil
 	case p.lost:
 		hole, _ := m.holes.Covering(p.start)
@@ -172,7 +175,7 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage) error {
 	case size < p.start: // the cut was at a hole that starts before the package
 		return m.conflict()
 	}
-	fresh := p.entries[size-p.start:]
+	fresh := p.entries[size-p.start : min(p.end, until)-p.start]
 	ready, refused := m.takeDocuments(size, fresh)
 	if ready > 0 {
 		if err := log.AppendAround(fresh[:ready], m.holes); err != nil {

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bufio"
 	"bytes"
+	"math"
 	"testing"
 
 	"meridian.example/cadastre/internal/archive/logtest"
@@ -41,6 +42,6 @@ func TestStrangerCannotCrowdOutTheLeadersPendingCheckpoint(t *testing.T) {
 		must(t, f.leader.Log.Append(logtest.Tiny(0, 10+i, 11+i)))
 		must(t, f.announce(0))
 	}
-	_, err = f.mirror.addEntries(bufio.NewReader(bytes.NewReader(body)))
+	_, err = f.mirror.addEntries(bufio.NewReader(bytes.NewReader(body)), math.MaxUint64)
 	must(t, err)
 }

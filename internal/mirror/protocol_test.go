@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -89,7 +90,7 @@ func TestStalledUploadHoldsUpNobody(t *testing.T) {
 	must(t, err)
 	r, w := io.Pipe()
 	done := make(chan error)
-	go func() { _, err := f.mirror.addEntries(bufio.NewReader(r)); done <- err }()
+	go func() { _, err := f.mirror.addEntries(bufio.NewReader(r), math.MaxUint64); done <- err }()
 	_, err = w.Write(body[:len(body)/2])
 	must(t, err)
 	f.save([]byte("a later round"))

@@ -68,6 +68,8 @@ type Pusher struct {
 	remote *archive.Remote
 	buf    segment.Buffer
 	slack  time.Duration // the present round's
+	// stepKeys is how many documents are likely to fit in a step, or 0 if all have so far.
+	stepKeys int
 
 	// What the mirror last said.
 	origin  string
@@ -143,16 +145,26 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 			return err
 		})
 	}
-	for {
+	for inSteps := true; ; {
 		u := upload{s.Origin, min(p.next, s.Size), s.Size}
 		body, end, keys, err := p.pack(r.Log, u)
+		var unsent []document.Key
 		if err == nil {
-			err = p.addDocuments(ctx, r, keys)
+			unsent, err = p.addSomeDocuments(ctx, r, keys)
+		}
+		for err == nil && len(unsent) > 0 && !inSteps {
+			unsent, err = p.addSomeDocuments(ctx, r, unsent)
+		}
+		path := addEntriesPath
+		if len(unsent) > 0 {
+			end = unsent[0].Index
+			path += fmt.Sprintf("?%s=%d", untilParameter, end)
+			body, _, _, err = p.packUntil(r.Log, u, end)
 		}
 		if err := errors.Join(before.Wait(), err); err != nil {
 			return nil, err
 		}
-		lines, err := p.send(ctx, addEntriesPath, body)
+		lines, err := p.send(ctx, path, body)
 		if reply, ok := errors.AsType[*archive.StatusError](err); ok && reply.Code == http.StatusAccepted {
 			at, err := parseProgress(reply.Body)
 			if err != nil || at.next < end || end == u.end {
@@ -162,6 +174,10 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 			continue
 		}
 		err = refusal(err)
+		if gate.StatusOf(err) == statusNeedsDocument && len(unsent) > 0 {
+			inSteps = false // a mirror of release 0.4.0 takes only whole packages
+			continue
+		}
 		if gate.StatusOf(err) == statusNeedsVerdicts && r.Verdicts != "" {
 			if err := p.addVerdicts(ctx, r.Verdicts); err != nil {
 				return nil, err
@@ -183,10 +199,15 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 // pack returns one add-entries body, where its entries end, and the documents
 // that they name.
 func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, keys []document.Key, err error) {
+	return p.packUntil(log, u, u.end)
+}
+
+// packUntil is pack, but starts no package at or after until.
+func (p *Pusher) packUntil(log logstore.Source, u upload, until uint64) (body []byte, end uint64, keys []document.Key, err error) {
 	body, holes := u.append(nil), log.Holes()
 	var ahead [][]byte // the entries from at on
 	for count, at := 0, u.start; ; count++ {
-		if at >= u.end || count >= maxPackages || len(body) > maxBody {
+		if at >= until || count >= maxPackages || len(body) > maxBody {
 			return body, at, keys, nil
 		}
 		next := u.next(at, holes)
@@ -215,58 +236,6 @@ func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, k
 			keys = document.Needed(keys, next.start+uint64(i), e)
 		}
 	}
-}
-
-// gather leaves out what is not held. The mirror says whether it can do without.
-func (r Round) gather(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
-	if r.Gather != nil {
-		return r.Gather(ctx, keys, visit)
-	}
-	for i := 0; i < len(keys) && r.Documents != nil && ctx.Err() == nil; i++ {
-		data, err := r.Documents(keys[i])
-		if err == nil {
-			visit(keys[i], data)
-		} else if !errors.Is(err, document.ErrNotHeld) {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-func (p *Pusher) addDocuments(ctx context.Context, r Round, keys []document.Key) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	var docs []document.Document
-	size := 0
-	send := func() {
-		var body bytes.Buffer
-		pack := document.NewWriter(&body)
-		for _, doc := range docs {
-			pack.Add(doc)
-		}
-		err := pack.Flush()
-		if err == nil {
-			_, err = p.post(ctx, addDocumentsPath, body.Bytes())
-		}
-		if err != nil {
-			fail(err)
-		}
-		docs, size = nil, 0
-	}
-	err := r.gather(ctx, keys, func(k document.Key, data []byte) {
-		docs = append(docs, document.Document{Key: k, Data: bytes.Clone(data)})
-		size += document.FrameHead + len(data)
-		if size >= maxBody {
-			send()
-		}
-	})
-	if err == nil && len(docs) > 0 {
-		send()
-	}
-	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signed) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,6 +27,9 @@ const (
 	addCosignedPath   = "/add-cosigned"
 	addDocumentsPath  = "/add-documents"
 	rewindPath        = "/rewind"
+
+	// untilParameter stops add-entries before an entry whose documents have yet to be sent.
+	untilParameter = "until"
 )
 
 // uploadRoom is the memory for the unsigned bodies that are arriving.
@@ -173,8 +177,14 @@ func (m *Mirror) loggingFaults(serve witness.Handler) witness.Handler {
 }
 
 func (m *Mirror) readEntries(r *http.Request, inflating chan struct{}) (line checkpoint.Signature, err error) {
+	until := uint64(math.MaxUint64)
+	if query := r.URL.Query(); query.Has(untilParameter) {
+		if until, err = checkpoint.ParseSize(query.Get(untilParameter)); err != nil {
+			return line, gate.Refuse(http.StatusBadRequest, "give %s as the index of the first entry to leave out", untilParameter)
+		}
+	}
 	add := func(body io.Reader) (err error) {
-		line, err = m.addEntries(bufio.NewReaderSize(body, 16<<10))
+		line, err = m.addEntries(bufio.NewReaderSize(body, 16<<10), until)
 		return err
 	}
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
