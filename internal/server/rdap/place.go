@@ -32,14 +32,16 @@ func (w *writer) placeOf(objects []reading.Object, i int) place {
 	if w.version1 {
 		return p
 	}
+	// The holding is not among the objects where a record describes a part of it.
+	shared := o.Holding == o.Range
 	for j, other := range objects {
 		if j < i && other.Range.Contains(o.Range) {
 			p.query = queryFor(o)
 		}
-		// A holding keeps its handle, since a holder's list is written without looking at assignments.
-		if j == i || other.Range != o.Range || o.Name.Kind == entry.KindHolding {
-			continue
-		}
+		shared = shared || j != i && other.Range == o.Range
+	}
+	// A holding keeps its handle, since a holder's list is written without looking at assignments.
+	if shared && o.Name.Kind != entry.KindHolding {
 		p.handle = o.Range.String() + "-assignment"
 		if o.Name.Range != o.Range {
 			p.handle = o.Range.String() + "-of-" + o.Name.Range.String()

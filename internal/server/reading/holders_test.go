@@ -165,3 +165,17 @@ func TestAnOldWordingIsRefusedWhereNoOldReleaseCanServe(t *testing.T) {
 		}
 	}
 }
+
+func TestAParentHasTheHandleThatItsChildGivesIt(t *testing.T) {
+	r := servertest.Sample(t)
+	beta := r.View().State.HoldersByHandle("BETA")[0]
+	r.Do(&entry.Transfer{From: entry.Pool, To: beta, Range: servertest.Range("10.8.0.0/24")}, "BETA", "registrar")
+	r.Describe("BETA", entry.KindAssignment, "10.8.0.0/24", "netname", "WHOLE")
+	r.Describe("BETA", entry.KindHolding, "10.8.0.0/25", "netname", "PART")
+	web, _ := protocols(t, r)
+	for path, want := range map[string]string{"/ip/10.8.0.0/24": "handle", "/ip/10.8.0.1": "parentHandle"} {
+		if answer := web.proven(t, r, path); !strings.Contains(answer, fmt.Sprintf("%q:%q", want, "10.8.0.0/24-assignment")) {
+			t.Errorf("%s gives %.900s", path, answer)
+		}
+	}
+}

@@ -167,7 +167,7 @@ func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
 				party = &Party{h.ID, h.Handle}
 			}
 		}
-		objects = append(objects, Object{record, party})
+		objects = append(objects, Object{Record: record, Holder: party})
 	}
 	objects = append(objects, bare...)
 	slices.SortStableFunc(objects, byRange)

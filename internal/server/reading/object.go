@@ -15,6 +15,8 @@ type Object struct {
 	state.Record
 	// Holder is nil unless one holder has all the numbers.
 	Holder *Party
+	// Holding is the range of the holding that has the numbers which were asked for, if one does. It is set from version 3 on.
+	Holding number.Range
 }
 
 // A Party names a holder.
@@ -34,8 +36,8 @@ func (p Party) Name() string {
 // Bare is the object for a holding, without the fields of any record.
 func Bare(h state.Holding) Object {
 	return Object{
-		state.Record{Name: entry.Name{Kind: entry.KindHolding, Range: h.Range}, Range: h.Range, Origin: h.Origin},
-		&Party{h.Holder, h.Handle},
+		Record: state.Record{Name: entry.Name{Kind: entry.KindHolding, Range: h.Range}, Range: h.Range, Origin: h.Origin},
+		Holder: &Party{h.Holder, h.Handle},
 	}
 }
 
@@ -95,9 +97,13 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 	}
 	objects := make([]Object, 0, len(a.Records)+1)
 	described := false
+	var holding number.Range
+	if a.Holding != nil && r.Version >= 3 {
+		holding = a.Holding.Range
+	}
 	for _, record := range a.Records {
 		if record.Range.Contains(numbers) {
-			objects = append(objects, Object{record, party})
+			objects = append(objects, Object{Record: record, Holder: party, Holding: holding})
 			described = described || record.Name.Kind == entry.KindHolding
 		}
 	}
