@@ -49,7 +49,7 @@ func (r *Replica) keepUp(ctx context.Context) error {
 			if later := surveyed.Load(); later != nil && later.Current().Number > chain.Current().Number {
 				chain = later
 			}
-			return r.newestAtMirrors(ctx, chain)
+			return r.newestAtMirrors(ctx, chain, 0)
 		})
 	})
 	return tasks.Wait()

@@ -94,8 +94,9 @@ func (r *Replica) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 }
 
 // newestAtMirrors returns the newest checkpoint that chain's mirrors show. If
-// most replicas' disks have gone back in time, they still hold what was saved.
-func (r *Replica) newestAtMirrors(ctx context.Context, chain *trust.Chain) (best *offer) {
+// most replicas' disks have gone back in time, they still hold what was saved. A quorum of
+// them may be behind too, so it waits for the others until one has reached the size saved.
+func (r *Replica) newestAtMirrors(ctx context.Context, chain *trust.Chain, saved uint64) *offer {
 	ctx, done := r.limit(ctx, &r.limits.mirrors, newestTimeout)
 	defer done(true)
 	var mirrors []trust.Cosigner
@@ -113,14 +114,20 @@ func (r *Replica) newestAtMirrors(ctx context.Context, chain *trust.Chain) (best
 		}
 		return r.verify(claim{Note: note, Records: chain.Records(1)}, 0)
 	})
-	poll.Wait(func() bool { return len(poll.Replies) >= chain.Current().Config.Mirrors.Quorum }, cosigners.Grace)
+	newest := func() (best *offer) {
+		for _, o := range poll.Replies {
+			if best == nil || best.number().Less(o.number()) {
+				best = o
+			}
+		}
+		return best
+	}
+	poll.Wait(func() bool {
+		o := newest()
+		return len(poll.Replies) >= chain.Current().Config.Mirrors.Quorum && o != nil && o.note.Size >= saved
+	}, cosigners.Grace)
 	for url, err := range poll.Errors {
 		r.log.Debug("a mirror showed no checkpoint", "mirror", url, "cause", err)
 	}
-	for _, o := range poll.Replies {
-		if best == nil || best.number().Less(o.number()) {
-			best = o
-		}
-	}
-	return best
+	return newest()
 }

@@ -86,11 +86,11 @@ type hindsight struct {
 
 // lookBack asks every witness and mirror again.
 func (r *Replica) lookBack(ctx context.Context, known *hindsight) {
-	chain := known.chain
+	chain, saved := known.chain, known.saved
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() {
-		if o := r.newestAtMirrors(ctx, chain); o != nil {
+		if o := r.newestAtMirrors(ctx, chain, saved); o != nil {
 			known.atMirrors = max(known.atMirrors, o.note.Size)
 		}
 	})

@@ -44,7 +44,7 @@ func (l *leader) reclaim(ctx context.Context, ahead ...trust.Cosigner) (moved bo
 		return false, nil // the stalled round reports this
 	}
 	if s.chain.Current().Number != l.line.Load().tip().epoch().Number || len(l.missingTrees(s)) > 0 {
-		err = l.take(ctx, l.newestAtMirrors(ctx, s.chain))
+		err = l.take(ctx, l.newestAtMirrors(ctx, s.chain, s.saved))
 	}
 	for err == nil {
 		var p *sealedState

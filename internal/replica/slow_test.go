@@ -2,12 +2,15 @@ package replica
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/trust"
 )
 
 func TestSlowCosignersAreHeardAtALaterTry(t *testing.T) {
@@ -30,7 +33,7 @@ func TestSlowCosignersAreHeardAtALaterTry(t *testing.T) {
 		t.Errorf("six tries did not hear %s", what)
 	}
 	within("the witnesses", func() bool { _, err := r.surveyCosigners(t.Context()); return err == nil })
-	within("the mirror", func() bool { return r.newestAtMirrors(t.Context(), g.chain) != nil })
+	within("the mirror", func() bool { return r.newestAtMirrors(t.Context(), g.chain, 0) != nil })
 }
 
 func TestQuorumThatReturnsEndsTheLookForALostRound(t *testing.T) {
@@ -52,5 +55,31 @@ func TestQuorumThatReturnsEndsTheLookForALostRound(t *testing.T) {
 	g.save(0, g.fresh())
 	if r.limits.witnesses.Between(0, time.Hour) != 2*longestLimit {
 		t.Fatal("no change was saved until the question had run out of time")
+	}
+}
+
+func TestQuorumOfStaleMirrorsDoesNotHideASlowerOne(t *testing.T) {
+	g := newRegistry(t, 1)
+	r := g.at(0)
+	g.hold(g.save(0, g.fresh()))
+	stale := r.View()
+	g.hold(g.save(0, g.fresh()))
+	saved := r.View()
+	mirror := func(note []byte, delay time.Duration) trust.Cosigner {
+		s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			if sleep.For(req.Context(), delay) {
+				_, _ = w.Write(note)
+			}
+		}))
+		t.Cleanup(s.Close)
+		return trust.Cosigner{URL: s.URL}
+	}
+	chain := g.chain.WithAddresses(trust.Addresses{}) // a copy
+	chain.Current().Config.Mirrors = trust.Group{Quorum: 2, Members: []trust.Cosigner{
+		mirror(stale.Checkpoint, 0), mirror(stale.Checkpoint, 0), mirror(saved.Checkpoint, 3*cosigners.Grace),
+	}}
+	r.limits.mirrors.Took(longestLimit)
+	if o := r.newestAtMirrors(t.Context(), chain, uint64(saved.Tree.N)); o == nil || o.note.Size != uint64(saved.Tree.N) {
+		t.Errorf("the mirrors show %+v, want size %d", o, saved.Tree.N)
 	}
 }

@@ -133,11 +133,13 @@ func (l *Log) keepLoaded(ctx context.Context) {
 		if !l.Unloaded() {
 			continue
 		}
+		l.catching.Lock()
 		l.files.Lock()
 		l.write.Lock()
 		err := l.reload()
 		l.write.Unlock()
 		l.files.Unlock()
+		l.catching.Unlock()
 		if err != nil {
 			l.opts.Logger.Error("loading the log failed, and will be retried", "dir", l.dir, "error", err)
 		}

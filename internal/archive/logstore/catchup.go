@@ -17,6 +17,12 @@ var ErrDiverged = errors.New("the log is on another branch")
 // segment's worth of entries and jumps over the rest, which Check then
 // fetches. It never drops an entry. Nothing else may append meanwhile.
 func (l *Log) CatchUp(src Source, size uint64, root merkle.Hash, holes merkle.Holes) error {
+	// An unloaded log looks empty, and loading it would move its end under the appends.
+	l.catching.Lock()
+	defer l.catching.Unlock()
+	if l.Unloaded() {
+		return errClosed
+	}
 	if l.Size() >= size {
 		if have, err := l.Root(size); err != nil || have == root {
 			return err

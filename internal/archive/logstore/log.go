@@ -58,9 +58,10 @@ type Log struct {
 	unloaded  atomic.Bool
 
 	// The locks nest in this order.
-	files sync.Mutex   // held to replace segments or the tree file
-	write sync.Mutex   // held to append
-	mu    sync.RWMutex // guards the rest
+	catching sync.Mutex   // held to catch up, and to load an unloaded log
+	files    sync.Mutex   // held to replace segments or the tree file
+	write    sync.Mutex   // held to append
+	mu       sync.RWMutex // guards the rest
 
 	holes  merkle.Holes
 	upper  *merkle.Pyramid // over all whole chunks
