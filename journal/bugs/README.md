@@ -5,6 +5,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 
 | Entry | What went wrong |
 |---|---|
+| [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
 | [audit-stays-in-epoch-of-replaced-witnesses](audit-stays-in-epoch-of-replaced-witnesses.md) | An audit stayed in a closed epoch, and exited 0 over a forgery |
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
@@ -20,6 +21,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-gateway-error-called-refused](client-gateway-error-called-refused.md) | A proxy's error in JSON made a saved change "refused" |
 | [client-history-pages-hide-a-recovery](client-history-pages-hide-a-recovery.md) | A history with pages of two epochs showed a voided theft as kept |
 | [client-holdings-denies-prefixed-holder](client-holdings-denies-prefixed-holder.md) | `holdings holder:HANDLE` proved that the holder did not exist |
+| [client-import-frees-an-allocated-block](client-import-frees-an-allocated-block.md) | An import silently gave the pool a block that the dump allocated |
 | [client-in-doubt-skips-drop-check](client-in-doubt-skips-drop-check.md) | After an unknown outcome, a transfer dropped assignments unasked |
 | [client-js-signs-what-was-not-meant](client-js-signs-what-was-not-meant.md) | The JavaScript example signed malformed operations with another meaning |
 | [client-killed-after-save-repeats](client-killed-after-save-repeats.md) | A command that died before its report made a second change |
@@ -29,6 +31,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-one-replica-hides-verdicts](client-one-replica-hides-verdicts.md) | One replica kept a recovery's verdicts from `watch` and `history` |
 | [client-pages-of-two-states](client-pages-of-two-states.md) | `lookup --all` printed a mixture of two states as proven at one checkpoint |
 | [client-paused-process-hangs-all](client-paused-process-hangs-all.md) | One stopped client hung every other that shared its memory |
+| [client-rerun-makes-a-second-change](client-rerun-makes-a-second-change.md) | A command that was run again made a second change, against the numbers' next holder |
 | [client-returning-reader-needs-a-mirror](client-returning-reader-needs-a-mirror.md) | A newly seeded replica cannot serve a returning client while no other copy answers |
 | [client-settling-drops-other-note](client-settling-drops-other-note.md) | Settling one change dropped the note of a later one |
 | [client-shared-memory-hides-recovery](client-shared-memory-hides-recovery.md) | A running client was not told of a recovery that another process met first |
@@ -38,27 +41,38 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-slow-replica-hangs-calls](client-slow-replica-hangs-calls.md) | One slow replica held a call for ever |
 | [client-status-denies-working-writes](client-status-denies-working-writes.md) | `status` said that writes were refused when it only could not reach the leader |
 | [client-sync-leaves-stale-note](client-sync-leaves-stale-note.md) | After `record sync`, a repeated command said "Saved" and changed nothing |
+| [client-sync-never-writes-lost-receipts](client-sync-never-writes-lost-receipts.md) | A sync that was run again never wrote the receipts that it had missed |
+| [client-sync-undone-by-a-late-step](client-sync-undone-by-a-late-step.md) | Three kinds of unknown step still undid a later sync |
 | [client-two-liars-use-up-a-call](client-two-liars-use-up-a-call.md) | A lying replica got 10 s of a read |
 | [client-verify-passes-undone-answer](client-verify-passes-undone-answer.md) | `verify --certificate` exited 0 for answers that the recovery undid |
+| [client-watch-calls-own-sale-stolen](client-watch-calls-own-sale-stolen.md) | After one failed history, a watch carried the holder's own sale as stolen for good |
 | [client-watch-follows-the-handle](client-watch-follows-the-handle.md) | Moving a handle turned a resumed watch to another holder |
 | [client-watch-held-by-one-mirror](client-watch-held-by-one-mirror.md) | One dragging mirror kept a watch silent for minutes |
 | [client-watch-loses-revisions](client-watch-loses-revisions.md) | A watch that ended before the verdicts came never revised anything |
+| [client-watch-misses-unnamed-theft](client-watch-misses-unnamed-theft.md) | A resumed watch printed nothing for a forged allocation of the holder's numbers |
 | [client-watch-once-blinded](client-watch-once-blinded.md) | `watch --once` passed over a theft that two mirrors served |
 | [client-watch-revises-only-named](client-watch-revises-only-named.md) | A resumed watch revised only the changes that name the holder |
 | [client-watch-stays-with-old-mirrors](client-watch-stays-with-old-mirrors.md) | A running watch went blind when an epoch replaced the mirrors |
+| [client-watch-trusts-a-relisted-key](client-watch-trusts-a-relisted-key.md) | A resumed watch took a theft by a removed key for the holder's own sale |
 | [client-whois-denies-aut-nums](client-whois-denies-aut-nums.md) | WHOIS proved that a holder had no `aut-num`, and showed one when asked for it |
+| [client-whois-m-skips-an-assignment](client-whois-m-skips-an-assignment.md) | WHOIS `-m` left out an assignment that lies across two holdings |
 | [client-whois-more-specific](client-whois-more-specific.md) | WHOIS `-M` listed an object twice across pages, and `-b` inherited nothing with it |
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
+| [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
 | [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
 | [core-empty-replica-exits-after-move-to-tls](core-empty-replica-exits-after-move-to-tls.md) | After the mirrors moved to TLS, a replica with an empty disk could not start |
 | [core-follower-with-hung-disk-wins-election](core-follower-with-hung-disk-wins-election.md) | A follower whose disk hung won an election, and led without doing anything |
 | [core-frozen-tls-witnesses-use-up-descriptors](core-frozen-tls-witnesses-use-up-descriptors.md) | The leader leaked two sockets a second for each frozen HTTPS witness |
 | [core-hung-majority-never-refuses](core-hung-majority-never-refuses.md) | While a majority's disks hung, the leader refused no change |
+| [core-lagging-mirror-is-fed-for-ever](core-lagging-mirror-is-fed-for-ever.md) | A mirror that was behind by two minutes of documents never caught up once it was needed |
 | [core-leader-clock-logs-lapsed-sale](core-leader-clock-logs-lapsed-sale.md) | The leader's clock decided whether a transfer had lapsed |
 | [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
+| [core-old-address-beats-signed-url](core-old-address-beats-signed-url.md) | An old unsigned address hid the URL that an upkeep signed, and writes stopped |
 | [core-refused-for-a-rival-that-is-lost](core-refused-for-a-rival-that-is-lost.md) | A valid change was refused because of a sale that was never logged |
+| [core-replica-panics-as-its-log-reloads](core-replica-panics-as-its-log-reloads.md) | A replica panicked just after its disk was well again |
 | [core-slow-cosigners-topple-every-leader](core-slow-cosigners-topple-every-leader.md) | If the quorum took over 5 s, every leader resigned in its second round |
 | [core-slow-mirror-disk-refuses-most-writes](core-slow-mirror-disk-refuses-most-writes.md) | With a slow disk in the quorum, the leader refused half of all changes |
+| [core-two-stale-mirrors-hide-the-far-one](core-two-stale-mirrors-hide-the-far-one.md) | Two stale mirrors that answered first hid the one that had the log |
 | [cosigner-audit-calls-a-hole-damage](cosigner-audit-calls-a-hole-damage.md) | After a `give_up`, every audit called sound copies damaged |
 | [cosigner-far-witness-never-rejoins](cosigner-far-witness-never-rejoins.md) | A far witness that restarted cosigned nothing while members kept writing |
 | [cosigner-full-disk-rewind-drops-saved-entries](cosigner-full-disk-rewind-drops-saved-entries.md) | On a full disk, a rewind cut below what the mirror had cosigned |
@@ -72,8 +86,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [cosigner-plain-uploads-kill-a-mirror](cosigner-plain-uploads-kill-a-mirror.md) | Each connection could take 16 MiB of a mirror's memory |
 | [cosigner-replay-shuts-out-restarted-witness](cosigner-replay-shuts-out-restarted-witness.md) | Replaying a public checkpoint kept a restarted cosigner from cosigning |
 | [cosigner-slow-witnesses-stop-every-restart](cosigner-slow-witnesses-stop-every-restart.md) | Slow witnesses counted for a checkpoint, but not for a survey |
+| [cosigner-takes-a-round-with-no-term](cosigner-takes-a-round-with-no-term.md) | A cosigner took a lost round that came with no term |
 | [cosigner-upkeep-saves-sale-without-evidence](cosigner-upkeep-saves-sale-without-evidence.md) | An upkeep let a change be saved whose evidence no mirror had |
 | [cosigner-witness-cosigns-as-a-mirror](cosigner-witness-cosigns-as-a-mirror.md) | A running witness cosigned as a mirror |
+| [deliver-calls-a-serving-replica-undelivered](deliver-calls-a-serving-replica-undelivered.md) | A second `recover --deliver` listed serving replicas as undelivered |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
 | [disk-cached-words-hide-bit-rot](disk-cached-words-hide-bit-rot.md) | A node's check did not read the dictionary from the disk |
 | [disk-check-misses-held-middle](disk-check-misses-held-middle.md) | `trustee check` missed entries in the middle of a hole |
@@ -89,12 +105,17 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [disk-replica-buffers-a-whole-pack](disk-replica-buffers-a-whole-pack.md) | A replica held a whole pack of documents in memory for each request |
 | [disk-state-file-shared-with-seed](disk-state-file-shared-with-seed.md) | A replica's state file was a hard link to the seed's, so one flipped bit spoiled both |
 | [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
+| [document-erased-in-the-new-epoch-called-missing](document-erased-in-the-new-epoch-called-missing.md) | A document erased in the new epoch was reported missing, and honest mirrors were blamed |
+| [drill-misses-slow-nodes-and-skips-faults](drill-misses-slow-nodes-and-skips-faults.md) | The fault drill had no narrow link or slow cosigner, and could skip faults unnoticed |
 | [drills-run-out-of-descriptors](drills-run-out-of-descriptors.md) | The fault tests ran out of file descriptors on a busy machine |
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
 | [explain-empty-selection-moves-a-theft](explain-empty-selection-moves-a-theft.md) | A second `--rule stolen` that selected nothing moved the theft to the head |
+| [export-gives-the-state-before-a-recovery](export-gives-the-state-before-a-recovery.md) | An export gave the state that a recovery had undone |
+| [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
+| [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
 | [known-damaged-draft-ruling-blocks-recovery](known-damaged-draft-ruling-blocks-recovery.md) | One flipped bit in a draft's ruling blocked a signed recovery |
 | [known-k10-contact-blocks-an-order](known-k10-contact-blocks-an-order.md) | A stolen key blocked its own removal, if a later order arrived first |
@@ -103,7 +124,8 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [known-k17-two-records-stick-the-registry](known-k17-two-records-stick-the-registry.md) | Two records for one epoch stopped the registry for good |
 | [known-k18-resumed-recovery-misses-damage](known-k18-resumed-recovery-misses-damage.md) | A resumed recovery was certified though no source held 2,048 saved entries |
 | [known-k23-frozen-audit-calls-mirrors-unread](known-k23-frozen-audit-calls-mirrors-unread.md) | After a pause of the command, an honest mirror was reported as too slow and as tainted |
-| [known-k5-huge-entries-take-unbounded-memory](known-k5-huge-entries-take-unbounded-memory.md) | One chunk of huge entries takes several times its size in memory |
+| [known-k4-wide-changes-over-many-claims](known-k4-wide-changes-over-many-claims.md) | Judging n wide changes over n forged transfers took n × n steps |
+| [known-k5-huge-entries-take-unbounded-memory](known-k5-huge-entries-take-unbounded-memory.md) | One chunk of huge entries took several times its size in memory |
 | [known-k6-copies-wrong-by-turns](known-k6-copies-wrong-by-turns.md) | A recovery offered to give up a round of which every entry was in a source |
 | [known-k7-lying-mirror-holds-a-recovery](known-k7-lying-mirror-holds-a-recovery.md) | One mirror held a recovery by dragging a tail that only it had |
 | [known-k9-lying-mirror-relays-a-rewind](known-k9-lying-mirror-relays-a-rewind.md) | A lying mirror kept an honest one from catching up, by relaying rewinds |
@@ -113,6 +135,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [known-upkeep-takes-a-made-up-head](known-upkeep-takes-a-made-up-head.md) | Trustees signed an upkeep whose head did not exist |
 | [known-void-flag-overrides-except](known-void-flag-overrides-except.md) | `--irregular void` voided a change that the ruling excepted |
 | [known-withheld-silent-with-a-mirror-down](known-withheld-silent-with-a-mirror-down.md) | With one mirror down, the monitor never raised `withheld` |
+| [last-replica-two-rounds-behind-refuses-reads](last-replica-two-rounds-behind-refuses-reads.md) | A restarted replica that cannot catch up answers no read |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
 | [lead-enrolment-above-its-contacts](lead-enrolment-above-its-contacts.md) | The leader saved an enrolment whose threshold nobody could meet |
 | [lead-history-misses-a-fork](lead-history-misses-a-fork.md) | `history` took a fork of the same size for a bad proof |
@@ -125,13 +148,19 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [lead-sync-overtaken-by-its-unknown](lead-sync-overtaken-by-its-unknown.md) | A step that a sync left unknown landed after a later sync |
 | [lead-void-pass-applies-a-forgery](lead-void-pass-applies-a-forgery.md) | One run of `recover --irregular void` certified an unchecked theft |
 | [lead-watch-revives-removed-key](lead-watch-revives-removed-key.md) | An old order or grant, logged again, made a theft look like the holder's own change |
+| [leader-on-thin-link-keeps-the-lead](leader-on-thin-link-keeps-the-lead.md) | A leader whose links alone were thin kept the lead, and stopped all writes |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
+| [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
+| [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
 | [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror kept any amount of documents that no entry names |
 | [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
 | [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
 | [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
+| [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
+| [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
+| [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [operator-backup-restores-no-replica](operator-backup-restores-no-replica.md) | A backup that passed its check could not start a replica |
 | [operator-check-accepts-stolen-registrar](operator-check-accepts-stolen-registrar.md) | `backup check` accepted a registrar's key that a recovery had ruled stolen |
 | [operator-checked-backup-drops-entries](operator-checked-backup-drops-entries.md) | A re-signed backup with a false hole passed its check, and hollowed out every node seeded from it |
@@ -159,6 +188,8 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [operator-upgrade-after-recovery-stops-writes](operator-upgrade-after-recovery-stops-writes.md) | A mirror without a recovery's verdicts stopped an idle leader |
 | [operator-upkeep-takes-key-with-two-roles](operator-upkeep-takes-key-with-two-roles.md) | An upkeep took a registrar's key as a trustee's |
 | [operator-voided-erasure-stays-erased](operator-voided-erasure-stays-erased.md) | An erasure that a recovery set aside stayed in force on old directories |
+| [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
+| [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
 | [record-frozen-mirror-stalls-repair](record-frozen-mirror-stalls-repair.md) | One frozen mirror stopped writes for 30 s for each document of a lost round |
 | [record-known-k1-unwitnessed-round-applied](record-known-k1-unwitnessed-round-applied.md) | A recovery applied a round that no quorum had witnessed |
@@ -173,6 +204,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [record-survivors-never-catch-up](record-survivors-never-catch-up.md) | With a majority down, the other replicas never took the mirrors' checkpoint |
 | [record-upkeep-then-false-alarm-exit](record-upkeep-then-false-alarm-exit.md) | An honest replica exited with the alarm for a hostile leader |
 | [recover-again-without-log-key-fences-new-epoch](recover-again-without-log-key-fences-new-epoch.md) | The same `recover`, run without its `log.key`, fenced the recovered registry |
+| [recover-calls-an-open-epoch-no-quorum](recover-calls-an-open-epoch-no-quorum.md) | `recover` asked for more cosigners when its epoch was open already |
 | [recover-prints-replicas-at-superseded-addresses](recover-prints-replicas-at-superseded-addresses.md) | `recover` started replicas at an address that an upkeep had replaced |
 | [recover-remakes-registrar-key-before-copies-are-read](recover-remakes-registrar-key-before-copies-are-read.md) | A registrar's key that left while the trustees signed was made anew |
 | [recovery-adopted-list-can-be-made-up](recovery-adopted-list-can-be-made-up.md) | A ruling could adopt any list of verdicts |
@@ -203,6 +235,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [recovery-same-command-fails-after-step-5](recovery-same-command-fails-after-step-5.md) | The same `recover` failed once keys were handed over, or the monitor had run |
 | [recovery-signed-record-is-redrafted](recovery-signed-record-is-redrafted.md) | A record whose signed copies were in the inbox was drafted again |
 | [recovery-staggered-witnesses-blind-monitor](recovery-staggered-witnesses-blind-monitor.md) | The log key could save a forgery past a running monitor |
+| [recovery-takes-a-key-that-the-intruder-gave-the-registrar](recovery-takes-a-key-that-the-intruder-gave-the-registrar.md) | A recovery took a key that the intruder had given the registrar |
 | [recovery-verify-takes-mirror-for-witness](recovery-verify-takes-mirror-for-witness.md) | `verify` took one mirror's answer as proof that a head was witnessed |
 | [recovery-waits-for-a-silent-witness](recovery-waits-for-a-silent-witness.md) | One silent witness held a signed recovery three times over |
 | [replay-filled-hole-applies-a-forgery](replay-filled-hole-applies-a-forgery.md) | A resumed recovery applied a transfer whose signatures were never checked |
@@ -231,6 +264,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [replica-one-replica-blocks-four](replica-one-replica-blocks-four.md) | One replica that answered surveys and could not lead blocked the other four |
 | [replica-returning-replicas-ack-what-they-lack](replica-returning-replicas-ack-what-they-lack.md) | Returning replicas acknowledged Raft entries that they never stored |
 | [replica-slow-disks-never-elect](replica-slow-disks-never-elect.md) | On slow disks, replicas that were behind started over before any election could end |
+| [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
 | [rival-recovery-drops-what-an-upkeep-saved](rival-recovery-drops-what-an-upkeep-saved.md) | The way past two records dropped a change that an upkeep's opening had saved |
 | [rules-delete-at-leaves-overlap](rules-delete-at-leaves-overlap.md) | `record delete --at` left two assignments that overlapped without nesting |
 | [rules-draft-undoes-a-later-removal](rules-draft-undoes-a-later-removal.md) | A draft that never saw a removal undid it |
@@ -255,16 +289,24 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
+| [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
+| [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
+| [sync-cannot-restore-a-lost-part](sync-cannot-restore-a-lost-part.md) | A sync could never make a record whole that had lost a part |
 | [sync-of-another-file-drops-the-note](sync-of-another-file-drops-the-note.md) | A sync of another file forgot a step whose outcome was unknown |
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
+| [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
 | [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |
 | [upgrade-old-replicas-seal-false-states-under-version-4](upgrade-old-replicas-seal-false-states-under-version-4.md) | Replicas of 0.4.0 served an epoch of version 4 by the rules of version 3 |
 | [upgrade-rolled-back-replica-seals-false-states](upgrade-rolled-back-replica-seals-false-states.md) | A replica that went back to 0.4.0 sealed false states under version 4 |
 | [upkeep-draft-of-040-is-refused](upkeep-draft-of-040-is-refused.md) | An upkeep that release 0.4.0 drafted with few mirrors could not be finished |
+| [upkeep-keeps-superseded-addresses](upkeep-keeps-superseded-addresses.md) | An upkeep kept an address that an earlier upkeep had replaced |
+| [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |
 | [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
 | [watch-resumed-drops-stolen-numbers](watch-resumed-drops-stolen-numbers.md) | A resumed watch stopped following stolen numbers |
+| [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
+| [whois-cuts-one-holders-record](whois-cuts-one-holders-record.md) | RDAP and WHOIS cut a record that was all one holder's |

@@ -1,6 +1,6 @@
 # A leader whose links alone were thin kept the lead, and stopped all writes
 
-**Found by** a model acting as tester of the fixes to consensus.
+**Found by** a model acting as tester of the fixes to consensus, and by one of the core as `core-slow-uplink-leader-never-hands-over`.
 
 **How it showed.** With only the leader's links at 3 Mbit/s, one 4 MB document stopped all writes for 12 s, and for 33 s at 1 Mbit/s. Release 0.4.0
 elected another leader.

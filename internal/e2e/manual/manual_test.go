@@ -1,6 +1,7 @@
 package manual
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -119,6 +120,29 @@ func TestEveryJournalEntryIsInItsIndex(t *testing.T) {
 		if name := filepath.Base(entry); name != "README.md" && !strings.Contains(index, "]("+name+")") {
 			t.Errorf("add %s to journal/README.md", name)
 		}
+	}
+}
+
+func TestReadmeListsExactlyTheKnownIssues(t *testing.T) {
+	name := regexp.MustCompile(`TestKnownIssue[A-Z]\w*`)
+	var tests []string
+	err := filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.IsDir() && d.Name() == "dist" {
+			return fs.SkipDir
+		}
+		if strings.HasSuffix(path, "_test.go") {
+			tests = append(tests, name.FindAllString(read(t, path), -1)...)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	listed := name.FindAllString(read(t, root+"/README.md"), -1)
+	slices.Sort(tests)
+	slices.Sort(listed)
+	if !slices.Equal(slices.Compact(tests), slices.Compact(listed)) {
+		t.Errorf("the README lists %v, and the tests are %v", listed, tests)
 	}
 }
 
