@@ -44,7 +44,7 @@ type Client struct {
 
 // NewClient returns a client that calls to as the holder of key.
 func NewClient(key *sig.PrivateKey, to Member) (*Client, error) {
-	cert, err := certificate(key)
+	cert, err := certificate(key, "")
 	if err != nil {
 		return nil, err
 	}

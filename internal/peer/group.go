@@ -49,6 +49,8 @@ type Group struct {
 	operators []sig.PublicKey
 	// Guest, if set before Serve, lets more keys connect. ForReplicas and ForOperators keep them out.
 	Guest func(sig.PublicKey) bool
+	// Rules, if set before Serve, returns the version of the rules that ForReplicas asks a caller to know.
+	Rules func() uint32
 
 	mu      sync.RWMutex
 	clients []*Client // by number - 1
@@ -56,7 +58,7 @@ type Group struct {
 
 // NewGroup returns the group as seen by the member that holds key.
 func NewGroup(key *sig.PrivateKey, members []Member, operators []sig.PublicKey) (*Group, error) {
-	cert, err := certificate(key)
+	cert, err := certificate(key, rulesName)
 	if err != nil {
 		return nil, err
 	}

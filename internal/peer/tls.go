@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,11 +19,11 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// certificate wraps key in the self-signed certificate that TLS needs to carry it.
-func certificate(key *sig.PrivateKey) (tls.Certificate, error) {
+// certificate wraps key in the self-signed certificate that TLS needs to carry it, under a name that may be empty.
+func certificate(key *sig.PrivateKey, name string) (tls.Certificate, error) {
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: name}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("make a TLS certificate for key %s: %w", key.Public(), err)
@@ -66,7 +67,7 @@ func (g *Group) Serve(ctx context.Context, l net.Listener, h http.Handler, log *
 
 // Serve runs h on l, as the holder of key and for the keys that are known, until ctx ends.
 func Serve(ctx context.Context, l net.Listener, key *sig.PrivateKey, known func(sig.PublicKey) bool, h http.Handler, log *slog.Logger) error {
-	cert, err := certificate(key)
+	cert, err := certificate(key, "")
 	if err != nil {
 		return err
 	}
@@ -100,6 +101,10 @@ func (g *Group) ForReplicas(h http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if id := g.Caller(r); id == 0 || id == g.self {
 			http.Error(w, "only the other replicas may call this", http.StatusForbidden)
+			return
+		}
+		if err := g.checkRules(r); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
 		h(w, r)
