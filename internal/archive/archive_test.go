@@ -192,7 +192,7 @@ func TestErasureSkippedWhileAwayIsCarriedOut(t *testing.T) {
 	saved := erasure.Saved{Size: peer.Log.Size(), Chain: founded(t), Marked: func(m rules.Mark) bool { return m.Index == keys[1].Index }}
 	a := open(t, t.TempDir(), Options{Peers: []string{serve(t, peer)}, Key: operator, Saved: func() erasure.Saved { return saved }})
 	s := skeleton(t, peer, peer.Log.Size())
-	must(t, a.CatchUp(s.Size(), s.Root(), nil))
+	must(t, a.CatchUp(t.Context(), s.Size(), s.Root(), nil))
 	maintain(t, a, func() bool { return holds(a, keys[0]) })
 	if _, err := a.Document(keys[1]); !errors.Is(err, document.ErrNotHeld) {
 		t.Fatalf("the erased document: %v", err)

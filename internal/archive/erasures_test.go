@@ -168,7 +168,7 @@ func TestArchiveIsNotCompleteFromACatchUpUntilItsDocumentsCome(t *testing.T) {
 	change, data := logtest.Evidence(2)
 	key := document.Key{Index: peer.Log.Size(), Hash: data.Hash()}
 	must(t, errors.Join(peer.Documents.Put(document.Document{Key: key, Data: data}), peer.Log.Append([][]byte{change})))
-	must(t, a.CatchUp(peer.Log.Size(), skeleton(t, peer, peer.Log.Size()).Root(), nil))
+	must(t, a.CatchUp(t.Context(), peer.Log.Size(), skeleton(t, peer, peer.Log.Size()).Root(), nil))
 	if maintain(t, a, a.Complete); !holds(a, key) {
 		t.Error("it is complete without the new entry's document")
 	}

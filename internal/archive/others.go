@@ -143,12 +143,12 @@ func (a *Archive) directoryLogs() (logs []*logstore.Copy) {
 	return logs
 }
 
-func (a *Archive) peerLogs() []logstore.Source { return a.peerLogsWithin(tiles.RequestTimeout) }
+func (a *Archive) peerLogs() []logstore.Source { return a.peerLogsWithin(a.ctx, tiles.RequestTimeout) }
 
-func (a *Archive) peerLogsWithin(limit time.Duration) (logs []logstore.Source) {
+func (a *Archive) peerLogsWithin(ctx context.Context, limit time.Duration) (logs []logstore.Source) {
 	_, peers := a.others()
 	for _, p := range peers {
-		logs = append(logs, tiles.NewClient(a.ctx, p.URL+logPrefix, p.client).Within(limit))
+		logs = append(logs, tiles.NewClient(ctx, p.URL+logPrefix, p.client).Within(limit))
 	}
 	return logs
 }
@@ -159,13 +159,13 @@ const longestTileWait = 20 * time.Minute
 // CatchUp extends the log, from the first copy that can, to the tree with that
 // size and root. The caller trusts those and the holes. Maintain then fetches
 // the documents and whatever entries were jumped over.
-func (a *Archive) CatchUp(size uint64, root merkle.Hash, holes merkle.Holes) error {
+func (a *Archive) CatchUp(ctx context.Context, size uint64, root merkle.Hash, holes merkle.Holes) error {
 	if a.Log.Size() >= size {
 		return a.Log.CatchUp(a.Log, size, root, holes)
 	}
 	defer a.Recheck()
 	limit := a.tileLimit.Between(tiles.RequestTimeout, longestTileWait)
-	sources := a.peerLogsWithin(limit)
+	sources := a.peerLogsWithin(ctx, limit)
 	for _, c := range a.directoryLogs() {
 		if c.Size() >= size {
 			// A directory is quicker than any peer.
@@ -180,6 +180,9 @@ func (a *Archive) CatchUp(size uint64, root merkle.Hash, holes merkle.Holes) err
 			return err
 		}
 		faults = errors.Join(faults, err)
+		if ctx.Err() != nil {
+			return faults
+		}
 	}
 	if errors.Is(faults, context.DeadlineExceeded) { // it may be this node's own link that is slow
 		a.tileLimit.Took(limit)

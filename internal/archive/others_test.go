@@ -1,11 +1,15 @@
 package archive
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"meridian.example/cadastre/internal/merkle"
 )
 
 func TestASourceThatWasOutOfReachOnceIsOpenedAgain(t *testing.T) {
@@ -45,5 +49,19 @@ func TestARecordThatANodeFailsToSendIsNotTheEndOfItsChain(t *testing.T) {
 			t.Errorf("with %q failing, it has %d records: %v", failing, len(records), err)
 		}
 		node.Close()
+	}
+}
+
+func TestCatchUpEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	ctx, stop := context.WithCancel(t.Context())
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		stop()
+		<-r.Context().Done()
+	}))
+	defer silent.Close()
+	a := open(t, t.TempDir(), Options{Peers: []string{silent.URL}})
+	if err := a.CatchUp(ctx, 10, merkle.Hash{}, nil); !errors.Is(err, context.Canceled) {
+		t.Errorf("it ended with: %v", err)
 	}
 }

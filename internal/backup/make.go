@@ -140,7 +140,7 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archi
 	}
 	defer func() { err = errors.Join(err, a.SetCopies(nil), a.Close()) }()
 	if a.Log.Size() < held.Skeleton.Size() {
-		if err := extend(a, from, held); err != nil {
+		if err := extend(ctx, a, from, held); err != nil {
 			return nil, err
 		}
 	}
@@ -167,11 +167,11 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archi
 	return missing, err
 }
 
-func extend(a *archive.Archive, from string, held *archive.Proven) error {
+func extend(ctx context.Context, a *archive.Archive, from string, held *archive.Proven) error {
 	if err := a.SetCopies([]string{from}); err != nil {
 		return err
 	}
-	if err := a.CatchUp(held.Skeleton.Size(), held.Skeleton.Root(), held.Skeleton.Holes); err != nil {
+	if err := a.CatchUp(ctx, held.Skeleton.Size(), held.Skeleton.Root(), held.Skeleton.Holes); err != nil {
 		return err
 	}
 	return a.PutCheckpoint(held.Checkpoint.Signed.Bytes())

@@ -232,6 +232,10 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 		m.lacking = false
 		m.archive.Recheck()
 	}
+	if m.refilled != nil {
+		m.refilled()
+		m.refilled = nil
+	}
 	m.markSaved()
 	m.rewindFrom = nil
 	m.waiting.dropBelow(target.Signed.Size)

@@ -85,6 +85,8 @@ type Mirror struct {
 	rewindFrom *uint64 // from where an upload may replace entries, or nil
 	spared     uint64  // the end of the entries that were taken without their documents
 	lacking    bool    // documents of saved entries did not come with them
+	// refilled, if set, lets the archive be complete again once the log has all that was cosigned.
+	refilled func()
 }
 
 // Open opens or creates the mirror's directory. Close it.
@@ -181,7 +183,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 func (m *Mirror) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		m.refill()
+		m.refill(ctx)
 		m.fetchSeed(ctx)
 		m.archive.Maintain(ctx)
 	})
@@ -207,12 +209,15 @@ func (m *Mirror) catchUpEpoch() {
 
 // refill fetches from peers the cosigned entries that damage has cost the log.
 // If that fails, the leader's next push brings them.
-func (m *Mirror) refill() {
+func (m *Mirror) refill(ctx context.Context) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g := m.store.State()
 	if hasCosigned(g) && m.archive.Log.Size() < g.Last.Size {
-		err := m.archive.CatchUp(g.Last.Size, g.Last.Root, m.holes)
+		err := m.archive.CatchUp(ctx, g.Last.Size, g.Last.Root, m.holes)
+		if err != nil {
+			m.refilled = m.archive.ExpectEntries()
+		}
 		m.config.Logger.Warn("the log was shorter than the last checkpoint cosigned", "cosigned", g.Last.Size, "now", m.archive.Log.Size(), "error", err)
 	}
 }

@@ -101,7 +101,7 @@ func (m *Mirror) acceptVerdicts(f *os.File, record *trust.Record) error {
 
 // keepVerdicts checks the lists that are here, and fetches the others, until ctx ends.
 func (m *Mirror) keepVerdicts(ctx context.Context) {
-	const lookEvery, longestPause = time.Second, time.Hour
+	const lookEvery, longestPause = time.Second, time.Minute
 	type attempt struct {
 		next  time.Time
 		pause time.Duration

@@ -1,9 +1,13 @@
 package mirror
 
 import (
+	"context"
 	"net/http/httptest"
 	"os"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/archive"
@@ -82,4 +86,53 @@ func TestLostVerdictsDoNotStopAnIdleLeader(t *testing.T) {
 	f.save() // It cosigned that checkpoint itself.
 	f.restart(func() { f.config.Dir = t.TempDir() })
 	f.save() // It is shown that the checkpoint is saved.
+}
+
+func TestVerdictsAreFetchedSoonAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	const replica = "http://127.0.0.1:1"
+	list := f.quarantine(func(r *trust.Record) { r.Config.Replicas = []string{replica} })
+	f.save(logtest.Tiny(1, 0, 1)...)
+	f.stop()
+	f.stop = func() {}
+	config, source := f.config, t.TempDir()
+	config.Dial = map[string]string{replica: source} // a directory, since the test's clock stands still for a socket
+	synctest.Test(t, func(t *testing.T) {
+		m, err := Open(config)
+		must(t, err)
+		defer m.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer cancel()
+		wg.Go(func() { m.keepVerdicts(ctx) })
+		time.Sleep(3 * time.Hour)
+		must(t, archive.PutQuarantine(source, list))
+		time.Sleep(2 * time.Minute)
+		if !archive.KeepsQuarantine(config.Dir, list.Root()) {
+			t.Error("two minutes after a copy came back, it still lacks them")
+		}
+	})
+}
+
+func TestMirrorThatLacksWhatItCosignedIsNotComplete(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	f.save(logtest.Tiny(0, 0, 10)...)
+	f.stop()
+	f.stop = func() {}
+	synctest.Test(t, func(t *testing.T) {
+		m, err := Open(f.config)
+		must(t, err)
+		defer m.Close()
+		must(t, m.archive.Log.Truncate(5))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		m.refill(ctx)
+		m.archive.Maintain(ctx)
+		if m.archive.Complete() {
+			t.Error("it is complete with half of the entries")
+		}
+	})
 }

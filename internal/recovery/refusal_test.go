@@ -129,7 +129,7 @@ func (s *scene) branch(junk string, witnesses []*node) (*checkpoint.Signed, *rec
 	s.check(archive.Clone(s.history.Copy("backup0"), dir))
 	a := must(archive.Open(dir, archive.Options{Peers: []string{s.mirrors[0].url}}))
 	defer func() { s.check(a.Close()) }()
-	s.check(a.CatchUp(s.Head.Size, s.Head.Root, nil))
+	s.check(a.CatchUp(s.Context(), s.Head.Size, s.Head.Root, nil))
 	s.check(a.Log.Append([][]byte{[]byte(junk)}))
 	tree := checkpoint.Tree{Size: s.Head.Size + 1, Root: must(a.Log.Root(s.Head.Size + 1))}
 	signed := must(s.chain.Current().Signer(s.Key("log"))).Sign(tree)

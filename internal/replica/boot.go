@@ -54,6 +54,14 @@ func (r *Replica) withTrustFile(chain *trust.Chain) *trust.Chain {
 	return longer
 }
 
+// presentRules returns the version of the rules in the newest epoch that this replica has entered.
+func (r *Replica) presentRules() uint32 {
+	if l := r.line.Load(); l != nil {
+		return l.tip().epoch().Config.Rules
+	}
+	return r.known.Load().chain.Current().Config.Rules
+}
+
 // storedCheckpoint returns the archive's checkpoint, if it is sound and from
 // after the latest founding or recovery. Otherwise the note is nil.
 func storedCheckpoint(chain *trust.Chain, a *archive.Archive) *cosigned {
@@ -118,9 +126,17 @@ func (r *Replica) boot(ctx context.Context) (*offer, error) {
 	if err != nil {
 		return nil, err
 	}
+	seeded, err := r.newerSeed()
+	if err != nil {
+		return nil, err
+	}
 	var rebuild *rebuilding
 	for complained := began; ; {
-		o := r.newest(ctx, nil)
+		var hint *checkpoint.Signed
+		if r.line.Load() != nil { // a seed gives only entries, which need a state to apply to
+			hint = seeded
+		}
+		o := r.newest(ctx, hint)
 		err := r.advance(ctx, o)
 		if !isFinal(err) && r.line.Load() == nil && noState == nil {
 			// A mirror that has what the archive lacks may have started since.
@@ -159,6 +175,20 @@ func (r *Replica) boot(ctx context.Context) (*offer, error) {
 			return nil, nil
 		}
 	}
+}
+
+// newerSeed returns the seed's checkpoint if it is newer than this replica's, or else nil. The archive has not
+// adopted such a seed, which is of its own epoch. So it becomes one of the copies to catch up from.
+func (r *Replica) newerSeed() (*checkpoint.Signed, error) {
+	if r.cfg.Seed == "" {
+		return nil, nil
+	}
+	note, _ := checkpoint.Parse(archive.ReadCheckpoint(r.cfg.Seed)) // a founding's or recovery's seed may have none
+	o, err := r.verify(claim{Note: note}, 0)
+	if newer := err == nil && r.known.Load().number().Less(o.number()); !newer {
+		return nil, nil
+	}
+	return note, r.archive.SetCopies(append([]string{r.cfg.Seed}, r.archive.Copies()...))
 }
 
 // loadOrFetch sets the line if it can do so at once, and fails if the replica cannot go on.

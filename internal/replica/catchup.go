@@ -110,13 +110,13 @@ func (r *Replica) advance(ctx context.Context, o *offer) (err error) {
 		return r.save(l, l.find(o.note.Tree), o.note)
 	}
 	defer r.metrics.time("catch_up")()
+	r.await(o.note.Size)
 	var s *state.State
 	if o.from != 0 && (l == nil || o.note.Size-l.base().size() > snapshotEvery) {
 		if o, s, err = r.fetchState(ctx, o); err != nil {
 			return err
 		}
 	}
-	defer r.archive.ExpectEntries()() // for their documents, and any erasures among them
 	if err := r.fetchLog(ctx, l, o); err != nil {
 		return err
 	}
@@ -146,12 +146,12 @@ func (r *Replica) fetchLog(ctx context.Context, l line, o *offer) error {
 	fetch := func() error {
 		size, root := o.note.Size, o.note.Root
 		if o.from != 0 { // the one peer that is known to be up and to have it
-			src := tiles.NewClient(ctx, r.group.URL(o.from)+"/log", r.web)
+			src := tiles.NewClient(ctx, r.group.URL(o.from)+"/log", r.web).WhileArriving()
 			if err := r.archive.Log.CatchUp(src, size, root, holes); err == nil || errors.Is(err, logstore.ErrDiverged) {
 				return err
 			}
 		}
-		return r.archive.CatchUp(size, root, holes)
+		return r.archive.CatchUp(ctx, size, root, holes)
 	}
 	if err := fetch(); !errors.Is(err, logstore.ErrDiverged) {
 		return err

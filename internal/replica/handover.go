@@ -61,9 +61,15 @@ func (r *Replica) fit(w http.ResponseWriter) bool {
 	return fit
 }
 
+// disk returns the worse times of Raft's log and the archive. A round waits for both.
+func (r *Replica) disk() lead.Disk {
+	a, b := r.node.Load().Disk(), r.archiveDisk.Disk()
+	return lead.Disk{Previous: max(a.Previous, b.Previous), Last: max(a.Last, b.Last), Open: max(a.Open, b.Open)}
+}
+
 func (r *Replica) serveDisk(w http.ResponseWriter, _ *http.Request) {
 	if r.fit(w) {
-		writeJSON(w, r.node.Load().Disk())
+		writeJSON(w, r.disk())
 	}
 }
 
@@ -71,11 +77,11 @@ func (r *Replica) serveDisk(w http.ResponseWriter, _ *http.Request) {
 // It runs outside [leader], since a replica whose disk hangs can win an election and never get that far.
 func (r *Replica) watchDisk(ctx context.Context, node *consensus.Node) {
 	for sleep.For(ctx, diskCheckEvery) {
-		if node.Status().Role != "leader" || !node.Disk().Limps() {
+		if node.Status().Role != "leader" || !r.disk().Limps() {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
-		heir, _ := askOthers(asking, r, diskPath, func(other lead.Disk) bool { return node.Disk().YieldsTo(other) })
+		heir, _ := askOthers(asking, r, diskPath, func(other lead.Disk) bool { return r.disk().YieldsTo(other) })
 		cancel()
 		if heir != 0 {
 			r.handOver(heir, "its disk is quicker")

@@ -153,10 +153,25 @@ func (r *Replica) store(rd *round) error {
 			return err
 		}
 	}
+	if !held && rd.isSmall() { // a large one takes long on any disk
+		r.archiveDisk.Start()
+		defer r.archiveDisk.Stop(true)
+	}
 	if err := r.archive.Documents.Put(rd.documents...); err != nil || held {
 		return err
 	}
 	return r.archive.Log.Append(rd.entries)
+}
+
+func (rd *round) isSmall() bool {
+	size := 0
+	for _, e := range rd.entries {
+		size += len(e)
+	}
+	for _, d := range rd.documents {
+		size += len(d.Data)
+	}
+	return size < 1<<20
 }
 
 // truncate drops entries that were never saved, with their documents.

@@ -42,7 +42,11 @@ func (r *Replica) repairQuarantine(ctx context.Context) {
 				return
 			}
 		}
-		r.log.Warn("the recovery's verdicts are missing, and no peer that answers has them: give its --seed", "epoch", recovery.Epoch)
+		others := append(r.mirrorURLs(r.known.Load().chain), r.archive.Copies()...)
+		if list, _ := archive.FindQuarantine(ctx, others, recovery.QuarantineRoot, recovery.Head.Size, r.cfg.Dir); list != nil && restores(list) {
+			return
+		}
+		r.log.Warn("the recovery's verdicts are missing, and no peer or mirror that answers has them: give its --seed", "epoch", recovery.Epoch)
 		if !sleep.For(ctx, pause) {
 			return
 		}

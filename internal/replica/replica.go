@@ -50,7 +50,7 @@ type Config struct {
 	Trust *trust.Chain
 	// Dir holds the archive, and Raft's log under raft/.
 	Dir string
-	// Seed is an archive to start from, if Dir is empty or of an older epoch.
+	// Seed is an archive to start from, if Dir is empty or of an older epoch, or else to catch up from.
 	Seed string
 	// SeedState, if set, yields what the state file of Seed holds, or is closed
 	// without. That spares reading the file. The replica checks it all the same.
@@ -86,7 +86,7 @@ type Replica struct {
 	log       *slog.Logger
 	group     *peer.Group
 	archive   *archive.Archive
-	web       *http.Client // reaches peers' and mirrors' archives
+	web       *http.Client // reaches peers' and mirrors' archives; each call limits its own time
 	cosigners *cosign.Client
 	limits    limits
 	metrics   *metrics
@@ -98,6 +98,8 @@ type Replica struct {
 	// advancing is held by whoever appends to the archive or stores a new line.
 	advancing sync.Mutex
 	line      atomic.Pointer[line]
+	// awaited is the saved size that a catch-up has set out for, and not yet reached.
+	awaited atomic.Pointer[awaited]
 	// known is the newest fully cosigned checkpoint here, even before its state is loaded.
 	known     atomic.Pointer[cosigned]
 	view      atomic.Pointer[server.View]
@@ -116,6 +118,9 @@ type Replica struct {
 	// sender and lostRequests go into each [attempt].
 	sender       uint64
 	lostRequests atomic.Uint64
+
+	// archiveDisk times the storing of rounds, since the archive may be slow while Raft's log is not.
+	archiveDisk consensus.DiskTimer
 
 	meeting sync.Mutex
 	// keyless is the chain of the last meetPeers, if that found no log key. It is guarded by meeting.
@@ -194,9 +199,9 @@ func openReplica(cfg Config) (*Replica, error) {
 		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(),
 	}
 	group.Guest = r.isLogKey
+	group.Rules = r.presentRules
 	r.cosigners.Slack = func() time.Duration { return group.Patience(0) }
 	r.web = direct.Client(group.Transport(direct.NewTransport(direct.Options{Connect: 2 * time.Second, Reply: 30 * time.Second})))
-	r.web.Timeout = time.Minute
 	r.metrics = newMetrics(r)
 	r.savedIn.Store(&lead.Moment{})
 	r.published.Store(&publication{next: newRelay()})

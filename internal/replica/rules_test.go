@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -39,5 +42,24 @@ func TestNewRulesAreAdoptedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
 	g.hold(before, g.save(2, g.fresh()))
 	if got := g.at(2).View().State.Meta().Version; got != rules.Version {
 		t.Fatalf("the state is under version %d", got)
+	}
+}
+
+// Release 0.4.0 would apply version 3 in place of any later one, and seal false states if it led.
+func TestPeersRefuseAReplicaThatLacksTheEpochsRules(t *testing.T) {
+	for _, version := range []uint32{3, 4} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			g := newRegistryUnder(t, 3, version)
+			g.hold(g.save(0, g.fresh()))
+			old, err := peer.NewClient(g.keys[1], g.peers[0]) // as in that release, it names no version
+			check(t, err)
+			defer old.Close()
+			for _, path := range []string{newestPath, "/raft/stream"} {
+				_, err := old.Call(t.Context(), path, nil)
+				if refused := err != nil && strings.Contains(err.Error(), "upgrade it"); refused != (version == 4) {
+					t.Errorf("%s: %v", path, err)
+				}
+			}
+		})
 	}
 }

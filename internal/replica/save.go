@@ -52,6 +52,7 @@ func (r *Replica) publish(l line) error {
 		r.meetPeers(p.chain)
 	}
 	r.line.Store(&l)
+	r.noteReached(p.size())
 	r.published.Swap(&publication{at: time.Now(), witnessed: witnessedAt(p), next: newRelay()}).next.pass()
 	return nil
 }

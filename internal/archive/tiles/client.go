@@ -50,6 +50,8 @@ type Client struct {
 	size   uint64
 	holes  merkle.Holes
 	cache  *hashTiles
+	// arrived, if set, counts the bytes of all replies, and replaces limit. See WhileArriving.
+	arrived *byteCount
 }
 
 // hashTiles remembers tiles of hashes, since a proof asks for one at each of its levels.
@@ -137,7 +139,7 @@ func (c *Client) Checkpoint() ([]byte, error) {
 func (c *Client) Get(path string, limit int64) ([]byte, error) { return c.get(c.ctx, path, limit) }
 
 func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.limit, RequestTimeout))
+	ctx, cancel := c.requestContext(ctx)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.prefix+path, nil)
 	if err != nil {
@@ -150,7 +152,11 @@ func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, err
 		return nil, err
 	}
 	defer resp.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(resp.Body, max(limit, 1024)+1))
+	reply := io.Reader(resp.Body)
+	if c.arrived != nil {
+		reply = io.TeeReader(reply, c.arrived)
+	}
+	body, err := io.ReadAll(io.LimitReader(reply, max(limit, 1024)+1))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", req.URL, err)

@@ -7,21 +7,22 @@ import (
 	"meridian.example/cadastre/internal/replica/lead"
 )
 
-// A diskTimer times the writes to the Raft log.
-type diskTimer struct {
+// A DiskTimer times writes, one at a time. The zero value is ready.
+type DiskTimer struct {
 	mu             sync.Mutex
 	previous, last time.Duration
 	began          time.Time // of the open write, or zero
 }
 
-func (t *diskTimer) start() {
+// Start opens a write.
+func (t *DiskTimer) Start() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.began = time.Now()
 }
 
-// stop ends the open write. One that had nothing to sync says nothing of the disk.
-func (t *diskTimer) stop(synced bool) {
+// Stop ends the open write. One that had nothing to sync says nothing of the disk.
+func (t *DiskTimer) Stop(synced bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if synced {
@@ -31,9 +32,11 @@ func (t *diskTimer) stop(synced bool) {
 	t.began = time.Time{}
 }
 
-// Disk returns how this node's disk has been doing.
-func (n *Node) Disk() lead.Disk {
-	t := &n.disk
+// Disk returns how the disk of this node's Raft log has been doing.
+func (n *Node) Disk() lead.Disk { return n.disk.Disk() }
+
+// Disk returns how long the writes have taken.
+func (t *DiskTimer) Disk() lead.Disk {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d := lead.Disk{Previous: t.previous, Last: t.last}

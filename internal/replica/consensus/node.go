@@ -73,7 +73,7 @@ type Node struct {
 	cfg     Config
 	current atomic.Pointer[session]
 	starts  atomic.Uint64
-	disk    diskTimer
+	disk    DiskTimer
 	vain    vainWaits
 
 	mu       sync.RWMutex

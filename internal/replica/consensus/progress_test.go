@@ -137,7 +137,7 @@ func TestNodeWithTheLongestLogThatCannotCallOutBlocksNobody(t *testing.T) {
 	command, _ := json.Marshal(item{At: 3, Text: "never committed"})
 	check(t, store.begin(store.startTerm+10, 1))
 	extra := &pb.Entry{Term: new(store.startTerm + 10), Index: new(last.Index + 1), Data: envelope(kindCommand, 4, command)}
-	check(t, store.save([]*pb.Message{{Entries: []*pb.Entry{extra}}}, new(diskTimer)))
+	check(t, store.save([]*pb.Message{{Entries: []*pb.Entry{extra}}}, new(DiskTimer)))
 	store.close()
 
 	g.startMute(0)

@@ -46,7 +46,7 @@ type session struct {
 	outbox  map[uint64]chan frame
 	publish func(Status)
 	starts  *atomic.Uint64 // see [Node.Starts]
-	disk    *diskTimer
+	disk    *DiskTimer
 	vain    vainWaits // as they were when the session began
 	holders []uint64  // the other replicas whose logs set the floor
 	// arriving is the frame that is being read from each replica, by number - 1.

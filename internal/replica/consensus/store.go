@@ -105,10 +105,10 @@ func (s *store) begin(term, self uint64) error {
 
 // save carries out the library's MsgStorageAppend requests. They share one
 // sync, so that a slow disk falls no further behind however many come.
-func (s *store) save(requests []*pb.Message, timer *diskTimer) error {
+func (s *store) save(requests []*pb.Message, timer *DiskTimer) error {
 	synced := false
-	timer.start() // before the lock, which a compaction holds while it waits for the disk
-	defer func() { timer.stop(synced) }()
+	timer.Start() // before the lock, which a compaction holds while it waits for the disk
+	defer func() { timer.Stop(synced) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var records []byte

@@ -1,0 +1,42 @@
+package tiles
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// WhileArriving returns a client of the same log whose requests go on until nothing has come for any of
+// them in RequestTimeout, since they share one link. Use it only for a server that is trusted not to trickle.
+func (c *Client) WhileArriving() *Client {
+	other := *c
+	other.arrived = new(byteCount)
+	return &other
+}
+
+type byteCount struct{ atomic.Int64 }
+
+func (n *byteCount) Write(b []byte) (int, error) {
+	n.Add(int64(len(b)))
+	return len(b), nil
+}
+
+// requestContext returns a context that ends when a request is to be given up.
+func (c *Client) requestContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.arrived == nil {
+		return context.WithTimeout(ctx, cmp.Or(c.limit, RequestTimeout))
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for before := c.arrived.Load(); sleep.For(ctx, RequestTimeout); {
+			now := c.arrived.Load()
+			if now == before {
+				cancel(context.DeadlineExceeded)
+			}
+			before = now
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// A slowLink answers from a handler, and takes an hour over each reply.
+type slowLink struct{ http.Handler }
+
+func (l slowLink) RoundTrip(req *http.Request) (*http.Response, error) {
+	req = req.Clone(req.Context())
+	req.Header.Del("Accept-Encoding")
+	reply := httptest.NewRecorder()
+	l.ServeHTTP(reply, req)
+	body := &dripping{req.Context(), reply.Body, 1 + reply.Body.Len()/720}
+	return &http.Response{StatusCode: reply.Code, Header: http.Header{}, Body: io.NopCloser(body)}, nil
+}
+
+type dripping struct {
+	ctx context.Context
+	io.Reader
+	drop int
+}
+
+func (d *dripping) Read(b []byte) (int, error) {
+	if !sleep.For(d.ctx, 5*time.Second) {
+		return 0, d.ctx.Err()
+	}
+	return d.Reader.Read(b[:min(len(b), d.drop)])
+}
+
+func TestCatchUpGoesOnWhileEntriesArrive(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	peer := g.at(0)
+	o := &offer{cosigned: *peer.known.Load(), from: 2}
+	web := *peer.web
+	web.Transport = slowLink{peer.archive.Handler(nil)}
+	synctest.Test(t, func(t *testing.T) {
+		a, err := archive.Open(t.TempDir(), archive.Options{})
+		check(t, err)
+		defer a.Close()
+		r := &Replica{archive: a, group: peer.group, web: &web}
+		check(t, r.fetchLog(t.Context(), nil, o))
+	})
+}
+
+func TestOldDiskCatchesUpFromANewerSeed(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	backup := t.TempDir()
+	var saved savedChange
+	g.rollBack(func() {
+		g.save(0, g.fresh())
+		saved = g.save(0, g.fresh())
+		g.hold(saved)
+		g.awaitWitnesses()
+		g.stop(0)
+		check(t, os.CopyFS(backup, os.DirFS(g.data(0))))
+	})
+	g.silence("mirror")
+	warned := g.logs(notServing)
+	g.startFrom(0, backup)
+	g.eventually("it serves, or says why not", func() bool { return warned.Load() || g.at(0).View() != nil })
+	if g.at(0).View() == nil {
+		t.Fatal("it asks for a newer seed")
+	}
+	g.hold(saved)
+	g.silence()
+	g.hold(g.save(0, g.fresh()))
+}
+
+func TestArchiveIsNotCompleteAfterAFailedCatchUp(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	var newer *offer
+	g.rollBack(func() {
+		g.hold(g.save(0, g.fresh()))
+		newer = &offer{cosigned: *g.at(0).known.Load()}
+	})
+	g.silence("mirror")
+	g.start(0)
+	r := g.at(0)
+	g.eventually("it has checked what it holds", r.archive.Complete)
+	if r.take(t.Context(), newer) == nil {
+		t.Fatal("it caught up from nowhere")
+	}
+	// Checking so short a log again takes far less than the two warnings.
+	for range 2 {
+		g.eventually("it says why it does not serve", g.logs(notServing).Load)
+	}
+	if r.archive.Complete() {
+		t.Error("it is complete without entries that it knows to be saved")
+	}
+	g.silence()
+	g.eventually("it is complete", r.archive.Complete)
+}
+
+func TestMissingVerdictsComeFromAMirror(t *testing.T) {
+	g := newRegistry(t, 1)
+	voided := g.save(0, g.fresh())
+	g.hold(voided)
+	seed := g.recoverWithout(voided)
+	g.wipe(0)
+	g.startFrom(0, seed)
+	g.leading()
+	g.stop(0)
+	check(t, os.Remove(archive.QuarantinePath(g.data(0))))
+	check(t, os.Remove(archive.QuarantinePath(seed)))
+	missing := make(chan struct{}, 1)
+	g.onLog.Store(new(func(message string) {
+		if strings.Contains(message, "verdicts are missing") && len(missing) == 0 {
+			missing <- struct{}{}
+		}
+	}))
+	g.startFrom(0, "")
+	held := func() bool { return archive.ReadQuarantine(g.data(0)).Len() == 1 }
+	g.eventually("it has the verdicts, or says that nobody does", func() bool { return held() || len(missing) > 0 })
+	if !held() {
+		t.Error("it did not ask the mirror")
+	}
+}
