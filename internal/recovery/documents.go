@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/audit"
@@ -62,7 +61,7 @@ func (r *recovery) leaveDocuments(ctx context.Context, result *audit.Result) err
 	if err := result.FinishDocuments(ctx); err != nil {
 		r.Log.Printf("some documents are left to check once writes have resumed")
 	}
-	return r.publish(r.Dir, result.Findings)
+	return r.publish(result.Findings)
 }
 
 // finishDocuments makes the report of a complete recovery final.
@@ -71,7 +70,12 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		return nil
 	}
 	r.Earlier = false
-	result, dir, err := r.documentsToFinish(ctx)
+	if r.examined == nil {
+		if err := r.takeBackFindings(); err != nil {
+			return err
+		}
+	}
+	result, err := r.documentsToFinish(ctx)
 	if err != nil {
 		return err
 	}
@@ -93,7 +97,7 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := r.publish(dir, f); err != nil {
+		if err := r.publish(f); err != nil {
 			return err
 		}
 	}
@@ -101,36 +105,34 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	if err := errors.Join(ctx.Err(), r.addToSeed(restored)); err != nil {
 		return err
 	}
+	if err := r.keepFinalFindings(); err != nil {
+		return err
+	}
 	r.Log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
 	return durable.Remove(r.path(documentsOwed))
 }
 
-// documentsToFinish returns this run's audit or an earlier one's, and where its findings are.
-func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, string, error) {
+// documentsToFinish returns this run's audit or an earlier one's.
+func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error) {
 	chain, err := r.Chain.Extend(r.Record)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
-	sources, dir := r.Sources, r.Dir
+	sources := r.Sources
 	// Mirrors now serve the new epoch's keys, and no longer those that it dropped.
 	dropped := sources.Key != nil && readsDocuments(&r.Chain.Current().Config, sources) && !readsDocuments(&r.Record.Config, sources)
 	if dropped {
 		sources.Key = r.LogKey
 	}
 	if r.examined != nil && !dropped {
-		return r.examined, dir, nil
+		return r.examined, nil
 	}
-	kept := keptDir(r.Dir, &certificate.Certificate{Records: []*trust.Record{r.Record}})
-	if r.examined == nil && exists(kept, audit.FindingsFile) {
-		dir = kept
-	}
-	f, err := audit.ReadFindings(dir)
+	f, err := audit.ReadFindings(r.Dir)
 	if err != nil {
-		return nil, "", fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.path(documentsOwed))
+		return nil, fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.path(documentsOwed))
 	}
 	sources.Locations = append(slices.Clip(sources.Locations), r.path(audit.SeedDir))
-	result, err := audit.ReopenDocuments(ctx, chain, f, sources)
-	return result, dir, err
+	return audit.ReopenDocuments(ctx, chain, f, sources)
 }
 
 func readsDocuments(config *trust.Config, sources audit.Sources) bool {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -34,9 +35,14 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
 		// The addresses were written for the trust file's newest epoch.
 		r.Chain, err = fenced.UpTo(r.trusted).WithAddresses(r.Chain.Addresses()).Extend(fenced.Records(r.trusted)...)
+		r.warnOfUnusedReason(order)
 		return order, err
 	}
 	r.Learn(ctx)
+	// A question that was cut short looks like one that found no newer epoch.
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	e := r.Chain.Current()
 	// Cosigners would leave that record for this one, and the clients that followed it could not.
 	if e.Number > 1 && cosigners.RivalMayHaveOpened(ctx, r.Client, r.Chain) {
@@ -64,10 +70,55 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	if order == nil || order.Record != e.Digest {
 		order = e.Fence(cmp.Or(r.Reason, "recovery"))
 	}
+	if r.Reason != "" && r.Reason != order.Reason && !r.isOrderSigned(order) {
+		r.Log.Printf("drafting the fence again, with the new reason: destroy any copies of the old draft")
+		order = e.Fence(r.Reason)
+	}
+	r.warnOfUnusedReason(order)
 	if err := r.write(TrustFile, r.Chain.Marshal()); err != nil {
 		return nil, err
 	}
 	return order, r.approve(order, FenceFile)
+}
+
+// isOrderSigned reports whether any trustee is known to have signed a fence order.
+func (r *recovery) isOrderSigned(order *trust.Fence) bool {
+	copies := slices.Concat([]trust.Statement{order}, r.Signatures.Copies, r.Signatures.Returned)
+	return slices.ContainsFunc(copies, func(s trust.Statement) bool {
+		return s.Digest() == order.Digest() && len(r.Chain.Current().Config.Signers(s)) > 0
+	})
+}
+
+func (r *recovery) warnOfUnusedReason(order *trust.Fence) {
+	if r.Reason != "" && r.Reason != order.Reason {
+		r.Log.Printf("WARNING: the reason %q is not used, since trustees have signed the fence with the reason %q", r.Reason, order.Reason)
+	}
+}
+
+// dropIdleFence forgets the fence of a closed epoch if it decided nothing, so that the newest epoch gets one.
+// A run that hears from no cosigner cannot know that its trust file is old, and signs such a fence.
+// The caller has seen that no record was drafted.
+func (r *recovery) dropIdleFence(fenced *trust.Epoch) (dropped bool, _ error) {
+	later := r.Chain.Records(fenced.Number)
+	if len(later) == 0 || r.has(finalFile) {
+		return false, nil
+	}
+	held, err := durable.Load(r.path(answersFile), parseAnswers)
+	if err != nil {
+		return false, err
+	}
+	// A few answers may be from cosigners that lag, or they may show that the epoch was open
+	// then. In that case a later recovery has dealt with this incident, and must not be fenced.
+	recovered := slices.ContainsFunc(later, func(record *trust.Record) bool { return record.Kind == trust.Recovery })
+	if len(held) > 0 && (recovered || len(held) >= fenced.Config.Witnesses.Quorum) {
+		return false, nil
+	}
+	r.Log.Printf("epoch %d is closed, and its fence here decided nothing: drafting one for epoch %d", fenced.Number, r.Chain.Current().Number)
+	r.FencedHere = 0
+	if err := durable.Remove(r.path(answersFile)); err != nil {
+		return false, err
+	}
+	return true, durable.Remove(r.path(FenceFile))
 }
 
 // checkAddresses makes sure that quorums of the next epoch's cosigners can be called.

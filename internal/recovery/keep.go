@@ -78,6 +78,14 @@ func keep(dir string, c *certificate.Certificate) error {
 	if exists(kept, CertificateFile) || !exists(dir, CertificateFile) {
 		return nil
 	}
+	return keepResults(dir, kept)
+}
+
+// keepResults links the seed and the files of a certified recovery, in place of any that were kept.
+func keepResults(dir, kept string) error {
+	if err := durable.Remove(filepath.Join(kept, CertificateFile)); err != nil {
+		return err
+	}
 	if exists(dir, audit.SeedDir) {
 		if err := os.RemoveAll(filepath.Join(kept, audit.SeedDir)); err != nil {
 			return err

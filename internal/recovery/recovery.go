@@ -15,7 +15,7 @@
 // full disk or a week of waiting for signatures. Nothing is shown to a witness before
 // the signed record that fixes it is on disk here, and so a second run never contradicts the first.
 // What a run finds on disk it checks first (resume.go, signed.go). A later
-// incident can use the same directory (keep.go).
+// incident can use the same directory (keep.go, renew.go).
 package recovery
 
 import (
@@ -163,6 +163,9 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	if err := r.finishDocuments(ctx); err != nil {
 		return &r.Outcome, fmt.Errorf("the seed is ready, but the report on documents is not final, so run the same command again: %w", err)
 	}
+	if err := r.keepFinalSeed(); err != nil {
+		return &r.Outcome, fmt.Errorf("the seed is ready, but notices need its copy too, so run the same command again: %w", err)
+	}
 	return &r.Outcome, nil
 }
 
@@ -213,7 +216,7 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 	}
 	published := start(func() error {
 		result.DateCauses(ctx)
-		return r.publish(r.Dir, result.Findings)
+		return r.publish(result.Findings)
 	})
 	c, err := r.certify(ctx, result, order)
 	var sums string
@@ -315,7 +318,7 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	}
 	if s.Refusal != nil {
 		r.Findings = r.Survey(ctx, s).Findings
-		return nil, errors.Join(s.Refusal, r.publish(r.Dir, r.Findings))
+		return nil, errors.Join(s.Refusal, r.publish(r.Findings))
 	}
 	result, err := r.Examine(ctx, s, r.Record)
 	if err != nil {
@@ -346,15 +349,15 @@ type examined struct {
 	rivalHeads []checkpoint.Tree
 }
 
-func (r *recovery) publish(dir string, f *audit.Findings) error {
+func (r *recovery) publish(f *audit.Findings) error {
 	var reported sync.WaitGroup
 	defer reported.Wait()
 	reported.Go(func() {
-		if err := report.Write(dir, f); err != nil {
+		if err := report.Write(r.Dir, f); err != nil {
 			r.Log.Printf("going on without the report, since writes are stopped: %v", err)
 		}
 	})
-	return f.Write(dir)
+	return f.Write(r.Dir)
 }
 
 func (r *recovery) path(name string) string { return filepath.Join(r.Dir, name) }

@@ -144,6 +144,11 @@ func (r *recovery) checkComplete(c *certificate.Certificate) error {
 		}
 		dir = r.path(partialSeed)
 	}
+	return r.checkCertifiedSeed(dir, c)
+}
+
+// checkCertifiedSeed says why dir is not the seed that goes with a certificate.
+func (r *recovery) checkCertifiedSeed(dir string, c *certificate.Certificate) error {
 	if !bytes.Equal(archive.ReadCheckpoint(dir), c.Checkpoint.Bytes()) {
 		return fmt.Errorf("%s is gone, or lacks the certificate's checkpoint", dir)
 	}

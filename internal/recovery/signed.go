@@ -197,6 +197,11 @@ func (r *recovery) checkStillOpen(ctx context.Context) error {
 		return nil // nothing is decided yet, and the order will be drafted for the newest epoch
 	}
 	r.Learn(ctx)
+	if own == nil {
+		if dropped, err := r.dropIdleFence(fenced.Current()); dropped || err != nil {
+			return err
+		}
+	}
 	if next := r.Chain.Epoch(fenced.Current().Number + 1); next != nil {
 		r.accepted = next.Record
 	}
