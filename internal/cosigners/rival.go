@@ -41,8 +41,8 @@ func RivalMayHaveOpened(ctx context.Context, client *cosign.Client, chain *trust
 
 // RivalHeads returns the heads of any other records for the chain's newest epoch, which is not the
 // first. It asks all whose answers to its fence show nothing cosigned under the chain's own.
-// enough says that the record of a quorum of witnesses is known.
-func RivalHeads(ctx context.Context, client *cosign.Client, chain *trust.Chain, answers []trust.Answer) (heads []checkpoint.Tree, enough bool) {
+// silent are those whose record is still unknown, or is empty if quorums have cosigned under the chain's.
+func RivalHeads(ctx context.Context, client *cosign.Client, chain *trust.Chain, answers []trust.Answer) (heads []checkpoint.Tree, silent []trust.Cosigner) {
 	ctx, cancel := context.WithTimeout(ctx, learnTimeout)
 	defer cancel()
 	e := chain.Current()
@@ -55,7 +55,7 @@ func RivalHeads(ctx context.Context, client *cosign.Client, chain *trust.Chain, 
 	}
 	// Quorums that have cosigned under this record leave none for a rival, and need nobody from its side.
 	if Quorum(e, known) && mirrorQuorum(e, known) {
-		return nil, true
+		return nil, nil
 	}
 	whom := slices.DeleteFunc(e.Config.Cosigners(), func(c trust.Cosigner) bool { return known[c.Name] != nil })
 	poll := Ask(ctx, whom, func(ctx context.Context, c trust.Cosigner) (*trust.Epoch, error) {
@@ -73,7 +73,12 @@ func RivalHeads(ctx context.Context, client *cosign.Client, chain *trust.Chain, 
 		}
 	}
 	slices.SortFunc(heads, func(a, b checkpoint.Tree) int { return slices.Compare(a.Root[:], b.Root[:]) })
-	return heads, Quorum(e, known, poll.Replies)
+	for _, c := range whom {
+		if _, replied := poll.Replies[c.Name]; !replied {
+			silent = append(silent, c)
+		}
+	}
+	return heads, silent
 }
 
 func mirrorQuorum(e *trust.Epoch, byName ...map[string]*trust.Epoch) bool {

@@ -46,6 +46,16 @@ func (s *scene) cosignOpeningAt(attempt recovery.Options, chain *trust.Chain, no
 }
 
 func TestARulingGetsPastTwoOpeningsOnHeadsOfOneSize(t *testing.T) {
+	getPastTwoOpenings(t, false)
+}
+
+func TestNoRecordIsDraftedWhileTheMirrorsOnAnotherOpeningAreSilent(t *testing.T) {
+	getPastTwoOpenings(t, true)
+}
+
+// getPastTwoOpenings recovers from the first of two openings. With silentSide, only mirrors have
+// taken the second, and they are down at first.
+func getPastTwoOpenings(t *testing.T, silentSide bool) {
 	s := start(t, history.Standard)
 	base := s.planted()
 	rounds := []round{s.grow(base, "x", 2, s.witnesses[:20]...), s.grow(base, "y", 2, s.witnesses[20:]...)}
@@ -60,10 +70,19 @@ func TestARulingGetsPastTwoOpeningsOnHeadsOfOneSize(t *testing.T) {
 	}
 	attempts, chains := s.twoRecords(rulings...)
 	s.cosignOpeningAt(attempts[0], chains[0], slices.Concat(s.witnesses[:20], s.mirrors[:1])...)
-	s.cosignOpeningAt(attempts[1], chains[1], slices.Concat(s.witnesses[20:], s.mirrors[1:])...)
+	otherSide := s.mirrors[1:]
+	if !silentSide {
+		otherSide = slices.Concat(s.witnesses[20:], otherSide)
+	}
+	s.cosignOpeningAt(attempts[1], chains[1], otherSide...)
 
 	s.options = s.attempt("third", rounds[0].dir, filepath.Join(attempts[0].Dir, "seed.partial"))
 	s.options.Chain = chains[0]
+	if silentSide {
+		setDown(true, otherSide...)
+		_, _ = s.refused(audit.NoQuorum)
+		setDown(false, otherSide...)
+	}
 	refusal, _ := s.refused(audit.RivalOpening)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
 	record := s.recover().Record

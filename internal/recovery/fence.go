@@ -35,8 +35,7 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
 		// The addresses were written for the trust file's newest epoch.
 		r.Chain, err = fenced.UpTo(r.trusted).WithAddresses(r.Chain.Addresses()).Extend(fenced.Records(r.trusted)...)
-		r.warnOfUnusedReason(order)
-		return order, err
+		return r.Signatures.WithReason(fenced.Current(), order, r.Reason, r.Log), err
 	}
 	r.Learn(ctx)
 	// A question that was cut short looks like one that found no newer epoch.
@@ -70,29 +69,11 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	if order == nil || order.Record != e.Digest {
 		order = e.Fence(cmp.Or(r.Reason, "recovery"))
 	}
-	if r.Reason != "" && r.Reason != order.Reason && !r.isOrderSigned(order) {
-		r.Log.Printf("drafting the fence again, with the new reason: destroy any copies of the old draft")
-		order = e.Fence(r.Reason)
-	}
-	r.warnOfUnusedReason(order)
+	order = r.Signatures.WithReason(e, order, r.Reason, r.Log)
 	if err := r.write(TrustFile, r.Chain.Marshal()); err != nil {
 		return nil, err
 	}
 	return order, r.approve(order, FenceFile)
-}
-
-// isOrderSigned reports whether any trustee is known to have signed a fence order.
-func (r *recovery) isOrderSigned(order *trust.Fence) bool {
-	copies := slices.Concat([]trust.Statement{order}, r.Signatures.Copies, r.Signatures.Returned)
-	return slices.ContainsFunc(copies, func(s trust.Statement) bool {
-		return s.Digest() == order.Digest() && len(r.Chain.Current().Config.Signers(s)) > 0
-	})
-}
-
-func (r *recovery) warnOfUnusedReason(order *trust.Fence) {
-	if r.Reason != "" && r.Reason != order.Reason {
-		r.Log.Printf("WARNING: the reason %q is not used, since trustees have signed the fence with the reason %q", r.Reason, order.Reason)
-	}
 }
 
 // dropIdleFence forgets the fence of a closed epoch if it decided nothing, so that the newest epoch gets one.

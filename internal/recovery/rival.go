@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/trust"
 )
 
 // Two records for the fenced epoch may have heads on different branches. The opening of the one that
@@ -21,13 +23,14 @@ func (r *recovery) checkRivalHeads(ctx context.Context, result *examined) {
 	if fenced.Number == 1 || f.Refusal != nil {
 		return
 	}
-	heads, enough := cosigners.RivalHeads(ctx, r.Client, r.Chain, result.answers)
+	heads, silent := cosigners.RivalHeads(ctx, r.Client, r.Chain, result.answers)
 	// Cosigners do not leave a longer head, ruling or not.
 	result.rivalHeads = slices.DeleteFunc(heads, func(head checkpoint.Tree) bool {
 		return head.Size > fenced.Record.Head.Size || result.Head.Tree.Contains(head.Size, head.Root)
 	})
 	named := r.Draft.GiveUp
 	unnamed := slices.DeleteFunc(slices.Clone(result.rivalHeads), func(head checkpoint.Tree) bool { return slices.Contains(named.Branches, head) })
+	next, _ := r.chosenKeys(fenced.Record)
 	switch {
 	case len(unnamed) > 0:
 		named.Branches = slices.Concat(named.Branches, unnamed)
@@ -38,11 +41,34 @@ func (r *recovery) checkRivalHeads(ctx context.Context, result *examined) {
 			WayOn: `Members must send again any change that only that branch has. To go on, the trustees say so in public: put the "give_up" object from ` +
 				audit.FindingsFile + ` in their ruling, and run again with --ruling.`,
 		}
-	case !enough:
+	case !hasQuorumWithout(fenced.Config.Witnesses, silent):
 		f.Refusal = &audit.Refusal{
 			Cause:  audit.NoQuorum,
 			Reason: fmt.Sprintf("too many that answered the fence have cosigned nothing in epoch %d, and do not say now which record they took for it", fenced.Number),
 			WayOn:  "Bring those witnesses online, and run again.",
 		}
+	// Silent mirrors may be all that took the other record, and the opening needs them.
+	case !hasServed(fenced.Record, result) && !hasQuorumWithout(next.Mirrors, silent):
+		f.Refusal = &audit.Refusal{
+			Cause:  audit.NoQuorum,
+			Reason: fmt.Sprintf("epoch %d may never have opened, and too many mirrors do not say which record they took for it", fenced.Number),
+			WayOn:  "Bring those mirrors online, at the addresses that the trust file gives, or replace them with --roster, and run again.",
+		}
 	}
+}
+
+// hasServed reports whether the epoch that a record began got past its opening.
+func hasServed(record *trust.Record, result *examined) bool {
+	opening := record.Head.Size + uint64(len(certificate.Entries(record)))
+	return result.Head.Saved >= opening || result.Tree().Size > opening
+}
+
+func hasQuorumWithout(group trust.Group, silent []trust.Cosigner) bool {
+	heard := 0
+	for _, c := range group.Members {
+		if !slices.ContainsFunc(silent, func(s trust.Cosigner) bool { return s.Key == c.Key }) {
+			heard++
+		}
+	}
+	return heard >= group.Quorum
 }

@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replica/operator"
@@ -188,5 +189,20 @@ func TestDirectoryOfAnotherChangeIsNotResumed(t *testing.T) {
 	job.Edit = func(c *trust.Config) { c.LogKey = trusttest.Key("log-3").Public() }
 	if err := job.resume(record); err == nil || !strings.Contains(err.Error(), "another change") {
 		t.Errorf("another change: %v", err)
+	}
+}
+
+func TestAnotherReasonReplacesAnUpkeepsUnsignedFence(t *testing.T) {
+	job, _ := keyRotation(t, rules.Version, operator.Report{Rules: rules.Version, LogKeys: []sig.PublicKey{oldLogKey, newLogKey}})
+	job.Trustees.AtHand = nil
+	for _, job.Reason = range []string{"first", "second"} {
+		_, err := Run(t.Context(), job)
+		if _, waiting := errors.AsType[*ceremony.Waiting](err); !waiting {
+			t.Fatal(err)
+		}
+		order, err := durable.Load(job.path(fenceFile), trust.ParseFence)
+		if err != nil || order.Reason != job.Reason {
+			t.Fatalf("with the reason %q, the fence is %+v: %v", job.Reason, order, err)
+		}
 	}
 }

@@ -1,0 +1,23 @@
+package ceremony
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/trust"
+)
+
+// WithReason returns a drafted order to fence e, with the reason that the operator gives now, if any.
+// Once a trustee is known to have signed the order it stays, since a fence must not wait on its wording.
+func (from Signatures) WithReason(e *trust.Epoch, order *trust.Fence, reason string, log *progress.Log) *trust.Fence {
+	if reason == "" || reason == order.Reason {
+		return order
+	}
+	isSigned := func(s trust.Statement) bool { return s.Digest() == order.Digest() && len(e.Config.Signers(s)) > 0 }
+	if slices.ContainsFunc(slices.Concat([]trust.Statement{order}, from.Copies, from.Returned), isSigned) {
+		log.Printf("WARNING: the reason %q is not used, since the fence has been signed with the reason %q", reason, order.Reason)
+		return order
+	}
+	log.Printf("drafting the fence again, with the new reason: destroy any copies of the old draft")
+	return e.Fence(reason)
+}
