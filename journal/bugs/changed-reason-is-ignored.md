@@ -8,4 +8,4 @@
 
 **Fix.** A fence that no trustee is known to have signed is drafted again. A signed one stays, and the command says so. To refuse would delay a fence, or keep writes stopped, over its wording.
 
-**Test.** `TestAnotherReasonReplacesAFenceThatNobodyHasSigned`.
+**Test.** `TestAnotherReasonReplacesAFenceThatNobodyHasSigned`, `TestAnotherReasonReplacesAnUpkeepsUnsignedFence`.

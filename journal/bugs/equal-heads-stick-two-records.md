@@ -13,6 +13,6 @@ So a change that the other opening saved is lost only as any other can be: the r
 No way without a ruling is safe. Take 40 witnesses, a quorum of 30 and 9 liars, where 16 report opening A, 15 report B and 9 are silent. The silent may be the liars, and then neither opened. Or they are honest and signed A, and 9 of the 15 are liars who signed both: then A had 34, and saved its head.
 The same holds with A and B exchanged, and the reports are the same in all three cases. So a tie broken by the root can drop a saved change unannounced, and signed statuses settle only the easy splits.
 
-What is left: a record that is drafted while every cosigner of the other side is silent gives nothing up, and they do not follow it. `recover` drafts only once it knows the record of a quorum of witnesses, so that takes the mirrors' silence, or liars. A fenced epoch that never served costs one more question.
+What is left: a record that is drafted while every cosigner of the other side is silent gives nothing up, and they do not follow it. `recover` drafts only once it knows the record of a quorum of witnesses, and [now of mirrors](silent-mirrors-hide-a-rival-opening.md), so that takes liars. A fenced epoch that never served costs one more question.
 
 **Test.** `TestARulingGetsPastTwoOpeningsOnHeadsOfOneSize`, and `TestAGateLeavesItsOpeningForAHeadOfOneSizeOnlyIfTheTrusteesGiveItsOwnUp` in place of the test that was expected to fail.
