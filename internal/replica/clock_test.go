@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -35,4 +36,22 @@ func TestWitnessesClocksDecideWhetherATransferHasLapsed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTimeThatPassedWhileTheReplicasWereDownCounts(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.ahead.Store(&map[string]time.Duration{"w1": -time.Hour, "w2": -time.Hour, "w3": -time.Hour, "w4": -time.Hour})
+	g.hold(g.save(0, g.fresh()))
+	g.hold(g.save(0, g.fresh()))
+	g.stop(0)
+	g.ahead.Store(nil)
+	g.intercept.Store(new(func(_ string, r *http.Request) bool { return !strings.HasSuffix(r.URL.Path, "/add-checkpoint") }))
+	g.start(0)
+	g.eventually("the replica leads", func() bool {
+		l := g.at(0).leader.Load()
+		if l != nil && time.Since(l.witnessedNow()) > time.Hour/2 {
+			t.Fatalf("the leader takes it to be %v", l.witnessedNow())
+		}
+		return l != nil
+	})
 }

@@ -36,6 +36,7 @@ type leader struct {
 	wake     chan struct{} // a change was admitted
 	upkeeps  chan upkeepRequest
 	asking   atomic.Pointer[asker]
+	clocks   atomic.Pointer[clockReading]
 	stopping atomic.Bool
 	proven   atomic.Bool // it has had a quorum
 	began    time.Time
@@ -200,6 +201,7 @@ func (l *leader) saveTip() error {
 		if err != nil {
 			return err
 		}
+		l.readClocks(tip.epoch(), note)
 		done := l.metrics.time("commit_cosignatures")
 		if err := l.commit(tip.size(), cosignedCommand(note)); err != nil {
 			return err

@@ -140,9 +140,8 @@ type cosigned struct {
 
 // A publication marks one change of the view.
 type publication struct {
-	at        time.Time
-	witnessed time.Time // the same moment, by the witnesses' clocks
-	next      relay     // starts at the next
+	at   time.Time
+	next relay // starts at the next
 	// stopped is a leader's refusal of all changes, if one has been heard since.
 	stopped atomic.Pointer[decision]
 }

@@ -53,6 +53,6 @@ func (r *Replica) publish(l line) error {
 	}
 	r.line.Store(&l)
 	r.noteReached(p.size())
-	r.published.Swap(&publication{at: time.Now(), witnessed: witnessedAt(p), next: newRelay()}).next.pass()
+	r.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass()
 	return nil
 }

@@ -6,8 +6,8 @@
 
 **Cause.** Admission read the leader's own clock. The audit, which lists lapsed transfers, goes by the witnesses' times.
 
-**Fix.** Admission takes the tenth newest of 40 witnesses' timestamps on the last saved checkpoint, and adds the time since, on the monotonic clock.
-A first version read the checkpoint and the moment of its publication apart, which could count one wait twice. They are now stored together.
+**Fix.** Admission takes the tenth newest of 40 witnesses' timestamps on the last checkpoint that this leader had cosigned, and adds the time since, on the monotonic clock.
+The first version took any published checkpoint, which [lost the time of an outage](core-restart-saves-a-lapsed-sale.md). Until its first quorum, a leader goes by its own clock.
 A transfer that is admitted just before its expiry can still be cosigned after it.
 
 **Test.** `TestWitnessesClocksDecideWhetherATransferHasLapsed`.
