@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/witness"
@@ -176,13 +177,10 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage, until uint64
 		return m.conflict()
 	}
 	fresh := p.entries[size-p.start : min(p.end, until)-p.start]
-	ready, refused := m.takeDocuments(size, fresh)
-	if ready > 0 {
-		if err := log.AppendAround(fresh[:ready], m.holes); err != nil {
-			return err
-		}
+	if err := m.checkDocuments(size, fresh); err != nil {
+		return err
 	}
-	return refused
+	return log.AppendAround(fresh, m.holes)
 }
 
 // provePackage checks that p is in the target's tree. The trustees' records vouch for a hole.
@@ -200,6 +198,30 @@ func (m *Mirror) provePackage(target *gate.Approval, p *entryPackage, holes merk
 	sub := merkle.RootOf(append(tile, p.entries...), p.tileStart(), holes)
 	if err := merkle.CheckSubtree(p.proof, p.tileStart(), p.end, sub, target.Signed.Size, target.Signed.Root); err != nil {
 		return gate.Refuse(http.StatusUnprocessableEntity, "%v", err)
+	}
+	return nil
+}
+
+// checkDocuments refuses entries whose documents have not come. It spares those
+// that are saved already: a holder may have erased theirs since, and other
+// mirrors have them.
+func (m *Mirror) checkDocuments(first uint64, entries [][]byte) error {
+	var keys []document.Key
+	for i, e := range entries {
+		keys = document.Needed(keys, first+uint64(i), e)
+	}
+	for _, k := range keys {
+		_, err := m.archive.Documents.Get(k)
+		switch {
+		case err == nil || m.archive.Documents.Erased(k):
+		case !errors.Is(err, document.ErrNotHeld):
+			return err
+		case k.Index < m.notes.Claimed():
+			m.lacking = true
+			m.spared = max(m.spared, k.Index+1)
+		default:
+			return gate.Refuse(statusNeedsDocument, "%v; send it to %s first", err, addDocumentsPath)
+		}
 	}
 	return nil
 }
@@ -238,7 +260,6 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 	}
 	m.markSaved()
 	m.rewindFrom = nil
-	m.waiting.dropBelow(target.Signed.Size)
 	line, err := m.store.Commit(target, time.Now())
 	if gate.StatusOf(err) == http.StatusConflict {
 		return none, m.conflict()

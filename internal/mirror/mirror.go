@@ -80,7 +80,6 @@ type Mirror struct {
 	epoch      *trust.Epoch // that the fields below are for
 	holes      merkle.Holes
 	pending    pending
-	waiting    waiting
 	notes      proof.Notes
 	rewindFrom *uint64 // from where an upload may replace entries, or nil
 	spared     uint64  // the end of the entries that were taken without their documents
@@ -148,7 +147,7 @@ func (m *Mirror) followEpoch() error {
 		return err
 	}
 	m.epoch, m.holes = e, holes
-	m.pending, m.waiting, m.rewindFrom = pending{}, waiting{}, nil
+	m.pending, m.rewindFrom = pending{}, nil
 	m.loadNotes(chain)
 	m.archive.SetPeers(m.peers(), m.config.Key)
 	return nil

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 )
 
-// A mirror stores a document only with its entry, and a leader that lacks a quorum soon resigns.
+// A leader that lacks a quorum soon resigns, and the next resumes where the mirror's log ends.
 // One package can name a gigabyte of documents, so they go in steps, each followed by its entries.
 
 // maxStep bounds the documents of a step, in bytes, unless they are all of one entry.

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/certificates"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/witness"
@@ -141,6 +142,19 @@ func (m *Mirror) serveAddCosigned(w http.ResponseWriter, r *http.Request) ([]byt
 		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}
 	return nil, m.addCosigned(s)
+}
+
+// serveAddDocuments stores documents before anything shows that an entry names them.
+// They may be the last copies of saved ones, which no sender is asked for again.
+func (m *Mirror) serveAddDocuments(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+	if g := m.store.State(); g.Fence != nil {
+		return nil, gate.Refuse(http.StatusGone, "epoch %d is fenced", g.Fence.Epoch)
+	}
+	batch := m.archive.Documents.NewBatch()
+	if err := document.ReadPack(r.Body, batch.Add); err != nil {
+		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
+	}
+	return nil, batch.Flush()
 }
 
 func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
