@@ -10,6 +10,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
+| [changed-reason-is-ignored](changed-reason-is-ignored.md) | A changed `--reason` was silently ignored once the fence was drafted |
 | [client-clock-step-stops-following](client-clock-step-stops-following.md) | After its clock was put back, a running client could not follow a recovery |
 | [client-concurrent-calls-take-stale-answer](client-concurrent-calls-take-stale-answer.md) | While one call looked for a newer checkpoint, the others returned the old one |
 | [client-create-wipes-after-restamp](client-create-wipes-after-restamp.md) | `record create` and `contact add` wiped a colleague's change |
@@ -60,6 +61,9 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
 | [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
+| [core-catch-up-capped-at-a-minute](core-catch-up-capped-at-a-minute.md) | A replica that was behind by large entries never caught up on a modest link |
+| [core-catch-up-outlasts-sigterm](core-catch-up-outlasts-sigterm.md) | A catch-up did not end when the node was told to stop |
+| [core-complete-after-a-failed-catch-up](core-complete-after-a-failed-catch-up.md) | "The archive is complete" was logged by a node that knew that it was behind |
 | [core-empty-replica-exits-after-move-to-tls](core-empty-replica-exits-after-move-to-tls.md) | After the mirrors moved to TLS, a replica with an empty disk could not start |
 | [core-follower-with-hung-disk-wins-election](core-follower-with-hung-disk-wins-election.md) | A follower whose disk hung won an election, and led without doing anything |
 | [core-frozen-tls-witnesses-use-up-descriptors](core-frozen-tls-witnesses-use-up-descriptors.md) | The leader leaked two sockets a second for each frozen HTTPS witness |
@@ -67,11 +71,14 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-lagging-mirror-is-fed-for-ever](core-lagging-mirror-is-fed-for-ever.md) | A mirror that was behind by two minutes of documents never caught up once it was needed |
 | [core-leader-clock-logs-lapsed-sale](core-leader-clock-logs-lapsed-sale.md) | The leader's clock decided whether a transfer had lapsed |
 | [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
+| [core-missing-verdicts-stay-missing](core-missing-verdicts-stay-missing.md) | A recovery's verdicts stayed missing though a copy had them |
 | [core-old-address-beats-signed-url](core-old-address-beats-signed-url.md) | An old unsigned address hid the URL that an upkeep signed, and writes stopped |
 | [core-refused-for-a-rival-that-is-lost](core-refused-for-a-rival-that-is-lost.md) | A valid change was refused because of a sale that was never logged |
 | [core-replica-panics-as-its-log-reloads](core-replica-panics-as-its-log-reloads.md) | A replica panicked just after its disk was well again |
+| [core-restart-saves-a-lapsed-sale](core-restart-saves-a-lapsed-sale.md) | A sale that lapsed while the replicas were down was saved when they returned |
 | [core-slow-cosigners-topple-every-leader](core-slow-cosigners-topple-every-leader.md) | If the quorum took over 5 s, every leader resigned in its second round |
 | [core-slow-mirror-disk-refuses-most-writes](core-slow-mirror-disk-refuses-most-writes.md) | With a slow disk in the quorum, the leader refused half of all changes |
+| [core-tls-move-leaves-mirrors-old-peers](core-tls-move-leaves-mirrors-old-peers.md) | The move to TLS left the first mirrors with `http://` peers |
 | [core-two-stale-mirrors-hide-the-far-one](core-two-stale-mirrors-hide-the-far-one.md) | Two stale mirrors that answered first hid the one that had the log |
 | [cosigner-audit-calls-a-hole-damage](cosigner-audit-calls-a-hole-damage.md) | After a `give_up`, every audit called sound copies damaged |
 | [cosigner-far-witness-never-rejoins](cosigner-far-witness-never-rejoins.md) | A far witness that restarted cosigned nothing while members kept writing |
@@ -149,6 +156,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [lead-void-pass-applies-a-forgery](lead-void-pass-applies-a-forgery.md) | One run of `recover --irregular void` certified an unchecked theft |
 | [lead-watch-revives-removed-key](lead-watch-revives-removed-key.md) | An old order or grant, logged again, made a theft look like the holder's own change |
 | [leader-on-thin-link-keeps-the-lead](leader-on-thin-link-keeps-the-lead.md) | A leader whose links alone were thin kept the lead, and stopped all writes |
+| [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
@@ -158,6 +166,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
 | [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
+| [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice tells of a transfer that was given up |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
@@ -188,6 +197,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [operator-upgrade-after-recovery-stops-writes](operator-upgrade-after-recovery-stops-writes.md) | A mirror without a recovery's verdicts stopped an idle leader |
 | [operator-upkeep-takes-key-with-two-roles](operator-upkeep-takes-key-with-two-roles.md) | An upkeep took a registrar's key as a trustee's |
 | [operator-voided-erasure-stays-erased](operator-voided-erasure-stays-erased.md) | An erasure that a recovery set aside stayed in force on old directories |
+| [ops-audit-during-refusal-hides-incident](ops-audit-during-refusal-hides-incident.md) | An audit while the opening was refused left the finished recovery without its findings |
+| [ops-interrupted-recover-fences-old-epoch](ops-interrupted-recover-fences-old-epoch.md) | After Ctrl-C, or a run without the network, the same `recover` was refused for good |
+| [ops-newer-seed-is-ignored](ops-newer-seed-is-ignored.md) | The manual's remedy for an old disk, a newer `--seed`, did nothing |
+| [ops-rewritten-seed-never-reaches-notices](ops-rewritten-seed-never-reaches-notices.md) | Once a seed had been written again, `notices` failed for good |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
@@ -265,6 +278,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [replica-returning-replicas-ack-what-they-lack](replica-returning-replicas-ack-what-they-lack.md) | Returning replicas acknowledged Raft entries that they never stored |
 | [replica-slow-disks-never-elect](replica-slow-disks-never-elect.md) | On slow disks, replicas that were behind started over before any election could end |
 | [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
+| [review-list-and-upkeep-documents](review-list-and-upkeep-documents.md) | The review list drops older actions, and an upkeep keeps no documents |
 | [rival-recovery-drops-what-an-upkeep-saved](rival-recovery-drops-what-an-upkeep-saved.md) | The way past two records dropped a change that an upkeep's opening had saved |
 | [rules-delete-at-leaves-overlap](rules-delete-at-leaves-overlap.md) | `record delete --at` left two assignments that overlapped without nesting |
 | [rules-draft-undoes-a-later-removal](rules-draft-undoes-a-later-removal.md) | A draft that never saw a removal undid it |
@@ -289,6 +303,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
+| [silent-mirrors-hide-a-rival-opening](silent-mirrors-hide-a-rival-opening.md) | A record drafted while the mirrors of a rival opening were silent could never open |
 | [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
