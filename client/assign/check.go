@@ -55,19 +55,13 @@ func (p *Plan) checkSteps(options Options) error {
 	return errors.Join(problems...)
 }
 
-// selectFields returns the fields that a row is to write, and the names of its empty cells that keep theirs.
-func (o Options) selectFields(row Row) (want map[string]string, kept []string) {
-	want = map[string]string{}
-	for name, value := range row.Fields {
-		switch {
-		case slices.Contains(o.Omit, name):
-		case value == "" && o.EmptyCells == KeepFields:
-			kept = append(kept, name)
-		default:
-			want[name] = value
-		}
-	}
-	return want, kept
+// selectFields returns the fields of a row, without those that the options leave alone.
+func (o Options) selectFields(row Row) map[string]string {
+	want := maps.Clone(row.Fields)
+	maps.DeleteFunc(want, func(name, value string) bool {
+		return slices.Contains(o.Omit, name) || value == "" && o.EmptyCells == KeepFields
+	})
+	return want
 }
 
 // normalised returns the options with their names as the columns have them. A

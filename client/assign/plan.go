@@ -135,9 +135,6 @@ func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []st
 			add(0, entry.CodeDeleteRecord, piece.Name, piece.Range, nil)
 		default:
 			p.Unlisted, after = append(p.Unlisted, piece.Name), append(after, Row{Range: piece.Range})
-			if sent.deletes(piece) {
-				add(0, entry.CodeCreateRecord, piece.Name, piece.Range, piece.Fields)
-			}
 		}
 	}
 	if options.Prune {
@@ -153,11 +150,11 @@ func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []st
 	}
 	for _, row := range rows {
 		steps := len(p.Steps)
-		want, kept := options.selectFields(row)
+		want := options.selectFields(row)
 		var covered []number.Range
 		for _, piece := range pieces[row.Range] {
 			covered = append(covered, piece.Range)
-			action, fields := sent.overtake(piece, want, kept)
+			action, fields := sent.overtake(piece, want)
 			if len(fields) > 0 || action == entry.CodeCreateRecord {
 				add(row.Line, action, piece.Name, piece.Range, fields)
 			}

@@ -81,19 +81,12 @@ func outranks(later, earlier *entry.RecordOp) bool {
 	return false
 }
 
-// deletes reports whether an unsettled step would delete some of a piece.
-func (u unsettled) deletes(piece state.Record) bool {
-	return slices.ContainsFunc(u[piece.Name], func(op *entry.RecordOp) bool {
-		return op.Action == entry.CodeDeleteRecord && op.Addresses.Overlaps(piece.Range)
-	})
-}
-
-// overtake returns the step that gives a piece the fields that its row wants, and that keeps any
-// unsettled step from undoing those or removing a kept one. An edit with no fields is no step.
+// overtake returns the step that gives a piece the fields that its row wants, and that keeps
+// any unsettled step from undoing those. An edit with no fields is no step.
 //
-// A step that writes a value where the row has none is left to land: it undoes nothing
-// that the row asks for, and may be that of another file's run that is still going.
-func (u unsettled) overtake(piece state.Record, want map[string]string, kept []string) (entry.Code, map[string]string) {
+// A step that undoes nothing that the file asks for is left to land. It may be that
+// of another run that is still going, and overtaking it would undo a saved change.
+func (u unsettled) overtake(piece state.Record, want map[string]string) (entry.Code, map[string]string) {
 	fields := differences(piece.Fields, want)
 	for _, op := range u[piece.Name] {
 		if !op.Addresses.Overlaps(piece.Range) {
@@ -101,11 +94,6 @@ func (u unsettled) overtake(piece state.Record, want map[string]string, kept []s
 		}
 		sent := op.Fields.Map()
 		undone := differences(sent, want)
-		for _, name := range kept {
-			if sent[name] == "" && piece.Fields[name] != "" {
-				undone[name] = piece.Fields[name]
-			}
-		}
 		if op.Action == entry.CodeDeleteRecord || op.Action == entry.CodeCreateRecord && len(undone) > 0 {
 			return entry.CodeCreateRecord, recreated(piece.Fields, want) // only a creation outranks those
 		}

@@ -12,4 +12,6 @@ they were compared with the notes, and unlisted records were never compared.
 
 Overtaking every noted step to whatever the run leaves alone was rejected. A run of another file that is still going has its steps in the notes too, and its saved values would be put back.
 
-**Test.** `TestLateStepChangesNothingThatASyncRemovedOrKept`.
+**Partly undone.** Writing a kept field or record again had the same fault: see [client-sync-revives-a-saved-deletion](client-sync-revives-a-saved-deletion.md). Those two kinds are open again.
+
+**Test.** `TestLateStepCreatesNothingAcrossAPrunedRecord`, and `TestKnownIssueLateStepRemovesWhatASyncLeftAlone` for what is open.
