@@ -97,7 +97,7 @@ func (c *Client) FindLogged(ctx context.Context, s history.Subject, changes ...*
 		for _, item := range h.Items {
 			// An order can still be logged after a copy that the trustees did not sign.
 			change := sought[item.ID]
-			if change != nil && (item.Trustees || !signers.Quorum(c.Chain().Current(), signers.Of(change))) {
+			if change != nil && (item.Trustees || !signers.AddsOrder(c.Chain(), change.Context, signers.Of(change), item.Signers)) {
 				delete(sought, item.ID)
 				found = append(found, item)
 			}

@@ -14,7 +14,7 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// A change's ID does not cover its signatures, and no ID is logged twice. So the log's
+// A change's ID does not cover its signatures, and no change is logged twice. So the log's
 // copy may have other signatures than were sent, and sending it again cannot alter that.
 // It is harmless if a colleague submitted first. It is not if the copy lacks a signature
 // that counts: an order is then no order, or the next recovery finds it unauthorized.
@@ -46,7 +46,7 @@ func (c *Client) checkSigners(ctx context.Context, head *Head, index uint64, w *
 	}
 	undersigned := &UndersignedError{index, missing}
 	byTrustees := signers.Quorum(signers.EpochAt(head.chain, index), have)
-	if index >= maxJudged || !byTrustees && signers.Quorum(head.chain.Current(), slices.Concat(have, missing)) {
+	if index >= maxJudged || !byTrustees && signers.AddsOrder(head.chain, logged.Context, slices.Concat(have, missing), have) {
 		return undersigned
 	}
 	ctx, cancel := context.WithTimeout(ctx, judgeFor)

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
@@ -137,6 +138,27 @@ func TestContactThatARecoverySetAsideClearsNoCopy(t *testing.T) {
 		_, err := c.Submit(t.Context(), &client.Change{Change: change})
 		if _, lacks := errors.AsType[*client.UndersignedError](err); lacks != (signers[0] == "thief") || !lacks && err != nil {
 			t.Errorf("logged with the signature of %s alone: %v", signers[0], err)
+		}
+	}
+}
+
+func TestContactsCopyIsNotTakenForAnOrderWhoseTrusteeWasReplaced(t *testing.T) {
+	r := servertest.New(t)
+	alice := r.Member("ALICE", "10.1.0.0/16")
+	order := r.Change(assignment(alice, "10.1.1.0/24"), "trustee-2", "trustee-3", "trustee-4")
+	r.Forge(resigned(order, "ALICE").Change, resigned(order, "ALICE").Change)
+	r.Recover(func(record *trust.Record) {
+		record.Kind, record.Pool, record.StateRoot = trust.Upkeep, entry.Setup{}, trust.Hash{}
+		record.Config.Trustees[4].Key = trusttest.Key("successor").Public()
+	})
+	c := open(t, r.Trust, t.TempDir(), servertest.Serve(t, r, server.Config{Index: r.Index()}))
+	_, err := c.Submit(t.Context(), &client.Change{Change: order})
+	if _, ok := errors.AsType[*client.UndersignedError](err); !ok {
+		t.Errorf("got %v", err)
+	}
+	for copied, want := range map[*entry.Change]int{order: 0, resigned(order, "ALICE").Change: 1} {
+		if found := must(c.FindLogged(t.Context(), history.Subject{Holder: alice}, copied)); len(found) != want {
+			t.Errorf("the change with %d signatures is found %d times", len(copied.Signatures), len(found))
 		}
 	}
 }

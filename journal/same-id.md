@@ -6,6 +6,7 @@ A change's ID does not cover its signatures, and no change is logged twice. So a
 |---|---|
 | Is proven to have had enough authority by itself | Saved, at that index. A second clerk, or a third manager of two, changes nothing. |
 | Is no order, and the submission is one | It is another change, and is judged and logged like any order. |
+| Is no order, and the submission was one before an upkeep or a recovery | Saved at the order's own index if it was logged. Otherwise refused, as `not-an-order`. |
 | Lacks a signature that it may need | The client returns the receipt with an `UndersignedError`, and commands exit 4. |
 
 The last was "unknown", as was the first. But sending a change again cannot alter the log's copy, so "unknown" never ended. A copy is judged by

@@ -79,47 +79,14 @@ func (l *leader) findRepeat(ctx context.Context, c logged) decision {
 
 // namesTrustees reports whether c bears signatures, good or not, of a quorum of the trustees.
 func namesTrustees(e *trust.Epoch, c *entry.Change) bool {
-	if len(c.Signatures) < e.Config.TrusteeQuorum {
-		return false
-	}
+	return len(c.Signatures) >= e.Config.TrusteeQuorum && signers.Quorum(e, namedKeys(c))
+}
+
+// namedKeys returns the keys of c's signatures, good or not.
+func namedKeys(c *entry.Change) []sig.PublicKey {
 	keys := make([]sig.PublicKey, len(c.Signatures))
 	for i, s := range c.Signatures {
 		keys[i] = s.Key
 	}
-	return signers.Quorum(e, keys)
-}
-
-// unlessLoggedAsLess returns saved, unless c is an order and the log's copy is none.
-// That copy had no rank, so whatever it wrote may have been overwritten by its signer.
-// It is named where the rules refuse the order, and by a leader of release 0.4.0.
-func (r *Replica) unlessLoggedAsLess(c *entry.Change, saved decision) decision {
-	base := r.line.Load().base()
-	if !namesTrustees(base.epoch(), c) || c.Context != base.epoch().Context {
-		return saved
-	}
-	if !rules.IsOrder(base.state, &rules.Act{Op: c.Op, Signers: signers.Of(c)}) {
-		return saved
-	}
-	signed, err := r.trusteesSigned(saved.Index)
-	if err != nil {
-		return inDoubt(err)
-	}
-	if signed {
-		return saved
-	}
-	return undone(&rules.Refusal{Code: "not-an-order", Reason: fmt.Sprintf(
-		"entry %d is this change without the trustees' signatures, so it is no order, and this one could not follow it: look at what that did, and draft again whatever is still wanted", saved.Index)})
-}
-
-// trusteesSigned reports whether a quorum of the trustees of its day signed the saved change at index.
-func (r *Replica) trusteesSigned(index uint64) (bool, error) {
-	b, err := r.archive.Log.Entry(index)
-	var c *entry.Change
-	if err == nil {
-		c, err = entry.ParseChange(b)
-	}
-	if err != nil {
-		return false, fmt.Errorf("entry %d has its ID, and cannot be read: %w", index, err)
-	}
-	return signers.Quorum(signers.EpochAt(r.line.Load().tip().chain, index), signers.Of(c)), nil
+	return keys
 }

@@ -26,8 +26,9 @@ type lessee struct {
 	block number.Range
 }
 
-func newLessee(t *testing.T) lessee {
-	g := newRegistry(t, 1)
+func newLessee(t *testing.T) lessee { return lesseeOf(newRegistry(t, 1)) }
+
+func lesseeOf(g *registry) lessee {
 	key, numbers := testKey("ACME"), g.fresh()
 	g.save(0, numbers)
 	enrolment := g.sign(&entry.Enrol{

@@ -93,13 +93,26 @@ func (r *Replica) locate(id entry.ID) (uint64, bool) {
 
 // unlessSaved returns refusal, unless an earlier submission put c in the log.
 func (r *Replica) unlessSaved(ctx context.Context, c logged, refusal decision) decision {
-	l := r.line.Load()
-	if l == nil || refusal.Again {
+	if r.line.Load() == nil || refusal.Again {
 		return refusal
 	}
+	if d := r.findSaved(ctx, c, refusal.Reason); d.Outcome != "" {
+		return d
+	}
+	if c.order && refusal.Outcome == api.Refused && !refusal.Retry { // a contact's copy may be why, and unlessLoggedAsLess then says so
+		c.order = false
+		return r.unlessSaved(ctx, c, refusal)
+	}
+	return refusal
+}
+
+// findSaved looks in this replica's log for a change that is about to be refused for a reason.
+// The decision has no outcome if the change is not there.
+func (r *Replica) findSaved(ctx context.Context, c logged, reason string) decision {
+	l := r.line.Load()
 	for key := range c.keys {
 		if _, ok := l.open(key); ok {
-			return inDoubt(fmt.Errorf("the change is in the log, but not yet saved: %s", refusal.Reason))
+			return inDoubt(fmt.Errorf("the change is in the log, but not yet saved: %s", reason))
 		}
 	}
 	// An older copy comes before a recent one that the trustees signed.
@@ -108,7 +121,7 @@ func (r *Replica) unlessSaved(ctx context.Context, c logged, refusal decision) d
 	if !found {
 		var err error
 		if index, found, err = r.findOld(ctx, l.tip().chain, c, end); err != nil {
-			return inDoubt(fmt.Errorf("it is refused (%s) unless it was saved long ago, and the search for it is unfinished: %w", refusal.Reason, err))
+			return inDoubt(fmt.Errorf("it is refused (%s) unless it was saved long ago, and the search for it is unfinished: %w", reason, err))
 		}
 	}
 	if found {
@@ -117,11 +130,7 @@ func (r *Replica) unlessSaved(ctx context.Context, c logged, refusal decision) d
 	if isOrdered {
 		return decision{Outcome: api.Saved, Index: ordered}
 	}
-	if c.order && !refusal.Retry { // a contact's copy may be why, and unlessLoggedAsLess then says so
-		c.order = false
-		return r.unlessSaved(ctx, c, refusal)
-	}
-	return refusal
+	return decision{}
 }
 
 // findOld returns the first copy of c, below the saved size end, that no recovery
@@ -139,18 +148,18 @@ func (r *Replica) findOld(ctx context.Context, chain *trust.Chain, c logged, end
 	if index, found, err = r.searchLog(ctx, c, first, min(last, end), aside); found || err != nil {
 		return index, found, err
 	}
-	return r.searches.findAside(ctx, aside, c.id)
+	return r.findAside(ctx, aside, c)
 }
 
-// findAside looks for id among the entries that a recovery set aside. They may be as
+// findAside looks for c among the entries that a recovery set aside. They may be as
 // many as the log's, so the walks have a slot of their own and hold up no other search.
-func (s *searches) findAside(ctx context.Context, aside *verdict.Store, id entry.ID) (index uint64, found bool, err error) {
+func (r *Replica) findAside(ctx context.Context, aside *verdict.Store, c logged) (index uint64, found bool, err error) {
 	if aside.Len() == 0 {
 		return 0, false, nil
 	}
 	select {
-	case s.asideSlot <- struct{}{}:
-		defer func() { <-s.asideSlot }()
+	case r.searches.asideSlot <- struct{}{}:
+		defer func() { <-r.searches.asideSlot }()
 	case <-ctx.Done():
 		return 0, false, context.Cause(ctx)
 	}
@@ -158,7 +167,14 @@ func (s *searches) findAside(ctx context.Context, aside *verdict.Store, id entry
 		if ctx.Err() != nil {
 			return 0, false, context.Cause(ctx)
 		}
-		if v.ID == id && (!found || v.Partly()) {
+		if v.ID != c.id || found && !v.Partly() {
+			continue
+		}
+		same, err := r.isSame(c, v.Index)
+		if err != nil {
+			return 0, false, err
+		}
+		if same {
 			index, found = v.Index, true
 		}
 	}
@@ -261,11 +277,8 @@ func (r *Replica) searchLog(ctx context.Context, c logged, first, end uint64, as
 			if id != c.id || index < at || aside.Find(index) != nil {
 				continue
 			}
-			if !c.order {
-				return index, true, nil
-			}
-			if signed, err := r.trusteesSigned(index); signed || err != nil {
-				return index, signed, err
+			if same, err := r.isSame(c, index); same || err != nil {
+				return index, same, err
 			}
 		}
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/api"
@@ -32,14 +33,15 @@ func (r *Replica) Submit(ctx context.Context, batch []server.Submission) []serve
 	ctx, cancel := context.WithTimeoutCause(ctx, submitTimeout, errTooSlow)
 	defer cancel()
 	began := time.Now()
-	decisions := r.pursue(ctx, batch)
+	decisions, doubts := r.pursue(ctx, batch)
+	catchUp := sync.OnceValue(func() error { return r.reachWitnessed(ctx) })
 	results := make([]server.Result, len(batch))
 	for i, d := range decisions {
 		if d.Outcome == api.Saved && !r.reach(ctx, ctx, d.Index+1) {
 			d = inDoubt(errors.New("the leader has saved the change, but this replica cannot prove it yet"))
 		}
 		if d.Outcome == api.Saved && !d.Own {
-			d = r.unlessLoggedAsLess(batch[i].Change, d)
+			d = weigh(&doubts[i], r.unlessLoggedAsLess(ctx, batch[i].Change, d, catchUp))
 		}
 		results[i] = server.Result{
 			Outcome: d.Outcome,
@@ -66,7 +68,7 @@ func weigh(doubt *lead.Doubt, d decision) decision {
 	return d
 }
 
-func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decision {
+func (r *Replica) pursue(ctx context.Context, batch []server.Submission) ([]decision, []lead.Doubt) {
 	decisions := make([]decision, len(batch))
 	doubts := make([]lead.Doubt, len(batch))
 	var waiting []int
@@ -112,7 +114,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) []decis
 		}
 		decisions[i] = r.unlessSaved(ctx, r.submitted(batch[i].Change), refusal)
 	}
-	return decisions
+	return decisions, doubts
 }
 
 // patience returns how much longer a change may wait for a leader that takes it.

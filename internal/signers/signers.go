@@ -46,3 +46,12 @@ func Trustees(config *trust.Config, keys ...sig.PublicKey) (n int) {
 func Quorum(e *trust.Epoch, keys []sig.PublicKey) bool {
 	return Trustees(&e.Config, keys...) >= e.Config.TrusteeQuorum
 }
+
+// AddsOrder reports whether the keys that signed a submission may make it an order, and
+// some are missing from those of a logged copy. Every epoch of the change's context counts:
+// an order that was sent, or saved, stays one when its trustees are replaced.
+func AddsOrder(chain *trust.Chain, context entry.Hash, sent, logged []sig.PublicKey) bool {
+	isMissing := func(key sig.PublicKey) bool { return !slices.Contains(logged, key) }
+	ordersIn := func(e *trust.Epoch) bool { return e.Context == context && Quorum(e, sent) }
+	return slices.ContainsFunc(sent, isMissing) && slices.ContainsFunc(chain.Epochs(), ordersIn)
+}
