@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -86,7 +87,7 @@ func (*Found) ExitCode() int { return FoundStatus }
 
 // Found returns the worst thing wrong that no recovery has dealt with, or nil.
 func (f *Findings) Found(chain *trust.Chain) error {
-	if alarm := f.alarm(chain); alarm != nil {
+	if alarm := f.alarmAmong(latestRecoverySize(chain), math.MaxUint64); alarm != nil {
 		return &Found{alarm.Reason}
 	}
 	for _, s := range f.Sources {
@@ -122,20 +123,30 @@ func latestRecoverySize(chain *trust.Chain) uint64 {
 	return 0
 }
 
-// alarm returns the first thing wrong that no recovery has dealt with, or nil.
+// alarm returns the first thing wrong that no recovery has dealt with, or nil. It goes by no change
+// after the first missing entry, since an honest one fails too without those that it relied on.
 func (f *Findings) alarm(chain *trust.Chain) *Alarm {
-	alarm := f.alarmSince(latestRecoverySize(chain))
+	alarm := f.alarmAmong(latestRecoverySize(chain), f.FirstMissing())
 	if alarm != nil {
 		alarm.Epoch = chain.Current().Number
 	}
 	return alarm
 }
 
-func (f *Findings) alarmSince(dealtWith uint64) *Alarm {
-	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith }); i >= 0 {
+// FirstMissing is the index of the first of the Missing entries. It is beyond any index if there is none.
+func (f *Findings) FirstMissing() uint64 {
+	if len(f.Missing) == 0 {
+		return math.MaxUint64
+	}
+	return f.Missing[0].First
+}
+
+// alarmAmong looks at the changes from index dealtWith up to end, and at the seals from dealtWith on.
+func (f *Findings) alarmAmong(dealtWith, end uint64) *Alarm {
+	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith && c.Index < end }); i >= 0 {
 		return forgeryAlarm(f.Quarantine[i])
 	}
-	if len(f.Irregular) > 0 {
+	if len(f.Irregular) > 0 && f.Irregular[0].Index < end {
 		return irregularAlarm(f.Irregular[0])
 	}
 	if index := f.FirstFalseSeal(dealtWith); index != 0 {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/rules"
 )
 
@@ -162,17 +163,24 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 		`rule on them with "void_irregular", which docs/irregular.md describes, or keep them`, stretch.First, stretch.End)
 }
 
-// replayAgain applies the findings' ruling, and reuses the signature checks.
-func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
+// jobAgain is the job of a second replay, which reuses the signature checks.
+func (r *Result) jobAgain(pool *worker.Pool) replay.Job {
 	job := r.job
-	job.Pending, job.Documents = r.Findings.Ruling, nil
+	job.Documents = nil
 	// The decision was made on the entries of the first replay, so each pass must have just those.
 	log := r.Log.Again()
-	job.Stored, job.NewReader, job.Fleet = log.Stored(), log.NewWholeReader, a.Pool.For(log)
+	job.Stored, job.NewReader, job.Fleet = log.Stored(), log.NewWholeReader, pool.For(log)
 	// Recent progress may be of an audit that voided the same changes, and then only needs extending.
 	if job.From == nil || job.Size-job.From.Size > replay.ChunkSize {
 		job.From = r.undecided
 	}
+	return job
+}
+
+// replayAgain applies the findings' ruling.
+func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
+	job := r.jobAgain(a.Pool)
+	job.Pending = r.Findings.Ruling
 	meter := a.Log.Meter("replay without the irregular changes", job.Size)
 	defer meter.Stop()
 	job.Progress = meter.Set

@@ -9,7 +9,7 @@ import (
 // failed only for want of something that a false seal before it may have shown. It returns the
 // first such seal, or 0 if the seals there were not checked. chain is what Chain returns.
 func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault rules.Fault) (seal uint64, may bool) {
-	if fault != rules.NotHeld && fault != rules.NoRecord && fault != rules.NoContact {
+	if !lacksState(fault) {
 		return 0, false
 	}
 	// A recovery puts the legitimate state back, so only the seals since then count.
@@ -27,4 +27,9 @@ func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault ru
 		return seal, true
 	}
 	return 0, f.WrongSeal && !recoveredLater && index > f.Seals.Checked.Size
+}
+
+// lacksState reports whether a fault is the want of something that a seal can show.
+func lacksState(fault rules.Fault) bool {
+	return fault == rules.NotHeld || fault == rules.NoRecord || fault == rules.NoContact
 }

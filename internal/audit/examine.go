@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit/mentions"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -43,6 +42,9 @@ func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust
 
 // errOtherHoles ends an examination that went on from progress of other entries than the sources hold.
 var errOtherHoles = errors.New("the entries that are in no source are not the same as then")
+
+// errSourceChanged ends one that read some entries twice, and got them only once.
+var errSourceChanged = errors.New("a source changed while the log was replayed: run again")
 
 func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -134,6 +136,9 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	a.hearRest(r)
 	r.conclude(a.Chain, read, docs, erased, found)
 	a.recallSeals(r)
+	if err := a.checkLastSeal(ctx, r); err != nil {
+		return nil, err
+	}
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
@@ -211,7 +216,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier *saved, result *replay.Result) (err error) {
 	if earlier == nil {
 		if !read.Lacks(result.Gaps) {
-			return errors.New("a source changed while the log was replayed: run again")
+			return errSourceChanged
 		}
 		return nil
 	}
@@ -259,9 +264,6 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 	r.Repaired = read.Repaired()
 	f.Missing = provenlog.SpansOf(r.Holes)
 	f.addReplay(r.Replay, latestRecoverySize(chain))
-	sealed, isSeal := entry.ParseSeal(read.Tree.NewReader().Entry(f.Head.Size - 1))
-	// An epoch that has yet to log anything has sealed nothing.
-	f.WrongSeal = isSeal && f.Head != chain.Current().Record.Head && sealed != f.HeadStateRoot
 	docs.report(f, erased)
 	for i := range f.Sources {
 		src := &f.Sources[i]

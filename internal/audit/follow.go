@@ -51,16 +51,20 @@ func (a *Auditor) Follow(ctx context.Context) error {
 func (a *Auditor) follow(ctx context.Context, audited func()) error {
 	waitingFor := ""
 	var wait auditWait
+	var partial partialAudits
 	for ctx.Err() == nil {
 		asked := time.Now()
 		r, err := a.Run(ctx)
-		if err != nil {
-			return err
-		}
-		if alarm := r.Findings.alarm(a.Chain); alarm != nil {
+		if alarm := a.alarmAfter(r, err, &partial); alarm != nil {
 			return alarm
 		}
-		if outage := a.outage(r); outage != "" {
+		_, outage := wentWithout(r, err)
+		if err == nil {
+			outage = a.outage(r)
+		} else if outage == "" {
+			return err
+		}
+		if outage != "" {
 			if outage != waitingFor {
 				a.Log.Printf("WARNING: nothing new can be checked, since %s; waiting", outage)
 			}
@@ -168,7 +172,7 @@ func (a *Auditor) outage(r *Result) string {
 	switch {
 	case refusal == nil || refusal.Cause == TooManyLiars:
 		return ""
-	case refusal.Cause == NoQuorum && r.Replay == nil:
+	case refusal.Cause == NoQuorum && (r.Replay == nil || len(r.Holes) > 0): // there is no state to follow from
 		return "no quorum of witnesses answers"
 	case refusal.Cause == NoQuorum:
 		return ""
@@ -186,20 +190,19 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 	log := a.Log
 	a.Log = nil // its progress would drown the follower's lines
 	a.allSeals = true
+	var partial partialAudits
 	for lastSaved := time.Now(); sleep.For(ctx, followEvery); {
 		behind := a.sealsBehind.Swap(false)
-		if !behind && time.Since(lastSaved) < saveEvery {
+		if !behind && partial == 0 && time.Since(lastSaved) < saveEvery {
 			continue
 		}
 		r, err := a.Run(ctx)
 		lastSaved = time.Now()
-		if err == nil {
-			if alarm := r.Findings.alarm(a.Chain); alarm != nil {
-				return alarm
-			}
-			if r.Findings.Refusal != nil {
-				err = r.Findings.Refusal
-			}
+		if alarm := a.alarmAfter(r, err, &partial); alarm != nil {
+			return alarm
+		}
+		if err == nil && r.Findings.Refusal != nil {
+			err = r.Findings.Refusal
 		}
 		if err != nil && ctx.Err() == nil {
 			log.Printf("could not check old seals and save progress: %v", err)

@@ -36,6 +36,8 @@ type follower struct {
 	best string
 	// trouble is the last thing logged about the witnesses.
 	trouble string
+	// unheard says that no quorum of them answered in this turn.
+	unheard bool
 }
 
 // run returns nil when it is time for a new audit.
@@ -90,7 +92,7 @@ func (f *follower) ask(ctx context.Context, heard gate.Survey) (checkpoint.Tree,
 	if trouble != f.trouble && trouble != "" {
 		f.Log.Printf("%s", trouble)
 	}
-	f.trouble = trouble
+	f.trouble, f.unheard = trouble, err != nil
 	// An outage is no reason for a new audit, which would hear no more.
 	return found.Floor, err != nil || found.Chain.Current().Number == f.Chain.Current().Number
 }
@@ -156,6 +158,11 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	entries, sizes, slow := f.fetch(ctx, target)
 	if entries == nil {
 		f.awaited = target
+		// If neither witnesses nor sources answer, it is the monitor that is cut off.
+		if f.unheard && len(f.followed())-len(sizes) >= f.feedingQuorum() {
+			f.wait = entryWait{}
+			return ctx.Err()
+		}
 		if !f.wait.overdue(asked, sizes, slow, f.feedingQuorum()) || ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -62,7 +62,7 @@ func (a *Auditor) recallSeals(r *Result) {
 	if f.Alarms, err = readAlarms(a.Dir, a.Chain); err != nil {
 		a.Log.Printf("WARNING: the monitor's earlier alarms are unknown: %v", err)
 	}
-	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(latestRecoverySize(a.Chain)) != 0
+	f.WrongSeal = f.FirstFalseSeal(latestRecoverySize(a.Chain)) != 0
 }
 
 // FirstFalseSeal is the lowest known from index since on, or 0.

@@ -88,6 +88,13 @@ func (l *Log) Again() *Log {
 	return again
 }
 
+// A MissingEntry is the error of a reading that cannot go on without the entry at Index.
+type MissingEntry struct{ Index uint64 }
+
+func (m *MissingEntry) Error() string {
+	return fmt.Sprintf("no copy holds entry %d; add another with --source", m.Index)
+}
+
 // NewWholeReader is NewReader for those who cannot go on past a new hole.
 func (l *Log) NewWholeReader() replay.Reader {
 	read := l.NewReader()
@@ -99,7 +106,7 @@ func (l *Log) NewWholeReader() replay.Reader {
 			}
 			index := first + uint64(i)
 			if _, givenUp := l.lost.Covering(index); !givenUp {
-				return nil, fmt.Errorf("no copy holds entry %d; add another with --source", index)
+				return nil, &MissingEntry{index}
 			}
 		}
 		return entries, err

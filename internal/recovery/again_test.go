@@ -21,7 +21,14 @@ import (
 
 // breakIn recovers a scene, and gives an intruder a replica of the new epoch.
 func breakIn(t *testing.T) (s *scene, in *intruder.Intruder, replica string) {
-	s = start(t, history.Standard)
+	return breakInAfter(t, history.MinChanges)
+}
+
+// breakInAfter is breakIn for a log of so many changes.
+func breakInAfter(t *testing.T, changes uint64) (s *scene, in *intruder.Intruder, replica string) {
+	s = generate(t, history.Standard, changes)
+	s.startWitnesses()
+	s.startMirrors()
 	chain := s.recover().Verified.Chain.WithAddresses(s.chain.Addresses())
 	replica = t.TempDir()
 	s.check(must(archive.Open(replica, archive.Options{Trust: s.chain, Seed: s.seed()})).Close())

@@ -23,10 +23,16 @@ import (
 
 // monitor starts one that reads the mirrors alone. following is closed once it has audited the log.
 func (s *scene) monitor() (following <-chan struct{}, stopped <-chan error) {
+	return s.monitorSaying(func(string) {})
+}
+
+// monitorSaying is monitor, which calls said with each line of progress before it goes on.
+func (s *scene) monitorSaying(said func(line string)) (following <-chan struct{}, stopped <-chan error) {
 	s.options = s.attempt("monitor")
 	audited, result := make(chan struct{}), make(chan error, 1)
 	once := sync.OnceFunc(func() { close(audited) })
 	s.onLog(func(line string) {
+		said(line)
 		if strings.Contains(line, "following from") {
 			once()
 		}

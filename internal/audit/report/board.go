@@ -74,6 +74,9 @@ func newBoard(c explain.Case) *board {
 func headline(c explain.Case, im *explain.Impact) string {
 	sourceAltered := slices.ContainsFunc(c.Sources, func(s audit.SourceFinding) bool { return s.Rewritten || len(s.Damaged) > 0 })
 	switch {
+	// Until the trustees give those entries up, they may turn up, and change every later verdict.
+	case len(c.Missing) > 0 && c.Refusal != nil && (im.First == nil || im.First.Index > c.FirstMissing()):
+		return "Part of the log could be read from no copy. Changes after it may fail for that reason alone."
 	case im.Proven > 0:
 		return "The registry's log holds forged changes."
 	case im.InDoubt > 0:

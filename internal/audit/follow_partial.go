@@ -1,0 +1,54 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+
+	"meridian.example/cadastre/internal/provenlog"
+)
+
+// An audit that went without some entries can judge nothing after them. The cause may be an
+// outage, or mirrors that hold back one chunk to hide what follows it. An outage ends, or
+// stops the next audit before its replay. So only the mirrors cause such audits time after time.
+
+// maxPartialAudits is how many of them, with no whole audit between, raise an alarm.
+const maxPartialAudits = 3
+
+// partialAudits counts them. They need not lack the same entries, or mirrors could take turns.
+type partialAudits int
+
+// alarmAfter takes what one of a monitor's audits returned, and returns its alarm or nil.
+func (a *Auditor) alarmAfter(r *Result, err error, partial *partialAudits) *Alarm {
+	if r != nil {
+		if alarm := r.Findings.alarm(a.Chain); alarm != nil {
+			return alarm
+		}
+	}
+	index, reason := wentWithout(r, err)
+	if reason == "" {
+		if err == nil && r.Replay != nil {
+			*partial = 0
+		}
+		return nil
+	}
+	*partial++
+	if *partial < maxPartialAudits {
+		return nil
+	}
+	return newAlarm(AlarmWithheld, index, fmt.Sprintf("%d audits in a row have gone without witnessed entries, which may hide a forgery: %s", *partial, reason))
+}
+
+// wentWithout returns the first entry of its head that an audit could not get, if that is
+// known, and what happened. The reason is empty if it got them all, or had no head.
+func wentWithout(r *Result, err error) (index uint64, reason string) {
+	if missing, ok := errors.AsType[*provenlog.MissingEntry](err); ok {
+		return missing.Index, err.Error()
+	}
+	switch {
+	case errors.Is(err, errSourceChanged):
+		return 0, err.Error()
+	case err == nil && len(r.Findings.Missing) > 0:
+		return r.Findings.FirstMissing(), "no source gave " + firstFewSpans(r.Findings.Missing)
+	}
+	return 0, ""
+}
