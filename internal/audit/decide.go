@@ -56,9 +56,11 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 	if drafted {
 		decision = Keep
 	}
+	var left undated
 	find := func() []irregular {
 		var lapsed map[uint64]bool
-		lapsed, f.Irregulars.Undated = r.timeline.lapsed(ctx, r.Replay, since)
+		lapsed, left = r.timeline.lapsed(ctx, r.Replay, since)
+		f.Irregulars.Undated = left.all
 		return findIrregular(r.Replay, since, firstNewGap(r.Replay.Gaps, f.Lost), lapsed)
 	}
 	r.undecided = r.Replay
@@ -81,7 +83,19 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 		}
 	}
 	f.listIrregular(all, decisionOn(kept, decision), r.Replay, r.undecided)
-	return cmp.Or(unmatchedKeep(named, all), f.refuseUndecided(decision)), nil
+	return cmp.Or(unmatchedKeep(named, all), f.refuseUndecided(decision), refuseUndated(left, decision)), nil
+}
+
+// refuseUndated keeps a lapsed transfer from being certified unseen, only because witnesses did not answer.
+func refuseUndated(left undated, decision Decision) *Refusal {
+	if left.unanswered == 0 || decision == Keep {
+		return nil
+	}
+	return &Refusal{
+		Cause:  NoQuorum,
+		Reason: fmt.Sprintf("too few witnesses showed their checkpoints to tell whether %d transfers had lapsed when they were logged", left.unanswered),
+		WayOn:  "Bring more witnesses online, and run again. Or let those transfers stand, with every irregular change that the ruling does not void: --irregular keep.",
+	}
 }
 
 // decisionOn gives what became of each change, once Void has taken what it may.

@@ -10,14 +10,16 @@ import (
 	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
 // Documents are checked after the head is settled, and a registry that takes writes goes on erasing
 // meanwhile. Only the saved log can excuse an absent document: a node's own word would hide any loss.
 
-// ExcuseLaterErasures takes out of the findings the absent documents that a change saved
-// after the head asks to erase. The audit whose head has that change will judge it.
+// ExcuseLaterErasures takes out of the findings the absent documents that a valid change,
+// saved after the head, has erased.
 // chain must end with the epoch that now takes writes. Call it after FinishDocuments.
 func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 	f, d := r.Findings, r.documents
@@ -36,22 +38,40 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 	}
 	// The copies are opened anew, since each shows the checkpoint that it had when it was opened.
 	locations := slices.Concat(f.Locations, mirrorURLs(chain, d.copies.Given.SkipMirrors))
-	tree := savedPast(Sources{Locations: locations}.Open(ctx, chain), chain, f)
-	if tree == nil {
+	copies := Sources{Locations: locations}.Open(ctx, chain)
+	tree := savedPast(copies, chain, f)
+	if tree == nil || !asksToErase(ctx, tree, f.Head.Size, absent) {
 		return
 	}
+	// The log key can have any entry saved, so only a replay tells which erasures are valid.
+	job := replay.Job{Size: tree.Size(), From: r.Replay, Scratch: r.job.Scratch, Workers: r.job.Workers}
+	if chain.Current().Number == f.Audited { // otherwise the ruling is in the chain
+		job.Pending = f.Ruling
+	}
+	later, err := copies.Replay(ctx, provenlog.NewLog(tree, provenlog.Lost(chain.Records(0)...)), chain, job)
+	if err != nil {
+		return // nothing is shown to excuse them
+	}
+	marks := slices.DeleteFunc(slices.Clone(later.Erasures), func(m rules.Mark) bool {
+		return !absent[document.Key{Index: m.Index, Hash: m.Hash}]
+	})
+	d.erasedLater = erasedBy(tree, marks)
+	d.report(f, f.Documents.Erased)
+}
+
+// asksToErase reports whether any entry from index first on, valid or not, asks to erase one of these documents.
+func asksToErase(ctx context.Context, tree *stitch.Tree, first uint64, documents map[document.Key]bool) bool {
 	reader := tree.NewReader()
-	for index := f.Head.Size; index < tree.Size() && len(absent) > 0 && ctx.Err() == nil; index++ {
+	for index := first; index < tree.Size() && ctx.Err() == nil; index++ {
 		change := document.ParseUnlessRecord(reader.Entry(index))
 		if change == nil {
 			continue
 		}
-		if op, ok := change.Op.(*entry.Erase); ok && absent[erasure.Named(op)] {
-			delete(absent, erasure.Named(op))
-			d.erasedLater = append(d.erasedLater, Document{Index: op.Index, Hash: op.Document})
+		if op, ok := change.Op.(*entry.Erase); ok && documents[erasure.Named(op)] {
+			return true
 		}
 	}
-	d.report(f, f.Documents.Erased)
+	return false
 }
 
 func mirrorURLs(chain *trust.Chain, skipped []string) (urls []string) {

@@ -267,7 +267,7 @@ type Documents struct {
 	Checked uint64 `json:"checked"`
 	// Erased are validly erased. They are never restored or missed.
 	Erased []Document `json:"erased,omitempty"`
-	// ErasedLater are absent from some source, and a change that was saved after the head asks for that.
+	// ErasedLater are absent from some source, and a valid change that was saved after the head erased them.
 	ErasedLater []Document `json:"erased_later,omitempty"`
 	// Restored are lost or altered in some sources and whole in another.
 	Restored []Document `json:"restored,omitempty"`

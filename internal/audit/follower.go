@@ -248,8 +248,8 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 // has just replayed, from index first on, or nil.
 func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, first uint64) *Alarm {
 	lapsed, undated := f.witnessed().lapsed(ctx, next, first)
-	if undated > 0 {
-		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated)
+	if undated.all > 0 {
+		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated.all)
 	}
 	found := findIrregular(next, first, firstNewGap(next.Gaps, nil), lapsed)
 	if len(found) == 0 {

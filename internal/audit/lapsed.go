@@ -21,9 +21,20 @@ func (a *Auditor) witnessed() *timeline {
 	return &timeline{client: a.Client, chain: a.Chain, witnesses: a.Chain.Current().Config.Witnesses.Members}
 }
 
+// undated counts the transfers that too few witnesses date, and among them those
+// about which too few answered.
+type undated struct{ all, unanswered int }
+
+func (u *undated) add(count int, unanswered bool) {
+	u.all += count
+	if unanswered {
+		u.unanswered += count
+	}
+}
+
 // lapsed returns the indexes, from first on, of the applied transfers that no honest witness
 // is shown to have seen before they lapsed. It counts those that too few witnesses date.
-func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (lapsed map[uint64]bool, undated int) {
+func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (lapsed map[uint64]bool, left undated) {
 	var transfers []expiry
 	now := time.Now()
 	for remark := range r.Remarks(first) {
@@ -43,7 +54,8 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (
 		b := t.around(ctx, last)
 		when := b.period()
 		if when.After.IsZero() && when.Before.IsZero() {
-			return lapsed, undated + len(transfers)
+			left.add(len(transfers), t.wentUnanswered(b))
+			return lapsed, left
 		}
 		before, _ := b.vouched(b.last)
 		transfers = slices.DeleteFunc(transfers, func(e expiry) bool {
@@ -54,12 +66,12 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (
 			case timing == perhapsLate:
 				lapsed[e.index] = true
 			default:
-				undated++
+				left.add(1, t.wentUnanswered(b))
 			}
 			return true
 		})
 	}
-	return lapsed, undated
+	return lapsed, left
 }
 
 // A timing is what the witnesses' checkpoints show of a transfer and its expiry.

@@ -166,7 +166,7 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	fmt.Fprintf(w, "Documents:   %d checked, %d restored, %d missing, %d erased\n",
 		f.Documents.Checked, f.DocumentsRestored, f.DocumentsMissing, len(f.Documents.Erased))
 	if n := len(f.Documents.ErasedLater); n > 0 {
-		fmt.Fprintf(w, "             %d more were erased after the head, by changes that the next audit checks\n", n)
+		fmt.Fprintf(w, "             %d more were erased after the head\n", n)
 	}
 	if f.DocumentsPending {
 		fmt.Fprintln(w, "             not final: the rest are checked once writes have resumed")

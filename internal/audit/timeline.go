@@ -48,6 +48,8 @@ type question struct {
 type bracket struct {
 	last, next *cosign.Retained
 	rounds     int
+	// cut says that the witness did not answer about one side.
+	cut bool
 }
 
 // retained asks each question once, since sources tend to part at the same place.
@@ -71,6 +73,18 @@ func (t *timeline) credible() int { return t.chain.Current().Config.Witnesses.Cr
 // enough is how many replies hold a credible number of honest ones, however the liars answer.
 func (t *timeline) enough() int { return 2*t.credible() - 1 }
 
+// wentUnanswered reports whether asking again, with more witnesses up, may tell more than b does.
+// A stock witness retains nothing, however often it is asked.
+func (t *timeline) wentUnanswered(b brackets) bool {
+	retaining := 0
+	for _, w := range t.chain.Current().Config.Witnesses.Members {
+		if !w.Stock {
+			retaining++
+		}
+	}
+	return b.answered < min(t.enough(), retaining)
+}
+
 // askEnough asks every witness, and waits for enough replies and a moment more.
 func askEnough[T any](ctx context.Context, t *timeline, ask func(context.Context, trust.Cosigner) (T, error)) []T {
 	poll := cosigners.Ask(ctx, t.up(), ask)
@@ -88,6 +102,9 @@ func (t *timeline) poll(ctx context.Context, ask func(context.Context, trust.Cos
 	all := brackets{credible: t.credible()}
 	for _, b := range askEnough(ctx, t, ask) {
 		all.rounds = max(all.rounds, b.rounds)
+		if !b.cut {
+			all.answered++
+		}
 		if b.last != nil {
 			all.last = append(all.last, *b.last)
 		}
@@ -106,7 +123,9 @@ func (t *timeline) around(ctx context.Context, index uint64) brackets {
 		b := bracket{rounds: 1}
 		var wg sync.WaitGroup
 		wg.Go(func() {
-			if later, _ := t.retained(ctx, w, index+1, checkpoint.MaxSize, 2); len(later) > 0 && t.inHead(later[0]) {
+			later, err := t.retained(ctx, w, index+1, checkpoint.MaxSize, 2)
+			b.cut = err != nil
+			if len(later) > 0 && t.inHead(later[0]) {
 				b.next = &later[0]
 			}
 		})
@@ -184,6 +203,8 @@ func (t *timeline) lastHeld(ctx context.Context, pool *stitch.Pool) []head.Answe
 type brackets struct {
 	last, next       []cosign.Retained
 	rounds, credible int
+	// answered counts the witnesses that answered in full.
+	answered int
 }
 
 // vouched returns the first checkpoint that an honest witness must match or outdo.

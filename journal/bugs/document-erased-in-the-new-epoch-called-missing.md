@@ -7,7 +7,7 @@
 **Cause.** Documents are checked after writes resume, and only erasures within the head excused one.
 
 **Fix.** If any document is absent, the copies and mirrors are opened again. One that an entry past the head asks to erase, under a fully cosigned checkpoint that continues the head, goes under `erased_later`.
-That entry is not judged, which would take a second replay: the next audit has it in its head. A plain audit of a live registry has the same race, and does the same.
+At first that entry was not judged, which was [a bug of its own](ops-forged-erasure-hides-a-lost-document.md). A plain audit of a live registry has the same race, and does the same.
 
 Past 1,048,576 absent documents, erased ones were counted as missing too, since a count cannot be corrected once the erasures are known. Such a segment is now checked after the replay.
 
