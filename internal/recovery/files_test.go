@@ -76,7 +76,7 @@ func TestACompleteRecoveryWritesALostOrDamagedSeedAgain(t *testing.T) {
 		"checkpoint": func() { s.flip("seed/checkpoint") },
 	} {
 		harm()
-		if outcome := s.recover(); outcome.Earlier || outcome.Record.Epoch != 2 || s.fenced() > 0 {
+		if outcome := s.recover(); outcome.Earlier || outcome.Record.Epoch != 2 || s.fencedAgain() {
 			t.Fatalf("%s: %+v", name, outcome)
 		}
 		if !bytes.Equal(must(os.ReadFile(s.file(recovery.CertificateFile))), published) || !bytes.Equal(must(os.ReadFile(archive.StatePath(s.seed()))), state) {

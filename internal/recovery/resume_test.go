@@ -44,7 +44,7 @@ func TestARecoveryStoppedAtEveryStepEndsTheSame(t *testing.T) {
 		t.Fatal("the record changed on the way")
 	}
 	s.checkPlanted()
-	if again := s.recover(); !again.Earlier || s.fenced() > 0 {
+	if again := s.recover(); !again.Earlier || s.fencedAgain() {
 		t.Fatal("running it once more began another recovery")
 	}
 }

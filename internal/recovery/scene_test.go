@@ -235,6 +235,15 @@ func (s *scene) fenced() int {
 	return len(slices.DeleteFunc(slices.Clone(s.witnesses), func(n *node) bool { return n.witness.Store().State().Fence == nil }))
 }
 
+// fencedAgain reports whether any witness holds a fence on a later epoch than the first.
+// A recovery waits only for a quorum, so a slow witness may still hold the first one's.
+func (s *scene) fencedAgain() bool {
+	return slices.ContainsFunc(s.witnesses, func(n *node) bool {
+		fence := n.witness.Store().State().Fence
+		return fence != nil && fence.Epoch > s.chain.Current().Number
+	})
+}
+
 // withCopy opens one of the copies for writing.
 func (s *scene) withCopy(name string, change func(*archive.Archive)) {
 	a := must(archive.Open(s.history.Copy(name), archive.Options{}))
