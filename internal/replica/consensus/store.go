@@ -79,11 +79,7 @@ func (s *store) load(whole wholeLog) error {
 	return s.Append(whole.entries)
 }
 
-func (s *store) outline() (o outline) {
-	whole := s.contents()
-	o.record(whole.snapshot, whole.entries)
-	return o
-}
+func (s *store) outline() outline { return s.contents().outline() }
 
 func (s *store) contents() (whole wholeLog) {
 	whole.snapshot, _ = s.Snapshot() // none of these fail in memory

@@ -31,11 +31,16 @@ func (r thinReader) Read(b []byte) (int, error) {
 
 // link returns an address that leads to target.
 func link(t *testing.T, target string, thin func() bool) string {
+	return relay(t, target, func(r io.Reader) io.Reader { return thinReader{r, thin} })
+}
+
+// relay returns an address that leads to target. Both directions are read through wrap.
+func relay(t *testing.T, target string, wrap func(io.Reader) io.Reader) string {
 	l, err := net.Listen("tcp", freeAddr(t))
 	check(t, err)
 	t.Cleanup(func() { _ = l.Close() })
 	carry := func(to, from net.Conn) {
-		_, _ = io.Copy(to, thinReader{from, thin})
+		_, _ = io.Copy(to, wrap(from))
 		_ = to.Close()
 	}
 	go func() {

@@ -16,11 +16,12 @@ type wholeLog struct {
 
 func (w wholeLog) base() uint64 { return w.snapshot.GetMetadata().GetIndex() }
 
-func (w wholeLog) last() position {
-	var o outline
+func (w wholeLog) outline() (o outline) {
 	o.record(w.snapshot, w.entries)
-	return o.last()
+	return o
 }
+
+func (w wholeLog) last() position { return w.outline().last() }
 
 // record carries out one of the library's writes.
 func (w *wholeLog) record(snapshot *pb.Snapshot, entries []*pb.Entry) {
