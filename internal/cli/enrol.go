@@ -47,7 +47,9 @@ The registrar must sign too, so write the change with --out and send it to them.
 				d.fail(errors.New("a holder needs a contact: give --key or --contact"))
 				return nil
 			}
-			op.Setup.Contacts = []entry.Contact{{Key: d.keys[0].Public(), Roles: entry.AllRoles}}
+			first := d.keys[0].Public()
+			d.given(first[:])
+			op.Setup.Contacts = []entry.Contact{{Key: first, Roles: entry.AllRoles}}
 		}
 		if err := op.Setup.CheckStaffed(); err != nil {
 			d.fail(fmt.Errorf("the holder could never meet its threshold: %w; add --contact, or lower it", err))
