@@ -6,6 +6,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/state"
 )
 
 // checkNotSaved refuses to withdraw a transfer that is in the log. That the buyer holds the
@@ -18,10 +19,43 @@ func (d *drafting) checkNotSaved(change *client.Change, op *entry.Transfer) {
 	if err == nil && id == op.From {
 		return
 	}
-	item, err := findLogged(d.ctx, d.client, change)
+	index, saved, err := d.savedAs(change, op)
 	if err != nil {
 		d.fail(fmt.Errorf("learning whether the transfer is already saved: %w", err))
-	} else if item != nil && item.Standing != history.SetAside {
-		d.fail(fmt.Errorf("it is too late: the transfer is entry %d, and only a new transfer can bring %s back", item.Index, op.Range))
+	} else if saved {
+		d.fail(fmt.Errorf("it is too late: the transfer is entry %d, and only a new transfer can bring %s back", index, op.Range))
 	}
+}
+
+// savedAs returns the entry of a transfer that is in force. A replica can leave an entry out of a
+// history, so the buyer's holdings come first: each is proven, and names the entry that gave it.
+func (d *drafting) savedAs(change *client.Change, op *entry.Transfer) (index uint64, saved bool, err error) {
+	answer, err := d.client.LookupAll(d.ctx, state.Query{Kind: state.QueryNumbers, Range: op.Range, Limit: state.MaxLimit})
+	if err != nil {
+		return 0, false, err
+	}
+	holdings := answer.Holdings
+	if answer.Holding != nil {
+		holdings = []state.Holding{*answer.Holding}
+	}
+	read := map[uint64]bool{}
+	for _, h := range holdings {
+		if h.Holder != op.To || h.Imported || h.Index < change.Stamp.Seen || read[h.Index] {
+			continue
+		}
+		read[h.Index] = true
+		logged, err := d.client.Entry(d.ctx, h.Index)
+		if err != nil {
+			return 0, false, err
+		}
+		gave, err := entry.ParseChange(logged.Entry)
+		if err == nil && gave.ID() == change.ID() {
+			return h.Index, true, nil
+		}
+	}
+	item, err := findLogged(d.ctx, d.client, change)
+	if item == nil {
+		return 0, false, err
+	}
+	return item.Index, item.Standing != history.SetAside, nil
 }
