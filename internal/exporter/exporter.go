@@ -151,7 +151,7 @@ type table struct {
 	// ids and orgs are the holders' names in delegated files and in RPSL. No
 	// two holders share one.
 	ids, orgs map[entry.HolderID]string
-	// labelled is the reverse of orgs, by rules.FoldHandle.
+	// labelled is the reverse of ids and of orgs, by rules.FoldHandle.
 	labelled map[string]entry.HolderID
 }
 
@@ -221,6 +221,7 @@ func (t *table) nameHolders(s *state.State) {
 		if org := importedLabel(h); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
 			t.orgs[id] = org
 		}
+		t.labelled[rules.FoldHandle(t.ids[id])] = id
 		t.labelled[rules.FoldHandle(t.orgs[id])] = id
 	}
 }

@@ -54,3 +54,21 @@ func TestThePoolsNumbersAreNotExportedAsAHolders(t *testing.T) {
 		t.Errorf("want the free block, and one block of ORG-A:\n%s", exported)
 	}
 }
+
+func TestNoObjectInThePoolIsExportedAsAHolders(t *testing.T) {
+	rows := strings.Replace(twoRows, "|2|", "|4|", 1) + "example|ZZ|ipv4|10.2.0.0|1024||available|\nexample|ZZ|asn|64500|4||available|\n"
+	const held = "inetnum: 10.0.0.0/24\norg: ORG-A\nsource: EXAMPLE\n\norganisation: ORG-A\nsource: EXAMPLE\n\n"
+	object := func(key, org string) string { return key + "\ndescr: FREE\norg: " + org + "\nsource: EXAMPLE\n\n" }
+	for name, free := range map[string]string{
+		"part of a row": object("inetnum: 10.2.0.0/24", "ORG-A"),
+		"an AS number":  object("aut-num: AS64501", "ORG-A"),
+		"a row's id":    object("inetnum: 10.2.0.0/24", "310248"),
+		"a duplicate":   object("inetnum: 10.2.0.0/24", "ORG-A") + object("inetnum: 10.2.0.0/24", "ORG-OWN"),
+	} {
+		exported := newRegistry(t, saved(t, rows, held+free)...).export("rpsl", everything)
+		named := strings.Count(exported, "org:            ORG-A") + strings.Count(exported, "org:            310248")
+		if named != 1 || strings.Count(exported, "FREE") != strings.Count(free, "FREE") || strings.Count(exported, "ORG-OWN") != strings.Count(free, "ORG-OWN") {
+			t.Errorf("%s: want the free objects, and one block of the holder:\n%s", name, exported)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -127,10 +128,16 @@ func (p *rpslWriter) org(r row) string {
 	return p.orgs[r.holder]
 }
 
+// misnamesFree reports whether org is a holder's name, although the pool holds numbers of r.
+func (p *rpslWriter) misnamesFree(r number.Range, org string) bool {
+	holder, taken := p.labelled[rules.FoldHandle(org)]
+	return taken && holder != entry.Pool && slices.ContainsFunc(spans.Overlapping(p.rows, r), func(r row) bool { return r.holder == entry.Pool })
+}
+
 func (p *rpslWriter) row(r row) {
 	if r.holder == entry.Pool {
 		var except []string
-		if holder, taken := p.labelled[rules.FoldHandle(r.importedValue("org"))]; taken && holder != entry.Pool {
+		if p.misnamesFree(r.Range, r.importedValue("org")) {
 			except = []string{"org"} // the delegated file says that the numbers are free
 		}
 		p.load(r.source, except...)
@@ -163,6 +170,9 @@ func (p *rpslWriter) assignment(r number.Range, s source) {
 			p.attrs = p.attrs[:0]
 			for line := range strings.SplitSeq(text, "\n") {
 				name, value, _ := strings.Cut(line, ": ")
+				if name == "org" && p.misnamesFree(r, value) {
+					continue
+				}
 				if (entry.Fields{}).With(name, "").Check() != nil {
 					name, value = "remarks", line
 				}
@@ -170,6 +180,9 @@ func (p *rpslWriter) assignment(r number.Range, s source) {
 			}
 			p.numbers(r)
 		}
+	}
+	if p.misnamesFree(r, s.importedValue("org")) {
+		except = append(except, "org")
 	}
 	p.load(s, except...)
 	p.numbers(r)
