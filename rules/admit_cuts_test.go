@@ -51,3 +51,38 @@ func TestSparseAllocationsCannotGrowRecordsWithoutBound(t *testing.T) {
 		t.Errorf("a buyer's proof has %d bytes", len(proof))
 	}
 }
+
+func TestRecordsInOneProofShareTheLimitOnCuts(t *testing.T) {
+	type stock struct {
+		name, without, cutIn string
+	}
+	inner, outer := stock{"10.128/12", "", "10.130"}, stock{"10.128/9", "10.128/10", "10.200"}
+	// This one is in the bucket of 10.128/9, although its name has none of inner's numbers.
+	across := stock{"10.190.0.0-10.200.255.255", "", "10.200"}
+	apart := stock{"10.192/12", "", "10.200"}
+	for _, c := range []struct {
+		first, second stock
+		code          string
+	}{{inner, outer, rules.RefusedLimit}, {inner, across, rules.RefusedLimit}, {across, inner, rules.RefusedLimit}, {inner, apart, ""}} {
+		l := newLeader(t)
+		for _, s := range []stock{c.second, c.first} {
+			name := entry.Name{Kind: entry.KindHolding, Range: block(s.name)}
+			fields := entry.Fields{}.With("remarks", strings.Repeat("x", 8000))
+			l.want("", l.draft(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: entry.Pool, Name: name, Addresses: name.Range, Fields: fields}, registrar))
+			if s.without != "" {
+				l.want("", l.draft(&entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: entry.Pool, Name: name, Addresses: block(s.without)}, registrar))
+			}
+		}
+		allocate := func(code string, s stock, n int) {
+			t.Helper()
+			l.want(code, l.draft(&entry.Transfer{From: entry.Pool, To: l.a, Range: block(fmt.Sprintf("%s.%d.0/25", s.cutIn, n))}, registrar, alice))
+		}
+		for n := range 120 {
+			allocate("", c.first, n)
+		}
+		for n := range 15 {
+			allocate("", c.second, n)
+		}
+		allocate(c.code, c.second, 15)
+	}
+}
