@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -19,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
@@ -147,5 +149,27 @@ func TestKnownIssueAPositionListsOnlyTheFirstOfVeryManyRanges(t *testing.T) {
 	logtest.Must(t, err)
 	if !slices.Equal(listed, held) {
 		t.Skipf("known issue: the position lists %d of %d ranges", len(listed), len(held))
+	}
+}
+
+func TestAPositionFitsInAnArgument(t *testing.T) {
+	var held, stolen []number.Range
+	for i := range maxStolen {
+		odd := func(kind int) number.Range {
+			start := fmt.Sprintf("2001:1db8:%d:%x:1111:1111:1111:", kind, 0x1000+i)
+			return servertest.Range(start + "1111-" + start + "1113")
+		}
+		held, stolen = append(held, odd(1000)), append(stolen, odd(2000))
+	}
+	p := Position{Held: formatHeld(held), Told: strings.Repeat("A", maxTold*4/3)}.withStolen(stolen)
+	if size := len("--from=" + p.String()); size >= 128<<10 {
+		t.Errorf("the argument has %d bytes", size)
+	}
+	listed, err := parseStolen(p.Stolen)
+	logtest.Must(t, err)
+	for _, r := range stolen {
+		if len(r.Without(spans.Overlapping(listed, r))) > 0 {
+			t.Fatalf("%s is no longer followed", r)
+		}
 	}
 }

@@ -36,13 +36,27 @@ func (p Position) String() string {
 		strings.TrimSuffix("+"+p.Held, "+") + strings.TrimSuffix("="+p.Keys, "=") + strings.TrimSuffix("@"+p.Told, "@")
 }
 
-// maxStolen keeps a position short enough to be an argument of a command.
-const maxStolen = 1000
+const (
+	// maxStolen is the most ranges in each of a position's two lists.
+	maxStolen = 1000
+	// maxPosition is its most bytes, since Linux takes 128 KiB for one argument of a command.
+	maxPosition = 127 << 10
+)
 
-// formatStolen writes sorted ranges. Of too many it joins neighbours, which only flags more.
-func formatStolen(ranges []number.Range) string {
+// withStolen returns p with sorted ranges as its Stolen, in the room that its other parts leave.
+func (p Position) withStolen(ranges []number.Range) Position {
+	for most := maxStolen; ; most = most * 3 / 4 {
+		p.Stolen = formatStolen(ranges, most)
+		if len(p.String()) <= maxPosition || most == 1 {
+			return p
+		}
+	}
+}
+
+// formatStolen writes sorted ranges. Of more than most it joins neighbours, which only flags more.
+func formatStolen(ranges []number.Range, most int) string {
 	var texts []string
-	together := (len(ranges) + maxStolen - 1) / maxStolen
+	together := (len(ranges) + most - 1) / most
 	for len(ranges) > 0 {
 		r, n := ranges[0], 1
 		for ; n < min(together, len(ranges)) && ranges[n].Family == r.Family; n++ {
@@ -55,7 +69,7 @@ func formatStolen(ranges []number.Range) string {
 
 // formatHeld writes sorted ranges. Of too many it keeps the first, since joining them would flag the neighbours' changes.
 func formatHeld(ranges []number.Range) string {
-	return formatStolen(ranges[:min(len(ranges), maxStolen)])
+	return formatStolen(ranges[:min(len(ranges), maxStolen)], maxStolen)
 }
 
 func parseStolen(text string) (ranges []number.Range, err error) {

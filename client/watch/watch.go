@@ -239,8 +239,8 @@ func (w *watcher) at(next uint64) Position {
 	}
 	return Position{
 		Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Told: w.told.String(),
-		Stolen: formatStolen(w.holdings.stolenBefore(next)), Held: formatHeld(w.holdings.heldBefore(next)), Keys: w.contacts.fingerprints(next),
-	}
+		Held: formatHeld(w.holdings.heldBefore(next)), Keys: w.contacts.fingerprints(next),
+	}.withStolen(w.holdings.stolenBefore(next))
 }
 
 // inOrder puts among events the recoveries that the watch has passed.
