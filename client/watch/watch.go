@@ -85,6 +85,7 @@ type watcher struct {
 
 	contacts *contacts
 	holdings *holdings
+	listing  listing
 	reported reported
 	told     told
 }
@@ -187,6 +188,7 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	}
 	w.contacts = newContacts(ctx, c, holder, w.next, options.From > 0, options.Keys)
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
+	w.listing = listing{epoch: head.Number.Epoch, first: w.next}
 	w.holdings.stolen, w.holdings.carried = stolen, carried
 	w.holdings.replay()
 	w.warnOfFence()
@@ -257,6 +259,7 @@ func (w *watcher) inOrder(events []Event) []Event {
 // mirror shows. Going by way of the target proves that they are one history.
 func (w *watcher) poll(ctx context.Context) (events []Event, err error) {
 	newestFirst := w.learnHeads(ctx)
+	w.regain(ctx)
 	events, err = w.readQuickest(ctx, w.target)
 	if err != nil {
 		return nil, err
@@ -287,6 +290,7 @@ func (w *watcher) follow(chain *trust.Chain, head *trust.Verified) {
 	for _, record := range records {
 		if record.GivesUp() { // perhaps the branch read so far
 			w.next = min(w.next, record.Head.Size)
+			w.listing.first = min(w.listing.first, w.next)
 			w.edge = nil
 			w.target = head.Tree
 		}
