@@ -102,16 +102,16 @@ func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change
 	return results, err
 }
 
-// part returns where the request that starts at step first ends. It must go
-// alone if it has the last deletion, or joins the pieces of a split record,
-// since either can decide whether another row nests.
+// part returns where the request that starts at step first ends. It must go alone if it has the
+// last deletion or reshapes a record, since either can decide whether another row nests, or
+// if it deletes what the step before it creates.
 func (p *Plan) part(first int) (end int, alone bool) {
 	size := 0
 	for end = first; end < len(p.Steps) && end-first < api.MaxBulkChanges && size < partBytes; end++ {
 		op := p.Steps[end].Op
 		size += len(op.Fields)
-		again := end > 0 && p.Steps[end-1].Op.Name == op.Name
-		alone = alone || op.Action == entry.CodeCreateRecord && (op.Addresses != op.Name.Range || again) ||
+		again := end > 0 && p.Steps[end-1].Op.Name == op.Name && p.Steps[end-1].Op.Addresses == op.Addresses
+		alone = alone || again || p.reshaped[op.Name] ||
 			op.Action == entry.CodeDeleteRecord && end+1 < len(p.Steps) && p.Steps[end+1].Op.Action != entry.CodeDeleteRecord
 	}
 	return end, alone

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/number"
 )
 
 // mostProblems is how many are listed at once.
@@ -16,20 +17,19 @@ const mostProblems = 20
 // A PublicField is a field that a plan writes to the public, permanent log.
 type PublicField = rpsl.PublicField
 
-// checkSteps stops a plan that would write a value which readers cannot use, or
+// checkEdits stops a plan that would write a value which readers cannot use, or
 // that would remove or publish something without having been told to. It looks
-// only at what is to be written, so what the registry already holds stops nothing.
-func (p *Plan) checkSteps(options Options) error {
+// only at what the rows change, so what the registry already holds stops nothing.
+func checkEdits(edits []Row, options Options) ([]PublicField, error) {
 	var problems []error
 	var disclosure rpsl.Disclosure
 	var removals []string
 	names := map[string]bool{}
-	for _, step := range p.Steps {
-		fields := step.Op.Fields.Map()
-		for _, name := range slices.Sorted(maps.Keys(fields)) {
-			value := fields[name]
+	for _, edit := range edits {
+		for _, name := range slices.Sorted(maps.Keys(edit.Fields)) {
+			value := edit.Fields[name]
 			if value == "" {
-				removals = append(removals, fmt.Sprintf("%q on line %d", name, step.Line))
+				removals = append(removals, fmt.Sprintf("%q on line %d", name, edit.Line))
 				continue
 			}
 			disclosure.Add(name, value)
@@ -40,11 +40,10 @@ func (p *Plan) checkSteps(options Options) error {
 				}
 			}
 			if err := rpsl.CheckValue(name, value); err != nil && len(problems) < mostProblems {
-				problems = append(problems, fmt.Errorf("line %d: %w", step.Line, err))
+				problems = append(problems, fmt.Errorf("line %d: %w", edit.Line, err))
 			}
 		}
 	}
-	p.Public = disclosure.Fields()
 	if len(removals) > 0 && options.EmptyCells != RemoveFields {
 		problems = append(problems, fmt.Errorf("%d empty cell(s) stand where the registry has a value, such as %s: choose with --empty-cells keep or --empty-cells remove",
 			len(removals), removals[0]))
@@ -52,7 +51,7 @@ func (p *Plan) checkSteps(options Options) error {
 	if personal := strings.Join(disclosure.Unaccepted(options.Publish), ","); personal != "" {
 		problems = append(problems, fmt.Errorf("the log is public and nothing in it can be erased, and these columns look like personal data: leave them out with --omit %s, or accept that with --publish %[1]s", personal))
 	}
-	return errors.Join(problems...)
+	return disclosure.Fields(), errors.Join(problems...)
 }
 
 // selectFields returns the fields of a row, without those that the options leave alone.
@@ -81,4 +80,38 @@ func (o Options) normalised(rows []Row) (Options, error) {
 		}
 	}
 	return o, nil
+}
+
+// checkRows finds what the leader would refuse halfway through. A row with no
+// line is an assignment that is in the registry and stays.
+func checkRows(held []number.Range, rows []Row) error {
+	slices.SortFunc(rows, func(a, b Row) int { return a.Range.Compare(b.Range) })
+	var problems []error
+	var around []Row // the rows that contain the next one's start, outermost first
+	for _, row := range rows {
+		for len(held) > 0 && !held[0].Overlaps(row.Range) && held[0].Compare(row.Range) < 0 {
+			held = held[1:]
+		}
+		if row.Line > 0 && (len(held) == 0 || !held[0].Contains(row.Range)) {
+			problems = append(problems, fmt.Errorf("line %d: the holder does not hold all of %s", row.Line, row.Range))
+		}
+		around = slices.DeleteFunc(around, func(outer Row) bool { return !outer.Range.Overlaps(row.Range) })
+		for _, outer := range around {
+			if !outer.Range.Contains(row.Range) && outer.Line+row.Line > 0 {
+				problems = append(problems, fmt.Errorf("%s partly overlaps %s; assignments must nest", row.describe(), outer.describe()))
+			}
+		}
+		around = append(around, row)
+		if len(problems) >= mostProblems {
+			return errors.Join(append(problems, errors.New("(there may be more)"))...)
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (r Row) describe() string {
+	if r.Line == 0 {
+		return fmt.Sprintf("%s (in the registry)", r.Range)
+	}
+	return fmt.Sprintf("%s (line %d)", r.Range, r.Line)
 }

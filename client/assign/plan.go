@@ -3,7 +3,6 @@ package assign
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -15,13 +14,13 @@ import (
 
 // A Plan is the changes that make the registry match a file.
 type Plan struct {
-	// Steps has the deletions first, since they may make room for the rest.
+	// Steps has the deletions first, and then the records to make whole, since both may make room for the rest.
 	Steps []Step
 	// Unchanged counts the rows that already match.
 	Unchanged int
 	// Unlisted are the assignments that the file lacks, and that are kept.
 	Unlisted []entry.Name
-	// Public are the fields that the steps write.
+	// Public are the fields that the steps write, apart from those that they only repeat.
 	Public []PublicField
 
 	// head is from before anything was read, so that the leader refuses to
@@ -30,6 +29,8 @@ type Plan struct {
 	holder entry.HolderID
 	// earlier are the notes of the holder's unsettled steps, which this plan may overtake.
 	earlier []*client.Batch
+	// reshaped are the records that the steps make whole, or cut down to the pieces that rows list.
+	reshaped map[entry.Name]bool
 }
 
 // A Step is one change, and the line that asks for it, or 0 if the file does not list its assignment.
@@ -78,7 +79,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{head: c.Head(), holder: holder.ID}
+	plan := &Plan{head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}}
 	sent, err := plan.readUnsettled(c, holder.ID)
 	if err != nil {
 		return nil, err
@@ -91,83 +92,98 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	if err := plan.compare(holder.ID, held, existing, rows, options, nil); err != nil {
+	found := match(existing, rows, options.Prune)
+	if err := checkRows(held, found.after(rows)); err != nil {
 		return nil, err
 	}
-	if err := plan.checkSteps(options); err != nil {
+	if plan.Public, err = checkEdits(found.edits(rows, options), options); err != nil {
 		return nil, err
 	}
-	if len(sent) == 0 {
-		return plan, nil
+	plan.Unlisted = found.unlisted
+
+	plan.prune(found)
+	// A record may nest only once a larger one is whole.
+	broken := slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !found.hasLostAPart(row) })
+	slices.SortFunc(broken, func(a, b Row) int { return a.Range.Compare(b.Range) })
+	for _, row := range broken {
+		plan.restore(row, found.pieces[row.Range], options.selectFields(row), sent)
 	}
-	// Overtaking writes only what the registry has, or what was checked above.
-	plan.Steps, plan.Unchanged, plan.Unlisted = nil, 0, nil
-	if err := plan.compare(holder.ID, held, existing, rows, options, sent); err != nil {
-		return nil, err
+	if options.Prune {
+		// The leader deletes only what exists, so it takes both steps to leave a higher stamp.
+		for _, name := range sent.unwanted(held, existing, rows, found) {
+			plan.add(0, entry.CodeCreateRecord, name, name.Range, nil)
+			plan.add(0, entry.CodeDeleteRecord, name, name.Range, nil)
+		}
+	}
+	for _, row := range rows {
+		steps := len(plan.Steps)
+		switch pieces := found.pieces[row.Range]; {
+		case found.hasLostAPart(row):
+			continue
+		case len(pieces) == 0:
+			plan.add(row.Line, entry.CodeCreateRecord, row.name(), row.Range, recreated(nil, options.selectFields(row)))
+		default:
+			plan.edit(row, pieces, options.selectFields(row), sent)
+		}
+		if len(plan.Steps) == steps {
+			plan.Unchanged++
+		}
 	}
 	return plan, nil
 }
 
-func (p *Plan) compare(holder entry.HolderID, held []number.Range, existing []state.Record, rows []Row, options Options, sent unsettled) error {
-	add := func(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) {
-		p.Steps = append(p.Steps, Step{line, &entry.RecordOp{
-			Action:    action,
-			Holder:    holder,
-			Name:      name,
-			Addresses: at,
-			Fields:    entry.NewFields(fields),
-		}})
+func (p *Plan) add(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) {
+	p.Steps = append(p.Steps, Step{line, &entry.RecordOp{
+		Action:    action,
+		Holder:    p.holder,
+		Name:      name,
+		Addresses: at,
+		Fields:    entry.NewFields(fields),
+	}})
+}
+
+// prune deletes each run in one step, since what is left of one might not nest.
+// For the same reason, the records that keep a piece come last.
+func (p *Plan) prune(found matching) {
+	var parts []state.Record
+	for _, run := range runsOf(found.pruned) {
+		if _, listed := found.lines[run.Name]; listed {
+			parts = append(parts, run)
+			continue
+		}
+		p.add(0, entry.CodeDeleteRecord, run.Name, run.Range, nil)
 	}
-	wanted := map[number.Range]bool{}
-	for _, row := range rows {
-		wanted[row.Range] = true
+	for _, run := range parts {
+		p.reshaped[run.Name] = true
+		p.add(0, entry.CodeDeleteRecord, run.Name, run.Range, nil)
 	}
-	// A row names a record by its name, or what is left of one after a split.
-	pieces := map[number.Range][]state.Record{}
-	after := slices.Clone(rows)
-	for _, piece := range existing {
-		switch {
-		case wanted[piece.Name.Range]:
-			pieces[piece.Name.Range] = append(pieces[piece.Name.Range], piece)
-		case wanted[piece.Range]:
-			pieces[piece.Range] = append(pieces[piece.Range], piece)
-		case options.Prune:
-			add(0, entry.CodeDeleteRecord, piece.Name, piece.Range, nil)
-		default:
-			p.Unlisted, after = append(p.Unlisted, piece.Name), append(after, Row{Range: piece.Range})
+}
+
+// edit gives the pieces of a row the fields that it wants.
+func (p *Plan) edit(row Row, pieces []state.Record, want map[string]string, sent unsettled) {
+	for _, piece := range pieces {
+		action, fields := sent.overtake(piece, want)
+		if len(fields) > 0 || action == entry.CodeCreateRecord {
+			p.add(row.Line, action, piece.Name, piece.Range, fields)
 		}
 	}
-	if options.Prune {
-		// The leader deletes only what exists, so it takes both steps to leave a higher stamp.
-		// They follow the deletions, which may make room for them.
-		for _, name := range sent.unwanted(held, existing, wanted) {
-			add(0, entry.CodeCreateRecord, name, name.Range, nil)
-			add(0, entry.CodeDeleteRecord, name, name.Range, nil)
-		}
+}
+
+// restore makes a record whole that has lost a part. It takes one step if it can, since
+// a record that is only partly restored might not nest. But a step writes one set of fields.
+func (p *Plan) restore(row Row, pieces []state.Record, want map[string]string, sent unsettled) {
+	p.reshaped[row.name()] = true
+	fields := recreated(pieces[0].Fields, want)
+	differs := func(piece state.Record) bool { return !maps.Equal(recreated(piece.Fields, want), fields) }
+	if !slices.ContainsFunc(pieces, differs) {
+		p.add(row.Line, entry.CodeCreateRecord, row.name(), row.Range, fields)
+		return
 	}
-	if err := checkRows(held, after); err != nil {
-		return err
+	p.edit(row, pieces, want, sent)
+	for _, gap := range gapsIn(row, pieces) {
+		at, has := withNeighbour(gap, pieces)
+		p.add(row.Line, entry.CodeCreateRecord, row.name(), at, recreated(has, want))
 	}
-	for _, row := range rows {
-		steps := len(p.Steps)
-		want := options.selectFields(row)
-		var covered []number.Range
-		for _, piece := range pieces[row.Range] {
-			covered = append(covered, piece.Range)
-			action, fields := sent.overtake(piece, want)
-			if len(fields) > 0 || action == entry.CodeCreateRecord {
-				add(row.Line, action, piece.Name, piece.Range, fields)
-			}
-		}
-		for _, gap := range row.Range.Without(number.Union(covered...)) {
-			at, has := withNeighbour(gap, pieces[row.Range])
-			add(row.Line, entry.CodeCreateRecord, entry.Name{Kind: entry.KindAssignment, Range: row.Range}, at, recreated(has, want))
-		}
-		if len(p.Steps) == steps {
-			p.Unchanged++
-		}
-	}
-	return nil
 }
 
 // withNeighbour returns a gap in a record joined to a piece beside it, if there is one, and
@@ -200,38 +216,4 @@ func differences(have, want map[string]string) map[string]string {
 	edits := maps.Clone(want)
 	maps.DeleteFunc(edits, func(name, value string) bool { return have[name] == value })
 	return edits
-}
-
-// checkRows finds what the leader would refuse halfway through. A row with no
-// line is an assignment that is in the registry and stays.
-func checkRows(held []number.Range, rows []Row) error {
-	slices.SortFunc(rows, func(a, b Row) int { return a.Range.Compare(b.Range) })
-	var problems []error
-	var around []Row // the rows that contain the next one's start, outermost first
-	for _, row := range rows {
-		for len(held) > 0 && !held[0].Overlaps(row.Range) && held[0].Compare(row.Range) < 0 {
-			held = held[1:]
-		}
-		if row.Line > 0 && (len(held) == 0 || !held[0].Contains(row.Range)) {
-			problems = append(problems, fmt.Errorf("line %d: the holder does not hold all of %s", row.Line, row.Range))
-		}
-		around = slices.DeleteFunc(around, func(outer Row) bool { return !outer.Range.Overlaps(row.Range) })
-		for _, outer := range around {
-			if !outer.Range.Contains(row.Range) && outer.Line+row.Line > 0 {
-				problems = append(problems, fmt.Errorf("%s partly overlaps %s; assignments must nest", row.describe(), outer.describe()))
-			}
-		}
-		around = append(around, row)
-		if len(problems) >= mostProblems {
-			return errors.Join(append(problems, errors.New("(there may be more)"))...)
-		}
-	}
-	return errors.Join(problems...)
-}
-
-func (r Row) describe() string {
-	if r.Line == 0 {
-		return fmt.Sprintf("%s (in the registry)", r.Range)
-	}
-	return fmt.Sprintf("%s (line %d)", r.Range, r.Line)
 }

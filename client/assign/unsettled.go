@@ -106,24 +106,32 @@ func (u unsettled) overtake(piece state.Record, want map[string]string) (entry.C
 	return entry.CodeEditRecord, fields
 }
 
-// unwanted returns the records that an unsettled step would create, and that neither the
-// file nor the registry has. One that the leader would refuse even after pruning is left out.
-func (u unsettled) unwanted(held []number.Range, existing []state.Record, wanted map[number.Range]bool) (names []entry.Name) {
-	exists := map[entry.Name]bool{}
+// unwanted returns the records that an unsettled step would create, and that neither the file nor
+// the registry has. One that the leader would refuse even after pruning and restoring is left out.
+func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows []Row, found matching) (names []entry.Name) {
+	known := map[entry.Name]bool{}
 	for _, piece := range existing {
-		exists[piece.Name] = true
+		known[piece.Name] = true
+	}
+	staying := found.leftovers()
+	for _, row := range rows {
+		if len(found.pieces[row.Range]) == 0 {
+			known[row.name()] = true // the plan creates it
+		}
+		if found.isNamed(row) {
+			staying = append(staying, row)
+		}
 	}
 	for name, ops := range u {
 		creates := slices.ContainsFunc(ops, func(op *entry.RecordOp) bool {
 			return op.Action == entry.CodeCreateRecord && op.Addresses == name.Range
 		})
-		if !creates || wanted[name.Range] || exists[name] {
+		if !creates || known[name] {
 			continue
 		}
 		isHeld := slices.ContainsFunc(held, func(r number.Range) bool { return r.Contains(name.Range) })
-		crossed := slices.ContainsFunc(existing, func(piece state.Record) bool {
-			stays := wanted[piece.Name.Range] || wanted[piece.Range]
-			return stays && piece.Range.Overlaps(name.Range) && !piece.Range.Contains(name.Range) && !name.Range.Contains(piece.Range)
+		crossed := slices.ContainsFunc(staying, func(r Row) bool {
+			return r.Range.Overlaps(name.Range) && !r.Range.Contains(name.Range) && !name.Range.Contains(r.Range)
 		})
 		if isHeld && !crossed {
 			names = append(names, name)

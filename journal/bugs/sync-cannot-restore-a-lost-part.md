@@ -7,5 +7,6 @@
 **Cause.** The plan created the record at the gap alone. The leader takes a creation at part of a name only where some of the record exists.
 
 **Fix.** The creation covers the gap and a piece beside it, and repeats that piece's fields. Creating the whole record would have wiped the fields that have no column in its other pieces.
+It is now created whole where the pieces agree: see [client-sync-stuck-on-a-split-record](client-sync-stuck-on-a-split-record.md).
 
 **Test.** `TestSyncRestoresARecordThatLostAPart`.

@@ -1,0 +1,113 @@
+package assign
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+// A matching sorts the pieces of the holder's assignments by the rows that list them.
+// A row lists a record by its name, or lists one piece of a record that was split.
+type matching struct {
+	// pieces are the listed ones, by the range of their row.
+	pieces map[number.Range][]state.Record
+	// left are the pieces that stay although no row has their record's name, and lines the rows that list some.
+	left  []state.Record
+	lines map[entry.Name]int
+
+	pruned   []state.Record
+	unlisted []entry.Name
+}
+
+func match(existing []state.Record, rows []Row, prune bool) matching {
+	lines := map[number.Range]int{}
+	for _, row := range rows {
+		lines[row.Range] = row.Line
+	}
+	m := matching{pieces: map[number.Range][]state.Record{}, lines: map[entry.Name]int{}}
+	for _, piece := range existing {
+		_, byName := lines[piece.Name.Range]
+		line, byRange := lines[piece.Range]
+		switch {
+		case byName:
+			m.pieces[piece.Name.Range] = append(m.pieces[piece.Name.Range], piece)
+		case byRange:
+			m.pieces[piece.Range] = append(m.pieces[piece.Range], piece)
+			m.left, m.lines[piece.Name] = append(m.left, piece), line
+		case prune:
+			m.pruned = append(m.pruned, piece)
+		default:
+			m.left, m.unlisted = append(m.left, piece), append(m.unlisted, piece.Name)
+		}
+	}
+	return m
+}
+
+func (r Row) name() entry.Name { return entry.Name{Kind: entry.KindAssignment, Range: r.Range} }
+
+// isNamed reports whether some of a record with the row's name exists.
+func (m matching) isNamed(row Row) bool {
+	return slices.ContainsFunc(m.pieces[row.Range], func(piece state.Record) bool { return piece.Name == row.name() })
+}
+
+func (m matching) hasLostAPart(row Row) bool {
+	return m.isNamed(row) && len(gapsIn(row, m.pieces[row.Range])) > 0
+}
+
+func gapsIn(row Row, pieces []state.Record) []number.Range {
+	covered := make([]number.Range, len(pieces))
+	for i, piece := range pieces {
+		covered[i] = piece.Range
+	}
+	return row.Range.Without(number.Union(covered...))
+}
+
+// leftovers returns the runs of the records that stay although no row has their name.
+func (m matching) leftovers() (runs []Row) {
+	for _, run := range runsOf(m.left) {
+		runs = append(runs, Row{Line: m.lines[run.Name], Range: run.Range})
+	}
+	return runs
+}
+
+// after returns the ranges that must nest once the registry matches the rows.
+func (m matching) after(rows []Row) []Row {
+	ranges := m.leftovers()
+	for _, row := range rows {
+		if len(m.pieces[row.Range]) == 0 || m.isNamed(row) {
+			ranges = append(ranges, row)
+		}
+	}
+	return ranges
+}
+
+// edits returns what the rows change: the fields of each new record, and those that differ in each piece.
+func (m matching) edits(rows []Row, options Options) (edits []Row) {
+	for _, row := range rows {
+		want := options.selectFields(row)
+		if len(m.pieces[row.Range]) == 0 {
+			edits = append(edits, Row{Line: row.Line, Fields: differences(nil, want)})
+		}
+		for _, piece := range m.pieces[row.Range] {
+			edits = append(edits, Row{Line: row.Line, Fields: differences(piece.Fields, want)})
+		}
+	}
+	return edits
+}
+
+// runsOf joins the pieces of each record that abut, and leaves out their fields.
+// It is these runs that the leader requires to nest.
+func runsOf(pieces []state.Record) (runs []state.Record) {
+	byRecord := func(a, b state.Record) int { return cmp.Or(a.Name.Compare(b.Name), a.Range.Compare(b.Range)) }
+	for _, piece := range slices.SortedFunc(slices.Values(pieces), byRecord) {
+		if last := len(runs) - 1; last >= 0 && runs[last].Name == piece.Name && runs[last].Range.Abuts(piece.Range) {
+			runs[last].Range.Last = piece.Range.Last
+			continue
+		}
+		runs = append(runs, state.Record{Name: piece.Name, Range: piece.Range})
+	}
+	return runs
+}

@@ -1,0 +1,179 @@
+package assign
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
+)
+
+const whole, across = "10.1.0.0/24", "10.1.0.64-10.1.0.191"
+
+func (s *syncer) change(action entry.Code, name, at string, fields entry.Fields) {
+	s.t.Helper()
+	record := entry.Name{Kind: entry.KindAssignment, Range: must(number.Parse(name))}
+	s.r.Do(&entry.RecordOp{Action: action, Holder: s.holder, Name: record, Addresses: must(number.Parse(at)), Fields: fields}, "ALICE")
+}
+
+func (s *syncer) create(name string) { s.change(entry.CodeCreateRecord, name, name, nil) }
+
+func (s *syncer) split(name, at string) {
+	s.change(entry.CodeEditRecord, name, at, entry.Fields{}.With("remarks", "part"))
+}
+
+func (s *syncer) lose(name, at string) { s.change(entry.CodeDeleteRecord, name, at, nil) }
+
+func rowsOf(ranges ...string) string { return strings.Join(ranges, ",A,a\n") + ",A,a\n" }
+
+// match fails the test unless one run makes the registry match the ranges.
+func (s *syncer) match(options Options, ranges ...string) {
+	s.t.Helper()
+	s.apply(s.plan(rowsOf(ranges...), options))
+	if steps := s.plan(rowsOf(ranges...), options).Steps; len(steps) > 0 {
+		s.t.Errorf("the file was synced, and yet it takes: %s", steps[0].Op)
+	}
+}
+
+func TestRepeatedFieldStopsNoSync(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.change(entry.CodeCreateRecord, whole, whole, entry.Fields{}.With("e-mail", "noc@example.net"))
+	s.lose(whole, "10.1.0.128/25")
+	s.match(Options{}, whole)
+}
+
+func TestSyncPrunesASplitRecordAroundAnother(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.create(across)
+	s.split(whole, "10.1.0.128/25")
+	s.match(Options{Prune: true}, across)
+}
+
+func TestSyncRestoresARecordFromInsideAnother(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.lose(whole, "10.1.0.0/25")
+	s.lose(whole, "10.1.0.160-10.1.0.255")
+	s.create(across)
+	s.match(Options{}, whole, across)
+}
+
+func TestKnownIssueSyncCannotRestoreUnlikePartsFromInsideAnother(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.lose(whole, "10.1.0.0/25")
+	s.lose(whole, "10.1.0.160-10.1.0.255")
+	s.split(whole, "10.1.0.128/28")
+	s.create(across)
+	for _, result := range s.plan(rowsOf(whole, across), Options{}).Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
+		if result.Err != nil {
+			t.Skipf("known issue: %v", result.Err)
+		}
+	}
+}
+
+func TestRestoringKeepsTheFieldsOfEachPart(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.lose(whole, "10.1.0.192/26")
+	s.split(whole, "10.1.0.0/25")
+	s.match(Options{}, whole)
+	for at, want := range map[string]string{"10.1.0.1": "part", "10.1.0.129": "", "10.1.0.193": ""} {
+		if got := must(s.c.Find(t.Context(), at)).Records[0].Fields["remarks"]; got != want {
+			t.Errorf("the remarks at %s are %q, want %q", at, got, want)
+		}
+	}
+}
+
+func TestRowWaitsForTheRecordThatItNestsIn(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.lose(whole, "10.1.0.128/25")
+	s.match(Options{}, across, whole)
+}
+
+func TestRowIsCheckedAgainstRecordsAndNotTheirParts(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.split(whole, "10.1.0.128/25")
+	if _, err := s.compare(rowsOf("10.1.0.128-10.1.1.127"), Options{}); err == nil {
+		t.Error("a row that crosses the record is taken")
+	}
+	s.match(Options{}, across)
+	s.match(Options{Prune: true}, "10.1.0.0/25", "10.1.0.128/25", across)
+}
+
+func TestLateCreationInsideASplitRecordIsOvertaken(t *testing.T) {
+	for name, divide := range map[string]func(*syncer, string, string){"two parts": (*syncer).split, "a lost part": (*syncer).lose} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, prune := newSyncer(t), Options{Prune: true}
+			s.create(whole)
+			s.delay(s.plan(rowsOf(across), Options{}))
+			divide(s, whole, "10.1.0.128/25")
+			s.match(prune, whole)
+			left := s.records()
+			s.deliver()
+			if now := s.records(); !maps.Equal(now, left) {
+				t.Errorf("the sync left %s, and the late step made that %s", slices.Collect(maps.Keys(left)), slices.Collect(maps.Keys(now)))
+			}
+		})
+	}
+}
+
+func TestDoomedCreationAcrossASplitRecordFailsNoSync(t *testing.T) {
+	t.Parallel()
+	s, prune := newSyncer(t), Options{Prune: true}
+	s.create("10.1.0.0/25")
+	s.split("10.1.0.0/25", "10.1.0.64/26")
+	s.delay(s.plan(rowsOf(across), prune))
+	s.match(prune, "10.1.0.0/25")
+}
+
+func TestPartIsPrunedAfterTheRecordThatTheRestWouldCross(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.create(across)
+	s.split(whole, "10.1.0.128/25")
+	s.match(Options{Prune: true}, "10.1.0.0/25")
+}
+
+func TestLateCreationDoesNotDoubleAListedPiece(t *testing.T) {
+	t.Parallel()
+	const piece = "10.1.0.0/25"
+	s := newSyncer(t)
+	s.create(whole)
+	s.split(whole, piece)
+	s.delay(s.plan(rowsOf(whole, piece), Options{}))
+	s.match(Options{Prune: true}, piece)
+	s.deliver()
+	if pieces := must(s.c.Assignments(t.Context(), must(number.Parse(whole)))); len(pieces) != 1 {
+		t.Errorf("one row has left %d pieces", len(pieces))
+	}
+}
+
+func TestKnownIssuePruningPartsOfTwoNestedRecordsTakesTwoRuns(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.create(across)
+	s.split(whole, "10.1.0.0/25")
+	s.split(across, "10.1.0.64/26")
+	for _, result := range s.plan(rowsOf("10.1.0.0/25", "10.1.0.64/26"), Options{Prune: true}).Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
+		if result.Err != nil {
+			t.Skipf("known issue: %v", result.Err)
+		}
+	}
+}

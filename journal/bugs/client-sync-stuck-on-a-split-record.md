@@ -1,0 +1,18 @@
+# A sync could not prune or restore a split record with another assignment in it
+
+**Found by** a model acting as tester of recent fixes to the clients.
+
+**How it showed.** `--prune` of a record in two parts exited 2 at every run if an assignment lay across their border. So did a row whose record had lost both ends, if an assignment contained the rest.
+A row that nests only in a restored record was refused once if it came earlier in the file.
+
+**Cause.** The plan deleted piece by piece, and restored gap by gap in the order of the file. The leader requires nesting after each step.
+
+**Fix.** One step deletes a run. Records that keep a piece are cut last: a random test showed that they too were refused once. One step restores a record whose pieces end up with the same fields.
+Records are restored before other rows, the larger first.
+
+**Still open.** A record whose remaining pieces differ is restored gap by gap, so it is still refused if it lost both ends and another assignment contains the rest.
+Creating it whole and then writing each piece again was rejected: a run that stopped in between would lose fields that have no column.
+And if `--prune` cuts two nested records down to listed pieces, one step may be refused until the next run: `TestKnownIssuePruningPartsOfTwoNestedRecordsTakesTwoRuns`.
+
+**Test.** `TestSyncPrunesASplitRecordAroundAnother`, `TestPartIsPrunedAfterTheRecordThatTheRestWouldCross`, `TestSyncRestoresARecordFromInsideAnother`, `TestRowWaitsForTheRecordThatItNestsIn`,
+and `TestKnownIssueSyncCannotRestoreUnlikePartsFromInsideAnother`.
