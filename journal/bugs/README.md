@@ -18,6 +18,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-dead-url-makes-refusals-unknown](client-dead-url-makes-refusals-unknown.md) | A URL that drops requests made refusals unknown for good |
 | [client-ditto-marks-swallow-a-row](client-ditto-marks-swallow-a-row.md) | Ditto marks in a CSV file hid a row |
 | [client-empty-argument-changes-meaning](client-empty-argument-changes-meaning.md) | An empty argument was taken for one that was left out |
+| [client-export-names-a-holder-for-free-numbers](client-export-names-a-holder-for-free-numbers.md) | The export named a holder for numbers that the pool holds |
 | [client-far-client-misses-recovery](client-far-client-misses-recovery.md) | A client 260 ms away never followed a recovery that moved the replicas |
 | [client-gateway-error-called-refused](client-gateway-error-called-refused.md) | A proxy's error in JSON made a saved change "refused" |
 | [client-history-pages-hide-a-recovery](client-history-pages-hide-a-recovery.md) | A history with pages of two epochs showed a voided theft as kept |
@@ -32,6 +33,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-one-replica-hides-verdicts](client-one-replica-hides-verdicts.md) | One replica kept a recovery's verdicts from `watch` and `history` |
 | [client-pages-of-two-states](client-pages-of-two-states.md) | `lookup --all` printed a mixture of two states as proven at one checkpoint |
 | [client-paused-process-hangs-all](client-paused-process-hangs-all.md) | One stopped client hung every other that shared its memory |
+| [client-rerun-enrols-the-wrong-key](client-rerun-enrols-the-wrong-key.md) | A corrected `enrol` saved the mistaken one, whose only contact was another key |
 | [client-rerun-makes-a-second-change](client-rerun-makes-a-second-change.md) | A command that was run again made a second change, against the numbers' next holder |
 | [client-returning-reader-needs-a-mirror](client-returning-reader-needs-a-mirror.md) | A newly seeded replica cannot serve a returning client while no other copy answers |
 | [client-settling-drops-other-note](client-settling-drops-other-note.md) | Settling one change dropped the note of a later one |
@@ -41,8 +43,12 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-slow-link-never-finishes](client-slow-link-never-finishes.md) | On a slow link, a large document could be neither fetched nor sent |
 | [client-slow-replica-hangs-calls](client-slow-replica-hangs-calls.md) | One slow replica held a call for ever |
 | [client-status-denies-working-writes](client-status-denies-working-writes.md) | `status` said that writes were refused when it only could not reach the leader |
+| [client-sync-judges-crossing-by-pieces](client-sync-judges-crossing-by-pieces.md) | A sync judged crossing by the pieces of a record, and the leader by its runs |
 | [client-sync-leaves-stale-note](client-sync-leaves-stale-note.md) | After `record sync`, a repeated command said "Saved" and changed nothing |
 | [client-sync-never-writes-lost-receipts](client-sync-never-writes-lost-receipts.md) | A sync that was run again never wrote the receipts that it had missed |
+| [client-sync-revives-a-saved-deletion](client-sync-revives-a-saved-deletion.md) | A sync brought back a record whose deletion another run had saved |
+| [client-sync-stopped-by-a-field-it-keeps](client-sync-stopped-by-a-field-it-keeps.md) | A record that had lost a part stopped a sync over a field with no column |
+| [client-sync-stuck-on-a-split-record](client-sync-stuck-on-a-split-record.md) | A sync could not prune or restore a split record with another assignment in it |
 | [client-sync-undone-by-a-late-step](client-sync-undone-by-a-late-step.md) | Three kinds of unknown step still undid a later sync |
 | [client-two-liars-use-up-a-call](client-two-liars-use-up-a-call.md) | A lying replica got 10 s of a read |
 | [client-verify-passes-undone-answer](client-verify-passes-undone-answer.md) | `verify --certificate` exited 0 for answers that the recovery undid |
@@ -50,8 +56,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-watch-follows-the-handle](client-watch-follows-the-handle.md) | Moving a handle turned a resumed watch to another holder |
 | [client-watch-held-by-one-mirror](client-watch-held-by-one-mirror.md) | One dragging mirror kept a watch silent for minutes |
 | [client-watch-loses-revisions](client-watch-loses-revisions.md) | A watch that ended before the verdicts came never revised anything |
+| [client-watch-misses-numbers-given-back](client-watch-misses-numbers-given-back.md) | A running watch did not follow the numbers that a recovery gave back |
 | [client-watch-misses-unnamed-theft](client-watch-misses-unnamed-theft.md) | A resumed watch printed nothing for a forged allocation of the holder's numbers |
 | [client-watch-once-blinded](client-watch-once-blinded.md) | `watch --once` passed over a theft that two mirrors served |
+| [client-watch-position-outgrows-an-argument](client-watch-position-outgrows-an-argument.md) | A watch printed a position that no command could be given |
 | [client-watch-revises-only-named](client-watch-revises-only-named.md) | A resumed watch revised only the changes that name the holder |
 | [client-watch-stays-with-old-mirrors](client-watch-stays-with-old-mirrors.md) | A running watch went blind when an epoch replaced the mirrors |
 | [client-watch-trusts-a-relisted-key](client-watch-trusts-a-relisted-key.md) | A resumed watch took a theft by a removed key for the holder's own sale |
@@ -59,6 +67,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-whois-m-skips-an-assignment](client-whois-m-skips-an-assignment.md) | WHOIS `-m` left out an assignment that lies across two holdings |
 | [client-whois-more-specific](client-whois-more-specific.md) | WHOIS `-M` listed an object twice across pages, and `-b` inherited nothing with it |
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
+| [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
 | [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
 | [core-catch-up-capped-at-a-minute](core-catch-up-capped-at-a-minute.md) | A replica that was behind by large entries never caught up on a modest link |
@@ -71,15 +80,19 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-lagging-mirror-is-fed-for-ever](core-lagging-mirror-is-fed-for-ever.md) | A mirror that was behind by two minutes of documents never caught up once it was needed |
 | [core-leader-clock-logs-lapsed-sale](core-leader-clock-logs-lapsed-sale.md) | The leader's clock decided whether a transfer had lapsed |
 | [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
+| [core-log-copy-restarts-on-thin-links](core-log-copy-restarts-on-thin-links.md) | On thin links, one replica that could not call out stopped writes for 83 s |
 | [core-missing-verdicts-stay-missing](core-missing-verdicts-stay-missing.md) | A recovery's verdicts stayed missing though a copy had them |
+| [core-new-mirrors-drop-fed-documents](core-new-mirrors-drop-fed-documents.md) | New mirrors threw away documents that a recovery fed them |
 | [core-old-address-beats-signed-url](core-old-address-beats-signed-url.md) | An old unsigned address hid the URL that an upkeep signed, and writes stopped |
 | [core-refused-for-a-rival-that-is-lost](core-refused-for-a-rival-that-is-lost.md) | A valid change was refused because of a sale that was never logged |
 | [core-replica-panics-as-its-log-reloads](core-replica-panics-as-its-log-reloads.md) | A replica panicked just after its disk was well again |
 | [core-restart-saves-a-lapsed-sale](core-restart-saves-a-lapsed-sale.md) | A sale that lapsed while the replicas were down was saved when they returned |
+| [core-saved-order-refused-under-old-leader](core-saved-order-refused-under-old-leader.md) | In a rolling upgrade, a saved order was later refused for its own fault |
 | [core-slow-cosigners-topple-every-leader](core-slow-cosigners-topple-every-leader.md) | If the quorum took over 5 s, every leader resigned in its second round |
 | [core-slow-mirror-disk-refuses-most-writes](core-slow-mirror-disk-refuses-most-writes.md) | With a slow disk in the quorum, the leader refused half of all changes |
 | [core-tls-move-leaves-mirrors-old-peers](core-tls-move-leaves-mirrors-old-peers.md) | The move to TLS left the first mirrors with `http://` peers |
 | [core-two-stale-mirrors-hide-the-far-one](core-two-stale-mirrors-hide-the-far-one.md) | Two stale mirrors that answered first hid the one that had the log |
+| [core-unlogged-order-saved-after-rotation](core-unlogged-order-saved-after-rotation.md) | After a trustee was replaced, an order that was never logged was called saved |
 | [cosigner-audit-calls-a-hole-damage](cosigner-audit-calls-a-hole-damage.md) | After a `give_up`, every audit called sound copies damaged |
 | [cosigner-far-witness-never-rejoins](cosigner-far-witness-never-rejoins.md) | A far witness that restarted cosigned nothing while members kept writing |
 | [cosigner-full-disk-rewind-drops-saved-entries](cosigner-full-disk-rewind-drops-saved-entries.md) | On a full disk, a rewind cut below what the mirror had cosigned |
@@ -161,7 +174,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
-| [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror kept any amount of documents that no entry names |
+| [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror keeps any amount of documents that no entry names |
 | [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
 | [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
 | [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
@@ -198,9 +211,16 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [operator-upkeep-takes-key-with-two-roles](operator-upkeep-takes-key-with-two-roles.md) | An upkeep took a registrar's key as a trustee's |
 | [operator-voided-erasure-stays-erased](operator-voided-erasure-stays-erased.md) | An erasure that a recovery set aside stayed in force on old directories |
 | [ops-audit-during-refusal-hides-incident](ops-audit-during-refusal-hides-incident.md) | An audit while the opening was refused left the finished recovery without its findings |
+| [ops-forged-erasure-hides-a-lost-document](ops-forged-erasure-hides-a-lost-document.md) | A forged erasure after an audit's head hid a lost document |
 | [ops-interrupted-recover-fences-old-epoch](ops-interrupted-recover-fences-old-epoch.md) | After Ctrl-C, or a run without the network, the same `recover` was refused for good |
+| [ops-live-erasure-called-damage](ops-live-erasure-called-damage.md) | A member's erasure during an audit was reported as damage to the replica |
+| [ops-monitor-exits-in-seal-check](ops-monitor-exits-in-seal-check.md) | The monitor exited if the mirrors were out of reach while it checked seals |
+| [ops-monitor-offline-cries-withheld](ops-monitor-offline-cries-withheld.md) | A monitor that lost its own network raised `withheld` |
+| [ops-monitor-outage-becomes-alarm](ops-monitor-outage-becomes-alarm.md) | A short loss of the link to the mirrors made the monitor accuse an honest registry |
 | [ops-newer-seed-is-ignored](ops-newer-seed-is-ignored.md) | The manual's remedy for an old disk, a newer `--seed`, did nothing |
 | [ops-rewritten-seed-never-reaches-notices](ops-rewritten-seed-never-reaches-notices.md) | Once a seed had been written again, `notices` failed for good |
+| [ops-ruling-calls-true-seal-false](ops-ruling-calls-true-seal-false.md) | Trying a ruling made `audit` call a true seal false |
+| [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
@@ -289,6 +309,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [rules-holder-blocks-orders-by-admission](rules-holder-blocks-orders-by-admission.md) | A holder's own writes stopped orders on evidence and records |
 | [rules-inside-page-has-no-bound](rules-inside-page-has-no-bound.md) | A page of `inside:` had no bound |
 | [rules-mirror-erases-without-an-order](rules-mirror-erases-without-an-order.md) | Mirrors deleted evidence on trustees' signatures that were no order |
+| [rules-nested-records-pass-the-cut-limit](rules-nested-records-pass-the-cut-limit.md) | Nested holding records passed the limit on cuts, and a buyer could not read its block |
 | [rules-one-holder-shown-as-none](rules-one-holder-shown-as-none.md) | A block in more than a page of holdings was shown with no holder |
 | [rules-order-swallowed-by-its-own-id](rules-order-swallowed-by-its-own-id.md) | A contact used up an order's ID, and the order was called saved |
 | [rules-postdated-order-undoes-a-later-one](rules-postdated-order-undoes-a-later-one.md) | A post-dated order outranked the trustees' later ones |
