@@ -105,6 +105,7 @@ type Replica struct {
 	view      atomic.Pointer[server.View]
 	published atomic.Pointer[publication]
 	serving   atomic.Bool
+	ended     atomic.Bool                 // it has left Raft, and only answers the requests that are under way
 	trouble   atomic.Pointer[string]      // why the line cannot advance, if it cannot
 	fence     atomic.Pointer[trust.Fence] // see fenceOf
 	pause     atomic.Pointer[api.Pause]   // see paused
@@ -183,6 +184,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 	tasks.Go(func() error { r.keepIndex(ctx); return nil })
 	tasks.Go(func() error {
 		defer stopListening()
+		defer r.ended.Store(true)
 		return r.takePart(ctx, private)
 	})
 	return tasks.Wait()

@@ -119,6 +119,9 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) ([]deci
 
 // patience returns how much longer a change may wait for a leader that takes it.
 func (r *Replica) patience(began time.Time, starting bool) time.Duration {
+	if r.ended.Load() { // no leader can be found now, and the process would exit before it had answered
+		return 0
+	}
 	search := lead.Search{
 		Waited: time.Since(began), Quiet: r.quiet(), RoundTrip: r.group.RoundTrip(),
 		Starting: starting, Stopped: r.published.Load().stopped.Load() != nil,
