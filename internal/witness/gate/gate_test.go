@@ -221,14 +221,17 @@ func TestNineLiarsCannotSetTheFloor(t *testing.T) {
 		if survey.Short(e) == 0 {
 			t.Fatalf("complete after %d answers", i)
 		}
-		recent := []checkpoint.Tree{log.Tree(20), log.Tree(uint64(21 + i%2))}
-		if i < 9 {
-			recent = []checkpoint.Tree{fork.Tree(90), fork.Tree(90)}
+		survey[w.Key] = holding(e, log.Tree(20), log.Tree(uint64(21+i%2)))
+		if i < 9 { // They end in a signed tree, so that their lists count.
+			survey[w.Key] = holding(e, fork.Tree(90), fork.Tree(90), log.Tree(5))
 		}
-		survey[w.Key] = gate.Status{Epoch: 1, Recent: recent}
 	}
-	if survey.Short(e) != 0 || survey.Floor(e) != log.Tree(20) || survey.Newest(e).Size != 0 {
+	if survey.Short(e) != 0 || survey.Floor(e) != log.Tree(20) || survey.Newest(e) != log.Tree(22) {
 		t.Errorf("floor %v, newest %v", survey.Floor(e), survey.Newest(e))
+	}
+	survey[e.Config.Witnesses.Members[0].Key] = gate.Status{Epoch: 1, Recent: []checkpoint.Tree{fork.Tree(90)}}
+	if newest := survey.Newest(e); newest != log.Tree(22) {
+		t.Errorf("with a tree that the log did not sign, the newest is %v", newest)
 	}
 }
 

@@ -94,14 +94,37 @@ func (s Survey) Floor(e *trust.Epoch) checkpoint.Tree {
 	return s.largestHeldBy(e, e.Config.Witnesses.Credible())
 }
 
+// under returns the statuses of the witnesses that have cosigned under e's record. A status gives
+// only the epoch's number, which a rival record shares. The log's signature tells the two apart.
+func (s Survey) under(e *trust.Epoch) (statuses []Status) {
+	type logged struct {
+		tree      checkpoint.Tree
+		signature sig.Signature
+	}
+	good := make(map[logged]bool) // most witnesses hold the same one
+	for _, w := range e.Config.Witnesses.Members {
+		status := s[w.Key]
+		if status.Epoch != e.Number || len(status.Recent) == 0 {
+			continue
+		}
+		last := logged{status.Recent[len(status.Recent)-1], status.LogSignature}
+		if !good[last] {
+			_, err := status.Last(e)
+			good[last] = err == nil
+		}
+		if good[last] {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
 func (s Survey) largestHeldBy(e *trust.Epoch, witnesses int) checkpoint.Tree {
 	holders := make(map[checkpoint.Tree]int)
-	for _, w := range e.Config.Witnesses.Members {
-		if status := s[w.Key]; status.Epoch == e.Number {
-			for i, t := range status.Recent {
-				if !slices.Contains(status.Recent[:i], t) {
-					holders[t]++
-				}
+	for _, status := range s.under(e) {
+		for i, t := range status.Recent {
+			if !slices.Contains(status.Recent[:i], t) {
+				holders[t]++
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 func TestWitnessCannotReportATreeThatTheLogDidNotSign(t *testing.T) {
@@ -27,5 +28,32 @@ func TestWitnessCannotReportATreeThatTheLogDidNotSign(t *testing.T) {
 		if got, err := status.Last(e); got != c.want || (err != nil) != (c.want == checkpoint.Tree{}) {
 			t.Errorf("%s: %v, %v", name, got, err)
 		}
+	}
+}
+
+// holding returns the status of a cosigner that has cosigned those trees in e.
+func holding(e *trust.Epoch, recent ...checkpoint.Tree) gate.Status {
+	signature := sig.Signature(tt.Sign(e, recent[len(recent)-1]).Signatures[0].Data)
+	return gate.Status{Epoch: e.Number, Recent: recent, LogSignature: signature}
+}
+
+func TestAnotherRecordsOpeningIsNoFloor(t *testing.T) {
+	founded := tt.Found(t, tt.Founding(8, 5, 0))
+	own := tt.Extend(t, founded, tt.Recovery(founded.Current(), log.Tree(9))).Current()
+	other := tt.Recovery(founded.Current(), log.Tree(9))
+	other.StateRoot[0]++
+	rival := tt.Extend(t, founded, other).Current()
+	survey := gate.Survey{}
+	for _, w := range own.Config.Witnesses.Members[5:] {
+		survey[w.Key] = holding(rival, fork.Tree(30))
+	}
+	if floor := survey.Floor(own); floor.Size != 0 {
+		t.Errorf("with nothing cosigned under its own record, the floor is %v", floor)
+	}
+	for _, w := range own.Config.Witnesses.Members[:5] {
+		survey[w.Key] = holding(own, log.Tree(20))
+	}
+	if floor := survey.Floor(own); floor != log.Tree(20) {
+		t.Errorf("the floor is %v", floor)
 	}
 }
