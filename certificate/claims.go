@@ -2,9 +2,11 @@ package certificate
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/trust"
 )
 
@@ -12,7 +14,12 @@ func (v *Verified) fenced() *trust.Epoch { return v.Chain.Epoch(v.Record.Epoch -
 
 // HeadHoldsEverySavedUpdate reports whether no update saved in the fenced epoch
 // can lie outside the head.
-func (v *Verified) HeadHoldsEverySavedUpdate() bool { return v.Weight.Complete }
+func (v *Verified) HeadHoldsEverySavedUpdate() bool {
+	// The answers speak only of what extends the fenced record's head. A branch that is no longer
+	// may be the head of another record for that epoch, whose opening they say nothing about.
+	unweighed := func(branch checkpoint.Tree) bool { return branch.Size <= v.fenced().Record.Head.Size }
+	return v.Weight.Complete && !slices.ContainsFunc(v.Record.Abandoned, unweighed)
+}
 
 // Proven says in plain words what the certificate proves.
 func (v *Verified) Proven() []string {

@@ -89,5 +89,7 @@ func getPastTwoOpenings(t *testing.T, silentSide bool) {
 	if record.Previous != chains[0].Current().Digest || !slices.Contains(record.Abandoned, rounds[1].Tree) {
 		t.Errorf("the record follows %s, and gives up %v", record.Previous, record.Abandoned)
 	}
-	s.certified()
+	if _, v := s.certified(); v.HeadHoldsEverySavedUpdate() {
+		t.Errorf("the other opening may have saved its head, and the certificate says %q", v.Proven()[0])
+	}
 }
