@@ -63,7 +63,7 @@ func (g *Gate) takeRival(b trust.Bundle) (*trust.Chain, error) {
 	}
 	// The opening is the first checkpoint to save an open round at the end of the record's head.
 	kept := line.Epoch(own.Number).Record.Head
-	if g.Last.Size <= own.Record.Head.Size || kept == own.Record.Head || kept.Size > own.Record.Head.Size {
+	if g.Last.Size <= own.Record.Head.Size || kept == own.Record.Head || kept.Size > own.Record.Head.Size || quorumLeft(own, line) {
 		return line, nil
 	}
 	if kept.Size < own.Record.Head.Size {
@@ -75,6 +75,25 @@ func (g *Gate) takeRival(b trust.Bundle) (*trust.Chain, error) {
 		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v, and its opening was cosigned, which may have saved a head that the next record does not give up", own.Number, trust.ErrOtherRecord)
 	}
 	return line, nil
+}
+
+// quorumLeft reports whether a record of line proves that a quorum of own's witnesses has cosigned
+// on that line, past the point where it parts from own. That quorum shares an honest witness with any
+// that cosigned own's opening. So the opening saved nothing, or that witness left it by the rules above.
+func quorumLeft(own *trust.Epoch, line *trust.Chain) bool {
+	for _, r := range line.Records(own.Number) {
+		fenced, left := line.Epoch(r.Epoch-1), 0
+		for _, a := range r.Answers {
+			cosigner, _ := fenced.Cosigner(a.Cosigner)
+			if _, role := own.CosignerByKey(cosigner.Key); role == trust.Witness && a.Tree != fenced.Record.Head {
+				left++
+			}
+		}
+		if left >= own.Config.Witnesses.Quorum {
+			return true
+		}
+	}
+	return false
 }
 
 // AnswerRival returns the unsigned answer to a bundle's order, if that closes a rival of the

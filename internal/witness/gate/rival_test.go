@@ -2,6 +2,7 @@ package gate_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	tt "meridian.example/cadastre/internal/trusttest"
@@ -57,6 +58,43 @@ func TestAGateLeavesItsRecordOnlyIfItsTrusteesSaySoAndItCosignedNoChange(t *test
 			}
 		}
 		if moved, err := g.Learn(trust.Bundle{Records: next.Records(1)}); moved != c.moves || moved && g.Chain.Current().Digest != next.Current().Digest {
+			t.Errorf("%s: moved is %v: %v", name, moved, err)
+		}
+	}
+}
+
+func TestAGateLeavesAnOpeningThatAQuorumOfItsWitnessesCannotHaveCosigned(t *testing.T) {
+	founded := tt.Found(t, tt.Founding(4, 3, 0))
+	for name, c := range map[string]struct {
+		heads     []uint64 // of the records after the rival, which a quorum answers with
+		oneIdle   bool     // but one of them has cosigned nothing
+		strangers bool     // one of them is no witness under the gate's record
+		last      uint64
+		moves     bool
+	}{
+		"a quorum cosigned under the rival": {heads: []uint64{20}, last: 12, moves: true},
+		"a quorum cosigned an epoch later":  {heads: []uint64{9, 20}, last: 12, moves: true},
+		"nobody cosigned":                   {heads: []uint64{9, 9}, last: 12},
+		"one too few cosigned":              {heads: []uint64{20}, oneIdle: true, last: 12},
+		"the quorum is of other witnesses":  {heads: []uint64{20}, strangers: true, last: 12},
+		"the gate cosigned a change":        {heads: []uint64{20}, last: 13},
+	} {
+		own := tt.Recovery(founded.Current(), log.Tree(10))
+		if c.strangers {
+			own.Config.Witnesses.Members = slices.Clone(own.Config.Witnesses.Members)
+			own.Config.Witnesses.Members[1].Key = tt.Key("another").Public()
+		}
+		g := gate.New(tt.Key("witness-3").Public(), tt.Extend(t, founded, own))
+		g.Last = log.Tree(c.last)
+		line := tt.Extend(t, founded, tt.Recovery(founded.Current(), log.Tree(9)))
+		for _, head := range c.heads {
+			next := tt.Recovery(line.Current(), log.Tree(head))
+			if c.oneIdle {
+				next.Answers[0] = tt.Recovery(line.Current(), log.Tree(9)).Answers[0]
+			}
+			line = tt.Extend(t, line, next)
+		}
+		if moved, err := g.Learn(trust.Bundle{Records: line.Records(1)}); moved != c.moves {
 			t.Errorf("%s: moved is %v: %v", name, moved, err)
 		}
 	}
