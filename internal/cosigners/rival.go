@@ -90,3 +90,40 @@ func mirrorQuorum(e *trust.Epoch, byName ...map[string]*trust.Epoch) bool {
 	}
 	return n >= e.Config.Mirrors.Quorum
 }
+
+// HeldInstead returns a witness's copy of own, if quorums of both own's witnesses and rival's hold
+// own's newest record, so that rival cannot open. Otherwise it returns nil.
+func HeldInstead(ctx context.Context, client *cosign.Client, own *trust.Chain, rival *trust.Epoch) *trust.Chain {
+	ctx, cancel := context.WithTimeout(ctx, learnTimeout)
+	defer cancel()
+	e := own.Current()
+	before := own.UpTo(e.Number - 1)
+	poll := Ask(ctx, e.Config.Witnesses.Members, func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
+		bundle, err := client.Statements(ctx, c, before)
+		if err != nil {
+			return nil, err
+		}
+		theirs, _ := before.Salvage(bundle.Records...) // what no trustees signed counts for nothing
+		if theirs.Current().Digest != e.Digest {
+			return nil, trust.ErrOtherRecord
+		}
+		return theirs, nil
+	})
+	var held *trust.Chain
+	isSettled := func() bool {
+		shared := 0
+		for name, theirs := range poll.Replies {
+			witness, _ := e.Cosigner(name)
+			if _, role := rival.CosignerByKey(witness.Key); role == trust.Witness {
+				held = theirs
+				shared++
+			}
+		}
+		return Quorum(e, poll.Replies) && shared >= rival.Config.Witnesses.Quorum
+	}
+	poll.Wait(isSettled, 0)
+	if !isSettled() {
+		return nil
+	}
+	return held
+}

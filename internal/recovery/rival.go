@@ -72,3 +72,20 @@ func hasQuorumWithout(group trust.Group, silent []trust.Cosigner) bool {
 	}
 	return heard >= group.Quorum
 }
+
+// passOverRival puts own, which may be nil, at the end of Chain, if the record there is a rival
+// that cannot open. One cosigner or source is enough for a run to learn of such a record.
+func (r *recovery) passOverRival(ctx context.Context, own *trust.Record) {
+	rival := r.Chain.Current()
+	if own == nil || rival.Number != own.Epoch || rival.Number <= r.trusted || rival.Digest == own.Digest() {
+		return
+	}
+	chain, err := r.Chain.UpTo(own.Epoch - 1).Extend(own)
+	if err != nil {
+		return // The trustees have not approved it, so no witness holds it.
+	}
+	if held := cosigners.HeldInstead(ctx, r.Client, chain, rival); held != nil {
+		r.Log.Printf("another record was signed for epoch %d, but a quorum of witnesses holds this one", own.Epoch)
+		r.Chain = held
+	}
+}

@@ -117,3 +117,20 @@ func TestAMadeUpBranchExcusesNoRoundThatWasNeverSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordThatAQuorumHoldsOpensThoughASourceHoldsItsRival(t *testing.T) {
+	s := start(t, history.Standard)
+	attempts, chains := s.twoRecords()
+	s.teach(chains[0], slices.Concat(s.witnesses[:25], s.mirrors)...)
+	s.teach(chains[1], s.witnesses[25:]...)
+	for i, opens := range []bool{false, true} {
+		own, other := attempts[1-i], attempts[i]
+		// A run that was stopped before it made the certificate asks for the newest records.
+		s.check(os.Remove(filepath.Join(own.Dir, recovery.CertificateFile+".partial")))
+		own.Sources.Locations = append(slices.Clone(own.Sources.Locations), filepath.Join(other.Dir, "seed.partial"))
+		_, err := recovery.Run(s.Context(), own)
+		if opens && err != nil || !opens && (err == nil || !strings.Contains(err.Error(), "another record")) {
+			t.Fatalf("with a quorum is %v, and it ends in %v", opens, err)
+		}
+	}
+}

@@ -138,6 +138,7 @@ func (r *recovery) adoptSigned(ctx context.Context) error {
 		return nil
 	}
 	record := records[i]
+	r.passOverRival(ctx, record)
 	if accepted := r.Chain.Epoch(record.Epoch); accepted != nil && accepted.Digest == record.Digest() {
 		record = accepted.Record // its signatures are part of the log, so they cannot change now
 	}
@@ -197,6 +198,7 @@ func (r *recovery) checkStillOpen(ctx context.Context) error {
 		return nil // nothing is decided yet, and the order will be drafted for the newest epoch
 	}
 	r.Learn(ctx)
+	r.passOverRival(ctx, own)
 	if own == nil {
 		if dropped, err := r.dropIdleFence(fenced.Current()); dropped || err != nil {
 			return err
@@ -216,6 +218,7 @@ func (r *recovery) checkNoRival(fenced uint64, own *trust.Record) error {
 	}
 	newest := r.Chain.Current().Number
 	return fmt.Errorf("the recovery in %s is of epoch %d, which is closed: another record has opened epoch %d, and the registry is in epoch %d. "+
+		"Or that record is only signed, and no quorum of witnesses says that it holds this one instead. "+
 		"This run has stopped nothing. If epoch %d needs a recovery too, give a new --dir; copy %s into it to keep the audit's progress",
 		r.Dir, fenced, next.Number, newest, newest, r.path(audit.ProgressFile))
 }
