@@ -263,3 +263,16 @@ func TestContactsCopyDoesNotSettleAnOrderThatALostLeaderHad(t *testing.T) {
 		t.Errorf("got %+v", d)
 	}
 }
+
+func TestSavedChangeIsNotLoggedAgainOnceItsSignersAreTrustees(t *testing.T) {
+	g := newLessee(t)
+	early := g.rename("Old")
+	early.Change.Sign(testKey("successor"))
+	first := g.save(0, early)
+	g.hold(first)
+	g.hold(g.save(0, g.rename("New")))
+	g.replaceTrustee()
+	g.comesBack(first)
+	g.restartAll()
+	g.comesBack(first)
+}

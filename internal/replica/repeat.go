@@ -22,8 +22,19 @@ import (
 // submitted prepares the search for a submission.
 func (r *Replica) submitted(c *entry.Change) logged {
 	l := r.line.Load()
-	order := l != nil && namesTrustees(l.tip().epoch(), c) && rules.IsOrder(l.tip().state, logged{Change: c}.act())
+	order := l != nil && alwaysNamedTrustees(l.tip().chain, c) && rules.IsOrder(l.tip().state, logged{Change: c}.act())
 	return logged{Change: c, id: c.ID(), order: order}
+}
+
+// alwaysNamedTrustees is namesTrustees for every epoch since c's stamp. If an upkeep has made an
+// order of it since, these very bytes may be in the log as a contact's copy.
+func alwaysNamedTrustees(chain *trust.Chain, c *entry.Change) bool {
+	for n := chain.Current().Number; n >= signers.EpochAt(chain, c.Stamp.Seen).Number; n-- {
+		if !namesTrustees(chain.Epoch(n), c) {
+			return false
+		}
+	}
+	return true
 }
 
 // orderKey stands for an ID, in the maps of changes, where the trustees signed the copy.
