@@ -145,15 +145,12 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 			return err
 		})
 	}
-	for inSteps := true; ; {
+	for {
 		u := upload{s.Origin, min(p.next, s.Size), s.Size}
 		body, end, keys, err := p.pack(r.Log, u)
 		var unsent []document.Key
 		if err == nil {
-			unsent, err = p.addSomeDocuments(ctx, r, keys)
-		}
-		for err == nil && len(unsent) > 0 && !inSteps {
-			unsent, err = p.addSomeDocuments(ctx, r, unsent)
+			unsent, err = p.addStep(ctx, r, keys)
 		}
 		path := addEntriesPath
 		if len(unsent) > 0 {
@@ -174,10 +171,6 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 			continue
 		}
 		err = refusal(err)
-		if gate.StatusOf(err) == statusNeedsDocument && len(unsent) > 0 {
-			inSteps = false // a mirror of release 0.4.0 takes only whole packages
-			continue
-		}
 		if gate.StatusOf(err) == statusNeedsVerdicts && r.Verdicts != "" {
 			if err := p.addVerdicts(ctx, r.Verdicts); err != nil {
 				return nil, err

@@ -31,6 +31,8 @@ const (
 
 	// untilParameter stops add-entries before an entry whose documents have yet to be sent.
 	untilParameter = "until"
+	// takesUntilPath tells this mirror from one of release 0.4.0, which ignores untilParameter.
+	takesUntilPath = "/takes-until"
 )
 
 // uploadRoom is the memory for the unsigned bodies that are arriving.
@@ -48,6 +50,7 @@ func (m *Mirror) Handler() http.Handler {
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
 	mux.Handle("POST "+addCosignedPath, m.loggingFaults(m.serveAddCosigned))
 	mux.HandleFunc("POST "+addEntriesPath, func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) })
+	mux.HandleFunc("POST "+takesUntilPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
 	mux.HandleFunc("GET "+archive.WitnessedPath, m.archive.ServeWitnessed)

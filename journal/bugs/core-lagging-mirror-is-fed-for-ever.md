@@ -6,6 +6,6 @@
 
 **Cause.** The leader sent all the documents of up to 32 packages before any of their entries. A leader without a quorum resigns after two minutes, and the next began again with the first document.
 
-**Fix.** Documents go in steps of at most 9 MiB, each followed by its entries, so the mirror's log records the progress. Ending a request at a package, as the tester proposed, would not do: one package can name a gigabyte, and the script's documents are all in one. So `/add-entries` takes `?until=N`. Leaving out the documents of saved entries was rejected, since the mirror would then count as a copy that it is not. A mirror of 0.4.0 ignores the parameter and answers 424, and is then fed as before.
+**Fix.** Documents go in steps of at most 9 MiB, each followed by its entries, so the mirror's log records the progress. Ending a request at a package, as the tester proposed, would not do: one package can name a gigabyte, and the script's documents are all in one. So `/add-entries` takes `?until=N`. Leaving out the documents of saved entries was rejected, since the mirror would then count as a copy that it is not. A mirror of 0.4.0 ignores the parameter, and is [fed as before](core-steps-starve-old-mirrors.md).
 
 **Test.** `TestFeedKeepsWhatEachLeaderSent`, `TestMirrorThatTakesOnlyWholePackagesIsStillFed`.
