@@ -126,10 +126,7 @@ func (r *Replica) boot(ctx context.Context) (*offer, error) {
 	if err != nil {
 		return nil, err
 	}
-	seeded, err := r.newerSeed()
-	if err != nil {
-		return nil, err
-	}
+	seeded := r.newerSeed()
 	var rebuild *rebuilding
 	for complained := began; ; {
 		var hint *checkpoint.Signed
@@ -179,16 +176,21 @@ func (r *Replica) boot(ctx context.Context) (*offer, error) {
 
 // newerSeed returns the seed's checkpoint if it is newer than this replica's, or else nil. The archive has not
 // adopted such a seed, which is of its own epoch. So it becomes one of the copies to catch up from.
-func (r *Replica) newerSeed() (*checkpoint.Signed, error) {
+func (r *Replica) newerSeed() *checkpoint.Signed {
 	if r.cfg.Seed == "" {
-		return nil, nil
+		return nil
 	}
 	note, _ := checkpoint.Parse(archive.ReadCheckpoint(r.cfg.Seed)) // a founding's or recovery's seed may have none
 	o, err := r.verify(claim{Note: note}, 0)
 	if newer := err == nil && r.known.Load().number().Less(o.number()); !newer {
-		return nil, nil
+		return nil
 	}
-	return note, r.archive.SetCopies(append([]string{r.cfg.Seed}, r.archive.Copies()...))
+	if err := r.archive.SetCopies(append([]string{r.cfg.Seed}, r.archive.Copies()...)); err != nil {
+		// A full disk must not stop a replica, and the peers and mirrors may have all that the seed has.
+		r.log.Warn("the newer seed goes unused until the next start", "cause", err)
+		return nil
+	}
+	return note
 }
 
 // loadOrFetch sets the line if it can do so at once, and fails if the replica cannot go on.

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/state"
@@ -143,16 +144,7 @@ func (r *Replica) fetchLog(ctx context.Context, l line, o *offer) error {
 	if err != nil {
 		return err
 	}
-	fetch := func() error {
-		size, root := o.note.Size, o.note.Root
-		if o.from != 0 { // the one peer that is known to be up and to have it
-			src := tiles.NewClient(ctx, r.group.URL(o.from)+"/log", r.web).WhileArriving()
-			if err := r.archive.Log.CatchUp(src, size, root, holes); err == nil || errors.Is(err, logstore.ErrDiverged) {
-				return err
-			}
-		}
-		return r.archive.CatchUp(ctx, size, root, holes)
-	}
+	fetch := func() error { return r.fetchEntries(ctx, o, holes) }
 	if err := fetch(); !errors.Is(err, logstore.ErrDiverged) {
 		return err
 	}
@@ -173,6 +165,27 @@ func (r *Replica) fetchLog(ctx context.Context, l line, o *offer) error {
 		return invalid(saved, "two fully cosigned checkpoints disagree")
 	}
 	return err
+}
+
+// fetchEntries asks first the replica that made the offer, which is known to be up and to have the entries.
+// If that is slow, it is given all the time that it needs only once no other copy has been quicker.
+func (r *Replica) fetchEntries(ctx context.Context, o *offer, holes merkle.Holes) error {
+	size, root := o.note.Size, o.note.Root
+	if o.from == 0 {
+		return r.archive.CatchUp(ctx, size, root, holes)
+	}
+	settled := func(err error) bool { return err == nil || errors.Is(err, logstore.ErrDiverged) }
+	src := tiles.NewClient(ctx, r.group.URL(o.from)+"/log", r.web)
+	err := r.archive.Log.CatchUp(src, size, root, holes)
+	if settled(err) {
+		return err
+	}
+	slow := errors.Is(err, context.DeadlineExceeded)
+	err = r.archive.CatchUp(ctx, size, root, holes)
+	if settled(err) || !slow {
+		return err
+	}
+	return r.archive.Log.CatchUp(src.WhileArriving(), size, root, holes)
 }
 
 // serveState sends the saved state: its claim on one line, then its state.

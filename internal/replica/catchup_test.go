@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -54,6 +55,46 @@ func TestCatchUpGoesOnWhileEntriesArrive(t *testing.T) {
 		r := &Replica{archive: a, group: peer.group, web: &web}
 		check(t, r.fetchLog(t.Context(), nil, o))
 	})
+}
+
+func TestCatchUpLeavesASlowPeerForAnotherCopy(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	peer := g.at(0)
+	o := &offer{cosigned: *peer.known.Load(), from: 2}
+	g.stop(0)
+	held, err := archive.Open(g.data(0), archive.Options{})
+	check(t, err)
+	defer held.Close()
+	web := *peer.web
+	web.Transport = slowLink{held.Handler(nil)}
+	synctest.Test(t, func(t *testing.T) {
+		a, err := archive.Open(t.TempDir(), archive.Options{})
+		check(t, err)
+		defer a.Close()
+		check(t, a.SetCopies([]string{g.data(0)}))
+		r := &Replica{archive: a, group: peer.group, web: &web}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // on the bubble's clock
+		defer cancel()
+		check(t, r.fetchLog(ctx, nil, o))
+		check(t, ctx.Err())
+	})
+}
+
+func TestReplicaStartsThoughItCannotListANewerSeed(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	backup := filepath.Join(t.TempDir(), "line\nbreak") // writing the list of copies then fails, as on a full disk
+	var saved savedChange
+	g.rollBack(func() {
+		saved = g.save(0, g.fresh())
+		g.hold(saved)
+		g.awaitWitnesses()
+		g.stop(0)
+		check(t, os.CopyFS(backup, os.DirFS(g.data(0))))
+	})
+	g.startFrom(0, backup)
+	g.hold(saved)
 }
 
 func TestOldDiskCatchesUpFromANewerSeed(t *testing.T) {
