@@ -55,3 +55,11 @@ func TestTimeThatPassedWhileTheReplicasWereDownCounts(t *testing.T) {
 		return l != nil
 	})
 }
+
+func TestOldTimestampsOfAStalledRoundDoNotPutARightClockBack(t *testing.T) {
+	now := time.Now()
+	stalled := clockReading{witnessed: now.Add(-time.Minute), asked: now.Add(-time.Minute), answered: now}
+	if got := stalled.correct(now); !got.Equal(now) {
+		t.Errorf("the time is off by %v", got.Sub(now))
+	}
+}

@@ -265,7 +265,7 @@ func TestContactsCopyDoesNotSettleAnOrderThatALostLeaderHad(t *testing.T) {
 }
 
 func TestSavedChangeIsNotLoggedAgainOnceItsSignersAreTrustees(t *testing.T) {
-	g := newLessee(t)
+	g := lesseeOf(newRegistry(t, 3))
 	early := g.rename("Old")
 	early.Change.Sign(testKey("successor"))
 	first := g.save(0, early)

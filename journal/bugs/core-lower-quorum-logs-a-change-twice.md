@@ -8,4 +8,4 @@
 
 **Fix.** A submission can follow a copy only if it names a quorum of the trustees of every epoch since its stamp. An order that was drafted before its signers became a quorum, and whose copy a contact has logged, is refused as `not-an-order` and must be drafted again.
 
-**Test.** `TestSavedChangeIsNotLoggedAgainOnceItsSignersAreTrustees`.
+**Test.** `TestSavedChangeIsNotLoggedAgainOnceItsSignersAreTrustees`. Its first form was committed failing: its upkeep waited for a follower in a registry of one replica.
