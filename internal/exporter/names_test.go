@@ -62,6 +62,8 @@ func TestNoObjectInThePoolIsExportedAsAHolders(t *testing.T) {
 	for name, free := range map[string]string{
 		"part of a row": object("inetnum: 10.2.0.0/24", "ORG-A"),
 		"an AS number":  object("aut-num: AS64501", "ORG-A"),
+		"a comment":     object("inetnum: 10.2.0.0/24", "ORG-A # since 2011"),
+		"a second line": object("inetnum: 10.2.0.0/24", "ORG-OTHER\norg: ORG-A"),
 		"a row's id":    object("inetnum: 10.2.0.0/24", "310248"),
 		"a duplicate":   object("inetnum: 10.2.0.0/24", "ORG-A") + object("inetnum: 10.2.0.0/24", "ORG-OWN"),
 	} {

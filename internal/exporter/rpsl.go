@@ -128,10 +128,16 @@ func (p *rpslWriter) org(r row) string {
 	return p.orgs[r.holder]
 }
 
-// misnamesFree reports whether org is a holder's name, although the pool holds numbers of r.
+// misnamesFree reports whether a line of org is a holder's name, although the pool holds numbers of r.
 func (p *rpslWriter) misnamesFree(r number.Range, org string) bool {
-	holder, taken := p.labelled[rules.FoldHandle(org)]
-	return taken && holder != entry.Pool && slices.ContainsFunc(spans.Overlapping(p.rows, r), func(r row) bool { return r.holder == entry.Pool })
+	for line := range strings.Lines(org) {
+		for _, name := range []string{strings.TrimSuffix(line, "\n"), rpsl.Uncomment(line)} {
+			if holder, taken := p.labelled[rules.FoldHandle(name)]; taken && holder != entry.Pool {
+				return slices.ContainsFunc(spans.Overlapping(p.rows, r), func(r row) bool { return r.holder == entry.Pool })
+			}
+		}
+	}
+	return false
 }
 
 func (p *rpslWriter) row(r row) {
