@@ -44,3 +44,21 @@ func TestKnownIssueLateStepRemovesWhatASyncLeftAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueEmptyCellsOvertakeNoLateStep(t *testing.T) {
+	const empty = "10.1.0.0/28,,\n"
+	for name, mistaken := range map[string]string{"a value": rowA + rowB, "a deletion": rowB} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, prune := newSyncer(t), Options{Prune: true}
+			s.apply(s.plan(empty+rowB, prune))
+			s.delay(s.plan(mistaken, prune))
+			s.apply(s.plan(empty+rowB, prune))
+			left := s.records()
+			s.deliver()
+			if now := s.records(); !maps.Equal(now, left) {
+				t.Skipf("known issue: the sync left %q, and the late steps made that %q", left, now)
+			}
+		})
+	}
+}

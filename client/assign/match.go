@@ -43,7 +43,28 @@ func match(existing []state.Record, rows []Row, prune bool) matching {
 			m.left, m.unlisted = append(m.left, piece), append(m.unlisted, piece.Name)
 		}
 	}
+	m.spareListedRuns(lines)
 	return m
+}
+
+// spareListedRuns takes out of the pruned pieces each run that has the range of a row with no other piece.
+func (m *matching) spareListedRuns(lines map[number.Range]int) {
+	spared := map[entry.Name][]number.Range{}
+	for _, run := range runsOf(m.pruned) {
+		if _, listed := lines[run.Range]; listed && len(m.pieces[run.Range]) == 0 {
+			spared[run.Name] = append(spared[run.Name], run.Range)
+		}
+	}
+	m.pruned = slices.DeleteFunc(m.pruned, func(piece state.Record) bool {
+		for _, run := range spared[piece.Name] {
+			if run.Contains(piece.Range) {
+				m.pieces[run] = append(m.pieces[run], piece)
+				m.left, m.lines[piece.Name] = append(m.left, piece), lines[run]
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func (r Row) name() entry.Name { return entry.Name{Kind: entry.KindAssignment, Range: r.Range} }
@@ -51,10 +72,6 @@ func (r Row) name() entry.Name { return entry.Name{Kind: entry.KindAssignment, R
 // isNamed reports whether some of a record with the row's name exists.
 func (m matching) isNamed(row Row) bool {
 	return slices.ContainsFunc(m.pieces[row.Range], func(piece state.Record) bool { return piece.Name == row.name() })
-}
-
-func (m matching) hasLostAPart(row Row) bool {
-	return m.isNamed(row) && len(gapsIn(row, m.pieces[row.Range])) > 0
 }
 
 func gapsIn(row Row, pieces []state.Record) []number.Range {
@@ -88,7 +105,7 @@ func (m matching) after(rows []Row) []Row {
 func (m matching) edits(rows []Row, options Options) (edits []Row) {
 	for _, row := range rows {
 		want := options.selectFields(row)
-		if len(m.pieces[row.Range]) == 0 {
+		if len(gapsIn(row, m.pieces[row.Range])) > 0 {
 			edits = append(edits, Row{Line: row.Line, Fields: differences(nil, want)})
 		}
 		for _, piece := range m.pieces[row.Range] {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -14,7 +13,7 @@ import (
 
 // A Plan is the changes that make the registry match a file.
 type Plan struct {
-	// Steps has the deletions first, and then the records to make whole, since both may make room for the rest.
+	// Steps has the deletions first, since they may make room for the rest.
 	Steps []Step
 	// Unchanged counts the rows that already match.
 	Unchanged int
@@ -29,7 +28,7 @@ type Plan struct {
 	holder entry.HolderID
 	// earlier are the notes of the holder's unsettled steps, which this plan may overtake.
 	earlier []*client.Batch
-	// reshaped are the records that the steps make whole, or cut down to the pieces that rows list.
+	// reshaped are the records that the steps cut down to the pieces that rows list.
 	reshaped map[entry.Name]bool
 }
 
@@ -100,14 +99,11 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 		return nil, err
 	}
 	plan.Unlisted = found.unlisted
+	if options.EmptyCells != RemoveFields {
+		options.EmptyCells = KeepFields // not even to overtake a step may an empty cell remove a value
+	}
 
 	plan.prune(found)
-	// A record may nest only once a larger one is whole.
-	broken := slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return !found.hasLostAPart(row) })
-	slices.SortFunc(broken, func(a, b Row) int { return a.Range.Compare(b.Range) })
-	for _, row := range broken {
-		plan.restore(row, found.pieces[row.Range], options.selectFields(row), sent)
-	}
 	if options.Prune {
 		// The leader deletes only what exists, so it takes both steps to leave a higher stamp.
 		for _, name := range sent.unwanted(held, existing, rows, found) {
@@ -117,13 +113,16 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 	for _, row := range rows {
 		steps := len(plan.Steps)
-		switch pieces := found.pieces[row.Range]; {
-		case found.hasLostAPart(row):
-			continue
-		case len(pieces) == 0:
-			plan.add(row.Line, entry.CodeCreateRecord, row.name(), row.Range, recreated(nil, options.selectFields(row)))
-		default:
-			plan.edit(row, pieces, options.selectFields(row), sent)
+		pieces, want := found.pieces[row.Range], options.selectFields(row)
+		for _, piece := range pieces {
+			if fields := sent.overtake(piece, want); len(fields) > 0 {
+				plan.add(row.Line, entry.CodeEditRecord, piece.Name, piece.Range, fields)
+			}
+		}
+		// The leader refuses a gap that is only a part of the row. A creation that covered a
+		// piece too would pass, but would wipe whatever the same key has written there meanwhile.
+		for _, gap := range gapsIn(row, pieces) {
+			plan.add(row.Line, entry.CodeCreateRecord, row.name(), gap, differences(nil, want))
 		}
 		if len(plan.Steps) == steps {
 			plan.Unchanged++
@@ -157,57 +156,6 @@ func (p *Plan) prune(found matching) {
 		p.reshaped[run.Name] = true
 		p.add(0, entry.CodeDeleteRecord, run.Name, run.Range, nil)
 	}
-}
-
-// edit gives the pieces of a row the fields that it wants.
-func (p *Plan) edit(row Row, pieces []state.Record, want map[string]string, sent unsettled) {
-	for _, piece := range pieces {
-		action, fields := sent.overtake(piece, want)
-		if len(fields) > 0 || action == entry.CodeCreateRecord {
-			p.add(row.Line, action, piece.Name, piece.Range, fields)
-		}
-	}
-}
-
-// restore makes a record whole that has lost a part. It takes one step if it can, since
-// a record that is only partly restored might not nest. But a step writes one set of fields.
-func (p *Plan) restore(row Row, pieces []state.Record, want map[string]string, sent unsettled) {
-	p.reshaped[row.name()] = true
-	fields := recreated(pieces[0].Fields, want)
-	differs := func(piece state.Record) bool { return !maps.Equal(recreated(piece.Fields, want), fields) }
-	if !slices.ContainsFunc(pieces, differs) {
-		p.add(row.Line, entry.CodeCreateRecord, row.name(), row.Range, fields)
-		return
-	}
-	p.edit(row, pieces, want, sent)
-	for _, gap := range gapsIn(row, pieces) {
-		at, has := withNeighbour(gap, pieces)
-		p.add(row.Line, entry.CodeCreateRecord, row.name(), at, recreated(has, want))
-	}
-}
-
-// withNeighbour returns a gap in a record joined to a piece beside it, if there is one, and
-// that piece's fields. The leader refuses to create a part of a record where none of it exists.
-func withNeighbour(gap number.Range, pieces []state.Record) (number.Range, map[string]string) {
-	for _, piece := range pieces {
-		if piece.Range.Abuts(gap) {
-			gap.First = piece.Range.First
-			return gap, piece.Fields
-		}
-		if gap.Abuts(piece.Range) {
-			gap.Last = piece.Range.Last
-			return gap, piece.Fields
-		}
-	}
-	return gap, nil
-}
-
-// recreated returns the fields of a creation, which must repeat every one that is to stay.
-func recreated(have, want map[string]string) map[string]string {
-	whole := map[string]string{}
-	maps.Copy(whole, have)
-	maps.Copy(whole, want)
-	return differences(nil, whole)
 }
 
 // differences leaves out what is already so, because a change vouches for

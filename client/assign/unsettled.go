@@ -69,45 +69,42 @@ func outranks(later, earlier *entry.RecordOp) bool {
 	if !later.Addresses.Overlaps(earlier.Addresses) {
 		return false
 	}
-	if later.Action != entry.CodeEditRecord {
+	if later.Action != entry.CodeEditRecord || earlier.Action != entry.CodeEditRecord {
 		return true
 	}
 	written := later.Fields.Map()
 	for name := range earlier.Fields.Map() {
-		if _, both := written[name]; both && earlier.Action == entry.CodeEditRecord {
+		if _, both := written[name]; both {
 			return true
 		}
 	}
 	return false
 }
 
-// overtake returns the step that gives a piece the fields that its row wants, and that keeps
-// any unsettled step from undoing those. An edit with no fields is no step.
+// overtake returns the fields to write so that a piece has those that its row wants, and so that
+// no unsettled step undoes them. They go in an edit, since a creation would wipe whatever the same key
+// has written meanwhile. An edit of any field outranks an earlier deletion or creation too.
 //
 // A step that undoes nothing that the file asks for is left to land. It may be that
 // of another run that is still going, and overtaking it would undo a saved change.
-func (u unsettled) overtake(piece state.Record, want map[string]string) (entry.Code, map[string]string) {
+func (u unsettled) overtake(piece state.Record, want map[string]string) map[string]string {
 	fields := differences(piece.Fields, want)
 	for _, op := range u[piece.Name] {
 		if !op.Addresses.Overlaps(piece.Range) {
 			continue
 		}
 		sent := op.Fields.Map()
-		undone := differences(sent, want)
-		if op.Action == entry.CodeDeleteRecord || op.Action == entry.CodeCreateRecord && len(undone) > 0 {
-			return entry.CodeCreateRecord, recreated(piece.Fields, want) // only a creation outranks those
-		}
-		for name, value := range undone {
-			if _, writes := sent[name]; writes {
+		for name, value := range differences(sent, want) {
+			if _, writes := sent[name]; writes || op.Action != entry.CodeEditRecord {
 				fields[name] = value
 			}
 		}
 	}
-	return entry.CodeEditRecord, fields
+	return fields
 }
 
 // unwanted returns the records that an unsettled step would create, and that neither the file nor
-// the registry has. One that the leader would refuse even after pruning and restoring is left out.
+// the registry has. One that the leader would refuse even after pruning is left out.
 func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows []Row, found matching) (names []entry.Name) {
 	known := map[entry.Name]bool{}
 	for _, piece := range existing {
@@ -115,9 +112,7 @@ func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows [
 	}
 	staying := found.leftovers()
 	for _, row := range rows {
-		if len(found.pieces[row.Range]) == 0 {
-			known[row.name()] = true // the plan creates it
-		}
+		known[row.name()] = true
 		if found.isNamed(row) {
 			staying = append(staying, row)
 		}

@@ -7,7 +7,9 @@ Rows were checked against pieces too, so a row that nests was turned down, and o
 
 **Cause.** `unwanted` and `checkRows` took each piece for a record.
 
-**Fix.** Both use the runs that stay, and take a record that the plan restores as whole. The steps that overtake a creation follow those that restore.
-A random test then showed that a late creation also landed if a row had its range but listed a piece of another record. `--prune` now overtakes that too.
+**Fix.** Both use the runs that stay, and take a record that a row names as whole.
 
-**Test.** `TestLateCreationInsideASplitRecordIsOvertaken`, `TestDoomedCreationAcrossASplitRecordFailsNoSync`, `TestRowIsCheckedAgainstRecordsAndNotTheirParts`, `TestLateCreationDoesNotDoubleAListedPiece`.
+**Still open.** A random test showed that a late creation also lands if a row has its range but lists a piece of another record.
+Overtaking that could delete a listed record, so it was undone: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md).
+
+**Test.** `TestLateCreationInsideASplitRecordIsOvertaken`, `TestDoomedCreationAcrossASplitRecordFailsNoSync`, `TestRowIsCheckedAgainstRecordsAndNotTheirParts`, `TestKnownIssueLateCreationDoublesAListedPiece`.

@@ -7,5 +7,6 @@
 **Cause.** The step that restores a record repeats its fields, and the checks for personal data and unusable values read the steps.
 
 **Fix.** The checks read what the rows change, so the plan no longer has to be made twice.
+Restoring has since been undone, so the run goes on and that row alone is refused: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md).
 
 **Test.** `TestRepeatedFieldStopsNoSync`.

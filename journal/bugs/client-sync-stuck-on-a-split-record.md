@@ -7,12 +7,10 @@ A row that nests only in a restored record was refused once if it came earlier i
 
 **Cause.** The plan deleted piece by piece, and restored gap by gap in the order of the file. The leader requires nesting after each step.
 
-**Fix.** One step deletes a run. Records that keep a piece are cut last: a random test showed that they too were refused once. One step restores a record whose pieces end up with the same fields.
-Records are restored before other rows, the larger first.
+**Fix.** One step deletes a run. Records that keep a piece are cut last: a random test showed that they too were refused once.
 
-**Still open.** A record whose remaining pieces differ is restored gap by gap, so it is still refused if it lost both ends and another assignment contains the rest.
-Creating it whole and then writing each piece again was rejected: a run that stopped in between would lose fields that have no column.
-And if `--prune` cuts two nested records down to listed pieces, one step may be refused until the next run: `TestKnownIssuePruningPartsOfTwoNestedRecordsTakesTwoRuns`.
+**Still open.** The half of the fix that restored records was undone: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md). So the find's script still fails, at restoring.
+And if `--prune` cuts two nested records down to listed pieces, one step may be refused until the next run.
 
-**Test.** `TestSyncPrunesASplitRecordAroundAnother`, `TestPartIsPrunedAfterTheRecordThatTheRestWouldCross`, `TestSyncRestoresARecordFromInsideAnother`, `TestRowWaitsForTheRecordThatItNestsIn`,
-and `TestKnownIssueSyncCannotRestoreUnlikePartsFromInsideAnother`.
+**Test.** `TestSyncPrunesASplitRecordAroundAnother` and `TestPartIsPrunedAfterTheRecordThatTheRestWouldCross`.
+What is open has `TestKnownIssueSyncCannotRestoreALostPart` and `TestKnownIssuePruningPartsOfTwoNestedRecordsTakesTwoRuns`.

@@ -9,5 +9,6 @@
 **Fix.** Each request's steps are noted before they are sent. The next run writes again whatever a noted step would undo, with a higher stamp.
 Sending the old steps again was rejected: it would carry out a mistaken deletion, or publish a mistaken value, that might never have arrived.
 It costs a synced write for each request, and some changes that alter no value.
+It writes only edits of the file's columns, so empty cells overtake nothing: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md).
 
 **Test.** `TestStepLeftUnknownDoesNotUndoALaterSync`.

@@ -6,7 +6,7 @@
 
 **Cause.** The plan created the record at the gap alone. The leader takes a creation at part of a name only where some of the record exists.
 
-**Fix.** The creation covers the gap and a piece beside it, and repeats that piece's fields. Creating the whole record would have wiped the fields that have no column in its other pieces.
-It is now created whole where the pieces agree: see [client-sync-stuck-on-a-split-record](client-sync-stuck-on-a-split-record.md).
+**Still open.** The fix made the creation cover the gap and a piece beside it, or the whole record, and repeat the fields that it had read.
+That could wipe a saved edit, so it was undone: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md). The row is refused, as in 0.4.0.
 
-**Test.** `TestSyncRestoresARecordThatLostAPart`.
+**Test.** `TestKnownIssueSyncCannotRestoreALostPart`.
