@@ -71,6 +71,11 @@ func (r *Replica) awaitWitnessed(ctx context.Context) {
 		if saved <= held && !r.forgotRound(ctx, known.shown, held) {
 			return
 		}
+		r.advancing.Lock()
+		if saved > r.line.Load().base().size() {
+			r.await(saved)
+		}
+		r.advancing.Unlock()
 		r.log.Warn(notServing, "size", held, "saved", saved, "witnessed", known.witnessed.Size)
 		if sleep.For(ctx, currentPatience) {
 			r.lookBack(ctx, &known)

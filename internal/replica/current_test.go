@@ -59,11 +59,15 @@ func TestOldDisksAnswerNoReadWhileTheMirrorIsDown(t *testing.T) {
 			if v := g.at(0).View(); v != nil {
 				t.Fatalf("it answers at size %d, before saved entry %d", v.Tree.N, saved.index)
 			}
+			if c.rounds > 1 && g.at(0).archive.Complete() {
+				t.Error("its archive is complete without entries that the witnesses prove saved")
+			}
 			g.silence()
 			for i := 1; i < c.replicas; i++ {
 				g.start(i)
 			}
 			g.hold(saved)
+			g.eventually("its archive is complete", g.at(0).archive.Complete)
 		})
 	}
 }
