@@ -10,6 +10,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
+| [certificate-vouches-for-a-rival-opening](certificate-vouches-for-a-rival-opening.md) | After a `rival-opening` ruling, `verify` says that every saved update is in the head |
 | [changed-reason-is-ignored](changed-reason-is-ignored.md) | A changed `--reason` was silently ignored once the fence was drafted |
 | [client-clock-step-stops-following](client-clock-step-stops-following.md) | After its clock was put back, a running client could not follow a recovery |
 | [client-concurrent-calls-take-stale-answer](client-concurrent-calls-take-stale-answer.md) | While one call looked for a newer checkpoint, the others returned the old one |
@@ -18,6 +19,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-dead-url-makes-refusals-unknown](client-dead-url-makes-refusals-unknown.md) | A URL that drops requests made refusals unknown for good |
 | [client-ditto-marks-swallow-a-row](client-ditto-marks-swallow-a-row.md) | Ditto marks in a CSV file hid a row |
 | [client-empty-argument-changes-meaning](client-empty-argument-changes-meaning.md) | An empty argument was taken for one that was left out |
+| [client-export-keeps-a-commented-org](client-export-keeps-a-commented-org.md) | The export named a holder for the pool's numbers if the org had a comment |
 | [client-export-names-a-holder-for-free-numbers](client-export-names-a-holder-for-free-numbers.md) | The export named a holder for numbers that the pool holds |
 | [client-far-client-misses-recovery](client-far-client-misses-recovery.md) | A client 260 ms away never followed a recovery that moved the replicas |
 | [client-gateway-error-called-refused](client-gateway-error-called-refused.md) | A proxy's error in JSON made a saved change "refused" |
@@ -44,8 +46,12 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-slow-replica-hangs-calls](client-slow-replica-hangs-calls.md) | One slow replica held a call for ever |
 | [client-status-denies-working-writes](client-status-denies-working-writes.md) | `status` said that writes were refused when it only could not reach the leader |
 | [client-sync-judges-crossing-by-pieces](client-sync-judges-crossing-by-pieces.md) | A sync judged crossing by the pieces of a record, and the leader by its runs |
+| [client-sync-late-restore-outlives-a-prune](client-sync-late-restore-outlives-a-prune.md) | A late step that restored a record undid a later prune |
 | [client-sync-leaves-stale-note](client-sync-leaves-stale-note.md) | After `record sync`, a repeated command said "Saved" and changed nothing |
+| [client-sync-misses-a-run-into-another-holder](client-sync-misses-a-run-into-another-holder.md) | A sync sends a row that crosses a record shared with another holder |
 | [client-sync-never-writes-lost-receipts](client-sync-never-writes-lost-receipts.md) | A sync that was run again never wrote the receipts that it had missed |
+| [client-sync-prunes-a-listed-remainder](client-sync-prunes-a-listed-remainder.md) | A sync pruned the remainder that its row listed, once that had two pieces |
+| [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md) | A sync that made a record whole wiped a saved edit |
 | [client-sync-revives-a-saved-deletion](client-sync-revives-a-saved-deletion.md) | A sync brought back a record whose deletion another run had saved |
 | [client-sync-stopped-by-a-field-it-keeps](client-sync-stopped-by-a-field-it-keeps.md) | A record that had lost a part stopped a sync over a field with no column |
 | [client-sync-stuck-on-a-split-record](client-sync-stuck-on-a-split-record.md) | A sync could not prune or restore a split record with another assignment in it |
@@ -73,6 +79,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-catch-up-capped-at-a-minute](core-catch-up-capped-at-a-minute.md) | A replica that was behind by large entries never caught up on a modest link |
 | [core-catch-up-outlasts-sigterm](core-catch-up-outlasts-sigterm.md) | A catch-up did not end when the node was told to stop |
 | [core-complete-after-a-failed-catch-up](core-complete-after-a-failed-catch-up.md) | "The archive is complete" was logged by a node that knew that it was behind |
+| [core-complete-while-known-behind](core-complete-while-known-behind.md) | A replica that knew its disk was old reported a complete archive |
 | [core-empty-replica-exits-after-move-to-tls](core-empty-replica-exits-after-move-to-tls.md) | After the mirrors moved to TLS, a replica with an empty disk could not start |
 | [core-follower-with-hung-disk-wins-election](core-follower-with-hung-disk-wins-election.md) | A follower whose disk hung won an election, and led without doing anything |
 | [core-frozen-tls-witnesses-use-up-descriptors](core-frozen-tls-witnesses-use-up-descriptors.md) | The leader leaked two sockets a second for each frozen HTTPS witness |
@@ -81,15 +88,20 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-leader-clock-logs-lapsed-sale](core-leader-clock-logs-lapsed-sale.md) | The leader's clock decided whether a transfer had lapsed |
 | [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
 | [core-log-copy-restarts-on-thin-links](core-log-copy-restarts-on-thin-links.md) | On thin links, one replica that could not call out stopped writes for 83 s |
+| [core-lower-quorum-logs-a-change-twice](core-lower-quorum-logs-a-change-twice.md) | After an upkeep lowered the trustees' quorum, a saved change was logged again |
 | [core-missing-verdicts-stay-missing](core-missing-verdicts-stay-missing.md) | A recovery's verdicts stayed missing though a copy had them |
 | [core-new-mirrors-drop-fed-documents](core-new-mirrors-drop-fed-documents.md) | New mirrors threw away documents that a recovery fed them |
+| [core-newer-seed-on-a-full-disk-exits](core-newer-seed-on-a-full-disk-exits.md) | A replica on a full disk exited if its seed was newer |
 | [core-old-address-beats-signed-url](core-old-address-beats-signed-url.md) | An old unsigned address hid the URL that an upkeep signed, and writes stopped |
+| [core-one-thin-link-holds-a-catch-up](core-one-thin-link-holds-a-catch-up.md) | One thin link held a returning replica, and writes with it |
 | [core-refused-for-a-rival-that-is-lost](core-refused-for-a-rival-that-is-lost.md) | A valid change was refused because of a sale that was never logged |
 | [core-replica-panics-as-its-log-reloads](core-replica-panics-as-its-log-reloads.md) | A replica panicked just after its disk was well again |
 | [core-restart-saves-a-lapsed-sale](core-restart-saves-a-lapsed-sale.md) | A sale that lapsed while the replicas were down was saved when they returned |
 | [core-saved-order-refused-under-old-leader](core-saved-order-refused-under-old-leader.md) | In a rolling upgrade, a saved order was later refused for its own fault |
 | [core-slow-cosigners-topple-every-leader](core-slow-cosigners-topple-every-leader.md) | If the quorum took over 5 s, every leader resigned in its second round |
 | [core-slow-mirror-disk-refuses-most-writes](core-slow-mirror-disk-refuses-most-writes.md) | With a slow disk in the quorum, the leader refused half of all changes |
+| [core-stalled-round-saves-a-lapsed-sale](core-stalled-round-saves-a-lapsed-sale.md) | A sale that lapsed while a round waited for cosigners was saved as they returned |
+| [core-steps-starve-old-mirrors](core-steps-starve-old-mirrors.md) | A mirror of 0.4.0 was fed only the first step of a package's documents |
 | [core-tls-move-leaves-mirrors-old-peers](core-tls-move-leaves-mirrors-old-peers.md) | The move to TLS left the first mirrors with `http://` peers |
 | [core-two-stale-mirrors-hide-the-far-one](core-two-stale-mirrors-hide-the-far-one.md) | Two stale mirrors that answered first hid the one that had the log |
 | [core-unlogged-order-saved-after-rotation](core-unlogged-order-saved-after-rotation.md) | After a trustee was replaced, an order that was never logged was called saved |
@@ -182,6 +194,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice tells of a transfer that was given up |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
+| [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [operator-backup-restores-no-replica](operator-backup-restores-no-replica.md) | A backup that passed its check could not start a replica |
 | [operator-check-accepts-stolen-registrar](operator-check-accepts-stolen-registrar.md) | `backup check` accepted a registrar's key that a recovery had ruled stolen |
@@ -263,7 +276,9 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [recovery-order-understates-lost-keys](recovery-order-understates-lost-keys.md) | Trustees were told that an order removes one key, however many it removed |
 | [recovery-padded-signature-hides-theft](recovery-padded-signature-hides-theft.md) | A padded list of signatures hid a thief's changes from the ruling |
 | [recovery-publishes-address-of-replaced-mirror](recovery-publishes-address-of-replaced-mirror.md) | A recovery sent everyone to the old address of a mirror that it replaced |
+| [recovery-restart-takes-rival-opening-as-floor](recovery-restart-takes-rival-opening-as-floor.md) | A restarted cosigner takes another record's opening as its floor |
 | [recovery-resumed-audit-wrong-on-documents](recovery-resumed-audit-wrong-on-documents.md) | A resumed audit skipped a new source's documents, and blamed a clean one for an old one's |
+| [recovery-rival-minority-stranded-for-good](recovery-rival-minority-stranded-for-good.md) | Cosigners on the losing record never follow |
 | [recovery-rule-void-drops-selected-change](recovery-rule-void-drops-selected-change.md) | `explain --rule void` left out selected changes, and a later step brought them back |
 | [recovery-same-command-fails-after-step-5](recovery-same-command-fails-after-step-5.md) | The same `recover` failed once keys were handed over, or the monitor had run |
 | [recovery-signed-record-is-redrafted](recovery-signed-record-is-redrafted.md) | A record whose signed copies were in the inbox was drafted again |
@@ -308,6 +323,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [rules-evidence-logged-twice](rules-evidence-logged-twice.md) | The same evidence was logged twice |
 | [rules-holder-blocks-orders-by-admission](rules-holder-blocks-orders-by-admission.md) | A holder's own writes stopped orders on evidence and records |
 | [rules-inside-page-has-no-bound](rules-inside-page-has-no-bound.md) | A page of `inside:` had no bound |
+| [rules-many-small-records-pass-the-proof-limit](rules-many-small-records-pass-the-proof-limit.md) | Many records of under 128 KiB make a buyer's block unreadable |
 | [rules-mirror-erases-without-an-order](rules-mirror-erases-without-an-order.md) | Mirrors deleted evidence on trustees' signatures that were no order |
 | [rules-nested-records-pass-the-cut-limit](rules-nested-records-pass-the-cut-limit.md) | Nested holding records passed the limit on cuts, and a buyer could not read its block |
 | [rules-one-holder-shown-as-none](rules-one-holder-shown-as-none.md) | A block in more than a page of holdings was shown with no holder |
