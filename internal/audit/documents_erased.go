@@ -44,7 +44,10 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 		return
 	}
 	// The log key can have any entry saved, so only a replay tells which erasures are valid.
-	job := replay.Job{Size: tree.Size(), From: r.Replay, Scratch: r.job.Scratch, Workers: r.job.Workers}
+	job := replay.Job{Size: tree.Size(), Scratch: r.job.Scratch, Workers: r.job.Workers}
+	if r.Replay != nil && r.Replay.State != nil { // a recovery frees the state once it has a seed
+		job.From = r.Replay
+	}
 	if chain.Current().Number == f.Audited { // otherwise the ruling is in the chain
 		job.Pending = f.Ruling
 	}

@@ -22,7 +22,7 @@ func (a *Auditor) witnessed() *timeline {
 }
 
 // undated counts the transfers that too few witnesses date, and among them those
-// about which too few answered.
+// that more answers could date.
 type undated struct{ all, unanswered int }
 
 func (u *undated) add(count int, unanswered bool) {
@@ -66,7 +66,9 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (
 			case timing == perhapsLate:
 				lapsed[e.index] = true
 			default:
-				left.add(1, t.wentUnanswered(b))
+				// Witnesses that saw the log before the transfer did not join since. If too few show
+				// it after, some are silent or lie, however many have answered.
+				left.add(1, t.wentUnanswered(b) || !when.After.IsZero())
 			}
 			return true
 		})

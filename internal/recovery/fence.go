@@ -76,22 +76,23 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	return order, r.approve(order, FenceFile)
 }
 
-// dropIdleFence forgets the fence of a closed epoch if it decided nothing, so that the newest epoch gets one.
+// dropIdleFence forgets a fence that decided nothing, if only upkeeps have followed, so that the newest epoch gets one.
 // A run that hears from no cosigner cannot know that its trust file is old, and signs such a fence.
 // The caller has seen that no record was drafted.
 func (r *recovery) dropIdleFence(fenced *trust.Epoch) (dropped bool, _ error) {
 	later := r.Chain.Records(fenced.Number)
-	if len(later) == 0 || r.has(finalFile) {
+	// A later recovery may have dealt with this very incident, and must not be fenced. That no
+	// answers are saved does not rule it out: a run can be killed once it has sent the fence.
+	recovered := slices.ContainsFunc(later, func(record *trust.Record) bool { return record.Kind == trust.Recovery })
+	if len(later) == 0 || recovered || r.has(finalFile) {
 		return false, nil
 	}
 	held, err := durable.Load(r.path(answersFile), parseAnswers)
 	if err != nil {
 		return false, err
 	}
-	// A few answers may be from cosigners that lag, or they may show that the epoch was open
-	// then. In that case a later recovery has dealt with this incident, and must not be fenced.
-	recovered := slices.ContainsFunc(later, func(record *trust.Record) bool { return record.Kind == trust.Recovery })
-	if len(held) > 0 && (recovered || len(held) >= fenced.Config.Witnesses.Quorum) {
+	// A few answers may be from cosigners that lag.
+	if len(held) >= fenced.Config.Witnesses.Quorum {
 		return false, nil
 	}
 	r.Log.Printf("epoch %d is closed, and its fence here decided nothing: drafting one for epoch %d", fenced.Number, r.Chain.Current().Number)

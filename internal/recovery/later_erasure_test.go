@@ -8,9 +8,12 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/trust"
 )
 
 func TestOnlyAValidErasureDuringAnAuditExcusesAnAbsentDocument(t *testing.T) {
@@ -41,5 +44,33 @@ func TestOnlyAValidErasureDuringAnAuditExcusesAnAbsentDocument(t *testing.T) {
 				t.Errorf("erased later: %v; listed as lost: %t", f.Documents.ErasedLater, blamed)
 			}
 		})
+	}
+}
+
+func TestAnErasureWhileTheSameRunChecksDocumentsExcusesAnAbsentOne(t *testing.T) {
+	s, in, replica := breakIn(t)
+	victim, doc := s.Key(history.VictimKey), entry.NewDocument([]byte("a name and an address"))
+	set := must(in.Log(&entry.SetDetails{Holder: s.Probe.Holder, Key: victim.Public(), Details: doc.Hash()}, keys(victim), doc))
+	s.save(in)
+	source := t.TempDir()
+	s.check(os.CopyFS(source, os.DirFS(replica)))
+	s.check(intruder.AlterDocuments(source, "a name and", "0000000000"))
+
+	s.options = s.attempt("second", source)
+	s.onLog(func(line string) {
+		if !strings.Contains(line, "checking the remaining documents") {
+			return
+		}
+		dir := t.TempDir()
+		s.check(must(archive.Open(dir, archive.Options{Trust: s.chain, Seed: s.seed()})).Close())
+		chain := must(trust.Parse(must(os.ReadFile(s.file(recovery.PublicTrustFile))))).WithAddresses(s.chain.Addresses())
+		leader := must(intruder.Break(dir, chain, s.options.LogKey))
+		must(leader.Log(&entry.Erase{Holder: s.Probe.Holder, Index: set.Index, Document: doc.Hash()}, keys(victim)))
+		s.save(leader)
+		s.save(leader) // mirrors learn from the next round that one was fully cosigned
+		s.check(leader.Close())
+	})
+	if erased := s.recover().Findings.Documents.ErasedLater; len(erased) != 1 || erased[0].Index != set.Index {
+		t.Errorf("erased later: %v", erased)
 	}
 }

@@ -2,9 +2,11 @@ package recovery_test
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
@@ -34,4 +36,32 @@ func TestARecoveryDoesNotCertifyASaleThatWitnessesFailedToDate(t *testing.T) {
 	if _, f := s.refused(audit.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
 		t.Errorf("the irregular changes are %+v", f.Irregulars)
 	}
+}
+
+// Liars deny the last round, and with some honest witnesses down, too few are left that show it.
+func TestARecoveryDoesNotCertifyASaleAfterWhichTooFewWitnessesShowACheckpoint(t *testing.T) {
+	s, in, _ := breakIn(t)
+	// The witnesses' earlier checkpoints are all from before the expiry.
+	sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix()) + 2}
+	for !rules.HasLapsed(sale, time.Now()) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
+	s.save(in)
+	for _, w := range s.witnesses[s.chain.Current().Config.Witnesses.Liars():] {
+		honest := *w.handler.Load()
+		w.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/retained") && r.URL.Query().Get("low") == strconv.FormatUint(index+1, 10) {
+				_, _ = w.Write([]byte("[]"))
+				return
+			}
+			honest.ServeHTTP(w, r)
+		}))
+	}
+	s.options = s.attempt("second")
+	if _, f := s.refused(audit.NoQuorum); f.Irregulars.Undated != 1 {
+		t.Errorf("the irregular changes are %+v", f.Irregulars)
+	}
+	s.options.Irregular = audit.Keep
+	s.recover()
 }

@@ -6,9 +6,10 @@
 
 **Cause.** A question to the cosigners that failed counted as "no newer epoch", and a signed fence counted as a decision.
 
-**Fix.** A run that is stopped signs nothing. The fence of a closed epoch is drafted again if it has no record and no answers, or too few answers while only upkeeps have followed.
-With any answer and a later recovery, the directory is still refused: that recovery may have dealt with this very incident, and a repeated command must not stop writes again.
+**Fix.** A run that is stopped signs nothing. The fence of a closed epoch is drafted again if it has no record and too few answers, while only upkeeps have followed.
+At first one with no answers was drafted again after a recovery too, which was [a worse bug](ops-killed-recover-fences-recovered-epoch.md).
+So that part is open. After a later recovery, the directory is still refused: that recovery may have dealt with this very incident, and a repeated command must not stop writes again.
 
 Refusing to sign until a quorum has replied was rejected, since answers to a fence must add up over runs.
 
-**Test.** `TestAStoppedRunSignsNoFence`, `TestAFenceOfAClosedEpochThatReachedNobodyIsDraftedAgain`.
+**Test.** `TestAStoppedRunSignsNoFence`, `TestAFenceThatReachedNobodyIsDraftedAgainAfterAnUpkeep`, and for the open part `TestKnownIssueFenceThatReachedNobodyNeedsANewDirectoryAfterARecovery`.

@@ -6,6 +6,6 @@
 
 **Cause.** An undated transfer gave only a warning.
 
-**Fix.** If too few witnesses answered, the recovery is refused with `no-quorum`, unless the decision is `keep`. Listing the transfer as lapsed would have made the monitor raise an alarm for an outage. If they answered and hold nothing that old, as [witnesses that joined since](ruling-new-witnesses-make-honest-sales-lapsed.md) do, asking again cannot help, and it stays a warning.
+**Fix.** If too few witnesses answered, the recovery is refused with `no-quorum`, unless the decision is `keep`. Listing the transfer as lapsed would have made the monitor raise an alarm for an outage. If they answered and hold nothing that old, as [witnesses that joined since](ruling-new-witnesses-make-honest-sales-lapsed.md) do, asking again cannot help, and it stays a warning. This fix was [incomplete](ops-liars-get-lapsed-sale-certified.md).
 
 **Test.** `TestARecoveryDoesNotCertifyASaleThatWitnessesFailedToDate` in `internal/recovery`.
