@@ -26,7 +26,7 @@ func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault ru
 	if seal := f.FirstFalseSeal(since); seal != 0 && seal < index {
 		return seal, true
 	}
-	return 0, f.WrongSeal && !recoveredLater && index > f.Seals.Checked.Size
+	return 0, (f.WrongSeal || f.LastSealSkipped) && !recoveredLater && index > f.Seals.Checked.Size
 }
 
 // lacksState reports whether a fault is the want of something that a seal can show.

@@ -82,6 +82,7 @@ func refuseLostQuarantine(lost *provenlog.LostQuarantine, missing []stitch.Span,
 	}
 	if len(unread) > 0 {
 		r.WayOn += readFirst(unread)
+		r.verdictsUnread = true
 		return r
 	}
 	r.WayOn += fmt.Sprintf(`If every copy is lost, the trustees may adopt what the log gives now, which can let an old forgery back in: `+

@@ -136,9 +136,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	a.hearRest(r)
 	r.conclude(a.Chain, read, docs, erased, found)
 	a.recallSeals(r)
-	if err := a.checkLastSeal(ctx, r); err != nil {
-		return nil, err
-	}
+	a.checkLastSeal(r)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)

@@ -109,6 +109,8 @@ type Summary struct {
 	// WrongSeal says that a seal since the latest recovery is known to hold some other state.
 	WrongSeal bool  `json:"wrong_seal"`
 	Seals     Seals `json:"seals"`
+	// LastSealSkipped says that a ruling kept the last seal from being compared. Seals may still cover it.
+	LastSealSkipped bool `json:"last_seal_skipped,omitempty"`
 	// Alarms are all that a monitor has raised in this directory.
 	Alarms []Alarm `json:"alarms,omitempty"`
 

@@ -44,6 +44,9 @@ func wentWithout(r *Result, err error) (index uint64, reason string) {
 	if missing, ok := errors.AsType[*provenlog.MissingEntry](err); ok {
 		return missing.Index, err.Error()
 	}
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.verdictsUnread {
+		return 0, refusal.Reason
+	}
 	switch {
 	case errors.Is(err, errSourceChanged):
 		return 0, err.Error()

@@ -40,6 +40,9 @@ type Refusal struct {
 	Choices []Choice `json:"choices,omitempty"`
 	// Conflict is the evidence against the witnesses that signed two histories.
 	Conflict *head.Conflict `json:"conflict,omitempty"`
+
+	// verdictsUnread says that a source which failed this time may have the verdicts that are missing.
+	verdictsUnread bool
 }
 
 // A Choice is a head, and what a ruling names in order to keep it.

@@ -1,59 +1,29 @@
 package audit
 
 import (
-	"context"
-	"fmt"
-	"slices"
+	"math"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/verdict"
 )
 
 // checkLastSeal compares the head's last seal with the state that honest replicas would have
 // had. They had every entry, and knew of no draft ruling. Call it after recallSeals.
-func (a *Auditor) checkLastSeal(ctx context.Context, r *Result) error {
+func (a *Auditor) checkLastSeal(r *Result) {
 	f := r.Findings
+	// What a drafted record gives up is not among the holes, but the replay went without it too.
+	lacksEntries := len(r.Holes) > 0 || firstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64
 	// An epoch that has yet to log anything has sealed nothing.
-	if f.WrongSeal || len(r.Holes) > 0 || f.Head == a.Chain.Current().Record.Head {
-		return nil
+	if f.WrongSeal || lacksEntries || f.Head == a.Chain.Current().Record.Head {
+		return
 	}
 	sealed, isSeal := entry.ParseSeal(r.Log.Tree.NewReader().Entry(f.Head.Size - 1))
 	if !isSeal {
-		return nil
+		return
 	}
-	unruled := r.undecided
 	if r.job.Pending.Reach() < f.Head.Size {
-		// That state now takes a second replay, which a recovery waits for only if someone's name is at stake.
-		if !slices.ContainsFunc(f.Quarantine, f.turnsOnLastSeal) {
-			return nil
-		}
-		var err error
-		if unruled, err = a.replayWithoutRuling(ctx, r); err != nil {
-			return err
-		}
+		// That state would take a replay of all that the ruling voids, which an intruder can make as slow as it likes.
+		f.LastSealSkipped = true
+		return
 	}
-	f.WrongSeal = sealed != unruled.State.Root()
-	return nil
-}
-
-// turnsOnLastSeal reports whether a false last seal would put it in doubt that c is a forgery.
-func (f *Findings) turnsOnLastSeal(c Change) bool {
-	accused := c.Class == verdict.Unauthorized && lacksState(c.Fault) || lacksState(c.Forged)
-	return accused && !c.Earlier && c.Index > f.Seals.Checked.Size
-}
-
-// replayWithoutRuling reuses the signature checks, and the state of any earlier audit that had no ruling.
-func (a *Auditor) replayWithoutRuling(ctx context.Context, r *Result) (*replay.Result, error) {
-	job := r.jobAgain(a.Pool)
-	job.Pending, job.Building = rules.Ruling{}, nil
-	meter := a.Log.Meter("replay without the ruling", job.Size)
-	defer meter.Stop()
-	job.Progress = meter.Set
-	unruled, err := replay.Run(ctx, job)
-	if err != nil {
-		return nil, fmt.Errorf("replaying the log without the ruling, to check its last seal: %w", err)
-	}
-	return unruled, nil
+	f.WrongSeal = sealed != r.undecided.State.Root()
 }

@@ -65,6 +65,32 @@ func TestAnOutageDuringTheMonitorsReplayRaisesNoAlarm(t *testing.T) {
 	s.wantStillWatching(in, stopped)
 }
 
+func TestAnOutageWhileEarlierVerdictsAreFetchedDoesNotStopTheMonitor(t *testing.T) {
+	s, in, _ := breakIn(t)
+	s.saveHonestRound(in)
+	cut := s.cutOldEntries() // or the verdicts could be worked out again
+	cut.Store(true)
+	for _, m := range s.mirrors {
+		rest := *m.handler.Load()
+		m.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if cut.Load() && strings.Contains(r.URL.Path, "/quarantine") {
+				panic(http.ErrAbortHandler)
+			}
+			rest.ServeHTTP(w, r)
+		}))
+	}
+	following, stopped := s.monitorSaying(func(line string) {
+		if strings.Contains(line, "nothing new can be checked") {
+			cut.Store(false)
+		}
+	})
+	<-following
+	if cut.Load() {
+		t.Fatalf("the monitor did not wait: %v", <-stopped)
+	}
+	s.wantStillWatching(in, stopped)
+}
+
 func TestAnAuditWithUnreadEntriesAccusesNobody(t *testing.T) {
 	s, in, _ := breakIn(t)
 	s.saveHonestRound(in)

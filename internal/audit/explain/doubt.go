@@ -17,7 +17,7 @@ type Doubt struct {
 
 func (d *Doubt) String() string {
 	if d.Seal == 0 {
-		return "replicas have served a false state, and audit --scan tells whether they did so before this change"
+		return "replicas may have served a false state, and audit --scan tells whether they did so before this change"
 	}
 	return fmt.Sprintf("they may have relied on the false seal at entry %d, or a later one", d.Seal)
 }

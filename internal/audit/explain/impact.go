@@ -25,7 +25,7 @@ type Impact struct {
 	Dependent int `json:"dependent"`
 	// InDoubt counts the unauthorized changes that are not among Proven, since they may have rested on a false seal.
 	InDoubt int `json:"in_doubt,omitempty"`
-	// Partial is set after a flood, when all but those three are of the listed verdicts only.
+	// Partial is set after a flood, when all but those three are of only some of the verdicts.
 	Partial bool `json:"partial,omitempty"`
 	// First and Last are root causes, and LastUndone is any change that falls.
 	First      *audit.Change `json:"-"`
@@ -46,7 +46,14 @@ type Impact struct {
 	Caught  []*Touched `json:"caught"`
 	// Keyless are the holders, touched or not, that the ruling leaves with too few keys.
 	Keyless []*Touched `json:"keyless"`
+
+	// ranges counts those that transfers have been cut into.
+	ranges int
 }
+
+// maxRanges bounds the work on transfers, since n wide ones over n scattered ones are
+// cut into n × n ranges, and a recovery waits for its report. It allows four for each listed verdict.
+const maxRanges = 1 << 20
 
 // Touched is what the findings mean for one holder.
 type Touched struct {
@@ -79,10 +86,14 @@ func (c Case) Impact() *Impact {
 	for i := range c.Quarantine {
 		if change := &c.Quarantine[i]; !c.Told(change) && change.Class != verdict.Superseded {
 			im.count(change, c.Doubt(change) != nil)
-			im.add(change, party)
+			if im.ranges < maxRanges {
+				im.add(change, party)
+			} else {
+				im.Partial = true
+			}
 		}
 	}
-	if im.Partial {
+	if c.Unlisted > 0 {
 		im.countUnlisted(c.Findings)
 	}
 	for id, h := range c.Holders {
@@ -180,12 +191,13 @@ func (im *Impact) addTransfer(change *audit.Change, numbers Amount, from, to *To
 	if change.Fault != rules.NotHeld && from.Exists {
 		own = from.received.without(numbers)
 	}
-	for _, r := range numbers {
-		passedOn := r.Without(number.Union(slices.Clone(own)...))
-		im.Resold = append(im.Resold, passedOn...)
-	}
+	owned := rangeSet{sorted: number.Union(own...)}
+	passedOn := owned.without(numbers)
+	im.Resold = append(im.Resold, passedOn...)
 	// Numbers that come back to where they were taken from are still that holder's own.
-	for _, r := range to.taken.without(numbers) {
+	received := to.taken.without(numbers)
+	im.ranges += len(own) + len(passedOn) + len(received)
+	for _, r := range received {
 		to.Loses = append(to.Loses, r)
 		to.received.add(r)
 	}
