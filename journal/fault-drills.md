@@ -327,3 +327,32 @@ time. Each met 12 s of one kind of fault, with 8 witnesses and seed 1.
 | The client accepts an older checkpoint | `hostile-replica` | 243, P2 first |
 | Cosignatures are not counted | `hostile-replica` | 1,776, P2 first |
 | A transfer's seller and stamp are not checked | `kill` | 571, P5 first |
+
+## The check of release 0.5.0
+
+The four final runs are in [promises](../docs/promises.md#results). Before them, at e5680a6, the same model made three with no violation (37,865, 25,012 and 8,707 operations).
+It stopped three more unchecked, when the last fixes arrived. The final runs had no TLS, no stock witnesses and no full chunk. They left out `narrow-clients`, `slow-mirrors` and `restart-among-slow-witnesses`.
+
+Testers and fixers made some thirty runs of the outside checker on earlier commits. None showed a lost change or a wrong answer. These had violations:
+
+| Run | Violations | Cause |
+|---|---|---|
+| Any disk may be lost; then twice with the trigger | 1 each | [A panic](bugs/core-replica-panics-as-its-log-reloads.md) |
+| Twelve kinds of sick leader | 5 | [A slow archive](bugs/leader-with-slow-archive-keeps-the-lead.md); starvation was not ruled out for two episodes |
+| Two whole runs | 1 each, `not-drained` | Probably [a stopping leader](bugs/stopping-leader-drops-replies.md) |
+| Two runs, one of them at a load average of about 300 | 2 and 1, of time limits | Not shown |
+| A partial upgrade that left four replicas on 0.4.0, by mistake | 7 | Bugs of 0.4.0. An upgraded mirror also ended empty, which was not traced. |
+
+## The final runs of release 0.4.0
+
+On one machine, at commit 6e3147a: three runs of `cadastre-drill faults` side by side, on 30 cores at load averages
+of 18 to 54. Each run is judged against every promise.
+
+| Run | Seed | Witnesses | Operations | Saved | Refused | Unknown | Faults | Honest replies | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| Every kind once | 62 | 40 | 27,866 | 5,783 | 5,264 | 692 | 50 | 70,604 | 0 |
+| Founded by 0.3.0, upgraded, moved to version 3 of the rules; then both `recovery` and `recovery-on-workers`, `kill`, `empty-disk`, `cut-leader` and `bad-witnesses` | 61 | 40 | 11,668 | 2,897 | 1,821 | 94 | 55 | 20,383 | 0 |
+| 200 s of `broken-handover`, `upkeep-among-liars`, `recovery-on-workers`, `wrong-clocks`, `lost-round`, `most-disks-lost` and `resets` | 63 | 16 | 31,811 | 6,310 | 6,121 | 842 | 44 | 66,819 | 0 |
+
+The replies include 1,700 final refusals. After the upgrade, `cadastre verify --log` recomputed the last
+certificate from a mirror and the founding trust file alone.
