@@ -333,7 +333,7 @@ time. Each met 12 s of one kind of fault, with 8 witnesses and seed 1.
 The four final runs are in [promises](../docs/promises.md#results). Before them, at e5680a6, the same model made three with no violation (37,865, 25,012 and 8,707 operations).
 It stopped three more unchecked, when the last fixes arrived. The final runs had no TLS, no stock witnesses and no full chunk. They left out `narrow-clients`, `slow-mirrors` and `restart-among-slow-witnesses`.
 
-Testers and fixers made some thirty runs of the outside checker on earlier commits. None showed a lost change or a wrong answer. These had violations:
+Testers and fixers made some thirty runs of the outside checker on earlier commits of this release. None showed a lost change or a wrong answer. These had violations:
 
 | Run | Violations | Cause |
 |---|---|---|

@@ -51,6 +51,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [client-sync-misses-a-run-into-another-holder](client-sync-misses-a-run-into-another-holder.md) | A sync sends a row that crosses a record shared with another holder |
 | [client-sync-never-writes-lost-receipts](client-sync-never-writes-lost-receipts.md) | A sync that was run again never wrote the receipts that it had missed |
 | [client-sync-prunes-a-listed-remainder](client-sync-prunes-a-listed-remainder.md) | A sync pruned the remainder that its row listed, once that had two pieces |
+| [client-sync-remove-spares-no-bare-row](client-sync-remove-spares-no-bare-row.md) | A late deletion removes a row with no values, even under `--empty-cells remove` |
 | [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md) | A sync that made a record whole wiped a saved edit |
 | [client-sync-revives-a-saved-deletion](client-sync-revives-a-saved-deletion.md) | A sync brought back a record whose deletion another run had saved |
 | [client-sync-stopped-by-a-field-it-keeps](client-sync-stopped-by-a-field-it-keeps.md) | A record that had lost a part stopped a sync over a field with no column |
@@ -286,6 +287,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [recovery-restart-takes-rival-opening-as-floor](recovery-restart-takes-rival-opening-as-floor.md) | A restarted cosigner takes another record's opening as its floor |
 | [recovery-resumed-audit-wrong-on-documents](recovery-resumed-audit-wrong-on-documents.md) | A resumed audit skipped a new source's documents, and blamed a clean one for an old one's |
 | [recovery-rival-minority-stranded-for-good](recovery-rival-minority-stranded-for-good.md) | Cosigners on the losing record never follow |
+| [recovery-rival-roster-strands-the-losers](recovery-rival-roster-strands-the-losers.md) | Cosigners on the losing record never follow, if the winner replaced a witness |
 | [recovery-rule-void-drops-selected-change](recovery-rule-void-drops-selected-change.md) | `explain --rule void` left out selected changes, and a later step brought them back |
 | [recovery-same-command-fails-after-step-5](recovery-same-command-fails-after-step-5.md) | The same `recover` failed once keys were handed over, or the monitor had run |
 | [recovery-signed-record-is-redrafted](recovery-signed-record-is-redrafted.md) | A record whose signed copies were in the inbox was drafted again |
