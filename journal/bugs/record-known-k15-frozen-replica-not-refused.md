@@ -9,4 +9,6 @@
 **Fix.** After such a refusal the client knocks at each replica first, and sends nothing to a silent one. That can cost a second for each round of tries.
 A replica that freezes once it has the change still leaves it unknown, which is true. A time limit in the request would not end that doubt, since the replica may have passed it on in time.
 
+The find's script still failed in one of its last four runs, on a busy machine: 2 of 10 changes ended unknown. That may be this remainder, but it was not traced. It is open, and no test shows it.
+
 **Test.** `TestReplicaThatFreezesInAnOutageIsNotGivenTheChange`.
