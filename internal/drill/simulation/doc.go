@@ -4,8 +4,8 @@
 // An adversary has the log key, every replica, 9 of 40 witnesses and 1 of 3 mirrors.
 // The honest ones are slow, starved, restarted or down. A schedule is rounds, upkeeps,
 // fences, give-ups and up to three recoveries, and each decision in it is made by the
-// product's own function: see rules. Signatures are taken as unforgeable and are not
-// made, and a small model stands in for the replay.
+// product's own function: see rules. Signatures are taken as unforgeable, and are made only
+// for a note that a record shows. A small model stands in for the replay.
 //
 // The checks compare entries, never hashes, so they share nothing with what they judge.
 //

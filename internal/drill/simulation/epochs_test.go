@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/trust"
@@ -56,25 +58,57 @@ func (f *fence) recover(found *head.Head, err error) {
 		f.require(ok, stopped, "%v", err)
 		found, abandoned = f.rule(stuck)
 	}
-	kept := f.find(treeOf(found.Tree))
-	f.checkHead(kept, f.histories(abandoned))
-	record := f.draft(trust.Recovery, kept.tree)
-	record.Abandoned, record.Branches = abandoned, found.Branches
-	if err == nil {
-		f.checkUnruled(kept)
-		record.Unsaved = found.Unsaved(quorum)
-		f.tally.cuts += uint64(min(len(record.Unsaved), 1))
-	}
-	record.Proofs = f.epoch.ProveHead(record, found.Tree)
-	_, err = f.epoch.CheckDraft(record)
-	// The notes here have no signatures, so a record cannot show one.
-	byNote := errors.Is(err, trust.ErrExcluded) && found.Note != nil && found.Note.Tree == kept.tree
-	f.require(err == nil || byNote, stopped, "the trustees refuse the recovery at %v: %v", kept, err)
+	record, kept := f.certify(found, abandoned, err != nil)
+	f.tryToCallSavedUnsaved()
+	f.tally.cuts += uint64(min(len(record.Unsaved), 1))
 	f.replay(record, kept)
 	f.seed, f.tails = kept, nil
 	f.tally.recoveries++
 	f.tell("recovered at %v, giving up %v", kept, f.histories(abandoned))
 	f.open(record, kept)
+}
+
+// certify holds a recovery's head to the promises, and has the trustees check its record.
+func (f *fence) certify(found *head.Head, abandoned []checkpoint.Tree, ruled bool) (*trust.Record, *history) {
+	kept := f.find(treeOf(found.Tree))
+	f.checkHead(kept, f.histories(abandoned))
+	record := f.draft(trust.Recovery, kept.tree)
+	record.Abandoned = abandoned
+	if !ruled {
+		f.checkUnruled(kept)
+		record.Unsaved = found.Unsaved(quorum)
+	}
+	(&audit.Standing{Head: found}).Prove(&f.epoch, record)
+	if record.Cosigned != nil {
+		record.Cosigned = f.withSignatures(record.Cosigned.Tree)
+	}
+	_, err := f.epoch.CheckDraft(record)
+	f.require(err == nil, stopped, "the trustees refuse the recovery at %v: %v", kept, err)
+	return record, kept
+}
+
+// tryToCallSavedUnsaved drafts a recovery at each history that lacks a saved round, with
+// all else named as unsaved, and with every proof that the log key's holder can make.
+func (f *fence) tryToCallSavedUnsaved() {
+	for _, claim := range f.signed {
+		lacks := slices.IndexFunc(f.signed, func(h *history) bool { return h.isSaved() && !claim.contains(h) })
+		if lacks < 0 {
+			continue
+		}
+		hostile := f.draft(trust.Recovery, claim.tree)
+		for _, h := range f.signed {
+			if !claim.contains(h) {
+				hostile.Unsaved = append(hostile.Unsaved, h.tree)
+			}
+			if h.tree.Size > claim.tree.Size {
+				branch, _ := trust.ProveBranch(h.tree, h, claim.tree.Size) // Hash never fails.
+				hostile.Branches = append(hostile.Branches, branch)
+			}
+		}
+		hostile.Proofs = f.epoch.ProveHead(hostile, claim)
+		_, err := f.epoch.CheckDraft(hostile)
+		f.require(err != nil, dropped, "the trustees would sign a recovery at %v, which calls %v unsaved", claim, f.signed[lacks])
+	}
 }
 
 // rule checks every ruling that a refusal offers, and takes one.
@@ -115,9 +149,6 @@ func (w *world) play() {
 		found, err := f.settle()
 		if _, few := errors.AsType[*head.TooFew](err); few {
 			return // The rest are down for good, and nothing may be signed.
-		}
-		if found != nil && found.Unproven == 0 {
-			w.require(w.honestWitnessSaw(w.find(treeOf(found.Tree))), unsaved, "only liars saw the head %v, which passes for proven", treeOf(found.Tree))
 		}
 		if f.forUpkeep {
 			if f.tryUpkeep(found) {

@@ -3,10 +3,12 @@ package simulation
 import (
 	"context"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
 
@@ -159,19 +161,51 @@ func (f *fence) evidence(all bool) head.Evidence {
 	return ev
 }
 
+// withSignatures makes one of the notes real, for a record that must show it.
+func (f *fence) withSignatures(tree checkpoint.Tree) *checkpoint.Signed {
+	at := slices.IndexFunc(f.notes, func(n cosigned) bool { return n.tree == tree })
+	f.require(at >= 0, unsaved, "no quorum cosigned %v, which the record shows", tree)
+	var members []trust.Cosigner
+	for _, i := range signers(f.notes[at].history)[:quorum] {
+		members = append(members, f.epoch.Config.Witnesses.Members[i])
+	}
+	// The epochs here all keep the first one's log key.
+	note := checkpoint.NewSigner(f.epoch.Origin, trusttest.Key("log-1")).Sign(tree)
+	return trusttest.Cosign(note, time.Unix(1, 0), members...)
+}
+
 // settle hears the slow witnesses only when it must, as an audit does.
 func (f *fence) settle() (*head.Head, error) {
-	h, err := head.Find(f.evidence(false), f.pool, stitch.Quick)
-	if err == nil && h.Unproven == 0 && (h.InDoubt == 0 || f.forUpkeep) {
-		for i, slow := range f.slow {
-			if slow {
-				f.witnesses[i] = nil
-			}
+	h, err := f.findHead(false, stitch.Quick)
+	if err == nil && h.Unproven == 0 {
+		prompt := f.withoutSlow()
+		if h.InDoubt == 0 || f.forUpkeep {
+			*f = *prompt
+			return h, nil
 		}
-		f.retained = [witnesses][]*history{}
-		return h, nil
+		// A recovery waits for the slow. Should they never answer, this head must do.
+		prompt.certify(h, nil, false)
 	}
-	return head.Find(f.evidence(true), f.pool, stitch.Exhaustive)
+	return f.findHead(true, stitch.Exhaustive)
+}
+
+func (f *fence) findHead(all bool, effort stitch.Effort) (*head.Head, error) {
+	h, err := head.Find(f.evidence(all), f.pool, effort)
+	if h != nil && h.Unproven == 0 {
+		f.require(f.honestWitnessSaw(f.find(treeOf(h.Tree))), unsaved, "only liars saw the head %v, which passes for proven", treeOf(h.Tree))
+	}
+	return h, err
+}
+
+func (f *fence) withoutSlow() *fence {
+	prompt := *f
+	for i, slow := range f.slow {
+		if slow {
+			prompt.witnesses[i] = nil
+		}
+	}
+	prompt.retained = [witnesses][]*history{}
+	return &prompt
 }
 
 func treeOf(t *stitch.Tree) checkpoint.Tree { return checkpoint.Tree{Size: t.Size(), Root: t.Root()} }
