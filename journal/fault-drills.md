@@ -343,6 +343,41 @@ Testers and fixers made some thirty runs of the outside checker on earlier commi
 | Two runs, one of them at a load average of about 300 | 2 and 1, of time limits | Not shown |
 | A partial upgrade that left four replicas on 0.4.0, by mistake | 7 | Bugs of 0.4.0. An upgraded mirror also ended empty, which was not traced. |
 
+## A check of the tests that release 0.5.0 changed
+
+A model that did not write the changes checked them against release 0.4.0. It found no bug in the product.
+
+**The simulation was looser than it had to be, and is now stricter.** Its seeds and schedules are the same, and 30,000 more pass too.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The trustees' refusal was excused if a note vouched for the head | Not forced. Seeds 469 and 2096 need the note, and the simulation signed none. | No excuse. The product's own `Prove` drafts the proofs, and the note is signed. |
+| A recovery hears the slow witnesses when a round is in doubt | True to the audit, and no check was skipped. But the head from the prompt answers was no longer judged. | Both heads are judged. |
+| The head is found again after a refused upkeep | That head missed the check that an honest witness saw it. | Every head gets that check. |
+| A record may name branches as unsaved | No hostile drafter tried it. | One tries every history that lacks a saved round. |
+
+Seven bugs were planted, one at a time:
+
+| Planted bug | Before | Now |
+|---|---|---|
+| The drafter omits the note; a trustee ignores it | Both missed | Both caught |
+| A trustee takes "unsaved" with no proof | Missed | Caught |
+| An excluded head is returned; no round is ever cut; a round is cut with no proof; two mirrors exclude a round | All caught | All caught |
+
+The other changes were read, and only `slow-witnesses` was run.
+
+| Change | Verdict |
+|---|---|
+| `recovery-mid-round` and `recovery-on-workers` allow no ruling | Stricter. |
+| A fault gets 20 tries, every kind must strike, and a leader must die at all 11 steps | Stricter. A miss fails in CI, and elsewhere skips the test after its violations are judged. |
+| Lags and narrow links in the drill's network | They do nothing outside the new faults. |
+| Fewer drills run at once | No drill's own limits, load or seed changed. They starve each other less, which no test had set out to do. |
+| The rehearsal stops resending after a minute, and judges damage in little-used sources | As strict, since over a minute already failed; and stricter. |
+| `slow-witnesses` allows refusals during its first two sales | Within the promises. Witnesses that are silent for 6 s look like an outage, in which changes must be refused from 5 s on. That a slow cosigner "still counts" has no time limit, and 0.4.0 already said that the leader goes by two rounds. The refusals after the first slow round are that choice, and are not forced. The four sales took 16.7, 18, 12 and 12 s. |
+| `TestADraftRulingMakesNoSealTrueOrFalse` | Weaker where seals are unchecked, as in a recovery: a false seal may be missed, and a forgery be only in doubt. The old assertion stands whole in `TestKnownIssueARecoveryUnderARulingCannotJudgeTheLastSeal`. So it is an open bug, and no equal replacement. |
+| `TestAFenceOfAClosedEpochThatReachedNobodyIsDraftedAgain` | Likewise. It became a known issue's test, which skips on one message only. Its passing successor covers an upkeep, and not a recovery. |
+| `TestRepeatedFieldStopsNoSync` | Weaker. It only plans, and has no second row, so it does not show that the other rows are saved. That the record is made whole moved to `TestKnownIssueSyncCannotRestoreALostPart`. |
+
 ## The final runs of release 0.4.0
 
 On one machine, at commit 6e3147a: three runs of `cadastre-drill faults` side by side, on 30 cores at load averages
