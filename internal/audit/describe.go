@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"maps"
-	"runtime"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -50,20 +49,12 @@ func describeLine(line *replay.Line) Change {
 func (f *Findings) addReplay(r *replay.Result, recovered uint64) {
 	f.Replayed = true
 	f.Changes = r.Changes
-	f.Reviewable = r.Reviewable
 	f.HeadStateRoot = r.State.Root()
 	f.QuarantineRoot = r.Ledger.Root()
 	f.Quarantined = r.Ledger.Len()
-	f.Review = make([]Change, len(r.Review))
-	inParts(len(f.Review), runtime.GOMAXPROCS(0), func(_, from, to int) {
-		for i := from; i < to; i++ {
-			a := r.Review[i]
-			f.Review[i] = describe(a.Index, a.Change, a.Signers)
-			f.Review[i].Unsigned = nil
-		}
-	})
+	f.listReview(r)
 	f.list(r.Ledger, recovered)
-	f.addStolen(r)
+	f.addForged(r)
 	if len(f.Unwitnessed) > 0 {
 		f.Classes[verdict.Unwitnessed] = len(f.Unwitnessed)
 	}

@@ -38,7 +38,7 @@ type Findings struct {
 	// Unwitnessed is the changes that some source holds and the head does not.
 	// Each has the index that it has in the first of its Sources.
 	Unwitnessed []Change `json:"unwitnessed"`
-	// Review is the newest of the changes that stand on the registrar's word.
+	// Review is the changes that stand on the registrar's word or with a stolen key's approval, but for any UnlistedReview.
 	Review []Change `json:"review"`
 	// Irregular is the irregular changes since the latest recovery, up to verdict.MaxListed.
 	Irregular []Change `json:"irregular,omitempty"`
@@ -66,6 +66,9 @@ type Findings struct {
 	// are set only if the verdicts are many.
 	ledger *replay.Ledger
 	lines  replay.Lines
+	// toReview is the replay whose changes ReviewFile is to get. reviewPath is that file, in findings that were read.
+	toReview   *replay.Result
+	reviewPath string
 	// These stand for Quarantine and Review in findings that were skimmed.
 	foldedQuarantine, foldedReview foldedList
 }
@@ -127,6 +130,8 @@ type Summary struct {
 	StolenApprovals int `json:"stolen_approvals"`
 	// Reviewable counts all that Review would list if it had no limit.
 	Reviewable uint64 `json:"reviewable"`
+	// UnlistedReview counts those that are only in ReviewFile.
+	UnlistedReview uint64 `json:"unlisted_review,omitempty"`
 	// MoreUnwitnessed is set if Unwitnessed was cut short.
 	MoreUnwitnessed   bool   `json:"more_unwitnessed,omitempty"`
 	DocumentsRestored uint64 `json:"documents_restored"`
@@ -291,15 +296,15 @@ type Document struct {
 
 // Write saves the findings in an audit's directory.
 func (f *Findings) Write(dir string) error {
-	// Both files can be long. They are written at once, but the findings appear last.
-	ledger := sync.OnceValue(func() error { return f.writeLedger(dir) })
-	go ledger() //nolint:errcheck // it is asked again below
+	// The files can be long. They are written at once, but the findings appear last.
+	lists := sync.OnceValue(func() error { return cmp.Or(f.writeLedger(dir), f.writeReview(dir)) })
+	go lists() //nolint:errcheck // it is asked again below
 	rest := struct {
 		*Findings
 		Quarantine any `json:"quarantine,omitempty"`
 	}{Findings: f}
 	err := durable.StreamUncached(filepath.Join(dir, FindingsFile), 0o644, func(w io.Writer) error {
-		return cmp.Or(codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine), ledger())
+		return cmp.Or(codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine), lists())
 	})
-	return cmp.Or(ledger(), err, f.noteIrregular(dir))
+	return cmp.Or(lists(), err, f.noteIrregular(dir))
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -102,5 +103,5 @@ func fairLimit(demands []int, room int) int {
 		}
 		room -= demand
 	}
-	return verdict.MaxListed
+	return math.MaxInt
 }

@@ -97,6 +97,9 @@ func SkimFindings(dir string) (*Findings, error) {
 	if f.Version != findingsVersion {
 		return nil, fmt.Errorf("%s is of version %d, and this release reads %d: run the audit again", path, f.Version, findingsVersion)
 	}
+	if f.UnlistedReview > 0 {
+		f.reviewPath = filepath.Join(dir, ReviewFile)
+	}
 	if err := f.readLedger(dir); err != nil || f.lines != nil {
 		return f, err
 	}
@@ -137,9 +140,6 @@ func unfoldInto(list *[]Change, folded *foldedList) error {
 	*list, *folded = changes, nil
 	return nil
 }
-
-// Reviewed is the change at index if Review lists it, or nil.
-func (f *Findings) Reviewed(index uint64) *Change { return findIn(f.Review, f.foldedReview, index) }
 
 func findIn(list []Change, folded foldedList, index uint64) *Change {
 	if i, found := slices.BinarySearchFunc(list, Change{Index: index}, byIndex); found {

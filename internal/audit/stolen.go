@@ -13,35 +13,16 @@ import (
 // the key only approved still stands, and a forgery that it signed is now merely
 // voided.
 
-// addStolen marks the proven forgeries, and adds to Review what stands although a stolen key signed it.
-func (f *Findings) addStolen(r *replay.Result) {
-	var added []Change
+// addForged marks the proven forgeries.
+func (f *Findings) addForged(r *replay.Result) {
 	for remark := range r.Remarks(0) {
-		at := Change{Index: remark.Index}
-		if remark.Forged != rules.None {
-			f.Forged++
-			if i, listed := slices.BinarySearchFunc(f.Quarantine, at, byIndex); listed {
-				f.Quarantine[i].Forged = remark.Forged
-			}
-		}
-		if !remark.Stolen {
+		if remark.Forged == rules.None {
 			continue
 		}
-		f.StolenApprovals++
-		if i, listed := slices.BinarySearchFunc(f.Review, at, byIndex); listed {
-			f.Review[i].StolenApproval = true
-			continue
+		f.Forged++
+		if i, listed := slices.BinarySearchFunc(f.Quarantine, Change{Index: remark.Index}, byIndex); listed {
+			f.Quarantine[i].Forged = remark.Forged
 		}
-		f.Reviewable++
-		if len(added) < replay.MaxReview {
-			c := describeRemark(remark)
-			c.StolenApproval = true
-			added = append(added, c)
-		}
-	}
-	if len(added) > 0 {
-		f.Review = append(f.Review, added...)
-		slices.SortFunc(f.Review, byIndex)
 	}
 }
 

@@ -179,4 +179,7 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 			name, f.Documents.Unread[name])
 	}
 	fmt.Fprintf(w, "To review:   %d changes stand on the registrar's word\n", f.Reviewable)
+	if f.UnlistedReview > 0 {
+		fmt.Fprintf(w, "             the findings leave out %d of them; the file %s has them all\n", f.UnlistedReview, ReviewFile)
+	}
 }

@@ -22,7 +22,7 @@ const keptPrefix = "epoch-"
 
 // The files of an incident. In each list the last marks the others as present.
 var (
-	findingsFiles = []string{report.File, audit.VerdictsFile, audit.FindingsFile}
+	findingsFiles = []string{report.File, audit.VerdictsFile, audit.ReviewFile, audit.FindingsFile}
 	recoveryFiles = []string{
 		documentsOwed, TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,

@@ -172,9 +172,9 @@ func compare(t *testing.T, how string, job replay.Job, want outcome) *replay.Res
 	if got.Changes != want.changes || !slices.Equal(got.Erasures, want.erasures) {
 		t.Fatalf("%s: %d changes and %d erasures differ from %d and %d", how, got.Changes, len(got.Erasures), want.changes, len(want.erasures))
 	}
-	sameIndex := func(a replay.Action, index uint64) bool { return a.Index == index }
-	if !slices.EqualFunc(got.Review, want.review, sameIndex) {
-		t.Fatalf("%s: the %d changes to review differ from the %d expected", how, len(got.Review), len(want.review))
+	sameIndex := func(a replay.Reviewed, index uint64) bool { return a.Index == index }
+	if review := slices.Collect(got.Review()); !slices.EqualFunc(review, want.review, sameIndex) {
+		t.Fatalf("%s: the %d changes to review differ from the %d expected", how, len(review), len(want.review))
 	}
 	if want.documents != nil && !maps.Equal(documents, want.documents) {
 		t.Fatalf("%s: %d documents are named, which differ from the %d expected", how, len(documents), len(want.documents))

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// savedAs returns a saved result that has no gaps, with an earlier version's header and summary.
+// savedAs returns a result of version 4 that has no gaps, with an earlier version's header and summary.
 func savedAs(header string, saved []byte) []byte {
 	saved = saved[len(savedHeader):]
 	length, rest := binary.BigEndian.Uint64(saved), saved[8+sha256.Size:]
@@ -57,7 +57,7 @@ func TestProgressOfAReleaseThatCouldMissAForgeryIsNotBuiltOn(t *testing.T) {
 	// What 0.4.0 saved after it had taken the forgery as checked.
 	job := s.job(s.labels["bad"] + 1)
 	job.From = &Result{Size: job.Size}
-	wrong := s.saved(s.run(job))
+	wrong := s.savedV4(s.run(job), nil)
 	job = s.job(s.size())
 	job.From = must(Load(bytes.NewReader(savedAs(savedHeaderV3, wrong))))
 	s.check(s.run(job))

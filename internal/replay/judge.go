@@ -20,6 +20,8 @@ type judge struct {
 	base    Result
 	repairs *spill.List
 	remarks *spill.List
+	// review has only the actions that come after the base's.
+	review  *spill.List
 	earlier verdict.Finder
 	// writer and claims are nil before the first skip.
 	writer  *ledgerWriter
@@ -47,7 +49,7 @@ func (j *judgment) encode() {
 }
 
 func newJudge(r *run, base Result) *judge {
-	c := &judge{run: r, base: base, repairs: base.repairs, remarks: base.remarks, earlier: r.earlier.Finder()}
+	c := &judge{run: r, base: base, repairs: base.repairs, remarks: base.remarks, review: spill.New(r.Scratch), earlier: r.earlier.Finder()}
 	c.writing.prepare = (*judgment).encode
 	c.writing.do = func(j *judgment) { c.writer.write(&j.verdict, j.action) }
 	return c
@@ -74,6 +76,13 @@ func (c *judge) take(lists [][]stage.Skip) {
 		}
 	}
 	clear(c.sorted)
+}
+
+// keepForReview takes the registrar's actions in the next chunk.
+func (c *judge) keepForReview(actions []*rules.Act) {
+	for _, a := range actions {
+		c.review.Add(a.Index, appendWhole(nil, stage.NewAction(a)))
+	}
 }
 
 func (c *judge) remark(why Reasons, a *rules.Act) {
@@ -133,9 +142,13 @@ func (c *judge) ledger() *Ledger {
 	return c.writer.Ledger
 }
 
-// finish gives the result its ledger, repairs and remarks.
-func (c *judge) finish(into *Result) error {
+// finish gives the result its ledger and other lists.
+func (c *judge) finish(into *Result) (err error) {
 	c.writing.drain()
+	into.review, err = c.base.review.with(c.review, c.Scratch)
+	if err != nil {
+		return err
+	}
 	into.repairs, into.remarks = c.repairs, c.remarks
 	if c.writer == nil && !c.lostFrom(c.base.Ledger) {
 		return cmp.Or(c.repairs.Err(), c.remarks.Err())

@@ -87,6 +87,7 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 	}()
 	for c := range applied {
 		p.judge.take(append(c.shardSkips, c.Skips))
+		p.judge.keepForReview(c.Review)
 		clear(c.shardSkips)
 		q.finish(c)
 	}
@@ -136,8 +137,8 @@ func (p *pipeline) toShards(q *chunkQueue, c *pendingChunk, queues []chan *pendi
 		// The judge needs nothing else of it, so the holdings need not wait for the slowest shard.
 		c = q.standIn(c)
 	}
-	if len(c.Skips) > 0 {
-		q.chargeSkips(c, len(c.Skips))
+	if count := len(c.Skips) + len(c.Review); count > 0 {
+		q.chargeSkips(c, count)
 	}
 	c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
 	c.waiting.Store(int32(len(queues)))

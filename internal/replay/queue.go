@@ -24,7 +24,7 @@ type pendingChunk struct {
 	huge bool
 	// documents are those that the earlier pieces of a huge chunk name.
 	documents []Document
-	// standsIn says that it has only the First, End and Skips of a chunk whose memory was taken back.
+	// standsIn says that it has only the First, End, Skips and Review of a chunk whose memory was taken back.
 	standsIn bool
 }
 
@@ -225,10 +225,11 @@ func (q *chunkQueue) finish(p *pendingChunk) {
 	})
 }
 
-// standIn takes back p ahead of its turn, and returns a chunk with only its First, End and Skips.
+// standIn takes back p ahead of its turn, and returns a chunk with only its First, End, Skips and Review.
 func (q *chunkQueue) standIn(p *pendingChunk) *pendingChunk {
 	other := &pendingChunk{Chunk: stage.Chunk{First: p.First, End: p.End}, standsIn: true}
 	other.Skips, p.Skips = p.Skips, nil
+	other.Review, p.Review = p.Review, nil
 	q.update(func() {
 		q.replaced = p.End
 		q.takeBack(p)

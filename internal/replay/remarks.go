@@ -23,6 +23,9 @@ type Reasons = stage.Reasons
 // Action is the change. It outlasts the remark.
 func (r *Remark) Action() Action { return parseAction(r.Index, bytes.Clone(r.action)) }
 
+// Reviewed is the change as Review would give it. It lasts as long as the remark.
+func (r *Remark) Reviewed() Reviewed { return Reviewed{r.Index, r.action} }
+
 // Remarks yields, in order, the remarks on entries from index first on. Each lasts until the next.
 func (r *Result) Remarks(first uint64) iter.Seq[*Remark] {
 	return func(yield func(*Remark) bool) {

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -171,8 +170,8 @@ func TestProgressWithoutRemarksOpensAndHidesNoIrregularChange(t *testing.T) {
 	s, want := irregularities(t, "")
 	old := s.run(s.job(s.size()))
 	old.remarks = nil
-	var saved, none bytes.Buffer
-	if err := errors.Join(old.Save(&saved), old.remarks.Save(&none)); err != nil {
+	var none bytes.Buffer
+	if err := old.remarks.Save(&none); err != nil {
 		t.Fatal(err)
 	}
 	// Version 2 is the same but for its header, the gaps and the list before the snapshot.
@@ -180,7 +179,7 @@ func TestProgressWithoutRemarksOpensAndHidesNoIrregularChange(t *testing.T) {
 	if err := old.State.WriteSnapshot(&snapshot); err != nil {
 		t.Fatal(err)
 	}
-	older := savedAs(savedHeaderV2, saved.Bytes())
+	older := savedAs(savedHeaderV2, s.savedV4(old, slices.Collect(old.Review())))
 	lists := older[:len(older)-snapshot.Len()-none.Len()]
 	job := s.job(s.size())
 	job.From = must(Load(bytes.NewReader(slices.Concat(lists, snapshot.Bytes()))))

@@ -30,9 +30,6 @@ import (
 // ChunkSize is how many entries a Reader gives at once.
 const ChunkSize = stage.ChunkSize
 
-// MaxReview is how many of the registrar's newest actions a Result lists.
-const MaxReview = holdings.MaxReview
-
 type (
 	// Reader gives proven entries.
 	Reader = stage.Reader
@@ -142,6 +139,8 @@ type Result struct {
 	repairs *spill.List
 	// remarks has each Remark.
 	remarks *spill.List
+	// review is as in Review.
+	review reviewList
 	// outdated is as in Outdated.
 	outdated bool
 	// digest is as in run.digest.

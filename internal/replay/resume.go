@@ -28,6 +28,10 @@ func (r *run) refuseFilled(c *stage.Chunk) error {
 
 // fits reports whether the run can go on from an earlier result.
 func (r *run) fits(from *Result) bool {
+	// Releases up to 0.5.0 saved only the newest changes to review.
+	if from.review.count() < from.Reviewable {
+		return false
+	}
 	if from.outdated || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}

@@ -20,11 +20,13 @@ import (
 )
 
 // A saved result is this line, the 8-byte length and the SHA-256 of a summary,
-// the summary, the lists of the ledger, the repairs and the remarks, and a state
-// snapshot. Version 3 had no gaps, and version 2 no remarks. Version 1 had no lists,
-// and held the other lists in its summary. Those are read only to explain old findings.
+// the summary, the lists of the ledger, the repairs, the remarks and the changes to review,
+// and a state snapshot. Version 4 had only the newest changes to review, in its summary.
+// Version 3 had no gaps, and version 2 no remarks. Version 1 had no lists, and held the
+// other lists in its summary. Those three are read only to explain old findings.
 const (
-	savedHeader   = "cadastre replay 4\n"
+	savedHeader   = "cadastre replay 5\n"
+	savedHeaderV4 = "cadastre replay 4\n"
 	savedHeaderV3 = "cadastre replay 3\n"
 	savedHeaderV2 = "cadastre replay 2\n"
 	savedHeaderV1 = "cadastre replay 1\n"
@@ -48,17 +50,14 @@ func (r *Result) Save(w io.Writer) error {
 		b = append(append(append(b, byte(m.Kind)), m.Holder[:]...), m.Hash[:]...)
 		b = binary.AppendUvarint(b, m.Index)
 	}
-	b = binary.AppendUvarint(codec.AppendBool(b, r.forgot), uint64(len(r.Review)))
-	for _, a := range r.Review {
-		b = appendWhole(binary.AppendUvarint(b, a.Index), a)
-	}
+	b = append(codec.AppendBool(b, r.forgot), 0) // an empty list, where version 4 had the changes to review
 	b = r.Gaps.AppendTo(b)
 	sum := sha256.Sum256(b)
 	head := append(binary.BigEndian.AppendUint64([]byte(savedHeader), uint64(len(b))), sum[:]...)
 	if _, err := w.Write(append(head, b...)); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.Ledger.Save(w), r.repairs.Save(w), r.remarks.Save(w)); err != nil {
+	if err := cmp.Or(r.Ledger.Save(w), r.repairs.Save(w), r.remarks.Save(w), r.review.save(w)); err != nil {
 		return err
 	}
 	return r.State.WriteSnapshot(w)
@@ -82,7 +81,7 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 		return nil, err
 	}
 	header := string(head[:len(savedHeader)])
-	if !slices.Contains([]string{savedHeader, savedHeaderV3, savedHeaderV2, savedHeaderV1}, header) {
+	if !slices.Contains([]string{savedHeader, savedHeaderV4, savedHeaderV3, savedHeaderV2, savedHeaderV1}, header) {
 		return nil, fmt.Errorf("it does not begin with %q", savedHeader)
 	}
 	head = head[len(savedHeader):]
@@ -110,12 +109,15 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 	} else {
 		err = result.loadLists(&r, in, scratch)
 	}
-	result.outdated = header != savedHeader
+	result.outdated = header != savedHeader && header != savedHeaderV4
 	if !result.outdated {
 		result.Gaps = stage.ReadGaps(&r)
 	}
-	if err == nil && (header == savedHeader || header == savedHeaderV3) {
+	if err == nil && (!result.outdated || header == savedHeaderV3) {
 		result.remarks, err = spill.Load(in, scratch)
+	}
+	if err == nil && header == savedHeader {
+		result.review, err = loadReview(in, scratch)
 	}
 	if err = cmp.Or(r.Finish(), err); err != nil {
 		return nil, err
@@ -135,7 +137,7 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 }
 
 func (r *Result) loadLists(summary *codec.Reader, in *bufio.Reader, scratch string) error {
-	r.forgot, r.Review = summary.Bool(), readActions(summary)
+	r.forgot, r.review = summary.Bool(), reviewOf(readActions(summary))
 	ledger, err := LoadLedger(in, scratch)
 	if err != nil {
 		return err
@@ -150,7 +152,7 @@ func (r *Result) loadListsV1(summary *codec.Reader, scratch string) error {
 	for i := range min(len(verdicts), len(skipped)) {
 		ledger.add(&verdicts[i], appendWhole(nil, skipped[i]))
 	}
-	r.Review, r.repairs = readActions(summary), spill.New(scratch)
+	r.review, r.repairs = reviewOf(readActions(summary)), spill.New(scratch)
 	for _, a := range readActions(summary) {
 		r.repairs.Add(a.Index, appendWhole(nil, a))
 	}

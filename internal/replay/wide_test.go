@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -68,18 +66,5 @@ func TestALinkDoesNotReadTheChangesBesideItsCause(t *testing.T) {
 	}
 	if line := l.LineFinder()(index); len(line.Causes) != 1 || line.Causes[0] != root {
 		t.Errorf("its root causes are %v, not entry %d", line.Causes, root)
-	}
-}
-
-func TestTheReviewListIsBoundedInBytes(t *testing.T) {
-	const changes = holdings.MaxReviewBytes/entry.MaxFieldValue + 100
-	s := parseScript(t, fmt.Sprintf("times %d registrar set pool remarks=%s", changes, strings.Repeat("x", entry.MaxFieldValue)))
-	r := s.run(s.job(s.size()))
-	size := 0
-	for _, a := range r.Review {
-		size += len(a.Change.AppendBody(nil))
-	}
-	if size > holdings.MaxReviewBytes || size < holdings.MaxReviewBytes/2 || r.Reviewable != changes || r.Review[len(r.Review)-1].Index != s.size()-1 {
-		t.Errorf("it lists %d of %d changes, in %d bytes", len(r.Review), r.Reviewable, size)
 	}
 }

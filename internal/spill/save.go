@@ -13,17 +13,27 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Save writes the list for Load: the number of records; each one's key, length
 // and bytes; and the CRC-32C of the keys and records. Numbers are varints.
-func (t *List) Save(w io.Writer) error {
+func (t *List) Save(w io.Writer) error { return SaveJoined(w, t) }
+
+// SaveJoined is Save for one list that is made of several, each after the last.
+func SaveJoined(w io.Writer, parts ...*List) (err error) {
+	count := 0
+	for _, t := range parts {
+		count += t.Len()
+		err = errors.Join(err, t.Err())
+	}
 	out, sum := bufio.NewWriter(w), uint32(0)
-	b := binary.AppendUvarint(nil, uint64(t.Len()))
+	b := binary.AppendUvarint(nil, uint64(count))
 	_, _ = out.Write(b) // Flush reports errors
-	for c := t.At(0); !c.Done(); c.Next() {
-		b = append(binary.AppendUvarint(binary.AppendUvarint(b[:0], c.Key), uint64(len(c.Record))), c.Record...)
-		sum = crc32.Update(sum, castagnoli, b)
-		_, _ = out.Write(b)
+	for _, t := range parts {
+		for c := t.At(0); !c.Done(); c.Next() {
+			b = append(binary.AppendUvarint(binary.AppendUvarint(b[:0], c.Key), uint64(len(c.Record))), c.Record...)
+			sum = crc32.Update(sum, castagnoli, b)
+			_, _ = out.Write(b)
+		}
 	}
 	_, _ = out.Write(binary.BigEndian.AppendUint32(nil, sum))
-	return errors.Join(t.Err(), out.Flush())
+	return errors.Join(err, out.Flush())
 }
 
 // Load reads what Save wrote, and no further. It notices damage, but trusts the writer.

@@ -6,6 +6,10 @@
 
 **Cause.** The list is held in memory and in the saved progress, so it is bounded. The upkeep reads only entries.
 
-**Fix.** None, and none was tried. The list would have to go to a file, as the verdicts do, which changes the saved progress. The upkeep would have to fetch documents with a key, and would leave personal data where no erasure reaches.
+**Fix.** The replay keeps every action of the registrar in a list that spills to disk, and saves it all: that is version 5 of the saved progress. The findings give each operation an equal share of their room, so padding of one kind leaves the allocations listed. Padding of the same kind cannot be told from a theft, so whenever the findings leave one out, `review.jsonl` has them all, and `explain` looks there. The approvals of a stolen key are listed the same way. They had no bound in bytes before.
 
-**Test.** `TestKnownIssueLaterActionsOfTheRegistrarPushATheftOutOfReview` and `TestKnownIssueAnUpkeepKeepsNoDocumentOfItsLastEntries`, which are expected to fail.
+Progress of version 4 is built on if its list was whole. Otherwise only its signature checks are used, and the log is replayed once more. The list is in parts that results share, since a monitor would otherwise copy it at each allocation.
+
+The upkeep's half is open, and no fix was tried. It would have to fetch documents with a key, and would leave personal data where no erasure reaches.
+
+**Test.** `TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview` in `internal/audit`, and `TestProgressThatDroppedActionsToReviewIsNotBuiltOn` in `internal/replay`. `TestKnownIssueAnUpkeepKeepsNoDocumentOfItsLastEntries` is expected to fail.

@@ -227,8 +227,4 @@ func (s *Sequence) Finish() Tally {
 }
 
 // Tally is that of the chunks so far, once they are drained. Later ones do not change it.
-func (s *Sequence) Tally() Tally {
-	t := s.tally.copy()
-	t.trimReview()
-	return t
-}
+func (s *Sequence) Tally() Tally { return s.tally.copy() }

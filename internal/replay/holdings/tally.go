@@ -8,21 +8,11 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// MaxReview is how many of the registrar's newest actions a Tally lists.
-const MaxReview = 100_000
-
-// MaxReviewBytes bounds their bodies together, since a stolen key can sign any number of large ones.
-const MaxReviewBytes = 32 << 20
-
 // A Tally is what a replay gathers in order, besides the state and the skips.
 type Tally struct {
-	// Review is the newest MaxReview of the Reviewable changes that were
-	// applied on the authority of the pool's contacts, in order. Transfers to
-	// the pool and the pool's records are not among them.
-	Review     []stage.Action
+	// Reviewable counts the changes that were applied on the authority of the pool's
+	// contacts. Transfers to the pool and the pool's records are not among them.
 	Reviewable uint64
-	// untrimmed counts the bytes added to Review since it was last cut to its limits.
-	untrimmed int
 	// Erasures are the marks of the valid Erase changes, in order.
 	Erasures []rules.Mark
 	// Opened counts the epochs that were opened.
@@ -32,7 +22,6 @@ type Tally struct {
 
 // copy returns a tally that can be added to without changing t.
 func (t Tally) copy() Tally {
-	t.Review = slices.Clip(t.Review)
 	t.Erasures = slices.Clip(t.Erasures)
 	t.Disputes = slices.Clone(t.Disputes)
 	return t
@@ -65,33 +54,9 @@ func (t *Tally) add(w *Work, r *result) {
 		t.Erasures = append(t.Erasures, rules.Erasure(op, r.order))
 	}
 	if !r.order && isForPool(a.Op) {
-		if len(t.Review) >= 2*MaxReview || t.untrimmed > MaxReviewBytes {
-			t.trimReview()
-			t.Review = slices.Clone(t.Review) // which frees the rest
-		}
-		action := stage.NewAction(a)
-		t.Review = append(t.Review, action)
-		t.untrimmed += bodySize(action)
+		w.Review = append(w.Review, a)
 		t.Reviewable++
 	}
-}
-
-// trimReview leaves the newest changes that fit both limits.
-func (t *Tally) trimReview() {
-	t.Review, t.untrimmed = t.Review[max(0, len(t.Review)-MaxReview):], 0
-	size := 0
-	for i, a := range slices.Backward(t.Review) {
-		size += bodySize(a)
-		if size > MaxReviewBytes {
-			t.Review = t.Review[i+1:]
-			return
-		}
-	}
-}
-
-func bodySize(a stage.Action) int {
-	var usual [256]byte
-	return len(a.Change.AppendBody(usual[:0]))
 }
 
 // isForPool reports whether op acts for the pool, and not on a record.

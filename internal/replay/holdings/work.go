@@ -14,9 +14,11 @@ import (
 // Work is one chunk's ordered entries, and what applying them gives. It aliases the
 // chunk until it is applied. Reuse it for a later chunk.
 type Work struct {
-	// Effects and Skips are set once it is applied. The Skips alias nothing.
+	// Effects, Skips and Review are set once it is applied. The last two alias nothing.
 	Effects stage.Effects
 	Skips   []stage.Skip
+	// Review is the changes that its Tally counted as Reviewable.
+	Review []*rules.Act
 
 	chunk *stage.Chunk
 	// items are the entries that are not applied as routines.
@@ -153,6 +155,7 @@ func (w *Work) Prepare(plan *stage.Plan, c *stage.Chunk) {
 func (w *Work) reset(c *stage.Chunk) {
 	clear(w.items)
 	clear(w.Skips)
+	w.Review = nil
 	w.Effects = w.Effects[:0]
 	w.Skips = w.Skips[:0]
 	w.chunk = c

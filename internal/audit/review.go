@@ -1,0 +1,167 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"iter"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/replay"
+)
+
+// ReviewFile, in an audit's directory, has every change to review if the findings leave
+// some out. Each line is the JSON of a Change, in order of index.
+const ReviewFile = "review.jsonl"
+
+// The findings list about so many of the registrar's actions, within so many bytes, and
+// as much again of what a stolen key approved.
+const (
+	maxReview      = 100_000
+	maxReviewBytes = 32 << 20
+)
+
+// A reviewItem is a change to review. It lasts until the next.
+type reviewItem struct {
+	replay.Reviewed
+	// stolen says that a key ruled stolen signed it.
+	stolen bool
+}
+
+func (i reviewItem) weight() int { return max(i.Size(), maxReviewBytes/maxReview) }
+
+func (i reviewItem) describe() Change {
+	a := i.Action()
+	c := describe(a.Index, a.Change, a.Signers)
+	c.Unsigned, c.StolenApproval = nil, i.stolen
+	return c
+}
+
+// reviewItems yields, in order, what stands on the registrar's word, and what stands although a stolen key signed it.
+func reviewItems(r *replay.Result) iter.Seq[reviewItem] {
+	return func(yield func(reviewItem) bool) {
+		next, stop := iter.Pull(r.Review())
+		defer stop()
+		action, more := next()
+		for remark := range r.Remarks(0) {
+			if !remark.Stolen {
+				continue
+			}
+			for ; more && action.Index <= remark.Index; action, more = next() {
+				if action.Index < remark.Index && !yield(reviewItem{action, false}) {
+					return
+				}
+			}
+			if !yield(reviewItem{remark.Reviewed(), true}) {
+				return
+			}
+		}
+		for more && yield(reviewItem{action, false}) {
+			action, more = next()
+		}
+	}
+}
+
+// listReview counts the changes to review, and describes as many as the findings hold. Each
+// operation has an equal share, so that a thief's padding does not crowd out an allocation.
+// It is the newest of the registrar's actions, and the first that a stolen key approved.
+func (f *Findings) listReview(r *replay.Result) {
+	registrars, stolen := map[entry.Code]int{}, map[entry.Code]int{}
+	for item := range reviewItems(r) {
+		f.Reviewable++
+		if item.stolen {
+			f.StolenApprovals++
+			stolen[item.Code()] += item.weight()
+		} else {
+			registrars[item.Code()] += item.weight()
+		}
+	}
+	shareOf := func(weights map[entry.Code]int) int {
+		return fairLimit(slices.Collect(maps.Values(weights)), maxReviewBytes)
+	}
+	registrarsShare, stolenShare := shareOf(registrars), shareOf(stolen)
+	clear(stolen)
+	// From here on, registrars has the weight that is still to come, and stolen the weight so far.
+	f.Review = []Change{}
+	for item := range reviewItems(r) {
+		code := item.Code()
+		var listed bool
+		if item.stolen {
+			stolen[code] += item.weight()
+			listed = stolen[code] <= stolenShare
+		} else {
+			listed = registrars[code] <= registrarsShare
+			registrars[code] -= item.weight()
+		}
+		if listed {
+			f.Review = append(f.Review, item.describe())
+		}
+	}
+	f.UnlistedReview = f.Reviewable - uint64(len(f.Review))
+	if f.UnlistedReview > 0 {
+		f.toReview = r
+	}
+}
+
+func (f *Findings) writeReview(dir string) error {
+	path := filepath.Join(dir, ReviewFile)
+	if f.UnlistedReview == 0 {
+		return durable.Remove(path)
+	}
+	if f.toReview == nil {
+		return nil // these findings were read from dir, and its file is theirs
+	}
+	return durable.Stream(path, 0o644, func(w io.Writer) error {
+		lines := json.NewEncoder(w)
+		for item := range reviewItems(f.toReview) {
+			if err := lines.Encode(item.describe()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Reviewed is the change at index if Review or ReviewFile has it, or nil.
+func (f *Findings) Reviewed(index uint64) *Change {
+	if c := findIn(f.Review, f.foldedReview, index); c != nil || f.UnlistedReview == 0 || index >= f.Head.Size {
+		return c
+	}
+	return findLine(f.reviewPath, index)
+}
+
+// findLine searches a file like ReviewFile by halves. One that cannot be read has no change.
+func findLine(path string, index uint64) *Change {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	size, _ := file.Seek(0, io.SeekEnd) // 0 if it fails
+	// from decodes the first line that begins at or after an offset.
+	from := func(offset int) *Change {
+		in := bufio.NewReader(io.NewSectionReader(file, int64(max(offset-1, 0)), size))
+		if offset > 0 {
+			_, _ = in.ReadBytes('\n') // at the end of the file, nothing decodes
+		}
+		c := new(Change)
+		if json.NewDecoder(in).Decode(c) != nil {
+			return nil
+		}
+		return c
+	}
+	c := from(sort.Search(int(size), func(offset int) bool {
+		c := from(offset)
+		return c == nil || c.Index >= index
+	}))
+	if c == nil || c.Index != index {
+		return nil
+	}
+	return c
+}

@@ -1,0 +1,109 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
+)
+
+// A testLog is changes that follow a founding.
+type testLog struct{ entries [][]byte }
+
+var registrarsKey = sig.KeyFromSeed([32]byte{1})
+
+func setupOf(key *sig.PrivateKey) entry.Setup {
+	return entry.Setup{TransferThreshold: 1, ManageThreshold: 1, Contacts: []entry.Contact{{Key: key.Public(), Roles: entry.AllRoles}}}
+}
+
+func (l *testLog) add(op entry.Op, keys ...*sig.PrivateKey) (index uint64, id entry.ID) {
+	index = uint64(len(l.entries))
+	change := &entry.Change{Stamp: entry.Stamp{Seen: index, Seq: 1}, Op: op}
+	for _, key := range keys {
+		change.Sign(key)
+	}
+	l.entries = append(l.entries, change.Bytes())
+	return index, change.ID()
+}
+
+func (l *testLog) enrol(handle string, key *sig.PrivateKey) entry.HolderID {
+	_, id := l.add(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, handle), Setup: setupOf(key)}, key, registrarsKey)
+	return id
+}
+
+func (l *testLog) replay(t *testing.T) *replay.Result {
+	t.Helper()
+	read := func(_ context.Context, first, count uint64) ([][]byte, error) { return l.entries[first:][:count], nil }
+	result, err := replay.Run(t.Context(), replay.Job{
+		Size: uint64(len(l.entries)), Epochs: []rules.Epoch{{Version: rules.Version, Pool: new(setupOf(registrarsKey))}},
+		NewReader: func() replay.Reader { return read }, Scratch: t.TempDir(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func findingsOf(result *replay.Result) *Findings {
+	f := new(Findings)
+	f.Version, f.Classes, f.Head.Size = findingsVersion, map[verdict.Class]int{}, result.Size
+	f.addReplay(result, 0)
+	return f
+}
+
+func TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview(t *testing.T) {
+	const room = 32 << 20
+	thief, block := sig.KeyFromSeed([32]byte{2}), number.Single(number.ASN, number.From64(64500))
+	var l testLog
+	l.add(&entry.AddNumbers{Range: block}, registrarsKey)
+	theft, _ := l.add(&entry.Transfer{From: entry.Pool, To: l.enrol("THIEF", thief), Range: block}, registrarsKey, thief)
+	padding := entry.Fields{}.With("remarks", strings.Repeat("x", entry.MaxFieldValue))
+	for range 2 {
+		for range room/entry.MaxFieldValue + 100 {
+			l.add(&entry.SetFields{Holder: entry.Pool, Fields: padding}, registrarsKey)
+		}
+		dir, last := t.TempDir(), uint64(len(l.entries)-1)
+		if err := findingsOf(l.replay(t)).Write(dir); err != nil {
+			t.Fatal(err)
+		}
+		f, err := ReadFindings(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !slices.ContainsFunc(f.Review, func(c Change) bool { return c.Index == theft }) {
+			t.Errorf("after %d entries, the findings do not list the allocation", last)
+		}
+		if size := len(f.Review) * entry.MaxFieldValue; size > room || size < room/2 || f.Review[len(f.Review)-1].Index != last {
+			t.Errorf("the findings list %d changes in %d bytes, up to entry %d", len(f.Review), size, f.Review[len(f.Review)-1].Index)
+		}
+		// All but the enrolment are the registrar's own.
+		file, _ := os.ReadFile(filepath.Join(dir, "review.jsonl"))
+		var indexes []uint64
+		for line := range bytes.Lines(file) {
+			var c Change
+			if err := json.Unmarshal(line, &c); err != nil {
+				t.Fatal(err)
+			}
+			indexes = append(indexes, c.Index)
+		}
+		if f.Reviewable != last || uint64(len(indexes)) != last || !slices.IsSorted(indexes) || indexes[1] != theft {
+			t.Errorf("of %d actions, the findings count %d and the file has %d", last, f.Reviewable, len(indexes))
+		}
+		for _, index := range []uint64{0, 1, theft, theft + 1, theft + 50, last, last + 1} {
+			if c, want := f.Reviewed(index), index != 1 && index <= last; (c != nil) != want || want && c.Index != index {
+				t.Errorf("entry %d is under review: %t", index, c != nil)
+			}
+		}
+	}
+}
