@@ -138,6 +138,9 @@ func New(chain *trust.Chain, options Options) (*Client, error) {
 // Head returns the newest checkpoint that the client has seen, or nil.
 func (c *Client) Head() *Head { return c.newest.Load() }
 
+// Dir returns the directory in which the client remembers this registry.
+func (c *Client) Dir() string { return c.memory.dir }
+
 // Chain returns the registry's epochs, as far as the client has followed them.
 func (c *Client) Chain() *trust.Chain {
 	if h := c.Head(); h != nil {

@@ -28,7 +28,6 @@ Models acting as testers or fixers of release 0.5.0 left these. Each comes from 
 ## Clients
 
 - `change withdraw` goes by an unproven history once none of the buyer's holdings dates from the sale.
-- A watch may miss numbers that a recovery gives back, if they move again before it asks.
 - After an unknown step, `record sync` may write a matching column again, or prune a record, over a write that the same key makes at that moment.
 - WHOIS `-m` may skip the later piece of a record that reaches out of a listed object, if the number just beyond was sold.
 - A follower that has not learnt of an upkeep may name a contact's copy for an order that the new trustees signed.

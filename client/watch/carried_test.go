@@ -10,7 +10,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -19,6 +18,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/internal/trusttest"
@@ -33,11 +33,14 @@ type resumer struct {
 	mirror      string
 	position    Position
 	noHistories atomic.Bool
+	index       *logindex.Index
+	// warnings are those of the last run.
+	warnings []string
 }
 
 func newResumer(t *testing.T, r *servertest.Registry) *resumer {
-	w := &resumer{t: t, mirror: new(mirror).serve(t, r)}
-	replica, err := url.Parse(servertest.Serve(t, r, server.Config{Index: r.Index()}))
+	w := &resumer{t: t, mirror: new(mirror).serve(t, r), index: r.Index()}
+	replica, err := url.Parse(servertest.Serve(t, r, server.Config{Index: w.index}))
 	logtest.Must(t, err)
 	proxy := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, q *http.Request) {
 		if w.noHistories.Load() && q.URL.Path == api.PathHistory {
@@ -54,8 +57,15 @@ func newResumer(t *testing.T, r *servertest.Registry) *resumer {
 	return w
 }
 
-func (w *resumer) flagged() (ids []entry.ID) {
-	options := Options{Mirrors: []string{w.mirror}, Once: true}
+func (w *resumer) flagged() []entry.ID {
+	ids, err := w.run()
+	logtest.Must(w.t, err)
+	return ids
+}
+
+func (w *resumer) run() (ids []entry.ID, err error) {
+	w.warnings = nil
+	options := Options{Mirrors: []string{w.mirror}, Once: true, Trouble: func(err error) { w.warnings = append(w.warnings, err.Error()) }}
 	options.Resume(w.position)
 	next, err := Follow(w.t.Context(), w.client, "ALICE", options, func(e Event) error {
 		if e.Foreign {
@@ -63,10 +73,11 @@ func (w *resumer) flagged() (ids []entry.ID) {
 		}
 		return nil
 	})
-	logtest.Must(w.t, err)
+	if err != nil {
+		return ids, err
+	}
 	w.position, err = ParsePosition(next.String())
-	logtest.Must(w.t, err)
-	return ids
+	return ids, err
 }
 
 func TestAResumedWatchSeesATheftThatDoesNotNameTheHolder(t *testing.T) {
@@ -140,18 +151,6 @@ func TestAWatchWarnsOfAFenceThatFallsWhileItRuns(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAPositionListsOnlyTheFirstOfVeryManyRanges(t *testing.T) {
-	var held []number.Range
-	for i := range 2 * maxStolen {
-		held = append(held, servertest.Range(fmt.Sprintf("10.%d.%d.0/25", i/256, i%256)))
-	}
-	listed, err := parseStolen(formatHeld(held))
-	logtest.Must(t, err)
-	if !slices.Equal(listed, held) {
-		t.Skipf("known issue: the position lists %d of %d ranges", len(listed), len(held))
-	}
-}
-
 func TestAPositionFitsInAnArgument(t *testing.T) {
 	var held, stolen []number.Range
 	for i := range maxStolen {
@@ -161,14 +160,15 @@ func TestAPositionFitsInAnArgument(t *testing.T) {
 		}
 		held, stolen = append(held, odd(1000)), append(stolen, odd(2000))
 	}
-	p := Position{Held: formatHeld(held), Told: strings.Repeat("A", maxTold*4/3)}.withStolen(stolen)
+	p, err := Position{}.withLists(overflow{t.TempDir()}, stolen, held, scattered(50_000))
+	logtest.Must(t, err)
 	if size := len("--from=" + p.String()); size >= 128<<10 {
 		t.Errorf("the argument has %d bytes", size)
 	}
-	listed, err := parseStolen(p.Stolen)
+	elsewhere, err := p.lists(overflow{t.TempDir()})
 	logtest.Must(t, err)
 	for _, r := range stolen {
-		if len(r.Without(spans.Overlapping(listed, r))) > 0 {
+		if len(r.Without(spans.Overlapping(elsewhere.stolen, r))) > 0 {
 			t.Fatalf("%s is no longer followed", r)
 		}
 	}

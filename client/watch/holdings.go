@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -19,19 +20,26 @@ type holdings struct {
 	heldAt  uint64
 	// stolen is the part of atStart that an earlier watch saw taken.
 	stolen []number.Range
-	// carried is what an earlier watch knew the holder to have. It counts whatever the registry shows,
-	// until a recovery, which may have undone purchases that this watch never saw.
+	// carried is what an earlier watch knew the holder to have. It counts whatever the registry shows.
 	carried []number.Range
-	// listedAt is the first value of heldAt. recoveries are the entries of those that the watch has passed.
-	listedAt   uint64
-	recoveries []uint64
+	// relistings are in order, with one for each recovery after which the numbers were listed again.
+	relistings []relisting
 	// transfers are those to or from the holder since, and now is what they lead to.
 	transfers []Event
 	now       spans.Map[bool]
 }
 
+// A relisting is what a recovery left the holder. It may have undone purchases and sales that the watch never saw.
+type relisting struct {
+	// index is the recovery's entry, and listed is what the registry shows the holder to have had there.
+	index  uint64
+	listed []number.Range
+	// spared are numbers that stay the holder's if they were, since a theft can be why they are not listed.
+	spared []number.Range
+}
+
 func newHoldings(holder entry.HolderID, held []number.Range, heldAt uint64) *holdings {
-	h := &holdings{holder: holder, atStart: held, heldAt: heldAt, listedAt: heldAt}
+	h := &holdings{holder: holder, atStart: held, heldAt: heldAt}
 	h.replay()
 	return h
 }
@@ -39,13 +47,13 @@ func newHoldings(holder entry.HolderID, held []number.Range, heldAt uint64) *hol
 // mark sets NotHeld, in place of Foreign, on changes to numbers that were another's
 // at the time. The events are the next in order, and have their Foreign set.
 func (h *holdings) mark(events []Event) {
-	h.rewind(events)
 	for i := range events {
 		e := &events[i]
 		switch {
 		case e.record != nil:
-			h.transfers = slices.DeleteFunc(h.transfers, func(t Event) bool { return t.Index >= e.Index }) // a branch that was given up
-			h.recoveries = append(h.recoveries, e.Index)
+			// Whatever lies beyond it is of a branch that was given up.
+			h.transfers = slices.DeleteFunc(h.transfers, func(t Event) bool { return t.Index >= e.Index })
+			h.relistings = slices.DeleteFunc(h.relistings, func(r relisting) bool { return r.index >= e.Index })
 			h.replay()
 		case h.transferIn(e) != nil:
 			h.transfers = append(h.transfers, *e)
@@ -56,28 +64,33 @@ func (h *holdings) mark(events []Event) {
 	}
 }
 
-// rewind works back to what the holder had at the start. A watch reads all
+// rewind works back to what the holder had at the start, and comes before mark. A watch reads all
 // the entries up to heldAt in one step, so they are among the same events.
 func (h *holdings) rewind(events []Event) {
 	if !slices.ContainsFunc(events, func(e Event) bool { return e.change != nil && e.Index < h.heldAt }) {
 		return
 	}
-	h.now = spans.Map[bool]{}
-	h.set(h.atStart, true)
+	h.atStart = number.Union(slices.Concat(h.workBack(h.atStart, h.heldAt, events), h.stolen)...)
+	h.heldAt = 0
+	h.replay()
+}
+
+// workBack returns what the holder had before some events, from what it had at a size of the log.
+func (h *holdings) workBack(held []number.Range, size uint64, events []Event) []number.Range {
+	var then holdings
+	then.set(held, true)
 	for _, e := range slices.Backward(events) {
 		op := h.transferIn(&e)
 		switch {
-		case op == nil || e.Index >= h.heldAt:
+		case op == nil || e.Index >= size:
 		case op.From == h.holder:
-			h.set(applied(&e, op), true)
+			then.set(applied(&e, op), true)
 		case !e.Foreign || e.order:
 			// Otherwise a forged gift of the holder's own numbers would excuse all that came before it.
-			h.set(applied(&e, op), false)
+			then.set(applied(&e, op), false)
 		}
 	}
-	h.set(h.stolen, true)
-	h.atStart, h.heldAt = rangesOf(&h.now), 0
-	h.replay()
+	return number.Union(rangesOf(&then.now)...)
 }
 
 // stolenBefore returns the numbers that count as the holder's at an entry although they were moved away.
@@ -101,19 +114,8 @@ func (h *holdings) heldBefore(index uint64) []number.Range {
 	if index < h.heldAt { // the registry's list has not been worked back
 		return h.carried
 	}
-	then := holdings{holder: h.holder, atStart: h.atStart, carried: h.carried}
-	for _, recovery := range h.recoveries {
-		if recovery >= index {
-			continue
-		}
-		if recovery >= h.listedAt { // the list may be an intruder's, and must not outlast the recovery
-			return nil
-		}
-		then.carried = nil
-	}
-	end, _ := slices.BinarySearchFunc(h.transfers, Event{Index: index}, byIndex)
-	then.transfers = h.transfers[:end]
-	then.replay()
+	then := holdings{holder: h.holder, atStart: h.atStart, carried: h.carried, relistings: h.relistings, transfers: h.transfers}
+	then.replayBefore(index)
 	return number.Union(rangesOf(&then.now)...)
 }
 
@@ -194,15 +196,36 @@ func (h *holdings) holdsAny(r number.Range) bool {
 	return false
 }
 
-func (h *holdings) replay() {
+func (h *holdings) replay() { h.replayBefore(math.MaxUint64) }
+
+// replayBefore sets now to what the holder had just before an entry.
+func (h *holdings) replayBefore(end uint64) {
 	h.now = spans.Map[bool]{}
 	h.set(h.atStart, true)
-	if len(h.recoveries) == 0 {
-		h.set(h.carried, true)
+	h.set(h.carried, true)
+	rest := h.transfers
+	takeBefore := func(index uint64) {
+		for ; len(rest) > 0 && rest[0].Index < index; rest = rest[1:] {
+			h.take(&rest[0])
+		}
 	}
-	for i := range h.transfers {
-		h.take(&h.transfers[i])
+	for _, r := range h.relistings {
+		if r.index >= end {
+			break
+		}
+		takeBefore(r.index)
+		h.set(without(rangesOf(&h.now), r.spared), false)
+		h.set(r.listed, true)
 	}
+	takeBefore(end)
+}
+
+// without returns the numbers of ranges that are not in others, which are sorted and disjoint.
+func without(ranges, others []number.Range) (rest []number.Range) {
+	for _, r := range ranges {
+		rest = append(rest, r.Without(spans.Overlapping(others, r))...)
+	}
+	return rest
 }
 
 // settle notes what a recovery made of a transfer.

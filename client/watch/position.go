@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -13,6 +15,9 @@ import (
 
 // A Position is where a watch goes on from. An index alone is not enough: a
 // recovery that gives up a branch puts other entries at that branch's indexes.
+//
+// Stolen, Told and Held are shortened if they are very long. The whole is then in the
+// client's directory, so go on with the same client.Options.Dir.
 type Position struct {
 	// Epoch is the newest that the watch knew of, or 0 if that is not known.
 	Epoch uint64
@@ -67,9 +72,44 @@ func formatStolen(ranges []number.Range, most int) string {
 	return strings.Join(texts, ",")
 }
 
-// formatHeld writes sorted ranges. Of too many it keeps the first, since joining them would flag the neighbours' changes.
-func formatHeld(ranges []number.Range) string {
-	return formatStolen(ranges[:min(len(ranges), maxStolen)], maxStolen)
+// formatRanges writes all the ranges.
+func formatRanges(ranges []number.Range) string { return formatStolen(ranges, max(len(ranges), 1)) }
+
+// withLists returns p with its three lists, shortened to fit. It is of use even with an error.
+func (p Position) withLists(o overflow, stolen, held []number.Range, verdicts told) (Position, error) {
+	var heldErr, toldErr, stolenErr error
+	// Of too many that are held it shows the first, since joining them would flag the neighbours' changes.
+	p.Held, heldErr = o.keep(formatRanges(held[:min(len(held), maxStolen)]), formatRanges(held))
+	p.Told, toldErr = o.keep(verdicts.format(maxTold), verdicts.format(math.MaxInt))
+	p.Stolen, stolenErr = o.keep(p.withStolen(stolen).Stolen, formatRanges(stolen))
+	return p, cmp.Or(heldErr, toldErr, stolenErr)
+}
+
+// lists are those of a position.
+type lists struct {
+	stolen, held []number.Range
+	told         told
+	// missingHeld is the digest of all that was held, if only the first ranges are known.
+	missingHeld string
+	// missingTold says that only the newest verdicts are known.
+	missingTold bool
+}
+
+func (p Position) lists(o overflow) (l lists, err error) {
+	stolen, _ := o.restore(p.Stolen) // its short form covers all the numbers
+	l.stolen, err = parseStolen(stolen)
+	if err != nil {
+		return l, err
+	}
+	held, missingHeld := o.restore(p.Held)
+	l.held, err = parseStolen(held)
+	if err != nil {
+		return l, err
+	}
+	verdicts, missingTold := o.restore(p.Told)
+	l.missingHeld, l.missingTold = missingHeld, missingTold != ""
+	l.told, err = parseTold(verdicts)
+	return l, err
 }
 
 func parseStolen(text string) (ranges []number.Range, err error) {

@@ -5,31 +5,58 @@ import (
 	"fmt"
 	"slices"
 
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
-// A listing says how far a watch can rely on the list of numbers that it began with.
-// A recovery may undo a sale from before the watch, which nothing that it reads would show.
+// A listing says how far a watch can rely on the list of numbers that it began with. A recovery
+// may undo a sale or a purchase from before the watch, which nothing that it reads would show.
 type listing struct {
-	// epoch is that of the replica that last listed the holder's numbers.
-	epoch uint64
+	// answer is the registry's last list of the holder's numbers.
+	answer *client.Answer
 	// first is the earliest entry of the present history that the watch reads.
 	first uint64
 	// failed is set while a recovery's list is owed, and a try has failed.
 	failed bool
+	// owed is the recovery that the watch has passed, until the holdings have its list. moves are the transfers since.
+	owed  *trust.Record
+	moves []Event
+	// unsold are the numbers of the holder's sales that have been reported as undone, and are yet to be looked for.
+	unsold []number.Range
 }
+
+func listHoldings(ctx context.Context, c *client.Client, holder entry.HolderID) (*client.Answer, error) {
+	return c.LookupAll(ctx, state.Query{Kind: state.QueryHoldings, Holder: holder, Limit: state.MaxLimit})
+}
+
+func numbersOf(holdings []state.Holding) (ranges []number.Range) {
+	for _, h := range holdings {
+		ranges = append(ranges, h.Range)
+	}
+	return ranges
+}
+
+// isFresh reports whether the list was made after the recovery that is owed one.
+func (l *listing) isFresh() bool { return l.owed != nil && l.answer.Head.Number.Epoch >= l.owed.Epoch }
+
+// isAhead reports whether the list that is owed only waits for the watch to read as far.
+func (l *listing) isAhead(next uint64) bool { return l.isFresh() && next < l.answer.Head.Tree.Size }
 
 // regain follows the numbers that a recovery has given back. If the replicas
 // do not list them yet, the watch reads on, and the next turn asks again.
 func (w *watcher) regain(ctx context.Context) {
 	recovery := w.latestRecovery()
-	if recovery == nil || recovery.Epoch <= w.listing.epoch {
+	if recovery == nil || recovery.Epoch <= w.listing.answer.Head.Number.Epoch {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
 	defer cancel()
-	answer, err := w.client.LookupAll(ctx, state.Query{Kind: state.QueryHoldings, Holder: w.subject.id, Limit: state.MaxLimit})
+	answer, err := listHoldings(ctx, w.client, w.subject.id)
 	if err != nil || answer.Head.Number.Epoch < recovery.Epoch {
 		w.listing.failed = true
 		return
@@ -48,5 +75,116 @@ func (w *watcher) regain(ctx context.Context) {
 	w.subject = &subject{id: w.subject.id, numbers: followed}
 	w.holdings.atStart = number.Union(slices.Concat(w.holdings.atStart, held)...)
 	w.holdings.replay()
-	w.listing.epoch, w.listing.failed = answer.Head.Number.Epoch, false
+	w.listing.answer, w.listing.failed = answer, false
+}
+
+// markHeld has the holdings mark events. Those after the last recovery go by its list, if that is at hand.
+func (w *watcher) markHeld(ctx context.Context, events []Event) {
+	w.holdings.rewind(events)
+	since := 0
+	for i, e := range events {
+		if e.record != nil {
+			since = i + 1
+			w.listing.owed, w.listing.moves = e.record, nil
+		}
+	}
+	w.holdings.mark(events[:since])
+	w.relist(ctx, events[since:])
+	w.holdings.mark(events[since:])
+}
+
+// relist gives the holdings the list that a recovery is owed, once the watch has read up to that list. The
+// registry may have fallen again by then, so numbers that it lacks stay the holder's if a transfer since
+// may have stolen them, and any others are named. unmarked are the events that the holdings have yet to see.
+func (w *watcher) relist(ctx context.Context, unmarked []Event) {
+	l, h := &w.listing, w.holdings
+	if l.owed == nil {
+		return
+	}
+	for _, e := range unmarked {
+		if e.change.Op.Code() == entry.CodeTransfer {
+			l.moves = append(l.moves, e)
+		}
+	}
+	if !l.isFresh() || l.isAhead(w.next) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
+	defer cancel()
+	if w.settleTransfers(ctx) != nil { // the revisions, which need the same verdicts, tell of that
+		return
+	}
+	r := relisting{index: l.owed.Head.Size, listed: h.workBack(numbersOf(l.answer.Holdings), l.answer.Head.Tree.Size, l.moves)}
+	had := h.heldBefore(r.index)
+	unlisted := without(had, r.listed)
+	r.spared = number.Union(slices.Concat(h.stolenBefore(r.index), w.contested(ctx, unlisted))...)
+	if gone := without(unlisted, r.spared); len(gone) > 0 {
+		w.options.Trouble(fmt.Errorf("since the recovery at entry %d the registry does not list %s as the holder's, so changes to those are no longer flagged: "+
+			"see their history if that is news", r.index, formatRanges(gone)))
+	}
+	h.relistings = append(h.relistings, r)
+	h.replay()
+	l.owed, l.moves = nil, nil
+}
+
+// settleTransfers learns what the latest recovery made of the holder's transfers that the watch has read.
+func (w *watcher) settleTransfers(ctx context.Context) error {
+	transfers := slices.Clone(w.holdings.transfers)
+	err := w.judge(ctx, transfers)
+	if err != nil {
+		return err
+	}
+	w.holdings.transfers = transfers
+	w.holdings.replay()
+	return nil
+}
+
+// contested returns the unlisted numbers that a transfer has moved since the recovery,
+// less those whose purchase is proven to have been set aside.
+func (w *watcher) contested(ctx context.Context, unlisted []number.Range) (contested []number.Range) {
+	undonePurchase := func(e *Event) bool {
+		op := w.holdings.transferIn(e)
+		return op != nil && op.To == w.subject.id && e.Verdict != nil
+	}
+	for _, move := range w.listing.moves {
+		moved, _ := entry.Addresses(move.change.Op)
+		if len(spans.Overlapping(unlisted, moved)) == 0 {
+			continue
+		}
+		purchases := search{about: history.Subject{Range: moved}, before: w.listing.owed.Head.Size, keep: undonePurchase}
+		_ = purchases.run(ctx, w.client, nil) // what is not shown only leaves more to be flagged
+		var undone []number.Range
+		for _, e := range purchases.found {
+			undone = append(undone, skipped(&e, w.holdings.transferIn(&e))...)
+		}
+		contested = append(contested, without([]number.Range{moved}, number.Union(undone...))...)
+	}
+	return contested
+}
+
+// skipped returns the numbers of a transfer that a recovery has set aside.
+func skipped(e *Event, op *entry.Transfer) []number.Range { return op.Range.Without(applied(e, op)) }
+
+// noteRevised takes a change that is reported again.
+func (l *listing) noteRevised(h *holdings, e *Event) {
+	if op := h.transferIn(e); op != nil && op.From == h.holder {
+		l.unsold = append(l.unsold, skipped(e, op)...)
+	}
+}
+
+// warnOfUnreturned names the numbers that the watch has not followed although their sale was undone.
+// They may have been stolen again before the registry was asked for its list.
+func (w *watcher) warnOfUnreturned() {
+	if w.listing.failed {
+		return
+	}
+	unreturned := without(number.Union(w.listing.unsold...), w.subject.numbers)
+	w.listing.unsold = nil
+	if len(unreturned) == 0 {
+		return
+	}
+	recovery := w.latestRecovery()
+	from := Position{Epoch: recovery.Epoch, Next: recovery.Head.Size, Holder: w.subject.id.String(), Held: formatRanges(unreturned)}
+	w.options.Trouble(fmt.Errorf("the recovery undid a sale of %s, but the registry does not list those as the holder's, so they are not watched: "+
+		"if they should be, watch from %s", from.Held, from))
 }

@@ -53,6 +53,7 @@ func (r *reported) owe(index uint64) {
 // annotate returns a poll's events as they are to be reported.
 func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) {
 	if len(fresh) == 0 {
+		w.relist(ctx, nil)
 		return nil
 	}
 	// An event that the replicas do not judge is followed by its recovery, which asks again.
@@ -69,7 +70,7 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	if unsure && err == nil && w.contacts.complete(marking, w.client) == nil {
 		w.holdings.rejudge(func(e *Event) bool { return w.contacts.keyringAt(e.Index).Has(e.Signers) })
 	}
-	w.holdings.mark(fresh)
+	w.markHeld(ctx, fresh)
 	for _, e := range fresh {
 		events = append(events, e)
 		events = append(events, w.reported.note(e)...)
@@ -147,6 +148,7 @@ func (w *watcher) revise(ctx context.Context) ([]Event, error) {
 		revised[i].Revised = true
 		w.contacts.undo(&revised[i])
 		w.holdings.settle(&revised[i])
+		w.listing.noteRevised(w.holdings, &revised[i])
 	}
 	w.addCauses(ctx, revised)
 	recoveries, keysErr := w.reviseLostKeys(asking, owed)

@@ -44,13 +44,13 @@ func (t told) has(v *verdict.Verdict) bool {
 	return ok && was == extentOf(v)
 }
 
-// String writes the entries newest first, each as its distance from the one before, with
-// a bit that says whether an extent follows. What does not fit may be reported again.
-func (t told) String() string {
+// format writes the entries newest first, each as its distance from the one before, with
+// a bit that says whether an extent follows. It stops at about most bytes.
+func (t told) format(most int) string {
 	var b []byte
 	var previous uint64
 	for _, index := range slices.Backward(slices.Sorted(maps.Keys(t))) {
-		if len(b) >= maxTold {
+		if len(b) >= most {
 			break
 		}
 		distance := index

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/number"
 )
 
 // scattered returns n verdicts, a few entries or a few thousand apart. One in 50 is partial.
@@ -21,14 +23,17 @@ func scattered(n int) told {
 }
 
 func throughAPosition(t *testing.T, verdicts told) told {
-	p, err := ParsePosition(Position{Epoch: 2, Next: 7, Holder: "holder", Stolen: "10.1.5.0/24", Told: verdicts.String()}.String())
+	o := overflow{t.TempDir()}
+	p, err := Position{Epoch: 2, Next: 7, Holder: "holder"}.withLists(o, []number.Range{servertest.Range("10.1.5.0/24")}, nil, verdicts)
+	logtest.Must(t, err)
+	p, err = ParsePosition(p.String())
 	logtest.Must(t, err)
 	if p.Holder != "holder" || p.Stolen != "10.1.5.0/24" {
 		t.Errorf("the position came back with holder %.40q and numbers %.40q", p.Holder, p.Stolen)
 	}
-	kept, err := parseTold(p.Told)
+	kept, err := p.lists(o)
 	logtest.Must(t, err)
-	return kept
+	return kept.told
 }
 
 func TestAPositionKeepsTheVerdictsOfALargeTheft(t *testing.T) {
@@ -44,16 +49,9 @@ func TestAPositionKeepsTheVerdictsOfALargeTheft(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bugs/watch-repeats-earlier-revisions.md.
-func TestKnownIssueAPositionForgetsTheOldestOfVeryManyVerdicts(t *testing.T) {
+func TestAPositionKeepsTheOldestOfVeryManyVerdicts(t *testing.T) {
 	verdicts := scattered(50_000)
-	kept := throughAPosition(t, verdicts)
-	for index, got := range kept {
-		if want, ok := verdicts[index]; !ok || got != want {
-			t.Fatalf("entry %d was never told so", index)
-		}
-	}
-	if len(kept) < len(verdicts) {
-		t.Skipf("known issue: %d of %d are kept", len(kept), len(verdicts))
+	if kept := throughAPosition(t, verdicts); !maps.Equal(kept, verdicts) {
+		t.Errorf("%d verdicts came back for %d, or changed", len(kept), len(verdicts))
 	}
 }

@@ -68,6 +68,10 @@ func (o *Options) Resume(p Position) {
 	o.Epoch, o.From, o.Holder, o.Stolen, o.Told, o.Held, o.Keys = p.Epoch, p.Next, p.Holder, p.Stolen, p.Told, p.Held, p.Keys
 }
 
+func (o *Options) position() Position {
+	return Position{o.Epoch, o.From, o.Holder, o.Stolen, o.Told, o.Held, o.Keys}
+}
+
 type watcher struct {
 	reader
 	client  *client.Client
@@ -88,6 +92,8 @@ type watcher struct {
 	listing  listing
 	reported reported
 	told     told
+	// missingHeld is the digest of the numbers that the position had, until the watch has them all or has said that it lacks some.
+	missingHeld string
 }
 
 // Run is Follow for a caller that keeps only the entry to resume from.
@@ -105,7 +111,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 	}
 	w, err := newWatcher(ctx, c, holder, options)
 	if err != nil {
-		return Position{options.Epoch, options.From, options.Holder, options.Stolen, options.Told, options.Held, options.Keys}, err
+		return options.position(), err
 	}
 	defer w.http.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx) // which ends the questions to slow mirrors
@@ -122,6 +128,13 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 			}
 			w.told.note(event)
 		}
+		heldErr := w.checkHeld()
+		if heldErr != nil && options.Once {
+			return options.position(), heldErr
+		}
+		if heldErr != nil {
+			options.Trouble(heldErr)
+		}
 		revised, reviseErr := w.revise(ctx)
 		for _, event := range revised {
 			if err := report(event); err != nil {
@@ -132,12 +145,13 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 		if reviseErr == nil {
 			w.reported.owed = nil
 		}
+		w.warnOfUnreturned()
 		if ctx.Err() != nil {
 			return w.at(w.next), ctx.Err()
 		}
 		if options.Once {
 			err := errors.Join(w.checkPresent(readErr), reviseErr)
-			if err == nil || turn >= onceTurns {
+			if err == nil && !w.listing.isAhead(w.next) || turn >= onceTurns {
 				return w.at(w.next), err
 			}
 		}
@@ -147,35 +161,31 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 }
 
 func newWatcher(ctx context.Context, c *client.Client, name string, options Options) (*watcher, error) {
-	stolen, err := parseStolen(options.Stolen)
+	carried, err := options.position().lists(overflowOf(c))
 	if err != nil {
 		return nil, err
 	}
-	carried, err := parseStolen(options.Held)
-	if err != nil {
-		return nil, err
-	}
-	told, err := parseTold(options.Told)
-	if err != nil {
-		return nil, err
+	if carried.missingTold {
+		options.Trouble(fmt.Errorf("the list of verdicts that the position names is not in %s, so a later ruling may have old ones printed again", overflowOf(c).dir))
 	}
 	holder, err := findHolder(ctx, c, name, options)
 	if err != nil {
 		return nil, err
 	}
-	numbers, err := c.Held(ctx, holder.ID)
+	listed, err := listHoldings(ctx, c, holder.ID)
 	if err != nil {
 		return nil, err
 	}
-	numbers = number.Union(append(numbers, stolen...)...)
+	numbers := number.Union(slices.Concat(numbersOf(listed.Holdings), carried.stolen)...)
 	head := c.Head()
 	w := &watcher{
 		reader: reader{
 			http:    direct.New(direct.Options{TLS: options.TLS, IdlePerHost: tiles.Parallel}),
-			subject: &subject{id: holder.ID, numbers: number.Union(slices.Concat(numbers, carried)...)},
+			subject: &subject{id: holder.ID, numbers: number.Union(slices.Concat(numbers, carried.held)...)},
 			chain:   c.Chain().UpTo(head.Number.Epoch), target: head.Tree, next: head.Tree.Size,
 		},
-		client: c, options: options, told: told, heads: newHeads(), cosigned: head.Time, renewed: time.Now(), complained: time.Now(),
+		client: c, options: options, told: carried.told, missingHeld: carried.missingHeld,
+		heads: newHeads(), cosigned: head.Time, renewed: time.Now(), complained: time.Now(),
 	}
 	if options.From > 0 {
 		from := Position{Epoch: options.Epoch, Next: options.From}
@@ -188,8 +198,8 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	}
 	w.contacts = newContacts(ctx, c, holder, w.next, options.From > 0, options.Keys)
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
-	w.listing = listing{epoch: head.Number.Epoch, first: w.next}
-	w.holdings.stolen, w.holdings.carried = stolen, carried
+	w.listing = listing{answer: listed, first: w.next}
+	w.holdings.stolen, w.holdings.carried = carried.stolen, carried.held
 	w.holdings.replay()
 	w.warnOfFence()
 	return w, nil
@@ -230,19 +240,42 @@ func findHolder(ctx context.Context, c *client.Client, name string, options Opti
 	return answer.Holder, nil
 }
 
-// at is the position of an entry. It never passes a recovery whose revisions are owed,
-// nor a transfer that may be either a sale or a theft.
+// at is the position of an entry. It never passes a recovery whose revisions or list of numbers
+// are owed, nor a transfer that may be either a sale or a theft.
 func (w *watcher) at(next uint64) Position {
 	if owed := w.reported.owed; owed != nil {
 		next = min(next, owed.since)
 	}
+	if owed := w.listing.owed; owed != nil {
+		next = min(next, owed.Head.Size)
+	}
 	if i := slices.IndexFunc(w.holdings.transfers, w.holdings.inDoubt); i >= 0 {
 		next = min(next, w.holdings.transfers[i].Index)
 	}
-	return Position{
-		Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Told: w.told.String(),
-		Held: formatHeld(w.holdings.heldBefore(next)), Keys: w.contacts.fingerprints(next),
-	}.withStolen(w.holdings.stolenBefore(next))
+	if w.missingHeld != "" { // the next watch must check it
+		return w.options.position()
+	}
+	p := Position{Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Keys: w.contacts.fingerprints(next)}
+	p, err := p.withLists(overflowOf(w.client), w.holdings.stolenBefore(next), w.holdings.heldBefore(next), w.told)
+	if err != nil {
+		w.options.Trouble(err)
+	}
+	return p
+}
+
+// checkHeld fails if the position's numbers are not all at hand, unless the registry's list leads back to just those.
+func (w *watcher) checkHeld() error {
+	if w.missingHeld == "" || w.next < w.holdings.heldAt {
+		return nil
+	}
+	digest := w.missingHeld
+	w.missingHeld = ""
+	if digestOf(formatRanges(number.Union(slices.Concat(w.holdings.atStart, w.holdings.carried)...))) == digest {
+		return nil
+	}
+	return fmt.Errorf("a theft may have been missed: the registry's list does not lead back to the numbers that the holder had at the position, "+
+		"and their list is not in %s: copy the file %s there from the last watch's memory, or check the holdings yourself and take #%[2]s out of the position",
+		overflowOf(w.client).dir, digest)
 }
 
 // inOrder puts among events the recoveries that the watch has passed.

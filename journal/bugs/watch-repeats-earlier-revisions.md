@@ -12,7 +12,7 @@ That first fix still repeated those from the entry that a later ruling reaches b
 carries the verdicts that were printed, at about two bytes each, with a digest of the numbers for one that set aside only a part. Guessing from a verdict's class and causes
 was rejected: a new ruling can undo a change with no link to it, and a gap does more harm than a repeat.
 
-**Still open.** A position must fit in an argument of a command, so it keeps the newest 24 kB, which is over 10,000 verdicts. Older ones can repeat after such a ruling, and none is missed.
+A position must fit in an argument of a command, so that second fix kept only the newest 24 kB, and older verdicts could repeat. Now the whole list is then a file
+in the client's memory, and the position has its digest. A watch that lacks the file says so.
 
-**Test.** `TestAResumedWatchDoesNotRepeatAnEarlierRecoverysRevisions`, `TestARulingThatReachesBackRepeatsNoRevision`.
-`TestKnownIssueAPositionForgetsTheOldestOfVeryManyVerdicts` is skipped while it fails.
+**Test.** `TestAResumedWatchDoesNotRepeatAnEarlierRecoverysRevisions`, `TestARulingThatReachesBackRepeatsNoRevision`, `TestAPositionKeepsTheOldestOfVeryManyVerdicts`.

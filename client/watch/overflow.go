@@ -1,0 +1,54 @@
+package watch
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/durable"
+)
+
+// An overflow is a directory of the lists that are too long for a position. Such a position has
+// a short form of the list, then # and the digest of the whole, which is the name of its file.
+// No file is ever replaced by another list, so every position that was printed goes on working.
+type overflow struct{ dir string }
+
+func overflowOf(c *client.Client) overflow { return overflow{filepath.Join(c.Dir(), "watch")} }
+
+func digestOf(list string) string {
+	sum := sha256.Sum256([]byte(list))
+	return hex.EncodeToString(sum[:])
+}
+
+// keep returns what a position has for a list, even if it fails to store the whole.
+func (o overflow) keep(short, whole string) (string, error) {
+	if short == whole {
+		return whole, nil
+	}
+	digest := digestOf(whole)
+	err := durable.Reporting.MkdirAll(o.dir, 0o700)
+	if err == nil {
+		err = durable.Reporting.WriteFile(filepath.Join(o.dir, digest), []byte(whole), 0o600)
+	}
+	if err != nil {
+		err = fmt.Errorf("a list that is too long for the position could not be stored: %w", err)
+	}
+	return short + "#" + digest, err
+}
+
+// restore returns the whole list. If its file is gone or damaged, it returns the short form, and the digest of what is missing.
+func (o overflow) restore(text string) (list, missing string) {
+	short, digest, shortened := strings.Cut(text, "#")
+	if !shortened {
+		return text, ""
+	}
+	whole, err := os.ReadFile(filepath.Join(o.dir, filepath.Base(digest)))
+	if err != nil || digestOf(string(whole)) != digest {
+		return short, digest
+	}
+	return string(whole), ""
+}
