@@ -18,10 +18,14 @@ const (
 	PathEntry       = "/v1/entry"       // GET ?index=&min=: an Entry
 	PathHistory     = "/v1/history"     // GET ?q=&before=&limit=&min=: a history.Page
 	PathSubmit      = "/v1/submit"      // POST a SubmitRequest: a SubmitReply
+	PathEnquire     = "/v1/enquire"     // POST a SubmitRequest: a SubmitReply, and nothing is logged
 	PathDocument    = "/v1/document"    // POST a DocumentRequest: the document
 	PathStatus      = "/v1/status"      // GET: a Status
 	PathHealth      = "/healthz"
 )
+
+// HealthStalled is the reply to PathHealth with the query HealthWrites, from a replica that would set [SubmitReply.Stalled].
+const HealthWrites, HealthStalled = "writes", "stalled\n"
 
 // HeaderFenced is on the reply to a lookup or a history whose epoch the trustees have closed. Its
 // value is the epoch's number, and PathFence gives the order that proves it.

@@ -30,10 +30,12 @@ type Submission struct {
 }
 
 // A SubmitReply has one result for each change. Their proofs all lead to
-// Checkpoint.
+// Checkpoint. The reply to an enquiry has none if a leader would take the changes.
 type SubmitReply struct {
 	Checkpoint checkpoint.Number `json:"checkpoint"`
 	Results    []Result          `json:"results"`
+	// Stalled means that the replica has had no checkpoint lately. Ask PathEnquire before sending it a change.
+	Stalled bool `json:"stalled,omitempty"`
 }
 
 // A Result is how one submission ended.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/valyala/fasthttp"
+
 	"meridian.example/cadastre/api"
 )
 
@@ -159,39 +161,50 @@ func reasonOf(r api.Result) error {
 
 // A writeRequest is some writes, ready to be sent to any replica.
 type writeRequest struct {
-	target       string
+	query        string
+	changes      []api.Submission
 	body         []byte
-	count        int
 	hasDocuments bool
 	limit        time.Duration // on each request
 }
 
 func newWriteRequest(floor *Head, writes []*write) (r *writeRequest, err error) {
-	r = &writeRequest{target: api.PathSubmit + "?" + floor.floor(), count: len(writes)}
-	request := api.SubmitRequest{Changes: make([]api.Submission, len(writes))}
+	r = &writeRequest{query: "?" + floor.floor(), changes: make([]api.Submission, len(writes))}
 	for i, w := range writes {
-		request.Changes[i] = w.wire
+		r.changes[i] = w.wire
 		r.hasDocuments = r.hasDocuments || len(w.wire.Documents) > 0
 	}
-	r.body, err = json.Marshal(request)
+	r.body, err = json.Marshal(api.SubmitRequest{Changes: r.changes})
 	return r, err
 }
 
 func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
+	if e.stalled.Load() {
+		if d, answered := r.enquire(ctx, e); answered {
+			return d
+		}
+	}
 	pool := e.writes
 	if r.hasDocuments {
 		pool = e.documents
 	}
-	d := delivery{to: e}
+	d := r.exchange(ctx, e, pool, api.PathSubmit, r.body)
+	if d.err == nil && len(d.reply.Results) != len(r.changes) {
+		d.err = fmt.Errorf("it gave %d results for %d changes", len(d.reply.Results), len(r.changes))
+	}
+	return d
+}
+
+func (r *writeRequest) exchange(ctx context.Context, e *endpoint, pool *fasthttp.HostClient, path string, body []byte) delivery {
 	ctx, cancel := context.WithTimeout(ctx, r.limit)
 	defer cancel()
-	body, err := e.postOn(ctx, pool, r.target, r.body)
+	d := delivery{to: e}
+	reply, err := e.postOn(ctx, pool, path+r.query, body)
 	if err == nil {
-		e.heard.setToNow()
-		err = json.Unmarshal(body, &d.reply)
+		err = json.Unmarshal(reply, &d.reply)
 	}
-	if err == nil && len(d.reply.Results) != r.count {
-		err = fmt.Errorf("it gave %d results for %d changes", len(d.reply.Results), r.count)
+	if err == nil {
+		e.noteHeard(d.reply.Stalled)
 	}
 	d.err = err
 	return d

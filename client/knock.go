@@ -85,10 +85,14 @@ func (c *Client) forgetWhoIsAwake() {
 // knock asks e for any answer, once for all the writes that are waiting. It leaves a connection open for one.
 func (c *Client) knock(e *endpoint) <-chan singleflight.Result {
 	return c.knocks.DoChan(e.url, func() (any, error) {
-		err := e.exchange(e.writes, api.PathHealth, nil, time.Now().Add(writeAttempt), func([]byte) error { return nil })
-		if err == nil {
-			e.heard.setToNow()
-		}
-		return nil, err
+		return nil, e.exchange(e.writes, api.PathHealth+"?"+api.HealthWrites, nil, time.Now().Add(writeAttempt), func(body []byte) error {
+			e.noteHeard(string(body) == api.HealthStalled)
+			return nil
+		})
 	})
+}
+
+func (e *endpoint) noteHeard(stalled bool) {
+	e.stalled.Store(stalled) // first, for a write that skips its knock
+	e.heard.setToNow()
 }

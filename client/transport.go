@@ -42,6 +42,8 @@ type endpoint struct {
 	shunned sharedMoment
 	// heard is when it last answered a write or a knock.
 	heard sharedMoment
+	// stalled is set if it then said that checkpoints had stopped coming.
+	stalled atomic.Bool
 	// compared is the latest search for a stand-in.
 	compared atomic.Pointer[comparison]
 	fenced   fenceClaim
@@ -139,7 +141,8 @@ func changedNothing(err error) bool {
 		return reply.Code != api.CodeInternal
 	}
 	_, unsent := errors.AsType[dialError](err)
-	return unsent || errors.Is(err, fasthttp.ErrNoFreeConns)
+	_, onlyAsked := errors.AsType[enquiryError](err)
+	return unsent || onlyAsked || errors.Is(err, fasthttp.ErrNoFreeConns)
 }
 
 func (e *endpoint) close() {

@@ -53,19 +53,15 @@ func (s *senders) note(a attempt) bool {
 // ask puts a batch to the leader of one term. Patience bounds only the wait before the batch is sent.
 func (r *Replica) ask(caller context.Context, status consensus.Status, batch []server.Submission, patience time.Duration) []decision {
 	a := attempt{status.Term, r.sender, r.lostRequests.Load()}
-	ctx, cancel := context.WithCancel(caller)
-	defer cancel()
-	defer context.AfterFunc(status.Reign, cancel)()
-	if refusal := r.askIfClosed(ctx, status.Leader, patience); refusal != nil {
-		decisions := make([]decision, len(batch))
-		for i, s := range batch {
-			decisions[i] = r.unlessSaved(caller, r.submitted(s.Change), *refusal)
-		}
-		return decisions
+	if refusal := r.askIfClosed(caller, status, patience); refusal != nil {
+		return r.refuseAll(caller, batch, *refusal)
 	}
 	if status.Leader == r.group.Self() {
 		return r.decideIn(caller, a, batch)
 	}
+	ctx, cancel := context.WithCancel(caller)
+	defer cancel()
+	defer context.AfterFunc(status.Reign, cancel)()
 	reply, err := r.group.Client(status.Leader).Call(ctx, submitPath, appendForward(a, batch))
 	var decisions []decision
 	if err == nil && json.Unmarshal(reply, &decisions) == nil && len(decisions) == len(batch) {
@@ -80,15 +76,24 @@ func (r *Replica) ask(caller context.Context, status consensus.Status, batch []s
 	return slices.Repeat([]decision{{Outcome: api.Unknown, Again: true}}, len(batch))
 }
 
+// refuseAll gives the refusal to each change that is not in the log already.
+func (r *Replica) refuseAll(ctx context.Context, batch []server.Submission, refusal decision) []decision {
+	decisions := make([]decision, len(batch))
+	for i, s := range batch {
+		decisions[i] = r.unlessSaved(ctx, r.submitted(s.Change), refusal)
+	}
+	return decisions
+}
+
 // askIfClosed returns the leader's refusal of all changes, or nil. In an outage
 // leaders take turns, and a change that was sent to one as it left could only be
 // called unknown. So once checkpoints have stopped, the question goes first, alone.
-func (r *Replica) askIfClosed(ctx context.Context, leader uint64, patience time.Duration) (refusal *decision) {
+func (r *Replica) askIfClosed(ctx context.Context, status consensus.Status, patience time.Duration) (refusal *decision) {
 	last := r.published.Load()
 	if time.Since(last.at) < quietAfter {
 		return nil
 	}
-	if leader == r.group.Self() {
+	if status.Leader == r.group.Self() {
 		if refusal = r.refusalOfAll(); refusal != nil && refusal.Starting {
 			return refusal
 		}
@@ -96,7 +101,8 @@ func (r *Replica) askIfClosed(ctx context.Context, leader uint64, patience time.
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	reply, err := r.group.Client(leader).Call(ctx, closedPath, nil)
+	defer context.AfterFunc(status.Reign, cancel)()
+	reply, err := r.group.Client(status.Leader).Call(ctx, closedPath, nil)
 	if errors.Is(err, peer.ErrNoSuchCall) { // the leader is not upgraded yet
 		return nil
 	}

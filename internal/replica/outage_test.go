@@ -27,7 +27,7 @@ func TestLeaderElectedInAnOutageIsGivenNoChange(t *testing.T) {
 	leader, follower := g.at(g.leading()), g.at(3-first-g.leading())
 	l := leader.leader.Load()
 	leader.backdate(time.Minute)
-	if leader.askIfClosed(t.Context(), leader.group.Self(), submitTimeout) == nil && l.closedTo(nil) == nil {
+	if leader.askIfClosed(t.Context(), leader.raftStatus(), submitTimeout) == nil && l.closedTo(nil) == nil {
 		t.Error("a leader with no quorum takes its own replica's changes")
 	}
 	follower.backdate(time.Minute)
@@ -88,4 +88,30 @@ func TestFirstRoundOfAllEndsThoughItOutlastsALeadersUsualTurn(t *testing.T) {
 		return true
 	}))
 	g.leading()
+}
+
+func TestEnquiryIsAnsweredAsASubmissionAndLogsNothing(t *testing.T) {
+	g := newRegistry(t, 3)
+	saved, fresh := g.fresh(), g.fresh()
+	g.hold(g.save(0, saved))
+	batch := []server.Submission{saved, fresh}
+	for i := range 3 {
+		g.eventually("an enquiry finds that a leader would take the changes", func() bool { return g.at(i).Enquire(t.Context(), batch) == nil })
+	}
+	g.silence("w1", "w2")
+	for i := range 3 {
+		var results []server.Result
+		g.eventually("the outage shows", func() bool {
+			results = g.at(i).Enquire(t.Context(), batch)
+			return g.at(i).Stalled() && results != nil
+		})
+		if results[0].Outcome != api.Saved || results[1].Outcome != api.Refused || !results[1].Retry {
+			t.Errorf("in an outage, replica %d says %+v", i+1, results)
+		}
+	}
+	g.silence()
+	g.hold(g.save(0, g.fresh()))
+	if index, logged := g.at(0).locate(fresh.Change.ID()); logged {
+		t.Errorf("the change that was only asked about is entry %d", index)
+	}
 }

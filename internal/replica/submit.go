@@ -33,7 +33,38 @@ func (r *Replica) Submit(ctx context.Context, batch []server.Submission) []serve
 	ctx, cancel := context.WithTimeoutCause(ctx, submitTimeout, errTooSlow)
 	defer cancel()
 	began := time.Now()
-	decisions, doubts := r.pursue(ctx, batch)
+	decisions, doubts := r.pursue(ctx, batch, r.ask)
+	return r.conclude(ctx, began, batch, decisions, doubts)
+}
+
+// Enquire implements server.Backend. No change leaves this replica, so its sender
+// may take another replica's refusal as firm if this one never answers.
+func (r *Replica) Enquire(ctx context.Context, batch []server.Submission) []server.Result {
+	ctx, cancel := context.WithTimeoutCause(ctx, submitTimeout, errTooSlow)
+	defer cancel()
+	began, open := time.Now(), false
+	decisions, doubts := r.pursue(ctx, batch, func(ctx context.Context, status consensus.Status, part []server.Submission, patience time.Duration) []decision {
+		refusal := r.askIfClosed(ctx, status, patience)
+		if refusal == nil && status.Leader == r.group.Self() {
+			refusal = r.refusalOfAll()
+		}
+		if refusal != nil {
+			return r.refuseAll(ctx, part, *refusal)
+		}
+		open = true
+		return make([]decision, len(part))
+	})
+	if open {
+		return nil
+	}
+	return r.conclude(ctx, began, batch, decisions, doubts)
+}
+
+// Stalled implements server.Backend.
+func (r *Replica) Stalled() bool { return time.Since(r.published.Load().at) >= quietAfter }
+
+// conclude turns the leaders' decisions into what this replica can prove.
+func (r *Replica) conclude(ctx context.Context, began time.Time, batch []server.Submission, decisions []decision, doubts []lead.Doubt) []server.Result {
 	catchUp := sync.OnceValue(func() error { return r.reachWitnessed(ctx) })
 	results := make([]server.Result, len(batch))
 	for i, d := range decisions {
@@ -68,7 +99,10 @@ func weigh(doubt *lead.Doubt, d decision) decision {
 	return d
 }
 
-func (r *Replica) pursue(ctx context.Context, batch []server.Submission) ([]decision, []lead.Doubt) {
+// A question puts a batch to the leader of one term, as ask does.
+type question func(ctx context.Context, status consensus.Status, batch []server.Submission, patience time.Duration) []decision
+
+func (r *Replica) pursue(ctx context.Context, batch []server.Submission, ask question) ([]decision, []lead.Doubt) {
 	decisions := make([]decision, len(batch))
 	doubts := make([]lead.Doubt, len(batch))
 	var waiting []int
@@ -86,7 +120,7 @@ func (r *Replica) pursue(ctx context.Context, batch []server.Submission) ([]deci
 			for j, i := range waiting {
 				part[j] = batch[i]
 			}
-			for j, d := range r.ask(ctx, status, part, r.patience(began, true)) {
+			for j, d := range ask(ctx, status, part, r.patience(began, true)) {
 				i := waiting[j]
 				decisions[i] = weigh(&doubts[i], d)
 				starting = starting || d.Starting

@@ -85,6 +85,10 @@ type Backend interface {
 	// Submit hands changes to the leader in order, and returns one result for
 	// each. If ctx ends first, the undecided ones are api.Unknown.
 	Submit(ctx context.Context, batch []Submission) []Result
+	// Enquire is Submit, but hands nothing over. It returns nil if a leader would take the changes.
+	Enquire(ctx context.Context, batch []Submission) []Result
+	// Stalled reports whether checkpoints have stopped coming.
+	Stalled() bool
 
 	// Status describes this replica and, on the leader, the cosigners. The
 	// server fills in the checkpoint's number and time.

@@ -135,5 +135,8 @@ func (s *Server) health(ctx *fasthttp.RequestCtx) error {
 	}
 	ctx.SetContentType(typeText)
 	ctx.SetBodyString("ok\n")
+	if ctx.QueryArgs().Has(api.HealthWrites) && s.backend.Stalled() {
+		ctx.SetBodyString(api.HealthStalled)
+	}
 	return nil
 }

@@ -92,6 +92,7 @@ func New(backend Backend, config Config) *Server {
 		api.PathEntry:       {fasthttp.MethodGet, s.entry},
 		api.PathHistory:     {fasthttp.MethodGet, s.history},
 		api.PathSubmit:      {fasthttp.MethodPost, s.submit},
+		api.PathEnquire:     {fasthttp.MethodPost, s.enquire},
 		api.PathDocument:    {fasthttp.MethodPost, s.document},
 		api.PathStatus:      {fasthttp.MethodGet, s.status},
 		api.PathHealth:      {fasthttp.MethodGet, s.health},

@@ -18,7 +18,16 @@ import (
 	"meridian.example/cadastre/internal/direct"
 )
 
-func (s *Server) submit(ctx *fasthttp.RequestCtx) error {
+func (s *Server) submit(ctx *fasthttp.RequestCtx) error { return s.takeChanges(ctx, s.backend.Submit) }
+
+func (s *Server) enquire(ctx *fasthttp.RequestCtx) error {
+	return s.takeChanges(ctx, s.backend.Enquire)
+}
+
+// A decider is Backend.Submit or Backend.Enquire.
+type decider func(context.Context, []Submission) []Result
+
+func (s *Server) takeChanges(ctx *fasthttp.RequestCtx, decide decider) error {
 	return withBody(ctx, api.MaxRequest, func(body []byte) error {
 		var request api.SubmitRequest
 		// A body of millions of empty objects would decode to far more than
@@ -45,13 +54,13 @@ func (s *Server) submit(ctx *fasthttp.RequestCtx) error {
 			return failure(api.CodeBusy, "your address has too many changes waiting; let those finish first")
 		}
 		defer c.pending.Release(int64(count))
-		return s.save(ctx, request.Changes)
+		return s.save(ctx, request.Changes, decide)
 	})
 }
 
 // save always replies with results: once a change may be on its way, only its
 // own result may say what became of it.
-func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error {
+func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide decider) error {
 	reply := api.SubmitReply{Results: make([]api.Result, len(changes))}
 	var batch []Submission
 	var positions []int
@@ -71,7 +80,10 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission) error 
 	}
 	wait, cancel := context.WithTimeout(context.Background(), s.limits.Submit)
 	defer cancel()
-	results := s.backend.Submit(wait, batch)
+	results := decide(wait, batch)
+	if results == nil { // an enquiry, about changes that are to be submitted
+		return s.sendResults(ctx, api.SubmitReply{Results: []api.Result{}})
+	}
 
 	connOf(ctx.Conn()).owe(extraCost(batch, results))
 
@@ -164,6 +176,7 @@ func (s *Server) sendResults(ctx *fasthttp.RequestCtx, reply api.SubmitReply) er
 	for _, result := range reply.Results {
 		s.metrics.writes.WithLabelValues(string(result.Outcome)).Inc()
 	}
+	reply.Stalled = s.backend.Stalled()
 	return writeJSON(ctx, reply)
 }
 

@@ -224,6 +224,12 @@ func (r *Registry) Document(_ int64, hash [32]byte) ([]byte, error) {
 // Status implements server.Backend.
 func (r *Registry) Status() api.Status { return api.Status{Name: "memory", Role: "leader"} }
 
+// Stalled implements server.Backend.
+func (r *Registry) Stalled() bool { return false }
+
+// Enquire implements server.Backend.
+func (r *Registry) Enquire(context.Context, []server.Submission) []server.Result { return nil }
+
 // Submit implements server.Backend.
 func (r *Registry) Submit(_ context.Context, batch []server.Submission) []server.Result {
 	r.mu.Lock()

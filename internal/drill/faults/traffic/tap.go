@@ -69,12 +69,20 @@ func (t *Tap) pass(call *relay.Call) *relay.Reply {
 	case call.URL.Path == api.PathSubmit:
 		t.noteSubmit(t.recorder.Since(began), call, reply)
 	case err != nil || reply.Status != http.StatusOK:
+	case call.URL.Path == api.PathEnquire && hasResults(reply): // they are held to the same promises
+		t.noteSubmit(t.recorder.Since(began), call, reply)
 	case call.URL.Path == api.PathLookup:
 		t.noteLookup(call, reply)
 	case call.URL.Path == api.PathHead:
 		t.noteHead(reply)
 	}
 	return reply
+}
+
+// hasResults reports whether the reply to an enquiry says anything but "submit them".
+func hasResults(reply *relay.Reply) bool {
+	var said api.SubmitReply
+	return json.Unmarshal(reply.Body, &said) != nil || len(said.Results) > 0
 }
 
 func (t *Tap) garbled(what string, err error) {
