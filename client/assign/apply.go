@@ -33,53 +33,88 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 // so after an error or a crash the next run hands it over. Keep may be called concurrently, or be nil.
 func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*receipt.Receipt) error, keys ...*sig.PrivateKey) ([]client.Result, error) {
 	results := make([]client.Result, len(p.Steps))
-	var parts errgroup.Group // whose first error is kept for the last Wait
+	changes := make([]*client.Change, len(p.Steps))
+	saved := map[*entry.RecordOp]bool{} // of the special steps
+	var parts errgroup.Group            // whose first error is kept for the last Wait
 	parts.SetLimit(inFlight)
 	for first := 0; first < len(p.Steps); {
 		end, alone := p.part(first)
-		changes := make([]*client.Change, end-first)
-		out := results[first:end]
-		for i := range changes {
-			changes[i] = c.DraftAt(p.head, p.Steps[first+i].Op)
-		}
-		first = end
 		if alone {
 			_ = parts.Wait()
 		}
-		parts.Go(func() error {
-			for _, change := range changes {
-				for _, key := range keys {
-					change.Sign(key)
-				}
+		var sending []int
+		for i := first; i < end; i++ {
+			changes[i], results[i].Err = p.draft(ctx, c, p.Steps[i].Op, saved)
+			if results[i].Err == nil {
+				sending = append(sending, i)
 			}
-			settled, err := submitNoted(ctx, c, changes, keep)
-			copy(out, settled)
+		}
+		parts.Go(func() error {
+			var part []*client.Change
+			for _, i := range sending {
+				for _, key := range keys {
+					changes[i].Sign(key)
+				}
+				part = append(part, changes[i])
+			}
+			settled, err := submitNoted(ctx, c, part, keep)
+			for n, i := range sending {
+				results[i] = settled[n]
+			}
 			return err
 		})
 		if alone {
 			_ = parts.Wait()
+			for _, i := range sending {
+				saved[p.Steps[i].Op] = results[i].Err == nil
+			}
 		}
+		first = end
 	}
 	err := parts.Wait()
 	if err == nil && keep != nil {
 		err = p.keepEarlier(ctx, c, keep)
 	}
 	if err == nil {
-		p.forgetOvertaken(results)
+		p.forgetOvertaken(changes, results)
 	}
 	return results, err
+}
+
+// draft returns the change for a step, or why it must not be sent.
+func (p *Plan) draft(ctx context.Context, c *client.Client, op *entry.RecordOp, saved map[*entry.RecordOp]bool) (*client.Change, error) {
+	change := c.DraftAt(p.head, op)
+	how, isSpecial := p.special[op]
+	if !isSpecial {
+		return change, nil
+	}
+	change.Stamp = how.stamp
+	if slices.ContainsFunc(how.needs, func(earlier *entry.RecordOp) bool { return !saved[earlier] }) {
+		return nil, &client.RefusedError{Reason: "it was not sent, since a change that it needs is not saved"}
+	}
+	if how.repeats {
+		return change, checkRepeated(ctx, c, op)
+	}
+	return change, nil
+}
+
+func notSent(why string) error {
+	return &client.RefusedError{Reason: "it was not sent, since " + why, Temporary: true}
 }
 
 // submitNoted notes changes before it sends them, since the process may die, and
 // leaves those in the note whose outcome is unknown, or whose receipts keep fails to take.
 func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change, keep func([]*receipt.Receipt) error) ([]client.Result, error) {
+	if len(changes) == 0 {
+		return nil, nil
+	}
 	noted := make([]*entry.Change, len(changes))
 	for i, change := range changes {
 		noted[i] = change.Change
 	}
 	batch, err := c.Pending().KeepBatch(noted)
 	if err != nil {
-		refusal := &client.RefusedError{Reason: "it was not sent, since it could not be noted first: " + err.Error(), Temporary: true}
+		refusal := notSent("it could not be noted first: " + err.Error())
 		return slices.Repeat([]client.Result{{Err: refusal}}, len(changes)), nil
 	}
 	results := c.SubmitMany(ctx, changes)
@@ -104,11 +139,16 @@ func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change
 
 // part returns where the request that starts at step first ends. It must go alone if it has the
 // last deletion or reshapes a record, since either can decide whether another row nests, or
-// if it deletes what the step before it creates.
+// if it deletes what the step before it creates. Special steps go alone too, and apart from those that they need.
 func (p *Plan) part(first int) (end int, alone bool) {
 	size := 0
+	opening, alone := p.special[p.Steps[first].Op]
+	special := alone
 	for end = first; end < len(p.Steps) && end-first < api.MaxBulkChanges && size < partBytes; end++ {
 		op := p.Steps[end].Op
+		if how, isSpecial := p.special[op]; isSpecial != special || (len(how.needs) > 0) != (len(opening.needs) > 0) {
+			break
+		}
 		size += len(op.Fields)
 		again := end > 0 && p.Steps[end-1].Op.Name == op.Name && p.Steps[end-1].Op.Addresses == op.Addresses
 		alone = alone || again || p.reshaped[op.Name] ||

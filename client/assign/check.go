@@ -82,20 +82,27 @@ func (o Options) normalised(rows []Row) (Options, error) {
 	return o, nil
 }
 
-// checkRows finds what the leader would refuse halfway through. A row with no
-// line is an assignment that is in the registry and stays.
-func checkRows(held []number.Range, rows []Row) error {
-	slices.SortFunc(rows, func(a, b Row) int { return a.Range.Compare(b.Range) })
+// A placed range is one that must nest with the others. One that
+// is in the registry already has a line only if the file lists some of it.
+type placed struct {
+	Line       int
+	Range      number.Range
+	inRegistry bool
+}
+
+// checkRows finds what the leader would refuse halfway through.
+func checkRows(held []number.Range, rows []placed) error {
+	slices.SortFunc(rows, func(a, b placed) int { return a.Range.Compare(b.Range) })
 	var problems []error
-	var around []Row // the rows that contain the next one's start, outermost first
+	var around []placed // the rows that contain the next one's start, outermost first
 	for _, row := range rows {
 		for len(held) > 0 && !held[0].Overlaps(row.Range) && held[0].Compare(row.Range) < 0 {
 			held = held[1:]
 		}
-		if row.Line > 0 && (len(held) == 0 || !held[0].Contains(row.Range)) {
+		if !row.inRegistry && (len(held) == 0 || !held[0].Contains(row.Range)) {
 			problems = append(problems, fmt.Errorf("line %d: the holder does not hold all of %s", row.Line, row.Range))
 		}
-		around = slices.DeleteFunc(around, func(outer Row) bool { return !outer.Range.Overlaps(row.Range) })
+		around = slices.DeleteFunc(around, func(outer placed) bool { return !outer.Range.Overlaps(row.Range) })
 		for _, outer := range around {
 			if !outer.Range.Contains(row.Range) && outer.Line+row.Line > 0 {
 				problems = append(problems, fmt.Errorf("%s partly overlaps %s; assignments must nest", row.describe(), outer.describe()))
@@ -109,7 +116,7 @@ func checkRows(held []number.Range, rows []Row) error {
 	return errors.Join(problems...)
 }
 
-func (r Row) describe() string {
+func (r placed) describe() string {
 	if r.Line == 0 {
 		return fmt.Sprintf("%s (in the registry)", r.Range)
 	}

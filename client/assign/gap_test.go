@@ -1,12 +1,15 @@
 package assign
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
 )
 
 const lower, upper = "10.1.0.0/25", "10.1.0.128/25"
@@ -15,14 +18,48 @@ func (s *syncer) field(at, name string) string {
 	return must(s.c.Find(s.t.Context(), at)).Records[0].Fields[name]
 }
 
-func TestKnownIssueSyncCannotRestoreALostPart(t *testing.T) {
+func TestSyncRestoresALostPart(t *testing.T) {
 	t.Parallel()
 	s := newSyncer(t)
-	s.create(whole)
+	s.change(entry.CodeCreateRecord, whole, whole, entry.Fields{}.With("remarks", "no column"))
 	s.lose(whole, upper)
-	for _, result := range s.plan(rowsOf(whole), Options{}).Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
-		if result.Err != nil {
-			t.Skipf("known issue: %v", result.Err)
+	s.match(Options{}, whole)
+	if name, remarks := s.field("10.1.0.129", "netname"), s.field("10.1.0.129", "remarks"); name != "A" || remarks != "no column" {
+		t.Errorf("the restored part has netname %q and remarks %q", name, remarks)
+	}
+}
+
+// Each write is drafted before the sync's head or at it, and arrives after each of the sync's requests in turn.
+func TestRestoringWipesNoSavedEdit(t *testing.T) {
+	for _, draftedEarlier := range []bool{false, true} {
+		for request := range 3 {
+			t.Run(fmt.Sprint(draftedEarlier, request), func(t *testing.T) {
+				t.Parallel()
+				s := newSyncer(t)
+				s.create(whole)
+				s.lose(whole, upper)
+				s.records() // so that the client has the latest head
+				edit := s.c.DraftAt(s.c.Head(), &entry.RecordOp{
+					Action: entry.CodeEditRecord, Holder: s.holder, Name: Row{Range: must(number.Parse(whole))}.name(),
+					Addresses: must(number.Parse(lower)), Fields: entry.Fields{}.With("remarks", "new"),
+				})
+				edit.Sign(trusttest.Key("ALICE"))
+				if draftedEarlier {
+					s.create("10.1.9.0/24")
+				}
+				plan := s.plan(rowsOf(whole), Options{})
+				var outcome error
+				sent := 0
+				via := s.through(func() {
+					if sent++; sent == request+1 {
+						_, outcome = s.c.Submit(t.Context(), edit)
+					}
+				})
+				plan.Apply(t.Context(), via, trusttest.Key("ALICE"))
+				if saved := s.field("10.1.0.1", "remarks") == "new"; sent <= request || saved != (outcome == nil) {
+					t.Errorf("after %d requests the edit ended with %v, and the registry has %q", sent, outcome, s.records())
+				}
+			})
 		}
 	}
 }
@@ -63,10 +100,14 @@ func TestPruningDeletesNoListedRecordThatWasOnItsWay(t *testing.T) {
 	s.create(whole)
 	s.split(whole, lower)
 	s.delay(s.plan(rowsOf(whole, lower), Options{}))
-	for _, step := range s.plan(rowsOf(lower), Options{Prune: true}).Steps {
-		if step.Op.Name.Range == must(number.Parse(lower)) {
-			t.Errorf("the file lists the record, and yet the plan has: %s", step.Op)
-		}
+	plan := s.plan(rowsOf(lower), Options{Prune: true})
+	s.deliver()
+	plan.Apply(t.Context(), s.c, trusttest.Key("ALICE"))
+	listed := must(number.Parse(lower))
+	if !slices.ContainsFunc(must(s.c.Assignments(t.Context(), listed)), func(piece state.Record) bool {
+		return piece.Name.Range == listed && piece.Fields["netname"] == "A"
+	}) {
+		t.Errorf("the file lists the record that was saved, and the sync left %q", s.records())
 	}
 }
 
@@ -102,16 +143,16 @@ func TestPruningKeepsAListedRemainderInTwoParts(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSyncDoublesARemainderInTwoParts(t *testing.T) {
+func TestRowListsARemainderInTwoParts(t *testing.T) {
 	t.Parallel()
 	s := newSplitRemainder(t)
 	s.match(Options{}, lower)
 	if pieces := s.records(); len(pieces) != 2 {
-		t.Skipf("known issue: the row made a second record: %q", pieces)
+		t.Errorf("the row made a second record: %q", pieces)
 	}
 }
 
-func TestKnownIssueSyncSendsARowAcrossASharedRecord(t *testing.T) {
+func TestRowAcrossASharedRecordStopsTheSync(t *testing.T) {
 	t.Parallel()
 	const shared = "10.1.0.64-10.1.0.255"
 	s := newSyncer(t)
@@ -121,6 +162,6 @@ func TestKnownIssueSyncSendsARowAcrossASharedRecord(t *testing.T) {
 	s.r.Do(&entry.Transfer{From: s.holder, To: buyer, Range: must(number.Parse(upper)), KeepAssignments: true}, "ALICE", "BOB", "registrar")
 	s.change(entry.CodeCreateRecord, shared, "10.1.0.64/26", nil)
 	if _, err := s.compare(rowsOf(lower), Options{}); err == nil {
-		t.Skip("known issue: a row that partly overlaps the record is taken")
+		t.Error("a row that partly overlaps the record is taken")
 	}
 }

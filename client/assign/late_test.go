@@ -28,7 +28,7 @@ func TestLateStepCreatesNothingAcrossAPrunedRecord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLateStepRemovesWhatASyncLeftAlone(t *testing.T) {
+func TestLateStepRemovesNothingThatASyncKept(t *testing.T) {
 	for name, runs := range removals {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,13 +39,13 @@ func TestKnownIssueLateStepRemovesWhatASyncLeftAlone(t *testing.T) {
 			left := s.records()
 			s.deliver()
 			if now := s.records(); !maps.Equal(now, left) {
-				t.Skipf("known issue: the sync left %q, and the late steps made that %q", left, now)
+				t.Errorf("the sync left %q, and the late steps made that %q", left, now)
 			}
 		})
 	}
 }
 
-func TestKnownIssueEmptyCellsOvertakeNoLateStep(t *testing.T) {
+func TestLateStepChangesNoRowOfEmptyCells(t *testing.T) {
 	const empty = "10.1.0.0/28,,\n"
 	for name, mistaken := range map[string]string{"a value": rowA + rowB, "a deletion": rowB} {
 		t.Run(name, func(t *testing.T) {
@@ -57,8 +57,50 @@ func TestKnownIssueEmptyCellsOvertakeNoLateStep(t *testing.T) {
 			left := s.records()
 			s.deliver()
 			if now := s.records(); !maps.Equal(now, left) {
-				t.Skipf("known issue: the sync left %q, and the late steps made that %q", left, now)
+				t.Errorf("the sync left %q, and the late steps made that %q", left, now)
 			}
 		})
+	}
+}
+
+func TestLateDeletionSparesARowWithNoValues(t *testing.T) {
+	t.Parallel()
+	const bare = "10.1.0.0/28,,\n"
+	s, options := newSyncer(t), Options{Prune: true, EmptyCells: RemoveFields}
+	s.apply(s.plan(bare+rowB, options))
+	s.delay(s.plan(rowB, options))
+	s.apply(s.plan(bare+rowB, options))
+	s.deliver()
+	if now := s.records(); len(now) != 2 {
+		t.Errorf("the late step left %q", now)
+	}
+}
+
+func TestLateStepPublishesNoColumnThatASyncOmitted(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.apply(s.plan(rowA, Options{Omit: []string{"descr"}}))
+	s.delay(s.plan(rowA, Options{}))
+	s.apply(s.plan(rowA, Options{Omit: []string{"descr"}}))
+	s.deliver()
+	if got := s.field("10.1.0.1", "descr"); got != "" {
+		t.Errorf("the omitted field is %q", got)
+	}
+}
+
+func TestKeepingAFieldUndoesNoLaterEdit(t *testing.T) {
+	t.Parallel()
+	const name, emptied = "10.1.0.0/28", "10.1.0.0/28,A,\n"
+	s := newSyncer(t)
+	s.apply(s.plan(rowA, Options{}))
+	s.delay(s.plan(emptied, Options{EmptyCells: RemoveFields}))
+	keeping := s.plan(emptied, Options{EmptyCells: KeepFields})
+	s.apply(s.plan(name+",A,later\n", Options{}))
+	s.apply(keeping)
+	if got := s.field("10.1.0.1", "descr"); got != "later" {
+		t.Errorf("the saved field became %q", got)
+	}
+	if steps := s.plan(emptied, Options{EmptyCells: KeepFields}).Steps; len(steps) > 0 {
+		t.Errorf("the late step is settled, and yet a run takes: %s", steps[0].Op)
 	}
 }

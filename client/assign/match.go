@@ -18,8 +18,7 @@ type matching struct {
 	left  []state.Record
 	lines map[entry.Name]int
 
-	pruned   []state.Record
-	unlisted []entry.Name
+	pruned, unlisted []state.Record
 }
 
 func match(existing []state.Record, rows []Row, prune bool) matching {
@@ -28,6 +27,7 @@ func match(existing []state.Record, rows []Row, prune bool) matching {
 		lines[row.Range] = row.Line
 	}
 	m := matching{pieces: map[number.Range][]state.Record{}, lines: map[entry.Name]int{}}
+	var unlisted []state.Record
 	for _, piece := range existing {
 		_, byName := lines[piece.Name.Range]
 		line, byRange := lines[piece.Range]
@@ -37,26 +37,29 @@ func match(existing []state.Record, rows []Row, prune bool) matching {
 		case byRange:
 			m.pieces[piece.Range] = append(m.pieces[piece.Range], piece)
 			m.left, m.lines[piece.Name] = append(m.left, piece), line
-		case prune:
-			m.pruned = append(m.pruned, piece)
 		default:
-			m.left, m.unlisted = append(m.left, piece), append(m.unlisted, piece.Name)
+			unlisted = append(unlisted, piece)
 		}
 	}
-	m.spareListedRuns(lines)
+	unlisted = m.takeListedRuns(unlisted, lines)
+	if prune {
+		m.pruned = unlisted
+	} else {
+		m.left, m.unlisted = append(m.left, unlisted...), unlisted
+	}
 	return m
 }
 
-// spareListedRuns takes out of the pruned pieces each run that has the range of a row with no other piece.
-func (m *matching) spareListedRuns(lines map[number.Range]int) {
-	spared := map[entry.Name][]number.Range{}
-	for _, run := range runsOf(m.pruned) {
-		if _, listed := lines[run.Range]; listed && len(m.pieces[run.Range]) == 0 {
-			spared[run.Name] = append(spared[run.Name], run.Range)
+// takeListedRuns takes out of pieces each run that has the range of a row with no other piece.
+func (m *matching) takeListedRuns(pieces []state.Record, lines map[number.Range]int) []state.Record {
+	listed := map[entry.Name][]number.Range{}
+	for _, run := range runsOf(pieces) {
+		if _, isRow := lines[run.Range]; isRow && len(m.pieces[run.Range]) == 0 {
+			listed[run.Name] = append(listed[run.Name], run.Range)
 		}
 	}
-	m.pruned = slices.DeleteFunc(m.pruned, func(piece state.Record) bool {
-		for _, run := range spared[piece.Name] {
+	return slices.DeleteFunc(pieces, func(piece state.Record) bool {
+		for _, run := range listed[piece.Name] {
 			if run.Contains(piece.Range) {
 				m.pieces[run] = append(m.pieces[run], piece)
 				m.left, m.lines[piece.Name] = append(m.left, piece), lines[run]
@@ -74,28 +77,48 @@ func (m matching) isNamed(row Row) bool {
 	return slices.ContainsFunc(m.pieces[row.Range], func(piece state.Record) bool { return piece.Name == row.name() })
 }
 
-func gapsIn(row Row, pieces []state.Record) []number.Range {
-	covered := make([]number.Range, len(pieces))
-	for i, piece := range pieces {
-		covered[i] = piece.Range
+// leftovers returns the extents that will be left of the records that stay although no
+// row has their name. An extent may run on into the numbers of another holder.
+func (m matching) leftovers() (extents []placed) {
+	pruned := map[entry.Name][]number.Range{}
+	for _, run := range runsOf(m.pruned) {
+		pruned[run.Name] = append(pruned[run.Name], run.Range)
 	}
-	return row.Range.Without(number.Union(covered...))
+	type extentOf struct {
+		name entry.Name
+		at   number.Range
+	}
+	seen := map[extentOf]bool{}
+	for _, piece := range m.left {
+		if was := (extentOf{piece.Name, piece.Extent()}); !seen[was] {
+			seen[was] = true
+			for _, extent := range was.at.Without(pruned[piece.Name]) {
+				extents = append(extents, placed{m.lines[piece.Name], extent, true})
+			}
+		}
+	}
+	return extents
 }
 
-// leftovers returns the runs of the records that stay although no row has their name.
-func (m matching) leftovers() (runs []Row) {
-	for _, run := range runsOf(m.left) {
-		runs = append(runs, Row{Line: m.lines[run.Name], Range: run.Range})
+// kept returns the pieces that stay, each with the row that lists it.
+func (m matching) kept(rows []Row) (pieces []kept) {
+	for _, row := range rows {
+		for _, piece := range m.pieces[row.Range] {
+			pieces = append(pieces, kept{piece, row})
+		}
 	}
-	return runs
+	for _, piece := range m.unlisted {
+		pieces = append(pieces, kept{Record: piece})
+	}
+	return pieces
 }
 
 // after returns the ranges that must nest once the registry matches the rows.
-func (m matching) after(rows []Row) []Row {
+func (m matching) after(rows []Row) []placed {
 	ranges := m.leftovers()
 	for _, row := range rows {
 		if len(m.pieces[row.Range]) == 0 || m.isNamed(row) {
-			ranges = append(ranges, row)
+			ranges = append(ranges, placed{Line: row.Line, Range: row.Range})
 		}
 	}
 	return ranges
@@ -105,7 +128,7 @@ func (m matching) after(rows []Row) []Row {
 func (m matching) edits(rows []Row, options Options) (edits []Row) {
 	for _, row := range rows {
 		want := options.selectFields(row)
-		if len(gapsIn(row, m.pieces[row.Range])) > 0 {
+		if len(gapsIn(row.Range, m.pieces[row.Range])) > 0 {
 			edits = append(edits, Row{Line: row.Line, Fields: differences(nil, want)})
 		}
 		for _, piece := range m.pieces[row.Range] {
@@ -124,7 +147,8 @@ func runsOf(pieces []state.Record) (runs []state.Record) {
 			runs[last].Range.Last = piece.Range.Last
 			continue
 		}
-		runs = append(runs, state.Record{Name: piece.Name, Range: piece.Range})
+		piece.Fields = nil
+		runs = append(runs, piece)
 	}
 	return runs
 }

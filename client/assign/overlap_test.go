@@ -1,6 +1,7 @@
 package assign
 
 import (
+	"context"
 	"maps"
 	"testing"
 	"time"
@@ -47,11 +48,11 @@ func (s *syncer) plan(rows string, options Options) *Plan {
 	return p
 }
 
-// apply fails the test unless every step is saved.
+// apply fails the test if a step fails.
 func (s *syncer) apply(p *Plan) {
 	s.t.Helper()
 	for i, result := range p.Apply(s.t.Context(), s.c, trusttest.Key("ALICE")) {
-		if result.Err != nil {
+		if p.Steps[i].Failed(result) {
 			s.t.Fatalf("%s: %v", p.Steps[i].Op, result.Err)
 		}
 	}
@@ -64,6 +65,23 @@ func (s *syncer) deliver() {
 	s.slow.mu.Lock()
 	defer s.slow.mu.Unlock()
 	s.r.Submit(s.t.Context(), s.slow.held)
+}
+
+// An interleaver is a replica that does something before each request to save.
+type interleaver struct {
+	*servertest.Registry
+	before func()
+}
+
+func (i interleaver) Submit(ctx context.Context, batch []server.Submission) []server.Result {
+	i.before()
+	return i.Registry.Submit(ctx, batch)
+}
+
+func (s *syncer) through(before func()) *client.Client {
+	c := must(client.New(s.r.Trust, client.Options{Dir: s.t.TempDir(), Replicas: []string{servertest.Serve(s.t, interleaver{s.r, before}, server.Config{})}}))
+	s.t.Cleanup(func() { c.Close() })
+	return c
 }
 
 // records returns the fields of every piece.

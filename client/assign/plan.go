@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -30,12 +31,35 @@ type Plan struct {
 	earlier []*client.Batch
 	// reshaped are the records that the steps cut down to the pieces that rows list.
 	reshaped map[entry.Name]bool
+	// restored are the records that the steps make whole.
+	restored map[entry.Name]bool
+	special  map[*entry.RecordOp]special
+}
+
+// A special step is signed with a stamp of the plan's choosing, and is settled before the steps after it.
+type special struct {
+	stamp entry.Stamp
+	// needs are earlier steps. Unless all are saved, this one is not sent.
+	needs []*entry.RecordOp
+	// repeats means that the step writes again the fields that were read.
+	repeats bool
+	// rivalOf are noted steps. Whatever keeps this one out keeps them out too, if they have the same signers.
+	rivalOf []noted
 }
 
 // A Step is one change, and the line that asks for it, or 0 if the file does not list its assignment.
 type Step struct {
 	Line int
 	Op   *entry.RecordOp
+	// Precaution means that the file does not ask for the step. It only
+	// keeps out a change whose outcome an earlier run left unknown.
+	Precaution bool
+}
+
+// Failed reports whether a step's result leaves work for another run.
+// A precaution that the leader turns down does not: another change was there first.
+func (s Step) Failed(r client.Result) bool {
+	return r.Err != nil && (!s.Precaution || !isTurnedDown(r.Err))
 }
 
 // EmptyCells says what an empty cell does to a field that has a value.
@@ -78,7 +102,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}}
+	plan := &Plan{head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}, restored: map[entry.Name]bool{}, special: map[*entry.RecordOp]special{}}
 	sent, err := plan.readUnsettled(c, holder.ID)
 	if err != nil {
 		return nil, err
@@ -98,51 +122,68 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if plan.Public, err = checkEdits(found.edits(rows, options), options); err != nil {
 		return nil, err
 	}
-	plan.Unlisted = found.unlisted
+	for _, piece := range found.unlisted {
+		plan.Unlisted = append(plan.Unlisted, piece.Name)
+	}
 	if options.EmptyCells != RemoveFields {
 		options.EmptyCells = KeepFields // not even to overtake a step may an empty cell remove a value
 	}
 
 	plan.prune(found)
+	plan.restoreAll(found, rows)
+	edits := plan.edits(found, rows, sent, options)
+	plan.guard(sent, found.kept(rows), edits)
 	if options.Prune {
-		// The leader deletes only what exists, so it takes both steps to leave a higher stamp.
-		for _, name := range sent.unwanted(held, existing, rows, found) {
-			plan.add(0, entry.CodeCreateRecord, name, name.Range, nil)
-			plan.add(0, entry.CodeDeleteRecord, name, name.Range, nil)
-		}
+		plan.overtakeCreations(sent, sent.unwanted(held, existing, rows, found), found)
 	}
-	for _, row := range rows {
-		steps := len(plan.Steps)
-		pieces, want := found.pieces[row.Range], options.selectFields(row)
-		for _, piece := range pieces {
-			if fields := sent.overtake(piece, want); len(fields) > 0 {
-				plan.add(row.Line, entry.CodeEditRecord, piece.Name, piece.Range, fields)
-			}
-		}
-		// The leader refuses a gap that is only a part of the row. A creation that covered a
-		// piece too would pass, but would wipe whatever the same key has written there meanwhile.
-		for _, gap := range gapsIn(row, pieces) {
-			plan.add(row.Line, entry.CodeCreateRecord, row.name(), gap, differences(nil, want))
-		}
-		if len(plan.Steps) == steps {
-			plan.Unchanged++
-		}
-	}
+	plan.Steps = append(plan.Steps, edits...)
 	return plan, nil
 }
 
-func (p *Plan) add(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) {
-	p.Steps = append(p.Steps, Step{line, &entry.RecordOp{
+// edits returns the steps that give the rows their fields, and counts the rows that match already.
+func (p *Plan) edits(found matching, rows []Row, sent unsettled, options Options) (steps []Step) {
+	for _, row := range rows {
+		before := len(steps)
+		pieces, want := found.pieces[row.Range], options.selectFields(row)
+		for _, piece := range pieces {
+			if fields := sent.overtake(piece, want); len(fields) > 0 {
+				steps = append(steps, p.step(row.Line, entry.CodeEditRecord, piece.Name, piece.Range, fields))
+			}
+		}
+		if len(pieces) == 0 {
+			steps = append(steps, p.step(row.Line, entry.CodeCreateRecord, row.name(), row.Range, differences(nil, want)))
+		}
+		if len(steps) == before && !p.restored[row.name()] {
+			p.Unchanged++
+		}
+	}
+	return steps
+}
+
+func (p *Plan) step(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) Step {
+	return Step{Line: line, Op: &entry.RecordOp{
 		Action:    action,
 		Holder:    p.holder,
 		Name:      name,
 		Addresses: at,
 		Fields:    entry.NewFields(fields),
-	}})
+	}}
 }
 
-// prune deletes each run in one step, since what is left of one might not nest.
-// For the same reason, the records that keep a piece come last.
+func (p *Plan) add(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) *entry.RecordOp {
+	step := p.step(line, action, name, at, fields)
+	p.Steps = append(p.Steps, step)
+	return step.Op
+}
+
+func (p *Plan) addSpecial(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string, how special) *entry.RecordOp {
+	op := p.add(line, action, name, at, fields)
+	p.special[op] = how
+	return op
+}
+
+// prune deletes each run in one step, since what is left of one might not nest. For the
+// same reason, the records that keep a piece come last, and the inner of two comes first.
 func (p *Plan) prune(found matching) {
 	var parts []state.Record
 	for _, run := range runsOf(found.pruned) {
@@ -152,11 +193,14 @@ func (p *Plan) prune(found matching) {
 		}
 		p.add(0, entry.CodeDeleteRecord, run.Name, run.Range, nil)
 	}
+	slices.SortStableFunc(parts, func(a, b state.Record) int { return width(a.Extent()).Compare(width(b.Extent())) })
 	for _, run := range parts {
 		p.reshaped[run.Name] = true
 		p.add(0, entry.CodeDeleteRecord, run.Name, run.Range, nil)
 	}
 }
+
+func width(r number.Range) number.Number { return r.Last.Sub(r.First) }
 
 // differences leaves out what is already so, because a change vouches for
 // every field that it names.

@@ -43,8 +43,9 @@ func TestRepeatedFieldStopsNoSync(t *testing.T) {
 	s := newSyncer(t)
 	s.change(entry.CodeCreateRecord, whole, whole, entry.Fields{}.With("e-mail", "noc@example.net"))
 	s.lose(whole, "10.1.0.128/25")
-	if _, err := s.compare(rowsOf(whole), Options{}); err != nil {
-		t.Error(err)
+	s.match(Options{}, whole)
+	if got := s.field("10.1.0.1", "e-mail"); got != "noc@example.net" {
+		t.Errorf("the field with no column is %q", got)
 	}
 }
 
@@ -101,7 +102,7 @@ func TestPartIsPrunedAfterTheRecordThatTheRestWouldCross(t *testing.T) {
 	s.match(Options{Prune: true}, "10.1.0.0/25")
 }
 
-func TestKnownIssueLateCreationDoublesAListedPiece(t *testing.T) {
+func TestLateCreationDoesNotDoubleAListedPiece(t *testing.T) {
 	t.Parallel()
 	const piece = "10.1.0.0/25"
 	s := newSyncer(t)
@@ -111,11 +112,11 @@ func TestKnownIssueLateCreationDoublesAListedPiece(t *testing.T) {
 	s.match(Options{Prune: true}, piece)
 	s.deliver()
 	if pieces := must(s.c.Assignments(t.Context(), must(number.Parse(whole)))); len(pieces) != 1 {
-		t.Skipf("known issue: one row has left %d pieces", len(pieces))
+		t.Errorf("one row has left %d pieces", len(pieces))
 	}
 }
 
-func TestKnownIssuePruningPartsOfTwoNestedRecordsTakesTwoRuns(t *testing.T) {
+func TestOneRunPrunesPartsOfTwoNestedRecords(t *testing.T) {
 	t.Parallel()
 	s := newSyncer(t)
 	s.create(whole)
@@ -124,7 +125,7 @@ func TestKnownIssuePruningPartsOfTwoNestedRecordsTakesTwoRuns(t *testing.T) {
 	s.split(across, "10.1.0.64/26")
 	for _, result := range s.plan(rowsOf("10.1.0.0/25", "10.1.0.64/26"), Options{Prune: true}).Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
 		if result.Err != nil {
-			t.Skipf("known issue: %v", result.Err)
+			t.Errorf("%v", result.Err)
 		}
 	}
 }

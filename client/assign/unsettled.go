@@ -1,6 +1,7 @@
 package assign
 
 import (
+	"errors"
 	"slices"
 
 	"meridian.example/cadastre/client"
@@ -15,12 +16,19 @@ import (
 // also make a mistake that the file has since corrected. So the later run overtakes
 // it: it writes what the file wants with a higher stamp, and the leader refuses the old step.
 
-// unsettled holds the steps of earlier runs that may yet be saved, by their record.
-type unsettled map[entry.Name][]*entry.RecordOp
+// A noted step is one that an earlier run sent, and that may yet be saved.
+type noted struct {
+	*entry.Change
+	op *entry.RecordOp
+}
+
+// unsettled holds the noted steps by their record, in the order of their stamps.
+type unsettled map[entry.Name][]noted
 
 // readUnsettled returns the holder's noted steps, and keeps their notes for Apply to remove.
 func (p *Plan) readUnsettled(c *client.Client, holder entry.HolderID) (unsettled, error) {
 	batches, err := c.Pending().Batches()
+	context := c.DraftAt(p.head, nil).Context
 	steps := unsettled{}
 	for _, batch := range batches {
 		if !slices.Contains(batch.Changes[0].Parties(), holder) {
@@ -28,31 +36,53 @@ func (p *Plan) readUnsettled(c *client.Client, holder entry.HolderID) (unsettled
 		}
 		p.earlier = append(p.earlier, batch)
 		for _, change := range batch.Changes {
-			if op, ok := change.Op.(*entry.RecordOp); ok {
-				steps[op.Name] = append(steps[op.Name], op)
+			if op, ok := change.Op.(*entry.RecordOp); ok && change.Context == context && !p.hasExpired(change) {
+				steps[op.Name] = append(steps[op.Name], noted{change, op})
 			}
 		}
+	}
+	for _, list := range steps {
+		slices.SortFunc(list, func(a, b noted) int { return a.Stamp.Compare(b.Stamp) })
 	}
 	return steps, err
 }
 
+func (p *Plan) hasExpired(change *entry.Change) bool {
+	return p.head.Tree.Size > change.Stamp.Seen+rules.Window
+}
+
 // forgetOvertaken removes from the notes the steps that can no longer be saved.
 // The rest stay, even if this plan agrees with them, since the next file may not.
-func (p *Plan) forgetOvertaken(results []client.Result) {
+func (p *Plan) forgetOvertaken(changes []*client.Change, results []client.Result) {
 	if len(p.earlier) == 0 {
 		return
 	}
-	saved := map[entry.Name][]*entry.RecordOp{}
+	saved := map[entry.Name][]noted{}
+	lost := map[*entry.Change]bool{}
 	for i, step := range p.Steps {
 		if results[i].Err == nil {
-			saved[step.Op.Name] = append(saved[step.Op.Name], step.Op)
+			saved[step.Op.Name] = append(saved[step.Op.Name], noted{changes[i].Change, step.Op})
+		}
+		for _, late := range p.special[step.Op].rivalOf {
+			if isTurnedDown(results[i].Err) && haveSameSigners(changes[i].Change, late.Change) {
+				lost[late.Change] = true
+			}
 		}
 	}
 	p.forget(func(change *entry.Change) bool {
 		op, ok := change.Op.(*entry.RecordOp)
-		return !ok || p.head.Tree.Size > change.Stamp.Seen+rules.Window ||
-			slices.ContainsFunc(saved[op.Name], func(later *entry.RecordOp) bool { return outranks(later, op) })
+		return !ok || p.hasExpired(change) || lost[change] ||
+			slices.ContainsFunc(saved[op.Name], func(later noted) bool { return !later.Stamp.Less(change.Stamp) && outranks(later.op, op) })
 	})
+}
+
+func isTurnedDown(err error) bool {
+	refusal, ok := errors.AsType[*client.RefusedError](err)
+	return ok && !refusal.Temporary
+}
+
+func haveSameSigners(a, b *entry.Change) bool {
+	return slices.EqualFunc(a.Signatures, b.Signatures, func(x, y entry.Signature) bool { return x.Key == y.Key })
 }
 
 // forget removes some steps from the notes of earlier runs.
@@ -89,7 +119,8 @@ func outranks(later, earlier *entry.RecordOp) bool {
 // of another run that is still going, and overtaking it would undo a saved change.
 func (u unsettled) overtake(piece state.Record, want map[string]string) map[string]string {
 	fields := differences(piece.Fields, want)
-	for _, op := range u[piece.Name] {
+	for _, step := range u[piece.Name] {
+		op := step.op
 		if !op.Addresses.Overlaps(piece.Range) {
 			continue
 		}
@@ -103,8 +134,8 @@ func (u unsettled) overtake(piece state.Record, want map[string]string) map[stri
 	return fields
 }
 
-// unwanted returns the records that an unsettled step would create, and that neither the file nor
-// the registry has. One that the leader would refuse even after pruning is left out.
+// unwanted returns the records that an unsettled step would create, and that the registry
+// lacks and the plan does not create. One that the leader would refuse even after pruning is left out.
 func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows []Row, found matching) (names []entry.Name) {
 	known := map[entry.Name]bool{}
 	for _, piece := range existing {
@@ -112,20 +143,19 @@ func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows [
 	}
 	staying := found.leftovers()
 	for _, row := range rows {
-		known[row.name()] = true
+		if len(found.pieces[row.Range]) == 0 {
+			known[row.name()] = true
+		}
 		if found.isNamed(row) {
-			staying = append(staying, row)
+			staying = append(staying, placed{Range: row.Range})
 		}
 	}
-	for name, ops := range u {
-		creates := slices.ContainsFunc(ops, func(op *entry.RecordOp) bool {
-			return op.Action == entry.CodeCreateRecord && op.Addresses == name.Range
-		})
-		if !creates || known[name] {
+	for name, steps := range u {
+		if known[name] || !slices.ContainsFunc(steps, noted.createsRecord) {
 			continue
 		}
 		isHeld := slices.ContainsFunc(held, func(r number.Range) bool { return r.Contains(name.Range) })
-		crossed := slices.ContainsFunc(staying, func(r Row) bool {
+		crossed := slices.ContainsFunc(staying, func(r placed) bool {
 			return r.Range.Overlaps(name.Range) && !r.Range.Contains(name.Range) && !name.Range.Contains(r.Range)
 		})
 		if isHeld && !crossed {
@@ -134,4 +164,22 @@ func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows [
 	}
 	slices.SortFunc(names, entry.Name.Compare)
 	return names
+}
+
+func (n noted) createsRecord() bool {
+	return n.op.Action == entry.CodeCreateRecord && n.op.Addresses == n.op.Name.Range
+}
+
+// overtakeCreations creates each record and deletes it. The leader
+// deletes only what exists, so it takes both steps to leave a higher stamp.
+func (p *Plan) overtakeCreations(sent unsettled, names []entry.Name, found matching) {
+	for _, name := range names {
+		if len(found.pieces[name.Range]) == 0 {
+			p.add(0, entry.CodeCreateRecord, name, name.Range, nil)
+			p.add(0, entry.CodeDeleteRecord, name, name.Range, nil)
+			continue
+		}
+		// A row has this range, so the record is not to be pruned if it is saved first.
+		p.rivalCreation(slices.DeleteFunc(slices.Clone(sent[name]), func(n noted) bool { return !n.createsRecord() }))
+	}
 }

@@ -28,10 +28,11 @@ type recordSync struct {
 }
 
 type syncStep struct {
-	Line    int         `json:"line,omitempty"`
-	Says    string      `json:"says"`
-	Outcome api.Outcome `json:"outcome,omitempty"`
-	Error   string      `json:"error,omitempty"`
+	Line       int         `json:"line,omitempty"`
+	Says       string      `json:"says"`
+	Precaution bool        `json:"precaution,omitempty"`
+	Outcome    api.Outcome `json:"outcome,omitempty"`
+	Error      string      `json:"error,omitempty"`
 }
 
 type syncResult struct {
@@ -89,7 +90,7 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	}
 	result := syncResult{Steps: []syncStep{}, Unchanged: plan.Unchanged, Unlisted: plan.Unlisted, Public: plan.Public}
 	for _, step := range plan.Steps {
-		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String()})
+		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String(), Precaution: step.Precaution})
 	}
 	if !s.dryRun {
 		err = s.apply(cmd, c, plan, &result)
@@ -119,13 +120,13 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 	for i, r := range results {
 		step := &result.Steps[i]
 		step.Outcome = client.OutcomeOf(r.Err)
-		if r.Err != nil {
-			step.Error = r.Err.Error()
-			if client.OutcomeOf(worst) != api.Unknown {
-				worst = r.Err
-			}
-		} else {
+		if r.Err == nil {
 			result.Saved++
+			continue
+		}
+		step.Error = r.Err.Error()
+		if plan.Steps[i].Failed(r) && client.OutcomeOf(worst) != api.Unknown {
+			worst = r.Err
 		}
 	}
 	if worst != nil {
@@ -145,6 +146,9 @@ func (s *recordSync) saveReceipts(receipts []*receipt.Receipt) error {
 func (s *recordSync) print(w io.Writer, result syncResult) {
 	for _, step := range result.Steps {
 		fmt.Fprintln(w, step.Says)
+		if step.Precaution {
+			fmt.Fprintln(w, "  (only to keep out a change whose outcome an earlier run left unknown)")
+		}
 		if step.Error != "" {
 			fmt.Fprintf(w, "  %s\n", step.Error)
 		}

@@ -9,7 +9,7 @@ Rows were checked against pieces too, so a row that nests was turned down, and o
 
 **Fix.** Both use the runs that stay, and take a record that a row names as whole.
 
-**Still open.** A random test showed that a late creation also lands if a row has its range but lists a piece of another record.
-Overtaking that could delete a listed record, so it was undone: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md).
+A random test showed that a late creation also lands if a row has its range but lists a piece of another record. The first way of overtaking that could delete a listed record, and was undone:
+see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md). The second creates the record under the late step's own stamp, and deletes it only if that was saved: see [equal stamps](../equal-stamps.md).
 
-**Test.** `TestLateCreationInsideASplitRecordIsOvertaken`, `TestDoomedCreationAcrossASplitRecordFailsNoSync`, `TestRowIsCheckedAgainstRecordsAndNotTheirParts`, `TestKnownIssueLateCreationDoublesAListedPiece`.
+**Test.** `TestLateCreationInsideASplitRecordIsOvertaken`, `TestDoomedCreationAcrossASplitRecordFailsNoSync`, `TestRowIsCheckedAgainstRecordsAndNotTheirParts`, `TestLateCreationDoesNotDoubleAListedPiece`.

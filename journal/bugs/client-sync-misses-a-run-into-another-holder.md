@@ -7,6 +7,6 @@ Release 0.4.0 does the same.
 
 **Cause.** The client reads pieces cut to the holder's numbers, so it judges a shorter run than the leader does.
 
-**Still open.** No fix was tried. Nothing is lost, and three rounds of fixes to the plan had each brought a worse bug.
+**Fix.** Each proven piece carries its whole extent. The check uses that, less what the plan prunes.
 
-**Test.** `TestKnownIssueSyncSendsARowAcrossASharedRecord`.
+**Test.** `TestRowAcrossASharedRecordStopsTheSync`.

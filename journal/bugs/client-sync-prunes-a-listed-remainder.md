@@ -8,6 +8,6 @@
 
 **Fix.** A run that would be pruned is kept and edited, if it has the range of a row that lists nothing else.
 
-**Still open.** Without `--prune` such a row makes a second record, and nothing is lost. That was left, so that no run overwrites what 0.4.0 left alone.
+At first that held only under `--prune`, and without it the row made a second record. Now a run is matched either way, as a single piece always was.
 
-**Test.** `TestPruningKeepsAListedRemainderInTwoParts`, and `TestKnownIssueSyncDoublesARemainderInTwoParts` for what is open.
+**Test.** `TestPruningKeepsAListedRemainderInTwoParts`, and `TestRowListsARemainderInTwoParts`.

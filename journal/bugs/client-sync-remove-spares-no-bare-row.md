@@ -6,6 +6,6 @@
 
 **Cause.** `overtake` writes the differences between what was sent and what is wanted. A deletion sends no fields, so an empty cell is no difference.
 
-**Fix.** Open, and not attempted. Three rounds of fixes to the planner had each brought a worse bug.
+**Fix.** An edit that changes nothing outranks the deletion: see [equal stamps](../equal-stamps.md).
 
-**Test.** The script of this name in `internal/e2e/known`, which is expected to fail.
+**Test.** `TestLateDeletionSparesARowWithNoValues`.

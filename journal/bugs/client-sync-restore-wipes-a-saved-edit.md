@@ -13,6 +13,7 @@ and the pair of steps with which `--prune` overtook a creation at a listed piece
 A noted deletion or creation is overtaken by an edit of the file's columns. The belief that only a creation outranks those was wrong: both must be fresh for every field.
 An empty cell writes nothing without `--empty-cells remove`, and `--prune` leaves alone any name that a row has.
 
-**Still open.** Three lesser bugs of 0.4.0 are back: `TestKnownIssueSyncCannotRestoreALostPart`, `TestKnownIssueEmptyCellsOvertakeNoLateStep` and `TestKnownIssueLateCreationDoublesAListedPiece`.
+That brought back three lesser bugs of 0.4.0. They were fixed later with [equal stamps](../equal-stamps.md), and a restoration that reads twice.
+`TestPruningDeletesNoListedRecordThatWasOnItsWay` then came to judge the outcome, where it had judged the plan.
 
-**Test.** `TestSyncWipesNoEditThatWasOnItsWay`, `TestPruningDeletesNoListedRecordThatWasOnItsWay`.
+**Test.** `TestRestoringWipesNoSavedEdit`, `TestSyncWipesNoEditThatWasOnItsWay`, `TestPruningDeletesNoListedRecordThatWasOnItsWay`.

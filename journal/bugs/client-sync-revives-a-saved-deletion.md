@@ -9,6 +9,6 @@ Both exited 0, and the record was back. `--empty-cells keep` put back a removed 
 The notes also hold the steps of a run that is still going.
 
 **Fix.** That part of the fix is undone. The old bug is the lesser one: a removal that the holder asked for, and was told might still arrive, arrives after a run that asked for nothing there.
-A lock on the notes of a running sync might mend both, and was not tried.
+[Equal stamps](../equal-stamps.md) later mended both.
 
-**Test.** `TestSyncDoesNotBringBackWhatAnOverlappingOneRemoved`. `TestKnownIssueLateStepRemovesWhatASyncLeftAlone` shows the old bug.
+**Test.** `TestSyncDoesNotBringBackWhatAnOverlappingOneRemoved`. `TestLateStepRemovesNothingThatASyncKept` is for the old bug.

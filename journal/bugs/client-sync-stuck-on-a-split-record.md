@@ -9,8 +9,8 @@ A row that nests only in a restored record was refused once if it came earlier i
 
 **Fix.** One step deletes a run. Records that keep a piece are cut last: a random test showed that they too were refused once.
 
-**Still open.** The half of the fix that restored records was undone: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md). So the find's script still fails, at restoring.
-And if `--prune` cuts two nested records down to listed pieces, one step may be refused until the next run.
+The half of the fix that restored records was [undone](client-sync-restore-wipes-a-saved-edit.md), and later [done again](../equal-stamps.md).
+If `--prune` cut two nested records down to listed pieces, one step was still refused until the next run. The inner record is now cut first.
 
 **Test.** `TestSyncPrunesASplitRecordAroundAnother` and `TestPartIsPrunedAfterTheRecordThatTheRestWouldCross`.
-What is open has `TestKnownIssueSyncCannotRestoreALostPart` and `TestKnownIssuePruningPartsOfTwoNestedRecordsTakesTwoRuns`.
+The rest have `TestSyncRestoresALostPart` and `TestOneRunPrunesPartsOfTwoNestedRecords`.

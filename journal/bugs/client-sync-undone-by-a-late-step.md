@@ -12,6 +12,6 @@ they were compared with the notes, and unlisted records were never compared.
 
 Overtaking every noted step to whatever the run leaves alone was rejected. A run of another file that is still going has its steps in the notes too, and its saved values would be put back.
 
-**Partly undone.** Writing a kept field or record again had the same fault: see [client-sync-revives-a-saved-deletion](client-sync-revives-a-saved-deletion.md). Those two kinds are open again.
+**Partly undone.** Writing a kept field or record again had the same fault: see [client-sync-revives-a-saved-deletion](client-sync-revives-a-saved-deletion.md). Those two kinds are now kept out with [equal stamps](../equal-stamps.md).
 
-**Test.** `TestLateStepCreatesNothingAcrossAPrunedRecord`, and `TestKnownIssueLateStepRemovesWhatASyncLeftAlone` for what is open.
+**Test.** `TestLateStepCreatesNothingAcrossAPrunedRecord`, and `TestLateStepRemovesNothingThatASyncKept` for those two.

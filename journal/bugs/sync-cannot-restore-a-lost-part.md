@@ -6,7 +6,7 @@
 
 **Cause.** The plan created the record at the gap alone. The leader takes a creation at part of a name only where some of the record exists.
 
-**Still open.** The fix made the creation cover the gap and a piece beside it, or the whole record, and repeat the fields that it had read.
-That could wipe a saved edit, so it was undone: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md). The row is refused, as in 0.4.0.
+**Fix.** The first made the creation cover the gap and a piece beside it, or the whole record, and repeat the fields that it had read.
+That could wipe a saved edit, so it was undone: see [client-sync-restore-wipes-a-saved-edit](client-sync-restore-wipes-a-saved-edit.md). The second sends a marker, reads again, and creates under the lowest stamp of its head: see [equal stamps](../equal-stamps.md).
 
-**Test.** `TestKnownIssueSyncCannotRestoreALostPart`.
+**Test.** `TestSyncRestoresALostPart`.

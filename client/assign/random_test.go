@@ -1,0 +1,94 @@
+package assign
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
+)
+
+// Runs of random files leave their steps on the way, and some arrive. A last run that prunes and
+// succeeds must leave a registry that matches its file, and that none of the other steps can change.
+func TestNoLateStepChangesWhatAPruningSyncLeft(t *testing.T) {
+	ranges := []string{whole, lower, upper, "10.1.0.0/26", "10.1.1.0/28"}
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newSyncer(t), rand.New(rand.NewPCG(seed, 0))
+			pick := func(from ...string) string { return from[random.IntN(len(from))] }
+			draw := func() (string, Options) {
+				var file strings.Builder
+				for _, i := range random.Perm(len(ranges))[:1+random.IntN(len(ranges))] {
+					fmt.Fprintf(&file, "%s,%s,%s\n", ranges[i], pick("", "A", "B"), pick("", "a", "b"))
+				}
+				return file.String(), Options{Prune: true, EmptyCells: EmptyCells(pick("keep", "remove"))}
+			}
+			s.create(whole)
+			if random.IntN(2) == 0 {
+				s.split(whole, pick(lower, "10.1.0.0/26"))
+			}
+			if random.IntN(3) == 0 {
+				s.lose(whole, upper)
+			}
+			var onTheirWay []server.Submission
+			for range 3 {
+				plan := s.plan(draw())
+				if random.IntN(3) == 0 {
+					s.apply(plan)
+					continue
+				}
+				onTheirWay = append(onTheirWay, s.abandon(plan, random)...)
+			}
+
+			file, options := draw()
+			s.apply(s.plan(file, options))
+			left := s.cells()
+			random.Shuffle(len(onTheirWay), func(i, j int) { onTheirWay[i], onTheirWay[j] = onTheirWay[j], onTheirWay[i] })
+			for _, change := range onTheirWay {
+				s.r.Submit(t.Context(), []server.Submission{change})
+			}
+			if now := s.cells(); !maps.Equal(now, left) {
+				t.Errorf("the sync left %q, and the late steps made that %q", left, now)
+			}
+			for _, step := range s.plan(file, options).Steps {
+				t.Errorf("the file was synced, and yet it takes: %s", step.Op)
+			}
+		})
+	}
+}
+
+// abandon notes and returns the steps of a plan, as a run that is killed leaves them. Some are saved.
+func (s *syncer) abandon(p *Plan, random *rand.Rand) (sent []server.Submission) {
+	saved := map[*entry.RecordOp]bool{}
+	for _, step := range p.Steps {
+		change, err := p.draft(s.t.Context(), s.c, step.Op, saved)
+		if err != nil {
+			continue
+		}
+		change.Sign(trusttest.Key("ALICE"))
+		must(s.c.Pending().KeepBatch([]*entry.Change{change.Change}))
+		sent = append(sent, server.Submission{Change: change.Change})
+		if random.IntN(3) == 0 {
+			saved[step.Op] = s.r.Submit(s.t.Context(), sent[len(sent)-1:])[0].Outcome == api.Saved
+		}
+	}
+	return sent
+}
+
+// cells returns the fields of every record at every 16th number. A late step that writes what is there may split a piece.
+func (s *syncer) cells() map[string]string {
+	cells := map[string]string{}
+	for _, piece := range must(s.c.Assignments(s.t.Context(), must(number.Parse("10.1.0.0/16")))) {
+		for at := piece.Range.First; !piece.Range.Last.Less(at); at = at.Add(number.From64(16)) {
+			cells[fmt.Sprint(piece.Name, " at ", number.Single(piece.Range.Family, at))] = entry.NewFields(piece.Fields).String()
+		}
+	}
+	return cells
+}
