@@ -98,8 +98,8 @@ func (r *run) reportOnce() {
 
 func (p *pipeline) playRemotely(ctx context.Context) error {
 	// The chunks between the holdings and the judge cover the time that shards take to answer.
-	const mostInFlight = 1 << 30
-	q := newChunkQueue(p.plan, 0, int(min(memory.Allowed()/4, mostInFlight)), p.reportDocuments)
+	const mostRemote = 1 << 30
+	q := newChunkQueue(p.plan, 0, int(min(memory.Allowed()/4, mostRemote)), p.reportDocuments)
 	q.least = segment.Size
 	taken := make(chan *stage.Chunk)
 	fillers := []filler{func(ctx context.Context) error { return p.admit(ctx, q, taken) }}

@@ -29,7 +29,7 @@ type pendingChunk struct {
 }
 
 // A chunkQueue is the chunks between the scan and the judge. It puts them in order, and
-// holds the scanners back when they take too much memory. It is a scan.Sink and a scan.Splitter.
+// holds the scanners back when they take too much memory. It is a scan.Sink, Splitter and Rationer.
 type chunkQueue struct {
 	plan   *stage.Plan
 	budget int
@@ -43,6 +43,8 @@ type chunkQueue struct {
 	changed *sync.Cond
 	// used is the memory of the chunks in flight, and of the skips that they gave.
 	used int
+	// excess is the part of that by which chunks pass largeChunk.
+	excess int
 	// Entries before ordered have gone on to the holdings, and those before done have passed every stage.
 	ordered, done uint64
 	// Entries before replaced are in stand-ins, or done.
@@ -55,6 +57,17 @@ type chunkQueue struct {
 
 // usualChunk is about the memory of a chunk of ordinary changes.
 const usualChunk = 6 << 20
+
+// The budget goes by the cores, and a chunk is admitted before its size is known. So what an
+// intruder's chunks take beyond largeChunk has an allowance of its own, which is the same on
+// any machine. The oldest few may pass it, so that the stages still overlap.
+const (
+	largeChunk = 2 * usualChunk
+	mostExcess = 512 << 20
+	fewOldest  = 3
+)
+
+func excessOf(size int) int { return max(0, size-largeChunk) }
 
 // newChunkQueue returns a chunkQueue from the entry at start, which lasts until stop is called.
 func newChunkQueue(plan *stage.Plan, start uint64, budget int, inspect func(*stage.Chunk, []Document)) *chunkQueue {
@@ -91,7 +104,7 @@ func (q *chunkQueue) hasRoom(first uint64) bool {
 func (q *chunkQueue) HasRoom(first uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !q.hasRoom(first) {
+	if !q.hasRoom(first) || q.excess > mostExcess/2 {
 		return false
 	}
 	q.reserve(first)
@@ -138,17 +151,39 @@ func (q *chunkQueue) AwaitTurn(_ context.Context, c *stage.Chunk) {
 	q.await(func() bool { return q.done == c.First })
 }
 
+// AwaitRoom implements scan.Rationer.
+func (q *chunkQueue) AwaitRoom(c *stage.Chunk, oldest uint64, size int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	p := q.taken[c.First]
+	ok := q.await(func() bool {
+		more := excessOf(size) - excessOf(p.charged)
+		return more <= 0 || q.excess+more <= mostExcess || oldest < q.done+fewOldest*ChunkSize
+	})
+	q.charge(p, max(size, usualChunk))
+	return ok
+}
+
+// hasLarge reports whether large chunks take much of their allowance.
+func (q *chunkQueue) hasLarge() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.excess > mostExcess/4
+}
+
 // Filled implements scan.Sink.
 func (q *chunkQueue) Filled(c *stage.Chunk) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	// The holdings parse the ordered entries, and make tasks and effects of the routines.
-	const parsed, eachRoutine = 3, 160
-	q.charge(q.taken[c.First], c.Memory()+parsed*len(c.Ordered)+eachRoutine*len(c.Routines.List))
+	q.charge(q.taken[c.First], c.MemoryInFlight())
 }
 
 func (q *chunkQueue) charge(p *pendingChunk, size int) {
+	if excessOf(size) < excessOf(p.charged) {
+		q.changed.Broadcast()
+	}
 	q.used += size - p.charged
+	q.excess += excessOf(size) - excessOf(p.charged)
 	p.charged = size
 }
 
@@ -248,6 +283,7 @@ func (q *chunkQueue) awaitStandIns(first uint64) {
 
 func (q *chunkQueue) takeBack(p *pendingChunk) {
 	q.used -= p.charged
+	q.excess -= excessOf(p.charged)
 	if !p.huge && !p.standsIn && p.charged < 4*usualChunk {
 		p.Words = nil
 		q.free = append(q.free, p)

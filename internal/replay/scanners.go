@@ -12,6 +12,9 @@ import (
 // scannerMemory is the most that a scanner takes for one hostile chunk, unless it awaits its turn.
 const scannerMemory = 256 << 20
 
+// mostInFlight bounds the memory of ordinary chunks, however many the cores.
+const mostInFlight = 2560 << 20
+
 // play passes the entries from start up to p.end through every stage.
 func (p *pipeline) play(ctx context.Context, start uint64) error {
 	defer memory.Frugal()()
@@ -19,7 +22,7 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	scanners := max(1, min(p.Workers, allowed/2/scannerMemory))
 	// Each scanner holds a span until its signatures are settled. The spare half keeps
 	// them busy while one slow span holds up the rest.
-	longest := max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), allowed/4/usualChunk*2/3/scanners))
+	longest := max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), min(allowed/4, mostInFlight)/usualChunk*2/3/scanners))
 	chunks := scanners*longest*3/2 + 4
 	q := newChunkQueue(p.plan, start, chunks*usualChunk, p.reportDocuments)
 	q.pieceBytes = p.pieceBytes
@@ -31,7 +34,7 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	}
 	// The spans that wait here are being read ahead, which takes a distant source three round trips.
 	spans := make(chan span, 2+scanners/2)
-	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, start, scanners, longest, spans) }}
+	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, q, start, scanners, longest, spans) }}
 	for n := range scanners {
 		// One scanner for each shard gives way to it. If all did, the other cores would stand idle.
 		givesWay := n < len(p.shards)
@@ -53,13 +56,18 @@ type span struct{ first, end uint64 }
 
 // cut sends the log's spans, in order. They are short at both ends of the log, so that
 // the later stages start early, and the scanners finish together.
-func (p *pipeline) cut(ctx context.Context, start uint64, scanners, longest int, spans chan<- span) error {
+func (p *pipeline) cut(ctx context.Context, q *chunkQueue, start uint64, scanners, longest int, spans chan<- span) error {
 	defer close(spans)
 	for first := start; first < p.end; {
 		fromEnds := min(first-start, (p.end-first)/2) / ChunkSize / uint64(scanners)
 		chunks := max(1, min(uint64(longest), fromEnds))
+		// Only the oldest few of large chunks have room. Those should not all be one scanner's, and the rest need not be read ahead.
+		large := q.hasLarge()
+		if large {
+			chunks = 1
+		}
 		end := min(p.end, (first/ChunkSize+chunks)*ChunkSize, first&^(segment.Size-1)+segment.Size)
-		if p.Stored != nil {
+		if p.Stored != nil && !large {
 			p.Stored.Expect(ctx, first/ChunkSize, end/ChunkSize)
 		}
 		select {

@@ -6,8 +6,14 @@
 
 **Cause.** The list for review was bounded by count alone.
 
-**Fix.** It keeps the newest changes that also fit in 32 MiB. `reviewable` still counts them all, and `explain key:` lists them all.
+**Fix.** The findings keep only what also fits in 32 MiB. `reviewable` still counts them all, and `explain key:` lists them all.
 
-The find's script, whose bound is 3,584 MiB, still fails on 32 cores: the audit took 3,909 MiB, against 3,357 on 20 cores and about 2,150 twice on 10. The files stay bounded. So memory seems to grow with the cores. That is open, and no test shows it.
+The find's script, whose bound is 3,584 MiB, then still failed on 32 cores, with 3,909 to 4,956 MiB. That had a second cause. The replay admits a chunk before it knows its size, so each core decoded one of the intruder's, and the budget for chunks in flight went by the cores too.
 
-**Test.** `TestTheReviewListIsBoundedInBytes` in `internal/replay`.
+A scanner now asks for room as its chunk grows, and before it calls a reader. What chunks take beyond 12 MiB shares 512 MiB on any machine, and only the oldest three may pass that. The budget for ordinary chunks stops growing at 2.5 GiB. The script takes about 3,050 MiB on 32 cores, 2,660 on 64 and 2,050 on 10. What still goes by the cores is the stored bytes that are read ahead, at up to 18 MiB a chunk.
+
+Making every large chunk wait for its turn was rejected: a registry with long fields would be replayed on one core. The cost is that only about seven chunks at once come through readers, which serve damaged and partial chunks.
+
+The list for review has since [moved to disk](review-list-and-upkeep-documents.md).
+
+**Test.** `TestMoreCoresHoldNoMoreOfAnIntrudersLargeChunks` in `internal/replay`, and `TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview` in `internal/audit`.

@@ -27,11 +27,17 @@ var errCrowded = errors.New("the chunk has too many signatures for one batch")
 
 // scan fills the sorter's chunk from p, and reports whether p has the true hash. If
 // so it leaves the signatures queued. If not, none is queued and the chunk is worthless.
-func (k *packed) scan(s *sorter, p *segment.Packed, want entry.Hash) bool {
+// It calls grown after each run of entries.
+func (k *packed) scan(s *sorter, p *segment.Packed, want entry.Hash, grown func() error) bool {
 	if s.isFresh(0) { // hints count signatures from the start of the chunk
 		s.verifier.UseHints(p.Hints)
 	}
-	got, err := k.walker.Walk(p, func(run *segment.Run) error { return k.add(s, run) })
+	got, err := k.walker.Walk(p, func(run *segment.Run) error {
+		if err := k.add(s, run); err != nil {
+			return err
+		}
+		return grown()
+	})
 	if err != nil || entry.Hash(got) != want {
 		s.verifier.Discard()
 		s.queued = s.queued[:0]

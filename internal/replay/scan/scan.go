@@ -35,6 +35,20 @@ type Splitter interface {
 	PutPiece(ctx context.Context, c *stage.Chunk) error
 }
 
+// A Rationer is a Sink that must be asked for more memory than a chunk usually takes.
+type Rationer interface {
+	// AwaitRoom waits until c may take size bytes in all, and reports false if the replay has ended.
+	// The caller's oldest chunk that it has not put, which may be c, begins at oldest.
+	AwaitRoom(c *stage.Chunk, oldest uint64, size int) bool
+}
+
+const (
+	// mostRead is about the most that a Reader takes for a chunk without awaiting its turn.
+	mostRead = 128 << 20
+	// usualRead is more than the entries of an ordinary chunk take.
+	usualRead = 24 << 20
+)
+
 // A Scanner scans spans of the log, on one goroutine. Keep it for the next span.
 type Scanner struct {
 	Plan *stage.Plan
@@ -86,7 +100,7 @@ func (s *Scanner) span(ctx context.Context, first, end uint64, sink Sink) error 
 
 // fill scans c, and either leaves it unsettled or puts it.
 func (s *Scanner) fill(ctx context.Context, c *stage.Chunk, sink Sink) error {
-	if s.fromStored(ctx, c, true) {
+	if s.fromStored(ctx, c, sink, true) {
 		s.unsettled = append(s.unsettled, c)
 		sink.Filled(c)
 		return nil
@@ -110,7 +124,7 @@ func (s *Scanner) settle(ctx context.Context, sink Sink) error {
 	failed := s.sorter.verifier.Settle()
 	for id, c := range s.unsettled {
 		// A chunk keeps no signatures, so one that holds more bad ones is scanned again.
-		if slices.Contains(failed, id) && !s.fromStored(ctx, c, false) {
+		if slices.Contains(failed, id) && !s.fromStored(ctx, c, sink, false) {
 			if err := s.fromReader(ctx, c, sink); err != nil {
 				return err
 			}
@@ -122,9 +136,21 @@ func (s *Scanner) settle(ctx context.Context, sink Sink) error {
 	return nil
 }
 
+// awaitRoom waits until c may take size bytes.
+func (s *Scanner) awaitRoom(c *stage.Chunk, sink Sink, size int) error {
+	oldest := c.First
+	if len(s.unsettled) > 0 {
+		oldest = s.unsettled[0].First
+	}
+	if rationer, ok := sink.(Rationer); ok && !rationer.AwaitRoom(c, oldest, size) {
+		return context.Canceled
+	}
+	return nil
+}
+
 // fromStored fills c from the first source that stores it truly, if there is one.
 // If deferred is set, it may leave part of the signatures' check to settle.
-func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, deferred bool) bool {
+func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, sink Sink, deferred bool) bool {
 	if s.Stored == nil || c.End-c.First != stage.ChunkSize {
 		return false
 	}
@@ -137,7 +163,7 @@ func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, deferred bool)
 		if deferred {
 			verifier.WillDefer()
 		}
-		if !s.packed.scan(&s.sorter, p, want) {
+		if !s.packed.scan(&s.sorter, p, want, func() error { return s.awaitRoom(c, sink, c.MemoryInFlight()) }) {
 			return false
 		}
 		s.sorter.sizes.measure(c)
@@ -156,6 +182,9 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 	if s.read == nil {
 		s.read, s.plain = s.NewReader(), new(plain)
 	}
+	if err := s.awaitRoom(c, sink, mostRead); err != nil {
+		return err
+	}
 	first, huge := c.Index(0), false
 	entries, err := s.read(stage.WithTurn(ctx, func() {
 		huge = true
@@ -166,6 +195,17 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 	}
 	if uint64(len(entries)) != c.End-first {
 		return fmt.Errorf("asked for entries %d to %d of the log, and got %d", first, c.End, len(entries))
+	}
+	// The sink's charge is now brought up or down to what the entries will take once they are parsed.
+	const parsed = 4
+	large, size := countWithin(entries, usualRead) < len(entries), 0
+	if large {
+		for _, e := range entries {
+			size += parsed * len(e)
+		}
+	}
+	if err := s.awaitRoom(c, sink, size); err != nil {
+		return err
 	}
 	splitter, splits := sink.(Splitter)
 	for end := c.End; ; {
@@ -183,7 +223,7 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 			return err
 		}
 	}
-	if huge { // let go of all that points into it
+	if huge || large { // let go of all that points into it
 		s.read = nil
 		s.plain = nil
 		s.sorter = sorter{}

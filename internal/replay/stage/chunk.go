@@ -68,6 +68,13 @@ func (c *Chunk) Memory() int {
 	return size
 }
 
+// MemoryInFlight is Memory with what the later stages add. The holdings parse the
+// ordered entries, and make tasks and effects of the routines.
+func (c *Chunk) MemoryInFlight() int {
+	const parsed, eachRoutine = 3, 160
+	return c.Memory() + parsed*len(c.Ordered) + eachRoutine*len(c.Routines.List)
+}
+
 // A Batch is one shard's record changes in a chunk.
 type Batch struct {
 	// Tuples has one for each change, in order.
