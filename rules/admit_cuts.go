@@ -1,9 +1,6 @@
 package rules
 
 import (
-	"maps"
-	"slices"
-
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
 )
@@ -23,7 +20,9 @@ func (m admission) cuts(op *entry.Transfer) error {
 			if !p.Cell.Live() || !p.Range.First.Less(op.Range.First) || !op.Range.Last.Less(p.Range.Last) {
 				continue
 			}
-			if len(rec)+len(p.Cell) > MaxRecord && heaviestPath(m.d, CoveringPrefix(name.Range))+len(p.Cell) > MaxCutRecords {
+			size := len(rec) + len(p.Cell)
+			tooCut := size > MaxRecord && heaviestPath(m.d, CoveringPrefix(name.Range), isOwnRecord)+len(p.Cell) > MaxCutRecords
+			if tooCut || swellsProofs(m.d, name, len(rec), size) {
 				return refuse(RefusedLimit, "transfers have cut %s into so many parts that it swells other holders' answers, and this one would add a part. "+
 					"The seller must first remove the part that it cuts: cadastre record delete %s --holding --at %s", name, name.Range, p.Range)
 			}
@@ -32,35 +31,4 @@ func (m admission) cuts(op *entry.Transfer) error {
 	return nil
 }
 
-// heaviestPath returns the most bytes of holding records that the proof of one number under prefix shows.
-func heaviestPath(r Reader, prefix number.Range) int {
-	above := 0
-	for bits := range prefix.CommonBits() {
-		wider := number.Prefix(prefix.Family, prefix.First, bits)
-		for name, rec := range crowdOf(r, entry.Name{Range: wider}) {
-			if name.Kind == entry.KindHolding && CoveringPrefix(name.Range) == wider {
-				above += len(rec)
-			}
-		}
-	}
-	sizes := map[number.Range]int{}
-	for name, rec := range r.Records(prefix) {
-		if name.Kind == entry.KindHolding && prefix.Contains(name.Range) {
-			sizes[CoveringPrefix(name.Range)] += len(rec)
-		}
-	}
-	// In this order a prefix follows those around it, so each adds the sum of the nearest.
-	var path []number.Range
-	heaviest := 0
-	for _, p := range slices.SortedFunc(maps.Keys(sizes), number.Range.Compare) {
-		for len(path) > 0 && !path[len(path)-1].Contains(p) {
-			path = path[:len(path)-1]
-		}
-		if len(path) > 0 {
-			sizes[p] += sizes[path[len(path)-1]]
-		}
-		path = append(path, p)
-		heaviest = max(heaviest, sizes[p])
-	}
-	return above + heaviest
-}
+func isOwnRecord(name entry.Name, _ Record) bool { return name.Kind == entry.KindHolding }

@@ -1,12 +1,15 @@
 package rules_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -84,5 +87,59 @@ func TestRecordsInOneProofShareTheLimitOnCuts(t *testing.T) {
 			allocate("", c.second, n)
 		}
 		allocate(c.code, c.second, 15)
+	}
+}
+
+// Each record is named from 11.0.0.0, and lives only in its last /16.
+func TestASellersRecordsLeaveABuyersBlockReadable(t *testing.T) {
+	const clientsLimit = 8 << 20
+	fields := entry.Fields{}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		fields = fields.With(name, strings.Repeat("x", 7900))
+	}
+	for _, kind := range []entry.Kind{entry.KindHolding, entry.KindAssignment} {
+		l := newLeader(t)
+		try := func(op entry.Op, signers ...sig.PublicKey) bool {
+			a := l.draft(op, signers...)
+			a.Index = l.size
+			code := ""
+			if refusal, ok := errors.AsType[*rules.Refusal](rules.Admit(l.txn, a, now)); ok && refusal.Code == rules.RefusedLimit {
+				code = refusal.Code
+			}
+			l.want(code, a)
+			return code == ""
+		}
+		sale := func(numbers string) entry.Op { return &entry.Transfer{From: l.a, To: l.b, Range: block(numbers)} }
+		upTo := func(end int) number.Range { return block(fmt.Sprintf("11.0.0.0-11.%d.255.255", end)) }
+		record := func(action entry.Code, end int, at number.Range, fields entry.Fields) entry.Op {
+			return &entry.RecordOp{Action: action, Holder: l.a, Name: entry.Name{Kind: kind, Range: upTo(end)}, Addresses: at, Fields: fields}
+		}
+		l.want("", l.draft(&entry.AddNumbers{Range: block("11/8")}, registrar))
+		l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.a, Range: block("11/8")}, registrar, alice))
+		var ends []int
+		for _, last := range []int{255, 127, 63} {
+			for end := last; end > last-24; end-- {
+				l.want("", l.draft(record(entry.CodeCreateRecord, end, upTo(end), fields), alice))
+				l.want("", l.draft(record(entry.CodeDeleteRecord, end, upTo(end-1), nil), alice))
+				ends = append(ends, end)
+			}
+		}
+		l.want("", l.draft(sale("11.0.0/24"), alice, bob, registrar))
+		for _, end := range ends {
+			for n := range 3 {
+				if kind == entry.KindHolding {
+					try(sale(fmt.Sprintf("11.%d.%d/24", end, 2*n+1)), alice, bob, registrar)
+				} else {
+					try(record(entry.CodeEditRecord, end, block(fmt.Sprintf("11.%d.%d/24", end, n)), entry.Fields{}.With("netname", fmt.Sprint(n))), alice)
+				}
+			}
+		}
+		// The buyer still has room of its own, and the seller can still shrink a record.
+		own := entry.Name{Kind: entry.KindAssignment, Range: block("11.0.0/28")}
+		l.want("", l.draft(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: l.b, Name: own, Addresses: own.Range, Fields: fields}, bob))
+		l.want("", l.draft(record(entry.CodeDeleteRecord, 255, block("11.255.0/24"), nil), alice))
+		if proof := l.txn.Commit().AppendProof(nil, state.Query{Kind: state.QueryNumbers, Range: block("11.0.0.1")}); len(proof) > clientsLimit/2 {
+			t.Errorf("under records of kind %v, the buyer's proof has %d bytes", kind, len(proof))
+		}
 	}
 }

@@ -54,6 +54,8 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 		return refuse(RefusedLimit, "the parts of %s, each with its own copy of the fields, would take more than %d bytes: make them records of their own", op.Name, MaxRecord)
 	case !exists && isCrowded(op.Name, m.a.Index, crowdOf(m.d, op.Name)):
 		return refuse(RefusedLimit, "%d records, or their tombstones, already lie across the middle of the /%d around %s", MaxCrowd, op.Name.Range.CommonBits(), op.Name.Range)
+	case swellsProofs(m.d, op.Name, len(was), len(is)):
+		return refuse(RefusedLimit, "the records that one answer within %s must show would take more than %d bytes: make %s smaller, or delete others around it", CoveringPrefix(op.Name.Range), MaxPath, op.Name)
 	}
 	before := liveRuns(op.Name, was)
 	for _, extent := range liveRuns(op.Name, is) {

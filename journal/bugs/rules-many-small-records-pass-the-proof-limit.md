@@ -7,6 +7,8 @@ With `KIND=assignment` the seller does it alone, by edits. Release 0.4.0 has it 
 
 **Cause.** `admission.cuts` weighs the path only if the record that is cut passes `MaxRecord`. Record changes never weigh it, `heaviestPath` leaves out assignments, and the limit of 32 records is for each prefix and not for a path.
 
-**Fix.** Open, and not attempted. It was found after [the limit on nested records](rules-nested-records-pass-the-cut-limit.md).
+**Fix.** Admission weighs the path, with both kinds of record, for every change that grows a record and for every cut. One limit for the whole path would only have changed the error: the seller would use it up, and the buyer's new record would be refused. So a record may grow if it is small, or its bucket is within an equal share of 4 MiB, or the path is within 2.5 MiB. The three come to 7.5 MiB, since after the last growth that took from the third, only the first two were used. An everyday change is small, and reads nothing more.
 
-**Test.** The script of this name in `internal/e2e/known`, which is expected to fail.
+Paths that an earlier release let grow stay as they are, until the seller or an order deletes records there. What an intruder logs past this limit is not irregular: see [the split record](intruder-splits-a-record-unlisted.md).
+
+**Test.** `TestASellersRecordsLeaveABuyersBlockReadable` in `rules`, which takes the place of the script.
