@@ -2,62 +2,101 @@ package client
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
-	"filippo.io/torchwood"
-	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/sync/errgroup"
-
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/keyring"
-	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/verdict"
 )
 
-// tilesAtOnce is how many tiles of the log are asked for together.
-const tilesAtOnce = 16
-
 // stepsUpTo returns, for each holder, every change to its contacts among the first size entries.
-// It reads them all, since a replica can leave any entry out of a history, and its leader seals the state.
 func (c *Client) stepsUpTo(ctx context.Context, head *Head, size uint64, holders []entry.HolderID) (map[entry.HolderID][]keyring.Step, error) {
-	found, err := read(ctx, c, func(ctx context.Context, e *endpoint, _ *Head) (steps []keyring.Step, _ *Head, _ error) {
-		err := readLog(ctx, e, size, head.Tree, func(index uint64, logged []byte) {
-			change, err := entry.ParseChange(logged)
-			if err == nil && keyring.BearsOn(change.Op) && slices.ContainsFunc(holders, partyTo(change)) {
-				steps = append(steps, keyring.Step{Index: index, ID: change.ID(), Change: change})
-			}
-		})
-		return steps, nil, err
-	})
+	found, err := c.scanContacts(ctx, head, size, holders)
 	if err != nil {
 		return nil, err
 	}
 	steps := map[entry.HolderID][]keyring.Step{}
-	for _, step := range found {
-		step.Signers = signers.Of(step.Change)
-		if step.SetAside, err = c.isSetAside(ctx, head, step); err != nil {
+	for _, logged := range found {
+		if logged.Index >= size {
+			break
+		}
+		change, err := entry.ParseChange(logged.Entry)
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", logged.Index, err)
+		}
+		step := keyring.Step{Index: logged.Index, ID: change.ID(), Change: change, Signers: signers.Of(change)}
+		step.SetAside, err = c.isSetAside(ctx, head, step)
+		if err != nil {
 			return nil, err
 		}
-		for _, id := range step.Change.Parties() {
+		for _, id := range change.Parties() {
 			steps[id] = append(steps[id], step)
 		}
 	}
 	return steps, nil
 }
 
-func partyTo(change *entry.Change) func(entry.HolderID) bool {
-	parties := change.Parties()
-	return func(id entry.HolderID) bool { return slices.Contains(parties, id) }
+// scanContacts returns the changes to some holders' contacts, among at least the first size entries.
+// A long log takes more than one call, so the client's memory keeps what has been read.
+func (c *Client) scanContacts(ctx context.Context, head *Head, size uint64, holders []entry.HolderID) ([]scanned, error) {
+	// Until the next recovery, which changes the context, the log only grows.
+	name := entry.Sum("cadastre/contacts-scan/v1\n", fmt.Append(nil, head.context(), holders))
+	path := filepath.Join(c.memory.dir, "contacts", name.String())
+	s := loadScan(path)
+	pick := func(change *entry.Change) bool {
+		return keyring.BearsOn(change.Op) && slices.ContainsFunc(change.Parties(), func(id entry.HolderID) bool { return slices.Contains(holders, id) })
+	}
+	var unsaved error
+	for s.Next < size {
+		err := c.scanOn(ctx, head, &s, size, pick)
+		if err != nil && unsaved != nil {
+			return nil, fmt.Errorf("%w; what was read could not be kept: %w", err, unsaved)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%d of %d entries are read, and the next try goes on from there: %w", s.Next, size, err)
+		}
+		unsaved = saveScan(path, s)
+	}
+	return s.Found, nil
+}
+
+// loadScan returns an empty scan if the file is absent or damaged.
+func loadScan(path string) (s scan) {
+	file, err := os.ReadFile(path)
+	if err != nil || len(file) < len(entry.Hash{}) {
+		return scan{}
+	}
+	sum, body := entry.Hash(file), file[len(entry.Hash{}):]
+	if sum != entry.Sum("", body) || json.Unmarshal(body, &s) != nil {
+		return scan{}
+	}
+	return s
+}
+
+// saveScan writes a checksum, and then the scan as JSON.
+func saveScan(path string, s scan) error {
+	body, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	if err := durable.Reporting.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	sum := entry.Sum("", body)
+	return durable.Reporting.WriteFile(path, append(sum[:], body...), 0o600)
 }
 
 // isSetAside fails unless a replica proves what the latest recovery made of a step.
 func (c *Client) isSetAside(ctx context.Context, head *Head, step keyring.Step) (bool, error) {
 	recovery := history.LatestRecovery(head.chain, head.Number.Epoch)
-	if recovery == nil || step.Index >= recovery.Head.Size {
+	if recovery == nil || step.Index >= recovery.Head.Size || recovery.QuarantineRoot == (verdict.List{}).Root() {
 		return false, nil
 	}
 	h, err := c.History(ctx, history.Subject{Holder: step.Change.Parties()[0]}, step.Index+1, 1)
@@ -68,50 +107,4 @@ func (c *Client) isSetAside(ctx context.Context, head *Head, step keyring.Step) 
 		return false, errNoVerdicts
 	}
 	return h.Items[0].Verdict != nil, nil
-}
-
-// readLog shows see the first size entries of a tree. Only if it then succeeds were they the true ones.
-func readLog(ctx context.Context, e *endpoint, size uint64, tree checkpoint.Tree, see func(index uint64, logged []byte)) error {
-	prefix, err := provePrefix(ctx, e, size, tree)
-	if err != nil {
-		return err
-	}
-	var edge merkle.Edge
-	for edge.Size() < size {
-		entries, err := fetchEntries(ctx, e, edge.Size(), min(size, edge.Size()+tilesAtOnce*torchwood.TileWidth))
-		if err != nil {
-			return err
-		}
-		for _, logged := range entries {
-			see(edge.Size(), logged)
-			edge.Append(merkle.Leaf(logged))
-		}
-	}
-	if edge.Root() != prefix.Root {
-		return errors.New("its entries do not hash to the cosigned checkpoint")
-	}
-	return nil
-}
-
-// fetchEntries returns the unchecked entries from first, which starts a tile, up to end.
-func fetchEntries(ctx context.Context, e *endpoint, first, end uint64) ([][]byte, error) {
-	entries := make([][]byte, end-first)
-	var group errgroup.Group
-	n := int64(first / torchwood.TileWidth)
-	for part := range slices.Chunk(entries, torchwood.TileWidth) {
-		path := "/log/" + torchwood.TilePath(tlog.Tile{H: torchwood.TileHeight, L: -1, N: n, W: len(part)})
-		n++
-		group.Go(func() error {
-			return e.get(ctx, path, func(body []byte) (err error) {
-				body = slices.Clone(body)
-				for i := range part {
-					if part[i], body, err = torchwood.ReadTileEntry(body); err != nil {
-						return fmt.Errorf("%s: %w", path, err)
-					}
-				}
-				return nil
-			})
-		})
-	}
-	return entries, group.Wait()
 }

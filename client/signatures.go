@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/keyring"
@@ -20,7 +20,7 @@ import (
 // that counts: an order is then no order, or the next recovery finds it unauthorized.
 
 // An UndersignedError comes with the receipt of a change that is in the log
-// without signatures that were sent, and that it may need.
+// without signatures that were sent, and those that it has are not enough.
 type UndersignedError struct {
 	Index   uint64
 	Missing []sig.PublicKey
@@ -31,13 +31,26 @@ func (e *UndersignedError) Error() string {
 		e.Index, e.Missing)
 }
 
-const (
-	// maxJudged is the longest log that is read to clear a copy, and judgeFor bounds the reading.
-	maxJudged = 1 << 20
-	judgeFor  = 5 * time.Second
-)
+// A loggedCopy is the log's copy of a write, if that has other bytes.
+type loggedCopy struct {
+	head   *Head
+	index  uint64
+	change *entry.Change
+}
 
-// checkSigners returns an *UndersignedError unless logged, the entry at index, is proven to have all the authority of w.
+// judgeCopy takes back the receipt of a write, unless it can tell whether the log's copy is in full force.
+func (c *Client) judgeCopy(ctx context.Context, w *write) {
+	err := c.checkSigners(ctx, w.copy.head, w.copy.index, w, w.copy.change)
+	if _, undersigned := errors.AsType[*UndersignedError](err); undersigned || err == nil {
+		w.result.Err = err
+		return
+	}
+	w.result.Receipt, w.doubt = nil, true
+	c.giveUp(w, fmt.Errorf("entry %d is the change with other signatures, and only the log before it shows whether those were enough: %w", w.copy.index, err), true)
+}
+
+// checkSigners returns an *UndersignedError if logged, the entry at index, lacks signatures of w and has
+// too little authority without them. Any other error means that it cannot tell.
 func (c *Client) checkSigners(ctx context.Context, head *Head, index uint64, w *write, logged *entry.Change) error {
 	have := signers.Of(logged)
 	missing := slices.DeleteFunc(signers.Of(w.change.Change), func(key sig.PublicKey) bool { return slices.Contains(have, key) })
@@ -46,14 +59,12 @@ func (c *Client) checkSigners(ctx context.Context, head *Head, index uint64, w *
 	}
 	undersigned := &UndersignedError{index, missing}
 	byTrustees := signers.Quorum(signers.EpochAt(head.chain, index), have)
-	if index >= maxJudged || !byTrustees && signers.AddsOrder(head.chain, logged.Context, slices.Concat(have, missing), have) {
+	if !byTrustees && signers.AddsOrder(head.chain, logged.Context, slices.Concat(have, missing), have) {
 		return undersigned
 	}
-	ctx, cancel := context.WithTimeout(ctx, judgeFor)
-	defer cancel()
 	steps, err := c.stepsUpTo(ctx, head, index+1, append(slices.Clip(logged.Parties()), entry.Pool))
 	if err != nil {
-		return undersigned
+		return err
 	}
 	before := index
 	if logged.Op.Code() == entry.CodeEnrol { // which is signed by the contacts that it brings

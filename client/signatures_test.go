@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
@@ -99,11 +103,92 @@ func TestLeaderThatAltersTheLogClearsNoCopy(t *testing.T) {
 	change := r.Change(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 1}, "ALICE", "second")
 	r.Forge(change, resigned(change, "ALICE").Change)
 	liar := censor{leader{r, func(batch []server.Submission) []server.Result { return r.Submit(context.Background(), batch) }}, raised}
-	c := open(t, r.Trust, t.TempDir(), servertest.Serve(t, liar, server.Config{Index: r.Index(uint64(raised))}))
+	dir := t.TempDir()
+	c := open(t, r.Trust, dir, servertest.Serve(t, liar, server.Config{Index: r.Index(uint64(raised))}))
 	must(c.Refresh(t.Context()))
-	_, err := c.Submit(t.Context(), &client.Change{Change: change})
+	receipt, err := c.Submit(t.Context(), &client.Change{Change: change})
+	if client.OutcomeOf(err) != api.Unknown || receipt != nil {
+		t.Errorf("from the liar it got %v", err)
+	}
+	_, err = open(t, r.Trust, dir, r.URL()).Submit(t.Context(), &client.Change{Change: change})
 	if _, ok := errors.AsType[*client.UndersignedError](err); !ok {
-		t.Errorf("got %v", err)
+		t.Errorf("from an honest replica it then got %v", err)
+	}
+}
+
+func TestSecondClerkOfALargeRegistryIsToldTheTruth(t *testing.T) {
+	r, alice := twoManagers(t)
+	r.Pad(1 << 20)
+	sound := r.Change(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 2}, "ALICE")
+	r.Forge(sound, sound)
+	stripped := r.Change(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 1}, "ALICE", "second")
+	r.Forge(stripped, resigned(stripped, "ALICE").Change)
+	c := open(t, r.Trust, t.TempDir(), r.URL())
+	settle := func(change *client.Change) (err error) {
+		for range 20 { // a slow machine needs several tries
+			if _, err = c.Submit(t.Context(), change); client.OutcomeOf(err) != api.Unknown {
+				break
+			}
+		}
+		return err
+	}
+	if err := settle(resigned(sound, "second")); err != nil {
+		t.Errorf("the sound copy: %v", err)
+	}
+	err := settle(&client.Change{Change: stripped})
+	if _, ok := errors.AsType[*client.UndersignedError](err); !ok {
+		t.Errorf("the stripped copy: %v", err)
+	}
+}
+
+// A partOfLog serves the entries from first up to end. Its first tile takes longer than one stretch of reading.
+type partOfLog struct {
+	*servertest.Registry
+	first, end int64
+}
+
+func (s partOfLog) Entries(first int64, n int) ([][]byte, error) {
+	if n > 1 && (first < s.first || first >= s.end) {
+		return nil, errors.New("this replica lacks those")
+	}
+	if first == 0 {
+		time.Sleep(1100 * time.Millisecond)
+	}
+	return s.Registry.Entries(first, n)
+}
+
+func TestReadingTheLogForACopyGoesOnWhereItStopped(t *testing.T) {
+	t.Parallel()
+	r, alice := twoManagers(t)
+	r.Pad(6000)
+	change := r.Change(assignment(alice, "10.1.9.0/24"), "ALICE")
+	r.Forge(change, change)
+	dir := t.TempDir()
+	submit := func(s partOfLog) error {
+		_, err := open(t, r.Trust, dir, servertest.Serve(t, s, server.Config{})).Submit(t.Context(), resigned(change, "second"))
+		return err
+	}
+	if err := submit(partOfLog{r, 0, 4096}); client.OutcomeOf(err) != api.Unknown {
+		t.Fatalf("with half of the log: %v", err)
+	}
+	if err := submit(partOfLog{r, 4096, 1 << 20}); err != nil {
+		t.Errorf("with the other half: %v", err)
+	}
+}
+
+func TestEntriesThatWereGivenUpDoNotCondemnACopy(t *testing.T) {
+	r, alice := twoManagers(t)
+	r.Pad(1000)
+	hole := trust.Hole{First: 256, End: 512, Hash: must(r.ReadHashes([]int64{tlog.StoredHashIndex(8, 1)}))[0]}
+	r.Recover(func(record *trust.Record) {
+		record.Lost, record.QuarantineRoot = []trust.Hole{hole}, verdict.List{}.Root()
+	})
+	change := r.Change(assignment(alice, "10.1.9.0/24"), "ALICE")
+	r.Forge(change, change)
+	lacking := censor{leader{r, func(batch []server.Submission) []server.Result { return r.Submit(context.Background(), batch) }}, 300}
+	c := open(t, r.Trust, t.TempDir(), servertest.Serve(t, lacking, server.Config{}))
+	if _, err := c.Submit(t.Context(), resigned(change, "second")); err != nil {
+		t.Error(err)
 	}
 }
 

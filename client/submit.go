@@ -121,8 +121,9 @@ func (c *Client) outlived(ctx context.Context, change *Change) bool {
 // error is a *RefusedError or an *UnknownError, and is never a refusal if an
 // earlier attempt by this client may have landed. A change that a recovery has
 // undone gives its receipt and a *SetAsideError. One that was logged without a
-// signature that it may need gives its receipt and an *UndersignedError. Any missing
-// signature counts as such unless the client can read the log up to that entry within seconds.
+// signature that it needs gives its receipt and an *UndersignedError. To tell whether a missing
+// signature was needed, the client reads the log up to that entry. If time runs out first, the
+// outcome is unknown, and the next submission reads on from there.
 func (c *Client) Submit(ctx context.Context, change *Change) (*receipt.Receipt, error) {
 	result := c.SubmitMany(ctx, []*Change{change})[0]
 	return result.Receipt, result.Err
@@ -164,6 +165,7 @@ type write struct {
 	doubt  bool  // some attempt may have landed
 	last   error // why the latest attempt did not settle it
 	result *Result
+	copy   *loggedCopy
 }
 
 func newWrite(change *Change, result *Result) *write {
@@ -178,10 +180,11 @@ func newWrite(change *Change, result *Result) *write {
 func (w *write) settled() bool { return *w.result != Result{} }
 
 // send gives every write a result.
-func (c *Client) send(ctx context.Context, open []*write) {
+func (c *Client) send(ctx context.Context, writes []*write) {
 	t := failover{client: c, began: time.Now()}
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
+	open := slices.Clone(writes)
 	for len(open) > 0 && ctx.Err() == nil {
 		e := t.next()
 		if e == nil {
@@ -214,6 +217,12 @@ func (c *Client) send(ctx context.Context, open []*write) {
 	for _, w := range open {
 		c.giveUp(w, cmp.Or(w.last, t.err(ctx)), !t.allPlain())
 	}
+	// This can take all the time that is left, so it comes last.
+	for _, w := range writes {
+		if w.copy != nil {
+			c.judgeCopy(ctx, w)
+		}
+	}
 }
 
 // giveUp ends a write that is not known to be saved.
@@ -227,7 +236,7 @@ func (c *Client) giveUp(w *write, cause error, temporary bool) {
 }
 
 // settle checks a replica's claim that w is saved, and ends w if it is proven.
-func (c *Client) settle(ctx context.Context, w *write, head *Head, r api.Result) error {
+func (c *Client) settle(_ context.Context, w *write, head *Head, r api.Result) error {
 	logged := w.wire.Entry
 	if r.Entry != nil {
 		logged = r.Entry
@@ -246,7 +255,7 @@ func (c *Client) settle(ctx context.Context, w *write, head *Head, r api.Result)
 		if err != nil || copied.ID() != w.id {
 			return fmt.Errorf("entry %d is offered as the change, but is another", r.Index)
 		}
-		w.result.Err = c.checkSigners(ctx, head, r.Index, w, copied)
+		w.copy = &loggedCopy{head, r.Index, copied}
 	}
 	c.doubtful.Delete(w.id)
 	w.result.Receipt = head.receipt(r.Index, logged, r.Proof)

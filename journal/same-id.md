@@ -7,11 +7,16 @@ A change's ID does not cover its signatures, and no change is logged twice. So a
 | Is proven to have had enough authority by itself | Saved, at that index. A second clerk, or a third manager of two, changes nothing. |
 | Is no order, and the submission is one | It is another change, and is judged and logged like any order. |
 | Is no order, and the submission was one before an upkeep or a recovery | Saved at the order's own index if it was logged. Otherwise refused, as `not-an-order`. |
-| Lacks a signature that it may need | The client returns the receipt with an `UndersignedError`, and commands exit 4. |
+| Is proven to lack a signature that it needs | The client returns the receipt with an `UndersignedError`, and commands exit 4. |
+| Is not judged yet, since the log is not read that far | Unknown. The next submission reads on. |
 
-The last was "unknown", as was the first. But sending a change again cannot alter the log's copy, so "unknown" never ended. A copy is judged by
-the contacts just before it, which the client works out from the whole log, if that is short enough to read:
+The first and the fourth were once "unknown" for ever, since sending a change again cannot alter the log's copy. A copy is judged by
+the contacts just before it, which the client works out from the whole log:
 see [the bug](bugs/submit-succeeds-without-a-needed-signature.md) of judging by the state, and then by histories.
+
+**No client can read less.** Take a log in which the copy's signer is a contact, and an entry after its addition that the client does not read. A second log has that key's removal there,
+with every seal unchanged, which a leader with the log key can get cosigned. The client sees the same entries and state in both, and hashes that it cannot tell apart without the entry. The copy is sound in one
+and unauthorized in the other. Witnesses and mirrors sign hashes and know no contacts, and the trustees sign a state only at a recovery.
 
 **Logging the order too was at first rejected,** for fear that receipts, history, withdrawals and verdicts rely on one entry for an ID. They go by index, and must cope with an intruder's repeats anyway.
 Only the leader's search for a change that is sent again relied on it. One cost remains: a `void` of the contact's copy also takes the order.

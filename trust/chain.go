@@ -205,3 +205,16 @@ func (c *Chain) Claims(origin string) bool {
 	rest, ok := strings.CutPrefix(origin, c.Name()+"/")
 	return ok && strings.Count(rest, "/") == 1 && NumberOf(checkpoint.Checkpoint{Origin: origin}).Epoch > 0
 }
+
+// HoleFrom returns the first range that the trustees gave up and that ends after
+// index. A node's own list of holes could hide anything.
+func (c *Chain) HoleFrom(index uint64) (first Hole, found bool) {
+	for _, record := range c.Records(1) {
+		for _, hole := range record.Lost {
+			if hole.End > index && (!found || hole.First < first.First || hole.First == first.First && hole.End > first.End) {
+				first, found = hole, true
+			}
+		}
+	}
+	return first, found
+}

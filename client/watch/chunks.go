@@ -60,9 +60,9 @@ func (c *chunk) each(s *subject, first uint64, see func(index uint64, logged []b
 // newChunkReader reads those of a log of this size that have no hole.
 func (r *reader) newChunkReader(mirror string, log *tiles.Client, size uint64) *chunkReader {
 	// Reads that are under way may outlast the reader's present records.
-	records := reader{chain: r.chain}
+	chain := r.chain
 	claimed := func(n uint64) (merkle.Hash, bool) {
-		if hole, lost := records.holeFrom(n * segment.ChunkSize); lost && hole.First < (n+1)*segment.ChunkSize {
+		if hole, lost := chain.HoleFrom(n * segment.ChunkSize); lost && hole.First < (n+1)*segment.ChunkSize {
 			return merkle.Hash{}, false
 		}
 		hash, err := log.Hash(segment.ChunkLevel, n)

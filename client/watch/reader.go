@@ -50,7 +50,7 @@ func (r *reader) advance(ctx context.Context, mirror string, log *tiles.Client, 
 	if r.edge != nil {
 		edge = *r.edge
 	} else {
-		if hole, lost := r.holeFrom(r.next); lost && hole.First < r.next {
+		if hole, lost := r.chain.HoleFrom(r.next); lost && hole.First < r.next {
 			r.next = hole.End
 		}
 		if edge, err = merkle.EdgeOf(log, 0, r.next); err != nil {
@@ -68,7 +68,7 @@ func (r *reader) advance(ctx context.Context, mirror string, log *tiles.Client, 
 	for edge.Size() < tree.Size {
 		first := edge.Size()
 		end := min(tree.Size, (edge.Size()/readAtOnce+1)*readAtOnce)
-		if hole, lost := r.holeFrom(first); lost && hole.First == first {
+		if hole, lost := r.chain.HoleFrom(first); lost && hole.First == first {
 			edge.AppendSubtree(bits.TrailingZeros64(hole.End-hole.First), hole.Hash)
 			continue
 		} else if lost {
@@ -98,17 +98,4 @@ func (r *reader) advance(ctx context.Context, mirror string, log *tiles.Client, 
 	r.target = tree
 	r.subject = &subject
 	return events, nil
-}
-
-// holeFrom returns the first range that the trustees gave up and that ends after
-// index. A mirror's own list of holes could hide anything.
-func (r *reader) holeFrom(index uint64) (first trust.Hole, found bool) {
-	for _, record := range r.chain.Records(1) {
-		for _, hole := range record.Lost {
-			if hole.End > index && (!found || hole.First < first.First || hole.First == first.First && hole.End > first.End) {
-				first, found = hole, true
-			}
-		}
-	}
-	return first, found
 }

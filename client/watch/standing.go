@@ -36,7 +36,7 @@ func (w *watcher) judge(ctx context.Context, events []Event) (failure error) {
 		if e.Recovery || e.Index >= recovery.Head.Size {
 			continue
 		}
-		if hole, lost := w.holeFrom(e.Index); lost && hole.First <= e.Index {
+		if hole, lost := w.chain.HoleFrom(e.Index); lost && hole.First <= e.Index {
 			e.Standing, e.Verdict = history.LeftOut, nil
 			continue
 		}

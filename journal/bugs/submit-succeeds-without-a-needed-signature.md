@@ -16,8 +16,7 @@ The first fix judged an older entry by the parties' histories. A history is not 
 got status 0 from a second submission, or from a colleague. Nothing short of the log closes that: any entry can add a contact or raise a threshold, and the state has no
 past that the leader did not seal. The first fix also doubted every entry beyond the client's head, which gave a clerk who raced another a false status 4. That rule is gone.
 
-**Cost.** A second clerk whose signature is not in the log's copy gets status 4, with the receipt, whenever the log cannot be read: from 1,048,576 entries, on a link too slow
-to read it in a write's turn of 3 s, or once a recovery has lost entries. So on a large registry it is the usual answer. It says that the entry *may* lack force, which is true.
+**Cost.** The client reads the log. A limit on that reading gave [a false alarm](second-clerk-gets-status-4.md) on a large registry.
 
 **Test.** `TestLeaderThatDropsANeededSignatureGivesNoSuccess`, whose first form dropped a signature that was not needed, and `TestSavedChangeIsJudgedByTheContactsBeforeIt`.
 Both fail on the code before the first fix. The case "earlier, hiding the threshold", `TestLeaderThatAltersTheLogClearsNoCopy`, `TestClerkWhoRacesAnotherIsToldSaved`

@@ -54,3 +54,13 @@ func (l indexedLog) Read(first uint64, count int, _ *segment.Buffer) ([][]byte, 
 	}
 	return entries, err
 }
+
+// Pad makes the log longer by n entries that do nothing.
+func (r *Registry) Pad(n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for range n - 1 {
+		r.append(r.View().Seal)
+	}
+	r.seal()
+}

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"filippo.io/torchwood"
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/merkle"
+)
+
+const (
+	// tilesAtOnce is how many tiles of the log are asked for together.
+	tilesAtOnce = 16
+	// stretchTime is how long one replica is read before its entries are proven, and count.
+	stretchTime = readAttempt / 2
+)
+
+// A scan reads every entry of a part of the log. Only that shows that some change is not
+// there: a replica can leave any entry out of a history, and its leader seals the state.
+type scan struct {
+	// Next is the first entry that has not been read.
+	Next uint64 `json:"next"`
+	// Found are the changes that were picked, in order.
+	Found []scanned `json:"found"`
+}
+
+type scanned struct {
+	Index uint64 `json:"index"`
+	Entry []byte `json:"entry"`
+}
+
+// A picker says whether a change is sought. It keeps nothing of it, and may run several times at once.
+type picker func(*entry.Change) bool
+
+// scanOn reads some more of head's log, but no entry from end on. Entries that a recovery gave up are passed over.
+func (c *Client) scanOn(ctx context.Context, head *Head, s *scan, end uint64, pick picker) error {
+	first := s.Next
+	more, err := read(ctx, c, func(ctx context.Context, e *endpoint, _ *Head) (scan, *Head, error) {
+		more, err := readStretch(ctx, e, head, first, end, pick)
+		return more, nil, err
+	})
+	if err != nil {
+		return err
+	}
+	s.Next, s.Found = more.Next, append(s.Found, more.Found...)
+	return nil
+}
+
+// readStretch reads from first on for about stretchTime, and proves what it has read.
+func readStretch(ctx context.Context, e *endpoint, head *Head, first, end uint64, pick picker) (s scan, err error) {
+	hole, lost := head.chain.UpTo(head.Number.Epoch).HoleFrom(first)
+	if lost && hole.First <= first {
+		return scan{Next: hole.End}, nil
+	}
+	if lost {
+		end = min(end, hole.First)
+	}
+	edge, err := fetchEdge(ctx, e, first, head.Tree)
+	if err != nil {
+		return s, err
+	}
+	for began := time.Now(); edge.Size() < end && time.Since(began) < stretchTime; {
+		from := edge.Size()
+		leaves, found, err := fetchEntries(ctx, e, from, min(end, from-from%torchwood.TileWidth+tilesAtOnce*torchwood.TileWidth), pick)
+		if err != nil {
+			return s, err
+		}
+		for _, leaf := range leaves {
+			edge.Append(leaf)
+		}
+		s.Found = append(s.Found, found...)
+	}
+	s.Next = edge.Size()
+	prefix, err := provePrefix(ctx, e, s.Next, head.Tree)
+	if err == nil && edge.Root() != prefix.Root {
+		err = errors.New("its entries do not hash to the cosigned checkpoint")
+	}
+	return s, err
+}
+
+// fetchEdge returns the edge of a tree's first size entries, which are not all of them. A consistency proof
+// has its subtrees, lowest first: they are the hashes that RFC 9162, section 2.1.4.2, puts into the older root.
+func fetchEdge(ctx context.Context, e *endpoint, size uint64, tree checkpoint.Tree) (edge merkle.Edge, err error) {
+	if size == 0 {
+		return edge, nil
+	}
+	prefix, err := provePrefix(ctx, e, size, tree)
+	if err != nil {
+		return edge, err
+	}
+	path, level := prefix.Proof, bits.TrailingZeros64(size)
+	if size == 1<<level {
+		edge.AppendSubtree(level, prefix.Root)
+		return edge, nil
+	}
+	var subtrees [64]merkle.Hash
+	subtrees[level], path = path[0], path[1:]
+	// The proof has been checked, so it has a hash for each sibling on the way up.
+	for older, newer := (size-1)>>level, (tree.Size-1)>>level; older > 0; older, newer, level = older>>1, newer>>1, level+1 {
+		if older&1 == 1 {
+			subtrees[level] = path[0]
+		}
+		if older&1 == 1 || older != newer {
+			path = path[1:]
+		}
+	}
+	for level, hash := range slices.Backward(subtrees[:]) {
+		if size>>level&1 == 1 {
+			edge.AppendSubtree(level, hash)
+		}
+	}
+	return edge, nil
+}
+
+// fetchEntries returns the unchecked leaves from first up to end, and the changes among them that pick takes.
+func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, pick picker) ([]merkle.Hash, []scanned, error) {
+	const width = torchwood.TileWidth
+	leaves := make([]merkle.Hash, end-first)
+	found := make([][]scanned, (end-1)/width-first/width+1)
+	var group errgroup.Group
+	for i := range found {
+		n := first/width + uint64(i)
+		tileEnd := min(end, (n+1)*width)
+		path := "/log/" + torchwood.TilePath(tlog.Tile{H: torchwood.TileHeight, L: -1, N: int64(n), W: int(tileEnd - n*width)})
+		take := func(body []byte) error {
+			var decoder entry.Decoder
+			var change entry.Change
+			for index := n * width; index < tileEnd; index++ {
+				logged, rest, err := torchwood.ReadTileEntry(body)
+				if err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+				body = rest
+				if index < first {
+					continue
+				}
+				leaves[index-first] = merkle.Leaf(logged)
+				if entry.TypeOf(logged) != entry.TypeChange {
+					continue
+				}
+				if _, err := decoder.Decode(logged, &change); err == nil && pick(&change) {
+					found[i] = append(found[i], scanned{index, slices.Clone(logged)})
+				}
+			}
+			return nil
+		}
+		group.Go(func() error { return e.get(ctx, path, take) })
+	}
+	err := group.Wait()
+	return leaves, slices.Concat(found...), err
+}
+
+// SearchLog returns the index of each copy of a change in head's log, below end. Unlike FindLogged
+// it misses none, since it reads every entry that was logged since the change was drafted.
+func (c *Client) SearchLog(ctx context.Context, head *Head, change *entry.Change, end uint64) (indexes []uint64, err error) {
+	id, stamp := change.ID(), change.Stamp
+	end = min(end, head.Tree.Size)
+	s := scan{Next: stamp.Seen}
+	for s.Next < end {
+		err := c.scanOn(ctx, head, &s, end, func(logged *entry.Change) bool { return logged.Stamp == stamp && logged.ID() == id })
+		if err != nil {
+			return nil, fmt.Errorf("reading the log from entry %d: %w", s.Next, err)
+		}
+	}
+	for _, found := range s.Found {
+		indexes = append(indexes, found.Index)
+	}
+	return indexes, nil
+}
