@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -54,8 +56,29 @@ func (d *drafting) savedAs(change *client.Change, op *entry.Transfer) (index uin
 		}
 	}
 	item, err := findLogged(d.ctx, d.client, change)
-	if item == nil {
+	if err != nil {
 		return 0, false, err
 	}
-	return item.Index, item.Standing != history.SetAside, nil
+	if item != nil {
+		return item.Index, item.Standing != history.SetAside, nil
+	}
+	return d.searchLog(change, answer.Head, holdings)
+}
+
+// searchLog looks for a transfer whose numbers have all moved since it was drafted. It came no
+// later than the oldest of their holdings, and only the log shows that it is not among those entries.
+func (d *drafting) searchLog(change *client.Change, head *client.Head, holdings []state.Holding) (index uint64, saved bool, err error) {
+	if len(holdings) == 0 {
+		return 0, false, nil
+	}
+	oldest := slices.MinFunc(holdings, func(a, b state.Holding) int { return cmp.Compare(a.Index, b.Index) })
+	found, err := d.client.SearchLog(d.ctx, head, change.Change, oldest.Index)
+	if len(found) == 0 {
+		return 0, false, err
+	}
+	recovery := history.LatestRecovery(d.client.Chain(), head.Number.Epoch)
+	if recovery != nil && found[0] < recovery.Head.Size {
+		return 0, false, fmt.Errorf("it is entry %d, but the history leaves that out, and so does not show whether a recovery kept it; try another replica", found[0])
+	}
+	return found[0], true, nil
 }

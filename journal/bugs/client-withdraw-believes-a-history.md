@@ -6,7 +6,9 @@
 
 **Cause.** Since [another fix](client-withdraw-says-too-late.md) only the history said whether a transfer is saved, and a history does not prove that it is complete.
 
-**Fix.** The buyer's holdings are proven, and name the entries that gave them. The command reads those entries first. Once the buyer has passed on all the numbers the state
-keeps no trace of the sale, so there the history still decides, as it did in 0.4.0.
+**Fix.** The buyer's holdings are proven, and name the entries that gave them. The command reads those entries first.
 
-**Test.** `TestMembersDoTheirDailyWork` (`lost/hidden`).
+That first fix left the history to decide once the buyer had passed on all the numbers, and a model acting as fixer showed status 0 there too. Now, if every number has moved since the draft
+and the history lacks the sale, the command reads the log from the draft's stamp to the oldest of those holdings.
+
+**Test.** `TestMembersDoTheirDailyWork` (`lost/hidden`), `TestSearchLogFindsAChangeFromAnyStamp`.
