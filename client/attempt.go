@@ -121,7 +121,7 @@ func (c *Client) takeReceipts(ctx context.Context, d delivery, floor *Head, writ
 			w.doubt = true
 			w.last = headErr
 		default:
-			w.last = c.settle(ctx, w, head, r)
+			w.last = c.settle(w, head, r)
 			if w.last != nil {
 				w.doubt = true
 				err = w.last
@@ -201,7 +201,7 @@ func (r *writeRequest) exchange(ctx context.Context, e *endpoint, pool *fasthttp
 	d := delivery{to: e}
 	reply, err := e.postOn(ctx, pool, path+r.query, body)
 	if err == nil {
-		err = json.Unmarshal(reply, &d.reply)
+		err = decodeReply(reply, &d.reply)
 	}
 	if err == nil {
 		e.noteHeard(d.reply.Stalled)

@@ -22,7 +22,7 @@ func (f *fenceClaim) note(resp *fasthttp.Response) {
 	}
 }
 
-// Fence returns the trustees' order that closed the epoch of Head, if a replica has shown one.
+// Fence returns the trustees' order that closed the epoch of Head, if a node has shown one.
 func (c *Client) Fence() *trust.Fence {
 	if head := c.Head(); head != nil {
 		return c.fenceOf(head)
@@ -30,12 +30,23 @@ func (c *Client) Fence() *trust.Fence {
 	return nil
 }
 
-// fenceOf returns the order that closed head's epoch, if some replica has shown it.
+// fenceOf returns the order that closed head's epoch, if some node has shown it.
 func (c *Client) fenceOf(head *Head) *trust.Fence {
 	if order := c.fence.Load(); order != nil && order.Epoch == head.Number.Epoch {
 		return order
 	}
 	return nil
+}
+
+// learnFence takes the order that closed an epoch from a cosigner's statements. A
+// fence stops the checkpoints, so a survey soon asks for them, whatever the replicas say.
+func (c *Client) learnFence(epoch *trust.Epoch, statements trust.Bundle) {
+	if known := c.fence.Load(); known != nil && known.Epoch >= epoch.Number {
+		return
+	}
+	if order := statements.FenceOf(epoch); order != nil {
+		c.fence.Store(order)
+	}
 }
 
 // checkFenceClaim has a replica prove what it said of head's epoch. Only the trustees

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -155,14 +154,14 @@ func (c *Client) checkHead(ctx context.Context, e *endpoint, wire api.Head) (*He
 			return h, nil
 		}
 	}
-	var records []*trust.Record
+	var later trust.Bundle
 	if n.Epoch > chain.Current().Number {
 		var err error
-		if records, err = fetchRecords(ctx, e, api.PathEpochs, chain); err != nil {
+		if later, err = fetchStatements(ctx, e, api.PathEpochs, chain); err != nil {
 			return nil, err
 		}
 	}
-	chain, verified, err := c.follow(chain, wire.Checkpoint, records)
+	chain, verified, err := c.follow(chain, wire.Checkpoint, later.Records)
 	if err != nil {
 		return nil, err
 	}
@@ -186,14 +185,13 @@ func (c *Client) follow(chain *trust.Chain, s *checkpoint.Signed, records []*tru
 	return chain, verified.(*trust.Verified), err
 }
 
-// fetchRecords returns the unchecked records that a node has beyond chain.
-func fetchRecords(ctx context.Context, e *endpoint, path string, chain *trust.Chain) (records []*trust.Record, err error) {
-	err = e.exchange(e.records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), nil, deadline(ctx, 0), func(body []byte) error {
-		bundle, err := trust.ParseBundle(slices.Clone(body))
-		records = bundle.Records
+// fetchStatements returns the records that a node has beyond chain, and a cosigner's fence order, all unchecked.
+func fetchStatements(ctx context.Context, e *endpoint, path string, chain *trust.Chain) (bundle trust.Bundle, err error) {
+	err = e.exchange(e.records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), nil, deadline(ctx, 0), func(body []byte) (err error) {
+		bundle, err = trust.ParseBundle(slices.Clone(body))
 		return err
 	})
-	return records, err
+	return bundle, err
 }
 
 // accept proves h consistent with the newest head, and makes it the newest if
@@ -297,7 +295,7 @@ func (c *Client) refresh(ctx context.Context, short bool) (*Head, error) {
 			c.noteAnswer(e, time.Since(began))
 		}
 		var wire api.Head
-		if err := json.Unmarshal(body, &wire); err != nil {
+		if err := decodeReply(body, &wire); err != nil {
 			return nil, nil, err
 		}
 		h, err := c.checkHead(ctx, e, wire)

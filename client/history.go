@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -119,7 +118,7 @@ func (c *Client) nextPage(ctx context.Context, h *history.History, limit int) (*
 	var withoutVerdicts atomic.Pointer[history.History]
 	whole, err := read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (*history.History, *Head, error) {
 		var page history.Page
-		decode := func(body []byte) error { return json.Unmarshal(body, &page) }
+		decode := func(body []byte) error { return decodeReply(body, &page) }
 		if err := e.getOn(ctx, e.histories, target+floor.floor(), decode); err != nil {
 			return nil, nil, err
 		}

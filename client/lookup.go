@@ -20,7 +20,8 @@ type Answer struct {
 	// Replica is the URL that answered.
 	Replica string
 	// Fence is the trustees' order that closed Head's epoch, verified. A recovery may then
-	// undo the answer. Nil proves nothing, since an intruder's replica would not tell.
+	// undo the answer. If the replica does not tell of it, the cosigners do once Head is 3 s old.
+	// Nil proves nothing before that, nor with Options.Replicas, since no cosigner is then asked.
 	Fence *trust.Fence
 	// Span is nil unless the answer rests on pages of different states.
 	Span *Span

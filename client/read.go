@@ -42,12 +42,14 @@ func readShort[T any](ctx context.Context, c *Client, short bool, ask shortQuest
 	t := &failover{client: c, began: time.Now(), patient: !short}
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
+	fence := c.fence.Load()
 	r := askReplicas(ctx, t, ask)
-	// An old checkpoint may be all there is, or all that this replica
-	// cares to show. Only the others can tell.
+	// An old checkpoint may be all there is, or all that this replica cares to show, and
+	// it may keep quiet about a fence. Only the others can tell.
 	if r.err == nil && r.head != nil && r.head.mayBeStale(t.began) {
 		c.awaitSurvey(ctx)
-		if ctx.Err() == nil && r.head.Number.Less(c.Head().Number) {
+		newlyFenced := c.fenceOf(r.head) != nil && (fence == nil || fence.Epoch != r.head.Number.Epoch)
+		if ctx.Err() == nil && (r.head.Number.Less(c.Head().Number) || newlyFenced) {
 			t.failed = nil
 			r = askReplicas(ctx, t, ask)
 		}

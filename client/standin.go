@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -125,7 +124,7 @@ func (t *failover) isBetter(other, e *endpoint) bool {
 
 func (e *endpoint) status(patience time.Duration) (status api.Status, err error) {
 	err = e.exchange(e.reads, api.PathStatus, nil, time.Now().Add(patience), func(body []byte) error {
-		return json.Unmarshal(body, &status)
+		return decodeReply(body, &status)
 	})
 	return status, err
 }

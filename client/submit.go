@@ -236,7 +236,7 @@ func (c *Client) giveUp(w *write, cause error, temporary bool) {
 }
 
 // settle checks a replica's claim that w is saved, and ends w if it is proven.
-func (c *Client) settle(_ context.Context, w *write, head *Head, r api.Result) error {
+func (c *Client) settle(w *write, head *Head, r api.Result) error {
 	logged := w.wire.Entry
 	if r.Entry != nil {
 		logged = r.Entry

@@ -24,7 +24,7 @@ const (
 )
 
 // A survey looks for a newer checkpoint than the client has: at every replica, and at the
-// replicas of any epoch that the mirrors or witnesses know of. All calls share one.
+// replicas of any epoch that the mirrors or witnesses know of. Those also tell it of a fence. All calls share one.
 type survey struct {
 	// settled is closed once only the slowest nodes are still to answer. What they say still counts.
 	settled chan struct{}
@@ -102,12 +102,13 @@ func (c *Client) runSurvey(s *survey) {
 	if len(c.options.Replicas) == 0 {
 		chain := c.Chain()
 		askAll(&open, c.someCosigners(chain), readAttempt, func(e *endpoint) bool {
-			records, err := fetchRecords(ctx, e, "/epochs", chain)
+			bundle, err := fetchStatements(ctx, e, "/epochs", chain)
 			if err != nil {
 				return false
 			}
 			s.heard.Store(true)
-			longer, _ := chain.Salvage(records...) // a bad record is only this node's fault
+			c.learnFence(chain.Current(), bundle)
+			longer, _ := chain.Salvage(bundle.Records...) // a bad record is only this node's fault
 			c.followLead(ctx, s, &open, longer.Current())
 			return true
 		})

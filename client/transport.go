@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -190,7 +189,7 @@ func (e *endpoint) lookup(target string, shared bool, until time.Time) (body []b
 }
 
 func (e *endpoint) getJSON(ctx context.Context, target string, reply any) error {
-	return e.get(ctx, target, func(body []byte) error { return json.Unmarshal(body, reply) })
+	return e.get(ctx, target, func(body []byte) error { return decodeReply(body, reply) })
 }
 
 // post sends body, and returns as soon as ctx ends.
@@ -248,7 +247,7 @@ func readReply(resp *fasthttp.Response, use func([]byte) error) error {
 	}
 	var reply api.Error
 	// A proxy's error may have the same shape, and says nothing of what the replica did.
-	if json.Unmarshal(resp.Body(), &reply) != nil || reply.Status() != resp.StatusCode() {
+	if decodeReply(resp.Body(), &reply) != nil || reply.Status() != resp.StatusCode() {
 		return fmt.Errorf("HTTP status %d", resp.StatusCode())
 	}
 	reply.Message = printable(reply.Message)

@@ -53,3 +53,26 @@ Each replica asks the cosigners itself, and only while checkpoints have stopped.
 A node has all of a certificate but its opening checkpoint and the cosigned head, so it cannot put one together. The recovery therefore
 sends it to the mirrors, and the other nodes fetch it. It travels without its verdicts, which nodes already keep by their root, and whose number the
 intruder chose. The upload needs the log key: a certificate proves itself, but anyone could replace it with a valid one that proves less.
+
+## What a replica can leave out
+
+Each of these was tried with what the nodes already serve.
+
+| List | Outcome |
+|---|---|
+| The warning of a fence | [Fixed](bugs/replica-hides-a-fence.md) for a client that may ask the cosigners. What was signed before a fence is the same as if none had followed, so a reader who asks only the replica cannot know. |
+| A history, where a command's status rests on it | Fixed: [a second submission](bugs/second-clerk-gets-status-4.md) and [a withdrawal](bugs/client-withdraw-believes-a-history.md) read the log. |
+| A history, as `history` prints it | Forced, short of reading the log, which is `watch --from 0`. |
+| A notice | Forced offline, short of carrying every quarantined entry. |
+| A holder's holdings, under a hostile root | Forced for a lookup. `watch` goes by its own list, and shows the transfer that took any of them. |
+
+**A history.** Suppose that a client accepts a history as complete without reading entry i. Take a second log that has an entry about the subject at i, with the same seals. The log key can get
+either cosigned, since witnesses and mirrors judge no entry. The replica answers as before, and what differs is only hashes, which the client cannot tell from any others without the entry.
+So it accepts an incomplete history. The state does not help: it names only the last write to each object, and the intruder seals it. Mirrors have the entries and no index. Comparing
+replicas does not help either, since the intruder may have them all.
+
+**A notice.** The trustees sign the root of the verdicts, which are in order of index. A verdict has the change's ID and not its parties. So the same argument holds with "quarantined entry" for
+"entry": a reader who lacks one cannot know that it does not name the holder. A notice with them all would be as large as the intruder's flood, for each holder. The certificate and a mirror have them.
+
+**Holdings.** Under an honest root the list is proven complete. A root that the intruder made is the root of some state, in which the list is complete too, so no proof against it can
+tell. Only a replay can, which is the monitor.

@@ -1,5 +1,5 @@
-// Package bounded reads files that users name, which may be the wrong ones: a
-// disk image, or a device that never ends.
+// Package bounded reads input that may be far too large: a file that a user names, which
+// may be a disk image or a device that never ends, or the JSON of a node that lies.
 package bounded
 
 import (

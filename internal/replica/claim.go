@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"sync"
@@ -10,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/trust"
 )
@@ -83,7 +83,7 @@ func (r *Replica) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 	for _, id := range r.group.Others() {
 		wg.Go(func() {
 			var c claim
-			if reply, err := r.group.Client(id).Call(ctx, newestPath, nil); err == nil && json.Unmarshal(reply, &c) == nil {
+			if reply, err := r.group.Client(id).Call(ctx, newestPath, nil); err == nil && bounded.JSON(reply, &c, nil) == nil {
 				consider(c, id)
 			}
 		})

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
@@ -64,7 +65,7 @@ func (r *Replica) ask(caller context.Context, status consensus.Status, batch []s
 	defer context.AfterFunc(status.Reign, cancel)()
 	reply, err := r.group.Client(status.Leader).Call(ctx, submitPath, appendForward(a, batch))
 	var decisions []decision
-	if err == nil && json.Unmarshal(reply, &decisions) == nil && len(decisions) == len(batch) {
+	if err == nil && bounded.JSON(reply, &decisions, nil) == nil && len(decisions) == len(batch) {
 		return decisions
 	}
 	if errors.Is(err, peer.ErrUnreached) {
@@ -106,7 +107,7 @@ func (r *Replica) askIfClosed(ctx context.Context, status consensus.Status, pati
 	if errors.Is(err, peer.ErrNoSuchCall) { // the leader is not upgraded yet
 		return nil
 	}
-	if err != nil || json.Unmarshal(reply, &refusal) != nil {
+	if err != nil || bounded.JSON(reply, &refusal, nil) != nil {
 		return new(undone(errNotLeading))
 	}
 	if refusal != nil && !refusal.Again && !refusal.Busy {

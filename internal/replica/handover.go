@@ -2,10 +2,10 @@ package replica
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"time"
 
+	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
@@ -34,7 +34,7 @@ func askOthers[T any](ctx context.Context, r *Replica, path string, suits func(T
 		go func() {
 			var got reply
 			body, err := r.group.Client(id).Call(ctx, path, nil)
-			if err == nil && json.Unmarshal(body, &got.answer) == nil {
+			if err == nil && bounded.JSON(body, &got.answer, nil) == nil {
 				got.id = id
 			}
 			replies <- got

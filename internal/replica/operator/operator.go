@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -71,7 +72,7 @@ func (c *Client) Report(ctx context.Context) (*Report, error) {
 		return nil, fmt.Errorf("%w (is the replica up, and is this key among its --operator keys?)", err)
 	}
 	var report Report
-	return &report, json.Unmarshal(reply, &report)
+	return &report, bounded.JSON(reply, &report, nil)
 }
 
 // AllKnowRules fails unless every replica says that it knows a version of the rules.
