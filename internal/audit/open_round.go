@@ -80,7 +80,8 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(
 	wider.Sources.Locations = slices.Concat(a.Sources.Locations, slices.DeleteFunc(replicas, func(url string) bool {
 		return slices.Contains(a.Sources.Locations, url)
 	}))
-	tree := find(wider.openCopies(limited, s.heard, false))
+	copies := wider.openCopies(limited, s.heard, false)
+	tree := find(copies)
 	if tree == nil {
 		return false
 	}
@@ -97,6 +98,11 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(
 		return false
 	}
 	a.Log.Printf("the replicas had entries %d to %d, which are now in %s", last.First, tree.Size()-1, dir)
+	if lacking, err := copies.KeepTailDocuments(limited, last, dir); err != nil {
+		a.Log.Printf("WARNING: their documents could not be kept, so give a replica's disk as a --source: %v", err)
+	} else if lacking > 0 {
+		a.Log.Printf("WARNING: the replicas did not give %d of their documents: give a replica's disk as a --source", lacking)
+	}
 	return true
 }
 

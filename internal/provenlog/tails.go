@@ -9,7 +9,7 @@ import (
 )
 
 // readTails returns the entries that upkeeps kept in the given directories, and the
-// locations to open as archives: all but those that hold a tail and no archive.
+// locations to open as archives: the tails' documents, and all but those that hold a tail and no archive.
 func (c *Copies) readTails() (tails []stitch.Source, archives []string) {
 	for _, location := range c.Given.Locations {
 		if archive.IsURL(location) {
@@ -24,6 +24,9 @@ func (c *Copies) readTails() (tails []stitch.Source, archives []string) {
 			source := stitch.NewSparse(location)
 			source.AddEntries(kept.First, kept.Entries...)
 			tails = append(tails, source)
+		}
+		if documents := TailDocumentsDir(location); kept != nil && archive.Exists(documents) {
+			archives = append(archives, documents)
 		}
 		if kept == nil || archive.Exists(location) {
 			archives = append(archives, location)

@@ -10,7 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
@@ -71,7 +73,7 @@ func TestARoundThatMayHaveBeenSavedStaysAndIsNamed(t *testing.T) {
 // withReplica lists a replica that serves a copy, and one that is gone.
 func (s *scene) withReplica(dir string) {
 	a := must(archive.Open(dir, archive.Options{Logger: slog.New(slog.DiscardHandler)}))
-	server, gone := httptest.NewServer(a.Handler(func(sig.PublicKey) bool { return false })), httptest.NewServer(new(node))
+	server, gone := httptest.NewServer(a.Handler(func(k sig.PublicKey) bool { return k == s.options.Sources.Key.Public() })), httptest.NewServer(new(node))
 	s.Cleanup(func() { server.Close(); gone.Close(); _ = a.Close() })
 	addresses := s.chain.Addresses()
 	addresses.Replicas = []string{gone.URL, server.URL}
@@ -120,4 +122,27 @@ func (s *scene) faultsOf(edit func(*trust.Record), sources ...string) audit.Reco
 	edit(record)
 	a := s.attempt("trustee", sources...).Auditor
 	return a.FaultsOf(must(a.ExamineRecord(s.Context(), record)), record)
+}
+
+func TestTheDocumentsOfARoundThatOnlyTheReplicasHoldAreKept(t *testing.T) {
+	s := start(t, history.Standard)
+	details, key := entry.NewDocument([]byte("person: A. Member")), s.Key("member")
+	change := &entry.Change{Context: s.chain.Current().Effect().Context, Op: &entry.AddContact{
+		Holder: s.Probe.Holder, Contact: entry.Contact{Key: key.Public(), Roles: entry.AllRoles, Details: details.Hash()},
+	}}
+	change.Sign(key)
+	witnessed := s.grow(s.planted(), string(change.Bytes()), 1, s.witnesses...)
+	named := document.Key{Index: witnessed.Size - 1, Hash: details.Hash()}
+	s.check(must(document.Open(archive.DocumentDir(witnessed.dir))).Put(document.Document{Key: named, Data: details}))
+	s.withReplica(witnessed.dir)
+	s.recoverAt(witnessed)
+	holders := 0
+	for _, m := range s.mirrors {
+		if _, err := document.NewDir(archive.DocumentDir(s.history.Copy(m.name))).Get(named); err == nil {
+			holders++
+		}
+	}
+	if holders < s.chain.Current().Config.Mirrors.Quorum {
+		t.Fatalf("the entry stands, and %d mirrors have its document", holders)
+	}
 }

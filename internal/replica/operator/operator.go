@@ -57,12 +57,16 @@ type Pausing struct {
 }
 
 // A Client makes the calls on one replica.
-type Client struct{ *peer.Client }
+type Client struct {
+	*peer.Client
+	// OperatorKey also lets its holder read documents at the replicas' URLs.
+	OperatorKey *sig.PrivateKey
+}
 
 // Dial returns a client that calls a replica as the holder of key.
 func Dial(key *sig.PrivateKey, replica peer.Member) (*Client, error) {
 	c, err := peer.NewClient(key, replica)
-	return &Client{c}, err
+	return &Client{c, key}, err
 }
 
 // Report returns the replica's own account of itself.

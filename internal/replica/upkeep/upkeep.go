@@ -85,6 +85,9 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 		if err := j.renewEvidence(ctx, record); err != nil {
 			return nil, fmt.Errorf("%s lacks what trustees need to check its head: %w", j.path(recordFile), err)
 		}
+		if err := j.keepDocuments(ctx, &record.Config); err != nil {
+			return nil, fmt.Errorf("writes stay stopped until the documents of the last entries are kept: %w", err)
+		}
 		if err := j.gather(record, recordFile); err != nil {
 			return nil, err
 		}
@@ -97,7 +100,10 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 	}
 	closed := &j.Chain.Epoch(record.Epoch - 1).Record.Config
 	j.Chain = j.Chain.WithAddresses(j.Chain.Addresses().Outlasting(closed, &record.Config))
-	return record, j.saveChain()
+	if err := j.saveChain(); err != nil {
+		return nil, err
+	}
+	return record, j.dropDocuments(ctx, record.Epoch)
 }
 
 func (j *Job) path(name string) string { return filepath.Join(j.Dir, name) }
