@@ -66,6 +66,8 @@ type Auditor struct {
 	progress func() (*saved, error)
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
 	NoSeals bool
+	// LastSealTime, unless 0, replaces the time that JudgeLastSeal gets.
+	LastSealTime time.Duration
 
 	// allSeals has Run check seals however many there are. sealsBehind asks a
 	// monitor's other auditor to do that.
@@ -100,13 +102,15 @@ type Result struct {
 	certified *verdict.Store
 }
 
-// Learn brings Chain up to date from the sources and the cosigners.
-func (a *Auditor) Learn(ctx context.Context) {
+// Learn brings Chain up to date from the sources and the cosigners. It reports
+// whether enough of those replied to show that no newer epoch has opened.
+func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	var unsure error
 	// Nothing is settled without a quorum's answers in that very epoch, so it is safe to go on.
 	if a.Chain, unsure = cosigners.LearnAfterFence(ctx, a.Client, a.Sources.Extend(a.Chain), a.FencedHere); unsure != nil {
 		a.Log.Printf("%v", unsure)
 	}
+	return unsure == nil
 }
 
 // Prepare starts to load any saved progress in the background. It also has Settle
@@ -153,6 +157,9 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	beside.Wait()
 	if r.Replay != nil && !a.NoSeals {
 		err = a.checkSeals(ctx, r)
+	}
+	if err == nil {
+		a.JudgeLastSeal(ctx, r)
 	}
 	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir))
 }

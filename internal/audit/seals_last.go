@@ -1,9 +1,19 @@
 package audit
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"math"
+	"runtime"
+	"slices"
+	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
 )
 
 // checkLastSeal compares the head's last seal with the state that honest replicas would have
@@ -21,9 +31,115 @@ func (a *Auditor) checkLastSeal(r *Result) {
 		return
 	}
 	if r.job.Pending.Reach() < f.Head.Size {
-		// That state would take a replay of all that the ruling voids, which an intruder can make as slow as it likes.
+		// That state takes another replay, which must not keep writes stopped. See JudgeLastSeal.
 		f.LastSealSkipped = true
 		return
 	}
 	f.WrongSeal = sealed != r.undecided.State.Root()
+}
+
+// A replay without the ruling applies all that the ruling voids, which an intruder can make as slow as it
+// likes. So it gets only the time that an honest log of that size could need. An intruder that uses that up
+// gains nothing: nobody is then accused, and it could have hidden its false seals behind a true one anyway.
+const (
+	leastSealTime = 10 * time.Second
+	// sealTimeEach is for one entry on one core, with the check of its signatures.
+	sealTimeEach = 100 * time.Microsecond
+)
+
+// JudgeLastSeal makes the comparison that a ruling kept Examine from making. If it cannot, the findings
+// go on saying that it was skipped. r may be from ReopenDocuments.
+func (a *Auditor) JudgeLastSeal(ctx context.Context, r *Result) {
+	f := r.Findings
+	if !f.LastSealSkipped {
+		return
+	}
+	if f.WrongSeal || f.Seals.Checked == f.Head && f.Seals.Unknowable == 0 {
+		f.LastSealSkipped = false
+		return
+	}
+	a.Log.Printf("replaying without the ruling, to compare the last seal")
+	wrong, err := a.lastSealIsFalse(ctx, r)
+	if err != nil {
+		a.Log.Printf("the last seal is not compared, which audit --scan does: %v", err)
+		return
+	}
+	f.WrongSeal, f.LastSealSkipped = wrong, false
+}
+
+func (a *Auditor) lastSealIsFalse(ctx context.Context, r *Result) (bool, error) {
+	size := r.Findings.Head.Size
+	limit := cmp.Or(a.LastSealTime, leastSealTime+time.Duration(size)*sealTimeEach/time.Duration(runtime.GOMAXPROCS(0)))
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("the replay without the ruling takes over %v", limit.Round(time.Second)))
+	defer cancel()
+	job, log, err := a.unruledJob(ctx, r)
+	if err != nil {
+		return false, err
+	}
+	sealed, isSeal := entry.ParseSeal(log.Tree.NewReader().Entry(size - 1))
+	if !isSeal {
+		return false, errors.New("no source gives it any more")
+	}
+	// A replay stops only between chunks, and one chunk can take minutes, so it is not waited for.
+	var unruled *replay.Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		unruled, err = replay.Run(ctx, job)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+			return false, err
+		}
+		return unruled.State.Root() != sealed, nil
+	case <-ctx.Done():
+		return false, context.Cause(ctx)
+	}
+}
+
+// unruledJob returns the replay whose state the head's last seal should hold, and the log that it reads.
+func (a *Auditor) unruledJob(ctx context.Context, r *Result) (job replay.Job, _ *provenlog.Log, err error) {
+	if r.Replay != nil {
+		job = r.jobAgain(a.Pool)
+		job.Pending, job.Building, job.Progress = rules.Ruling{}, nil, nil
+		if saved := r.job.From; saved != nil {
+			job.Waypoints = withProgress{job.Waypoints, saved}
+		}
+		return job, r.Log, nil
+	}
+	head, copies, records := r.Findings.Head, r.documents.copies, a.Chain.Records(0)
+	log := copies.Prove(head, provenlog.Lost(records...))
+	if log == nil {
+		return job, nil, errors.New("the sources no longer hold the head")
+	}
+	job = replay.Job{
+		IgnoreExpiries: true,
+		Stored:         log.Stored(),
+		NewReader:      log.NewWholeReader,
+		Fleet:          a.Pool.For(log),
+		Scratch:        a.Dir,
+		Workers:        a.Workers,
+	}
+	job.Certified, err = copies.Quarantine(ctx, records, entry.Hash{}, job)
+	job.Size, job.Epochs = head.Size, a.Chain.Effects()
+	return job, log, err
+}
+
+// withProgress adds the saved progress to some waypoints. A monitor's had no ruling, and is of nearly the whole log.
+type withProgress struct {
+	replay.Waypoints
+	saved *replay.Result
+}
+
+func (w withProgress) Sizes() []uint64 {
+	return slices.Sorted(slices.Values(append(w.Waypoints.Sizes(), w.saved.Size)))
+}
+
+func (w withProgress) Load(size uint64) *replay.Result {
+	if size == w.saved.Size {
+		return w.saved
+	}
+	return w.Waypoints.Load(size)
 }

@@ -1,9 +1,14 @@
 package recovery_test
 
 import (
+	"context"
+	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
@@ -11,8 +16,8 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// auditUnderRuling audits a log whose last change is of numbers that its signer never had.
-func auditUnderRuling(t *testing.T, sealedFalsely, checkSeals bool) (wrongSeal, inDoubt bool) {
+// underRuling examines a log whose last change is of numbers that its signer never had.
+func underRuling(t *testing.T, sealedFalsely bool, examine func(*scene) *audit.Findings) (_ *audit.Findings, inDoubt bool) {
 	s, in, _ := breakIn(t)
 	_, first := s.certified()
 	victim := s.Key(history.VictimKey)
@@ -33,47 +38,73 @@ func auditUnderRuling(t *testing.T, sealedFalsely, checkSeals bool) (wrongSeal, 
 	s.save(in)
 
 	s.options = s.attempt("trial")
-	s.options.NoSeals = !checkSeals // a recovery checks none
+	s.options.LastSealTime = time.Hour // however slow this machine is
 	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &voided.Index}}}
-	f := must(s.audit(t.Context())).Findings
+	f := examine(s)
 	if last := f.Quarantine[len(f.Quarantine)-1]; last.Index != notHeld || last.Fault != rules.NotHeld {
 		t.Fatalf("the last verdict is %+v", last)
 	}
-	if !f.LastSealSkipped {
-		t.Error("it compared the last seal, which takes a replay of all that the ruling voids")
-	}
-	_, inDoubt = f.MayRestOnFalseSeal(f.Chain(), notHeld, rules.NotHeld)
-	return f.WrongSeal, inDoubt
+	_, inDoubt = f.MayRestOnFalseSeal(f.Chain().UpTo(f.Audited), notHeld, rules.NotHeld)
+	return f, inDoubt
+}
+
+func auditWithoutSeals(s *scene) *audit.Findings {
+	s.options.NoSeals = true
+	return must(s.audit(s.Context())).Findings
 }
 
 // Replicas know nothing of a draft ruling, so it has no bearing on whether their seals are true.
 func TestADraftRulingMakesNoSealTrueOrFalse(t *testing.T) {
 	for name, sealedFalsely := range map[string]bool{"true seal": false, "false seal": true} {
 		t.Run(name+", checked", func(t *testing.T) {
+			f, inDoubt := underRuling(t, sealedFalsely, func(s *scene) *audit.Findings { return must(s.audit(s.Context())).Findings })
 			// The false seal comes after the change, so its signer cannot have relied on it.
-			if wrongSeal, inDoubt := auditUnderRuling(t, sealedFalsely, true); wrongSeal != sealedFalsely || inDoubt {
-				t.Errorf("wrong_seal is %t, and the forgery is in doubt: %t", wrongSeal, inDoubt)
+			if f.WrongSeal != sealedFalsely || inDoubt {
+				t.Errorf("wrong_seal is %t, and the forgery is in doubt: %t", f.WrongSeal, inDoubt)
 			}
 		})
-		t.Run(name+", unchecked", func(t *testing.T) {
-			wrongSeal, inDoubt := auditUnderRuling(t, sealedFalsely, false)
-			if wrongSeal && !sealedFalsely {
-				t.Error("a true seal is called false")
-			}
-			if sealedFalsely && !inDoubt {
-				t.Error("a change that may have relied on a false seal is called a forgery")
-			}
-		})
+		for how, examine := range map[string]func(*scene) *audit.Findings{
+			"unchecked":              auditWithoutSeals,
+			"recovered":              recoverAndRead,
+			"recovered after a stop": recoverAfterAStop,
+		} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				f, inDoubt := underRuling(t, sealedFalsely, examine)
+				if f.WrongSeal != sealedFalsely || inDoubt != sealedFalsely || f.LastSealSkipped {
+					t.Errorf("wrong_seal is %t, last_seal_skipped is %t, and the forgery is in doubt: %t", f.WrongSeal, f.LastSealSkipped, inDoubt)
+				}
+			})
+		}
 	}
 }
 
-func TestKnownIssueARecoveryUnderARulingCannotJudgeTheLastSeal(t *testing.T) {
-	for name, sealedFalsely := range map[string]bool{"true seal": false, "false seal": true} {
-		t.Run(name, func(t *testing.T) {
-			if wrongSeal, inDoubt := auditUnderRuling(t, sealedFalsely, false); wrongSeal != sealedFalsely || inDoubt != sealedFalsely {
-				t.Skipf("known issue: wrong_seal is %t, and the forgery is in doubt: %t", wrongSeal, inDoubt)
-			}
-		})
+func recoverAndRead(s *scene) *audit.Findings {
+	s.recover()
+	return must(audit.ReadFindings(s.options.Dir))
+}
+
+// recoverAfterAStop stops the first run as it begins the second replay, which must be once writes can resume.
+func recoverAfterAStop(s *scene) *audit.Findings {
+	ctx, stop := context.WithCancel(s.Context())
+	defer stop()
+	s.onLog(func(line string) {
+		if strings.Contains(line, "replaying without the ruling") {
+			stop()
+		}
+	})
+	if _, err := recovery.Run(ctx, s.options); !errors.Is(err, context.Canceled) || !archive.Exists(s.seed()) {
+		s.Fatalf("the stopped run ended with %v, and left a seed: %t", err, archive.Exists(s.seed()))
+	}
+	return recoverAndRead(s)
+}
+
+func TestAReplayWithoutTheRulingThatTakesTooLongAccusesNobody(t *testing.T) {
+	f, inDoubt := underRuling(t, false, func(s *scene) *audit.Findings {
+		s.options.LastSealTime = -1 // which is over before it begins
+		return auditWithoutSeals(s)
+	})
+	if f.WrongSeal || !f.LastSealSkipped || !inDoubt {
+		t.Errorf("wrong_seal is %t, last_seal_skipped is %t, and the forgery is in doubt: %t", f.WrongSeal, f.LastSealSkipped, inDoubt)
 	}
 }
 
