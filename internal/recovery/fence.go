@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
@@ -37,7 +37,7 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 		r.Chain, err = fenced.UpTo(r.trusted).WithAddresses(r.Chain.Addresses()).Extend(fenced.Records(r.trusted)...)
 		return r.Signatures.WithReason(fenced.Current(), order, r.Reason, r.Log), err
 	}
-	r.Learn(ctx)
+	newest := r.Learn(ctx)
 	// A question that was cut short looks like one that found no newer epoch.
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -61,6 +61,12 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	if err := r.decideBeforeFence(ctx); err != nil {
 		return nil, err
 	}
+	// A run that only goes on with a draft keeps the first one's note, or its lack of one.
+	if newest || order == nil || order.Record != e.Digest {
+		if err := r.noteBlind(!newest); err != nil {
+			return nil, err
+		}
+	}
 	for _, s := range r.Signatures.Copies {
 		if signed, ok := s.(*trust.Fence); ok && signed.Record == e.Digest && (order == nil || len(order.Signatures) == 0) {
 			order = e.Fence(signed.Reason) // the trustees may have drafted it themselves
@@ -76,15 +82,17 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	return order, r.approve(order, FenceFile)
 }
 
-// dropIdleFence forgets a fence that decided nothing, if only upkeeps have followed, so that the newest epoch gets one.
+// dropIdleFence forgets a fence that decided nothing, so that the newest epoch gets one.
 // A run that hears from no cosigner cannot know that its trust file is old, and signs such a fence.
 // The caller has seen that no record was drafted.
-func (r *recovery) dropIdleFence(fenced *trust.Epoch) (dropped bool, _ error) {
-	later := r.Chain.Records(fenced.Number)
-	// A later recovery may have dealt with this very incident, and must not be fenced. That no
-	// answers are saved does not rule it out: a run can be killed once it has sent the fence.
-	recovered := slices.ContainsFunc(later, func(record *trust.Record) bool { return record.Kind == trust.Recovery })
-	if len(later) == 0 || recovered || r.has(finalFile) {
+func (r *recovery) dropIdleFence(ctx context.Context, fenced *trust.Epoch) (dropped bool, _ error) {
+	if r.Chain.Current().Number <= fenced.Number || r.has(finalFile) {
+		return false, nil
+	}
+	// A recovery since the first run may have dealt with this very incident, and must not be fenced. That
+	// no answers are saved does not rule it out: a run can be killed once it has sent the fence.
+	last := history.LatestRecovery(r.Chain, r.Chain.Current().Number)
+	if last != nil && last.Epoch > fenced.Number && !r.openedBeforeBlindRun(ctx, last.Epoch) {
 		return false, nil
 	}
 	held, err := durable.Load(r.path(answersFile), parseAnswers)

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/certificates"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
@@ -96,26 +100,67 @@ func TestAFenceWhoseAnswersWereNotSavedDoesNotStopALaterRecoverysEpoch(t *testin
 	}
 }
 
-// Its directory looks just like that of the test above.
-func TestKnownIssueFenceThatReachedNobodyNeedsANewDirectoryAfterARecovery(t *testing.T) {
-	s := start(t, history.Standard)
-	s.recover()
-	// The next incident's team has only the founding trust file, and at first no network.
-	s.options = s.attempt("second", s.options.Sources.Locations...)
+// runBlind runs the recovery with no network.
+func (s *scene) runBlind() {
+	s.Helper()
 	everyone := slices.Concat(s.witnesses, s.mirrors)
 	setDown(true, everyone...)
+	defer setDown(false, everyone...)
 	_, _ = s.refused(audit.NoQuorum)
 	if order := must(trust.ParseFence(must(os.ReadFile(s.file(recovery.FenceFile))))); order.Epoch != 1 {
-		t.Fatalf("it learnt of epoch %d with no network", order.Epoch)
+		s.Fatalf("it learnt of epoch %d with no network", order.Epoch)
 	}
-	setDown(false, everyone...)
-	outcome, err := recovery.Run(t.Context(), s.options)
-	if err != nil && strings.Contains(err.Error(), "give a new --dir") {
-		t.Skipf("known issue: %v", err)
+}
+
+func TestAFenceThatReachedNobodyIsDraftedAgainIfTheRecoveryWasEarlier(t *testing.T) {
+	s := start(t, history.Standard)
+	s.recover()
+	// The short time that a recovery gives the mirrors for this may not do on a loaded machine.
+	c, _ := s.certified()
+	must(certificates.Publish(t.Context(), s.chain, c, s.options.LogKey))
+	time.Sleep(time.Second) // cosignatures are dated in whole seconds
+	// The next incident's team has only the founding trust file, and at first no network.
+	s.options = s.attempt("second", s.options.Sources.Locations...)
+	s.runBlind()
+	s.runBlind()
+	if record := s.recover().Record; record.Epoch != 3 {
+		t.Fatalf("it opened epoch %d", record.Epoch)
 	}
-	s.check(err)
-	if outcome.Record.Epoch != 3 {
-		t.Fatalf("it opened epoch %d", outcome.Record.Epoch)
+}
+
+func TestAFenceThatReachedNobodyDoesNotStopTheEpochOfARecoverySince(t *testing.T) {
+	s := start(t, history.Standard)
+	first := s.options
+	s.runBlind()
+	s.options = s.attempt("colleagues", first.Sources.Locations...)
+	s.recover()
+	time.Sleep(time.Second) // so that a run which forgot the first one's time would be later than the recovery
+	s.options = first
+	s.runBlind()
+	_, err := recovery.Run(t.Context(), first)
+	if err == nil || !strings.Contains(err.Error(), "which is closed") || s.fencedAgain() {
+		t.Fatalf("it ended with %v; the recovered epoch is fenced: %t", err, s.fencedAgain())
+	}
+}
+
+func TestSignedCopiesOfAReplacedFenceAreNamedAndCanStillBeUsed(t *testing.T) {
+	s := start(t, history.Standard)
+	s.options.Signatures.AtHand, s.options.Reason = nil, "first"
+	old, inbox := must(trust.ParseFence(s.waiting(recovery.FenceFile, 0))), t.TempDir()
+	s.options.Reason = "second"
+	s.waiting(recovery.FenceFile, 0)
+	for i := range history.TrusteeQuorum {
+		old.Sign(s.Key(history.Name("trustee", i)))
+	}
+	s.check(os.WriteFile(filepath.Join(inbox, "late"), old.Marshal(), 0o644))
+	_, err := recovery.Run(t.Context(), s.options)
+	waiting, _ := errors.AsType[*ceremony.Waiting](err)
+	if _, useless := waiting.Returned(inbox); len(useless) != 1 || !strings.Contains(useless[0], "--signed") {
+		t.Fatalf("of the late copy it says %q", useless)
+	}
+	s.options.Signatures.Copies = []trust.Statement{old}
+	if record := must(trust.ParseRecord(s.waiting(recovery.RecordFile, 0))); record.Fence.Reason != "first" {
+		t.Fatalf("the record's fence has the reason %q", record.Fence.Reason)
 	}
 }
 

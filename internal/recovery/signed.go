@@ -200,7 +200,7 @@ func (r *recovery) checkStillOpen(ctx context.Context) error {
 	r.Learn(ctx)
 	r.passOverRival(ctx, own)
 	if own == nil {
-		if dropped, err := r.dropIdleFence(fenced.Current()); dropped || err != nil {
+		if dropped, err := r.dropIdleFence(ctx, fenced.Current()); dropped || err != nil {
 			return err
 		}
 	}
