@@ -20,7 +20,6 @@ Models acting as testers or fixers of release 0.5.0 left these. Each comes from 
 
 - The monitor counts dead `--source` replicas as silent mirrors, which may suppress `withheld` while the witnesses' quorum comes and goes.
 - A draft that was made while the other side of two openings was silent is not checked again when that side returns.
-- After a fence is drafted again for a new `--reason`, signed copies of the old one that arrive later seem to be ignored.
 - An honest sale in the last round, which has since expired, can bring the refusal for undated transfers.
 - `backup check` takes a pool contact with only the edit role for a registrar's key, and hashes a sparse file to its end.
 - Memory in a flood was not tried for workers' lists of bad signatures, `explain` of a resource, or `export --since`.

@@ -24,7 +24,7 @@ const keptPrefix = "epoch-"
 var (
 	findingsFiles = []string{report.File, audit.VerdictsFile, audit.ReviewFile, audit.FindingsFile}
 	recoveryFiles = []string{
-		documentsOwed, TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, sumsFile,
+		documentsOwed, blindFile, TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
 	}
 )

@@ -6,7 +6,7 @@
 
 **Cause.** The [fix for a fence that reached nobody](ops-interrupted-recover-fences-old-epoch.md) took a fence with no saved answers for one that had had no effect.
 
-**Fix.** That part is undone: a fence is never drafted again once a recovery has followed. After a run with no network and a trust file older than that recovery, the operator again needs a new `--dir`, which is a known issue.
+**Fix.** That part is undone: a fence is not drafted again once a recovery has followed. That fix now makes one exception, for a recovery that had ended before the first run.
 Comparing the fence with the one in the later record was rejected, since the colleagues may have given another reason.
 
 **Test.** `TestAFenceWhoseAnswersWereNotSavedDoesNotStopALaterRecoverysEpoch` in `internal/recovery`.

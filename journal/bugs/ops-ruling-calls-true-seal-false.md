@@ -8,6 +8,6 @@
 
 **Fix.** It is compared with the state before any draft ruling or `--irregular void`. Under a ruling, that state takes a second replay, so it is worked out only if a change past the checked seals would be in doubt under a false one. Never comparing would be simpler, but a recovery checks no other seal, and would then accuse a member who had relied on a false one.
 
-That second replay [was taken out again](ops-second-replay-undoes-a-rulings-relief.md). No true seal is called false, but the doubt is open again where the seals are unchecked.
+That second replay [was taken out, and later put back](ops-second-replay-undoes-a-rulings-relief.md) with a limit, after writes can resume.
 
 **Test.** `TestADraftRulingMakesNoSealTrueOrFalse` in `internal/recovery`.

@@ -6,6 +6,10 @@
 
 **Cause.** [An earlier fix](ops-ruling-calls-true-seal-false.md) replayed the log without the ruling to judge the last seal, if any change might have relied on a false one. The intruder chooses both that and the cost.
 
-**Fix.** The second replay is gone. Under a ruling the last seal is not compared, and the findings say `last_seal_skipped`. So that no misled member is accused, such a change past the checked seals is in doubt, as it was in 0.4.0. That much of the earlier bug is open again. A budget for the replay would leave the same gap whenever the intruder liked.
+**Fix.** Release 0.5.0 dropped the second replay, and so never compared the last seal under a ruling. It missed a false one, and showed a properly signed forgery as only in doubt.
 
-**Test.** `TestADraftRulingMakesNoSealTrueOrFalse` in `internal/recovery` checks that the comparison is skipped and nobody is accused. It does not measure the cost: only the tester's script did. `TestKnownIssueARecoveryUnderARulingCannotJudgeTheLastSeal` shows what is open.
+Now the replay is back, where it can hold nothing up. A recovery makes it after the seed is ready, beside the documents, and again after a kill. It gets 10 s, and 100 µs of one core for each entry, which covers an honest log's signatures.
+Past that it is abandoned, the findings keep `last_seal_skipped`, and nobody is accused. That gap cannot be closed: the state that the replicas should have had depends on every voided change, and the intruder chooses their cost.
+It gains the intruder nothing either, since ending the log with a true seal hides false ones from this comparison anyway. `audit --scan` has no limit.
+
+**Test.** `TestADraftRulingMakesNoSealTrueOrFalse` in `internal/recovery` again demands the exact answer with unchecked seals, and now also of a recovery, and of one that is stopped as the replay begins. `TestAReplayWithoutTheRulingThatTakesTooLongAccusesNobody`.

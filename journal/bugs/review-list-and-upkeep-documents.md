@@ -10,6 +10,6 @@
 
 Progress of version 4 is built on if its list was whole. Otherwise only its signature checks are used, and the log is replayed once more. The list is in parts that results share, since a monitor would otherwise copy it at each allocation.
 
-The upkeep's half is open, and no fix was tried. It would have to fetch documents with a key, and would leave personal data where no erasure reaches.
+The upkeep's half has [its own entry](upkeep-keeps-no-documents.md).
 
-**Test.** `TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview` in `internal/audit`, and `TestProgressThatDroppedActionsToReviewIsNotBuiltOn` in `internal/replay`. `TestKnownIssueAnUpkeepKeepsNoDocumentOfItsLastEntries` is expected to fail.
+**Test.** `TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview` in `internal/audit`, and `TestProgressThatDroppedActionsToReviewIsNotBuiltOn` in `internal/replay`.
