@@ -41,7 +41,9 @@ type row struct {
 	source
 	// asImported says that nobody has written the record since the import.
 	asImported bool
-	// assigned is the parts of a row of several AS numbers that assignments describe.
+	// named is the range in the own record's name, which a transfer does not shorten.
+	named number.Range
+	// assigned is the parts of a row of AS numbers that assignments describe.
 	assigned []number.Range
 }
 
@@ -94,6 +96,7 @@ func ownRecords(s *state.State, f number.Family, holdings []rules.Holding) []row
 							Range:      p.Range,
 							source:     sourceOf(c),
 							asImported: c.Imported && c.Last.Index == c.Floor.Seen,
+							named:      name.Range,
 						})
 					}
 				}
@@ -105,8 +108,7 @@ func ownRecords(s *state.State, f number.Family, holdings []rules.Holding) []row
 }
 
 // rows returns a family's rows, which are disjoint and in order.
-func rows(s *state.State, f number.Family) []row {
-	holdings := s.Holdings(f.All(), nil)
+func rows(s *state.State, f number.Family, holdings []rules.Holding) []row {
 	own := ownRecords(s, f, holdings)
 	byRange := func(a, b row) int { return a.Compare(b.Range) }
 	slices.SortStableFunc(own, byRange)
@@ -127,7 +129,7 @@ func rows(s *state.State, f number.Family) []row {
 		}
 		for _, run := range spans.Overlapping(runs, r.Range) {
 			part, _ := r.Intersect(run.Range)
-			described = append(described, row{Range: part, holder: run.holder, source: r.source, asImported: r.asImported})
+			described = append(described, row{Range: part, holder: run.holder, source: r.source, asImported: r.asImported, named: r.named})
 		}
 	}
 	all := slices.Clone(described)
@@ -153,12 +155,28 @@ type table struct {
 	ids, orgs map[entry.HolderID]string
 	// labelled is the reverse of ids and of orgs, by rules.FoldHandle.
 	labelled map[string]entry.HolderID
+	// imported is the holders by the folded keys of their imported organisation objects.
+	imported map[string]entry.HolderID
+	// holds says whether a holder has any numbers.
+	holds map[entry.HolderID]bool
+	// moved is the numbers that have changed hands since the import, in order.
+	moved []row
 }
 
 func newTable(v View) *table {
-	t := &table{ids: map[entry.HolderID]string{}, orgs: map[entry.HolderID]string{}, labelled: map[string]entry.HolderID{}}
+	t := &table{
+		ids: map[entry.HolderID]string{}, orgs: map[entry.HolderID]string{}, holds: map[entry.HolderID]bool{},
+		labelled: map[string]entry.HolderID{}, imported: map[string]entry.HolderID{},
+	}
 	for _, f := range number.Families {
-		t.rows = append(t.rows, rows(v.State, f)...)
+		holdings := v.State.Holdings(f.All(), nil)
+		t.rows = append(t.rows, rows(v.State, f, holdings)...)
+		for _, h := range holdings {
+			t.holds[h.Holder] = true
+			if !h.Imported {
+				t.moved = append(t.moved, row{Range: h.Range, holder: h.Holder})
+			}
+		}
 	}
 	t.findAssigned(v.State)
 	t.registry = registryName(t.rows, v.Registry)
@@ -167,16 +185,17 @@ func newTable(v View) *table {
 }
 
 // findAssigned sets the rows' assigned numbers. RPSL has one object for each AS number,
-// so the row's own record stands only for those that have no other.
+// so the row's own record stands only for those that have no other. Two records that
+// were given one range are both written, as they are for addresses.
 func (t *table) findAssigned(s *state.State) {
 	for i := range t.rows {
 		r := &t.rows[i]
-		if r.Family != number.ASN || r.First == r.Last || r.Span().Lo >= rpsl.MaxAutNums {
+		if !rpsl.AutNums(r.Range) {
 			continue
 		}
 		for name, rec := range s.Records(r.Range) {
 			for p := range rec.Pieces(name) {
-				if name.Kind == entry.KindAssignment && p.Cell.Live() && p.Range != r.Range && r.Contains(p.Range) {
+				if name.Kind == entry.KindAssignment && p.Cell.Live() && name.Range != r.named && r.Contains(p.Range) {
 					r.assigned = append(r.assigned, p.Range)
 				}
 			}
@@ -218,6 +237,9 @@ func (t *table) nameHolders(s *state.State) {
 			t.ids[id] = handle
 		}
 		t.orgs[id] = t.ids[id]
+		if org := importedLabel(h); org != "" {
+			t.imported[rules.FoldHandle(org)] = id
+		}
 		if org := importedLabel(h); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
 			t.orgs[id] = org
 		}

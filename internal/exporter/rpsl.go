@@ -11,7 +11,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/rpsl"
-	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -105,7 +104,8 @@ func namesHolder(r row) bool {
 func (p *rpslWriter) organisations(v View) {
 	referred := map[entry.HolderID]bool{}
 	for _, r := range p.rows {
-		referred[r.holder] = referred[r.holder] || namesHolder(r) && p.org(r) == p.orgs[r.holder] && len(r.Without(r.assigned)) > 0
+		written := !r.asImported || len(r.Without(r.assigned)) > 0
+		referred[r.holder] = referred[r.holder] || written && namesHolder(r) && p.org(r) == p.orgs[r.holder]
 	}
 	for id, h := range v.State.Holders() {
 		described := h.Fields.Get(rpsl.FieldOrganisation) != ""
@@ -114,30 +114,6 @@ func (p *rpslWriter) organisations(v View) {
 			p.object("organisation", p.orgs[id])
 		}
 	}
-}
-
-// org is the holder's name, except that an imported object keeps its own
-// organisation, unless that name stands for another holder: the delegated file says who holds those numbers.
-func (p *rpslWriter) org(r row) string {
-	if r.asImported && fromRow(r.fields) {
-		org := r.fields.Get("org")
-		if holder, taken := p.labelled[rules.FoldHandle(org)]; !taken || holder == r.holder {
-			return org
-		}
-	}
-	return p.orgs[r.holder]
-}
-
-// misnamesFree reports whether a line of org is a holder's name, although the pool holds numbers of r.
-func (p *rpslWriter) misnamesFree(r number.Range, org string) bool {
-	for line := range strings.Lines(org) {
-		for _, name := range []string{strings.TrimSuffix(line, "\n"), rpsl.Uncomment(line)} {
-			if holder, taken := p.labelled[rules.FoldHandle(name)]; taken && holder != entry.Pool {
-				return slices.ContainsFunc(spans.Overlapping(p.rows, r), func(r row) bool { return r.holder == entry.Pool })
-			}
-		}
-	}
-	return false
 }
 
 func (p *rpslWriter) row(r row) {
@@ -169,28 +145,42 @@ func (p *rpslWriter) ownNumbers(r row) {
 }
 
 func (p *rpslWriter) assignment(r number.Range, s source) {
-	var except []string
+	except := []string{"org"}
 	if duplicates := s.importedValue(rpsl.FieldDuplicates); duplicates != "" {
-		except = []string{rpsl.FieldDuplicates}
+		except = append(except, rpsl.FieldDuplicates)
 		for text := range strings.SplitSeq(duplicates, "\n\n") {
-			p.attrs = p.attrs[:0]
-			for line := range strings.SplitSeq(text, "\n") {
-				name, value, _ := strings.Cut(line, ": ")
-				if name == "org" && p.misnamesFree(r, value) {
-					continue
-				}
-				if (entry.Fields{}).With(name, "").Check() != nil {
-					name, value = "remarks", line
-				}
-				p.attrs = append(p.attrs, attr(name, value))
-			}
-			p.numbers(r)
+			p.duplicate(r, text)
 		}
 	}
-	if p.misnamesFree(r, s.importedValue("org")) {
-		except = append(except, "org")
-	}
 	p.load(s, except...)
+	imported := s.importedValue("org")
+	if written := s.fields.Get("org"); written != imported {
+		p.attrs = append(p.attrs, attr("remarks", rpsl.Remark("org", string(withoutLineBreaks([]byte(written))))))
+	}
+	asItCame := s.imported && s.fields.Get("org") == imported
+	p.attrs = append(p.attrs, p.assignedOrg(r, imported, s.importedValue("status"), asItCame)...)
+	p.numbers(r)
+}
+
+// duplicate writes one of the objects that an import folded into an assignment.
+func (p *rpslWriter) duplicate(r number.Range, text string) {
+	p.attrs = p.attrs[:0]
+	var orgs []string
+	status := ""
+	for line := range strings.SplitSeq(text, "\n") {
+		name, value, _ := strings.Cut(line, ": ")
+		switch {
+		case name == "org":
+			orgs = append(orgs, value)
+			continue
+		case name == "status":
+			status += value + "\n"
+		case (entry.Fields{}).With(name, "").Check() != nil:
+			name, value = "remarks", line
+		}
+		p.attrs = append(p.attrs, attr(name, value))
+	}
+	p.attrs = append(p.attrs, p.assignedOrg(r, strings.Join(orgs, "\n"), status, true)...)
 	p.numbers(r)
 }
 
@@ -223,7 +213,7 @@ func withoutLineBreaks(value []byte) []byte {
 
 // numbers writes the object, or as many as it takes to give r keys.
 func (p *rpslWriter) numbers(r number.Range) {
-	if r.Family == number.ASN && r.Span().Lo < rpsl.MaxAutNums {
+	if rpsl.AutNums(r) {
 		for n := r.First; !r.Last.Less(n); n = n.Next() {
 			p.object(rpsl.Key(number.Single(r.Family, n)))
 		}

@@ -53,3 +53,29 @@ func TestAnObjectWithAFreeRowsRangeIsAFinding(t *testing.T) {
 		}
 	}
 }
+
+func TestADelegationInsideAnotherHoldersRowStopsTheImport(t *testing.T) {
+	rows, _ := registry(3)
+	rows = strings.Replace(rows, "ipv4|10.2.0.0|256", "asn|64500|2", 1)
+	const paired = "inetnum: 10.0.0.0/24\norg: ORG-A\nsource: EXAMPLE\n\ninetnum: 10.1.0.0/24\norg: ORG-B\nsource: EXAMPLE\n\n"
+	for inner, stops := range map[string]bool{
+		"aut-num: AS64501\norg: H1":                              true,
+		"aut-num: AS64501\norg: ORG-B":                           true,
+		"inetnum: 10.0.0.0/25\norg: ORG-B\nstatus: ALLOCATED PA": true,
+		"inetnum: 10.0.0.0/24\norg: H1\nstatus: ASSIGNED PI":     true,
+		"aut-num: AS64501\norg: H2":                              false,
+		"aut-num: AS64501\norg: ORG-C":                           false,
+		"inetnum: 10.0.0.0/25\norg: ORG-A\nstatus: ALLOCATED PA": false,
+		"inetnum: 10.0.0.0/25\norg: ORG-B\nstatus: ASSIGNED PA":  false,
+		"inetnum: 10.0.0.0/25\norg: ORG-B\nstatus: LEGACY":       false,
+	} {
+		dump := paired + inner + "\nsource: EXAMPLE\n"
+		_, err := loadWith(t, Options{}, rows, dump)
+		if stops != (err != nil) || stops && !strings.Contains(err.Error(), "has two holders") {
+			t.Errorf("%q: got %v", inner, err)
+		}
+		if _, err := loadWith(t, Options{AcceptLoss: []string{LossOtherHolder}}, rows, dump); err != nil {
+			t.Errorf("%q, with the loss accepted: %v", inner, err)
+		}
+	}
+}

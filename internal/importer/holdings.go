@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -40,21 +41,12 @@ func (h *holding) describe() string {
 	return h.holder.String()
 }
 
-// direct reports whether a status says that the registry itself gave the
-// numbers out, in the words of any of the five regional registries.
-func direct(o *object) bool {
-	switch strings.ToUpper(get(o.fields, "status")) {
-	case "ALLOCATED", "ASSIGNED", "ALLOCATED PA", "ALLOCATED PI", "ASSIGNED PI", "ASSIGNED ANYCAST", "ALLOCATED-ASSIGNED PA",
-		"ALLOCATED-BY-RIR", "ALLOCATED PORTABLE", "ASSIGNED PORTABLE", "LEGACY":
-		return true
-	}
-	return false
-}
+func direct(o *object) bool { return rpsl.Direct(get(o.fields, "status")) }
 
 // rival reports whether inner is a delegation to another organisation than org.
 func rival(inner *object, org string) bool {
 	other := get(inner.fields, "org")
-	return other != "" && !strings.EqualFold(other, org) && direct(inner) && !strings.EqualFold(get(inner.fields, "status"), "LEGACY")
+	return other != "" && !strings.EqualFold(other, org) && rpsl.Delegation(get(inner.fields, "status"))
 }
 
 // registryBlock reports whether the first of the sorted objects stands for a
@@ -155,6 +147,30 @@ func (l *loader) checkFreeRows(paired map[string]*holder) {
 		}
 		if rows := spans.Overlapping(l.rows, o.Range); h != nil && len(rows) == 1 && rows[0].Range == o.Range && rows[0].holder == nil {
 			l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and the pool at %s, which is the one that counts", o.Range, h, rows[0].at)
+		}
+	}
+}
+
+// checkInnerObjects finds the objects that give one holder a part of another's holding.
+// A holder's customer may hold numbers too, so only an aut-num or a delegation counts.
+func (l *loader) checkInnerObjects(holdings []holding, paired map[string]*holder) {
+	holds := map[*holder]bool{}
+	for _, h := range holdings {
+		holds[h.holder] = h.holder != nil
+	}
+	for i := range l.objects {
+		o := &l.objects[i]
+		org := strings.ToUpper(get(o.fields, "org"))
+		named := cmp.Or(paired[org], l.holders[org])
+		if !holds[named] || !rpsl.NamesHolder(o.Range, get(o.fields, "status")) {
+			continue
+		}
+		over := spans.Overlapping(holdings, o.Range)
+		if homeless(o, over) != "" || over[0].holder == nil || over[0].holder == named {
+			continue
+		}
+		if own := over[0].Range == o.Range && (i == 0 || l.objects[i-1].Range != o.Range); !own {
+			l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and %s at %s, which is the one that counts", o.Range, named, over[0].holder, over[0].at)
 		}
 	}
 }

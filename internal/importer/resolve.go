@@ -54,6 +54,7 @@ func (l *loader) resolve(m *entry.Manifest) {
 		return
 	}
 	slices.SortFunc(holdings, func(a, b holding) int { return a.Compare(b.Range) })
+	l.checkInnerObjects(holdings, paired)
 	assignments := l.placeObjects(holdings)
 
 	add := func(at Place, count *int, item entry.Imported) {

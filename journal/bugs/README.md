@@ -143,11 +143,14 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [drills-run-out-of-descriptors](drills-run-out-of-descriptors.md) | The fault tests ran out of file descriptors on a busy machine |
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
 | [explain-empty-selection-moves-a-theft](explain-empty-selection-moves-a-theft.md) | A second `--rule stolen` that selected nothing moved the theft to the head |
+| [export-gives-sold-as-numbers-to-the-seller](export-gives-sold-as-numbers-to-the-seller.md) | The RPSL export gave sold AS numbers to their seller |
 | [export-gives-the-state-before-a-recovery](export-gives-the-state-before-a-recovery.md) | An export gave the state that a recovery had undone |
 | [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
+| [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
+| [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
 | [known-damaged-draft-ruling-blocks-recovery](known-damaged-draft-ruling-blocks-recovery.md) | One flipped bit in a draft's ruling blocked a signed recovery |
@@ -184,6 +187,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [leader-on-thin-link-keeps-the-lead](leader-on-thin-link-keeps-the-lead.md) | A leader whose links alone were thin kept the lead, and stopped all writes |
 | [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
+| [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
@@ -315,6 +319,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [replica-complete-while-documents-absent](replica-complete-while-documents-absent.md) | The archive was called complete while a catch-up's documents were absent |
 | [replica-flipped-length-spoils-next-seal](replica-flipped-length-spoils-next-seal.md) | A flipped length passed the check, and the next seal cut the chunk |
 | [replica-frozen-peer-holds-a-write](replica-frozen-peer-holds-a-write.md) | One frozen peer held a write past 10 s, at a replica that lacked a segment |
+| [replica-hides-a-fence](replica-hides-a-fence.md) | An intruder's replica could keep the warning of a fence from a client |
 | [replica-large-round-topples-leader](replica-large-round-topples-leader.md) | A large document toppled every leader that tried to save it |
 | [replica-late-log-key-never-fetches-documents](replica-late-log-key-never-fetches-documents.md) | A replica that got the new log key late never fetched a document |
 | [replica-log-closed-after-full-disk](replica-log-closed-after-full-disk.md) | A repair that met a full disk closed the log for good |
@@ -347,6 +352,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ruling-new-witnesses-make-honest-sales-lapsed](ruling-new-witnesses-make-honest-sales-lapsed.md) | After most witnesses were replaced, honest sales were listed as lapsed |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
 | [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
+| [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
 | [silent-mirrors-hide-a-rival-opening](silent-mirrors-hide-a-rival-opening.md) | A record drafted while the mirrors of a rival opening were silent could never open |
@@ -365,6 +371,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [upgrade-old-replicas-seal-false-states-under-version-4](upgrade-old-replicas-seal-false-states-under-version-4.md) | Replicas of 0.4.0 served an epoch of version 4 by the rules of version 3 |
 | [upgrade-rolled-back-replica-seals-false-states](upgrade-rolled-back-replica-seals-false-states.md) | A replica that went back to 0.4.0 sealed false states under version 4 |
 | [upkeep-draft-of-040-is-refused](upkeep-draft-of-040-is-refused.md) | An upkeep that release 0.4.0 drafted with few mirrors could not be finished |
+| [upkeep-keeps-no-documents](upkeep-keeps-no-documents.md) | An upkeep kept its last entries and not their documents |
 | [upkeep-keeps-superseded-addresses](upkeep-keeps-superseded-addresses.md) | An upkeep kept an address that an earlier upkeep had replaced |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |

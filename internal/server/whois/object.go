@@ -43,7 +43,7 @@ func (p *printer) raw(parts ...string) {
 // shownRange narrows a short run of AS numbers to the one that was asked for,
 // which is how an export has it.
 func shownRange(r, asked number.Range) number.Range {
-	if r.Family == number.ASN && asked.First == asked.Last && r.Span().Lo < rpsl.MaxAutNums {
+	if rpsl.AutNums(r) && asked.First == asked.Last {
 		return asked
 	}
 	return r
@@ -86,7 +86,7 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 // wantsAutNumsOf reports whether a list is to show a run of AS numbers as the aut-nums
 // that it stands for, since they are wanted and its as-block is not.
 func (p *printer) wantsAutNumsOf(r number.Range) bool {
-	short := r.Family == number.ASN && r.First != r.Last && r.Span().Lo < rpsl.MaxAutNums
+	short := rpsl.AutNums(r) && r.First != r.Last
 	return p.version >= 3 && p.long() && short && p.wants("aut-num") && !p.wants("as-block")
 }
 
