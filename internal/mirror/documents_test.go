@@ -13,41 +13,73 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/number"
 )
 
-// offer sends the mirror a document for each index, whatever entries may be there.
-func (f *fixture) offer(size int, indexes ...uint64) (keys []document.Key) {
+// tryOffer sends the mirror a document for an index, whatever entry may be there.
+func (f *fixture) tryOffer(size int, index uint64) (document.Key, error) {
 	f.t.Helper()
 	var body bytes.Buffer
 	pack := document.NewWriter(&body)
-	for _, index := range indexes {
-		data := entry.NewDocument(make([]byte, size))
-		keys = append(keys, document.Key{Index: index, Hash: data.Hash()})
-		pack.Add(document.Document{Key: keys[len(keys)-1], Data: data})
-	}
+	data := entry.NewDocument(make([]byte, size))
+	key := document.Key{Index: index, Hash: data.Hash()}
+	pack.Add(document.Document{Key: key, Data: data})
 	must(f.t, pack.Flush())
 	_, err := f.pusher.post(f.t.Context(), addDocumentsPath, body.Bytes())
-	must(f.t, err)
-	return keys
+	return key, err
 }
 
-func TestKnownIssueMirrorStoresDocumentsThatNoEntryNames(t *testing.T) {
+// leaveRoomFor lowers the bound on unnamed documents, to about so many small ones.
+func (f *fixture) leaveRoomFor(count int64) {
+	f.mirror.mu.Lock()
+	defer f.mirror.mu.Unlock()
+	f.mirror.unnamed.room = count * (documentOverhead + 200)
+}
+
+func TestMirrorBoundsTheDocumentsThatNoEntryNames(t *testing.T) {
 	t.Parallel()
+	const room = 4
 	f := setUp(t)
+	f.leaveRoomFor(room)
 	f.save(logtest.Tiny(0, 0, 3)...)
-	junk := f.offer(100, 1, 3, 4, 1000*segment.Size)
+	var taken []document.Key
+	for i := range 3 * room {
+		// At a saved index, far beyond the log, and at the next, which the log then passes.
+		size := f.leader.Log.Size()
+		key, err := f.tryOffer(100, []uint64{1, 1000 * segment.Size, size}[i%3])
+		if err == nil {
+			taken = append(taken, key)
+		} else if gate.StatusOf(err) != http.StatusInsufficientStorage || f.holds(key) {
+			t.Fatalf("%v, stored %v: %v", key, f.holds(key), err)
+		}
+		f.save(logtest.Tiny(0, int(size), int(size)+1)...)
+	}
+	if len(taken) != room {
+		t.Fatalf("it took %d, with room for %d", len(taken), room)
+	}
+
+	f.recoverAt(f.leader.Log.Size())
 	change, named := f.evidence()
 	f.save(change)
-	f.save(logtest.Tiny(0, 4, 6)...)
-	f.restart(func() {})
-	if !f.holds(named) {
-		t.Fatal("the document that an entry names is not stored")
-	}
-	for _, k := range junk {
-		if f.holds(k) {
-			t.Skipf("known issue: %v is stored", k)
+	for _, k := range append(taken, named) {
+		if !f.holds(k) {
+			t.Errorf("after a recovery, %v is not stored", k)
 		}
+	}
+}
+
+func TestDocumentsThatEntriesNameUseUpNoRoom(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	f.leaveRoomFor(2)
+	for range 8 {
+		change, named := f.evidence()
+		f.save(change)
+		data, err := f.leader.Documents.Get(named)
+		must(t, err)
+		must(t, f.mirror.archive.Documents.Remove(named))
+		must(t, f.pusher.addDocuments(t.Context(), []document.Document{{Key: named, Data: data}})) // after its entry
 	}
 }
 
@@ -67,7 +99,9 @@ func TestMirrorKeepsEveryDocumentThatItTook(t *testing.T) {
 			f := setUp(t)
 			var keys []document.Key
 			for i := range c.count {
-				keys = append(keys, f.offer(size, i)...)
+				key, err := f.tryOffer(size, i)
+				must(t, err)
+				keys = append(keys, key)
 				change := &entry.Change{Op: &entry.AddEvidence{Range: number.IPv4.All(), Document: keys[i].Hash}}
 				must(t, f.leader.Log.Append([][]byte{change.Bytes()}))
 			}

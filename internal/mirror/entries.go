@@ -177,9 +177,14 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage, until uint64
 		return m.conflict()
 	}
 	fresh := p.entries[size-p.start : min(p.end, until)-p.start]
-	if err := m.checkDocuments(size, fresh); err != nil {
+	var keys []document.Key
+	for i, e := range fresh {
+		keys = document.Needed(keys, size+uint64(i), e)
+	}
+	if err := m.checkDocuments(keys); err != nil {
 		return err
 	}
+	m.unnamed.release(keys)
 	return log.AppendAround(fresh, m.holes)
 }
 
@@ -205,11 +210,7 @@ func (m *Mirror) provePackage(target *gate.Approval, p *entryPackage, holes merk
 // checkDocuments refuses entries whose documents have not come. It spares those
 // that are saved already: a holder may have erased theirs since, and other
 // mirrors have them.
-func (m *Mirror) checkDocuments(first uint64, entries [][]byte) error {
-	var keys []document.Key
-	for i, e := range entries {
-		keys = document.Needed(keys, first+uint64(i), e)
-	}
+func (m *Mirror) checkDocuments(keys []document.Key) error {
 	for _, k := range keys {
 		_, err := m.archive.Documents.Get(k)
 		switch {

@@ -81,6 +81,7 @@ type Mirror struct {
 	holes      merkle.Holes
 	pending    pending
 	notes      proof.Notes
+	unnamed    unnamed
 	rewindFrom *uint64 // from where an upload may replace entries, or nil
 	spared     uint64  // the end of the entries that were taken without their documents
 	lacking    bool    // documents of saved entries did not come with them
@@ -91,7 +92,7 @@ type Mirror struct {
 // Open opens or creates the mirror's directory. Close it.
 func Open(config Config) (*Mirror, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}}
+	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}, unnamed: unnamed{room: unnamedRoom}}
 	opts := archive.Options{Trust: config.Chain, Saved: m.savedLog, Logger: config.Logger}
 	fetching := filepath.Join(config.Dir, fetchingFile)
 	if config.Seed != "" && archive.IsNew(config.Dir) {
@@ -148,6 +149,7 @@ func (m *Mirror) followEpoch() error {
 	}
 	m.epoch, m.holes = e, holes
 	m.pending, m.rewindFrom = pending{}, nil
+	m.unnamed.reset()
 	m.loadNotes(chain)
 	m.archive.SetPeers(m.peers(), m.config.Key)
 	return nil

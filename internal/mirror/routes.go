@@ -153,11 +153,17 @@ func (m *Mirror) serveAddDocuments(_ http.ResponseWriter, r *http.Request) ([]by
 	if g := m.store.State(); g.Fence != nil {
 		return nil, gate.Refuse(http.StatusGone, "epoch %d is fenced", g.Fence.Epoch)
 	}
-	batch := m.archive.Documents.NewBatch()
-	if err := document.ReadPack(r.Body, batch.Add); err != nil {
+	var docs []document.Document // the guard bounds the body
+	add := func(k document.Key, data []byte) {
+		docs = append(docs, document.Document{Key: k, Data: slices.Clone(data)})
+	}
+	if err := document.ReadPack(r.Body, add); err != nil {
 		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}
-	return nil, batch.Flush()
+	if err := m.admitDocuments(docs); err != nil {
+		return nil, err
+	}
+	return nil, m.archive.Documents.Put(docs...)
 }
 
 func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
