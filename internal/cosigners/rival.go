@@ -39,25 +39,27 @@ func RivalMayHaveOpened(ctx context.Context, client *cosign.Client, chain *trust
 	return onRival() > 0 && len(witnesses.Members)-elsewhere >= witnesses.Quorum
 }
 
-// RivalHeads returns the heads of any other records for the chain's newest epoch, which is not the
-// first. It asks all whose answers to its fence show nothing cosigned under the chain's own.
+// RivalHeads returns the heads of any other records for the chain's newest epoch, which is not the first,
+// whose openings may have saved something. It asks those whose answers to its fence show nothing cosigned under the
+// chain's own record, and those that gave no answer too if they are needed, or if everyone is set.
 // silent are those whose record is still unknown, or is empty if quorums have cosigned under the chain's.
-func RivalHeads(ctx context.Context, client *cosign.Client, chain *trust.Chain, answers []trust.Answer) (heads []checkpoint.Tree, silent []trust.Cosigner) {
+func RivalHeads(ctx context.Context, client *cosign.Client, chain *trust.Chain, answers []trust.Answer, everyone bool) (heads []checkpoint.Tree, silent []trust.Cosigner) {
 	ctx, cancel := context.WithTimeout(ctx, learnTimeout)
 	defer cancel()
 	e := chain.Current()
 	before := chain.UpTo(e.Number - 1)
-	known := map[string]*trust.Epoch{}
+	known, answered := map[string]*trust.Epoch{}, map[string]bool{}
 	for _, answer := range answers {
+		answered[answer.Cosigner] = true
 		if answer.Tree != e.Record.Head {
 			known[answer.Cosigner] = e
 		}
 	}
-	// Quorums that have cosigned under this record leave none for a rival, and need nobody from its side.
-	if Quorum(e, known) && mirrorQuorum(e, known) {
-		return nil, nil
-	}
-	whom := slices.DeleteFunc(e.Config.Cosigners(), func(c trust.Cosigner) bool { return known[c.Name] != nil })
+	// Quorums that have cosigned under this record need nobody from a rival's side, so nobody is waited for long.
+	opened := Quorum(e, known) && mirrorQuorum(e, known)
+	whom := slices.DeleteFunc(e.Config.Cosigners(), func(c trust.Cosigner) bool {
+		return known[c.Name] != nil || opened && !everyone && !answered[c.Name]
+	})
 	poll := Ask(ctx, whom, func(ctx context.Context, c trust.Cosigner) (*trust.Epoch, error) {
 		bundle, err := client.Statements(ctx, c, before)
 		if err != nil {
@@ -66,19 +68,38 @@ func RivalHeads(ctx context.Context, client *cosign.Client, chain *trust.Chain, 
 		theirs, _ := before.Salvage(bundle.Records...) // a record that no trustees signed is no rival
 		return theirs.Epoch(e.Number), nil
 	})
-	poll.Wait(func() bool { return Quorum(e, known, poll.Replies) && mirrorQuorum(e, known, poll.Replies) }, Grace)
+	grace := Grace
+	if opened { // those whom it misses may stay on their record for good
+		grace = 4 * Grace
+	}
+	poll.Wait(func() bool { return Quorum(e, known, poll.Replies) && mirrorQuorum(e, known, poll.Replies) }, grace)
 	for _, theirs := range poll.Replies {
-		if theirs != nil && theirs.Digest != e.Digest && !slices.Contains(heads, theirs.Record.Head) {
+		if theirs == nil || theirs.Digest == e.Digest || slices.Contains(heads, theirs.Record.Head) {
+			continue
+		}
+		// A rival that names other witnesses may have had a quorum of its own.
+		if !opened || sharedWitnesses(e, theirs, known) < theirs.Config.Witnesses.Quorum {
 			heads = append(heads, theirs.Record.Head)
 		}
 	}
 	slices.SortFunc(heads, func(a, b checkpoint.Tree) int { return slices.Compare(a.Root[:], b.Root[:]) })
 	for _, c := range whom {
-		if _, replied := poll.Replies[c.Name]; !replied {
+		if _, replied := poll.Replies[c.Name]; !replied && !opened {
 			silent = append(silent, c)
 		}
 	}
 	return heads, silent
+}
+
+// sharedWitnesses counts the cosigners of e, among the names, that are witnesses of rival.
+func sharedWitnesses[T any](e, rival *trust.Epoch, byName map[string]T) (n int) {
+	for name := range byName {
+		cosigner, _ := e.Cosigner(name)
+		if _, role := rival.CosignerByKey(cosigner.Key); role == trust.Witness {
+			n++
+		}
+	}
+	return n
 }
 
 func mirrorQuorum(e *trust.Epoch, byName ...map[string]*trust.Epoch) bool {

@@ -57,17 +57,7 @@ func TestNoRecordIsDraftedWhileTheMirrorsOnAnotherOpeningAreSilent(t *testing.T)
 // taken the second, and they are down at first.
 func getPastTwoOpenings(t *testing.T, silentSide bool) {
 	s := start(t, history.Standard)
-	base := s.planted()
-	rounds := []round{s.grow(base, "x", 2, s.witnesses[:20]...), s.grow(base, "y", 2, s.witnesses[20:]...)}
-	s.feed(rounds[0], s.mirrors[0])
-	s.feed(rounds[1], s.mirrors[1])
-	s.options.Sources.Locations = []string{rounds[0].dir, rounds[1].dir}
-	scattered, _ := s.refused(audit.Scattered)
-	var rulings []*audit.Draft
-	for _, r := range rounds {
-		at := slices.IndexFunc(scattered.Choices, func(c audit.Choice) bool { return c.Head == r.Tree })
-		rulings = append(rulings, &audit.Draft{GiveUp: scattered.Choices[at].GiveUp})
-	}
+	rounds, rulings := s.twoHeads()
 	attempts, chains := s.twoRecords(rulings...)
 	s.cosignOpeningAt(attempts[0], chains[0], slices.Concat(s.witnesses[:20], s.mirrors[:1])...)
 	otherSide := s.mirrors[1:]
@@ -92,4 +82,43 @@ func getPastTwoOpenings(t *testing.T, silentSide bool) {
 	if _, v := s.certified(); v.HeadHoldsEverySavedUpdate() {
 		t.Errorf("the other opening may have saved its head, and the certificate says %q", v.Proven()[0])
 	}
+}
+
+// twoHeads splits the witnesses between two rounds of one size, and returns the ruling that keeps each.
+func (s *scene) twoHeads() (rounds []round, rulings []*audit.Draft) {
+	base := s.planted()
+	rounds = []round{s.grow(base, "x", 2, s.witnesses[:20]...), s.grow(base, "y", 2, s.witnesses[20:]...)}
+	s.feed(rounds[0], s.mirrors[0])
+	s.feed(rounds[1], s.mirrors[1])
+	s.options.Sources.Locations = []string{rounds[0].dir, rounds[1].dir}
+	scattered, _ := s.refused(audit.Scattered)
+	for _, r := range rounds {
+		at := slices.IndexFunc(scattered.Choices, func(c audit.Choice) bool { return c.Head == r.Tree })
+		rulings = append(rulings, &audit.Draft{GiveUp: scattered.Choices[at].GiveUp})
+	}
+	return rounds, rulings
+}
+
+// The winner's quorum has one witness that the loser does not name, so it leaves room for the loser's.
+func TestCosignersLeaveALosingRecordThatNamesOtherWitnesses(t *testing.T) {
+	s := start(t, history.Standard)
+	rounds, rulings := s.twoHeads()
+	fewer := s.chain.Current().Config.Clone()
+	fewer.Witnesses.Members = slices.DeleteFunc(fewer.Witnesses.Members, func(w trust.Cosigner) bool { return w.Name == s.witnesses[0].name })
+	attempts, chains := s.twoRecordsUnder([2]*trust.Config{nil, &fewer}, rulings...)
+	losers := s.witnesses[25:]
+	s.cosignOpeningAt(attempts[1], chains[1], losers...)
+	setDown(true, losers...)
+	s.options = attempts[0]
+	s.recover()
+	setDown(false, losers...)
+
+	s.options = s.attempt("third", filepath.Join(attempts[0].Dir, "seed"))
+	s.options.Chain = chains[0]
+	s.options.Ruling = &audit.Draft{GiveUp: rulings[0].GiveUp}
+	record := s.recover().Record
+	if !slices.Contains(record.Abandoned, rounds[1].Tree) {
+		t.Errorf("the record gives up %v, and not the other opening's head", record.Abandoned)
+	}
+	s.teach(must(chains[0].Extend(record)), losers...)
 }

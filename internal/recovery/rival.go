@@ -23,7 +23,7 @@ func (r *recovery) checkRivalHeads(ctx context.Context, result *examined) {
 	if fenced.Number == 1 || f.Refusal != nil {
 		return
 	}
-	heads, silent := cosigners.RivalHeads(ctx, r.Client, r.Chain, result.answers)
+	heads, silent := cosigners.RivalHeads(ctx, r.Client, r.Chain, result.answers, len(r.Draft.GiveUp.Branches) > 0)
 	// Cosigners do not leave a longer head, ruling or not.
 	result.rivalHeads = slices.DeleteFunc(heads, func(head checkpoint.Tree) bool {
 		return head.Size > fenced.Record.Head.Size || result.Head.Tree.Contains(head.Size, head.Root)

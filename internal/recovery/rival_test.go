@@ -17,8 +17,14 @@ import (
 
 // twoRecords has the trustees sign two records for epoch 2, with a ruling each or none. It returns the attempts, and their chains.
 func (s *scene) twoRecords(rulings ...*audit.Draft) (attempts [2]recovery.Options, chains [2]*trust.Chain) {
+	return s.twoRecordsUnder([2]*trust.Config{}, rulings...)
+}
+
+// twoRecordsUnder is twoRecords, with each record's roster, or nil for the old one.
+func (s *scene) twoRecordsUnder(rosters [2]*trust.Config, rulings ...*audit.Draft) (attempts [2]recovery.Options, chains [2]*trust.Chain) {
 	for i, name := range []string{"a", "b"} {
 		s.options = s.attempt(name, s.options.Sources.Locations...)
+		s.options.Config = rosters[i]
 		if len(rulings) > 0 {
 			s.options.Ruling = rulings[i]
 		}
