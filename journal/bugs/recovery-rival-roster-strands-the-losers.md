@@ -6,6 +6,6 @@
 
 **Cause.** It is the rest of [the stranded minority](recovery-rival-minority-stranded-for-good.md). `gate.quorumLeft` wants a quorum of the losing record's witnesses, and no later record has the removed one's answer. `cosigners.RivalHeads` ignores a ruling on the rival's head once quorums have cosigned.
 
-**Fix.** Open, and not attempted. Honouring such a ruling in every case may do.
+**Fix.** Quorums under one record rule out a rival's quorum only if they share enough witnesses with it. Where they do not, `RivalHeads` now returns the rival's head, so the recovery asks for a ruling and its record gives that head up. The losers were right to wait for one. Such a recovery waits four times the usual grace for cosigners that have signed nothing under its own record.
 
-**Test.** The script of this name in `internal/e2e/known`, which is expected to fail.
+**Test.** `TestCosignersLeaveALosingRecordThatNamesOtherWitnesses` in `internal/recovery`, which replaces the script.
