@@ -13,6 +13,7 @@ func TestClaimsAgreeWithOneIndexForEachNumber(t *testing.T) {
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var claims stretches
+		trees := newClaimTrees(t.TempDir())
 		plain := make([][numbers]uint64, len(number.Families))
 		some := func(longest int) (number.Range, []uint64) {
 			f, first := random.IntN(len(number.Families)), random.IntN(numbers)
@@ -26,7 +27,7 @@ func TestClaimsAgreeWithOneIndexForEachNumber(t *testing.T) {
 				longest = 500
 			}
 			r, each := some(longest)
-			claims.set(r, index)
+			claims.set(trees, r, index)
 			for i := range each {
 				each[i] = index
 			}
@@ -35,7 +36,7 @@ func TestClaimsAgreeWithOneIndexForEachNumber(t *testing.T) {
 			}
 			r, each = some(1 << random.IntN(14))
 			want := lowest(slices.DeleteFunc(slices.Clone(each), func(index uint64) bool { return index == 0 }))
-			links, whole := claims.on(r)
+			links, whole := claims.on(trees, r)
 			if got := lowest(links); !slices.Equal(got, want) || whole == slices.Contains(each, 0) {
 				t.Fatalf("seed %d, after %d claims: %v has %v and is whole: %t; want %v", seed, index, r, got, whole, want)
 			}

@@ -4,14 +4,14 @@ import (
 	"math/bits"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
-// Claims are the one thing that a flood of forgeries leaves in memory, so they
-// are packed tightly.
+// Any claim may explain a later change, and an intruder can leave any number. So they are
+// in tables that overflow to disk, and hold no pointers.
 
 // seat is a contact or a holder. Its claims are that it exists and, for each
 // role, that the contact has it, or what the holder's threshold is.
@@ -51,7 +51,7 @@ func (c claim) link(v *Verdict) bool {
 
 // on returns the claim on a seat that counts in judging a skip.
 func (j *Judge) on(s seat, role entry.Roles, skip *Skip) claim {
-	c := j.seats[s][bits.Len8(uint8(role))]
+	c := j.seats.Get(s)[bits.Len8(uint8(role))]
 	if s.isContact && skip.version() >= 4 && j.replaced[s.holder].ends(c) {
 		return 0
 	}
@@ -101,22 +101,18 @@ func Seats(op entry.Op, visit func(entry.HolderID, sig.PublicKey)) {
 	})
 }
 
-func (j *Judge) put(s seat, claims [4]claim) {
-	if claims == [4]claim{} {
-		delete(j.seats, s)
-	} else {
-		j.seats[s] = claims
-	}
-}
-
 // Claim records what op, which got the verdict v, would have provided. Next
 // calls it. Call it yourself only to restore a Judge from saved verdicts.
 func (j *Judge) Claim(op entry.Op, v *Verdict) {
 	if j.seats == nil {
-		*j = Judge{map[seat][4]claim{}, map[entry.HolderID]replacement{}, map[entry.HolderID]stretches{}, map[entry.Name]stretches{}}
+		j.seats = spill.NewMap[seat, [4]claim](j.Scratch)
+		j.holdings = spill.NewMap[entry.HolderID, stretches](j.Scratch)
+		j.records = spill.NewMap[entry.Name, stretches](j.Scratch)
+		j.trees = newClaimTrees(j.Scratch)
+		j.replaced = map[entry.HolderID]replacement{}
 	}
 	editsOf(op, v.ID, func(e edit) {
-		claims := j.seats[e.seat]
+		claims := j.seats.Get(e.seat)
 		for i, c := range claims {
 			if e.provides>>i&1 != 0 {
 				claims[i] = claim(v.Index)<<indexShift | stands | claim(e.need)
@@ -127,16 +123,16 @@ func (j *Judge) Claim(op entry.Op, v *Verdict) {
 				claims[i] |= isShadowed
 			}
 		}
-		j.put(e.seat, claims)
+		j.seats.Set(e.seat, claims)
 	})
 	switch op := op.(type) {
 	case *entry.AddNumbers:
-		j.holdings[entry.Pool] = j.holdings[entry.Pool].with(op.Range, v)
+		j.holdings.Set(entry.Pool, j.holdings.Get(entry.Pool).with(j.trees, op.Range, v))
 	case *entry.Transfer:
-		j.holdings[op.To] = j.holdings[op.To].with(op.Range, v)
+		j.holdings.Set(op.To, j.holdings.Get(op.To).with(j.trees, op.Range, v))
 	case *entry.RecordOp:
 		if op.Action == entry.CodeCreateRecord {
-			j.records[op.Name] = j.records[op.Name].with(op.Addresses, v)
+			j.records.Set(op.Name, j.records.Get(op.Name).with(j.trees, op.Addresses, v))
 		}
 	}
 }
@@ -145,14 +141,17 @@ func (j *Judge) Claim(op entry.Op, v *Verdict) {
 // a contact that its holder has since removed explains nothing. It reports
 // whether there were any.
 func (j *Judge) Lapse(op entry.Op) (lapsed bool) {
+	if j.seats == nil { // nothing has been claimed
+		return false
+	}
 	editsOf(op, entry.ID{}, func(e edit) {
-		claims := j.seats[e.seat]
+		claims := j.seats.Get(e.seat)
 		for i, c := range claims {
 			if e.overrides>>i&1 != 0 && c != 0 {
 				claims[i], lapsed = 0, true
 			}
 		}
-		j.put(e.seat, claims)
+		j.seats.Set(e.seat, claims)
 	})
 	return lapsed
 }
@@ -185,39 +184,40 @@ func (j *Judge) Replace(a *rules.Act) {
 // stretches maps numbers to the index of the latest claim on each. Nearly all
 // have one range, which needs no tree.
 type stretches struct {
-	only spans.Span[uint64]
-	many *claimTree
+	only      number.Range
+	onlyIndex uint64
+	many      claimTree
 }
 
 // with adds the claims of a change that names whole and got the verdict v.
-func (s stretches) with(whole number.Range, v *Verdict) stretches {
+func (s stretches) with(trees *claimTrees, whole number.Range, v *Verdict) stretches {
 	if !v.Partly() {
-		s.set(whole, v.Index)
+		s.set(trees, whole, v.Index)
 	}
 	for _, r := range v.Skipped {
-		s.set(r, v.Index)
+		s.set(trees, r, v.Index)
 	}
 	return s
 }
 
-func (s *stretches) set(r number.Range, index uint64) {
-	if s.many == nil && (s.only.Range == number.Range{} || r.Contains(s.only.Range)) {
-		s.only = spans.Span[uint64]{Range: r, Value: index}
+func (s *stretches) set(trees *claimTrees, r number.Range, index uint64) {
+	if s.many == 0 && (s.only == number.Range{} || r.Contains(s.only)) {
+		s.only, s.onlyIndex = r, index
 		return
 	}
-	if s.many == nil {
-		s.many = newClaimTree(s.only.Range, s.only.Value)
+	if s.many == 0 {
+		s.many = trees.single(s.only, s.onlyIndex)
 	}
-	s.many = s.many.with(r, index)
+	s.many = trees.with(s.many, r, index)
 }
 
 // on returns at least the lowest MaxLinks indexes of the claims on r, and reports whether all of r is claimed.
-func (s stretches) on(r number.Range) (links []uint64, whole bool) {
+func (s stretches) on(trees *claimTrees, r number.Range) (links []uint64, whole bool) {
 	var c cover
-	if s.many != nil {
-		s.many.gather(&c, r, false, false)
-	} else if s.only.Range.Overlaps(r) {
-		c.add(s.only.Range, false, s.only.Value)
+	if s.many != 0 {
+		trees.gather(s.many, &c, r, false, false)
+	} else if s.only.Overlaps(r) {
+		c.add(s.only, false, s.onlyIndex)
 	}
 	return c.links, len(c.links) > 0 && !c.hasGaps && c.extent.Contains(r)
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -17,15 +17,20 @@ import (
 // Give it the skipped changes in order, and ask about each irregular change once
 // it has those before it. It errs towards doubt. The zero value is ready.
 type Doubts struct {
+	// Scratch is as in a Judge.
+	Scratch string
+
 	// registrars are the keys whose place among the pool's contacts a skipped change wrote.
-	registrars map[sig.PublicKey]bool
+	registrars *spill.Map[sig.PublicKey, bool]
 	// holders have had their fields or contacts written, and renamed their handle.
-	holders, renamed map[entry.HolderID]bool
+	holders, renamed *spill.Map[entry.HolderID, bool]
+	anyRenamed       bool
 	// records have been written, and prefixes have had a record deleted.
-	records  map[entry.Name]bool
-	prefixes map[number.Range]bool
+	records  *spill.Map[entry.Name, bool]
+	prefixes *spill.Map[number.Range, bool]
 	// moved is the numbers of skipped transfers, which drop evidence and records.
-	moved spans.Map[struct{}]
+	moved stretches
+	trees *claimTrees
 	// lost says that some entry is in no copy.
 	lost bool
 }
@@ -36,30 +41,32 @@ func (d *Doubts) Lost() { d.lost = true }
 // Skipped takes a change that failed, wholly or in part.
 func (d *Doubts) Skipped(op entry.Op) {
 	if d.holders == nil {
-		d.registrars = map[sig.PublicKey]bool{}
-		d.holders = map[entry.HolderID]bool{}
-		d.renamed = map[entry.HolderID]bool{}
-		d.records = map[entry.Name]bool{}
-		d.prefixes = map[number.Range]bool{}
+		d.registrars = spill.NewMap[sig.PublicKey, bool](d.Scratch)
+		d.holders = spill.NewMap[entry.HolderID, bool](d.Scratch)
+		d.renamed = spill.NewMap[entry.HolderID, bool](d.Scratch)
+		d.records = spill.NewMap[entry.Name, bool](d.Scratch)
+		d.prefixes = spill.NewMap[number.Range, bool](d.Scratch)
+		d.trees = newClaimTrees(d.Scratch)
 	}
 	Seats(op, func(holder entry.HolderID, key sig.PublicKey) {
-		d.holders[holder] = true
+		d.holders.Set(holder, true)
 		if holder == entry.Pool {
-			d.registrars[key] = true
+			d.registrars.Set(key, true)
 		}
 	})
 	switch op := op.(type) {
 	case *entry.SetFields:
-		d.holders[op.Holder] = true
+		d.holders.Set(op.Holder, true)
 		if rules.NeedsApproval(op) {
-			d.renamed[op.Holder] = true
+			d.renamed.Set(op.Holder, true)
+			d.anyRenamed = true
 		}
 	case *entry.Transfer:
-		d.moved.Set(op.Range, struct{}{})
+		d.moved.set(d.trees, op.Range, 0)
 	case *entry.RecordOp:
-		d.records[op.Name] = true
+		d.records.Set(op.Name, true)
 		if op.Action == entry.CodeDeleteRecord {
-			d.prefixes[rules.CoveringPrefix(op.Name.Range)] = true
+			d.prefixes.Set(rules.CoveringPrefix(op.Name.Range), true)
 		}
 	}
 }
@@ -88,9 +95,9 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 	case rules.BadHandle:
 		return false
 	case rules.TakenHandle:
-		return d.renamed[c.Rival] || c.Rival == entry.HolderID{} && len(d.renamed) > 0
+		return d.renamed.Get(c.Rival) || c.Rival == entry.HolderID{} && d.anyRenamed
 	case rules.Unapproved:
-		return slices.ContainsFunc(c.Signers, func(key sig.PublicKey) bool { return d.registrars[key] })
+		return slices.ContainsFunc(c.Signers, func(key sig.PublicKey) bool { return d.registrars.Get(key) })
 	case rules.Lapsed:
 		return true // an honest round can stall
 	}
@@ -98,9 +105,9 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 	case *entry.Enrol:
 		return false
 	case *entry.SetFields:
-		return d.holders[op.Holder]
+		return d.holders.Get(op.Holder)
 	case *entry.AddContact:
-		return d.holders[op.Holder]
+		return d.holders.Get(op.Holder)
 	case *entry.AddEvidence:
 		return d.wasMoved(op.Range)
 	case *entry.RecordOp:
@@ -109,14 +116,12 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 		}
 		// A record that was removed long enough ago no longer counts towards a crowd.
 		prefix := rules.CoveringPrefix(op.Name.Range)
-		return d.records[op.Name] || c.Kind == rules.Crowded && (d.prefixes[prefix] || d.wasMoved(prefix))
+		return d.records.Get(op.Name) || c.Kind == rules.Crowded && (d.prefixes.Get(prefix) || d.wasMoved(prefix))
 	}
 	return true
 }
 
 func (d *Doubts) wasMoved(r number.Range) bool {
-	for range d.moved.Overlapping(r) {
-		return true
-	}
-	return false
+	links, _ := d.moved.on(d.trees, r)
+	return len(links) > 0
 }

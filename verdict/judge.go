@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -29,10 +30,15 @@ func (s *Skip) version() uint64 { return cmp.Or(s.Rules, rules.Version) }
 // relies on the latest claim on each. Merely touching what a forger touched
 // fails no condition, so it is never a ground. The zero Judge is ready.
 type Judge struct {
-	seats    map[seat][4]claim
+	// Scratch is the directory for its claims once they are many, or "" for the system's.
+	Scratch string
+
+	seats    *spill.Map[seat, [4]claim]
+	holdings *spill.Map[entry.HolderID, stretches]
+	records  *spill.Map[entry.Name, stretches]
+	trees    *claimTrees
+	// replaced grows only by the trustees' orders.
 	replaced map[entry.HolderID]replacement
-	holdings map[entry.HolderID]stretches
-	records  map[entry.Name]stretches
 }
 
 // Next judges s. earlier is the verdict of an earlier recovery on the same
@@ -141,16 +147,16 @@ func (j *Judge) explainMisses(s *Skip, v *Verdict) bool {
 		var claims stretches
 		switch m.Fault {
 		case rules.NotHeld:
-			claims = j.holdings[s.Op.Parties()[0]]
+			claims = j.holdings.Get(s.Op.Parties()[0])
 		case rules.NoRecord:
-			claims = j.records[s.Op.(*entry.RecordOp).Name]
+			claims = j.records.Get(s.Op.(*entry.RecordOp).Name)
 		default:
 			continue
 		}
 		if v.Fault == rules.Superseded {
 			v.Fault = m.Fault
 		}
-		links, claimed := claims.on(m.Range)
+		links, claimed := claims.on(j.trees, m.Range)
 		v.ReliedOn = append(v.ReliedOn, links...)
 		explained = explained && claimed
 	}

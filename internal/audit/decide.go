@@ -61,7 +61,7 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 		var lapsed map[uint64]bool
 		lapsed, left = r.timeline.lapsed(ctx, r.Replay, since)
 		f.Irregulars.Undated = left.all
-		return findIrregular(r.Replay, since, firstNewGap(r.Replay.Gaps, f.Lost), lapsed)
+		return findIrregular(r.Replay, since, firstNewGap(r.Replay.Gaps, f.Lost), lapsed, a.Dir)
 	}
 	r.undecided = r.Replay
 	all, named := find(), map[uint64]bool{}

@@ -251,7 +251,7 @@ func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, firs
 	if undated.all > 0 {
 		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated.all)
 	}
-	found := findIrregular(next, first, firstNewGap(next.Gaps, nil), lapsed)
+	found := findIrregular(next, first, firstNewGap(next.Gaps, nil), lapsed, f.Dir)
 	if len(found) == 0 {
 		return nil
 	}

@@ -68,8 +68,8 @@ func firstNewGap(gaps replay.Gaps, givenUp []trust.Hole) uint64 {
 
 // findIrregular returns, in order, the irregular changes from index first on. The
 // entry at index lost is the first that the replay lacked.
-func findIrregular(r *replay.Result, first, lost uint64, lapsed map[uint64]bool) (all []irregular) {
-	var doubts verdict.Doubts
+func findIrregular(r *replay.Result, first, lost uint64, lapsed map[uint64]bool, scratch string) (all []irregular) {
+	doubts := verdict.Doubts{Scratch: scratch}
 	nextLine, stop := iter.Pull(r.Ledger.Lines(0))
 	defer stop()
 	var line *replay.Line

@@ -96,7 +96,7 @@ func (r *run) lapse(j *verdict.Judge, a *rules.Act) {
 // claimsOf restores the claims that a ledger and its repairs have left, less
 // those that were undone by the recovery at that position in Epochs.
 func (r *run) claimsOf(l *Ledger, repairs *spill.List, epoch int) *verdict.Judge {
-	j, earlier, repair := new(verdict.Judge), r.earlier.Finder(), repairs.At(0)
+	j, earlier, repair := &verdict.Judge{Scratch: r.Scratch}, r.earlier.Finder(), repairs.At(0)
 	reach := func(index uint64) {
 		for ; !repair.Done() && repair.Key < index; repair.Next() {
 			change := parseAction(repair.Key, repair.Record).Change

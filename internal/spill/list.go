@@ -1,8 +1,9 @@
-// Package spill holds lists whose length an intruder chooses.
+// Package spill holds lists and tables whose length an intruder chooses.
 //
 // Whoever has the log key can get any amount of junk witnessed, and every junk
 // entry needs a verdict. A List keeps such records in memory while they are few,
 // and then moves them to a file that has no name, so that no crash leaves one behind.
+// An Array and a Map do the same for what is read and written at random.
 package spill
 
 import (
@@ -92,10 +93,8 @@ func (t *List) Add(key uint64, record []byte) {
 
 func (t *List) flush() (err error) {
 	if t.file == nil {
-		if t.file, err = os.CreateTemp(t.dir, ".spill-*"); err != nil {
-			return err
-		}
-		if err := os.Remove(t.file.Name()); err != nil {
+		t.file, err = createUnnamed(t.dir)
+		if err != nil {
 			return err
 		}
 	}
@@ -105,6 +104,17 @@ func (t *List) flush() (err error) {
 	t.written += int64(len(t.tail))
 	t.tail = t.tail[:0]
 	return nil
+}
+
+func createUnnamed(dir string) (*os.File, error) {
+	file, err := os.CreateTemp(dir, ".spill-*")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // Discard empties the list and frees its disk now, as garbage collection would later.
