@@ -22,8 +22,7 @@ second run gets past, since the entries are witnessed. The cost is reading a hug
 still sent a huge chunk whole, and nodes read one whole to seal it. Feeding 4 GiB to empty mirrors outlasts the wait
 for the opening checkpoint: `recover` exited 2 three times, and the fourth run completed.
 
-Forgeries that leave claims still take memory each: `TestKnownIssueEachForgedContactTakesMemory`. Any claim may explain a later
-change, so none can be dropped, and a table on disk was not tried.
+Forgeries that leave claims took memory each, until [their tables went to disk](known-k5-each-forgery-takes-memory.md).
 
 **Test.** `TestAHugeChunkIsHeldOnceHoweverManyCopiesAndReaders`, `TestHugeCopiesGiveWhatSmallOnesDo`,
 `TestAHugeCopyThatChangesAfterItWasHashedGivesNothingFalse`, `TestAHugeChunkIsNeverCopiedWholeAndItsDocumentsAreToldOnce`.
