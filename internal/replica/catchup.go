@@ -72,7 +72,7 @@ func (r *Replica) takeWhileStale(ctx context.Context, find func() *offer) error 
 	return nil
 }
 
-// keepSurveying looks for an upkeep that this replica has missed, and stores the chain that the witnesses show.
+// keepSurveying looks for an upkeep that this replica has missed, and stores the chain that the cosigners show.
 func (r *Replica) keepSurveying(ctx context.Context, surveyed *atomic.Pointer[trust.Chain]) {
 	var last time.Time
 	for sleep.For(ctx, time.Second) {
@@ -80,7 +80,8 @@ func (r *Replica) keepSurveying(ctx context.Context, surveyed *atomic.Pointer[tr
 			last = time.Now()
 		} else if r.raftStatus().Role == "joining" || time.Since(last) > surveyEvery {
 			last = time.Now()
-			if shown, err := r.surveyCosigners(ctx); err == nil {
+			shown, _ := r.surveyReachable(ctx)
+			if earlier := surveyed.Load(); earlier == nil || shown.chain.Current().Number >= earlier.Current().Number {
 				surveyed.Store(shown.chain)
 			}
 		}

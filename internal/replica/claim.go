@@ -53,9 +53,9 @@ func (r *Replica) verify(c claim, from uint64) (*offer, error) {
 }
 
 func (r *Replica) serveNewest(w http.ResponseWriter, _ *http.Request) {
-	serving := r.serving.Load()
+	vouches := r.vouches() // before the checkpoint is read, so that it is of one no older
 	c := r.known.Load().claim()
-	c.Serving = serving
+	c.Serving = vouches
 	writeJSON(w, c)
 }
 

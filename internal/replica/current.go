@@ -23,6 +23,11 @@ func (r *Replica) serveOnceCurrent(ctx context.Context, newest *offer) {
 	if newest == nil || !newest.vouched {
 		r.awaitWitnessed(ctx)
 	}
+	if r.unsure.Load() { // a peer may have started since, or have been slow
+		if o := r.newest(ctx, nil); o != nil && (newest == nil || newest.number().Less(o.number())) {
+			newest = o
+		}
+	}
 	if held := r.line.Load().base().size(); newest != nil && held < newest.note.Size {
 		r.log.Warn(notServing, "size", held, "saved", newest.note.Size)
 		r.reach(ctx, ctx, newest.note.Size)
@@ -39,14 +44,21 @@ func (r *Replica) beginServing() {
 
 const notServing = "not serving yet, since this disk is old: start a mirror or an up-to-date replica, or give a newer --seed"
 
-// awaitWitnessed returns once the replica has what the cosigners have seen, or at once if they are out of reach.
+// vouches reports whether a starting peer may take this replica's checkpoint for the newest.
+// One that is cut off may be behind cosigners that the peer can reach.
+func (r *Replica) vouches() bool { return r.serving.Load() && !r.unsure.Load() && !r.Stalled() }
+
+// awaitWitnessed returns once the replica has what the cosigners within reach have seen.
 // After currentPatience it also returns as soon as nothing shows that what it still lacks was saved.
 func (r *Replica) awaitWitnessed(ctx context.Context) {
-	s, err := r.surveyCosigners(ctx)
-	if err != nil {
-		return
-	}
+	s, quorum := r.surveyReachable(ctx)
+	known := hindsight{shown: s}
 	seen := max(s.floor, s.chain.Current().Record.Head.Size+1)
+	if !quorum {
+		r.unsure.Store(true)
+		r.askMirrors(ctx, &known, s.chain, r.line.Load().base().size()+1)
+		seen = max(seen, s.saved, known.atMirrors)
+	}
 	if base := r.line.Load().base(); base.note != nil && base.size() >= seen {
 		return
 	}
@@ -59,12 +71,13 @@ func (r *Replica) awaitWitnessed(ctx context.Context) {
 		reached()
 	})
 
-	// The first questions share the wait, so that silent cosigners add nothing to it.
-	known := hindsight{shown: s}
-	patient, cancel := context.WithTimeout(ctx, currentPatience)
-	defer cancel()
-	r.lookBack(patient, &known)
-	<-patient.Done()
+	if quorum { // without one, no open round is about to be saved
+		// The first questions share the wait, so that silent cosigners add nothing to it.
+		patient, cancel := context.WithTimeout(ctx, currentPatience)
+		defer cancel()
+		r.lookBack(patient, &known)
+		<-patient.Done()
+	}
 	for ctx.Err() == nil {
 		held := r.line.Load().base().size()
 		saved := max(known.saved, known.atMirrors)
@@ -94,13 +107,16 @@ func (r *Replica) lookBack(ctx context.Context, known *hindsight) {
 	chain, saved := known.chain, known.saved
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() {
-		if o := r.newestAtMirrors(ctx, chain, saved); o != nil {
-			known.atMirrors = max(known.atMirrors, o.note.Size)
-		}
-	})
+	wg.Go(func() { r.askMirrors(ctx, known, chain, saved) })
 	if s, err := r.surveyCosigners(ctx, chain.Current().Config.Witnesses.Members...); err == nil {
 		known.shown = s
+	}
+}
+
+// askMirrors raises known.atMirrors. It waits for slow mirrors until one has reached the size wanted.
+func (r *Replica) askMirrors(ctx context.Context, known *hindsight, chain *trust.Chain, wanted uint64) {
+	if o := r.newestAtMirrors(ctx, chain, wanted); o != nil {
+		known.atMirrors = max(known.atMirrors, o.note.Size)
 	}
 }
 

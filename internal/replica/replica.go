@@ -105,6 +105,7 @@ type Replica struct {
 	view      atomic.Pointer[server.View]
 	published atomic.Pointer[publication]
 	serving   atomic.Bool
+	unsure    atomic.Bool                 // it began to serve with no quorum of witnesses to say that it was current
 	ended     atomic.Bool                 // it has left Raft, and only answers the requests that are under way
 	trouble   atomic.Pointer[string]      // why the line cannot advance, if it cannot
 	fence     atomic.Pointer[trust.Fence] // see fenceOf

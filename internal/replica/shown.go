@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -54,14 +55,45 @@ func (s *shown) beyond(size uint64) []checkpoint.Tree {
 // surveyCosigners asks a quorum of witnesses, then those of the mirrors and of
 // also that are quick. No liar can add a tree, since each must bear the log's signature.
 func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (*shown, error) {
-	own := r.line.Load().tip().chain
-	heard := gate.Survey{}
-	limited, done := r.limit(ctx, &r.limits.witnesses, surveyTimeout)
-	found, err := r.cosigners.Survey(limited, r.withTrustFile(own), heard) // a newer trust file may name other witnesses
-	took := done(true)
+	found, err := r.surveyWitnesses(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return r.completeSurvey(ctx, found, also), nil
+}
+
+// surveyReachable is surveyCosigners for a caller that makes do with those that answer.
+// Unless they are a quorum, what they show is true but later history may have been saved.
+func (r *Replica) surveyReachable(ctx context.Context) (_ *shown, quorum bool) {
+	found, err := r.surveyWitnesses(ctx)
+	if err != nil { // only mirrors may be left to tell of an upkeep
+		limited, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
+		defer cancel()
+		found.took = 0                                                      // a wait that ran out says nothing of how long an answer takes
+		found.Chain, _ = cosigners.Learn(limited, r.cosigners, found.Chain) // it fails for the same lack
+	}
+	return r.completeSurvey(ctx, found, nil), err == nil
+}
+
+// A witnessSurvey is what the witnesses have said, and how long that took.
+type witnessSurvey struct {
+	cosign.Surveyed
+	heard gate.Survey
+	took  time.Duration
+}
+
+func (r *Replica) surveyWitnesses(ctx context.Context) (found witnessSurvey, err error) {
+	found.heard = gate.Survey{}
+	chain := r.withTrustFile(r.line.Load().tip().chain) // a newer trust file may name other witnesses
+	limited, done := r.limit(ctx, &r.limits.witnesses, surveyTimeout)
+	found.Surveyed, err = r.cosigners.Survey(limited, chain, found.heard)
+	found.took = done(true)
+	return found, err
+}
+
+// completeSurvey asks the mirrors and the cosigners in also, and draws the conclusions.
+func (r *Replica) completeSurvey(ctx context.Context, found witnessSurvey, also []trust.Cosigner) *shown {
+	own, heard := r.line.Load().tip().chain, found.heard
 	s := &shown{chain: found.Chain, witnesses: map[checkpoint.Tree]int{}}
 	for _, record := range slices.Backward(found.Chain.Records(own.Current().Number)) {
 		if record.Kind != trust.Upkeep { // only a seed takes a replica across a recovery
@@ -75,14 +107,14 @@ func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (
 	if epoch.Number != own.Current().Number {
 		r.meetPeers(s.chain)
 	}
-	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(took, longestLimit/2))
+	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(found.took, longestLimit/2))
 	s.count(heard)
 	s.saved = savedSize(epoch, heard)
 	// Only an honest leader saves one round before it seals the next, and a fence is how an intrusion ends.
 	if s.fenced && mirrorsBelow(epoch, heard, s.saved) {
 		s.saved = 0
 	}
-	return s, nil
+	return s
 }
 
 // poll adds to heard the statuses of the cosigners that answer quickly.

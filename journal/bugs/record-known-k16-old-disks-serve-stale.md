@@ -13,8 +13,12 @@ reads in every outage of the mirrors. That round holds reads back only if a majo
 on a majority's disks. A fence, or a quorum of witnesses that is not beyond the replica, ends that wait.
 
 It costs availability: such a replica gives 503 until a mirror or a peer supplies the history. Someone with the log key who has led the witnesses two
-rounds on keeps restarted replicas from answering until the recovery. A replica that reaches no quorum of witnesses, or is alone and one round behind,
-cannot tell and serves. Its peers then take its word.
+rounds on keeps restarted replicas from answering until the recovery.
 
-**Test.** `TestOldDisksAnswerNoReadWhileTheMirrorIsDown`, and against too strict a rule `TestOneOpenRoundDoesNotStopReadsAfterARestart` and
+The first fix gave up when no quorum of witnesses answered, though a mirror or enough witnesses to include an honest one could still show later history.
+Starting peers then took that replica's word. Now it goes by whoever answers, which adds up to 2 s to a start among silent cosigners. A replica that reaches nobody,
+or is alone and one round behind, cannot tell and serves. It vouches for nothing to its peers, and nor does one whose checkpoints have stopped.
+
+**Test.** `TestOldDisksAnswerNoReadWhileTheMirrorIsDown`, `TestOldDiskGoesByTheMirrorWhenNoWitnessAnswers`, `TestOldDiskGoesByFewerWitnessesThanAQuorum`,
+`TestOldDiskThatCannotTellServesButVouchesForNothing`, and against too strict a rule `TestOneOpenRoundDoesNotStopReadsAfterARestart` and
 `TestOneLyingWitnessCannotStopReads`, in `internal/replica`.

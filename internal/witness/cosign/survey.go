@@ -34,6 +34,7 @@ type Surveyed struct {
 
 // Survey asks all witnesses at once what they hold, and keeps asking until a quorum
 // has answered or ctx ends. Statuses in heard, which may be nil, count as answers.
+// With an error, it still returns the statements that it has learned, and heard has those that answered.
 func (c *Client) Survey(ctx context.Context, chain *trust.Chain, heard gate.Survey) (Surveyed, error) {
 	return c.newSurveyor(chain, heard).run(ctx, max(relearnWidth, len(chain.Current().Config.Witnesses.Members)))
 }
@@ -135,7 +136,7 @@ func (s *surveyor) run(ctx context.Context, width int) (Surveyed, error) {
 			pace.unpark()
 			pause = time.After(pace.pause(s.short))
 		case <-ctx.Done():
-			return Surveyed{}, fmt.Errorf("no quorum of witnesses: %d have not answered: %w", len(s.heard.Missing(s.epoch)), context.Cause(ctx))
+			return Surveyed{Chain: known.Chain, Fence: known.Fence}, fmt.Errorf("no quorum of witnesses: %d have not answered: %w", len(s.heard.Missing(s.epoch)), context.Cause(ctx))
 		}
 	}
 }

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/archive"
+)
+
+// An old disk starts while no quorum of witnesses answers.
+
+// holdsBack starts the first replica, and requires that it answers no read until it has a saved change.
+func (g *registry) holdsBack(saved savedChange) {
+	g.t.Helper()
+	warned := g.logs(notServing)
+	g.start(0)
+	g.eventually("it serves, or says why not", func() bool { return warned.Load() || g.at(0).View() != nil })
+	if v := g.at(0).View(); v != nil && v.Tree.N <= saved.index {
+		g.t.Fatalf("it answers at size %d, before saved entry %d", v.Tree.N, saved.index)
+	}
+}
+
+// rollBackTwoRounds returns the change in the first of the rounds that the replica's disk then lacks.
+func (g *registry) rollBackTwoRounds() (first savedChange) {
+	g.hold(g.save(0, g.fresh()))
+	g.rollBack(func() {
+		first = g.save(0, g.fresh())
+		g.save(0, g.fresh())
+		g.awaitWitnesses()
+	})
+	return first
+}
+
+func TestOldDiskGoesByTheMirrorWhenNoWitnessAnswers(t *testing.T) {
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	// The mirror shows its checkpoint, and is slow to give the entries.
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		return name == "mirror" && !strings.Contains(req.URL.Path, "/tile/") && !strings.HasPrefix(req.URL.Path, "/archive/")
+	}))
+	g.holdsBack(saved)
+	g.silence("w1", "w2", "w3", "w4")
+	g.hold(saved)
+}
+
+func TestOldDiskGoesByFewerWitnessesThanAQuorum(t *testing.T) {
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	g.silence("w1", "w2", "mirror")
+	g.holdsBack(saved)
+	g.silence("w1", "w2")
+	g.hold(saved)
+}
+
+// A replica that reaches nobody has no way to tell an old disk from a current one, and reads must go on.
+// It dates its answers by the old checkpoint, and does not keep a peer from finding out.
+func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	stored := archive.ReadCheckpoint(g.data(0))
+	g.silence("w1", "w2", "w3", "w4", "mirror")
+	g.start(0)
+	r := g.at(0)
+	g.eventually("it serves", func() bool { return r.View() != nil })
+	if string(r.View().Checkpoint) != string(stored) {
+		t.Errorf("it answers at another checkpoint than its disk's:\n%s", r.View().Checkpoint)
+	}
+	r.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass() // so that it is not merely stalled
+	if r.vouches() {
+		t.Error("a peer that starts would take its word, and ask no cosigner")
+	}
+	g.silence("w1", "w2", "w3", "w4")
+	g.hold(saved)
+}
