@@ -1,20 +1,20 @@
 package replica
 
 import (
+	"context"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/trust"
 )
 
-// A clockReading is a time that witnesses gave, somewhere between two moments of this machine's.
-// Those are far apart if the round had to wait for cosigners.
-type clockReading struct{ witnessed, asked, answered time.Time }
+// A clockReading bounds the witnesses' time at one moment of this machine's.
+// The bounds are far apart if the witnesses were slow to answer.
+type clockReading struct{ at, earliest, latest time.Time }
 
 // correct returns the time nearest to now that fits the reading.
 func (c clockReading) correct(now time.Time) time.Time {
-	earliest := c.witnessed.Add(now.Sub(c.answered))
-	latest := c.witnessed.Add(now.Sub(c.asked) + time.Second) // timestamps are rounded down
+	passed := now.Sub(c.at)
+	earliest, latest := c.earliest.Add(passed), c.latest.Add(passed)
 	switch {
 	case now.Before(earliest):
 		return earliest
@@ -26,19 +26,42 @@ func (c clockReading) correct(now time.Time) time.Time {
 
 // readClocks notes the time on a checkpoint that this leader has just had cosigned. One from a disk
 // or a peer would not do, since nothing says how long ago it was signed.
-func (l *leader) readClocks(epoch *trust.Epoch, note *checkpoint.Signed, asked time.Time) {
-	// Liars can move neither way the oldest of the fewest newest lines that must include an honest one.
-	witnessed := epoch.ClaimedTimeOf(note, epoch.Config.Witnesses.Credible())
-	l.clocks.Store(&clockReading{witnessed, asked, time.Now()})
+func (l *leader) readClocks(note *checkpoint.Signed) {
+	now := time.Now()
+	earliest, latest := l.asking.Load().Time(note, now)
+	l.clocks.Store(&clockReading{now, earliest, latest})
 }
 
 // witnessedNow returns the time by the witnesses' clocks. Admission goes by it, as the audit
 // does, so that a leader with a wrong clock neither logs a lapsed transfer nor refuses a good one.
-// Until its first quorum, a leader has only its own clock.
+// Until its first quorum a leader has only its own clock, and admits nothing.
 func (l *leader) witnessedNow() time.Time {
 	last := l.clocks.Load()
 	if last == nil {
 		return time.Now()
 	}
 	return last.correct(time.Now())
+}
+
+// awaitClocks holds new changes until this leader has read the witnesses' clocks, or turns
+// changes away. That delays none of them, since nothing is sealed before the first quorum.
+func (l *leader) awaitClocks(ctx context.Context, changes []logged, decisions []decision) {
+	if l.clocks.Load() != nil {
+		return
+	}
+	l.mu.Lock()
+	isNew := false
+	for i, c := range changes {
+		_, placed := l.placeOf(c)
+		isNew = isNew || !placed && decisions[i].Outcome == ""
+	}
+	wait := isNew && l.closed() == nil && l.clocks.Load() == nil
+	changed := l.run.changed // at the first quorum, or when the leader refuses writes or ends
+	l.mu.Unlock()
+	if wait {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }

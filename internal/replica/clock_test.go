@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/number"
 )
 
@@ -58,8 +60,71 @@ func TestTimeThatPassedWhileTheReplicasWereDownCounts(t *testing.T) {
 
 func TestOldTimestampsOfAStalledRoundDoNotPutARightClockBack(t *testing.T) {
 	now := time.Now()
-	stalled := clockReading{witnessed: now.Add(-time.Minute), asked: now.Add(-time.Minute), answered: now}
+	stalled := clockReading{at: now, earliest: now.Add(-time.Minute), latest: now.Add(time.Second)}
 	if got := stalled.correct(now); !got.Equal(now) {
 		t.Errorf("the time is off by %v", got.Sub(now))
+	}
+}
+
+func TestNewLeaderJudgesNoTransferByItsOwnClock(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		ahead, expires time.Duration // of the witnesses' clocks and of the sale, by the leader's clock
+		lapsed         bool
+	}{
+		"the leader is behind": {2 * day, day, true},
+		"the leader is ahead":  {-2 * day, -day, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRegistry(t, 1)
+			g.ahead.Store(&map[string]time.Duration{"w1": c.ahead, "w2": c.ahead, "w3": c.ahead, "w4": c.ahead})
+			r, err := number.Parse("AS7")
+			check(t, err)
+			acme := g.holding("ACME", entry.NewDocument(nil), r).Change.ID()
+			sale := g.sign(&entry.Transfer{From: acme, To: entry.Pool, Range: r, Expires: uint64(time.Now().Add(c.expires).Unix())}, testKey("ACME"))
+
+			// The next leader's first round waits until that leader has had the sale for a while.
+			g.stop(0)
+			held, release := context.WithCancel(t.Context())
+			defer release()
+			g.intercept.Store(new(func(_ string, r *http.Request) bool {
+				if strings.HasSuffix(r.URL.Path, "/add-checkpoint") {
+					<-held.Done()
+				}
+				return true
+			}))
+			g.start(0)
+			l := g.at(g.leading()).leader.Load()
+			time.AfterFunc(300*time.Millisecond, release)
+			d := l.decide(t.Context(), attempt{}, []server.Submission{sale})[0]
+			if d.Retry { // a starved machine may have held the round for too long
+				d.Reason = g.refusal(sale)
+			}
+			if c.lapsed && !strings.Contains(d.Reason, "lapsed") || !c.lapsed && d.Reason != "" {
+				t.Errorf("the answer is %+v", d)
+			}
+		})
+	}
+}
+
+func TestTimeThatARoundWaitedForTheMirrorCounts(t *testing.T) {
+	const ahead, wait = 48 * time.Hour, 3 * time.Second
+	g := newRegistry(t, 1)
+	g.ahead.Store(&map[string]time.Duration{"w1": ahead, "w2": ahead, "w3": ahead, "w4": ahead})
+	g.hold(g.save(0, g.fresh()))
+	g.stop(0)
+	g.silence("mirror")
+	g.start(0)
+	g.leading()
+	time.Sleep(wait) // the witnesses have signed, and their timestamps grow old
+	g.silence()
+	var l *leader
+	g.eventually("a leader has its quorum", func() bool {
+		l = g.at(0).leader.Load()
+		return l != nil && l.proven.Load()
+	})
+	// A timestamp is rounded down, and takes a moment to arrive.
+	if behind := time.Now().Add(ahead).Sub(l.witnessedNow()); behind >= wait {
+		t.Errorf("the leader is %v behind the witnesses", behind)
 	}
 }

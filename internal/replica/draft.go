@@ -99,6 +99,9 @@ func (l *leader) admit(c logged, s submission, allowed *allowance) (place, error
 	if err := l.closed(); err != nil {
 		return place{}, err
 	}
+	if l.clocks.Load() == nil {
+		return place{}, errStarting
+	}
 	if allowed.denied != nil {
 		return place{}, allowed.denied
 	}

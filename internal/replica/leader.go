@@ -201,7 +201,7 @@ func (l *leader) saveTip() error {
 		if err != nil {
 			return err
 		}
-		l.readClocks(tip.epoch(), note, asked)
+		l.readClocks(note)
 		done := l.metrics.time("commit_cosignatures")
 		if err := l.commit(tip.size(), cosignedCommand(note)); err != nil {
 			return err

@@ -68,7 +68,7 @@ func (l *leader) setPause(ctx context.Context, request operator.Pausing) error {
 	epoch := l.line.Load().tip().epoch().Number
 	var p *api.Pause
 	if request.Paused {
-		p = &api.Pause{Epoch: epoch, Since: time.Now().UTC().Truncate(time.Second), Reason: request.Reason}
+		p = &api.Pause{Epoch: epoch, Since: l.witnessedNow().UTC().Truncate(time.Second), Reason: request.Reason}
 	}
 	if old := l.paused(epoch); old != nil && p != nil {
 		p.Since = old.Since

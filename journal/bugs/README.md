@@ -91,6 +91,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-log-copy-restarts-on-thin-links](core-log-copy-restarts-on-thin-links.md) | On thin links, one replica that could not call out stopped writes for 83 s |
 | [core-lower-quorum-logs-a-change-twice](core-lower-quorum-logs-a-change-twice.md) | After an upkeep lowered the trustees' quorum, a saved change was logged again |
 | [core-missing-verdicts-stay-missing](core-missing-verdicts-stay-missing.md) | A recovery's verdicts stayed missing though a copy had them |
+| [core-new-leader-goes-by-own-clock](core-new-leader-goes-by-own-clock.md) | A new leader judged transfers by its own clock |
 | [core-new-mirrors-drop-fed-documents](core-new-mirrors-drop-fed-documents.md) | New mirrors threw away documents that a recovery fed them |
 | [core-newer-seed-on-a-full-disk-exits](core-newer-seed-on-a-full-disk-exits.md) | A replica on a full disk exited if its seed was newer |
 | [core-old-address-beats-signed-url](core-old-address-beats-signed-url.md) | An old unsigned address hid the URL that an upkeep signed, and writes stopped |

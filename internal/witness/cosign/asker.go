@@ -100,6 +100,7 @@ func (a *asker) try(ctx context.Context, r *Round) bool {
 		} else {
 			s.Size = r.Signed.Size
 			s.Latency = time.Since(start)
+			s.timestamp = timestamp{given: line.Time(), asked: start, answered: time.Now()}
 		}
 	})
 	if err == nil {

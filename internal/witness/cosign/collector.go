@@ -82,6 +82,8 @@ type Signer struct {
 	answered, abandoned bool
 	// failed is the round that its last finished call failed on.
 	failed *Round
+	// timestamp is from its last cosignature.
+	timestamp timestamp
 }
 
 // NewCollector starts a collector for the chain's newest epoch. Close it.
