@@ -66,8 +66,6 @@ type Archive struct {
 	following  sync.Mutex // orders followRecords
 
 	documentTurns outlast.Turns
-	// tileLimit is the time for each request of a catch-up.
-	tileLimit outlast.Limit
 
 	storing     sync.Mutex // orders PutCheckpoint
 	mu          sync.Mutex

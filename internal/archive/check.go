@@ -120,7 +120,7 @@ func (a *Archive) fetchDocuments(ctx context.Context, n uint64, needed []documen
 	}
 	err = a.Documents.Fill(n, func(add func(document.Key, []byte)) { a.findDocuments(ctx, needed, found, add) })
 	for i, k := range needed {
-		if !found[i] && (a.erasures == nil || !a.erasures.Excuses(k)) {
+		if !found[i] && !a.excused(k) {
 			missing = append(missing, k)
 		}
 	}

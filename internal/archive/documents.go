@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/internal/archive/document"
@@ -13,10 +14,39 @@ import (
 // documentTurn is how long a peer has to send a document before the next is asked too.
 const documentTurn = time.Second
 
-// Document returns a document from here or, unless it was erased, from another
-// copy. If no copy has it, the error wraps document.ErrNotHeld.
-func (a *Archive) Document(k document.Key) ([]byte, error) {
+// ownDocument returns a document from this disk.
+func (a *Archive) ownDocument(k document.Key) ([]byte, error) {
 	data, err := a.Documents.Get(k)
+	if err != nil {
+		a.reportLack(k)
+	}
+	return data, err
+}
+
+// reportLack has Maintain fetch a document that is not here, if it should be. The log
+// decides that, since damage can leave no trace of the document in its pack.
+func (a *Archive) reportLack(k document.Key) (reported bool) {
+	if a.Documents.Erased(k) {
+		return false
+	}
+	entries, err := a.Log.Local().Read(k.Index, 1, new(segment.Buffer))
+	if err != nil || !slices.Contains(document.Needed(nil, k.Index, entries[0]), k) || a.excused(k) {
+		return false
+	}
+	a.Log.ReportDamage(k.Index)
+	return true
+}
+
+// excused reports whether the archive is whole without a document that no copy gives it.
+func (a *Archive) excused(k document.Key) bool { return a.erasures != nil && a.erasures.Excuses(k) }
+
+// Document is DocumentUntil the archive is closed.
+func (a *Archive) Document(k document.Key) ([]byte, error) { return a.DocumentUntil(a.ctx, k) }
+
+// DocumentUntil returns a document from here or, unless it was erased, from another
+// copy. If no copy has given it when ctx ends, the error wraps document.ErrNotHeld.
+func (a *Archive) DocumentUntil(ctx context.Context, k document.Key) ([]byte, error) {
+	data, err := a.ownDocument(k)
 	if err == nil || a.Documents.Erased(k) {
 		return data, err
 	}
@@ -30,7 +60,7 @@ func (a *Archive) Document(k document.Key) ([]byte, error) {
 		data []byte
 		err  error
 	}
-	for r := range outlast.InTurn(a.ctx, &a.documentTurns, documentTurn, peers, func(ctx context.Context, p *Remote) reply {
+	for r := range outlast.InTurn(ctx, &a.documentTurns, documentTurn, peers, func(ctx context.Context, p *Remote) reply {
 		data, err := remoteDocuments{ctx, p}.Get(k)
 		return reply{data, err}
 	}) {
@@ -46,6 +76,11 @@ func (a *Archive) Document(k document.Key) ([]byte, error) {
 func (a *Archive) GatherDocuments(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
 	keys = document.Sorted(keys)
 	found, err := a.heldDocuments(keys, visit)
+	for i, k := range keys {
+		if !found[i] && a.reportLack(k) {
+			break // the check finds the others
+		}
+	}
 	if err == nil {
 		a.findDocuments(ctx, keys, found, visit)
 	}

@@ -83,7 +83,7 @@ func (a *Archive) serveDocument(w http.ResponseWriter, r *http.Request) {
 	}
 	key := document.Key{Index: index, Hash: hash}
 	filter := erasureFilter{archive: a}
-	data, err := a.Documents.Get(key)
+	data, err := a.ownDocument(key)
 	if err != nil || !filter.allows(key) {
 		http.Error(w, "that document is not held here", http.StatusNotFound)
 		return
@@ -101,11 +101,14 @@ func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
 	}
 	pack := document.NewWriter(stream(w))
 	filter := erasureFilter{archive: a}
-	err := a.Documents.Scan(first, end, func(k document.Key, data []byte) {
+	damaged, err := a.Documents.ScanNoting(first, end, func(k document.Key, data []byte) {
 		if filter.allows(k) {
 			pack.Add(document.Document{Key: k, Data: data})
 		}
 	})
+	for _, n := range damaged {
+		a.Log.ReportDamage(n * segment.Size)
+	}
 	if err = errors.Join(err, pack.Flush()); err != nil {
 		a.opts.Logger.Warn("serving documents failed", "first", first, "error", err)
 		abort(w)

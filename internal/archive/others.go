@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -143,49 +142,39 @@ func (a *Archive) directoryLogs() (logs []*logstore.Copy) {
 	return logs
 }
 
-func (a *Archive) peerLogs() []logstore.Source { return a.peerLogsWithin(a.ctx, tiles.RequestTimeout) }
-
-func (a *Archive) peerLogsWithin(ctx context.Context, limit time.Duration) (logs []logstore.Source) {
+func (a *Archive) peerLogs() (logs []logstore.Peer) {
 	_, peers := a.others()
 	for _, p := range peers {
-		logs = append(logs, tiles.NewClient(ctx, p.URL+logPrefix, p.client).Within(limit))
+		logs = append(logs, func(ctx context.Context) logstore.Source {
+			ctx, cancel := context.WithCancel(ctx)
+			stop := context.AfterFunc(a.ctx, cancel)
+			context.AfterFunc(ctx, func() { stop() }) // the log ends ctx once it has its answer
+			return tiles.NewClient(ctx, p.URL+logPrefix, p.client).Learning(&p.tileLimit)
+		})
 	}
 	return logs
 }
 
-// longestTileWait lets the largest bundles, as many as are asked for at once, cross a link of 2 Mbit/s.
-const longestTileWait = 20 * time.Minute
-
-// CatchUp extends the log, from the first copy that can, to the tree with that
-// size and root. The caller trusts those and the holes. Maintain then fetches
-// the documents and whatever entries were jumped over.
+// CatchUp is CatchUpTo for a caller that appends nothing meanwhile.
 func (a *Archive) CatchUp(ctx context.Context, size uint64, root merkle.Hash, holes merkle.Holes) error {
-	if a.Log.Size() >= size {
-		return a.Log.CatchUp(a.Log, size, root, holes)
+	return a.CatchUpTo(ctx, logstore.Goal{Size: size, Root: root, Holes: holes})
+}
+
+// CatchUpTo extends the log to a goal, from whichever copies can. Maintain then
+// fetches the documents and whatever entries were jumped over.
+func (a *Archive) CatchUpTo(ctx context.Context, goal logstore.Goal) error {
+	if a.Log.Size() < goal.Size {
+		defer a.Recheck()
 	}
-	defer a.Recheck()
-	limit := a.tileLimit.Between(tiles.RequestTimeout, longestTileWait)
-	sources := a.peerLogsWithin(ctx, limit)
+	from := logstore.Copies{Peers: a.peerLogs()}
 	for _, c := range a.directoryLogs() {
-		if c.Size() >= size {
-			// A directory is quicker than any peer.
-			sources = slices.Insert(sources, 0, logstore.Source(c))
+		if c.Size() >= goal.Size {
+			from.Near = append(from.Near, c)
 		}
 	}
-	faults := fmt.Errorf("no copy can bring the log from %d to %d entries", a.Log.Size(), size)
-	for _, src := range sources {
-		err := a.Log.CatchUp(src, size, root, holes)
-		if err == nil || errors.Is(err, logstore.ErrDiverged) {
-			a.tileLimit.Took(0)
-			return err
-		}
-		faults = errors.Join(faults, err)
-		if ctx.Err() != nil {
-			return faults
-		}
+	err := a.Log.CatchUpFrom(ctx, from, goal)
+	if err != nil && !errors.Is(err, logstore.ErrDiverged) {
+		return fmt.Errorf("no copy can bring the log from %d to %d entries: %w", a.Log.Size(), goal.Size, err)
 	}
-	if errors.Is(faults, context.DeadlineExceeded) { // it may be this node's own link that is slow
-		a.tileLimit.Took(limit)
-	}
-	return faults
+	return err
 }

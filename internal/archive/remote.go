@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
 )
@@ -29,7 +30,7 @@ const (
 	lastBusyPause  = 2 * time.Second
 )
 
-var defaultClient = direct.New(direct.Options{Connect: 3 * time.Second, Reply: 15 * time.Second, IdlePerHost: 2 * stored.Parallel})
+var defaultClient = direct.New(direct.Options{Connect: direct.SlowestConnect, Reply: 15 * time.Second, IdlePerHost: 2 * stored.Parallel})
 
 // A Remote makes requests of another node, signing those that need it.
 type Remote struct {
@@ -42,6 +43,8 @@ type Remote struct {
 	// name is nameMark and the node's key, or empty. With insists, every request names it.
 	name    string
 	insists bool
+	// tileLimit is the time for each request for a part of its log.
+	tileLimit outlast.Limit
 }
 
 // NewRemote returns a Remote for a base URL. The key and client may be nil.
@@ -128,31 +131,32 @@ func readReply(resp *http.Response, limit int64) ([]byte, error) {
 	return body, nil
 }
 
-// Get fetches a body of at most limit bytes.
-func (r *Remote) Get(ctx context.Context, path string, limit int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, getTimeout)
-	defer cancel()
-	return r.call(ctx, http.MethodGet, path, nil, limit)
+// Get fetches a body of at most limit bytes, for as long as it comes at a fair rate.
+func (r *Remote) Get(ctx context.Context, path string, limit int64) (body []byte, err error) {
+	_, err = r.download(ctx, path, limit+1, func(reply io.Reader) error {
+		body, err = io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(reply), limit))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return body, nil
 }
 
 // Post sends a body and returns the reply's.
 func (r *Remote) Post(ctx context.Context, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, getTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getTimeout+timeFor(int64(len(body))))
 	defer cancel()
 	return r.PostUnlimited(ctx, path, body)
 }
 
 // PostUnlimited is Post for a caller that limits the time itself.
 func (r *Remote) PostUnlimited(ctx context.Context, path string, body []byte) ([]byte, error) {
-	return r.call(ctx, http.MethodPost, path, body, maxReply)
-}
-
-func (r *Remote) call(ctx context.Context, method, path string, body []byte, limit int64) ([]byte, error) {
-	resp, err := r.Do(ctx, method, path, body)
+	resp, err := r.Do(ctx, http.MethodPost, path, body)
 	if err != nil {
 		return nil, err
 	}
-	return readReply(resp, limit)
+	return readReply(resp, maxReply)
 }
 
 // records returns the node's epoch records, and an error unless it said that there are no more.

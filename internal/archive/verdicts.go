@@ -3,13 +3,10 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"net/http"
-	"os"
 	"path/filepath"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/verdict"
@@ -21,9 +18,6 @@ import (
 // a certificate takes the list of the recovery before it.
 
 const (
-	// A download may take quarantineGrace, and a second more for each quarantineRate bytes.
-	quarantineGrace = 10 * time.Second
-	quarantineRate  = 256 << 10
 	// A list is cut off at quarantineSlack bytes, and verdictBytes for each entry judged.
 	quarantineSlack = 64 << 20
 	verdictBytes    = 256
@@ -142,41 +136,4 @@ func (r *Remote) quarantine(ctx context.Context, root entry.Hash, entries uint64
 		return nil, err
 	}
 	return list, nil
-}
-
-// download gives read a body of at most limit bytes, for as long as it comes at
-// a fair rate. It returns how many bytes were read.
-func (r *Remote) download(ctx context.Context, path string, limit int64, read func(io.Reader) error) (int64, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	pace := &rateTimer{began: time.Now()}
-	pace.timer = time.AfterFunc(quarantineGrace, func() { cancel(os.ErrDeadlineExceeded) })
-	defer pace.timer.Stop()
-	resp, err := r.Do(ctx, http.MethodGet, path, nil)
-	if err != nil {
-		return 0, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		_, err := readReply(resp, 0)
-		return 0, err
-	}
-	if err := read(io.TeeReader(io.LimitReader(resp.Body, limit), pace)); err != nil {
-		return 0, fmt.Errorf("reading %s: %w", resp.Request.URL, err)
-	}
-	return pace.bytes, nil
-}
-
-// A rateTimer postpones its timer by what the bytes written to it have earned.
-type rateTimer struct {
-	began time.Time
-	timer *time.Timer
-	bytes int64
-}
-
-func (p *rateTimer) Write(b []byte) (int, error) {
-	p.bytes += int64(len(b))
-	earned := quarantineGrace + time.Duration(p.bytes/quarantineRate)*time.Second - time.Since(p.began)
-	p.timer.Reset(min(earned, getTimeout))
-	return len(b), nil
 }

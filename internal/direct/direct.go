@@ -20,6 +20,11 @@ import (
 // A DialFunc opens a connection, as [net.Dialer.DialContext] does.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
+// SlowestConnect is the Connect of every client of a witness, a mirror or a replica's public
+// address. It only frees the socket of a frozen node: a caller's own deadline ends its
+// wait, and a connection that comes too late for one request serves the next.
+const SlowestConnect = 30 * time.Second
+
 // Options adjust a Transport. With zero timeouts, only a request's context ends it.
 type Options struct {
 	// Connect bounds a dial and a TLS handshake, each. Reply bounds the wait for a reply's header.

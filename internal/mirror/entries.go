@@ -255,10 +255,7 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 		m.lacking = false
 		m.archive.Recheck()
 	}
-	if m.refilled != nil {
-		m.refilled()
-		m.refilled = nil
-	}
+	m.noteRefilled()
 	m.markSaved()
 	m.rewindFrom = nil
 	line, err := m.store.Commit(target, time.Now())

@@ -208,21 +208,6 @@ func (m *Mirror) catchUpEpoch() {
 	}
 }
 
-// refill fetches from peers the cosigned entries that damage has cost the log.
-// If that fails, the leader's next push brings them.
-func (m *Mirror) refill(ctx context.Context) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	g := m.store.State()
-	if hasCosigned(g) && m.archive.Log.Size() < g.Last.Size {
-		err := m.archive.CatchUp(ctx, g.Last.Size, g.Last.Root, m.holes)
-		if err != nil {
-			m.refilled = m.archive.ExpectEntries()
-		}
-		m.config.Logger.Warn("the log was shorter than the last checkpoint cosigned", "cosigned", g.Last.Size, "now", m.archive.Log.Size(), "error", err)
-	}
-}
-
 // fetchSeed returns once the mirror holds every segment, so that its
 // cosignature is true, or when ctx ends.
 func (m *Mirror) fetchSeed(ctx context.Context) {

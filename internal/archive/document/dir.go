@@ -163,41 +163,63 @@ func (d *Dir) Get(k Key) ([]byte, error) {
 // Scan visits the documents of the entries [first, end), in no set order and
 // perhaps twice. The data is valid only during its visit. Scans may run in parallel.
 func (d *Dir) Scan(first, end uint64, visit func(Key, []byte)) error {
-	packs, err := d.packs()
-	check := func(k Key, _ int64, data []byte) {
-		if k.Index >= first && k.Index < end && k.Matches(data) {
-			visit(k, data)
-		}
-	}
-	for _, n := range packs {
-		switch {
-		case n < first/segment.Size || n*segment.Size >= end:
-		case end-first <= segment.ChunkSize:
-			err = errors.Join(err, d.scanPart(n, first, end, check))
-		default:
-			err = errors.Join(err, d.scanPack(n, check))
-		}
-	}
+	_, err := d.scanRange(first, end, visit)
 	return err
 }
 
+// scanRange is Scan, and also returns the packs in which it met damage.
+func (d *Dir) scanRange(first, end uint64, visit func(Key, []byte)) (damaged []uint64, err error) {
+	packs, err := d.packs()
+	for _, n := range packs {
+		if n < first/segment.Size || n*segment.Size >= end {
+			continue
+		}
+		var mismatch, gaps bool
+		check := func(k Key, _ int64, data []byte) {
+			switch {
+			case k.Index < first || k.Index >= end || k == blank:
+			case k.Matches(data):
+				visit(k, data)
+			default:
+				mismatch = true
+			}
+		}
+		var unread error
+		if end-first <= segment.ChunkSize {
+			gaps, unread = d.scanPart(n, first, end, check)
+		} else {
+			next := int64(len(packHeader))
+			unread = d.scanPack(n, func(k Key, offset int64, data []byte) {
+				gaps = gaps || offset-headLen != next
+				next = offset + int64(len(data))
+				check(k, offset, data)
+			})
+		}
+		if mismatch || gaps {
+			damaged = append(damaged, n)
+		}
+		err = errors.Join(err, unread)
+	}
+	return damaged, err
+}
+
 // scanPart goes by the index, so that many short scans read a pack only twice.
-func (d *Dir) scanPart(n, first, end uint64, visit func(Key, int64, []byte)) error {
+func (d *Dir) scanPart(n, first, end uint64, visit func(Key, int64, []byte)) (gaps bool, err error) {
 	if _, err := os.Stat(packPath(d.path, n)); errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return gaps, nil
 	}
 	unlock := sync.OnceFunc(d.lock(n))
 	defer unlock()
 	f, info, err := segment.OpenRegular(packPath(d.path, n))
 	if err != nil {
-		return err
+		return gaps, err
 	}
 	defer f.Close()
 	x, err := d.index(n, f, info)
 	if err != nil {
-		return err
+		return gaps, err
 	}
-	frames, unread := x.frames, x.unread
+	frames, gaps, unread := x.frames, x.gaps, x.unread
 	unlock() // The visitor may be slow.
 	var data []byte
 	for _, at := range frames {
@@ -207,14 +229,14 @@ func (d *Dir) scanPart(n, first, end uint64, visit func(Key, int64, []byte)) err
 		data = slices.Grow(data[:0], at.length)[:at.length]
 		_, err := f.ReadAt(data, at.offset)
 		if errors.Is(err, io.EOF) { // the pack was cut short after it was indexed
-			return nil
+			return gaps, nil
 		}
 		if err != nil {
-			return err
+			return gaps, err
 		}
 		visit(at.key, at.offset, data)
 	}
-	return unread
+	return gaps, unread
 }
 
 // Stat describes the pack of segment n, or returns nil if it cannot.

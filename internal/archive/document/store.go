@@ -56,7 +56,13 @@ func (s *Store) Get(k Key) ([]byte, error) {
 
 // Scan is Dir.Scan, less the erased documents.
 func (s *Store) Scan(first, end uint64, visit func(Key, []byte)) error {
-	return s.dir.Scan(first, end, func(k Key, data []byte) {
+	_, err := s.ScanNoting(first, end, visit)
+	return err
+}
+
+// ScanNoting is Scan, and also returns the segments in whose packs it met damage. Tidy removes that.
+func (s *Store) ScanNoting(first, end uint64, visit func(Key, []byte)) (damaged []uint64, err error) {
+	return s.dir.scanRange(first, end, func(k Key, data []byte) {
 		if !s.Erased(k) {
 			visit(k, data)
 		}

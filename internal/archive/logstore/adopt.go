@@ -51,6 +51,9 @@ func (l *Log) AppendHole(hole merkle.Subtree) error {
 func (l *Log) replace(next func() (Skeleton, error)) error {
 	l.files.Lock()
 	defer l.files.Unlock()
+	if err := l.seal(); err != nil { // It may wait for a peer, so appends go on meanwhile.
+		return err
+	}
 	l.write.Lock()
 	defer l.write.Unlock()
 	if l.upper == nil {

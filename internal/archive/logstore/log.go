@@ -34,7 +34,7 @@ type Options struct {
 	// Directories and Peers return the copies that supply what is absent or
 	// damaged here, on this machine and over the network. They are called at need.
 	Directories func() []*Copy
-	Peers       func() []Source
+	Peers       func() []Peer
 	// Stored returns a fetcher of the same copies' chunks, by this log's StoredHash.
 	Stored func() *stored.Fetcher
 	// GivenUp returns the ranges that recoveries gave up. Check then allows the

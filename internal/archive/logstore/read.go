@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/outlast"
 )
 
 // ErrUnavailable reports entries or hashes that are absent or damaged here,
@@ -43,25 +41,17 @@ func (v view) Holes() merkle.Holes {
 	return slices.Clip(v.l.holes)
 }
 
-// A peer has a second for each tile, up to longestTurn, before the next is asked too.
-const longestTurn = 15
-
-// askCopies yields what each other copy gives for some tiles: the directories first, and then the
-// peers as they answer. Ask may outlast the loop, so it must share no memory with it.
-func askCopies[T any](v view, tiles int, ask func(Source) T) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		for _, c := range v.l.directories() {
-			if !yield(ask(c)) {
-				return
-			}
-		}
-		if !v.peers || v.l.opts.Peers == nil {
-			return
-		}
-		turn := time.Duration(min(tiles, longestTurn)) * time.Second
-		// A Source's methods take no context. Each request has a limit of its own.
-		outlast.InTurn(context.Background(), &v.l.peerTurns, turn, v.l.opts.Peers(), func(_ context.Context, src Source) T { return ask(src) })(yield)
+// askCopies is ask for the copies that v may use.
+func askCopies[T any](v view, tiles int, question func(Source) T) iter.Seq[T] {
+	var others Copies
+	for _, c := range v.l.directories() {
+		others.Near = append(others.Near, c)
 	}
+	if v.peers && v.l.opts.Peers != nil {
+		others.Peers = v.l.opts.Peers()
+	}
+	// A Source's methods take no context. Each request has a limit of its own.
+	return ask(context.Background(), v.l, others, tiles, question)
 }
 
 func (l *Log) directories() []*Copy {

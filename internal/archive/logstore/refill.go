@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"meridian.example/cadastre/entry"
@@ -72,8 +71,7 @@ func (l *Log) refill(ctx context.Context, n, first, end uint64, visit func(uint6
 	defer l.files.Unlock()
 	// The log may have been sealed further, or replaced, while no lock was held.
 	_, sealed := l.sealedIn(n)
-	now, _ := l.Hashes(segment.ChunkLevel, first, int(end-first))
-	unchanged := sealed == end && slices.Equal(now, roots) && slices.Equal(l.Holes(), holes)
+	unchanged := sealed == end && l.stillHas(first, roots, holes)
 	return end * segment.ChunkSize, unchanged && w.Commit() == nil
 }
 

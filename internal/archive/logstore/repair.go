@@ -5,15 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/merkle"
 )
 
 // Damaged yields the numbers of segments in which reads met faults, for Check.
 func (l *Log) Damaged() <-chan uint64 { return l.damaged }
+
+// ReportDamage has Damaged yield the segment of an entry.
+func (l *Log) ReportDamage(index uint64) { l.report(index / segment.ChunkSize) }
 
 func (l *Log) report(chunk uint64) {
 	select {
@@ -125,41 +130,100 @@ func (l *Log) checkSealed(ctx context.Context, n, first, end uint64, visit func(
 }
 
 func (l *Log) checkTails(ctx context.Context, first, end uint64, visit func(uint64, [][]byte)) error {
-	var buf segment.Buffer
-	damaged := false
+	buf := new(segment.Buffer)
+	mended := withBorrowed{l.Local(), map[uint64][]byte{}}
 	for ; first < end; first += segment.TileSize {
 		entries := buf.Reset(int(min(segment.TileSize, end-first)))
-		borrowed, err := l.readChunk(first, entries, &buf)
+		borrowed, err := l.readChunk(first, entries, buf)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		visit(first, entries)
-		damaged = damaged || borrowed > 0
+		if borrowed == 0 {
+			continue
+		}
+		if first >= l.Size()-l.Size()%segment.ChunkSize { // sealing mends a whole chunk
+			for i, e := range entries {
+				mended.borrowed[first+uint64(i)] = slices.Clone(e)
+			}
+		} else if err := l.Seal(); err != nil {
+			return err
+		}
 	}
-	if !damaged {
+	if len(mended.borrowed) == 0 {
 		return nil
 	}
 	l.opts.Logger.Warn("rewriting a damaged tail", "dir", l.dir)
-	return l.replace(func() (Skeleton, error) { return SkeletonOf(l, l.Size(), l.Holes()) })
+	// Appends are held off meanwhile, so no peer is asked again.
+	return l.replace(func() (Skeleton, error) { return SkeletonOf(mended, l.Size(), l.Holes()) })
+}
+
+// withBorrowed is a log's own entries, and those that came from other copies, by index.
+type withBorrowed struct {
+	Source
+	borrowed map[uint64][]byte
+}
+
+func (w withBorrowed) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
+	entries, err := w.Source.Read(first, count, buf)
+	for i := range entries {
+		index := first + uint64(i)
+		if e := w.borrowed[index]; e != nil && entries[i] == nil {
+			// The log may have been replaced since the entry came.
+			if leaf, unknown := w.Hash(0, index); unknown == nil && leaf == merkle.Leaf(e) {
+				entries[i] = e
+			}
+		}
+	}
+	return entries, err
 }
 
 // maxOverlapped is the most bytes of a chunk that is held in memory beside
 // the next. One of a flood can take 4 GiB.
 const maxOverlapped = 128 << 20
 
-// rewrite replaces segment n with the best that all copies offer.
+// rewrite replaces segment n with the best that all copies offer. It takes its lock
+// only once they have answered, since sealing and every cut of the log need that too.
 func (l *Log) rewrite(ctx context.Context, n uint64) error {
-	l.files.Lock()
-	defer l.files.Unlock()
+	holes := l.Holes()
+	first, end := l.sealedIn(n)
+	roots, err := l.Hashes(segment.ChunkLevel, first, int(end-first))
+	if err != nil {
+		return err
+	}
 	w, err := segment.NewWriter(l.dir, n)
 	if err != nil {
 		return err
 	}
 	defer w.Abort()
+	if err := l.addBest(ctx, w, first, end); err != nil {
+		return err
+	}
+	l.files.Lock()
+	defer l.files.Unlock()
+	if !l.stillHas(first, roots, holes) {
+		return fmt.Errorf("the log was replaced while segment %d was repaired; try again", n)
+	}
+	_, sealed := l.sealedIn(n)
+	if err := l.addBest(ctx, w, end, sealed); err != nil { // those that were sealed meanwhile
+		return err
+	}
+	return w.Commit()
+}
+
+// stillHas reports whether the log has these holes, and these sealed chunks from first on.
+func (l *Log) stillHas(first uint64, roots []merkle.Hash, holes merkle.Holes) bool {
+	_, sealed := l.sealedIn(first / segment.Chunks)
+	now, _ := l.Hashes(segment.ChunkLevel, first, len(roots))
+	return sealed >= first+uint64(len(roots)) && slices.Equal(now, roots) && slices.Equal(l.Holes(), holes)
+}
+
+// addBest adds the chunks [first, end), as whole as all copies can make them.
+func (l *Log) addBest(ctx context.Context, w *segment.Writer, first, end uint64) error {
 	// Each chunk is fetched while the one before is encoded.
 	var adding errgroup.Group
 	next, spare := new(segment.Buffer), new(segment.Buffer)
-	for chunk, end := l.sealedIn(n); chunk < end && ctx.Err() == nil; chunk++ {
+	for chunk := first; chunk < end && ctx.Err() == nil; chunk++ {
 		if givenUp(l.Holes(), segment.ChunkLevel, chunk) {
 			continue
 		}
@@ -184,10 +248,7 @@ func (l *Log) rewrite(ctx context.Context, n uint64) error {
 			return err
 		}
 	}
-	if err := cmp.Or(adding.Wait(), ctx.Err()); err != nil {
-		return err
-	}
-	return w.Commit()
+	return cmp.Or(adding.Wait(), ctx.Err())
 }
 
 // salvage adds a chunk that cannot be made whole yet. It keeps the unproven

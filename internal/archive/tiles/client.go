@@ -22,6 +22,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/outlast"
 )
 
 const (
@@ -52,6 +53,8 @@ type Client struct {
 	cache  *hashTiles
 	// arrived, if set, counts the bytes of all replies, and replaces limit. See WhileArriving.
 	arrived *byteCount
+	// learned, if set, replaces limit. See Learning.
+	learned *outlast.Limit
 }
 
 // hashTiles remembers tiles of hashes, since a proof asks for one at each of its levels.

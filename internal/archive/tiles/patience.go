@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
+	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -13,6 +15,17 @@ import (
 func (c *Client) WhileArriving() *Client {
 	other := *c
 	other.arrived = new(byteCount)
+	return &other
+}
+
+// longestRequest lets the largest bundles, as many as are asked for at once, cross a link of 2 Mbit/s.
+const longestRequest = 20 * time.Minute
+
+// Learning returns a client of the same log whose requests may take limit, which doubles whenever one
+// runs out of it. A server that never begins its reply is given up sooner, by the HTTP client.
+func (c *Client) Learning(limit *outlast.Limit) *Client {
+	other := *c
+	other.learned = limit
 	return &other
 }
 
@@ -25,6 +38,17 @@ func (n *byteCount) Write(b []byte) (int, error) {
 
 // requestContext returns a context that ends when a request is to be given up.
 func (c *Client) requestContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.learned != nil {
+		limit := c.learned.Between(RequestTimeout, longestRequest)
+		limited, cancel := context.WithTimeout(ctx, limit)
+		began := time.Now()
+		return limited, func() {
+			cancel()
+			if time.Since(began) >= limit {
+				c.learned.Took(limit)
+			}
+		}
+	}
 	if c.arrived == nil {
 		return context.WithTimeout(ctx, cmp.Or(c.limit, RequestTimeout))
 	}
