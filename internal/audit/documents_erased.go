@@ -37,7 +37,8 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 		return
 	}
 	// The copies are opened anew, since each shows the checkpoint that it had when it was opened.
-	locations := slices.Concat(f.Locations, mirrorURLs(chain, d.copies.Given.SkipMirrors))
+	skipped := d.copies.Given.SkipMirrors
+	locations := slices.Concat(f.locationsBut(skippedURLs(chain, skipped)), mirrorURLs(chain, skipped))
 	copies := Sources{Locations: locations}.Open(ctx, chain)
 	tree := savedPast(copies, chain, f)
 	if tree == nil || !asksToErase(ctx, tree, f.Head.Size, absent) {

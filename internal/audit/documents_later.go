@@ -86,7 +86,8 @@ func namedIn(ctx context.Context, log *provenlog.Log, span stitch.Span) (keys []
 // their sources and any more. If they are pending, FinishDocuments then checks them all.
 // The result is good for nothing else, and must not be saved.
 func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *Findings, more Sources) (*Result, error) {
-	more.Locations = slices.Concat(f.Locations, more.Locations)
+	skipped := skippedURLs(chain, more.SkipMirrors)
+	more.Locations = slices.Concat(f.locationsBut(skipped), more.Locations)
 	more.Patient = true
 	copies := more.Open(ctx, chain)
 	sources := f.findingsOn(copies)

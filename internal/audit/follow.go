@@ -162,7 +162,14 @@ func reachedBy(sizes map[string]uint64, size uint64) (sources int) {
 
 // feedingQuorum is how many of the followed sources, at the least, take in a round that is being saved.
 func (a *Auditor) feedingQuorum() int {
-	return max(1, a.Chain.Current().Config.Mirrors.Quorum-len(a.Sources.SkipMirrors))
+	mirrors := a.Chain.Current().Config.Mirrors
+	quorum := mirrors.Quorum
+	for _, m := range mirrors.Members {
+		if slices.Contains(a.Sources.SkipMirrors, m.Name) {
+			quorum--
+		}
+	}
+	return max(1, quorum)
 }
 
 // outage says why the audit was refused, if that is only for nodes that do not answer.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -66,8 +67,8 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 		newest.Learn(cmd.Context())
 	}
 	for _, name := range f.skipMirrors {
-		if _, role := newest.Chain.Current().Cosigner(name); role != trust.Mirror {
-			return nil, nil, fmt.Errorf("--skip-mirror: the newest epoch has no mirror named %q", name)
+		if !hasMirror(newest.Chain, name) {
+			return nil, nil, fmt.Errorf("--skip-mirror: no epoch has a mirror named %q", name)
 		}
 	}
 	for _, path := range f.receipts {
@@ -97,6 +98,14 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 	}
 	a.Draft, err = readText(f.ruling, maxEvidence, audit.ParseDraft)
 	return a, &a.Draft, err
+}
+
+// hasMirror looks in every epoch, since a recovery that is run again may have dropped the mirror by then.
+func hasMirror(chain *trust.Chain, name string) bool {
+	return slices.ContainsFunc(chain.Epochs(), func(e *trust.Epoch) bool {
+		_, role := e.Cosigner(name)
+		return role == trust.Mirror
+	})
 }
 
 // certificateFlag names earlier recoveries' certificates.

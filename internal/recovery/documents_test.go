@@ -178,3 +178,32 @@ func TestAMirrorThatLagsGetsItsDocumentsInPacks(t *testing.T) {
 		t.Errorf("%d documents were fetched one by one", single.Load())
 	}
 }
+
+func TestAMirrorThatIsSkippedOnlyInTheNextRunIsNoLongerRead(t *testing.T) {
+	s, keys := withoutDocuments(t)
+	s.startMirrors()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	s.onLog(func(line string) {
+		if strings.Contains(line, "replicas can start") {
+			stop()
+		}
+	})
+	if _, err := recovery.Run(ctx, s.options); err == nil {
+		t.Fatal("the stopped run went on to its end")
+	}
+	// From here on it fails every request.
+	var asked atomic.Int32
+	s.mirrors[0].serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/checkpoint") {
+			asked.Add(1)
+		}
+		http.Error(w, "gone", http.StatusServiceUnavailable)
+	}))
+	s.options.Sources.SkipMirrors = []string{s.mirrors[0].name}
+	s.recover()
+	s.checkRestored(keys)
+	if asked.Load() > 0 {
+		t.Errorf("the skipped mirror's copy was opened %d times", asked.Load())
+	}
+}

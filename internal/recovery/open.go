@@ -90,7 +90,9 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 	chain = r.atNewAddresses(chain)
 	var mirrors []string
 	for _, m := range slices.Concat(chain.Current().Config.Mirrors.Members, replaced) {
-		mirrors = append(mirrors, m.URL)
+		if !slices.Contains(r.Sources.SkipMirrors, m.Name) {
+			mirrors = append(mirrors, m.URL)
+		}
 	}
 	seed, err := archive.Open(dir, archive.Options{Peers: mirrors, Key: r.LogKey, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {

@@ -265,6 +265,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [record-upkeep-then-false-alarm-exit](record-upkeep-then-false-alarm-exit.md) | An honest replica exited with the alarm for a hostile leader |
 | [recover-again-without-log-key-fences-new-epoch](recover-again-without-log-key-fences-new-epoch.md) | The same `recover`, run without its `log.key`, fenced the recovered registry |
 | [recover-calls-an-open-epoch-no-quorum](recover-calls-an-open-epoch-no-quorum.md) | `recover` asked for more cosigners when its epoch was open already |
+| [recover-cannot-resume-with-skip-mirror](recover-cannot-resume-with-skip-mirror.md) | A recovery could not be run again with `--skip-mirror` |
 | [recover-prints-replicas-at-superseded-addresses](recover-prints-replicas-at-superseded-addresses.md) | `recover` started replicas at an address that an upkeep had replaced |
 | [recover-remakes-registrar-key-before-copies-are-read](recover-remakes-registrar-key-before-copies-are-read.md) | A registrar's key that left while the trustees signed was made anew |
 | [recovery-adopted-list-can-be-made-up](recovery-adopted-list-can-be-made-up.md) | A ruling could adopt any list of verdicts |
@@ -375,6 +376,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [upkeep-draft-of-040-is-refused](upkeep-draft-of-040-is-refused.md) | An upkeep that release 0.4.0 drafted with few mirrors could not be finished |
 | [upkeep-keeps-no-documents](upkeep-keeps-no-documents.md) | An upkeep kept its last entries and not their documents |
 | [upkeep-keeps-superseded-addresses](upkeep-keeps-superseded-addresses.md) | An upkeep kept an address that an earlier upkeep had replaced |
+| [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |
 | [watch-misses-numbers-taken-again](watch-misses-numbers-taken-again.md) | A watch missed numbers that a recovery gave back, if they were stolen again before it asked |

@@ -98,12 +98,25 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 	if err := j.Replica.Upkeep(ctx, record); err != nil {
 		return nil, fmt.Errorf("writes stay stopped until this is run again and succeeds: %w", err)
 	}
+	j.dismiss(ctx, record.Epoch) // while the chain has their addresses
 	closed := &j.Chain.Epoch(record.Epoch - 1).Record.Config
 	j.Chain = j.Chain.WithAddresses(j.Chain.Addresses().Outlasting(closed, &record.Config))
 	if err := j.saveChain(); err != nil {
 		return nil, err
 	}
 	return record, j.dropDocuments(ctx, record.Epoch)
+}
+
+// dismiss tells the cosigners that an open epoch has dropped. A mirror that was told sooner
+// would refuse the old log key, with which the leader fetches what it feeds the new mirrors.
+func (j *Job) dismiss(ctx context.Context, epoch uint64) {
+	client := cosign.NewClient(nil)
+	defer client.Close()
+	chain := j.Chain.UpTo(epoch)
+	cosigners.Dismiss(ctx, client, chain, j.Log.Printf)
+	for _, m := range cosigners.Dropped(chain, chain.Epoch(epoch-1).Config.Mirrors.Members) {
+		j.Log.Printf("keep the replaced mirror %s running until every replica and mirror logs that its archive is complete", m.Name)
+	}
 }
 
 func (j *Job) path(name string) string { return filepath.Join(j.Dir, name) }

@@ -1,0 +1,25 @@
+package audit
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/trust"
+)
+
+// skippedURLs returns where the mirrors with these names are, or were in any earlier epoch.
+func skippedURLs(chain *trust.Chain, names []string) (urls []string) {
+	for _, e := range chain.Epochs() {
+		for _, m := range e.Config.Mirrors.Members {
+			if slices.Contains(names, m.Name) {
+				urls = append(urls, m.URL)
+			}
+		}
+	}
+	return urls
+}
+
+// locationsBut returns the findings' sources without some. The run that wrote them may
+// have read a mirror which this one skips.
+func (f *Findings) locationsBut(skipped []string) []string {
+	return slices.DeleteFunc(slices.Clone(f.Locations), func(location string) bool { return slices.Contains(skipped, location) })
+}
