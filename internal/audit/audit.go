@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/merkle"
@@ -66,7 +67,7 @@ type Auditor struct {
 	progress func() (*saved, error)
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
 	NoSeals bool
-	// LastSealTime, unless 0, replaces the time that JudgeLastSeal gets.
+	// LastSealTime, unless 0, replaces the time that a replay without the ruling gets.
 	LastSealTime time.Duration
 
 	// allSeals has Run check seals however many there are. sealsBehind asks a
@@ -98,6 +99,8 @@ type Result struct {
 	timeline  *timeline
 	// undecided is Replay as it was before any irregular change was voided.
 	undecided *replay.Result
+	// unruledRoot is that of the head's state without the draft ruling, or zero if no replay has given it.
+	unruledRoot entry.Hash
 	// certified is the earlier recovery's quarantine, or nil.
 	certified *verdict.Store
 }

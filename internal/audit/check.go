@@ -25,9 +25,12 @@ func Recovered(atHead *state.State, record *trust.Record) *state.State {
 
 // ExamineRecord audits the head of a recovery's record under that record's ruling.
 // It fences nobody and writes nothing. Chain must end with the epoch that the record closes.
+// Of the Draft only Revive is kept, since a record does not say what its trustees agreed to.
 func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Result, error) {
 	a.Prepare()
+	agreed := a.Draft.Revive
 	a.Draft = DraftOf(record.Ruling)
+	a.Draft.Revive = agreed
 	a.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(record))
 	// A head in doubt is worth waiting for every cosigner that could exclude it.
 	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
@@ -41,6 +44,9 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	}
 	if refusal := r.Findings.Refusal; refusal != nil {
 		return nil, fmt.Errorf("the record cannot be recomputed from these copies, so name another with --source: %s", refusal.Reason)
+	}
+	if err := a.findRevived(ctx, r); err != nil {
+		return nil, err
 	}
 	r.Findings.NoteUntold(a.Chain, record)
 	r.DateCauses(ctx)
@@ -75,6 +81,9 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 	var err error
 	if faults.Weight, err = fenced.CheckDraft(&proven); err != nil {
 		wrong("%v", err)
+	}
+	if revived := r.Findings.undecidedRevivals(); revived != "" {
+		wrong("%s. Have it drafted again with those voided, or agree to each with --revive INDEX", revived)
 	}
 	ev := a.evidence(r.heard, r.Copies)
 	ev.Cosigned = append(ev.Cosigned, cosignedIn(fenced, proven.Cosigned)...)

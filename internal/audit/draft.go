@@ -27,6 +27,8 @@ type Draft struct {
 	Irregular     Decision       `json:"irregular,omitempty"`
 	Keep          []uint64       `json:"keep,omitempty"`
 	VoidIrregular *rules.Stretch `json:"void_irregular,omitempty"`
+	// Revive has the indexes of changes that are forgeries without the ruling, and are to stand under it.
+	Revive []uint64 `json:"revive,omitempty"`
 	// AdoptQuarantine is the root of verdicts to stand for an earlier recovery's lost ones.
 	AdoptQuarantine entry.Hash `json:"adopt_quarantine,omitzero"`
 }

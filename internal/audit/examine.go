@@ -130,6 +130,11 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if err != nil {
 		return nil, err
 	}
+	if drafted == nil {
+		if err := a.findRevived(ctx, r); err != nil {
+			return nil, err
+		}
+	}
 	docs.flush()
 	erased := erasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
@@ -139,7 +144,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	a.checkLastSeal(r)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
-		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
+		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided, f.refuseRevived())
 	}
 	return r, ctx.Err()
 }

@@ -45,6 +45,8 @@ type Findings struct {
 	// Holders names every party to the changes above.
 	Holders   map[entry.HolderID]Holder `json:"holders"`
 	Documents Documents                 `json:"documents"`
+	// Revived is the forgeries that the ruling makes valid, each with its verdict without the ruling, up to verdict.MaxListed.
+	Revived []Change `json:"revived,omitempty"`
 
 	// Owners says whose some keys are: the registrar's, the stolen ones, and those that signed a root cause.
 	Owners map[sig.PublicKey]entry.HolderID `json:"owners,omitempty"`
@@ -126,6 +128,8 @@ type Summary struct {
 	// Forged counts the voided changes that would be unauthorized without any ruling.
 	Forged     int        `json:"forged"`
 	Irregulars Irregulars `json:"irregulars"`
+	// RevivedUndecided counts the forgeries that the ruling makes valid, and does not list under "revive".
+	RevivedUndecided int `json:"revived_undecided,omitempty"`
 	// StolenApprovals counts the changes that stand although a key ruled stolen signed them.
 	StolenApprovals int `json:"stolen_approvals"`
 	// Reviewable counts all that Review would list if it had no limit.

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/rules"
 )
 
@@ -68,18 +69,31 @@ func (a *Auditor) JudgeLastSeal(ctx context.Context, r *Result) {
 }
 
 func (a *Auditor) lastSealIsFalse(ctx context.Context, r *Result) (bool, error) {
-	size := r.Findings.Head.Size
-	limit := cmp.Or(a.LastSealTime, leastSealTime+time.Duration(size)*sealTimeEach/time.Duration(runtime.GOMAXPROCS(0)))
-	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("the replay without the ruling takes over %v", limit.Round(time.Second)))
-	defer cancel()
-	job, log, err := a.unruledJob(ctx, r)
+	job, log, err := a.sealJob(ctx, r)
 	if err != nil {
 		return false, err
 	}
-	sealed, isSeal := entry.ParseSeal(log.Tree.NewReader().Entry(size - 1))
+	sealed, isSeal := entry.ParseSeal(log.Tree.NewReader().Entry(job.Size - 1))
 	if !isSeal {
 		return false, errors.New("no source gives it any more")
 	}
+	if r.unruledRoot.IsZero() {
+		unruled, err := a.replayInTime(ctx, job)
+		if err != nil {
+			return false, err
+		}
+		r.unruledRoot = unruled.State.Root()
+	}
+	return r.unruledRoot != sealed, nil
+}
+
+var errTooSlow = errors.New("the replay without the ruling takes too long")
+
+// replayInTime runs a replay without the ruling, or fails with errTooSlow.
+func (a *Auditor) replayInTime(ctx context.Context, job replay.Job) (*replay.Result, error) {
+	limit := cmp.Or(a.LastSealTime, leastSealTime+time.Duration(job.Size)*sealTimeEach/time.Duration(runtime.GOMAXPROCS(0)))
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("%w (over %v)", errTooSlow, limit.Round(time.Second)))
+	defer cancel()
 	// A replay stops only between chunks, and one chunk can take minutes, so it is not waited for.
 	var unruled *replay.Result
 	done := make(chan error, 1)
@@ -90,24 +104,26 @@ func (a *Auditor) lastSealIsFalse(ctx context.Context, r *Result) (bool, error) 
 	}()
 	select {
 	case err := <-done:
-		if err = cmp.Or(context.Cause(ctx), err); err != nil {
-			return false, err
-		}
-		return unruled.State.Root() != sealed, nil
+		return unruled, cmp.Or(context.Cause(ctx), err)
 	case <-ctx.Done():
-		return false, context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
 }
 
-// unruledJob returns the replay whose state the head's last seal should hold, and the log that it reads.
-func (a *Auditor) unruledJob(ctx context.Context, r *Result) (job replay.Job, _ *provenlog.Log, err error) {
+// unruledJob is the job of r's replay without the draft ruling.
+func (r *Result) unruledJob(pool *worker.Pool) replay.Job {
+	job := r.jobAgain(pool)
+	job.Pending, job.Building, job.Progress = rules.Ruling{}, nil, nil
+	if saved := r.job.From; saved != nil {
+		job.Waypoints = withProgress{job.Waypoints, saved}
+	}
+	return job
+}
+
+// sealJob returns the replay whose state the head's last seal should hold, and the log that it reads.
+func (a *Auditor) sealJob(ctx context.Context, r *Result) (job replay.Job, _ *provenlog.Log, err error) {
 	if r.Replay != nil {
-		job = r.jobAgain(a.Pool)
-		job.Pending, job.Building, job.Progress = rules.Ruling{}, nil, nil
-		if saved := r.job.From; saved != nil {
-			job.Waypoints = withProgress{job.Waypoints, saved}
-		}
-		return job, r.Log, nil
+		return r.unruledJob(a.Pool), r.Log, nil
 	}
 	head, copies, records := r.Findings.Head, r.documents.copies, a.Chain.Records(0)
 	log := copies.Prove(head, provenlog.Lost(records...))

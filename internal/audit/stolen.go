@@ -30,6 +30,7 @@ func (f *Findings) writeStolen(w io.Writer) {
 	if f.Forged > 0 {
 		fmt.Fprintf(w, "Forged:      %d of the voided changes are proven forgeries, which would be unauthorized without any ruling\n", f.Forged)
 	}
+	f.WriteRevived(w)
 	if f.StolenApprovals > 0 {
 		fmt.Fprintf(w, "REVIEW:      %d changes STAND although a key ruled stolen approved them; a ruling can undo one, by cadastre explain INDEX --rule void\n", f.StolenApprovals)
 	}

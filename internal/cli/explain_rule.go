@@ -90,6 +90,7 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 		}
 		fmt.Fprintf(w, "\nWrote %s. %s\n\nIts effect:\n", f.ruling, did)
 		impact.WriteText(w, printer.Most)
+		findings.WriteRevived(w)
 		if n := findings.StolenApprovals; n > 0 {
 			fmt.Fprintf(w, "LEFT STANDING: %s that a stolen key only approved. If one must fall, ask about its index with --rule void.\n",
 				explain.Plural(n, "change"))

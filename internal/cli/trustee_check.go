@@ -41,6 +41,7 @@ func trusteeCheckCommand() *cobra.Command {
 	var a audit.Auditor
 	var signing signingFlags
 	var earlier certificateFlag
+	var revive []uint
 	cmd := &cobra.Command{
 		Use:   "check RECORD --trust FILE [--source DIR_OR_URL]... [--dir DIR] [--key FILE]",
 		Short: "Recompute a recovery's record from the log, and say what it undoes",
@@ -53,6 +54,9 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := earlier.read(&a.Sources); err != nil {
 				return err
+			}
+			for _, index := range revive {
+				a.Draft.Revive = append(a.Draft.Revive, uint64(index))
 			}
 			review, err := reviewOnline(cmd, &a, args[0])
 			if err != nil {
@@ -83,6 +87,7 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	}
 	cmd.Flags().StringArrayVar(&a.Sources.Locations, "source", nil, "a copy of the log, a `directory` or URL (repeatable; mirrors that answer are added)")
 	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
+	cmd.Flags().UintSliceVar(&revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable)")
 	earlier.add(cmd)
 	signing.add(cmd)
 	return cmd
@@ -212,6 +217,7 @@ func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, ef
 		fmt.Fprintf(w, "It voids %s by name:\n", explain.Plural(len(voided), "change"))
 		printer.Brief(voided)
 	}
+	f.WriteRevived(w)
 	if f.StolenApprovals > 0 {
 		fmt.Fprintf(w, "It lets %s stand that a stolen key approved:\n", explain.Plural(f.StolenApprovals, "change"))
 		printer.Brief(c.LeftStanding())

@@ -15,6 +15,7 @@ type decided struct {
 	Irregular  []audit.Change   `json:"irregular"`
 	Irregulars audit.Irregulars `json:"irregulars"`
 	Dates      []audit.Date     `json:"dates"`
+	Revived    []audit.Change   `json:"revived,omitempty"`
 }
 
 func decidedFile(record *trust.Record) string {
@@ -22,7 +23,7 @@ func decidedFile(record *trust.Record) string {
 }
 
 func marshalDecided(f *audit.Findings) []byte {
-	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates}) // findings always encode
+	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates, f.Revived}) // findings always encode
 	return file
 }
 
@@ -35,6 +36,6 @@ func (r *recovery) recallDecided(f *audit.Findings) {
 	if err != nil {
 		r.Log.Printf("the findings will not say which voided changes were irregular: %v", err)
 	} else if d != nil {
-		f.Irregular, f.Irregulars, f.Dates = d.Irregular, d.Irregulars, d.Dates
+		f.Irregular, f.Irregulars, f.Dates, f.Revived = d.Irregular, d.Irregulars, d.Dates, d.Revived
 	}
 }

@@ -29,7 +29,7 @@ func (r *recovery) decideBeforeFence(ctx context.Context) error {
 			return err
 		}
 		f := result.Findings
-		if f.Refusal != nil && (f.Refusal.Cause == audit.UndecidedIrregular || f.Refusal.Cause == audit.UnmatchedRuling) {
+		if f.Refusal != nil && slices.Contains([]audit.Cause{audit.UndecidedIrregular, audit.UnmatchedRuling, audit.RevivedForgeries}, f.Refusal.Cause) {
 			r.Findings = f
 			f.Refusal.WayOn += " Nothing has been fenced."
 			if err := report.Write(r.Dir, f); err != nil {
