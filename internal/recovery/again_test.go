@@ -30,6 +30,10 @@ func breakInAfter(t *testing.T, changes uint64) (s *scene, in *intruder.Intruder
 	s.startWitnesses()
 	s.startMirrors()
 	chain := s.recover().Verified.Chain.WithAddresses(s.chain.Addresses())
+	// A recovery waits only for a quorum. The next leader tells the rest, and here there is none.
+	for _, c := range chain.Current().Config.Cosigners() {
+		s.check(s.options.Client.OpenEpoch(t.Context(), c, chain))
+	}
 	replica = t.TempDir()
 	s.check(must(archive.Open(replica, archive.Options{Trust: s.chain, Seed: s.seed()})).Close())
 	in = must(intruder.Break(replica, chain, s.options.LogKey))
