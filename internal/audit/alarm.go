@@ -86,6 +86,7 @@ func (f *Found) Error() string { return "FOUND: " + f.Reason + ". See docs/recov
 func (*Found) ExitCode() int { return FoundStatus }
 
 // Found returns the worst thing wrong that no recovery has dealt with, or nil.
+// Finding nothing in a closed epoch clears no registry, so that is an error too, though not a *Found.
 func (f *Findings) Found(chain *trust.Chain) error {
 	if alarm := f.alarmAmong(latestRecoverySize(chain), math.MaxUint64); alarm != nil {
 		return &Found{alarm.Reason}
@@ -94,6 +95,10 @@ func (f *Findings) Found(chain *trust.Chain) error {
 		if s.Rewritten || len(s.Damaged) > 0 || s.BadDocuments > 0 {
 			return &Found{"source " + s.Describe()}
 		}
+	}
+	if f.Closed {
+		return fmt.Errorf("epoch %d is fenced, and no node showed the next, so a later epoch may have gone unaudited: "+
+			"give a newer trust file or a present node as --source, or run again once the upkeep or recovery is complete", f.Audited)
 	}
 	return nil
 }

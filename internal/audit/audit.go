@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,8 @@ type Auditor struct {
 	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
 	FencedHere uint64
 
+	// closed says that Learn found Chain's newest epoch fenced.
+	closed bool
 	// progress yields what Dir holds. It starts loading early, since it is large.
 	progress func() (*saved, error)
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
@@ -109,8 +112,10 @@ type Result struct {
 // whether enough of those replied to show that no newer epoch has opened.
 func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	var unsure error
+	urls := slices.DeleteFunc(slices.Clone(a.Sources.Locations), func(location string) bool { return !archive.IsURL(location) })
 	// Nothing is settled without a quorum's answers in that very epoch, so it is safe to go on.
-	if a.Chain, unsure = cosigners.LearnAfterFence(ctx, a.Client, a.Sources.Extend(a.Chain), a.FencedHere); unsure != nil {
+	a.Chain, a.closed, unsure = cosigners.LearnAfterFence(ctx, a.Client, a.Sources.Extend(a.Chain), a.FencedHere, urls)
+	if unsure != nil {
 		a.Log.Printf("%v", unsure)
 	}
 	return unsure == nil
@@ -185,7 +190,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 	e := a.Chain.Current()
 	f := &Findings{Summary: Summary{
 		Version: findingsVersion, Registry: a.Chain.Name(), Audited: e.Number, Time: time.Now().UTC().Truncate(time.Second),
-		Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
+		Closed: a.closed, Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
 		Witnesses: Witnesses{Quorum: e.Config.Witnesses.Quorum},
 	}}
 	f.noteStanding(e, s)

@@ -104,6 +104,9 @@ type Summary struct {
 	Missing []stitch.Span `json:"missing,omitempty"`
 	Refusal *Refusal      `json:"refusal,omitempty"`
 
+	// Closed says that the audit found its epoch fenced, and no node showed the next.
+	Closed bool `json:"closed,omitempty"`
+
 	// Replayed is false if a refusal came first. The rest is then zero.
 	Replayed bool `json:"replayed"`
 	// Resumed is how many entries an earlier run had already checked.

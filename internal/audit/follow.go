@@ -10,13 +10,18 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 )
 
 const (
 	followEvery = 500 * time.Millisecond
-	// fetchTimeout is how long the witnesses, or the sources, get in one turn.
+	// fetchTimeout is how long the witnesses, or the sources, get in one turn, unless they have been slow.
 	fetchTimeout = 2 * time.Second
+	// longestSurvey is more than an audit gives the witnesses.
+	longestSurvey = 30 * time.Second
 	// withheldAfter is how long witnessed entries may be in no source. Mirrors are
 	// asked at the same moment as witnesses, so they are seldom a turn behind.
 	withheldAfter = 3 * time.Second
@@ -109,7 +114,7 @@ func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
 		a.Log.Printf("following from entry %d: all is well", edge.Size())
 	}
 	f := &follower{Auditor: a, replayed: r.Replay, edge: edge, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
-	return f.run(ctx)
+	return a.withinEpoch(ctx, f.run)
 }
 
 // An auditWait is a wait for the entries that audits have missed.
@@ -118,14 +123,24 @@ type auditWait struct {
 	// wanted is the witnesses' newest size when it began, and blindSince when the first audit missed any.
 	wanted     uint64
 	blindSince time.Time
+	limit      outlast.Limit
+}
+
+// survey asks the witnesses for one turn. A turn must end though they are down, and a fixed limit
+// would never hear them if they are only slow, so each survey that runs out doubles the next one's.
+func (a *Auditor) survey(ctx context.Context, limit *outlast.Limit, heard gate.Survey) (cosign.Surveyed, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit.Between(fetchTimeout, longestSurvey))
+	defer cancel()
+	start := time.Now()
+	found, err := a.Client.Survey(ctx, a.Chain, heard)
+	limit.Took(time.Since(start))
+	return found, err
 }
 
 // stillMissing reports whether the entries that an audit missed count as withheld. Under load each
 // audit may miss a later round, so the wait starts afresh once the last one has come.
 func (a *Auditor) stillMissing(ctx context.Context, wait *auditWait, asked time.Time, f *Findings) bool {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	found, _ := a.Client.Survey(ctx, a.Chain, nil) // without an answer the wait goes on
+	found, _ := a.survey(ctx, &wait.limit, nil) // without an answer the wait goes on
 	sizes := f.sourceSizes()
 	switch {
 	case wait.blindSince.IsZero():

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -38,6 +39,8 @@ type follower struct {
 	trouble string
 	// unheard says that no quorum of them answered in this turn.
 	unheard bool
+	// limit is how long they get to answer.
+	limit outlast.Limit
 }
 
 // run returns nil when it is time for a new audit.
@@ -80,9 +83,10 @@ func (f *follower) run(ctx context.Context) error {
 // ask returns the newest tree that an honest witness holds, and whether the
 // epoch is still the same.
 func (f *follower) ask(ctx context.Context, heard gate.Survey) (checkpoint.Tree, bool) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	found, err := f.Client.Survey(ctx, f.Chain, heard)
+	found, err := f.survey(ctx, &f.limit, heard)
+	if ctx.Err() != nil {
+		return checkpoint.Tree{}, false
+	}
 	trouble := ""
 	if err != nil {
 		trouble = "no quorum of witnesses answers; nothing new can be checked until one does"

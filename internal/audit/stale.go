@@ -7,6 +7,8 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/outlast"
+	"meridian.example/cadastre/internal/sleep"
 )
 
 const (
@@ -18,15 +20,22 @@ const (
 // warnWhileStale says so when no source shows a fresh checkpoint. Witnesses that
 // have nothing new answer alike for an idle registry and for a frozen one.
 func (a *Auditor) warnWhileStale(ctx context.Context) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	times := make(chan time.Time)
+	for _, location := range a.followed() {
+		watchers.Go(func() { a.watchCosigned(ctx, location, times) })
+	}
 	newest, warned := time.Now(), time.Time{}
 	for tick := time.Tick(staleEvery); ; {
 		select {
 		case <-tick:
+		case cosigned := <-times:
+			if cosigned.After(newest) {
+				newest = cosigned
+			}
 		case <-ctx.Done():
 			return
-		}
-		if cosigned := a.lastCosigned(ctx); cosigned.After(newest) {
-			newest = cosigned
 		}
 		age := time.Since(newest)
 		switch {
@@ -41,32 +50,33 @@ func (a *Auditor) warnWhileStale(ctx context.Context) {
 	}
 }
 
-// lastCosigned is the time of the freshest fully cosigned checkpoint in any source.
-func (a *Auditor) lastCosigned(ctx context.Context) (newest time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, staleEvery)
-	defer cancel()
-	var mu sync.Mutex
-	var asked sync.WaitGroup
-	for _, location := range a.followed() {
-		asked.Go(func() {
-			c, err := archive.OpenCopy(ctx, location, nil)
-			if err != nil {
-				return
-			}
-			for _, note := range c.Checkpoints() {
-				signed, err := checkpoint.Parse(note)
-				if err != nil {
-					continue
-				}
-				verified, err := a.Chain.Current().Verify(signed)
-				mu.Lock()
-				if err == nil && verified.Time.After(newest) {
-					newest = verified.Time
-				}
-				mu.Unlock()
-			}
+// watchCosigned reports, again and again, the time of a source's freshest fully cosigned
+// checkpoint. Each source is watched by itself, so a slow one is waited for and delays no other.
+func (a *Auditor) watchCosigned(ctx context.Context, location string, times chan<- time.Time) {
+	for sleep.For(ctx, staleEvery) {
+		c, err := outlast.Call(ctx, staleEvery, func(ctx context.Context) (*archive.Copy, error) {
+			return archive.OpenCopy(ctx, location, nil)
 		})
+		if err != nil {
+			continue
+		}
+		select {
+		case times <- a.lastCosigned(c):
+		case <-ctx.Done():
+		}
 	}
-	asked.Wait()
+}
+
+func (a *Auditor) lastCosigned(c *archive.Copy) (newest time.Time) {
+	for _, note := range c.Checkpoints() {
+		signed, err := checkpoint.Parse(note)
+		if err != nil {
+			continue
+		}
+		verified, err := a.Chain.Current().Verify(signed)
+		if err == nil && verified.Time.After(newest) {
+			newest = verified.Time
+		}
+	}
 	return newest
 }

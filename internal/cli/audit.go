@@ -28,7 +28,8 @@ func auditCommand() *cobra.Command {
 An audit only reads, so it can run while the registry is live. It keeps its progress
 in DIR: a later audit, or a recovery with the same --dir and ruling, pays only for
 new entries. The exit status is 2 if a recovery would be refused, and otherwise 4 if
-it found a forgery, an irregular change or a false seal that no recovery has dealt with, or a damaged source.`,
+it found a forgery, an irregular change or a false seal that no recovery has dealt with, or a damaged source.
+It is 1 if it found nothing in an epoch that is fenced, since a later one may have opened.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			start := time.Now()
 			a, _, err := f.auditor(cmd)

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
@@ -145,5 +146,28 @@ func TestWitnessesWithNoTreeInCommonDoNotBlindTheMonitor(t *testing.T) {
 		s.showWitnesses(dir, group, seals[i*gate.MaxRecent:][:gate.MaxRecent]...)
 	}
 	deaf.Store(false)
+	s.wantAlarm(stopped, audit.AlarmForgery)
+}
+
+func TestWitnessesThatAlwaysAnswerSlowlyDoNotBlindTheMonitor(t *testing.T) {
+	s, in, _ := breakIn(t)
+	following, stopped := s.monitor()
+	<-following
+	var asked atomic.Int64
+	for _, w := range s.witnesses {
+		honest := *w.handler.Load()
+		w.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/status") {
+				asked.Add(1)
+				sleep.For(r.Context(), 2500*time.Millisecond)
+			}
+			honest.ServeHTTP(w, r)
+		}))
+	}
+	for asked.Load() < int64(len(s.witnesses)) { // so that no earlier question is still open
+		time.Sleep(10 * time.Millisecond)
+	}
+	must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
+	s.save(in)
 	s.wantAlarm(stopped, audit.AlarmForgery)
 }

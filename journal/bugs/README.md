@@ -6,6 +6,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | Entry | What went wrong |
 |---|---|
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
+| [audit-passes-a-closed-epoch](audit-passes-a-closed-epoch.md) | An audit of a closed epoch exited 0, though the next one held a forgery |
 | [audit-stays-in-epoch-of-replaced-witnesses](audit-stays-in-epoch-of-replaced-witnesses.md) | An audit stayed in a closed epoch, and exited 0 over a forgery |
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
@@ -197,6 +198,8 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
 | [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
 | [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
+| [monitor-blind-to-slow-witnesses](monitor-blind-to-slow-witnesses.md) | Witnesses that always took over 2 s blinded the monitor |
+| [monitor-misses-upkeep-of-all-witnesses](monitor-misses-upkeep-of-all-witnesses.md) | A monitor stayed in the old epoch after an upkeep replaced all the witnesses |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice tells of a transfer that was given up |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
@@ -370,6 +373,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [sync-cannot-restore-a-lost-part](sync-cannot-restore-a-lost-part.md) | A sync could never make a record whole that had lost a part |
 | [sync-of-another-file-drops-the-note](sync-of-another-file-drops-the-note.md) | A sync of another file forgot a step whose outcome was unknown |
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
+| [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
 | [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
 | [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |
 | [upgrade-old-replicas-seal-false-states-under-version-4](upgrade-old-replicas-seal-false-states-under-version-4.md) | Replicas of 0.4.0 served an epoch of version 4 by the rules of version 3 |

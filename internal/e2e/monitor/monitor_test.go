@@ -21,18 +21,20 @@ func TestMain(m *testing.M) { site.Main(m) }
 
 // A monitor is `cadastre audit --follow`, running.
 type monitor struct {
-	t      *testing.T
-	output string
-	status chan int
+	t       *testing.T
+	output  string
+	status  chan int
+	process *os.Process
 }
 
 func follow(t *testing.T, s *site.Site, more ...string) *monitor {
-	m := &monitor{t, filepath.Join(t.TempDir(), "output"), make(chan int, 1)}
+	m := &monitor{t: t, output: filepath.Join(t.TempDir(), "output"), status: make(chan int, 1)}
 	f := site.Must(os.Create(m.output))
 	defer f.Close()
 	cmd := s.Command(append([]string{"audit", "--follow", "--trust", s.Trust, "--dir", s.AuditDir}, more...)...)
 	cmd.Stdout, cmd.Stderr = f, f
 	s.Check(cmd.Start())
+	m.process = cmd.Process
 	go func() {
 		_ = cmd.Wait() // the status says it all
 		m.status <- cmd.ProcessState.ExitCode()
@@ -45,9 +47,14 @@ func (m *monitor) said() string { return string(site.Must(os.ReadFile(m.output))
 
 func (m *monitor) await(words string) {
 	m.t.Helper()
+	m.awaitTimes(words, 1)
+}
+
+func (m *monitor) awaitTimes(words string, times int) {
+	m.t.Helper()
 	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		ended := len(m.status) > 0
-		if strings.Contains(m.said(), words) {
+		if strings.Count(m.said(), words) >= times {
 			return
 		}
 		if ended || time.Now().After(deadline) {

@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+	tt "meridian.example/cadastre/internal/trusttest"
+)
+
+func TestASourceThatIsAlwaysSlowStillShowsItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	a := &Auditor{Chain: tt.Found(t, tt.Founding(4, 3, 1))}
+	e, cosigned := a.Chain.Current(), time.Now().Truncate(time.Second)
+	note := tt.Cosign(tt.Sign(e, tt.NewLog(9, 9).Tree(9)), cosigned, e.Config.Cosigners()...)
+	// Opening a source takes two of these questions, one after the other.
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/checkpoint") {
+			http.NotFound(w, r)
+		} else if sleep.For(r.Context(), staleEvery*6/10) {
+			_, _ = w.Write(note.Bytes())
+		}
+	}))
+	defer source.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	times := make(chan time.Time)
+	go a.watchCosigned(ctx, source.URL, times)
+	select {
+	case got := <-times:
+		if !got.Equal(cosigned) {
+			t.Errorf("got %v, want %v", got, cosigned)
+		}
+	case <-ctx.Done():
+		t.Error("its checkpoint was never seen")
+	}
+}
