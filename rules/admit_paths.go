@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -29,8 +30,8 @@ func swellsProofs(r Reader, name entry.Name, was, is int) bool {
 		return false
 	}
 	prefix, bucket := CoveringPrefix(name.Range), is
-	for other, rec := range crowdOf(r, name) {
-		if other != name && CoveringPrefix(other.Range) == prefix {
+	for other, rec := range Bucket(r, prefix) {
+		if other != name {
 			bucket += len(rec)
 		}
 	}
@@ -41,13 +42,23 @@ func swellsProofs(r Reader, name entry.Name, was, is int) bool {
 	return others+is > MaxPath
 }
 
+// Bucket yields the records whose covering prefix is the one given.
+func Bucket(r Reader, prefix number.Range) iter.Seq2[entry.Name, Record] {
+	return func(yield func(entry.Name, Record) bool) {
+		for name, rec := range crowdOf(r, entry.Name{Range: prefix}) {
+			if CoveringPrefix(name.Range) == prefix && !yield(name, rec) {
+				return
+			}
+		}
+	}
+}
+
 // heaviestPath returns the most bytes that the proof of one number under prefix shows, of the records that count.
 func heaviestPath(r Reader, prefix number.Range, counts func(entry.Name, Record) bool) int {
 	above := 0
 	for bits := range prefix.CommonBits() {
-		wider := number.Prefix(prefix.Family, prefix.First, bits)
-		for name, rec := range crowdOf(r, entry.Name{Range: wider}) {
-			if counts(name, rec) && CoveringPrefix(name.Range) == wider {
+		for name, rec := range Bucket(r, number.Prefix(prefix.Family, prefix.First, bits)) {
+			if counts(name, rec) {
 				above += len(rec)
 			}
 		}
@@ -58,18 +69,34 @@ func heaviestPath(r Reader, prefix number.Range, counts func(entry.Name, Record)
 			sizes[CoveringPrefix(name.Range)] += len(rec)
 		}
 	}
-	// In this order a prefix follows those around it, so each adds the sum of the nearest.
-	var path []number.Range
 	heaviest := 0
-	for _, p := range slices.SortedFunc(maps.Keys(sizes), number.Range.Compare) {
-		for len(path) > 0 && !path[len(path)-1].Contains(p) {
-			path = path[:len(path)-1]
-		}
-		if len(path) > 0 {
-			sizes[p] += sizes[path[len(path)-1]]
-		}
-		path = append(path, p)
-		heaviest = max(heaviest, sizes[p])
+	for _, p := range pathsOf(sizes) {
+		heaviest = max(heaviest, p.size)
 	}
 	return above + heaviest
+}
+
+// A path is a bucket with all those around it.
+type path struct {
+	prefix number.Range
+	size   int
+	// outer is the path of the nearest bucket around it, or nil.
+	outer *path
+}
+
+// pathsOf returns the path that ends in each of some buckets, given their sizes.
+func pathsOf(sizes map[number.Range]int) (paths []*path) {
+	var outer *path
+	// In this order a prefix follows those around it.
+	for _, prefix := range slices.SortedFunc(maps.Keys(sizes), number.Range.Compare) {
+		for outer != nil && !outer.prefix.Contains(prefix) {
+			outer = outer.outer
+		}
+		p := &path{prefix, sizes[prefix], outer}
+		if outer != nil {
+			p.size += outer.size
+		}
+		paths, outer = append(paths, p), p
+	}
+	return paths
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"sort"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
@@ -236,18 +237,20 @@ func (e *Editor) keep(p Piece) {
 }
 
 // partition yields the parts of r in order, and whether each lies within set,
-// whose ranges are sorted and disjoint.
+// whose ranges are of its family, sorted and disjoint. It passes over those that r does not meet, since
+// a caller may ask about each of as many pieces as set has ranges.
 func partition(r number.Range, set []number.Range) iter.Seq2[number.Range, bool] {
 	return func(yield func(number.Range, bool) bool) {
 		rest := r
-		for _, s := range set {
+		first := sort.Search(len(set), func(i int) bool { return !set[i].Last.Less(r.First) })
+		for _, s := range set[first:] {
 			if s.Contains(rest) {
 				yield(rest, true)
 				return
 			}
 			inside, ok := rest.Intersect(s)
 			if !ok {
-				continue
+				break
 			}
 			if below, ok := rest.Below(s); ok && !yield(below, false) {
 				return

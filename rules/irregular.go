@@ -37,6 +37,8 @@ const (
 	Lapsed Irregularity = 9
 	// TooManyParts holds from version 4 of the rules. Honest leaders logged such changes before.
 	TooManyParts Irregularity = 10
+	// SwellsAnswers is found after a replay, and only in a state that shows it (irregular_paths.go).
+	SwellsAnswers Irregularity = 11
 )
 
 var irregularities = [...]struct{ name, meaning string }{
@@ -51,7 +53,12 @@ var irregularities = [...]struct{ name, meaning string }{
 	TooLarge:        {"too-large", fmt.Sprintf("it leaves more than %d bytes of fields on one object", MaxTable)},
 	Lapsed:          {"lapsed", "the witnesses do not show it until after it had lapsed"},
 	TooManyParts:    {"too-many-parts", fmt.Sprintf("it grows the parts of one record past %d bytes together, which swells other holders' answers", MaxRecord)},
+	SwellsAnswers:   {"swells-answers", "it grows the records that one answer must show past their limit, so that lookups there can fail"},
 }
+
+// IsVoidedByStretch reports whether a ruling's VoidIrregular takes changes of this kind.
+// It cannot take those that are found only once the replay is over.
+func (i Irregularity) IsVoidedByStretch() bool { return i != Lapsed && i != SwellsAnswers }
 
 func (i Irregularity) String() string {
 	if int(i) >= len(irregularities) {

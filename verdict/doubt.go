@@ -100,6 +100,8 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 		return slices.ContainsFunc(c.Signers, func(key sig.PublicKey) bool { return d.registrars.Get(key) })
 	case rules.Lapsed:
 		return true // an honest round can stall
+	case rules.SwellsAnswers:
+		return true // releases up to 0.5.0 admitted some
 	}
 	switch op := c.Op.(type) {
 	case *entry.Enrol:

@@ -152,7 +152,7 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 	for _, c := range all {
 		if c.voided {
 			taken[c.index] = true
-		} else if !taken[c.index] && c.kind != rules.Lapsed && stretch.Contains(c.index) {
+		} else if !taken[c.index] && c.kind.IsVoidedByStretch() && stretch.Contains(c.index) {
 			excepted[c.index] = true
 		}
 	}

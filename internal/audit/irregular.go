@@ -78,6 +78,9 @@ func findIrregular(r *replay.Result, first, lost uint64, lapsed map[uint64]bool,
 		if kind == rules.Regular && lapsed[remark.Index] {
 			kind = rules.Lapsed
 		}
+		if kind == rules.Regular && remark.Swells {
+			kind = rules.SwellsAnswers
+		}
 		if kind == rules.Regular {
 			continue
 		}

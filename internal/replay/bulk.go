@@ -35,7 +35,7 @@ func (p *pipeline) putState(result *Result, start uint64, tables *holdings.Table
 	for _, shard := range p.shards {
 		shard.EachOrder(tables.PutOrdered)
 	}
-	result.FalseSeals = FalseSeals{}
+	result.FalseSeals, result.bulky, result.weighed = FalseSeals{}, nil, false
 	result.State, err = p.buildState(p.end-start, tables, func(builder *state.Builder) error {
 		p.putRecords(builder)
 		return nil

@@ -136,7 +136,15 @@ func beyond(op entry.Op, v *verdict.Verdict, some []number.Range) (rest []number
 		skipped = []number.Range{whole}
 	}
 	for _, r := range skipped {
-		rest = append(rest, r.Without(some)...)
+		// Both lists ascend, and both may be long.
+		for len(some) > 0 && some[0].Last.Less(r.First) {
+			some = some[1:]
+		}
+		met := 0
+		for met < len(some) && some[met].Overlaps(r) {
+			met++
+		}
+		rest = append(rest, r.Without(some[:met])...)
 	}
 	return rest
 }

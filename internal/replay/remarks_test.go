@@ -25,6 +25,9 @@ func (s *script) remarksOf(r *Result) map[string]string {
 			label = fmt.Sprint("entry ", remark.Index)
 		}
 		all[label] = remark.Irregular.String()
+		if remark.Swells && remark.Irregular == rules.Regular {
+			all[label] = rules.SwellsAnswers.String()
+		}
 		if remark.Voided {
 			all[label] += " voided"
 		}

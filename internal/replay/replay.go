@@ -66,7 +66,7 @@ type Job struct {
 	Certified *verdict.Store
 	// SeenBy, as in stage.Plan, spares the remarks on transfers that cannot have lapsed.
 	// Nearly every transfer has an expiry, and there are millions.
-	// IgnoreExpiries spares them all, for a caller who will not ask what has lapsed.
+	// IgnoreExpiries spares them all, for a caller who will not ask what has lapsed, nor what swells answers.
 	SeenBy         []int64
 	IgnoreExpiries bool
 	// Scratch is the directory for long lists, or "" for the system's.
@@ -139,6 +139,10 @@ type Result struct {
 	repairs *spill.List
 	// remarks has each Remark.
 	remarks *spill.List
+	// bulky is nil, or has every bucket of State with a record that is rules.IsBulky. It is not saved.
+	bulky buckets
+	// weighed says that no such record has been written since the state of the result that this one went on from.
+	weighed bool
 	// review is as in Review.
 	review reviewList
 	// outdated is as in Outdated.
@@ -178,11 +182,9 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	if r.From != nil && !r.From.knowsBad() {
 		r.startOver()
 	}
-	if base != nil && (r.CheckSeals || r.isShortTail(base)) {
-		return r.extend(ctx, base, checked)
-	}
+	onTrie := r.CheckSeals || base != nil && r.isShortTail(base)
 	// A fleet starts from the founding, so it does not pay for the last part of a log.
-	if base != nil && r.Fleet != nil && r.Size-base.Size > r.Size/4 {
+	if base != nil && !onTrie && r.Fleet != nil && r.Size-base.Size > r.Size/4 {
 		base = nil
 	}
 	if base == nil {
@@ -191,9 +193,20 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 			return nil, err
 		}
 	}
-	if r.CheckSeals {
-		return r.extend(ctx, base, checked)
+	var result *Result
+	if onTrie {
+		result, err = r.extend(ctx, base, checked)
+	} else {
+		result, err = r.inTables(ctx, base)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return result, r.remarkOnSwelling(ctx, base, result)
+}
+
+// inTables replays the log after base in bulk, here or on the fleet.
+func (r *run) inTables(ctx context.Context, base *Result) (*Result, error) {
 	if r.Size >= 1<<20 {
 		growHeap()
 	}

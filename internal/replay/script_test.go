@@ -191,7 +191,11 @@ func (s *script) op(verb string, w []string) entry.Op {
 
 func recordName(text string) (entry.Name, number.Range) {
 	whole, part, narrowed := strings.Cut(text, "@")
+	whole, isOwn := strings.CutPrefix(whole, "own:")
 	name := entry.Name{Kind: entry.KindAssignment, Range: must(number.Parse(whole))}
+	if isOwn {
+		name.Kind = entry.KindHolding
+	}
 	if narrowed {
 		return name, must(number.Parse(part))
 	}

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"maps"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/holdings"
@@ -13,13 +14,17 @@ import (
 // extend adds the entries after base to its Merkle trie, in order, as a replica does.
 // If the job checks seals, those are the ones from index checked on.
 func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result, error) {
-	t := &tail{Txn: base.State.Begin(), checked: checked}
+	t := &tail{Txn: base.State.Begin(), checked: checked, bulky: buckets{}}
 	p := r.newPipeline(base, 0, func(plan *stage.Plan) *holdings.Sequence { return holdings.NewSequence(plan, t, base.Tally) })
 	result, err := p.complete(p.play(ctx, base.Size))
 	if err != nil {
 		return nil, err
 	}
-	result.FalseSeals = t.found
+	result.FalseSeals, result.weighed = t.found, len(t.bulky) == 0
+	if !result.weighed && base.bulky != nil {
+		maps.Copy(t.bulky, base.bulky)
+		result.bulky = t.bulky
+	}
 	if r.onlySeals == nil {
 		result.State = t.Commit()
 	}
@@ -31,15 +36,22 @@ type tail struct {
 	*state.Txn
 	checked uint64
 	found   FalseSeals
+	// bulky has the buckets in which it has written a bulky record.
+	bulky buckets
+}
+
+func (t *tail) PutRecord(name entry.Name, rec rules.Record) {
+	t.bulky.note(name, rec)
+	t.Txn.PutRecord(name, rec)
 }
 
 func (t *tail) OpenEpoch(e rules.Epoch)          { rules.OpenEpoch(t.Txn, e) }
-func (t *tail) Apply(a *rules.Act) rules.Outcome { return rules.Apply(t.Txn, a) }
+func (t *tail) Apply(a *rules.Act) rules.Outcome { return rules.Apply(t, a) }
 
 func (t *tail) Other(index uint64, b []byte, _ *rules.UpperImport) rules.Fault {
 	root, seal := entry.ParseSeal(b)
 	if !seal {
-		return rules.Import(t.Txn, index, b)
+		return rules.Import(t, index, b)
 	}
 	if index >= t.checked && root != entry.Hash(t.Root()) {
 		t.found.Join(FalseSeals{First: index, Last: index, Count: 1})

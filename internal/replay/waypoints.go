@@ -96,6 +96,9 @@ func (p *pipeline) keepWaypoint(start uint64, tables *holdings.Tables) error {
 	if err := p.putState(&waypoint, start, tables); err != nil {
 		return err
 	}
-	p.KeepWaypoint(&waypoint)
+	// A swollen one would lack the remarks on that, and so would a replay that went on from it.
+	if len(waypoint.swollenBuckets()) == 0 {
+		p.KeepWaypoint(&waypoint)
+	}
 	return nil
 }

@@ -36,3 +36,30 @@ func TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour(t *testing.T) {
 	s.Serve()
 	s.wantHolders(map[string]string{"10.200.3.1": "BUYER"})
 }
+
+func TestARecoveryUndoesApprovedSalesThatSplitARecordAndHidANeighbour(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	name := entry.Name{Kind: entry.KindHolding, Range: site.Block("10.200.0.0/22")}
+	long := strings.Repeat("x", 8000)
+	fields := entry.NewFields(map[string]string{"a": long, "b": long, "c": long, "d": long})
+	s.forge(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.acme, Name: name, Addresses: name.Range, Fields: fields}, s.acmeKey)
+	var excess []string
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		for i := range 300 {
+			if i >= 31 { // an honest leader allows 32 copies of the fields
+				excess = append(excess, fmt.Sprintf(`{"index": %d}`, in.Size()))
+			}
+			sale := s.sale(fmt.Sprintf("10.200.%d.%d", i/100, 2*(i%100)+1), time.Now().AddDate(1, 0, 0))
+			site.Must(in.Log(sale, site.Keys{s.acmeKey, s.buyerKey, s.Registrar()}))
+		}
+	})
+	s.says(audit.FoundStatus, "269 swells-answers", s.auditArgs()...)
+	s.Refused(audit.UndecidedIrregular, []string{"(swells-answers)"}, "--irregular", "void")
+	if r := s.Recover(0, "--ruling", s.Ruling(`{"void": [`+strings.Join(excess, ",")+`]}`)); r.Quarantined != len(excess) {
+		t.Errorf("%d are quarantined", r.Quarantined)
+	}
+	s.Verify(0, "--log", s.Disk)
+	s.Serve()
+	s.wantHolders(map[string]string{"10.200.0.1": "BUYER", "10.200.2.1": "ACME"})
+}

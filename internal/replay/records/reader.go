@@ -15,11 +15,15 @@ type reader struct {
 	near   []*title
 	kept   rules.Record
 	live   []liveRun
+	moved  []number.Range
+	// copied counts the bytes that it has kept, so that a test can bound them.
+	copied int
 }
 
 // keep copies a result of the editor, which may not be given its own results.
 func (d *reader) keep(value rules.Record) rules.Record {
 	d.kept = append(d.kept[:0], value...)
+	d.copied += len(value)
 	return d.kept
 }
 
@@ -34,16 +38,29 @@ func (d *reader) current(r *record, name *entry.Name, addresses *number.Range) r
 	}
 	d.near = s.upper.locate(d.near[:0], r, &name.Range, addresses)
 	live := d.liveRuns(r, name, value)
+	// Each drop copies the record, so all that it has not had yet are made as one.
+	d.moved = d.moved[:0]
+	var latest uint64
 	for _, t := range d.near {
-		// Both lists ascend. Each drop copies the record, so those that it has had already are passed over.
+		// Both lists ascend.
 		for len(live) > 0 && live[0].Last.Less(t.Range.First) {
 			live = live[1:]
 		}
-		if dropped := t.Value.dropped[name.Kind]; dropped > 0 && writtenBefore(live, t.Range, dropped) {
-			value = d.keep(d.editor.Drop(*name, value, []number.Range{t.Range}, dropped))
+		dropped := t.Value.dropped[name.Kind]
+		for _, run := range live {
+			part, overlaps := run.Intersect(t.Range)
+			if !overlaps {
+				break
+			}
+			if run.written < dropped {
+				d.moved, latest = append(d.moved, part), max(latest, dropped)
+			}
 		}
 	}
-	return value
+	if len(d.moved) == 0 {
+		return value
+	}
+	return d.keep(d.editor.Drop(*name, value, d.moved, latest))
 }
 
 // A liveRun is a live piece of a record, with the index of its last write.
@@ -65,19 +82,6 @@ func (d *reader) liveRuns(r *record, name *entry.Name, value rules.Record) []liv
 		}
 	}
 	return d.live
-}
-
-// writtenBefore reports whether any of the leading runs that overlap r was last written before index.
-func writtenBefore(runs []liveRun, r number.Range, index uint64) bool {
-	for _, run := range runs {
-		if !run.Overlaps(r) {
-			break
-		}
-		if run.written < index {
-			return true
-		}
-	}
-	return false
 }
 
 // final is r's value as the state has it after the change at index.

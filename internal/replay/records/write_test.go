@@ -1,6 +1,7 @@
 package records
 
 import (
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -24,6 +25,27 @@ func TestAChangeWithoutAuthorityReadsNoTitle(t *testing.T) {
 		s.write(op, s.seek(k), k)
 		if len(s.skips) != 1 || s.skips[0].Outcome.Fault != fault || len(s.reader.near) > 0 {
 			t.Errorf("for the fault %s it read %d titles, and skipped %+v", fault, len(s.reader.near), s.skips)
+		}
+	}
+}
+
+func TestManySalesCopyARecordOnce(t *testing.T) {
+	everything, _ := number.Parse("0.0.0.0/0")
+	name := entry.Name{Kind: entry.KindHolding, Range: everything}
+	for _, sales := range []uint64{100, 400} {
+		s := New((&stage.Plan{Size: 1000, Shards: 1, Ruled: []rules.Epoch{{}}}).Prepare(), 0)
+		for n := range sales {
+			var sold holding
+			sold.dropped[name.Kind] = 10 + n
+			s.upper.titles.Insert(number.Single(number.IPv4, number.From64(1+2*n)), sold)
+		}
+		k := s.keyOf(&name)
+		r := s.seek(k)
+		s.claim(r, k, &name)
+		s.store(r, s.editor.Import(entry.Imported{Name: name, Fields: entry.Fields{}.With("descr", "wide")}, nil, 1))
+		value := s.reader.current(r, &name, &name.Range)
+		if pieces := slices.Collect(value.Pieces(name)); len(pieces) != int(2*sales+1) || s.reader.copied > len(value) {
+			t.Errorf("%d sales leave %d pieces in %d bytes, for which %d were copied", sales, len(pieces), len(value), s.reader.copied)
 		}
 	}
 }

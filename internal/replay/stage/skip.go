@@ -23,7 +23,7 @@ type Skip struct {
 
 // Reasons are why a change gets a remark. The zero value is no reason.
 type Reasons struct {
-	// Irregular is never rules.Lapsed: see Expires.
+	// Irregular is a kind that the rules define. For the others, see Expires and Swells.
 	Irregular rules.Irregularity
 	// Voided says that a ruling's VoidIrregular took the change. Otherwise it was applied.
 	Voided bool
@@ -35,6 +35,8 @@ type Reasons struct {
 	// Expires says that it is a transfer with an expiry, which a replay cannot check, and
 	// which Plan.SeenBy does not clear.
 	Expires bool
+	// Swells says that the change rules.Swells a path which was still heavy when the replay ended.
+	Swells bool
 	// Forged is set for a voided change that would be unauthorized even if no ruling
 	// touched it. It is the fault that it would then have.
 	Forged rules.Fault
