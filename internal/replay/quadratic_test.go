@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"meridian.example/cadastre/number"
 )
 
 // eachAddress repeats a line for so many addresses from 10.0.0.0 on, step apart.
@@ -27,6 +29,22 @@ func TestAWideChangeCostsNoMoreOverMoreForgedTransfers(t *testing.T) {
 		if narrow, wide := cost("10.0.0.0/26"), cost("10.0.0.0/20"); wide > narrow+16<<20 {
 			t.Errorf("the replay allocates %d MiB, and %d MiB if the changes are narrow", wide>>20, narrow>>20)
 		}
+	}
+}
+
+// A later replay applies a change only where its certified verdict did not skip it, so no list of ranges may be cut short.
+func TestALaterRulingKeepsEveryPartOfAScatteredSale(t *testing.T) {
+	const holdings = 100
+	s := parseScript(t, twoHolders+"other: a set alpha name=x\n"+eachAddress("registrar+a transfer pool alpha", holdings, 2)+
+		"a transfer pool alpha 10.0.0.0/24\na+b transfer alpha beta 10.0.0.0/24\nrecover second\nvoid other\nrecover third")
+	held := 0
+	for _, h := range s.run(s.job(s.size())).State.Holdings(number.IPv4.All(), nil) {
+		if h.Holder == s.holders["beta"] {
+			held++
+		}
+	}
+	if held != holdings {
+		t.Errorf("the buyer keeps %d of the %d numbers that the first recovery gave it", held, holdings)
 	}
 }
 
