@@ -56,10 +56,6 @@ func (j *Judge) Next(s *Skip, earlier *Verdict) Verdict {
 			if earlier != nil {
 				v.Skipped = number.Union(slices.Concat(v.Skipped, earlier.Skipped)...)
 			}
-			if len(v.Skipped) > MaxLinks { // the last range stands for all the rest
-				v.Skipped[MaxLinks-1].Last = v.Skipped[len(v.Skipped)-1].Last
-				v.Skipped = slices.Clone(v.Skipped[:MaxLinks])
-			}
 		}
 	}
 	j.Claim(s.Op, &v)
