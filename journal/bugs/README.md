@@ -154,6 +154,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
+| [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
 | [known-damaged-draft-ruling-blocks-recovery](known-damaged-draft-ruling-blocks-recovery.md) | One flipped bit in a draft's ruling blocked a signed recovery |
 | [known-k10-contact-blocks-an-order](known-k10-contact-blocks-an-order.md) | A stolen key blocked its own removal, if a later order arrived first |

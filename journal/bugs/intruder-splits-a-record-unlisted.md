@@ -14,6 +14,6 @@ drops that the record has had, or each edit of a much-cut record would copy it o
 Reading the whole record only once its stored form is large would be wrong: sales that are not yet applied to it can make the true one larger.
 
 An intruder's transfers split a record too. Without the registrar's key they are `unapproved`. With it they are regular, and a ruling on that key lists them for review.
-That half is open, since the leader would have refused them: `TestKnownIssueTransfersThatSplitARecordPastItsLimitAreNotIrregular`. To list them takes a new irregular kind in the rules, and the bulk replay would need the size of every record that a transfer cuts.
+That half has [a fix of its own](intruder-swells-a-path-unlisted.md).
 
 **Test.** `TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour`, `TestASkippedTransferPutsTooManyPartsInDoubt`, `TestEveryReplayFindsChangesThatSplitARecordPastItsLimit` and `TestWhatAnEarlierReleaseAdmittedSplitsNoRecordTooFar` in `internal/replay`.

@@ -10,7 +10,17 @@
 first gap would not do, since an intruder can forge adjacent transfers.
 
 **What is left.** A valid change across n scattered holdings gets a verdict with n skipped ranges, so n such changes make n × n:
-`TestKnownIssueVerdictsOverScatteredHoldingsGrowAsTheSquare`. Those ranges are in the certified quarantine, and later recoveries
-and claims go by them, so no fix keeps verdicts identical. A cap needs new rules, and was not tried. A ruling that voids the changes avoids it.
+`TestKnownIssueVerdictsOverScatteredHoldingsGrowAsTheSquare`. A ruling that voids the changes avoids it. It stays open:
+
+- The ranges are in the quarantine root, so n × n bytes must be hashed for any fix that keeps verdicts as they are.
+- A cap on a verdict's ranges was tried, with the last range standing for the rest ("Try a cap on the skipped ranges of a verdict", reverted).
+  A later replay applies a change only where its certified verdict did not skip it. So after a second recovery, with a ruling on something else, an honest
+  buyer kept 64 of the 100 holdings that the first had given it: `TestALaterRulingKeepsEveryPartOfAScatteredSale`. Dropping the rest of the list instead would let a later
+  replay apply what was quarantined.
+- A hash in place of the list fails the same way, since after a ruling or a hole the list cannot be worked out again.
+- Even with no list, each change must be applied at n holdings. Only validity can end that, by failing such a change as a whole. But an intruder can scatter an honest change,
+  as that test does with one forged transfer, and then numbers that rest on no forgery would fall. That gives up a promise about the state for one about time.
+
+Each chunk's skipped ranges are also in memory together, and so are all of them if there are at most 262,144 verdicts.
 
 **Test.** `TestAWideChangeCostsNoMoreOverMoreForgedTransfers`, `TestClaimsAgreeWithOneIndexForEachNumber`.

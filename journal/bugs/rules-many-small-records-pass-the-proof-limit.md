@@ -9,6 +9,6 @@ With `KIND=assignment` the seller does it alone, by edits. Release 0.4.0 has it 
 
 **Fix.** Admission weighs the path, with both kinds of record, for every change that grows a record and for every cut. One limit for the whole path would only have changed the error: the seller would use it up, and the buyer's new record would be refused. So a record may grow if it is small, or its bucket is within an equal share of 4 MiB, or the path is within 2.5 MiB. The three come to 7.5 MiB, since after the last growth that took from the third, only the first two were used. An everyday change is small, and reads nothing more.
 
-Paths that an earlier release let grow stay as they are, until the seller or an order deletes records there. What an intruder logs past this limit is not irregular: see [the split record](intruder-splits-a-record-unlisted.md).
+Paths that an earlier release let grow stay as they are, until the seller or an order deletes records there. What an intruder logs past this limit is [listed as irregular](intruder-swells-a-path-unlisted.md).
 
 **Test.** `TestASellersRecordsLeaveABuyersBlockReadable` in `rules`, which takes the place of the script.
