@@ -27,6 +27,8 @@ const (
 	formatKind = "cadastre notice "
 	// Format is the value of a notice's "format" key.
 	Format = formatKind + "1"
+	// FormatGivenUp is that of a notice which also tells of entries that were given up.
+	FormatGivenUp = formatKind + "2"
 )
 
 // A File is a notice, unchecked.
@@ -42,8 +44,11 @@ type File struct {
 	Entries []history.Logged `json:"entries"`
 	// Drafted are the indexes of those that the writer found could stand if signed again.
 	Drafted []uint64 `json:"drafted,omitempty"`
-	// More says that the writer left changes out, since there were too many.
+	// More says that the writer left changes out of this file, since there were too many.
 	More bool `json:"more,omitempty"`
+	// Moved are numbers that the writer found to have come to the holder, or left it,
+	// for want of an entry that was given up. Only FormatGivenUp has them.
+	Moved []Lookup `json:"moved,omitempty"`
 }
 
 // Marshal returns the notice's file.
@@ -69,6 +74,9 @@ type Notice struct {
 	LostKeys []sig.PublicKey `json:"lost_keys"`
 	Keyless  bool            `json:"keyless"`
 	Undone   []Undone        `json:"undone"`
+	// GivenUp and Moved are empty unless the format is FormatGivenUp.
+	GivenUp []GivenUp `json:"given_up,omitempty"`
+	Moved   []Moved   `json:"moved,omitempty"`
 
 	NotProven []string `json:"not_proven"`
 }
@@ -85,7 +93,11 @@ type Undone struct {
 // Verify checks a notice against the chain from a trust file.
 func Verify(trusted *trust.Chain, b []byte) (*Notice, error) {
 	var f File
-	if err := codec.VersionedJSON(b, Format, &f); err != nil {
+	format := Format
+	if codec.FormatOf(b) == FormatGivenUp {
+		format = FormatGivenUp
+	}
+	if err := codec.VersionedJSON(b, format, &f); err != nil {
 		return nil, fmt.Errorf("reading the notice: %w", err)
 	}
 	if f.Certificate == nil {
@@ -133,7 +145,10 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 			n.Undone = append(n.Undone, Undone{Item: item, Own: own})
 		}
 	}
-	if len(n.Undone) == 0 && len(n.LostKeys) == 0 {
+	if err := n.addGivenUp(v, f); err != nil {
+		return nil, err
+	}
+	if len(n.Undone)+len(n.LostKeys)+len(n.GivenUp) == 0 {
 		return nil, errors.New("it shows nothing that happened to its holder")
 	}
 	for i := range n.Undone { // links lead only backwards, so every item is there by now
@@ -195,10 +210,13 @@ func (f *File) caveats(v *certificate.Verified) []string {
 		"That a ruling is just, or who was behind any key. That is the trustees' judgement.",
 	}
 	if f.More {
-		lines[0] = "What else was undone. The writer says that there were too many changes to list: use cadastre history --all."
+		lines[0] = "What else was undone. The writer says that there were too many changes for one notice: read its other parts, or use cadastre history --all."
 	}
 	if len(f.Drafted) > 0 {
 		lines = append(lines, "That a draft will be admitted, or is still wanted. Read it with cadastre change show before you sign.")
+	}
+	if len(f.Moved) > 0 {
+		lines = append(lines, "That the numbers shown as MOVED had another holder before, or that no others did. Compare your receipts with cadastre holdings.")
 	}
 	if v.Record.GivesUp() {
 		lines = append(lines, "What was in the entries that this recovery GAVE UP. Check that your recent changes are still there.")

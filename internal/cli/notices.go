@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/number"
 )
 
 func init() { register(noticesCommand) }
@@ -32,6 +34,8 @@ type writtenNotice struct {
 	LostKeys int            `json:"lost_keys"`
 	Keyless  bool           `json:"keyless"`
 	Drafts   []string       `json:"drafts,omitempty"`
+	GivenUp  bool           `json:"given_up,omitempty"`
+	Moved    []number.Range `json:"moved,omitempty"`
 }
 
 func noticesCommand() *cobra.Command {
@@ -40,7 +44,8 @@ func noticesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "notices --dir DIR --out DIR", Short: "Write a verifiable notice for each holder that a recovery affects", Args: cobra.NoArgs,
 		Long: `Write NAME.notice for each holder that is party to a change which a finished recovery set
-aside, or that lost a key. Its holder reads it, offline, with "cadastre verify".
+aside, or that lost a key. Its holder reads it, offline, with "cadastre verify". If the recovery
+gave entries up, every holder gets one. Past 10,000 changes, NAME.2.notice and so on hold the rest.
 
 An innocent change that could stand is drafted again, as NAME.ID.change, for its parties to sign.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -122,7 +127,13 @@ func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
 		Undone:   len(letter.Undone),
 		LostKeys: len(letter.LostKeys),
 		Keyless:  letter.Keyless,
-		Drafts:   nil,
+		GivenUp:  len(letter.GivenUp) > 0,
+	}
+	if letter.Part > 1 {
+		written.File = fmt.Sprintf("%s.%d.notice", base, letter.Part)
+	}
+	for _, moved := range letter.Moved {
+		written.Moved = append(written.Moved, moved.Range)
 	}
 	for _, draft := range letter.Drafts {
 		path := fmt.Sprintf("%s.%s.change", base, draft.ID().Short())
@@ -145,11 +156,16 @@ func printWrittenNotices(w io.Writer, epoch uint64, written []writtenNotice) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "FILE\tUNDONE\tDRAFTS\tKEYS LOST\tNOTE")
 	for _, s := range written {
-		note := ""
+		var notes []string
 		if s.Keyless {
-			note = "has no key to manage it"
+			notes = append(notes, "has no key to manage it")
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", s.File, s.Undone, len(s.Drafts), s.LostKeys, note)
+		if len(s.Moved) > 0 {
+			notes = append(notes, fmt.Sprintf("entries that were given up moved %d of its ranges, such as %s", len(s.Moved), s.Moved[0]))
+		} else if s.GivenUp {
+			notes = append(notes, "entries that were given up may have named it")
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", s.File, s.Undone, len(s.Drafts), s.LostKeys, strings.Join(notes, "; "))
 	}
 	_ = table.Flush()
 	fmt.Fprintf(w, "\nWrote %d notices of the recovery that opened epoch %d. A thief's holder gets one too: the report tells them apart.\n", len(written), epoch)

@@ -35,6 +35,7 @@ func printNotice(w io.Writer, n *notice.Notice) {
 	if n.Keyless {
 		fmt.Fprintln(w, "At the recovery, this holder had too few keys to manage itself. Unless cadastre lookup now shows a new one, ask the registry for an order that gives it one.")
 	}
+	printGivenUp(w, n)
 	for _, u := range n.Undone {
 		fmt.Fprintln(w)
 		printItem(w, u.Item)
@@ -48,6 +49,30 @@ func printNotice(w io.Writer, n *notice.Notice) {
 	}
 	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
 	printList(w, "Not proven:", n.NotProven)
+}
+
+func printGivenUp(w io.Writer, n *notice.Notice) {
+	for _, g := range n.GivenUp {
+		for _, hole := range g.Entries {
+			fmt.Fprintf(w, "GIVEN UP: the recovery of epoch %d went without entries %d to %d.\n", g.Epoch, hole.First, hole.End-1)
+		}
+		for _, branch := range g.Branches {
+			fmt.Fprintf(w, "GIVEN UP: the recovery of epoch %d went without a branch of %d entries (root %s).\n", g.Epoch, branch.Size, branch.Root)
+		}
+	}
+	if len(n.GivenUp) > 0 {
+		fmt.Fprintln(w, "Any change of this holder's that was given up is undone, even if it has a receipt. Make it afresh.")
+	}
+	for _, m := range n.Moved {
+		switch {
+		case m.Holding == nil:
+			fmt.Fprintf(w, "MOVED: after the recovery, nobody holds %s.\n", m.Range)
+		case m.Holding.Holder == n.Holder:
+			fmt.Fprintf(w, "MOVED: after the recovery, this holder has %s.\n", m.Range)
+		default:
+			fmt.Fprintf(w, "MOVED: after the recovery, this holder does NOT have %s. Holder %s, %q, has it.\n", m.Range, m.Holding.Holder, m.Holding.Handle)
+		}
+	}
 }
 
 func whyUndone(v *verdict.Verdict) string {

@@ -22,13 +22,21 @@ func (c *Copies) Quarantine(ctx context.Context, records []*trust.Record, adopte
 
 // HoldsQuarantine reports whether a source has the latest recovery's own verdicts.
 func (c *Copies) HoldsQuarantine(ctx context.Context, records []*trust.Record, scratch string) bool {
+	return c.HeldQuarantine(ctx, records, scratch) != nil
+}
+
+// HeldQuarantine returns those verdicts, or nil. It never works them out again.
+func (c *Copies) HeldQuarantine(ctx context.Context, records []*trust.Record, scratch string) *verdict.Store {
 	last := LastRecovery(records)
 	if last < 0 {
-		return false
+		return nil
 	}
 	record := records[last]
 	list := c.heldQuarantine(ctx, record.QuarantineRoot, record.Head.Size, scratch)
-	return list != nil && list.Root() == record.QuarantineRoot
+	if list == nil || list.Root() != record.QuarantineRoot {
+		return nil
+	}
+	return list
 }
 
 func (c *Copies) heldQuarantine(ctx context.Context, root entry.Hash, entries uint64, scratch string) *verdict.Store {

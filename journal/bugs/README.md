@@ -202,7 +202,8 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [monitor-blind-to-slow-witnesses](monitor-blind-to-slow-witnesses.md) | Witnesses that always took over 2 s blinded the monitor |
 | [monitor-misses-upkeep-of-all-witnesses](monitor-misses-upkeep-of-all-witnesses.md) | A monitor stayed in the old epoch after an upkeep replaced all the witnesses |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
-| [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice tells of a transfer that was given up |
+| [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
+| [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |

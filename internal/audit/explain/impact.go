@@ -27,6 +27,8 @@ type Impact struct {
 	InDoubt int `json:"in_doubt,omitempty"`
 	// Partial is set after a flood, when all but those three are of only some of the verdicts.
 	Partial bool `json:"partial,omitempty"`
+	// GivesUp says that entries or branches are gone too. No count and no group of holders covers those.
+	GivesUp bool `json:"gives_up,omitempty"`
 	// First and Last are root causes, and LastUndone is any change that falls.
 	First      *audit.Change `json:"-"`
 	Last       *audit.Change `json:"-"`
@@ -75,7 +77,7 @@ func isRootCause(c *audit.Change) bool {
 
 // Impact works it out.
 func (c Case) Impact() *Impact {
-	im := &Impact{Partial: c.Unlisted > 0}
+	im := &Impact{Partial: c.Unlisted > 0, GivesUp: len(c.Missing) > 0 || c.Basis == audit.Ruled}
 	touched := map[entry.HolderID]*Touched{}
 	party := func(id entry.HolderID) *Touched {
 		if touched[id] == nil {
@@ -223,6 +225,10 @@ func (im *Impact) IsEmpty() bool {
 
 // Sentences says what a recovery undoes.
 func (im *Impact) Sentences() []string {
+	const givenUp = "Also undone is whatever was in the entries that are given up. Those name no holder here: after the recovery, `cadastre notices` tells every holder, and lists those whose numbers it finds moved."
+	if im.IsEmpty() && im.GivesUp {
+		return []string{"No new verdict is given.", givenUp}
+	}
 	if im.IsEmpty() {
 		return []string{"Nothing is undone, beyond what earlier recoveries did."}
 	}
@@ -238,6 +244,9 @@ func (im *Impact) Sentences() []string {
 		if len(part.numbers) > 0 {
 			sentences = append(sentences, fmt.Sprintf("%s: %s.", part.words, part.numbers))
 		}
+	}
+	if im.GivesUp {
+		sentences = append(sentences, givenUp)
 	}
 	if im.Partial {
 		sentences = append(sentences, "The log was flooded, so there may be more numbers and holders than are counted here.")

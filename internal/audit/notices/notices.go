@@ -20,9 +20,6 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// maxUndone is the most changes of its holder's that one notice lists.
-const maxUndone = 10_000
-
 // A Recovery is a finished one, with all that its notices are made from.
 type Recovery struct {
 	*certificate.Verified
@@ -30,8 +27,12 @@ type Recovery struct {
 	verdicts *history.Quarantine
 	state    *state.State
 	tree     *stitch.Tree
-	// earlier holds the indexes of the verdicts that an earlier recovery's notices told of.
-	earlier map[uint64]bool
+	// homes are the directories of its audit, and seeds are where earlier recoveries' may be.
+	homes, seeds []string
+	// toldBelow is as notice.ToldBelow.
+	toldBelow uint64
+	// wasEarlier reports whether an earlier recovery is known to have given a verdict.
+	wasEarlier func(*verdict.Verdict) bool
 	// forgers are those that the findings list. After a flood, the verdicts show more.
 	forgers       map[sig.PublicKey]bool
 	provesForgery func(index uint64, fault rules.Fault) bool
@@ -40,19 +41,28 @@ type Recovery struct {
 // A Letter is one holder's notice, with the changes that it offers for signing.
 type Letter struct {
 	*notice.Notice
+	// Part counts a holder's letters from 1.
+	Part   int
 	File   []byte
 	Drafts []*entry.Change
 }
 
 // a tally is what one pass over the verdicts finds.
 type tally struct {
-	undone map[entry.HolderID][]uint64
-	more   map[entry.HolderID]bool
+	holders map[entry.HolderID]*news
 	// forgers are the keys that signed a proven forgery.
 	forgers map[sig.PublicKey]bool
 }
 
-// Write calls send with each affected holder's letter, in order of id. It has checked each as its reader will.
+func (t *tally) of(id entry.HolderID) *news {
+	if t.holders[id] == nil {
+		t.holders[id] = &news{kinds: map[kind]int{}}
+	}
+	return t.holders[id]
+}
+
+// Write calls send with each affected holder's letter, in order of id. Further parts come after
+// all the first, so that a flood holds up nobody's. It has checked each as its reader will.
 func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	t, err := r.count(ctx)
 	if err != nil {
@@ -62,33 +72,52 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	if err != nil {
 		return err
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(t.undone), func(a, b entry.HolderID) int { return slices.Compare(a[:], b[:]) }) {
-		if err := ctx.Err(); err != nil {
-			return err
+	parts := map[entry.HolderID][]part{}
+	for id, n := range t.holders {
+		parts[id] = n.parts()
+	}
+	due := slices.SortedFunc(maps.Keys(parts), func(a, b entry.HolderID) int { return slices.Compare(a[:], b[:]) })
+	for n := 1; len(due) > 0; n++ {
+		for _, id := range due {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			f := &notice.File{Format: notice.Format, Holder: id, More: len(parts[id]) > 1}
+			if t.holders[id].givenUp {
+				f.Format = notice.FormatGivenUp
+			}
+			letter, err := r.letter(ctx, f, parts[id][n-1], drafted)
+			if err != nil {
+				return fmt.Errorf("the notice for holder %s: %w", id, err)
+			}
+			letter.Part = n
+			if err := send(letter); err != nil {
+				return err
+			}
 		}
-		letter, err := r.letter(ctx, id, t, drafted)
-		if err != nil {
-			return fmt.Errorf("the notice for holder %s: %w", id, err)
-		}
-		if err := send(letter); err != nil {
-			return err
-		}
+		due = slices.DeleteFunc(due, func(id entry.HolderID) bool { return len(parts[id]) == n })
 	}
 	return nil
 }
 
+// wasTold reports whether an earlier recovery's notices told of a verdict.
+func (r *Recovery) wasTold(v *verdict.Verdict) bool { return v.Index < r.toldBelow && r.wasEarlier(v) }
+
 func (r *Recovery) count(ctx context.Context) (*tally, error) {
-	t := &tally{map[entry.HolderID][]uint64{}, map[entry.HolderID]bool{}, maps.Clone(r.forgers)}
+	t := &tally{holders: map[entry.HolderID]*news{}, forgers: maps.Clone(r.forgers)}
 	var fresh []uint64
 	for v := range r.verdicts.All() {
-		if !r.earlier[v.Index] {
+		if !r.wasTold(&v) {
 			fresh = append(fresh, v.Index)
 		}
 	}
 	verdicts := r.verdicts.Finder()
 	err := r.eachChange(ctx, fresh, func(index uint64, change *entry.Change) {
-		t.add(change, index)
-		if v := verdicts.Find(index); v.Class == verdict.Unauthorized && r.provesForgery(index, v.Fault) {
+		v := verdicts.Find(index)
+		for _, id := range change.Parties() {
+			t.of(id).add(kind{class: v.Class, fault: v.Fault, code: change.Op.Code(), holds: r.holdsFirst(id, change.Op), old: index < r.toldBelow}, index)
+		}
+		if v.Class == verdict.Unauthorized && r.provesForgery(index, v.Fault) {
 			for _, key := range signers.Of(change) {
 				t.forgers[key] = true
 			}
@@ -101,24 +130,24 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 		removal := entry.Stamp{Seen: record.Head.Size}
 		for id := range r.state.Holders() {
 			for _, theft := range record.Ruling.Stolen {
-				if c := r.state.Contact(id, theft.Key); !c.Live && c.Floor == removal && t.undone[id] == nil {
-					t.undone[id] = []uint64{}
+				if c := r.state.Contact(id, theft.Key); !c.Live && c.Floor == removal {
+					t.of(id)
 				}
 			}
 		}
 	}
+	r.addGivenUp(t)
 	return t, r.verdicts.Err()
 }
 
-func (t *tally) add(change *entry.Change, index uint64) {
-	for _, id := range change.Parties() {
-		list := t.undone[id]
-		if len(list) == maxUndone {
-			t.more[id] = true
-		} else if len(list) == 0 || list[len(list)-1] != index { // a change may name a holder twice
-			t.undone[id] = append(list, index)
+// holdsFirst reports whether a holder has the first holding among an operation's numbers.
+func (r *Recovery) holdsFirst(id entry.HolderID, op entry.Op) bool {
+	if numbers, ok := entry.Addresses(op); ok {
+		for h := range r.state.EachHolding(numbers) {
+			return h.Holder == id
 		}
 	}
+	return false
 }
 
 func (r *Recovery) isLost(index uint64) bool {
@@ -132,8 +161,14 @@ func (r *Recovery) isLost(index uint64) bool {
 	return false
 }
 
-func (r *Recovery) letter(ctx context.Context, id entry.HolderID, t *tally, drafted map[uint64][]*entry.Change) (_ *Letter, err error) {
-	f := &notice.File{Format: notice.Format, Holder: id, Certificate: r.bare, Roster: r.state.ProveRoster(id), More: t.more[id]}
+// letter fills f with one part of its holder's news.
+func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted map[uint64][]*entry.Change) (_ *Letter, err error) {
+	f.Certificate, f.Roster = r.bare, r.state.ProveRoster(f.Holder)
+	for _, numbers := range p.moved {
+		lookup := notice.Lookup{Range: numbers}
+		lookup.Proof = r.state.AppendProof(nil, lookup.Query())
+		f.Moved = append(f.Moved, lookup)
+	}
 	letter := new(Letter)
 	needed := map[uint64]bool{}
 	need := func(index uint64) (*history.Item, error) {
@@ -143,7 +178,7 @@ func (r *Recovery) letter(ctx context.Context, id entry.HolderID, t *tally, draf
 		needed[index] = true
 		return &history.Item{Index: index, Verdict: r.verdicts.Find(index)}, nil
 	}
-	for _, index := range t.undone[id] {
+	for _, index := range p.undone {
 		needed[index] = true
 		_, _ = history.FindCauses(r.verdicts.Find(index), need) // need never fails
 		if drafts := drafted[index]; drafts != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // Open reads the recovery whose certificate is c, from the directory that it was made
@@ -35,7 +37,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", seed, err)
 	}
-	r := &Recovery{bare: c.WithoutVerdicts(), earlier: map[uint64]bool{}, forgers: Forgers(findings), provesForgery: proofOfForgery(findings)}
+	r := &Recovery{bare: c.WithoutVerdicts(), forgers: Forgers(findings), provesForgery: proofOfForgery(findings)}
 	if r.Verified, err = r.bare.VerifyRecord(founding); err != nil {
 		return nil, err
 	}
@@ -54,20 +56,63 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 		return nil, fmt.Errorf("the findings in %s are of %d entries, and not those of the recovery, whose head has %d: without its own, "+
 			"old verdicts cannot be told from new, so put its %s back", dir, findings.Head.Size, r.Record.Head.Size, audit.FindingsFile)
 	}
-	told := notice.ToldBelow(r.Chain, r.Record.Epoch)
-	for _, change := range findings.Quarantine {
-		if change.Earlier && change.Index < told {
-			r.earlier[change.Index] = true
-		}
+	r.toldBelow = notice.ToldBelow(r.Chain, r.Record.Epoch)
+	r.homes, r.seeds = homesOf(dir), slices.Concat(sources, findings.Locations)
+	for _, home := range r.homes {
+		r.seeds = append(r.seeds, keptSeeds(home)...)
 	}
+	r.seeds = slices.DeleteFunc(r.seeds, archive.IsURL)
 	lost := provenlog.Lost(r.Chain.Records(0)...)
 	locations := slices.Concat(sources, findings.Locations, []string{seed}, nodesOf(findings, c))
-	log := audit.Sources{Locations: locations}.OpenAround(ctx, lost).Prove(r.Record.Head, lost)
+	given := audit.Sources{Locations: locations}
+	for _, earlier := range r.seeds {
+		given.Verdicts = append(given.Verdicts, archive.QuarantinePath(earlier))
+	}
+	copies := given.OpenAround(ctx, lost)
+	log := copies.Prove(r.Record.Head, lost)
 	if log == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("no source holds the %d recovered entries any more: name a copy of the log with --source", r.Record.Head.Size))
 	}
-	r.tree = log.Tree
+	r.tree, r.wasEarlier = log.Tree, r.earlierVerdicts(ctx, findings, copies)
 	return r, nil
+}
+
+// earlierVerdicts returns a wasEarlier. After a flood the findings list only some, so it goes by the
+// previous recovery's own list. If no copy has that, the others are told again, which does less harm than silence.
+func (r *Recovery) earlierVerdicts(ctx context.Context, findings *audit.Findings, copies *provenlog.Copies) func(*verdict.Verdict) bool {
+	if findings.Unlisted > 0 {
+		if list := copies.HeldQuarantine(ctx, r.Chain.UpTo(r.Record.Epoch-1).Records(0), os.TempDir()); list != nil {
+			earlier := list.Finder()
+			return func(v *verdict.Verdict) bool {
+				was := earlier.Find(v.Index)
+				return was != nil && slices.Equal(was.Skipped, v.Skipped)
+			}
+		}
+	}
+	listed := map[uint64]bool{}
+	for _, change := range findings.Quarantine {
+		listed[change.Index] = change.Earlier
+	}
+	return func(v *verdict.Verdict) bool { return listed[v.Index] }
+}
+
+// keptPattern matches the folders in which an audit's directory keeps its finished recoveries.
+const keptPattern = "epoch-*"
+
+// homesOf returns dir, and if that is such a folder, the directory that keeps it.
+func homesOf(dir string) []string {
+	if kept, _ := filepath.Match(keptPattern, filepath.Base(dir)); kept {
+		return []string{dir, filepath.Dir(dir)}
+	}
+	return []string{dir}
+}
+
+func keptSeeds(home string) (seeds []string) {
+	folders, _ := fs.Glob(os.DirFS(home), keptPattern) // the pattern is well formed
+	for _, folder := range folders {
+		seeds = append(seeds, filepath.Join(home, folder, audit.SeedDir))
+	}
+	return seeds
 }
 
 // nodesOf returns the recovered registry's URLs, with those that the operators' trust file adds.

@@ -15,8 +15,10 @@ import (
 // is tried on the recovered state with the drafts before it, since one may need another.
 func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64][]*entry.Change, error) {
 	var indexes []uint64
-	for _, list := range t.undone {
-		indexes = append(indexes, list...)
+	for _, n := range t.holders {
+		for _, list := range n.byKind {
+			indexes = append(indexes, list...)
+		}
 	}
 	slices.Sort(indexes)
 	innocence := &Innocence{State: r.state, Forgers: t.forgers}
