@@ -36,8 +36,6 @@ type Gate struct {
 	term  Term            // the latest heard in this epoch; one that was recalled has no signature
 	floor checkpoint.Tree // must be extended too, if its size is not 0
 
-	inherited uint64 // the size that the latest leader may have taken over from an earlier one
-
 	// Each of these is proven to extend Last, but not yet the floor. Anyone can
 	// send a checkpoint with no term, so the leader's has a place of its own.
 	leaderHalfway, otherHalfway checkpoint.Tree
@@ -158,7 +156,7 @@ type Approval struct {
 func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 	e, err := g.cosigningEpoch(req.Signed.Origin)
 	if err == nil {
-		err = g.heed(req.Term, req.Signed.Size)
+		err = g.heed(req.Term)
 	}
 	if err != nil {
 		return nil, err

@@ -61,7 +61,7 @@ func ParseTerm(query url.Values) (t Term, err error) {
 
 // heed notes a later term, even if its checkpoint is then refused, and refuses an
 // earlier one. A request that passes with a term is the leader's.
-func (g *Gate) heed(t Term, size uint64) error {
+func (g *Gate) heed(t Term) error {
 	if t.Number == 0 || t.Number < g.term.Number {
 		return g.checkTerm(t.Number)
 	}
@@ -71,9 +71,6 @@ func (g *Gate) heed(t Term, size uint64) error {
 	e := g.Chain.Current()
 	if !verified && !sig.Verify(e.Config.LogKey, termDigest(t.Number, e.Origin, g.Key), t.Signature) {
 		return Refuse(http.StatusForbidden, "term %d is not signed by the log for this cosigner", t.Number)
-	}
-	if t.Number > g.term.Number {
-		g.inherited = max(size, g.Last.Size)
 	}
 	g.term = t
 	return nil
@@ -88,13 +85,11 @@ func (g *Gate) checkTerm(number uint64) error {
 }
 
 // checkTermless refuses to let a request with no term move a cosigner that has heard
-// a leapt one, or has yet to sign a round of its latest leader. Anyone who was shown a lost round could pass it on that way. A recovery
+// a leapt one. Anyone who was shown a lost round could pass it on that way. A recovery
 // opens an epoch with no term, so a cosigner that has signed nothing in it is exempt.
 func (g *Gate) checkTermless(number uint64, tree checkpoint.Tree) error {
 	latest := g.term.Number
-	// Once the latest leader has moved the cosigner on, no round that it lacks extends Last.
-	racing := latest >= LeaptTerm || latest != 0 && g.Last.Size <= g.inherited
-	if number != 0 || !racing || tree == g.Last || g.Last == g.Chain.Current().Record.Head {
+	if number != 0 || latest < LeaptTerm || tree == g.Last || g.Last == g.Chain.Current().Record.Head {
 		return nil
 	}
 	return &Refusal{Status: http.StatusPreconditionFailed, Reason: fmt.Sprintf("the request has no term, and the leader of term %d has asked", latest), At: latest}
