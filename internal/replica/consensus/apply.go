@@ -144,12 +144,7 @@ func (a *applier) restoreGroup(snapshot *pb.Snapshot) error {
 	if !ok || kind != kindSnapshot || json.Unmarshal(list, &a.replacements) != nil {
 		return errors.New("the Raft snapshot is in an unknown format: upgrade this replica")
 	}
-	for _, r := range a.replacements {
-		if err := a.Group.Replace(r.Old, r.New); err != nil {
-			return err
-		}
-	}
-	return nil
+	return a.replaceAll(a.replacements)
 }
 
 func (a *applier) compact() error {

@@ -94,6 +94,7 @@ func New(cfg Config) *Node {
 func (n *Node) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+surveyPath, n.greeted((*session).serveSurvey))
 	mux.Handle("POST "+logPath, n.greeted((*session).serveLog))
+	mux.Handle("POST "+replacedPath, n.greeted((*session).serveReplaced))
 	mux.Handle("POST "+samplePath, n.greeted((*session).serveSample))
 	mux.Handle("POST "+streamPath, n.greeted((*session).serveStream))
 }

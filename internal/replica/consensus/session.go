@@ -121,6 +121,7 @@ func (s *session) run() error {
 	// The streams open during the survey. They carry nothing until it has ended.
 	for id, outbox := range s.outbox {
 		s.wg.Go(func() { s.sendTo(id, outbox) })
+		s.wg.Go(func() { s.seekReplacements(id) })
 	}
 	term, floor, err := s.survey()
 	if err != nil {

@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// Only the leader sends the log, and a node that missed a replacement refuses the new
+// replica's key. If that one leads, the node has to hear of it from the peers that it knows.
+
+const (
+	replacedPath     = "/raft/replaced"
+	askReplacedEvery = time.Second
+)
+
+// appliedReplacements are all those that a node's log has committed, up to a position.
+type appliedReplacements struct {
+	At   position      `json:"at"`
+	List []replacement `json:"list"`
+}
+
+func (s *session) serveReplaced(w http.ResponseWriter, _ *http.Request, _, _ uint64) {
+	s.mu.Lock()
+	made := appliedReplacements{At: s.applied, List: s.replaced}
+	s.mu.Unlock()
+	_ = json.NewEncoder(w).Encode(made) // the caller asks again
+}
+
+// seekReplacements asks one peer what it has applied, whenever this node knows no leader.
+func (s *session) seekReplacements(id uint64) {
+	for sleep.For(s.ctx, askReplacedEvery) {
+		s.mu.Lock()
+		led := s.raft != nil && s.raft.BasicStatus().Lead != 0
+		s.mu.Unlock()
+		if led {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, s.Group.Patience(surveyTimeout))
+		reply, err := s.Group.Client(id).Call(ctx, replacedPath, s.greeting())
+		cancel()
+		var made appliedReplacements
+		if err != nil || json.Unmarshal(reply, &made) != nil { // it is down, or of release 0.5.0 or earlier
+			continue
+		}
+		if err := s.takeReplacements(made); err != nil {
+			s.end(fatal{err})
+		}
+	}
+}
+
+// takeReplacements repeats a peer's replacements, as the log will once it arrives. A peer that is
+// behind this node has nothing to add, unless from a history that was lost, which must lock out nobody.
+func (s *session) takeReplacements(made appliedReplacements) error {
+	s.mu.Lock()
+	behind := made.At.behind(s.log.last())
+	s.mu.Unlock()
+	if behind {
+		return nil
+	}
+	return s.replaceAll(made.List)
+}
+
+func (s *session) replaceAll(list []replacement) error {
+	for _, r := range list {
+		if err := s.Group.Replace(r.Old, r.New); err != nil {
+			return err
+		}
+	}
+	return nil
+}
