@@ -64,7 +64,7 @@ func (a *asker) run(ctx context.Context) {
 
 // goesAfterMirrors reports whether this is a stock witness that must not be the first to see r.
 func (a *asker) goesAfterMirrors(r *Round) bool {
-	return !a.mirror && a.collector.options.StockLast && !r.refresh
+	return a.to.Stock && !a.mirror && a.collector.options.StockLast && !r.refresh
 }
 
 // enter signs the term that requests name from now on. Stock witnesses know of none.
