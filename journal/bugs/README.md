@@ -91,6 +91,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
 | [core-log-copy-restarts-on-thin-links](core-log-copy-restarts-on-thin-links.md) | On thin links, one replica that could not call out stopped writes for 83 s |
 | [core-lower-quorum-logs-a-change-twice](core-lower-quorum-logs-a-change-twice.md) | After an upkeep lowered the trustees' quorum, a saved change was logged again |
+| [core-missed-replacement-strands-a-replica](core-missed-replacement-strands-a-replica.md) | A replica that missed a replacement never rejoined while the new replica led |
 | [core-missing-verdicts-stay-missing](core-missing-verdicts-stay-missing.md) | A recovery's verdicts stayed missing though a copy had them |
 | [core-new-leader-goes-by-own-clock](core-new-leader-goes-by-own-clock.md) | A new leader judged transfers by its own clock |
 | [core-new-mirrors-drop-fed-documents](core-new-mirrors-drop-fed-documents.md) | New mirrors threw away documents that a recovery fed them |

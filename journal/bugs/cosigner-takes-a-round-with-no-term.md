@@ -12,4 +12,10 @@ The fixer had edited the scripts' libraries to send terms, though they were not 
 This bug takes three lost disks and a lying cosigner, and loses nothing saved, so we kept the scripts. The fix can return once each has a replacement in Go that runs the real programs.
 The project's own tests already name the term, through `intruder.InTerm`.
 
+A second attempt, "Refuse a round with no term until the leader has sealed its own", was narrower, and was reverted too. A lost round extends a cosigner's tree only until the new leader moves it on, so the cosigner refused only until then.
+The test passed, but one of 22 scripts still lost its set-up: its intruder comes before the epoch's first write. It was also weaker than the first. It misses a new leader whose term equals the old one's, as when every replica loses its disk, and a cosigner that restarts in between.
+
+No rule at the cosigner can close the bug and keep every such script. The liar's request and the scripts' intruder's are of one kind: a checkpoint with the log's signature and no term, sent to a cosigner that has heard a leader.
+Only the replicas know whether a round may have been lost, and they cannot tell an old disk from a restart. To say so after each restart of a majority would refuse the scripts' intruder after each such restart. So the first fix is the right one.
+
 **Test.** `TestKnownIssueLostRoundWithNoTermPassesUnlessTheTermLeapt`, which is expected to fail.

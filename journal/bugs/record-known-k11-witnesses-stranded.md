@@ -11,7 +11,19 @@ were out of reach, and they never cosigned again.
 
 The new leader cannot prevent it. To the replicas and cosigners that it reaches, this run is the same as one in which no round was sealed and the same
 nodes are down, and there it must go on. Only the old leader can, by showing no witness a round before a quorum of mirrors holds it, as it does for
-stock witnesses. That adds the mirrors' upload to every write, moves the risk to a mirror that signs alone, and conflicts with the first round after a
-leap, which goes to the witnesses first. It has not been tried.
+stock witnesses. Any later quorum of mirrors then has a member with the round.
+
+**That was tried**, in "Show every witness a round only after the mirrors", and reverted. The find's script passed, and so did the tests of the fault drill and of the promises.
+It adds the mirrors' upload to every write, which was not measured. The script for [K2](record-known-k2-lost-round-and-liar.md) and eight tests in Go failed or could no longer set
+their case up, since they need a witness to see a round that the mirrors lack. It can return once those are replaced, with a lying mirror in the set-up. It would make the bug rarer, and not end it.
+
+**No fix is complete within the threat model.** Writes must go on with one mirror of three down, and one may lie.
+
+1. Mirror A is down. B and the liar C cosign a round, so the leader cannot wait for more, and shows it to witness W, which signs.
+2. The round's replicas fail or lose their disks. A returns, B and W are cut off, and C denies the round.
+3. The other replicas now see what they would see if no round had been sealed, with B and W down. There they must go on, so they seal a rival.
+4. W returns. To sign the rival would break its one promise.
+
+Even with honest mirrors, some cosigner signs each round first, and steps 2 to 4 strand that one. The order only chooses whether it is a witness or a mirror.
 
 **Test.** `TestKnownIssueWitnessThatSignedALostRoundIsStranded` in `internal/replica`. It is skipped when it fails.
