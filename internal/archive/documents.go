@@ -33,7 +33,7 @@ func (a *Archive) reportLack(k document.Key) (reported bool) {
 	if err != nil || !slices.Contains(document.Needed(nil, k.Index, entries[0]), k) || a.excused(k) {
 		return false
 	}
-	a.Log.ReportDamage(k.Index)
+	a.reportDamage(k.Index / segment.Size)
 	return true
 }
 

@@ -107,7 +107,7 @@ func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	for _, n := range damaged {
-		a.Log.ReportDamage(n * segment.Size)
+		a.reportDamage(n)
 	}
 	if err = errors.Join(err, pack.Flush()); err != nil {
 		a.opts.Logger.Warn("serving documents failed", "first", first, "error", err)

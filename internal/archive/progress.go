@@ -60,6 +60,16 @@ func (a *Archive) recheckSegment(n uint64) {
 	})
 }
 
+// reportDamage has segment n checked, since a read met damage in it.
+func (a *Archive) reportDamage(n uint64) {
+	if a.Incomplete() > 0 {
+		// No copy may have it. Maintain then keeps to its own pauses, however often it is read.
+		a.Log.ReportDamage(n)
+		return
+	}
+	a.recheckSegment(n)
+}
+
 // ExpectEntries says that entries are coming without their documents. The archive is not
 // Complete until done is called, and Maintain has checked everything after that.
 func (a *Archive) ExpectEntries() (done func()) {

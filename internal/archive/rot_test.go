@@ -57,8 +57,8 @@ func TestAskingForADocumentThatNoEntryNamesStartsNoCheck(t *testing.T) {
 	t.Parallel()
 	a, keys := history(t)
 	for _, k := range []document.Key{{Index: 10}, {Index: 9, Hash: keys[0].Hash}, {Index: 1 << 40}} {
-		if _, err := a.Document(k); err == nil || len(a.Log.Damaged()) > 0 {
-			t.Errorf("%v: %d checks are due: %v", k, len(a.Log.Damaged()), err)
+		if _, err := a.Document(k); err == nil || len(a.progress.some) > 0 {
+			t.Errorf("%v: %d checks are due: %v", k, len(a.progress.some), err)
 		}
 	}
 }

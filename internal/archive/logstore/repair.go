@@ -17,8 +17,8 @@ import (
 // Damaged yields the numbers of segments in which reads met faults, for Check.
 func (l *Log) Damaged() <-chan uint64 { return l.damaged }
 
-// ReportDamage has Damaged yield the segment of an entry.
-func (l *Log) ReportDamage(index uint64) { l.report(index / segment.ChunkSize) }
+// ReportDamage has Damaged yield segment n.
+func (l *Log) ReportDamage(n uint64) { l.report(n * segment.Chunks) }
 
 func (l *Log) report(chunk uint64) {
 	select {
