@@ -20,7 +20,7 @@ import (
 // A DialFunc opens a connection, as [net.Dialer.DialContext] does.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// SlowestConnect is the Connect of every client of a witness, a mirror or a replica's public
+// SlowestConnect is the Connect for asking a witness, a mirror or a replica's public
 // address. It only frees the socket of a frozen node: a caller's own deadline ends its
 // wait, and a connection that comes too late for one request serves the next.
 const SlowestConnect = 30 * time.Second

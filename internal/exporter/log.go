@@ -45,14 +45,17 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 		}
 		return archive.Nodes(l.chain)
 	}
-	patience := surveyTimeout
-	if len(copies) > 0 {
-		patience = namedTimeout
-	}
+	patient := len(copies) > 0
 	var unread, failures error
 	for asked := []string(nil); !slices.Equal(asked, locations()); { // a new epoch names new nodes
 		asked = locations()
-		unread, failures = l.survey(ctx, asked, patience)
+		var silent int
+		silent, unread, failures = l.survey(ctx, asked, patient)
+		// Haste is for a few silent nodes among many that answer. Here it may be this machine's link that is slow.
+		if !patient && silent > 0 && (l.head == nil || 2*silent >= len(asked)) {
+			patient = true
+			_, unread, failures = l.survey(ctx, asked, patient)
+		}
 		if len(copies) == 0 { // the nodes that answered may all be the old epoch's
 			l.askCosigners(ctx)
 		}
@@ -68,20 +71,43 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	case unread != nil:
 		log.Printf("WARNING: these nodes were not read, and may hold a newer checkpoint: %v", unread)
 	}
-	l.copies = provenlog.Sources{Locations: locations(), Patient: len(copies) > 0}.Open(ctx, l.chain)
-	l.proven = l.copies.Prove(l.head.Tree, provenlog.Lost(l.chain.Records(0)...))
-	if l.proven == nil {
-		return nil, errors.Join(ctx.Err(), l.copies.OrUnread(fmt.Errorf("no copy holds the log of checkpoint %s; add another with --source", l.head.Number)))
+	if err := l.prove(ctx, provenlog.Sources{Locations: locations(), Patient: patient}); err != nil {
+		return nil, err
 	}
 	return l, nil
 }
 
-// How long a node may take to show its checkpoint, and a source that the user named.
-const surveyTimeout, namedTimeout = 5 * time.Second, 2 * time.Minute
+// prove opens the sources, and finds the log of the head in them.
+func (l *Log) prove(ctx context.Context, sources provenlog.Sources) error {
+	l.copies = sources.Open(ctx, l.chain)
+	l.proven = l.copies.Prove(l.head.Tree, provenlog.Lost(l.chain.Records(0)...))
+	if l.proven != nil {
+		return nil
+	}
+	if again, ok := l.morePatient(); ok && ctx.Err() == nil {
+		return l.prove(ctx, again)
+	}
+	return errors.Join(ctx.Err(), l.copies.OrUnread(fmt.Errorf("no copy holds the log of checkpoint %s; add another with --source", l.head.Number)))
+}
+
+// morePatient returns the sources to open again, if haste may have left one out.
+func (l *Log) morePatient() (provenlog.Sources, bool) {
+	again := l.copies.Given
+	again.Patient = true
+	return again, !l.copies.Given.Patient && len(l.copies.Unopened) > 0
+}
+
+// How long a node may take to show its checkpoint: while others may do, and if it is needed.
+const surveyTimeout, patientTimeout = 5 * time.Second, 2 * time.Minute
 
 // survey moves the head to the newest checkpoint that any copy shows, as last cosigned.
 // It says which copies could not be read, and what was wrong with the checkpoints of the rest.
-func (l *Log) survey(ctx context.Context, locations []string, patience time.Duration) (unread, failures error) {
+// Silent counts the copies that ran out of time.
+func (l *Log) survey(ctx context.Context, locations []string, patient bool) (silent int, unread, failures error) {
+	patience := surveyTimeout
+	if patient {
+		patience = patientTimeout
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	notes := make([][][]byte, len(locations))
@@ -102,6 +128,9 @@ func (l *Log) survey(ctx context.Context, locations []string, patience time.Dura
 	for i := range locations {
 		if errs[i] != nil {
 			unread = errors.Join(unread, fmt.Errorf("%s: %w", locations[i], errs[i]))
+		}
+		if errors.Is(errs[i], context.DeadlineExceeded) {
+			silent++
 		}
 		var records []*trust.Record
 		for _, file := range files[i] {
@@ -127,13 +156,11 @@ func (l *Log) survey(ctx context.Context, locations []string, patience time.Dura
 		longer, _ := l.chain.SalvageFiles(files[i]) // a bad record proves nothing
 		l.followRecoveries(longer)
 	}
-	return unread, failures
+	return silent, unread, failures
 }
 
 // askCosigners looks for a recovery at the witnesses and mirrors.
 func (l *Log) askCosigners(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
 	client := cosign.NewClient(nil)
 	defer client.Close()
 	longer, unsure := cosigners.Learn(ctx, client, l.chain)
@@ -227,6 +254,9 @@ func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result,
 		job.From = l.known
 	}
 	result, err := l.copies.Replay(ctx, l.proven, l.chain.UpTo(to.Epoch), job)
+	if again, ok := l.morePatient(); err != nil && ok && l.prove(ctx, again) == nil {
+		result, err = l.copies.Replay(ctx, l.proven, l.chain.UpTo(to.Epoch), job)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was exported: replaying the log to checkpoint %s: %w", to, err)
 	}

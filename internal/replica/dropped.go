@@ -84,30 +84,34 @@ func (r *Replica) serveDropped(w http.ResponseWriter, _ *http.Request) {
 // findDropped returns the entries that take the log from a saved size to tree,
 // and any documents, if a replica has dropped them.
 func (r *Replica) findDropped(ctx context.Context, saved uint64, tree checkpoint.Tree) *lostRound {
+	if own := r.pickDropped(r.listDropped(), saved, tree); own != nil {
+		return own
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(surveyTimeout))
 	defer cancel()
-	others := r.group.Others()
-	lists := make(chan []byte, len(others)+1)
-	lists <- r.listDropped()
-	for _, id := range others {
-		go func() {
-			list, _ := r.group.Client(id).Call(ctx, droppedPath, nil)
-			lists <- list
-		}()
+	var asks []askForRound
+	for _, id := range r.group.Others() {
+		asks = append(asks, askForRound{r.group.URL(id) + droppedPath, func(ctx context.Context) *lostRound {
+			list, _ := r.group.Client(id).Call(ctx, droppedPath, nil) // what came is checked
+			return r.pickDropped(list, saved, tree)
+		}})
 	}
-	for range cap(lists) {
-		for _, command := range readList(new(codec.NewReader(<-lists))) {
-			if len(command) == 0 || command[0] != commandRound {
-				continue
-			}
-			rd, err := parseRound(command[1:])
-			if err != nil || rd.from.Size > saved || rd.to.Size < tree.Size {
-				continue
-			}
-			entries := rd.entries[saved-rd.from.Size : tree.Size-rd.from.Size]
-			if got, err := grow(r.archive.Log, saved, entries); err == nil && got == tree {
-				return &lostRound{entries, slices.DeleteFunc(rd.documents, func(d document.Document) bool { return !d.Matches(d.Data) })}
-			}
+	found, _ := r.askAll(ctx, saved, tree, asks)
+	return found
+}
+
+// pickDropped is findDropped in one replica's list.
+func (r *Replica) pickDropped(list []byte, saved uint64, tree checkpoint.Tree) *lostRound {
+	for _, command := range readList(new(codec.NewReader(list))) {
+		if len(command) == 0 || command[0] != commandRound {
+			continue
+		}
+		rd, err := parseRound(command[1:])
+		if err != nil || rd.from.Size > saved || rd.to.Size < tree.Size {
+			continue
+		}
+		if entries := rd.entries[saved-rd.from.Size : tree.Size-rd.from.Size]; r.growsTo(saved, entries, tree) {
+			return &lostRound{entries, slices.DeleteFunc(rd.documents, func(d document.Document) bool { return !d.Matches(d.Data) })}
 		}
 	}
 	return nil

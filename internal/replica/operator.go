@@ -10,6 +10,8 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
@@ -88,18 +90,24 @@ func (r *Replica) serveReport(w http.ResponseWriter, _ *http.Request) {
 
 // serveRules asks the other replicas on the operator's behalf, who may be unable to reach them.
 func (r *Replica) serveRules(w http.ResponseWriter, req *http.Request) {
-	ctx, cancel := context.WithTimeout(req.Context(), surveyTimeout)
+	ctx, cancel := context.WithTimeout(req.Context(), operatorTimeout)
 	defer cancel()
 	var version uint32
 	if err := json.NewDecoder(io.LimitReader(req.Body, 32)).Decode(&version); err != nil {
 		http.Error(w, "give a version of the rules, in decimal", http.StatusBadRequest)
 		return
 	}
+	all, ctx := errgroup.WithContext(ctx)
 	for id := uint64(1); id <= uint64(r.group.Size()); id++ {
-		if err := r.knowsRules(ctx, id, version); err != nil {
-			http.Error(w, fmt.Sprintf("the replica at %s: %v", r.group.Client(id).Addr, err), http.StatusConflict)
-			return
-		}
+		all.Go(func() error {
+			if err := r.knowsRules(ctx, id, version); err != nil {
+				return fmt.Errorf("the replica at %s: %w", r.group.Client(id).Addr, err)
+			}
+			return nil
+		})
+	}
+	if err := all.Wait(); err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
 	}
 }
 

@@ -142,7 +142,7 @@ func (r *Replica) gatherDocuments(ctx context.Context, rd *round, atHand []docum
 	}
 	for _, key := range needed {
 		if have[key] == nil { // a copy that was set aside as slow may have it
-			have[key], err = r.archive.Document(key)
+			have[key], err = r.archive.DocumentUntil(ctx, key)
 		}
 		if err != nil {
 			return fmt.Errorf("document %s of entry %d: %w", key.Hash, key.Index, err)

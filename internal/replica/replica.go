@@ -34,6 +34,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
@@ -89,11 +90,13 @@ type Replica struct {
 	web       *http.Client // reaches peers' and mirrors' archives; each call limits its own time
 	cosigners *cosign.Client
 	limits    limits
-	metrics   *metrics
-	recent    *recentChanges
-	searches  *searches
-	index     *logindex.Index
-	started   time.Time
+	// lateRounds are the calls for lost rounds that outlasted their tries.
+	lateRounds outlast.Kept[roundAt, *lostRound]
+	metrics    *metrics
+	recent     *recentChanges
+	searches   *searches
+	index      *logindex.Index
+	started    time.Time
 
 	// advancing is held by whoever appends to the archive or stores a new line.
 	advancing sync.Mutex
@@ -203,7 +206,7 @@ func openReplica(cfg Config) (*Replica, error) {
 	group.Guest = r.isLogKey
 	group.Rules = r.presentRules
 	r.cosigners.Slack = func() time.Duration { return group.Patience(0) }
-	r.web = direct.Client(group.Transport(direct.NewTransport(direct.Options{Connect: 2 * time.Second, Reply: 30 * time.Second})))
+	r.web = direct.Client(group.Transport(direct.NewTransport(direct.Options{Connect: direct.SlowestConnect, Reply: 30 * time.Second})))
 	r.metrics = newMetrics(r)
 	r.savedIn.Store(&lead.Moment{})
 	r.published.Store(&publication{next: newRelay()})
@@ -261,6 +264,7 @@ func (r *Replica) close() error {
 	if l := r.line.Load(); l != nil && l.base().size() != r.snapshotAt.Load() {
 		r.writeSnapshot(l.base())
 	}
+	r.lateRounds.Drop(nil)
 	r.group.Close()
 	r.web.CloseIdleConnections()
 	r.cosigners.Close()

@@ -3,17 +3,11 @@ package replica
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -26,6 +20,8 @@ const (
 	// maxLostEntries bounds the entries beyond the newest checkpoint that any copy
 	// proves saved. A mirror is at most two rounds beyond its own.
 	maxLostEntries = 4 * maxRoundChanges
+	// maxLostBytes is several times what those rounds can hold, and ends a flood.
+	maxLostBytes = 256 << 20
 )
 
 // shown is what the cosigners have been shown, by this replica or any other.
@@ -156,55 +152,6 @@ func (s *shown) count(heard gate.Survey) {
 func lastTree(epoch *trust.Epoch, status gate.Status) (checkpoint.Tree, bool) {
 	tree, err := status.Last(epoch)
 	return tree, err == nil && tree != epoch.Record.Head
-}
-
-// A lostRound is entries that cosigners were shown, with any documents that came along.
-type lostRound struct {
-	entries   [][]byte
-	documents []document.Document
-}
-
-// fetchLostRound returns the entries that take the log from a saved size to tree,
-// from the first peer or mirror whose copy hashes to it, or who has dropped them.
-func (r *Replica) fetchLostRound(ctx context.Context, chain *trust.Chain, saved uint64, tree checkpoint.Tree) (*lostRound, error) {
-	if tree.Size <= saved || tree.Size-saved > maxLostEntries {
-		return nil, fmt.Errorf("cosigners are at size %d, and no copy proves more than %d saved", tree.Size, saved)
-	}
-	var wg sync.WaitGroup
-	outer := ctx
-	ctx, done := r.limit(ctx, &r.limits.lostRound, fetchTimeout)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	urls := r.copyURLs(chain)
-	var cutShort atomic.Int32
-	found := make(chan [][]byte, 1)
-	for _, url := range urls {
-		wg.Go(func() {
-			entries, err := tiles.NewClient(ctx, url+"/log", r.web).Within(longestLimit).Read(saved, int(tree.Size-saved), new(segment.Buffer))
-			if err != nil {
-				if ctx.Err() != nil {
-					cutShort.Add(1)
-				}
-				return
-			}
-			if got, err := grow(r.archive.Log, saved, entries); err == nil && got == tree {
-				select {
-				case found <- entries:
-					cancel()
-				default:
-				}
-			}
-		})
-	}
-	wg.Wait()
-	done(len(found) > 0 || int(cutShort.Load()) > 1) // one silent copy is no reason to wait longer
-	if len(found) == 0 {
-		if dropped := r.findDropped(outer, saved, tree); dropped != nil {
-			return dropped, nil
-		}
-		return nil, fmt.Errorf("cosigners are at size %d, and no replica or mirror that answers has those entries", tree.Size)
-	}
-	return &lostRound{entries: <-found}, nil
 }
 
 // Witnessed returns the largest size that cosigners have seen and that no copy

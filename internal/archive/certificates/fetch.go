@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/certificate"
@@ -15,8 +16,8 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// fetchGrace is how long the other nodes get to send a certificate that proves more than the first.
-const fetchGrace = 2 * time.Second
+// grace is how long the other nodes get, once enough have sent a certificate or taken one.
+const grace = 2 * time.Second
 
 // Fetch returns the valid certificate of an epoch that proves most, of those that the
 // nodes send in good time. Its verdicts are unlisted, and their count is unchecked.
@@ -33,7 +34,7 @@ func Fetch(ctx context.Context, chain *trust.Chain, epoch uint64, nodes []string
 			continue
 		}
 		if best.Certificate == nil {
-			time.AfterFunc(fetchGrace, cancel)
+			time.AfterFunc(grace, cancel)
 		}
 		if r.provesMore(best) {
 			best = r.valid
@@ -126,18 +127,27 @@ func Publish(ctx context.Context, chain *trust.Chain, c *certificate.Certificate
 	if err != nil {
 		return nil, err
 	}
-	mirrors := chain.Current().Config.Mirrors.Members
-	failures := make([]error, len(mirrors))
+	mirrors := chain.Current().Config.Mirrors
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failures := make([]error, len(mirrors.Members))
+	var taken atomic.Int64
 	var wg sync.WaitGroup
-	for i, m := range mirrors {
+	for i, m := range mirrors.Members {
 		if m.URL == "" {
 			failures[i] = errors.New("the trust file gives no URL for it")
 			continue
 		}
-		wg.Go(func() { _, failures[i] = archive.NewRemote(m.URL, key, nil).For(m.Key).Post(ctx, AddPath, file) })
+		wg.Go(func() {
+			_, failures[i] = archive.NewRemote(m.URL, key, nil).For(m.Key).Post(ctx, AddPath, file)
+			// A quorum has an honest mirror, from which a slower one fetches it.
+			if failures[i] == nil && taken.Add(1) == int64(max(mirrors.Quorum, 1)) {
+				time.AfterFunc(grace, cancel)
+			}
+		})
 	}
 	wg.Wait()
-	for i, m := range mirrors {
+	for i, m := range mirrors.Members {
 		if failures[i] == nil {
 			took = append(took, m.Name)
 		} else {

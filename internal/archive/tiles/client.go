@@ -29,7 +29,7 @@ const (
 	// Parallel is how many requests one read keeps in flight.
 	Parallel = 16
 
-	// RequestTimeout is how long a request may take, unless the client is made Within another limit.
+	// RequestTimeout is how long a request may take, unless the client is Learning or WhileArriving.
 	RequestTimeout = 15 * time.Second
 
 	maxBundle   = segment.TileSize * (2 + segment.MaxEntry)
@@ -47,13 +47,12 @@ type Client struct {
 	ctx    context.Context // a Source's methods take none
 	prefix string
 	http   *http.Client
-	limit  time.Duration
 	size   uint64
 	holes  merkle.Holes
 	cache  *hashTiles
-	// arrived, if set, counts the bytes of all replies, and replaces limit. See WhileArriving.
+	// arrived, if set, counts the bytes of all replies, and replaces RequestTimeout. See WhileArriving.
 	arrived *byteCount
-	// learned, if set, replaces limit. See Learning.
+	// learned, if set, replaces RequestTimeout. See Learning.
 	learned *outlast.Limit
 }
 
@@ -123,13 +122,6 @@ func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, err
 func (c *Client) Until(ctx context.Context) *Client {
 	other := *c
 	other.ctx = ctx
-	return &other
-}
-
-// Within returns a client of the same log whose requests may each take limit.
-func (c *Client) Within(limit time.Duration) *Client {
-	other := *c
-	other.limit = limit
 	return &other
 }
 

@@ -1,7 +1,6 @@
 package tiles
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,7 @@ import (
 )
 
 // WhileArriving returns a client of the same log whose requests go on until nothing has come for any of
-// them in RequestTimeout, since they share one link. Use it only for a server that is trusted not to trickle.
+// them in RequestTimeout, since they share one link. A server that trickles can hold them for ever.
 func (c *Client) WhileArriving() *Client {
 	other := *c
 	other.arrived = new(byteCount)
@@ -50,7 +49,7 @@ func (c *Client) requestContext(ctx context.Context) (context.Context, context.C
 		}
 	}
 	if c.arrived == nil {
-		return context.WithTimeout(ctx, cmp.Or(c.limit, RequestTimeout))
+		return context.WithTimeout(ctx, RequestTimeout)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {

@@ -31,9 +31,7 @@ const (
 	// A call that has taken callTimeout stays open, and is made again beside itself.
 	callTimeout = 5 * time.Second
 	// pollTimeout ends a call whose caller must report a cosigner that is silent.
-	pollTimeout = 20 * time.Second
-	// connectTimeout ends a dial or a handshake, which outlives a call that is abandoned.
-	connectTimeout  = 30 * time.Second
+	pollTimeout     = 20 * time.Second
 	transferTimeout = time.Minute // for records, which can be megabytes
 	maxReply        = 32 << 10
 	smallBundle     = 256 << 10
@@ -57,7 +55,7 @@ type Client struct {
 // NewClient returns a client. A cosigner whose URL is a key of dial, which may be
 // nil, is called at that key's value instead.
 func NewClient(dial map[string]string) *Client {
-	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true, Connect: connectTimeout})}
+	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true, Connect: direct.SlowestConnect})}
 }
 
 // Close drops idle connections.
