@@ -82,8 +82,11 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-catch-up-outlasts-sigterm](core-catch-up-outlasts-sigterm.md) | A catch-up did not end when the node was told to stop |
 | [core-complete-after-a-failed-catch-up](core-complete-after-a-failed-catch-up.md) | "The archive is complete" was logged by a node that knew that it was behind |
 | [core-complete-while-known-behind](core-complete-while-known-behind.md) | A replica that knew its disk was old reported a complete archive |
+| [core-damaged-document-not-mended](core-damaged-document-not-mended.md) | A document that rotted on a running node stayed damaged until the daily check |
 | [core-empty-replica-exits-after-move-to-tls](core-empty-replica-exits-after-move-to-tls.md) | After the mirrors moved to TLS, a replica with an empty disk could not start |
+| [core-fixed-timeouts-turn-slow-into-never](core-fixed-timeouts-turn-slow-into-never.md) | Several fixed timeouts failed every time against a node that was only slow |
 | [core-follower-with-hung-disk-wins-election](core-follower-with-hung-disk-wins-election.md) | A follower whose disk hung won an election, and led without doing anything |
+| [core-frozen-peers-hold-catch-up](core-frozen-peers-hold-catch-up.md) | Frozen peers held a catch-up, though a mirror answered |
 | [core-frozen-tls-witnesses-use-up-descriptors](core-frozen-tls-witnesses-use-up-descriptors.md) | The leader leaked two sockets a second for each frozen HTTPS witness |
 | [core-hung-majority-never-refuses](core-hung-majority-never-refuses.md) | While a majority's disks hung, the leader refused no change |
 | [core-lagging-mirror-is-fed-for-ever](core-lagging-mirror-is-fed-for-ever.md) | A mirror that was behind by two minutes of documents never caught up once it was needed |
@@ -91,6 +94,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
 | [core-log-copy-restarts-on-thin-links](core-log-copy-restarts-on-thin-links.md) | On thin links, one replica that could not call out stopped writes for 83 s |
 | [core-lower-quorum-logs-a-change-twice](core-lower-quorum-logs-a-change-twice.md) | After an upkeep lowered the trustees' quorum, a saved change was logged again |
+| [core-mirror-repair-blocks-cosigning](core-mirror-repair-blocks-cosigning.md) | A mirror cosigned nothing while it repaired itself from a slow or silent copy |
 | [core-missed-replacement-strands-a-replica](core-missed-replacement-strands-a-replica.md) | A replica that missed a replacement never rejoined while the new replica led |
 | [core-missing-verdicts-stay-missing](core-missing-verdicts-stay-missing.md) | A recovery's verdicts stayed missing though a copy had them |
 | [core-new-leader-goes-by-own-clock](core-new-leader-goes-by-own-clock.md) | A new leader judged transfers by its own clock |
@@ -104,6 +108,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-saved-order-refused-under-old-leader](core-saved-order-refused-under-old-leader.md) | In a rolling upgrade, a saved order was later refused for its own fault |
 | [core-slow-cosigners-topple-every-leader](core-slow-cosigners-topple-every-leader.md) | If the quorum took over 5 s, every leader resigned in its second round |
 | [core-slow-mirror-disk-refuses-most-writes](core-slow-mirror-disk-refuses-most-writes.md) | With a slow disk in the quorum, the leader refused half of all changes |
+| [core-slow-tls-mirrors-never-repair](core-slow-tls-mirrors-never-repair.md) | A copy behind a slow TLS handshake was never reached |
 | [core-stalled-round-saves-a-lapsed-sale](core-stalled-round-saves-a-lapsed-sale.md) | A sale that lapsed while a round waited for cosigners was saved as they returned |
 | [core-steps-starve-old-mirrors](core-steps-starve-old-mirrors.md) | A mirror of 0.4.0 was fed only the first step of a package's documents |
 | [core-tls-move-leaves-mirrors-old-peers](core-tls-move-leaves-mirrors-old-peers.md) | The move to TLS left the first mirrors with `http://` peers |

@@ -18,8 +18,12 @@ know which. Every round ends in one, so the seed would need about a hash for eac
 | The client keeps the hashes up to the end of its chunk | They do not exist yet when it last calls. |
 | The seed keeps the leaf hashes of its last few chunks | It would pass the tester's script, whose log has one chunk, and fail for any member who stayed away longer. |
 | The client checks only its whole chunks, or trusts the record, or checks later | The promise is that it goes without a proof only if the record gives something up. Its newest entries are the ones that a faulty recovery would drop, and a replica could withhold the proof for ever. |
+| The trustees sign a digest of all old checkpoints, and the replica proves that the client's is among them | That proof is again a path of siblings, which the seed must hold for every round: 12 GB at two rounds a second for six years. A filter with a few bits for each can be fooled by a log key that tries many roots. |
+| The replica fetches the old hashes before it serves | It is the same outage, and newcomers would then get no answer either. |
 | The witnesses vouch that their checkpoints are consistent | Forks are checked for because a quorum of them may lie, and they keep old checkpoints only hourly. |
 
 So two promises meet: that reads need only one replica, and that a client proves each step. The client keeps the second, since a refusal is no wrong answer.
+
+A second model went over this argument after release 0.5.0, added the rows on a digest and on fetching first, and found no gap. It wrote no code.
 
 **Test.** `TestKnownIssueSeedAloneCannotLinkAnOldCheckpoint`, which is skipped while it fails.
