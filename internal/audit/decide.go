@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 )
 
@@ -57,9 +59,9 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 		decision = Keep
 	}
 	var left undated
-	find := func() []irregular {
-		var lapsed map[uint64]bool
-		lapsed, left = r.timeline.lapsed(ctx, r.Replay, since)
+	find := func() iter.Seq[irregular] {
+		var lapsed *spill.Array[bool]
+		lapsed, left = r.timeline.lapsed(ctx, r.Replay, since, a.Dir)
 		f.Irregulars.Undated = left.all
 		return findIrregular(r.Replay, since, firstNewGap(r.Replay.Gaps, f.Lost), lapsed, a.Dir)
 	}
@@ -114,14 +116,25 @@ func decisionOn(kept map[uint64]bool, all Decision) func(irregular) Decision {
 // void adds to the ruling those of all that no honest leader could have logged, and
 // returns the irregular changes as they are then. Which to take is settled here, once:
 // a change that looks irregular only when they are gone may be an honest one.
-func (a *Auditor) void(ctx context.Context, r *Result, all []irregular, kept map[uint64]bool, find func() []irregular) ([]irregular, error) {
+func (a *Auditor) void(ctx context.Context, r *Result, all iter.Seq[irregular], kept map[uint64]bool, find func() iter.Seq[irregular]) (iter.Seq[irregular], error) {
 	ruling := &r.Findings.Ruling
-	certain := slices.DeleteFunc(slices.Clone(all), func(c irregular) bool { return c.voided || c.doubtful || kept[c.index] })
+	isCertain := func(c irregular) bool { return !c.voided && !c.doubtful && !kept[c.index] }
+	var certain []irregular
+	var last uint64
+	for c := range all {
+		if !isCertain(c) {
+			continue
+		}
+		last = c.index
+		if len(certain) <= maxNamed {
+			certain = append(certain, c)
+		}
+	}
 	if len(certain) == 0 {
 		return all, nil
 	}
 	if len(certain) > maxNamed || ruling.VoidIrregular != nil {
-		return a.voidStretch(ctx, r, all, certain, find)
+		return a.voidStretch(ctx, r, rules.Stretch{First: certain[0].index, End: last + 1}, all, isCertain, find)
 	}
 	for i, c := range certain {
 		ruling.Void = append(ruling.Void, rules.Void{Index: c.index, ID: c.id})
@@ -130,30 +143,39 @@ func (a *Auditor) void(ctx context.Context, r *Result, all []irregular, kept map
 	if err := a.replayAgain(ctx, r); err != nil {
 		return nil, err
 	}
-	return append(certain, find()...), nil
+	left := find()
+	return func(yield func(irregular) bool) {
+		for _, c := range certain {
+			if !yield(c) {
+				return
+			}
+		}
+		left(yield)
+	}, nil
 }
 
 // voidStretch is void for a flood. The ruling names the stretch of the log that holds
 // it, and excepts every other change there that is irregular, or becomes so.
-func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irregular, find func() []irregular) ([]irregular, error) {
+func (a *Auditor) voidStretch(ctx context.Context, r *Result, stretch rules.Stretch, all iter.Seq[irregular], isCertain func(irregular) bool, find func() iter.Seq[irregular]) (iter.Seq[irregular], error) {
 	ruling := &r.Findings.Ruling
-	stretch := rules.Stretch{First: certain[0].index, End: certain[len(certain)-1].index + 1}
-	taken, excepted := map[uint64]bool{}, map[uint64]bool{}
+	taken, excepted := spill.NewArray[bool](a.Dir), map[uint64]bool{}
+	except := func(index uint64) {
+		if len(excepted) <= maxExcepted {
+			excepted[index] = true
+		}
+	}
 	if given := ruling.VoidIrregular; given != nil {
 		stretch.First = min(stretch.First, given.First)
 		stretch.End = max(stretch.End, given.End)
 		for _, index := range given.Except {
-			excepted[index] = true
+			except(index)
 		}
 	}
-	for _, c := range certain {
-		taken[c.index] = true
-	}
-	for _, c := range all {
-		if c.voided {
-			taken[c.index] = true
-		} else if !taken[c.index] && c.kind.IsVoidedByStretch() && stretch.Contains(c.index) {
-			excepted[c.index] = true
+	for c := range all {
+		if c.voided || isCertain(c) {
+			taken.Set(c.index, true)
+		} else if c.kind.IsVoidedByStretch() && stretch.Contains(c.index) {
+			except(c.index)
 		}
 	}
 	// Voiding some changes can make others in the stretch irregular, so it replays until none is new.
@@ -164,9 +186,9 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, all, certain []irr
 		}
 		all = find()
 		known := len(excepted)
-		for _, c := range all {
-			if c.voided && !taken[c.index] {
-				excepted[c.index] = true
+		for c := range all {
+			if c.voided && !taken.Get(c.index) {
+				except(c.index)
 			}
 		}
 		if len(excepted) == known {
@@ -205,9 +227,12 @@ func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
 }
 
 // unmatchedKeep refuses a ruling that keeps what is not an irregular change that stands.
-func unmatchedKeep(kept map[uint64]bool, all []irregular) *Refusal {
+func unmatchedKeep(kept map[uint64]bool, all iter.Seq[irregular]) *Refusal {
+	if len(kept) == 0 {
+		return nil
+	}
 	unmatched := maps.Clone(kept)
-	for _, c := range all {
+	for c := range all {
 		if !c.voided {
 			delete(unmatched, c.index)
 		}

@@ -251,18 +251,16 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 // firstIrregular returns the alarm for the first irregular change that the follower
 // has just replayed, from index first on, or nil.
 func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, first uint64) *Alarm {
-	lapsed, undated := f.witnessed().lapsed(ctx, next, first)
+	lapsed, undated := f.witnessed().lapsed(ctx, next, first, f.Dir)
 	if undated.all > 0 {
 		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated.all)
 	}
-	found := findIrregular(next, first, firstNewGap(next.Gaps, nil), lapsed, f.Dir)
-	if len(found) == 0 {
-		return nil
-	}
-	for remark := range next.Remarks(found[0].index) {
-		c := describeRemark(remark)
-		c.Irregular, c.Doubtful = found[0].kind, found[0].doubtful
-		return irregularAlarm(c)
+	for found := range findIrregular(next, first, firstNewGap(next.Gaps, nil), lapsed, f.Dir) {
+		for remark := range next.Remarks(found.index) {
+			c := describeRemark(remark)
+			c.Irregular, c.Doubtful = found.kind, found.doubtful
+			return irregularAlarm(c)
+		}
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -66,54 +67,62 @@ func firstNewGap(gaps replay.Gaps, givenUp []trust.Hole) uint64 {
 	return math.MaxUint64
 }
 
-// findIrregular returns, in order, the irregular changes from index first on. The
-// entry at index lost is the first that the replay lacked.
-func findIrregular(r *replay.Result, first, lost uint64, lapsed map[uint64]bool, scratch string) (all []irregular) {
-	doubts := verdict.Doubts{Scratch: scratch}
-	nextLine, stop := iter.Pull(r.Ledger.Lines(0))
-	defer stop()
-	var line *replay.Line
-	for remark := range r.Remarks(first) {
-		kind := remark.Irregular
-		if kind == rules.Regular && lapsed[remark.Index] {
-			kind = rules.Lapsed
-		}
-		if kind == rules.Regular && remark.Swells {
-			kind = rules.SwellsAnswers
-		}
-		if kind == rules.Regular {
-			continue
-		}
-		if all == nil { // the ledger is read only if there is something to doubt
-			line, _ = nextLine()
-		}
-		// What was skipped before a change can make an honest one look irregular.
-		for line != nil && line.Index < remark.Index {
-			if line.Code() != 0 {
-				doubts.Skipped(line.Action().Change.Op)
+// findIrregular yields, in order, the irregular changes from index first on. An intruder
+// chooses their number, so they are worked out again on each use. The entry at index
+// lost is the first that the replay lacked.
+func findIrregular(r *replay.Result, first, lost uint64, lapsed *spill.Array[bool], scratch string) iter.Seq[irregular] {
+	return func(yield func(irregular) bool) {
+		doubts := verdict.Doubts{Scratch: scratch}
+		nextLine, stop := iter.Pull(r.Ledger.Lines(0))
+		defer stop()
+		line, _ := nextLine()
+		for remark := range r.Remarks(first) {
+			kind := kindOf(remark, lapsed)
+			if kind == rules.Regular {
+				continue
 			}
-			line, _ = nextLine()
+			// What was skipped before a change can make an honest one look irregular.
+			for line != nil && line.Index < remark.Index {
+				if line.Code() != 0 {
+					doubts.Skipped(line.Action().Change.Op)
+				}
+				line, _ = nextLine()
+			}
+			if lost < remark.Index {
+				doubts.Lost()
+			}
+			a := remark.Action()
+			c := verdict.Irregular{Kind: kind, Op: a.Change.Op, Signers: a.Signers, Rival: remark.Rival}
+			if line != nil && line.Index == remark.Index {
+				c.Class = line.Class
+			}
+			op, _ := c.Op.(*entry.RecordOp)
+			found := irregular{
+				index:    remark.Index,
+				id:       a.Change.ID(),
+				kind:     kind,
+				doubtful: doubts.MayBeHonest(c),
+				voided:   remark.Voided,
+				excused:  kind == rules.PartOfName && c.Class == verdict.Dependent && op.Addresses == op.Name.Range,
+			}
+			if !yield(found) {
+				return
+			}
 		}
-		if lost < remark.Index {
-			doubts.Lost()
-		}
-		a := remark.Action()
-		c := verdict.Irregular{Kind: kind, Op: a.Change.Op, Signers: a.Signers, Rival: remark.Rival}
-		if line != nil && line.Index == remark.Index {
-			c.Class = line.Class
-		}
-		op, _ := c.Op.(*entry.RecordOp)
-		excused := kind == rules.PartOfName && c.Class == verdict.Dependent && op.Addresses == op.Name.Range
-		all = append(all, irregular{
-			index:    remark.Index,
-			id:       a.Change.ID(),
-			kind:     kind,
-			doubtful: doubts.MayBeHonest(c),
-			voided:   remark.Voided,
-			excused:  excused,
-		})
 	}
-	return all
+}
+
+// kindOf adds to the kinds that the rules define those that only an audit finds.
+func kindOf(remark *replay.Remark, lapsed *spill.Array[bool]) rules.Irregularity {
+	switch {
+	case remark.Irregular != rules.Regular:
+		return remark.Irregular
+	case remark.Expires && lapsed.Get(remark.Index):
+		return rules.Lapsed
+	case remark.Swells:
+		return rules.SwellsAnswers
+	}
+	return rules.Regular
 }
 
 // describeRemark lays out the change that a remark is about.
@@ -126,18 +135,20 @@ func describeRemark(remark *replay.Remark) Change {
 
 // listIrregular counts the changes, and describes as many as the findings hold.
 // decision gives each one's, and one of the replays must have a remark on each.
-func (f *Findings) listIrregular(all []irregular, decision func(irregular) Decision, replays ...*replay.Result) {
+func (f *Findings) listIrregular(all iter.Seq[irregular], decision func(irregular) Decision, replays ...*replay.Result) {
 	// Those that need a ruling each come first, so that no flood crowds them out.
 	var urgent, rest []irregular
-	for _, c := range all {
+	for c := range all {
 		if c.excused {
 			continue
 		}
 		f.Irregulars.count(c, decision(c))
+		list := &rest
 		if c.doubtful && decision(c) == "" {
-			urgent = append(urgent, c)
-		} else {
-			rest = append(rest, c)
+			list = &urgent
+		}
+		if len(*list) < verdict.MaxListed {
+			*list = append(*list, c)
 		}
 	}
 	listed := map[uint64]irregular{}

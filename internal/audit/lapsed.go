@@ -2,18 +2,18 @@ package audit
 
 import (
 	"context"
-	"slices"
+	"math"
 	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 )
 
 // An expiry is a transfer that had to be logged by some time.
 type expiry struct {
-	index uint64
-	op    *entry.Transfer
+	index, expires uint64
 }
 
 // witnessed is the timeline of all the witnesses, for a follower, which has no head.
@@ -25,17 +25,17 @@ func (a *Auditor) witnessed() *timeline {
 // that more answers could date.
 type undated struct{ all, unanswered int }
 
-func (u *undated) add(count int, unanswered bool) {
-	u.all += count
+func (u *undated) add(unanswered bool) {
+	u.all++
 	if unanswered {
-		u.unanswered += count
+		u.unanswered++
 	}
 }
 
-// lapsed returns the indexes, from first on, of the applied transfers that no honest witness
+// lapsed marks the indexes, from first on, of the applied transfers that no honest witness
 // is shown to have seen before they lapsed. It counts those that too few witnesses date.
-func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (lapsed map[uint64]bool, left undated) {
-	var transfers []expiry
+func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64, scratch string) (lapsed *spill.Array[bool], left undated) {
+	transfers, count := spill.NewArray[expiry](scratch), uint64(0)
 	now := time.Now()
 	for remark := range r.Remarks(first) {
 		if !remark.Expires {
@@ -43,35 +43,45 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64) (
 		}
 		op := remark.Action().Change.Op.(*entry.Transfer)
 		if rules.HasLapsed(op, now) {
-			transfers = append(transfers, expiry{remark.Index, &entry.Transfer{Expires: op.Expires}})
+			transfers.Set(count, expiry{remark.Index, op.Expires})
+			count++
 		}
 	}
 	// Time only goes forward in the log, so dating the last transfer clears all those
 	// that expire later still. Transfers logged well before they lapse cost few questions.
-	lapsed = map[uint64]bool{}
-	for len(transfers) > 0 {
-		last := transfers[len(transfers)-1].index
-		b := t.around(ctx, last)
-		when := b.period()
-		if when.After.IsZero() && when.Before.IsZero() {
-			left.add(len(transfers), t.wentUnanswered(b))
-			return lapsed, left
+	lapsed = spill.NewArray[bool](scratch)
+	var (
+		// when dates the entries from index since on, and seen is the earliest end of any such period.
+		when, seen Period
+		since      = uint64(math.MaxUint64)
+		unanswered bool
+	)
+	for ; count > 0; count-- {
+		e := transfers.Get(count - 1)
+		op := &entry.Transfer{Expires: e.expires}
+		if timingOf(op, seen) == inTime {
+			continue
 		}
-		before, _ := b.vouched(b.last)
-		transfers = slices.DeleteFunc(transfers, func(e expiry) bool {
-			switch timing := timingOf(e.op, when); {
-			case timing == inTime:
-			case e.index < before.Tree.Size:
-				return false // it is in an earlier checkpoint, which the next turn dates
-			case timing == perhapsLate:
-				lapsed[e.index] = true
-			default:
-				// Witnesses that saw the log before the transfer did not join since. If too few show
-				// it after, some are silent or lie, however many have answered.
-				left.add(1, t.wentUnanswered(b) || !when.After.IsZero())
+		if e.index < since {
+			b := t.around(ctx, e.index)
+			when, since, unanswered = b.period(), 0, t.wentUnanswered(b)
+			if !when.After.IsZero() || !when.Before.IsZero() { // or else nothing earlier is dated either
+				before, _ := b.vouched(b.last)
+				since = before.Tree.Size
 			}
-			return true
-		})
+			if !when.Before.IsZero() && (seen.Before.IsZero() || when.Before.Before(seen.Before)) {
+				seen.Before = when.Before
+			}
+		}
+		switch timingOf(op, when) {
+		case inTime:
+		case perhapsLate:
+			lapsed.Set(e.index, true)
+		case notDated:
+			// Witnesses that saw the log before the transfer did not join since. If too few show
+			// it after, some are silent or lie, however many have answered.
+			left.add(unanswered || !when.After.IsZero())
+		}
 	}
 	return lapsed, left
 }

@@ -171,6 +171,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [known-k23-frozen-audit-calls-mirrors-unread](known-k23-frozen-audit-calls-mirrors-unread.md) | After a pause of the command, an honest mirror was reported as too slow and as tainted |
 | [known-k4-wide-changes-over-many-claims](known-k4-wide-changes-over-many-claims.md) | Judging n wide changes over n forged transfers took n × n steps |
 | [known-k5-each-forgery-takes-memory](known-k5-each-forgery-takes-memory.md) | Each distinct forgery took memory in a recovery |
+| [known-k5-each-irregular-change-takes-memory](known-k5-each-irregular-change-takes-memory.md) | Each irregular change took memory in an audit |
 | [known-k5-huge-entries-take-unbounded-memory](known-k5-huge-entries-take-unbounded-memory.md) | One chunk of huge entries took several times its size in memory |
 | [known-k6-copies-wrong-by-turns](known-k6-copies-wrong-by-turns.md) | A recovery offered to give up a round of which every entry was in a source |
 | [known-k7-lying-mirror-holds-a-recovery](known-k7-lying-mirror-holds-a-recovery.md) | One mirror held a recovery by dragging a tail that only it had |
