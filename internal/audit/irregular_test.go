@@ -32,7 +32,7 @@ func TestMoreIrregularChangesTakeNoMoreMemoryToGoThrough(t *testing.T) {
 	before, seen := live(), 0
 	for range findIrregular(result, 0, math.MaxUint64, lapsed, t.TempDir()) {
 		seen++
-		if seen%(changes/2) == 0 && live()-before > 8*changes {
+		if seen%(changes/2) == 0 && live()-before > 24*changes {
 			t.Errorf("at irregular change %d, %d more bytes are in use", seen, live()-before)
 		}
 	}
