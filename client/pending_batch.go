@@ -3,18 +3,24 @@ package client
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
 )
 
-const batchExt = ".batch"
+const (
+	batchExt   = ".batch"
+	awaitedExt = ".awaited" // follows a batch's name
+)
 
 // A Batch is a note of changes that were sent together, and may yet be saved. It has
 // no documents, and is for a caller that overtakes such changes rather than resends them.
 type Batch struct {
 	Changes []*entry.Change
+	// Awaited means that a running process was still waiting for their outcome when the note was read.
+	Awaited bool
 	path    string
 }
 
@@ -27,10 +33,23 @@ func (p Pending) KeepBatch(changes []*entry.Change) (*Batch, error) {
 	return b, b.Replace(changes)
 }
 
+// Await marks the batch as Awaited until done is called, or the process dies.
+func (b *Batch) Await() (done func(), err error) {
+	lock, err := durable.LockFile(b.path + awaitedExt)
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		_ = os.Remove(b.path + awaitedExt) // one that stays is not locked, and goes with its note
+		_ = lock.Close()
+	}, nil
+}
+
 // Replace leaves only these changes in the note. With none, the note goes.
 func (b *Batch) Replace(changes []*entry.Change) error {
 	b.Changes = changes
 	if len(changes) == 0 {
+		_ = os.Remove(b.path + awaitedExt) // there is one only after a kill
 		return removeNote(b.path)
 	}
 	entries := make([][]byte, len(changes))
@@ -56,7 +75,7 @@ func (p Pending) Batches() (batches []*Batch, err error) {
 			return nil, fmt.Errorf("reading a note of changes whose outcome is unknown: %w; if it is damaged, remove it", err)
 		}
 		if len(changes) > 0 {
-			batches = append(batches, &Batch{changes, path})
+			batches = append(batches, &Batch{Changes: changes, Awaited: durable.IsLocked(path + awaitedExt), path: path})
 		}
 	}
 	return batches, nil

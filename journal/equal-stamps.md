@@ -24,3 +24,14 @@ The run reads the record again. The creation then has sequence number 2 at the p
 a refused rival of a creation failed the run, and only the newest of several noted creations was forgotten.
 
 A run after status 3 may log one more change for each late step. Restoring takes two more rounds, and signs the fields that it repeats.
+
+## Second design: sign nothing that was only read
+
+A tester showed that both a restoration and a rival signed values that the run had only read. A thief's value then [survived a recovery](bugs/restore-signs-a-forged-field.md) under the member's key.
+
+- Rivals of edits are gone. The leader refuses an edit as a `conflict` once anyone has written the record from a later head, so a marker does keep it out, whichever key signs.
+  The objection above holds only while the head has not moved, and a second marker meets it. Markers go last, at the latest head. A leader of 0.4.0 lacks that check for a key's own writes.
+- A restoration has the row's fields alone, and is refused if that would remove another.
+- Rivals remain for creations, where they sign no value. Each noted stamp gets its own, in order.
+
+The random test passed 3,000 seeds once with this design.

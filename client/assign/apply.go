@@ -34,8 +34,8 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*receipt.Receipt) error, keys ...*sig.PrivateKey) ([]client.Result, error) {
 	results := make([]client.Result, len(p.Steps))
 	changes := make([]*client.Change, len(p.Steps))
-	saved := map[*entry.RecordOp]bool{} // of the special steps
-	var parts errgroup.Group            // whose first error is kept for the last Wait
+	outcomes := map[*entry.RecordOp]error{} // of the special steps
+	var parts errgroup.Group                // whose first error is kept for the last Wait
 	parts.SetLimit(inFlight)
 	for first := 0; first < len(p.Steps); {
 		end, alone := p.part(first)
@@ -44,7 +44,7 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 		}
 		var sending []int
 		for i := first; i < end; i++ {
-			changes[i], results[i].Err = p.draft(ctx, c, p.Steps[i].Op, saved)
+			changes[i], results[i].Err = p.draft(ctx, c, p.Steps[i].Op, outcomes)
 			if results[i].Err == nil {
 				sending = append(sending, i)
 			}
@@ -65,8 +65,11 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 		})
 		if alone {
 			_ = parts.Wait()
-			for _, i := range sending {
-				saved[p.Steps[i].Op] = results[i].Err == nil
+			for i := first; i < end; i++ {
+				if changes[i] != nil && isTurnedDown(results[i].Err) && p.leavesUnguarded(ctx, c, p.Steps[i].Op, changes[i].Change) {
+					results[i].Err = &client.RefusedError{Reason: "it keeps nothing out, since it was " + results[i].Err.Error(), Temporary: true}
+				}
+				outcomes[p.Steps[i].Op] = results[i].Err
 			}
 		}
 		first = end
@@ -81,21 +84,42 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 	return results, err
 }
 
-// draft returns the change for a step, or why it must not be sent.
-func (p *Plan) draft(ctx context.Context, c *client.Client, op *entry.RecordOp, saved map[*entry.RecordOp]bool) (*client.Change, error) {
-	change := c.DraftAt(p.head, op)
+// draft returns the change for a step, or why it must not be sent. settled has the errors of the special steps so far.
+func (p *Plan) draft(ctx context.Context, c *client.Client, op *entry.RecordOp, settled map[*entry.RecordOp]error) (*client.Change, error) {
 	how, isSpecial := p.special[op]
 	if !isSpecial {
-		return change, nil
+		return c.DraftAt(p.head, op), nil
 	}
+	if how.refusal != nil {
+		return nil, how.refusal
+	}
+	for _, earlier := range how.needs {
+		if err := p.checkNeeded(ctx, c, op, earlier, settled[earlier]); err != nil {
+			return nil, err
+		}
+	}
+	if how.isMarker {
+		return c.DraftAt(c.Head(), op), nil
+	}
+	change := c.DraftAt(p.head, op)
 	change.Stamp = how.stamp
-	if slices.ContainsFunc(how.needs, func(earlier *entry.RecordOp) bool { return !saved[earlier] }) {
-		return nil, &client.RefusedError{Reason: "it was not sent, since a change that it needs is not saved"}
-	}
-	if how.repeats {
-		return change, checkRepeated(ctx, c, op)
+	if how.replaces != nil {
+		return change, checkUnchanged(ctx, c, op, how.replaces)
 	}
 	return change, nil
+}
+
+// checkNeeded fails if op must not follow an earlier step that ended with err.
+func (p *Plan) checkNeeded(ctx context.Context, c *client.Client, op, earlier *entry.RecordOp, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case !isTurnedDown(err):
+		return notSent("a change that it needs is not saved")
+	case p.special[earlier].rivalOf != nil && p.special[op].rivalOf != nil:
+		return checkAbsent(ctx, c, op)
+	}
+	return &client.RefusedError{Reason: "it was not sent, since a change that it needs is not saved"}
 }
 
 func notSent(why string) error {
@@ -113,10 +137,15 @@ func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change
 		noted[i] = change.Change
 	}
 	batch, err := c.Pending().KeepBatch(noted)
+	var done func()
+	if err == nil {
+		done, err = batch.Await()
+	}
 	if err != nil {
 		refusal := notSent("it could not be noted first: " + err.Error())
 		return slices.Repeat([]client.Result{{Err: refusal}}, len(changes)), nil
 	}
+	defer done()
 	results := c.SubmitMany(ctx, changes)
 	if keep != nil {
 		var receipts []*receipt.Receipt
@@ -142,13 +171,16 @@ func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change
 // if it deletes what the step before it creates. Special steps go alone too, and apart from those that they need.
 func (p *Plan) part(first int) (end int, alone bool) {
 	size := 0
-	opening, alone := p.special[p.Steps[first].Op]
+	_, alone = p.special[p.Steps[first].Op]
 	special := alone
+	included := map[*entry.RecordOp]bool{}
 	for end = first; end < len(p.Steps) && end-first < api.MaxBulkChanges && size < partBytes; end++ {
 		op := p.Steps[end].Op
-		if how, isSpecial := p.special[op]; isSpecial != special || (len(how.needs) > 0) != (len(opening.needs) > 0) {
+		how, isSpecial := p.special[op]
+		if isSpecial != special || slices.ContainsFunc(how.needs, func(needed *entry.RecordOp) bool { return included[needed] }) {
 			break
 		}
+		included[op] = true
 		size += len(op.Fields)
 		again := end > 0 && p.Steps[end-1].Op.Name == op.Name && p.Steps[end-1].Op.Addresses == op.Addresses
 		alone = alone || again || p.reshaped[op.Name] ||

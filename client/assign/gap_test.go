@@ -6,7 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
@@ -21,18 +23,18 @@ func (s *syncer) field(at, name string) string {
 func TestSyncRestoresALostPart(t *testing.T) {
 	t.Parallel()
 	s := newSyncer(t)
-	s.change(entry.CodeCreateRecord, whole, whole, entry.Fields{}.With("remarks", "no column"))
+	s.change(entry.CodeCreateRecord, whole, whole, entry.Fields{}.With("descr", "old"))
 	s.lose(whole, upper)
 	s.match(Options{}, whole)
-	if name, remarks := s.field("10.1.0.129", "netname"), s.field("10.1.0.129", "remarks"); name != "A" || remarks != "no column" {
-		t.Errorf("the restored part has netname %q and remarks %q", name, remarks)
+	if name, descr := s.field("10.1.0.129", "netname"), s.field("10.1.0.1", "descr"); name != "A" || descr != "a" {
+		t.Errorf("the restored record has netname %q and descr %q", name, descr)
 	}
 }
 
 // Each write is drafted before the sync's head or at it, and arrives after each of the sync's requests in turn.
 func TestRestoringWipesNoSavedEdit(t *testing.T) {
 	for _, draftedEarlier := range []bool{false, true} {
-		for request := range 3 {
+		for request := range 2 {
 			t.Run(fmt.Sprint(draftedEarlier, request), func(t *testing.T) {
 				t.Parallel()
 				s := newSyncer(t)
@@ -164,4 +166,48 @@ func TestRowAcrossASharedRecordStopsTheSync(t *testing.T) {
 	if _, err := s.compare(rowsOf(lower), Options{}); err == nil {
 		t.Error("a row that partly overlaps the record is taken")
 	}
+}
+
+func TestPruningDeletesNoListedRecordThatAnyOfSeveralRunsSaved(t *testing.T) {
+	for late := range 2 {
+		for request := range 4 {
+			t.Run(fmt.Sprint(late, request), func(t *testing.T) {
+				t.Parallel()
+				s := newSyncer(t)
+				s.change(entry.CodeCreateRecord, whole, whole, entry.NewFields(map[string]string{"netname": "A", "descr": "a"}))
+				s.split(whole, lower)
+				var creations []server.Submission
+				for range 2 {
+					s.delay(s.plan(rowsOf(whole, lower), Options{}))
+					creations = append(creations, s.slow.held[len(s.slow.held)-1])
+				}
+				plan := s.plan(rowsOf(lower), Options{Prune: true})
+				sent, saved := 0, false
+				plan.Apply(t.Context(), s.through(func() {
+					if sent++; sent == request+1 {
+						saved = s.r.Submit(t.Context(), creations[late:late+1])[0].Outcome == api.Saved
+					}
+				}), trusttest.Key("ALICE"))
+				listed := must(number.Parse(lower))
+				pieces := must(s.c.Assignments(t.Context(), listed))
+				kept := slices.ContainsFunc(pieces, func(piece state.Record) bool { return piece.Name.Range == listed })
+				whole := slices.ContainsFunc(pieces, func(piece state.Record) bool { return piece.Name.Range == listed && piece.Fields["netname"] == "A" })
+				if kept != saved || whole != saved || request == 0 && !saved {
+					t.Errorf("the late creation was saved: %t; the sync left %+v", saved, pieces)
+				}
+			})
+		}
+	}
+}
+
+func TestSyncRestoresUnlikePartsAroundAnotherRecord(t *testing.T) {
+	t.Parallel()
+	const middle = "10.1.0.32-10.1.0.223"
+	s := newSyncer(t)
+	s.create(whole)
+	s.lose(whole, "10.1.0.0/26")
+	s.lose(whole, "10.1.0.192/26")
+	s.change(entry.CodeEditRecord, whole, "10.1.0.64/26", entry.Fields{}.With("descr", "unlike"))
+	s.create(middle)
+	s.match(Options{}, whole, middle)
 }

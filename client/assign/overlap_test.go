@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server"
@@ -21,11 +22,12 @@ type syncer struct {
 	holder     entry.HolderID
 	c, delayed *client.Client
 	slow       *delayer
+	memory     string
 }
 
 func newSyncer(t *testing.T) *syncer {
 	r, memory := servertest.New(t), t.TempDir()
-	s := &syncer{t: t, r: r, holder: r.Member("ALICE", "10.1.0.0/16"), slow: &delayer{Registry: r}}
+	s := &syncer{t: t, r: r, holder: r.Member("ALICE", "10.1.0.0/16"), slow: &delayer{Registry: r}, memory: memory}
 	s.c = must(client.New(r.Trust, client.Options{Dir: memory, Replicas: []string{r.URL()}}))
 	s.delayed = must(client.New(r.Trust, client.Options{Dir: memory, Replicas: []string{servertest.Serve(t, s.slow, server.Config{})}, Timeout: time.Second}))
 	t.Cleanup(func() {
@@ -52,7 +54,9 @@ func (s *syncer) plan(rows string, options Options) *Plan {
 func (s *syncer) apply(p *Plan) {
 	s.t.Helper()
 	for i, result := range p.Apply(s.t.Context(), s.c, trusttest.Key("ALICE")) {
-		if p.Steps[i].Failed(result) {
+		step := p.Steps[i]
+		excused := step.Precaution && client.OutcomeOf(result.Err) == api.Refused
+		if result.Err != nil && !excused || step.Failed(result) {
 			s.t.Fatalf("%s: %v", p.Steps[i].Op, result.Err)
 		}
 	}

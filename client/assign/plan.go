@@ -20,7 +20,7 @@ type Plan struct {
 	Unchanged int
 	// Unlisted are the assignments that the file lacks, and that are kept.
 	Unlisted []entry.Name
-	// Public are the fields that the steps write, apart from those that they only repeat.
+	// Public are the fields that the steps write.
 	Public []PublicField
 
 	// head is from before anything was read, so that the leader refuses to
@@ -39,12 +39,16 @@ type Plan struct {
 // A special step is signed with a stamp of the plan's choosing, and is settled before the steps after it.
 type special struct {
 	stamp entry.Stamp
+	// isMarker means that the step changes nothing. It is drafted at the latest head, and not with stamp.
+	isMarker bool
 	// needs are earlier steps. Unless all are saved, this one is not sent.
 	needs []*entry.RecordOp
-	// repeats means that the step writes again the fields that were read.
-	repeats bool
-	// rivalOf are noted steps. Whatever keeps this one out keeps them out too, if they have the same signers.
+	// replaces are the pieces that the step writes over, as they were read.
+	replaces []state.Record
+	// rivalOf are noted creations with the same stamp. Whatever keeps this step out keeps them out too, if they have the same signers.
 	rivalOf []noted
+	// refusal says why the step cannot be sent.
+	refusal error
 }
 
 // A Step is one change, and the line that asks for it, or 0 if the file does not list its assignment.
@@ -57,7 +61,7 @@ type Step struct {
 }
 
 // Failed reports whether a step's result leaves work for another run.
-// A precaution that the leader turns down does not: another change was there first.
+// A precaution that is refused for good does not: the change that it was to keep out was there first.
 func (s Step) Failed(r client.Result) bool {
 	return r.Err != nil && (!s.Precaution || !isTurnedDown(r.Err))
 }
@@ -130,13 +134,13 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 
 	plan.prune(found)
-	plan.restoreAll(found, rows)
+	plan.restoreAll(found, rows, options)
 	edits := plan.edits(found, rows, sent, options)
-	plan.guard(sent, found.kept(rows), edits)
 	if options.Prune {
 		plan.overtakeCreations(sent, sent.unwanted(held, existing, rows, found), found)
 	}
 	plan.Steps = append(plan.Steps, edits...)
+	plan.guard(sent, found.kept(rows), edits)
 	return plan, nil
 }
 

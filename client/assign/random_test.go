@@ -1,9 +1,11 @@
 package assign
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,12 +25,22 @@ func TestNoLateStepChangesWhatAPruningSyncLeft(t *testing.T) {
 			t.Parallel()
 			s, random := newSyncer(t), rand.New(rand.NewPCG(seed, 0))
 			pick := func(from ...string) string { return from[random.IntN(len(from))] }
-			draw := func() (string, Options) {
+			drawAny := func() (string, Options) {
 				var file strings.Builder
 				for _, i := range random.Perm(len(ranges))[:1+random.IntN(len(ranges))] {
 					fmt.Fprintf(&file, "%s,%s,%s\n", ranges[i], pick("", "A", "B"), pick("", "a", "b"))
 				}
 				return file.String(), Options{Prune: true, EmptyCells: EmptyCells(pick("keep", "remove"))}
+			}
+			// A file that would restore a record without one of its fields is rightly refused.
+			draw := func() (string, Options) {
+				for {
+					file, options := drawAny()
+					steps := slices.Collect(maps.Values(s.plan(file, options).special))
+					if !slices.ContainsFunc(steps, func(how special) bool { return how.refusal != nil }) {
+						return file, options
+					}
+				}
 			}
 			s.create(whole)
 			if random.IntN(2) == 0 {
@@ -66,17 +78,18 @@ func TestNoLateStepChangesWhatAPruningSyncLeft(t *testing.T) {
 
 // abandon notes and returns the steps of a plan, as a run that is killed leaves them. Some are saved.
 func (s *syncer) abandon(p *Plan, random *rand.Rand) (sent []server.Submission) {
-	saved := map[*entry.RecordOp]bool{}
+	outcomes := map[*entry.RecordOp]error{}
 	for _, step := range p.Steps {
-		change, err := p.draft(s.t.Context(), s.c, step.Op, saved)
+		change, err := p.draft(s.t.Context(), s.c, step.Op, outcomes)
+		outcomes[step.Op] = context.DeadlineExceeded
 		if err != nil {
 			continue
 		}
 		change.Sign(trusttest.Key("ALICE"))
 		must(s.c.Pending().KeepBatch([]*entry.Change{change.Change}))
 		sent = append(sent, server.Submission{Change: change.Change})
-		if random.IntN(3) == 0 {
-			saved[step.Op] = s.r.Submit(s.t.Context(), sent[len(sent)-1:])[0].Outcome == api.Saved
+		if random.IntN(3) == 0 && s.r.Submit(s.t.Context(), sent[len(sent)-1:])[0].Outcome == api.Saved {
+			outcomes[step.Op] = nil
 		}
 	}
 	return sent

@@ -13,71 +13,68 @@ import (
 )
 
 // The leader takes a creation at part of a name only if it covers some of the record. So to restore
-// a lost part is to write again what was read, and that must not wipe a write that the plan missed:
+// a lost part is to create the record again. That has the row's fields and no others: a value that
+// was only read may be a thief's, and would survive a recovery under the member's signature.
+// Nor may it wipe a write that the plan missed:
 //
 //  1. A marker goes first. From then on the leader refuses every write drafted at an earlier head.
 //  2. The record is read again, for those that were saved before the marker.
 //  3. The creation has the lowest stamp of its head, so every other write outranks it.
 
 // restoreAll plans to make whole each listed record that has lost a part, and updates found to match.
-func (p *Plan) restoreAll(found matching, rows []Row) {
+func (p *Plan) restoreAll(found matching, rows []Row, options Options) {
 	first := len(p.Steps)
 	// A record may nest only in the whole of another, so the outer one comes first.
 	for _, row := range slices.SortedFunc(slices.Values(rows), func(a, b Row) int { return a.Range.Compare(b.Range) }) {
 		if pieces := found.pieces[row.Range]; len(pieces) > 0 && len(gapsIn(row.Range, pieces)) > 0 {
-			found.pieces[row.Range] = p.restore(row, pieces)
+			found.pieces[row.Range] = p.restore(row, options.selectFields(row), pieces)
 		}
 	}
 	// All the markers go first, so that they share a round.
 	slices.SortStableFunc(p.Steps[first:], func(a, b Step) int { return min(len(p.special[a.Op].needs), 1) - min(len(p.special[b.Op].needs), 1) })
 }
 
-// restore plans the creations that make a row's record whole, and returns the pieces that they leave.
-// A lost part takes the fields of the piece beside it.
-func (p *Plan) restore(row Row, pieces []state.Record) (whole []state.Record) {
+// restore plans the creation that makes a row's record whole, and returns the pieces that it leaves.
+func (p *Plan) restore(row Row, want map[string]string, pieces []state.Record) []state.Record {
 	p.restored[row.name()] = true
-	pieces = slices.SortedFunc(slices.Values(pieces), func(a, b state.Record) int { return a.Range.Compare(b.Range) })
-	// Pieces that are alike become one. If all are, the record never has an extent that might not nest.
-	for i, piece := range pieces {
-		grown := piece
-		if i == 0 {
-			grown.Range.First = row.Range.First
-		}
-		grown.Range.Last = row.Range.Last
-		if i+1 < len(pieces) {
-			grown.Range.Last = pieces[i+1].Range.First.Prev()
-		}
-		if last := len(whole) - 1; last >= 0 && maps.Equal(whole[last].Fields, piece.Fields) {
-			whole[last].Range.Last = grown.Range.Last
-			continue
-		}
-		whole = append(whole, grown)
+	fields := differences(nil, want)
+	if name, ok := unlistedField(pieces, want); ok {
+		p.addSpecial(row.Line, entry.CodeCreateRecord, row.name(), row.Range, fields, special{refusal: &client.RefusedError{
+			Reason: fmt.Sprintf("the record has lost a part, and making it whole would remove its field %q; give that a column and a value, or use record create --replace", name),
+		}})
+		return pieces
 	}
-	for _, grown := range whole {
-		if len(gapsIn(grown.Range, pieces)) == 0 {
-			continue
-		}
-		var markers []*entry.RecordOp
-		for _, piece := range pieces {
-			if piece.Range.Overlaps(grown.Range) {
-				markers = append(markers, p.addSpecial(row.Line, entry.CodeEditRecord, row.name(), piece.Range, marker(piece),
-					special{stamp: entry.Stamp{Seen: p.head.Tree.Size, Seq: 1}}))
-			}
-		}
-		p.addSpecial(row.Line, entry.CodeCreateRecord, row.name(), grown.Range, grown.Fields,
-			special{stamp: entry.Stamp{Seen: p.head.Tree.Size, Seq: 2}, needs: markers, repeats: true})
+	var markers []*entry.RecordOp
+	for _, piece := range pieces {
+		markers = append(markers, p.addSpecial(row.Line, entry.CodeEditRecord, row.name(), piece.Range, marker(piece),
+			special{stamp: entry.Stamp{Seen: p.head.Tree.Size, Seq: 1}}))
 	}
-	return whole
+	p.addSpecial(row.Line, entry.CodeCreateRecord, row.name(), row.Range, fields,
+		special{stamp: entry.Stamp{Seen: p.head.Tree.Size, Seq: 2}, needs: markers, replaces: pieces})
+	return []state.Record{{Name: row.name(), Range: row.Range, Fields: fields}}
 }
 
-// checkRepeated fails if a creation would change a field of the record that it restores.
-func checkRepeated(ctx context.Context, c *client.Client, op *entry.RecordOp) error {
+// unlistedField returns a field of the pieces that a row neither sets nor removes.
+func unlistedField(pieces []state.Record, want map[string]string) (string, bool) {
+	for _, piece := range pieces {
+		for _, name := range slices.Sorted(maps.Keys(piece.Fields)) {
+			if _, listed := want[name]; !listed {
+				return name, true
+			}
+		}
+	}
+	return "", false
+}
+
+// checkUnchanged fails if the record that op creates again no longer has the fields that were read.
+func checkUnchanged(ctx context.Context, c *client.Client, op *entry.RecordOp, read []state.Record) error {
 	pieces, err := c.Assignments(ctx, op.Addresses)
 	if err != nil {
 		return notSent(fmt.Sprintf("the record could not be read again: %v", err))
 	}
 	for _, piece := range pieces {
-		if piece.Name == op.Name && !maps.Equal(piece.Fields, op.Fields.Map()) {
+		alike := slices.DeleteFunc(slices.Clone(read), func(was state.Record) bool { return !maps.Equal(was.Fields, piece.Fields) })
+		if piece.Name == op.Name && len(gapsIn(piece.Range, alike)) > 0 && !maps.Equal(piece.Fields, op.Fields.Map()) {
 			return notSent(fmt.Sprintf("entry %d changed the record after it was read", piece.Index))
 		}
 	}

@@ -1,24 +1,33 @@
 package assign
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
 
 // An unsettled step may also change what the file only keeps: an unlisted assignment, or a field with
-// an empty cell. Writing that again with a new stamp would undo whatever is saved in the meantime.
-// So against a deletion or a creation the plan sends a marker, which is an edit that changes nothing.
-// Against an edit it sends a rival, which writes the present value under the edit's own stamp:
-// the leader takes whichever of the two comes first, and every later write outranks both.
+// an empty cell. Writing that again would undo whatever is saved in the meantime, and would sign a
+// value that may be forged. So the plan sends a marker, which is an edit that changes nothing.
+// It outranks an earlier deletion or creation. After it the leader also refuses, as a conflict,
+// every edit that was drafted at an earlier head.
 
 // markerField is the field that a step removes when it must leave a stamp and change nothing.
 const markerField = "sync-marker"
 
+// marker returns the removal of a field that the piece lacks.
 func marker(piece state.Record) map[string]string {
-	return map[string]string{markerField: piece.Fields[markerField]}
+	name := markerField
+	for n := 2; piece.Fields[name] != ""; n++ {
+		name = fmt.Sprintf("%s-%d", markerField, n)
+	}
+	return map[string]string{name: ""}
 }
 
 // A kept piece stays in the registry. Its columns are those of the row that lists it, if one does.
@@ -27,8 +36,8 @@ type kept struct {
 	row Row
 }
 
-// guard plans a step against each unsettled one that would change a kept piece, and that none of the
-// coming steps outranks. Rivals go first, and in the order of their stamps, or they would be outranked.
+// guard plans a marker against each unsettled step that would change a kept piece, and that none of the coming
+// steps outranks. Markers go last, since they would keep out the plan's own steps too.
 func (p *Plan) guard(sent unsettled, pieces []kept, coming []Step) {
 	byRecord := map[entry.Name][]kept{}
 	for _, piece := range pieces {
@@ -40,33 +49,38 @@ func (p *Plan) guard(sent unsettled, pieces []kept, coming []Step) {
 	for _, step := range coming {
 		overtaking[step.Op.Name] = append(overtaking[step.Op.Name], step.Op)
 	}
-	var markers []Step
+	var again []Step
 	for _, name := range slices.SortedFunc(maps.Keys(byRecord), entry.Name.Compare) {
 		for _, late := range sent[name] {
 			if slices.ContainsFunc(overtaking[name], func(op *entry.RecordOp) bool { return outranks(op, late.op) }) {
 				continue
 			}
-			piece, fields := threatened(late.op, byRecord[name])
-			if fields == nil {
+			piece, ok := threatened(late, byRecord[name])
+			if !ok {
 				continue
 			}
 			at, _ := piece.Range.Intersect(late.op.Addresses)
-			step := p.step(piece.row.Line, entry.CodeEditRecord, name, at, fields)
-			if late.op.Action == entry.CodeEditRecord {
-				step.Precaution = true
-				p.Steps, p.special[step.Op] = append(p.Steps, step), special{stamp: late.Stamp, rivalOf: []noted{late}}
-				continue
+			step := p.markerStep(piece, at)
+			p.Steps, overtaking[name] = append(p.Steps, step), append(overtaking[name], step.Op)
+			// The head may still be that of the late edit. The first marker then moves it on for a second.
+			if late.op.Action == entry.CodeEditRecord && late.Stamp.Seen >= p.head.Tree.Size {
+				again = append(again, p.markerStep(piece, at, step.Op))
 			}
-			step.Precaution = piece.row.Line == 0
-			markers, overtaking[name] = append(markers, step), append(overtaking[name], step.Op)
 		}
 	}
-	p.Steps = append(p.Steps, markers...)
+	p.Steps = append(p.Steps, again...)
 }
 
-// threatened returns a piece of op's record that op would change, and the fields
-// of an edit that keeps op out. They are nil if op changes nothing that is kept.
-func threatened(op *entry.RecordOp, pieces []kept) (kept, map[string]string) {
+func (p *Plan) markerStep(piece kept, at number.Range, needs ...*entry.RecordOp) Step {
+	step := p.step(piece.row.Line, entry.CodeEditRecord, piece.Name, at, marker(piece.Record))
+	step.Precaution, p.special[step.Op] = true, special{isMarker: true, needs: needs}
+	return step
+}
+
+// threatened returns a kept piece that a late step would change. An edit that its run is still waiting
+// for counts only against the row's columns, so that files for other rows or columns can be synced side by side.
+func threatened(late noted, pieces []kept) (kept, bool) {
+	op := late.op
 	var live []state.Record
 	for _, piece := range pieces {
 		live = append(live, piece.Record)
@@ -79,28 +93,67 @@ func threatened(op *entry.RecordOp, pieces []kept) (kept, map[string]string) {
 		}
 		if op.Action != entry.CodeEditRecord {
 			if op.Action == entry.CodeDeleteRecord || regrows || !maps.Equal(piece.Fields, sent) {
-				return piece, marker(piece.Record)
+				return piece, true
 			}
 			continue
 		}
-		for _, name := range slices.Sorted(maps.Keys(differences(piece.Fields, sent))) {
-			if _, isColumn := piece.row.Fields[name]; isColumn {
-				return piece, map[string]string{name: piece.Fields[name]}
+		for name := range differences(piece.Fields, sent) {
+			if _, isColumn := piece.row.Fields[name]; isColumn || !late.awaited {
+				return piece, true
 			}
 		}
 	}
-	return kept{}, nil
+	return kept{}, false
 }
 
-// rivalCreation keeps unsettled creations from making a second record where a row lists a piece
-// of another. The deletion waits for the rival, so it never takes a record that the newest of them made.
-func (p *Plan) rivalCreation(creations []noted) {
-	newest := creations[len(creations)-1]
-	name, next := newest.op.Name, newest.Stamp
-	next.Seq++
-	rival := p.addSpecial(0, entry.CodeCreateRecord, name, name.Range, marker(state.Record{}), special{stamp: newest.Stamp, rivalOf: creations})
-	p.addSpecial(0, entry.CodeDeleteRecord, name, name.Range, nil, special{stamp: next, needs: []*entry.RecordOp{rival}})
-	for i := len(p.Steps) - 2; i < len(p.Steps); i++ {
+// rivalCreations keeps unsettled creations from making a second record where a row lists a piece of another.
+// Each gets a rival under its own stamp, of which the leader takes whichever comes first. The rivals go
+// one at a time and the deletion waits for the last, so it never takes a record that one of the creations made.
+func (p *Plan) rivalCreations(creations []noted) {
+	first, name := len(p.Steps), creations[0].op.Name
+	var before []*entry.RecordOp
+	var stamp entry.Stamp
+	for len(creations) > 0 {
+		stamp = creations[0].Stamp
+		equal := 1
+		for equal < len(creations) && creations[equal].Stamp == stamp {
+			equal++
+		}
+		rival := p.addSpecial(0, entry.CodeCreateRecord, name, name.Range, marker(state.Record{}), special{stamp: stamp, rivalOf: creations[:equal], needs: before})
+		before, creations = []*entry.RecordOp{rival}, creations[equal:]
+	}
+	stamp.Seq++
+	p.addSpecial(0, entry.CodeDeleteRecord, name, name.Range, nil, special{stamp: stamp, needs: before})
+	for i := first; i < len(p.Steps); i++ {
 		p.Steps[i].Precaution = true
 	}
+}
+
+// leavesUnguarded reports whether the late step may still land, although the leader turned its precaution down.
+func (p *Plan) leavesUnguarded(ctx context.Context, c *client.Client, op *entry.RecordOp, sent *entry.Change) bool {
+	how := p.special[op]
+	if !how.isMarker && !slices.ContainsFunc(how.rivalOf, func(late noted) bool { return !haveSameSigners(sent, late.Change) }) {
+		return false
+	}
+	// A marker is needless once its piece is gone, and a rival once the record is there.
+	live, err := isLive(ctx, c, op)
+	return err != nil || live == how.isMarker
+}
+
+// checkAbsent fails if a rival's record exists. Once the rival before it is turned down, that tells whether a late creation was saved.
+func checkAbsent(ctx context.Context, c *client.Client, rival *entry.RecordOp) error {
+	live, err := isLive(ctx, c, rival)
+	if err != nil {
+		return notSent(fmt.Sprintf("the record could not be read again: %v", err))
+	}
+	if live {
+		return &client.RefusedError{Reason: "it was not sent, since an earlier run's change has created the record"}
+	}
+	return nil
+}
+
+// isLive reports whether op's record exists at any of op's numbers.
+func isLive(ctx context.Context, c *client.Client, op *entry.RecordOp) (bool, error) {
+	pieces, err := c.Assignments(ctx, op.Addresses)
+	return slices.ContainsFunc(pieces, func(piece state.Record) bool { return piece.Name == op.Name }), err
 }

@@ -38,14 +38,23 @@ func (s *syncer) match(options Options, ranges ...string) {
 	}
 }
 
-func TestRepeatedFieldStopsNoSync(t *testing.T) {
+func TestRestoringNamesTheFieldThatItWouldRemoveAndStopsNoOtherRow(t *testing.T) {
 	t.Parallel()
 	s := newSyncer(t)
 	s.change(entry.CodeCreateRecord, whole, whole, entry.Fields{}.With("e-mail", "noc@example.net"))
 	s.lose(whole, "10.1.0.128/25")
-	s.match(Options{}, whole)
-	if got := s.field("10.1.0.1", "e-mail"); got != "noc@example.net" {
-		t.Errorf("the field with no column is %q", got)
+	plan := s.plan(rowsOf(whole)+rowB, Options{})
+	var failures []error
+	for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
+		if plan.Steps[i].Failed(result) {
+			failures = append(failures, result.Err)
+		}
+	}
+	if len(failures) != 1 || !strings.Contains(failures[0].Error(), `"e-mail"`) {
+		t.Errorf("the failures are %v", failures)
+	}
+	if s.field("10.1.0.1", "e-mail") != "noc@example.net" || s.field("10.1.0.1", "netname") != "A" || s.field("10.1.1.1", "netname") != "B" {
+		t.Errorf("the sync left %q", s.records())
 	}
 }
 

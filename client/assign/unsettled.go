@@ -20,6 +20,8 @@ import (
 type noted struct {
 	*entry.Change
 	op *entry.RecordOp
+	// awaited means that the run which sent it is still going.
+	awaited bool
 }
 
 // unsettled holds the noted steps by their record, in the order of their stamps.
@@ -37,7 +39,7 @@ func (p *Plan) readUnsettled(c *client.Client, holder entry.HolderID) (unsettled
 		p.earlier = append(p.earlier, batch)
 		for _, change := range batch.Changes {
 			if op, ok := change.Op.(*entry.RecordOp); ok && change.Context == context && !p.hasExpired(change) {
-				steps[op.Name] = append(steps[op.Name], noted{change, op})
+				steps[op.Name] = append(steps[op.Name], noted{change, op, batch.Awaited})
 			}
 		}
 	}
@@ -61,10 +63,10 @@ func (p *Plan) forgetOvertaken(changes []*client.Change, results []client.Result
 	lost := map[*entry.Change]bool{}
 	for i, step := range p.Steps {
 		if results[i].Err == nil {
-			saved[step.Op.Name] = append(saved[step.Op.Name], noted{changes[i].Change, step.Op})
+			saved[step.Op.Name] = append(saved[step.Op.Name], noted{Change: changes[i].Change, op: step.Op})
 		}
 		for _, late := range p.special[step.Op].rivalOf {
-			if isTurnedDown(results[i].Err) && haveSameSigners(changes[i].Change, late.Change) {
+			if changes[i] != nil && isTurnedDown(results[i].Err) && haveSameSigners(changes[i].Change, late.Change) {
 				lost[late.Change] = true
 			}
 		}
@@ -72,8 +74,16 @@ func (p *Plan) forgetOvertaken(changes []*client.Change, results []client.Result
 	p.forget(func(change *entry.Change) bool {
 		op, ok := change.Op.(*entry.RecordOp)
 		return !ok || p.hasExpired(change) || lost[change] ||
-			slices.ContainsFunc(saved[op.Name], func(later noted) bool { return !later.Stamp.Less(change.Stamp) && outranks(later.op, op) })
+			slices.ContainsFunc(saved[op.Name], func(later noted) bool { return keepsOut(later, noted{Change: change, op: op}) })
 	})
+}
+
+// keepsOut reports whether a saved step makes the leader refuse another to the same record.
+func keepsOut(saved, late noted) bool {
+	if late.op.Action == entry.CodeEditRecord && saved.Stamp.Seen > late.Stamp.Seen {
+		return saved.op.Addresses.Overlaps(late.op.Addresses)
+	}
+	return !saved.Stamp.Less(late.Stamp) && outranks(saved.op, late.op)
 }
 
 func isTurnedDown(err error) bool {
@@ -180,6 +190,6 @@ func (p *Plan) overtakeCreations(sent unsettled, names []entry.Name, found match
 			continue
 		}
 		// A row has this range, so the record is not to be pruned if it is saved first.
-		p.rivalCreation(slices.DeleteFunc(slices.Clone(sent[name]), func(n noted) bool { return !n.createsRecord() }))
+		p.rivalCreations(slices.DeleteFunc(slices.Clone(sent[name]), func(n noted) bool { return !n.createsRecord() }))
 	}
 }
