@@ -183,6 +183,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [known-void-flag-overrides-except](known-void-flag-overrides-except.md) | `--irregular void` voided a change that the ruling excepted |
 | [known-withheld-silent-with-a-mirror-down](known-withheld-silent-with-a-mirror-down.md) | With one mirror down, the monitor never raised `withheld` |
 | [last-replica-two-rounds-behind-refuses-reads](last-replica-two-rounds-behind-refuses-reads.md) | A restarted replica that cannot catch up answers no read |
+| [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
 | [lead-enrolment-above-its-contacts](lead-enrolment-above-its-contacts.md) | The leader saved an enrolment whose threshold nobody could meet |
 | [lead-history-misses-a-fork](lead-history-misses-a-fork.md) | `history` took a fork of the same size for a bad proof |
@@ -314,6 +315,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [recovery-takes-a-key-that-the-intruder-gave-the-registrar](recovery-takes-a-key-that-the-intruder-gave-the-registrar.md) | A recovery took a key that the intruder had given the registrar |
 | [recovery-verify-takes-mirror-for-witness](recovery-verify-takes-mirror-for-witness.md) | `verify` took one mirror's answer as proof that a head was witnessed |
 | [recovery-waits-for-a-silent-witness](recovery-waits-for-a-silent-witness.md) | One silent witness held a signed recovery three times over |
+| [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
 | [replay-filled-hole-applies-a-forgery](replay-filled-hole-applies-a-forgery.md) | A resumed recovery applied a transfer whose signatures were never checked |
 | [replay-junk-blocks-stall-the-mender](replay-junk-blocks-stall-the-mender.md) | Junk blocks cost a recovery over a minute for each chunk |
 | [replay-junk-tails-exhaust-memory](replay-junk-tails-exhaust-memory.md) | Junk tails took unbounded memory when a source was opened |
@@ -342,7 +344,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [replica-returning-replicas-ack-what-they-lack](replica-returning-replicas-ack-what-they-lack.md) | Returning replicas acknowledged Raft entries that they never stored |
 | [replica-slow-disks-never-elect](replica-slow-disks-never-elect.md) | On slow disks, replicas that were behind started over before any election could end |
 | [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
+| [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
+| [restore-stuck-around-a-nested-record](restore-stuck-around-a-nested-record.md) | A sync could not restore unlike parts around another record |
 | [review-list-and-upkeep-documents](review-list-and-upkeep-documents.md) | The review list drops older actions, and an upkeep keeps no documents |
+| [rival-deletes-a-listed-record](rival-deletes-a-listed-record.md) | A pruning sync deleted a listed record that the older of two late creations had saved |
 | [rival-recovery-drops-what-an-upkeep-saved](rival-recovery-drops-what-an-upkeep-saved.md) | The way past two records dropped a change that an upkeep's opening had saved |
 | [rules-delete-at-leaves-overlap](rules-delete-at-leaves-overlap.md) | `record delete --at` left two assignments that overlapped without nesting |
 | [rules-draft-undoes-a-later-removal](rules-draft-undoes-a-later-removal.md) | A draft that never saw a removal undid it |
