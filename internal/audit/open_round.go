@@ -1,14 +1,17 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/sleep"
@@ -32,7 +35,7 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 	if !s.heard.Fenced {
 		return a.awaitMirrors(ctx, s, stuck)
 	}
-	fetched := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
+	fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
 		h, err := head.Find(a.evidence(s.heard, c), c.Pool, stitch.Quick)
 		if err != nil {
 			return nil
@@ -40,7 +43,7 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 		return h.Tree
 	})
 	if !fetched {
-		return stuck
+		return cmp.Or(err, stuck)
 	}
 	return a.findHead(ctx, s, true, stitch.Exhaustive)
 }
@@ -65,45 +68,66 @@ func (a *Auditor) awaitMirrors(ctx context.Context, s *Standing, err error) erro
 	return err
 }
 
+// errOpenRoundUnkept is a fault of the audit's own disk, and so no ground for a refusal.
+var errOpenRoundUnkept = errors.New("keeping what only the replicas hold")
+
 // fetchFromReplicas reads the replicas' URLs beside the other sources, and reports whether find
 // then gives a head. What only they held of it is kept in OpenRoundDir. They are no sources
 // themselves: they are about to be shut down, and a dead one must not hold up a ruling.
-func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(*Copies) *stitch.Tree) bool {
-	replicas := slices.Clone(a.Chain.Current().Config.Replicas)
-	if a.Dir == "" || len(replicas) == 0 {
-		return false
+func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(*Copies) *stitch.Tree) (bool, error) {
+	if a.Dir == "" || len(a.Chain.Current().Config.Replicas) == 0 {
+		return false, nil
 	}
 	a.Log.Printf("witnesses answered with entries that are in no source: asking the replicas")
 	limited, cancel := context.WithTimeout(ctx, replicasWait)
 	defer cancel()
 	wider := *a
-	wider.Sources.Locations = slices.Concat(a.Sources.Locations, slices.DeleteFunc(replicas, func(url string) bool {
-		return slices.Contains(a.Sources.Locations, url)
-	}))
-	copies := wider.openCopies(limited, s.heard, false)
-	tree := find(copies)
+	wider.Sources = a.withReplicas()
+	tree := find(wider.openCopies(limited, s.heard, false))
 	if tree == nil {
-		return false
+		return false, nil
 	}
 	last, err := tail.Of(tree, a.heldOf(tree, s))
-	dir := filepath.Join(a.Dir, OpenRoundDir)
-	if err == nil {
-		err = durable.MkdirAll(dir, 0o755)
+	if err != nil {
+		a.Log.Printf("going on without the replicas' entries: %v", err)
+		return false, nil
 	}
-	if err == nil {
+	dir := filepath.Join(a.Dir, OpenRoundDir)
+	if err = durable.MkdirAll(dir, 0o755); err == nil {
 		err = last.Write(dir)
 	}
 	if err != nil {
-		a.Log.Printf("going on without the replicas' entries: %v", err)
-		return false
+		return false, fmt.Errorf("%w: %w", errOpenRoundUnkept, err)
 	}
 	a.Log.Printf("the replicas had entries %d to %d, which are now in %s", last.First, tree.Size()-1, dir)
-	if lacking, err := copies.KeepTailDocuments(limited, last, dir); err != nil {
-		a.Log.Printf("WARNING: their documents could not be kept, so give a replica's disk as a --source: %v", err)
-	} else if lacking > 0 {
-		a.Log.Printf("WARNING: the replicas did not give %d of their documents: give a replica's disk as a --source", lacking)
+	err = a.KeepOpenRoundDocuments(ctx)
+	return err == nil, err
+}
+
+func (a *Auditor) withReplicas() Sources {
+	sources := a.Sources
+	sources.Locations = slices.Concat(sources.Locations, a.Chain.Current().Config.Replicas)
+	return sources
+}
+
+// KeepOpenRoundDocuments fetches those documents of the entries in OpenRoundDir that it still lacks.
+// A recovery calls it at each run, since an earlier one may have stopped between the two, or had no key.
+func (a *Auditor) KeepOpenRoundDocuments(ctx context.Context) error {
+	dir := filepath.Join(a.Dir, OpenRoundDir)
+	last, _ := tail.Read(dir) // one that cannot be read is reported as a source
+	if last == nil || len(provenlog.UnkeptTailDocuments(last, dir)) == 0 {
+		return nil
 	}
-	return true
+	ctx, cancel := context.WithTimeout(ctx, replicasWait)
+	defer cancel()
+	lacking, err := a.withReplicas().Open(ctx, a.Chain).KeepTailDocuments(ctx, last, dir)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errOpenRoundUnkept, err)
+	}
+	if lacking > 0 {
+		a.Log.Printf("WARNING: the replicas did not give %d documents of the entries in %s: give a replica's disk as a --source", lacking, dir)
+	}
+	return nil
 }
 
 // heldOf returns the size of a prefix of tree that one of the copies in s holds.

@@ -97,6 +97,9 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok && stuck.LacksEntries() {
 		err = a.seekOpenRound(ctx, s, stuck)
 	}
+	if errors.Is(err, errOpenRoundUnkept) {
+		return nil, err
+	}
 	if err == nil {
 		return a.settled(ctx, s)
 	}
@@ -175,10 +178,16 @@ func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, th
 	if tree == nil && !thorough {
 		tree = prove(true)
 	}
-	if tree == nil && a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
-		return c.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Quick)
-	}) {
-		tree = prove(true)
+	if tree == nil {
+		fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
+			return c.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Quick)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if fetched {
+			tree = prove(true)
+		}
 	}
 	if tree == nil {
 		return nil, errors.Join(ctx.Err(), errors.New("the sources no longer hold the head that the record names: give the same sources as before, or other copies of them"))

@@ -71,7 +71,7 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 	return copies
 }
 
-// loneMirrorTime is how long a mirror may take over slow reads of entries that it alone claims.
+// loneMirrorTime is how long a mirror may take over reads of entries that it alone claims.
 const loneMirrorTime = time.Minute
 
 // rationLoneMirror keeps one mirror from holding up a fenced registry with entries that no other

@@ -6,13 +6,13 @@ import (
 	"time"
 )
 
-// A ration is the time that a node has left for patient reads past an index.
+// A ration is the time that a node has left for reads past an index.
 type ration struct {
 	from uint64
 	left atomic.Int64
 }
 
-// Ration bounds the time that patient reads of a node's entries from an index on may take
+// Ration bounds the time that reads of a node's entries from an index on may take
 // in all. What has not come by then is unread, so nothing can be given up on that ground.
 func (s *Source) Ration(from uint64, total time.Duration) {
 	r := &ration{from: from}

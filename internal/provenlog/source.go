@@ -120,11 +120,14 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 		return errors.New(why)
 	}
 	limit, rationed := stallTime, s.ration.Load()
-	if v.hasty || rationed != nil && req.span.End <= rationed.from {
+	if rationed != nil && req.span.End <= rationed.from {
 		rationed = nil
 	}
 	if rationed != nil {
 		limit = time.Duration(rationed.left.Load())
+	}
+	if v.hasty {
+		limit = min(limit, stallTime)
 	}
 	var took time.Duration
 	err := unlessFrozen(func() error {

@@ -322,6 +322,9 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	if err != nil {
 		return nil, err
 	}
+	if err := r.KeepOpenRoundDocuments(ctx); err != nil {
+		return nil, err
+	}
 	var s *audit.Standing
 	if r.Record != nil {
 		r.Draft = audit.DraftOf(r.Record.Ruling)

@@ -157,6 +157,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
+| [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
@@ -216,6 +217,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
+| [open-round-documents-fetched-once](open-round-documents-fetched-once.md) | A recovery that was interrupted never fetched the open round's documents |
 | [operator-backup-restores-no-replica](operator-backup-restores-no-replica.md) | A backup that passed its check could not start a replica |
 | [operator-check-accepts-stolen-registrar](operator-check-accepts-stolen-registrar.md) | `backup check` accepted a registrar's key that a recovery had ruled stolen |
 | [operator-checked-backup-drops-entries](operator-checked-backup-drops-entries.md) | A re-signed backup with a false hole passed its check, and hollowed out every node seeded from it |

@@ -7,7 +7,7 @@ minutes `recover` was still reading, with writes fenced, and had not named the m
 
 **Cause.** A patient read had no limit but each request's own.
 
-**Fix.** In part. Once all mirrors have answered the fence, a mirror's patient reads past the others' answers get a minute in all.
+**Fix.** Once all mirrors have answered the fence, a mirror's patient reads past the others' answers get a minute in all.
 What has not come is unread, so the refusal offers no ruling. It names the mirror and both ways on: `--source URL` waits without limit,
 and `--skip-mirror` goes without. The cost is a second run if an honest mirror is slow and the only one that kept the log.
 
@@ -15,7 +15,8 @@ Two designs were not built. A least rate in bytes separates nothing, since the l
 must be allowed. A limit on all of a mirror's patient reads would refuse a large honest recovery after one slow chunk, since a node is
 read patiently from then on.
 
-It [later came to apply while a mirror is silent](lying-mirror-holds-a-recovery-while-another-is-silent.md). Still open: it does not apply to a tail whose every chunk comes within 10 s. Such a tail cannot be
-told from a flood that an honest mirror holds, which must need no decision.
+It [later came to apply while a mirror is silent](lying-mirror-holds-a-recovery-while-another-is-silent.md). At first it spared a tail whose every chunk came within 10 s, since that cannot be told from a flood
+that an honest mirror holds. But the refusal gives nothing up, and `--source` is no ruling, so prompt reads now count too. The cost is a second run when only one mirror that answered has a long flood.
+What a liar serves within its minute is still replayed.
 
-**Test.** `TestAMirrorThatDragsATailOfItsOwnIsNamedAndCanStillBeWaitedFor`, `TestANodeThatOutlastsItsRationIsUnreadOnlyPastIt`.
+**Test.** `TestAMirrorThatDragsATailOfItsOwnIsNamedAndCanStillBeWaitedFor`, `TestANodeThatOutlastsItsRationIsUnreadOnlyPastIt`, `TestPromptReadsUseUpARationToo`.
