@@ -2,15 +2,12 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/verdict"
@@ -24,9 +21,6 @@ func (c *Client) stepsUpTo(ctx context.Context, head *Head, size uint64, holders
 	}
 	steps := map[entry.HolderID][]keyring.Step{}
 	for _, logged := range found {
-		if logged.Index >= size {
-			break
-		}
 		change, err := entry.ParseChange(logged.Entry)
 		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", logged.Index, err)
@@ -43,54 +37,12 @@ func (c *Client) stepsUpTo(ctx context.Context, head *Head, size uint64, holders
 	return steps, nil
 }
 
-// scanContacts returns the changes to some holders' contacts, among at least the first size entries.
-// A long log takes more than one call, so the client's memory keeps what has been read.
+// scanContacts returns the changes to some holders' contacts, among the first size entries.
 func (c *Client) scanContacts(ctx context.Context, head *Head, size uint64, holders []entry.HolderID) ([]scanned, error) {
-	// Until the next recovery, which changes the context, the log only grows.
 	name := entry.Sum("cadastre/contacts-scan/v1\n", fmt.Append(nil, head.context(), holders))
-	path := filepath.Join(c.memory.dir, "contacts", name.String())
-	s := loadScan(path)
-	pick := func(change *entry.Change) bool {
+	return c.scanKept(ctx, head, filepath.Join("contacts", name.String()), 0, size, func(change *entry.Change) bool {
 		return keyring.BearsOn(change.Op) && slices.ContainsFunc(change.Parties(), func(id entry.HolderID) bool { return slices.Contains(holders, id) })
-	}
-	var unsaved error
-	for s.Next < size {
-		err := c.scanOn(ctx, head, &s, size, pick)
-		if err != nil && unsaved != nil {
-			return nil, fmt.Errorf("%w; what was read could not be kept: %w", err, unsaved)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%d of %d entries are read, and the next try goes on from there: %w", s.Next, size, err)
-		}
-		unsaved = saveScan(path, s)
-	}
-	return s.Found, nil
-}
-
-// loadScan returns an empty scan if the file is absent or damaged.
-func loadScan(path string) (s scan) {
-	file, err := os.ReadFile(path)
-	if err != nil || len(file) < len(entry.Hash{}) {
-		return scan{}
-	}
-	sum, body := entry.Hash(file), file[len(entry.Hash{}):]
-	if sum != entry.Sum("", body) || json.Unmarshal(body, &s) != nil {
-		return scan{}
-	}
-	return s
-}
-
-// saveScan writes a checksum, and then the scan as JSON.
-func saveScan(path string, s scan) error {
-	body, err := json.Marshal(s)
-	if err != nil {
-		return err
-	}
-	if err := durable.Reporting.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	sum := entry.Sum("", body)
-	return durable.Reporting.WriteFile(path, append(sum[:], body...), 0o600)
+	})
 }
 
 // isSetAside fails unless a replica proves what the latest recovery made of a step.

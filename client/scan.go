@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -20,6 +21,8 @@ import (
 const (
 	// tilesAtOnce is how many tiles of the log are asked for together.
 	tilesAtOnce = 16
+	// maxTileBytes is the size of a tile of the largest entries, each after its length.
+	maxTileBytes = torchwood.TileWidth * (2 + entry.MaxSize)
 	// stretchTime is how long one replica is read before its entries are proven, and count.
 	stretchTime = readAttempt / 2
 )
@@ -56,6 +59,7 @@ func (c *Client) scanOn(ctx context.Context, head *Head, s *scan, end uint64, pi
 }
 
 // readStretch reads from first on for about stretchTime, and proves what it has read.
+// It ends before a tile that is late.
 func readStretch(ctx context.Context, e *endpoint, head *Head, first, end uint64, pick picker) (s scan, err error) {
 	hole, lost := head.chain.UpTo(head.Number.Epoch).HoleFrom(first)
 	if lost && hole.First <= first {
@@ -70,14 +74,17 @@ func readStretch(ctx context.Context, e *endpoint, head *Head, first, end uint64
 	}
 	for began := time.Now(); edge.Size() < end && time.Since(began) < stretchTime; {
 		from := edge.Size()
-		leaves, found, err := fetchEntries(ctx, e, from, min(end, from-from%torchwood.TileWidth+tilesAtOnce*torchwood.TileWidth), pick)
-		if err != nil {
-			return s, err
-		}
+		leaves, found, err := fetchEntries(ctx, e, from, min(end, from-from%torchwood.TileWidth+tilesAtOnce*torchwood.TileWidth), from == first, pick)
 		for _, leaf := range leaves {
 			edge.Append(leaf)
 		}
 		s.Found = append(s.Found, found...)
+		if isTimeout(err) && edge.Size() > first {
+			break
+		}
+		if err != nil {
+			return s, err
+		}
 	}
 	s.Next = edge.Size()
 	prefix, err := provePrefix(ctx, e, s.Next, head.Tree)
@@ -122,11 +129,18 @@ func fetchEdge(ctx context.Context, e *endpoint, size uint64, tree checkpoint.Tr
 }
 
 // fetchEntries returns the unchecked leaves from first up to end, and the changes among them that pick takes.
-func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, pick picker) ([]merkle.Hash, []scanned, error) {
+// With an error it returns those of the tiles before the one that failed.
+//
+// Many large tiles together may outlast the call, every time. So each gets half the time that is left, and
+// the rest is for the proof. If needFirst is set, the first tile gets it all, so that each stretch gains one.
+func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, needFirst bool, pick picker) ([]merkle.Hash, []scanned, error) {
 	const width = torchwood.TileWidth
 	leaves := make([]merkle.Hash, end-first)
 	found := make([][]scanned, (end-1)/width-first/width+1)
-	var group errgroup.Group
+	failures := make([]error, len(found))
+	half, cancel := context.WithTimeout(ctx, time.Until(deadline(ctx, 0))/2)
+	defer cancel()
+	var group sync.WaitGroup
 	for i := range found {
 		n := first/width + uint64(i)
 		tileEnd := min(end, (n+1)*width)
@@ -153,25 +167,35 @@ func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, pick pick
 			}
 			return nil
 		}
-		group.Go(func() error { return e.get(ctx, path, take) })
+		within := half
+		if i == 0 && needFirst {
+			within = ctx
+		}
+		group.Go(func() { failures[i] = e.getOn(within, e.tiles, path, take) })
 	}
-	err := group.Wait()
-	return leaves, slices.Concat(found...), err
+	group.Wait()
+	for i, err := range failures {
+		if err != nil {
+			read := max(first, (first/width+uint64(i))*width) - first
+			return leaves[:read], slices.Concat(found[:i]...), err
+		}
+	}
+	return leaves, slices.Concat(found...), nil
 }
 
 // SearchLog returns the index of each copy of a change in head's log, below end. Unlike FindLogged
 // it misses none, since it reads every entry that was logged since the change was drafted.
+// After a failure, the next call with the same memory goes on where this one stopped.
 func (c *Client) SearchLog(ctx context.Context, head *Head, change *entry.Change, end uint64) (indexes []uint64, err error) {
 	id, stamp := change.ID(), change.Stamp
-	end = min(end, head.Tree.Size)
-	s := scan{Next: stamp.Seen}
-	for s.Next < end {
-		err := c.scanOn(ctx, head, &s, end, func(logged *entry.Change) bool { return logged.Stamp == stamp && logged.ID() == id })
-		if err != nil {
-			return nil, fmt.Errorf("reading the log from entry %d: %w", s.Next, err)
-		}
+	name := entry.Sum("cadastre/change-scan/v1\n", fmt.Append(nil, head.context(), id))
+	copies, err := c.scanKept(ctx, head, filepath.Join("searches", name.String()), stamp.Seen, min(end, head.Tree.Size), func(logged *entry.Change) bool {
+		return logged.Stamp == stamp && logged.ID() == id
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading the log since the change was drafted: %w", err)
 	}
-	for _, found := range s.Found {
+	for _, found := range copies {
 		indexes = append(indexes, found.Index)
 	}
 	return indexes, nil

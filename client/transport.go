@@ -30,6 +30,8 @@ type endpoint struct {
 	reads, writes, records *fasthttp.HostClient
 	// histories is for pages of history, which may carry wide verdicts. So may the reply to a write.
 	histories *fasthttp.HostClient
+	// tiles is for the log's entry tiles, which may be larger than any other read.
+	tiles *fasthttp.HostClient
 	// documents is writes, or without TLS a pool that stays on this machine.
 	documents *fasthttp.HostClient
 	pipeline  *pipeline
@@ -78,6 +80,7 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 		reads:     pool(1024, 8<<20),
 		writes:    pool(4096, history.MaxReplyBytes),
 		histories: pool(1024, history.MaxReplyBytes),
+		tiles:     pool(1024, maxTileBytes),
 		records:   pool(4, trust.MaxFileBytes),
 	}
 	e.documents = e.writes
@@ -150,6 +153,7 @@ func (e *endpoint) close() {
 	e.documents.CloseIdleConnections()
 	e.records.CloseIdleConnections()
 	e.histories.CloseIdleConnections()
+	e.tiles.CloseIdleConnections()
 	e.pipeline.close()
 }
 

@@ -56,11 +56,14 @@ func (l indexedLog) Read(first uint64, count int, _ *segment.Buffer) ([][]byte, 
 }
 
 // Pad makes the log longer by n entries that do nothing.
-func (r *Registry) Pad(n int) {
+func (r *Registry) Pad(n int) { r.PadWith(n, r.View().Seal) }
+
+// PadWith makes the log longer by n entries: copies of filler, and then a seal.
+func (r *Registry) PadWith(n int, filler []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for range n - 1 {
-		r.append(r.View().Seal)
+		r.append(filler)
 	}
 	r.seal()
 }
