@@ -38,8 +38,9 @@ type resumer struct {
 	warnings []string
 }
 
-func newResumer(t *testing.T, r *servertest.Registry) *resumer {
-	w := &resumer{t: t, mirror: new(mirror).serve(t, r), index: r.Index()}
+// newResumer runs the watch once. Its replica leaves the hidden entries out of histories.
+func newResumer(t *testing.T, r *servertest.Registry, hidden ...uint64) *resumer {
+	w := &resumer{t: t, mirror: new(mirror).serve(t, r), index: r.Index(hidden...)}
 	replica, err := url.Parse(servertest.Serve(t, r, server.Config{Index: w.index}))
 	logtest.Must(t, err)
 	proxy := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, q *http.Request) {

@@ -7,8 +7,6 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -137,29 +135,6 @@ func (w *watcher) settleTransfers(ctx context.Context) error {
 	w.holdings.transfers = transfers
 	w.holdings.replay()
 	return nil
-}
-
-// contested returns the unlisted numbers that a transfer has moved since the recovery,
-// less those whose purchase is proven to have been set aside.
-func (w *watcher) contested(ctx context.Context, unlisted []number.Range) (contested []number.Range) {
-	undonePurchase := func(e *Event) bool {
-		op := w.holdings.transferIn(e)
-		return op != nil && op.To == w.subject.id && e.Verdict != nil
-	}
-	for _, move := range w.listing.moves {
-		moved, _ := entry.Addresses(move.change.Op)
-		if len(spans.Overlapping(unlisted, moved)) == 0 {
-			continue
-		}
-		purchases := search{about: history.Subject{Range: moved}, before: w.listing.owed.Head.Size, keep: undonePurchase}
-		_ = purchases.run(ctx, w.client, nil) // what is not shown only leaves more to be flagged
-		var undone []number.Range
-		for _, e := range purchases.found {
-			undone = append(undone, skipped(&e, w.holdings.transferIn(&e))...)
-		}
-		contested = append(contested, without([]number.Range{moved}, number.Union(undone...))...)
-	}
-	return contested
 }
 
 // skipped returns the numbers of a transfer that a recovery has set aside.

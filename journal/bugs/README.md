@@ -183,6 +183,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [known-upkeep-takes-a-made-up-head](known-upkeep-takes-a-made-up-head.md) | Trustees signed an upkeep whose head did not exist |
 | [known-void-flag-overrides-except](known-void-flag-overrides-except.md) | `--irregular void` voided a change that the ruling excepted |
 | [known-withheld-silent-with-a-mirror-down](known-withheld-silent-with-a-mirror-down.md) | With one mirror down, the monitor never raised `withheld` |
+| [large-tile-blocks-the-log-scan](large-tile-blocks-the-log-scan.md) | One tile over 8 MiB stopped every client's reading of the log |
 | [last-replica-two-rounds-behind-refuses-reads](last-replica-two-rounds-behind-refuses-reads.md) | A restarted replica that cannot catch up answers no read |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
@@ -399,6 +400,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [upkeep-keeps-superseded-addresses](upkeep-keeps-superseded-addresses.md) | An upkeep kept an address that an earlier upkeep had replaced |
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
+| [watch-excuses-theft-of-a-rebought-block](watch-excuses-theft-of-a-rebought-block.md) | A resumed watch excused a theft, if any earlier purchase of the block was set aside |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |
 | [watch-misses-numbers-taken-again](watch-misses-numbers-taken-again.md) | A watch missed numbers that a recovery gave back, if they were stolen again before it asked |
 | [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
