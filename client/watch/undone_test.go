@@ -23,8 +23,8 @@ func TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept(t *testin
 		"bought again":                                     {"10.2.5.0/24", []move{voided, purchase}},
 		"bought again, which is hidden":                    {"10.2.5.0/24", []move{voided, {hidden: true}}},
 		"sold and bought back":                             {"10.1.5.0/24", []move{sale, voided, purchase}},
-		"the sale before was undone":                       {"10.1.5.0/24", []move{{sale: true, undone: verdict.Voided}, {undone: verdict.Dependent}}},
-		"the undone sale is hidden":                        {"10.1.5.0/24", []move{{sale: true, hidden: true, undone: verdict.Voided}, {undone: verdict.Dependent}}},
+		"the sale before was undone":                       {"10.2.5.0/24", []move{{hidden: true}, {sale: true, undone: verdict.Voided}, {undone: verdict.Dependent}}},
+		"the undone sale is hidden":                        {"10.2.5.0/24", []move{{hidden: true}, {sale: true, hidden: true, undone: verdict.Voided}, {undone: verdict.Dependent}}},
 		"a forged gift":                                    {"10.1.5.0/24", []move{{unsigned: true, undone: verdict.Unauthorized}}},
 		"a forged gift, and the purchase before is hidden": {"10.2.5.0/24", []move{{hidden: true}, {unsigned: true, undone: verdict.Unauthorized}}},
 	} {
