@@ -52,7 +52,7 @@ func NewClient(key *sig.PrivateKey, to Member) (*Client, error) {
 }
 
 func newClient(cert tls.Certificate, to Member) *Client {
-	c := &Client{Member: to, tls: pinned(cert, func(key sig.PublicKey) bool { return key == to.Key })}
+	c := &Client{Member: to, tls: pinned(cert, func(state *tls.ConnectionState) bool { return remoteKey(state) == to.Key })}
 	// Calls share one HTTP/2 connection, since thousands can wait for one round.
 	shared := c.tls.Clone()
 	shared.NextProtos = []string{"h2"}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/cadastre/sig"
 )
@@ -45,12 +46,15 @@ func (m Member) String() string { return m.Key.String() + "@" + m.Addr }
 // A Group is one replica's view of all the replicas. It is safe for concurrent use.
 type Group struct {
 	self      uint64
+	key       *sig.PrivateKey
 	cert      tls.Certificate
 	operators []sig.PublicKey
 	// Guest, if set before Serve, lets more keys connect. ForReplicas and ForOperators keep them out.
 	Guest func(sig.PublicKey) bool
 	// Rules, if set before Serve, returns the version of the rules that ForReplicas asks a caller to know.
 	Rules func() uint32
+
+	goodPapers atomic.Pointer[func(sig.PublicKey, []byte) bool]
 
 	mu      sync.RWMutex
 	clients []*Client // by number - 1
@@ -62,7 +66,7 @@ func NewGroup(key *sig.PrivateKey, members []Member, operators []sig.PublicKey) 
 	if err != nil {
 		return nil, err
 	}
-	g := &Group{cert: cert, operators: operators}
+	g := &Group{key: key, cert: cert, operators: operators}
 	for _, m := range members {
 		if g.Number(m.Key) != 0 {
 			return nil, fmt.Errorf("key %s is listed for two replicas: give each its own", m.Key)
@@ -78,6 +82,11 @@ func NewGroup(key *sig.PrivateKey, members []Member, operators []sig.PublicKey) 
 
 // Self returns this replica's number.
 func (g *Group) Self() uint64 { return g.self }
+
+// Sign signs a digest as this replica.
+func (g *Group) Sign(digest [32]byte) (sig.PublicKey, sig.Signature) {
+	return g.key.Public(), g.key.Sign(digest)
+}
 
 // Size returns the number of replicas.
 func (g *Group) Size() int { return len(g.clients) }

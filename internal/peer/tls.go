@@ -20,10 +20,10 @@ import (
 )
 
 // certificate wraps key in the self-signed certificate that TLS needs to carry it, under a name that may be empty.
-func certificate(key *sig.PrivateKey, name string) (tls.Certificate, error) {
+func certificate(key *sig.PrivateKey, name string, papers ...string) (tls.Certificate, error) {
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: name}}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: name, Organization: papers}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("make a TLS certificate for key %s: %w", key.Public(), err)
@@ -40,7 +40,7 @@ func remoteKey(state *tls.ConnectionState) (key sig.PublicKey) {
 	return key
 }
 
-func pinned(cert tls.Certificate, known func(sig.PublicKey) bool) *tls.Config {
+func pinned(cert tls.Certificate, known func(*tls.ConnectionState) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		Certificates:       []tls.Certificate{cert},
@@ -49,7 +49,7 @@ func pinned(cert tls.Certificate, known func(sig.PublicKey) bool) *tls.Config {
 		// Small first records let a browser show a page early, and only cost packets here.
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if key := remoteKey(&state); key == (sig.PublicKey{}) || !known(key) {
+			if key := remoteKey(&state); key == (sig.PublicKey{}) || !known(&state) {
 				return fmt.Errorf("the other end holds key %s, which is not the one listed for it", key)
 			}
 			return nil
@@ -59,8 +59,9 @@ func pinned(cert tls.Certificate, known func(sig.PublicKey) bool) *tls.Config {
 
 // Serve runs h on l, for replicas, operators and guests only, until ctx ends.
 func (g *Group) Serve(ctx context.Context, l net.Listener, h http.Handler, log *slog.Logger) error {
-	known := func(key sig.PublicKey) bool {
-		return g.Number(key) != 0 || slices.Contains(g.operators, key) || g.Guest != nil && g.Guest(key)
+	known := func(state *tls.ConnectionState) bool {
+		key := remoteKey(state)
+		return g.Number(key) != 0 || slices.Contains(g.operators, key) || g.Guest != nil && g.Guest(key) || g.hasGoodPapers(state)
 	}
 	return serve(ctx, l, g.cert, known, h, log)
 }
@@ -71,13 +72,13 @@ func Serve(ctx context.Context, l net.Listener, key *sig.PrivateKey, known func(
 	if err != nil {
 		return err
 	}
-	return serve(ctx, l, cert, known, h, log)
+	return serve(ctx, l, cert, func(state *tls.ConnectionState) bool { return known(remoteKey(state)) }, h, log)
 }
 
 // CallerKey returns the key that the sender of r proved it holds.
 func CallerKey(r *http.Request) sig.PublicKey { return remoteKey(r.TLS) }
 
-func serve(ctx context.Context, l net.Listener, cert tls.Certificate, known func(sig.PublicKey) bool, h http.Handler, log *slog.Logger) error {
+func serve(ctx context.Context, l net.Listener, cert tls.Certificate, known func(*tls.ConnectionState) bool, h http.Handler, log *slog.Logger) error {
 	server := &http.Server{
 		Handler:           h,
 		TLSConfig:         pinned(cert, known),

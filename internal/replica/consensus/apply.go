@@ -45,6 +45,9 @@ func snapshotPosition(snapshot *pb.Snapshot) position {
 type replacement struct {
 	Old sig.PublicKey `json:"old"`
 	New peer.Member   `json:"new"`
+	// Leader proposed it, and signed it. Releases up to 0.5.0 set neither, and drop both from their snapshots.
+	Leader    sig.PublicKey `json:"leader,omitzero"`
+	Signature sig.Signature `json:"signature,omitzero"`
 }
 
 // An applier feeds committed entries to the machine, and compacts the log.
@@ -79,7 +82,8 @@ func (a *applier) apply(m *pb.Message) error {
 	}
 	a.busy.Store(nil)
 	a.do(func() {
-		a.applied, a.replaced = a.at, slices.Clone(a.replacements)
+		a.applied = a.at
+		a.replaced = appliedReplacements{At: a.at, List: slices.Clone(a.replacements)}
 		a.announce()
 		for _, response := range m.GetResponses() {
 			a.route(response)
@@ -113,6 +117,7 @@ func (a *applier) applyEntry(e *pb.Entry) error {
 			return fmt.Errorf("raft entry %d: %w", e.GetIndex(), err)
 		}
 		a.replacements = append(a.replacements, r)
+		a.applies.put(compactNow) // a start knows only the replacements in its snapshot
 		a.Logger.Info("replica replaced", "old", r.Old, "new", r.New)
 		return a.Group.Replace(r.Old, r.New)
 	default:

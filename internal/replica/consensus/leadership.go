@@ -63,9 +63,7 @@ func (l *Leadership) Propose(mark uint64, command []byte) error {
 
 // Replace gives the place of the replica with key old to next, on every replica.
 func (l *Leadership) Replace(old sig.PublicKey, next peer.Member) error {
-	l.s.mu.Lock()
-	made := l.s.replaced
-	l.s.mu.Unlock()
+	made := l.s.replacementsMade().List
 	replacing := func(key sig.PublicKey) int {
 		return slices.IndexFunc(made, func(r replacement) bool { return r.Old == key })
 	}
@@ -84,7 +82,9 @@ func (l *Leadership) Replace(old sig.PublicKey, next peer.Member) error {
 		l.Resign()
 		return ErrNotProposed
 	}
-	body, err := json.Marshal(replacement{Old: old, New: next})
+	r := replacement{Old: old, New: next}
+	r.Leader, r.Signature = l.s.Group.Sign(r.digest(l.s.Cluster))
+	body, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}

@@ -23,11 +23,25 @@ type appliedReplacements struct {
 	List []replacement `json:"list"`
 }
 
-func (s *session) serveReplaced(w http.ResponseWriter, _ *http.Request, _, _ uint64) {
+func (s *session) replacementsMade() appliedReplacements {
 	s.mu.Lock()
-	made := appliedReplacements{At: s.applied, List: s.replaced}
-	s.mu.Unlock()
-	_ = json.NewEncoder(w).Encode(made) // the caller asks again
+	defer s.mu.Unlock()
+	return s.replaced
+}
+
+func (s *session) serveReplaced(w http.ResponseWriter, _ *http.Request, _, _ uint64) {
+	_ = json.NewEncoder(w).Encode(s.replacementsMade()) // the caller asks again
+}
+
+func (s *session) askReplacements(id uint64) (made appliedReplacements, _ error) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.Group.Patience(surveyTimeout))
+	defer cancel()
+	reply, err := s.Group.Client(id).Call(ctx, replacedPath, s.greeting())
+	if err != nil {
+		return made, err
+	}
+	err = json.Unmarshal(reply, &made)
+	return made, err
 }
 
 // seekReplacements asks one peer what it has applied, whenever this node knows no leader.
@@ -39,11 +53,8 @@ func (s *session) seekReplacements(id uint64) {
 		if led {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, s.Group.Patience(surveyTimeout))
-		reply, err := s.Group.Client(id).Call(ctx, replacedPath, s.greeting())
-		cancel()
-		var made appliedReplacements
-		if err != nil || json.Unmarshal(reply, &made) != nil { // it is down, or of release 0.5.0 or earlier
+		made, err := s.askReplacements(id)
+		if err != nil { // it is down, or of release 0.5.0 or earlier
 			continue
 		}
 		if err := s.takeReplacements(made); err != nil {

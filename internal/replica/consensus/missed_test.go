@@ -3,7 +3,6 @@ package consensus
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/sig"
@@ -52,17 +51,20 @@ func TestNodeThatMissedAReplacementFollowsTheNewReplica(t *testing.T) {
 	g.agree()
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bugs/core-missed-replacement-strands-a-replica.md.
-func TestKnownIssueNodeThatMissedReplacementsNeedsAnOldPeer(t *testing.T) {
+func TestNodeThatMissedReplacementsNeedsNoOldPeer(t *testing.T) {
 	g := newTestGroup(t, 5)
 	comeBack := g.missReplacements(3, 4)
 	g.stop(1, 2)
 	comeBack()
-	for deadline := time.Now().Add(5 * askReplacedEvery); g.nodes[0].Status().Leader == 0; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Skip("known issue: three of five replicas are up, and elect nobody")
-		}
-	}
+	g.save(1)
+	g.agree()
+}
+
+func TestNodeThatMissedTheReplacementOfAllOthersFollowsThem(t *testing.T) {
+	g := newTestGroup(t, 5)
+	comeBack := g.missReplacements(1, 2, 3, 4)
+	comeBack()
+	g.agree()
 }
 
 func TestReplacementsOfALostHistoryAreNotTaken(t *testing.T) {

@@ -28,6 +28,7 @@ import (
 
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/sig"
 )
 
 // A Machine is what the commands drive. Apply, Snapshot and Restore are called
@@ -87,6 +88,10 @@ func New(cfg Config) *Node {
 	cfg.CompactEvery = cmp.Or(cfg.CompactEvery, 30*time.Second)
 	n := &Node{cfg: cfg, status: Status{Role: roleJoining, Since: time.Now()}}
 	n.status.Reign, n.endReign = context.WithCancel(context.Background())
+	cfg.Group.AdmitByPapers(func(key sig.PublicKey, papers []byte) bool {
+		_, placed := n.proven(key, papers)
+		return placed
+	})
 	return n
 }
 
@@ -95,6 +100,7 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+surveyPath, n.greeted((*session).serveSurvey))
 	mux.Handle("POST "+logPath, n.greeted((*session).serveLog))
 	mux.Handle("POST "+replacedPath, n.greeted((*session).serveReplaced))
+	mux.HandleFunc("POST "+introducePath, n.serveIntroduction)
 	mux.Handle("POST "+samplePath, n.greeted((*session).serveSample))
 	mux.Handle("POST "+streamPath, n.greeted((*session).serveStream))
 }

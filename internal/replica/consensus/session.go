@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,7 +66,7 @@ type session struct {
 	agreed   uint64 // the latest term whose leader was shown to have all that is committed here
 	unsynced int    // writes handed to the disk and not yet done
 	applied  position
-	replaced []replacement // up to applied
+	replaced appliedReplacements
 	progress chan struct{} // closed and renewed when applied moves, or a poll is confirmed
 	lead     *Leadership
 	leading  sync.Mutex // held while Machine.Lead runs
@@ -118,10 +119,14 @@ func (s *session) run() error {
 	if err := machine.restoreGroup(s.whole.snapshot); err != nil {
 		return fatal{err}
 	}
+	s.mu.Lock()
+	s.replaced = appliedReplacements{At: snapshotPosition(s.whole.snapshot), List: slices.Clone(machine.replacements)}
+	s.mu.Unlock()
 	// The streams open during the survey. They carry nothing until it has ended.
 	for id, outbox := range s.outbox {
 		s.wg.Go(func() { s.sendTo(id, outbox) })
 		s.wg.Go(func() { s.seekReplacements(id) })
+		s.wg.Go(func() { s.introduce(id) })
 	}
 	term, floor, err := s.survey()
 	if err != nil {
