@@ -15,13 +15,20 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 )
 
 // ExitStatus is the status of a process ended by a failed fsync (EX_IOERR).
 const ExitStatus = 74
 
+var syncs atomic.Uint64
+
+// Syncs counts the calls of Sync, so that a test can tell what waits for the disk.
+func Syncs() uint64 { return syncs.Load() }
+
 // Sync flushes f to the disk, or ends the process.
 func Sync(f *os.File) {
+	syncs.Add(1)
 	if err := f.Sync(); err != nil {
 		// The pages that failed may stay cached as if written, and the next process would take them for stored.
 		dropCached(f)

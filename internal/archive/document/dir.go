@@ -38,6 +38,8 @@ type index struct {
 	gaps bool
 	// unread is why the pack may have frames that are not here.
 	unread error
+	// synced says that this process has made this version of the pack durable.
+	synced bool
 }
 
 type frame struct {

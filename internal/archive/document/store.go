@@ -102,6 +102,9 @@ func (s *Store) append(n uint64, docs []Document) error {
 				added = append(added, frame{d.Key, place{x.end + int64(len(frames)-len(d.Data)), len(d.Data)}})
 			}
 		}
+		if x.synced && len(frames) == 0 && x.of.Size() == x.end {
+			return errUnchanged
+		}
 		if x.of.Size() > x.end { // A torn frame would swallow the next ones.
 			if err := f.Truncate(x.end); err != nil {
 				return err
@@ -116,6 +119,10 @@ func (s *Store) append(n uint64, docs []Document) error {
 		return nil
 	})
 }
+
+// errUnchanged is how an edit spares a sync. On a slow disk, a sender's repeats would
+// otherwise arrive faster than their syncs end, and keep all else from the pack.
+var errUnchanged = errors.New("the pack is durable as it is")
 
 // change lets edit alter pack n and its index alike, under the pack's lock, and makes
 // that durable. The index follows the file, or the next change would read the whole pack.
@@ -142,13 +149,18 @@ func (s *Store) change(n uint64, edit func(*os.File, *index) error) (err error) 
 	if err != nil {
 		return err
 	}
-	if err := edit(f, x); err != nil {
+	err = edit(f, x)
+	if errors.Is(err, errUnchanged) {
+		return nil
+	}
+	x.synced = false
+	if err != nil {
 		return err
 	}
 	durable.Sync(f) // Even with nothing new: an earlier process may not have got this far.
 	info, err = f.Stat()
 	if err == nil {
-		x.of = info
+		x.of, x.synced = info, true
 	}
 	return err
 }

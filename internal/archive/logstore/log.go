@@ -258,6 +258,7 @@ func (l *Log) appendTo(t *tail, entries [][]byte) error {
 	for i, e := range entries {
 		frames = appendFrame(frames, t.first+uint64(t.count()+i), e)
 	}
+	t.unsynced = true
 	if _, err := t.file.WriteAt(frames, t.end()); err != nil {
 		return errors.Join(err, t.file.Truncate(t.end()))
 	}
@@ -284,8 +285,10 @@ func (l *Log) Sync() {
 		open = l.tails[n-1]
 	}
 	l.mu.RUnlock()
-	if open != nil {
+	// A sync with nothing to flush can take as long as any other, and a mirror calls this for every repeated upload.
+	if open != nil && open.unsynced {
 		durable.Sync(open.file)
+		open.unsynced = false
 	}
 }
 

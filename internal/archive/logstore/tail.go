@@ -18,6 +18,8 @@ type tail struct {
 	first uint64
 	ends  []int64 // ends[i] is where entry i's frame starts, and the last is the file's length
 	nodes *merkle.Pyramid
+	// unsynced says that file was written since its last sync. The log's write lock guards it.
+	unsynced bool
 }
 
 func (t *tail) count() int { return len(t.ends) - 1 }
