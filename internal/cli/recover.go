@@ -29,10 +29,11 @@ type recoverFlags struct {
 	poolThreshold          uint8
 	timeout                time.Duration
 
-	keyDir     string
-	wait       bool
-	memberKeys []string
-	members    []ceremony.MemberKey
+	keyDir      string
+	wait        bool
+	fenceAnyway bool
+	memberKeys  []string
+	members     []ceremony.MemberKey
 }
 
 func recoverCommand() *cobra.Command {
@@ -77,6 +78,9 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	// --wait saves running the command again for each signature. It is off because signatures can take
 	// days, and a script must get its status 3. Turn it on at a terminal, when the trustees are standing by.
 	flags.BoolVar(&f.wait, "wait", false, "do not exit for the trustees' signatures, but go on as their copies appear in DIR/"+inboxDir)
+	// --fence-anyway stops an intruder's writes at once. It is off because honest writes then stay stopped until
+	// more witnesses return. Turn it on while forgeries go on. See journal/bugs/core-stock-and-offline-block-recovery.md.
+	flags.BoolVar(&f.fenceAnyway, "fence-anyway", false, "stop writes even if, without the stock witnesses, too few are up to finish")
 	cmd.MarkFlagsOneRequired("log-key", "new-keys")
 	cmd.MarkFlagsMutuallyExclusive("roster", "new-keys")
 	cmd.MarkFlagsMutuallyExclusive("roster", "pool-key")
@@ -89,7 +93,7 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	if err != nil {
 		return o, err
 	}
-	o = recovery.Options{Auditor: *auditor, Ruling: ruling, Reason: f.reason, Replicas: f.replicas, Patience: f.timeout}
+	o = recovery.Options{Auditor: *auditor, Ruling: ruling, Reason: f.reason, FenceAnyway: f.fenceAnyway, Replicas: f.replicas, Patience: f.timeout}
 	if f.members, err = each(f.memberKeys, parseMemberKey); err != nil {
 		return o, err
 	}

@@ -189,6 +189,9 @@ func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, err
 		earlier = r.Record.Answers
 	}
 	if len(earlier) == 0 {
+		if err := r.checkFenceCanBeAnswered(ctx); err != nil {
+			return nil, err
+		}
 		r.Log.Printf("fencing epoch %d: writes stop now", r.Chain.Current().Number)
 	} else {
 		r.Log.Printf("fencing epoch %d again, for any that have not answered", r.Chain.Current().Number)

@@ -70,6 +70,8 @@ type Options struct {
 	Ruling *audit.Draft
 	// Reason goes in the fence order.
 	Reason string
+	// FenceAnyway stops writes even if too few witnesses are up for the recovery to finish.
+	FenceAnyway bool
 
 	// LogKey is the new epoch's, and Pool the registrar's new contacts. Without
 	// thresholds, it takes those that the trustees last set.
