@@ -52,7 +52,7 @@ func TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing(t *testing.T) 
 func TestStockWitnessesCannotKeepAnIntruderFromBeingFenced(t *testing.T) {
 	s, offline := withStockAndOffline(t)
 	s.options.FenceAnyway = true
-	s.refusedForQuorum()
+	_ = s.refusedForQuorum()
 	if !s.fencedAgain() {
 		t.Fatal("nothing was fenced")
 	}

@@ -108,9 +108,11 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-saved-order-refused-under-old-leader](core-saved-order-refused-under-old-leader.md) | In a rolling upgrade, a saved order was later refused for its own fault |
 | [core-slow-cosigners-topple-every-leader](core-slow-cosigners-topple-every-leader.md) | If the quorum took over 5 s, every leader resigned in its second round |
 | [core-slow-mirror-disk-refuses-most-writes](core-slow-mirror-disk-refuses-most-writes.md) | With a slow disk in the quorum, the leader refused half of all changes |
+| [core-slow-mirror-syncs-stop-writes](core-slow-mirror-syncs-stop-writes.md) | With syncs of 6 s at two mirrors, no round was saved |
 | [core-slow-tls-mirrors-never-repair](core-slow-tls-mirrors-never-repair.md) | A copy behind a slow TLS handshake was never reached |
 | [core-stalled-round-saves-a-lapsed-sale](core-stalled-round-saves-a-lapsed-sale.md) | A sale that lapsed while a round waited for cosigners was saved as they returned |
 | [core-steps-starve-old-mirrors](core-steps-starve-old-mirrors.md) | A mirror of 0.4.0 was fed only the first step of a package's documents |
+| [core-stock-and-offline-block-recovery](core-stock-and-offline-block-recovery.md) | With 6 stock witnesses and 12 offline, a recovery stopped writes and could not finish (partly open) |
 | [core-tls-move-leaves-mirrors-old-peers](core-tls-move-leaves-mirrors-old-peers.md) | The move to TLS left the first mirrors with `http://` peers |
 | [core-two-stale-mirrors-hide-the-far-one](core-two-stale-mirrors-hide-the-far-one.md) | Two stale mirrors that answered first hid the one that had the log |
 | [core-unlogged-order-saved-after-rotation](core-unlogged-order-saved-after-rotation.md) | After a trustee was replaced, an order that was never logged was called saved |

@@ -1,0 +1,19 @@
+# With 6 stock witnesses and 12 offline, a recovery stopped writes and could not finish (partly open)
+
+**Found by** a model acting as tester of the core.
+
+**How it showed.** 28 of 40 witnesses cosigned, and writes were quick. `audit` and `upkeep` were refused. `recover` fenced the 22 that can answer a fence, and was then refused too, with writes stopped until three more returned.
+
+**Cause.** A stock witness cosigns and cannot answer a fence. `recover` sent the fence without asking whether it could be answered.
+
+**Fix.** If the epoch has stock witnesses, `recover` first asks the others for their status. If those are too few for a recovery, and with the stock ones are enough for writes, it refuses and fences nothing. Lying witnesses could cause that refusal by keeping silent while an intruder writes, so `--fence-anyway` sends the fence as before. It costs one round trip, and nothing without stock witnesses.
+
+**The margin stays smaller**: 9 offline with 6 stock witnesses, not 15. It cannot be kept safely.
+
+- 22 answers do not do. The 12 offline, the 6 stock and 9 liars among the 22 are 27, which is a quorum. So an update may have been saved that no honest answer holds, and the old epoch could go on saving more.
+- A stock witness's fresh cosignature does not do as its answer. It shows where that witness is, and does not stop it, so the same 27 could save updates after the head.
+- Allowing only 3 stock witnesses would keep room for 12 offline, but 6 are promised, and released trust files may list them. A registry that wants that room lists 3 at most.
+
+`status` still shows only the margin for writes. `audit` is refused when the other margin is gone.
+
+**Test.** `TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing` and `TestStockWitnessesCannotKeepAnIntruderFromBeingFenced` in `internal/recovery`. `TestKnownIssueStockWitnessesShrinkTheMarginForARecovery` is expected to fail.
