@@ -17,6 +17,13 @@ stock witnesses. Any later quorum of mirrors then has a member with the round.
 It adds the mirrors' upload to every write, which was not measured. The script for [K2](record-known-k2-lost-round-and-liar.md) and eight tests in Go failed or could no longer set
 their case up, since they need a witness to see a round that the mirrors lack. It can return once those are replaced, with a lying mirror in the set-up. It would make the bug rarer, and not end it.
 
+**A second look** found the tests easy to mend, and the change itself incomplete, so it stays out.
+
+- The seven tests in `internal/replica` pass with their assertions unchanged if, during the set-up, the mirror stores nothing and answers `add-entries` with 428. The leader then shows the witnesses the round. That is also all that one lying mirror needs to undo the order. The eighth, `TestStockWitnessIsShownNoRoundThatTheMirrorsLack`, asserts the old order itself.
+- While the mirrors have no quorum, a new leader asks no witness. Its status then said that none of four healthy witnesses was signing, which sends an operator to the wrong nodes. Witnesses that are held back need a probe of their own.
+- From reading the code: `Collector.hurry` counts its 50 ms from the start of the round. It would abandon slow witnesses' calls whenever the mirrors take longer, before any witness has been asked. It must count from their turn.
+- Writes would need no more nodes than now, since only a quorum of mirrors is waited for.
+
 **No fix is complete within the threat model.** Writes must go on with one mirror of three down, and one may lie.
 
 1. Mirror A is down. B and the liar C cosign a round, so the leader cannot wait for more, and shows it to witness W, which signs.
