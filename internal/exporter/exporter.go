@@ -32,6 +32,8 @@ type View struct {
 	Time       time.Time
 	// Registry is the registry's name, for rows that were not imported with one.
 	Registry string
+	// imported is the holders by the names that they were imported with.
+	imported map[string]entry.HolderID
 }
 
 // A row is a run of one holder's numbers with one own record, or with none.
@@ -155,7 +157,7 @@ type table struct {
 	ids, orgs map[entry.HolderID]string
 	// labelled is the reverse of ids and of orgs, by rules.FoldHandle.
 	labelled map[string]entry.HolderID
-	// imported is the holders by the folded keys of their imported organisation objects.
+	// imported is the view's.
 	imported map[string]entry.HolderID
 	// holds says whether a holder has any numbers.
 	holds map[entry.HolderID]bool
@@ -166,7 +168,7 @@ type table struct {
 func newTable(v View) *table {
 	t := &table{
 		ids: map[entry.HolderID]string{}, orgs: map[entry.HolderID]string{}, holds: map[entry.HolderID]bool{},
-		labelled: map[string]entry.HolderID{}, imported: map[string]entry.HolderID{},
+		labelled: map[string]entry.HolderID{}, imported: v.imported,
 	}
 	for _, f := range number.Families {
 		holdings := v.State.Holdings(f.All(), nil)
@@ -237,9 +239,6 @@ func (t *table) nameHolders(s *state.State) {
 			t.ids[id] = handle
 		}
 		t.orgs[id] = t.ids[id]
-		if org := importedLabel(h); org != "" {
-			t.imported[rules.FoldHandle(org)] = id
-		}
 		if org := importedLabel(h); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
 			t.orgs[id] = org
 		}

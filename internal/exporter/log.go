@@ -204,7 +204,11 @@ func (l *Log) Export(ctx context.Context, since checkpoint.Number) (Past, View, 
 	if then != nil {
 		past.Undone = l.undone(past, then, now)
 	}
-	return past, View{State: now.State, Checkpoint: l.head.Number, Time: l.head.Time, Registry: l.chain.Name()}, nil
+	imported, err := l.importedNames()
+	if err != nil {
+		return Past{}, View{}, err
+	}
+	return past, View{State: now.State, Checkpoint: l.head.Number, Time: l.head.Time, Registry: l.chain.Name(), imported: imported}, nil
 }
 
 // seal returns the state root of a checkpoint that the head continues.

@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,26 +26,45 @@ func (t *table) named(line string) (entry.HolderID, bool) {
 	return entry.HolderID{}, false
 }
 
-// meant returns the holder that a line of org stood for at the import.
-func (t *table) meant(line string) (entry.HolderID, bool) {
-	name := rpsl.Uncomment(line)
-	if holder, ok := t.imported[rules.FoldHandle(name)]; ok {
-		return holder, true
-	}
-	// An imported holder's identity is the hash of its id.
-	for _, id := range []string{name, strings.ToUpper(name), strings.ToLower(name)} {
-		if holder := entry.ImportedHolder(id); t.ids[holder] != "" {
-			return holder, true
+// importedNames reads the holders' ids and organisations from the manifest, which lists
+// holders first. The state has only their names of today. The keys are folded.
+func (l *Log) importedNames() (map[string]entry.HolderID, error) {
+	names := map[string]entry.HolderID{}
+	reader := l.proven.Tree.NewReader()
+	for index := range l.head.Tree.Size {
+		b := reader.Entry(index)
+		if b == nil {
+			return nil, fmt.Errorf("no copy gives entry %d, which may name imported holders; add another with --source", index)
+		}
+		if entry.TypeOf(b) == entry.TypeSeal {
+			break
+		}
+		if entry.TypeOf(b) != entry.TypeImport {
+			continue
+		}
+		_, items, err := entry.ParseImport(b)
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", index, err)
+		}
+		for _, item := range items {
+			if item.What != entry.ImportHolder {
+				return names, nil
+			}
+			for name, value := range item.Fields.All() {
+				if name == entry.FieldHandle || name == rpsl.FieldOrganisation {
+					names[rules.FoldHandle(value)] = item.Holder
+				}
+			}
 		}
 	}
-	return entry.HolderID{}, false
+	return names, nil
 }
 
 // today returns an imported line of org in today's names. It fails if the line
 // stood for no holder, and one has taken that name.
 func (t *table) today(line string) (string, bool) {
 	named, isName := t.named(line)
-	meant, wasName := t.meant(line)
+	meant, wasName := t.imported[rules.FoldHandle(rpsl.Uncomment(line))]
 	if wasName && (!isName || named != meant) {
 		return t.orgs[meant], true
 	}

@@ -101,3 +101,32 @@ func TestADelegationThatTheRowOverruledIsNotExportedAsAnothers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnOrgInAnotherCaseStillNamesItsHolder(t *testing.T) {
+	const objects = "inetnum: 10.2.0.0/24\norg: GAMMA1\nsource: EXAMPLE\n\ninetnum: 10.2.0.0/25\norg: GAMMA1\nsource: EXAMPLE\n"
+	r := newRegistry(t, saved(t, withRow("example|BR|ipv4|10.2.0.0|256|20010203|allocated|Gamma1\n"), objects)...)
+	wantOrgs(t, r.export("rpsl", everything), map[string]string{"10.2.0.0 - 10.2.0.255": "GAMMA1", "10.2.0.0 - 10.2.0.127": "GAMMA1"})
+	gamma := entry.ImportedHolder("Gamma1")
+	r.do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: gamma, Key: key("gamma")}}}, "trustee-0", "trustee-1", "trustee-2")
+	rename(r, gamma, "NEW", "gamma")
+	wantOrgs(t, r.export("rpsl", everything), map[string]string{"10.2.0.0 - 10.2.0.255": "NEW", "10.2.0.0 - 10.2.0.127": "NEW"})
+}
+
+func TestAnOrgFollowsAHolderThatEditsItsOrganisation(t *testing.T) {
+	r := newRegistry(t, saved(t, twoRows, blockOfAlice)...)
+	r.do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("organisation", "edited")}, "alice")
+	dump := r.export("rpsl", everything)
+	wantOrgs(t, dump, map[string]string{"10.0.0.0 - 10.0.0.255": "310248"})
+	if !strings.Contains(dump, "organisation:   310248\n") {
+		t.Errorf("no object describes the holder:\n%s", dump)
+	}
+}
+
+func TestABuyerOfOneAutNumIsDescribed(t *testing.T) {
+	const objects = "aut-num: AS64501\nsource: EXAMPLE\n\ninetnum: 10.1.0.0/24\nsource: EXAMPLE\n"
+	r := newRegistry(t, saved(t, withRow(twoASNumbers), objects)...)
+	r.do(&entry.Transfer{From: alice, To: bob, Range: parse("AS64501"), KeepAssignments: true}, "alice", "bob")
+	if dump := r.export("rpsl", everything); !strings.Contains(dump, "organisation:   F36B9F4B\n") {
+		t.Errorf("no object describes the buyer:\n%s", dump)
+	}
+}

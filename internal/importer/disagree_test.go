@@ -63,6 +63,8 @@ func TestADelegationInsideAnotherHoldersRowStopsTheImport(t *testing.T) {
 		"aut-num: AS64501\norg: ORG-B":                           true,
 		"inetnum: 10.0.0.0/25\norg: ORG-B\nstatus: ALLOCATED PA": true,
 		"inetnum: 10.0.0.0/24\norg: H1\nstatus: ASSIGNED PI":     true,
+		"aut-num: AS64501\norg: H2\norg: H1":                     true,
+		"inetnum: 10.0.0.0/25\norg: H1\nstatus: ALLOCATED  PA":   true,
 		"aut-num: AS64501\norg: H2":                              false,
 		"aut-num: AS64501\norg: ORG-C":                           false,
 		"inetnum: 10.0.0.0/25\norg: ORG-A\nstatus: ALLOCATED PA": false,

@@ -160,17 +160,22 @@ func (l *loader) checkInnerObjects(holdings []holding, paired map[string]*holder
 	}
 	for i := range l.objects {
 		o := &l.objects[i]
-		org := strings.ToUpper(get(o.fields, "org"))
-		named := cmp.Or(paired[org], l.holders[org])
-		if !holds[named] || !rpsl.NamesHolder(o.Range, get(o.fields, "status")) {
+		if get(o.fields, "org") == "" || !rpsl.NamesHolder(o.Range, get(o.fields, "status")) {
 			continue
 		}
 		over := spans.Overlapping(holdings, o.Range)
-		if homeless(o, over) != "" || over[0].holder == nil || over[0].holder == named {
+		if homeless(o, over) != "" || over[0].holder == nil {
 			continue
 		}
-		if own := over[0].Range == o.Range && (i == 0 || l.objects[i-1].Range != o.Range); !own {
-			l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and %s at %s, which is the one that counts", o.Range, named, over[0].holder, over[0].at)
+		orgs := slices.DeleteFunc(strings.Split(o.fields.Map()["org"], "\n"), func(line string) bool { return rpsl.Uncomment(line) == "" })
+		if over[0].Range == o.Range && (i == 0 || l.objects[i-1].Range != o.Range) {
+			orgs = orgs[1:] // that of a holding's own object has been checked
+		}
+		for _, line := range orgs {
+			org := strings.ToUpper(rpsl.Uncomment(line))
+			if named := cmp.Or(paired[org], l.holders[org]); holds[named] && named != over[0].holder {
+				l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and %s at %s, which is the one that counts", o.Range, named, over[0].holder, over[0].at)
+			}
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 // Direct reports whether a status says that the registry itself gave the
 // numbers out, in the words of any of the five regional registries.
 func Direct(status string) bool {
-	switch strings.ToUpper(status) {
+	switch strings.ToUpper(strings.Join(strings.Fields(status), " ")) {
 	case "ALLOCATED", "ASSIGNED", "ALLOCATED PA", "ALLOCATED PI", "ASSIGNED PI", "ASSIGNED ANYCAST", "ALLOCATED-ASSIGNED PA",
 		"ALLOCATED-BY-RIR", "ALLOCATED PORTABLE", "ASSIGNED PORTABLE", "LEGACY":
 		return true

@@ -8,5 +8,6 @@
 
 **Fix.** An imported holder's identity is the hash of its id, so the export can tell whom an `org` meant, and writes that holder's name of today.
 Assignments had the same fault, and a worse one: whoever took the old handle, or a customer's name, became their `org`. A name that meant no holder now becomes a remark once a holder takes it.
+The hash was a poor guide, and [the manifest replaced it](export-org-of-mixed-case-id.md).
 
 **Test.** `TestAnExportFollowsAHoldersNewHandle` in `internal/exporter`.

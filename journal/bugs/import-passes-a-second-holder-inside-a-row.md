@@ -8,5 +8,6 @@
 
 **Fix.** An `aut-num` or a delegation inside a holding stops the import until `--accept-loss other-holder`, if its `org` holds other numbers. A customer's assignment does not.
 The manifest is the same as before. The export writes the overruled `org` as a remark.
+A tester of the fix got past it with a second `org:` line, and with two blanks in a status. Both count now.
 
 **Test.** `TestADelegationInsideAnotherHoldersRowStopsTheImport` in `internal/importer`, and `TestADelegationThatTheRowOverruledIsNotExportedAsAnothers` in `internal/exporter`.
