@@ -157,6 +157,8 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [export-gives-the-state-before-a-recovery](export-gives-the-state-before-a-recovery.md) | An export gave the state that a recovery had undone |
 | [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
 | [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
+| [export-org-dangles-after-organisation-edit](export-org-dangles-after-organisation-edit.md) | Objects named an organisation that the export no longer had |
+| [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
