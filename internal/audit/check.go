@@ -45,9 +45,6 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	if refusal := r.Findings.Refusal; refusal != nil {
 		return nil, fmt.Errorf("the record cannot be recomputed from these copies, so name another with --source: %s", refusal.Reason)
 	}
-	if err := a.findRevived(ctx, r); err != nil {
-		return nil, err
-	}
 	r.Findings.NoteUntold(a.Chain, record)
 	r.DateCauses(ctx)
 	return r, nil

@@ -130,21 +130,22 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if err != nil {
 		return nil, err
 	}
-	if drafted == nil {
-		if err := a.findRevived(ctx, r); err != nil {
-			return nil, err
-		}
-	}
 	docs.flush()
 	erased := erasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
 	a.hearRest(r)
 	r.conclude(a.Chain, read, docs, erased, found)
+	if err := a.findRevived(ctx, r); err != nil {
+		return nil, err
+	}
 	a.recallSeals(r)
 	a.checkLastSeal(r)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
-		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided, f.refuseRevived())
+		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
+	}
+	if f.Refusal == nil && drafted == nil { // each trustee's check decides on a record's
+		f.Refusal = f.refuseRevived()
 	}
 	return r, ctx.Err()
 }

@@ -22,7 +22,7 @@ import (
 // RevivedForgeries is the cause when a ruling lets a forgery take effect, and does not say so.
 const RevivedForgeries Cause = "revived-forgeries"
 
-// findRevived lists the forgeries that take effect under the findings' ruling. Call it after decide.
+// findRevived lists the forgeries that take effect under the findings' ruling. Call it after conclude.
 func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	f := r.Findings
 	if f.Ruling.Reach() >= f.Head.Size {
@@ -32,6 +32,7 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	if err != nil {
 		return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
 	}
+	f.markProven(unruled)
 	agreed := slices.Sorted(slices.Values(a.Draft.Revive))
 	ruled := r.Replay.Ledger.Finder()
 	revived := map[uint64]bool{}
@@ -54,6 +55,22 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 		}
 	}
 	return unruled.Err()
+}
+
+// markProven marks the voided forgeries that addForged cannot know: it tries each in the state that the
+// ruling leaves, where these are valid. Unmarked, they would pass for honest, and be offered for signing again.
+func (f *Findings) markProven(unruled *replay.Ledger) {
+	verdicts := unruled.Finder()
+	for i := range f.Quarantine {
+		c := &f.Quarantine[i]
+		if c.Class != verdict.Voided || c.Forged != rules.None {
+			continue
+		}
+		if v := verdicts.Find(c.Index); v != nil && v.Class == verdict.Unauthorized {
+			c.Forged = v.Fault
+			f.Forged++
+		}
+	}
 }
 
 // isForgery reports whether a verdict needs a decision before its change may stand. Any intruder can make

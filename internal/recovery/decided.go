@@ -36,6 +36,9 @@ func (r *recovery) recallDecided(f *audit.Findings) {
 	if err != nil {
 		r.Log.Printf("the findings will not say which voided changes were irregular: %v", err)
 	} else if d != nil {
-		f.Irregular, f.Irregulars, f.Dates, f.Revived = d.Irregular, d.Irregulars, d.Dates, d.Revived
+		f.Irregular, f.Irregulars, f.Dates = d.Irregular, d.Irregulars, d.Dates
+		if len(d.Revived) > 0 { // the draft's ruling agreed to them all
+			f.Revived, f.RevivedUndecided = d.Revived, 0
+		}
 	}
 }
