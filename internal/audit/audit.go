@@ -194,7 +194,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 		Witnesses: Witnesses{Quorum: e.Config.Witnesses.Quorum},
 	}}
 	f.noteStanding(e, s)
-	f.Locations = s.Copies.Locations()
+	f.Locations, f.Tails = s.Copies.Locations(), tailsAmong(s.Copies.Given.Locations)
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}

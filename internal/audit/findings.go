@@ -63,6 +63,8 @@ type Findings struct {
 	// earlier recoveries gave up. OpenLog needs both.
 	Locations []string     `json:"locations"`
 	Lost      []trust.Hole `json:"lost,omitempty"`
+	// Tails are the directories with last entries that an upkeep or a recovery kept. They are no archives.
+	Tails []string `json:"tails,omitempty"`
 
 	// ledger is every verdict, to be written, and lines is the same to be read. They
 	// are set only if the verdicts are many.

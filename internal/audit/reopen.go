@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 )
@@ -19,12 +20,22 @@ const SeedDir = "seed"
 // from the same sources and any more.
 func OpenLog(ctx context.Context, dir string, f *Findings, more ...string) (*provenlog.Log, error) {
 	lost := provenlog.Lost(&trust.Record{Lost: f.Lost})
-	sources := Sources{Locations: slices.Concat(more, f.Locations, []string{filepath.Join(dir, SeedDir)})}
+	sources := Sources{Locations: slices.Concat(more, f.Locations, f.Tails, []string{filepath.Join(dir, SeedDir)})}
 	log := sources.OpenAround(ctx, lost).Prove(f.Head, lost)
 	if log == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("the sources of the audit in %s no longer hold its %d entries: name a copy with --source", dir, f.Head.Size))
 	}
 	return log, nil
+}
+
+// tailsAmong returns, by absolute path, the locations that hold kept entries.
+func tailsAmong(locations []string) (tails []string) {
+	for _, location := range locations {
+		if path, err := filepath.Abs(location); err == nil && tail.Exists(path) {
+			tails = append(tails, path)
+		}
+	}
+	return tails
 }
 
 // ReadReplay returns the replay saved in dir. A recovery that runs straight

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"io"
 	"iter"
@@ -134,6 +135,27 @@ func (f *Findings) Reviewed(index uint64) *Change {
 		return c
 	}
 	return findLine(f.reviewPath, index)
+}
+
+// UnlistedWithID returns the first changes, up to most, that only ReviewFile has, and whose ID begins with prefix.
+func (f *Findings) UnlistedWithID(prefix string, most int) (found []Change) {
+	file, err := os.Open(f.reviewPath)
+	if err != nil {
+		return nil // as in findLine
+	}
+	defer file.Close()
+	mark := []byte(`"id":"` + prefix) // which spares decoding nearly every line
+	for in := bufio.NewReader(file); len(found) < most; {
+		line, err := in.ReadBytes('\n')
+		if err != nil {
+			break
+		}
+		var c Change
+		if bytes.Contains(line, mark) && json.Unmarshal(line, &c) == nil && findIn(f.Review, f.foldedReview, c.Index) == nil {
+			found = append(found, c)
+		}
+	}
+	return found
 }
 
 // findLine searches a file like ReviewFile by halves. One that cannot be read has no change.

@@ -105,5 +105,10 @@ func TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview(t *testing.T) {
 				t.Errorf("entry %d is under review: %t", index, c != nil)
 			}
 		}
+		for index, want := range map[uint64]int{theft + 1: 1, last: 0} {
+			if found := f.UnlistedWithID(f.Reviewed(index).ID.String()[:16], 2); len(found) != want {
+				t.Errorf("the ID of entry %d finds %d unlisted changes", index, len(found))
+			}
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -114,7 +115,7 @@ func (f *explainFlags) auditorFor(cmd *cobra.Command, c explain.Case, ruling aud
 		Log:     progress.New(cmd.ErrOrStderr()),
 	}
 	a.Sources.Locations = f.sources
-	for _, location := range c.Locations {
+	for _, location := range slices.Concat(c.Locations, c.Tails) {
 		if (audit.Sources{Locations: []string{location}}).Check() == nil { // or else it has moved
 			a.Sources.Locations = append(a.Sources.Locations, location)
 		}

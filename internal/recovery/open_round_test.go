@@ -87,6 +87,20 @@ func TestAWitnessedRoundThatOnlyTheReplicasHoldIsKept(t *testing.T) {
 	s.recoverAt(witnessed)
 }
 
+func TestTheLogOfADraftOpensThoughItsEndIsAnOpenRound(t *testing.T) {
+	s := start(t, history.Standard)
+	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses...)
+	setDown(true, s.witnesses[:16]...)
+	_, _ = s.refused(audit.NoQuorum) // which has the fence signed
+	setDown(false, s.witnesses[:16]...)
+	s.withReplica(witnessed.dir)
+	s.draft()
+	f := must(audit.ReadFindings(s.options.Dir))
+	if _, err := audit.OpenLog(t.Context(), s.options.Dir, f); err != nil || f.Head != witnessed.Tree {
+		t.Errorf("head %v: %v", f.Head, err)
+	}
+}
+
 func TestALiveAuditWaitsForARoundInFlight(t *testing.T) {
 	s := start(t, history.Standard)
 	inFlight := s.grow(s.planted(), "in flight", 7, s.witnesses...)

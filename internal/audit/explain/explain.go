@@ -194,7 +194,8 @@ func (c Case) WithID(prefix string) (stories []*Story, more bool) {
 		return nil, false
 	}
 	prefix = strings.ToLower(prefix)
-	found, more := matching(c.WhereID, mostCopies, func(change *audit.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) }, c.Unwitnessed, c.Irregular, c.Review)
+	found, more := matching(c.WhereID, mostCopies, func(change *audit.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) },
+		c.Unwitnessed, c.Irregular, c.Review, c.UnlistedWithID(prefix, mostCopies))
 	for _, change := range found {
 		stories = append(stories, c.story(change))
 	}
