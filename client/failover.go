@@ -60,6 +60,9 @@ type failover struct {
 	// left are those that a short lookup did not wait out. Once it is patient, it leaves no more.
 	left    []*endpoint
 	patient bool
+	// unheard is the first survey that nobody had answered when it settled.
+	unheard      *survey
+	unheardEnded bool
 	// inDoubt is set while a write may have landed, so that its outcome is worth a wait.
 	inDoubt bool
 	// turnedAway is set once a replica has said that the registry takes no writes
@@ -143,9 +146,12 @@ func (t *failover) again(ctx context.Context, patience time.Duration) bool {
 		}
 		defer t.client.throttled.Store(false)
 	}
-	if t.surveyAfterFailure(ctx) {
+	if t.surveyAfterFailure(ctx, patience) {
 		t.failed = nil
 		return true
+	}
+	if patience > 0 && t.outwaitsSurvey() {
+		patience = t.client.options.Timeout
 	}
 	pause := min(20*time.Millisecond<<min(t.rounds, 8), 300*time.Millisecond)
 	if t.turnedAway { // few tries, or an outage multiplies the load

@@ -69,7 +69,7 @@ func (c *Client) awaitSurvey(ctx context.Context) {
 }
 
 // surveyAfterFailure is for a call that no replica has served. It reports whether the client's head moved.
-func (t *failover) surveyAfterFailure(ctx context.Context) bool {
+func (t *failover) surveyAfterFailure(ctx context.Context, patience time.Duration) bool {
 	c := t.client
 	before := c.Head()
 	s, _ := c.joinSurvey()
@@ -79,12 +79,31 @@ func (t *failover) surveyAfterFailure(ctx context.Context) bool {
 		defer cancel()
 	}
 	await(ctx, s.settled)
-	// If nobody has answered, it may be the client's own link that is slow.
-	if t.countOpen() == 0 && (!s.heard.Load() || s.lead.Load() > c.Chain().Current().Number) {
+	// If nobody has answered, it may be the client's own link that is slow. Or all nodes
+	// are starting and one is frozen, so a call that may try again does so meanwhile.
+	switch unheard := !s.heard.Load(); {
+	case t.countOpen() > 0:
+	case s.lead.Load() > c.Chain().Current().Number, unheard && (patience == 0 || t.turnedAway):
 		await(ctx, s.ended)
+	case unheard && t.unheard == nil:
+		t.unheard = s
 	}
 	after := c.Head()
 	return after != nil && (before == nil || before.Number.Less(after.Number))
+}
+
+// outwaitsSurvey reports whether a survey that nobody had answered earns the call
+// another round: while it is open, and once after it has ended.
+func (t *failover) outwaitsSurvey() bool {
+	if t.unheard == nil || t.unheardEnded || t.turnedAway {
+		return false
+	}
+	select {
+	case <-t.unheard.ended:
+		t.unheardEnded = true
+	default:
+	}
+	return true
 }
 
 func await(ctx context.Context, done <-chan struct{}) {

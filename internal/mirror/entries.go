@@ -78,7 +78,7 @@ func (m *Mirror) addEntries(body *bufio.Reader, until uint64) (checkpoint.Signat
 		if err := m.provePackage(target, &p, holes); err != nil {
 			return none, err
 		}
-		if err := m.addPackage(target, &p, until); err != nil {
+		if err := m.store.NoteWrite(m.addPackage(target, &p, until)); err != nil {
 			return none, err
 		}
 		if until < p.end {

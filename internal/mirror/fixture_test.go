@@ -81,7 +81,7 @@ func (f *fixture) signed() *checkpoint.Signed {
 }
 
 func (f *fixture) round() Round {
-	return Round{Log: f.leader.Log, Documents: f.leader.Document, Records: f.chain.Files(), Checkpoint: f.signed().Bytes(), Previous: f.previous}
+	return Round{Log: f.leader.Log, Documents: f.leader.DocumentUntil, Records: f.chain.Files(), Checkpoint: f.signed().Bytes(), Previous: f.previous}
 }
 
 // try appends entries at the leader, and pushes them.

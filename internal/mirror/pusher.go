@@ -45,7 +45,7 @@ var ErrNeedsPrevious = errors.New("the mirror wants the witnesses' cosignatures 
 type Round struct {
 	Log logstore.Source
 	// Documents returns a document, or an error that wraps document.ErrNotHeld.
-	Documents func(document.Key) ([]byte, error)
+	Documents func(context.Context, document.Key) ([]byte, error)
 	// Gather, if set, is used instead. It shows visit those of many documents that it
 	// can find, which takes fewer round trips where they are not at hand.
 	Gather func(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error

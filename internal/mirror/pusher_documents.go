@@ -97,7 +97,7 @@ func (r Round) gather(ctx context.Context, keys []document.Key, visit func(docum
 		return r.Gather(ctx, keys, visit)
 	}
 	for i := 0; i < len(keys) && r.Documents != nil && ctx.Err() == nil; i++ {
-		data, err := r.Documents(keys[i])
+		data, err := r.Documents(ctx, keys[i])
 		if err == nil {
 			visit(keys[i], data)
 		} else if !errors.Is(err, document.ErrNotHeld) {

@@ -113,7 +113,10 @@ func (m *Mirror) mayRead(key sig.PublicKey) bool {
 }
 
 func (m *Mirror) serveHealth(http.ResponseWriter, *http.Request) ([]byte, error) {
-	return []byte("ok\n"), m.ready()
+	if err := m.ready(); err != nil {
+		return nil, err
+	}
+	return []byte("ok\n"), m.store.CheckDisk()
 }
 
 // ready refuses while the mirror cannot cosign because it has just started.
@@ -163,7 +166,7 @@ func (m *Mirror) serveAddDocuments(_ http.ResponseWriter, r *http.Request) ([]by
 	if err := m.admitDocuments(docs); err != nil {
 		return nil, err
 	}
-	return nil, m.archive.Documents.Put(docs...)
+	return nil, m.store.NoteWrite(m.archive.Documents.Put(docs...))
 }
 
 func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, error) {

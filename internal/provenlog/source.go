@@ -19,6 +19,8 @@ import (
 const (
 	// stallTime is how long a node gets for one hasty read.
 	stallTime = 10 * time.Second
+	// longestTile is the last of the doubling limits on one patient request.
+	longestTile = 16 * tiles.RequestTimeout
 	// hastyBytes is about twice the largest chunk of an import, and ten of changes.
 	hastyBytes = 128 << 20
 )
@@ -42,21 +44,24 @@ type Source struct {
 
 // A sourceView reads a source's log, with or without haste.
 type sourceView struct {
-	of     *Source
-	hasty  bool
-	chunks func() []merkle.Hash
+	of    *Source
+	hasty bool
+	// tileTime is the limit on one request, and unfinished is set once a reply has overrun it.
+	tileTime   time.Duration
+	unfinished *atomic.Bool
+	chunks     func() []merkle.Hash
 }
 
 // NewSource returns a source that works until ctx ends.
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
 	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), mostBytes: hastyBytes, tailDamage: sync.OnceValue(c.TailDamage)}
-	s.sourceView = s.view(true)
+	s.sourceView = s.view(true, tiles.RequestTimeout)
 	s.reads.note(request{what: "tail"}, false, c.UnreadTail)
 	return s
 }
 
-func (s *Source) view(hasty bool) sourceView {
-	v := sourceView{of: s, hasty: hasty}
+func (s *Source) view(hasty bool, tileTime time.Duration) sourceView {
+	v := sourceView{of: s, hasty: hasty, tileTime: tileTime, unfinished: new(atomic.Bool)}
 	v.chunks = sync.OnceValue(func() (hashes []merkle.Hash) {
 		v.read(request{"chunk hashes", stitch.Span{End: v.Size()}}, func(log logstore.Source) (err error) {
 			hashes, err = log.Hashes(segment.ChunkLevel, 0, int(log.Size()/segment.ChunkSize))
@@ -74,7 +79,7 @@ func (s *Source) Name() string { return s.Copy.Name }
 func (s *Source) GaveUp() bool { return s.cut.Load() }
 
 // Patient implements stitch.Hasty.
-func (s *Source) Patient() stitch.Source { return patientView{s.view(false)} }
+func (s *Source) Patient() stitch.Source { return patientView{s.view(false, tiles.RequestTimeout)} }
 
 // KnowsDamaged reports whether the copy's own checksums show an entry to be damaged or lost.
 func (s *Source) KnowsDamaged(index uint64) bool {
@@ -119,6 +124,9 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 	if overran.Load() {
 		return errors.New(why)
 	}
+	if v.unfinished.Load() {
+		return tiles.ErrUnfinished
+	}
 	limit, rationed := stallTime, s.ration.Load()
 	if rationed != nil && req.span.End <= rationed.from {
 		rationed = nil
@@ -138,12 +146,14 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 			ctx, cancel = context.WithTimeout(ctx, limit)
 			defer cancel()
 		}
-		return read(node.Until(ctx))
+		return read(node.Until(ctx).Within(v.tileTime))
 	})
 	if rationed != nil && rationed.left.Add(-int64(took)) <= 0 && err != nil {
 		return &overRation{s.Name(), rationed.from} // It may still be read below that.
 	}
-	if err != nil && took >= stallTime {
+	if errors.Is(err, tiles.ErrUnfinished) {
+		v.unfinished.Store(true)
+	} else if err != nil && took >= stallTime {
 		overran.Store(true)
 	}
 	return err
@@ -188,8 +198,16 @@ func (v sourceView) NewReader() stitch.ReadFunc {
 	}
 }
 
-// A patientView reads a source without haste.
+// A patientView reads a source without haste. It is a stitch.Hasty in its turn, so every source is asked
+// within one limit before any gets twice as long. A liar that trickles then costs a few times what
+// the quickest true copy needs, and no more.
 type patientView struct{ sourceView }
+
+// GaveUp implements stitch.Hasty.
+func (v patientView) GaveUp() bool { return v.unfinished.Load() && v.tileTime < longestTile }
+
+// Patient implements stitch.Hasty.
+func (v patientView) Patient() stitch.Source { return patientView{v.of.view(false, 2*v.tileTime)} }
 
 // ReadOrHash returns some entries of one chunk or, if they are huge, only their leaf hashes.
 func (v patientView) ReadOrHash(first uint64, n int) (entries [][]byte, leaves []stitch.Hash, unread bool) {

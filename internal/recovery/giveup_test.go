@@ -63,7 +63,7 @@ func (s *scene) feed(r round, mirrors ...*node) {
 		}
 		must(intruder.InTerm(r.Origin, s.Key(m.name).Public(), s.Key("log"), func(term gate.Term) ([]byte, error) {
 			return mirror.NewPusher(m.url, s.Key("log"), nil).Push(s.Context(), mirror.Round{
-				Log: a.Log, Documents: a.Document, Records: a.Records(), Checkpoint: r.Bytes(), Previous: witnessed, Term: term,
+				Log: a.Log, Documents: a.DocumentUntil, Records: a.Records(), Checkpoint: r.Bytes(), Previous: witnessed, Term: term,
 			})
 		}))
 	}

@@ -46,7 +46,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	}
 	records := chain.Files()
 	feed := mirror.Feed(key, l.cfg.Dial, func() mirror.Round {
-		round := mirror.Round{Log: l.archive.Log, Documents: l.archive.Document, Records: records, Slack: l.cosigners.Slack()}
+		round := mirror.Round{Log: l.archive.Log, Documents: l.archive.DocumentUntil, Records: records, Slack: l.cosigners.Slack()}
 		if saved := l.known.Load().note; saved != nil {
 			round.Previous = saved.Bytes()
 		}

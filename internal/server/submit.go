@@ -6,7 +6,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -53,14 +55,13 @@ func (s *Server) takeChanges(ctx *fasthttp.RequestCtx, decide decider) error {
 		if !c.pending.TryAcquire(int64(count)) {
 			return failure(api.CodeBusy, "your address has too many changes waiting; let those finish first")
 		}
-		defer c.pending.Release(int64(count))
-		return s.save(ctx, request.Changes, decide)
+		return s.save(ctx, request.Changes, decide, func() { c.pending.Release(int64(count)) })
 	})
 }
 
 // save always replies with results: once a change may be on its way, only its
-// own result may say what became of it.
-func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide decider) error {
+// own result may say what became of it. It calls release when the work has ended.
+func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide decider, release func()) error {
 	reply := api.SubmitReply{Results: make([]api.Result, len(changes))}
 	var batch []Submission
 	var positions []int
@@ -76,16 +77,50 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide
 		batch, positions = append(batch, Submission{change, sent.Documents}), append(positions, i)
 	}
 	if len(batch) == 0 {
+		release()
 		return s.sendResults(ctx, reply)
 	}
-	wait, cancel := context.WithTimeout(context.Background(), s.limits.Submit)
+	// A read from a disk that hangs heeds no context, so the work is left behind when time is up.
+	settled, c, blank := make(chan api.SubmitReply, 1), connOf(ctx.Conn()), slices.Clone(reply.Results)
+	go func() {
+		defer close(settled)
+		defer func() {
+			if cause := recover(); cause != nil { // as in finish
+				s.log.Error("request panicked", "path", api.PathSubmit, "cause", cause, "stack", string(debug.Stack()))
+			}
+		}()
+		settled <- func() api.SubmitReply {
+			defer release()
+			return s.settle(c, changes, batch, positions, blank, decide)
+		}()
+	}()
+	late := time.NewTimer(s.limits.Submit)
+	defer late.Stop()
+	select {
+	case outcome, ok := <-settled:
+		if !ok {
+			return errPanic
+		}
+		reply = outcome
+	case <-late.C:
+		for _, i := range positions {
+			reply.Results[i] = api.Result{Outcome: api.Unknown, Reason: fmt.Sprintf("no outcome within %v; send the change again", s.limits.Submit)}
+		}
+	}
+	return s.sendResults(ctx, reply)
+}
+
+// settle decides and proves a batch, which is the changes at these positions. It fills in their results.
+func (s *Server) settle(c *conn, changes []api.Submission, batch []Submission, positions []int, all []api.Result, decide decider) api.SubmitReply {
+	reply := api.SubmitReply{Results: all}
+	wait, cancel := context.WithTimeout(context.Background(), s.limits.Submit-s.limits.Submit/20) // the rest is for proofs
 	defer cancel()
 	results := decide(wait, batch)
 	if results == nil { // an enquiry, about changes that are to be submitted
-		return s.sendResults(ctx, api.SubmitReply{Results: []api.Result{}})
+		return api.SubmitReply{Results: []api.Result{}}
 	}
 
-	connOf(ctx.Conn()).owe(extraCost(batch, results))
+	c.owe(extraCost(batch, results))
 
 	var last int64 = -1
 	for _, r := range results {
@@ -131,8 +166,8 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide
 		}
 		reply.Results[i] = result
 	}
-	connOf(ctx.Conn()).owe(verdictBytes / verdictBytesPerLookup)
-	return s.sendResults(ctx, reply)
+	c.owe(verdictBytes / verdictBytesPerLookup)
+	return reply
 }
 
 // batchVerdictBytes is the size of verdicts' lists past which a reply proves no further change.

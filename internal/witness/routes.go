@@ -258,5 +258,8 @@ func (h *routes) health(http.ResponseWriter, *http.Request) ([]byte, error) {
 	if !g.Ready() {
 		return nil, &gate.Refusal{Status: http.StatusServiceUnavailable, Reason: "waiting for a quorum of the witnesses to answer"}
 	}
+	if err := h.store.CheckDisk(); err != nil {
+		return nil, err
+	}
 	return fmt.Appendf(nil, "ok: checkpoint %d:%d, fenced: %t\n", g.Chain.Current().Number, g.Last.Size, g.Fence != nil), nil
 }

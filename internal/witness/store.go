@@ -39,6 +39,7 @@ type Store struct {
 
 	mu      sync.Mutex
 	closed  bool
+	failing bool // a write has failed, and none has worked since
 	gate    gate.Gate
 	term    heardTerm // as on the disk
 	recent  []checkpoint.Tree
@@ -141,14 +142,19 @@ func (s *Store) Commit(a *gate.Approval, now time.Time) (checkpoint.Signature, e
 	next := s.gate
 	name, err := next.Advance(a)
 	if err == nil {
-		err = s.saveTerm()
+		err = s.checkDisk()
 	}
 	if err != nil {
+		return checkpoint.Signature{}, err
+	}
+	if err := s.saveTerm(); err != nil {
+		s.failing = true
 		return checkpoint.Signature{}, err
 	}
 	p := retained{epoch: next.Chain.Current().Number, tree: next.Last, time: now.Unix(), logSignature: next.LogSignature}
 	if next.Last != s.gate.Last { // an idle log's checkpoint is signed again with no write
 		if err := s.history.add(p); err != nil {
+			s.failing = true
 			return checkpoint.Signature{}, err
 		}
 		if err := s.history.thin(p); err != nil {

@@ -29,7 +29,7 @@ const (
 	// Parallel is how many requests one read keeps in flight.
 	Parallel = 16
 
-	// RequestTimeout is how long a request may take, unless the client is Learning or WhileArriving.
+	// RequestTimeout is how long a request may take, unless the client is Learning, Within or WhileArriving.
 	RequestTimeout = 15 * time.Second
 
 	maxBundle   = segment.TileSize * (2 + segment.MaxEntry)
@@ -54,6 +54,8 @@ type Client struct {
 	arrived *byteCount
 	// learned, if set, replaces RequestTimeout. See Learning.
 	learned *outlast.Limit
+	// limit, if set, replaces RequestTimeout. See Within.
+	limit time.Duration
 }
 
 // hashTiles remembers tiles of hashes, since a proof asks for one at each of its levels.
@@ -153,6 +155,8 @@ func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, err
 	}
 	body, err := io.ReadAll(io.LimitReader(reply, max(limit, 1024)+1))
 	switch {
+	case err != nil && errors.Is(context.Cause(ctx), errOverLimit):
+		return nil, fmt.Errorf("%s: %w (over %v)", req.URL, ErrUnfinished, c.limit)
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", req.URL, err)
 	case resp.StatusCode != http.StatusOK:

@@ -2,6 +2,8 @@ package tiles
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +30,18 @@ func (c *Client) Learning(limit *outlast.Limit) *Client {
 	return &other
 }
 
+// ErrUnfinished marks a reply that had begun, and was cut off by the limit of Within.
+var ErrUnfinished = errors.New("the reply began, but was too slow")
+
+// Within returns a client of the same log whose requests may take limit.
+func (c *Client) Within(limit time.Duration) *Client {
+	other := *c
+	other.limit = limit
+	return &other
+}
+
+var errOverLimit = fmt.Errorf("the request took too long: %w", context.DeadlineExceeded)
+
 type byteCount struct{ atomic.Int64 }
 
 func (n *byteCount) Write(b []byte) (int, error) {
@@ -47,6 +61,9 @@ func (c *Client) requestContext(ctx context.Context) (context.Context, context.C
 				c.learned.Took(limit)
 			}
 		}
+	}
+	if c.limit != 0 {
+		return context.WithTimeoutCause(ctx, c.limit, errOverLimit)
 	}
 	if c.arrived == nil {
 		return context.WithTimeout(ctx, RequestTimeout)

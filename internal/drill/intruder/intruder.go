@@ -152,7 +152,7 @@ func (in *Intruder) Cosign(ctx context.Context, signed *checkpoint.Signed) (*tru
 		Prove: a.Log.ProveConsistency,
 		Term:  1, LogKey: in.logKey, // it goes on with whatever term a cosigner demands
 		Push: mirror.Feed(in.logKey, nil, func() mirror.Round {
-			return mirror.Round{Log: a.Log, Documents: a.Document, Records: a.Records(), Previous: a.Checkpoint()}
+			return mirror.Round{Log: a.Log, Documents: a.DocumentUntil, Records: a.Records(), Previous: a.Checkpoint()}
 		}),
 	})
 	defer collector.Close()

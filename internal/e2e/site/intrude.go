@@ -74,7 +74,7 @@ func (s *Site) Push(a *archive.Archive, to int, signed *checkpoint.Signed, previ
 	m := s.Founding.Current().Config.Mirrors.Members[to]
 	return Must(intruder.InTerm(signed.Origin, m.Key, s.LogKey, func(term gate.Term) ([]byte, error) {
 		return mirror.NewPusher(s.Mirrors[to].URL, s.LogKey, nil).Push(s.Context(), mirror.Round{
-			Log: a.Log, Documents: a.Document, Records: a.Records(), Previous: previous, Checkpoint: signed.Bytes(), Term: term,
+			Log: a.Log, Documents: a.DocumentUntil, Records: a.Records(), Previous: previous, Checkpoint: signed.Bytes(), Term: term,
 		})
 	}))
 }
