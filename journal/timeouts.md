@@ -20,9 +20,7 @@ The rows marked * were [fixed](bugs/core-fixed-timeouts-turn-slow-into-never.md)
 **Never** marks a limit past which a node is still taken for dead. Those are not fixed. Most are limits on silence, 8 s or more with no progress, where
 the caller must report a dead node or a liar at some time. Some are promised, such as those of the servers.
 
-The one most likely to be met is an audit's 15 s for a tile, since that limits a whole reply and not a silence: 16 tiles of large entries can take longer on a narrow link.
-It has `TestKnownIssueAuditNeverReadsATileThatAlwaysTakesLong`. No fix was tried. Going on while bytes arrive would let a lying source hold a fenced registry, and a limit
-that grows needs `provenlog` to ask a stalled source again.
+An audit's 15 s for a tile was the one most likely to be met, and [now grows](bugs/audit-never-reads-a-slow-tile.md). [The manual](../docs/limits.md#slow-nodes) states the rest.
 
 ## Copies of the archive
 
@@ -37,7 +35,8 @@ that grows needs `provenlog` to ask a stalled source again.
 | A peer's tile * | 15 s, doubling to 20 min | A later try gets it. |
 | A tile from the replica that made an offer | 15 s | Other copies are asked, and then it again, while bytes arrive. |
 | `tiles.WhileArriving` | 15 s of silence | **Never** |
-| A tile for an audit, export or backup's opening | 15 s | **Never**: the source is reported unread. A backup or a disk can be given instead. |
+| A tile for an audit, recovery or export | 15 s, doubling to 4 min for a reply that has begun | Every source is asked within one limit before the next. **Never** past 4 min: the source is reported unread. |
+| A tile for a backup's opening, or for `--scan` | 15 s | **Never**: the source is reported unread. |
 | `stored`: `nodeDrags`, `diskDrags`, `hintsWait` | 1 s, 5 s, 25 ms | Another source is asked too, or no hints are used. |
 | `stored.requestTime` | 10 s for a chunk | It comes by tiles. |
 | `document.Finder` window | 1 s, doubling to 8 | It goes to the back of the queue. |
@@ -99,7 +98,19 @@ that grows needs `provenlog` to ask a stalled source again.
 | `recoveredSince`, `outlived` | 2 s for a newer head | The refusal or the doubt stands, until a later call has the head. |
 | `direct.CheckURL` | 2 s to resolve the name in a plain URL | **Never**: it is taken for another machine's. An address, or TLS, works. |
 
-The monitor (`audit/follow*.go`, `overdue.go`, `stale.go`) and `client/watch` have limits of 2 to 10 s for each turn of a loop that never ends. They were not examined here.
+## The monitor and the watch
+
+| Where | Limit | If the other side is always slower |
+|---|---|---|
+| The monitor's survey | 2 s, doubling to 30 s | A later turn hears it. **Never** past 30 s, which is more than an audit allows. |
+| The monitor's fetch | 2 s and 50 µs an entry, and 2 s more for each turn in which a quorum was slow | A later turn gets it. |
+| `withheldAfter`, `staleAfter` | 3 s, or 30 s while a quorum of sources grows or is slow | **Never**: the alarm says that entries are withheld. |
+| `watchCosigned` | 5 s | The call stays open, and is made again beside itself. After 30 s it warns. |
+| The watch's `turnWait`, `slowAfter`, `askReplicasAfter` | 250 ms, 1 s, 5 s | Others are asked too, and a late answer counts in a later turn. |
+| `onceWait` | 5 s for the mirrors' checkpoints | It goes by those that answered. |
+| The watch's requests to a mirror | 15 s of silence for a tile, and 15 s for a checkpoint | **Never**. Other mirrors are asked, and after `quietAfter` it says that it is blind. |
+| `askFor` | 5 s for a page of history | **Never**. The event is still shown, with a warning that it may be marked wrongly. |
+| `holdEventsFor`, `onceRevisesFor` | 10 s for a series of questions, or 15 min with `--once` | Events go out, and a search resumes where it stopped. |
 
 ## Audit, recovery and export
 

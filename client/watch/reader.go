@@ -38,7 +38,7 @@ func (r *reader) read(ctx context.Context, mirror string, tree checkpoint.Tree) 
 	if err != nil {
 		return nil, err
 	}
-	return r.advance(ctx, mirror, log, tree)
+	return r.advance(ctx, mirror, log.WhileArriving(), tree) // one that trickles holds up no other mirror
 }
 
 // advance reads the entries up to tree, and returns their events only if they

@@ -6,6 +6,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | Entry | What went wrong |
 |---|---|
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
+| [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
 | [audit-passes-a-closed-epoch](audit-passes-a-closed-epoch.md) | An audit of a closed epoch exited 0, though the next one held a forgery |
 | [audit-stays-in-epoch-of-replaced-witnesses](audit-stays-in-epoch-of-replaced-witnesses.md) | An audit stayed in a closed epoch, and exited 0 over a forgery |
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
@@ -88,7 +89,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [core-follower-with-hung-disk-wins-election](core-follower-with-hung-disk-wins-election.md) | A follower whose disk hung won an election, and led without doing anything |
 | [core-frozen-peers-hold-catch-up](core-frozen-peers-hold-catch-up.md) | Frozen peers held a catch-up, though a mirror answered |
 | [core-frozen-tls-witnesses-use-up-descriptors](core-frozen-tls-witnesses-use-up-descriptors.md) | The leader leaked two sockets a second for each frozen HTTPS witness |
+| [core-frozen-witness-holds-a-call](core-frozen-witness-holds-a-call.md) | One frozen witness held a call while all nodes restarted |
+| [core-full-disk-passes-healthz](core-full-disk-passes-healthz.md) | A cosigner on a full disk said that it was well |
 | [core-hung-majority-never-refuses](core-hung-majority-never-refuses.md) | While a majority's disks hung, the leader refused no change |
+| [core-hung-reads-delay-a-write](core-hung-reads-delay-a-write.md) | A replica whose disk reads hung answered writes late |
 | [core-lagging-mirror-is-fed-for-ever](core-lagging-mirror-is-fed-for-ever.md) | A mirror that was behind by two minutes of documents never caught up once it was needed |
 | [core-leader-clock-logs-lapsed-sale](core-leader-clock-logs-lapsed-sale.md) | The leader's clock decided whether a transfer had lapsed |
 | [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
@@ -271,6 +275,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ops-second-replay-undoes-a-rulings-relief](ops-second-replay-undoes-a-rulings-relief.md) | One forged sale made a recovery replay the costly changes that its ruling voids |
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
+| [pusher-reads-documents-past-its-deadline](pusher-reads-documents-past-its-deadline.md) | A push to a mirror read documents past its caller's deadline |
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
 | [record-frozen-mirror-stalls-repair](record-frozen-mirror-stalls-repair.md) | One frozen mirror stopped writes for 30 s for each document of a lost round |
