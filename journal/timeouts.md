@@ -20,7 +20,7 @@ The rows marked * were [fixed](bugs/core-fixed-timeouts-turn-slow-into-never.md)
 **Never** marks a limit past which a node is still taken for dead. Those are not fixed. Most are limits on silence, 8 s or more with no progress, where
 the caller must report a dead node or a liar at some time. Some are promised, such as those of the servers.
 
-An audit's 15 s for a tile was the one most likely to be met, and [now grows](bugs/audit-never-reads-a-slow-tile.md). [The manual](../docs/limits.md#slow-nodes) states the rest.
+An audit's 15 s for a tile was the one most likely to be met, and [now grows](bugs/audit-never-reads-a-slow-tile.md).
 
 ## Copies of the archive
 
