@@ -166,6 +166,10 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	if r.Replay != nil && !a.NoSeals {
 		err = a.checkSeals(ctx, r)
 	}
+	if err == nil && r.Findings.LastSealSkipped {
+		// The trustees need not wait for another replay to read the rest.
+		err = r.Findings.Write(a.Dir)
+	}
 	if err == nil {
 		a.JudgeLastSeal(ctx, r)
 	}

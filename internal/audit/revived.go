@@ -117,7 +117,9 @@ func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger,
 	var decoder entry.Decoder
 	var change entry.Change
 	for line := range r.Replay.Ledger.Lines(0) {
-		if line.Class != verdict.Voided || !line.Decode(&decoder, &change) {
+		// A key that only a voided change added can sign wide changes too.
+		fallsByRuling := line.Class == verdict.Voided || line.Class == verdict.Dependent && !line.Partly()
+		if !fallsByRuling || !line.Decode(&decoder, &change) {
 			continue
 		}
 		if _, byNumber := entry.Addresses(change.Op); byNumber {

@@ -46,6 +46,8 @@ const (
 	leastSealTime = 10 * time.Second
 	// sealTimeEach is for one entry on one core, with the check of its signatures.
 	sealTimeEach = 100 * time.Microsecond
+	// mostWideRanges bounds its memory likewise, to a few hundred MiB more than an honest log takes.
+	mostWideRanges = 1 << 22
 )
 
 // JudgeLastSeal makes the comparison that a ruling kept Examine from making. If it cannot, the findings
@@ -94,20 +96,11 @@ func (a *Auditor) replayInTime(ctx context.Context, job replay.Job) (*replay.Res
 	limit := cmp.Or(a.LastSealTime, leastSealTime+time.Duration(job.Size)*sealTimeEach/time.Duration(runtime.GOMAXPROCS(0)))
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("%w (over %v)", errTooSlow, limit.Round(time.Second)))
 	defer cancel()
-	// A replay stops only between chunks, and one chunk can take minutes, so it is not waited for.
-	var unruled *replay.Result
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		unruled, err = replay.Run(ctx, job)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return unruled, cmp.Or(context.Cause(ctx), err)
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	unruled, err := replay.RunWithin(ctx, job, mostWideRanges)
+	if errors.Is(err, replay.ErrTooWide) {
+		return nil, fmt.Errorf("%w: %w", errTooSlow, err)
 	}
+	return unruled, cmp.Or(context.Cause(ctx), err)
 }
 
 // unruledJob is the job of r's replay without the draft ruling.

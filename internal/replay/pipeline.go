@@ -32,6 +32,7 @@ type pipeline struct {
 func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan) *holdings.Sequence) *pipeline {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
 	plan.IgnoreIrregular = r.onlySeals != nil
+	plan.Brake = new(stage.Brake)
 	p := &pipeline{run: r, plan: plan.Prepare(), result: *base, counted: base.Size, end: r.Size}
 	p.result.bad, p.result.Gaps = slices.Clip(base.bad), slices.Clone(base.Gaps)
 	if base.Ledger == nil {
@@ -53,6 +54,7 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	defer context.AfterFunc(ctx, q.stop)()
+	p.plan.Brake.Allowance, p.plan.Brake.Done = allowanceOf(ctx), ctx.Done()
 	var filling, shards sync.WaitGroup
 	for _, fill := range fillers {
 		filling.Go(func() {
@@ -86,7 +88,10 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 		close(applied)
 	}()
 	for c := range applied {
-		p.judge.take(append(c.shardSkips, c.Skips))
+		if err := p.plan.Brake.Err(); err != nil {
+			fail(err)
+		}
+		p.judge.take(append(c.shardSkips, c.Skips), p.plan.Brake)
 		p.judge.keepForReview(c.Review)
 		clear(c.shardSkips)
 		q.finish(c)

@@ -40,10 +40,15 @@ type result struct {
 
 // apply has the rules apply a change.
 func (ap *applier) apply(at ref, a *rules.Act) result {
+	if ap.plan.Brake.Stopped() {
+		return result{ref: at, act: a}
+	}
 	signers := a.Signers
 	held := ap.plan.Settle(a, ap.earlier)
 	why := examine(ap.plan, ap.state, a)
+	effects := ap.effectsSoFar()
 	out := ap.state.Apply(a)
+	ap.plan.Brake.Spend(len(out.Misses) + max(len(out.Moved), ap.effectsSoFar()-effects))
 	if len(a.Discounted) > 0 {
 		a.Signers = signers
 	}
@@ -61,6 +66,17 @@ func (ap *applier) apply(at ref, a *rules.Act) result {
 		r.renamed, v.renamed = v.renamed, nil
 	}
 	return r
+}
+
+// longestUsualEffect is in bytes.
+const longestUsualEffect = 45
+
+// effectsSoFar is about how many effects the chunk in hand has for the shards.
+func (ap *applier) effectsSoFar() int {
+	if ap.view == nil {
+		return 0
+	}
+	return len(ap.view.effects) / longestUsualEffect
 }
 
 // tryUnruled gives the outcome of a voided change, as far as stage.MostTried allows.
@@ -93,7 +109,6 @@ const groupSize = 32
 // reserve makes room for what the tasks will give, and returns that for their effects.
 // Growing by appends would touch five times the memory.
 func (p *part) reserve() stage.Effects {
-	const longestUsualEffect = 45
 	applied := len(p.tasks) - int(p.asked)
 	p.consents = slices.Grow(p.consents, int(p.asked))
 	p.ends = slices.Grow(p.ends, applied)

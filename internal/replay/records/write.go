@@ -45,6 +45,9 @@ func (s *Shard) writeWhole(index uint64) {
 }
 
 func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
+	if s.plan.Brake.Stopped() {
+		return
+	}
 	a := &s.act
 	held := s.plan.Settle(a, s.earlier)
 	var was rules.Record
@@ -57,6 +60,7 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	}
 	is, out := s.editor.Write(&s.upper, a, op, was)
 	s.outcome = out // so that out stays off the heap
+	s.plan.Brake.Spend(len(out.Misses))
 	var why stage.Reasons
 	if rules.MayBeIrregular(op, is) {
 		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome, Meta: &s.upper.meta}.Irregular(s.crowd(&op.Name))

@@ -39,6 +39,8 @@ type Plan struct {
 	IgnoreExpiries bool
 	// IgnoreIrregular spares finding the irregular changes that no ruling voids. Workers are never told of it.
 	IgnoreIrregular bool
+	// Brake may be nil. Workers are never told of it.
+	Brake *Brake
 	// Seed is secret, so that no history can be shaped to crowd one shard.
 	Seed [2]uint64
 

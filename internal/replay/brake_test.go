@@ -1,0 +1,61 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+)
+
+const scattered = 1000
+
+// wideChanges are lines that each cut across all the scattered holdings.
+var wideChanges = map[string]string{
+	"sales":   strings.Repeat("a+b transfer alpha beta 10.0.0.0/16\na+b transfer beta alpha 10.0.0.0/16\n", 500),
+	"records": "times 2000 a create alpha 10.0.0.0/16 descr=wide",
+}
+
+func scatteredThen(t *testing.T, line string) *script {
+	return parseScript(t, twoHolders+eachAddress("registrar+a transfer pool alpha", scattered, 2)+line)
+}
+
+func TestWideChangesStopAReplayAtItsAllowance(t *testing.T) {
+	for name, line := range wideChanges {
+		for _, shards := range []int{0, 2} {
+			s := scatteredThen(t, line)
+			job := s.job(s.size())
+			job.Shards = shards
+			var err error
+			cost := allocatedBy(func() { _, err = RunWithin(t.Context(), job, 10*scattered) })
+			if !errors.Is(err, ErrTooWide) || cost > 64<<20 {
+				t.Errorf("%s in %d shards: it allocates %d MiB, and ends with %v", name, shards, cost>>20, err)
+			}
+		}
+	}
+}
+
+func TestNarrowChangesSpendNoAllowance(t *testing.T) {
+	s := scatteredThen(t, "times 100 a+b transfer alpha beta 10.0.0.0/30")
+	if _, err := RunWithin(t.Context(), s.job(s.size()), 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACancelledReplayStopsWithinAChunk(t *testing.T) {
+	for name, line := range wideChanges {
+		s := scatteredThen(t, line)
+		ctx, cancel := context.WithCancel(t.Context())
+		job := s.job(s.size())
+		job.Progress = func(done uint64) {
+			if done > 0 {
+				cancel()
+			}
+		}
+		var err error
+		cost := allocatedBy(func() { _, err = Run(ctx, job) })
+		cancel()
+		if !errors.Is(err, context.Canceled) || cost > 64<<20 {
+			t.Errorf("%s: it allocates %d MiB, and ends with %v", name, cost>>20, err)
+		}
+	}
+}
