@@ -80,6 +80,22 @@ func TestAHugeChunkIsHeldOnceHoweverManyCopiesAndReaders(t *testing.T) {
 	runtime.KeepAlive(l)
 }
 
+// It is not parallel, since it measures the heap.
+func TestKnownIssueAHugeChunkIsHeldWhole(t *testing.T) {
+	const count, size = 8200, 4096
+	entries := junk(0, count, size)
+	head, dir := headOf(entries), logOf(t, entries, nil)
+	before := liveHeap()
+	l := openAsHuge(t, 1<<20, nil, dir).Prove(head, nil)
+	first, err := l.NewWholeReader()(t.Context(), 0, 1)
+	must(t, err)
+	held := liveHeap() - before
+	runtime.KeepAlive([]any{l, first, entries})
+	if held > count*size/2 {
+		t.Skipf("known issue: one entry of a chunk of %d bytes takes %d", count*size, held)
+	}
+}
+
 func TestHugeCopiesGiveWhatSmallOnesDo(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {

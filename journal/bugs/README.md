@@ -179,6 +179,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [known-k14-honest-change-called-a-forgery](known-k14-honest-change-called-a-forgery.md) | An honest member's change was called a forgery, and its key was listed as the one that signed it |
 | [known-k17-two-records-stick-the-registry](known-k17-two-records-stick-the-registry.md) | Two records for one epoch stopped the registry for good |
 | [known-k18-resumed-recovery-misses-damage](known-k18-resumed-recovery-misses-damage.md) | A resumed recovery was certified though no source held 2,048 saved entries |
+| [known-k19-flood-crowds-out-a-like-forgery](known-k19-flood-crowds-out-a-like-forgery.md) | A flood crowds a like forgery out of the report |
 | [known-k23-frozen-audit-calls-mirrors-unread](known-k23-frozen-audit-calls-mirrors-unread.md) | After a pause of the command, an honest mirror was reported as too slow and as tainted |
 | [known-k4-wide-changes-over-many-claims](known-k4-wide-changes-over-many-claims.md) | Judging n wide changes over n forged transfers took n × n steps |
 | [known-k5-each-forgery-takes-memory](known-k5-each-forgery-takes-memory.md) | Each distinct forgery took memory in a recovery |
@@ -195,6 +196,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [known-withheld-silent-with-a-mirror-down](known-withheld-silent-with-a-mirror-down.md) | With one mirror down, the monitor never raised `withheld` |
 | [large-tile-blocks-the-log-scan](large-tile-blocks-the-log-scan.md) | One tile over 8 MiB stopped every client's reading of the log |
 | [last-replica-two-rounds-behind-refuses-reads](last-replica-two-rounds-behind-refuses-reads.md) | A restarted replica that cannot catch up answers no read |
+| [last-seal-replay-has-no-memory-bound](last-seal-replay-has-no-memory-bound.md) | The replay without the ruling ran out of memory |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
 | [lead-enrolment-above-its-contacts](lead-enrolment-above-its-contacts.md) | The leader saved an enrolment whose threshold nobody could meet |

@@ -22,6 +22,8 @@ second run gets past, since the entries are witnessed. The cost is reading a hug
 still sent a huge chunk whole, and nodes read one whole to seal it. Feeding 4 GiB to empty mirrors outlasts the wait
 for the opening checkpoint: `recover` exited 2 three times, and the fourth run completed.
 
+So the log key alone can make a recovery need about 6 GiB, and a smaller machine cannot finish it. `TestKnownIssueAHugeChunkIsHeldWhole` shows the cause.
+
 Forgeries that leave claims took memory each, until [their tables went to disk](known-k5-each-forgery-takes-memory.md).
 
 **Test.** `TestAHugeChunkIsHeldOnceHoweverManyCopiesAndReaders`, `TestHugeCopiesGiveWhatSmallOnesDo`,

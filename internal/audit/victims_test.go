@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
+)
+
+func TestKnownIssueAFloodOfLikeForgeriesHidesAVictim(t *testing.T) {
+	thief, owner, buyer := sig.KeyFromSeed([32]byte{2}), sig.KeyFromSeed([32]byte{3}), sig.KeyFromSeed([32]byte{4})
+	block := func(n uint64) number.Range { return number.Single(number.ASN, number.From64(n)) }
+	var l testLog
+	fence, victim, innocent := l.enrol("FENCE", thief), l.enrol("VICTIM", owner), l.enrol("BUYER", buyer)
+	for n := range uint64(3) {
+		l.add(&entry.AddNumbers{Range: block(n)}, registrarsKey)
+		l.add(&entry.Transfer{From: entry.Pool, To: victim, Range: block(n)}, registrarsKey, owner)
+	}
+	// One decoy can be logged any number of times. It names holders that do not exist.
+	l.add(&entry.Transfer{From: entry.HolderID{1}, To: entry.HolderID{2}, Range: block(9)}, thief)
+	decoy := l.entries[len(l.entries)-1]
+	for range verdict.MaxListed + 1000 {
+		l.entries = append(l.entries, decoy)
+	}
+	theft, _ := l.add(&entry.Transfer{From: victim, To: fence, Range: block(0)}, thief)
+	second, _ := l.add(&entry.Transfer{From: victim, To: fence, Range: block(1)}, thief)
+	soldOn, _ := l.add(&entry.Transfer{From: victim, To: fence, Range: block(2)}, thief)
+	sale, _ := l.add(&entry.Transfer{From: fence, To: innocent, Range: block(2)}, thief, buyer, registrarsKey)
+
+	f := findingsOf(l.replay(t))
+	if len(f.Quarantine) > verdict.MaxListed || f.Unlisted+len(f.Quarantine) != f.Quarantined || f.Skipped(second) == nil {
+		t.Fatalf("of %d verdicts, %d are listed and %d are not", f.Quarantined, len(f.Quarantine), f.Unlisted)
+	}
+	for what, index := range map[string]uint64{"the first theft": theft, "the theft that a buyer relied on": soldOn, "that buyer's loss": sale} {
+		if findIn(f.Quarantine, nil, index) == nil {
+			t.Skipf("known issue: %s is not listed", what)
+		}
+	}
+}
