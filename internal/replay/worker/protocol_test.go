@@ -11,7 +11,8 @@ import (
 
 func TestEveryFieldOfAPlanReachesTheWorkers(t *testing.T) {
 	// Earlier is fetched apart. The others are for checking seals, which is never spread.
-	apart := []string{"Earlier", "Seals", "IgnoreIrregular"}
+	// So is a replay whose Brake has an allowance.
+	apart := []string{"Earlier", "Seals", "IgnoreIrregular", "Brake"}
 	for field := range reflect.TypeFor[stage.Plan]().Fields() {
 		_, sent := reflect.TypeFor[plan]().FieldByName(field.Name)
 		if field.IsExported() && !sent && !slices.Contains(apart, field.Name) {
