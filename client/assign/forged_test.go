@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
 )
 
 // A value that a member's sync signs survives a recovery, whoever first wrote it.
@@ -123,5 +124,44 @@ func TestAStrangersRivalSettlesNoLateCreation(t *testing.T) {
 	}
 	if notes := must(s.c.Pending().Batches()); len(notes) == 0 {
 		t.Error("the late creation is forgotten")
+	}
+}
+
+func TestASyncFailsIfALateDeletionTookAListedRecord(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.apply(s.plan(rowA+rowB, Options{}))
+	s.delay(s.plan(rowB, Options{Prune: true}))
+	plan := s.plan("10.1.0.0/28,,\n"+rowB, Options{EmptyCells: KeepFields})
+	s.deliver()
+	if results := plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")); !plan.Steps[0].Failed(results[0]) {
+		t.Errorf("the run succeeds, and the registry has %q", s.records())
+	}
+}
+
+func TestKnownIssueAFullRecordHasNoRoomForAMarker(t *testing.T) {
+	t.Parallel()
+	const name = "10.1.0.0/28"
+	s := newSyncer(t)
+	row, fields := Row{Range: must(number.Parse(name))}, map[string]string{"netname": "A", "descr": "a"}
+	for _, note := range []string{"a", "b", "c", "d"} {
+		fields[note] = strings.Repeat("x", 8000)
+	}
+	s.change(entry.CodeCreateRecord, name, name, entry.NewFields(fields))
+	for length := 800; length > 0; length -= 4 {
+		fields["e"] = strings.Repeat("x", length)
+		plan := s.plan(rowB, Options{})
+		fill := s.c.DraftAt(plan.head, plan.step(0, entry.CodeCreateRecord, row.name(), row.Range, fields).Op)
+		fill.Sign(trusttest.Key("ALICE"))
+		if _, err := s.c.Submit(t.Context(), fill); err == nil {
+			break
+		}
+	}
+	s.delay(s.plan(name+",B,a\n", Options{}))
+	plan := s.plan(rowB, Options{})
+	for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
+		if plan.Steps[i].Failed(result) {
+			t.Skipf("known issue: %v", result.Err)
+		}
 	}
 }

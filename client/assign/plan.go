@@ -41,6 +41,8 @@ type special struct {
 	stamp entry.Stamp
 	// isMarker means that the step changes nothing. It is drafted at the latest head, and not with stamp.
 	isMarker bool
+	// isListed means that a row lists the piece that a marker guards.
+	isListed bool
 	// needs are earlier steps. Unless all are saved, this one is not sent.
 	needs []*entry.RecordOp
 	// replaces are the pieces that the step writes over, as they were read.

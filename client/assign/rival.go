@@ -73,7 +73,7 @@ func (p *Plan) guard(sent unsettled, pieces []kept, coming []Step) {
 
 func (p *Plan) markerStep(piece kept, at number.Range, needs ...*entry.RecordOp) Step {
 	step := p.step(piece.row.Line, entry.CodeEditRecord, piece.Name, at, marker(piece.Record))
-	step.Precaution, p.special[step.Op] = true, special{isMarker: true, needs: needs}
+	step.Precaution, p.special[step.Op] = true, special{isMarker: true, isListed: piece.row.Line > 0, needs: needs}
 	return step
 }
 
@@ -132,6 +132,9 @@ func (p *Plan) rivalCreations(creations []noted) {
 // leavesUnguarded reports whether the late step may still land, although the leader turned its precaution down.
 func (p *Plan) leavesUnguarded(ctx context.Context, c *client.Client, op *entry.RecordOp, sent *entry.Change) bool {
 	how := p.special[op]
+	if how.isListed {
+		return true // if the piece is gone, the registry no longer matches the file
+	}
 	if !how.isMarker && !slices.ContainsFunc(how.rivalOf, func(late noted) bool { return !haveSameSigners(sent, late.Change) }) {
 		return false
 	}

@@ -80,7 +80,7 @@ func (r *Replica) awaitWitnessed(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		held := r.line.Load().base().size()
-		saved := max(known.saved, known.atMirrors)
+		saved := max(known.saved, known.atMirrors, r.lackedHead(known.chain))
 		if saved <= held && !r.forgotRound(ctx, known.shown, held) {
 			return
 		}
@@ -94,6 +94,16 @@ func (r *Replica) awaitWitnessed(ctx context.Context) {
 			r.lookBack(ctx, &known)
 		}
 	}
+}
+
+// lackedHead returns the size that an upkeep's record makes stand, if the replica's log is shorter, or else 0.
+// A head that is only the replica's open round shows no old disk.
+func (r *Replica) lackedHead(chain *trust.Chain) uint64 {
+	record := chain.Current().Record
+	if record.Kind != trust.Upkeep || r.line.Load().tip().size() >= record.Head.Size {
+		return 0
+	}
+	return record.Head.Size
 }
 
 // hindsight is what the cosigners have told a starting replica. If they go away, their earlier answers stand.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/trust"
 )
 
 // An old disk starts while no quorum of witnesses answers.
@@ -72,5 +74,23 @@ func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
 		t.Error("a peer that starts would take its word, and ask no cosigner")
 	}
 	g.silence("w1", "w2", "w3", "w4")
+	g.hold(saved)
+}
+
+func TestOldDiskGoesByTheHeadOfAnUpkeep(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	var saved savedChange
+	g.rollBack(func() {
+		saved = g.save(0, g.fresh())
+		g.hold(saved)
+		_, err := upkeep.Run(t.Context(), g.upkeepJob(func(*trust.Config) {}))
+		check(t, err)
+	})
+	g.silence("mirror")
+	g.holdsBack(saved)
+	g.silence()
+	g.start(1)
+	g.start(2)
 	g.hold(saved)
 }

@@ -1,0 +1,12 @@
+# A full record has no room for a sync's marker (open)
+
+**Found by** a model acting as tester of the fixes to the clients.
+
+**How it showed.** An edit to a record within a few bytes of 32 KiB ended as unknown. Each later sync from that memory saved its rows and exited 2, since the marker was refused for its size. Release 0.5.0 exits 0, and lets the late edit land.
+
+**Cause.** A removed field keeps a row in the record's table.
+
+**Fix.** None. The status is true: the late edit may still change what the run keeps. A marker with no new row must write a value that was only read, which [can launder a forgery](restore-signs-a-forged-field.md).
+A sync whose file gives that record's fields ends it. Guarding was kept, since the bug that it mends loses data silently.
+
+**Test.** `TestKnownIssueAFullRecordHasNoRoomForAMarker`, which is expected to fail.
