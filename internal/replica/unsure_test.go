@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -79,12 +80,14 @@ func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
 
 func TestOldDiskGoesByTheHeadOfAnUpkeep(t *testing.T) {
 	g := newRegistry(t, 3)
+	next := testKey("next log key")
+	g.logKeys.Store(&[]*sig.PrivateKey{logKey, next})
 	g.hold(g.save(0, g.fresh()))
 	var saved savedChange
 	g.rollBack(func() {
 		saved = g.save(0, g.fresh())
 		g.hold(saved)
-		_, err := upkeep.Run(t.Context(), g.upkeepJob(func(*trust.Config) {}))
+		_, err := upkeep.Run(t.Context(), g.upkeepJob(func(c *trust.Config) { c.LogKey = next.Public() }))
 		check(t, err)
 	})
 	g.silence("mirror")
