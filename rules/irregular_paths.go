@@ -21,27 +21,33 @@ func IsBulky(name entry.Name, rec Record) bool {
 // mostSwollen bounds the records that Swells reads for one change, whatever an intruder has made.
 const mostSwollen = 4096
 
+// A BucketReader reads one bucket. A Reader would pass over those around it, which an intruder can crowd.
+type BucketReader interface {
+	// Bucket yields the records whose covering prefix is the one given.
+	Bucket(prefix number.Range) iter.Seq2[entry.Name, Record]
+}
+
 // SwollenBuckets returns the prefixes of the buckets on each path that takes more than the lowest of
-// admission's limits. Of very many it returns the heaviest. bulky must yield the covering
-// prefix of each record that IsBulky, and may yield others.
-func SwollenBuckets(r Reader, bulky iter.Seq[number.Range]) map[number.Range]bool {
+// admission's limits, each with the bytes of the heaviest path through it. Of very many it returns the
+// heaviest. bulky must yield the covering prefix of each record that IsBulky, and may yield others.
+func SwollenBuckets(r BucketReader, bulky iter.Seq[number.Range]) map[number.Range]int {
 	sizes, counts := map[number.Range]int{}, map[number.Range]int{}
 	for prefix := range bulky {
-		for _, rec := range Bucket(r, prefix) {
+		for _, rec := range r.Bucket(prefix) {
 			sizes[prefix] += len(rec)
 			counts[prefix]++
 		}
 	}
 	paths := pathsOf(sizes)
 	slices.SortStableFunc(paths, func(a, b *path) int { return cmp.Compare(b.size, a.size) })
-	swollen, records := map[number.Range]bool{}, 0
+	swollen, records := map[number.Range]int{}, 0
 	for _, p := range paths {
 		if p.size <= MaxCutRecords || records >= mostSwollen {
 			break
 		}
-		for ; p != nil && !swollen[p.prefix]; p = p.outer {
-			swollen[p.prefix] = true
-			records += counts[p.prefix]
+		for on := p; on != nil && swollen[on.prefix] == 0; on = on.outer {
+			swollen[on.prefix] = p.size
+			records += counts[on.prefix]
 		}
 	}
 	return swollen
@@ -62,6 +68,29 @@ func Swells(r Reader, a *Act) bool {
 	return false
 }
 
+// MaySwell is Swells for a caller who has no records. It reports whether a could grow any
+// record, and for a transfer, at which numbers. It is true whenever Swells is.
+func MaySwell(r Reader, a *Act) (moved []number.Range, may bool) {
+	switch op := a.Op.(type) {
+	case *entry.RecordOp:
+		if op.Action == entry.CodeDeleteRecord && op.Addresses == op.Name.Range {
+			return nil, false
+		}
+		// A creation needs the same authority and numbers, and no record.
+		create := *op
+		create.Action = entry.CodeCreateRecord
+		e := editors.Get().(*Editor)
+		defer editors.Put(e)
+		_, out := e.Write(upper{&trial{Reader: r, act: a}}, a, &create, nil)
+		return nil, out.Effect && !out.Order
+	case *entry.Transfer:
+		if !isOrder(authorityOf(r), a, op.From) {
+			moved = Try(r, a).Moved
+		}
+	}
+	return moved, len(moved) > 0
+}
+
 func transferSwells(r Reader, a *Act, op *entry.Transfer) bool {
 	var dropped []entry.Name
 	for name := range r.Records(op.Range) {
@@ -73,8 +102,39 @@ func transferSwells(r Reader, a *Act, op *entry.Transfer) bool {
 		return false
 	}
 	moved := Try(r, a).Moved
-	return slices.ContainsFunc(dropped, func(name entry.Name) bool {
-		_, tooFar := cutTooFar(r, name, r.Record(name), moved)
-		return tooFar
-	})
+	// Each record must fit beside those that this transfer has grown before it. The order
+	// decides which has the last of the room, so it must be the same in every replay.
+	slices.SortFunc(dropped, func(a, b entry.Name) int { return cmp.Or(a.Range.Compare(b.Range), cmp.Compare(a.Kind, b.Kind)) })
+	soFar := withGrown{r, map[entry.Name]Record{}}
+	e := editors.Get().(*Editor)
+	defer editors.Put(e)
+	for _, name := range dropped {
+		was := r.Record(name)
+		if _, tooFar := cutTooFar(soFar, name, was, moved); tooFar {
+			return true
+		}
+		if is := e.Drop(name, was, moved, a.Index); len(is) > len(was) {
+			soFar.grown[name] = slices.Clone(is)
+		}
+	}
+	return false
+}
+
+// withGrown is a Reader whose Records has other values for some records.
+type withGrown struct {
+	Reader
+	grown map[entry.Name]Record
+}
+
+func (w withGrown) Records(r number.Range) iter.Seq2[entry.Name, Record] {
+	return func(yield func(entry.Name, Record) bool) {
+		for name, rec := range w.Reader.Records(r) {
+			if grown, ok := w.grown[name]; ok {
+				rec = grown
+			}
+			if !yield(name, rec) {
+				return
+			}
+		}
+	}
 }

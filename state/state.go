@@ -279,6 +279,21 @@ func (v *view) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
 	}
 }
 
+// Bucket implements rules.BucketReader.
+func (s *State) Bucket(prefix number.Range) iter.Seq2[entry.Name, rules.Record] {
+	return func(yield func(entry.Name, rules.Record) bool) {
+		var key keyBuffer
+		b, _ := s.reader.Get(key.numbers(prefix))
+		for rest := bucket(b); len(rest) > 0; {
+			var it item
+			it, rest = rest.cut()
+			if it.Kind != kindHeld && !yield(it.Name, it.body) {
+				return
+			}
+		}
+	}
+}
+
 // Expired implements rules.Reader.
 func (v *view) Expired(period uint64) []entry.Name {
 	names, _ := v.expired(period)

@@ -143,6 +143,8 @@ type Result struct {
 	bulky buckets
 	// weighed says that no such record has been written since the state of the result that this one went on from.
 	weighed bool
+	// ignoresSwelling says that a release up to 0.5.0 saved it, which made no remarks on that.
+	ignoresSwelling bool
 	// review is as in Review.
 	review reviewList
 	// outdated is as in Outdated.

@@ -35,6 +35,9 @@ func (r *run) fits(from *Result) bool {
 	if from.outdated || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
+	if from.ignoresSwelling && len(from.swollenBuckets()) > 0 {
+		return false
+	}
 	// The new entries may need to know what an overruled recovery quarantined.
 	i := r.overruled()
 	return i < 0 || r.earlier != nil || r.Size == from.Size || r.rebuilt(from.Size) > i

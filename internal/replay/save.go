@@ -21,7 +21,8 @@ import (
 
 // A saved result is this line, the 8-byte length and the SHA-256 of a summary,
 // the summary, the lists of the ledger, the repairs, the remarks and the changes to review,
-// and a state snapshot. Version 4 had only the newest changes to review, in its summary.
+// and a state snapshot. Version 4 had only the newest changes to review, in its summary,
+// and no remarks on swollen answers.
 // Version 3 had no gaps, and version 2 no remarks. Version 1 had no lists, and held the
 // other lists in its summary. Those three are read only to explain old findings.
 const (
@@ -110,6 +111,7 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 		err = result.loadLists(&r, in, scratch)
 	}
 	result.outdated = header != savedHeader && header != savedHeaderV4
+	result.ignoresSwelling = header != savedHeader
 	if !result.outdated {
 		result.Gaps = stage.ReadGaps(&r)
 	}

@@ -31,7 +31,7 @@ func (b buckets) note(name entry.Name, rec rules.Record) {
 }
 
 // swollenBuckets is rules.SwollenBuckets of the result's state.
-func (r *Result) swollenBuckets() buckets {
+func (r *Result) swollenBuckets() map[number.Range]int {
 	if r.bulky == nil {
 		r.bulky = buckets{}
 		for _, family := range number.Families {
@@ -52,12 +52,7 @@ func (r *run) remarkOnSwelling(ctx context.Context, base, result *Result) error 
 	if len(swollen) == 0 {
 		return nil
 	}
-	f := &focus{Txn: base.State.Begin(), swollen: swollen, records: state.Empty().Begin(), found: spill.New(r.Scratch)}
-	for prefix := range swollen {
-		for name, rec := range rules.Bucket(base.State, prefix) {
-			f.records.PutRecord(name, rec)
-		}
-	}
+	f := r.newFocus(base, result, swollen)
 	again := *r
 	again.onlySeals, again.CheckSeals, again.IgnoreExpiries = result, false, true
 	again.Documents, again.Scanned, again.Progress = nil, nil, nil
@@ -87,44 +82,114 @@ func withSwelling(remarks, swelling *spill.List, scratch string) *spill.List {
 type focus struct {
 	// Txn has the holders and holdings. Its own records are not used.
 	*state.Txn
-	swollen buckets
-	records *state.Txn
-	// found has a remark on each change that rules.Swells.
+	swollen map[number.Range]int
+	records *meteredRecords
+	// missing has, for each kind, the numbers at which the records on paths over rules.MaxPath end up cut.
+	missing map[entry.Kind][]number.Range
+	// found has a remark on each change that swells them.
 	found *spill.List
 }
 
-func (f *focus) Record(name entry.Name) rules.Record { return f.records.Record(name) }
-func (f *focus) Expired(period uint64) []entry.Name  { return f.records.Expired(period) }
+func (r *run) newFocus(base, result *Result, swollen map[number.Range]int) *focus {
+	f := &focus{
+		Txn: base.State.Begin(), swollen: swollen, records: newMeteredRecords(r.Size - base.Size),
+		missing: map[entry.Kind][]number.Range{}, found: spill.New(r.Scratch),
+	}
+	for prefix, heaviest := range swollen {
+		for name, rec := range base.State.Bucket(prefix) {
+			f.records.put(name, rec)
+		}
+		if heaviest > rules.MaxPath {
+			for name, rec := range result.State.Bucket(prefix) {
+				f.missing[name.Kind] = append(f.missing[name.Kind], name.Range.Without(livePieces(name, rec))...)
+			}
+		}
+	}
+	for kind, ranges := range f.missing {
+		f.missing[kind] = number.Union(ranges...)
+	}
+	return f
+}
+
+func livePieces(name entry.Name, rec rules.Record) (live []number.Range) {
+	for p := range rec.Pieces(name) {
+		if p.Cell.Live() {
+			live = append(live, p.Range)
+		}
+	}
+	return live
+}
+
+func (f *focus) Record(name entry.Name) rules.Record { return f.records.one(name) }
+func (f *focus) Expired(period uint64) []entry.Name  { return f.records.expired(period) }
 func (f *focus) OpenEpoch(e rules.Epoch)             { rules.OpenEpoch(f, e) }
 
 func (f *focus) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
-	return f.records.Records(r)
+	return f.records.overlapping(r)
 }
 
 func (f *focus) PutRecord(name entry.Name, rec rules.Record) {
-	if f.swollen[rules.CoveringPrefix(name.Range)] {
-		f.records.PutRecord(name, rec)
+	if f.heaviest(name) > 0 {
+		f.records.put(name, rec)
 	}
 }
 
-// Apply leaves the records as they were if a swells them. They then stay within
-// admission's limits, and so does the cost of each later change.
+// heaviest is what the heaviest path through a record takes when the replay ends, or 0 if that is not swollen.
+func (f *focus) heaviest(name entry.Name) int { return f.swollen[rules.CoveringPrefix(name.Range)] }
+
+// Apply leaves the records as they were if a swells them. They then stay within admission's limits.
 func (f *focus) Apply(a *rules.Act) rules.Outcome {
 	op, isRecord := a.Op.(*entry.RecordOp)
-	if isRecord && !f.swollen[rules.CoveringPrefix(op.Name.Range)] {
+	if isRecord && f.heaviest(op.Name) == 0 {
 		return rules.Outcome{Effect: true}
 	}
 	rules.Prune(f, a.Index)
-	if !rules.Swells(f, a) {
-		return rules.Apply(f, a)
+	// The only limit on a record change is MaxPath, so a path that ends within that needs no weighing.
+	swells := (!isRecord || f.heaviest(op.Name) > rules.MaxPath) && f.swells(a)
+	if swells {
+		signed := *a
+		signed.Signers = slices.Concat(a.Signers, a.Discounted)
+		f.found.Add(a.Index, appendRemark(nil, Reasons{}, &signed))
 	}
-	signed := *a
-	signed.Signers = slices.Concat(a.Signers, a.Discounted)
-	f.found.Add(a.Index, appendRemark(nil, Reasons{}, &signed))
-	if isRecord {
-		return rules.Outcome{Effect: true}
+	var out rules.Outcome
+	switch {
+	case !swells && !f.records.exhausted():
+		out = rules.Apply(f, a)
+	case isRecord:
+		out.Effect = true
+	default:
+		out = rules.ApplyUpper(f, a)
 	}
-	return rules.ApplyUpper(f, a)
+	f.records.endChange(len(out.Moved))
+	return out
+}
+
+// swells is rules.Swells while the effort lasts. After that it suspects each change that
+// may have grown a record on a path over rules.MaxPath, so that using up the effort hides nothing.
+func (f *focus) swells(a *rules.Act) bool {
+	if !f.records.exhausted() {
+		swells := rules.Swells(f, a)
+		if !f.records.exhausted() { // or else it saw only some of the records
+			return swells
+		}
+	}
+	moved, may := rules.MaySwell(f, a)
+	op, isTransfer := a.Op.(*entry.Transfer)
+	if !isTransfer {
+		return may
+	}
+	for kind, missing := range f.missing {
+		if rules.Drops(op, kind) && slices.ContainsFunc(moved, func(r number.Range) bool { return overlapsAny(missing, r) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// overlapsAny reports whether r overlaps any of a list that ascends.
+func overlapsAny(list []number.Range, r number.Range) bool {
+	at, _ := slices.BinarySearchFunc(list, r, number.Range.Compare)
+	return at < len(list) && list[at].Overlaps(r) || at > 0 && list[at-1].Overlaps(r)
 }
 
 func (f *focus) Other(index uint64, b []byte, _ *rules.UpperImport) rules.Fault {

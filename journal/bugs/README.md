@@ -229,8 +229,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
+| [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
+| [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
 | [open-round-documents-fetched-once](open-round-documents-fetched-once.md) | A recovery that was interrupted never fetched the open round's documents |
 | [operator-backup-restores-no-replica](operator-backup-restores-no-replica.md) | A backup that passed its check could not start a replica |
 | [operator-check-accepts-stolen-registrar](operator-check-accepts-stolen-registrar.md) | `backup check` accepted a registrar's key that a recovery had ruled stolen |
@@ -401,6 +403,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
+| [swelling-pass-stalls-recovery](swelling-pass-stalls-recovery.md) | The second pass for swollen answers held a recovery for hours |
 | [sync-cannot-restore-a-lost-part](sync-cannot-restore-a-lost-part.md) | A sync could never make a record whole that had lost a part |
 | [sync-of-another-file-drops-the-note](sync-of-another-file-drops-the-note.md) | A sync of another file forgot a step whose outcome was unknown |
 | [sync-stuck-on-a-full-record](sync-stuck-on-a-full-record.md) | A full record has no room for a sync's marker (open) |

@@ -63,3 +63,25 @@ func TestARecoveryUndoesApprovedSalesThatSplitARecordAndHidANeighbour(t *testing
 	s.Serve()
 	s.wantHolders(map[string]string{"10.200.0.1": "BUYER", "10.200.2.1": "ACME"})
 }
+
+// No stretch takes them, so exceptions would only use up the room that a ruling has for those.
+func TestAVoidedStretchExceptsNoChangeThatSwellsAnswers(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	name := entry.Name{Kind: entry.KindHolding, Range: site.Block("10.200.0.0/22")}
+	long := strings.Repeat("x", 8000)
+	fields := entry.NewFields(map[string]string{"a": long, "b": long, "c": long, "d": long})
+	first := s.forge(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.acme, Name: name, Addresses: name.Range, Fields: fields}, s.acmeKey)
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		for i := range 40 {
+			sale := s.sale(fmt.Sprintf("10.200.0.%d", 2*i+1), time.Now().AddDate(1, 0, 0))
+			site.Must(in.Log(sale, site.Keys{s.acmeKey, s.buyerKey, s.Registrar()}))
+		}
+	})
+	unapproved := s.forge(s.sale("10.200.3.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey)
+	ruling := s.Ruling(fmt.Sprintf(`{"void_irregular": {"first": %d, "end": %d}}`, first, unapproved))
+	s.Refused(audit.UndecidedIrregular, []string{"(swells-answers)"}, "--irregular", "void", "--ruling", ruling)
+	if stretch := s.findings().Ruling.VoidIrregular; !stretch.Contains(unapproved) || len(stretch.Except) > 0 {
+		t.Errorf("the ruling voids %+v", stretch)
+	}
+}
