@@ -115,14 +115,32 @@ func (w *watcher) relist(ctx context.Context, unmarked []Event) {
 	r := relisting{index: l.owed.Head.Size, listed: h.workBack(numbersOf(l.answer.Holdings), l.answer.Head.Tree.Size, l.moves)}
 	had := h.heldBefore(r.index)
 	unlisted := without(had, r.listed)
-	r.spared = number.Union(slices.Concat(h.stolenBefore(r.index), w.contested(ctx, unlisted))...)
-	if gone := without(unlisted, r.spared); len(gone) > 0 {
+	stolen := h.stolenBefore(r.index)
+	r.spared = number.Union(slices.Concat(stolen, l.contested(h.holder))...)
+	gone := without(unlisted, r.spared)
+	if len(gone) > 0 {
 		w.options.Trouble(fmt.Errorf("since the recovery at entry %d the registry does not list %s as the holder's, so changes to those are no longer flagged: "+
 			"see their history if that is news", r.index, formatRanges(gone)))
+	}
+	if taken := without(without(unlisted, gone), stolen); len(taken) > 0 {
+		w.options.Trouble(fmt.Errorf("%s count as stolen, since they were transferred after the recovery at entry %d and the registry's list lacks them: "+
+			"if your own records show that the recovery undid your only title to them, take them out of the position", formatRanges(taken), r.index))
 	}
 	h.relistings = append(h.relistings, r)
 	h.replay()
 	l.owed, l.moves = nil, nil
+}
+
+// contested returns the numbers that were transferred since the recovery, other than by the holder's own purchase.
+// An undone purchase excuses none: the holder may have another title, which a replica can leave out of a history.
+func (l *listing) contested(holder entry.HolderID) (moved []number.Range) {
+	for _, e := range l.moves {
+		op := e.change.Op.(*entry.Transfer)
+		if e.Foreign || op.To != holder {
+			moved = append(moved, op.Range)
+		}
+	}
+	return moved
 }
 
 // settleTransfers learns what the latest recovery made of the holder's transfers that the watch has read.

@@ -1,31 +1,41 @@
 package watch
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"testing"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
 func TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept(t *testing.T) {
-	// A move is a transfer of the block between ALICE and another holder.
+	// A move is a transfer of the block between ALICE and another holder, or a theft of it in the pool's name.
 	type move struct {
-		sale, unsigned, hidden bool
-		undone                 verdict.Class
+		sale, stolen, unsigned, hidden bool
+		undone                         verdict.Class
 	}
 	purchase, sale, voided := move{}, move{sale: true}, move{undone: verdict.Voided}
 	for name, c := range map[string]struct {
 		block string
 		moves []move
 	}{
-		"bought again":                                     {"10.2.5.0/24", []move{voided, purchase}},
-		"bought again, which is hidden":                    {"10.2.5.0/24", []move{voided, {hidden: true}}},
-		"sold and bought back":                             {"10.1.5.0/24", []move{sale, voided, purchase}},
-		"the sale before was undone":                       {"10.2.5.0/24", []move{{hidden: true}, {sale: true, undone: verdict.Voided}, {undone: verdict.Dependent}}},
-		"the undone sale is hidden":                        {"10.2.5.0/24", []move{{hidden: true}, {sale: true, hidden: true, undone: verdict.Voided}, {undone: verdict.Dependent}}},
-		"a forged gift":                                    {"10.1.5.0/24", []move{{unsigned: true, undone: verdict.Unauthorized}}},
+		"bought again":                  {"10.2.5.0/24", []move{voided, purchase}},
+		"bought again, which is hidden": {"10.2.5.0/24", []move{voided, {hidden: true}}},
+		"sold and bought back":          {"10.1.5.0/24", []move{sale, voided, purchase}},
+		"the sale before was undone":    {"10.2.5.0/24", []move{{hidden: true}, {sale: true, undone: verdict.Voided}, {undone: verdict.Dependent}}},
+		"the undone sale is hidden":     {"10.2.5.0/24", []move{{hidden: true}, {sale: true, hidden: true, undone: verdict.Voided}, {undone: verdict.Dependent}}},
+		"stolen and given back, with no title shown, as of an import": {"10.2.5.0/24", []move{{hidden: true}, {stolen: true, undone: verdict.Unauthorized}, {undone: verdict.Dependent}}},
+		"a voided sale and the title before are hidden":               {"10.2.5.0/24", []move{{hidden: true}, {sale: true, hidden: true, undone: verdict.Voided}, voided}},
+		"a forged gift": {"10.1.5.0/24", []move{{unsigned: true, undone: verdict.Unauthorized}}},
 		"a forged gift, and the purchase before is hidden": {"10.2.5.0/24", []move{{hidden: true}, {unsigned: true, undone: verdict.Unauthorized}}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +49,10 @@ func TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept(t *testin
 					op.From, op.To = alice, thief
 				}
 				signers := []string{"THIEF", "registrar", "ALICE"}
-				if m.unsigned {
+				if m.stolen {
+					op.From, op.To = entry.Pool, thief
+				}
+				if m.unsigned || m.stolen {
 					signers = signers[:2]
 				}
 				index, logged := uint64(r.View().Tree.N), r.Change(op, signers...)
@@ -64,5 +77,60 @@ func TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept(t *testin
 				t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
 			}
 		})
+	}
+}
+
+func TestAPurchaseThatOneHistoryShowsAndAnotherHidesDoesNotExcuseATheft(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	purchase := &entry.Transfer{From: thief, To: alice, Range: servertest.Range("10.2.5.0/24")}
+	_, undone := voidedTransfer(t, r, purchase)
+	boughtAgain := uint64(r.View().Tree.N)
+	r.Do(purchase, "ALICE", "THIEF", "registrar")
+	w, hiding := newResumer(t, r), r.Index(boughtAgain)
+	w.recover(r, undone)
+	logtest.Must(t, hiding.PutVerdicts(verdict.List{undone}.Store()))
+
+	honest, err := url.Parse(servertest.Serve(t, r, server.Config{Index: w.index}))
+	logtest.Must(t, err)
+	lying, err := url.Parse(servertest.Serve(t, r, server.Config{Index: hiding}))
+	logtest.Must(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, q *http.Request) {
+		replica := honest
+		if strings.Contains(q.URL.RawQuery, "10.2.5.128") {
+			replica = lying
+		}
+		httputil.NewSingleHostReverseProxy(replica).ServeHTTP(out, q)
+	}))
+	t.Cleanup(proxy.Close)
+	w.client, err = client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{proxy.URL}})
+	logtest.Must(t, err)
+	t.Cleanup(w.client.Close)
+	w.wantFlagged(stealUnnamed(r, alice, thief, "10.2.5.0/25"), stealUnnamed(r, alice, thief, "10.2.5.128/25"))
+}
+
+func TestAResaleAfterAnUndonePurchaseIsFlaggedAndExplained(t *testing.T) {
+	r, alice, seller, _ := aliceAndThief(t)
+	next := r.Member("NEXT", "10.3.0.0/16")
+	block := servertest.Range("10.2.5.0/24")
+	w, undone := voidedTransfer(t, r, &entry.Transfer{From: seller, To: alice, Range: block})
+	w.recover(r, undone)
+	w.wantFlagged(r.Do(&entry.Transfer{From: seller, To: next, Range: block}, "THIEF", "NEXT", "registrar"))
+	if !w.warned("10.2.5.0/24 count as stolen") || w.position.Held != "10.1.0.0/16,10.2.5.0/24" {
+		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
+	}
+	w.position.Held = "10.1.0.0/16" // as the warning advises
+	r.Do(&entry.Transfer{From: next, To: seller, Range: block}, "THIEF", "NEXT", "registrar")
+	w.wantFlagged()
+}
+
+func TestBuyingAgainAfterAnUndonePurchaseRaisesNoAlarm(t *testing.T) {
+	r, alice, seller, _ := aliceAndThief(t)
+	purchase := &entry.Transfer{From: seller, To: alice, Range: servertest.Range("10.2.5.0/24")}
+	w, undone := voidedTransfer(t, r, purchase)
+	w.recover(r, undone)
+	r.Do(purchase, "ALICE", "THIEF", "registrar")
+	w.wantFlagged()
+	if w.warned("count as stolen") || w.position.Held != "10.1.0.0/16,10.2.5.0/24" {
+		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
 	}
 }

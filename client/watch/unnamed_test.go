@@ -122,19 +122,12 @@ func TestAWatchThatRanThroughARecoveryStillListsItsNumbers(t *testing.T) {
 }
 
 func TestNumbersWhosePurchaseWasUndoneAreNamedAndNoLongerFlagged(t *testing.T) {
-	for _, soldAtOnce := range []bool{false, true} {
-		r, alice, seller, _ := aliceAndThief(t)
-		next := r.Member("NEXT", "10.3.0.0/16")
-		block := servertest.Range("10.2.5.0/24")
-		w, undone := voidedTransfer(t, r, &entry.Transfer{From: seller, To: alice, Range: block})
-		w.recover(r, undone)
-		if soldAtOnce {
-			r.Do(&entry.Transfer{From: seller, To: next, Range: block}, "THIEF", "NEXT", "registrar")
-		}
-		w.wantFlagged()
-		if !w.warned("does not list 10.2.5.0/24") || w.position.Held != "10.1.0.0/16" {
-			t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
-		}
+	r, alice, seller, _ := aliceAndThief(t)
+	w, undone := voidedTransfer(t, r, &entry.Transfer{From: seller, To: alice, Range: servertest.Range("10.2.5.0/24")})
+	w.recover(r, undone)
+	w.wantFlagged()
+	if !w.warned("does not list 10.2.5.0/24") || w.position.Held != "10.1.0.0/16" {
+		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
 	}
 }
 

@@ -420,9 +420,12 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [watch-excuses-theft-of-a-rebought-block](watch-excuses-theft-of-a-rebought-block.md) | A resumed watch excused a theft, if any earlier purchase of the block was set aside |
+| [watch-excuses-theft-of-returned-import](watch-excuses-theft-of-returned-import.md) | A watch excused a theft of imported numbers that had once been stolen and given back |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |
+| [watch-hidden-earlier-title](watch-hidden-earlier-title.md) | A watch excused a theft, if a replica hid the holder's earlier title |
 | [watch-misses-numbers-taken-again](watch-misses-numbers-taken-again.md) | A watch missed numbers that a recovery gave back, if they were stolen again before it asked |
 | [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
 | [watch-resumed-drops-stolen-numbers](watch-resumed-drops-stolen-numbers.md) | A resumed watch stopped following stolen numbers |
+| [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
 | [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
 | [whois-cuts-one-holders-record](whois-cuts-one-holders-record.md) | RDAP and WHOIS cut a record that was all one holder's |

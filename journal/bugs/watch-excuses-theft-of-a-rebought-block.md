@@ -7,13 +7,17 @@ The tester's lead held too: a forged gift of a holder's own block, once set asid
 
 **Cause.** Any transfer to the holder with a verdict, in the block's whole history, was taken as the reason why the registry no longer listed the block.
 
-**Fix.** The watch follows the block's transfers in order. A purchase that was set aside excuses only numbers that no standing purchase or undone sale leaves with the holder,
-and only if the holder or the trustees signed it, with a key that was not ruled stolen, and it was no replay. An intruder's replica could leave the later purchase out of the history,
-so the watch also reads a mirror's log from the purchase's stamp, or from what it relied on, to the recovery.
+**Fix.** The excuse is gone. Numbers that were the holder's, that the registry's list lacks, and that anything but the holder's own purchase has moved since the recovery, count as stolen.
+The watch reads no history to decide that. A warning names them, and a purchase that the recovery undid is printed as `REVISED`, as before.
 
-**Cost.** Doubt now ends in a flag. An honest resale just after a recovery is flagged if the undone transfer was a gift that the holder never signed, or if those reads take over 10 s.
+**A fix that failed.** "Excuse a transfer only if an undone purchase was the holder's one title" followed each block's history, and checked part of it against a mirror's log. A tester got past it in three ways:
+[two histories that differ](watch-shown-once-hidden-once.md), [an imported block](watch-excuses-theft-of-returned-import.md) and [a hidden earlier title](watch-hidden-earlier-title.md).
+The excuse needs proof that the holder has no other title, and only the whole log gives that. No promise asks for it: `not_held` is for changes before a purchase or after a sale.
 
-**What is left.** Earlier transfers are taken from the replica's history. By reading, if the holder itself signed an undone purchase of numbers that it keeps by an earlier title,
-and the verdict names no link to that (as when a ruling voids both a sale and the purchase back), a replica that hides the earlier transfers still gets the theft excused, with the warning that the block is not listed. Only the whole log would show that nothing is hidden.
+**Cost.** A false alarm. If a recovery undoes a purchase, and the seller transfers those numbers to another before the buyer's watch has had the new list, that transfer is flagged.
+So are later changes to the numbers, until the buyer takes them out of the position, as the warning says.
 
-**Test.** `TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept`.
+**What is left.** By reading, numbers that the list lacks, and that no transfer has moved by then, are still dropped with a warning that names them. An intruder who alters the served state
+just after a recovery, and logs a transfer only once the watch has had that list, causes that warning and no flag.
+
+**Test.** `TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept`, `TestAResaleAfterAnUndonePurchaseIsFlaggedAndExplained`, `TestBuyingAgainAfterAnUndonePurchaseRaisesNoAlarm`.
