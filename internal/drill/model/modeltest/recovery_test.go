@@ -153,8 +153,7 @@ func (s *site) options(a audit.Auditor, ledgers string) recovery.Options {
 }
 
 func (s *site) recover(o recovery.Options) *certificate.Certificate {
-	_, err := recovery.Run(s.Context(), o)
-	s.check(err)
+	unruled, listed := s.unruled(), s.runReviving(o)
 	c := must(certificate.Parse(must(os.ReadFile(filepath.Join(o.Dir, recovery.CertificateFile)))))
 	v := must(c.Verify(s.chain))
 	if v.Record.Head.Size != s.Size {
@@ -165,6 +164,7 @@ func (s *site) recover(o recovery.Options) *certificate.Certificate {
 
 	want, q := s.expected()
 	s.same("the certificate", modelVerdictFacts(q), verdictFacts(c.Quarantine))
+	s.checkRevived(listed, want.Atoms, unruled, q)
 	file := must(os.Open(archive.StatePath(filepath.Join(o.Dir, audit.SeedDir))))
 	defer file.Close()
 	got := must(state.ReadSnapshot(file))
