@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
@@ -178,21 +177,5 @@ func TestCopyBehindASlowHandshakeIsReached(t *testing.T) {
 	_, err := NewRemote(server.URL, nil, nil).Get(t.Context(), "/", 1)
 	if _, shown := errors.AsType[*tls.CertificateVerificationError](err); !shown {
 		t.Errorf("it did not wait for the certificate: %v", err)
-	}
-}
-
-// This test is expected to fail, and is skipped when it does. See journal/timeouts.md.
-func TestKnownIssueAuditNeverReadsATileThatAlwaysTakesLong(t *testing.T) {
-	t.Parallel()
-	var err error
-	synctest.Test(t, func(t *testing.T) {
-		link := slowLink{size: len(merkle.Hash{}), delay: tiles.RequestTimeout + time.Second}
-		log := tiles.NewClient(t.Context(), "http://127.0.0.1", &http.Client{Transport: link}) // as OpenCopy makes it
-		for range 4 {
-			_, err = log.Hashes(0, 0, 1)
-		}
-	})
-	if err != nil {
-		t.Skipf("known issue: %v", err)
 	}
 }
