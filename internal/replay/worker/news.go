@@ -85,7 +85,7 @@ func (c *coordinator) inform(n *node) error {
 		case !stalled:
 			return err
 		case c.silence(n) > deadTime:
-			return fmt.Errorf("it was silent for %v", deadTime)
+			return fmt.Errorf("%w, and was silent for %v", errQuiet, deadTime)
 		default:
 			continue
 		}
