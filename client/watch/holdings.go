@@ -29,13 +29,11 @@ type holdings struct {
 	now       spans.Map[bool]
 }
 
-// A relisting is what a recovery left the holder. It may have undone purchases and sales that the watch never saw.
+// A relisting is what a recovery left the holder. It may have undone sales that the watch never saw.
 type relisting struct {
 	// index is the recovery's entry, and listed is what the registry shows the holder to have had there.
 	index  uint64
 	listed []number.Range
-	// spared are numbers that stay the holder's if they were, since a theft can be why they are not listed.
-	spared []number.Range
 }
 
 func newHoldings(holder entry.HolderID, held []number.Range, heldAt uint64) *holdings {
@@ -214,7 +212,6 @@ func (h *holdings) replayBefore(end uint64) {
 			break
 		}
 		takeBefore(r.index)
-		h.set(without(rangesOf(&h.now), r.spared), false)
 		h.set(r.listed, true)
 	}
 	takeBefore(end)

@@ -92,8 +92,9 @@ func (w *watcher) markHeld(ctx context.Context, events []Event) {
 }
 
 // relist gives the holdings the list that a recovery is owed, once the watch has read up to that list. The
-// registry may have fallen again by then, so numbers that it lacks stay the holder's if a transfer since
-// may have stolen them, and any others are named. unmarked are the events that the holdings have yet to see.
+// registry may have fallen again by then, and a theft may be logged at any time after the state was altered,
+// so numbers that the list lacks stay the holder's, and are named. An undone purchase excuses none: the holder
+// may have another title, which a replica can hide. unmarked are the events that the holdings have yet to see.
 func (w *watcher) relist(ctx context.Context, unmarked []Event) {
 	l, h := &w.listing, w.holdings
 	if l.owed == nil {
@@ -113,34 +114,15 @@ func (w *watcher) relist(ctx context.Context, unmarked []Event) {
 		return
 	}
 	r := relisting{index: l.owed.Head.Size, listed: h.workBack(numbersOf(l.answer.Holdings), l.answer.Head.Tree.Size, l.moves)}
-	had := h.heldBefore(r.index)
-	unlisted := without(had, r.listed)
-	stolen := h.stolenBefore(r.index)
-	r.spared = number.Union(slices.Concat(stolen, l.contested(h.holder))...)
-	gone := without(unlisted, r.spared)
-	if len(gone) > 0 {
-		w.options.Trouble(fmt.Errorf("since the recovery at entry %d the registry does not list %s as the holder's, so changes to those are no longer flagged: "+
-			"see their history if that is news", r.index, formatRanges(gone)))
-	}
-	if taken := without(without(unlisted, gone), stolen); len(taken) > 0 {
-		w.options.Trouble(fmt.Errorf("%s count as stolen, since they were transferred after the recovery at entry %d and the registry's list lacks them: "+
-			"if your own records show that the recovery undid your only title to them, take them out of the position", formatRanges(taken), r.index))
+	explained := number.Union(slices.Concat(r.listed, numbersOf(l.answer.Holdings), h.stolenBefore(r.index))...)
+	unlisted := without(h.heldBefore(r.index), explained)
+	if len(unlisted) > 0 {
+		w.options.Trouble(fmt.Errorf("since the recovery at entry %d the registry does not list %s as the holder's, but changes to those are still flagged, as an intruder can alter that list: "+
+			"if your own records show that the recovery undid your only title to them, take them out of the position", r.index, formatRanges(unlisted)))
 	}
 	h.relistings = append(h.relistings, r)
 	h.replay()
 	l.owed, l.moves = nil, nil
-}
-
-// contested returns the numbers that were transferred since the recovery, other than by the holder's own purchase.
-// An undone purchase excuses none: the holder may have another title, which a replica can leave out of a history.
-func (l *listing) contested(holder entry.HolderID) (moved []number.Range) {
-	for _, e := range l.moves {
-		op := e.change.Op.(*entry.Transfer)
-		if e.Foreign || op.To != holder {
-			moved = append(moved, op.Range)
-		}
-	}
-	return moved
 }
 
 // settleTransfers learns what the latest recovery made of the holder's transfers that the watch has read.

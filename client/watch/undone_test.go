@@ -73,7 +73,8 @@ func TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept(t *testin
 			w := newResumer(t, r, hidden...)
 			w.recover(r, verdicts...)
 			w.wantFlagged(stealUnnamed(r, alice, thief, c.block))
-			if w.warned("does not list") {
+			held, err := parseStolen(w.position.Held)
+			if err != nil || len(servertest.Range(c.block).Without(held)) > 0 {
 				t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
 			}
 		})
@@ -115,7 +116,7 @@ func TestAResaleAfterAnUndonePurchaseIsFlaggedAndExplained(t *testing.T) {
 	w, undone := voidedTransfer(t, r, &entry.Transfer{From: seller, To: alice, Range: block})
 	w.recover(r, undone)
 	w.wantFlagged(r.Do(&entry.Transfer{From: seller, To: next, Range: block}, "THIEF", "NEXT", "registrar"))
-	if !w.warned("10.2.5.0/24 count as stolen") || w.position.Held != "10.1.0.0/16,10.2.5.0/24" {
+	if !w.warned("does not list 10.2.5.0/24") || w.position.Held != "10.1.0.0/16,10.2.5.0/24" {
 		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
 	}
 	w.position.Held = "10.1.0.0/16" // as the warning advises
@@ -130,7 +131,7 @@ func TestBuyingAgainAfterAnUndonePurchaseRaisesNoAlarm(t *testing.T) {
 	w.recover(r, undone)
 	r.Do(purchase, "ALICE", "THIEF", "registrar")
 	w.wantFlagged()
-	if w.warned("count as stolen") || w.position.Held != "10.1.0.0/16,10.2.5.0/24" {
+	if w.warned("does not list") || w.position.Held != "10.1.0.0/16,10.2.5.0/24" {
 		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
 	}
 }

@@ -121,12 +121,12 @@ func TestAWatchThatRanThroughARecoveryStillListsItsNumbers(t *testing.T) {
 	w.wantFlagged(stealUnnamed(r, alice, thief, "10.1.5.0/24"))
 }
 
-func TestNumbersWhosePurchaseWasUndoneAreNamedAndNoLongerFlagged(t *testing.T) {
+func TestNumbersWhosePurchaseWasUndoneAreNamedAndStayInThePosition(t *testing.T) {
 	r, alice, seller, _ := aliceAndThief(t)
 	w, undone := voidedTransfer(t, r, &entry.Transfer{From: seller, To: alice, Range: servertest.Range("10.2.5.0/24")})
 	w.recover(r, undone)
 	w.wantFlagged()
-	if !w.warned("does not list 10.2.5.0/24") || w.position.Held != "10.1.0.0/16" {
+	if !w.warned("does not list 10.2.5.0/24") || w.position.Held != "10.1.0.0/16,10.2.5.0/24" {
 		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
 	}
 }
@@ -168,4 +168,22 @@ func TestARunningWatchFlagsATheftOfNumbersWhoseSaleItSawUndone(t *testing.T) {
 	if !flagged {
 		t.Errorf("the forged allocation was not flagged, and the watch ended with %v", err)
 	}
+}
+
+func TestATheftThatIsLoggedOnlyAfterARecoverysListLackedTheNumbersIsFlagged(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	block := servertest.Range("10.1.5.0/24")
+	w := newResumer(t, r)
+	w.recover(r)
+	// The state loses the block, while the log shows nothing that touches it or ALICE.
+	r.Forge(r.Change(&entry.Transfer{From: alice, To: thief, Range: block}, "ALICE", "THIEF"),
+		r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("name", "nothing")}, "THIEF"))
+	w.wantFlagged()
+	if !w.warned("does not list 10.1.5.0/24") {
+		t.Errorf("it warned %q", w.warnings)
+	}
+	w.wantFlagged()
+	forged := r.Change(&entry.Transfer{From: entry.Pool, To: thief, Range: block}, "THIEF", "registrar")
+	r.Forge(r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("name", "still nothing")}, "THIEF"), forged)
+	w.wantFlagged(forged.ID())
 }

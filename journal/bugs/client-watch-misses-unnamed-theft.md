@@ -13,7 +13,7 @@ That first fix listed only the first 1,000 ranges, and none after a recovery, wh
 - A longer list is a file in the client's memory, and the position has its digest. Without the file the registry's list, worked back, is held against
   the digest, and a difference is an error. Joining neighbours was rejected: it would flag their changes for ever.
 - A recovery no longer empties the list. The watch asks the registry again, and reads the log up to that answer. What the answer lacks stays the holder's if a transfer
-  has moved it since the recovery, [even if a purchase of it was set aside](watch-excuses-theft-of-a-rebought-block.md). The rest is dropped, and named in a warning. The position stays before the recovery until then.
+  has moved it since the recovery, [even if a purchase of it was set aside](watch-excuses-theft-of-a-rebought-block.md). The rest was dropped with a warning, until [a later fix](watch-drops-numbers-before-their-theft-is-logged.md). The position stays before the recovery until then.
 
 **Cost.** If a purchase was set aside or lost with a branch, and the seller sells those numbers to another before the buyer's watch next runs, that watch takes them for stolen.
 

@@ -17,7 +17,6 @@ The excuse needs proof that the holder has no other title, and only the whole lo
 **Cost.** A false alarm. If a recovery undoes a purchase, and the seller transfers those numbers to another before the buyer's watch has had the new list, that transfer is flagged.
 So are later changes to the numbers, until the buyer takes them out of the position, as the warning says.
 
-**What is left.** By reading, numbers that the list lacks, and that no transfer has moved by then, are still dropped with a warning that names them. An intruder who alters the served state
-just after a recovery, and logs a transfer only once the watch has had that list, causes that warning and no flag.
+**What was left.** Numbers that the list lacked, and that no transfer had moved by then, were still dropped. [That is fixed too](watch-drops-numbers-before-their-theft-is-logged.md).
 
 **Test.** `TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept`, `TestAResaleAfterAnUndonePurchaseIsFlaggedAndExplained`, `TestBuyingAgainAfterAnUndonePurchaseRaisesNoAlarm`.
