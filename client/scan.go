@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	// tilesAtOnce is how many tiles of the log are asked for together.
+	// tilesAtOnce is how many tiles of the log are asked for together, at most.
 	tilesAtOnce = 16
+	// bytesAtOnce is about how much they may hold together, going by the tiles before them.
+	bytesAtOnce = 4 << 20
 	// maxTileBytes is the size of a tile of the largest entries, each after its length.
 	maxTileBytes = torchwood.TileWidth * (2 + entry.MaxSize)
 	// stretchTime is how long one replica is read before its entries are proven, and count.
@@ -46,9 +48,12 @@ type picker func(*entry.Change) bool
 
 // scanOn reads some more of head's log, but no entry from end on. Entries that a recovery gave up are passed over.
 func (c *Client) scanOn(ctx context.Context, head *Head, s *scan, end uint64, pick picker) error {
-	first := s.Next
-	more, err := read(ctx, c, func(ctx context.Context, e *endpoint, _ *Head) (scan, *Head, error) {
-		more, err := readStretch(ctx, e, head, first, end, pick)
+	first, turn := s.Next, newLinkTurn()
+	more, err := read(ctx, c, func(ctx context.Context, e *endpoint, _ *Head) (more scan, _ *Head, err error) {
+		err = turn.run(ctx, e, func() (err error) {
+			more, err = readStretch(ctx, e, head, first, end, pick)
+			return err
+		})
 		return more, nil, err
 	})
 	if err != nil {
@@ -59,7 +64,8 @@ func (c *Client) scanOn(ctx context.Context, head *Head, s *scan, end uint64, pi
 }
 
 // readStretch reads from first on for about stretchTime, and proves what it has read.
-// It ends before a tile that is late.
+// It ends before a tile that fails. The first tile is fetched alone, so that it shares
+// the link with no other, and each stretch gains one.
 func readStretch(ctx context.Context, e *endpoint, head *Head, first, end uint64, pick picker) (s scan, err error) {
 	hole, lost := head.chain.UpTo(head.Number.Epoch).HoleFrom(first)
 	if lost && hole.First <= first {
@@ -72,18 +78,25 @@ func readStretch(ctx context.Context, e *endpoint, head *Head, first, end uint64
 	if err != nil {
 		return s, err
 	}
-	for began := time.Now(); edge.Size() < end && time.Since(began) < stretchTime; {
-		from := edge.Size()
-		leaves, found, err := fetchEntries(ctx, e, from, min(end, from-from%torchwood.TileWidth+tilesAtOnce*torchwood.TileWidth), from == first, pick)
+	began, tiles := time.Now(), uint64(1)
+	for edge.Size() < end {
+		from, received := edge.Size(), e.tileBytes.Load()
+		leaves, found, err := fetchEntries(ctx, e, from, min(end, from-from%torchwood.TileWidth+tiles*torchwood.TileWidth), from == first, pick)
 		for _, leaf := range leaves {
 			edge.Append(leaf)
 		}
 		s.Found = append(s.Found, found...)
-		if isTimeout(err) && edge.Size() > first {
+		if err != nil && edge.Size() > first {
 			break
 		}
 		if err != nil {
 			return s, err
+		}
+		tileSize := uint64(e.tileBytes.Load()-received) / tiles
+		tiles = min(max(bytesAtOnce/max(tileSize, 1), 1), tilesAtOnce)
+		// A small first tile that took long shows a far replica, which is worth one wide request.
+		if time.Since(began) >= stretchTime && (from > first || tiles == 1) {
+			break
 		}
 	}
 	s.Next = edge.Size()
@@ -131,15 +144,18 @@ func fetchEdge(ctx context.Context, e *endpoint, size uint64, tree checkpoint.Tr
 // fetchEntries returns the unchecked leaves from first up to end, and the changes among them that pick takes.
 // With an error it returns those of the tiles before the one that failed.
 //
-// Many large tiles together may outlast the call, every time. So each gets half the time that is left, and
-// the rest is for the proof. If needFirst is set, the first tile gets it all, so that each stretch gains one.
-func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, needFirst bool, pick picker) ([]merkle.Hash, []scanned, error) {
+// Many large tiles together may outlast the call, every time. So they get half the time that is left, and
+// the rest is for the proof. If they are needed for the stretch to gain anything, they get it all.
+func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, needed bool, pick picker) ([]merkle.Hash, []scanned, error) {
 	const width = torchwood.TileWidth
 	leaves := make([]merkle.Hash, end-first)
 	found := make([][]scanned, (end-1)/width-first/width+1)
 	failures := make([]error, len(found))
-	half, cancel := context.WithTimeout(ctx, time.Until(deadline(ctx, 0))/2)
-	defer cancel()
+	if !needed {
+		half, cancel := context.WithTimeout(ctx, time.Until(deadline(ctx, 0))/2)
+		defer cancel()
+		ctx = half
+	}
 	var group sync.WaitGroup
 	for i := range found {
 		n := first/width + uint64(i)
@@ -167,11 +183,7 @@ func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, needFirst
 			}
 			return nil
 		}
-		within := half
-		if i == 0 && needFirst {
-			within = ctx
-		}
-		group.Go(func() { failures[i] = e.getOn(within, e.tiles, path, take) })
+		group.Go(func() { failures[i] = e.getOn(ctx, e.tiles, path, take) })
 	}
 	group.Wait()
 	for i, err := range failures {
@@ -189,7 +201,8 @@ func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, needFirst
 func (c *Client) SearchLog(ctx context.Context, head *Head, change *entry.Change, end uint64) (indexes []uint64, err error) {
 	id, stamp := change.ID(), change.Stamp
 	name := entry.Sum("cadastre/change-scan/v1\n", fmt.Append(nil, head.context(), id))
-	copies, err := c.scanKept(ctx, head, filepath.Join("searches", name.String()), stamp.Seen, min(end, head.Tree.Size), func(logged *entry.Change) bool {
+	defer c.forgetOldSearches()
+	copies, err := c.scanKept(ctx, head, filepath.Join(searchesDir, name.String()), stamp.Seen, min(end, head.Tree.Size), func(logged *entry.Change) bool {
 		return logged.Stamp == stamp && logged.ID() == id
 	})
 	if err != nil {

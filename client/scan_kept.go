@@ -7,9 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
+)
+
+const (
+	// searchesDir has a file for each change that the log was searched for.
+	searchesDir = "searches"
+	// searchLife is how long such a file is kept after its scan last gained anything.
+	searchLife = 30 * 24 * time.Hour
 )
 
 // scanKept returns the changes that pick takes, from entry first up to end. A long log takes more than
@@ -32,6 +40,17 @@ func (c *Client) scanKept(ctx context.Context, head *Head, name string, first, e
 	}
 	// An earlier call may have read further.
 	return slices.DeleteFunc(s.Found, func(found scanned) bool { return found.Index >= end }), nil
+}
+
+// forgetOldSearches ignores errors: a file that stays only takes room.
+func (c *Client) forgetOldSearches() {
+	dir := filepath.Join(c.memory.dir, searchesDir)
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && time.Since(info.ModTime()) > searchLife {
+			_ = os.Remove(filepath.Join(dir, file.Name()))
+		}
+	}
 }
 
 // loadScan returns an empty scan if the file is absent or damaged.

@@ -32,6 +32,8 @@ type endpoint struct {
 	histories *fasthttp.HostClient
 	// tiles is for the log's entry tiles, which may be larger than any other read.
 	tiles *fasthttp.HostClient
+	// tileBytes counts what that pool has received.
+	tileBytes atomic.Int64
 	// documents is writes, or without TLS a pool that stays on this machine.
 	documents *fasthttp.HostClient
 	pipeline  *pipeline
@@ -56,10 +58,13 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 		return nil, fmt.Errorf("%q is not an http or https URL", address)
 	}
 	secure := u.Scheme == "https"
-	connect := dial
-	if secure {
-		connect = dialTLS(config, u.Hostname())
+	secured := func(plain fasthttp.DialFuncWithTimeout) fasthttp.DialFuncWithTimeout {
+		if secure {
+			return dialTLS(plain, config, u.Hostname())
+		}
+		return plain
 	}
+	connect := secured(dial)
 	pool := func(size, maxReply int) *fasthttp.HostClient {
 		return &fasthttp.HostClient{
 			Addr:                fasthttp.AddMissingPort(u.Host, secure),
@@ -83,6 +88,7 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 		tiles:     pool(1024, maxTileBytes),
 		records:   pool(4, trust.MaxFileBytes),
 	}
+	e.tiles.DialTimeout = secured(dialCounting(&e.tileBytes))
 	e.documents = e.writes
 	if !secure {
 		e.documents = pool(e.writes.MaxConns, e.writes.MaxResponseBodySize)
@@ -118,13 +124,13 @@ func dial(address string, timeout time.Duration) (net.Conn, error) {
 
 // dialTLS returns a dial that ends with the handshake. Package fasthttp would leave that to
 // the first write, where no deadline bounds the wait for a frozen replica's answer.
-func dialTLS(config *tls.Config, host string) fasthttp.DialFuncWithTimeout {
+func dialTLS(connect fasthttp.DialFuncWithTimeout, config *tls.Config, host string) fasthttp.DialFuncWithTimeout {
 	config = cmp.Or(config.Clone(), new(tls.Config))
 	config.ServerName = cmp.Or(config.ServerName, host)
 	return func(address string, timeout time.Duration) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(timeout, readAttempt))
 		defer cancel()
-		plain, err := dial(address, timeout)
+		plain, err := connect(address, timeout)
 		if err != nil {
 			return nil, err
 		}

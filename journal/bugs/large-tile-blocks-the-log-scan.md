@@ -13,6 +13,6 @@ And the withdrawal's scan began afresh on each run.
 **Fix.** Tiles have a pool that takes the largest. Only a stretch's first tile may use all of the call's time, and the stretch keeps the tiles before a late one. Both scans keep their place by `scanKept`.
 A scan may now hold 256 MiB of replies for each replica that it asks, and a withdrawal that scans leaves a small file under `searches/` in the client's memory.
 
-**A fix that failed.** Beginning each stretch with one tile, and asking for more as they came quickly, read one tile a stretch from a replica with a long delay. `TestReadingTheLogForACopyGoesOnWhereItStopped` caught it.
+**A fix that failed.** Beginning each stretch with one tile, and asking for more as they came quickly, read one tile a stretch from a replica with a long delay. `TestReadingTheLogForACopyGoesOnWhereItStopped` caught it. [A later fix](scan-stuck-on-large-tiles.md) goes by the first tile's size instead.
 
 **Test.** `TestTilesOfTheLargestEntriesDoNotStopASearchOfTheLog`, `TestASearchOfTheLogKeepsWhatItReadBeforeATileThatTookTooLong`.
