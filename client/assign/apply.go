@@ -1,6 +1,7 @@
 package assign
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -37,6 +38,20 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 	outcomes := map[*entry.RecordOp]error{} // of the special steps
 	var parts errgroup.Group                // whose first error is kept for the last Wait
 	parts.SetLimit(inFlight)
+	send := func(steps []int) error {
+		var part []*client.Change
+		for _, i := range steps {
+			for _, key := range keys {
+				changes[i].Sign(key)
+			}
+			part = append(part, changes[i])
+		}
+		settled, err := submitNoted(ctx, c, part, keep)
+		for n, i := range steps {
+			results[i] = settled[n]
+		}
+		return err
+	}
 	for first := 0; first < len(p.Steps); {
 		end, alone := p.part(first)
 		if alone {
@@ -44,24 +59,23 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 		}
 		var sending []int
 		for i := first; i < end; i++ {
-			changes[i], results[i].Err = p.draft(ctx, c, p.Steps[i].Op, outcomes)
+			changes[i], results[i].Err = p.draft(ctx, c, p.Steps[i], outcomes)
 			if results[i].Err == nil {
 				sending = append(sending, i)
 			}
 		}
 		parts.Go(func() error {
-			var part []*client.Change
-			for _, i := range sending {
-				for _, key := range keys {
-					changes[i].Sign(key)
+			var keepErr error
+			for try := 1; len(sending) > 0; try++ {
+				keepErr = cmp.Or(keepErr, send(sending))
+				sending = slices.DeleteFunc(sending, func(i int) bool {
+					return try == markerTries || !p.isOvertakenMarker(ctx, c, p.Steps[i].Op, changes[i].Stamp, results[i].Err)
+				})
+				for _, i := range sending {
+					changes[i] = c.DraftAt(c.Head(), p.Steps[i].Op)
 				}
-				part = append(part, changes[i])
 			}
-			settled, err := submitNoted(ctx, c, part, keep)
-			for n, i := range sending {
-				results[i] = settled[n]
-			}
-			return err
+			return keepErr
 		})
 		if alone {
 			_ = parts.Wait()
@@ -85,13 +99,14 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 }
 
 // draft returns the change for a step, or why it must not be sent. settled has the errors of the special steps so far.
-func (p *Plan) draft(ctx context.Context, c *client.Client, op *entry.RecordOp, settled map[*entry.RecordOp]error) (*client.Change, error) {
+func (p *Plan) draft(ctx context.Context, c *client.Client, step Step, settled map[*entry.RecordOp]error) (*client.Change, error) {
+	if step.Refusal != nil {
+		return nil, step.Refusal
+	}
+	op := step.Op
 	how, isSpecial := p.special[op]
 	if !isSpecial {
 		return c.DraftAt(p.head, op), nil
-	}
-	if how.refusal != nil {
-		return nil, how.refusal
 	}
 	for _, earlier := range how.needs {
 		if err := p.checkNeeded(ctx, c, op, earlier, settled[earlier]); err != nil {
@@ -129,9 +144,6 @@ func notSent(why string) error {
 // submitNoted notes changes before it sends them, since the process may die, and
 // leaves those in the note whose outcome is unknown, or whose receipts keep fails to take.
 func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change, keep func([]*receipt.Receipt) error) ([]client.Result, error) {
-	if len(changes) == 0 {
-		return nil, nil
-	}
 	noted := make([]*entry.Change, len(changes))
 	for i, change := range changes {
 		noted[i] = change.Change

@@ -72,9 +72,28 @@ func (m *matching) takeListedRuns(pieces []state.Record, lines map[number.Range]
 
 func (r Row) name() entry.Name { return entry.Name{Kind: entry.KindAssignment, Range: r.Range} }
 
+// split returns the pieces of the record with the row's name, and those of other records that the row lists too.
+func (m matching) split(row Row) (named, others []state.Record) {
+	for _, piece := range m.pieces[row.Range] {
+		if piece.Name == row.name() {
+			named = append(named, piece)
+		} else {
+			others = append(others, piece)
+		}
+	}
+	return named, others
+}
+
 // isNamed reports whether some of a record with the row's name exists.
 func (m matching) isNamed(row Row) bool {
-	return slices.ContainsFunc(m.pieces[row.Range], func(piece state.Record) bool { return piece.Name == row.name() })
+	named, _ := m.split(row)
+	return len(named) > 0
+}
+
+// hasLostAPart reports whether the record with the row's name has a gap. Another record's piece fills none.
+func (m matching) hasLostAPart(row Row) bool {
+	named, _ := m.split(row)
+	return len(named) > 0 && len(gapsIn(row.Range, named)) > 0
 }
 
 // leftovers returns the extents that will be left of the records that stay although no
@@ -128,7 +147,7 @@ func (m matching) after(rows []Row) []placed {
 func (m matching) edits(rows []Row, options Options) (edits []Row) {
 	for _, row := range rows {
 		want := options.selectFields(row)
-		if len(gapsIn(row.Range, m.pieces[row.Range])) > 0 {
+		if len(m.pieces[row.Range]) == 0 || m.hasLostAPart(row) {
 			edits = append(edits, Row{Line: row.Line, Fields: differences(nil, want)})
 		}
 		for _, piece := range m.pieces[row.Range] {

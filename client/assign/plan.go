@@ -49,8 +49,6 @@ type special struct {
 	replaces []state.Record
 	// rivalOf are noted creations with the same stamp. Whatever keeps this step out keeps them out too, if they have the same signers.
 	rivalOf []noted
-	// refusal says why the step cannot be sent.
-	refusal error
 }
 
 // A Step is one change, and the line that asks for it, or 0 if the file does not list its assignment.
@@ -60,6 +58,8 @@ type Step struct {
 	// Precaution means that the file does not ask for the step. It only
 	// keeps out a change whose outcome an earlier run left unknown.
 	Precaution bool
+	// Refusal is set if it is known already that the step cannot be made. Apply does not send it, and returns this.
+	Refusal error
 }
 
 // Failed reports whether a step's result leaves work for another run.

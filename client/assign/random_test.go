@@ -36,8 +36,11 @@ func TestNoLateStepChangesWhatAPruningSyncLeft(t *testing.T) {
 			draw := func() (string, Options) {
 				for {
 					file, options := drawAny()
-					steps := slices.Collect(maps.Values(s.plan(file, options).special))
-					if !slices.ContainsFunc(steps, func(how special) bool { return how.refusal != nil }) {
+					refused := slices.ContainsFunc(s.plan(file, options).Steps, func(step Step) bool { return step.Refusal != nil })
+					if refused != s.wouldLoseAField(file, options) {
+						t.Fatalf("%q with %+v is refused: %t; the registry has %q", file, options, refused, s.cells())
+					}
+					if !refused {
 						return file, options
 					}
 				}
@@ -76,11 +79,35 @@ func TestNoLateStepChangesWhatAPruningSyncLeft(t *testing.T) {
 	}
 }
 
+// wouldLoseAField reports whether a row names a record that has a gap, and a field that the row would leave alone.
+// It shares no code with the plan.
+func (s *syncer) wouldLoseAField(file string, options Options) bool {
+	for line := range strings.Lines(file) {
+		cells := strings.Split(strings.TrimSpace(line), ",")
+		name, removes := must(number.Parse(cells[0])), options.EmptyCells == RemoveFields
+		settled := map[string]bool{"netname": cells[1] != "" || removes, "descr": cells[2] != "" || removes}
+		missing, leftAlone := name.Last.Lo-name.First.Lo+1, false
+		for _, piece := range must(s.c.Assignments(s.t.Context(), name)) {
+			if piece.Name.Range != name {
+				continue
+			}
+			missing -= piece.Range.Last.Lo - piece.Range.First.Lo + 1
+			for field := range piece.Fields {
+				leftAlone = leftAlone || !settled[field]
+			}
+		}
+		if missing > 0 && leftAlone {
+			return true
+		}
+	}
+	return false
+}
+
 // abandon notes and returns the steps of a plan, as a run that is killed leaves them. Some are saved.
 func (s *syncer) abandon(p *Plan, random *rand.Rand) (sent []server.Submission) {
 	outcomes := map[*entry.RecordOp]error{}
 	for _, step := range p.Steps {
-		change, err := p.draft(s.t.Context(), s.c, step.Op, outcomes)
+		change, err := p.draft(s.t.Context(), s.c, step, outcomes)
 		outcomes[step.Op] = context.DeadlineExceeded
 		if err != nil {
 			continue

@@ -26,8 +26,9 @@ func (p *Plan) restoreAll(found matching, rows []Row, options Options) {
 	first := len(p.Steps)
 	// A record may nest only in the whole of another, so the outer one comes first.
 	for _, row := range slices.SortedFunc(slices.Values(rows), func(a, b Row) int { return a.Range.Compare(b.Range) }) {
-		if pieces := found.pieces[row.Range]; len(pieces) > 0 && len(gapsIn(row.Range, pieces)) > 0 {
-			found.pieces[row.Range] = p.restore(row, options.selectFields(row), pieces)
+		if found.hasLostAPart(row) {
+			named, others := found.split(row)
+			found.pieces[row.Range] = append(p.restore(row, options.selectFields(row), named), others...)
 		}
 	}
 	// All the markers go first, so that they share a round.
@@ -39,9 +40,11 @@ func (p *Plan) restore(row Row, want map[string]string, pieces []state.Record) [
 	p.restored[row.name()] = true
 	fields := differences(nil, want)
 	if name, ok := unlistedField(pieces, want); ok {
-		p.addSpecial(row.Line, entry.CodeCreateRecord, row.name(), row.Range, fields, special{refusal: &client.RefusedError{
+		step := p.step(row.Line, entry.CodeCreateRecord, row.name(), row.Range, fields)
+		step.Refusal = &client.RefusedError{
 			Reason: fmt.Sprintf("the record has lost a part, and making it whole would remove its field %q; give that a column and a value, or use record create --replace", name),
-		}})
+		}
+		p.Steps = append(p.Steps, step)
 		return pieces
 	}
 	var markers []*entry.RecordOp

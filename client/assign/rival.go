@@ -77,6 +77,30 @@ func (p *Plan) markerStep(piece kept, at number.Range, needs ...*entry.RecordOp)
 	return step
 }
 
+// markerTries is how often a marker is drafted, if others keep writing its record.
+const markerTries = 3
+
+// isOvertakenMarker reports whether a marker was turned down, and its record has been written since it was drafted.
+// The leader lets no key write over what another wrote unseen. But a marker overwrites nothing, and may still
+// have other steps to keep out, so it is drafted again. The read here moves the client's head past that write.
+func (p *Plan) isOvertakenMarker(ctx context.Context, c *client.Client, op *entry.RecordOp, stamp entry.Stamp, outcome error) bool {
+	if !p.special[op].isMarker || !isTurnedDown(outcome) {
+		return false
+	}
+	pieces, err := c.Assignments(ctx, op.Addresses)
+	written := false
+	for _, piece := range pieces {
+		if piece.Name != op.Name {
+			continue
+		}
+		if len(differences(piece.Fields, op.Fields.Map())) > 0 {
+			return false // the marker's own field has been given a value
+		}
+		written = written || piece.Index >= stamp.Seen
+	}
+	return err == nil && written
+}
+
 // threatened returns a kept piece that a late step would change. An edit that its run is still waiting
 // for counts only against the row's columns, so that files for other rows or columns can be synced side by side.
 func threatened(late noted, pieces []kept) (kept, bool) {

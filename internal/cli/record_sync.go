@@ -92,7 +92,9 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	for _, step := range plan.Steps {
 		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String(), Precaution: step.Precaution})
 	}
-	if !s.dryRun {
+	if s.dryRun {
+		err = foreseeRefusals(plan, &result)
+	} else {
 		err = s.apply(cmd, c, plan, &result)
 	}
 	printErr := output(cmd, result, func(w io.Writer) { s.print(w, result) })
@@ -100,6 +102,21 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 		return errors.Join(err, printErr)
 	}
 	return afterSaving("every change is saved", printErr)
+}
+
+// foreseeRefusals marks the steps that a real run would not send, and fails as that run would.
+func foreseeRefusals(plan *assign.Plan, result *syncResult) error {
+	var refusals []error
+	for i, step := range plan.Steps {
+		if step.Refusal != nil {
+			result.Steps[i].Outcome, result.Steps[i].Error = api.Refused, step.Refusal.Error()
+			refusals = append(refusals, step.Refusal)
+		}
+	}
+	if len(refusals) == 0 {
+		return nil
+	}
+	return writeError{fmt.Errorf("%d change(s) cannot be made; for one, %w", len(refusals), refusals[0])}
 }
 
 func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Plan, result *syncResult) error {
