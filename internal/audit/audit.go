@@ -161,7 +161,10 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		beside.Go(func() { a.writeOutline(r.Replay.State) })
 	}
 	// The replay is saved first, since checking seals may take long.
-	saveErr := r.Save(a.Dir)
+	saveErr := r.KeepProgressBeforeLoss(a.Dir)
+	if saveErr == nil {
+		saveErr = r.Save(a.Dir)
+	}
 	beside.Wait()
 	if r.Replay != nil && !a.NoSeals {
 		err = a.checkSeals(ctx, r)

@@ -25,12 +25,12 @@ func Recovered(atHead *state.State, record *trust.Record) *state.State {
 
 // ExamineRecord audits the head of a recovery's record under that record's ruling.
 // It fences nobody and writes nothing. Chain must end with the epoch that the record closes.
-// Of the Draft only Revive is kept, since a record does not say what its trustees agreed to.
+// Of the Draft only Revive and ReviveUntried are kept, since a record does not say what its trustees agreed to.
 func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Result, error) {
 	a.Prepare()
-	agreed := a.Draft.Revive
+	agreed := a.Draft
 	a.Draft = DraftOf(record.Ruling)
-	a.Draft.Revive = agreed
+	a.Draft.Revive, a.Draft.ReviveUntried = agreed.Revive, agreed.ReviveUntried
 	a.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(record))
 	// A head in doubt is worth waiting for every cosigner that could exclude it.
 	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
@@ -80,7 +80,11 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		wrong("%v", err)
 	}
 	if revived := r.Findings.undecidedRevivals(); revived != "" {
-		wrong("%s. Have it drafted again with those voided, or agree to each with --revive INDEX", revived)
+		agree := "to each with --revive INDEX"
+		if r.Findings.RevivedUntried {
+			agree += ", or to all with --revive-untried"
+		}
+		wrong("%s. Have it drafted again with those voided, or agree %s", revived, agree)
 	}
 	ev := a.evidence(r.heard, r.Copies)
 	ev.Cosigned = append(ev.Cosigned, cosignedIn(fenced, proven.Cosigned)...)

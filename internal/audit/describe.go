@@ -55,6 +55,7 @@ func (f *Findings) addReplay(r *replay.Result, recovered uint64) {
 	f.listReview(r)
 	f.list(r.Ledger, recovered)
 	f.addForged(r)
+	f.addHeld(r.State)
 	if len(f.Unwitnessed) > 0 {
 		f.Classes[verdict.Unwitnessed] = len(f.Unwitnessed)
 	}

@@ -45,7 +45,11 @@ type Findings struct {
 	// Holders names every party to the changes above.
 	Holders   map[entry.HolderID]Holder `json:"holders"`
 	Documents Documents                 `json:"documents"`
-	// Revived is the forgeries that the ruling makes valid, each with its verdict without the ruling, up to verdict.MaxListed.
+	// Held is what each party to a transfer in Quarantine holds at the head, of the numbers that
+	// those transfers name. It is nil in the findings of releases up to 0.5.0.
+	Held map[entry.HolderID][]number.Range `json:"held,omitzero"`
+	// Revived is the changes that the ruling makes valid, each with its verdict without the ruling, up to verdict.MaxListed.
+	// One that is untried has no verdict.
 	Revived []Change `json:"revived,omitempty"`
 
 	// Owners says whose some keys are: the registrar's, the stolen ones, and those that signed a root cause.
@@ -135,6 +139,8 @@ type Summary struct {
 	Irregulars Irregulars `json:"irregulars"`
 	// RevivedUndecided counts the forgeries that the ruling makes valid, and does not list under "revive".
 	RevivedUndecided int `json:"revived_undecided,omitempty"`
+	// RevivedUntried says that the replay without the ruling was given up, so Revived has all that it might have shown.
+	RevivedUntried bool `json:"revived_untried,omitempty"`
 	// StolenApprovals counts the changes that stand although a key ruled stolen signed them.
 	StolenApprovals int `json:"stolen_approvals"`
 	// Reviewable counts all that Review would list if it had no limit.

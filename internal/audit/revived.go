@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -22,36 +21,43 @@ import (
 // RevivedForgeries is the cause when a ruling lets a forgery take effect, and does not say so.
 const RevivedForgeries Cause = "revived-forgeries"
 
-// findRevived lists the forgeries that take effect under the findings' ruling. Call it after conclude.
+// findRevived lists the changes that take effect only under the findings' ruling. Call it after conclude.
+// Their verdicts without it excuse none: an intruder can make a forgery dependent with a decoy, and superseded with a twin.
 func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	f := r.Findings
 	if f.Ruling.Reach() >= f.Head.Size {
 		return nil
 	}
-	unruled, err := a.withoutRuling(ctx, r)
-	if err != nil {
-		return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
-	}
-	f.markProven(unruled)
 	agreed := slices.Sorted(slices.Values(a.Draft.Revive))
-	ruled := r.Replay.Ledger.Finder()
-	revived := map[uint64]bool{}
-	for line := range unruled.Lines(0) {
-		if !isForgery(line, revived) || !takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
-			continue
-		}
-		revived[line.Index] = true
-		_, isAgreed := slices.BinarySearch(agreed, line.Index)
+	list := func(index uint64, describe func() Change) {
+		_, isAgreed := slices.BinarySearch(agreed, index)
+		isAgreed = isAgreed || f.RevivedUntried && a.Draft.ReviveUntried
 		if !isAgreed {
 			f.RevivedUndecided++
 		}
 		if len(f.Revived) < verdict.MaxListed {
-			c := describeLine(line)
+			c := describe()
 			c.Unsigned = nil // it may be large, and nobody signs it again
 			if isAgreed {
 				c.Decision = Keep
 			}
 			f.Revived = append(f.Revived, c)
+		}
+	}
+	unruled, err := a.withoutRuling(ctx, r)
+	if errors.Is(err, errTooSlow) {
+		a.Log.Printf("%v, so each later change of a holder that the ruling touches needs a decision", err)
+		f.RevivedUntried = true
+		return listUntried(ctx, r, list)
+	}
+	if err != nil {
+		return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
+	}
+	f.markProven(unruled)
+	ruled := r.Replay.Ledger.Finder()
+	for line := range unruled.Lines(0) {
+		if takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
+			list(line.Index, func() Change { return describeLine(line) })
 		}
 	}
 	return unruled.Err()
@@ -73,16 +79,6 @@ func (f *Findings) markProven(unruled *replay.Ledger) {
 	}
 }
 
-// isForgery reports whether a verdict needs a decision before its change may stand. Any intruder can make
-// a forgery dependent, by forging its signer's key into the holder first. So those count too, unless
-// they stand or fall with causes that are revived themselves.
-func isForgery(line *replay.Line, revived map[uint64]bool) bool {
-	if line.Class == verdict.Dependent && line.Fault == rules.NoAuthority {
-		return len(line.Causes) == 0 || slices.ContainsFunc(line.Causes, func(cause uint64) bool { return !revived[cause] })
-	}
-	return line.Class == verdict.Unauthorized
-}
-
 // takesMoreEffect reports whether a change is applied anywhere that it was skipped. now may be nil.
 func takesMoreEffect(was, now *verdict.Verdict) bool {
 	switch {
@@ -96,39 +92,17 @@ func takesMoreEffect(was, now *verdict.Verdict) bool {
 	return slices.ContainsFunc(was.Skipped, func(r number.Range) bool { return len(r.Without(now.Skipped)) > 0 })
 }
 
-// withoutRuling returns the verdicts that the head has without the draft ruling. An intruder can make
-// that replay slow, with changes across many holdings. Those then stay voided, and the only
-// forgeries that can go unseen had the authority of their parties, and lacked numbers or a record.
+// withoutRuling returns the verdicts that the head has without the draft ruling, or fails with errTooSlow.
 func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger, error) {
 	if r.job.Pending.Reach() >= r.Findings.Head.Size { // the ruling only voids irregular changes
 		return r.undecided.Ledger, nil
 	}
 	a.Log.Printf("looking for forgeries that the ruling makes valid")
 	unruled, err := a.replayInTime(ctx, r.unruledJob(a.Pool))
-	if err == nil {
-		r.unruledRoot = unruled.State.Root()
-		return unruled.Ledger, nil
-	}
-	if !errors.Is(err, errTooSlow) {
+	if err != nil {
 		return nil, err
 	}
-	a.Log.Printf("WARNING: %v, so a forgery that lacked only numbers or a record may be made valid unseen", err)
-	job := r.unruledJob(a.Pool)
-	var decoder entry.Decoder
-	var change entry.Change
-	for line := range r.Replay.Ledger.Lines(0) {
-		// A key that only a voided change added can sign wide changes too.
-		fallsByRuling := line.Class == verdict.Voided || line.Class == verdict.Dependent && !line.Partly()
-		if !fallsByRuling || !line.Decode(&decoder, &change) {
-			continue
-		}
-		if _, byNumber := entry.Addresses(change.Op); byNumber {
-			job.Pending.Void = append(job.Pending.Void, rules.Void{Index: line.Index, ID: line.ID})
-		}
-	}
-	if unruled, err = replay.Run(ctx, job); err != nil {
-		return nil, err
-	}
+	r.unruledRoot = unruled.State.Root()
 	return unruled.Ledger, nil
 }
 
@@ -143,7 +117,14 @@ func (f *Findings) undecidedRevivals() string {
 			indexes = append(indexes, strconv.FormatUint(c.Index, 10))
 		}
 	}
-	return fmt.Sprintf("%d changes that are forgeries without the ruling take effect under it: entries %s", f.RevivedUndecided, firstFew(indexes))
+	return fmt.Sprintf("%d changes that %s without the ruling take effect under it: entries %s", f.RevivedUndecided, f.whatIsRevived(), firstFew(indexes))
+}
+
+func (f *Findings) whatIsRevived() string {
+	if f.RevivedUntried {
+		return "could not be tried, and so may be forgeries,"
+	}
+	return "are forgeries, or otherwise fail,"
 }
 
 func (f *Findings) refuseRevived() *Refusal {
@@ -151,19 +132,23 @@ func (f *Findings) refuseRevived() *Refusal {
 	if reason == "" {
 		return nil
 	}
-	return &Refusal{
+	refusal := &Refusal{
 		Cause:  RevivedForgeries,
 		Reason: reason,
 		WayOn: `Read "revived" in ` + FindingsFile + `. If the ruling voids an honest change that kept them out, such as a key's removal or a withdrawal, except that change. ` +
 			`Or void each, with cadastre explain INDEX --rule void. To let an honest one stand, list its index under "revive" in the ruling.`,
 	}
+	if f.RevivedUntried {
+		refusal.WayOn += ` To let all the rest stand, put "revive_untried": true in it.`
+	}
+	return refusal
 }
 
 // WriteRevived lists the first of the forgeries that the ruling makes valid, if there are any.
 func (f *Findings) WriteRevived(w io.Writer) {
 	const most = 30
 	if len(f.Revived) > 0 {
-		fmt.Fprintf(w, "REVIVED:     %d changes STAND under the ruling, and are forgeries without it\n", len(f.Revived))
+		fmt.Fprintf(w, "REVIVED:     %d changes STAND under the ruling, and %s without it\n", len(f.Revived), f.whatIsRevived())
 	}
 	for i := range min(most, len(f.Revived)) {
 		fmt.Fprintf(w, "             %s\n", f.Revived[i].Describe())

@@ -69,6 +69,9 @@ func (c *Change) Describe() string {
 	if says == "" {
 		says = "not a change"
 	}
+	if c.Class == 0 {
+		return fmt.Sprintf("entry %d: %s", c.Index, says)
+	}
 	if c.Forged != rules.None {
 		return fmt.Sprintf("entry %d, %s, and a proven forgery: %s: %s", c.Index, c.Class, says, c.Forged.Meaning())
 	}

@@ -88,6 +88,7 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	cmd.Flags().StringArrayVar(&a.Sources.Locations, "source", nil, "a copy of the log, a `directory` or URL (repeatable; mirrors that answer are added)")
 	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
 	cmd.Flags().UintSliceVar(&revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable)")
+	cmd.Flags().BoolVar(&a.Draft.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, if the replay without the ruling is given up")
 	earlier.add(cmd)
 	signing.add(cmd)
 	return cmd

@@ -16,6 +16,9 @@ type decided struct {
 	Irregulars audit.Irregulars `json:"irregulars"`
 	Dates      []audit.Date     `json:"dates"`
 	Revived    []audit.Change   `json:"revived,omitempty"`
+	Untried    bool             `json:"revived_untried,omitempty"`
+	// Searched says that the draft's audit looked for revived forgeries, as none did up to 0.5.0.
+	Searched bool `json:"searched,omitempty"`
 }
 
 func decidedFile(record *trust.Record) string {
@@ -23,22 +26,26 @@ func decidedFile(record *trust.Record) string {
 }
 
 func marshalDecided(f *audit.Findings) []byte {
-	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates, f.Revived}) // findings always encode
+	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates, f.Revived, f.RevivedUntried, true}) // findings always encode
 	return file
+}
+
+func (r *recovery) readDecided(record *trust.Record) (*decided, error) {
+	return durable.Load(r.path(decidedFile(record)), func(file []byte) (*decided, error) {
+		d := new(decided)
+		return d, json.Unmarshal(file, d)
+	})
 }
 
 // recallDecided puts in the findings what those of the record's draft said.
 func (r *recovery) recallDecided(f *audit.Findings) {
-	d, err := durable.Load(r.path(decidedFile(r.Record)), func(file []byte) (*decided, error) {
-		d := new(decided)
-		return d, json.Unmarshal(file, d)
-	})
+	d, err := r.readDecided(r.Record)
 	if err != nil {
 		r.Log.Printf("the findings will not say which voided changes were irregular: %v", err)
 	} else if d != nil {
 		f.Irregular, f.Irregulars, f.Dates = d.Irregular, d.Irregulars, d.Dates
 		if len(d.Revived) > 0 { // the draft's ruling agreed to them all
-			f.Revived, f.RevivedUndecided = d.Revived, 0
+			f.Revived, f.RevivedUntried, f.RevivedUndecided = d.Revived, d.Untried, 0
 		}
 	}
 }

@@ -115,7 +115,7 @@ func TestANoticeCannotLieAboutWhatWasGivenUp(t *testing.T) {
 	}
 }
 
-// The refusal saves a progress that lacks the entry, in place of the one that had it.
+// An audit and a refusal each save a progress that lacks the entry, in place of the one that had it.
 func TestNoticesTellOfATransferThatWasLostFromTheMiddleOfTheLog(t *testing.T) {
 	s := generate(t, history.Standard, 60_000)
 	s.startWitnesses()
@@ -137,6 +137,7 @@ func TestNoticesTellOfATransferThatWasLostFromTheMiddleOfTheLog(t *testing.T) {
 	s.check(w.Commit())
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{s.history.Copy("replica0")}
+	must(s.audit(t.Context())) // the runbook's first step
 	refusal, _ := s.refused(audit.MissingEntries)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
 	s.recover()

@@ -19,6 +19,9 @@ func (r *recovery) reconsider(ctx context.Context) error {
 	if err := r.dropExcluded(); err != nil {
 		return err
 	}
+	if err := r.dropUnsearched(); err != nil {
+		return err
+	}
 	record := r.Record
 	if record == nil || !record.GivesUp() && record.Adopted.IsZero() {
 		return nil
@@ -66,6 +69,21 @@ func (r *recovery) dropExcluded() error {
 	}
 	r.Record = nil
 	r.redraft(record, "since the end of its head was never saved")
+	return r.takeRuling()
+}
+
+// dropUnsearched drops an unsigned draft whose ruling may revive a forgery that nobody has seen, before
+// keys at hand sign it. An earlier release may have left one. Trustees who sign apart have their own check.
+func (r *recovery) dropUnsearched() error {
+	record := r.Record
+	if record == nil || len(r.Signatures.AtHand) == 0 || record.Ruling.Reach() >= record.Head.Size || r.isSigned(record) {
+		return nil
+	}
+	if d, err := r.readDecided(record); err == nil && d != nil && d.Searched {
+		return nil
+	}
+	r.Record = nil
+	r.redraft(record, "to look for forgeries that its ruling makes valid")
 	return r.takeRuling()
 }
 

@@ -33,7 +33,6 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/notices"
 	"meridian.example/cadastre/internal/audit/report"
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/delivery"
@@ -217,7 +216,7 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := r.keepProgressBeforeLoss(result.Result); err != nil {
+	if err := result.KeepProgressBeforeLoss(r.Dir); err != nil {
 		return nil, nil, err
 	}
 	published := start(func() error {
@@ -242,19 +241,6 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 		returnMemory(result.Replay)
 		return err
 	}), nil
-}
-
-// keepProgressBeforeLoss keeps the last state that had some entries which are now in no source.
-// Only from that can the notices tell whose numbers those entries moved.
-func (r *recovery) keepProgressBeforeLoss(result *audit.Result) error {
-	kept := notices.ProgressBeforeLoss(r.Dir, r.Chain.Current().Number)
-	if !r.has(audit.ProgressFile) || exists(kept, audit.ProgressFile) || len(result.Holes) == 0 && audit.ProgressSize(r.Dir) <= result.Findings.Head.Size {
-		return nil
-	}
-	if err := durable.MkdirAll(kept, 0o755); err != nil {
-		return err
-	}
-	return durable.Link(r.path(audit.ProgressFile), filepath.Join(kept, audit.ProgressFile))
 }
 
 // returnMemory gives the system back what a long replay no longer uses. On a virtual machine,

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,9 +10,14 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logstore"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -52,6 +58,11 @@ func (r revival) giveBack(block number.Range) *entry.Change {
 	return r.signed(&entry.Transfer{From: r.Probe.Holder, To: entry.Pool, Range: block}, r.former, r.Key("first registrar"))
 }
 
+func (r revival) sell() uint64 {
+	sale := &entry.Transfer{From: r.Probe.Holder, To: entry.Pool, Range: r.Probe.Stolen}
+	return must(r.in.Log(sale, keys(r.Key(history.VictimKey), r.Key("first registrar")))).Index
+}
+
 // Each returns the honest change that a ruling is to void, and the forgery that it kept out.
 var revivals = map[string]func(revival) (honest, forged uint64){
 	"a removed key": func(r revival) (uint64, uint64) {
@@ -67,9 +78,17 @@ var revivals = map[string]func(revival) (honest, forged uint64){
 		return r.honestly(&entry.Withdraw{Holder: r.Probe.Holder, Transfer: offer.ID()}), r.forge(offer)
 	},
 	"numbers that were sold": func(r revival) (uint64, uint64) {
-		sale := &entry.Transfer{From: r.Probe.Holder, To: entry.Pool, Range: r.Probe.Stolen}
-		sold := must(r.in.Log(sale, keys(r.Key(history.VictimKey), r.Key("first registrar")))).Index
+		return r.sell(), r.forge(r.giveBack(r.Probe.Stolen))
+	},
+	"numbers that a forgery seems to bring back": func(r revival) (uint64, uint64) {
+		sold := r.sell()
+		r.forge(r.signed(&entry.Transfer{From: entry.Pool, To: r.Probe.Holder, Range: r.Probe.Stolen}, r.Key("thief")))
 		return sold, r.forge(r.giveBack(r.Probe.Stolen))
+	},
+	"a twin with a lower stamp": func(r revival) (uint64, uint64) {
+		twin := r.signed(r.rename("forged"), r.former)
+		r.check(r.in.Raw([]byte("junk")))
+		return r.honestly(r.rename("later")), r.forge(twin)
 	},
 }
 
@@ -110,9 +129,123 @@ func TestARulingRevivesNoForgeryUnseen(t *testing.T) {
 	}
 }
 
-func TestAnIntruderWhoSlowsTheReplayRevivesNoRemovedKey(t *testing.T) {
+func TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen(t *testing.T) {
+	for name := range revivals {
+		t.Run(name, func(t *testing.T) {
+			s, forged := ruleOver(t, name)
+			s.options.Irregular = audit.Keep
+			s.options.LastSealTime = -1 // which is over before it begins
+			s.wantRevived(forged)
+			s.options.Ruling.Void = []audit.DraftVoid{{Index: &forged}}
+			s.recover()
+		})
+	}
+}
+
+func TestNobodyIsSaidToGetBackNumbersThatARevivedSaleTakes(t *testing.T) {
+	s, _ := ruleOver(t, "numbers that were sold")
+	impact := explain.NewCase(must(s.audit(t.Context())).Findings).Impact()
+	if len(impact.Returned) > 0 || len(impact.Victims) != 1 || len(impact.Victims[0].Regains) > 0 {
+		t.Errorf("%s is said to come back, and the victims are %v", impact.Returned, impact.Victims)
+	}
+}
+
+// editLater has the victim's other key make an honest change after the theft, and slows the replay without the ruling.
+func editLater(t *testing.T) *scene {
+	s, in, _ := breakIn(t)
+	_, first := s.certified()
+	r := revival{s, in, first.Chain.Current().Effect().Context, s.Key("former")}
+	r.honestly(&entry.AddContact{Holder: s.Probe.Holder, Contact: entry.Contact{Key: r.former.Public(), Roles: entry.AllRoles}})
+	theft := r.sell()
+	must(in.Log(s.rename("honest"), keys(r.former)))
+	s.save(in)
+	s.options = s.attempt("second")
+	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &theft}}}
+	s.options.Irregular, s.options.LastSealTime = audit.Keep, -1
+	return s
+}
+
+func TestAnIntruderWhoSlowsTheReplayCannotBlockARecovery(t *testing.T) {
+	s := editLater(t)
+	s.options.Ruling.ReviveUntried = true
+	if f := s.recover().Findings; !f.RevivedUntried || len(f.Revived) != 1 {
+		t.Errorf("the findings do not say what stands untried: %+v", f.Revived)
+	}
+}
+
+func TestAgreeingToUntriedChangesRevivesNoProvenForgery(t *testing.T) {
 	s, forged := ruleOver(t, "a removed key")
-	s.options.LastSealTime = -1 // which is over before it begins
+	s.options.LastSealTime, s.options.Ruling.ReviveUntried = time.Hour, true
+	s.wantRevived(forged)
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/bugs/ops-revival-replay-blocks-recovery.md.
+func TestKnownIssueSlowedReplayListsHonestChangesWithTheForgeries(t *testing.T) {
+	s := editLater(t)
+	if f := must(s.audit(t.Context())).Findings; len(f.Revived) > 0 {
+		t.Skipf("known issue: the trustees must decide on entry %d, which stands without the ruling too", f.Revived[0].Index)
+	}
+}
+
+func TestKeysAtHandDoNotSignARevivalThatAnEarlierReleaseDrafted(t *testing.T) {
+	s, forged := ruleOver(t, "a removed key")
+	s.wantRevived(forged) // which fences
+	s.options.Ruling.Revive = []uint64{forged}
+	trustees := s.options.Signatures.AtHand
+	s.draft()
+	// That release knew nothing of revivals, so it left no word of them beside its draft.
+	s.options.Ruling.Revive = nil
+	s.check(os.Remove(s.file("record.ruling")))
+	for _, file := range must(filepath.Glob(s.file("drafts/*"))) {
+		if filepath.Ext(file) == ".decided" {
+			s.check(os.WriteFile(file, []byte("{}"), 0o644))
+		} else if strings.Contains(string(must(os.ReadFile(file))), `"revive"`) {
+			s.check(os.WriteFile(file, must(json.Marshal(s.options.Ruling)), 0o644))
+		}
+	}
+	s.options.Signatures.AtHand = trustees
+	s.wantRevived(forged)
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/bugs/ops-given-up-entry-revives-a-forgery.md.
+func TestKnownIssueGivingUpAKeysRemovalRevivesItsForgery(t *testing.T) {
+	s, in, replica := breakIn(t)
+	_, first := s.certified()
+	r := revival{s, in, first.Chain.Current().Effect().Context, s.Key("former")}
+	padTo := func(multiple uint64) {
+		for in.Size()%multiple != 0 {
+			s.check(in.Raw([]byte("junk")))
+		}
+	}
+	r.honestly(&entry.AddContact{Holder: s.Probe.Holder, Contact: entry.Contact{Key: r.former.Public(), Roles: entry.AllRoles}})
+	padTo(segment.TileSize)
+	removal := r.removeFormer()
+	padTo(segment.TileSize)
+	forged := r.forge(r.signed(r.rename("forged"), r.former))
+	padTo(segment.ChunkSize)
+	s.save(in)
+
+	log := must(logstore.OpenCopy(archive.LogDir(replica)))
+	start := removal / segment.ChunkSize * segment.ChunkSize
+	entries := must(log.Read(start, segment.ChunkSize, new(segment.Buffer)))
+	hole := merkle.Subtree{Level: segment.TileLevel, N: removal / segment.TileSize}
+	hole.Hash = must(log.Hash(hole.Level, hole.N))
+	clear(entries[hole.First()-start : hole.End()-start])
+	damaged := t.TempDir()
+	s.check(archive.Clone(replica, damaged))
+	w := must(segment.NewWriter(archive.LogDir(damaged), 0))
+	must(w.Add(start/segment.ChunkSize, entries, merkle.Holes{hole}))
+	s.check(w.Commit())
+	s.options = s.attempt("second", damaged)
+	for _, m := range s.mirrors {
+		s.options.Sources.SkipMirrors = append(s.options.Sources.SkipMirrors, m.name)
+	}
+	refusal, _ := s.refused(audit.MissingEntries)
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	f := must(s.audit(t.Context())).Findings
+	if f.Refusal == nil && f.Skipped(forged) == nil {
+		t.Skipf("known issue: entry %d stands, and no decision on it is asked for", forged)
+	}
 	s.wantRevived(forged)
 }
 

@@ -263,8 +263,12 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [operator-upkeep-takes-key-with-two-roles](operator-upkeep-takes-key-with-two-roles.md) | An upkeep took a registrar's key as a trustee's |
 | [operator-voided-erasure-stays-erased](operator-voided-erasure-stays-erased.md) | An erasure that a recovery set aside stayed in force on old directories |
 | [ops-audit-during-refusal-hides-incident](ops-audit-during-refusal-hides-incident.md) | An audit while the opening was refused left the finished recovery without its findings |
+| [ops-audit-overwrites-state-before-loss](ops-audit-overwrites-state-before-loss.md) | An audit after a loss saved over the state that tells whose numbers moved |
+| [ops-decoy-hides-a-revived-forgery](ops-decoy-hides-a-revived-forgery.md) | One unsigned decoy hid a revived forgery from the refusal |
+| [ops-explain-calls-a-revived-forgery-clean](ops-explain-calls-a-revived-forgery-clean.md) | explain said nothing of a revived forgery |
 | [ops-forged-erasure-hides-a-lost-document](ops-forged-erasure-hides-a-lost-document.md) | A forged erasure after an audit's head hid a lost document |
 | [ops-given-up-entries-make-seal-false](ops-given-up-entries-make-seal-false.md) | Given-up entries made the final findings call a true seal false |
+| [ops-given-up-entry-revives-a-forgery](ops-given-up-entry-revives-a-forgery.md) | Giving up the entry that removed a key makes that key's forgery valid (open) |
 | [ops-interrupted-recover-fences-old-epoch](ops-interrupted-recover-fences-old-epoch.md) | After Ctrl-C, or a run without the network, the same `recover` was refused for good |
 | [ops-killed-recover-fences-recovered-epoch](ops-killed-recover-fences-recovered-epoch.md) | A killed `recover`, run again, fenced the epoch that another recovery had opened |
 | [ops-liars-get-lapsed-sale-certified](ops-liars-get-lapsed-sale-certified.md) | Lying witnesses got a lapsed sale certified with no decision |
@@ -274,11 +278,14 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ops-monitor-offline-cries-withheld](ops-monitor-offline-cries-withheld.md) | A monitor that lost its own network raised `withheld` |
 | [ops-monitor-outage-becomes-alarm](ops-monitor-outage-becomes-alarm.md) | A short loss of the link to the mirrors made the monitor accuse an honest registry |
 | [ops-newer-seed-is-ignored](ops-newer-seed-is-ignored.md) | The manual's remedy for an old disk, a newer `--seed`, did nothing |
+| [ops-old-draft-revives-a-forgery](ops-old-draft-revives-a-forgery.md) | Keys at hand signed an earlier release's draft, though it revived a forgery |
 | [ops-recover-panics-on-later-erasure](ops-recover-panics-on-later-erasure.md) | `recover` crashed if an absent document was erased while it checked the documents |
 | [ops-report-holds-a-recovery](ops-report-holds-a-recovery.md) | The report held back the seed after wide sales over scattered forgeries |
+| [ops-revival-replay-blocks-recovery](ops-revival-replay-blocks-recovery.md) | The search for revived forgeries could run a recovery out of memory (partly open) |
 | [ops-rewritten-seed-never-reaches-notices](ops-rewritten-seed-never-reaches-notices.md) | Once a seed had been written again, `notices` failed for good |
 | [ops-ruling-calls-true-seal-false](ops-ruling-calls-true-seal-false.md) | Trying a ruling made `audit` call a true seal false |
 | [ops-second-replay-undoes-a-rulings-relief](ops-second-replay-undoes-a-rulings-relief.md) | One forged sale made a recovery replay the costly changes that its ruling voids |
+| [ops-superseded-twin-outlives-a-void](ops-superseded-twin-outlives-a-void.md) | The twin of a voided theft took effect, and the recovery certified it |
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
 | [pusher-reads-documents-past-its-deadline](pusher-reads-documents-past-its-deadline.md) | A push to a mirror read documents past its caller's deadline |

@@ -8,7 +8,7 @@
 
 **Fix.** Every stage now asks a `stage.Brake` before each change that goes to the rules, so a cancelled replay stops there, and is waited for. The replay without the ruling also has an allowance: changes that give more than 16 ranges may give 4,194,304 in all. Past that it counts as out of time. An audit writes its findings before it compares the last seal.
 
-A first version left out the quick path for transfers, which went on reading holdings for 46 s after the stop. The plan was to keep only the state's root. But the search for revived forgeries shares this replay, and needs its verdicts. That search's second try now also keeps voided the changes to numbers that fall wholly as dependent, since a key that a voided change added could sign wide ones. That was found by reading, and has no test of its own.
+A first version left out the quick path for transfers, which went on reading holdings for 46 s after the stop. The plan was to keep only the state's root. But the search for revived forgeries shares this replay, and needs its verdicts. That search's second try [is gone](ops-revival-replay-blocks-recovery.md).
 
 **Cost.** The replay without the ruling no longer uses workers, which know of no allowance. Few wide changes now suffice to make it give up, where an intruder used to need its whole time.
 

@@ -9,14 +9,13 @@ That voided the removal, so the forgery was valid. `explain --rule`, `recover` a
 
 **Fix.** The rules stay as they are, so old certificates verify. An audit under a ruling replays without it too, and lists each forgery that takes effect (`internal/audit/revived.go`).
 A recovery is refused until the ruling voids it or names it under `revive`. The record has no line for that, so each trustee agrees with `trustee check --revive`.
-A dependent change that lacked authority counts too: otherwise an intruder first forges the removed key back in, and the real forgery is merely dependent.
+At first only unauthorized changes and some dependent ones counted. [A twin](ops-superseded-twin-outlives-a-void.md) and [a decoy](ops-decoy-hides-a-revived-forgery.md) got past that, so now all do.
 A forgery that is then voided is marked as proven from the same replay, or it would pass for an honest change.
 
 Voiding them all unasked was considered and dropped. If a thief's valid sale is kept out of the served state, the holder's later edits are unauthorized in the log, and the ruling is meant to bring those back.
 
 **Cost.** One more replay, without signature checks, in each audit, check and run of `recover` under a ruling. It is short after a monitor's progress. The last seal is compared from the same replay.
 
-**What remains.** An intruder can make that replay slow, so it has the last seal's time limit. After that it is made with the voided changes to numbers still voided.
-That finds every forgery without authority and every withdrawn offer, but not one that the holder's good keys signed for numbers that it no longer had.
+**What remains.** An intruder can make that replay slow, so it has the last seal's time limit. [What takes its place then](ops-revival-replay-blocks-recovery.md) lists honest changes too.
 
-**Test.** `TestARulingRevivesNoForgeryUnseen`, `TestEachTrusteeMustAgreeToARevival` and `TestAnIntruderWhoSlowsTheReplayRevivesNoRemovedKey` in `internal/recovery`, and `TestEveryToolShowsAForgeryThatARulingRevives` in `internal/e2e/sitting`.
+**Test.** `TestARulingRevivesNoForgeryUnseen`, `TestEachTrusteeMustAgreeToARevival` and `TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen` in `internal/recovery`, and `TestEveryToolShowsAForgeryThatARulingRevives` in `internal/e2e/sitting`.

@@ -55,6 +55,12 @@ func (c Case) Why(change *audit.Change) string {
 	if change.Irregular != rules.Regular {
 		return whyIrregular(change)
 	}
+	if find(c.Revived, change.Index) == change {
+		if change.Class == 0 {
+			return "it stands under the ruling, and may be a forgery without it"
+		}
+		return "it stands only under the ruling, and may be a forgery: without the ruling, " + change.Class.Reason(change.Fault)
+	}
 	why := change.Class.Reason(change.Fault)
 	if change.Forged != rules.None {
 		why += ", and it is a proven forgery even without the ruling: " + change.Forged.Meaning()
@@ -93,8 +99,11 @@ func whyIrregular(change *audit.Change) string {
 	return why + "; it stands until the trustees decide"
 }
 
-// questioned is the change at index if it was applied, and is irregular or has a stolen key's approval.
+// questioned is the change at index if it was applied, and is revived, irregular or has a stolen key's approval.
 func (c Case) questioned(index uint64) *audit.Change {
+	if change := find(c.Revived, index); change != nil {
+		return change
+	}
 	if change := find(c.Irregular, index); change != nil && change.Decision != audit.Void {
 		return change
 	}
@@ -209,6 +218,9 @@ func (c Case) story(change *audit.Change) *Story {
 	s := &Story{Index: change.Index, Change: change, Doubt: c.Doubt(change), Causes: change.Causes}
 	if change.Class == verdict.Unwitnessed {
 		return s
+	}
+	if find(c.Revived, change.Index) == change { // its links are to verdicts without the ruling
+		return &Story{Index: change.Index, Change: change}
 	}
 	// Links only point back, so the newest is always the one to follow next.
 	for links := slices.Clone(change.ReliedOn); len(links) > 0; {

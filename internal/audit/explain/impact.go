@@ -66,9 +66,11 @@ type Touched struct {
 	Loses   Amount `json:"loses"`
 	Undone  int    `json:"undone"`
 
-	// taken and received are Regains and Loses, arranged for questions.
+	// taken and received are what the transfers that fall would have moved, whoever holds it in the end.
 	taken, received rangeSet
-	forged, gained  bool
+	// held is from the findings' Held, and nil if they have none.
+	held                   *rangeSet
+	forged, gained, robbed bool
 }
 
 func isRootCause(c *audit.Change) bool {
@@ -82,6 +84,9 @@ func (c Case) Impact() *Impact {
 	party := func(id entry.HolderID) *Touched {
 		if touched[id] == nil {
 			touched[id] = &Touched{ID: id, Holder: c.Holders[id]}
+			if c.Held != nil {
+				touched[id].held = &rangeSet{sorted: c.Held[id]}
+			}
 		}
 		return touched[id]
 	}
@@ -105,7 +110,7 @@ func (c Case) Impact() *Impact {
 	}
 	for _, t := range touched {
 		switch {
-		case len(t.Regains) > 0 || t.forged && t.Exists && !t.gained:
+		case t.robbed || t.forged && t.Exists && !t.gained:
 			im.Victims = append(im.Victims, t)
 		case t.gained:
 			im.Gainers = append(im.Gainers, t)
@@ -198,13 +203,20 @@ func (im *Impact) addTransfer(change *audit.Change, numbers Amount, from, to *To
 	im.Resold = append(im.Resold, passedOn...)
 	// Numbers that come back to where they were taken from are still that holder's own.
 	received := to.taken.without(numbers)
-	im.ranges += len(own) + len(passedOn) + len(received)
+	regained, lost := own, received
+	if from.held != nil {
+		gone := rangeSet{sorted: number.Union(from.held.without(own)...)}
+		regained, lost = gone.without(own), to.held.without(received)
+	}
+	im.ranges += max(len(own), len(regained)) + len(passedOn) + max(len(received), len(lost))
+	im.Returned = append(im.Returned, regained...)
+	from.Regains = append(from.Regains, regained...)
+	to.Loses = append(to.Loses, lost...)
 	for _, r := range received {
-		to.Loses = append(to.Loses, r)
 		to.received.add(r)
 	}
 	for _, r := range own {
-		im.Returned, from.Regains = append(im.Returned, r), append(from.Regains, r)
+		from.robbed = true
 		from.taken.add(r)
 		to.gained = to.gained || to.ID != entry.Pool
 	}

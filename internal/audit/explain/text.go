@@ -28,7 +28,7 @@ func (p Printer) printf(format string, args ...any) { fmt.Fprintf(p.W, format, a
 
 func (p Printer) change(c *audit.Change) {
 	class := "applied"
-	if c.Class != 0 {
+	if c.Class != 0 && find(p.Revived, c.Index) != c {
 		class = c.Class.String()
 	}
 	p.printf("  entry %d, %s: %s\n      %s\n", c.Index, class, p.Says(c), p.Why(c))
@@ -68,7 +68,7 @@ func (p Printer) Story(s *Story) {
 	if when := During(p.When(s.Change)); when != "" && s.Change.Class != verdict.Unwitnessed {
 		p.printf("Logged %s.\n", when)
 	}
-	if s.Change.Class == 0 && p.questioned(s.Index) != nil {
+	if (s.Change.Class == 0 || find(p.Revived, s.Index) == s.Change) && p.questioned(s.Index) != nil {
 		p.printf(howToVoid, s.Index)
 	} else if s.Change.Class == 0 {
 		p.printf("It rests on the registrar's word. If that key was stolen, a ruling can void it.\n")

@@ -1,8 +1,6 @@
 package notices
 
 import (
-	"fmt"
-	"path/filepath"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -17,12 +15,6 @@ import (
 
 // An entry that was given up may have named any holder, so every holder is told. Where a
 // state from before the loss is at hand, the two are compared for the numbers that moved.
-
-// ProgressBeforeLoss is the folder of dir in which a recovery that closes an epoch keeps
-// the audit's progress, before it saves one that lacks some entries.
-func ProgressBeforeLoss(dir string, closed uint64) string {
-	return filepath.Join(dir, fmt.Sprint("before-loss-", closed))
-}
 
 // addGivenUp notes the holders that are affected without a verdict.
 func (r *Recovery) addGivenUp(t *tally) {
@@ -54,7 +46,7 @@ func (r *Recovery) addGivenUp(t *tally) {
 // the number of entries that each is of. They only choose what to prove, so none is checked.
 func (r *Recovery) eachEarlierState(closed *trust.Epoch, visit func(before *state.State, size uint64)) {
 	for _, home := range r.homes {
-		for _, dir := range []string{home, ProgressBeforeLoss(home, closed.Number)} {
+		for _, dir := range []string{home, audit.ProgressBeforeLoss(home, closed.Number)} {
 			if audit.ProgressSize(dir) == 0 {
 				continue
 			}

@@ -34,6 +34,7 @@ func TestEveryToolShowsAForgeryThatARulingRevives(t *testing.T) {
 	s.JSON(audit.FoundStatus, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
 	says(0, entries, "explain", "--dir", s.AuditDir, "key:ALICE", "--from", fmt.Sprint(removal), "--rule", "stolen", "--ruling", ruling)
 	s.Refused(audit.RevivedForgeries, []string{entries}, "--ruling", ruling)
+	says(0, "stands only under the ruling", "explain", "--dir", s.AuditDir, fmt.Sprint(forged))
 	says(0, "1 proven forgery", "explain", "--dir", s.AuditDir, fmt.Sprint(forged), "--rule", "void", "--ruling", ruling)
 
 	s.Recover(0, "--ruling", s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}], "revive": [%d]}`, removal, forged)))

@@ -1,0 +1,40 @@
+package audit
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+
+	"meridian.example/cadastre/internal/durable"
+)
+
+// ProgressBeforeLoss is the folder of dir that keeps an epoch's progress, before one is saved that lacks some entries.
+func ProgressBeforeLoss(dir string, epoch uint64) string {
+	return filepath.Join(dir, fmt.Sprint("before-loss-", epoch))
+}
+
+// KeepProgressBeforeLoss keeps the last state that had some entries which are now in no source.
+// Only from that can the notices tell whose numbers those entries moved. Call it before Save.
+func (r *Result) KeepProgressBeforeLoss(dir string) error {
+	if r.saved == nil {
+		return nil
+	}
+	f := r.Findings
+	kept := ProgressBeforeLoss(dir, f.Audited)
+	if earlier, err := peekSaved(kept); err == nil {
+		if firstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64 || !r.Head.Tree.Contains(earlier.Tree.Size, earlier.Tree.Root) {
+			return nil
+		}
+		// The entries were only out of reach, and a later loss needs a later state.
+		return os.RemoveAll(kept)
+	}
+	size := ProgressSize(dir)
+	if size == 0 || len(r.Holes) == 0 && size <= f.Head.Size {
+		return nil
+	}
+	if err := durable.MkdirAll(kept, 0o755); err != nil {
+		return err
+	}
+	return durable.Link(filepath.Join(dir, ProgressFile), filepath.Join(kept, ProgressFile))
+}
