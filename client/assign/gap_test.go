@@ -52,12 +52,11 @@ func TestRestoringWipesNoSavedEdit(t *testing.T) {
 				plan := s.plan(rowsOf(whole), Options{})
 				var outcome error
 				sent := 0
-				via := s.through(func() {
+				s.applyAround(plan, func() {
 					if sent++; sent == request+1 {
 						_, outcome = s.c.Submit(t.Context(), edit)
 					}
 				})
-				plan.Apply(t.Context(), via, trusttest.Key("ALICE"))
 				if saved := s.field("10.1.0.1", "remarks") == "new"; sent <= request || saved != (outcome == nil) {
 					t.Errorf("after %d requests the edit ended with %v, and the registry has %q", sent, outcome, s.records())
 				}
@@ -179,15 +178,15 @@ func TestPruningDeletesNoListedRecordThatAnyOfSeveralRunsSaved(t *testing.T) {
 				var creations []server.Submission
 				for range 2 {
 					s.delay(s.plan(rowsOf(whole, lower), Options{}))
-					creations = append(creations, s.slow.held[len(s.slow.held)-1])
+					creations = append(creations, s.held()[len(s.held())-1])
 				}
 				plan := s.plan(rowsOf(lower), Options{Prune: true})
 				sent, saved := 0, false
-				plan.Apply(t.Context(), s.through(func() {
+				s.applyAround(plan, func() {
 					if sent++; sent == request+1 {
 						saved = s.r.Submit(t.Context(), creations[late:late+1])[0].Outcome == api.Saved
 					}
-				}), trusttest.Key("ALICE"))
+				})
 				listed := must(number.Parse(lower))
 				pieces := must(s.c.Assignments(t.Context(), listed))
 				kept := slices.ContainsFunc(pieces, func(piece state.Record) bool { return piece.Name.Range == listed })

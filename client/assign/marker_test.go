@@ -25,7 +25,7 @@ func TestALateEditThatLandsFirstFailsNoSyncWithAnotherKey(t *testing.T) {
 			s.delay(s.plan("10.1.0.0/28,A,later\n", Options{}))
 			plan := s.plan(rows, Options{EmptyCells: KeepFields})
 			var once sync.Once
-			via := s.through(func() { once.Do(func() { s.r.Submit(t.Context(), s.slow.held[:1]) }) })
+			via := s.through(func() { once.Do(func() { s.r.Submit(t.Context(), s.held()[:1]) }) })
 			must(via.Refresh(t.Context()))
 			for i, result := range plan.Apply(t.Context(), via, trusttest.Key("second")) {
 				if plan.Steps[i].Failed(result) {

@@ -3,6 +3,7 @@ package assign
 import (
 	"context"
 	"maps"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,9 +67,7 @@ func (s *syncer) apply(p *Plan) {
 func (s *syncer) delay(p *Plan) { p.Apply(s.t.Context(), s.delayed, trusttest.Key("ALICE")) }
 
 func (s *syncer) deliver() {
-	s.slow.mu.Lock()
-	defer s.slow.mu.Unlock()
-	s.r.Submit(s.t.Context(), s.slow.held)
+	s.r.Submit(s.t.Context(), s.held())
 }
 
 // An interleaver is a replica that does something before each request to save.
@@ -86,6 +85,25 @@ func (s *syncer) through(before func()) *client.Client {
 	c := must(client.New(s.r.Trust, client.Options{Dir: s.t.TempDir(), Replicas: []string{servertest.Serve(s.t, interleaver{s.r, before}, server.Config{})}}))
 	s.t.Cleanup(func() { c.Close() })
 	return c
+}
+
+// applyAround applies p, and calls before ahead of each request. The caller may then read what before wrote.
+func (s *syncer) applyAround(p *Plan, before func()) {
+	var mu sync.Mutex
+	p.Apply(s.t.Context(), s.through(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		before()
+	}), trusttest.Key("ALICE"))
+	mu.Lock()
+	defer mu.Unlock()
+}
+
+// held returns what deliver would deliver.
+func (s *syncer) held() []server.Submission {
+	s.slow.mu.Lock()
+	defer s.slow.mu.Unlock()
+	return s.slow.held
 }
 
 // records returns the fields of every piece.

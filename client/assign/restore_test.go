@@ -62,11 +62,11 @@ func TestRestoringWipesNoSavedEditOfALaterPart(t *testing.T) {
 	s.create("10.1.9.0/24")
 	var outcome error
 	sent := 0
-	s.plan(rowsOf(whole), Options{}).Apply(t.Context(), s.through(func() {
+	s.applyAround(s.plan(rowsOf(whole), Options{}), func() {
 		if sent++; sent == 2 {
 			_, outcome = s.c.Submit(t.Context(), edit)
 		}
-	}), trusttest.Key("ALICE"))
+	})
 	if saved := s.field("10.1.0.129", "remarks") == "new"; sent != 2 || saved != (outcome == nil) {
 		t.Errorf("after %d requests the edit ended with %v, and the registry has %q", sent, outcome, s.records())
 	}
