@@ -391,3 +391,11 @@ of 18 to 54. Each run is judged against every promise.
 
 The replies include 1,700 final refusals. After the upgrade, `cadastre verify --log` recomputed the last
 certificate from a mirror and the founding trust file alone.
+
+## The check of release 0.6.0
+
+`TestLimpingLeaderHandsOver` failed once, at a load average near 200, in two ways:
+
+- Its updates had a p99 of 4.6 s. With no fault at all, an update took up to 3.6 s in that run, so the machine was starved. The test's limit is unchanged.
+- The checker reported a wrong holder. A replica had answered from the founding's checkpoint, 1:77, that nobody held a number of the arena. That was true, since the load adds the arena later.
+  The checker took every such answer for wrong. It now requires that an answer and the log agree on whether a number is held, and a new breakage shows that it catches a denied holding.

@@ -91,6 +91,9 @@ var breakages = []breakage{
 		again.Op.(*entry.Transfer).To[0]++
 		s.Log = append(s.Log, again.Bytes())
 	}},
+	{"an answer denies a holding", P5, "(held: false) at", func(s spoiler) {
+		s.read(func(r Read) bool { return len(r.Told.Held) > 0 && s.epoch(r) == 1 }).Told.Held = nil
+	}},
 	{"an answer has two holders", P5, "two holders", func(s spoiler) {
 		told := &s.read(anyRead).Told
 		told.Held = append(told.Held, Held{told.Held[0].Range, entry.Hash{1}})

@@ -211,8 +211,10 @@ func (p *replayer) compare(c claim) {
 		}
 	}
 	for n := range numbers(c.query) {
-		if got, held := told[n]; !held || !p.shown.holds(got, n) {
-			p.broke(holders, "%s has %s held by %s (held: %t) at %s, and the log says %s", c.who, c.query.Family.Format(n), got.Short(), held, c.at, p.shown.holder[n].Short())
+		// A replica that lags may answer from before the arena was added, when nobody held it.
+		got, held := told[n]
+		if want, logged := p.shown.holder[n]; held != logged || got != want {
+			p.broke(holders, "%s has %s held by %s (held: %t) at %s, and the log says %s (held: %t)", c.who, c.query.Family.Format(n), got.Short(), held, c.at, want.Short(), logged)
 			return
 		}
 	}
