@@ -45,6 +45,8 @@ type Findings struct {
 	// Holders names every party to the changes above.
 	Holders   map[entry.HolderID]Holder `json:"holders"`
 	Documents Documents                 `json:"documents"`
+	// Harms are the victims of all the verdicts, listed or not. Holders names them too.
+	Harms []Harm `json:"harms,omitempty"`
 	// Held is what each party to a transfer in Quarantine holds at the head, of the numbers that
 	// those transfers name. It is nil in the findings of releases up to 0.5.0.
 	Held map[entry.HolderID][]number.Range `json:"held,omitzero"`

@@ -9,7 +9,8 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-func TestKnownIssueAFloodOfLikeForgeriesHidesAVictim(t *testing.T) {
+// FloodedFindings are those of thefts from VICTIM and GIFTED, and of FENCE's sale to BUYER, which all follow a flood of like forgeries.
+func FloodedFindings(t *testing.T) *Findings {
 	thief, owner, buyer := sig.KeyFromSeed([32]byte{2}), sig.KeyFromSeed([32]byte{3}), sig.KeyFromSeed([32]byte{4})
 	block := func(n uint64) number.Range { return number.Single(number.ASN, number.From64(n)) }
 	var l testLog
@@ -18,24 +19,28 @@ func TestKnownIssueAFloodOfLikeForgeriesHidesAVictim(t *testing.T) {
 		l.add(&entry.AddNumbers{Range: block(n)}, registrarsKey)
 		l.add(&entry.Transfer{From: entry.Pool, To: victim, Range: block(n)}, registrarsKey, owner)
 	}
+	gifted := l.enrol("GIFTED", owner)
+	l.add(&entry.AddNumbers{Range: block(3)}, registrarsKey)
+	l.add(&entry.Transfer{From: entry.Pool, To: gifted, Range: block(3)}, registrarsKey, owner)
 	// One decoy can be logged any number of times. It names holders that do not exist.
 	l.add(&entry.Transfer{From: entry.HolderID{1}, To: entry.HolderID{2}, Range: block(9)}, thief)
 	decoy := l.entries[len(l.entries)-1]
 	for range verdict.MaxListed + 1000 {
 		l.entries = append(l.entries, decoy)
 	}
-	theft, _ := l.add(&entry.Transfer{From: victim, To: fence, Range: block(0)}, thief)
+	l.add(&entry.Transfer{From: victim, To: fence, Range: block(0)}, thief)
 	second, _ := l.add(&entry.Transfer{From: victim, To: fence, Range: block(1)}, thief)
-	soldOn, _ := l.add(&entry.Transfer{From: victim, To: fence, Range: block(2)}, thief)
-	sale, _ := l.add(&entry.Transfer{From: fence, To: innocent, Range: block(2)}, thief, buyer, registrarsKey)
+	l.add(&entry.Transfer{From: victim, To: fence, Range: block(2)}, thief)
+	l.add(&entry.Transfer{From: fence, To: innocent, Range: block(2)}, thief, buyer, registrarsKey)
+	// A forged gift of its own block comes before the theft from GIFTED.
+	l.add(&entry.Transfer{From: entry.HolderID{1}, To: gifted, Range: block(3)}, thief)
+	l.add(&entry.Transfer{From: gifted, To: fence, Range: block(3)}, thief)
 
-	f := findingsOf(l.replay(t))
+	result := l.replay(t)
+	f := findingsOf(result)
+	f.addHarms(result, nil, 0)
 	if len(f.Quarantine) > verdict.MaxListed || f.Unlisted+len(f.Quarantine) != f.Quarantined || f.Skipped(second) == nil {
 		t.Fatalf("of %d verdicts, %d are listed and %d are not", f.Quarantined, len(f.Quarantine), f.Unlisted)
 	}
-	for what, index := range map[string]uint64{"the first theft": theft, "the theft that a buyer relied on": soldOn, "that buyer's loss": sale} {
-		if findIn(f.Quarantine, nil, index) == nil {
-			t.Skipf("known issue: %s is not listed", what)
-		}
-	}
+	return f
 }

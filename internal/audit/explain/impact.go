@@ -25,7 +25,7 @@ type Impact struct {
 	Dependent int `json:"dependent"`
 	// InDoubt counts the unauthorized changes that are not among Proven, since they may have rested on a false seal.
 	InDoubt int `json:"in_doubt,omitempty"`
-	// Partial is set after a flood, when all but those three are of only some of the verdicts.
+	// Partial is set after a flood, when all but those three and Victims are of only some of the verdicts.
 	Partial bool `json:"partial,omitempty"`
 	// GivesUp says that entries or branches are gone too. No count and no group of holders covers those.
 	GivesUp bool `json:"gives_up,omitempty"`
@@ -65,6 +65,8 @@ type Touched struct {
 	Regains Amount `json:"regains"`
 	Loses   Amount `json:"loses"`
 	Undone  int    `json:"undone"`
+	// Partial says that Regains and Loses leave out some of the Undone changes.
+	Partial bool `json:"partial,omitempty"`
 
 	// taken and received are what the transfers that fall would have moved, whoever holds it in the end.
 	taken, received rangeSet
@@ -103,6 +105,9 @@ func (c Case) Impact() *Impact {
 	if c.Unlisted > 0 {
 		im.countUnlisted(c.Findings)
 	}
+	if im.Partial {
+		c.addHarms(party)
+	}
 	for id, h := range c.Holders {
 		if h.LostKeys > 0 {
 			party(id).forged = true
@@ -127,6 +132,20 @@ func (c Case) Impact() *Impact {
 		})
 	}
 	return im
+}
+
+// addHarms adds the victims whose changes are not listed, or came after maxRanges.
+func (c Case) addHarms(party func(entry.HolderID) *Touched) {
+	for _, harm := range c.Harms {
+		if c.Told(&audit.Change{Index: harm.Last, Earlier: harm.Earlier}) {
+			continue
+		}
+		t := party(harm.Holder)
+		t.Partial = t.Partial || harm.Undone > t.Undone
+		t.Undone = max(t.Undone, harm.Undone)
+		t.robbed = t.robbed || harm.Robbed
+		t.forged = t.forged || harm.Forged
+	}
 }
 
 func (im *Impact) count(change *audit.Change, inDoubt bool) {
@@ -291,6 +310,9 @@ func (t *Touched) Outcome() string {
 	}
 	if len(t.Loses) > 0 {
 		parts = append(parts, "gives up "+t.Loses.String())
+	}
+	if t.Partial {
+		parts = append(parts, "`cadastre explain holder:"+t.ID.Short()+"` shows changes whose numbers are not counted here")
 	}
 	if t.LostKeys > 0 {
 		parts = append(parts, "loses "+Plural(t.LostKeys, "key"))
