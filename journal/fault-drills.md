@@ -399,3 +399,6 @@ certificate from a mirror and the founding trust file alone.
 - Its updates had a p99 of 4.6 s. With no fault at all, an update took up to 3.6 s in that run, so the machine was starved. The test's limit is unchanged.
 - The checker reported a wrong holder. A replica had answered from the founding's checkpoint, 1:77, that nobody held a number of the arena. That was true, since the load adds the arena later.
   The checker took every such answer for wrong. It now requires that an answer and the log agree on whether a number is held, and a new breakage shows that it catches a denied holding.
+
+A model that wrote neither change checked that one, and the simulation's loss of its excuse for refusals. The old and new comparisons differ in one of twelve cases: the true answer.
+The simulation now catches two planted faults that it had passed.

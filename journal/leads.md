@@ -1,6 +1,6 @@
 # Leads that nobody has followed
 
-Models acting as testers or fixers of release 0.5.0 left these. Each comes from reading, or was seen once. None is a reproduced bug: those are in [bugs](bugs/README.md).
+Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each comes from reading, or was seen once. None is a reproduced bug: those are in [bugs](bugs/README.md).
 
 ## Nodes
 
@@ -14,6 +14,11 @@ Models acting as testers or fixers of release 0.5.0 left these. Each comes from 
 - The limit on downloaded verdicts, 64 MiB and 256 bytes an entry, could cut an honest list. `/add-verdicts` takes any length.
 - A full chunk of 4 GiB took four runs of `recover` to feed to empty mirrors. Workers, and nodes that seal, hold such a chunk whole.
 - The fix for pages that stay cached after a failed fsync has no test that causes the fault.
+- A mirror releases its count of unnamed documents only as a package adds their entries. Those of dropped rounds may use up room until a restart.
+- A replica that is killed before it compacts a replacement might go on refusing the new replica.
+- Repairing a lost round needs a quorum of witnesses that are not stock.
+- A mirror with room for its probe and not for a round may flap in `/healthz`. One on a full disk once exited 1 while stopping.
+- No test fails without `compactNow` after a replacement, or without the cut-off after a quorum in the certificate's `Publish`.
 - Not tried: a forked `--seed`, `?until=` across holes and rewinds, hand-overs from the archive's timer, `--tls-proxy`, and replicas' clocks on real processes.
 
 ## Recovery and audit
@@ -22,6 +27,10 @@ Models acting as testers or fixers of release 0.5.0 left these. Each comes from 
 - A draft that was made while the other side of two openings was silent is not checked again when that side returns.
 - An honest sale in the last round, which has since expired, can bring the refusal for undated transfers.
 - `backup check` takes a pool contact with only the edit role for a registrar's key, and hashes a sparse file to its end.
+- A flood's time grows faster than its size since its claims went to disk: three times the entries took 4.3 times the processor time. Peak memory was no lower at 2.7 million, and most of it was chunks read ahead.
+- Checking seals takes 1 to 2.5 ms for each small sale under 60 to 90 records of 32 KB, so an intruder could make an audit's 262,144 entries take ten minutes. That check has no allowance for wide changes either.
+- The search for `swells-answers` does not count work on holdings.
+- A victim that is given a forged gift, and then honestly sells the numbers of a voided theft, may be missing from the list of victims.
 - Memory in a flood was not tried for workers' lists of bad signatures, `explain` of a resource, or `export --since`.
 
 ## Clients
@@ -30,4 +39,6 @@ Models acting as testers or fixers of release 0.5.0 left these. Each comes from 
 - After an unknown step, `record sync` may write a matching column again, or prune a record, over a write that the same key makes at that moment.
 - WHOIS `-m` may skip the later piece of a record that reaches out of a listed object, if the number just beyond was sold.
 - A follower that has not learnt of an upkeep may name a contact's copy for an order that the new trustees signed.
+- If a thief removes a field and a part of a record, a sync's restoration may keep a recovery from bringing that field back.
+- Several replicas that stream junk steadily may delay a client's reading of the log.
 - The debt for costly requests may give 429 to an honest address.
