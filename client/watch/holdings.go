@@ -34,6 +34,8 @@ type relisting struct {
 	// index is the recovery's entry, and listed is what the registry shows the holder to have had there.
 	index  uint64
 	listed []number.Range
+	// bought are the numbers whose purchase the watch read, and the recovery undid.
+	bought []number.Range
 }
 
 func newHoldings(holder entry.HolderID, held []number.Range, heldAt uint64) *holdings {
@@ -115,6 +117,34 @@ func (h *holdings) heldBefore(index uint64) []number.Range {
 	then := holdings{holder: h.holder, atStart: h.atStart, carried: h.carried, relistings: h.relistings, transfers: h.transfers}
 	then.replayBefore(index)
 	return number.Union(rangesOf(&then.now)...)
+}
+
+// undonePurchases returns the numbers whose transfer to the holder before an entry was set aside, and that it has not sold since.
+// They may be the holder's all the same: the recovery may also have undone a sale from before the watch, which a replica can hide.
+func (h *holdings) undonePurchases(index uint64) []number.Range {
+	var then holdings
+	for i := 0; i < len(h.transfers) && h.transfers[i].Index < index; i++ {
+		e := &h.transfers[i]
+		if op := h.transferIn(e); op.To == h.holder {
+			then.set(skipped(e, op), true)
+		} else if signedAway(e) {
+			then.set(applied(e, op), false)
+		}
+	}
+	return number.Union(rangesOf(&then.now)...)
+}
+
+// everHeld returns the numbers that have counted as the holder's at some point of the watch.
+func (h *holdings) everHeld() []number.Range {
+	held := slices.Concat(h.atStart, h.carried)
+	for _, r := range h.relistings {
+		held = slices.Concat(held, r.listed, r.bought)
+	}
+	for i := range h.transfers {
+		e := &h.transfers[i]
+		held = append(held, applied(e, h.transferIn(e))...)
+	}
+	return number.Union(held...)
 }
 
 // inDoubt reports whether a transfer may yet turn out to be the holder's own sale.
@@ -213,6 +243,7 @@ func (h *holdings) replayBefore(end uint64) {
 		}
 		takeBefore(r.index)
 		h.set(r.listed, true)
+		h.set(r.bought, true)
 	}
 	takeBefore(end)
 }

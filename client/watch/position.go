@@ -31,6 +31,7 @@ type Position struct {
 	// Told stands for the verdicts that have been reported, so that a later ruling does not bring them up again.
 	Told string
 	// Held are the numbers that the holder had, in the form of Stolen. An intruder decides what the registry shows later.
+	// A range with a minus before it is left out, wherever else the list has it.
 	Held string
 	// Keys are the fingerprints of keys that were its contacts, with commas between.
 	Keys string
@@ -101,15 +102,42 @@ func (p Position) lists(o overflow) (l lists, err error) {
 	if err != nil {
 		return l, err
 	}
-	held, missingHeld := o.restore(p.Held)
-	l.held, err = parseStolen(held)
+	l.held, l.missingHeld, err = p.held(o)
 	if err != nil {
 		return l, err
 	}
 	verdicts, missingTold := o.restore(p.Told)
-	l.missingHeld, l.missingTold = missingHeld, missingTold != ""
+	l.missingTold = missingTold != ""
 	l.told, err = parseTold(verdicts)
 	return l, err
+}
+
+// held returns the numbers of Held, and the digest of the whole list if that is missing. The user may have edited
+// what the position shows, so the stored list supplies only the ranges that did not fit.
+func (p Position) held(o overflow) (held []number.Range, missing string, err error) {
+	shown, _, shortened := strings.Cut(p.Held, "#")
+	var unwanted []number.Range
+	for part := range strings.SplitSeq(shown, ",") {
+		text, minus := strings.CutPrefix(part, "-")
+		ranges, err := parseStolen(text)
+		if err != nil {
+			return nil, "", err
+		}
+		if minus {
+			unwanted = append(unwanted, ranges...)
+		} else {
+			held = append(held, ranges...)
+		}
+	}
+	stored, missing := o.restore(p.Held)
+	if shortened && missing == "" {
+		whole, err := parseStolen(stored)
+		if err != nil {
+			return nil, "", err
+		}
+		held = append(held, whole[min(len(whole), maxStolen):]...)
+	}
+	return without(number.Union(held...), number.Union(unwanted...)), missing, nil
 }
 
 func parseStolen(text string) (ranges []number.Range, err error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -115,10 +116,12 @@ func (w *watcher) relist(ctx context.Context, unmarked []Event) {
 	}
 	r := relisting{index: l.owed.Head.Size, listed: h.workBack(numbersOf(l.answer.Holdings), l.answer.Head.Tree.Size, l.moves)}
 	explained := number.Union(slices.Concat(r.listed, numbersOf(l.answer.Holdings), h.stolenBefore(r.index))...)
-	unlisted := without(h.heldBefore(r.index), explained)
+	r.bought = without(h.undonePurchases(r.index), r.listed)
+	unlisted := without(number.Union(slices.Concat(h.heldBefore(r.index), r.bought)...), explained)
 	if len(unlisted) > 0 {
 		w.options.Trouble(fmt.Errorf("since the recovery at entry %d the registry does not list %s as the holder's, but changes to those are still flagged, as an intruder can alter that list: "+
-			"if your own records show that the recovery undid your only title to them, take them out of the position", r.index, formatRanges(unlisted)))
+			"if your own records show that the recovery undid your only title to them, take them out of the position: put %q right after its +",
+			r.index, formatRanges(unlisted), "-"+strings.ReplaceAll(formatRanges(unlisted), ",", ",-")+","))
 	}
 	h.relistings = append(h.relistings, r)
 	h.replay()
@@ -147,13 +150,14 @@ func (l *listing) noteRevised(h *holdings, e *Event) {
 	}
 }
 
-// warnOfUnreturned names the numbers that the watch has not followed although their sale was undone.
+// warnOfUnreturned names the numbers that the watch has not counted as the holder's although their sale was undone.
 // They may have been stolen again before the registry was asked for its list.
 func (w *watcher) warnOfUnreturned() {
-	if w.listing.failed {
+	if w.listing.failed || len(w.listing.unsold) == 0 {
 		return
 	}
-	unreturned := without(number.Union(w.listing.unsold...), w.subject.numbers)
+	counted := number.Union(slices.Concat(w.holdings.everHeld(), numbersOf(w.listing.answer.Holdings))...)
+	unreturned := without(number.Union(w.listing.unsold...), counted)
 	w.listing.unsold = nil
 	if len(unreturned) == 0 {
 		return

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,7 +14,9 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -134,4 +137,81 @@ func TestBuyingAgainAfterAnUndonePurchaseRaisesNoAlarm(t *testing.T) {
 	if w.warned("does not list") || w.position.Held != "10.1.0.0/16,10.2.5.0/24" {
 		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
 	}
+}
+
+func TestATheftOfABlockThatWasSoldAndBoughtBackIsFlaggedOnceBothAreUndone(t *testing.T) {
+	for name, hidden := range map[string]bool{"the sale is shown": false, "the sale is hidden": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, alice, thief, _ := aliceAndThief(t)
+			block := servertest.Range("10.1.5.0/24")
+			w, sale := voidedTransfer(t, r, &entry.Transfer{From: alice, To: thief, Range: block})
+			purchase := logVoided(r, &entry.Transfer{From: thief, To: alice, Range: block})
+			afterSale := w.position
+			if hidden {
+				w = newResumer(t, r, sale.Index)
+			}
+			w.position = afterSale
+			w.recover(r, sale, purchase)
+			w.wantFlagged(stealUnnamed(r, alice, thief, "10.1.5.0/24"))
+			if !w.warned("does not list 10.1.5.0/24") || w.position.Held != "10.1.0.0/16" {
+				t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
+			}
+		})
+	}
+}
+
+func TestAnUndoneTransferThatTheWatchReadDoesNotSilenceItsWarningOfAnUndoneSale(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	op := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
+	w, sale := voidedTransfer(t, r, op)
+	w.recover(r, sale, logVoided(r, op))
+	stealUnnamed(r, alice, thief, "10.1.5.0/24")
+	w.flagged()
+	if !w.warned("undid a sale of 10.1.5.0/24") {
+		t.Errorf("it warned %q", w.warnings)
+	}
+}
+
+// logVoided logs a transfer, and leaves the numbers where they were.
+func logVoided(r *servertest.Registry, op *entry.Transfer) verdict.Verdict {
+	index, logged := uint64(r.View().Tree.N), r.Change(op, "ALICE", "THIEF", "registrar")
+	r.Forge(r.Change(op), logged)
+	return verdict.Verdict{Index: index, ID: logged.ID(), Class: verdict.Voided, Fault: rules.Voided}
+}
+
+func TestNumbersThatAreTakenOutOfAShortenedPositionStayOut(t *testing.T) {
+	for name, c := range map[string]struct{ block, old, new string }{
+		"shown":     {"10.2.5.0/24", "10.2.5.0/24,", ""},
+		"not shown": {"10.200.5.0/24", "+", "+-10.200.5.0/24,"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, alice, seller, _ := aliceAndThief(t)
+			next, block := r.Member("NEXT", "10.3.0.0/16"), servertest.Range(c.block)
+			r.Do(&entry.Transfer{From: entry.Pool, To: seller, Range: servertest.Range("10.200.0.0/16")}, "THIEF", "registrar")
+			allocateMany(t, r, alice)
+			w, undone := voidedTransfer(t, r, &entry.Transfer{From: seller, To: alice, Range: block})
+			held, _, _ := strings.Cut(w.position.Held, "#")
+			whole := slices.Concat(numbersOf(mustList(t, w, alice)), []number.Range{block})
+			var err error
+			w.position.Held, err = overflowOf(w.client).keep(held, formatRanges(number.Union(whole...))) // it was stored by another client
+			logtest.Must(t, err)
+			w.recover(r, undone)
+			w.wantFlagged()
+			if !w.warned(`put "-` + c.block + `," right after its +`) {
+				t.Errorf("it warned %q", w.warnings)
+			}
+			w.position, err = ParsePosition(strings.Replace(w.position.String(), c.old, c.new, 1))
+			logtest.Must(t, err)
+			r.Do(&entry.Transfer{From: seller, To: next, Range: block}, "THIEF", "NEXT", "registrar")
+			w.wantFlagged(stealUnnamed(r, alice, seller, "10.104.255.0/25"))
+		})
+	}
+}
+
+func mustList(t *testing.T, w *resumer, holder entry.HolderID) []state.Holding {
+	answer, err := listHoldings(t.Context(), w.client, holder)
+	logtest.Must(t, err)
+	return answer.Holdings
 }
