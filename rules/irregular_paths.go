@@ -29,8 +29,9 @@ type BucketReader interface {
 
 // SwollenBuckets returns the prefixes of the buckets on each path that takes more than the lowest of
 // admission's limits, each with the bytes of the heaviest path through it. Of very many it returns the
-// heaviest. bulky must yield the covering prefix of each record that IsBulky, and may yield others.
-func SwollenBuckets(r BucketReader, bulky iter.Seq[number.Range]) map[number.Range]int {
+// heaviest, and that there are more. bulky must yield the covering prefix of each record that IsBulky,
+// and may yield others.
+func SwollenBuckets(r BucketReader, bulky iter.Seq[number.Range]) (swollen map[number.Range]int, more bool) {
 	sizes, counts := map[number.Range]int{}, map[number.Range]int{}
 	for prefix := range bulky {
 		for _, rec := range r.Bucket(prefix) {
@@ -42,15 +43,18 @@ func SwollenBuckets(r BucketReader, bulky iter.Seq[number.Range]) map[number.Ran
 	slices.SortStableFunc(paths, func(a, b *path) int { return cmp.Compare(b.size, a.size) })
 	swollen, records := map[number.Range]int{}, 0
 	for _, p := range paths {
-		if p.size <= MaxCutRecords || records >= mostSwollen {
+		if p.size <= MaxCutRecords {
 			break
+		}
+		if records >= mostSwollen && swollen[p.prefix] == 0 {
+			return swollen, true
 		}
 		for on := p; on != nil && swollen[on.prefix] == 0; on = on.outer {
 			swollen[on.prefix] = p.size
 			records += counts[on.prefix]
 		}
 	}
-	return swollen
+	return swollen, false
 }
 
 // Swells reports whether a would grow the records on a path past admission's limits. An order never does.

@@ -145,6 +145,8 @@ type Result struct {
 	weighed bool
 	// ignoresSwelling says that a release up to 0.5.0 saved it, which made no remarks on that.
 	ignoresSwelling bool
+	// skippedPaths says that it, or a result that it went on from, had more swollen paths than it examined.
+	skippedPaths bool
 	// review is as in Review.
 	review reviewList
 	// outdated is as in Outdated.

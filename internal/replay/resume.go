@@ -35,7 +35,12 @@ func (r *run) fits(from *Result) bool {
 	if from.outdated || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
-	if from.ignoresSwelling && len(from.swollenBuckets()) > 0 {
+	if from.ignoresSwelling && from.isSwollen() {
+		return false
+	}
+	// The paths that it examined may be gone, and the changes that swelled the others lie behind it.
+	// A follower, which checks seals, goes on all the same: it could not keep up otherwise.
+	if from.skippedPaths && !r.IgnoreExpiries && !r.CheckSeals {
 		return false
 	}
 	// The new entries may need to know what an overruled recovery quarantined.

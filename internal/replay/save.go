@@ -40,7 +40,11 @@ func (r *Result) Save(w io.Writer) error {
 	}
 	root := r.State.Root()
 	b := append(root[:], r.digest[:]...)
-	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, 0, uint64(r.Opened), uint64(len(r.bad))} {
+	var skippedPaths uint64
+	if r.skippedPaths {
+		skippedPaths = 1
+	}
+	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, skippedPaths, uint64(r.Opened), uint64(len(r.bad))} {
 		b = binary.AppendUvarint(b, n)
 	}
 	for _, bad := range r.bad {
@@ -97,7 +101,7 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 	root := r.Hash()
 	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint()}
 	result.Reviewable = r.Uint()
-	r.Uint() // unused, and always 0
+	result.skippedPaths = r.Uint() != 0 // always 0 up to version 4
 	result.Opened = int(r.Uint())
 	for range r.Count(2) {
 		result.bad = append(result.bad, BadSignature{Index: r.Uint(), N: int(r.Byte())})

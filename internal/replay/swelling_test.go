@@ -181,3 +181,46 @@ func TestUsingUpTheSecondPassHidesNoSwelling(t *testing.T) {
 	}
 	parseScript(t, heavyPath(80)).checkEveryWay(rules.Ruling{}, nil)
 }
+
+func TestADeletedDecoyHidesNoSwellingFromAResumedReplay(t *testing.T) {
+	var text, deletions strings.Builder
+	text.WriteString(heavyPath(90) + "registrar+a transfer pool alpha 10.2/16\n")
+	decoy := func(first, last, fields string) {
+		fmt.Fprintf(&text, "a create alpha %s-%s %s\n", first, last, fields)
+		fmt.Fprintf(&deletions, "a delete alpha %s-%s\n", first, last)
+	}
+	for n := range 120 {
+		middle := 128 >> (n / 30)
+		decoy(fmt.Sprintf("10.2.%d.%d", middle-1, n%30), fmt.Sprintf("10.2.%d.0", middle), largestFields)
+	}
+	for n := range 4096 {
+		decoy(fmt.Sprintf("10.2.%d.%d", n/256, n%256), "10.2.128.0", "a=x")
+	}
+	before, s := parseScript(t, text.String()).size(), parseScript(t, text.String()+deletions.String())
+	masked := s.run(s.job(before))
+	fresh := s.remarksOf(s.run(s.job(s.size())))
+	if s.remarksOf(masked)["new89"] != "" || fresh["new89"] != "swells-answers" {
+		t.Fatal("the decoy masks no swollen path")
+	}
+	// A follower must keep up, so it goes on. What it saves must not hide the path either.
+	follow := s.job(s.size())
+	follow.From, follow.CheckSeals = masked, true
+	if !must(newRun(follow)).fits(masked) {
+		t.Error("a follower starts again")
+	}
+	for _, from := range []*Result{masked, s.run(follow)} {
+		var saved bytes.Buffer
+		if err := from.Save(&saved); err != nil {
+			t.Fatal(err)
+		}
+		job := s.job(s.size())
+		job.From = must(Load(&saved))
+		resumed := s.run(job)
+		if got := s.remarksOf(resumed); !maps.Equal(got, fresh) {
+			t.Errorf("from %d entries there are %d remarks, and %q on the last record", from.Size, len(got), got["new89"])
+		}
+		if !must(newRun(job)).fits(resumed) {
+			t.Errorf("from %d entries, the next replay starts again too", from.Size)
+		}
+	}
+}

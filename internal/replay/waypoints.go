@@ -97,7 +97,7 @@ func (p *pipeline) keepWaypoint(start uint64, tables *holdings.Tables) error {
 		return err
 	}
 	// A swollen one would lack the remarks on that, and so would a replay that went on from it.
-	if len(waypoint.swollenBuckets()) == 0 {
+	if !waypoint.isSwollen() {
 		p.KeepWaypoint(&waypoint)
 	}
 	return nil

@@ -414,6 +414,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
 | [swelling-pass-stalls-recovery](swelling-pass-stalls-recovery.md) | The second pass for swollen answers held a recovery for hours |
+| [swollen-decoy-hides-a-path-from-resumed-audit](swollen-decoy-hides-a-path-from-resumed-audit.md) | A deleted decoy hid a swollen path from every resumed audit |
 | [sync-cannot-restore-a-lost-part](sync-cannot-restore-a-lost-part.md) | A sync could never make a record whole that had lost a part |
 | [sync-dry-run-hides-a-refusal](sync-dry-run-hides-a-refusal.md) | A dry run listed a restoration that the real sync refused |
 | [sync-marker-conflicts-under-a-second-key](sync-marker-conflicts-under-a-second-key.md) | A sync with a second key failed if a late edit landed first |
