@@ -27,6 +27,18 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 // examineWidely tries again with more sources if some entries are in none. Only an audit
 // keeps waypoints and notes: a recovery waits for nothing that it does not need.
 func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
+	r, err := a.examineSources(ctx, s, drafted, keepWaypoints)
+	if err != nil {
+		return r, err
+	}
+	if filled, err := a.fillOpenRound(ctx, s, r.Findings.Missing); !filled {
+		return r, err
+	}
+	return a.examineSources(ctx, s, drafted, keepWaypoints)
+}
+
+// examineSources is examineWidely without the replicas.
+func (a *Auditor) examineSources(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	r, err := a.examine(ctx, s, drafted, keepWaypoints)
 	_, refused := errors.AsType[*Refusal](err)
 	// What seems lost may be in a source that was only slow.

@@ -41,11 +41,39 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 			return nil
 		}
 		return h.Tree
-	})
+	}, func(tree *stitch.Tree) uint64 { return a.heldOf(tree, s) })
 	if !fetched {
 		return cmp.Or(err, stuck)
 	}
 	return a.findHead(ctx, s, true, stitch.Exhaustive)
+}
+
+// fillOpenRound asks the replicas for missing entries after the last saved one, and reports whether s
+// has them now. One mirror can prove a head by its last entries, and withhold others of the round.
+func (a *Auditor) fillOpenRound(ctx context.Context, s *Standing, missing []stitch.Span) (bool, error) {
+	saved := max(s.Head.Saved, a.Chain.Current().Record.Head.Size)
+	i := slices.IndexFunc(missing, func(m stitch.Span) bool { return m.End > saved })
+	if !s.heard.Fenced || i < 0 {
+		return false, nil
+	}
+	first := max(missing[i].First, saved)
+	if kept, _ := tail.Read(filepath.Join(a.Dir, OpenRoundDir)); kept != nil {
+		first = min(first, kept.First) // it is about to be replaced
+	}
+	want := s.Tree()
+	fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
+		return c.Pool.Prove(want.Size, want.Root, stitch.Quick)
+	}, func(*stitch.Tree) uint64 { return first })
+	if !fetched {
+		return false, err
+	}
+	copies := a.openCopies(ctx, s.heard, true)
+	tree := copies.Pool.Prove(want.Size, want.Root, stitch.Exhaustive)
+	if tree == nil {
+		return false, nil
+	}
+	s.Copies, s.Head.Tree = copies, tree
+	return true, nil
 }
 
 // awaitMirrors gives a round in flight the time to reach the sources.
@@ -72,9 +100,9 @@ func (a *Auditor) awaitMirrors(ctx context.Context, s *Standing, err error) erro
 var errOpenRoundUnkept = errors.New("keeping what only the replicas hold")
 
 // fetchFromReplicas reads the replicas' URLs beside the other sources, and reports whether find
-// then gives a head. What only they held of it is kept in OpenRoundDir. They are no sources
+// then gives a head. Its entries from first on are kept in OpenRoundDir. They are no sources
 // themselves: they are about to be shut down, and a dead one must not hold up a ruling.
-func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(*Copies) *stitch.Tree) (bool, error) {
+func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(*Copies) *stitch.Tree, first func(*stitch.Tree) uint64) (bool, error) {
 	if a.Dir == "" || len(a.Chain.Current().Config.Replicas) == 0 {
 		return false, nil
 	}
@@ -87,7 +115,7 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(
 	if tree == nil {
 		return false, nil
 	}
-	last, err := tail.Of(tree, a.heldOf(tree, s))
+	last, err := tail.Of(tree, first(tree))
 	if err != nil {
 		a.Log.Printf("going on without the replicas' entries: %v", err)
 		return false, nil

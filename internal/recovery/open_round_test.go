@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -159,4 +160,21 @@ func TestTheDocumentsOfARoundThatOnlyTheReplicasHoldAreKept(t *testing.T) {
 	if holders < s.chain.Current().Config.Mirrors.Quorum {
 		t.Fatalf("the entry stands, and %d mirrors have its document", holders)
 	}
+}
+
+func TestAMirrorThatServesOnlyTheEndOfARoundDoesNotKeepTheReplicasUnasked(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	witnessed := s.grow(base, "witnessed", 900, s.witnesses...)
+	s.feed(witnessed, s.mirrors[0])
+	withheld := fmt.Sprintf("/log/tile/entries/%03d", base.Size/256+1)
+	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, withheld) {
+			w.WriteHeader(http.StatusNotFound)
+			return true
+		}
+		return false
+	}, s.mirrors[0])
+	s.withReplica(witnessed.dir)
+	s.recoverAt(witnessed)
 }
