@@ -43,6 +43,15 @@ func Statuses(ctx context.Context, client *cosign.Client, chain *trust.Chain, wh
 	})
 }
 
+// StatusBeforeFence is a cosigner's status, or an error if that shows that it could not answer a fence.
+func StatusBeforeFence(ctx context.Context, client *cosign.Client, chain *trust.Chain, c trust.Cosigner) (gate.Status, error) {
+	status, err := client.Status(ctx, c, chain)
+	if holdsOrder := status.Fenced && status.Epoch == chain.Current().Number; status.DiskFails && !holdsOrder {
+		return gate.Status{}, errors.New("its disk takes no write, so it cannot store a fence order")
+	}
+	return status, err
+}
+
 // A Live is the question of where each cosigner's history ends, with nobody fenced.
 type Live struct {
 	epoch *trust.Epoch
@@ -51,9 +60,22 @@ type Live struct {
 
 // AskLive asks every cosigner of the chain's newest epoch.
 func AskLive(ctx context.Context, client *cosign.Client, chain *trust.Chain) *Live {
+	return askLive(ctx, chain, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
+		return client.Status(ctx, c, chain)
+	})
+}
+
+// AskBeforeFence is AskLive, but hears only those who could answer a fence.
+func AskBeforeFence(ctx context.Context, client *cosign.Client, chain *trust.Chain) *Live {
+	return askLive(ctx, chain, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
+		return StatusBeforeFence(ctx, client, chain, c)
+	})
+}
+
+func askLive(ctx context.Context, chain *trust.Chain, ask func(context.Context, trust.Cosigner) (gate.Status, error)) *Live {
 	e := chain.Current()
 	return &Live{e, Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (checkpoint.Tree, error) {
-		status, err := client.Status(ctx, c, chain)
+		status, err := ask(ctx, c)
 		if err != nil {
 			return checkpoint.Tree{}, err
 		}

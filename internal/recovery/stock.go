@@ -6,6 +6,8 @@ import (
 
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
 )
 
 // checkFenceCanBeAnswered refuses to stop writes that could not be resumed. Stock witnesses cosign
@@ -24,7 +26,9 @@ func (r *recovery) checkFenceCanBeAnswered(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	poll := cosigners.Statuses(ctx, r.Client, r.Chain, witnesses.Members)
+	poll := cosigners.Ask(ctx, witnesses.Members, func(ctx context.Context, w trust.Cosigner) (gate.Status, error) {
+		return cosigners.StatusBeforeFence(ctx, r.Client, r.Chain, w)
+	})
 	poll.Wait(func() bool { return cosigners.Quorum(e, poll.Replies) }, 0)
 	// A question that was cut short looks like one that nobody answered.
 	if err := ctx.Err(); err != nil {
@@ -44,6 +48,6 @@ func (r *recovery) checkFenceCanBeAnswered(ctx context.Context) error {
 		Cause: audit.NoQuorum,
 		Reason: fmt.Sprintf("nothing was fenced, since only %d witnesses that can answer a fence replied, and a recovery needs %d: the %d stock ones count for writes alone",
 			len(poll.Replies), witnesses.Quorum, stock),
-		WayOn: fmt.Sprintf("Bring %d more online and run again. To stop an intruder's writes now, add --fence-anyway: all writes then stay stopped until those have answered.", lacking),
+		WayOn: fmt.Sprintf("Bring %d more online, with disks that take writes, and run again. To stop an intruder's writes now, add --fence-anyway: all writes then stay stopped until those have answered.", lacking),
 	}
 }

@@ -2,6 +2,8 @@ package recovery_test
 
 import (
 	"errors"
+	"io/fs"
+	"os"
 	"strings"
 	"testing"
 
@@ -46,6 +48,20 @@ func TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing(t *testing.T) 
 		t.Fatalf("it stopped writes, and cannot finish: %v", refusal)
 	}
 	setDown(false, offline[:3]...)
+	s.recover()
+}
+
+func TestAWitnessWhoseDiskTakesNoWriteIsNotCountedOnToAnswerAFence(t *testing.T) {
+	s, offline := withStockAndOffline(t)
+	full := offline[0]
+	dir := s.history.Disk(full.name)
+	s.check(errors.Join(os.Rename(dir, dir+"-away"), os.WriteFile(dir, nil, 0o600))) // no file can be made below it
+	_ = full.witness.Store().NoteWrite(&fs.PathError{Op: "write", Path: dir, Err: fs.ErrInvalid})
+	setDown(false, offline[:3]...)
+	if refusal := s.refusedForQuorum(); !strings.Contains(refusal.Reason, "nothing was fenced") {
+		t.Fatalf("it stopped writes, and cannot finish: %v", refusal)
+	}
+	s.check(errors.Join(os.Remove(dir), os.Rename(dir+"-away", dir)))
 	s.recover()
 }
 

@@ -228,7 +228,9 @@ func (h *routes) status(w http.ResponseWriter, r *http.Request) ([]byte, error) 
 		}
 	}
 	w.Header().Set("Content-Type", "application/json")
-	return json.Marshal(h.store.Status(nonce))
+	status := h.store.Status(nonce)
+	status.DiskFails = h.store.CheckDisk() != nil
+	return json.Marshal(status)
 }
 
 func (h *routes) retained(w http.ResponseWriter, r *http.Request) ([]byte, error) {

@@ -169,6 +169,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [frozen-worker-test-hangs](frozen-worker-test-hangs.md) | A frozen worker was not always reported as having stopped answering |
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
+| [full-witness-passes-the-fence-check](full-witness-passes-the-fence-check.md) | A witness with a full disk passed the check before a fence |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
@@ -215,6 +216,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
+| [lone-mirror-keeps-replicas-unasked](lone-mirror-keeps-replicas-unasked.md) | One bad mirror kept a recovery from asking the replicas |
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
 | [long-position-ignores-the-remedy](long-position-ignores-the-remedy.md) | A watch put back numbers that were taken out of a shortened position |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |

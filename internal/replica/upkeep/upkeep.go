@@ -199,7 +199,7 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 	}
 	order = j.Trustees.WithReason(epoch, order, j.Reason, j.Log)
 	if epoch.CheckFence(order) != nil {
-		if _, _, err := findHead(ctx, auditor, cosigners.AskLive(ctx, client, reached).Hear); err != nil {
+		if _, _, err := findHead(ctx, auditor, cosigners.AskBeforeFence(ctx, client, reached).Hear); err != nil {
 			return nil, fmt.Errorf("nothing was fenced, since no record could follow: %w", err)
 		}
 	}
