@@ -2,6 +2,36 @@
 
 Current figures are in [figures](../docs/figures.md).
 
+## What the fixes of 0.5.0 cost
+
+Each release ran three times, in turn, on an otherwise idle machine with 32 AMD EPYC cores. Each recovered the history that its own drill writes, with no ruling. 0.5.0 was at bdd0817 for that, and at 90e4df6 for the peak.
+
+```sh
+cadastre-drill generate --dir D --changes 100000000
+cadastre-drill bench recover --dir D
+cadastre-drill bench recover --dir D --audit-first
+```
+
+| 100 million changes | 0.5.0 | 0.4.0 |
+|---|---|---|
+| `recover`, cold, in seconds | 10.6, 10.3, 10.5 | 10.5, 10.7, 10.4 |
+| From then to the first lookup | 0.68, 0.66, 0.70 | 0.47, 0.47, 0.48 |
+| `recover` straight after an audit | 3.4, 3.4, 3.3 | 0.9, 0.9, 0.9 |
+| From then to the first lookup | 0.97, 1.03, 1.01 | 0.44, 0.48, 0.48 |
+| From its start until the report on documents is final | 12.3, 12.5, 12.4 | 1.3, 1.3, 1.2 |
+
+A recovery that goes on from an audit hashes the whole log again, and then checks every document again. So the time for which writes stop grows with the log.
+
+The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/load.md), with 12 of 40 witnesses killed and no added delay.
+Every update was saved, and no lookup failed.
+
+| At the peak, in milliseconds | 0.5.0 | 0.4.0 |
+|---|---|---|
+| Updates' p50 | 309, 317, 307 | 313, 313, 322 |
+| Updates' p99 | 553, 561, 549 | 557, 553, 565 |
+| The slowest update | 594, 606, 582 | 606, 860, 827 |
+| Lookups' p99 | 29, 68, 23 | 24, 170, 156 |
+
 ## Measuring 0.4.0
 
 The current figures of recoveries on one machine are of 0729352. The runs of 1f44df5 and efab55e used a drill whose check for free disk was lowered.
