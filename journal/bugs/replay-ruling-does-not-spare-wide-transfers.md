@@ -10,3 +10,6 @@
 that it lacks. No verdict changes. `cut` walks its two sorted lists together.
 
 **Test.** `TestAVoidedWideChangeCostsNoMoreOverMoreHoldings` in `internal/replay`.
+
+**Since 0.6.0 the script fails again.** The [search for revived forgeries](ruling-revives-a-proven-forgery.md) must try what a ruling voids. It gives up at a fixed allowance, so the cost no longer grows with the number of sales,
+but the script's recovery took 7.1 s of processor time, against 3.1 s for its audit. That cost was accepted, since without the search a theft can be certified.
