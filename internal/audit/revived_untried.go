@@ -13,8 +13,8 @@ import (
 // A change is judged by its parties' contacts, fields, withdrawals and numbers. Those differ under a
 // ruling only once some change of that holder falls, or is revived itself.
 
-// listUntried gives list every change that takes effect after a change of one of its parties fell.
-// Any other that the ruling makes valid rests on one of these. It reads the log once, from the ruling's reach.
+// listUntried gives list every change that takes effect after a change of one of its parties fell or was listed.
+// Every change that the ruling makes valid is among these. It reads the log once, from the ruling's reach.
 func listUntried(ctx context.Context, r *Result, list func(index uint64, describe func() Change)) error {
 	f := r.Findings
 	reader, verdicts := r.Head.Tree.NewReader(), r.Replay.Ledger.Finder()
@@ -40,7 +40,7 @@ func listUntried(ctx context.Context, r *Result, list func(index uint64, describ
 		if isUntried && (fell == nil || fell.Partly()) {
 			list(index, func() Change { return describe(index, &change, nil) })
 		}
-		if fell == nil {
+		if fell == nil && !isUntried {
 			continue
 		}
 		for _, id := range change.Parties() {

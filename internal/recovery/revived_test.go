@@ -274,3 +274,30 @@ func TestEachTrusteeMustAgreeToARevival(t *testing.T) {
 		t.Errorf("it does not stand, or the findings do not say so: %+v", f.Revived)
 	}
 }
+
+func TestASlowedReplayListsAForgeryThatRestsOnAListedChange(t *testing.T) {
+	s, in, _ := breakIn(t)
+	_, first := s.certified()
+	r := revival{s, in, first.Chain.Current().Effect().Context, s.Key("former")}
+	victim, registrar := s.Key(history.VictimKey), s.Key("first registrar")
+	var holders [3]entry.HolderID
+	for i := range holders {
+		holders[i] = must(in.Log(&entry.Enrol{
+			Fields: entry.Fields{}.With(entry.FieldHandle, "BUYER-"+"ABC"[i:i+1]),
+			Setup:  entry.Setup{Contacts: []entry.Contact{{Key: victim.Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
+		}, keys(victim, registrar))).ID
+	}
+	move := func(from, to entry.HolderID) uint64 {
+		return r.forge(r.signed(&entry.Transfer{From: from, To: to, Range: s.Probe.Stolen}, victim, registrar))
+	}
+	theft := move(s.Probe.Holder, holders[0])
+	sale := move(s.Probe.Holder, holders[1])
+	forged := move(holders[1], holders[2])
+	s.save(in)
+	s.options = s.attempt("second")
+	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &theft}}, Revive: []uint64{sale}}
+	s.options.Irregular, s.options.LastSealTime = audit.Keep, -1
+	if _, f := s.refused(audit.RevivedForgeries); len(f.Revived) != 2 || f.Revived[1].Index != forged {
+		t.Errorf("want entries %d and %d listed, got %+v", sale, forged, f.Revived)
+	}
+}

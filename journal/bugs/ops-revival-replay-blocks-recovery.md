@@ -6,7 +6,7 @@
 
 **Cause.** When the replay without the ruling passed its limits, a second one with some changes still voided took its place. That had no limits. It could also miss a forgery that lacked only numbers, and only warned.
 
-**Fix.** The second replay is gone. One pass over the log lists each change that stands after a change of one of its parties fell (`internal/audit/revived_untried.go`). Any forgery that the ruling revives is among those, or rests on one.
+**Fix.** The second replay is gone. One pass over the log lists each change that stands after a change of one of its parties fell (`internal/audit/revived_untried.go`). Any forgery that the ruling revives is among those, or rests on one ([which was not enough](untried-list-misses-a-revived-change.md)).
 Each needs a decision. `revive_untried` gives one for all, so that a long list cannot block a recovery. It has no effect if the replay finishes.
 
 Keeping more classes of change voided in the second replay was tried first, and does not bound it: wide changes that stand under the ruling can cut across holdings that only a revived forgery joined.
