@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
@@ -46,7 +47,7 @@ const (
 	leastSealTime = 10 * time.Second
 	// sealTimeEach is for one entry on one core, with the check of its signatures.
 	sealTimeEach = 100 * time.Microsecond
-	// mostWideRanges bounds its memory likewise, to a few hundred MiB more than an honest log takes.
+	// mostWideRanges stops changes across many holdings early, whose verdicts fill the disk as well as memory.
 	mostWideRanges = 1 << 22
 )
 
@@ -96,6 +97,12 @@ func (a *Auditor) replayInTime(ctx context.Context, job replay.Job) (*replay.Res
 	limit := cmp.Or(a.LastSealTime, leastSealTime+time.Duration(job.Size)*sealTimeEach/time.Duration(runtime.GOMAXPROCS(0)))
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("%w (over %v)", errTooSlow, limit.Round(time.Second)))
 	defer cancel()
+	// Counts miss some kinds of work, so the heap is watched too. Building the state, which
+	// cannot be stopped, copies what the replay holds: hence only half of the room.
+	used := memory.InUse()
+	most := used + (max(used, memory.Allowed())-used)/2
+	ctx, stop := memory.Within(ctx, most, fmt.Errorf("%w: it needs over %d MiB of memory", errTooSlow, (most-used)>>20))
+	defer stop()
 	unruled, err := replay.RunWithin(ctx, job, mostWideRanges)
 	if errors.Is(err, replay.ErrTooWide) {
 		return nil, fmt.Errorf("%w: %w", errTooSlow, err)

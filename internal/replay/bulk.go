@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -27,29 +30,39 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return result, p.putState(result, base.Size, tables)
+	return result, p.putState(ctx, result, base.Size, tables)
 }
 
 // putState gives a result the state as it is now, after a play from start.
-func (p *pipeline) putState(result *Result, start uint64, tables *holdings.Tables) (err error) {
+func (p *pipeline) putState(ctx context.Context, result *Result, start uint64, tables *holdings.Tables) (err error) {
+	p.plan.Brake.Done = ctx.Done() // that of the play is closed
 	for _, shard := range p.shards {
 		shard.EachOrder(tables.PutOrdered)
 	}
 	result.FalseSeals, result.bulky, result.weighed = FalseSeals{}, nil, false
 	result.State, err = p.buildState(p.end-start, tables, func(builder *state.Builder) error {
 		p.putRecords(builder)
-		return nil
+		return cmp.Or(context.Cause(ctx), p.plan.Brake.Err())
 	})
 	return err
 }
 
 // putRecords gives the builder the shards' records, and at the end of the log lets go of the shards.
 func (p *pipeline) putRecords(builder *state.Builder) {
+	// The build cannot be stopped, and holds several copies at once of a large bucket.
+	const largeRecord = 64 << 10
+	var large atomic.Uint64
+	put := func(name entry.Name, value rules.Record) {
+		if len(value) > largeRecord && large.Add(uint64(len(value))) > memory.Allowed()/16 {
+			p.plan.Brake.SpendAll()
+		}
+		builder.PutRecord(name, value)
+	}
 	var wait sync.WaitGroup
 	for _, shard := range p.shards {
 		parts := 2*p.Workers/len(p.shards) + 1
 		for part := range parts {
-			wait.Go(func() { shard.Each(part, parts, p.lastChange, builder.PutRecord) })
+			wait.Go(func() { shard.Each(part, parts, p.lastChange, put) })
 		}
 	}
 	wait.Wait()

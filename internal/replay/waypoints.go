@@ -66,7 +66,7 @@ func (p *pipeline) playPastWaypoints(ctx context.Context, start uint64, tables *
 		if err := p.play(ctx, start); err != nil {
 			return err
 		}
-		if err := p.keepWaypoint(start, tables); err != nil {
+		if err := p.keepWaypoint(ctx, start, tables); err != nil {
 			return err
 		}
 		start = size
@@ -84,7 +84,7 @@ func (p *pipeline) stopAt(end uint64) {
 }
 
 // keepWaypoint gives away the result of the entries so far, which the pipeline then leaves unchanged.
-func (p *pipeline) keepWaypoint(start uint64, tables *holdings.Tables) error {
+func (p *pipeline) keepWaypoint(ctx context.Context, start uint64, tables *holdings.Tables) error {
 	p.result.Tally, p.result.Size = p.sequence.Tally(), p.end
 	p.result.digest, p.result.given = p.digest(p.result.Opened, p.end, p.given), p.given
 	p.result.bad = slices.Clip(p.result.bad)
@@ -93,7 +93,7 @@ func (p *pipeline) keepWaypoint(start uint64, tables *holdings.Tables) error {
 	}
 	waypoint := p.result
 	waypoint.Gaps = slices.Clone(waypoint.Gaps)
-	if err := p.putState(&waypoint, start, tables); err != nil {
+	if err := p.putState(ctx, &waypoint, start, tables); err != nil {
 		return err
 	}
 	// A swollen one would lack the remarks on that, and so would a replay that went on from it.

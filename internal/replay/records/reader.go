@@ -57,10 +57,17 @@ func (d *reader) current(r *record, name *entry.Name, addresses *number.Range) r
 			}
 		}
 	}
-	if len(d.moved) == 0 {
+	if len(d.moved) == 0 || !s.plan.Brake.Allows(len(d.moved), largestCell(name, value)) {
 		return value
 	}
 	return d.keep(d.editor.Drop(*name, value, d.moved, latest))
+}
+
+func largestCell(name *entry.Name, value rules.Record) (size int) {
+	for p := range value.Pieces(*name) {
+		size = max(size, len(p.Cell))
+	}
+	return size
 }
 
 // A liveRun is a live piece of a record, with the index of its last write.

@@ -241,6 +241,10 @@ func (s *Shard) Each(part, parts int, index uint64, visit func(entry.Name, rules
 		}
 		for i := range group {
 			if r := &group[i]; r.size > 0 {
+				// The cuts that were put off are made here, and can fill any memory.
+				if s.plan.Brake.Stopped() {
+					return
+				}
 				s.nameOf(r, &name)
 				if value := d.final(r, &name, index); len(value) > 0 {
 					visit(name, value)

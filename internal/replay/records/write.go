@@ -57,6 +57,9 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 			at = &op.Name.Range
 		}
 		was = s.read(&op.Name, at, r)
+		if !s.plan.Brake.Allows(len(s.upper.near), len(op.Fields)) {
+			return
+		}
 	}
 	is, out := s.editor.Write(&s.upper, a, op, was)
 	s.outcome = out // so that out stays off the heap

@@ -42,6 +42,26 @@ func (b *Brake) Spend(ranges int) {
 	}
 }
 
+// mostRecordBytes is the largest record that a replay with an allowance makes. One is made
+// in a single step, with a copy of its fields for each piece, and nothing can stop that halfway.
+const mostRecordBytes = 32 << 20
+
+// Allows reports whether a record of so many pieces, of that size each, may be made. If not, the allowance is spent.
+func (b *Brake) Allows(pieces, size int) bool {
+	if b == nil || b.Allowance == 0 || int64(pieces)*int64(size) <= mostRecordBytes {
+		return true
+	}
+	b.SpendAll()
+	return false
+}
+
+// SpendAll stops a replay that has an allowance.
+func (b *Brake) SpendAll() {
+	if b.Allowance > 0 {
+		b.spent.Add(b.Allowance + 1)
+	}
+}
+
 // Err is ErrTooWide once the allowance is spent.
 func (b *Brake) Err() error {
 	if b.spent.Load() > b.Allowance {
