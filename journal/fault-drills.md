@@ -392,7 +392,28 @@ of 18 to 54. Each run is judged against every promise.
 The replies include 1,700 final refusals. After the upgrade, `cadastre verify --log` recomputed the last
 certificate from a mirror and the founding trust file alone.
 
+### The last runs of release 0.5.0
+
+**On one machine**, release 0.5.0 at commit 2a25b1d, with 40 witnesses, at load averages of 35 to 110. A model that had written none of the code made the runs.
+The outside checker is the testers' own, and is not in the repository. It shares the same parts with the product as the drill's, and also reads history, RDAP and WHOIS.
+
+| Run | Operations | Saved | Refused | Unknown | Faults | Violations |
+|---|---|---|---|---|---|---|
+| The drill, seed 703: 41 kinds, with all four recoveries | 62,847 | 13,228 | 10,910 | 2,615 | 52 | 0 |
+| The drill, seed 704: upgraded from 0.4.0, moved to version 4 of the rules, then `kill`, `narrow-links`, `slow-witnesses` and `recovery` | 25,421 | 4,090 | 4,208 | 2,465 | 53 | 0 |
+| The outside checker, with 5 recoveries and 3 upkeeps | 125,650 | 17,728 | 15,844 | 466 | 34 episodes | 0 |
+| The outside checker: upgraded from 0.4.0 amid faults, then version 4 of the rules and a recovery | 41,449 | 8,623 | 3,693 | 218 | 16 episodes | 0 |
+
 ## The check of release 0.6.0
+
+The manual has the last runs. Earlier ones, by models acting as testers, mostly had 4 witnesses and a loaded machine. None lost a saved change or gave a wrong answer. These broke a limit on time:
+
+| Run | What happened |
+|---|---|
+| All standard episodes, at a load of up to 290 | 8 of 202 calm edits were slow. It was put down to starvation, and not repeated. |
+| Failing or hung disks at a minority | 6 outcomes took over 10 s: [a bug](bugs/core-hung-reads-delay-a-write.md). |
+| Slow syncs at cosigners | Writes stopped: [a bug](bugs/core-slow-mirror-syncs-stop-writes.md). |
+| Every read of a replica delayed, twice | Outcomes took over 10 s. They did not once only its data files were delayed, so Go's runtime was probably stalled. |
 
 `TestLimpingLeaderHandsOver` failed once, at a load average near 200, in two ways:
 

@@ -16,6 +16,7 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 - The fix for pages that stay cached after a failed fsync has no test that causes the fault.
 - A mirror releases its count of unnamed documents only as a package adds their entries. Those of dropped rounds may use up room until a restart.
 - A replica that is killed before it compacts a replacement might go on refusing the new replica.
+- A cosigner does not know that its disk is full until a write fails, so after a restart it may pass `/healthz` and the check before a fence.
 - Repairing a lost round needs a quorum of witnesses that are not stock.
 - A mirror with room for its probe and not for a round may flap in `/healthz`. One on a full disk once exited 1 while stopping.
 - No test fails without `compactNow` after a replacement, or without the cut-off after a quorum in the certificate's `Publish`.
@@ -29,6 +30,8 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 - `backup check` takes a pool contact with only the edit role for a registrar's key, and hashes a sparse file to its end.
 - A flood's time grows faster than its size since its claims went to disk: three times the entries took 4.3 times the processor time. Peak memory was no lower at 2.7 million, and most of it was chunks read ahead.
 - Checking seals takes 1 to 2.5 ms for each small sale under 60 to 90 records of 32 KB, so an intruder could make an audit's 262,144 entries take ten minutes. That check has no allowance for wide changes either.
+- In the replay without a ruling, a short tail on an earlier trie has neither limit on a record's size, and large lists of evidence are not counted. Only a script covers its watch on the heap.
+- About 300,000 revived changes may pass both a record's limit on `void` lines and the length of a command line.
 - The search for `swells-answers` does not count work on holdings.
 - A victim that is given a forged gift, and then honestly sells the numbers of a voided theft, may be missing from the list of victims.
 - Memory in a flood was not tried for workers' lists of bad signatures, `explain` of a resource, or `export --since`.
@@ -40,5 +43,6 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 - WHOIS `-m` may skip the later piece of a record that reaches out of a listed object, if the number just beyond was sold.
 - A follower that has not learnt of an upkeep may name a contact's copy for an order that the new trustees signed.
 - If a thief removes a field and a part of a record, a sync's restoration may keep a recovery from bringing that field back.
+- `watch` cannot name a block whose sale before its position a recovery undid, if a replica hides that sale or its branch was given up.
 - Several replicas that stream junk steadily may delay a client's reading of the log.
 - The debt for costly requests may give 429 to an honest address.
