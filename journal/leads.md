@@ -40,7 +40,6 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 
 - `change withdraw` goes by an unproven history once none of the buyer's holdings dates from the sale.
 - After an unknown step, `record sync` may write a matching column again, or prune a record, over a write that the same key makes at that moment.
-- WHOIS `-m` may skip the later piece of a record that reaches out of a listed object, if the number just beyond was sold.
 - A follower that has not learnt of an upkeep may name a contact's copy for an order that the new trustees signed.
 - If a thief removes a field and a part of a record, a sync's restoration may keep a recovery from bringing that field back.
 - `watch` cannot name a block whose sale before its position a recovery undid, if a replica hides that sale or its branch was given up.

@@ -123,6 +123,9 @@ func TestAnswersSavedInVersion1StillVerify(t *testing.T) { verifySaved(t, "testd
 // The files are what release 0.4.0 answered where version 3 answers otherwise.
 func TestAnswersSavedInVersion2StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v2") }
 
+// The file is what release 0.6.0 answered where version 4 answers otherwise.
+func TestAnswersSavedInVersion3StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v3") }
+
 // The files are from release 0.3.0, at a checkpoint whose cosignatures differ in their second.
 func TestTheDateThatVersion1ShowsIsNoAlterationAndIsNotBelieved(t *testing.T) {
 	for answer, proven := range verifySaved(t, "testdata/saved-v1-uneven") {

@@ -19,6 +19,16 @@ func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next 
 	if !outermost {
 		return r.inside(q)
 	}
+	if r.state != nil {
+		r.Version, r.proof[0] = outermostVersion, outermostVersion
+	}
+	isInner, skip := r.isInner, r.skip
+	if r.Version < outermostVersion {
+		isInner = r.liesInAnother
+		skip = func(from entry.Name, listed []Object, within number.Range) entry.Name {
+			return r.shorten(from, r.jump(from, listed), within)
+		}
+	}
 	// Short steps, each of which jumps over what the last object contains.
 	const step = 16
 	limit := q.Limit
@@ -28,13 +38,13 @@ func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next 
 		var page []Object
 		page, next = r.inside(asked)
 		for _, o := range page {
-			if !r.liesInAnother(o, objects, asked) {
+			if !isInner(o, objects, asked) {
 				objects = append(objects, o)
 			}
 		}
 		if next != nil {
 			from := cursor(next.After)
-			next.After = string(r.shorten(from, r.jump(from, objects), q.Range).Append(nil))
+			next.After = string(skip(from, objects, q.Range).Append(nil))
 		}
 	}
 	if r.Version >= 3 {
@@ -44,24 +54,6 @@ func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next 
 		next.Limit = limit
 	}
 	return objects, next
-}
-
-// liesInAnother reports whether o, from the page that q asks for, lies within
-// one of the objects that are listed, in this answer or on another page.
-func (r *Reading) liesInAnother(o Object, listed []Object, q state.Query) bool {
-	contains := func(other Object) bool { return other.Range.Contains(o.Range) }
-	if r.Version < 3 {
-		return len(listed) > 0 && contains(listed[len(listed)-1])
-	}
-	if slices.ContainsFunc(listed, contains) || len(r.listedBefore(q, o.Range)) > 0 {
-		return true
-	}
-	if o.Range.First == o.Name.Range.First {
-		return false
-	}
-	// What contains a later piece of a record may be on a later page.
-	covering, _ := r.covering(o.Range)
-	return slices.ContainsFunc(covering, func(c Object) bool { return c.Range != o.Range && c.Range != q.Range && q.Range.Contains(c.Range) })
 }
 
 // listedBefore returns the pieces that contain numbers, of the records on the pages before q's.
@@ -74,40 +66,6 @@ func (r *Reading) listedBefore(q state.Query, numbers number.Range) []Object {
 		extent := o.Extent() // a bare holding has none
 		return !extent.Valid() || !q.Range.Contains(extent) || extent == q.Range || o.Name.Compare(cursor(q.After)) > 0
 	})
-}
-
-// jump moves a cursor past the object that it is in.
-func (r *Reading) jump(after entry.Name, objects []Object) entry.Name {
-	if r.Version < 3 {
-		objects = objects[max(0, len(objects)-1):]
-	}
-	for _, o := range objects {
-		// Other objects lie between the cursor and a piece that starts above it.
-		reached := r.Version < 3 || !after.Range.First.Less(o.Range.First)
-		if end := lastName(o.Range); reached && after.Compare(end) < 0 {
-			after = end
-		}
-	}
-	return after
-}
-
-// shorten ends a jump before the first object that it would pass, and that reaches beyond it.
-func (r *Reading) shorten(from, to entry.Name, within number.Range) entry.Name {
-	beyond, more := within.Above(to.Range)
-	if r.Version < 3 || to == from || !more {
-		return to
-	}
-	covering, _ := r.covering(number.Single(beyond.Family, beyond.First))
-	for _, o := range covering {
-		if o.Name.Compare(from) <= 0 || o.Name.Compare(to) > 0 {
-			continue
-		}
-		if o.Name.Range.First == from.Range.First {
-			return from
-		}
-		to = lastName(number.Single(beyond.Family, o.Name.Range.First.Prev()))
-	}
-	return to
 }
 
 // inside merges a page of records with a page of the holdings that they lie in,

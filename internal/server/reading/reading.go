@@ -29,6 +29,10 @@ import (
 // too, since a verifier must write it again. Every version from 1 on can be verified.
 const Version = 3
 
+// outermostVersion differs from Version only in which objects are the outermost.
+// Only a list of those has it, so that older programs can verify every other answer.
+const outermostVersion = 4
+
 // headVersion is the first byte of a packed [Head].
 const headVersion = 1
 
@@ -48,7 +52,7 @@ var ErrTooLong = fmt.Errorf("the answer's proof would pass %d MiB: ask for a sma
 type Reading struct {
 	*Head
 	Request string
-	// Version is the wording to write: that of a saved answer, or else the newest.
+	// Version is the wording to write: that of a saved answer, or else the present one.
 	Version byte
 	// AwaitTurn, if set, is called before the first query that makes a replica's reading a long one.
 	AwaitTurn func() error
@@ -86,7 +90,7 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 		return nil, err
 	}
 	var b []byte
-	r.Version, b, err = decode(proof, Version)
+	r.Version, b, err = decode(proof, outermostVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,129 @@
+package reading_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/server/reading"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+// scatter fills 10.2.0.0/24 with records, and cuts them up by orders, edits and deletions. The leader refuses many of its changes.
+func scatter(t *testing.T, random *rand.Rand) *servertest.Registry {
+	r := servertest.New(t)
+	handles := []string{"ALPHA", "BETA"}
+	ids := []entry.HolderID{r.Member("ALPHA", "10.2.0.0/24"), r.Member("BETA", "10.3.0.0/24")}
+	span := func(first, last int) number.Range {
+		return servertest.Range(fmt.Sprintf("10.2.0.%d-10.2.0.%d", first, last))
+	}
+	some := func(most int) number.Range {
+		first := random.IntN(256)
+		return span(first, min(255, first+random.IntN(most)))
+	}
+	try := func(op entry.Op, signers ...string) bool {
+		return r.Submit(t.Context(), []server.Submission{{Change: r.Change(op, signers...)}})[0].Reason == ""
+	}
+	var names []entry.Name
+	for step := range 200 {
+		who := random.IntN(4) / 3
+		op := &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: ids[who], Fields: entry.Fields{}.With("netname", fmt.Sprint("N", step))}
+		signers := []string{handles[who]}
+		if random.IntN(8) == 0 {
+			signers = []string{"trustee-1", "trustee-2", "trustee-3"}
+		}
+		switch kind := random.IntN(20); {
+		case kind < 14 || len(names) == 0:
+			op.Name = entry.Name{Kind: entry.KindAssignment, Range: some([]int{1, 1, 1, 4, 40, 120}[random.IntN(6)])}
+			if kind == 0 {
+				op.Name.Kind = entry.KindHolding
+			}
+			op.Addresses = op.Name.Range
+			if try(op, signers...) && op.Name.Range.First != op.Name.Range.Last {
+				names = append(names, op.Name)
+			}
+		case kind < 19:
+			op.Action, op.Name = entry.CodeEditRecord, names[random.IntN(len(names))]
+			if kind < 17 {
+				op.Action, op.Fields = entry.CodeDeleteRecord, nil
+			}
+			var overlaps bool
+			if op.Addresses, overlaps = op.Name.Range.Intersect(some(60)); overlaps {
+				try(op, signers...)
+			}
+		default:
+			try(&entry.Transfer{From: ids[who], To: ids[1-who], Range: some(40), KeepAssignments: random.IntN(2) == 0}, "trustee-1", "trustee-2", "trustee-3")
+		}
+	}
+	return r
+}
+
+// allInside returns the ranges on every page, sorted.
+func allInside(t *testing.T, s *state.State, within number.Range, limit int, outermost bool) (ranges []number.Range) {
+	for q, pages := (&state.Query{Kind: state.QueryInside, Range: within, Limit: limit}), 0; q != nil; pages++ {
+		r := reading.Begin(&reading.Head{}, s, "")
+		var page []reading.Object
+		page, q = r.Inside(*q, outermost)
+		if r.Err() != nil || pages > 1000 {
+			t.Fatalf("page %d of %s: %v", pages, within, r.Err())
+		}
+		r.Free()
+		for _, o := range page {
+			ranges = append(ranges, o.Range)
+		}
+	}
+	slices.SortFunc(ranges, number.Range.Compare)
+	return ranges
+}
+
+func TestNoPageSizeChangesWhatIsInside(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		s := scatter(t, rand.New(rand.NewPCG(seed, 0))).View().State
+		for _, text := range []string{"10.2.0.0/23", "10.2.0.0/24", "10.2.0.64/26", "10.2.0.20-10.2.0.200"} {
+			within := servertest.Range(text)
+			all := allInside(t, s, within, state.MaxLimit, false)
+			outermost := slices.DeleteFunc(slices.Compact(slices.Clone(all)), func(r number.Range) bool {
+				return slices.ContainsFunc(all, func(other number.Range) bool { return other != r && other.Contains(r) })
+			})
+			for _, limit := range []int{1, 3, 100} {
+				for flag, want := range map[string][]number.Range{"-M": all, "-m": outermost} {
+					if got := allInside(t, s, within, limit, flag == "-m"); !slices.Equal(got, want) {
+						t.Fatalf("seed %d: %s %s limit=%d gives\n%v, want\n%v", seed, flag, within, limit, got, want)
+					}
+				}
+			}
+		}
+	}
+}
+
+// cutAcross has a record that begins in one of BETA's holdings, behind many others, and goes on past a gap in the next.
+func cutAcross(t *testing.T) *servertest.Registry {
+	r := servertest.Sample(t)
+	beta := r.View().State.HoldersByHandle("BETA")[0]
+	for _, block := range []string{"10.8.0.0/24", "10.8.1.0/26", "10.8.1.64/26", "10.8.1.128/25"} {
+		r.Do(&entry.Transfer{From: entry.Pool, To: beta, Range: servertest.Range(block)}, "BETA", "registrar")
+	}
+	for i := range 160 {
+		r.Describe("BETA", entry.KindAssignment, fmt.Sprint("10.8.0.", i), "netname", "SMALL")
+	}
+	const across = "10.8.0.192-10.8.1.191"
+	r.Describe("BETA", entry.KindAssignment, across, "netname", "ACROSS")
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range(across)}
+	r.Do(&entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: beta, Name: name, Addresses: servertest.Range("10.8.1.0/26")}, "BETA")
+	return r
+}
+
+func TestTheOutermostIncludeAPieceBeyondAGap(t *testing.T) {
+	r := cutAcross(t)
+	_, text := protocols(t, r)
+	want := []string{"10.8.0.0 - 10.8.0.255 BETA", "10.8.1.0 - 10.8.1.63 BETA", "10.8.1.128 - 10.8.1.255 BETA", "10.8.1.64 - 10.8.1.191 BETA"}
+	if got := text.listed(t, r, "-m 10.8.0.0/17"); !slices.Equal(got, want) {
+		t.Errorf("-m gives %q", got)
+	}
+}
