@@ -240,11 +240,7 @@ func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signe
 			p.pending = 0
 			return fmt.Errorf("proving consistency from the mirror's size, %d: %w", old, err)
 		}
-		query := r.Term.Query()
-		if query != "" {
-			query += "&" + rulesParameter + "=4"
-		}
-		_, err = p.post(ctx, addCheckpointPath+query, gate.Request{Old: old, Proof: proof, Signed: s}.Marshal())
+		_, err = p.post(ctx, addCheckpointPath+r.Term.Query(), gate.Request{Old: old, Proof: proof, Signed: s}.Marshal())
 		refused, _ := errors.AsType[*gate.Refusal](err)
 		switch status := gate.StatusOf(err); {
 		case err == nil:

@@ -135,11 +135,6 @@ func (m *Mirror) serveAddCheckpoint(w http.ResponseWriter, r *http.Request) ([]b
 	if err != nil {
 		return nil, err
 	}
-	if m.store.Chain().Current().Config.Rules >= 4 {
-		if err := m.release.admit(w, r, req.Term.Number); err != nil {
-			return nil, err
-		}
-	}
 	return nil, m.addCheckpoint(req)
 }
 
