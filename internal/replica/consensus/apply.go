@@ -72,6 +72,7 @@ func (a *applier) apply(m *pb.Message) error {
 			return a.failure(err)
 		}
 	}
+	known := len(a.replacements)
 	for _, e := range m.GetEntries() {
 		if e.GetIndex() <= a.at.Index {
 			continue
@@ -81,6 +82,12 @@ func (a *applier) apply(m *pb.Message) error {
 		}
 	}
 	a.busy.Store(nil)
+	// A start knows only the replacements in its snapshot, so none is called done before it is there.
+	if len(a.replacements) > known {
+		if err := a.compact(); err != nil {
+			return err
+		}
+	}
 	a.do(func() {
 		a.applied = a.at
 		a.replaced = appliedReplacements{At: a.at, List: slices.Clone(a.replacements)}
@@ -117,7 +124,6 @@ func (a *applier) applyEntry(e *pb.Entry) error {
 			return fmt.Errorf("raft entry %d: %w", e.GetIndex(), err)
 		}
 		a.replacements = append(a.replacements, r)
-		a.applies.put(compactNow) // a start knows only the replacements in its snapshot
 		a.Logger.Info("replica replaced", "old", r.Old, "new", r.New)
 		return a.Group.Replace(r.Old, r.New)
 	default:

@@ -45,7 +45,14 @@ func (l *list) Apply(_ context.Context, command []byte) error {
 	return err
 }
 
-func (l *list) Snapshot() ([]byte, error) { return json.Marshal(l.contents()) }
+func (l *list) Snapshot() ([]byte, error) {
+	if hook := l.group.beforeSnapshot.Load(); hook != nil {
+		if err := (*hook)(l); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(l.contents())
+}
 
 func (l *list) Restore(_ context.Context, snapshot []byte) error {
 	l.mu.Lock()
@@ -95,6 +102,8 @@ type testGroup struct {
 	public        atomic.Uint64
 	witnessesDown atomic.Bool
 	compactEvery  time.Duration
+	// beforeSnapshot, if set, can hold a snapshot up or fail it.
+	beforeSnapshot atomic.Pointer[func(*list) error]
 }
 
 func newTestGroup(t *testing.T, size int) *testGroup {

@@ -63,13 +63,14 @@ func (s *session) seekReplacements(id uint64) {
 	}
 }
 
-// takeReplacements repeats a peer's replacements, as the log will once it arrives. A peer that is
-// behind this node has nothing to add, unless from a history that was lost, which must lock out nobody.
+// takeReplacements repeats a peer's replacements, as the log will once it arrives. A peer that is behind
+// this node may speak of a history that was lost, which must lock out nobody. It is heard only if its position
+// is in this node's own log, whose entries a start does not apply until a leader says that they are committed.
 func (s *session) takeReplacements(made appliedReplacements) error {
 	s.mu.Lock()
-	behind := made.At.behind(s.log.last())
+	lost := made.At.behind(s.log.last()) && !s.log.has(made.At.Index, made.At.Term)
 	s.mu.Unlock()
-	if behind {
+	if lost {
 		return nil
 	}
 	return s.replaceAll(made.List)

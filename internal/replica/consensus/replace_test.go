@@ -1,8 +1,12 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/sig"
@@ -39,4 +43,48 @@ func TestAReplacementIsCalledDoneOnlyIfThatVeryOneWasMade(t *testing.T) {
 			t.Errorf("a replacement with %s is called done", what)
 		}
 	}
+}
+
+func TestAReplacementIsCalledDoneOnlyOnceARestartWouldKnowIt(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.save(1)
+	g.stop(2)
+	g.beforeSnapshot.Store(new(func(*list) error {
+		time.Sleep(200 * time.Millisecond) // a slow disk
+		return nil
+	}))
+	next := peer.Member{Key: sig.KeyFromSeed([32]byte{99}).Public(), Addr: freeAddr(t)}
+	check(t, g.replace(g.members[2].Key, next))
+	inSnapshot := func(i int) bool {
+		file, err := os.ReadFile(g.wal(i))
+		check(t, err)
+		records, _, err := decodeWAL(file, [32]byte{})
+		check(t, err)
+		return bytes.Contains(records[0].GetSnapshot().GetData(), []byte(next.Key.String()))
+	}
+	if !inSnapshot(0) && !inSnapshot(1) {
+		t.Error("if both were killed now, neither would start with the new replica")
+	}
+}
+
+func TestNodeKilledBeforeItCompactedAReplacementLetsTheNewReplicaIn(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.save(1)
+	g.agree()
+	before, old := slices.Clone(g.members), g.nodes[0].list
+	g.beforeSnapshot.Store(new(func(l *list) error {
+		if l == old {
+			return errors.New("it is killed first")
+		}
+		return nil
+	}))
+	g.replaceAndStart(2)
+	g.stop(2)
+	g.save(1) // so node 0's log is the longer of the two that will be left
+	g.stop(0, 1)
+	g.start(2)
+	g.members = before
+	g.start(0)
+	g.save(1)
+	g.agree()
 }
