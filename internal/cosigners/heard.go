@@ -45,7 +45,7 @@ func Statuses(ctx context.Context, client *cosign.Client, chain *trust.Chain, wh
 
 // StatusBeforeFence is a cosigner's status, or an error if that shows that it could not answer a fence.
 func StatusBeforeFence(ctx context.Context, client *cosign.Client, chain *trust.Chain, c trust.Cosigner) (gate.Status, error) {
-	status, err := client.Status(ctx, c, chain)
+	status, err := client.StatusAfterProbe(ctx, c, chain)
 	if holdsOrder := status.Fenced && status.Epoch == chain.Current().Number; status.DiskFails && !holdsOrder {
 		return gate.Status{}, errors.New("its disk takes no write, so it cannot store a fence order")
 	}

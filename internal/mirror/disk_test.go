@@ -10,18 +10,38 @@ import (
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 )
+
+func (f *fixture) well() bool {
+	w := httptest.NewRecorder()
+	f.mirror.Handler().ServeHTTP(w, httptest.NewRequestWithContext(f.t.Context(), http.MethodGet, "/healthz", nil))
+	return w.Code == http.StatusOK
+}
+
+func TestMirrorWithRoomForItsProbeAndNotForTheRoundIsUnwell(t *testing.T) {
+	f := setUp(t)
+	f.save(logtest.Tiny(0, 0, 3)...)
+	must(t, f.leader.Log.Append(logtest.Mixed(7, 20_000)))
+	makeRoom := testenv.LimitFiles(t, 1<<20)
+	if _, err := f.try(); err == nil {
+		t.Fatal("the round was stored")
+	}
+	if f.well() {
+		t.Error("it says that it is well")
+	}
+	makeRoom()
+	if !f.well() {
+		t.Error("it is still unwell with room")
+	}
+	f.save()
+}
 
 func TestMirrorWhoseDiskTakesNoWriteIsUnwellAndSignsNoIdleCheckpoint(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
 	f.save(logtest.Tiny(0, 0, 3)...)
 	idle := f.round()
-	well := func() bool {
-		w := httptest.NewRecorder()
-		f.mirror.Handler().ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/healthz", nil))
-		return w.Code == http.StatusOK
-	}
 	dir, away := f.config.Dir, f.config.Dir+"-away"
 	must(t, os.Rename(dir, away))
 	must(t, os.WriteFile(dir, nil, 0o600)) // no file can be made below it
@@ -29,14 +49,14 @@ func TestMirrorWhoseDiskTakesNoWriteIsUnwellAndSignsNoIdleCheckpoint(t *testing.
 	if _, err := f.try(change); err == nil {
 		t.Error("a document was stored")
 	}
-	if well() {
+	if f.well() {
 		t.Error("it says that it is well")
 	}
 	if _, err := f.pusher.Push(t.Context(), idle); err == nil {
 		t.Error("it cosigned")
 	}
 	must(t, errors.Join(os.Remove(dir), os.Rename(away, dir)))
-	if !well() {
+	if !f.well() {
 		t.Error("it is still unwell with the disk back")
 	}
 	f.save()

@@ -69,6 +69,7 @@ type Mirror struct {
 	store    *witness.Store
 	fetching atomic.Bool
 	complain rate.Sometimes
+	unstored shortfall
 	origins  sync.Map // see tiled
 	// saved is the size up to which the log is known to be fully cosigned, in any
 	// epoch, or is a recovery's head. An upkeep's head does not count.

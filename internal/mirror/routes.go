@@ -116,7 +116,7 @@ func (m *Mirror) serveHealth(http.ResponseWriter, *http.Request) ([]byte, error)
 	if err := m.ready(); err != nil {
 		return nil, err
 	}
-	return []byte("ok\n"), m.store.CheckDisk()
+	return []byte("ok\n"), errors.Join(m.store.CheckDisk(), m.unstored.check(m.config.Dir))
 }
 
 // ready refuses while the mirror cannot cosign because it has just started.
@@ -188,6 +188,9 @@ func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflati
 		_, _ = io.WriteString(w, p.Error()) // The client has gone.
 		return
 	}
+	if err == nil {
+		m.unstored.forget()
+	}
 	m.loggingFaults(func(http.ResponseWriter, *http.Request) ([]byte, error) { return line.Line(), err }).ServeHTTP(w, r)
 }
 
@@ -196,6 +199,7 @@ func (m *Mirror) loggingFaults(serve witness.Handler) witness.Handler {
 	return func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 		reply, err := serve(w, r)
 		if err != nil && gate.StatusOf(err) == 0 {
+			m.unstored.note(err, r.ContentLength)
 			m.complain.Do(func() { m.config.Logger.Error("cannot store what the leader sent", "call", r.URL.Path, "error", err) })
 		}
 		return reply, err

@@ -3,17 +3,12 @@ package witness
 import (
 	"errors"
 	"io/fs"
-	"os"
-	"path/filepath"
 
 	"meridian.example/cadastre/internal/durable"
 )
 
-const (
-	probeFile = "probe"
-	// probeBytes is more than a block, which a full disk may still have.
-	probeBytes = 64 << 10
-)
+// probeBytes is more than a block, which a full disk may still have.
+const probeBytes = 64 << 10
 
 // NoteWrite returns err, the outcome of a write beside the store. If the file
 // system caused it, nothing is cosigned until the disk takes a write again.
@@ -26,7 +21,7 @@ func (s *Store) NoteWrite(err error) error {
 	return err
 }
 
-// CheckDisk fails if a write has failed, and the disk still takes none.
+// CheckDisk fails if the disk has taken no write since the start or since one failed, and still takes none.
 func (s *Store) CheckDisk() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -41,10 +36,13 @@ func (s *Store) checkDisk() error {
 	if s.closed {
 		return fs.ErrClosed
 	}
-	path := filepath.Join(s.dir, probeFile)
-	if err := durable.WriteFile(path, make([]byte, probeBytes), 0o644); err != nil {
+	if err := s.CheckRoom(); err != nil {
 		return err
 	}
 	s.failing = false
-	return os.Remove(path)
+	return nil
 }
+
+// CheckRoom fails if the disk takes no new file, such as a fence order. Checkpoints
+// are written in place, so a store may cosign for long without finding that out.
+func (s *Store) CheckRoom() error { return durable.CheckRoom(s.dir, probeBytes) }

@@ -229,7 +229,7 @@ func (h *routes) status(w http.ResponseWriter, r *http.Request) ([]byte, error) 
 	}
 	w.Header().Set("Content-Type", "application/json")
 	status := h.store.Status(nonce)
-	status.DiskFails = h.store.CheckDisk() != nil
+	status.DiskFails = h.store.CheckDisk() != nil || r.URL.Query().Has(cosign.ProbeParameter) && h.store.CheckRoom() != nil
 	return json.Marshal(status)
 }
 

@@ -39,7 +39,7 @@ type Store struct {
 
 	mu      sync.Mutex
 	closed  bool
-	failing bool // a write has failed, and none has worked since
+	failing bool // no write has worked since the start, or since one failed
 	gate    gate.Gate
 	term    heardTerm // as on the disk
 	recent  []checkpoint.Tree
@@ -68,7 +68,7 @@ func open(dir string, key *sig.PrivateKey, chain *trust.Chain, log *slog.Logger,
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{dir: dir, key: key, log: log, signers: map[string]*checkpoint.Signer{}}
+	s := &Store{dir: dir, key: key, log: log, failing: !simulated, signers: map[string]*checkpoint.Signer{}}
 	err := durable.MkdirAll(dir, 0o755)
 	if err == nil {
 		s.lock, err = durable.Lock(dir)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/archive/segment"
 )
 
@@ -19,7 +20,7 @@ func TestRepairThatMeetsAFullDiskLeavesTheLogOpen(t *testing.T) {
 	l := open(t, dir, good)
 	_, err := l.tails[0].file.WriteAt([]byte("rot"), l.tails[0].ends[250]+frameLen)
 	must(t, err)
-	restore := limitFiles(t, 0)
+	restore := testenv.LimitFiles(t, 0)
 	err = l.Check(t.Context(), 0, nil)
 	if restore(); err == nil {
 		t.Fatal("the repair did not fail")

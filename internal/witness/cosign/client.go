@@ -228,10 +228,19 @@ func (c *Client) Status(ctx context.Context, from trust.Cosigner, chain *trust.C
 	return c.status(ctx, from, chain, call{})
 }
 
+// ProbeParameter has a cosigner try its disk before it gives its status. Releases up to 0.6.0 ignore it.
+const ProbeParameter = "probe"
+
+// StatusAfterProbe is Status from a cosigner that has just tried whether its disk takes a new file.
+func (c *Client) StatusAfterProbe(ctx context.Context, from trust.Cosigner, chain *trust.Chain) (gate.Status, error) {
+	return c.status(ctx, from, chain, call{path: "&" + ProbeParameter})
+}
+
+// status takes any further parameters in k.path.
 func (c *Client) status(ctx context.Context, from trust.Cosigner, chain *trust.Chain, k call) (gate.Status, error) {
 	var nonce trust.Hash
 	_, _ = rand.Read(nonce[:]) // never fails
-	k.path, k.once = "/status?nonce="+nonce.String(), true
+	k.path, k.once = "/status?nonce="+nonce.String()+k.path, true
 	reply, err := c.do(ctx, from, k)
 	if err != nil {
 		return gate.Status{}, err
