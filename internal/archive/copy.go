@@ -122,6 +122,13 @@ func isNotHeld(err error) bool {
 	return ok && status.Code == http.StatusNotFound
 }
 
+// ReadPatiently has reads of a node's log go on while bytes arrive. It is for a caller that has no other copy to turn to.
+func (c *Copy) ReadPatiently() {
+	if node, ok := c.Log.(*tiles.Client); ok {
+		c.Log = node.WhileArriving()
+	}
+}
+
 // Records returns the epoch records that the copy shows, from the founding on.
 func (c *Copy) Records() [][]byte {
 	files, _ := c.records()

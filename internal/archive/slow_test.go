@@ -16,6 +16,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/sleep"
@@ -117,24 +119,27 @@ func TestRepairFromASilentCopyHoldsUpNoWriter(t *testing.T) {
 type slowLink struct {
 	size  int
 	delay time.Duration
+	// shares, if set, is how many replies the link carries at once.
+	shares int
 }
 
 func (l slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
-	body := &slowBody{r.Context(), bytes.NewBuffer(make([]byte, l.size)), l.delay}
+	body := &slowBody{r.Context(), bytes.NewBuffer(make([]byte, l.size)), l.delay, time.Duration(max(l.shares, 1))}
 	return &http.Response{StatusCode: http.StatusOK, Request: r, Body: body}, nil
 }
 
 type slowBody struct {
-	ctx   context.Context
-	rest  *bytes.Buffer
-	delay time.Duration
+	ctx    context.Context
+	rest   *bytes.Buffer
+	delay  time.Duration
+	shares time.Duration
 }
 
 func (b *slowBody) Close() error { return nil }
 
 func (b *slowBody) Read(p []byte) (int, error) {
 	n, err := b.rest.Read(p[:min(len(p), 32<<10)])
-	if !sleep.For(b.ctx, b.delay+time.Duration(n)*time.Second/(32<<10)) {
+	if !sleep.For(b.ctx, b.delay+b.shares*time.Duration(n)*time.Second/(32<<10)) {
 		return 0, b.ctx.Err()
 	}
 	b.delay = 0
@@ -146,6 +151,17 @@ func TestReplyThatKeepsArrivingIsNotCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := slowLink{size: maxReply}
 		_, err := NewRemote("http://127.0.0.1", nil, &http.Client{Transport: link}).Get(t.Context(), "/", maxReply)
+		must(t, err)
+	})
+}
+
+func TestPeersThatShareALinkDoNotCutEachOtherOff(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		data := make(entry.Document, entry.MaxDocument)
+		peers := []string{"http://127.0.0.1", "http://127.0.0.2", "http://127.0.0.3", "http://127.0.0.4"}
+		a := open(t, t.TempDir(), Options{Peers: peers, Client: &http.Client{Transport: slowLink{size: len(data), shares: len(peers)}}})
+		_, err := a.DocumentUntil(t.Context(), document.Key{Hash: data.Hash()})
 		must(t, err)
 	})
 }

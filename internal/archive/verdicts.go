@@ -85,7 +85,7 @@ func FindQuarantine(ctx context.Context, locations []string, root entry.Hash, en
 		}
 	}
 	// All nodes are asked at once, so that one that stalls holds up none of the others.
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(SharingLink(ctx))
 	defer cancel()
 	type reply struct {
 		url  string

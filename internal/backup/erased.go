@@ -28,7 +28,7 @@ const (
 // pastErasures returns a later checkpoint of held's epoch, if the node at from has
 // since erased one of the missing documents. Otherwise it returns nil.
 func pastErasures(ctx context.Context, from string, key *sig.PrivateKey, held *archive.Proven, missing []document.Key) (*archive.Proven, error) {
-	c, err := archive.OpenCopyOf(ctx, held.Latest, from, key)
+	c, err := openSource(ctx, held.Latest, from, key)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func pastErasures(ctx context.Context, from string, key *sig.PrivateKey, held *a
 		if !sleep.For(ctx, lookAgainAfter) {
 			return nil, ctx.Err()
 		}
-		if c, err = archive.OpenCopyOf(ctx, held.Latest, from, key); err != nil {
+		if c, err = openSource(ctx, held.Latest, from, key); err != nil {
 			return nil, err
 		}
 	}

@@ -65,7 +65,7 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 			return nil, err
 		}
 	}
-	c, err := archive.OpenCopyOf(ctx, chain, from, key)
+	c, err := openSource(ctx, chain, from, key)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +105,15 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	summary.MissingVerdicts = lacksVerdicts(to, held.Chain)
 	summary.BeforeRecovery = held.Latest.Current().Context != held.Chain.Current().Context
 	return summary, nil
+}
+
+// openSource opens the one copy that a backup is made from.
+func openSource(ctx context.Context, chain *trust.Chain, from string, key *sig.PrivateKey) (*archive.Copy, error) {
+	c, err := archive.OpenCopyOf(ctx, chain, from, key)
+	if err == nil {
+		c.ReadPatiently()
+	}
+	return c, err
 }
 
 // maxStreams keeps a backup's documents in transit within what a replica allows one address.

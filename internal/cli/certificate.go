@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -156,9 +155,7 @@ itself. Use this if no mirror took it then, or for a recovery made by release 0.
 				return err
 			}
 			chain, _ = newestChain(cmd.Context(), chain, nil) // an older chain only has fewer nodes to send to
-			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
-			defer cancel()
-			took, err := certificates.Publish(ctx, chain, c, key)
+			took, err := certificates.Publish(cmd.Context(), chain, c, key)
 			if len(took) == 0 {
 				return errors.Join(errors.New("no mirror took the certificate: check that they are upgraded, and that --log-key is the present epoch's"), err)
 			}

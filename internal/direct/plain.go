@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 )
 
 // ErrPlain means that a call was not made, or not answered, because it would
@@ -62,13 +61,17 @@ func DialLoopback(address string, dial func() (net.Conn, error)) (net.Conn, erro
 // CheckURL says in advance whether documents could go to a node's URL. It gives
 // ErrPlain for an http URL whose host is not known to be this machine.
 func CheckURL(ctx context.Context, location string) error {
+	return checkURL(ctx, location, net.DefaultResolver.LookupNetIP)
+}
+
+func checkURL(ctx context.Context, location string, lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) error {
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme == "https" {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, SlowestConnect)
 	defer cancel()
-	hosts, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", u.Hostname())
+	hosts, _ := lookUp(ctx, "ip", u.Hostname())
 	elsewhere := func(host netip.Addr) bool { return !host.IsLoopback() && !host.Unmap().IsUnspecified() }
 	if len(hosts) == 0 || slices.ContainsFunc(hosts, elsewhere) {
 		return exposed(location)

@@ -35,8 +35,6 @@ func (r *recovery) openedBeforeBlindRun(ctx context.Context, epoch uint64) bool 
 	if err != nil || drafted.IsZero() || drafted.After(time.Now()) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchFor)
-	defer cancel()
 	c, _, err := certificates.Fetch(ctx, r.Chain, epoch, archive.Nodes(r.Chain))
 	if err != nil {
 		r.Log.Printf("it is not known whether the recovery that opened epoch %d came before the first run here: %v", epoch, err)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
@@ -26,9 +25,6 @@ import (
 // finalFile is the record as it is offered. Its signatures are part of the log, though not
 // of its digest, and a trustee may yet add one to RecordFile.
 const finalFile = RecordFile + ".final"
-
-// fetchFor bounds what a silent node adds to a refusal, while a published certificate is looked for.
-const fetchFor = 10 * time.Second
 
 // SignedRecord returns the record in a recovery's directory that has this log key and any signature, or nil.
 func SignedRecord(dir string, logKey sig.PublicKey) *trust.Record {
@@ -79,7 +75,7 @@ func (r *recovery) cosignOpening(ctx context.Context, chain *trust.Chain, c *cer
 	if failure == nil {
 		return cosigned, nil
 	}
-	fetching, cancel := context.WithTimeout(ctx, min(r.patience(), fetchFor))
+	fetching, cancel := context.WithTimeout(ctx, r.patience())
 	defer cancel()
 	published, _, err := certificates.Fetch(fetching, chain, r.Record.Epoch, archive.Nodes(r.atNewAddresses(chain)))
 	if err == nil && isOpening(published.Checkpoint) {
@@ -96,7 +92,7 @@ func (r *recovery) cosignOpening(ctx context.Context, chain *trust.Chain, c *cer
 // refuseIfMovedOn returns a refusal if so many witnesses have gone past the opening that
 // one of them is honest, and that the rest could not cosign it.
 func (r *recovery) refuseIfMovedOn(ctx context.Context, chain *trust.Chain, opening uint64) *audit.Refusal {
-	ctx, cancel := context.WithTimeout(ctx, fetchFor)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	witnesses := chain.Current().Config.Witnesses
 	heard := cosigners.AskLive(ctx, r.Client, r.atNewAddresses(chain)).Hear(true)

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
@@ -123,6 +125,27 @@ func TestAFenceThatReachedNobodyIsDraftedAgainIfTheRecoveryWasEarlier(t *testing
 	s.options = s.attempt("second", s.options.Sources.Locations...)
 	s.runBlind()
 	s.runBlind()
+	if record := s.recover().Record; record.Epoch != 3 {
+		t.Fatalf("it opened epoch %d", record.Epoch)
+	}
+}
+
+func TestASlowCertificateStillShowsThatTheRecoveryWasEarlier(t *testing.T) {
+	s := start(t, history.Standard)
+	s.recover()
+	c, _ := s.certified()
+	must(certificates.Publish(t.Context(), s.chain, c, s.options.LogKey))
+	time.Sleep(time.Second) // cosignatures are dated in whole seconds
+	s.options = s.attempt("second", s.options.Sources.Locations...)
+	s.runBlind()
+	for _, n := range s.mirrors {
+		honest := *n.handler.Load()
+		n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != certificates.Path+"2" || sleep.For(r.Context(), 11*time.Second) {
+				honest.ServeHTTP(w, r)
+			}
+		}))
+	}
 	if record := s.recover().Record; record.Epoch != 3 {
 		t.Fatalf("it opened epoch %d", record.Epoch)
 	}

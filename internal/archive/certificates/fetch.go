@@ -59,6 +59,7 @@ type reply struct {
 
 // askAll asks all the nodes at once. The channel gets one reply from each.
 func askAll(ctx context.Context, chain *trust.Chain, epoch uint64, nodes []string) <-chan reply {
+	ctx = archive.SharingLink(ctx)
 	replies := make(chan reply, len(nodes))
 	for _, node := range nodes {
 		go func() {

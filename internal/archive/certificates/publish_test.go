@@ -1,6 +1,8 @@
 package certificates
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -24,6 +26,22 @@ func TestACertificateGoesToTheAddressThatTheTrustFileGives(t *testing.T) {
 	recovered := trusttest.Extend(t, r.Trust, record)
 	took, err := Publish(t.Context(), chain, &certificate.Certificate{Records: recovered.Records(1)}, nil)
 	if !slices.Equal(took, []string{name}) {
+		t.Errorf("it reached %v: %v", took, err)
+	}
+}
+
+func TestAFrozenMirrorDoesNotHoldUpACertificateThatAQuorumTook(t *testing.T) {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 3))
+	quick := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer quick.Close()
+	thaw := make(chan struct{})
+	frozen := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-thaw }))
+	defer frozen.Close()
+	defer close(thaw)
+	m := chain.Current().Config.Mirrors.Members
+	chain = chain.WithAddresses(trust.Addresses{Cosigners: map[string]string{m[0].Name: quick.URL, m[1].Name: quick.URL, m[2].Name: frozen.URL}})
+	took, err := Publish(t.Context(), chain, &certificate.Certificate{}, nil)
+	if len(took) != 2 || !errors.Is(err, context.Canceled) { // and not the call's own time limit
 		t.Errorf("it reached %v: %v", took, err)
 	}
 }

@@ -33,8 +33,8 @@ const (
 	stallTime   = 8 * time.Second
 	stallBytes  = 16 << 10
 	stallMemory = time.Minute
-	// A node that is in the middle of a document has not stalled if stallTime brings partBytes.
-	// Nothing proves those bytes yet, so more are asked for.
+	// A node that is in the middle of a document has not stalled if stallTime brings stallBytes of it, and
+	// partBytes from all the Finder's streams, which may share one link. Nothing proves those bytes yet, so more are asked for.
 	partBytes = 256 << 10
 )
 
@@ -47,6 +47,7 @@ var (
 // one drags, drips or floods. It is safe for concurrent use.
 type Finder struct {
 	sources []Source
+	arrived atomic.Int64 // the sum of its turns'
 
 	mu      sync.Mutex
 	order   []int // the sources that were slow come last
@@ -119,7 +120,7 @@ func (f *Finder) Find(ctx context.Context, keys []Key, found []bool, visit func(
 			continue
 		}
 		otherSource := func(other request) bool { return other.source != r.source }
-		t := turn{keys: keys[r.first:r.end], found: found[r.first:r.end], window: windows[r.source], last: !slices.ContainsFunc(queue, otherSource)}
+		t := turn{link: &f.arrived, keys: keys[r.first:r.end], found: found[r.first:r.end], window: windows[r.source], last: !slices.ContainsFunc(queue, otherSource)}
 		err := f.ask(ctx, r.source, &t, visit)
 		switch {
 		case errors.Is(err, errOvertaken):
@@ -245,6 +246,7 @@ type turn struct {
 	count, bytes atomic.Int64
 	// arrived counts all the bytes of the reply, if the source reads it through Arriving.
 	arrived atomic.Int64
+	link    *atomic.Int64 // the same, for all of the Finder's turns
 	// visiting is set while the time goes to the caller, which is not the source's fault.
 	visiting atomic.Bool
 }
@@ -256,7 +258,7 @@ func (t *turn) run(ctx context.Context, source Source, visit func(Key, []byte)) 
 		go t.watch(ctx, cancel)
 	}
 	matcher := Matcher{Keys: t.keys}
-	err := source.Scan(context.WithValue(ctx, arrivedKey{}, &t.arrived), t.keys[0].Index, t.keys[len(t.keys)-1].Index+1, func(k Key, data []byte) {
+	err := source.Scan(context.WithValue(ctx, arrivedKey{}, t), t.keys[0].Index, t.keys[len(t.keys)-1].Index+1, func(k Key, data []byte) {
 		i, ok := matcher.Find(k)
 		if !ok || t.sent[i] {
 			return
@@ -290,7 +292,7 @@ func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	tick := time.NewTicker(window)
 	defer tick.Stop()
 	for {
-		count, bytes, arrived := t.count.Load(), t.bytes.Load(), t.arrived.Load()
+		count, bytes, arrived, link := t.count.Load(), t.bytes.Load(), t.arrived.Load(), t.link.Load()
 		select {
 		case <-ctx.Done():
 			return
@@ -300,7 +302,8 @@ func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 		case t.visiting.Load():
 		case window == stallTime && t.bytes.Load()-bytes < stallBytes:
 			// One large document can outlast a window. More bytes than that, and none true, are a flood.
-			inDocument := t.arrived.Load()-arrived >= partBytes && t.arrived.Load()-t.bytes.Load() <= entry.MaxDocument+partBytes
+			arriving := t.arrived.Load()-arrived >= stallBytes && t.link.Load()-link >= partBytes
+			inDocument := arriving && t.arrived.Load()-t.bytes.Load() <= entry.MaxDocument+partBytes
 			if !inDocument {
 				cancel(errStalled)
 			}

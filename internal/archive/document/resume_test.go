@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,4 +109,41 @@ func TestALargeDocumentOnASlowLinkIsNoStallButAFloodIs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A sharedLink gives its reader a turn at 100 kB a second, in rotation with the others.
+type sharedLink struct {
+	slowLink
+	turn chan struct{}
+}
+
+func (l sharedLink) Read(b []byte) (int, error) {
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	return l.slowLink.Read(b)
+}
+
+func TestStreamsThatShareASlowLinkAreNoStall(t *testing.T) {
+	data := make(entry.Document, entry.MaxDocument)
+	key := Key{Index: 1, Hash: data.Hash()}
+	var pack bytes.Buffer
+	w := NewWriter(&pack)
+	w.Add(Document{key, data})
+	must(t, w.Flush())
+	synctest.Test(t, func(t *testing.T) {
+		turn := make(chan struct{}, 1)
+		finder := NewFinder([]Source{{Scan: func(ctx context.Context, _, _ uint64, visit func(Key, []byte)) error {
+			return ReadPack(Arriving(ctx, sharedLink{slowLink{ctx, bytes.NewReader(pack.Bytes())}, turn}), visit)
+		}}})
+		var streams sync.WaitGroup
+		for range 8 { // as in a backup
+			streams.Go(func() {
+				found := []bool{false}
+				if answers := finder.Find(t.Context(), []Key{key}, found, func(Key, []byte) {}); !found[0] {
+					t.Error(answers[0].Err)
+				}
+			})
+		}
+		streams.Wait()
+	})
 }
