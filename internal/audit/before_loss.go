@@ -15,22 +15,23 @@ func ProgressBeforeLoss(dir string, epoch uint64) string {
 }
 
 // KeepProgressBeforeLoss keeps the last state that had some entries which are now in no source.
-// Only from that can the notices tell whose numbers those entries moved. Call it before Save.
+// Only that tells which forgeries those entries kept out, and whose numbers they moved. Call it before Save.
 func (r *Result) KeepProgressBeforeLoss(dir string) error {
 	if r.saved == nil {
 		return nil
 	}
 	f := r.Findings
+	lacksEntries := firstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64
 	kept := ProgressBeforeLoss(dir, f.Audited)
 	if earlier, err := peekSaved(kept); err == nil {
-		if firstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64 || !r.Head.Tree.Contains(earlier.Tree.Size, earlier.Tree.Root) {
+		if lacksEntries || !r.Head.Tree.Contains(earlier.Tree.Size, earlier.Tree.Root) {
 			return nil
 		}
 		// The entries were only out of reach, and a later loss needs a later state.
 		return os.RemoveAll(kept)
 	}
 	size := ProgressSize(dir)
-	if size == 0 || len(r.Holes) == 0 && size <= f.Head.Size {
+	if size == 0 || !lacksEntries && size <= f.Head.Size {
 		return nil
 	}
 	if err := durable.MkdirAll(kept, 0o755); err != nil {

@@ -29,7 +29,7 @@ type Draft struct {
 	VoidIrregular *rules.Stretch `json:"void_irregular,omitempty"`
 	// Revive has the indexes of changes that are forgeries without the ruling, and are to stand under it.
 	Revive []uint64 `json:"revive,omitempty"`
-	// ReviveUntried lets all stand that only might be, if the replay without the ruling is given up.
+	// ReviveUntried lets all stand that only might be: after a lost entry, or if the replay without the ruling is given up.
 	ReviveUntried bool `json:"revive_untried,omitempty"`
 	// AdoptQuarantine is the root of verdicts to stand for an earlier recovery's lost ones.
 	AdoptQuarantine entry.Hash `json:"adopt_quarantine,omitzero"`

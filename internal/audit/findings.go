@@ -141,7 +141,7 @@ type Summary struct {
 	Irregulars Irregulars `json:"irregulars"`
 	// RevivedUndecided counts the forgeries that the ruling makes valid, and does not list under "revive".
 	RevivedUndecided int `json:"revived_undecided,omitempty"`
-	// RevivedUntried says that the replay without the ruling was given up, so Revived has all that it might have shown.
+	// RevivedUntried says that entries are lost, or the replay without the ruling was given up, so Revived has all that it might have shown.
 	RevivedUntried bool `json:"revived_untried,omitempty"`
 	// StolenApprovals counts the changes that stand although a key ruled stolen signed them.
 	StolenApprovals int `json:"stolen_approvals"`

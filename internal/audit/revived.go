@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,42 +26,72 @@ const RevivedForgeries Cause = "revived-forgeries"
 // Their verdicts without it excuse none: an intruder can make a forgery dependent with a decoy, and superseded with a twin.
 func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	f := r.Findings
-	if f.Ruling.Reach() >= f.Head.Size {
-		return nil
+	var unruled *replay.Result
+	lost := f.Head.Size
+	if covers(a.Draft.GiveUp.Entries, f.Missing) { // otherwise no recovery goes on without them
+		unruled = a.withLostEntries(ctx, r)
+		lost = min(lost, a.untriedFrom(f, cmp.Or(unruled, r.Replay).Gaps))
 	}
-	agreed := slices.Sorted(slices.Values(a.Draft.Revive))
-	list := func(index uint64, describe func() Change) {
-		_, isAgreed := slices.BinarySearch(agreed, index)
-		isAgreed = isAgreed || f.RevivedUntried && a.Draft.ReviveUntried
-		if !isAgreed {
-			f.RevivedUndecided++
+	from := lost
+	if unruled == nil && f.Ruling.Reach() < f.Head.Size {
+		var err error
+		unruled, err = a.withoutRuling(ctx, r)
+		if errors.Is(err, errTooSlow) {
+			a.Log.Printf("%v, so each later change of a holder that the ruling touches needs a decision", err)
+			unruled, from = nil, min(lost, f.Ruling.Reach())
+		} else if err != nil {
+			return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
 		}
-		if len(f.Revived) < verdict.MaxListed {
-			c := describe()
-			c.Unsigned = nil // it may be large, and nobody signs it again
-			if isAgreed {
-				c.Decision = Keep
+	}
+	list := revivals{f, slices.Sorted(slices.Values(a.Draft.Revive)), a.Draft.ReviveUntried}
+	// The proven ones go in first, so that no number of untried ones crowds them out.
+	defer func() { slices.SortFunc(f.Revived, byIndex) }()
+	isProven := func(uint64, *verdict.Verdict) bool { return false }
+	if unruled != nil {
+		f.markProven(unruled.Ledger)
+		ruled := r.Replay.Ledger.Finder()
+		for line := range unruled.Ledger.Lines(0) {
+			isLost := r.Replay.Gaps.Cover(replay.Gap{First: line.Index, End: line.Index + 1}) // so it has no verdict, and no effect
+			if !isLost && takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
+				list.add(line.Index, false, func() Change { return describeLine(line) })
 			}
-			f.Revived = append(f.Revived, c)
+		}
+		if err := unruled.Ledger.Err(); err != nil {
+			return err
+		}
+		verdicts := unruled.Ledger.Finder()
+		isProven = func(index uint64, now *verdict.Verdict) bool {
+			was := verdicts.Find(index)
+			return was != nil && takesMoreEffect(was, now)
 		}
 	}
-	unruled, err := a.withoutRuling(ctx, r)
-	if errors.Is(err, errTooSlow) {
-		a.Log.Printf("%v, so each later change of a holder that the ruling touches needs a decision", err)
-		f.RevivedUntried = true
-		return listUntried(ctx, r, list)
+	f.RevivedUntried = from < lost
+	return list.addUntried(ctx, r, from, lost, isProven)
+}
+
+// revivals fills in Findings.Revived, with the decisions of a draft.
+type revivals struct {
+	f               *Findings
+	agreed          []uint64
+	agreedToUntried bool
+}
+
+func (l revivals) add(index uint64, untried bool, describe func() Change) {
+	f := l.f
+	f.RevivedUntried = f.RevivedUntried || untried
+	_, isAgreed := slices.BinarySearch(l.agreed, index)
+	isAgreed = isAgreed || untried && l.agreedToUntried
+	if !isAgreed {
+		f.RevivedUndecided++
 	}
-	if err != nil {
-		return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
-	}
-	f.markProven(unruled)
-	ruled := r.Replay.Ledger.Finder()
-	for line := range unruled.Lines(0) {
-		if takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
-			list(line.Index, func() Change { return describeLine(line) })
+	if len(f.Revived) < verdict.MaxListed {
+		c := describe()
+		c.Unsigned = nil // it may be large, and nobody signs it again
+		if isAgreed {
+			c.Decision = Keep
 		}
+		f.Revived = append(f.Revived, c)
 	}
-	return unruled.Err()
 }
 
 // markProven marks the voided forgeries that addForged cannot know: it tries each in the state that the
@@ -92,10 +123,10 @@ func takesMoreEffect(was, now *verdict.Verdict) bool {
 	return slices.ContainsFunc(was.Skipped, func(r number.Range) bool { return len(r.Without(now.Skipped)) > 0 })
 }
 
-// withoutRuling returns the verdicts that the head has without the draft ruling, or fails with errTooSlow.
-func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger, error) {
+// withoutRuling returns the replay of the head without the draft ruling, or fails with errTooSlow.
+func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Result, error) {
 	if r.job.Pending.Reach() >= r.Findings.Head.Size { // the ruling only voids irregular changes
-		return r.undecided.Ledger, nil
+		return r.undecided, nil
 	}
 	a.Log.Printf("looking for forgeries that the ruling makes valid")
 	unruled, err := a.replayInTime(ctx, r.unruledJob(a.Pool))
@@ -103,7 +134,7 @@ func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger,
 		return nil, err
 	}
 	r.unruledRoot = unruled.State.Root()
-	return unruled.Ledger, nil
+	return unruled, nil
 }
 
 // undecidedRevivals names the revived forgeries that nobody has agreed to, or is empty.
@@ -117,7 +148,15 @@ func (f *Findings) undecidedRevivals() string {
 			indexes = append(indexes, strconv.FormatUint(c.Index, 10))
 		}
 	}
-	return fmt.Sprintf("%d changes that %s without the ruling take effect under it: entries %s", f.RevivedUndecided, f.whatIsRevived(), firstFew(indexes))
+	return fmt.Sprintf("%s changes that %s without the ruling take effect under it: entries %s", f.countRevived(f.RevivedUndecided), f.whatIsRevived(), firstFew(indexes))
+}
+
+// countRevived puts a count in words. The search stops once the list is full.
+func (f *Findings) countRevived(n int) string {
+	if f.RevivedUntried && len(f.Revived) == verdict.MaxListed {
+		return fmt.Sprint(n, " or more")
+	}
+	return strconv.Itoa(n)
 }
 
 func (f *Findings) whatIsRevived() string {
@@ -138,6 +177,9 @@ func (f *Findings) refuseRevived() *Refusal {
 		WayOn: `Read "revived" in ` + FindingsFile + `. If the ruling voids an honest change that kept them out, such as a key's removal or a withdrawal, except that change. ` +
 			`Or void each, with cadastre explain INDEX --rule void. To let an honest one stand, list its index under "revive" in the ruling.`,
 	}
+	if len(f.Missing) > 0 {
+		refusal.WayOn += " An entry that is given up may have kept out any change after it, so ask the members which keys they removed then, and for their receipts."
+	}
 	if f.RevivedUntried {
 		refusal.WayOn += ` To let all the rest stand, put "revive_untried": true in it.`
 	}
@@ -148,7 +190,7 @@ func (f *Findings) refuseRevived() *Refusal {
 func (f *Findings) WriteRevived(w io.Writer) {
 	const most = 30
 	if len(f.Revived) > 0 {
-		fmt.Fprintf(w, "REVIVED:     %d changes STAND under the ruling, and %s without it\n", len(f.Revived), f.whatIsRevived())
+		fmt.Fprintf(w, "REVIVED:     %s changes STAND under the ruling, and %s without it\n", f.countRevived(len(f.Revived)), f.whatIsRevived())
 	}
 	for i := range min(most, len(f.Revived)) {
 		fmt.Fprintf(w, "             %s\n", f.Revived[i].Describe())

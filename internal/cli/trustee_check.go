@@ -88,7 +88,7 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	cmd.Flags().StringArrayVar(&a.Sources.Locations, "source", nil, "a copy of the log, a `directory` or URL (repeatable; mirrors that answer are added)")
 	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
 	cmd.Flags().UintSliceVar(&revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable)")
-	cmd.Flags().BoolVar(&a.Draft.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, if the replay without the ruling is given up")
+	cmd.Flags().BoolVar(&a.Draft.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
 	earlier.add(cmd)
 	signing.add(cmd)
 	return cmd
@@ -144,6 +144,9 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		faults = a.FaultsOf(result, record)
 		if !kept {
 			return result, nil
+		}
+		if err := result.KeepProgressBeforeLoss(a.Dir); err != nil {
+			return result, err
 		}
 		return result, errors.Join(result.Save(a.Dir), result.Findings.Write(a.Dir))
 	})

@@ -19,6 +19,8 @@ type decided struct {
 	Untried    bool             `json:"revived_untried,omitempty"`
 	// Searched says that the draft's audit looked for revived forgeries, as none did up to 0.5.0.
 	Searched bool `json:"searched,omitempty"`
+	// SearchedLoss says the same of those that its lost entries kept out, up to 0.6.0.
+	SearchedLoss bool `json:"searched_loss,omitempty"`
 }
 
 func decidedFile(record *trust.Record) string {
@@ -26,7 +28,7 @@ func decidedFile(record *trust.Record) string {
 }
 
 func marshalDecided(f *audit.Findings) []byte {
-	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates, f.Revived, f.RevivedUntried, true}) // findings always encode
+	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates, f.Revived, f.RevivedUntried, true, true}) // findings always encode
 	return file
 }
 

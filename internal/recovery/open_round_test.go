@@ -136,6 +136,7 @@ func (s *scene) faultsOf(edit func(*trust.Record), sources ...string) audit.Reco
 	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.RecordFile)))))
 	edit(record)
 	a := s.attempt("trustee", sources...).Auditor
+	a.Draft.ReviveUntried = s.options.Ruling != nil && s.options.Ruling.ReviveUntried
 	return a.FaultsOf(must(a.ExamineRecord(s.Context(), record)), record)
 }
 

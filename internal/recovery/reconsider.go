@@ -76,10 +76,10 @@ func (r *recovery) dropExcluded() error {
 // keys at hand sign it. An earlier release may have left one. Trustees who sign apart have their own check.
 func (r *recovery) dropUnsearched() error {
 	record := r.Record
-	if record == nil || len(r.Signatures.AtHand) == 0 || record.Ruling.Reach() >= record.Head.Size || r.isSigned(record) {
+	if record == nil || len(r.Signatures.AtHand) == 0 || record.Ruling.Reach() >= record.Head.Size && len(record.Lost) == 0 || r.isSigned(record) {
 		return nil
 	}
-	if d, err := r.readDecided(record); err == nil && d != nil && d.Searched {
+	if d, err := r.readDecided(record); err == nil && d != nil && d.Searched && (d.SearchedLoss || len(record.Lost) == 0) {
 		return nil
 	}
 	r.Record = nil

@@ -38,7 +38,7 @@ func lacking(t *testing.T, what string) (s *scene, whole string) {
 // draftToGiveUp leaves an unsigned record under the ruling on offer, with no trustee at hand.
 func (s *scene) draftToGiveUp() []byte {
 	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling, s.options.Signatures.AtHand = &audit.Draft{GiveUp: *refusal.GiveUp}, nil
+	s.options.Ruling, s.options.Signatures.AtHand = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}, nil
 	return s.waiting(recovery.RecordFile, 0)
 }
 

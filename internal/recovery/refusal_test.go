@@ -105,7 +105,7 @@ func TestOnlyARulingGetsPastAHoleAndTheHoleStays(t *testing.T) {
 	}
 	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{Entries: []stitch.Span{{First: hole.First(), End: hole.End() - 1}}}}
 	_, _ = s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	if f = s.recover().Findings; f.Resumed != s.Head.Size {
 		t.Errorf("the replay was repeated from %d", f.Resumed)
 	}

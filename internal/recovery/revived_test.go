@@ -10,14 +10,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -187,6 +183,18 @@ func TestKnownIssueSlowedReplayListsHonestChangesWithTheForgeries(t *testing.T) 
 	}
 }
 
+// draftedBefore makes the draft look like an earlier release's, with the present ruling and that file of decisions.
+func (s *scene) draftedBefore(decided string) {
+	s.check(os.Remove(s.file("record.ruling")))
+	for _, file := range must(filepath.Glob(s.file("drafts/*"))) {
+		if filepath.Ext(file) == ".decided" {
+			s.check(os.WriteFile(file, []byte(decided), 0o644))
+		} else if strings.Contains(string(must(os.ReadFile(file))), `"revive`) {
+			s.check(os.WriteFile(file, must(json.Marshal(s.options.Ruling)), 0o644))
+		}
+	}
+}
+
 func TestKeysAtHandDoNotSignARevivalThatAnEarlierReleaseDrafted(t *testing.T) {
 	s, forged := ruleOver(t, "a removed key")
 	s.wantRevived(forged) // which fences
@@ -195,57 +203,8 @@ func TestKeysAtHandDoNotSignARevivalThatAnEarlierReleaseDrafted(t *testing.T) {
 	s.draft()
 	// That release knew nothing of revivals, so it left no word of them beside its draft.
 	s.options.Ruling.Revive = nil
-	s.check(os.Remove(s.file("record.ruling")))
-	for _, file := range must(filepath.Glob(s.file("drafts/*"))) {
-		if filepath.Ext(file) == ".decided" {
-			s.check(os.WriteFile(file, []byte("{}"), 0o644))
-		} else if strings.Contains(string(must(os.ReadFile(file))), `"revive"`) {
-			s.check(os.WriteFile(file, must(json.Marshal(s.options.Ruling)), 0o644))
-		}
-	}
+	s.draftedBefore("{}")
 	s.options.Signatures.AtHand = trustees
-	s.wantRevived(forged)
-}
-
-// This test is expected to fail, and is skipped when it does. See journal/bugs/ops-given-up-entry-revives-a-forgery.md.
-func TestKnownIssueGivingUpAKeysRemovalRevivesItsForgery(t *testing.T) {
-	s, in, replica := breakIn(t)
-	_, first := s.certified()
-	r := revival{s, in, first.Chain.Current().Effect().Context, s.Key("former")}
-	padTo := func(multiple uint64) {
-		for in.Size()%multiple != 0 {
-			s.check(in.Raw([]byte("junk")))
-		}
-	}
-	r.honestly(&entry.AddContact{Holder: s.Probe.Holder, Contact: entry.Contact{Key: r.former.Public(), Roles: entry.AllRoles}})
-	padTo(segment.TileSize)
-	removal := r.removeFormer()
-	padTo(segment.TileSize)
-	forged := r.forge(r.signed(r.rename("forged"), r.former))
-	padTo(segment.ChunkSize)
-	s.save(in)
-
-	log := must(logstore.OpenCopy(archive.LogDir(replica)))
-	start := removal / segment.ChunkSize * segment.ChunkSize
-	entries := must(log.Read(start, segment.ChunkSize, new(segment.Buffer)))
-	hole := merkle.Subtree{Level: segment.TileLevel, N: removal / segment.TileSize}
-	hole.Hash = must(log.Hash(hole.Level, hole.N))
-	clear(entries[hole.First()-start : hole.End()-start])
-	damaged := t.TempDir()
-	s.check(archive.Clone(replica, damaged))
-	w := must(segment.NewWriter(archive.LogDir(damaged), 0))
-	must(w.Add(start/segment.ChunkSize, entries, merkle.Holes{hole}))
-	s.check(w.Commit())
-	s.options = s.attempt("second", damaged)
-	for _, m := range s.mirrors {
-		s.options.Sources.SkipMirrors = append(s.options.Sources.SkipMirrors, m.name)
-	}
-	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
-	f := must(s.audit(t.Context())).Findings
-	if f.Refusal == nil && f.Skipped(forged) == nil {
-		t.Skipf("known issue: entry %d stands, and no decision on it is asked for", forged)
-	}
 	s.wantRevived(forged)
 }
 

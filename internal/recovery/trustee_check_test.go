@@ -86,7 +86,7 @@ func TestCheckReadsAllOfAHole(t *testing.T) {
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{operators}
 	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	s.draft()
 	if faults := s.faultsOf(unedited, operators); len(faults.Wrong)+len(faults.Warnings) > 0 {
 		t.Errorf("with the operator's copy: %+v", faults)

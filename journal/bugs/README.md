@@ -272,7 +272,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ops-explain-calls-a-revived-forgery-clean](ops-explain-calls-a-revived-forgery-clean.md) | explain said nothing of a revived forgery |
 | [ops-forged-erasure-hides-a-lost-document](ops-forged-erasure-hides-a-lost-document.md) | A forged erasure after an audit's head hid a lost document |
 | [ops-given-up-entries-make-seal-false](ops-given-up-entries-make-seal-false.md) | Given-up entries made the final findings call a true seal false |
-| [ops-given-up-entry-revives-a-forgery](ops-given-up-entry-revives-a-forgery.md) | Giving up the entry that removed a key makes that key's forgery valid (open) |
+| [ops-given-up-entry-revives-a-forgery](ops-given-up-entry-revives-a-forgery.md) | Giving up the entry that removed a key made that key's forgery valid |
 | [ops-interrupted-recover-fences-old-epoch](ops-interrupted-recover-fences-old-epoch.md) | After Ctrl-C, or a run without the network, the same `recover` was refused for good |
 | [ops-killed-recover-fences-recovered-epoch](ops-killed-recover-fences-recovered-epoch.md) | A killed `recover`, run again, fenced the epoch that another recovery had opened |
 | [ops-liars-get-lapsed-sale-certified](ops-liars-get-lapsed-sale-certified.md) | Lying witnesses got a lapsed sale certified with no decision |
