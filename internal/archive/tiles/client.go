@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"filippo.io/torchwood"
@@ -186,6 +188,7 @@ func (c *Client) each(level int, first, end uint64, use func(t tlog.Tile, body [
 	group.SetLimit(Parallel)
 	var mu sync.Mutex
 	var fault error
+	var fetched atomic.Int64
 	for n := first / segment.TileSize; first < end && n*segment.TileSize < end && ctx.Err() == nil; n++ {
 		t := c.tile(level, n, end)
 		group.Go(func() error {
@@ -193,7 +196,7 @@ func (c *Client) each(level int, first, end uint64, use func(t tlog.Tile, body [
 			if level < 0 {
 				limit = maxBundle
 			}
-			body, err := c.get(ctx, torchwood.TilePath(t), limit)
+			body, err := c.getAmong(ctx, torchwood.TilePath(t), limit, &fetched)
 			if err != nil && !errors.Is(err, errRefused) {
 				return err
 			}
@@ -212,6 +215,25 @@ func (c *Client) each(level int, first, end uint64, use func(t tlog.Tile, body [
 		})
 	}
 	return errors.Join(group.Wait(), c.ctx.Err(), fault)
+}
+
+// getAmong is get for one of a read's tiles, of which so many have been fetched. Only whole chunks can be proven
+// and kept, so a Learning client asks again after a broken connection, for as long as other tiles come.
+func (c *Client) getAmong(ctx context.Context, path string, limit int64, fetched *atomic.Int64) ([]byte, error) {
+	for before := int64(0); ; {
+		body, err := c.get(ctx, path, limit)
+		if err == nil {
+			fetched.Add(1)
+			return body, nil
+		}
+		_, network := errors.AsType[*net.OpError](err)
+		broken := network || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+		now := fetched.Load()
+		if c.learned == nil || !broken || now == before {
+			return nil, err
+		}
+		before = now
+	}
 }
 
 // Hashes implements logstore.Source.
