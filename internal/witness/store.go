@@ -198,6 +198,7 @@ func (s *Store) Learn(b trust.Bundle) error {
 		return fs.ErrClosed
 	}
 	if err := s.saveStatements(&next); err != nil {
+		s.failing = true
 		return err
 	}
 	if err := s.history.keepNewest(); err != nil {

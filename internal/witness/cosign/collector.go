@@ -167,6 +167,11 @@ func (c *Collector) begin(s *checkpoint.Signed) *Round {
 	}
 	c.round = newRound(s, c.epoch.Config.Witnesses.Quorum, mirrors, len(c.signers))
 	c.round.refresh = last.Signed != nil && last.Signed.Tree == s.Tree
+	select {
+	case <-last.timely:
+		c.round.mayBeTimely = true
+	default:
+	}
 	close(last.superseded)
 	r := c.round
 	time.AfterFunc(lastImpatience, func() { c.hurry(r, true) })

@@ -23,8 +23,10 @@ type Round struct {
 	releaseStock func()
 	// refresh says that the round before had this checkpoint fully cosigned.
 	refresh bool
-	began   time.Time
-	proofs  sync.Map // by old size; most witnesses want the same one
+	// mayBeTimely says that the round before became timely, if only after it was returned.
+	mayBeTimely bool
+	began       time.Time
+	proofs      sync.Map // by old size; most witnesses want the same one
 
 	mu                 sync.Mutex
 	witnesses, mirrors []checkpoint.Signature
@@ -109,6 +111,7 @@ const (
 	// clockSlack is how far behind a witness's time may be and still do.
 	clockSlack = 2 * time.Second
 	// refreshPatience is how long a refresh, whose only purpose is the time, waits for replacements.
+	// So does any round while they do come. Otherwise writes would wait in vain.
 	refreshPatience = 500 * time.Millisecond
 )
 
@@ -144,7 +147,7 @@ func (r *Round) isTimely() bool {
 // awaitTimely gives the other witnesses a little time to replace late lines.
 func (r *Round) awaitTimely(ctx context.Context) {
 	patience := impatience
-	if r.refresh {
+	if r.refresh || r.mayBeTimely {
 		patience = refreshPatience
 	}
 	timer := time.NewTimer(patience)

@@ -2,6 +2,7 @@ package cosign
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -37,5 +38,37 @@ func TestQuickLiarsCannotMakeACheckpointLookOld(t *testing.T) {
 		if err != nil || len(v.Witnesses) != 25 || v.Time.Unix() != r.began.Add(c.honest).Unix() {
 			t.Errorf("%s: %+v, %v", name, v, err)
 		}
+	}
+}
+
+func TestOneQuickWitnessWithASlowClockDoesNotAgeEveryRoundUnderLoad(t *testing.T) {
+	e := tt.Found(t, tt.Founding(4, 3, 0)).Current()
+	log := tt.NewLog(9, 9)
+	// The fourth witness could take the place of the first, whose clock is an hour behind.
+	for fourthTakes, helps := range map[time.Duration]bool{200 * time.Millisecond: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &Collector{epoch: e, round: &Round{superseded: make(chan struct{})}}
+			for size := uint64(1); size <= 3; size++ {
+				signed := tt.Sign(e, log.Tree(size))
+				r := c.begin(signed)
+				cosign := func(i int, at time.Time) {
+					name := e.Config.Witnesses.Members[i].Name
+					r.add(checkpoint.NewSigner(name, tt.Key(name)).Cosign(signed.Checkpoint, at), false)
+				}
+				cosign(0, r.began.Add(-time.Hour))
+				cosign(1, r.began)
+				cosign(2, r.began)
+				time.AfterFunc(fourthTakes, func() { cosign(3, r.began) })
+				r.awaitTimely(t.Context())
+				note, _, _ := r.result()
+				if age := r.began.Sub(e.ClaimedTime(note)); helps && size > 1 && age > clockSlack {
+					t.Errorf("round %d looks %v old", size, age)
+				}
+				if took := time.Since(r.began); !helps && took > impatience {
+					t.Errorf("round %d waited %v in vain", size, took)
+				}
+				time.Sleep(refreshPatience)
+			}
+		})
 	}
 }
