@@ -80,7 +80,7 @@ func (r *Replica) awaitWitnessed(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		held := r.line.Load().base().size()
-		saved := max(known.saved, known.atMirrors, r.lackedHead(known.chain))
+		saved := max(known.saved, known.atMirrors, r.lackedHead(known.chain.Current().Record))
 		if saved <= held && !r.forgotRound(ctx, known.shown, held) {
 			return
 		}
@@ -97,10 +97,9 @@ func (r *Replica) awaitWitnessed(ctx context.Context) {
 }
 
 // lackedHead returns the size that an upkeep's record makes stand, if the replica's log is shorter, or else 0.
-// A head that is only the replica's open round shows no old disk.
-func (r *Replica) lackedHead(chain *trust.Chain) uint64 {
-	record := chain.Current().Record
-	if record.Kind != trust.Upkeep || r.line.Load().tip().size() >= record.Head.Size {
+// A head that is only the replica's open round shows no old disk. After a start, only the archive has that round.
+func (r *Replica) lackedHead(record *trust.Record) uint64 {
+	if record.Kind != trust.Upkeep || r.line.Load().tip().size() >= record.Head.Size || r.holds(record.Head) {
 		return 0
 	}
 	return record.Head.Size

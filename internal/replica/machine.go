@@ -110,6 +110,10 @@ func (r *Replica) applyRound(ctx context.Context, rd *round) error {
 	if err := r.store(rd); err != nil {
 		return err
 	}
+	select {
+	case r.stored <- struct{}{}:
+	default:
+	}
 	opened := *p // a copy, since the leader may be reading p
 	opened.openedIn = r.momentOf(r.raftStatus().AppliedTerm)
 	r.line.Store(l.with(i, &opened))

@@ -13,7 +13,8 @@ const slowPersist, longestPersistPause = 200 * time.Millisecond, 10 * time.Secon
 
 // keepPersisting follows each publication with a write to the archive. Rounds
 // need not wait for it: Raft's log has them on a majority of disks, and keeps
-// them until the archive does (see machine.Snapshot).
+// them until the archive does (see machine.Snapshot). It syncs an open round too, which
+// witnesses may sign: a recovery looks for that in the archive, and reads no Raft log.
 func (r *Replica) keepPersisting(ctx context.Context) {
 	for {
 		next := r.published.Load().next
@@ -22,6 +23,7 @@ func (r *Replica) keepPersisting(ctx context.Context) {
 			r.log.Warn("cannot store the checkpoint", "cause", err)
 			sleep.For(ctx, time.Second)
 		}
+		r.archive.Log.Sync()
 		// A round cannot be appended during a sync. On a slow disk, syncs without a break would leave the replica ever further behind.
 		if took := time.Since(began); took > slowPersist {
 			sleep.For(ctx, min(4*took, longestPersistPause))
@@ -29,6 +31,7 @@ func (r *Replica) keepPersisting(ctx context.Context) {
 		select {
 		case <-next:
 			next.pass()
+		case <-r.stored:
 		case <-ctx.Done():
 			return
 		}

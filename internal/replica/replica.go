@@ -131,6 +131,8 @@ type Replica struct {
 	// keyless is the chain of the last meetPeers, if that found no log key. It is guarded by meeting.
 	keyless *trust.Chain
 
+	// stored wakes keepPersisting for an open round.
+	stored     chan struct{}
 	persisting sync.Mutex
 	persisted  checkpoint.Number // of the archive's checkpoint, once this process has written it
 	// snapshotAt is the log size of the state file.
@@ -201,7 +203,7 @@ func openReplica(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{
 		cfg: cfg, log: cfg.Logger.With("replica", group.Self()), group: group, started: time.Now(), sender: rand.Uint64(),
-		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(),
+		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(), stored: make(chan struct{}, 1),
 	}
 	group.Guest = r.isLogKey
 	group.Rules = r.presentRules
