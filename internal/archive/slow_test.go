@@ -124,7 +124,7 @@ type slowLink struct {
 }
 
 func (l slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
-	body := &slowBody{r.Context(), bytes.NewBuffer(make([]byte, l.size)), l.delay, time.Duration(max(l.shares, 1))}
+	body := &slowBody{r.Context(), bytes.NewBuffer(make([]byte, l.size)), l.delay, max(l.shares, 1)}
 	return &http.Response{StatusCode: http.StatusOK, Request: r, Body: body}, nil
 }
 
@@ -132,14 +132,14 @@ type slowBody struct {
 	ctx    context.Context
 	rest   *bytes.Buffer
 	delay  time.Duration
-	shares time.Duration
+	shares int
 }
 
 func (b *slowBody) Close() error { return nil }
 
 func (b *slowBody) Read(p []byte) (int, error) {
 	n, err := b.rest.Read(p[:min(len(p), 32<<10)])
-	if !sleep.For(b.ctx, b.delay+b.shares*time.Duration(n)*time.Second/(32<<10)) {
+	if !sleep.For(b.ctx, b.delay+time.Duration(b.shares*n)*time.Second/(32<<10)) {
 		return 0, b.ctx.Err()
 	}
 	b.delay = 0

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestRepairThatMeetsAFullDiskLeavesTheLogOpen(t *testing.T) {
