@@ -12,6 +12,6 @@ And an object counted as outermost without asking what covers it, if it began wh
 Filtering the pages of `-M` would be simpler, but would read every assignment of a /8 to list its holdings.
 
 **Cost.** One more proof for each jump, and for each of a first page's first 16 objects. A verifier writes the answer again, so this is wording 4.
-Only answers to `-m` have it: older releases verify all others as before, and say of those that they need a newer program.
+Only answers to `-m` and [`-M`](whois-hides-pieces-of-a-split-record.md) have it: older releases verify all others as before, and say of those that they need a newer program.
 
-**Test.** `TestTheOutermostIncludeAPieceBeyondAGap`, `TestAnswersSavedInVersion3StillVerify`, and `TestNoPageSizeChangesWhatIsInside`, which runs 40 seeds and passed 600 once.
+**Test.** `TestTheOutermostIncludeAPieceBeyondAGap`, `TestAnswersSavedInVersion3StillVerify`, and `TestEveryObjectInsideARangeIsListedOnce`, which runs 40 seeds and passed 400 once.

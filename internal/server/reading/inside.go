@@ -16,44 +16,43 @@ import (
 // order, and the query for the next page. With outermost, it leaves out those
 // that lie within another.
 func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next *state.Query) {
-	if !outermost {
-		return r.inside(q)
-	}
 	if r.state != nil {
-		r.Version, r.proof[0] = outermostVersion, outermostVersion
+		r.Version, r.proof[0] = insideVersion, insideVersion
 	}
-	isInner, skip := r.isInner, r.skip
-	if r.Version < outermostVersion {
-		isInner = r.liesInAnother
-		skip = func(from entry.Name, listed []Object, within number.Range) entry.Name {
-			return r.shorten(from, r.jump(from, listed), within)
-		}
+	if r.Version < insideVersion {
+		return r.insideBefore4(q, outermost)
 	}
-	// Short steps, each of which jumps over what the last object contains.
-	const step = 16
-	limit := q.Limit
-	for next = &q; next != nil && len(objects) < cmp.Or(limit, state.DefaultLimit) && !r.full(); {
-		next.Limit = step
-		asked := *next
-		var page []Object
-		page, next = r.inside(asked)
-		for _, o := range page {
-			if !isInner(o, objects, asked) {
-				objects = append(objects, o)
+	edges := r.edgePieces(q.Range)
+	if outermost {
+		return r.outermost(q, edges)
+	}
+	return r.inside(q, edges)
+}
+
+// edgePieces returns the pieces inside a range whose extents are not. The state's list goes by extents, and so lacks them.
+func (r *Reading) edgePieces(within number.Range) (pieces []state.Record) {
+	var shared []number.Range // what each such extent has of the range
+	for _, end := range []number.Number{within.First, within.Last} {
+		for _, piece := range r.Ask(state.Query{Kind: state.QueryNumbers, Range: number.Single(within.Family, end)}).Records {
+			part, _ := piece.Extent().Intersect(within)
+			mayHaveOne := isInside(piece.Range, within) || !piece.Range.Contains(part)
+			if mayHaveOne && !isInside(piece.Extent(), within) && !slices.Contains(shared, part) {
+				shared = append(shared, part)
 			}
 		}
-		if next != nil {
-			from := cursor(next.After)
-			next.After = string(skip(from, objects, q.Range).Append(nil))
+	}
+	for _, part := range shared {
+		for _, piece := range r.Ask(state.Query{Kind: state.QueryNumbers, Range: part, Limit: 1}).Records {
+			if own, _ := piece.Extent().Intersect(within); own == part && !isInside(piece.Extent(), within) && isInside(piece.Range, within) {
+				pieces = append(pieces, piece)
+			}
 		}
 	}
-	if r.Version >= 3 {
-		slices.SortStableFunc(objects, byRange)
-	}
-	if next != nil {
-		next.Limit = limit
-	}
-	return objects, next
+	return pieces
+}
+
+func isInside(numbers, within number.Range) bool {
+	return within.Contains(numbers) && numbers != within
 }
 
 // listedBefore returns the pieces that contain numbers, of the records on the pages before q's.
@@ -69,8 +68,8 @@ func (r *Reading) listedBefore(q state.Query, numbers number.Range) []Object {
 }
 
 // inside merges a page of records with a page of the holdings that they lie in,
-// and ends where the shorter one does.
-func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
+// and ends where the shorter one does. It adds the edge pieces whose names are on that page.
+func (r *Reading) inside(q state.Query, edges []state.Record) (objects []Object, next *state.Query) {
 	rest, after := q.Range, cursor(q.After)
 	if q.After != "" && rest.First.Less(after.Range.First) {
 		rest.First = after.Range.First
@@ -83,9 +82,10 @@ func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
 			return nil, nil
 		}
 	}
-	records := r.Ask(q)
+	listed := r.Ask(q)
+	records := slices.Concat(listed.Records, edges)
 	var end entry.Name
-	next = records.Next
+	next = listed.Next
 	if next != nil {
 		end = cursor(next.After)
 	}
@@ -102,7 +102,7 @@ func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
 		o := Bare(h)
 		describes := func(p state.Record) bool { return p.Name.Kind == entry.KindHolding && p.Range.Contains(h.Range) }
 		onPage := (after == entry.Name{} || after.Compare(o.Name) < 0) && (next == nil || o.Name.Compare(end) <= 0)
-		if !onPage || !q.Range.Contains(h.Range) || h.Range == q.Range || slices.ContainsFunc(records.Records, describes) {
+		if !onPage || !q.Range.Contains(h.Range) || h.Range == q.Range || slices.ContainsFunc(records, describes) {
 			continue
 		}
 		if r.Version < 3 || !slices.ContainsFunc(r.listedBefore(q, h.Range), func(p Object) bool { return describes(p.Record) }) {
@@ -113,8 +113,8 @@ func (r *Reading) inside(q state.Query) (objects []Object, next *state.Query) {
 			break
 		}
 	}
-	for _, record := range records.Records {
-		if next != nil && record.Name.Compare(end) > 0 {
+	for _, record := range records {
+		if q.After != "" && record.Name.Compare(after) <= 0 || next != nil && record.Name.Compare(end) > 0 {
 			continue
 		}
 		party := holderOf(holdings, record.Range)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -81,13 +82,39 @@ func allInside(t *testing.T, s *state.State, within number.Range, limit int, out
 	return ranges
 }
 
-func TestNoPageSizeChangesWhatIsInside(t *testing.T) {
+// objectsInside finds the objects' ranges by looking up each of scatter's numbers.
+func objectsInside(t *testing.T, s *state.State, within number.Range) (ranges []number.Range) {
+	isInside := func(r number.Range) bool { return within.Contains(r) && r != within }
+	for n := range 256 {
+		at := servertest.Range(fmt.Sprint("10.2.0.", n))
+		a, err := s.Lookup(state.Query{Kind: state.QueryNumbers, Range: at})
+		if err != nil {
+			t.Fatal(err)
+		}
+		isBare := isInside(a.Holding.Range) && a.Holding.Range.First == at.First
+		for _, piece := range a.Records {
+			if isInside(piece.Range) && piece.Range.First == at.First {
+				ranges = append(ranges, piece.Range)
+			}
+			if isInside(piece.Range) && piece.Name.Kind == entry.KindHolding && piece.Range.Contains(a.Holding.Range) {
+				isBare = false
+			}
+		}
+		if isBare {
+			ranges = append(ranges, a.Holding.Range)
+		}
+	}
+	slices.SortFunc(ranges, number.Range.Compare)
+	return ranges
+}
+
+func TestEveryObjectInsideARangeIsListedOnce(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
 		s := scatter(t, rand.New(rand.NewPCG(seed, 0))).View().State
-		for _, text := range []string{"10.2.0.0/23", "10.2.0.0/24", "10.2.0.64/26", "10.2.0.20-10.2.0.200"} {
+		for _, text := range []string{"10.2.0.0/24", "10.2.0.0/23", "10.2.0.64/26", "10.2.0.20-10.2.0.200"} {
 			within := servertest.Range(text)
-			all := allInside(t, s, within, state.MaxLimit, false)
+			all := objectsInside(t, s, within)
 			outermost := slices.DeleteFunc(slices.Compact(slices.Clone(all)), func(r number.Range) bool {
 				return slices.ContainsFunc(all, func(other number.Range) bool { return other != r && other.Contains(r) })
 			})
@@ -125,5 +152,41 @@ func TestTheOutermostIncludeAPieceBeyondAGap(t *testing.T) {
 	want := []string{"10.8.0.0 - 10.8.0.255 BETA", "10.8.1.0 - 10.8.1.63 BETA", "10.8.1.128 - 10.8.1.255 BETA", "10.8.1.64 - 10.8.1.191 BETA"}
 	if got := text.listed(t, r, "-m 10.8.0.0/17"); !slices.Equal(got, want) {
 		t.Errorf("-m gives %q", got)
+	}
+}
+
+func TestAPieceIsListedThoughItsRecordReachesOutOfTheRange(t *testing.T) {
+	r := servertest.Sample(t)
+	r.Describe("BETA", entry.KindAssignment, "10.2.1.0/24", "netname", "MALL")
+	r.Do(&entry.RecordOp{
+		Action:    entry.CodeEditRecord,
+		Holder:    r.View().State.HoldersByHandle("BETA")[0],
+		Name:      entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.1.0/24")},
+		Addresses: servertest.Range("10.2.1.128/28"),
+		Fields:    entry.Fields{}.With("netname", "SHOP"),
+	}, "BETA")
+	_, text := protocols(t, r)
+	for _, query := range []string{"-M 10.2.1.128/25", "-m 10.2.1.128/25", "-M 10.2.1.0/24", "-M 10.2.1.100-10.2.2.0"} {
+		if got := text.listed(t, r, query); !slices.Contains(got, "10.2.1.128 - 10.2.1.143 BETA") {
+			t.Errorf("%s gives %q", query, got)
+		}
+	}
+}
+
+// Each proof there has the whole of a record that sales have cut into large pieces.
+func TestListsUnderAHugeRecordComeToAnEnd(t *testing.T) {
+	r := servertest.Sample(t)
+	note := strings.Repeat("x", 8000)
+	r.Describe("BETA", entry.KindHolding, "10.2.0.0/16", "a", note, "b", note, "c", note, "d", note)
+	for i := range 31 {
+		order(r, "BETA", "ALPHA", fmt.Sprintf("10.2.%d.0/24", 130+2*i))
+	}
+	for i := range 40 {
+		r.Describe("BETA", entry.KindAssignment, fmt.Sprint("10.2.0.", i), "netname", "SMALL")
+	}
+	for _, outermost := range []bool{false, true} {
+		if got := allInside(t, r.View().State, servertest.Range("10.2.0.0/17"), 0, outermost); len(got) != 40 {
+			t.Errorf("outermost %v: got %v", outermost, got)
+		}
 	}
 }

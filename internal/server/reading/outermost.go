@@ -9,19 +9,50 @@ import (
 	"meridian.example/cadastre/state"
 )
 
+// outermost reads short pages, and after each skips what a listed object contains.
+func (r *Reading) outermost(q state.Query, edges []state.Record) (objects []Object, next *state.Query) {
+	const step = 16
+	limit := q.Limit
+	q.Limit = step
+	for {
+		var page []Object
+		page, next = r.inside(q, edges)
+		slices.SortStableFunc(page, func(a, b Object) int { return a.Name.Compare(b.Name) })
+		for i, o := range page {
+			// Each object may take a proof, so a full answer ends with the name that it has reached.
+			if i > 0 && o.Name != page[i-1].Name && r.full() {
+				next = continued(q, page[i-1].Name)
+				break
+			}
+			if !r.isInner(o, objects, q) {
+				objects = append(objects, o)
+			}
+		}
+		if next == nil {
+			break
+		}
+		q = *continued(q, r.skip(cursor(next.After), objects, q.Range, edges))
+		if len(objects) >= cmp.Or(limit, state.DefaultLimit) || r.full() {
+			q.Limit, next = limit, &q
+			break
+		}
+	}
+	slices.SortStableFunc(objects, byRange)
+	return objects, next
+}
+
 // isInner reports whether another object inside q.Range contains o, on whatever page it is.
 // Of two with the same numbers, a holding's is the outer, and then the one with the lower name.
 func (r *Reading) isInner(o Object, listed []Object, q state.Query) bool {
 	if slices.ContainsFunc(listed, func(other Object) bool { return other.Range.Contains(o.Range) }) {
 		return true
 	}
-	isInside := func(numbers number.Range) bool { return q.Range.Contains(numbers) && numbers != q.Range }
 	a := r.Ask(state.Query{Kind: state.QueryNumbers, Range: o.Range, Limit: 1})
-	if h := a.Holding; h != nil && isInside(h.Range) && (h.Range != o.Range || o.Name.Kind != entry.KindHolding) {
+	if h := a.Holding; h != nil && isInside(h.Range, q.Range) && (h.Range != o.Range || o.Name.Kind != entry.KindHolding) {
 		return true
 	}
 	return slices.ContainsFunc(a.Records, func(other state.Record) bool {
-		if !isInside(other.Extent()) || !other.Range.Contains(o.Range) {
+		if !isInside(other.Range, q.Range) || !other.Range.Contains(o.Range) {
 			return false
 		}
 		return other.Range != o.Range || cmp.Or(cmp.Compare(other.Name.Kind, o.Name.Kind), other.Name.Compare(o.Name)) < 0
@@ -29,7 +60,7 @@ func (r *Reading) isInner(o Object, listed []Object, q state.Query) bool {
 }
 
 // skip moves a cursor past the names that have no numbers outside the listed object that it is in.
-func (r *Reading) skip(from entry.Name, listed []Object, within number.Range) entry.Name {
+func (r *Reading) skip(from entry.Name, listed []Object, within number.Range, edges []state.Record) entry.Name {
 	to := from
 	for _, o := range listed {
 		// Other objects lie between the cursor and a piece that starts above it.
@@ -42,7 +73,7 @@ func (r *Reading) skip(from entry.Name, listed []Object, within number.Range) en
 		return to
 	}
 
-	// Whatever has numbers beyond the object either covers the first of them, or has an extent above it.
+	// Whatever has numbers beyond the object covers the first of them, has an extent above it, or is among the edges.
 	across := r.Ask(state.Query{Kind: state.QueryNumbers, Range: number.Single(beyond.Family, beyond.First)})
 	// A query leaves out an extent that is all of its range, so this one starts a number early.
 	// Its cursor must overlap it, and so is the first of the names that start where from does.
@@ -57,7 +88,7 @@ func (r *Reading) skip(from entry.Name, listed []Object, within number.Range) en
 		}
 		to = slices.MinFunc([]entry.Name{to, unread}, entry.Name.Compare)
 	}
-	reaching := slices.Concat(across.Records, above.Records)
+	reaching := slices.Concat(across.Records, above.Records, edges)
 	if across.Holding != nil {
 		reaching = append(reaching, Bare(*across.Holding).Record)
 	}

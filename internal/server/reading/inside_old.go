@@ -1,6 +1,7 @@
 package reading
 
 import (
+	"cmp"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -8,8 +9,39 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// This is how wordings 1 to 3 chose the outermost objects. It is wrong
+// This is how wordings 1 to 3 listed the objects inside a range. It is wrong
 // about some split records, and is kept so that their answers verify.
+
+func (r *Reading) insideBefore4(q state.Query, outermost bool) (objects []Object, next *state.Query) {
+	if !outermost {
+		return r.inside(q, nil)
+	}
+	// Short steps, each of which jumps over what the last object contains.
+	const step = 16
+	limit := q.Limit
+	for next = &q; next != nil && len(objects) < cmp.Or(limit, state.DefaultLimit) && !r.full(); {
+		next.Limit = step
+		asked := *next
+		var page []Object
+		page, next = r.inside(asked, nil)
+		for _, o := range page {
+			if !r.liesInAnother(o, objects, asked) {
+				objects = append(objects, o)
+			}
+		}
+		if next != nil {
+			from := cursor(next.After)
+			next.After = string(r.shorten(from, r.jump(from, objects), q.Range).Append(nil))
+		}
+	}
+	if r.Version >= 3 {
+		slices.SortStableFunc(objects, byRange)
+	}
+	if next != nil {
+		next.Limit = limit
+	}
+	return objects, next
+}
 
 // liesInAnother reports whether o, from the page that q asks for, lies within
 // one of the objects that are listed, in this answer or on another page.
