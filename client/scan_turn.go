@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,16 +16,24 @@ const steadyBytes = 256 << 10
 // A linkTurn lets one attempt at a stretch use the client's link at a time. A read
 // asks another replica whenever one is late. If the link is what is slow, those
 // attempts would only share it, and none would finish a large tile.
-type linkTurn chan struct{}
+type linkTurn struct {
+	taken chan struct{}
+	// ends is half way from the first attempt to the end of the call.
+	ends time.Time
+	once sync.Once
+}
 
-func newLinkTurn() linkTurn { return make(linkTurn, 1) }
+func newLinkTurn() *linkTurn { return &linkTurn{taken: make(chan struct{}, 1)} }
 
 // run waits for the turn, and calls attempt. The turn passes on if that fails, or once e's
-// tiles stop coming steadily, or after half the time that is left, since a liar can send steadily too.
-// After a success it does not: a request cannot be called back.
-func (turn linkTurn) run(ctx context.Context, e *endpoint, attempt func() error) error {
+// tiles stop coming steadily. After a success it does not: a request cannot be called back.
+// Liars can send steadily too, one after another, so nobody waits past turn.ends.
+func (turn *linkTurn) run(ctx context.Context, e *endpoint, attempt func() error) error {
+	turn.once.Do(func() { turn.ends = time.Now().Add(time.Until(deadline(ctx, 0)) / 2) })
 	select {
-	case turn <- struct{}{}:
+	case turn.taken <- struct{}{}:
+	case <-time.After(time.Until(turn.ends)):
+		return attempt()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -32,15 +41,11 @@ func (turn linkTurn) run(ctx context.Context, e *endpoint, attempt func() error)
 	go func() {
 		tick := time.NewTicker(readAttempt)
 		defer tick.Stop()
-		half := time.NewTimer(time.Until(deadline(ctx, 0)) / 2)
-		defer half.Stop()
 		for steady := true; steady; {
 			before := e.tileBytes.Load()
 			select {
 			case <-tick.C:
 				steady = e.tileBytes.Load()-before >= steadyBytes
-			case <-half.C:
-				steady = false
 			case err := <-ended:
 				if err == nil {
 					return
@@ -48,7 +53,7 @@ func (turn linkTurn) run(ctx context.Context, e *endpoint, attempt func() error)
 				steady = false
 			}
 		}
-		<-turn
+		<-turn.taken
 	}()
 	err := attempt()
 	ended <- err
