@@ -276,3 +276,22 @@ func TestSavedChangeIsNotLoggedAgainOnceItsSignersAreTrustees(t *testing.T) {
 	g.restartAll()
 	g.comesBack(first)
 }
+
+// A follower that has yet to apply an upkeep does not know the new trustees, and so passes on what the leader says.
+func TestLeaderNamesNoContactsCopyToAFollowerThatCannotTellItFromTheOrder(t *testing.T) {
+	g := lesseeOf(newRegistry(t, 3))
+	copied := g.save(0, g.get())
+	g.hold(copied)
+	g.replaceTrustee()
+	order := &entry.Change{Context: copied.Change.Context, Stamp: copied.Change.Stamp, Op: copied.Change.Op}
+	order.Sign(testKey("successor"))
+	var d decision
+	g.eventually("the leader decides", func() bool {
+		follower := g.at(g.follower())
+		d = follower.ask(t.Context(), follower.raftStatus(), []server.Submission{{Change: order}}, submitTimeout)[0]
+		return d.Outcome != api.Unknown && !d.Retry
+	})
+	if d.Outcome != api.Refused || !strings.Contains(d.Reason, "no order") {
+		t.Errorf("the order is %s at %d, and its copy is at %d: %s", d.Outcome, d.Index, copied.index, d.Reason)
+	}
+}

@@ -155,7 +155,15 @@ func (r *Replica) serveForward(w http.ResponseWriter, req *http.Request) {
 	// The forwarder should hear the reason before its own time runs out.
 	ctx, cancel := context.WithTimeoutCause(req.Context(), submitTimeout-time.Second, errTooSlow)
 	defer cancel()
-	writeJSON(w, r.decideIn(ctx, a, batch))
+	decisions := r.decideIn(ctx, a, batch)
+	// The forwarder checks this too, but may have yet to learn of the trustees who signed an order.
+	catchUp := sync.OnceValue(func() error { return r.reachWitnessed(ctx) })
+	for i, d := range decisions {
+		if d.Outcome == api.Saved && !d.Own {
+			decisions[i] = r.unlessLoggedAsLess(ctx, batch[i].Change, d, catchUp)
+		}
+	}
+	writeJSON(w, decisions)
 }
 
 func appendForward(a attempt, batch []server.Submission) (b []byte) {
