@@ -9,4 +9,8 @@
 **Fix.** None. The status is true: the late edit may still change what the run keeps. A marker with no new row must write a value that was only read, which [can launder a forgery](restore-signs-a-forged-field.md).
 A sync whose file gives that record's fields ends it. Guarding was kept, since the bug that it mends loses data silently.
 
+**A second attempt** looked for another guard, on a record of exactly 32,768 bytes. The leader refused a marker with a name of one letter. It refused an edit that writes a field's present value too, since the field then gets a stamp of its own.
+An edit of no field is malformed. A removal was saved, so a late edit can still land there. Every edit that keeps the values grows the table, and a creation signs all that was only read. So no client can guard such a record, and a file that gives its fields ends the issue only if their stamps fit.
+The leader could keep room for a marker, but only by refusing records that the documented limit allows. To let a marker pass the limit takes a new version of the rules, since the audit would call it irregular.
+
 **Test.** `TestKnownIssueAFullRecordHasNoRoomForAMarker`, which is expected to fail.
