@@ -215,3 +215,19 @@ func mustList(t *testing.T, w *resumer, holder entry.HolderID) []state.Holding {
 	logtest.Must(t, err)
 	return answer.Holdings
 }
+
+func TestKnownIssueAHiddenSaleThatWasUndoneHidesTheNextTheft(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	stopped, undone := voidedTransfer(t, r, &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")})
+	w := newResumer(t, r, undone.Index)
+	w.recover(r, undone)
+	forged := stealUnnamed(r, alice, thief, "10.1.5.0/24")
+	w.position = Position{Next: 1}
+	if flagged, _ := w.run(); !slices.Contains(flagged, forged) { // it also fails, for want of the sale's verdict
+		t.Error("a watch of the whole log misses the theft")
+	}
+	w.position = stopped.position
+	if len(w.flagged()) == 0 && !w.warned("10.1.5.0/24") {
+		t.Skip("known issue: the resumed watch says nothing of the block")
+	}
+}
