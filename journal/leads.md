@@ -6,21 +6,20 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 
 - One run with the leader on a thin link saved no write for 160 s. Its logs were lost, and eight repeats did not show it. It was before followers sampled each other's links.
 - A shaper that allows bursts could fool that sample into toppling leaders.
-- With 4 of 8 witnesses answering after 6 s, writes are refused for about 23 s from the onset, and a change that breaks a rule times out with `retry`. The `slow-witnesses` drill judges neither.
 - With stock witnesses, a survey may hear too few to cover every saved update.
-- One quick witness with a slow clock can make answers look old under load.
-- A catch-up from mirrors alone keeps nothing of a failed try. `stored.Node` reads have no overall limit unless their callers set one.
 - A feed to a lagging mirror showed no progress for its first 30 s.
 - The limit on downloaded verdicts, 64 MiB and 256 bytes an entry, could cut an honest list. `/add-verdicts` takes any length.
 - A full chunk of 4 GiB took four runs of `recover` to feed to empty mirrors. Workers, and nodes that seal, hold such a chunk whole.
 - The fix for pages that stay cached after a failed fsync has no test that causes the fault.
-- A mirror releases its count of unnamed documents only as a package adds their entries. Those of dropped rounds may use up room until a restart.
-- A replica that is killed before it compacts a replacement might go on refusing the new replica.
-- A cosigner does not know that its disk is full until a write fails, so after a restart it may pass `/healthz` and the check before a fence.
 - Repairing a lost round needs a quorum of witnesses that are not stock.
-- A mirror with room for its probe and not for a round may flap in `/healthz`. One on a full disk once exited 1 while stopping.
-- No test fails without `compactNow` after a replacement, or without the cut-off after a quorum in the certificate's `Publish`.
 - Not tried: a forked `--seed`, `?until=` across holes and rewinds, hand-overs from the archive's timer, `--tls-proxy`, and replicas' clocks on real processes.
+
+## Nodes: tried, and not a bug
+
+- With 4 of 8 witnesses answering after 6 s, writes are refused for about 25 s, as a run on real processes confirmed. A leader must refuse within 2 s in an outage, and can tell slow witnesses from one only after two rounds. From then on a change that breaks a rule was refused at once and with its reason. Good ones were saved, or reported unknown after 8 s.
+- A mirror's count of unnamed documents keeps those of a dropped round, by design: they stay on its disk, and to release them would let the log key fill that. A mirror sees only committed rounds, which are dropped only when they are lost. The room would take 128 lost rounds of the largest size, with no restart and no new epoch. This is from reading.
+- `stored.Node` reads all pass through `Source.request`, which gives each 10 s.
+- A mirror that is stopped on a full disk exits 1 only if it has a whole chunk that it cannot seal. That error is true, and the entries stay in the tail. With none, it exited 0 on a full tmpfs.
 
 ## Recovery and audit
 
