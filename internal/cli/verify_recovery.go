@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -177,11 +178,15 @@ type answerPart struct {
 }
 
 func partsOf(a *state.Answer) (parts []answerPart) {
+	holdings := a.Holdings
 	if a.Holding != nil {
-		parts = append(parts, answerPart{a.Holding.Index, a.Holding.Range})
+		holdings = []state.Holding{*a.Holding}
 	}
-	for _, holding := range a.Holdings {
+	for _, holding := range holdings {
 		parts = append(parts, answerPart{holding.Index, holding.Range})
+		for _, document := range holding.Evidence { // adding one leaves the holding's own index alone
+			parts = append(parts, answerPart{document.Index, holding.Range})
+		}
 	}
 	for _, record := range a.Records {
 		parts = append(parts, answerPart{record.Index, record.Range})
@@ -190,6 +195,9 @@ func partsOf(a *state.Answer) (parts []answerPart) {
 		parts = append(parts, answerPart{index: a.Holder.Index})
 		for _, contact := range a.Holder.Contacts {
 			parts = append(parts, answerPart{index: contact.Index})
+			if contact.Details != (rules.DocumentRef{}) {
+				parts = append(parts, answerPart{index: contact.Details.Index})
+			}
 		}
 	}
 	return parts

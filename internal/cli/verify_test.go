@@ -5,8 +5,12 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 func TestAFencesReasonDoesNotMakeACertificatePassForAnotherFile(t *testing.T) {
@@ -16,6 +20,26 @@ func TestAFencesReasonDoesNotMakeACertificatePassForAnotherFile(t *testing.T) {
 		file, err := (&certificate.Certificate{Format: certificate.Format, Records: []*trust.Record{record}}).Marshal()
 		if err != nil || verifierOf(file) != nil {
 			t.Errorf("with the reason %q it is not verified as a certificate (%v)", reason, err)
+		}
+	}
+}
+
+func TestAnAnswerIsUndoneWithADocumentThatItShows(t *testing.T) {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	known := knownHistory{
+		chain:    chain,
+		recovery: &trust.Record{Epoch: 2, Head: checkpoint.Tree{Size: 10}},
+		verdicts: verdict.List{{Index: 5, Class: verdict.Voided, Fault: rules.Voided}}.Store(),
+	}
+	document := rules.DocumentRef{Index: 5, Hash: entry.Hash{1}}
+	holding := state.Holding{Evidence: []rules.DocumentRef{document}}
+	for name, answer := range map[string]*state.Answer{
+		"evidence":           {Holding: &holding},
+		"evidence in a list": {Holdings: []state.Holding{holding}},
+		"a contact's":        {Holder: &state.Holder{Contacts: []state.Contact{{Details: document}}}},
+	} {
+		if f := known.fateOfAnswers(1, answer); !f.undone() {
+			t.Errorf("%s: the answer is %q", name, f.Standing)
 		}
 	}
 }
