@@ -2,6 +2,7 @@ package assign
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -130,6 +131,11 @@ func (m matching) kept(rows []Row) (pieces []kept) {
 		pieces = append(pieces, kept{Record: piece})
 	}
 	return pieces
+}
+
+// stayingRuns returns the runs that pruning leaves.
+func (m matching) stayingRuns() []state.Record {
+	return runsOf(slices.Concat(slices.Collect(maps.Values(m.pieces))...))
 }
 
 // after returns the ranges that must nest once the registry matches the rows.

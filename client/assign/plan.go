@@ -188,7 +188,7 @@ func (p *Plan) addSpecial(line int, action entry.Code, name entry.Name, at numbe
 	return op
 }
 
-// prune deletes each run in one step, since what is left of one might not nest. For the
+// prune deletes each run in one step where it can, since what is left of one might not nest. For the
 // same reason, the records that keep a piece come last, and the inner of two comes first.
 func (p *Plan) prune(found matching) {
 	var parts []state.Record
@@ -200,10 +200,51 @@ func (p *Plan) prune(found matching) {
 		p.add(0, entry.CodeDeleteRecord, run.Name, run.Range, nil)
 	}
 	slices.SortStableFunc(parts, func(a, b state.Record) int { return width(a.Extent()).Compare(width(b.Extent())) })
-	for _, run := range parts {
-		p.reshaped[run.Name] = true
-		p.add(0, entry.CodeDeleteRecord, run.Name, run.Range, nil)
+	if len(parts) == 0 {
+		return
 	}
+	staying := found.stayingRuns()
+	for len(parts) > 0 {
+		name := parts[0].Name
+		var runs []number.Range
+		for ; len(parts) > 0 && parts[0].Name == name; parts = parts[1:] {
+			runs = append(runs, parts[0].Range)
+		}
+		p.reshaped[name] = true
+		for _, cut := range cutsOf(name, runs, staying) {
+			p.add(0, entry.CodeDeleteRecord, name, cut, nil)
+		}
+	}
+}
+
+// cutsOf orders the deletion of a record's runs so that what is left nests after each step. If a part
+// that stays lies in other records, the record is first cut down to each of those, the outermost first.
+func cutsOf(name entry.Name, runs []number.Range, staying []state.Record) (cuts []number.Range) {
+	var own, around []number.Range
+	for _, run := range staying {
+		if run.Name == name {
+			own = append(own, run.Range)
+		}
+	}
+	for _, run := range staying {
+		if run.Name != name && slices.ContainsFunc(own, run.Range.Contains) {
+			around = append(around, run.Range)
+		}
+	}
+	// The innermost record claims its numbers first, and so they are cut last.
+	slices.SortFunc(around, func(a, b number.Range) int { return width(a).Compare(width(b)) })
+	for _, r := range around {
+		var outside []number.Range
+		for _, run := range runs {
+			if inside, ok := run.Intersect(r); ok {
+				cuts = append(cuts, inside)
+			}
+			outside = append(outside, run.Without([]number.Range{r})...)
+		}
+		runs = outside
+	}
+	slices.Reverse(cuts)
+	return append(runs, cuts...)
 }
 
 func width(r number.Range) number.Number { return r.Last.Sub(r.First) }

@@ -138,3 +138,18 @@ func TestOneRunPrunesPartsOfTwoNestedRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestBothEndsOfARecordArePrunedAroundAPartInsideAnother(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	kept := []string{"10.1.0.64/26", "10.1.0.72-10.1.0.100", "10.1.0.80/28", "10.1.0.192/27", "10.1.0.200/30"}
+	s.create(whole)
+	for i, r := range kept {
+		if i == 2 || i == 4 {
+			s.split(whole, r)
+		} else {
+			s.create(r)
+		}
+	}
+	s.match(Options{Prune: true}, kept...)
+}
