@@ -74,3 +74,16 @@ func TestNoObjectInThePoolIsExportedAsAHolders(t *testing.T) {
 		}
 	}
 }
+
+func TestARowOfASNumbersWithNoObjectsGainsNoAssignmentsFromItsExport(t *testing.T) {
+	const others = "inetnum: 10.1.0.0/24\nsource: EXAMPLE\n\n"
+	for _, dump := range []string{others, others + "aut-num: AS64501\nas-name: B\nsource: EXAMPLE\n"} {
+		files := saved(t, strings.Replace(twoRows, "ipv4|10.0.0.0|256", "asn|64500|4", 1), dump)
+		r := newRegistry(t, files...)
+		exported := r.export("rpsl", everything)
+		first, second := must(importer.Load(files...)).Report, must(importer.Load(saved(t, r.export("delegated", everything), exported)...)).Report
+		if second.Records != first.Records || strings.Count(exported, "aut-num:") != 4 {
+			t.Errorf("%d records have become %d:\n%s", first.Records, second.Records, exported)
+		}
+	}
+}

@@ -194,6 +194,10 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 			continue
 		}
 		group = l.distinct(group)
+		if len(group) == 1 && l.repeatsRow(&group[0], &over[0]) {
+			counts.Duplicates++
+			continue
+		}
 		if h := &over[0]; h.Range == group[0].Range {
 			h.own, group = &group[0], group[1:]
 			counts.Holdings++
@@ -220,6 +224,18 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 	}
 	l.checkDescribed(holdings)
 	return assignments
+}
+
+// repeatsRow reports whether o is an aut-num that says only what its row of several AS numbers does.
+// An export writes one for each number of such a row, since RPSL has no object for them all.
+func (l *loader) repeatsRow(o *object, h *holding) bool {
+	if !rpsl.AutNums(h.Range) || h.Range == o.Range || h.own != nil || h.holder == nil {
+		return false
+	}
+	said, known := o.fields.Map(), l.ownFields(h).Map()
+	delete(said, "source")
+	maps.DeleteFunc(known, func(name, _ string) bool { return rpsl.RowField(name) })
+	return maps.Equal(said, known)
 }
 
 // homeless says why o cannot be a record of the holdings that it overlaps.
