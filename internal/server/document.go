@@ -47,7 +47,9 @@ func (s *Server) authorize(v *Served, r *api.DocumentRequest) error {
 	if !sig.Verify(r.Key, r.Digest(v.Chain.ID()), r.Signature) {
 		return failure(api.CodeForbidden, "the request's signature is bad, or is for another registry")
 	}
-	if time.Unix(r.Time, 0).Sub(v.Cosigned).Abs() > api.DocumentWindow {
+	// The client may have seen later cosignatures than this replica has, at any time up to now.
+	signed := time.Unix(r.Time, 0)
+	if v.Cosigned.Sub(signed) > api.DocumentWindow || min(signed.Sub(v.Cosigned), time.Until(signed)) > api.DocumentWindow {
 		return failure(api.CodeForbidden, "the request has expired; sign it again with the time of the newest checkpoint")
 	}
 	logged, err := s.readEntry(v, r.Index)

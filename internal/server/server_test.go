@@ -117,6 +117,21 @@ func TestOverheardDocumentRequestExpires(t *testing.T) {
 	}
 }
 
+// An idle checkpoint's later cosignatures are not stored, so a restarted replica may show earlier ones than its client saw.
+func TestDocumentRequestMayBeNewerThanTheReplicasCosignatures(t *testing.T) {
+	r := servertest.New(t)
+	r.Clock = func() time.Time { return time.Now().Add(-time.Hour) }
+	r.Member("ALICE", "10.1.0.0/16")
+	key := trusttest.Key("registrar")
+	for fromNow, refused := range map[time.Duration]bool{-30 * time.Minute: false, time.Hour: true} {
+		request := api.DocumentRequest{Index: 2, Time: time.Now().Add(fromNow).Unix(), Key: key.Public()}
+		request.Signature = key.Sign(request.Digest(r.Trust.ID()))
+		if status, body := exchange(dialFrom(t, 1, r.URL()), post(api.PathDocument, string(must(json.Marshal(request))))); (status == 403) != refused {
+			t.Errorf("dated %v from now: got %d %s", fromNow, status, body)
+		}
+	}
+}
+
 // stalled is a replica whose writes never end.
 type stalled struct {
 	*servertest.Registry

@@ -175,6 +175,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
 | [full-witness-passes-the-fence-check](full-witness-passes-the-fence-check.md) | A witness with a full disk passed the check before a fence |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
+| [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
