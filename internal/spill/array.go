@@ -81,6 +81,7 @@ func (a *Array[T]) write(p *page[T]) (err error) {
 		if err != nil {
 			return err
 		}
+		readAtRandom(a.file)
 	}
 	_, err = a.file.WriteAt(p.bytes(), int64(p.number)*pageBytes)
 	return err
