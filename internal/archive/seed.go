@@ -23,7 +23,7 @@ type Seed struct {
 	// Copies are the directories and URLs that hold the older entries and documents.
 	Copies []string
 	// Repaired holds, by number, whole chunks that no copy holds intact. They come
-	// after any that the directory has already.
+	// after any that the directory has already. The Skeleton's Unheld may go with one of them.
 	Repaired map[uint64][][]byte
 	// Documents are those that the copies may not supply.
 	Documents []document.Document
@@ -85,7 +85,7 @@ func (s Seed) writeRepaired(dir string, chunks []uint64) error {
 		return err
 	}
 	for _, chunk := range chunks {
-		root, err := w.Add(chunk, s.Repaired[chunk], s.Holes)
+		root, err := w.AddUnheld(chunk, s.Repaired[chunk], s.Unheld, s.Holes)
 		if err != nil {
 			return err
 		}

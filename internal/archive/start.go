@@ -101,8 +101,8 @@ func continues(src logstore.Source, longer, shorter logstore.Skeleton) bool {
 		return true
 	}
 	first := uint64(chunk) * segment.ChunkSize
-	entries, _ := src.Read(first, segment.ChunkSize, new(segment.Buffer)) // The hash decides.
-	return merkle.RootOf(entries, first, longer.Holes) == longer.Chunks[chunk]
+	entries, unheld, _ := logstore.Hold(src, first, segment.ChunkSize) // The hash decides.
+	return unheld.RootOf(entries, first, longer.Holes) == longer.Chunks[chunk]
 }
 
 // adopt replaces the archive's contents with those of the proven seed in dir.

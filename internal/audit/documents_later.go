@@ -71,12 +71,14 @@ func (d *documentCheck) finish(ctx context.Context, log *provenlog.Log) error {
 func namedIn(ctx context.Context, log *provenlog.Log, span stitch.Span) (keys []document.Key, err error) {
 	read := log.NewWholeReader()
 	for first := span.First - span.First%stitch.ChunkSize; first < span.End; first += stitch.ChunkSize {
-		entries, err := read(ctx, first, min(stitch.ChunkSize, span.End-first))
+		err := read.Each(ctx, first, min(stitch.ChunkSize, span.End-first), func(first uint64, entries [][]byte) error {
+			for index := max(first, span.First); index < first+uint64(len(entries)); index++ {
+				keys = document.Needed(keys, index, entries[index-first])
+			}
+			return nil
+		})
 		if err != nil {
 			return nil, err
-		}
-		for index := max(first, span.First); index < first+uint64(len(entries)); index++ {
-			keys = document.Needed(keys, index, entries[index-first])
 		}
 	}
 	return keys, nil

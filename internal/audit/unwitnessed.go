@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/trust"
@@ -133,11 +134,22 @@ func (d *differ) dropWitnessedIfDiffering(n uint64, truth *stitch.Reader, read [
 
 // dropWitnessed takes off the list whatever the head has in a chunk.
 func (d *differ) dropWitnessed(n uint64, truth *stitch.Reader, _ []stitch.ReadFunc) {
-	witnessed := d.differing(truth.Chunk(n).Entries, nil)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for id := range witnessed {
-		delete(d.extra, id)
+	c := truth.Chunk(n)
+	defer d.tree.Alone(c)()
+	err := c.Unheld.Each(c.Entries, c.First, func(_ uint64, entries [][]byte) error {
+		witnessed := d.differing(entries, nil)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for id := range witnessed {
+			delete(d.extra, id)
+		}
+		return nil
+	})
+	if err != nil { // Any of them may be in what was not read, and must not be called unwitnessed.
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		clear(d.extra)
+		d.more = true
 	}
 }
 
@@ -187,8 +199,14 @@ func (d *differ) chunk(n uint64, truth *stitch.Reader, read []stitch.ReadFunc) {
 		end := min(d.ends[i], first+stitch.ChunkSize)
 		own, _ := read[i](from, int(end-from)) // the findings say if a source was unread
 		have := slices.Concat(want.Entries[:from-first], own)
+		for i := 0; want.Unheld != nil && i < len(have); i++ {
+			if leaf, unheld := want.Unheld.Leaf(first + uint64(i)); unheld && leaf == merkle.Leaf(have[i]) {
+				have[i] = nil
+			}
+		}
 		extra, moved := d.differing(have, want.Entries), d.differing(want.Entries, have)
 		d.mu.Lock()
+		d.forgotten = d.forgotten || want.Unheld != nil // moved has none of those
 		for id := range moved {
 			if _, here := extra[id]; here {
 				continue

@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -85,21 +84,27 @@ func checkSigner(key sig.PublicKey, named []sig.PublicKey, pool *registrars) err
 // checkSegment hashes the entries in the range of segment n, shows them to visit, and returns the
 // documents that they name.
 func checkSegment(c *archive.Copy, s logstore.Skeleton, n uint64, visit func(uint64, [][]byte)) (needed []document.Key, err error) {
-	var buf segment.Buffer
 	for first := n * segment.Size; first < min(s.Size(), (n+1)*segment.Size); first += segment.ChunkSize {
-		entries := s.Tail // which the root has proven
+		entries, unheld := s.Tail, s.Unheld // which the root has proven
 		if chunk := first / segment.ChunkSize; chunk < uint64(len(s.Chunks)) {
 			if hole, ok := s.Holes.Covering(first); ok && hole.Level >= segment.ChunkLevel {
 				continue
 			}
-			if entries, err = c.Log.Read(first, segment.ChunkSize, &buf); err != nil || merkle.RootOf(entries, first, s.Holes) != s.Chunks[chunk] {
+			entries, unheld, err = logstore.Hold(c.Log, first, segment.ChunkSize)
+			if err != nil || unheld.RootOf(entries, first, s.Holes) != s.Chunks[chunk] {
 				return nil, errors.Join(fmt.Errorf("%s: entries [%d, %d) are not those that the witnesses cosigned; run an audit",
 					c.Name, first, first+segment.ChunkSize), err)
 			}
 		}
-		visit(first, entries)
-		for i, e := range entries {
-			needed = document.Needed(needed, first+uint64(i), e)
+		err = unheld.Each(entries, first, func(first uint64, entries [][]byte) error {
+			visit(first, entries)
+			for i, e := range entries {
+				needed = document.Needed(needed, first+uint64(i), e)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return needed, nil

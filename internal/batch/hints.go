@@ -48,10 +48,12 @@ func (h *Hinter) Mend(hints []byte, entries [][]byte) []byte {
 	return h.AppendNonces(nil, nonces)
 }
 
-func (h *Hinter) pickNonces(entries [][]byte) {
-	h.nonces = h.nonces[:0]
+func (h *Hinter) pickNonces(entries [][]byte) { h.nonces = h.Nonces(h.nonces[:0], entries) }
+
+// Nonces adds to those of a chunk's earlier entries the nonces of these, for AppendNonces.
+func (h *Hinter) Nonces(nonces [][32]byte, entries [][]byte) [][32]byte {
 	for _, b := range entries {
-		if len(h.nonces) >= MostHinted {
+		if len(nonces) >= MostHinted {
 			break
 		}
 		if entry.TypeOf(b) != entry.TypeChange {
@@ -61,9 +63,10 @@ func (h *Hinter) pickNonces(entries [][]byte) {
 			continue
 		}
 		for i := range h.change.Signatures {
-			h.nonces = append(h.nonces, [32]byte(h.change.Signatures[i].Value[:32]))
+			nonces = append(nonces, [32]byte(h.change.Signatures[i].Value[:32]))
 		}
 	}
+	return nonces
 }
 
 // AppendNonces is Append for a caller that has already picked out the first half,

@@ -39,7 +39,7 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 	// The cut needs the chunk's earlier entries, and the comparison needs the rest of the tile.
 	chunkStart := size - size%segment.ChunkSize
 	tileEnd := min(log.Size(), size-size%segment.TileSize+segment.TileSize)
-	_, err := log.Read(chunkStart, int(tileEnd-chunkStart), new(segment.Buffer))
+	_, _, err := logstore.Hold(log, chunkStart, int(tileEnd-chunkStart))
 	if errors.Is(err, logstore.ErrUnavailable) && m.mayDropDamaged(chunkStart) {
 		m.config.Logger.Warn("rewinding further, to the start of a damaged chunk", "error", err)
 		return chunkStart, m.cut(chunkStart)

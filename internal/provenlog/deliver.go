@@ -20,15 +20,15 @@ import (
 
 // ProvenChunk returns the nth chunk, which an earlier reading found to lack only
 // what was given up. The entries last until the reader is used again.
-func (l *Log) ProvenChunk(reader *stitch.Reader, n uint64) ([][]byte, error) {
+func (l *Log) ProvenChunk(reader *stitch.Reader, n uint64) (stitch.Chunk, error) {
 	c := l.chunk(reader, n)
 	for _, h := range c.Holes {
 		if !l.wasGivenUp(h) {
-			return nil, fmt.Errorf("the audit read %s, but no source holds them now: restore the sources and run again", stitch.SpanOf(h))
+			return c, fmt.Errorf("the audit read %s, but no source holds them now: restore the sources and run again", stitch.SpanOf(h))
 		}
 	}
 	l.lost.Clear(c.Entries, c.First)
-	return c.Entries, nil
+	return c, nil
 }
 
 // repairsAtOnce bounds the segments that Deliver works on, at about 100 MB each.
@@ -68,11 +68,14 @@ func (l *Log) deliverSegment(ctx context.Context, n uint64, chunks []uint64, dir
 	defer w.Abort()
 	reader := l.Tree.NewReader()
 	for _, chunk := range chunks {
-		entries, err := l.ProvenChunk(reader, chunk)
+		c, err := l.ProvenChunk(reader, chunk)
 		if err = errors.Join(ctx.Err(), err); err != nil {
 			return err
 		}
-		if _, err := w.Add(chunk, entries, l.lost); err != nil {
+		done := l.Tree.Alone(c)
+		_, err = w.AddUnheld(chunk, c.Entries, c.Unheld, l.lost)
+		done()
+		if err != nil {
 			return err
 		}
 	}
@@ -90,7 +93,7 @@ func (l *Log) keptIn(n uint64) (held [segment.Chunks]bool, ok bool) {
 	if err != nil {
 		return held, false
 	}
-	buf := new(segment.Buffer)
+	buf := &segment.Buffer{Limit: hastyBytes}
 	for i, root := range roots {
 		if !held[i] {
 			continue

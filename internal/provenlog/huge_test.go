@@ -55,33 +55,48 @@ func liveHeap() int {
 	return int(stats.HeapAlloc)
 }
 
-// It is not parallel, since it measures the heap.
-func TestAHugeChunkIsHeldOnceHoweverManyCopiesAndReaders(t *testing.T) {
-	const count, size = 8200, 4096
-	entries := junk(0, count, size)
-	head := headOf(entries)
-	dirs := []string{logOf(t, junk(1, count, size), nil), logOf(t, junk(2, count, size), nil), logOf(t, entries, nil), logOf(t, entries, nil)}
-	before := liveHeap()
-	l := openAsHuge(t, 1<<20, nil, dirs...).Prove(head, nil)
-	var read [][][]byte
-	for range 3 {
-		got, err := l.NewWholeReader()(t.Context(), 0, count)
-		must(t, err)
-		read = append(read, got)
-	}
-	if held := liveHeap() - before; held > 2*count*size {
-		t.Errorf("a chunk of %d bytes takes %d", count*size, held)
-	}
-	for _, got := range read {
-		if !slices.EqualFunc(got, entries, slices.Equal) {
-			t.Error("the entries differ")
-		}
-	}
-	runtime.KeepAlive(l)
+// readEach returns a log's first entries, which lie in one chunk.
+func readEach(t *testing.T, l *Log, count int) (all [][]byte, err error) {
+	t.Helper()
+	err = l.NewWholeReader().Each(t.Context(), 0, uint64(count), func(_ uint64, entries [][]byte) error {
+		all = append(all, entries...)
+		return nil
+	})
+	return all, err
 }
 
 // It is not parallel, since it measures the heap.
-func TestKnownIssueAHugeChunkIsHeldWhole(t *testing.T) {
+func TestAHugeChunkIsNeverHeldWhole(t *testing.T) {
+	const size = 2048
+	for _, count := range []int{8 * stitch.RunSize, 16 * stitch.RunSize} {
+		entries := junk(0, count, size)
+		head := headOf(entries)
+		early, late := slices.Clone(entries), slices.Clone(entries)
+		early[5], late[count-5] = []byte("forged"), []byte("forged")
+		for name, dirs := range map[string][]string{
+			"whole":  {logOf(t, junk(1, count, size), nil), logOf(t, entries, nil)},
+			"pieced": {logOf(t, early, nil), logOf(t, late, nil)},
+		} {
+			l := openAsHuge(t, 1<<20, nil, dirs...).Prove(head, nil)
+			l.Tree.NewReader().Chunk(0) // The search keeps hashes, and no entries.
+			before, most, read := liveHeap(), 0, 0
+			must(t, l.NewWholeReader().Each(t.Context(), 0, uint64(count), func(first uint64, got [][]byte) error {
+				most = max(most, liveHeap()-before)
+				read += len(got)
+				if !slices.EqualFunc(got, entries[first:][:len(got)], slices.Equal) {
+					t.Errorf("%s: the entries from %d on differ", name, first)
+				}
+				return nil
+			}))
+			if read != count || most > 3*stitch.RunSize*size {
+				t.Errorf("%s: %d entries of %d took %d bytes at once", name, read, count, most)
+			}
+		}
+	}
+}
+
+// It is not parallel, since it measures the heap.
+func TestOneEntryOfAHugeChunkTakesLittleMemory(t *testing.T) {
 	const count, size = 8200, 4096
 	entries := junk(0, count, size)
 	head, dir := headOf(entries), logOf(t, entries, nil)
@@ -89,10 +104,14 @@ func TestKnownIssueAHugeChunkIsHeldWhole(t *testing.T) {
 	l := openAsHuge(t, 1<<20, nil, dir).Prove(head, nil)
 	first, err := l.NewWholeReader()(t.Context(), 0, 1)
 	must(t, err)
+	reader := l.Tree.NewReader()
+	if !slices.Equal(reader.Entry(count-1), entries[count-1]) {
+		t.Error("the last entry differs")
+	}
 	held := liveHeap() - before
-	runtime.KeepAlive([]any{l, first, entries})
+	runtime.KeepAlive([]any{l, first, entries, reader})
 	if held > count*size/2 {
-		t.Skipf("known issue: one entry of a chunk of %d bytes takes %d", count*size, held)
+		t.Errorf("one entry of a chunk of %d bytes takes %d", count*size, held)
 	}
 }
 
@@ -128,7 +147,9 @@ func TestHugeCopiesGiveWhatSmallOnesDo(t *testing.T) {
 			continue
 		}
 		want, got := small.Tree.NewReader().Chunk(0), huge.Tree.NewReader().Chunk(0)
-		if !slices.EqualFunc(got.Entries, want.Entries, slices.Equal) || !slices.Equal(got.Holes, want.Holes) || got.Source != want.Source {
+		filled, err := got.Unheld.Fill(got.Entries, 0)
+		must(t, err)
+		if !slices.EqualFunc(filled, want.Entries, slices.Equal) || !slices.Equal(got.Holes, want.Holes) || got.Source != want.Source {
 			t.Errorf("seed %d: source %d with holes %v, and not %d with %v", seed, got.Source, got.Holes, want.Source, want.Holes)
 		}
 	}
@@ -158,9 +179,24 @@ func TestAHugeCopyThatChangesAfterItWasHashedGivesNothingFalse(t *testing.T) {
 	for honest := range 4 {
 		copies := openAsHuge(t, 1, nil, dirs...)
 		copies.Opened[0].Log = fickle{copies.Opened[0].Log, &honest}
-		got, err := copies.Prove(headOf(entries), nil).NewWholeReader()(t.Context(), 0, uint64(len(entries)))
+		got, err := readEach(t, copies.Prove(headOf(entries), nil), len(entries))
 		if err != nil || !slices.EqualFunc(got, entries, slices.Equal) {
 			t.Errorf("the entries differ: %v", err)
 		}
+	}
+}
+
+func TestAHugeCopyThatChangesLeavesAnErrorAndNoHole(t *testing.T) {
+	t.Parallel()
+	entries, honest := junk(0, 5000, 600), 1<<20
+	copies := openAsHuge(t, 1, nil, logOf(t, entries, nil))
+	copies.Opened[0].Log = fickle{copies.Opened[0].Log, &honest}
+	l := copies.Prove(headOf(entries), nil)
+	read := l.NewReader()
+	_, err := read(t.Context(), 0, 5000)
+	must(t, err)
+	honest = 0
+	if got, err := read(t.Context(), stitch.RunSize, 5000-stitch.RunSize); err == nil {
+		t.Errorf("it gave %d entries and no error", len(got))
 	}
 }

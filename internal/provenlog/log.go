@@ -1,6 +1,7 @@
 package provenlog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -46,26 +47,40 @@ func NewLog(tree *stitch.Tree, lost merkle.Holes) *Log {
 // in the memory that the worker then parses, and is not read again.
 func (l *Log) NewReader() replay.Reader {
 	reader := l.Tree.NewReader()
-	return func(ctx context.Context, first, count uint64) ([][]byte, error) {
-		n := first / stitch.ChunkSize
-		reader.BeforePatience = func() { replay.AwaitTurn(ctx) }
-		var failed []int
-		for source, end := range l.ScanTo {
-			if l.Tree.ChunkSpan(n).End <= end && reader.Scan(source, n) == stitch.Different {
-				failed = append(failed, source)
+	var c stitch.Chunk
+	return func(ctx context.Context, first, count uint64) (entries [][]byte, err error) {
+		if first%stitch.ChunkSize == 0 {
+			if c, err = l.begin(ctx, reader, first/stitch.ChunkSize); err != nil {
+				return nil, err
 			}
 		}
-		c := l.chunk(reader, n)
-		if err := ctx.Err(); err != nil {
-			return nil, err // a search that was cut short must not pass for a hole
+		if c.Unheld != nil {
+			count = min(count, stitch.RunSize)
 		}
-		l.note(n, c, failed)
-		l.lost.Clear(c.Entries, c.First)
-		if c.Source < 0 && len(c.Holes) == 0 && l.isWhole(n) {
-			l.Repairs.keepEntries(n, c.Entries)
-		}
-		return c.Entries[:count], nil
+		entries, err = c.Unheld.Fill(c.Entries[first-c.First:][:count], first)
+		l.lost.Clear(entries, first)
+		return entries, cmp.Or(ctx.Err(), err)
 	}
+}
+
+// begin proves the nth chunk for a reader, and tallies it.
+func (l *Log) begin(ctx context.Context, reader *stitch.Reader, n uint64) (stitch.Chunk, error) {
+	reader.BeforePatience = func() { replay.AwaitTurn(ctx) }
+	var failed []int
+	for source, end := range l.ScanTo {
+		if l.Tree.ChunkSpan(n).End <= end && reader.Scan(source, n) == stitch.Different {
+			failed = append(failed, source)
+		}
+	}
+	c := l.chunk(reader, n)
+	if err := ctx.Err(); err != nil {
+		return c, err // a search that was cut short must not pass for a hole
+	}
+	l.note(n, c, failed)
+	if c.Source < 0 && len(c.Holes) == 0 && c.Unheld == nil && l.isWhole(n) {
+		l.Repairs.keepEntries(n, c.Entries)
+	}
+	return c, nil
 }
 
 // chunk reads the nth chunk from the sources. If they have lost some of it, the repairs may have it.
@@ -74,8 +89,8 @@ func (l *Log) chunk(reader *stitch.Reader, n uint64) stitch.Chunk {
 	if len(c.Holes) == 0 {
 		return c
 	}
-	if kept := l.kept(n, new(segment.Buffer)); kept != nil {
-		c.Entries, c.Holes = kept, nil
+	if kept := l.kept(n, &segment.Buffer{Limit: hastyBytes}); kept != nil {
+		c.Entries, c.Unheld, c.Holes = kept, nil, nil
 	}
 	return c
 }
@@ -129,7 +144,7 @@ func (l *Log) note(n uint64, c stitch.Chunk, failed []int) {
 	}
 	// A chunk with a hole goes into a seed too, since no copy need have just that hole.
 	isPieced := c.Source < 0 || len(c.Holes) > 0
-	if isPieced && (c.Entries == nil || slices.ContainsFunc(c.Entries, func(e []byte) bool { return e != nil })) {
+	if isPieced && (c.Entries == nil || c.Unheld != nil || slices.ContainsFunc(c.Entries, func(e []byte) bool { return e != nil })) {
 		l.repaired[n] = true
 	}
 	l.holes = append(l.holes, c.Holes...)

@@ -21,8 +21,8 @@ const (
 	stallTime = 10 * time.Second
 	// longestTile is the last of the doubling limits on one patient request.
 	longestTile = 16 * tiles.RequestTimeout
-	// hastyBytes is about twice the largest chunk of an import, and ten of changes.
-	hastyBytes = 128 << 20
+	// hastyBytes is how much of a chunk a hasty read takes.
+	hastyBytes = segment.MaxHeld
 )
 
 // A Source presents an archive to package stitch, as a stitch.Hasty.

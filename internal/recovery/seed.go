@@ -13,7 +13,6 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/state"
@@ -70,12 +69,14 @@ func seedLog(ctx context.Context, chain *trust.Chain, result *audit.Result, dir 
 	count, _ := slices.BinarySearch(result.Repaired, whole)
 	err := log.Deliver(ctx, result.Repaired[:count], archive.LogDir(dir))
 	if whole < tree.Chunks() && err == nil {
-		seed.Tail, err = log.ProvenChunk(tree.NewReader(), whole)
+		var last stitch.Chunk
+		last, err = log.ProvenChunk(tree.NewReader(), whole)
+		seed.Tail, seed.Unheld = last.Entries, last.Unheld
 	}
 	seed.Tail = slices.Concat(seed.Tail, certificate.Entries(chain.Current().Record))
 	for len(seed.Tail) >= stitch.ChunkSize { // the record filled the last chunk
 		n, entries := uint64(len(seed.Chunks)), seed.Tail[:stitch.ChunkSize]
-		seed.Chunks = append(seed.Chunks, merkle.RootOf(entries, n*stitch.ChunkSize, seed.Holes))
+		seed.Chunks = append(seed.Chunks, seed.Unheld.RootOf(entries, n*stitch.ChunkSize, seed.Holes))
 		seed.Repaired[n], seed.Tail = entries, seed.Tail[stitch.ChunkSize:]
 	}
 	return seed, err

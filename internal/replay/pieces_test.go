@@ -16,9 +16,16 @@ func InPieces(job Job, bytes int) Job {
 	job.Stored, job.pieceBytes = nil, bytes
 	job.NewReader = func() Reader {
 		read := newReader()
-		return func(ctx context.Context, first, count uint64) ([][]byte, error) {
-			AwaitTurn(ctx)
-			return read(ctx, first, count)
+		var chunk [][]byte
+		return func(ctx context.Context, first, count uint64) (_ [][]byte, err error) {
+			if first%ChunkSize == 0 {
+				AwaitTurn(ctx)
+				if chunk, err = read(ctx, first, count); err != nil {
+					return nil, err
+				}
+			}
+			const block = 150 // few enough that a small history has several
+			return chunk[first%ChunkSize:][:min(count, block)], nil
 		}
 	}
 	return job

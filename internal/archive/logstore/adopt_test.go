@@ -101,7 +101,7 @@ func TestCrashWhileSealingLosesNothing(t *testing.T) {
 	sealed, root := filled(t, entries), logtest.Root(entries)
 	for step := range 3 {
 		dir := clone(t, sealed)
-		must(t, writeTail(dir, 0, Skeleton{}.Root(), entries[:chunk]))
+		must(t, writeTail(dir, 0, Skeleton{}.Root(), Skeleton{Tail: entries[:chunk]}))
 		if step < 2 {
 			must(t, writeTree(dir, nil, nil))
 		}

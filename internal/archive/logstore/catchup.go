@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"meridian.example/cadastre/internal/archive/segment"
@@ -57,6 +58,7 @@ func (l *Log) CatchUpFrom(ctx context.Context, from Copies, goal Goal) error {
 	if err != nil {
 		return err
 	}
+	l.rereadFrom(ctx, from, s.Unheld)
 	upper := merkle.NewPyramid(segment.ChunkLevel, 0, s.Chunks, s.Holes)
 	whole := start - start%segment.ChunkSize
 	ours, err := l.Root(whole)
@@ -80,15 +82,16 @@ func (l *Log) CatchUpFrom(ctx context.Context, from Copies, goal Goal) error {
 			})
 		}
 		first := chunk * segment.ChunkSize
-		entries, err := l.fetchChunk(ctx, from, first, upper.Row(segment.ChunkLevel)[chunk], s.Holes)
+		c, err := l.fetchChunk(ctx, from, first, upper.Row(segment.ChunkLevel)[chunk], s.Holes)
 		if err != nil {
 			return err
 		}
-		if err := goal.write(func() error { return l.extend(first, entries, s.Holes) }); err != nil {
+		l.rereadFrom(ctx, from, c.unheld)
+		if err := l.extend(goal, first, c, s.Holes); err != nil {
 			return err
 		}
 	}
-	err = goal.write(func() error { return l.extend(s.tailStart(), s.Tail, s.Holes) })
+	err = l.extend(goal, s.tailStart(), fetched{s.Tail, s.Unheld}, s.Holes)
 	l.Sync()
 	return err
 }
@@ -114,14 +117,41 @@ func (l *Log) fetchSkeleton(ctx context.Context, from Copies, goal Goal) (Skelet
 	})
 }
 
-func (l *Log) fetchChunk(ctx context.Context, from Copies, first uint64, root merkle.Hash, holes merkle.Holes) ([][]byte, error) {
-	return fetchProven(ctx, l, from, segment.ChunkSize/segment.TileSize, func(src Source) ([][]byte, error) {
-		entries, err := src.Read(first, segment.ChunkSize, new(segment.Buffer))
-		if _, missing := firstMissing(entries, first, holes); missing || merkle.RootOf(entries, first, holes) != root {
-			return nil, errors.Join(fmt.Errorf("the source has no true copy of the chunk at %d", first), err)
+// fetched is proven entries from the start of a chunk.
+type fetched struct {
+	entries [][]byte
+	unheld  *segment.Unheld
+}
+
+func (l *Log) fetchChunk(ctx context.Context, from Copies, first uint64, root merkle.Hash, holes merkle.Holes) (fetched, error) {
+	return fetchProven(ctx, l, from, segment.ChunkSize/segment.TileSize, func(src Source) (fetched, error) {
+		entries, unheld, err := Hold(src, first, segment.ChunkSize)
+		if _, missing := firstLacking(entries, unheld, first, holes); missing || unheld.RootOf(entries, first, holes) != root {
+			return fetched{}, errors.Join(fmt.Errorf("the source has no true copy of the chunk at %d", first), err)
 		}
-		return entries, nil
+		return fetched{entries, unheld}, nil
 	})
+}
+
+// rereadFrom has u read from the log itself and all the copies. The peer that it was hashed from is closed by now.
+func (l *Log) rereadFrom(ctx context.Context, from Copies, u *segment.Unheld) {
+	if u == nil {
+		return
+	}
+	u.Copies = func(first uint64, count int) iter.Seq[[][]byte] {
+		return func(yield func([][]byte) bool) {
+			if size := l.Size(); first < size {
+				ours, _ := l.Local().Read(first, int(min(size-first, uint64(count))), new(segment.Buffer)) // The hashes decide.
+				if !yield(ours) {
+					return
+				}
+			}
+			ask(ctx, l, from, 1+count/segment.TileSize, func(src Source) [][]byte {
+				theirs, _ := src.Read(first, count, new(segment.Buffer)) // The hashes decide.
+				return theirs
+			})(yield)
+		}
+	}
 }
 
 // fetchProven returns the first part that fetch gets from a copy, or else why each copy failed.
@@ -158,26 +188,37 @@ type beyondHeld struct {
 
 func (b *beyondHeld) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
 	size := b.held.Size()
-	ours, err := b.held.Read(min(first, size), int(min(size-min(first, size), uint64(count))), new(segment.Buffer))
+	ours, err := b.held.Read(min(first, size), int(min(size-min(first, size), uint64(count))), &segment.Buffer{Limit: buf.Limit})
+	if errors.Is(err, segment.ErrLimit) {
+		return buf.Reset(count), err
+	}
 	if err != nil {
 		ours = nil
 	}
 	theirs, err := b.Source.Read(first+uint64(len(ours)), count-len(ours), buf)
 	b.usedHeld = b.usedHeld || len(ours) > 0
-	b.failed = b.failed || err != nil
+	b.failed = b.failed || err != nil && !errors.Is(err, segment.ErrLimit)
 	return slices.Concat(ours, theirs), err
 }
 
 // extend appends the part of a proven chunk that the log lacks.
-func (l *Log) extend(first uint64, entries [][]byte, holes merkle.Holes) error {
-	ours, err := merkle.EdgeOf(l, first, min(l.Size(), first+uint64(len(entries))))
-	if err != nil {
-		return err
-	}
-	if ours.Root() != merkle.RootOf(entries[:ours.Size()], first, holes) {
-		return fmt.Errorf("before entry %d: %w", l.Size(), ErrDiverged)
-	}
-	return l.AppendAround(entries[ours.Size():], holes)
+func (l *Log) extend(goal Goal, first uint64, c fetched, holes merkle.Holes) error {
+	return c.unheld.Each(c.entries, first, func(at uint64, entries [][]byte) error {
+		return goal.write(func() error {
+			size := l.Size()
+			if size < at {
+				return fmt.Errorf("the log was cut to %d entries while it caught up; try again", size)
+			}
+			ours, err := merkle.EdgeOf(l, first, min(size, first+uint64(len(c.entries))))
+			if err != nil {
+				return err
+			}
+			if ours.Root() != c.unheld.RootOf(c.entries[:ours.Size()], first, holes) {
+				return fmt.Errorf("before entry %d: %w", size, ErrDiverged)
+			}
+			return l.AppendAround(entries[min(size-at, uint64(len(entries))):], holes)
+		})
+	})
 }
 
 // AppendAround is Append for a run of entries that may meet holes. Where one

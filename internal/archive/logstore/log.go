@@ -236,7 +236,7 @@ func (l *Log) openEnd() (*tail, error) {
 	}
 	chunk := size / segment.ChunkSize
 	before := l.chunksRoot()
-	if err := writeTail(l.dir, chunk, before, nil); err != nil {
+	if err := writeTail(l.dir, chunk, before, Skeleton{}); err != nil {
 		return nil, err
 	}
 	t, err := openTail(l.dir, chunk, before, nil, l.opts.Logger)

@@ -160,7 +160,7 @@ func (v view) tileNodes(tile uint64) (*merkle.Pyramid, error) {
 
 // Read returns count entries, valid until buf is used again, each checked
 // against the tree. Those in holes are nil. So are those of which no true copy
-// is at hand, and then it also returns an error.
+// is at hand, or that take more than buf may, and then it also returns an error.
 func (v view) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
 	out := buf.Reset(count)
 	if size := v.Size(); first > size || uint64(count) > size-first {
@@ -178,8 +178,12 @@ func (v view) readChunk(first uint64, out [][]byte, buf *segment.Buffer) (borrow
 	if givenUp(v.Holes(), segment.ChunkLevel, first/segment.ChunkSize) {
 		return 0, nil
 	}
-	if v.l.readTail(first, out, buf) {
-		return v.prove(0, first, out)
+	inTail, err := v.l.readTail(first, out, buf)
+	if err != nil {
+		return 0, err
+	}
+	if inTail {
+		return v.prove(0, first, out, buf.Limit)
 	}
 	// A segment's entries can be checked only as whole tiles.
 	skip := int(first % segment.TileSize)
@@ -188,26 +192,30 @@ func (v view) readChunk(first uint64, out [][]byte, buf *segment.Buffer) (borrow
 		whole = make([][]byte, (skip+len(out)+segment.TileSize-1)/segment.TileSize*segment.TileSize)
 	}
 	_ = v.l.segments.Read(first-uint64(skip), whole, buf) // The hashes decide.
-	borrowed, err = v.prove(segment.TileLevel, first-uint64(skip), whole)
+	if buf.Full() {
+		clear(out)
+		return 0, segment.ErrLimit
+	}
+	borrowed, err = v.prove(segment.TileLevel, first-uint64(skip), whole, buf.Limit)
 	copy(out, whole[skip:])
 	return borrowed, err
 }
 
 // readTail fills out, unchecked, if those entries are in a tail.
-func (l *Log) readTail(first uint64, out [][]byte, buf *segment.Buffer) bool {
+func (l *Log) readTail(first uint64, out [][]byte, buf *segment.Buffer) (inTail bool, err error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	chunk := first / segment.ChunkSize
 	if chunk < l.sealed || first+uint64(len(out)) > l.size() {
-		return false
+		return false, nil
 	}
-	l.tails[chunk-l.sealed].read(first, out, buf)
-	return true
+	return true, l.tails[chunk-l.sealed].read(first, out, buf)
 }
 
 // prove checks entries against the nodes of one level, and replaces each
 // group that fails with a true one from another copy, or else with nils.
-func (v view) prove(level int, first uint64, entries [][]byte) (borrowed int, err error) {
+// Each copy is read under the limit, as a Buffer has it.
+func (v view) prove(level int, first uint64, entries [][]byte, limit int) (borrowed int, err error) {
 	width := 1 << level
 	holes := v.Holes().Within(first, first+uint64(len(entries)))
 	defer holes.Clear(entries, first)
@@ -238,12 +246,17 @@ func (v view) prove(level int, first uint64, entries [][]byte) (borrowed int, er
 	}
 	v.l.report(first / segment.ChunkSize)
 	from, count := bad[0], (bad[len(bad)-1]+1-bad[0])*width
-	for theirs := range askCopies(v, 1+count/segment.TileSize, func(src Source) [][]byte {
-		theirs, _ := src.Read(first+uint64(from*width), count, new(segment.Buffer)) // they are checked
-		return theirs
+	cause := ErrUnavailable
+	for theirs := range askCopies(v, 1+count/segment.TileSize, func(src Source) borrowing {
+		buf := &segment.Buffer{Limit: limit}
+		entries, err := src.Read(first+uint64(from*width), count, buf) // they are checked
+		return borrowing{entries, buf.Full() || limit > 0 && errors.Is(err, segment.ErrLimit)}
 	}) {
+		if theirs.tooLarge {
+			cause = segment.ErrLimit
+		}
 		bad = slices.DeleteFunc(bad, func(i int) bool {
-			group := theirs[(i-from)*width:][:width]
+			group := theirs.entries[(i-from)*width:][:width]
 			if !good(group, i) {
 				return false
 			}
@@ -254,7 +267,13 @@ func (v view) prove(level int, first uint64, entries [][]byte) (borrowed int, er
 			return borrowed, nil
 		}
 	}
-	return borrowed, fmt.Errorf("entry %d: %w", first+uint64(bad[0]*width), ErrUnavailable)
+	return borrowed, fmt.Errorf("entry %d: %w", first+uint64(bad[0]*width), cause)
+}
+
+// A borrowing is what another copy gave.
+type borrowing struct {
+	entries  [][]byte
+	tooLarge bool
 }
 
 // Entry returns one entry.

@@ -21,7 +21,7 @@ func (l *Log) StoredHash(chunk uint64) (merkle.Hash, bool) {
 }
 
 // chunkBuffers keeps a serving node from making garbage for each segment.
-var chunkBuffers = sync.Pool{New: func() any { return &segment.Buffer{Limit: maxOverlapped} }}
+var chunkBuffers = sync.Pool{New: func() any { return &segment.Buffer{Limit: maxHeld} }}
 
 // refill writes segment n anew with chunks [first, end) from any copies, and shows
 // them to visit. It copies them as they are stored where it can, and proves each on

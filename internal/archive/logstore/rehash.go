@@ -47,12 +47,18 @@ func (l *Log) rehash(top merkle.Subtree) []merkle.Hash {
 	}
 	var buf segment.Buffer
 	for _, d := range dirs {
-		if entries := buf.Reset(segment.ChunkSize); d.Read(top.First(), entries, &buf) == nil {
-			tiles := segment.HashTiles(entries, top.First(), holes)
-			if merkle.NewPyramid(segment.TileLevel, top.First()/segment.TileSize, tiles, holes).Row(top.Level)[0] == top.Hash {
-				r.results[top] = tiles
+		var tiles []merkle.Hash
+		for first := top.First(); first < top.End(); first += segment.BlockSize {
+			entries := buf.Reset(segment.BlockSize)
+			if d.Read(first, entries, &buf) != nil {
 				break
 			}
+			tiles = append(tiles, segment.HashTiles(entries, first, holes)...)
+		}
+		root, err := merkle.NewPyramid(segment.TileLevel, top.First()/segment.TileSize, tiles, holes).Hash(top.Level, top.N)
+		if err == nil && root == top.Hash {
+			r.results[top] = tiles
+			break
 		}
 	}
 	return r.results[top]

@@ -113,10 +113,18 @@ func (l *Log) checkSealed(ctx context.Context, n, first, end uint64, visit func(
 		if l.intact(disk, chunk, &buf, func(first uint64, entries [][]byte) { visit(first, entries); at += segment.BlockSize }) {
 			continue
 		}
-		rest := buf.Reset(int((chunk+1)*segment.ChunkSize - at))
-		borrowed, err := l.readChunk(at, rest, &buf)
-		visit(at, rest)
-		fault = cmp.Or(fault, err)
+		borrowed := 0
+		rest, unheld, err := segment.Hold(func(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
+			entries := buf.Reset(count)
+			more, err := l.readChunk(first, entries, buf)
+			borrowed += more
+			return entries, err
+		}, at, int((chunk+1)*segment.ChunkSize-at), maxHeld)
+		gone := unheld.Each(rest, at, func(first uint64, entries [][]byte) error {
+			visit(first, entries)
+			return ctx.Err()
+		})
+		fault = cmp.Or(fault, err, gone)
 		if borrowed > 0 || err == nil {
 			if err := rewrite(); err != nil {
 				return err
@@ -178,10 +186,6 @@ func (w withBorrowed) Read(first uint64, count int, buf *segment.Buffer) ([][]by
 	return entries, err
 }
 
-// maxOverlapped is the most bytes of a chunk that is held in memory beside
-// the next. One of a flood can take 4 GiB.
-const maxOverlapped = 128 << 20
-
 // rewrite replaces segment n with the best that all copies offer. It takes its lock
 // only once they have answered, since sealing and every cut of the log need that too.
 func (l *Log) rewrite(ctx context.Context, n uint64) error {
@@ -222,55 +226,53 @@ func (l *Log) stillHas(first uint64, roots []merkle.Hash, holes merkle.Holes) bo
 func (l *Log) addBest(ctx context.Context, w *segment.Writer, first, end uint64) error {
 	// Each chunk is fetched while the one before is encoded.
 	var adding errgroup.Group
-	next, spare := new(segment.Buffer), new(segment.Buffer)
 	for chunk := first; chunk < end && ctx.Err() == nil; chunk++ {
 		if givenUp(l.Holes(), segment.ChunkLevel, chunk) {
 			continue
 		}
-		buf := next
-		entries, incomplete := l.Read(chunk*segment.ChunkSize, segment.ChunkSize, buf)
+		proven, unheld, incomplete := Hold(l, chunk*segment.ChunkSize, segment.ChunkSize)
 		if err := adding.Wait(); err != nil {
 			return err
 		}
-		size := 0
-		for _, e := range entries {
-			size += len(e)
+		if _, err := l.segments.Tiles(chunk); errors.Is(err, segment.ErrAbsent) && incomplete != nil && !hasAny(proven, unheld) {
+			continue
 		}
 		adding.Go(func() error {
-			if incomplete != nil {
-				return l.salvage(w, chunk, entries, buf)
+			tiles, err := l.tiles(chunk)
+			if err != nil && incomplete == nil {
+				return err
 			}
-			return l.addChunk(w, chunk, entries)
-		})
-		if size <= maxOverlapped {
-			next, spare = spare, next
-		} else if err := adding.Wait(); err != nil {
+			var buf segment.Buffer
+			_, err = w.AddBlocks(chunk, tiles, l.Holes(), func(first uint64) ([][]byte, error) {
+				entries, err := unheld.Fill(proven[first%segment.ChunkSize:][:segment.BlockSize], first)
+				if err != nil || incomplete == nil {
+					return entries, err
+				}
+				return l.salvage(first, entries, &buf)
+			})
 			return err
-		}
+		})
 	}
 	return cmp.Or(adding.Wait(), ctx.Err())
 }
 
-// salvage adds a chunk that cannot be made whole yet. It keeps the unproven
+// hasAny reports whether any entry is there, held or not.
+func hasAny(entries [][]byte, u *segment.Unheld) bool {
+	return slices.ContainsFunc(entries, func(e []byte) bool { return e != nil }) ||
+		u != nil && slices.ContainsFunc(u.Leaves, func(h merkle.Hash) bool { return h != merkle.Hash{} })
+}
+
+// salvage returns a block of a chunk that cannot be made whole yet. It keeps the unproven
 // entries too: one bad neighbor is enough to fail a tile of good ones.
-func (l *Log) salvage(w *segment.Writer, chunk uint64, proven [][]byte, buf *segment.Buffer) error {
-	entries := make([][]byte, segment.ChunkSize)
-	err := l.segments.Read(chunk*segment.ChunkSize, entries, buf)
-	if segment.Unread(err) {
-		return fmt.Errorf("the segment is not replaced, since it may hold entries that no copy at hand does: %w", err)
+func (l *Log) salvage(first uint64, proven [][]byte, buf *segment.Buffer) ([][]byte, error) {
+	entries := buf.Reset(len(proven))
+	if err := l.segments.Read(first, entries, buf); segment.Unread(err) {
+		return nil, fmt.Errorf("the segment is not replaced, since it may hold entries that no copy at hand does: %w", err)
 	}
-	absent := errors.Is(err, segment.ErrAbsent)
 	for i, e := range proven {
 		if e != nil {
-			entries[i], absent = e, false
+			entries[i] = e
 		}
 	}
-	if absent {
-		return nil
-	}
-	if _, err := l.tiles(chunk); err == nil {
-		return l.addChunk(w, chunk, entries)
-	}
-	_, err = w.Add(chunk, entries, l.Holes())
-	return err
+	return entries, nil
 }

@@ -83,14 +83,20 @@ func (l *Log) sealChunks(first, end uint64) error {
 	var buf segment.Buffer
 	var hinter batch.Hinter
 	for chunk := first; chunk < end; chunk++ {
-		entries, err := l.Read(chunk*segment.ChunkSize, segment.ChunkSize, &buf)
+		tiles, err := l.tiles(chunk)
 		if err != nil {
 			return err
 		}
-		if err := l.addChunk(w, chunk, entries); err != nil {
+		var nonces [][32]byte
+		_, err = w.AddBlocks(chunk, tiles, l.Holes(), func(first uint64) ([][]byte, error) {
+			entries, err := l.Read(first, segment.BlockSize, &buf)
+			nonces = hinter.Nonces(nonces, entries)
+			return entries, err
+		})
+		if err != nil {
 			return err
 		}
-		w.AddHints(chunk, hinter.Append(nil, entries))
+		w.AddHints(chunk, hinter.AppendNonces(nil, nonces))
 	}
 	if err := w.Commit(); err != nil {
 		return err

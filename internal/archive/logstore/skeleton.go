@@ -3,7 +3,6 @@ package logstore
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
@@ -16,8 +15,10 @@ type Skeleton struct {
 	// Chunks holds the hash of each whole chunk. Any value will do inside a hole.
 	Chunks []merkle.Hash
 	// Tail holds the entries after those chunks, nil in holes.
-	Tail  [][]byte
-	Holes merkle.Holes
+	Tail [][]byte
+	// Unheld goes with a Tail that is too large for memory. Its copies must last until Write.
+	Unheld *segment.Unheld
+	Holes  merkle.Holes
 }
 
 // SkeletonOf returns what src claims as the skeleton of its first size
@@ -31,7 +32,7 @@ func SkeletonOf(src Source, size uint64, holes merkle.Holes) (Skeleton, error) {
 	if s.Chunks, err = src.Hashes(segment.ChunkLevel, 0, int(size/segment.ChunkSize)); err != nil {
 		return s, err
 	}
-	s.Tail, err = src.Read(size-size%segment.ChunkSize, int(size%segment.ChunkSize), new(segment.Buffer))
+	s.Tail, s.Unheld, err = Hold(src, size-size%segment.ChunkSize, int(size%segment.ChunkSize))
 	if invalid := s.check(); invalid != nil {
 		return s, errors.Join(invalid, err)
 	}
@@ -47,7 +48,7 @@ func (s Skeleton) check() error {
 	if len(s.Tail) > segment.ChunkSize || s.Size() > MaxSize || !s.Holes.Valid(s.Size()) {
 		return fmt.Errorf("%d chunks, %d more entries and %d holes do not make a log", len(s.Chunks), len(s.Tail), len(s.Holes))
 	}
-	if index, ok := firstMissing(s.Tail, s.tailStart(), s.Holes); ok {
+	if index, ok := firstLacking(s.Tail, s.Unheld, s.tailStart(), s.Holes); ok {
 		return fmt.Errorf("entry %d is missing from the tail", index)
 	}
 	return checkLengths(s.Tail, s.tailStart())
@@ -62,7 +63,7 @@ func (s Skeleton) edge() merkle.Edge {
 // Root returns the tree hash.
 func (s Skeleton) Root() merkle.Hash {
 	e := s.edge()
-	tail := merkle.NewPyramid(0, s.tailStart(), leaves(s.Tail), s.Holes)
+	tail := merkle.NewPyramid(0, s.tailStart(), s.Unheld.LeavesOf(s.Tail, s.tailStart()), s.Holes)
 	for level := segment.ChunkLevel; level >= 0; level-- {
 		if row := tail.Row(level); len(row)%2 == 1 {
 			e.AppendSubtree(level, row[len(row)-1])
@@ -87,9 +88,7 @@ func (s Skeleton) Write(dir string) error {
 		return err
 	}
 	before := s.edge()
-	entries := slices.Clone(s.Tail)
-	s.Holes.Clear(entries, s.tailStart())
-	if err := writeTail(dir, chunk, before.Root(), entries); err != nil {
+	if err := writeTail(dir, chunk, before.Root(), s); err != nil {
 		return err
 	}
 	if err := writeTree(dir, s.Chunks, s.Holes); err != nil {

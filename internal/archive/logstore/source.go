@@ -66,10 +66,26 @@ func eachChunk(first uint64, out [][]byte, read func(first uint64, out [][]byte)
 	return fault
 }
 
+// maxHeld is segment.MaxHeld, but in tests.
+var maxHeld = segment.MaxHeld
+
+// Hold reads count entries from the start of a chunk, as [segment.Hold] does.
+func Hold(src Source, first uint64, count int) ([][]byte, *segment.Unheld, error) {
+	return segment.Hold(src.Read, first, count, maxHeld)
+}
+
 // firstMissing returns the index of the first nil entry outside the holes.
 func firstMissing(entries [][]byte, first uint64, holes merkle.Holes) (uint64, bool) {
+	return firstLacking(entries, nil, first, holes)
+}
+
+// firstLacking is firstMissing for entries that go with an Unheld.
+func firstLacking(entries [][]byte, u *segment.Unheld, first uint64, holes merkle.Holes) (uint64, bool) {
 	for i, e := range entries {
-		if e == nil {
+		if e != nil {
+			continue
+		}
+		if _, unheld := u.Leaf(first + uint64(i)); !unheld {
 			if _, lost := holes.Covering(first + uint64(i)); !lost {
 				return first + uint64(i), true
 			}

@@ -95,14 +95,19 @@ func (t *tail) load(before merkle.Hash, holes merkle.Holes, logger *slog.Logger)
 // damagedSuffix marks a file that is kept only so that a person can salvage it.
 const damagedSuffix = ".damaged"
 
-// read fills out with the entries from index first on, unchecked.
-func (t *tail) read(first uint64, out [][]byte, buf *segment.Buffer) {
+// read fills out with the entries from index first on, unchecked, unless they take more than buf may.
+func (t *tail) read(first uint64, out [][]byte, buf *segment.Buffer) error {
 	ends := t.ends[first-t.first:][:len(out)+1]
-	data := buf.Alloc(int(ends[len(out)] - ends[0]))
+	length := int(ends[len(out)] - ends[0])
+	if buf.Limit > 0 && length > buf.Limit {
+		return segment.ErrLimit
+	}
+	data := buf.Alloc(length)
 	_, _ = t.file.ReadAt(data, ends[0]) // What cannot be read fails the caller's check.
 	for i := range out {
 		if from, to := ends[i]-ends[0], ends[i+1]-ends[0]; to > from {
 			out[i] = data[from+frameLen : to : to]
 		}
 	}
+	return nil
 }

@@ -72,17 +72,22 @@ func appendFrame(b []byte, index uint64, entry []byte) []byte {
 
 func headSum(chunk uint64, head []byte) uint32 { return crc32.Update(uint32(chunk), castagnoli, head) }
 
-func writeTail(dir string, chunk uint64, before merkle.Hash, entries [][]byte) error {
+// writeTail writes the tail of s as that of a chunk.
+func writeTail(dir string, chunk uint64, before merkle.Hash, s Skeleton) error {
 	return durable.Stream(filepath.Join(dir, tailName(chunk)), 0o644, func(w io.Writer) error {
 		b := append([]byte(tailMagic), before[:]...)
-		_, err := w.Write(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)))
-		for i := 0; i < len(entries) && err == nil; i++ {
-			if entries[i] != nil {
-				b = appendFrame(b[:0], chunk*segment.ChunkSize+uint64(i), entries[i])
-				_, err = w.Write(b)
-			}
+		if _, err := w.Write(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))); err != nil {
+			return err
 		}
-		return err
+		return s.Unheld.Each(s.Tail, chunk*segment.ChunkSize, func(first uint64, entries [][]byte) (err error) {
+			for i := 0; i < len(entries) && err == nil; i++ {
+				if index := first + uint64(i); entries[i] != nil && !givenUp(s.Holes, 0, index) {
+					b = appendFrame(b[:0], index, entries[i])
+					_, err = w.Write(b)
+				}
+			}
+			return err
+		})
 	})
 }
 

@@ -86,41 +86,107 @@ func HashTiles(entries [][]byte, first uint64, holes merkle.Holes) []merkle.Hash
 // Add stores one whole chunk, numbered from the start of the log, and returns
 // its hash. A nil entry is absent, as those in holes are.
 func (w *Writer) Add(chunk uint64, entries [][]byte, holes merkle.Holes) (merkle.Hash, error) {
-	return w.AddHashed(chunk, entries, HashTiles(entries, chunk*ChunkSize, holes), holes)
+	return w.AddUnheld(chunk, entries, nil, holes)
+}
+
+// AddUnheld is Add for entries that go with an Unheld.
+func (w *Writer) AddUnheld(chunk uint64, entries [][]byte, u *Unheld, holes merkle.Holes) (merkle.Hash, error) {
+	return w.addEntries(chunk, entries, u, nil, holes)
 }
 
 // AddHashed is Add for a caller that has the hashes of the chunk's tiles.
 func (w *Writer) AddHashed(chunk uint64, entries [][]byte, tiles []merkle.Hash, holes merkle.Holes) (merkle.Hash, error) {
-	if chunk/Chunks != w.n || len(entries) != ChunkSize || len(tiles) != ChunkSize/TileSize || w.slots[chunk%Chunks].offset != 0 {
-		return merkle.Hash{}, fmt.Errorf("chunk %d with %d entries is not a new, whole chunk of segment %d", chunk, len(entries), w.n)
+	return w.addEntries(chunk, entries, nil, tiles, holes)
+}
+
+func (w *Writer) addEntries(chunk uint64, entries [][]byte, u *Unheld, tiles []merkle.Hash, holes merkle.Holes) (merkle.Hash, error) {
+	if len(entries) != ChunkSize {
+		return merkle.Hash{}, fmt.Errorf("chunk %d has %d entries, and is not whole", chunk, len(entries))
 	}
-	for i, e := range entries {
-		if len(e) > MaxEntry {
-			return merkle.Hash{}, fmt.Errorf("entry %d has %d bytes; the limit is %d", chunk*ChunkSize+uint64(i), len(e), MaxEntry)
+	return w.AddBlocks(chunk, tiles, holes, func(first uint64) ([][]byte, error) {
+		block, err := u.Fill(entries[first%ChunkSize:][:BlockSize], first)
+		if err == nil && u != nil {
+			block = slices.Clone(block)
+			holes.Clear(block, first)
 		}
+		return block, err
+	})
+}
+
+// maxUnwritten is about how many bytes of a chunk's blocks a Writer keeps in memory.
+const maxUnwritten = 16 << 20
+
+// AddBlocks is Add for a chunk that need not be in memory. It calls read for the BlockSize entries of each
+// block in turn. If tiles is nil, it hashes those entries. After an error, only Abort may follow.
+func (w *Writer) AddBlocks(chunk uint64, tiles []merkle.Hash, holes merkle.Holes, read func(first uint64) ([][]byte, error)) (merkle.Hash, error) {
+	if chunk/Chunks != w.n || tiles != nil && len(tiles) != ChunkSize/TileSize || w.Holds(chunk) {
+		return merkle.Hash{}, fmt.Errorf("chunk %d is not a new, whole chunk of segment %d", chunk, w.n)
 	}
 	s := slot{offset: w.offset, firstWord: uint32(w.enc.words.count())}
-	table := make([]byte, 8, tableLen)
+	table, hashed, written := make([]byte, 8, tableLen), tiles != nil, uint64(0)
 	w.blocks = w.blocks[:0]
-	for at := 0; at < ChunkSize; at += BlockSize {
-		w.blocks = w.enc.encode(w.blocks, entries[at:at+BlockSize])
-		table = binary.BigEndian.AppendUint64(table, uint64(len(w.blocks)))
+	for first := chunk * ChunkSize; first < (chunk+1)*ChunkSize; first += BlockSize {
+		// The chunk's words come before its blocks, and are not all known yet. So these are moved later.
+		if len(w.blocks) > maxUnwritten {
+			if _, err := w.file.WriteAt(w.blocks, int64(s.offset+written)); err != nil {
+				return merkle.Hash{}, err
+			}
+			written += uint64(len(w.blocks))
+			w.blocks = w.blocks[:0]
+		}
+		entries, err := read(first)
+		if err != nil {
+			return merkle.Hash{}, err
+		}
+		for i, e := range entries {
+			if len(e) > MaxEntry {
+				return merkle.Hash{}, fmt.Errorf("entry %d has %d bytes; the limit is %d", first+uint64(i), len(e), MaxEntry)
+			}
+		}
+		if !hashed {
+			tiles = append(tiles, HashTiles(entries, first, holes)...)
+		}
+		w.blocks = w.enc.encode(w.blocks, entries)
+		table = binary.BigEndian.AppendUint64(table, written+uint64(len(w.blocks)))
 	}
 	s.wordCount = uint32(w.enc.words.count()) - s.firstWord
 	pyramid := merkle.NewPyramid(TileLevel, chunk*ChunkSize/TileSize, tiles, holes)
 	s.root = pyramid.Row(ChunkLevel)[0]
-	hashes := appendTiles(nil, pyramid.Row(TileLevel))
-	return s.root, w.write(chunk, s, hashes, table, w.blocks)
+	if err := w.moveUp(s.offset, s.blocks(), written); err != nil {
+		return merkle.Hash{}, err
+	}
+	if _, err := w.file.WriteAt(w.blocks, int64(s.blocks()+written)); err != nil {
+		return merkle.Hash{}, err
+	}
+	return s.root, w.write(chunk, s, written+uint64(len(w.blocks)), appendTiles(nil, pyramid.Row(TileLevel)), table)
+}
+
+// moveUp moves length bytes of the file to a higher offset, the last first since the two may overlap.
+func (w *Writer) moveUp(from, to, length uint64) error {
+	buf := make([]byte, min(length, 1<<20))
+	for length > 0 {
+		piece := buf[:min(length, uint64(len(buf)))]
+		length -= uint64(len(piece))
+		if _, err := w.file.ReadAt(piece, int64(from+length)); err != nil {
+			return err
+		}
+		if _, err := w.file.WriteAt(piece, int64(to+length)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // write appends a chunk's new words and its other parts, and then fills its slot.
-func (w *Writer) write(chunk uint64, s slot, parts ...[]byte) error {
+// The chunk ends in so many further bytes, which are written already.
+func (w *Writer) write(chunk uint64, s slot, further uint64, parts ...[]byte) error {
 	for _, part := range slices.Insert(parts, 0, w.enc.words.from(int(s.firstWord))) {
 		if _, err := w.file.WriteAt(part, int64(s.offset+s.length)); err != nil {
 			return err
 		}
 		s.length += uint64(len(part))
 	}
+	s.length += further
 	w.slots[chunk%Chunks], w.offset = s, w.offset+s.length
 	return nil
 }
@@ -151,7 +217,7 @@ func (w *Writer) AddPacked(chunk uint64, root merkle.Hash, p *Packed) error {
 	s := slot{offset: w.offset, firstWord: uint32(w.enc.words.count()), root: root}
 	w.enc.words.load(p.Words[shared:])
 	s.wordCount = uint32(w.enc.words.count()) - s.firstWord
-	return w.write(chunk, s, p.Tiles, blocks)
+	return w.write(chunk, s, 0, p.Tiles, blocks)
 }
 
 // AddHints keeps the hints of a chunk that has been added, for Commit to store.

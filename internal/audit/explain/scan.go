@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -93,6 +94,7 @@ func (s *search[T]) run(ctx context.Context, c Case, log Log) error {
 		}
 		return nil
 	})
+	var turn sync.Mutex
 	for range cores {
 		group.Go(func() (err error) {
 			var walker *segment.Walker
@@ -103,7 +105,7 @@ func (s *search[T]) run(ctx context.Context, c Case, log Log) error {
 				}
 				list, found := s.fromStored(ctx, log.Stored, walker, j.chunk)
 				if !found {
-					list, err = s.fromReader(ctx, c, read, j.chunk)
+					list, err = s.fromReader(ctx, c, read, &turn, j.chunk)
 				}
 				if err != nil {
 					return err
@@ -148,20 +150,28 @@ func (s *search[T]) fromStored(ctx context.Context, stored stage.Stored, walker 
 	return list, found
 }
 
-func (s *search[T]) fromReader(ctx context.Context, c Case, read replay.Reader, chunk uint64) (list []T, err error) {
+func (s *search[T]) fromReader(ctx context.Context, c Case, read replay.Reader, turn *sync.Mutex, chunk uint64) (list []T, err error) {
 	first := chunk * replay.ChunkSize
-	entries, err := read(ctx, first, min(replay.ChunkSize, c.Head.Size-first))
-	if err != nil {
-		return nil, err
-	}
-	for index := max(first, s.span.First); index < min(first+uint64(len(entries)), s.span.End); index++ {
-		b := entries[index-first]
-		if b == nil && !c.isLost(index) {
-			return nil, fmt.Errorf("the audit's sources no longer hold entry %d, so the answer would be incomplete: name a copy with --source", index)
+	// Huge chunks take turns, or every core would hold a block of one.
+	huge := false
+	ctx = stage.WithTurn(ctx, sync.OnceFunc(func() {
+		turn.Lock()
+		huge = true
+	}))
+	err = read.Each(ctx, first, min(replay.ChunkSize, c.Head.Size-first), func(first uint64, entries [][]byte) error {
+		for index := max(first, s.span.First); index < min(first+uint64(len(entries)), s.span.End); index++ {
+			b := entries[index-first]
+			if b == nil && !c.isLost(index) {
+				return fmt.Errorf("the audit's sources no longer hold entry %d, so the answer would be incomplete: name a copy with --source", index)
+			}
+			list = s.pick(list, index, b)
 		}
-		list = s.pick(list, index, b)
+		return nil
+	})
+	if huge {
+		turn.Unlock()
 	}
-	return list, nil
+	return list, err
 }
 
 // isLost reports whether the audit itself had to go without the entry at index.

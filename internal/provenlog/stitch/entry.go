@@ -29,7 +29,17 @@ func (r *Reader) around(index uint64) (Span, [][]byte) {
 			return tile, entries
 		}
 	}
-	return chunk, r.Chunk(index / ChunkSize).Entries
+	c := r.Chunk(index / ChunkSize)
+	if c.Unheld == nil {
+		return chunk, c.Entries
+	}
+	defer r.tree.Alone(c)()
+	tile.End = min(tile.End, c.End)
+	entries, err := c.Unheld.Fill(c.Entries[tile.First-c.First:tile.End-c.First], tile.First)
+	if err != nil {
+		return tile, make([][]byte, tile.Len())
+	}
+	return tile, copyEntries(entries)
 }
 
 func tileOf(index uint64) Span {

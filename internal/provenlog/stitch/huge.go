@@ -2,18 +2,19 @@ package stitch
 
 import (
 	"bytes"
-	"runtime"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/merkle"
 )
 
 // An intruder can make a chunk 4 GiB, and every copy of it different. So a source gives
 // only the hashes of such entries, and all searching is done on those. The entries that
-// are proven are then read again, into one chunk that all of a pool's readers share.
+// are proven are then read again, a block at a time, whenever they are needed.
 
 // A leafHasher is a Source that need not hold a chunk in order to hash it.
 type leafHasher interface {
@@ -31,7 +32,7 @@ func readOrHash(src Source, first uint64, n int) (entries [][]byte, leaves []Has
 }
 
 // RunSize is how many entries of a huge chunk are read at once.
-const RunSize = 2048
+const RunSize = segment.BlockSize
 
 // A loader gives the entries of copies, huge or not. It is quickest if asked in order.
 type loader map[*chunkCopy]*run
@@ -64,24 +65,56 @@ func (l loader) entry(c *chunkCopy, place int) []byte {
 	return bytes.Clone(r.entries[at])
 }
 
-// copyTo fills out with the copy's entries from a place on. If its source no longer
-// has them all, it leaves out empty and reports false.
-func (l loader) copyTo(out [][]byte, c *chunkCopy, from int) bool {
-	for i := range out {
-		if c.leaf(from+i) == (Hash{}) {
-			continue
-		}
-		if out[i] = l.entry(c, from+i); out[i] == nil {
-			clear(out[:i])
-			return false
+// take gives c the entries of s that a copy has. Of a huge copy it takes only the hashes.
+func (c *Chunk) take(from *chunkCopy, s Span) {
+	for place := int(s.First - c.First); place < int(s.End-c.First); place++ {
+		switch h := from.leaf(place); {
+		case h == Hash{}:
+		case from.source == nil:
+			c.Entries[place] = from.entries[place]
+		default:
+			if c.Unheld == nil {
+				c.Unheld = &segment.Unheld{First: c.First, Leaves: make([]Hash, c.Len())}
+			}
+			c.Unheld.Leaves[place] = h
 		}
 	}
-	return true
 }
 
-// hugeChunks keeps the huge chunk that was loaded last.
+// copiesFor returns an Unheld's Copies. It asks the source at first, unless that is -1, before the
+// others, and then asks them all with more patience for as long as that may help.
+func (p *Pool) copiesFor(first int) func(uint64, int) iter.Seq[[][]byte] {
+	return func(at uint64, count int) iter.Seq[[][]byte] {
+		return func(yield func([][]byte) bool) {
+			for pool := p; pool != nil; pool = pool.patient() {
+				for i := range pool.sources {
+					src := pool.sources[(max(first, 0)+i)%len(pool.sources)]
+					if src.Size() <= at {
+						continue
+					}
+					entries, _ := src.NewReader()(at, int(min(uint64(count), src.Size()-at))) // The source notes a failure.
+					if !yield(entries) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// Alone waits, if c is huge, until no other caller is at work on such a chunk, since
+// each holds several times the size of a block. Call done when that work ends.
+func (t *Tree) Alone(c Chunk) (done func()) {
+	if c.Unheld == nil {
+		return func() {}
+	}
+	t.pool.huge.working.Lock()
+	return t.pool.huge.working.Unlock
+}
+
+// hugeChunks keeps the hashes of the huge chunk that was proven last.
 type hugeChunks struct {
-	loading sync.Mutex
+	working sync.Mutex
 	frugal  sync.Once
 	last    atomic.Pointer[provenChunk]
 }
@@ -99,21 +132,18 @@ func (h *hugeChunks) get(s Span, want Hash) (Chunk, bool) {
 	return last.with(slices.Clone(last.Entries)), true
 }
 
-// load returns the chunk with this hash, from fill unless it is the one that is kept.
-func (h *hugeChunks) load(s Span, want Hash, fill func() (Chunk, bool)) (Chunk, bool) {
-	h.loading.Lock()
-	defer h.loading.Unlock()
-	if c, ok := h.get(s, want); ok {
-		return c, true
+// keepHuge completes a chunk with this hash if it is huge, and keeps it.
+func (p *Pool) keepHuge(c Chunk, want Hash) Chunk {
+	if c.Unheld == nil {
+		return c
 	}
-	h.frugal.Do(func() { memory.FrugalWhile(h) })
-	h.last.Store(nil)
-	runtime.GC() // so that this chunk takes the memory of the last, and not as much again
-	c, ok := fill()
-	if ok {
-		h.last.Store(&provenChunk{c.with(slices.Clone(c.Entries)), want})
+	for _, hole := range c.Holes {
+		clear(c.Unheld.Leaves[max(hole.First(), c.First)-c.First : min(hole.End(), c.End)-c.First])
 	}
-	return c, ok
+	c.Unheld.Copies = p.copiesFor(c.Source)
+	p.huge.frugal.Do(func() { memory.FrugalWhile(p.huge) })
+	p.huge.last.Store(&provenChunk{c.with(slices.Clone(c.Entries)), want})
+	return c
 }
 
 // keptHuge returns the chunk if it is the huge one that the pool keeps.
@@ -124,7 +154,7 @@ func (r *Reader) keptHuge(s Span, want Hash) (Chunk, bool) {
 	return r.tree.pool.huge.get(s, want)
 }
 
-// wholeFrom is from for all of a chunk. For one that is true and huge, it returns a copy to load in place of entries.
+// wholeFrom is from for all of a chunk. For one that is true and huge, it returns a copy in place of entries.
 func (r *Reader) wholeFrom(source int, s Span, want Hash) ([][]byte, *chunkCopy, Outcome) {
 	src, givenUp := r.tree.pool.sources[source], r.tree.pool.GivenUp
 	if _, ok := src.(leafHasher); !ok {
@@ -142,12 +172,4 @@ func (r *Reader) wholeFrom(source int, s Span, want Hash) ([][]byte, *chunkCopy,
 	}
 	entries, outcome := r.compare(entries, unread, s, want)
 	return entries, nil, outcome
-}
-
-// loaded completes c, which one source holds, with the entries of that source's huge copy.
-func (r *Reader) loaded(c Chunk, huge *chunkCopy, want Hash) (Chunk, bool) {
-	return r.tree.pool.huge.load(c.Span, want, func() (Chunk, bool) {
-		c.Entries = make([][]byte, c.Len())
-		return c, loader{}.copyTo(c.Entries, huge, 0)
-	})
 }

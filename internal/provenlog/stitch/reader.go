@@ -3,14 +3,17 @@ package stitch
 import (
 	"slices"
 
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 )
 
 // A Chunk is one chunk of a Tree.
 type Chunk struct {
 	Span
-	// Entries are all proven, except that those in Holes are nil.
+	// Entries are all proven, except that those in Holes are nil. So are those for which Unheld stands.
 	Entries [][]byte
+	// Unheld is nil unless the chunk is huge. It is shared.
+	Unheld *segment.Unheld
 	// Holes are proven subtrees whose entries are in no source. One may be larger than the chunk.
 	Holes merkle.Holes
 	// Source held the whole chunk but for what was given up, or is -1 if it was pieced together.
@@ -85,7 +88,7 @@ func (r *Reader) lastChunk(s Span, want Hash) Chunk {
 	for _, e := range c.Entries {
 		size += len(e)
 	}
-	if c.Source >= 0 && size <= mostKept {
+	if c.Source >= 0 && c.Unheld == nil && size <= mostKept {
 		r.tree.last.Store(new(c.with(copyEntries(c.Entries))))
 	}
 	return c
@@ -93,7 +96,7 @@ func (r *Reader) lastChunk(s Span, want Hash) Chunk {
 
 // with returns a whole chunk that shares no list with c.
 func (c *Chunk) with(entries [][]byte) Chunk {
-	return Chunk{Span: c.Span, Entries: entries, Holes: slices.Clone(c.Holes), Source: c.Source, Failed: slices.Clone(c.Failed)}
+	return Chunk{Span: c.Span, Entries: entries, Unheld: c.Unheld, Holes: slices.Clone(c.Holes), Source: c.Source, Failed: slices.Clone(c.Failed)}
 }
 
 // givenUpWhole returns the hole, if there is one, with which all of s was given up.
@@ -118,12 +121,11 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 			if outcome == True {
 				holes := slices.Clone(r.tree.pool.GivenUp.Within(s.First, s.End))
 				whole := Chunk{Span: s, Entries: entries, Holes: holes, Source: i, Failed: c.Failed}
-				if huge == nil {
-					return whole
+				if huge != nil {
+					whole.Entries = make([][]byte, s.Len())
+					whole.take(huge, s)
 				}
-				if whole, ok := r.loaded(whole, huge, want); ok {
-					return whole
-				}
+				return r.tree.pool.keepHuge(whole, want)
 			}
 			if outcome == Different {
 				c.Failed = append(c.Failed, i)
@@ -144,21 +146,17 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 	}
 	set, release := r.tree.pool.holdCopySet(s.First / ChunkSize)
 	defer release()
-	if !slices.ContainsFunc(set.copies, func(cc *chunkCopy) bool { return cc.source != nil }) {
-		return r.pieced(c, set, want)
-	}
-	c, _ = r.tree.pool.huge.load(s, want, func() (Chunk, bool) { return r.pieced(c, set, want), true })
-	return c
+	return r.tree.pool.keepHuge(r.pieced(c, set, want), want)
 }
 
 // pieced completes c, which no source holds whole.
 func (r *Reader) pieced(c Chunk, set *copySet, want Hash) Chunk {
 	s := c.Span
 	c.Entries = make([][]byte, c.Len())
-	c.fill(r.tree, append(slices.Clip(set.copies), r.tree.pool.rescued(s, want)), loader{}, s, want)
+	c.fill(r.tree, append(slices.Clip(set.copies), r.tree.pool.rescued(s, want)), s, want)
 	// A copy has the hash of what was given up without the entries, so fill passes over those holes.
 	for _, hole := range r.tree.pool.GivenUp.Within(s.First, s.End) {
-		if hasNil(c.Entries[hole.First()-s.First : min(hole.End(), s.End)-s.First]) {
+		if c.lacksAny(Span{hole.First(), min(hole.End(), s.End)}) {
 			c.Holes = append(c.Holes, hole)
 		}
 	}
@@ -167,8 +165,13 @@ func (r *Reader) pieced(c Chunk, set *copySet, want Hash) Chunk {
 	return c
 }
 
-func hasNil(entries [][]byte) bool {
-	return slices.ContainsFunc(entries, func(e []byte) bool { return e == nil })
+func (c *Chunk) lacksAny(s Span) bool {
+	for index := s.First; index < s.End; index++ {
+		if _, unheld := c.Unheld.Leaf(index); !unheld && c.Entries[index-c.First] == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Reader) mended(s Span, want Hash) (Chunk, bool) {
@@ -231,10 +234,10 @@ func lacksOnly(holes merkle.Holes, entries [][]byte, first uint64) bool {
 }
 
 // fill pieces together a node of the chunk whose hash is proven.
-func (c *Chunk) fill(t *Tree, copies []*chunkCopy, load loader, s Span, want Hash) {
-	from, to := s.First-c.First, s.End-c.First
+func (c *Chunk) fill(t *Tree, copies []*chunkCopy, s Span, want Hash) {
 	for _, cc := range copies {
-		if cc.hash(s) == want && load.copyTo(c.Entries[from:to], cc, int(from)) {
+		if cc.hash(s) == want {
+			c.take(cc, s)
 			return
 		}
 	}
@@ -249,8 +252,8 @@ func (c *Chunk) fill(t *Tree, copies []*chunkCopy, load loader, s Span, want Has
 		return
 	}
 	leftSpan, rightSpan := s.children()
-	c.fill(t, copies, load, leftSpan, children[0])
-	c.fill(t, copies, load, rightSpan, children[1])
+	c.fill(t, copies, leftSpan, children[0])
+	c.fill(t, copies, rightSpan, children[1])
 }
 
 func (c *Chunk) addHole(s Span, h Hash) {

@@ -14,19 +14,20 @@ type plain struct {
 	numbers map[[stage.WordSize]byte]uint32
 }
 
-// scan completes the sorter's chunk, given all the entries of its chunk of the log.
+// scan completes the sorter's chunk, given its entries.
 func (p *plain) scan(s *sorter, entries [][]byte) {
 	if p.numbers == nil || len(p.numbers) > stage.ChunkSize {
 		p.words = nil
 		p.numbers = map[[stage.WordSize]byte]uint32{}
 	}
 	start := int(s.chunk.First % stage.ChunkSize)
-	s.chunk.Gaps = stage.GapsIn(entries[start:], s.chunk.First)
-	for place := start; place < len(entries); place++ {
-		if entries[place] == nil {
+	s.chunk.Gaps = stage.GapsIn(entries, s.chunk.First)
+	for i, e := range entries {
+		if e == nil {
 			continue
 		}
-		body := s.parse(uint16(place), entries[place])
+		place := start + i
+		body := s.parse(uint16(place), e)
 		if body != nil && !p.addTuple(s, uint16(place), body) {
 			s.addWhole(uint16(place), body)
 		}

@@ -185,50 +185,54 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 	if err := s.awaitRoom(c, sink, mostRead); err != nil {
 		return err
 	}
-	first, huge := c.Index(0), false
-	entries, err := s.read(stage.WithTurn(ctx, func() {
+	splitter, splits := sink.(Splitter)
+	start, end, huge, large := c.Index(0), c.End, false, false
+	turn := stage.WithTurn(ctx, func() {
 		huge = true
 		sink.AwaitTurn(ctx, c)
-	}), first, c.End-first)
-	if err != nil {
-		return err
-	}
-	if uint64(len(entries)) != c.End-first {
-		return fmt.Errorf("asked for entries %d to %d of the log, and got %d", first, c.End, len(entries))
-	}
-	// The sink's charge is now brought up or down to what the entries will take once they are parsed.
-	const parsed = 4
-	large, size := countWithin(entries, usualRead) < len(entries), 0
-	if large {
-		for _, e := range entries {
-			size += parsed * len(e)
+	})
+	err := s.read.Each(turn, start, end-start, func(first uint64, entries [][]byte) error {
+		last := first + uint64(len(entries))
+		if last < end && (!huge || !splits) {
+			return fmt.Errorf("asked for entries %d to %d of the log, and got %d", first, end, len(entries))
 		}
-	}
-	if err := s.awaitRoom(c, sink, size); err != nil {
-		return err
-	}
-	splitter, splits := sink.(Splitter)
-	for end := c.End; ; {
-		if huge && splits {
-			c.End = c.First + uint64(countWithin(entries[c.First-first:], splitter.PieceBytes()))
+		// The sink's charge is now brought up or down to what the entries will take once they are parsed.
+		const parsed = 4
+		size := 0
+		if countWithin(entries, usualRead) < len(entries) {
+			large = true
+			for _, e := range entries {
+				size += parsed * len(e)
+			}
 		}
-		s.sorter.begin(s.Plan, s.Checked, c)
-		s.plain.scan(&s.sorter, entries[:c.End-first])
-		s.sorter.sizes.measure(c)
-		sink.Filled(c)
-		if c.End == end {
-			break
-		}
-		if err := splitter.PutPiece(ctx, c); err != nil {
+		if err := s.awaitRoom(c, sink, size); err != nil {
 			return err
 		}
-	}
+		for c.First < last {
+			rest := entries[c.First-first:]
+			if huge && splits {
+				rest = rest[:countWithin(rest, splitter.PieceBytes())]
+			}
+			c.End = c.First + uint64(len(rest))
+			s.sorter.begin(s.Plan, s.Checked, c)
+			s.plain.scan(&s.sorter, rest)
+			s.sorter.sizes.measure(c)
+			sink.Filled(c)
+			if c.End == end {
+				break
+			}
+			if err := splitter.PutPiece(ctx, c); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	if huge || large { // let go of all that points into it
 		s.read = nil
 		s.plain = nil
 		s.sorter = sorter{}
 	}
-	return nil
+	return err
 }
 
 // countWithin counts the first entries, up to the one with which they reach so many bytes.

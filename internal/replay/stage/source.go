@@ -2,6 +2,7 @@ package stage
 
 import (
 	"context"
+	"fmt"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -9,7 +10,27 @@ import (
 
 // Reader returns count entries of the true log from first, a multiple of
 // ChunkSize. A nil entry is a hole. The entries must last until the next call.
+//
+// Of a huge chunk it returns only the first few, and the next call may ask for the rest.
 type Reader func(ctx context.Context, first, count uint64) ([][]byte, error)
+
+// Each shows visit those count entries, all at once unless the chunk is huge.
+func (read Reader) Each(ctx context.Context, first, count uint64, visit func(first uint64, entries [][]byte) error) error {
+	for end := first + count; first < end; {
+		entries, err := read(ctx, first, end-first)
+		if err != nil {
+			return err
+		}
+		if len(entries) == 0 || uint64(len(entries)) > end-first {
+			return fmt.Errorf("asked for entries %d to %d of the log, and got %d", first, end, len(entries))
+		}
+		if err := visit(first, entries); err != nil {
+			return err
+		}
+		first += uint64(len(entries))
+	}
+	return nil
+}
 
 // Stored gives whole chunks as their sources store them. The scan proves them in the
 // pass that it makes anyway, which is much quicker than a Reader. It is called from all cores.

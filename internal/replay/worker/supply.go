@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -109,6 +110,9 @@ func (s *supply) serveEntries(w http.ResponseWriter, r *http.Request) error {
 	return s.send(w, b.([]byte))
 }
 
+// errHuge leaves a huge chunk to the coordinator, which need not hold it whole as a worker would.
+var errHuge = &statusError{statusTooLarge, fmt.Sprintf("a chunk of the log takes over %d MiB, which is too much to send", segment.MaxHeld>>20)}
+
 // read proves a chunk here, from whatever parts of it the sources hold.
 func (s *supply) read(n uint64) ([]byte, error) {
 	var read stage.Reader
@@ -134,6 +138,10 @@ func (s *supply) read(n uint64) ([]byte, error) {
 		s.huge.Lock()
 		huge = true
 	})), first, count)
+	if err == nil && huge && uint64(len(entries)) < count {
+		s.coordinator.giveUp(errHuge)
+		return nil, errHuge
+	}
 	if err == nil && uint64(len(entries)) != count {
 		err = fmt.Errorf("asked for entries %d to %d of the log, and got %d", first, first+count, len(entries))
 	}
