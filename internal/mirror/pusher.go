@@ -61,6 +61,8 @@ type Round struct {
 	Verdicts string
 	// Slack is added to each call's time limit, as in cosign.Client.
 	Slack time.Duration
+	// Fed, if set, is called whenever the mirror has taken more entries or verdicts than ever before.
+	Fed func()
 }
 
 // A Pusher keeps one mirror up to date. It is for one goroutine at a time.
@@ -70,6 +72,9 @@ type Pusher struct {
 	slack  time.Duration // the present round's
 	// stepKeys is how many documents are likely to fit in a step, or 0 if all have so far.
 	stepKeys int
+
+	// mostEntries and mostVerdicts are how far the mirror has got at best. One that goes back gains no time by it.
+	mostEntries, mostVerdicts uint64
 
 	// What the mirror last said.
 	origin  string
@@ -168,11 +173,12 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 				return nil, errors.Join(fmt.Errorf("%s did not take the entries up to %d", p.remote.URL, end), err)
 			}
 			p.next = at.next
+			r.reached(&p.mostEntries, end)
 			continue
 		}
 		err = refusal(err)
 		if gate.StatusOf(err) == statusNeedsVerdicts && r.Verdicts != "" {
-			if err := p.addVerdicts(ctx, r.Verdicts); err != nil {
+			if err := p.addVerdicts(ctx, r); err != nil {
 				return nil, err
 			}
 			p.next, r.Verdicts = end, ""
@@ -187,6 +193,14 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 		}
 		return lines, err
 	}
+}
+
+// reached notes how far an upload has got.
+func (r Round) reached(most *uint64, now uint64) {
+	if now > *most && r.Fed != nil {
+		r.Fed()
+	}
+	*most = max(*most, now)
 }
 
 // pack returns one add-entries body, where its entries end, and the documents

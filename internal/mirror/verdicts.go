@@ -151,9 +151,9 @@ func (m *Mirror) dropDamagedVerdicts(r *trust.Record) error {
 	return durable.Remove(archive.KeptQuarantinePath(m.config.Dir, r.QuarantineRoot))
 }
 
-// addVerdicts uploads the list in the file at path, from wherever the mirror has got to.
-func (p *Pusher) addVerdicts(ctx context.Context, path string) error {
-	f, err := archive.OpenQuarantine(path)
+// addVerdicts uploads the round's list, from wherever the mirror has got to.
+func (p *Pusher) addVerdicts(ctx context.Context, r Round) error {
+	f, err := archive.OpenQuarantine(r.Verdicts)
 	if err != nil {
 		return err
 	}
@@ -176,6 +176,7 @@ func (p *Pusher) addVerdicts(ctx context.Context, path string) error {
 		if err != nil || held <= at {
 			return errors.Join(fmt.Errorf("%s did not take the verdicts from byte %d on", p.remote.URL, at), err)
 		}
+		r.reached(&p.mostVerdicts, min(held, at+uint64(len(part))))
 		at = held
 	}
 	return nil

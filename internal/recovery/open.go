@@ -102,7 +102,13 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 	if root, err := seed.Log.Root(opening.Size); err != nil || root != opening.Root {
 		return nil, fmt.Errorf("%s is damaged: delete %s and run again to write it anew", dir, r.path(unsignedFile))
 	}
+	// An intruder chooses how much a mirror must be fed, so the wait starts again with each step of that.
+	waiting, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	idle := time.AfterFunc(r.patience(), func() { cancel(context.DeadlineExceeded) })
+	defer idle.Stop()
 	round := mirror.Round{Log: seed.Log, Gather: seed.GatherDocuments, Records: seed.Records(), Verdicts: archive.QuarantinePath(seed.Dir)}
+	round.Fed = func() { idle.Reset(r.patience()) }
 	feed := mirror.Feed(r.LogKey, nil, func() mirror.Round { return round })
 	// unfed has the error of each mirror that is waiting for entries which no source gives.
 	var unfed sync.Map
@@ -119,8 +125,6 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 		},
 	})
 	defer collector.Close()
-	waiting, cancel := context.WithTimeout(ctx, r.patience())
-	defer cancel()
 	cosigned, err := collector.Collect(waiting, opening)
 	if err == nil || ctx.Err() != nil {
 		return cosigned, err

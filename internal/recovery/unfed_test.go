@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/sleep"
 )
 
 func TestASourceLostBeforeTheMirrorsAreFedIsNotCalledTooFewCosigners(t *testing.T) {
@@ -24,4 +26,24 @@ func TestASourceLostBeforeTheMirrorsAreFedIsNotCalledTooFewCosigners(t *testing.
 		}
 	})
 	_, _ = s.refused(audit.MissingEntries)
+}
+
+func TestFeedingEmptyMirrorsMayOutlastThePatience(t *testing.T) {
+	s := generate(t, history.Standard, 140_000)
+	only := t.TempDir()
+	s.check(archive.Clone(s.history.Copy("mirror0"), only))
+	s.startWitnesses()
+	s.loseMirrors()
+	s.options.Sources.Locations, s.options.Patience = []string{only}, 15*time.Second
+	for _, n := range s.mirrors {
+		honest := *n.handler.Load()
+		n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// The log takes at least 17 uploads.
+			if strings.HasSuffix(r.URL.Path, "/add-entries") {
+				sleep.For(r.Context(), time.Second)
+			}
+			honest.ServeHTTP(w, r)
+		}))
+	}
+	s.recover()
 }
