@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/verdict"
@@ -18,10 +19,13 @@ import (
 // a certificate takes the list of the recovery before it.
 
 const (
-	// A list is cut off at quarantineSlack bytes, and verdictBytes for each entry judged.
+	// A list is at first cut off at quarantineSlack bytes, and verdictBytes for each entry judged.
+	// That is room for all the links that a verdict may have, but not for any number of ranges.
 	quarantineSlack = 64 << 20
-	verdictBytes    = 256
+	verdictBytes    = 384
 )
+
+var errLongList = errors.New("its list of verdicts is longer than usual, and no second node has one as long: name another node that has it, or a directory")
 
 // KeptQuarantinePath is where the archive in dir keeps the verdicts with this root.
 func KeptQuarantinePath(dir string, root entry.Hash) string {
@@ -69,7 +73,9 @@ func FindQuarantine(ctx context.Context, locations []string, root entry.Hash, en
 	var urls []string
 	for _, location := range locations {
 		if IsURL(location) {
-			urls = append(urls, location)
+			if !slices.Contains(urls, location) {
+				urls = append(urls, location)
+			}
 			continue
 		}
 		for _, path := range []string{KeptQuarantinePath(location, root), QuarantinePath(location)} {
@@ -84,6 +90,21 @@ func FindQuarantine(ctx context.Context, locations []string, root entry.Hash, en
 			}
 		}
 	}
+	// The limit keeps one liar from sending for ever. A true list may pass it, and a quorum of mirrors has that.
+	const highest = math.MaxInt64 / 8
+	for limit := int64(quarantineSlack + min(entries, highest/verdictBytes)*verdictBytes); ; limit *= 4 {
+		list, long := askForQuarantine(ctx, urls, root, limit, scratch, unread)
+		if list != nil {
+			return list, nil
+		}
+		if long < 2 || limit > highest {
+			return nil, unread
+		}
+	}
+}
+
+// askForQuarantine notes in unread why each node was not read, and counts those whose list is over the limit.
+func askForQuarantine(ctx context.Context, urls []string, root entry.Hash, limit int64, scratch string, unread map[string]error) (_ *verdict.Store, long int) {
 	// All nodes are asked at once, so that one that stalls holds up none of the others.
 	ctx, cancel := context.WithCancel(SharingLink(ctx))
 	defer cancel()
@@ -95,30 +116,37 @@ func FindQuarantine(ctx context.Context, locations []string, root entry.Hash, en
 	replies := make(chan reply, len(urls))
 	for _, url := range urls {
 		go func() {
-			list, err := NewRemote(url, nil, nil).quarantine(ctx, root, entries, scratch)
+			list, err := NewRemote(url, nil, nil).quarantine(ctx, root, limit, scratch)
 			replies <- reply{url, list, err}
 		}()
 	}
 	for range urls {
 		r := <-replies
 		if r.list != nil {
-			return r.list, nil
+			return r.list, 0
 		}
+		delete(unread, r.url)
 		if r.err != nil {
 			unread[r.url] = r.err
 		}
+		if errors.Is(r.err, errLongList) {
+			long++
+		}
 	}
-	return nil, unread
+	return nil, long
 }
 
 // quarantine returns neither a list nor an error if the node answers that it has
 // no list, or sends another.
-func (r *Remote) quarantine(ctx context.Context, root entry.Hash, entries uint64, scratch string) (*verdict.Store, error) {
+func (r *Remote) quarantine(ctx context.Context, root entry.Hash, limit int64, scratch string) (*verdict.Store, error) {
 	// Hashing comes first, so that a false list takes neither memory nor disk.
 	var found entry.Hash
-	limit := quarantineSlack + min(entries, math.MaxInt64/2/verdictBytes)*verdictBytes
-	size, err := r.download(ctx, quarantinePath+root.String(), int64(limit), func(body io.Reader) (err error) {
-		found, _, err = verdict.ReadRoot(body)
+	size, err := r.download(ctx, quarantinePath+root.String(), limit, func(body io.Reader) (err error) {
+		counted := &io.LimitedReader{R: body, N: limit}
+		found, _, err = verdict.ReadRoot(counted)
+		if err != nil && counted.N == 0 {
+			return errLongList
+		}
 		return err
 	})
 	if reply, ok := errors.AsType[*StatusError](err); ok && reply.Code == http.StatusNotFound {

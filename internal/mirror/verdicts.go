@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -89,12 +90,14 @@ func (m *Mirror) serveAddVerdicts(_ http.ResponseWriter, r *http.Request) ([]byt
 }
 
 func (m *Mirror) acceptVerdicts(f *os.File, record *trust.Record) error {
-	if _, err := f.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	list, err := verdict.ReadStore(f, m.config.Dir)
-	if err != nil || list.Root() != record.QuarantineRoot {
+	// Hashing comes first, since one false verdict can take gigabytes to hold.
+	root, _, err := verdict.ReadRoot(io.NewSectionReader(f, 0, math.MaxInt64))
+	if err != nil || root != record.QuarantineRoot {
 		return errors.Join(gate.Refuse(http.StatusBadRequest, "those are not the verdicts that the record of epoch %d names; send them again", record.Epoch), err)
+	}
+	list, err := verdict.ReadStore(io.NewSectionReader(f, 0, math.MaxInt64), m.config.Dir)
+	if err != nil {
+		return err
 	}
 	return archive.KeepQuarantine(m.config.Dir, list)
 }

@@ -2,8 +2,11 @@ package mirror
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -135,4 +139,26 @@ func TestMirrorThatLacksWhatItCosignedIsNotComplete(t *testing.T) {
 			t.Error("it is complete with half of the entries")
 		}
 	})
+}
+
+// It is not parallel, since it counts what the process allocates.
+func TestAFalseVerdictThatIsUploadedIsNeverHeld(t *testing.T) {
+	f := setUp(t)
+	f.quarantine(func(*trust.Record) {})
+	wide := verdict.Verdict{Class: verdict.Unauthorized, Fault: rules.NotHeld}
+	for n := range uint64(1 << 20) {
+		wide.Skipped = append(wide.Skipped, number.Single(number.IPv6, number.From64(2*n)))
+	}
+	b, path := verdict.List{wide}.Append(nil), filepath.Join(t.TempDir(), arrivingFile)
+	must(t, os.WriteFile(path, b, 0o644))
+	file, err := os.Open(path)
+	must(t, err)
+	defer file.Close()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err = (&Mirror{config: Config{Dir: t.TempDir()}}).acceptVerdicts(file, f.chain.Current().Record)
+	runtime.ReadMemStats(&after)
+	if taken := after.TotalAlloc - before.TotalAlloc; gate.StatusOf(err) != http.StatusBadRequest || taken > uint64(len(b)/2) {
+		t.Errorf("a false list of %d bytes took %d of memory: %v", len(b), taken, err)
+	}
 }
