@@ -124,5 +124,8 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 	if err != nil {
 		return err
 	}
+	if command.WantsJSON(cmd) {
+		return answer.WriteJSON(cmd.OutOrStdout())
+	}
 	return output(cmd, answer, func(w io.Writer) { f.printer(c, w).Answer(answer) })
 }

@@ -1,9 +1,12 @@
 package explain
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +33,36 @@ type Answer struct {
 	More    bool       `json:"more,omitempty"`
 	Title   *Title     `json:"resource,omitempty"`
 	Holders []*Account `json:"holders,omitempty"`
+}
+
+// WriteJSON writes the answer as one object, with no more of a chain of title in memory than one link.
+func (a *Answer) WriteJSON(out io.Writer) error {
+	if a.Title == nil {
+		return json.NewEncoder(out).Encode(a)
+	}
+	others := *a
+	others.Title = nil
+	rest, badRest := json.Marshal(others)
+	title, badTitle := json.Marshal(a.Title)
+	if err := errors.Join(badRest, badTitle); err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(out, 1<<16) // Flush reports any failure to write.
+	fmt.Fprintf(w, `{"resource":%s,"chain":`, title[:len(title)-1])
+	separator, end := "[", "null}"
+	for link := range a.Title.Chain.From(0) {
+		b, err := json.Marshal(link)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(w, "%s%s", separator, b)
+		separator, end = ",", "]}"
+	}
+	if string(rest) != "{}" {
+		end += ","
+	}
+	fmt.Fprintf(w, "%s%s\n", end, rest[1:])
+	return w.Flush()
 }
 
 // Open reads the findings in an audit's or a recovery's directory. Ask needs no

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -35,13 +36,26 @@ func (p Printer) change(c *audit.Change) {
 }
 
 func list[T any](p Printer, items []T, show func(T)) {
-	for i, item := range items {
-		switch half := p.Most / 2; {
-		case p.Most == 0 || len(items) <= p.Most || i < half || i >= len(items)-half:
+	listFrom(p, len(items), func(place int) iter.Seq[T] { return slices.Values(items[place:]) }, show)
+}
+
+// listFrom is list for count items, which from yields from any place on.
+func listFrom[T any](p Printer, count int, from func(place int) iter.Seq[T], show func(T)) {
+	rest := 0
+	if p.Most > 0 && count > p.Most {
+		half, shown := p.Most/2, 0
+		for item := range from(0) {
+			if shown == half {
+				break
+			}
 			show(item)
-		case i == half:
-			p.printf("  ... %d more; %s\n", len(items)-2*half, cmp.Or(p.Rest, "--all shows them"))
+			shown++
 		}
+		p.printf("  ... %d more; %s\n", count-2*half, cmp.Or(p.Rest, "--all shows them"))
+		rest = count - half
+	}
+	for item := range from(rest) {
+		show(item)
 	}
 }
 
@@ -145,7 +159,7 @@ func (p Printer) party(party Party) string {
 // Title prints the answer about a resource.
 func (p Printer) Title(t *Title) {
 	p.printf("Chain of title of %s:\n", t.Range)
-	list(p, t.Chain, func(link Link) {
+	listFrom(p, t.Chain.Len(), t.Chain.From, func(link Link) {
 		p.printf("  entry %d: %s %s", link.Index, link.Op, link.To.Range)
 		if link.From != nil {
 			p.printf(" from %s", p.party(*link.From))
@@ -172,15 +186,15 @@ func (p Printer) Title(t *Title) {
 
 // holders calls a title legitimate only if no step of it is in question.
 func (p Printer) holders(t *Title) {
-	first := slices.IndexFunc(t.Chain, func(link Link) bool { return link.Questioned != nil })
-	if first < 0 {
+	first := t.Chain.questioned
+	if first == nil {
 		p.printf("Legitimately held:\n")
 	} else {
-		p.printf("Held, but by way of entry %d, which is in question:\n", t.Chain[first].Index)
+		p.printf("Held, but by way of entry %d, which is in question:\n", first.Index)
 	}
 	list(p, t.Holders, func(h Party) { p.printf("  %s by %s\n", h.Range, p.party(h)) })
-	if first >= 0 {
-		p.printf(howToVoid, t.Chain[first].Index)
+	if first != nil {
+		p.printf(howToVoid, first.Index)
 	}
 }
 

@@ -45,7 +45,8 @@ func TestTheStoryEndsWithEveryVerdictRightAndNoProcess(t *testing.T) {
 		t.Errorf("%d changes hang on the forged contact", story.Dependents)
 	}
 	title := ask(use.Range.String()).Title
-	if len(title.Chain) != 3 || title.Chain[0].Op != "import" || title.Chain[1].Stands != nil || title.Holders[0].Holder != forged.Parties[0] {
+	chain := slices.Collect(title.Chain.From(0))
+	if len(chain) != 3 || chain[0].Op != "import" || chain[1].Stands != nil || title.Holders[0].Holder != forged.Parties[0] {
 		t.Errorf("the chain of title is %+v", title)
 	}
 	if a, b := ask("buyer"), ask("holder:buyer"); a.Holders[0].Holder != b.Holders[0].Holder {
