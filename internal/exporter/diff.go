@@ -26,8 +26,9 @@ type Past struct {
 	State *state.State
 	// Forged says that the replicas then sealed, and served, another state.
 	Forged bool
-	// Undone is the changes logged by then that recoveries since have undone.
-	Undone []replay.Action
+	// Undone is the changes logged by then that recoveries since have undone. An intruder chooses
+	// their number and size, so they come from the disk one at a time. It may be nil.
+	Undone iter.Seq[replay.Action]
 }
 
 // A Line is one line of the differences. It says what is so now, whatever was
@@ -65,9 +66,12 @@ type touched struct {
 
 func (p Past) touched(now *state.State) touched {
 	t := touched{map[entry.HolderID]bool{}, map[entry.Name]bool{}, nil}
+	if p.Undone == nil {
+		return t
+	}
 	var moved []number.Range
 	renamed := map[entry.HolderID]bool{}
-	for _, a := range p.Undone {
+	for a := range p.Undone {
 		if a.Change == nil {
 			continue
 		}
@@ -75,11 +79,11 @@ func (p Past) touched(now *state.State) touched {
 		case *entry.RecordOp:
 			t.records[op.Name] = true
 		case *entry.Transfer:
-			moved = append(moved, op.Range)
+			moved = appendJoining(moved, op.Range)
 		case *entry.AddNumbers:
-			t.numbers = append(t.numbers, op.Range)
+			t.numbers = appendJoining(t.numbers, op.Range)
 		case *entry.AddEvidence:
-			t.numbers = append(t.numbers, op.Range)
+			t.numbers = appendJoining(t.numbers, op.Range)
 		case *entry.Enrol:
 			t.holders[a.Change.ID()] = true
 		case *entry.SetFields:
@@ -100,6 +104,15 @@ func (p Past) touched(now *state.State) touched {
 	}
 	t.numbers = number.Union(slices.Concat(t.numbers, moved, heldBy(now, renamed))...)
 	return t
+}
+
+// appendJoining adds a range to a list of which only the union counts, so that repeats take no memory.
+func appendJoining(list []number.Range, r number.Range) []number.Range {
+	if len(list) == cap(list) {
+		list = number.Union(list...)
+		list = slices.Grow(list, len(list))
+	}
+	return append(list, r)
 }
 
 // heldBy returns the numbers of some holders. A holding shows its holder's handle.

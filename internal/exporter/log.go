@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -230,7 +231,7 @@ func (l *Log) seal(n checkpoint.Number) (entry.Hash, error) {
 }
 
 // undone lists the changes that had some effect in the past and have lost it.
-func (l *Log) undone(past Past, then, now *replay.Result) (undone []replay.Action) {
+func (l *Log) undone(past Past, then, now *replay.Result) iter.Seq[replay.Action] {
 	// Hostile replicas may have applied anything since the last certified state.
 	certified := uint64(0)
 	for _, e := range l.chain.Effects()[:past.Checkpoint.Epoch] {
@@ -238,16 +239,20 @@ func (l *Log) undone(past Past, then, now *replay.Result) (undone []replay.Actio
 			certified = e.Index
 		}
 	}
-	before := then.Ledger.Finder()
-	for v := range now.Ledger.Lines(0) {
-		if v.Index >= then.Size {
-			break
-		}
-		if old := before.Find(v.Index); v.Code() != 0 && (old == nil || !slices.Equal(old.Skipped, v.Skipped) || past.Forged && v.Index >= certified) {
-			undone = append(undone, v.Action())
+	was, is, size := then.Ledger, now.Ledger, then.Size // The rest of each result need not stay in memory.
+	return func(yield func(replay.Action) bool) {
+		before := was.Finder()
+		for v := range is.Lines(0) {
+			if v.Index >= size {
+				return
+			}
+			old := before.Find(v.Index)
+			lostEffect := old == nil || !slices.Equal(old.Skipped, v.Skipped) || past.Forged && v.Index >= certified
+			if v.Code() != 0 && lostEffect && !yield(v.Action()) {
+				return
+			}
 		}
 	}
-	return undone
 }
 
 func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result, error) {
