@@ -108,6 +108,22 @@ func TestFrozenWorkerIsPassedOverAndUsedAgainWhenItWakes(t *testing.T) {
 	}
 }
 
+// With no other worker's answer to measure its silence against, it is dropped without first being passed over.
+func TestFrozenWorkerThatIsDroppedIsSaidToHaveStoppedAnswering(t *testing.T) {
+	s := newScene(t)
+	var frozen atomic.Bool
+	freeze := at(0, "scan", func(*machine) { frozen.Store(true) })
+	s.before = func(m *machine, r *http.Request) {
+		freeze(m, r)
+		if frozen.Load() {
+			hang(r, nil)
+		}
+	}
+	s.locations = []string{shared.Copy("mirror0")}
+	s.add(1, s.locations...)
+	s.expectRight("stopped answering", "alone")
+}
+
 func TestWorkerThatAnswersButNeverFinishesHasItsWorkDuplicated(t *testing.T) {
 	for _, moment := range []string{"scan", "apply", "mid-apply", "finish", "mid-finish"} {
 		t.Run(moment, func(t *testing.T) {
