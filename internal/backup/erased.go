@@ -63,7 +63,7 @@ func endOfErasures(ctx context.Context, log logstore.Source, first uint64, keys 
 	}
 	var buf segment.Buffer
 	for first < log.Size() && ctx.Err() == nil {
-		count := min(log.Size()-first, segment.ChunkSize-first%segment.ChunkSize)
+		count := min(log.Size()-first, segment.BlockSize-first%segment.BlockSize)
 		entries, err := log.Read(first, int(count), &buf)
 		if err != nil {
 			break // Damage beyond the checkpoint is no reason to go without a backup.

@@ -182,7 +182,7 @@ func checkSeal(log *logstore.Log, s *state.State, end uint64) error {
 	return err
 }
 
-// step is how many entries to read from at, so as to stop at a chunk's end or at end.
+// step is how many entries to read from at, so as to stop at a block's end or at end. A whole chunk may be huge.
 func step(at, end uint64) int {
-	return int(min(end-at, segment.ChunkSize-at%segment.ChunkSize))
+	return int(min(end-at, segment.BlockSize-at%segment.BlockSize))
 }

@@ -62,7 +62,7 @@ func placeState(s *state.State, path string, log *logstore.Log, chain *trust.Cha
 	}
 	seal := entry.Seal(s.Root())
 	var buf segment.Buffer
-	for end, count := size, uint64(1); end > floor; count = min(16*count, segment.ChunkSize) {
+	for end, count := size, uint64(1); end > floor; count = min(16*count, segment.BlockSize) {
 		first := end - min(count, end-floor)
 		entries, err := log.Read(first, int(end-first), &buf)
 		if err != nil {

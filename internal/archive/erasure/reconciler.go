@@ -111,10 +111,11 @@ func (r *Reconciler) follow(g *reading, saved Saved) {
 	var buf segment.Buffer
 	r.skip(g, saved.Size-min(saved.Size, segment.Size)) // or a long jump would hold up the newest erasures
 	for first := g.position(); first < saved.Size; first = g.position() {
-		end := min(saved.Size, first-first%segment.ChunkSize+segment.ChunkSize)
+		end := min(saved.Size, first-first%segment.BlockSize+segment.BlockSize) // A whole chunk may be huge.
 		entries, err := r.config.Log.Read(first, int(end-first), &buf)
 		g.observe(saved, first, entries)
-		if err != nil {
+		if err != nil { // Each further block of the chunk could wait for the same copies.
+			end = min(saved.Size, first-first%segment.ChunkSize+segment.ChunkSize)
 			r.skip(g, end)
 		}
 		g.mu.Lock()
