@@ -41,5 +41,4 @@ With 786,432 entries of 4 KiB, so that each chunk has 268 MB, `recover` on 8 cor
 ## Still in proportion
 
 - **Claims.** A skipped change that would have provided something leaves a claim, and later verdicts depend on all of them. Packing them into one map entry for each contact or name gave the 300 bytes above, garbage included. A filter of the claims that some later change consults would drop those of a simple flood, but a chain in which each forgery uses the last defeats it, so the bound would be the same. Sorted runs on disk would bound it.
-- **Workers** report every bad signature to the auditor, at 16 bytes each. On one machine only 4 million are remembered.
-- **`explain` of a resource** lists every transfer of it, and **`export --since`** holds every change that was undone.
+- **`export --since`** keeps the name of each record or holder that an undone change touched, one for each line that it writes.

@@ -9,4 +9,4 @@ That order is inferred from the stacks. Forcing it made the test hang in the sam
 
 **Fix.** A worker that is dropped for silence is reported in the same words. The test is unchanged, and passes with that order forced.
 
-**Test.** None forces the order, which took a patched build.
+**Test.** `TestFrozenWorkerThatIsDroppedIsSaidToHaveStoppedAnswering`. A lone worker is dropped without being passed over for silence first, which is the same order.

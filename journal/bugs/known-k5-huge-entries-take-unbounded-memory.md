@@ -6,7 +6,7 @@
 
 **Cause.** Each source's copy, each reader and the replay's scan held the chunk whole, and a patient read has no limit on bytes.
 
-**Fix.** One huge chunk is in memory at a time, once.
+**First fix.** One huge chunk was in memory at a time, once.
 
 1. A patient read of over 128 MiB returns only leaf hashes, and all stitching works on those.
 2. The proven entries are read again, checked against those hashes, and shared by all of a pool's readers. A copy that changes
@@ -18,14 +18,14 @@ A recovery over a full chunk of 4 GiB of random junk peaked at 5.5 and 6.3 GiB i
 content would have passed its script and fixed nothing. A limit on the patient read would only turn the crash into a refusal that no
 second run gets past, since the entries are witnessed. The cost is reading a huge chunk twice.
 
-**What is left.** A bound of a tile would need the seed's tail and every `stitch.Reader` to stream, and was not tried. Workers are
-still sent a huge chunk whole, and nodes read one whole to seal it. Feeding 4 GiB to empty mirrors outlasts the wait
-for the opening checkpoint: `recover` exited 2 three times, and the fourth run completed.
+That left the log key able to make a recovery need about 6 GiB. Workers were still sent a huge chunk whole, and nodes read one whole to seal it.
 
-So the log key alone can make a recovery need about 6 GiB, and a smaller machine cannot finish it. `TestKnownIssueAHugeChunkIsHeldWhole` shows the cause.
+**Fix.** Only the leaf hashes are kept, and the entries are read again a block at a time: in audits, seeds, nodes and backups. Workers leave such a chunk to the coordinator.
+[Huge chunks](../huge-chunks.md) has the design, its costs and the figures. Feeding it to empty mirrors was [another bug](feeding-mirrors-outlasts-recover.md).
 
 Forgeries that leave claims took memory each, until [their tables went to disk](known-k5-each-forgery-takes-memory.md).
 
-**Test.** `TestAHugeChunkIsHeldOnceHoweverManyCopiesAndReaders`, `TestHugeCopiesGiveWhatSmallOnesDo`,
+**Test.** `TestOneEntryOfAHugeChunkTakesLittleMemory`, `TestAHugeChunkIsNeverHeldWhole`, `TestANodeNeverHoldsAHugeChunkWhole`,
+`TestAChunkThatIsWrittenBeforeItsWordsAreKnownReadsBack`, `TestAHugeCopyThatChangesLeavesAnErrorAndNoHole`, `TestHugeCopiesGiveWhatSmallOnesDo`,
 `TestAHugeCopyThatChangesAfterItWasHashedGivesNothingFalse`, `TestAHugeChunkIsNeverCopiedWholeAndItsDocumentsAreToldOnce`.
 `TestTheFastReplayAgreesWithThePlainRules` also replays each history in small pieces.
