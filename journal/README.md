@@ -44,6 +44,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Stitching a log from copies that are all wrong somewhere](stitching.md)
 - [Resuming a recovery, and using its directory again](ceremony.md)
 - [Recovering from a flood](flood.md)
+- [Huge chunks](huge-chunks.md)
 - [From suspicion to serving](incident.md)
 
 ## Recovery's speed

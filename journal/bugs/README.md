@@ -161,14 +161,18 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
 | [explain-empty-selection-moves-a-theft](explain-empty-selection-moves-a-theft.md) | A second `--rule stolen` that selected nothing moved the theft to the head |
 | [explain-forgets-kept-entries](explain-forgets-kept-entries.md) | `explain` could not read a log whose end was in `open-round` or an upkeep's directory |
+| [explain-holds-a-whole-chain-of-title](explain-holds-a-whole-chain-of-title.md) | `explain` of a resource took memory for each forged transfer of it |
 | [explain-id-misses-review-file](explain-id-misses-review-file.md) | `explain ID` denied that a change in `review.jsonl` was under review |
 | [export-gives-sold-as-numbers-to-the-seller](export-gives-sold-as-numbers-to-the-seller.md) | The RPSL export gave sold AS numbers to their seller |
 | [export-gives-the-state-before-a-recovery](export-gives-the-state-before-a-recovery.md) | An export gave the state that a recovery had undone |
+| [export-holds-every-undone-change](export-holds-every-undone-change.md) | `export --since` held every undone change in memory |
 | [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
 | [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
 | [export-org-dangles-after-organisation-edit](export-org-dangles-after-organisation-edit.md) | Objects named an organisation that the export no longer had |
 | [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
+| [feeding-mirrors-outlasts-recover](feeding-mirrors-outlasts-recover.md) | Feeding a flood to empty mirrors took several runs of `recover` |
+| [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [frozen-worker-test-hangs](frozen-worker-test-hangs.md) | A frozen worker was not always reported as having stopped answering |
@@ -223,6 +227,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [lone-mirror-keeps-replicas-unasked](lone-mirror-keeps-replicas-unasked.md) | One bad mirror kept a recovery from asking the replicas |
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
+| [long-list-of-verdicts-is-never-fetched](long-list-of-verdicts-is-never-fetched.md) | A true list of verdicts could be too long to fetch, and a false one was held in memory |
 | [long-position-ignores-the-remedy](long-position-ignores-the-remedy.md) | A watch put back numbers that were taken out of a shortened position |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
