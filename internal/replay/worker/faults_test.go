@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/replay"
 )
 
 const spans = 9
@@ -122,6 +123,22 @@ func TestFrozenWorkerThatIsDroppedIsSaidToHaveStoppedAnswering(t *testing.T) {
 	s.locations = []string{shared.Copy("mirror0")}
 	s.add(1, s.locations...)
 	s.expectRight("stopped answering", "alone")
+}
+
+func TestAHugeChunkIsLeftToTheCoordinator(t *testing.T) {
+	s := newScene(t)
+	// The last chunk is partial, so it comes through a reader.
+	s.readAs = func(read replay.Reader) replay.Reader {
+		return func(ctx context.Context, first, count uint64) ([][]byte, error) {
+			if first%replay.ChunkSize == 0 {
+				replay.AwaitTurn(ctx)
+			}
+			return read(ctx, first, min(count, 100))
+		}
+	}
+	s.locations = []string{shared.Copy("mirror0")}
+	s.add(2, s.locations...)
+	s.expectRight("alone: a chunk of the log takes over")
 }
 
 func TestWorkerThatAnswersButNeverFinishesHasItsWorkDuplicated(t *testing.T) {

@@ -62,6 +62,8 @@ type scene struct {
 	// before, if set, sees each call to a worker first.
 	before func(to *machine, r *http.Request)
 	scans  atomic.Int32
+	// readAs, if set, stands between the replay and each reader.
+	readAs func(replay.Reader) replay.Reader
 
 	mu   sync.Mutex
 	said strings.Builder
@@ -176,9 +178,13 @@ func (s *scene) replay(ctx context.Context) (*outcome, error) {
 	if o.log = o.copies.Prove(s.expected.Head, nil); o.log == nil {
 		return nil, errors.New("the sources do not prove the head")
 	}
+	newReader := o.log.NewReader
+	if s.readAs != nil {
+		newReader = func() replay.Reader { return s.readAs(o.log.NewReader()) }
+	}
 	var err error
 	o.Result, err = replay.Run(ctx, replay.Job{
-		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Stored: o.log.Stored(), NewReader: o.log.NewReader, Fleet: pool.For(o.log),
+		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Stored: o.log.Stored(), NewReader: newReader, Fleet: pool.For(o.log),
 		Documents: func(_ uint64, named []replay.Document) { o.documents.Add(int64(len(named))) },
 	})
 	return o, err
