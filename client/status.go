@@ -32,16 +32,26 @@ type Margin struct {
 	Signing int `json:"signing"`
 	Total   int `json:"total"`
 	Quorum  int `json:"quorum"`
+	// Stock counts those signing that cannot answer a fence. They count for writes, and not for a recovery.
+	Stock int `json:"stock,omitempty"`
 }
 
 func (m Margin) String() string {
 	if m.Total == 0 {
 		return "unknown, since no leader answered"
 	}
-	if m.Signing < m.Quorum {
-		return fmt.Sprintf("%d of %d signing, %d too few", m.Signing, m.Total, m.Quorum-m.Signing)
+	text := fmt.Sprintf("%d of %d signing, %s", m.Signing, m.Total, describeSpare(m.Signing-m.Quorum))
+	if m.Stock > 0 {
+		text += fmt.Sprintf(" for writes; %s for a recovery, since %d are stock", describeSpare(m.Signing-m.Stock-m.Quorum), m.Stock)
 	}
-	return fmt.Sprintf("%d of %d signing, %d to spare", m.Signing, m.Total, m.Signing-m.Quorum)
+	return text
+}
+
+func describeSpare(spare int) string {
+	if spare < 0 {
+		return fmt.Sprint(-spare, " too few")
+	}
+	return fmt.Sprint(spare, " to spare")
 }
 
 // A Node is a replica, a witness or a mirror.
@@ -156,6 +166,9 @@ func (s *Status) addGroup(kind string, group trust.Group, reports []api.Cosigner
 		if report.Signing {
 			node.State = "signing"
 			margin.Signing++
+			if member.Stock {
+				margin.Stock++
+			}
 		}
 		s.Nodes = append(s.Nodes, node)
 	}

@@ -23,17 +23,19 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 
 ## Recovery and audit
 
-- The monitor counts dead `--source` replicas as silent mirrors, which may suppress `withheld` while the witnesses' quorum comes and goes.
-- A draft that was made while the other side of two openings was silent is not checked again when that side returns.
-- An honest sale in the last round, which has since expired, can bring the refusal for undated transfers.
-- `backup check` takes a pool contact with only the edit role for a registrar's key, and hashes a sparse file to its end.
 - A flood's time grows faster than its size since its claims went to disk: three times the entries took 4.3 times the processor time. Peak memory was no lower at 2.7 million, and most of it was chunks read ahead.
 - Checking seals takes 1 to 2.5 ms for each small sale under 60 to 90 records of 32 KB, so an intruder could make an audit's 262,144 entries take ten minutes. That check has no allowance for wide changes either.
 - In the replay without a ruling, a short tail on an earlier trie has neither limit on a record's size, and large lists of evidence are not counted. Only a script covers its watch on the heap.
 - About 300,000 revived changes may pass both a record's limit on `void` lines and the length of a command line.
 - The search for `swells-answers` does not count work on holdings.
-- A victim that is given a forged gift, and then honestly sells the numbers of a voided theft, may be missing from the list of victims.
 - Memory in a flood was not tried for workers' lists of bad signatures, `explain` of a resource, or `export --since`.
+
+## Recovery: tried, and not a bug
+
+- **A draft that was made while the other side of two openings was silent.** With 15 witnesses and a mirror on the other opening, silent for the draft and back for the signatures, the record opened and gave nothing up. That is right: 15 and 9 liars cannot have saved anything. A second look would come only after the trustees have signed. [Limits](../docs/limits.md#availability) has what liars can add.
+- **An honest sale in the last round that has since expired.** If the round was saved, or 12 witnesses had it, nothing was refused. With 5 of the 25 that answered, and a mirror down, the recovery was refused and told to bring more witnesses online. Those 5 may all be liars, so nothing dates the sale. With the rest online it finished, without that round.
+- **`backup check` hashes a sparse file to its end.** 2 GiB took 5 s, and the backup was then refused. A file's hash needs all of its bytes, and whoever can add the file can list it in a manifest. It costs only time.
+- **The cut-off in the certificate's `Publish`** has a test: `TestAFrozenMirrorDoesNotHoldUpACertificateThatAQuorumTook` fails without it.
 
 ## Clients: tried, and not a bug
 

@@ -160,12 +160,8 @@ func (c *Config) checkStock() error {
 	if slices.ContainsFunc(c.Mirrors.Members, func(m Cosigner) bool { return m.Stock }) {
 		return errors.New("a mirror cannot be marked stock")
 	}
-	g, ours := c.Witnesses, 0
-	for _, w := range g.Members {
-		if !w.Stock {
-			ours++
-		}
-	}
+	g := c.Witnesses
+	ours := len(g.Members) - g.stock()
 	if need := min(g.Quorum+g.Liars(), len(g.Members)); ours < need {
 		return fmt.Errorf("only %d witnesses can answer a fence, and recovery needs %d: list fewer stock witnesses", ours, need)
 	}

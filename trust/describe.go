@@ -102,6 +102,10 @@ func (c *Config) describe(t *text) {
 		t.line("  %s  %s", trustee.Key, trustee.Name)
 	}
 	t.line("Witnesses:       any %d of these %d; up to %d may lie", c.Witnesses.Quorum, len(c.Witnesses.Members), c.Witnesses.Liars())
+	if stock := c.Witnesses.stock(); stock > 0 {
+		spare := len(c.Witnesses.Members) - c.Witnesses.Quorum
+		t.line("                 %d may be offline for writes, but only %d that are not stock for an audit, an upkeep or a recovery", spare, spare-stock)
+	}
 	c.Witnesses.describe(t)
 	if len(c.Mirrors.Members) == 0 {
 		t.line("Mirrors:         NONE, so whoever controls the replicas can destroy saved updates")
@@ -109,6 +113,15 @@ func (c *Config) describe(t *text) {
 	}
 	t.line("Mirrors:         any %d of these %d", c.Mirrors.Quorum, len(c.Mirrors.Members))
 	c.Mirrors.describe(t)
+}
+
+func (g Group) stock() (count int) {
+	for _, m := range g.Members {
+		if m.Stock {
+			count++
+		}
+	}
+	return count
 }
 
 func (g Group) describe(t *text) {

@@ -120,7 +120,7 @@ func (r *Result) DateCauses(ctx context.Context) {
 	wg.Go(func() { r.Findings.Calendar = r.timeline.calendar(ctx, closeUps) })
 	r.Findings.Trust = string(r.timeline.chain.Marshal())
 	r.Findings.addPeople(r.timeline.chain, r.Replay.State, r.certified)
-	r.Findings.addHarms(r.Replay, r.certified, latestRecoverySize(r.timeline.chain))
+	r.Findings.addHarms(r.Replay, r.certified, latestRecoverySize(r.timeline.chain), r.Head.Tree.NewReader().Entry)
 	const chief = 8
 	roots, _ := r.Findings.RootCauses()
 	dated := map[*Change]bool{}

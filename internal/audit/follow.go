@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/outlast"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -101,17 +103,25 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 	return ctx.Err()
 }
 
+const wouldBeRefused = "WARNING: a recovery would be refused now: %s"
+
 // followFrom extends an audit that found nothing wrong. It returns nil when it is time for another.
 func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
 	edge, err := merkle.EdgeOf(r.Head.Tree, 0, r.Head.Tree.Size())
 	if err != nil {
 		return err
 	}
+	// Stock witnesses can keep writes going, and the follower's surveys too, with too few others for a recovery.
+	verdict := ": all is well"
+	if refusal := r.Findings.Refusal; refusal != nil {
+		a.Log.Printf(wouldBeRefused, refusal.Reason)
+		verdict = ""
+	}
 	if checked := r.Findings.Seals.Checked.Size; checked < edge.Size() {
 		a.Log.Printf("following from entry %d, while the seals from entry %d on are checked", edge.Size(), checked)
 		a.sealsBehind.Store(true)
 	} else {
-		a.Log.Printf("following from entry %d: all is well", edge.Size())
+		a.Log.Printf("following from entry %d%s", edge.Size(), verdict)
 	}
 	f := &follower{Auditor: a, replayed: r.Replay, edge: edge, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
 	return a.withinEpoch(ctx, f.run)
@@ -187,8 +197,23 @@ func (a *Auditor) feedingQuorum() int {
 	return max(1, quorum)
 }
 
+// couldHideASavedRound reports whether the silent sources explain why entries are missing. A saved round
+// is at a quorum of the mirrors, so other sources count only for a monitor that reads no mirror.
+func (a *Auditor) couldHideASavedRound(isSilent func(location string) bool) bool {
+	locations := a.followedMirrors()
+	if len(locations) == 0 {
+		locations = a.Sources.Locations
+	}
+	silent := 0
+	for _, location := range locations {
+		if isSilent(location) {
+			silent++
+		}
+	}
+	return silent >= a.feedingQuorum()
+}
+
 // outage says why the audit was refused, if that is only for nodes that do not answer.
-// A saved round is at a quorum of the mirrors, so fewer unread sources do not explain missing entries.
 func (a *Auditor) outage(r *Result) string {
 	refusal := r.Findings.Refusal
 	switch {
@@ -200,7 +225,12 @@ func (a *Auditor) outage(r *Result) string {
 		return ""
 	}
 	unread := r.Copies.Unread()
-	if len(unread) == 0 || refusal.Cause == MissingEntries && len(unread) < a.feedingQuorum() {
+	isUnread := func(location string) bool {
+		return slices.ContainsFunc(unread, func(u provenlog.Failure) bool {
+			return u.Name == location || strings.HasSuffix(u.Name, " at "+location)
+		})
+	}
+	if len(unread) == 0 || refusal.Cause == MissingEntries && !a.couldHideASavedRound(isUnread) {
 		return ""
 	}
 	return unread[0].Name + " cannot be read"
@@ -225,6 +255,9 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 		}
 		if err == nil && r.Findings.Refusal != nil {
 			err = r.Findings.Refusal
+			if r.Findings.Refusal.Cause == NoQuorum {
+				log.Printf(wouldBeRefused, r.Findings.Refusal.Reason)
+			}
 		}
 		if err != nil && ctx.Err() == nil {
 			log.Printf("could not check old seals and save progress: %v", err)
@@ -238,8 +271,9 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 }
 
 // followed is the sources that a monitor reads: those named, and the mirrors.
-func (a *Auditor) followed() []string {
-	locations := slices.Clone(a.Sources.Locations)
+func (a *Auditor) followed() []string { return slices.Concat(a.Sources.Locations, a.followedMirrors()) }
+
+func (a *Auditor) followedMirrors() (locations []string) {
 	for _, m := range a.Chain.Current().Config.Mirrors.Members {
 		if m.URL != "" && !slices.Contains(a.Sources.SkipMirrors, m.Name) {
 			locations = append(locations, m.URL)

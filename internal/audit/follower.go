@@ -163,7 +163,7 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	if entries == nil {
 		f.awaited = target
 		// If neither witnesses nor sources answer, it is the monitor that is cut off.
-		if f.unheard && len(f.followed())-len(sizes) >= f.feedingQuorum() {
+		if f.unheard && f.couldHideASavedRound(func(location string) bool { return sizes[location] == 0 }) {
 			f.wait = entryWait{}
 			return ctx.Err()
 		}

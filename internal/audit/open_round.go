@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/trust"
 )
 
 // Witnesses cosign a round before the mirrors have its entries. Until the mirrors do, or
@@ -51,15 +52,15 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 // fillOpenRound asks the replicas for missing entries after the last saved one, and reports whether s
 // has them now. One mirror can prove a head by its last entries, and withhold others of the round.
 func (a *Auditor) fillOpenRound(ctx context.Context, s *Standing, missing []stitch.Span) (bool, error) {
-	saved := max(s.Head.Saved, a.Chain.Current().Record.Head.Size)
+	saved := s.SavedPrefix(a.Chain)
+	if record := a.Chain.Current().Record; record.Kind != trust.Upkeep { // whose head may end in an open round
+		saved = max(saved, record.Head.Size)
+	}
 	i := slices.IndexFunc(missing, func(m stitch.Span) bool { return m.End > saved })
 	if !s.heard.Fenced || i < 0 {
 		return false, nil
 	}
 	first := max(missing[i].First, saved)
-	if kept, _ := tail.Read(filepath.Join(a.Dir, OpenRoundDir)); kept != nil {
-		first = min(first, kept.First) // it is about to be replaced
-	}
 	want := s.Tree()
 	fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
 		return c.Pool.Prove(want.Size, want.Root, stitch.Quick)
@@ -115,12 +116,16 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(
 	if tree == nil {
 		return false, nil
 	}
-	last, err := tail.Of(tree, first(tree))
+	dir, from := filepath.Join(a.Dir, OpenRoundDir), first(tree)
+	// What is there is about to be replaced. It is an earlier incident's if the latest recovery has it all.
+	if kept, _ := tail.Read(dir); kept != nil && kept.First+uint64(len(kept.Entries)) > latestRecoverySize(a.Chain) {
+		from = min(from, kept.First)
+	}
+	last, err := tail.Of(tree, from)
 	if err != nil {
 		a.Log.Printf("going on without the replicas' entries: %v", err)
 		return false, nil
 	}
-	dir := filepath.Join(a.Dir, OpenRoundDir)
 	if err = durable.MkdirAll(dir, 0o755); err == nil {
 		err = last.Write(dir)
 	}
@@ -160,7 +165,11 @@ func (a *Auditor) KeepOpenRoundDocuments(ctx context.Context) error {
 
 // heldOf returns the size of a prefix of tree that one of the copies in s holds.
 func (a *Auditor) heldOf(tree *stitch.Tree, s *Standing) uint64 {
-	held := a.Chain.Current().Record.Head.Size
+	var held uint64
+	// An upkeep's head was never saved if its epoch did not open, so no copy need hold it.
+	if floor := a.Chain.Current().Record.Head; s.Copies.Pool.Prove(floor.Size, floor.Root, stitch.Exhaustive) != nil {
+		held = floor.Size
+	}
 	for _, opened := range s.Copies.Opened {
 		size := min(opened.Size(), tree.Size())
 		if root, known := tree.RootAt(size); known && size > held && s.Copies.Pool.Prove(size, root, stitch.Quick) != nil {

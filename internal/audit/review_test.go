@@ -19,7 +19,10 @@ import (
 )
 
 // A testLog is changes that follow a founding.
-type testLog struct{ entries [][]byte }
+type testLog struct {
+	entries [][]byte
+	ruling  rules.Ruling
+}
 
 var registrarsKey = sig.KeyFromSeed([32]byte{1})
 
@@ -47,7 +50,7 @@ func (l *testLog) replay(t *testing.T) *replay.Result {
 	read := func(_ context.Context, first, count uint64) ([][]byte, error) { return l.entries[first:][:count], nil }
 	result, err := replay.Run(t.Context(), replay.Job{
 		Size: uint64(len(l.entries)), Epochs: []rules.Epoch{{Version: rules.Version, Pool: new(setupOf(registrarsKey))}},
-		NewReader: func() replay.Reader { return read }, Scratch: t.TempDir(),
+		NewReader: func() replay.Reader { return read }, Scratch: t.TempDir(), Pending: l.ruling,
 	})
 	if err != nil {
 		t.Fatal(err)

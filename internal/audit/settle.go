@@ -158,6 +158,9 @@ func (a *Auditor) settled(ctx context.Context, s *Standing) (*Standing, error) {
 	return s, ctx.Err()
 }
 
+// ErrHeadGone is how Pin fails.
+var ErrHeadGone = errors.New("the sources no longer hold the head that the record names: give the same sources as before, or other copies of them")
+
 // Pin returns the standing of a head that was settled before. It fails if the
 // sources no longer prove that head.
 func (a *Auditor) Pin(ctx context.Context, heard Heard, record *trust.Record) (*Standing, error) {
@@ -190,7 +193,7 @@ func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, th
 		}
 	}
 	if tree == nil {
-		return nil, errors.Join(ctx.Err(), errors.New("the sources no longer hold the head that the record names: give the same sources as before, or other copies of them"))
+		return nil, errors.Join(ctx.Err(), ErrHeadGone)
 	}
 	s.Head = head.Describe(a.evidence(heard, s.Copies), s.Copies.Pool, tree)
 	return s, nil

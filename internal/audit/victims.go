@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
@@ -32,12 +34,24 @@ type harms struct {
 	place map[entry.HolderID]int
 	// received are the holders to which a transfer that falls has gone so far.
 	received map[entry.HolderID]bool
+	// moved has those holders' voided sales of numbers that have changed hands since, perhaps theirs.
+	moved map[entry.HolderID][]sale
 }
 
+// A sale is a transfer that fell. Its numbers last moved at the index until.
+type sale struct {
+	index, until uint64
+	numbers      number.Range
+}
+
+// mostRead bounds the holdings that are read for one sale, and the sales kept for one seller. A flood must
+// not take long, so past that the seller is taken to have held the numbers.
+const mostRead = 64
+
 // addHarms finds the victims in the whole ledger, since a flood can crowd any verdict out of Quarantine.
-// certified is the earlier quarantine, or nil, and recovered is the size of its head.
-func (f *Findings) addHarms(r *replay.Result, certified *verdict.Store, recovered uint64) {
-	h := harms{state: r.State, place: map[entry.HolderID]int{}, received: map[entry.HolderID]bool{}}
+// certified is the earlier quarantine, or nil, and recovered is the size of its head. read gives the log's entries.
+func (f *Findings) addHarms(r *replay.Result, certified *verdict.Store, recovered uint64, read func(uint64) []byte) {
+	h := harms{state: r.State, place: map[entry.HolderID]int{}, received: map[entry.HolderID]bool{}, moved: map[entry.HolderID][]sale{}}
 	earlier := certified.Finder()
 	var decoder entry.Decoder
 	var change entry.Change
@@ -51,6 +65,7 @@ func (f *Findings) addHarms(r *replay.Result, certified *verdict.Store, recovere
 		}
 		h.add(&line.Verdict, &change, was != nil && slices.Equal(was.Skipped, line.Skipped))
 	}
+	h.addLaterSellers(r.Ledger, read)
 	f.Harms = slices.DeleteFunc(h.all, func(harm Harm) bool { return !harm.Robbed && !harm.Forged })
 	for _, harm := range f.Harms {
 		holder, _ := r.State.Holder(harm.Holder)
@@ -92,7 +107,7 @@ func (h *harms) add(v *verdict.Verdict, change *entry.Change, earlier bool) {
 		case id != transfer.From:
 			h.received[id] = true
 		case v.Fault == rules.NotHeld: // it had no such numbers to lose
-		case harm.Robbed || !h.received[id] || h.mayHold(transfer):
+		case harm.Robbed || !h.received[id] || h.mayHold(transfer, v, earlier):
 			// A thief that passes numbers on is not robbed, but a forged gift must not make a victim look like one.
 			harm.Robbed, harm.Last = true, v.Index
 		case v.Class == verdict.Unauthorized:
@@ -101,16 +116,53 @@ func (h *harms) add(v *verdict.Verdict, change *entry.Change, earlier bool) {
 	}
 }
 
-// mayHold reports whether the seller has any of the numbers at the head. A flood
-// of wide transfers must not take long, so past some holdings it is taken to.
-func (h *harms) mayHold(t *entry.Transfer) bool {
-	const mostRead = 64
-	read := 0
+// mayHold reports whether the seller has any of the numbers at the head. If not, it notes a
+// new voided sale whose numbers have moved since: the seller may be the one who sold them.
+func (h *harms) mayHold(t *entry.Transfer, v *verdict.Verdict, earlier bool) bool {
+	read, until := 0, v.Index
 	for holding := range h.state.EachHolding(t.Range) {
 		read++
 		if holding.Holder == t.From || read > mostRead {
 			return true
 		}
+		until = max(until, holding.Since.Index)
 	}
+	if until == v.Index || v.Class != verdict.Voided || earlier {
+		return false
+	}
+	if len(h.moved[t.From]) == mostRead {
+		return true
+	}
+	h.moved[t.From] = append(h.moved[t.From], sale{v.Index, until, t.Range})
 	return false
+}
+
+// addLaterSellers marks as robbed each holder in moved whose own later sale of those numbers stands.
+func (h *harms) addLaterSellers(ledger *replay.Ledger, read func(uint64) []byte) {
+	first, last := uint64(math.MaxUint64), uint64(0)
+	for _, sales := range h.moved {
+		for _, s := range sales {
+			first, last = min(first, s.index), max(last, s.until)
+		}
+	}
+	verdicts := ledger.Finder()
+	var decoder entry.Decoder
+	var change entry.Change
+	for index := first; index <= last; index++ {
+		if _, err := decoder.Decode(read(index), &change); err != nil {
+			continue // a seal, junk, or an entry that is lost
+		}
+		transfer, isTransfer := change.Op.(*entry.Transfer)
+		if !isTransfer || len(h.moved[transfer.From]) == 0 {
+			continue
+		}
+		fell := verdicts.Find(index)
+		for _, s := range h.moved[transfer.From] {
+			both, overlap := s.numbers.Intersect(transfer.Range)
+			if s.index < index && overlap && (fell == nil || fell.Partly() && len(both.Without(fell.Skipped)) > 0) {
+				harm := h.of(transfer.From, false)
+				harm.Robbed, harm.Last = true, max(harm.Last, s.index)
+			}
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
@@ -38,9 +39,36 @@ func FloodedFindings(t *testing.T) *Findings {
 
 	result := l.replay(t)
 	f := findingsOf(result)
-	f.addHarms(result, nil, 0)
+	f.addHarms(result, nil, 0, l.entry)
 	if len(f.Quarantine) > verdict.MaxListed || f.Unlisted+len(f.Quarantine) != f.Quarantined || f.Skipped(second) == nil {
 		t.Fatalf("of %d verdicts, %d are listed and %d are not", f.Quarantined, len(f.Quarantine), f.Unlisted)
 	}
 	return f
+}
+
+func (l *testLog) entry(index uint64) []byte { return l.entries[index] }
+
+func TestAVictimThatGotAForgedGiftAndThenSoldItsNumbersIsListed(t *testing.T) {
+	thief, owner := sig.KeyFromSeed([32]byte{2}), sig.KeyFromSeed([32]byte{3})
+	block := number.Single(number.ASN, number.From64(1))
+	var l testLog
+	victim, fence := l.enrol("VICTIM", owner), l.enrol("FENCE", owner)
+	buyer, next := l.enrol("BUYER", owner), l.enrol("NEXT", owner)
+	move := func(from, to entry.HolderID) rules.Void {
+		index, id := l.add(&entry.Transfer{From: from, To: to, Range: block}, registrarsKey, owner)
+		return rules.Void{Index: index, ID: id}
+	}
+	l.add(&entry.AddNumbers{Range: block}, registrarsKey)
+	move(entry.Pool, victim)
+	l.add(&entry.Transfer{From: entry.HolderID{1}, To: victim, Range: block}, thief)
+	l.ruling.Void = []rules.Void{move(victim, fence), move(fence, victim)}
+	move(victim, buyer)
+	move(buyer, next)
+
+	result := l.replay(t)
+	f := findingsOf(result)
+	f.addHarms(result, nil, 0, l.entry)
+	if len(f.Harms) != 1 || f.Harms[0].Holder != victim || !f.Harms[0].Robbed {
+		t.Errorf("want only the victim, %s, and got %+v", victim, f.Harms)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -37,7 +38,8 @@ func (r *registrars) read(first uint64, entries [][]byte) {
 	}
 }
 
-// has reports whether key is a contact after all that was read.
+// has reports whether key is a contact with the transfer role, as a registrar's is, after all that was read.
 func (r *registrars) has(key sig.PublicKey) bool {
-	return keyring.Before(math.MaxUint64, entry.Pool, r.chain.Effects(), r.steps).Has([]sig.PublicKey{key})
+	pool := keyring.Before(math.MaxUint64, entry.Pool, r.chain.Effects(), r.steps).Holder()
+	return slices.ContainsFunc(pool.Contacts, func(c state.Contact) bool { return c.Key == key && c.Roles&entry.RoleTransfer != 0 })
 }

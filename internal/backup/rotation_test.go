@@ -30,12 +30,14 @@ func TestCheckFollowsTheRegistrarsOwnChangesOfKey(t *testing.T) {
 	put(5, registrar, add(next))
 	put(6, next, &entry.RemoveContact{Holder: entry.Pool, Key: registrar.Public()})
 	put(7, registrar, add(intruder))
+	editor := trusttest.Key("editor")
+	put(8, next, &entry.AddContact{Holder: entry.Pool, Contact: entry.Contact{Key: editor.Public(), Roles: entry.RoleEdit}})
 	a, err := archive.Open(t.TempDir(), archive.Options{})
 	must(t, err)
 	defer a.Close()
 	note := trusttest.Cosign(trusttest.Sign(e, checkpoint.Tree{Size: saved, Root: logtest.Root(entries)}), time.Unix(1e9, 0), e.Config.Cosigners()...)
 	must(t, errors.Join(a.Log.Append(entries), a.Log.Seal(), a.PutRecord(1, e.Record.Marshal()), a.PutCheckpoint(note.Bytes())))
-	for key, passes := range map[*sig.PrivateKey]bool{registrar: false, next: true, intruder: false} {
+	for key, passes := range map[*sig.PrivateKey]bool{registrar: false, next: true, intruder: false, editor: false} {
 		dir := filepath.Join(t.TempDir(), "backup")
 		_, err := Make(t.Context(), a.Dir, dir, chain, key)
 		must(t, err)

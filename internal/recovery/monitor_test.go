@@ -86,6 +86,33 @@ func TestOneMirrorDownDoesNotExcuseWithheldEntries(t *testing.T) {
 	s.wantAlarm(stopped, audit.AlarmWithheld)
 }
 
+func TestDeadSourcesDoNotExcuseWithheldEntries(t *testing.T) {
+	s, in, dir := breakIn(t)
+	must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
+	hidden := must(in.Seal())
+	s.check(in.Close())
+	s.showWitnesses(dir, s.witnesses, hidden)
+	s.options = s.attempt("monitor")
+	for range 2 {
+		dead := new(node)
+		dead.down.Store(true)
+		server := httptest.NewServer(dead)
+		defer server.Close()
+		s.options.Sources.Locations = append(s.options.Sources.Locations, server.URL)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	s.onLog(func(line string) {
+		if strings.Contains(line, "cannot be read; waiting") {
+			t.Error(line)
+			cancel()
+		}
+	})
+	stopped := make(chan error, 1)
+	stopped <- s.options.Follow(ctx)
+	s.wantAlarm(stopped, audit.AlarmWithheld)
+}
+
 func TestMirrorsThatAreAlwaysARoundBehindRaiseNoAlarm(t *testing.T) {
 	s, in, _ := breakIn(t)
 	following, stopped := s.monitor()

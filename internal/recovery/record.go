@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -103,6 +104,9 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 	if note := result.Head.Note; note != nil && note.Tree == r.Record.Head {
 		c.Cosigned = note
 	}
+	// The seed takes these whole too, since the mirrors that lack them are fed from it.
+	result.Repaired = slices.Concat(result.Repaired, r.unsavedChunks(result.Result, provenlog.Lost(chain.Records(0)...)))
+	result.Repaired = slices.Compact(slices.Sorted(slices.Values(result.Repaired)))
 	return c, r.writeSeed(ctx, chain, result.Result, recovered, opening)
 }
 
@@ -147,6 +151,9 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 		if record.Briefing, err = ceremony.Brief(result.Replay.Quarantine, result.Findings.Quarantined, read, recovered); err != nil {
 			return nil, err
 		}
+	}
+	if err := r.keepUnsaved(ctx, result.Result, record); err != nil {
+		return nil, err
 	}
 	// An old draft goes first, so that a crash cannot pair it with this ruling.
 	if err := durable.Remove(r.path(RecordFile)); err != nil {

@@ -23,6 +23,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime/debug"
 	"sync"
@@ -159,6 +160,9 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	}
 	r.Undelivered = r.sender.Finish(ctx, r.path(audit.SeedDir), r.Record.StateRoot)
 	r.shareCertificate(ctx)
+	if err := os.RemoveAll(r.path(unsavedDir)); err != nil { // a quorum of mirrors has those entries now
+		return &r.Outcome, err
+	}
 	if err := r.dismiss(ctx); err != nil {
 		return &r.Outcome, err
 	}
@@ -212,7 +216,7 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 		r.Building = func(p *state.Preview) { r.startEarly(ctx, p) }
 		defer r.dropEarly()
 	}
-	result, err := r.audit(ctx, order)
+	result, err := r.auditWithUnsaved(ctx, order)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,10 +1,12 @@
 package recovery_test
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/internal/audit"
@@ -78,6 +80,27 @@ func TestStockWitnessesCannotKeepAnIntruderFromBeingFenced(t *testing.T) {
 	}
 	setDown(false, offline[:3]...)
 	s.recover()
+}
+
+func TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum(t *testing.T) {
+	s, _ := withStockAndOffline(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var warned atomic.Bool
+	s.onLog(func(line string) {
+		if strings.Contains(line, "WARNING: a recovery would be refused") {
+			warned.Store(true)
+		}
+		if strings.Contains(line, "following from") || strings.Contains(line, "; waiting") {
+			if !warned.Load() || strings.Contains(line, "all is well") {
+				t.Errorf("with no margin for a recovery, it says: %s", line)
+			}
+			cancel()
+		}
+	})
+	if err := s.options.Follow(ctx); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
 }
 
 // This test is expected to fail, and is skipped when it does. See journal/bugs/core-stock-and-offline-block-recovery.md.

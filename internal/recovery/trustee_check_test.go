@@ -2,6 +2,8 @@ package recovery_test
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -43,6 +45,27 @@ func TestCheckRefusesToGiveUpASavedBranchThatItCanRead(t *testing.T) {
 	setDown(true, s.mirrors[1:]...)
 	if faults := s.faultsOf(unedited); len(faults.Wrong) > 0 {
 		t.Errorf("without them: %q", faults.Wrong)
+	}
+}
+
+func TestCheckLetsARoundGoOfWhichOneMirrorShowsOnlyTheEnd(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	s.feed(s.grow(base, "witnessed", 900, s.witnesses...), s.mirrors[0])
+	withheld := fmt.Sprintf("/log/tile/entries/%03d", base.Size/segment.TileSize+1)
+	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, withheld) {
+			w.WriteHeader(http.StatusNotFound)
+			return true
+		}
+		return false
+	}, s.mirrors[0])
+	s.options.Sources.SkipMirrors = []string{s.mirrors[0].name}
+	refusal, _ := s.refused(audit.MissingEntries)
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.draft()
+	if faults := s.faultsOf(unedited); len(faults.Wrong) > 0 {
+		t.Errorf("the record keeps all that can be read, and the check finds: %q", faults.Wrong)
 	}
 }
 

@@ -11,10 +11,12 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [audit-stays-in-epoch-of-replaced-witnesses](audit-stays-in-epoch-of-replaced-witnesses.md) | An audit stayed in a closed epoch, and exited 0 over a forgery |
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
+| [backup-check-takes-an-editor-for-a-registrar](backup-check-takes-an-editor-for-a-registrar.md) | `backup check` took any contact of the pool for a registrar |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
 | [catch-up-starts-over-when-a-connection-breaks](catch-up-starts-over-when-a-connection-breaks.md) | A catch-up never ended on a link that broke once in every chunk |
 | [certificate-vouches-for-a-rival-opening](certificate-vouches-for-a-rival-opening.md) | After a `rival-opening` ruling, `verify` says that every saved update is in the head |
 | [changed-reason-is-ignored](changed-reason-is-ignored.md) | A changed `--reason` was silently ignored once the fence was drafted |
+| [check-refuses-the-ruling-that-keeps-all](check-refuses-the-ruling-that-keeps-all.md) | One lying mirror made `trustee check` call every possible record wrong |
 | [client-clock-step-stops-following](client-clock-step-stops-following.md) | After its clock was put back, a running client could not follow a recovery |
 | [client-concurrent-calls-take-stale-answer](client-concurrent-calls-take-stale-answer.md) | While one call looked for a newer checkpoint, the others returned the old one |
 | [client-create-wipes-after-restamp](client-create-wipes-after-restamp.md) | `record create` and `contact add` wiped a colleague's change |
@@ -139,6 +141,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [cosigner-witness-cosigns-as-a-mirror](cosigner-witness-cosigns-as-a-mirror.md) | A running witness cosigned as a mirror |
 | [current-disk-called-old-after-upkeep](current-disk-called-old-after-upkeep.md) | Replicas with current disks refused reads after an upkeep whose head was an open round |
 | [cut-records-block-recovery](cut-records-block-recovery.md) | Large records that were cut many times ran a recovery out of memory |
+| [dead-sources-silence-the-monitor](dead-sources-silence-the-monitor.md) | Two dead `--source` replicas kept the monitor from raising `withheld` |
 | [deliver-calls-a-serving-replica-undelivered](deliver-calls-a-serving-replica-undelivered.md) | A second `recover --deliver` listed serving replicas as undelivered |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
 | [disk-cached-words-hide-bit-rot](disk-cached-words-hide-bit-rot.md) | A node's check did not read the dictionary from the disk |
@@ -178,6 +181,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [frozen-worker-test-hangs](frozen-worker-test-hangs.md) | A frozen worker was not always reported as having stopped answering |
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
 | [full-witness-passes-the-fence-check](full-witness-passes-the-fence-check.md) | A witness with a full disk passed the check before a fence |
+| [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
 | [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
@@ -225,6 +229,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
+| [lone-mirror-costs-a-saved-chunk](lone-mirror-costs-a-saved-chunk.md) | One mirror made a recovery lose a chunk of saved entries |
 | [lone-mirror-keeps-replicas-unasked](lone-mirror-keeps-replicas-unasked.md) | One bad mirror kept a recovery from asking the replicas |
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
 | [long-list-of-verdicts-is-never-fetched](long-list-of-verdicts-is-never-fetched.md) | A true list of verdicts could be too long to fetch, and a false one was held in memory |
@@ -327,6 +332,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [recover-prints-replicas-at-superseded-addresses](recover-prints-replicas-at-superseded-addresses.md) | `recover` started replicas at an address that an upkeep had replaced |
 | [recover-remakes-registrar-key-before-copies-are-read](recover-remakes-registrar-key-before-copies-are-read.md) | A registrar's key that left while the trustees signed was made anew |
 | [recovery-adopted-list-can-be-made-up](recovery-adopted-list-can-be-made-up.md) | A ruling could adopt any list of verdicts |
+| [recovery-after-unopened-upkeep-drops-replicas-entries](recovery-after-unopened-upkeep-drops-replicas-entries.md) | After an upkeep that did not open, a recovery kept too few of the replicas' entries |
 | [recovery-alarm-outlives-its-branch](recovery-alarm-outlives-its-branch.md) | An alarm on a branch that a recovery left out stopped the monitor for good |
 | [recovery-await-seed-exits-during-copy](recovery-await-seed-exits-during-copy.md) | A waiting replica exited while the seed was being copied to it |
 | [recovery-check-passes-held-branch](recovery-check-passes-held-branch.md) | `trustee check` passed a record that dropped a saved branch which it could read |
@@ -425,6 +431,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
+| [signed-record-loses-its-head](signed-record-loses-its-head.md) | No recovery could finish once the one mirror with the open round was lost |
 | [silent-mirrors-hide-a-rival-opening](silent-mirrors-hide-a-rival-opening.md) | A record drafted while the mirrors of a rival opening were silent could never open |
 | [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link makes a trustee's check refuse a right record |
 | [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |

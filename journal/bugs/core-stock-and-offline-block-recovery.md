@@ -12,8 +12,9 @@
 
 - 22 answers do not do. The 12 offline, the 6 stock and 9 liars among the 22 are 27, which is a quorum. So an update may have been saved that no honest answer holds, and the old epoch could go on saving more.
 - A stock witness's fresh cosignature does not do as its answer. It shows where that witness is, and does not stop it, so the same 27 could save updates after the head.
+- A stock witness could be stopped by having it cosign the head with a closing entry, at a size that no client accepts. That takes the old log key, which a recovery must do without, since the intruder may have the only copy. Without that key a stock witness signs nothing new, so no message to it changes what it will sign later. With the key it would take a new kind of record, which released cosigners and `verify` refuse.
 - Allowing only 3 stock witnesses would keep room for 12 offline, but 6 are promised, and released trust files may list them. A registry that wants that room lists 3 at most.
 
-`status` still shows only the margin for writes. `audit` is refused when the other margin is gone.
+**What is reported is the true margin.** `status` showed only the margin for writes, and a monitor whose audit was refused for want of a quorum said "all is well". `status` and `trust show` now give both margins, as does a trustee's review of a roster, and the monitor warns at each audit.
 
-**Test.** `TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing` and `TestStockWitnessesCannotKeepAnIntruderFromBeingFenced` in `internal/recovery`. `TestKnownIssueStockWitnessesShrinkTheMarginForARecovery` is expected to fail.
+**Test.** `TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing`, `TestStockWitnessesCannotKeepAnIntruderFromBeingFenced` and `TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum` in `internal/recovery`, and `TestStockWitnessesAreNoMarginForARecovery` in `client`. `TestKnownIssueStockWitnessesShrinkTheMarginForARecovery` is expected to fail.

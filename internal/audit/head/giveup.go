@@ -1,6 +1,7 @@
 package head
 
 import (
+	"cmp"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
@@ -208,9 +209,23 @@ func LeftOut(ev Evidence, pool *stitch.Pool, head *stitch.Tree) *stitch.Tree {
 	s := ev.survey(pool, stitch.Exhaustive)
 	tips := s.tips()
 	for _, tree := range s.vouched(tips, s.supports(tips), pool, stitch.Exhaustive) {
-		if !contains(head, treeOf(tree)) {
-			return tree
+		// One mirror can prove a tree by its right edge and withhold the rest, and no recovery could keep that.
+		for _, t := range append(slices.Clip(s.reported), treeOf(tree)) {
+			isSaved := slices.ContainsFunc(ev.Cosigned, func(c Cosigned) bool { return c.Full && c.Note.Tree == t })
+			if !contains(head, t) && contains(tree, t) && (isSaved || canRead(tree, head.Size(), t.Size)) {
+				return cmp.Or(s.held[t], tree)
+			}
 		}
 	}
 	return nil
+}
+
+func canRead(tree *stitch.Tree, first, end uint64) bool {
+	reader := tree.NewReader()
+	for index := first; index < end; index++ {
+		if reader.Entry(index) == nil {
+			return false
+		}
+	}
+	return true
 }
