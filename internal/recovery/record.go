@@ -10,7 +10,6 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -104,9 +103,6 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 	if note := result.Head.Note; note != nil && note.Tree == r.Record.Head {
 		c.Cosigned = note
 	}
-	// The seed takes these whole too, since the mirrors that lack them are fed from it.
-	result.Repaired = slices.Concat(result.Repaired, r.unsavedChunks(result.Result, provenlog.Lost(chain.Records(0)...)))
-	result.Repaired = slices.Compact(slices.Sorted(slices.Values(result.Repaired)))
 	return c, r.writeSeed(ctx, chain, result.Result, recovered, opening)
 }
 

@@ -84,22 +84,3 @@ func (r *recovery) auditWithUnsaved(ctx context.Context, order *trust.Fence) (*e
 	r.Sources.Locations = append(slices.Clip(r.Sources.Locations), dir)
 	return r.audit(ctx, order)
 }
-
-// headLog gathers the head's proven hashes and its tail, and writes these whole chunks to the archive in dir.
-func headLog(ctx context.Context, result *audit.Result, lost merkle.Holes, chunks []uint64, dir string) (*archive.Seed, error) {
-	tree := result.Head.Tree
-	seed := new(archive.Seed)
-	seed.Holes = lost
-	whole := tree.Size() / stitch.ChunkSize
-	for n := range whole {
-		h, _ := tree.Hash(stitch.ChunkLevel, n) // there is none inside a hole
-		seed.Chunks = append(seed.Chunks, h)
-	}
-	log := provenlog.NewLog(tree, lost)
-	log.Repairs = result.Log.Repairs
-	err := log.Deliver(ctx, chunks, archive.LogDir(dir))
-	if whole < tree.Chunks() && err == nil {
-		seed.Tail, err = log.ProvenChunk(tree.NewReader(), whole)
-	}
-	return seed, err
-}
