@@ -32,7 +32,8 @@ The bound is a block, 128 MiB at most, times the few copies that decoding and en
 | Chunk | `recover` | `explain` | `verify --log` | The mirrors | A new replica |
 |---|---|---|---|---|---|
 | 1 GiB, sealed, in entries of 16 KiB | 686 | 472 | 505 | 600; 438 | 678 |
+| 2 GiB, sealed, in entries of 32 KiB, with a worker, which took 302 | 895 | 659 | 584 | 1,146; 312 | |
 | 1.5 GiB, in a tail, in entries of 64 KiB | 882 | 1,501 | 573 | 843; 402 | 283 |
 | 256 MiB, which the recovery's record fills | 1,031 | 1,373 | 460 | 162; 437 | 496 |
 
-Chunks of the full 4 GiB were not run, for want of disk. The second row has blocks of the largest size, which is what the memory depends on.
+Chunks of the full 4 GiB were not run, for want of disk. The third row has blocks of the largest size, which is what the memory depends on.
