@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"net/http"
+	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -38,7 +39,16 @@ func (r *reader) read(ctx context.Context, mirror string, tree checkpoint.Tree) 
 	if err != nil {
 		return nil, err
 	}
-	return r.advance(ctx, mirror, log.WhileArriving(), tree) // one that trickles holds up no other mirror
+	log = log.WhileArriving() // one that trickles holds up no other mirror
+	before := *r
+	events, err := r.advance(ctx, mirror, log, tree)
+	if err != nil || before.edge != nil || slices.Equal(r.subject.numbers, before.subject.numbers) {
+		return events, err
+	}
+	// A watch that catches up learns only from a sale that it should have followed those numbers from the start.
+	before.subject = r.subject
+	*r = before
+	return r.advance(ctx, mirror, log, tree)
 }
 
 // advance reads the entries up to tree, and returns their events only if they
