@@ -25,7 +25,10 @@ type Event struct {
 	Signers []sig.PublicKey `json:"signers,omitempty"`
 	// Foreign means that no signer was a contact of the holder at that entry. A key
 	// counts only if the holder's own manager or the trustees added it.
+	// It is also set with Dead.
 	Foreign bool `json:"foreign,omitempty"`
+	// Dead says why a sale that a contact signed could no longer apply when it was logged.
+	Dead string `json:"dead,omitempty"`
 	// NotHeld means that the change does not name the holder, and came before the holder
 	// got the numbers or after it signed them away. Such a change is not Foreign.
 	NotHeld bool `json:"not_held,omitempty"`
@@ -50,6 +53,8 @@ type Event struct {
 	record *trust.Record
 	// unsure says that Foreign was set for want of the holder's history.
 	unsure bool
+	// unchecked says that the change is a sale which, for want of that history, may yet turn out to be dead.
+	unchecked bool
 }
 
 func (e Event) String() string {
@@ -63,7 +68,9 @@ func (e Event) String() string {
 	for _, key := range e.Signers {
 		text += "\n  signed by " + key.String()
 	}
-	if e.Foreign {
+	if e.Dead != "" {
+		text += "\n  NOT a sale that the holder still agreed to: " + e.Dead
+	} else if e.Foreign {
 		text += "\n  NOT signed by any contact that the holder or the trustees had added"
 	}
 	if e.NotHeld {

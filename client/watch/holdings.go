@@ -149,20 +149,20 @@ func (h *holdings) everHeld() []number.Range {
 
 // inDoubt reports whether a transfer may yet turn out to be the holder's own sale.
 func (h *holdings) inDoubt(e Event) bool {
-	return h.transferIn(&e).To != h.holder && (e.unsure || !e.Foreign && e.Standing == history.Unknown)
+	return h.transferIn(&e).To != h.holder && (e.unsure || e.unchecked || !e.Foreign && e.Standing == history.Unknown)
 }
 
 // rejudge settles the transfers that were flagged for want of the holder's history.
 func (h *holdings) rejudge(own func(*Event) bool) {
 	for i := range h.transfers {
 		if e := &h.transfers[i]; e.unsure {
-			e.Foreign, e.unsure = !own(e), false
+			e.Foreign, e.unsure = !own(e) || e.Dead != "", false
 		}
 	}
 	h.replay()
 }
 
-func signedAway(e *Event) bool { return !e.Foreign && e.Standing != history.Unknown }
+func signedAway(e *Event) bool { return !e.Foreign && !e.unchecked && e.Standing != history.Unknown }
 
 func rangesOf(m *spans.Map[bool]) (ranges []number.Range) {
 	for _, family := range number.Families {

@@ -70,6 +70,7 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	if unsure && err == nil && w.contacts.complete(marking, w.client) == nil {
 		w.holdings.rejudge(func(e *Event) bool { return w.contacts.keyringAt(e.Index).Has(e.Signers) })
 	}
+	w.markDeadSales(ctx, fresh)
 	w.markHeld(ctx, fresh)
 	for _, e := range fresh {
 		events = append(events, e)

@@ -40,7 +40,12 @@ type search struct {
 
 // run reads the rest. If a recovery is given, every change must come with its word.
 func (s *search) run(ctx context.Context, c *client.Client, recovery *trust.Record) error {
-	for s.before > s.first {
+	return s.runDownTo(ctx, c, recovery, s.first)
+}
+
+// runDownTo is run, but may stop once it has read entry least.
+func (s *search) runDownTo(ctx context.Context, c *client.Client, recovery *trust.Record, least uint64) error {
+	for s.before > least {
 		s.limit = min(max(4*s.limit, history.DefaultLimit), history.MaxLimit)
 		h, err := page(ctx, c, s.about, s.before, s.limit)
 		if err != nil {

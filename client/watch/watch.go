@@ -89,6 +89,7 @@ type watcher struct {
 
 	contacts *contacts
 	holdings *holdings
+	rivals   rivals
 	listing  listing
 	reported reported
 	told     told
@@ -150,6 +151,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 			return w.at(w.next), ctx.Err()
 		}
 		if options.Once {
+			_ = w.recheckSales(ctx, onceRevisesFor) // it has warned, and its position stays before them
 			err := errors.Join(w.checkPresent(readErr), reviseErr)
 			if err == nil && !w.listing.isAhead(w.next) || turn >= onceTurns {
 				return w.at(w.next), err
@@ -198,6 +200,7 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	}
 	w.contacts = newContacts(ctx, c, holder, w.next, options.From > 0, options.Keys)
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
+	w.rivals = newRivals(holder.ID, w.next)
 	w.listing = listing{answer: listed, first: w.next}
 	w.holdings.stolen, w.holdings.carried = carried.stolen, carried.held
 	w.holdings.replay()

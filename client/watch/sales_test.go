@@ -1,0 +1,100 @@
+package watch
+
+import (
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/trusttest"
+)
+
+// deadSales return a sale of the block that ALICE signed, and that the rules no longer take.
+var deadSales = map[string]func(*resumer, *servertest.Registry, *entry.Transfer) *entry.Change{
+	"bought back": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
+		sale := r.Change(op, "ALICE", "THIEF", "registrar")
+		r.Forge(sale, sale)
+		r.Do(&entry.Transfer{From: op.To, To: op.From, Range: op.Range}, "ALICE", "THIEF", "registrar")
+		return sale
+	},
+	"withdrawn": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
+		sale := r.Change(op, "ALICE", "THIEF", "registrar")
+		r.Do(&entry.Withdraw{Holder: op.From, Transfer: sale.ID()}, "ALICE")
+		return sale
+	},
+	"signed before a recovery": func(w *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
+		sale := r.Change(op, "ALICE", "THIEF", "registrar")
+		w.recover(r)
+		return sale
+	},
+}
+
+func TestASaleThatCanNoLongerApplyIsATheft(t *testing.T) {
+	for name, kill := range deadSales {
+		for _, when := range []string{"read", "before the position", "before the position, with no histories"} {
+			t.Run(name+"/"+when, func(t *testing.T) {
+				t.Parallel()
+				r, alice, thief, _ := aliceAndThief(t)
+				fence := r.Member("FENCE", "10.3.0.0/16")
+				w, op := newResumer(t, r), &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
+				sale := kill(w, r, op)
+				if when != "read" {
+					w.wantFlagged()
+				}
+				r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
+				resale := r.Do(&entry.Transfer{From: thief, To: fence, Range: op.Range}, "THIEF", "FENCE", "registrar")
+				if when == "before the position, with no histories" {
+					w.noHistories.Store(true)
+					if !slices.Contains(w.flagged(), resale) {
+						t.Error("the resale is excused")
+					}
+					w.noHistories.Store(false)
+				}
+				if flagged := w.flagged(); w.position.Stolen != op.Range.String() {
+					t.Errorf("it flagged %v, and stopped at %s", flagged, w.position)
+				} else if when != "before the position, with no histories" && !slices.Equal(flagged, []entry.ID{sale.ID(), resale}) {
+					t.Errorf("it flagged %v", flagged)
+				}
+			})
+		}
+	}
+}
+
+func TestASaleThatWasSignedBeforeItsPurchaseWasSavedIsNoTheft(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	w, block := newResumer(t, r), servertest.Range("10.2.5.0/24")
+	sale := r.Change(&entry.Transfer{From: alice, To: thief, Range: block})
+	sale.Stamp.Seq++
+	for _, name := range []string{"ALICE", "THIEF", "registrar"} {
+		sale.Sign(trusttest.Key(name))
+	}
+	r.Do(&entry.Transfer{From: thief, To: alice, Range: block}, "ALICE", "THIEF", "registrar")
+	w.wantFlagged()
+	r.Forge(sale, sale)
+	w.wantFlagged()
+	if w.position.Stolen != "" || w.position.Next != uint64(r.View().Tree.N) || len(w.warnings) > 0 {
+		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
+	}
+}
+
+func TestAWatchWithNoListSeesAForgeryOnNumbersThatWereSoldAfterIt(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	w, block := newResumer(t, r), servertest.Range("10.1.5.0/24")
+	w.position = Position{Next: w.position.Next}
+	forged := r.Change(&entry.Transfer{From: entry.Pool, To: thief, Range: block}, "THIEF", "registrar")
+	r.Forge(forged, forged)
+	r.Do(&entry.Transfer{From: alice, To: thief, Range: block}, "ALICE", "THIEF", "registrar")
+	w.wantFlagged(forged.ID())
+}
+
+func TestKnownIssueAHiddenWithdrawalPassesADeadSale(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	op := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
+	withdrawal := uint64(r.View().Tree.N)
+	sale := deadSales["withdrawn"](nil, r, op)
+	w := newResumer(t, r, withdrawal)
+	r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
+	if len(w.flagged()) == 0 {
+		t.Skip("known issue: the sale passes for the holder's own")
+	}
+}

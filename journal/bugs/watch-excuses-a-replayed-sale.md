@@ -1,0 +1,18 @@
+# A watch took an old or withdrawn sale, logged by an intruder, for the holder's own (partly open)
+
+**Found by** a model acting as tester of the clients.
+
+**How it showed.** An intruder logged a sale that the holder had withdrawn, or whose block it had bought back. The watch flagged nothing, marked the resale `not_held`, and dropped the block.
+
+**Cause.** A sale was the holder's own if any contact had signed it.
+
+**Fix.** A sale is flagged, with the reason under `dead`, if its context has ended, or if a withdrawal or a purchase that outranks it lies between its stamp and its place. The watch goes by what it has read, and by the holder's history
+for what came before its position. If it gets no history, the numbers stay the holder's and the position stays before the sale.
+
+**Cost.** A sale that was drafted before the position takes the holder's history back to its stamp. While the replicas give none, the buyer's changes are flagged.
+
+**What is left.** A hostile replica can leave that withdrawal or purchase out of the history, if it lies before the position. Only the log from the sale's stamp on shows that there is none.
+Reading it was rejected: nearly every honest sale is drafted before a scheduled watch's position, so each would cost days of the log, with false alarms until that was read.
+Roles, thresholds and the buyer's withdrawal are not checked either, since a contact of the holder did sign such a sale, and has not taken it back.
+
+**Test.** `TestASaleThatCanNoLongerApplyIsATheft` and `TestASaleThatWasSignedBeforeItsPurchaseWasSavedIsNoTheft`. `TestKnownIssueAHiddenWithdrawalPassesADeadSale` is expected to fail.
