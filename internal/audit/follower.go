@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/provenlog"
@@ -39,6 +40,8 @@ type follower struct {
 	trouble string
 	// unheard says that no quorum of them answered in this turn.
 	unheard bool
+	// tooLarge says that the next entries may be too large to hold at once, as a turn does and an audit does not.
+	tooLarge bool
 	// limit is how long they get to answer.
 	limit outlast.Limit
 }
@@ -57,7 +60,7 @@ func (f *follower) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if f.awaited.Size > 0 {
-			if err := f.advance(ctx, f.awaited); err != nil {
+			if err := f.advance(ctx, f.awaited); err != nil || f.tooLarge {
 				return err
 			}
 		}
@@ -65,7 +68,7 @@ func (f *follower) run(ctx context.Context) error {
 			if f.leftBehind(heard, target) {
 				return ctx.Err()
 			}
-			if err := f.advance(ctx, target); err != nil {
+			if err := f.advance(ctx, target); err != nil || f.tooLarge {
 				return err
 			}
 		}
@@ -160,6 +163,9 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	}
 	asked := time.Now()
 	entries, sizes, slow := f.fetch(ctx, target)
+	if f.tooLarge {
+		return ctx.Err()
+	}
 	if entries == nil {
 		f.awaited = target
 		// If neither witnesses nor sources answer, it is the monitor that is cut off.
@@ -217,6 +223,7 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 		entries  [][]byte
 		size     uint64
 		slow     bool
+		tooLarge bool
 	}
 	locations := f.followed()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout+f.wait.extra+time.Duration(target.Size-f.edge.Size())*50*time.Microsecond)
@@ -229,16 +236,19 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 			if best != "" && location != best {
 				sleep.For(ctx, followEvery/2)
 			}
-			entries, size := provenlog.Extension(ctx, location, edge, target)
-			results <- fetched{location, entries, size, ctx.Err() != nil}
+			buf := &segment.Buffer{Limit: segment.MaxHeld}
+			entries, size := provenlog.Extension(ctx, location, edge, target, buf)
+			results <- fetched{location, entries, size, ctx.Err() != nil, buf.Full()}
 		}()
 	}
 	sizes = map[string]uint64{}
 	for range locations {
 		switch r := <-results; {
 		case r.entries != nil:
-			f.best = r.location
+			f.best, f.tooLarge = r.location, false
 			return r.entries, nil, 0
+		case r.tooLarge:
+			f.tooLarge = true
 		case r.slow:
 			slow++
 		case r.size > 0:

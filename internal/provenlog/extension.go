@@ -10,7 +10,8 @@ import (
 )
 
 // Extension returns one source's entries after edge, if they hash to target, and the size that it claims.
-func Extension(ctx context.Context, location string, edge merkle.Edge, target checkpoint.Tree) (entries [][]byte, size uint64) {
+// It returns none if they take more than buf may.
+func Extension(ctx context.Context, location string, edge merkle.Edge, target checkpoint.Tree, buf *segment.Buffer) (entries [][]byte, size uint64) {
 	if ctx.Err() != nil {
 		return nil, 0
 	}
@@ -22,7 +23,7 @@ func Extension(ctx context.Context, location string, edge merkle.Edge, target ch
 	if size < target.Size {
 		return nil, size
 	}
-	entries, _ = c.Log.Read(edge.Size(), int(target.Size-edge.Size()), new(segment.Buffer))
+	entries, _ = c.Log.Read(edge.Size(), int(target.Size-edge.Size()), buf)
 	for _, e := range entries {
 		if e == nil {
 			return nil, size
