@@ -18,9 +18,6 @@ func IsBulky(name entry.Name, rec Record) bool {
 	return len(rec) > bucketsRoom/MaxCrowd/name.Range.Family.Bits()
 }
 
-// mostSwollen bounds the records that Swells reads for one change, whatever an intruder has made.
-const mostSwollen = 4096
-
 // A BucketReader reads one bucket. A Reader would pass over those around it, which an intruder can crowd.
 type BucketReader interface {
 	// Bucket yields the records whose covering prefix is the one given.
@@ -28,33 +25,27 @@ type BucketReader interface {
 }
 
 // SwollenBuckets returns the prefixes of the buckets on each path that takes more than the lowest of
-// admission's limits, each with the bytes of the heaviest path through it. Of very many it returns the
-// heaviest, and that there are more. bulky must yield the covering prefix of each record that IsBulky,
-// and may yield others.
-func SwollenBuckets(r BucketReader, bulky iter.Seq[number.Range]) (swollen map[number.Range]int, more bool) {
-	sizes, counts := map[number.Range]int{}, map[number.Range]int{}
+// admission's limits, each with the bytes of the heaviest path through it. bulky must yield the
+// covering prefix of each record that IsBulky, and may yield others.
+func SwollenBuckets(r BucketReader, bulky iter.Seq[number.Range]) map[number.Range]int {
+	sizes := map[number.Range]int{}
 	for prefix := range bulky {
 		for _, rec := range r.Bucket(prefix) {
 			sizes[prefix] += len(rec)
-			counts[prefix]++
 		}
 	}
 	paths := pathsOf(sizes)
 	slices.SortStableFunc(paths, func(a, b *path) int { return cmp.Compare(b.size, a.size) })
-	swollen, records := map[number.Range]int{}, 0
+	swollen := map[number.Range]int{}
 	for _, p := range paths {
 		if p.size <= MaxCutRecords {
 			break
 		}
-		if records >= mostSwollen && swollen[p.prefix] == 0 {
-			return swollen, true
-		}
 		for on := p; on != nil && swollen[on.prefix] == 0; on = on.outer {
 			swollen[on.prefix] = p.size
-			records += counts[on.prefix]
 		}
 	}
-	return swollen, false
+	return swollen
 }
 
 // Swells reports whether a would grow the records on a path past admission's limits. An order never does.

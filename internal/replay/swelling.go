@@ -31,7 +31,7 @@ func (b buckets) note(name entry.Name, rec rules.Record) {
 }
 
 // swollenBuckets is rules.SwollenBuckets of the result's state.
-func (r *Result) swollenBuckets() (swollen map[number.Range]int, more bool) {
+func (r *Result) swollenBuckets() map[number.Range]int {
 	if r.bulky == nil {
 		r.bulky = buckets{}
 		for _, family := range number.Families {
@@ -43,10 +43,7 @@ func (r *Result) swollenBuckets() (swollen map[number.Range]int, more bool) {
 	return rules.SwollenBuckets(r.State, maps.Keys(r.bulky))
 }
 
-func (r *Result) isSwollen() bool {
-	swollen, _ := r.swollenBuckets()
-	return len(swollen) > 0
-}
+func (r *Result) isSwollen() bool { return len(r.swollenBuckets()) > 0 }
 
 // remarkOnSwelling gives a result the remarks on the changes after base that swell its answers.
 func (r *run) remarkOnSwelling(ctx context.Context, base, result *Result) error {
@@ -54,8 +51,7 @@ func (r *run) remarkOnSwelling(ctx context.Context, base, result *Result) error 
 	if r.IgnoreExpiries || result.weighed {
 		return nil
 	}
-	swollen, more := result.swollenBuckets()
-	result.skippedPaths = result.skippedPaths || more
+	swollen := result.swollenBuckets()
 	if len(swollen) == 0 {
 		return nil
 	}

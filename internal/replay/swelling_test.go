@@ -182,26 +182,29 @@ func TestUsingUpTheSecondPassHidesNoSwelling(t *testing.T) {
 	parseScript(t, heavyPath(80)).checkEveryWay(rules.Ruling{}, nil)
 }
 
-func TestADeletedDecoyHidesNoSwellingFromAResumedReplay(t *testing.T) {
-	var text, deletions strings.Builder
-	text.WriteString(heavyPath(90) + "registrar+a transfer pool alpha 10.2/16\n")
-	decoy := func(first, last, fields string) {
-		fmt.Fprintf(&text, "a create alpha %s-%s %s\n", first, last, fields)
-		fmt.Fprintf(&deletions, "a delete alpha %s-%s\n", first, last)
-	}
+// The decoy's path is heavier than the victim's, and has very many records.
+func TestAKeptDecoyHidesNoLaterSwelling(t *testing.T) {
+	var text strings.Builder
+	text.WriteString(swellingHolders + "registrar+a transfer pool alpha 10.2/16\n")
 	for n := range 120 {
 		middle := 128 >> (n / 30)
-		decoy(fmt.Sprintf("10.2.%d.%d", middle-1, n%30), fmt.Sprintf("10.2.%d.0", middle), largestFields)
+		fmt.Fprintf(&text, "a create alpha 10.2.%d.%d-10.2.%d.0 %s\n", middle-1, n%30, middle, largestFields)
 	}
 	for n := range 4096 {
-		decoy(fmt.Sprintf("10.2.%d.%d", n/256, n%256), "10.2.128.0", "a=x")
+		fmt.Fprintf(&text, "a create alpha 10.2.%d.%d-10.2.128.0 a=x\n", n/256, n%256)
 	}
-	before, s := parseScript(t, text.String()).size(), parseScript(t, text.String()+deletions.String())
-	masked := s.run(s.job(before))
+	s := parseScript(t, text.String()+"recover registrar\n"+strings.TrimPrefix(heavyPath(90), swellingHolders))
+	if got := s.remarksOf(s.run(s.job(s.size())))["new89"]; got != "swells-answers" {
+		t.Errorf("the last record on the victim's path has the remark %q", got)
+	}
+}
+
+func TestProgressThatSkippedAPathHidesNoSwellingFromAResumedReplay(t *testing.T) {
+	s := parseScript(t, heavyPath(90)+"pass 1")
 	fresh := s.remarksOf(s.run(s.job(s.size())))
-	if s.remarksOf(masked)["new89"] != "" || fresh["new89"] != "swells-answers" {
-		t.Fatal("the decoy masks no swollen path")
-	}
+	// This is what release 0.6.0 saved if a decoy kept it from examining the path.
+	masked := s.run(s.job(s.size() - 1))
+	masked.remarks, masked.skippedPaths = nil, true
 	// A follower must keep up, so it goes on. What it saves must not hide the path either.
 	follow := s.job(s.size())
 	follow.From, follow.CheckSeals = masked, true

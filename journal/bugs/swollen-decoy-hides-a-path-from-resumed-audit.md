@@ -10,4 +10,4 @@
 
 Refusing all swollen progress lost on paper: every resumed audit would weigh the whole state first, and an honest path of over 1 MiB would end resuming for good.
 
-**Test.** `TestADeletedDecoyHidesNoSwellingFromAResumedReplay`.
+**Test.** `TestProgressThatSkippedAPathHidesNoSwellingFromAResumedReplay`. A replay [now examines every path](kept-decoy-hides-later-swelling.md).
