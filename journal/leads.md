@@ -21,9 +21,6 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 
 ## Recovery and audit
 
-- In the replay without a ruling, a short tail on an earlier trie has neither limit on a record's size, and large lists of evidence are not counted. Only a script covers its watch on the heap.
-- About 300,000 revived changes may pass both a record's limit on `void` lines and the length of a command line.
-- The search for `swells-answers` does not count work on holdings.
 
 ## Recovery: tried, and not a bug
 
@@ -31,6 +28,10 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 - **An honest sale in the last round that has since expired.** If the round was saved, or 12 witnesses had it, nothing was refused. With 5 of the 25 that answered, and a mirror down, the recovery was refused and told to bring more witnesses online. Those 5 may all be liars, so nothing dates the sale. With the rest online it finished, without that round.
 - **`backup check` hashes a sparse file to its end.** 2 GiB took 5 s, and the backup was then refused. A file's hash needs all of its bytes, and whoever can add the file can list it in a manifest. It costs only time.
 - **The cut-off in the certificate's `Publish`** has a test: `TestAFrozenMirrorDoesNotHoldUpACertificateThatAQuorumTook` fails without it.
+
+## Recovery and audit: tried, and not a bug
+
+- The search for `swells-answers` does not count work on holdings. With 100 wide changes over 2,000 and then 8,000 holdings, a replay took at most five times as long with the search as without, at either size. So it repeats what the first pass has paid for, and a ruling that voids the changes spares both.
 
 ## Clients: tried, and not a bug
 

@@ -70,8 +70,8 @@ type Auditor struct {
 	progress func() (*saved, error)
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
 	NoSeals bool
-	// LastSealTime, unless 0, replaces the time that a replay without the ruling gets.
-	LastSealTime time.Duration
+	// Allowance, unless nil, replaces that of a replay without the ruling.
+	Allowance *replay.Cost
 
 	// allSeals has Run check seals however many there are. sealsBehind asks a
 	// monitor's other auditor to do that.
@@ -169,13 +169,7 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	if r.Replay != nil && !a.NoSeals {
 		err = a.checkSeals(ctx, r)
 	}
-	if err == nil && r.Findings.LastSealSkipped {
-		// The trustees need not wait for another replay to read the rest.
-		err = r.Findings.Write(a.Dir)
-	}
-	if err == nil {
-		a.JudgeLastSeal(ctx, r)
-	}
+	r.Findings.LastSealSkipped = r.Findings.LastSealSkipped && !r.Findings.sealsAreSettled()
 	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir))
 }
 

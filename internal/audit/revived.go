@@ -26,47 +26,50 @@ const RevivedForgeries Cause = "revived-forgeries"
 // Their verdicts without it excuse none: an intruder can make a forgery dependent with a decoy, and superseded with a twin.
 func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	f := r.Findings
-	var unruled *replay.Result
+	var withLost *replay.Result
 	lost := f.Head.Size
 	if covers(a.Draft.GiveUp.Entries, f.Missing) { // otherwise no recovery goes on without them
-		unruled = a.withLostEntries(ctx, r)
-		lost = min(lost, a.untriedFrom(f, cmp.Or(unruled, r.Replay).Gaps))
+		withLost = a.withLostEntries(ctx, r)
+		lost = min(lost, a.untriedFrom(f, cmp.Or(withLost, r.Replay).Gaps))
 	}
+	var unruled *replay.Ledger
+	var doubts *replay.Doubts
 	from := lost
-	if unruled == nil && f.Ruling.Reach() < f.Head.Size {
+	if withLost != nil {
+		unruled = withLost.Ledger
+	} else if f.Ruling.Reach() < f.Head.Size {
 		var err error
-		unruled, err = a.withoutRuling(ctx, r)
-		if errors.Is(err, errTooSlow) {
-			a.Log.Printf("%v, so each later change of a holder that the ruling touches needs a decision", err)
-			unruled, from = nil, min(lost, f.Ruling.Reach())
-		} else if err != nil {
+		unruled, doubts, err = a.withoutRuling(ctx, r)
+		if err != nil {
 			return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
 		}
 	}
-	list := revivals{f, slices.Sorted(slices.Values(a.Draft.Revive)), a.Draft.ReviveUntried}
+	if doubts != nil {
+		from = min(lost, f.Ruling.Reach())
+	}
+	list := &revivals{f: f, agreed: slices.Sorted(slices.Values(a.Draft.Revive)), agreedToUntried: a.Draft.ReviveUntried}
 	// The proven ones go in first, so that no number of untried ones crowds them out.
 	defer func() { slices.SortFunc(f.Revived, byIndex) }()
 	isProven := func(uint64, *verdict.Verdict) bool { return false }
 	if unruled != nil {
-		f.markProven(unruled.Ledger)
+		f.markProven(unruled)
 		ruled := r.Replay.Ledger.Finder()
-		for line := range unruled.Ledger.Lines(0) {
-			isLost := r.Replay.Gaps.Cover(replay.Gap{First: line.Index, End: line.Index + 1}) // so it has no verdict, and no effect
-			if !isLost && takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
+		for line := range unruled.Lines(0) {
+			if takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
 				list.add(line.Index, false, func() Change { return describeLine(line) })
 			}
 		}
-		if err := unruled.Ledger.Err(); err != nil {
+		if err := unruled.Err(); err != nil {
 			return err
 		}
-		verdicts := unruled.Ledger.Finder()
+		verdicts := unruled.Finder()
 		isProven = func(index uint64, now *verdict.Verdict) bool {
 			was := verdicts.Find(index)
 			return was != nil && takesMoreEffect(was, now)
 		}
 	}
 	f.RevivedUntried = from < lost
-	return list.addUntried(ctx, r, from, lost, isProven)
+	return list.addUntried(ctx, r, from, lost, doubts, isProven)
 }
 
 // revivals fills in Findings.Revived, with the decisions of a draft.
@@ -74,9 +77,11 @@ type revivals struct {
 	f               *Findings
 	agreed          []uint64
 	agreedToUntried bool
+	// decided has the places in the list of the changes that are agreed to.
+	decided []int
 }
 
-func (l revivals) add(index uint64, untried bool, describe func() Change) {
+func (l *revivals) add(index uint64, untried bool, describe func() Change) {
 	f := l.f
 	f.RevivedUntried = f.RevivedUntried || untried
 	_, isAgreed := slices.BinarySearch(l.agreed, index)
@@ -84,14 +89,21 @@ func (l revivals) add(index uint64, untried bool, describe func() Change) {
 	if !isAgreed {
 		f.RevivedUndecided++
 	}
-	if len(f.Revived) < verdict.MaxListed {
-		c := describe()
-		c.Unsigned = nil // it may be large, and nobody signs it again
-		if isAgreed {
-			c.Decision = Keep
-		}
-		f.Revived = append(f.Revived, c)
+	place := len(f.Revived)
+	switch last := len(l.decided) - 1; {
+	case place < verdict.MaxListed:
+		f.Revived = append(f.Revived, Change{})
+	case !isAgreed && last >= 0: // a full list must still show what is left to decide
+		place, l.decided = l.decided[last], l.decided[:last]
+	default:
+		return
 	}
+	c := describe()
+	c.Unsigned = nil // it may be large, and nobody signs it again
+	if isAgreed {
+		c.Decision, l.decided = Keep, append(l.decided, place)
+	}
+	f.Revived[place] = c
 }
 
 // markProven marks the voided forgeries that addForged cannot know: it tries each in the state that the
@@ -123,18 +135,23 @@ func takesMoreEffect(was, now *verdict.Verdict) bool {
 	return slices.ContainsFunc(was.Skipped, func(r number.Range) bool { return len(r.Without(now.Skipped)) > 0 })
 }
 
-// withoutRuling returns the replay of the head without the draft ruling, or fails with errTooSlow.
-func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Result, error) {
-	if r.job.Pending.Reach() >= r.Findings.Head.Size { // the ruling only voids irregular changes
-		return r.undecided, nil
-	}
+// withoutRuling returns the verdicts that the head has without the draft ruling. If those cost too much,
+// it returns the verdicts on authority, or none, and the doubts that stand in for the rest.
+func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger, *replay.Doubts, error) {
 	a.Log.Printf("looking for forgeries that the ruling makes valid")
-	unruled, err := a.replayInTime(ctx, r.unruledJob(a.Pool))
-	if err != nil {
-		return nil, err
+	unruled, err := a.replayUnruled(ctx, r, r.unruledJob())
+	if errors.Is(err, replay.ErrTooWide) {
+		a.Log.Printf("the replay without the ruling is given up, since %v: each later change that it could have kept out needs a decision", err)
+		authority, err := a.authorityUnruled(ctx, r)
+		return authority, replay.NewDoubts(r.job.Epochs, r.Findings.Ruling, r.Replay, authority), err
 	}
-	r.unruledRoot = unruled.State.Root()
-	return unruled, nil
+	if err != nil {
+		return nil, nil, err
+	}
+	if unruled.State != nil {
+		r.unruledRoot = unruled.State.Root()
+	}
+	return unruled.Ledger, nil, nil
 }
 
 // undecidedRevivals names the revived forgeries that nobody has agreed to, or is empty.
@@ -161,7 +178,7 @@ func (f *Findings) countRevived(n int) string {
 
 func (f *Findings) whatIsRevived() string {
 	if f.RevivedUntried {
-		return "could not be tried, and so may be forgeries,"
+		return "fail, or could not be tried and so may be forgeries,"
 	}
 	return "are forgeries, or otherwise fail,"
 }

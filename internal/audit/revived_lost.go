@@ -37,9 +37,9 @@ func (a *Auditor) withLostEntries(ctx context.Context, r *Result) *replay.Result
 		}
 		var unruled *replay.Result
 		if err == nil {
-			job := r.unruledJob(a.Pool)
-			job.From, job.Waypoints = earlier.replay, nil
-			unruled, err = a.replayInTime(ctx, job)
+			job := r.unruledJob()
+			job.From, job.CountFrom = earlier.replay, 0
+			unruled, err = a.replayUnruled(ctx, r, job)
 		}
 		if err != nil {
 			a.Log.Printf("the progress in %s cannot stand in for the lost entries: %v", dir, err)

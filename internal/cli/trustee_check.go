@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,7 @@ func trusteeCheckCommand() *cobra.Command {
 	var a audit.Auditor
 	var signing signingFlags
 	var earlier certificateFlag
-	var revive []uint
+	var revive []string
 	cmd := &cobra.Command{
 		Use:   "check RECORD --trust FILE [--source DIR_OR_URL]... [--dir DIR] [--key FILE]",
 		Short: "Recompute a recovery's record from the log, and say what it undoes",
@@ -55,9 +56,11 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 			if err := earlier.read(&a.Sources); err != nil {
 				return err
 			}
-			for _, index := range revive {
-				a.Draft.Revive = append(a.Draft.Revive, uint64(index))
+			agreed, err := readIndexes(revive)
+			if err != nil {
+				return fmt.Errorf("--revive: %w", err)
 			}
+			a.Draft.Revive = agreed
 			review, err := reviewOnline(cmd, &a, args[0])
 			if err != nil {
 				return err
@@ -87,11 +90,33 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	}
 	cmd.Flags().StringArrayVar(&a.Sources.Locations, "source", nil, "a copy of the log, a `directory` or URL (repeatable; mirrors that answer are added)")
 	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
-	cmd.Flags().UintSliceVar(&revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable)")
+	cmd.Flags().StringSliceVar(&revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable; @FILE has one index a line)")
 	cmd.Flags().BoolVar(&a.Draft.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
 	earlier.add(cmd)
 	signing.add(cmd)
 	return cmd
+}
+
+// readIndexes takes each value as an index, or as @FILE for more of them than a command line holds.
+func readIndexes(values []string) (indexes []uint64, _ error) {
+	for _, value := range values {
+		words := []string{value}
+		if path, isFile := strings.CutPrefix(value, "@"); isFile {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			words = strings.Fields(string(text))
+		}
+		for _, word := range words {
+			index, err := strconv.ParseUint(word, 10, 64)
+			if err != nil {
+				return nil, fmt.Errorf("%.40q is not the index of an entry", word)
+			}
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, nil
 }
 
 // reviewOnline reads a recovery's record, and sets the auditor's chain to end just before it.

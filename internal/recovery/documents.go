@@ -105,29 +105,11 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	if err := errors.Join(ctx.Err(), r.addToSeed(restored)); err != nil {
 		return err
 	}
-	if err := r.finishLastSeal(ctx, result); err != nil {
-		return err
-	}
 	if err := r.keepFinalFindings(); err != nil {
 		return err
 	}
 	r.Log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
 	return durable.Remove(r.path(documentsOwed))
-}
-
-// finishLastSeal compares the last seal, if a ruling put that off. It decides who is accused, but no verdict.
-func (r *recovery) finishLastSeal(ctx context.Context, result *audit.Result) error {
-	if !result.Findings.LastSealSkipped {
-		return nil
-	}
-	yieldToReplicas(ctx, r.Record.Config.Replicas)
-	closed := r.Auditor
-	closed.Chain = r.Chain.UpTo(r.Record.Epoch - 1)
-	closed.JudgeLastSeal(ctx, result)
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return r.publish(result.Findings)
 }
 
 // documentsToFinish returns this run's audit or an earlier one's.

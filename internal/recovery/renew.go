@@ -19,13 +19,13 @@ func (r *recovery) takeBackFindings() error {
 	return linkPresent(kept, r.Dir, findingsFiles)
 }
 
-// keepFinalFindings replaces findings that were kept before their report on documents and the last seal was final.
+// keepFinalFindings replaces findings that were kept before their report on documents was final.
 func (r *recovery) keepFinalFindings() error {
 	kept := keptDir(r.Dir, r.certificate)
 	if !exists(kept, "") {
 		return nil
 	}
-	if f, err := audit.ReadFindings(kept); err == nil && !f.DocumentsPending && !f.LastSealSkipped {
+	if f, err := audit.ReadFindings(kept); err == nil && !f.DocumentsPending {
 		return nil
 	}
 	return linkPresent(r.Dir, kept, findingsFiles)

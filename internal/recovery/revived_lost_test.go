@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -45,7 +44,6 @@ func plantLostRemoval(t *testing.T) lostRemoval {
 	padTo(segment.ChunkSize)
 	s.save(in)
 	s.options = s.attempt("second", replica)
-	s.options.LastSealTime = time.Hour
 	return l
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
@@ -15,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -114,7 +114,6 @@ func TestARulingRevivesNoForgeryUnseen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, forged := ruleOver(t, name)
 			s.options.Irregular = audit.Keep // which is no decision on a forgery
-			s.options.LastSealTime = time.Hour
 			s.wantRevived(forged)
 			s.options.Ruling.Void = []audit.DraftVoid{{Index: &forged}}
 			s.recover()
@@ -130,7 +129,7 @@ func TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, forged := ruleOver(t, name)
 			s.options.Irregular = audit.Keep
-			s.options.LastSealTime = -1 // which is over before it begins
+			s.options.Allowance = new(replay.Cost)
 			s.wantRevived(forged)
 			s.options.Ruling.Void = []audit.DraftVoid{{Index: &forged}}
 			s.recover()
@@ -146,19 +145,95 @@ func TestNobodyIsSaidToGetBackNumbersThatARevivedSaleTakes(t *testing.T) {
 	}
 }
 
-// editLater has the victim's other key make an honest change after the theft, and slows the replay without the ruling.
-func editLater(t *testing.T) *scene {
+// givenUp voids the change whose index plant returns, and has the replay without the ruling given up.
+func givenUp(t *testing.T, plant func(revival) (voided uint64)) *scene {
 	s, in, _ := breakIn(t)
 	_, first := s.certified()
 	r := revival{s, in, first.Chain.Current().Effect().Context, s.Key("former")}
 	r.honestly(&entry.AddContact{Holder: s.Probe.Holder, Contact: entry.Contact{Key: r.former.Public(), Roles: entry.AllRoles}})
-	theft := r.sell()
-	must(in.Log(s.rename("honest"), keys(r.former)))
+	voided := plant(r)
 	s.save(in)
 	s.options = s.attempt("second")
-	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &theft}}}
-	s.options.Irregular, s.options.LastSealTime = audit.Keep, -1
+	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &voided}}}
+	s.options.Irregular, s.options.Allowance = audit.Keep, new(replay.Cost)
 	return s
+}
+
+// create makes a record at numbers that the victim holds.
+func (r revival) create(block number.Range, descr string) uint64 {
+	return r.honestly(&entry.RecordOp{
+		Action: entry.CodeCreateRecord, Holder: r.Probe.Holder, Name: entry.Name{Kind: entry.KindAssignment, Range: block}, Addresses: block,
+		Fields: entry.Fields{}.With("descr", descr),
+	})
+}
+
+// editLater has the victim write a record again that the thief wrote.
+func editLater(t *testing.T) *scene {
+	return givenUp(t, func(r revival) uint64 {
+		theft := r.create(r.Probe.Stolen, "stolen")
+		r.create(r.Probe.Stolen, "honest")
+		return theft
+	})
+}
+
+func TestASlowedReplayListsNoChangeThatTheVoidedOnesCannotHaveKeptOut(t *testing.T) {
+	var wide uint64
+	s := givenUp(t, func(r revival) uint64 {
+		first, last := r.Probe.Stolen, r.Probe.Stolen
+		first.Last, last.First = first.First, last.Last
+		sale := &entry.Transfer{From: r.Probe.Holder, To: entry.Pool, Range: first, KeepAssignments: true}
+		theft := r.forge(r.signed(sale, r.former, r.Key("first registrar")))
+		r.forge(r.signed(r.rename("junk"), r.Key("thief")))
+		r.honestly(r.rename("honest"))
+		r.create(last, "honest")
+		wide = r.wide()
+		return theft
+	})
+	s.options.Allowance = noWideChange
+	if f := must(s.audit(t.Context())).Findings; len(f.Revived) != 1 || f.Revived[0].Index != wide {
+		t.Errorf("want only entry %d, which is over the stolen number, and got %+v", wide, f.Revived)
+	}
+}
+
+func TestASlowedReplayStillProvesAForgeryThatLackedAuthority(t *testing.T) {
+	var forged uint64
+	s := givenUp(t, func(r revival) uint64 {
+		removal := r.removeFormer()
+		forged = r.forge(r.signed(r.rename("forged"), r.former))
+		r.honestly(&entry.SetFields{Holder: r.Probe.Holder, Fields: entry.Fields{}.With("remarks", "honest")})
+		r.wide()
+		return removal
+	})
+	s.options.Allowance, s.options.Ruling.ReviveUntried = noWideChange, true
+	s.wantRevived(forged)
+	if !must(audit.ReadFindings(s.options.Dir)).RevivedUntried {
+		t.Error("the replay was not given up")
+	}
+}
+
+// wide logs a change that reads every holding.
+func (r revival) wide() uint64 {
+	return r.forge(r.signed(&entry.AddNumbers{Range: number.IPv4.All()}, r.Key("first registrar")))
+}
+
+// noWideChange is an allowance for anything else.
+var noWideChange = &replay.Cost{Bytes: 1 << 20}
+
+// A trustee has no such progress, and must find what the operator found.
+func TestSavedProgressDoesNotChangeWhatIsRevived(t *testing.T) {
+	s := givenUp(t, func(r revival) uint64 {
+		removal := r.removeFormer()
+		r.wide()
+		return removal
+	})
+	s.options.Allowance = noWideChange
+	ruling := s.options.Ruling
+	s.options.Ruling = nil
+	s.check(must(s.audit(t.Context())).Save(s.options.Dir))
+	s.options.Ruling = ruling
+	if f := must(s.audit(t.Context())).Findings; f.Resumed == 0 || !f.RevivedUntried {
+		t.Errorf("it resumed at %d, and gave up as a fresh audit does: %t", f.Resumed, f.RevivedUntried)
+	}
 }
 
 func TestAnIntruderWhoSlowsTheReplayCannotBlockARecovery(t *testing.T) {
@@ -171,7 +246,7 @@ func TestAnIntruderWhoSlowsTheReplayCannotBlockARecovery(t *testing.T) {
 
 func TestAgreeingToUntriedChangesRevivesNoProvenForgery(t *testing.T) {
 	s, forged := ruleOver(t, "a removed key")
-	s.options.LastSealTime, s.options.Ruling.ReviveUntried = time.Hour, true
+	s.options.Ruling.ReviveUntried = true
 	s.wantRevived(forged)
 }
 
@@ -255,7 +330,7 @@ func TestASlowedReplayListsAForgeryThatRestsOnAListedChange(t *testing.T) {
 	s.save(in)
 	s.options = s.attempt("second")
 	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &theft}}, Revive: []uint64{sale}}
-	s.options.Irregular, s.options.LastSealTime = audit.Keep, -1
+	s.options.Irregular, s.options.Allowance = audit.Keep, new(replay.Cost)
 	if _, f := s.refused(audit.RevivedForgeries); len(f.Revived) != 2 || f.Revived[1].Index != forged {
 		t.Errorf("want entries %d and %d listed, got %+v", sale, forged, f.Revived)
 	}

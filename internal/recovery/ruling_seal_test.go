@@ -5,13 +5,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -38,7 +38,6 @@ func underRuling(t *testing.T, sealedFalsely bool, examine func(*scene) *audit.F
 	s.save(in)
 
 	s.options = s.attempt("trial")
-	s.options.LastSealTime = time.Hour // however slow this machine is
 	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &voided.Index}}}
 	f := examine(s)
 	if last := f.Quarantine[len(f.Quarantine)-1]; last.Index != notHeld || last.Fault != rules.NotHeld {
@@ -83,12 +82,12 @@ func recoverAndRead(s *scene) *audit.Findings {
 	return must(audit.ReadFindings(s.options.Dir))
 }
 
-// recoverAfterAStop stops the first run as it begins the second replay, which must be once writes can resume.
+// recoverAfterAStop stops the first run as soon as writes can resume.
 func recoverAfterAStop(s *scene) *audit.Findings {
 	ctx, stop := context.WithCancel(s.Context())
 	defer stop()
 	s.onLog(func(line string) {
-		if strings.Contains(line, "replaying without the ruling") {
+		if strings.Contains(line, "replicas can start from") {
 			stop()
 		}
 	})
@@ -98,9 +97,9 @@ func recoverAfterAStop(s *scene) *audit.Findings {
 	return recoverAndRead(s)
 }
 
-func TestAReplayWithoutTheRulingThatTakesTooLongAccusesNobody(t *testing.T) {
+func TestAReplayWithoutTheRulingThatCostsTooMuchAccusesNobody(t *testing.T) {
 	f, inDoubt := underRuling(t, false, func(s *scene) *audit.Findings {
-		s.options.LastSealTime = -1 // which is over before it begins
+		s.options.Allowance = new(replay.Cost)
 		return auditWithoutSeals(s)
 	})
 	if f.WrongSeal || !f.LastSealSkipped || !inDoubt {

@@ -9,19 +9,32 @@ import (
 // ErrTooWide is how RunWithin gives up.
 var ErrTooWide = stage.ErrTooWide
 
-// allowanceKey is in the context, so that the allowance also binds the replays that a replay starts.
-type allowanceKey struct{}
+// A Cost is counted work and memory.
+type Cost = stage.Cost
 
 // RunWithin is Run for a caller who can do without the result. n changes across n holdings take
-// n × n memory, so it fails with ErrTooWide once wide changes have given more than so many ranges.
-func RunWithin(ctx context.Context, job Job, ranges int64) (*Result, error) {
-	// A worker knows of no allowance, and would hold all the skips of a chunk.
-	job.Fleet = nil
-	return Run(context.WithValue(ctx, allowanceKey{}, ranges), job)
+// n × n time and memory, so it fails with ErrTooWide once they have cost more than the allowance.
+// If only the state would pass that, the result has the verdicts and no State. It has no remarks to rely on.
+//
+// Whether it gives up depends on the log, the epochs, the allowance and the entries that From
+// spares it, and on nothing else. So it takes no waypoint, and neither a fleet nor a trie, which count nothing.
+func RunWithin(ctx context.Context, job Job, allowance Cost) (*Result, error) {
+	job.allowance = &allowance
+	job.Fleet, job.Waypoints, job.KeepWaypoint = nil, nil, nil
+	job.IgnoreExpiries, job.CheckSeals = true, false
+	return Run(ctx, job)
 }
 
-// allowanceOf is that of RunWithin, or 0.
-func allowanceOf(ctx context.Context) int64 {
-	ranges, _ := ctx.Value(allowanceKey{}).(int64)
-	return ranges
+// OnlySignatures is a Job.From that spares a replay the checks of r's signatures, and no entry.
+func (r *Result) OnlySignatures() *Result { return r.signaturesUpTo(r.Size) }
+
+// JudgeAuthority is RunWithin, but judges no change at any number, so that none can be wide. No holder, contact or
+// withdrawal depends on numbers. So a change that fails as a whole has its true fault, and no other verdict is to be relied on.
+func JudgeAuthority(ctx context.Context, job Job, allowance Cost) (*Ledger, error) {
+	job.onlyAuthority = true
+	result, err := RunWithin(ctx, job, allowance)
+	if err != nil {
+		return nil, err
+	}
+	return result.Ledger, nil
 }

@@ -6,11 +6,19 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"meridian.example/cadastre/internal/memory"
 )
 
+// CostOf and WithRoom are for the tests on random histories.
+func CostOf(r *Result) Cost { return r.cost }
+
+func WithRoom(d *Doubts, room int) *Doubts {
+	d.room = room
+	return d
+}
+
 const scattered = 1000
+
+var ample = Cost{Reads: 1 << 30, Bytes: 1 << 30}
 
 // wideChanges are lines that each cut across all the scattered holdings.
 var wideChanges = map[string]string{
@@ -24,23 +32,68 @@ func scatteredThen(t *testing.T, line string) *script {
 
 func TestWideChangesStopAReplayAtItsAllowance(t *testing.T) {
 	for name, line := range wideChanges {
-		for _, shards := range []int{0, 2} {
+		for _, allowance := range []Cost{{Reads: 10 * scattered, Bytes: ample.Bytes}, {Reads: ample.Reads, Bytes: 1 << 20}} {
 			s := scatteredThen(t, line)
-			job := s.job(s.size())
-			job.Shards = shards
 			var err error
-			cost := allocatedBy(func() { _, err = RunWithin(t.Context(), job, 10*scattered) })
+			cost := allocatedBy(func() { _, err = RunWithin(t.Context(), s.job(s.size()), allowance) })
 			if !errors.Is(err, ErrTooWide) || cost > 64<<20 {
-				t.Errorf("%s in %d shards: it allocates %d MiB, and ends with %v", name, shards, cost>>20, err)
+				t.Errorf("%s within %+v: it allocates %d MiB, and ends with %v", name, allowance, cost>>20, err)
 			}
 		}
 	}
 }
 
+// Each of these has an outcome of few ranges, and only the clock used to stop it.
+func TestWorkThatNoOutcomeShowsIsCounted(t *testing.T) {
+	adjacent := eachAddress("registrar+a transfer pool alpha", scattered, 1)
+	manyFields := ""
+	for i := range 8 {
+		manyFields += fmt.Sprintf("a set alpha f%d=%s\n", i, strings.Repeat("x", 8000))
+	}
+	for name, lines := range map[string]string{
+		"sales of another's holdings":    adjacent + "times 100 a+b transfer beta alpha 10.0.0.0/16",
+		"records over adjacent holdings": adjacent + "times 100 a create alpha 10.0.0.0/23 descr=wide",
+		"sales that keep assignments":    adjacent + strings.Repeat("a+b transfer alpha beta 10.0.0.0/23 keep\na+b transfer beta alpha 10.0.0.0/23 keep\n", 50),
+		"edits of a large holder":        manyFields + "times 100 a set alpha name=x",
+	} {
+		s := parseScript(t, twoHolders+lines)
+		if _, err := RunWithin(t.Context(), s.job(s.size()), Cost{Reads: 10 * scattered, Bytes: ample.Bytes}); !errors.Is(err, ErrTooWide) {
+			t.Errorf("%s: it ends with %v", name, err)
+		}
+	}
+}
+
 func TestNarrowChangesSpendNoAllowance(t *testing.T) {
-	s := scatteredThen(t, "times 100 a+b transfer alpha beta 10.0.0.0/30")
-	if _, err := RunWithin(t.Context(), s.job(s.size()), 1); err != nil {
+	s := scatteredThen(t, "times 100 a+b transfer alpha beta 10.0.0.0/30\ntimes 100 a create alpha 10.0.1.0/32"+largeFields)
+	if r, err := RunWithin(t.Context(), s.job(s.size()), Cost{}); err != nil || r.State == nil {
+		t.Errorf("it ends with %v, or has no state", err)
+	}
+}
+
+func TestWideChangesBeforeTheCountedOnesSpendNoAllowance(t *testing.T) {
+	s := scatteredThen(t, "times 10 a create alpha 10.0.0.0/16 descr=wide\na+b transfer alpha beta 10.0.0.0/16")
+	job := s.job(s.size())
+	job.CountFrom = s.size()
+	if _, err := RunWithin(t.Context(), job, Cost{}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAShortTailIsCountedToo(t *testing.T) {
+	s := scatteredThen(t, "times 10 a create alpha 10.0.0.0/16 descr=wide")
+	job := s.job(s.size())
+	job.From = s.run(s.job(s.size() - 10))
+	if _, err := RunWithin(t.Context(), job, Cost{Reads: scattered, Bytes: ample.Bytes}); !errors.Is(err, ErrTooWide) {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
+func TestJudgingAuthorityReadsNoHolding(t *testing.T) {
+	for name, line := range wideChanges {
+		s := scatteredThen(t, line)
+		if ledger, err := JudgeAuthority(t.Context(), s.job(s.size()), Cost{}); err != nil || ledger.Len() > 0 {
+			t.Errorf("%s: it ends with %v, or has verdicts", name, err)
+		}
 	}
 }
 
@@ -65,35 +118,37 @@ func TestACancelledReplayStopsWithinAChunk(t *testing.T) {
 
 var largeFields = " remarks=" + strings.Repeat("x", 7900)
 
+const wholeBlock = "registrar+a transfer pool alpha 10.0.0.0/16\n"
+
 // Each piece of a record has its own copy of the fields.
 func TestOneRecordOfManyLargePiecesStopsAReplayBeforeItIsMade(t *testing.T) {
 	const pieces = 10000
-	create := "a create alpha 10.0.0.0/16" + largeFields + "\n"
+	create, edit := "a create alpha 10.0.0.0/16", "a edit alpha 10.0.0.0/16"
 	for name, lines := range map[string]string{
-		"cut":     "registrar+a transfer pool alpha 10.0.0.0/16\n" + create + eachAddress("a+b transfer alpha beta", pieces, 2),
-		"written": eachAddress("registrar+a transfer pool alpha", pieces, 2) + create,
+		"cut":                 wholeBlock + create + largeFields + "\n" + eachAddress("a+b transfer alpha beta", pieces, 2) + edit + " descr=x",
+		"written":             eachAddress("registrar+a transfer pool alpha", pieces, 2) + create + largeFields,
+		"split by an edit":    wholeBlock + create + largeFields + "\n" + strings.ReplaceAll(eachAddress("a+b transfer alpha beta", pieces, 2), "\n", " keep\n") + edit + " descr=x",
+		"edited in its parts": wholeBlock + create + " descr=x\n" + eachAddress("a+b transfer alpha beta", pieces, 2) + edit + largeFields,
 	} {
 		s := parseScript(t, twoHolders+lines)
-		job := s.job(s.size())
-		job.Shards = 2
-		if _, err := RunWithin(t.Context(), job, 1<<30); !errors.Is(err, ErrTooWide) {
+		if _, err := RunWithin(t.Context(), s.job(s.size()), ample); !errors.Is(err, ErrTooWide) {
 			t.Errorf("%s: it ends with %v", name, err)
 		}
 	}
 }
 
-func TestAReplayStopsWhileItCutsRecordsOnceItsMemoryIsUsed(t *testing.T) {
-	lines := "registrar+a transfer pool alpha 10.0.0.0/16\n"
+// The cuts are put off until the state is built, where these take 800 MB.
+func TestAReplayKeepsItsVerdictsAndStopsCuttingRecordsAtItsAllowance(t *testing.T) {
+	lines := wholeBlock
 	for i := range 200 {
 		lines += fmt.Sprintf("a create alpha 10.0.0.0-10.0.255.%d%s\n", i, largeFields)
 	}
-	s := parseScript(t, twoHolders+lines+eachAddress("a+b transfer alpha beta", 500, 2))
+	s := parseScript(t, twoHolders+lines+eachAddress("a+b transfer alpha beta", 500, 2)+"b set alpha name=forged")
 	job := s.job(s.size())
 	job.Shards, job.Workers = 1, 1
-	full := errors.New("full")
-	ctx, stop := memory.Within(t.Context(), memory.InUse()+64<<20, full)
-	defer stop()
-	if _, err := RunWithin(ctx, job, 1<<30); !errors.Is(err, full) {
-		t.Errorf("it ends with %v", err)
+	var r *Result
+	cost := allocatedBy(func() { r = must(RunWithin(t.Context(), job, Cost{Reads: ample.Reads, Bytes: 32 << 20})) })
+	if r.State != nil || r.Ledger.Len() != 1 || cost > 256<<20 {
+		t.Errorf("it allocates %d MiB, gives %d verdicts, and has a state: %t", cost>>20, r.Ledger.Len(), r.State != nil)
 	}
 }

@@ -3,15 +3,13 @@ package replay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
-	"sync/atomic"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -30,7 +28,16 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return result, p.putState(ctx, result, base.Size, tables)
+	result.State = nil
+	if r.onlyAuthority {
+		return result, nil
+	}
+	err = p.putState(ctx, result, base.Size, tables)
+	result.cost = p.plan.Brake.Spent()
+	if errors.Is(err, ErrTooWide) { // the verdicts are complete
+		return result, nil
+	}
+	return result, err
 }
 
 // putState gives a result the state as it is now, after a play from start.
@@ -49,20 +56,11 @@ func (p *pipeline) putState(ctx context.Context, result *Result, start uint64, t
 
 // putRecords gives the builder the shards' records, and at the end of the log lets go of the shards.
 func (p *pipeline) putRecords(builder *state.Builder) {
-	// The build cannot be stopped, and holds several copies at once of a large bucket.
-	const largeRecord = 64 << 10
-	var large atomic.Uint64
-	put := func(name entry.Name, value rules.Record) {
-		if len(value) > largeRecord && large.Add(uint64(len(value))) > memory.Allowed()/16 {
-			p.plan.Brake.SpendAll()
-		}
-		builder.PutRecord(name, value)
-	}
 	var wait sync.WaitGroup
 	for _, shard := range p.shards {
 		parts := 2*p.Workers/len(p.shards) + 1
 		for part := range parts {
-			wait.Go(func() { shard.Each(part, parts, p.lastChange, put) })
+			wait.Go(func() { shard.Each(part, parts, p.lastChange, builder.PutRecord) })
 		}
 	}
 	wait.Wait()

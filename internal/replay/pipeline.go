@@ -31,8 +31,9 @@ type pipeline struct {
 // newPipeline adds to base, whose state the sequence goes on from.
 func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan) *holdings.Sequence) *pipeline {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
-	plan.IgnoreIrregular = r.onlySeals != nil
-	plan.Brake = new(stage.Brake)
+	plan.IgnoreIrregular = r.onlySeals != nil || r.allowance != nil
+	plan.OnlyAuthority = r.onlyAuthority
+	plan.Brake = &stage.Brake{Allowance: r.allowance, From: r.CountFrom}
 	p := &pipeline{run: r, plan: plan.Prepare(), result: *base, counted: base.Size, end: r.Size}
 	p.result.bad, p.result.Gaps = slices.Clip(base.bad), slices.Clone(base.Gaps)
 	if base.Ledger == nil {
@@ -54,7 +55,7 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	defer context.AfterFunc(ctx, q.stop)()
-	p.plan.Brake.Allowance, p.plan.Brake.Done = allowanceOf(ctx), ctx.Done()
+	p.plan.Brake.Done = ctx.Done()
 	var filling, shards sync.WaitGroup
 	for _, fill := range fillers {
 		filling.Go(func() {

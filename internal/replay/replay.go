@@ -96,6 +96,9 @@ type Job struct {
 	// costs a trie update for each batch, on one core.
 	CheckSeals bool
 
+	// CountFrom is the first entry whose cost RunWithin counts.
+	CountFrom uint64
+
 	// Documents, if set, is told the documents that a chunk's changes name,
 	// valid or not. Scanners call it, once for each chunk, in any order. It
 	// does not hear of entries in From. The list lasts only during the call.
@@ -114,6 +117,10 @@ type Job struct {
 	// onlySeals, if set, knows the bad signatures, and says that nothing of the
 	// result but its FalseSeals will be used.
 	onlySeals *Result
+	// allowance is that of RunWithin, or nil.
+	allowance *Cost
+	// onlyAuthority is as in stage.Plan.
+	onlyAuthority bool
 }
 
 // Result is the outcome of a replay. It depends only on the log, its Gaps and the epochs.
@@ -145,7 +152,7 @@ type Result struct {
 	weighed bool
 	// ignoresSwelling says that a release up to 0.5.0 saved it, which made no remarks on that.
 	ignoresSwelling bool
-	// skippedPaths says that it, or a result that it went on from, had more swollen paths than it examined.
+	// skippedPaths says that release 0.6.0 left some swollen paths unexamined, in it or a result that it went on from.
 	skippedPaths bool
 	// review is as in Review.
 	review reviewList
@@ -155,6 +162,8 @@ type Result struct {
 	digest entry.Hash
 	// given is the root of the earlier quarantine that digest covers. It is not saved.
 	given entry.Hash
+	// cost is what RunWithin counted. It is not saved.
+	cost Cost
 }
 
 // Outdated reports whether a release up to 0.4.0 saved r. Those could take an unchecked
@@ -285,7 +294,7 @@ type run struct {
 // isShortTail reports whether the entries after base are quicker added to its trie, on one
 // core, than its whole state is taken apart and built again, on all.
 func (r *run) isShortTail(base *Result) bool {
-	return r.Shards == 0 && r.Size-base.Size <= max(ChunkSize, base.Size/uint64(64*r.Workers))
+	return r.Shards == 0 && r.allowance == nil && r.Size-base.Size <= max(ChunkSize, base.Size/uint64(64*r.Workers))
 }
 
 // version is that of the rules by which the entry at index is judged: those of

@@ -187,6 +187,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
+| [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
 | [known-damaged-draft-ruling-blocks-recovery](known-damaged-draft-ruling-blocks-recovery.md) | One flipped bit in a draft's ruling blocked a signed recovery |
 | [known-k10-contact-blocks-an-order](known-k10-contact-blocks-an-order.md) | A stolen key blocked its own removal, if a later order arrived first |
@@ -235,6 +236,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [long-list-of-verdicts-is-never-fetched](long-list-of-verdicts-is-never-fetched.md) | A true list of verdicts could be too long to fetch, and a false one was held in memory |
 | [long-position-ignores-the-remedy](long-position-ignores-the-remedy.md) | A watch put back numbers that were taken out of a shortened position |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
+| [many-revived-changes-cannot-be-decided](many-revived-changes-cannot-be-decided.md) | Very many revived changes could not be decided on |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
 | [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror keeps any amount of documents that no entry names |
 | [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
@@ -433,9 +435,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
 | [signed-record-loses-its-head](signed-record-loses-its-head.md) | No recovery could finish once the one mirror with the open round was lost |
 | [silent-mirrors-hide-a-rival-opening](silent-mirrors-hide-a-rival-opening.md) | A record drafted while the mirrors of a rival opening were silent could never open |
-| [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link makes a trustee's check refuse a right record |
+| [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link made a trustee's check refuse a right record |
 | [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |
 | [slow-witness-clock-ages-answers-under-load](slow-witness-clock-ages-answers-under-load.md) | One quick witness with a slow clock made every answer look old under load |
+| [small-edit-blocks-recovery](small-edit-blocks-recovery.md) | One small edit of a large record ran a recovery out of memory |
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
@@ -452,6 +455,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [sync-stuck-on-a-full-record](sync-stuck-on-a-full-record.md) | A full record has no room for a sync's marker (open) |
 | [sync-succeeds-without-a-listed-record](sync-succeeds-without-a-listed-record.md) | A sync exited 0 although a late deletion had taken a listed record |
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
+| [tail-record-blocks-recovery](tail-record-blocks-recovery.md) | With a monitor's progress, one wide record ran a recovery out of memory |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
 | [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
 | [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |

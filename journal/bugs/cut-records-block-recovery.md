@@ -12,6 +12,6 @@ The watch alone was tried first. With 200 sales the records fitted, and the buil
 
 **Cost.** One more collection before that replay, and others near the limit. An honest replay that needs over half of the room is given up too, so a small machine may list untried changes where a large one does not.
 
-**What remains.** A short tail is added to an earlier trie by the rules themselves. It is watched, but stops only between changes, and one change across very many holdings may make a huge record. That was read in the code, and not run.
+**Since then** a [count](../counted-allowance.md) has replaced the watch on the heap and the limit on the build, since both depended on the machine. The watch's test passed without it. The fix also missed [an edit](small-edit-blocks-recovery.md) and [a short tail](tail-record-blocks-recovery.md).
 
-**Test.** `TestAReplayStopsWhileItCutsRecordsOnceItsMemoryIsUsed` and `TestOneRecordOfManyLargePiecesStopsAReplayBeforeItIsMade` in `internal/replay`. The limit on the build was tried only by hand.
+**Test.** `TestAReplayKeepsItsVerdictsAndStopsCuttingRecordsAtItsAllowance` and `TestOneRecordOfManyLargePiecesStopsAReplayBeforeItIsMade` in `internal/replay`.

@@ -20,6 +20,7 @@ first gap would not do, since an intruder can forge adjacent transfers.
 - A hash in place of the list fails the same way, since after a ruling or a hole the list cannot be worked out again.
 - Even with no list, each change must be applied at n holdings. Only validity can end that, by failing such a change as a whole. But an intruder can scatter an honest change,
   as that test does with one forged transfer, and then numbers that rest on no forgery would fall. That gives up a promise about the state for one about time.
+- A later look sought a cheaper way to apply such changes with the verdicts unchanged. There can be none: `TestKnownIssueVerdictsOverScatteredHoldingsGrowAsTheSquare` counts the ranges in the verdicts themselves, which old certificates commit to.
 
 Each chunk's skipped ranges are also in memory together, and so are all of them if there are at most 262,144 verdicts.
 

@@ -13,7 +13,12 @@ Keeping more classes of change voided in the second replay was tried first, and 
 
 **Cost.** Only when the replay is given up: the log is read once more from the ruling's first entry, on one core. A voided forgery that the ruling would have made valid is then not marked as proven.
 
-**What remains.** That list has honest changes too, and an intruder can add any holder's by logging junk in its name. Trustees who then agree to all may let a forgery stand.
-Telling them apart takes the very verdicts whose size [grows as the square](last-seal-replay-has-no-memory-bound.md). A replay that judges only authority would settle most, and has not been built.
+**A second attempt** built the replay that [judges only authority](../counted-allowance.md#when-it-is-given-up). A forgery that lacked authority, or was withdrawn, is now proven, and `revive_untried` does not cover it.
+Changes to holders are no longer listed untried, junk in a holder's name adds nothing, and a change to numbers is listed only where a fallen one touched them or its record.
 
-**Test.** `TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen`, `TestAnIntruderWhoSlowsTheReplayCannotBlockARecovery` and `TestAgreeingToUntriedChangesRevivesNoProvenForgery` in `internal/recovery`. `TestKnownIssueSlowedReplayListsHonestChangesWithTheForgeries` is expected to fail.
+**What remains.** Those last may be honest. Telling them apart takes the very verdicts whose size [grows as the square](known-k4-wide-changes-over-many-claims.md).
+Leaving out only the wide changes, and replaying the rest exactly, lost on paper: which to leave out must not depend on the shards, and a limit for each change would catch honest ones.
+A voided flood of about a million changes to holders still brings back the longer list.
+
+**Test.** `TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen`, `TestAnIntruderWhoSlowsTheReplayCannotBlockARecovery`, `TestAgreeingToUntriedChangesRevivesNoProvenForgery`, `TestASlowedReplayStillProvesAForgeryThatLackedAuthority` and `TestASlowedReplayListsNoChangeThatTheVoidedOnesCannotHaveKeptOut` in `internal/recovery`,
+and `TestNoChangeFaresOtherwiseUnlessItIsSettledOrInDoubt` in `internal/replay`. `TestKnownIssueSlowedReplayListsHonestChangesWithTheForgeries` is expected to fail. It had an honest change of name, which is no longer listed, and now has an honest write to the thief's record.

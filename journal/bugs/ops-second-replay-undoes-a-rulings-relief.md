@@ -12,4 +12,6 @@ Now the replay is back, where it can hold nothing up. A recovery makes it after 
 Past that it is abandoned, the findings keep `last_seal_skipped`, and nobody is accused. That gap cannot be closed: the state that the replicas should have had depends on every voided change, and the intruder chooses their cost.
 It gains the intruder nothing either, since ending the log with a true seal hides false ones from this comparison anyway. `audit --scan` has no limit.
 
-**Test.** `TestADraftRulingMakesNoSealTrueOrFalse` in `internal/recovery` again demands the exact answer with unchecked seals, and now also of a recovery, and of one that is stopped as the replay begins. `TestAReplayWithoutTheRulingThatTakesTooLongAccusesNobody`.
+**Test.** `TestADraftRulingMakesNoSealTrueOrFalse` in `internal/recovery` again demands the exact answer with unchecked seals, and now also of a recovery, and of one that is stopped as the replay begins. `TestAReplayWithoutTheRulingThatCostsTooMuchAccusesNobody`.
+
+The time limit has since become a [count](../counted-allowance.md), and the last seal is compared from the replay that looks for revived forgeries.

@@ -11,5 +11,5 @@ that it lacks. No verdict changes. `cut` walks its two sorted lists together.
 
 **Test.** `TestAVoidedWideChangeCostsNoMoreOverMoreHoldings` in `internal/replay`.
 
-**Since 0.6.0 the script fails again.** The [search for revived forgeries](ruling-revives-a-proven-forgery.md) must try what a ruling voids. It gives up at a fixed allowance, so the cost no longer grows with the number of sales,
-but the script's recovery took 7.1 s of processor time, against 3.1 s for its audit. That cost was accepted, since without the search a theft can be certified.
+**In 0.6.0 the script failed again.** The [search for revived forgeries](ruling-revives-a-proven-forgery.md) must try what a ruling voids. Its allowance counted the ranges in outcomes, and these sales read 50,000 holdings to give 1,000 ranges. So only the clock would have stopped them, and the script's recovery took 8.0 s of processor time, against 4.1 s for its audit.
+The [allowance](../counted-allowance.md) now counts the holdings that are read, and the search no longer looks for irregular changes, which tried each sale twice. `TestWorkThatNoOutcomeShowsIsCounted` in `internal/replay`.

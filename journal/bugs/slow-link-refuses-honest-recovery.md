@@ -1,13 +1,11 @@
-# A slow link makes a trustee's check refuse a right record
+# A slow link made a trustee's check refuse a right record
 
-**Found by** a model acting as tester of the last fixes to the audit. It is **open**, and new since release 0.5.0.
+**Found by** a model acting as tester of the last fixes to the audit. It was new in release 0.6.0.
 
-**How it showed.** Honest replicas saved one theft and then 30,000 ordinary records of the victim, 100 MB in all. The ruling voided the theft, and the draft had nothing revived. Over a link of 40 Mbit/s, `trustee check` exited 4, called the record wrong, and listed all 30,000 honest changes as untried. A log under 32 MiB is cached, and passed even at 5 Mbit/s.
+**How it showed.** Honest replicas saved one theft and then 30,000 ordinary records of the victim, 100 MB in all. The ruling voided the theft, and the draft had nothing revived. Over a link of 40 Mbit/s, `trustee check` exited 4, called the record wrong, and listed all 30,000 honest changes as untried.
 
-**Cause.** The [replay without the ruling](ops-revival-replay-blocks-recovery.md) reads the log from its sources again. `replayInTime` gives it 10 s, and 100 µs for each entry divided by the cores, by the clock. So waiting for a source counts as an intruder's slowdown, and more cores make it worse.
+**Cause.** The [replay without the ruling](ops-revival-replay-blocks-recovery.md) was given a time by the clock, so waiting for a source counted as an intruder's slowdown. Its outcome also depended on the cores, the memory, and the progress in `--dir`.
 
-**Why it is open.** It was found just before the release, and no fix was tried. The limit should leave out the wait for sources, or grow with the time that the first replay took.
+**Fix.** It has a [counted allowance](../counted-allowance.md), and nothing else. The time limit and the watch on the heap are gone.
 
-**The way round.** Check against a local copy of the log. `--revive-untried` also gets past it, but waives any true revived forgery too.
-
-**Test.** `TestKnownIssueSlowLinkGivesUpTheReplayWithoutTheRuling` in `internal/audit`.
+**Test.** `TestASlowLinkDoesNotEndTheReplayWithoutTheRuling` in `internal/audit`. `TestEveryMachineCountsTheSameCost` and `TestWorkThatNoOutcomeShowsIsCounted` in `internal/replay`. `TestSavedProgressDoesNotChangeWhatIsRevived` in `internal/recovery`.

@@ -45,10 +45,7 @@ func (ap *applier) apply(at ref, a *rules.Act) result {
 	}
 	signers := a.Signers
 	held := ap.plan.Settle(a, ap.earlier)
-	why := examine(ap.plan, ap.state, a)
-	effects := ap.effectsSoFar()
-	out := ap.state.Apply(a)
-	ap.plan.Brake.Spend(len(out.Misses) + max(len(out.Moved), ap.effectsSoFar()-effects))
+	why, out := ap.judge(a)
 	if len(a.Discounted) > 0 {
 		a.Signers = signers
 	}
@@ -68,16 +65,21 @@ func (ap *applier) apply(at ref, a *rules.Act) result {
 	return r
 }
 
+// judge applies a change that is settled, and counts its cost.
+func (ap *applier) judge(a *rules.Act) (why stage.Reasons, out rules.Outcome) {
+	if r, byNumber := entry.Addresses(a.Op); byNumber && ap.plan.OnlyAuthority {
+		return why, ap.tryAuthority(*a, r)
+	}
+	why = examine(ap.plan, ap.state, a)
+	out = ap.state.Apply(a)
+	if ap.plan.Brake.Counts(a.Index) {
+		ap.plan.Brake.Spend(ap.view.costOf(a, out))
+	}
+	return why, out
+}
+
 // longestUsualEffect is in bytes.
 const longestUsualEffect = 45
-
-// effectsSoFar is about how many effects the chunk in hand has for the shards.
-func (ap *applier) effectsSoFar() int {
-	if ap.view == nil {
-		return 0
-	}
-	return len(ap.view.effects) / longestUsualEffect
-}
 
 // tryUnruled gives the outcome of a voided change, as far as stage.MostTried allows.
 func (ap *applier) tryUnruled(a *rules.Act) rules.Outcome {
@@ -85,8 +87,13 @@ func (ap *applier) tryUnruled(a *rules.Act) rules.Outcome {
 	if !byNumber || !ap.state.HoldingsExceed(r, stage.MostTried) {
 		return rules.Try(ap.state, a)
 	}
+	return ap.tryAuthority(*a, r)
+}
+
+// tryAuthority gives the outcome of a change to the numbers r, if it is judged at none of them.
+func (ap *applier) tryAuthority(a rules.Act, r number.Range) rules.Outcome {
 	a.Barred = []number.Range{r}
-	return rules.Try(withoutHoldings{ap.state}, a)
+	return rules.Try(withoutHoldings{ap.state}, &a)
 }
 
 // withoutHoldings is a state for a change that is judged at no number.

@@ -38,6 +38,8 @@ type view struct {
 	// found is what Holdings last returned, and kept where those are.
 	found []rules.Holding
 	kept  []*spans.Span[holding]
+	// grown is the bytes that the change in hand has added to the holdings.
+	grown int64
 }
 
 // find returns a holder's shard, and the holder if it exists.
@@ -79,6 +81,7 @@ func (v *view) OpenEpoch(e rules.Epoch) {
 // Apply implements State, for any change but one to a record.
 func (v *view) Apply(a *rules.Act) rules.Outcome {
 	v.index = a.Index
+	v.found, v.grown = v.found[:0], 0
 	out := rules.ApplyUpper(v, a)
 	for _, numbers := range out.Moved {
 		if op, ok := a.Op.(*entry.Transfer); ok {
@@ -308,9 +311,11 @@ func (v *view) HoldingsExceed(r number.Range, most int) bool {
 
 func (v *view) PutHolding(h rules.Holding) {
 	if len(v.kept) > 0 && v.kept[0].Range == h.Range { // as for most transfers, and without a second search
+		v.grown += bytesOf(len(h.Evidence)) - bytesOf(v.kept[0].Value.documents())
 		v.kept[0].Value = pack(&h)
 		return
 	}
+	v.grown += bytesOf(len(h.Evidence))
 	v.tables.holdings[familyOf(h.Range.Family)].Insert(h.Range, pack(&h))
 	if v.importing {
 		v.note(stage.Effect{Kind: stage.Added, Holder: v.numberOf(h.Holder), Numbers: h.Range})
@@ -318,6 +323,7 @@ func (v *view) PutHolding(h rules.Holding) {
 }
 
 func (v *view) DeleteHolding(h rules.Holding) {
+	v.grown -= bytesOf(len(h.Evidence))
 	v.tables.holdings[familyOf(h.Range.Family)].Remove(h.Range)
 }
 

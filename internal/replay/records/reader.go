@@ -57,17 +57,10 @@ func (d *reader) current(r *record, name *entry.Name, addresses *number.Range) r
 			}
 		}
 	}
-	if len(d.moved) == 0 || !s.plan.Brake.Allows(len(d.moved), largestCell(name, value)) {
+	if len(d.moved) == 0 || !s.plan.Brake.Allows(int64(len(d.moved))*bulkOf(name, value).largest) {
 		return value
 	}
 	return d.keep(d.editor.Drop(*name, value, d.moved, latest))
-}
-
-func largestCell(name *entry.Name, value rules.Record) (size int) {
-	for p := range value.Pieces(*name) {
-		size = max(size, len(p.Cell))
-	}
-	return size
 }
 
 // A liveRun is a live piece of a record, with the index of its last write.

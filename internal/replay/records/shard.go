@@ -54,6 +54,7 @@ type Shard struct {
 	act     rules.Act
 	outcome rules.Outcome
 	keys    []sig.PublicKey
+	held    []number.Range
 	// warmed only keeps the compiler from dropping the reads that warm the cache.
 	warmed uint64
 }
@@ -90,8 +91,22 @@ func (s *Shard) followUpTo(index uint64) {
 		if e := s.effects.first(); e.Kind == stage.Imported {
 			s.addImported(e.Index, uint64(e.Holder), e.Bytes)
 		} else {
-			s.upper.follow(e)
+			s.follow(e)
 		}
+	}
+}
+
+func (s *Shard) follow(e *effect) {
+	if e.Kind != stage.Moved {
+		s.upper.follow(e)
+		return
+	}
+	if s.plan.Brake.Stopped() { // one holding can have any number of titles
+		return
+	}
+	s.upper.follow(e)
+	if s.number == 0 && s.plan.Brake.Counts(e.Index) { // every shard does the same work
+		s.plan.Brake.Spend(stage.Cost{Reads: int64(len(s.upper.near))})
 	}
 }
 
@@ -246,7 +261,11 @@ func (s *Shard) Each(part, parts int, index uint64, visit func(entry.Name, rules
 					return
 				}
 				s.nameOf(r, &name)
-				if value := d.final(r, &name, index); len(value) > 0 {
+				value := d.final(r, &name, index)
+				if s.plan.Brake.HasAllowance() {
+					s.plan.Brake.Spend(stage.Cost{Reads: int64(len(d.near)), Bytes: s.growth(&name, r, value)})
+				}
+				if len(value) > 0 {
 					visit(name, value)
 				}
 			}

@@ -113,7 +113,9 @@ func (s *Shard) reserve(n int, index uint64) {
 	for i := range old {
 		if r := &old[i]; r.tag != 0 && !r.isQuick() {
 			s.nameOf(r, &name)
-			s.store(r, s.reader.final(r, &name, index))
+			if s.mayTidy(&name, r) {
+				s.store(r, s.reader.final(r, &name, index))
+			}
 		}
 		if old[i].size > 0 {
 			live++

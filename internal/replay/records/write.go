@@ -51,21 +51,28 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	a := &s.act
 	held := s.plan.Settle(a, s.earlier)
 	var was rules.Record
-	if rules.IsJudgedByNumber(&s.upper, a, op) { // junk may name every holding
+	byNumber := rules.IsJudgedByNumber(&s.upper, a, op)
+	if byNumber && s.plan.OnlyAuthority {
+		return
+	}
+	counts := byNumber && s.plan.Brake.Counts(a.Index)
+	if byNumber { // junk may name every holding
 		at := &op.Addresses
-		if r.size > 0 && s.upper.meta.ReadsWholeRecord() {
+		if counts || r.size > 0 && s.upper.meta.ReadsWholeRecord() {
 			at = &op.Name.Range
 		}
 		was = s.read(&op.Name, at, r)
-		if !s.plan.Brake.Allows(len(s.upper.near), len(op.Fields)) {
+		if counts && !s.plan.Brake.Allows(s.mostAdded(op, was)) {
 			return
 		}
 	}
 	is, out := s.editor.Write(&s.upper, a, op, was)
 	s.outcome = out // so that out stays off the heap
-	s.plan.Brake.Spend(len(out.Misses))
+	if counts {
+		s.plan.Brake.Spend(s.costOf(&op.Name, r, is, &s.outcome))
+	}
 	var why stage.Reasons
-	if rules.MayBeIrregular(op, is) {
+	if rules.MayBeIrregular(op, is) && (!s.plan.IgnoreIrregular || s.plan.VoidsIrregular(a.Index)) {
 		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome, Meta: &s.upper.meta}.Irregular(s.crowd(&op.Name))
 		why.Voided = why.Irregular != rules.Regular && s.plan.VoidsIrregular(a.Index)
 	}

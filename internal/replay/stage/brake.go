@@ -5,22 +5,46 @@ import (
 	"sync/atomic"
 )
 
-// ErrTooWide is the error of a replay whose wide changes pass its allowance.
-var ErrTooWide = errors.New("its changes cut across too many holdings")
+// ErrTooWide is the error of a replay whose changes pass its allowance.
+var ErrTooWide = errors.New("its changes cut across too many holdings, or make too large a state")
 
-// fewRanges is the most ranges in the outcome of a change that is not wide.
-const fewRanges = 16
+// A Cost is what changes take beyond their own size. It is counted and never measured, and no
+// stage may count what depends on the shards, the plan's seed or the path that a change took.
+// Every machine then gives up on the same logs.
+type Cost struct {
+	// Reads are of one holding, one piece of a record, or BytesPerRead of a large value.
+	Reads int64
+	// Bytes are about those of memory.
+	Bytes int64
+}
+
+// The weights of a Cost.
+const (
+	BytesPerRead  = 256
+	BytesPerRange = 64
+)
+
+// usual is what any change may take uncounted.
+var usual = Cost{Reads: 16, Bytes: 1 << 10}
 
 // A Brake stops a replay between two changes. Stopping between chunks would not do: one chunk
 // of wide changes can take minutes and gigabytes. A nil Brake never stops.
 type Brake struct {
-	// Allowance, unless 0, is the most ranges that the outcomes of wide changes may have in all.
-	Allowance int64
+	// Allowance, unless nil, is the most that the changes from the index From on may cost in all.
+	Allowance *Cost
+	From      uint64
 	// Done, once it is closed, stops the replay too.
 	Done <-chan struct{}
 
-	spent atomic.Int64
+	reads, bytes atomic.Int64
+	spent        atomic.Bool
 }
+
+// HasAllowance reports whether anything is counted.
+func (b *Brake) HasAllowance() bool { return b != nil && b.Allowance != nil }
+
+// Counts reports whether the cost of the change at index is.
+func (b *Brake) Counts(index uint64) bool { return b.HasAllowance() && index >= b.From }
 
 // Stopped reports whether the stages are to pass over their further changes. The replay must then fail.
 func (b *Brake) Stopped() bool {
@@ -31,40 +55,39 @@ func (b *Brake) Stopped() bool {
 	case <-b.Done:
 		return true
 	default:
-		return b.Err() != nil
+		return b.spent.Load()
 	}
 }
 
-// Spend counts the ranges that one change gave.
-func (b *Brake) Spend(ranges int) {
-	if ranges > fewRanges && b != nil && b.Allowance > 0 {
-		b.spent.Add(int64(ranges))
+// Spend counts what one change took, against an allowance that there must be.
+func (b *Brake) Spend(c Cost) {
+	if c.Reads > usual.Reads && b.reads.Add(c.Reads) > b.Allowance.Reads {
+		b.spent.Store(true)
+	}
+	if c.Bytes > usual.Bytes && b.bytes.Add(c.Bytes) > b.Allowance.Bytes {
+		b.spent.Store(true)
 	}
 }
 
-// mostRecordBytes is the largest record that a replay with an allowance makes. One is made
-// in a single step, with a copy of its fields for each piece, and nothing can stop that halfway.
+// mostRecordBytes is the most that a replay with an allowance adds to a record at once. That is
+// done in a single step, with a copy of the fields for each piece, and nothing can stop it halfway.
 const mostRecordBytes = 32 << 20
 
-// Allows reports whether a record of so many pieces, of that size each, may be made. If not, the allowance is spent.
-func (b *Brake) Allows(pieces, size int) bool {
-	if b == nil || b.Allowance == 0 || int64(pieces)*int64(size) <= mostRecordBytes {
+// Allows reports whether a record may grow by so much. If not, the allowance is spent.
+func (b *Brake) Allows(bytes int64) bool {
+	if !b.HasAllowance() || bytes <= mostRecordBytes {
 		return true
 	}
-	b.SpendAll()
+	b.spent.Store(true)
 	return false
 }
 
-// SpendAll stops a replay that has an allowance.
-func (b *Brake) SpendAll() {
-	if b.Allowance > 0 {
-		b.spent.Add(b.Allowance + 1)
-	}
-}
+// Spent is what has been counted.
+func (b *Brake) Spent() Cost { return Cost{b.reads.Load(), b.bytes.Load()} }
 
 // Err is ErrTooWide once the allowance is spent.
 func (b *Brake) Err() error {
-	if b.spent.Load() > b.Allowance {
+	if b.spent.Load() {
 		return ErrTooWide
 	}
 	return nil

@@ -39,6 +39,8 @@ type Plan struct {
 	IgnoreExpiries bool
 	// IgnoreIrregular spares finding the irregular changes that no ruling voids. Workers are never told of it.
 	IgnoreIrregular bool
+	// OnlyAuthority has no change judged or applied at any number. Workers are never told of it.
+	OnlyAuthority bool
 	// Brake may be nil. Workers are never told of it.
 	Brake *Brake
 	// Seed is secret, so that no history can be shaped to crowd one shard.

@@ -12,7 +12,7 @@ import (
 func TestEveryFieldOfAPlanReachesTheWorkers(t *testing.T) {
 	// Earlier is fetched apart. The others are for checking seals, which is never spread.
 	// So is a replay whose Brake has an allowance.
-	apart := []string{"Earlier", "Seals", "IgnoreIrregular", "Brake"}
+	apart := []string{"Earlier", "Seals", "IgnoreIrregular", "OnlyAuthority", "Brake"}
 	for field := range reflect.TypeFor[stage.Plan]().Fields() {
 		_, sent := reflect.TypeFor[plan]().FieldByName(field.Name)
 		if field.IsExported() && !sent && !slices.Contains(apart, field.Name) {

@@ -1,0 +1,73 @@
+package records
+
+import (
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
+)
+
+// These functions count a stage.Cost, for a replay that has an allowance. They pass over expired
+// tombstones and pending edits, since whether a record has those depends on its shard.
+
+// A bulk describes the live pieces of a record. Each has its own copy of the fields.
+type bulk struct{ pieces, bytes, largest int64 }
+
+func bulkOf(name *entry.Name, value rules.Record) (b bulk) {
+	for p := range value.Pieces(*name) {
+		if size := int64(len(p.Cell)); p.Cell.Live() {
+			b = bulk{b.pieces + 1, b.bytes + size, max(b.largest, size)}
+		}
+	}
+	return b
+}
+
+// copies is the bytes that the record has for being in pieces.
+func (b bulk) copies() int64 { return b.bytes - b.largest }
+
+func (s *Shard) storedBulk(name *entry.Name, r *record) bulk {
+	return bulkOf(name, s.arena.bytes(r.packed, int(r.size)))
+}
+
+// growth is the memory that it takes to give r this value, beyond one copy of its fields.
+func (s *Shard) growth(name *entry.Name, r *record, value rules.Record) int64 {
+	const timesHeld = 2 // in the shard, and in the state
+	return timesHeld * max(0, bulkOf(name, value).copies()-s.storedBulk(name, r).copies())
+}
+
+// mostAdded bounds what the change in hand can add to a record that was read for it.
+func (s *Shard) mostAdded(op *entry.RecordOp, was rules.Record) int64 {
+	var runs int64
+	s.held = s.upper.Held(op.Holder, op.Addresses, s.held[:0])
+	for _, run := range s.held {
+		if run.Overlaps(op.Addresses) {
+			runs++
+		}
+	}
+	b, fields := bulkOf(&op.Name, was), int64(len(op.Fields))
+	return runs*(b.largest+fields) + b.pieces*fields
+}
+
+// costOf is for a change that was judged by number, before its value is stored.
+func (s *Shard) costOf(name *entry.Name, r *record, is rules.Record, out *rules.Outcome) stage.Cost {
+	cost := stage.Cost{Reads: int64(len(s.upper.near)), Bytes: stage.BytesPerRange * int64(len(out.Misses))}
+	for range is.Pieces(*name) {
+		cost.Reads++
+	}
+	if len(is) > rules.MaxTable {
+		cost.Reads += int64(len(is)) / stage.BytesPerRead
+	}
+	if out.Effect {
+		cost.Bytes += s.growth(name, r, is)
+	}
+	return cost
+}
+
+// mayTidy reports whether a full table may bring r up to date. When that happens depends on
+// the shard, so under an allowance it must make and remove no copies.
+func (s *Shard) mayTidy(name *entry.Name, r *record) bool {
+	if !s.plan.Brake.HasAllowance() {
+		return true
+	}
+	pieces := s.storedBulk(name, r).pieces
+	return pieces == 0 || pieces == 1 && !s.upper.titles.Exceeds(name.Range, 1)
+}
