@@ -99,6 +99,9 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 	if more := head.LeftOut(ev, r.Copies.Pool, r.Head.Tree); more != nil {
 		wrong("it gives up a history of %d entries, with root %s, that a quorum of witnesses vouches for and that this machine could read", more.Size(), more.Root())
 	}
+	if hidden := ev.Unlinked(r.Copies.Pool, r.Head.Tree); hidden != nil && len(record.Lost) > 0 {
+		wrong("it gives up the end of a history of %d entries that a mirror may have saved, and that this machine could read, to keep later ones: delete the record, and run recover again", hidden.Size)
+	}
 	for _, hole := range record.Lost {
 		span := stitch.Span{First: hole.First, End: hole.End}
 		_, isSubtree := merkle.SubtreeOf(hole.First, hole.End, hole.Hash)

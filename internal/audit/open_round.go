@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/provenlog"
@@ -170,9 +171,10 @@ func (a *Auditor) heldOf(tree *stitch.Tree, s *Standing) uint64 {
 	if floor := a.Chain.Current().Record.Head; s.Copies.Pool.Prove(floor.Size, floor.Root, stitch.Exhaustive) != nil {
 		held = floor.Size
 	}
+	ev := a.evidence(s.heard, s.Copies)
 	for _, opened := range s.Copies.Opened {
 		size := min(opened.Size(), tree.Size())
-		if root, known := tree.RootAt(size); known && size > held && s.Copies.Pool.Prove(size, root, stitch.Quick) != nil {
+		if root, known := tree.RootAt(size); known && size > held && ev.Prove(s.Copies.Pool, checkpoint.Tree{Size: size, Root: root}, stitch.Quick) != nil {
 			held = size
 		}
 	}

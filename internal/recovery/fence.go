@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -222,6 +223,15 @@ func (a *answers) hear(all bool) audit.Heard {
 		})
 	}
 	return heard
+}
+
+// awaitMirrors waits for every answer if a mirror's is lacking, and reports whether any came.
+func (a *answers) awaitMirrors() bool {
+	given := a.list()
+	isSilent := func(m trust.Cosigner) bool {
+		return !slices.ContainsFunc(given, func(answer trust.Answer) bool { return answer.Cosigner == m.Name })
+	}
+	return slices.ContainsFunc(a.r.Chain.Current().Config.Mirrors.Members, isSilent) && len(a.hear(true).Last) > len(given)
 }
 
 func (a *answers) save(heard audit.Heard) error {

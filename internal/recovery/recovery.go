@@ -317,22 +317,11 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	if err := r.KeepOpenRoundDocuments(ctx); err != nil {
 		return nil, err
 	}
-	var s *audit.Standing
-	if r.Record != nil {
-		r.Draft = audit.DraftOf(r.Record.Ruling)
-		r.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(r.Record))
-		s, err = r.Pin(ctx, answers.hear(false), r.Record)
-	} else {
-		s, err = r.Settle(ctx, answers.hear)
+	result, err := r.examineHead(ctx, answers)
+	// A slow mirror's answer may show that what seems lost was saved, and that the end of this head was not.
+	if err == nil && r.Record == nil && len(result.Findings.Missing) > 0 && answers.awaitMirrors() {
+		result, err = r.examineHead(ctx, answers)
 	}
-	if err = errors.Join(err, answers.err); err != nil {
-		return nil, err
-	}
-	if s.Refusal != nil {
-		r.Findings = r.Survey(ctx, s).Findings
-		return nil, errors.Join(s.Refusal, r.publish(r.Findings))
-	}
-	result, err := r.Examine(ctx, s, r.Record)
 	if err != nil {
 		return nil, err
 	}
@@ -349,6 +338,26 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 		r.checkRivalHeads(ctx, done)
 	}
 	return done, nil
+}
+
+// examineHead audits the record's head, or without a record the one that the answers settle.
+func (r *recovery) examineHead(ctx context.Context, answers *answers) (_ *audit.Result, err error) {
+	var s *audit.Standing
+	if r.Record != nil {
+		r.Draft = audit.DraftOf(r.Record.Ruling)
+		r.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(r.Record))
+		s, err = r.Pin(ctx, answers.hear(false), r.Record)
+	} else {
+		s, err = r.Settle(ctx, answers.hear)
+	}
+	if err = errors.Join(err, answers.err); err != nil {
+		return nil, err
+	}
+	if s.Refusal != nil {
+		r.Findings = r.Survey(ctx, s).Findings
+		return nil, errors.Join(s.Refusal, r.publish(r.Findings))
+	}
+	return r.Examine(ctx, s, r.Record)
 }
 
 // examined is an audit and the answers that its head rests on.

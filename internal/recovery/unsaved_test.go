@@ -1,14 +1,21 @@
 package recovery_test
 
 import (
+	"bytes"
+	"fmt"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/sleep"
 )
 
 // atOneMirror has a round witnessed that only the first mirror gets, and that may fill the log's chunk.
@@ -69,4 +76,104 @@ func TestTheReplicasSupplyTheHeadOfARecordThatNeverOpened(t *testing.T) {
 	s.options = s.attempt("third")
 	s.withReplica(open.dir)
 	s.wantHead(open)
+}
+
+// hidingSavedEntries has a round saved, whose note the mirrors may not get, and a longer one witnessed that
+// only the first mirror has. That mirror falsifies the tile in which the saved one ends, and its hashes.
+func hidingSavedEntries(t *testing.T, withNote bool) (s *scene, saved, open round) {
+	s = start(t, history.Standard)
+	bare := func(r round) round {
+		return round{r.dir, must(s.chain.Current().Signer(s.Key("log"))).Sign(r.Tree)}
+	}
+	base := s.planted()
+	saved = s.grow(base, "saved", int(segment.TileSize-base.Size%segment.TileSize)+16, s.witnesses...)
+	if withNote {
+		s.feed(saved, s.mirrors[1:]...)
+	} else {
+		s.feed(bare(saved), s.mirrors[1:]...)
+	}
+	open = s.grow(saved, "open", 700, s.witnesses...)
+	s.feed(bare(open), s.mirrors[0])
+	leaf := merkle.Leaf([]byte("x"))
+	tile := fmt.Sprintf("/%03d", saved.Size/segment.TileSize)
+	lies := map[string][]byte{"/log/tile/entries" + tile: []byte("\x00\x01x"), "/log/tile/0" + tile: leaf[:]}
+	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
+		lie := lies[r.URL.Path]
+		if lie != nil {
+			_, _ = w.Write(bytes.Repeat(lie, segment.TileSize))
+		}
+		return lie != nil
+	}, s.mirrors[0])
+	return s, saved, open
+}
+
+func TestAMirrorThatHidesWhereTheSavedLogEndsCostsNoSavedEntry(t *testing.T) {
+	s, saved, _ := hidingSavedEntries(t, false)
+	// The honest mirrors answer the fence after the witnesses have settled a head.
+	intercept(func(_ *node, _ http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, "/fence") && !sleep.For(r.Context(), 2*time.Second)
+	}, s.mirrors[1:]...)
+	refusal, _ := s.refused(audit.MissingEntries)
+	if offer := refusal.GiveUp; offer == nil || len(offer.Entries) > 0 || offer.KeepAtLeast != saved.Size {
+		t.Fatalf("%d entries were saved, and it offers %+v: %v", saved.Size, offer, refusal)
+	}
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	trustees := s.options.Signatures.AtHand
+	s.draft()
+	if faults := s.faultsOf(unedited); len(faults.Wrong) > 0 {
+		t.Errorf("the check finds: %q", faults.Wrong)
+	}
+	s.options.Signatures.AtHand = trustees
+	if record := s.recover().Record; record.Head != saved.Tree || len(record.Lost) > 0 {
+		t.Errorf("the head has %d of %d entries, and gives up %v", record.Head.Size, saved.Size, record.Lost)
+	}
+}
+
+func TestAMirrorThatHidesWhereTheSavedLogEndsDoesNotKeepTheReplicasUnasked(t *testing.T) {
+	s, _, open := hidingSavedEntries(t, true)
+	s.withReplica(open.dir)
+	s.wantHead(open)
+}
+
+func TestCheckRefusesToGiveUpEntriesThatASilentMirrorMayHaveSaved(t *testing.T) {
+	s, _, _ := hidingSavedEntries(t, false)
+	setDown(true, s.mirrors[1:]...)
+	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
+	refusal, _ := s.refused(audit.MissingEntries)
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.draft()
+	setDown(false, s.mirrors[1:]...)
+	if faults := s.faultsOf(unedited); len(faults.Wrong) != 1 || !strings.Contains(faults.Wrong[0], "may have saved") {
+		t.Errorf("the check finds: %q", faults.Wrong)
+	}
+}
+
+func TestHonestMirrorsThatAreLedDownLongerBranchesCostNoSavedEntry(t *testing.T) {
+	s, saved, _ := hidingSavedEntries(t, true)
+	s.feed(s.grow(saved, "elsewhere", 800), s.mirrors[1:]...)
+	refusal, _ := s.refused(audit.MissingEntries)
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	if record := s.recover().Record; record.Head != saved.Tree || len(record.Lost) > 0 {
+		t.Errorf("the head has %d of %d entries, and gives up %v", record.Head.Size, saved.Size, record.Lost)
+	}
+}
+
+func TestASecondRecoveryKeepsNothingForTheFirstOnesOpenRound(t *testing.T) {
+	s, in, replica := breakIn(t)
+	_, first := s.certified()
+	s.saveHonestRound(in)
+	must(in.Log(s.rename("open"), keys(s.Key(history.VictimKey))))
+	open := must(in.Seal())
+	s.check(in.Close())
+	s.showWitnesses(replica, s.witnesses, open)
+	s.options = s.attempt("second")
+	s.chain = first.Chain.WithAddresses(s.chain.Addresses())
+	s.withReplica(replica)
+	dir := s.file(audit.OpenRoundDir)
+	s.check(os.MkdirAll(dir, 0o755))
+	s.check((&tail.Tail{Version: 1, First: 1, Entries: [][]byte{[]byte("old")}}).Write(dir))
+	s.wantHead(round{replica, open})
+	if kept := must(tail.Read(dir)); kept.First < first.Record.Head.Size {
+		t.Errorf("it kept every entry from %d on", kept.First)
+	}
 }

@@ -175,6 +175,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [feeding-mirrors-outlasts-recover](feeding-mirrors-outlasts-recover.md) | Feeding a flood to empty mirrors took several runs of `recover` |
+| [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
@@ -249,6 +250,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
+| [offered-ruling-drops-a-saved-sale](offered-ruling-drops-a-saved-sale.md) | One lying mirror got a ruling offered that dropped a saved sale |
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
@@ -442,6 +444,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
+| [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |

@@ -136,7 +136,7 @@ func Find(ev Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, error) {
 // every cosigned checkpoint, or nil if the sources prove none.
 func (ev *Evidence) withQuorum(pool *stitch.Pool, effort stitch.Effort) *Head {
 	for _, c := range ev.candidates() {
-		tree := pool.Prove(c.Size, c.Root, effort)
+		tree := ev.Prove(pool, c, effort)
 		if tree == nil || !contains(tree, ev.Floor) {
 			continue
 		}

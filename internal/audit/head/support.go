@@ -46,7 +46,7 @@ func (ev *Evidence) survey(pool *stitch.Pool, effort stitch.Effort) *survey {
 	}
 	slices.SortFunc(s.reported, byTree)
 	for _, t := range s.reported {
-		if tree := pool.Prove(t.Size, t.Root, effort); tree != nil {
+		if tree := ev.Prove(pool, t, effort); tree != nil {
 			s.held[t] = tree
 		}
 	}

@@ -33,7 +33,7 @@ func (ev *Evidence) withoutUnsaved(withQuorum *Head, pool *stitch.Pool, effort s
 		if withQuorum != nil && !contains(withQuorum.Tree, end) {
 			continue
 		}
-		tree := pool.Prove(end.Size, end.Root, effort)
+		tree := ev.Prove(pool, end, effort)
 		if tree == nil || !contains(tree, base) {
 			continue
 		}
