@@ -22,12 +22,14 @@ That left the log key able to make a recovery need about 6 GiB. Workers were sti
 
 **Fix.** Only the leaf hashes are kept, and the entries are read again a block at a time: in audits, seeds, nodes and backups. Workers leave such a chunk to the coordinator.
 The monitor took up to a million new entries at once, whatever their size. Past 128 MiB it now starts an audit.
+The reading of an open round had the same mistake, and now stops at 256 MiB, past which its file could not be read back.
 [Huge chunks](../huge-chunks.md) has the design, its costs and the figures. Feeding it to empty mirrors was [another bug](feeding-mirrors-outlasts-recover.md).
 
 Forgeries that leave claims took memory each, until [their tables went to disk](known-k5-each-forgery-takes-memory.md).
 
 **Test.** `TestOneEntryOfAHugeChunkTakesLittleMemory`, `TestAHugeChunkIsNeverHeldWhole`, `TestANodeNeverHoldsAHugeChunkWhole`,
-`TestAHugeChunkIsLeftToTheCoordinator`, `TestTheMonitorLeavesHugeEntriesToAnAudit`,
+`TestAHugeChunkIsLeftToTheCoordinator`, `TestTheMonitorLeavesHugeEntriesToAnAudit`, `TestHugeEntriesAreNotAllTakenForAnOpenRound`,
+
 `TestAChunkThatIsWrittenBeforeItsWordsAreKnownReadsBack`, `TestAHugeCopyThatChangesLeavesAnErrorAndNoHole`, `TestHugeCopiesGiveWhatSmallOnesDo`,
 `TestAHugeCopyThatChangesAfterItWasHashedGivesNothingFalse`, `TestAHugeChunkIsNeverCopiedWholeAndItsDocumentsAreToldOnce`.
 `TestTheFastReplayAgreesWithThePlainRules` also replays each history in small pieces.

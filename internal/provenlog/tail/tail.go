@@ -34,17 +34,22 @@ type Tail struct {
 	Entries [][]byte `json:"entries"`
 }
 
-// Of reads the entries of a tree from index first on. It fails if any is in no source.
+// Of reads the entries of a tree from index first on. It fails if any is in no source,
+// or if they are too large to be read back.
 func Of(tree *stitch.Tree, first uint64) (*Tail, error) {
 	if tree.Size() > first+maxEntries {
 		return nil, fmt.Errorf("the witnesses are at size %d, and no source shows a fully cosigned checkpoint beyond size %d", tree.Size(), first)
 	}
 	t := &Tail{Version: version, First: first}
-	reader := tree.NewReader()
+	reader, size := tree.NewReader(), 0
 	for index := first; index < tree.Size(); index++ {
 		entry := reader.Entry(index)
 		if entry == nil {
 			return nil, fmt.Errorf("entry %d was witnessed, and is in no source", index)
+		}
+		size += len(entry)
+		if size > maxBytes {
+			return nil, fmt.Errorf("the entries from %d on take over %d MiB, far more than a leader leaves unsaved: run an audit", first, maxBytes>>20)
 		}
 		t.Entries = append(t.Entries, entry)
 	}
