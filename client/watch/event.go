@@ -25,7 +25,7 @@ type Event struct {
 	Signers []sig.PublicKey `json:"signers,omitempty"`
 	// Foreign means that no signer was a contact of the holder at that entry. A key
 	// counts only if the holder's own manager or the trustees added it.
-	// It is also set with Dead.
+	// It is also set with Dead, and on a transfer of the holder's whose signers fall short of its transfer threshold.
 	Foreign bool `json:"foreign,omitempty"`
 	// Dead says why a sale that a contact signed could no longer apply when it was logged.
 	Dead string `json:"dead,omitempty"`
@@ -53,6 +53,8 @@ type Event struct {
 	record *trust.Record
 	// unsure says that Foreign was set for want of the holder's history.
 	unsure bool
+	// tooFew says that a contact signed the transfer, and that Foreign was set for want of others with the transfer role.
+	tooFew bool
 	// unchecked says that the change is a sale which, for want of that history, may yet turn out to be dead.
 	unchecked bool
 }
@@ -68,9 +70,12 @@ func (e Event) String() string {
 	for _, key := range e.Signers {
 		text += "\n  signed by " + key.String()
 	}
-	if e.Dead != "" {
+	switch {
+	case e.Dead != "":
 		text += "\n  NOT a sale that the holder still agreed to: " + e.Dead
-	} else if e.Foreign {
+	case e.tooFew:
+		text += "\n  NOT signed by enough of the holder's contacts with the transfer role"
+	case e.Foreign:
 		text += "\n  NOT signed by any contact that the holder or the trustees had added"
 	}
 	if e.NotHeld {

@@ -67,8 +67,8 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 		w.options.Trouble(fmt.Errorf("the holder's history could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
 	}
 	unsure := slices.ContainsFunc(w.holdings.transfers, func(e Event) bool { return e.unsure })
-	if unsure && err == nil && w.contacts.complete(marking, w.client) == nil {
-		w.holdings.rejudge(func(e *Event) bool { return w.contacts.keyringAt(e.Index).Has(e.Signers) })
+	if unsure && err == nil {
+		w.rejudge(marking)
 	}
 	w.markDeadSales(ctx, fresh)
 	w.markHeld(ctx, fresh)
@@ -81,6 +81,24 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	}
 	w.addCauses(ctx, events)
 	return events
+}
+
+// rejudge settles the transfers that were flagged for want of the holder's history, if that can be read now.
+func (w *watcher) rejudge(ctx context.Context) {
+	if w.contacts.complete(ctx, w.client) == nil {
+		w.holdings.rejudge(func(e *Event) bool { return w.contacts.owns(w.contacts.keyringAt(e.Index), e) })
+	}
+}
+
+// settleDoubts gives a watch that is to stop the time to read a long history for transfers that a contact
+// signed. Otherwise every run would stop before them. If it fails, the watch has warned already.
+func (w *watcher) settleDoubts(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, onceRevisesFor)
+	defer cancel()
+	if slices.ContainsFunc(w.holdings.transfers, func(e Event) bool { return e.unsure && e.tooFew }) {
+		w.rejudge(ctx)
+	}
+	_ = w.recheckSales(ctx)
 }
 
 // patience bounds questions to the replicas that new events would have to wait for.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
@@ -33,7 +32,7 @@ func newRivals(holder entry.HolderID, start uint64) rivals {
 func (w *watcher) markDeadSales(ctx context.Context, events []Event) {
 	ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
 	defer cancel()
-	failure := w.recheckSales(ctx, holdEventsFor)
+	failure := w.recheckSales(ctx)
 	for i := range events {
 		e := &events[i]
 		if e.record != nil { // it ends every sale that was signed before it
@@ -56,9 +55,7 @@ func (w *watcher) markDeadSales(ctx context.Context, events []Event) {
 }
 
 // recheckSales checks the sales that were reported without the holder's history.
-func (w *watcher) recheckSales(ctx context.Context, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+func (w *watcher) recheckSales(ctx context.Context) error {
 	for i := range w.holdings.transfers {
 		e := &w.holdings.transfers[i]
 		if !e.unchecked {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -35,7 +36,8 @@ type contacts struct {
 
 // newContacts takes the registry's word for a watch that starts now. For one that
 // catches up, it takes only the keys whose last write shows that no intruder added them,
-// and that were not removed since. carried is the position's Keys.
+// and that were not removed since. They have the transfer role only if carried, which is the
+// position's Keys, bears out that role and its threshold.
 func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, start uint64, catchingUp bool, carried string) *contacts {
 	listed := *holder
 	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, listed: &listed, believed: !catchingUp}
@@ -44,11 +46,15 @@ func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, st
 		ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
 		defer cancel()
 		listed.Contacts = nil
+		known := strings.Split(carried, ",")
 		// The oldest come first, since they may have added the others.
 		byIndex := func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }
 		for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), byIndex) {
+			if !slices.Contains(known, fingerprint(contact, holder)) {
+				contact.Roles &^= entry.RoleTransfer
+			}
 			if contact.Index < start && k.vouchedFor(ctx, c, contact) &&
-				(slices.Contains(strings.Split(carried, ","), fingerprint(contact.Key)) || k.neverRemoved(ctx, c, contact)) {
+				(slices.Contains(known, fingerprint(contact, holder)) || k.neverRemoved(ctx, c, contact)) {
 				listed.Contacts = append(listed.Contacts, contact)
 			}
 		}
@@ -109,15 +115,21 @@ func (k *contacts) fingerprints(index uint64) string {
 		return ""
 	}
 	var texts []string
-	for _, contact := range k.keyringAt(index).Holder().Contacts {
-		texts = append(texts, fingerprint(contact.Key))
+	holder := k.keyringAt(index).Holder()
+	for _, contact := range holder.Contacts {
+		texts = append(texts, fingerprint(contact, holder))
 	}
 	slices.Sort(texts)
 	return strings.Join(texts, ",")
 }
 
-func fingerprint(key sig.PublicKey) string {
-	sum := sha256.Sum256([]byte(key.String()))
+// fingerprint stands for a contact's key and, if it has the transfer role, for the holder's threshold too.
+func fingerprint(contact state.Contact, holder *state.Holder) string {
+	text := contact.Key.String()
+	if contact.Roles&entry.RoleTransfer != 0 {
+		text += fmt.Sprintf(" transfer %d", holder.TransferThreshold)
+	}
+	sum := sha256.Sum256([]byte(text))
 	return hex.EncodeToString(sum[:12])
 }
 
@@ -128,6 +140,19 @@ func take(ring *keyring.Ring, e *Event) (own bool) {
 	own = ring.Take(&keyring.Step{Index: e.Index, ID: e.ID, Change: e.change, Signers: e.Signers, SetAside: e.Verdict != nil})
 	e.order = e.order && ring.LastResort()
 	return own
+}
+
+// tooFewSigned reports whether e is a transfer to or from the holder that its signers had no authority to make.
+func (k *contacts) tooFewSigned(ring *keyring.Ring, e *Event) bool {
+	if e.change.Op.Code() != entry.CodeTransfer || !slices.Contains(e.change.Parties(), k.holder) {
+		return false
+	}
+	return !ring.CanTransfer(e.Signers) && (!e.order || !ring.LastResort())
+}
+
+// owns reports whether the signers of e speak for the holder. e does not bear on contacts.
+func (k *contacts) owns(ring *keyring.Ring, e *Event) bool {
+	return ring.Has(e.Signers) && !k.tooFewSigned(ring, e)
 }
 
 func byIndex(a, b Event) int { return cmp.Compare(a.Index, b.Index) }
@@ -176,7 +201,10 @@ func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chai
 			e.LostKeys = k.lostTo(e.record)
 			continue
 		}
-		e.Foreign = !take(k.before(e), e)
+		ring := k.before(e)
+		signed := take(ring, e)
+		e.tooFew = signed && k.tooFewSigned(ring, e)
+		e.Foreign = !signed || e.tooFew
 		e.unsure = e.Foreign && err != nil
 		if bearsOnContacts(e) {
 			k.steps = append(k.steps, *e)
@@ -205,7 +233,7 @@ func (k *contacts) knows(e *Event) bool {
 		// Only the history shows the threshold of that day, and whether an old change is a copy.
 		return k.believed && e.change.Stamp.Seen >= k.start
 	}
-	return k.believed || k.before(e).Has(e.Signers)
+	return k.believed || k.owns(k.before(e), e)
 }
 
 func (k *contacts) lostTo(recovery *trust.Record) (lost []sig.PublicKey) {

@@ -52,7 +52,7 @@ type Options struct {
 	Told string
 	// Held is that of the same Position. Without it, a forgery that takes numbers and does not name the holder is missed.
 	Held string
-	// Keys is that of the same Position. Without it, the holder's history is searched for the removal of each key.
+	// Keys is that of the same Position. Without it, the holder's history is searched for the removal of each key, and for who may transfer.
 	Keys string
 	// Once stops the watch when it reaches the present. It fails if it cannot
 	// show that it has, or cannot learn what a recovery undid.
@@ -151,7 +151,7 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 			return w.at(w.next), ctx.Err()
 		}
 		if options.Once {
-			_ = w.recheckSales(ctx, onceRevisesFor) // it has warned, and its position stays before them
+			w.settleDoubts(ctx)
 			err := errors.Join(w.checkPresent(readErr), reviseErr)
 			if err == nil && !w.listing.isAhead(w.next) || turn >= onceTurns {
 				return w.at(w.next), err

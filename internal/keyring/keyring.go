@@ -48,7 +48,7 @@ type Ring struct {
 // as an imported one does, and an enrolment replaces that.
 func New(holder entry.HolderID) *Ring {
 	k := &Ring{holder: holder, state: state.Empty().Begin()}
-	k.setHolder(1, true)
+	k.setHolder(1, 1, true)
 	return k
 }
 
@@ -64,16 +64,18 @@ func Before(index uint64, holder entry.HolderID, epochs []rules.Epoch, steps []S
 	return k
 }
 
-func (k *Ring) setHolder(need int, lastResort bool) {
-	k.state.PutHolder(k.holder, rules.Holder{Transfer: rules.Threshold{Need: 1}, Manage: rules.Threshold{Need: uint8(need)}, LastResort: lastResort})
+func (k *Ring) setHolder(transfer, manage int, lastResort bool) {
+	k.state.PutHolder(k.holder, rules.Holder{
+		Transfer: rules.Threshold{Need: uint8(transfer)}, Manage: rules.Threshold{Need: uint8(manage)}, LastResort: lastResort,
+	})
 }
 
-// Listed returns the keyring at an entry, with a list's contacts and threshold.
+// Listed returns the keyring at an entry, with a list's contacts and thresholds.
 func Listed(listed *state.Holder, epochs []rules.Epoch, index uint64) *Ring {
 	k := New(listed.ID)
 	k.Open(epochs, index)
 	k.listedAt = index
-	k.setHolder(max(listed.ManageThreshold, 1), listed.LastResort)
+	k.setHolder(max(listed.TransferThreshold, 1), max(listed.ManageThreshold, 1), listed.LastResort)
 	for key := range maps.Collect(k.state.Contacts(k.holder)) { // the pool's, from its epoch record
 		k.state.PutContact(k.holder, key, rules.Contact{Floor: entry.Stamp{Seq: 1}})
 	}
@@ -93,6 +95,18 @@ func (k *Ring) Open(epochs []rules.Epoch, index uint64) {
 // Has reports whether one of the keys is a contact.
 func (k *Ring) Has(keys []sig.PublicKey) bool {
 	return slices.ContainsFunc(keys, func(key sig.PublicKey) bool { return k.state.Contact(k.holder, key).Live })
+}
+
+// CanTransfer reports whether the keys, which are distinct, meet the holder's transfer threshold.
+func (k *Ring) CanTransfer(keys []sig.PublicKey) bool {
+	have := 0
+	for _, key := range keys {
+		if contact := k.state.Contact(k.holder, key); contact.Live && contact.Roles&entry.RoleTransfer != 0 {
+			have++
+		}
+	}
+	holder, _ := k.state.Holder(k.holder)
+	return have >= holder.Need(entry.RoleTransfer)
 }
 
 // LastResort reports whether the trustees may act for the holder.
