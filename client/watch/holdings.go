@@ -22,6 +22,8 @@ type holdings struct {
 	stolen []number.Range
 	// carried is what an earlier watch knew the holder to have. It counts whatever the registry shows.
 	carried []number.Range
+	// sold are the sales that earlier watches read.
+	sold []sale
 	// relistings are in order, with one for each recovery after which the numbers were listed again.
 	relistings []relisting
 	// transfers are those to or from the holder since, and now is what they lead to.

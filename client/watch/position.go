@@ -16,7 +16,7 @@ import (
 // A Position is where a watch goes on from. An index alone is not enough: a
 // recovery that gives up a branch puts other entries at that branch's indexes.
 //
-// Stolen, Told and Held are shortened if they are very long. The whole is then in the
+// Stolen, Told, Held and Sold are shortened if they are very long. The whole is then in the
 // client's directory, so go on with the same client.Options.Dir.
 type Position struct {
 	// Epoch is the newest that the watch knew of, or 0 if that is not known.
@@ -35,14 +35,19 @@ type Position struct {
 	Held string
 	// Keys are the fingerprints of keys that were its contacts, with commas between.
 	Keys string
+	// Sold are the sales that the watch and its earlier runs have read, each as ENTRY:NUMBERS, with commas between.
+	Sold string
 }
 
 func (p Position) String() string {
+	keys := p.Keys + strings.TrimSuffix(soldMark+p.Sold, soldMark)
 	return strings.TrimSuffix(fmt.Sprintf("%d:%d:%s", p.Epoch, p.Next, p.Holder), ":") + strings.TrimSuffix(","+p.Stolen, ",") +
-		strings.TrimSuffix("+"+p.Held, "+") + strings.TrimSuffix("="+p.Keys, "=") + strings.TrimSuffix("@"+p.Told, "@")
+		strings.TrimSuffix("+"+p.Held, "+") + strings.TrimSuffix("="+keys, "=") + strings.TrimSuffix("@"+p.Told, "@")
 }
 
 const (
+	// soldMark puts the sales among the keys, where a release that does not know them passes over them.
+	soldMark = ",~"
 	// maxStolen is the most ranges in each of a position's two lists.
 	maxStolen = 1000
 	// maxPosition is its most bytes, since Linux takes 128 KiB for one argument of a command.
@@ -94,6 +99,9 @@ type lists struct {
 	missingHeld string
 	// missingTold says that only the newest verdicts are known.
 	missingTold bool
+	sold        []sale
+	// missingSold says that only the newest sales are known.
+	missingSold bool
 }
 
 func (p Position) lists(o overflow) (l lists, err error) {
@@ -103,6 +111,12 @@ func (p Position) lists(o overflow) (l lists, err error) {
 		return l, err
 	}
 	l.held, l.missingHeld, err = p.held(o)
+	if err != nil {
+		return l, err
+	}
+	sold, missingSold := o.restore(p.Sold)
+	l.missingSold = missingSold != ""
+	l.sold, err = parseSold(sold)
 	if err != nil {
 		return l, err
 	}
@@ -151,7 +165,7 @@ func parseStolen(text string) (ranges []number.Range, err error) {
 	return ranges, nil
 }
 
-// ParsePosition reads EPOCH:ENTRY:HOLDER with any numbers, keys and verdicts after it, EPOCH:ENTRY, or ENTRY alone.
+// ParsePosition reads EPOCH:ENTRY:HOLDER with any numbers, keys, sales and verdicts after it, EPOCH:ENTRY, or ENTRY alone.
 func ParsePosition(text string) (Position, error) {
 	epochText, nextText, hasEpoch := strings.Cut(text, ":")
 	if !hasEpoch {
@@ -159,6 +173,7 @@ func ParsePosition(text string) (Position, error) {
 	}
 	nextText, told, _ := strings.Cut(nextText, "@")
 	nextText, keys, _ := strings.Cut(nextText, "=")
+	keys, sold, _ := strings.Cut(keys, soldMark)
 	nextText, held, _ := strings.Cut(nextText, "+")
 	nextText, holder, _ := strings.Cut(nextText, ":")
 	holder, stolen, _ := strings.Cut(holder, ",")
@@ -167,7 +182,7 @@ func ParsePosition(text string) (Position, error) {
 	if epochErr != nil || nextErr != nil {
 		return Position{}, fmt.Errorf("%.60q is not a position: write what the last watch printed, or an entry's index", text)
 	}
-	return Position{epoch, next, holder, stolen, told, held, keys}, nil
+	return Position{epoch, next, holder, stolen, told, held, keys, sold}, nil
 }
 
 // start returns the first entry of chain's history that a watch which stopped at

@@ -25,7 +25,7 @@ type listing struct {
 	// owed is the recovery that the watch has passed, until the holdings have its list. moves are the transfers since.
 	owed  *trust.Record
 	moves []Event
-	// unsold are the numbers of the holder's sales that have been reported as undone, and are yet to be looked for.
+	// unsold are the numbers of the holder's sales that have been reported as undone or that the replicas hide, and are yet to be looked for.
 	unsold []number.Range
 }
 
@@ -164,6 +164,6 @@ func (w *watcher) warnOfUnreturned() {
 	}
 	recovery := w.latestRecovery()
 	from := Position{Epoch: recovery.Epoch, Next: recovery.Head.Size, Holder: w.subject.id.String(), Held: formatRanges(unreturned)}
-	w.options.Trouble(fmt.Errorf("the recovery undid a sale of %s, but the registry does not list those as the holder's, so they are not watched: "+
+	w.options.Trouble(fmt.Errorf("the recovery undid a sale of %s (or the replicas hide that sale), but the registry does not list those as the holder's, so they are not watched: "+
 		"if they should be, watch from %s", from.Held, from))
 }

@@ -185,6 +185,9 @@ func (w *watcher) revise(ctx context.Context) ([]Event, error) {
 func (w *watcher) revisePast(ctx context.Context, owed *debt) (revised []Event, err error) {
 	r := &w.reported
 	found, err := owed.past.find(ctx, w.client, w.latestRecovery())
+	if err == nil && !setsNothingAside(w.latestRecovery()) {
+		w.listing.unsold = append(w.listing.unsold, w.holdings.hiddenSales(owed.past.own.found)...)
+	}
 	if r.revised == nil {
 		r.revised = map[uint64]Event{}
 	}

@@ -8,6 +8,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -54,6 +55,8 @@ type Options struct {
 	Held string
 	// Keys is that of the same Position. Without it, the holder's history is searched for the removal of each key, and for who may transfer.
 	Keys string
+	// Sold is that of the same Position. Without it, an intruder can hide that a recovery undid a sale.
+	Sold string
 	// Once stops the watch when it reaches the present. It fails if it cannot
 	// show that it has, or cannot learn what a recovery undid.
 	Once bool
@@ -65,11 +68,11 @@ type Options struct {
 
 // Resume sets the options that make a watch go on from p.
 func (o *Options) Resume(p Position) {
-	o.Epoch, o.From, o.Holder, o.Stolen, o.Told, o.Held, o.Keys = p.Epoch, p.Next, p.Holder, p.Stolen, p.Told, p.Held, p.Keys
+	o.Epoch, o.From, o.Holder, o.Stolen, o.Told, o.Held, o.Keys, o.Sold = p.Epoch, p.Next, p.Holder, p.Stolen, p.Told, p.Held, p.Keys, p.Sold
 }
 
 func (o *Options) position() Position {
-	return Position{o.Epoch, o.From, o.Holder, o.Stolen, o.Told, o.Held, o.Keys}
+	return Position{o.Epoch, o.From, o.Holder, o.Stolen, o.Told, o.Held, o.Keys, o.Sold}
 }
 
 type watcher struct {
@@ -170,6 +173,9 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	if carried.missingTold {
 		options.Trouble(fmt.Errorf("the list of verdicts that the position names is not in %s, so a later ruling may have old ones printed again", overflowOf(c).dir))
 	}
+	if carried.missingSold {
+		options.Trouble(fmt.Errorf("the list of sales that the position names is not in %s, so the replicas could hide that a recovery undid an old one", overflowOf(c).dir))
+	}
 	holder, err := findHolder(ctx, c, name, options)
 	if err != nil {
 		return nil, err
@@ -202,8 +208,8 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
 	w.rivals = newRivals(holder.ID, w.next)
 	w.listing = listing{answer: listed, first: w.next}
-	w.holdings.stolen, w.holdings.carried = carried.stolen, carried.held
-	w.holdings.replay()
+	w.holdings.stolen, w.holdings.carried, w.holdings.sold = carried.stolen, carried.held, carried.sold
+	w.takeBackSales()
 	w.warnOfFence()
 	return w, nil
 }
@@ -259,8 +265,9 @@ func (w *watcher) at(next uint64) Position {
 		return w.options.position()
 	}
 	p := Position{Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Keys: w.contacts.fingerprints(next)}
-	p, err := p.withLists(overflowOf(w.client), w.holdings.stolenBefore(next), w.holdings.heldBefore(next), w.told)
-	if err != nil {
+	p, soldErr := p.withSold(overflowOf(w.client), w.holdings.soldBefore(next))
+	p, listsErr := p.withLists(overflowOf(w.client), w.holdings.stolenBefore(next), w.holdings.heldBefore(next), w.told)
+	if err := cmp.Or(soldErr, listsErr); err != nil {
 		w.options.Trouble(err)
 	}
 	return p
@@ -332,6 +339,7 @@ func (w *watcher) follow(chain *trust.Chain, head *trust.Verified) {
 		}
 	}
 	w.chain = chain
+	w.takeBackSales()
 	resumed := Position{Epoch: w.options.Epoch, Next: w.options.From}
 	w.recoveries = append(w.recoveries, resumed.recoveries(records, 0)...)
 }

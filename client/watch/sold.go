@@ -1,0 +1,104 @@
+package watch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+)
+
+// A recovery may undo a sale that an earlier run read. The replicas can then hide both the sale and that its
+// numbers came back, and no copy has the sale if it was given up. So a position keeps the holder's sales.
+
+// maxSold is the most sales that a position shows.
+const maxSold = 64
+
+// A sale is numbers that the holder signed away, and the entry that last did so.
+type sale struct {
+	index   uint64
+	numbers number.Range
+}
+
+// withSold returns p with sales, which are in order, as its Sold. It is of use even with an error.
+func (p Position) withSold(o overflow, sold []sale) (_ Position, err error) {
+	var texts []string
+	for _, s := range sold {
+		texts = append(texts, fmt.Sprintf("%d:%s", s.index, s.numbers))
+	}
+	p.Sold, err = o.keep(strings.Join(texts[max(len(texts)-maxSold, 0):], ","), strings.Join(texts, ","))
+	return p, err
+}
+
+func parseSold(text string) (sold []sale, err error) {
+	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+		indexText, numbersText, _ := strings.Cut(part, ":")
+		index, indexErr := strconv.ParseUint(indexText, 10, 64)
+		numbers, numbersErr := number.Parse(numbersText)
+		if indexErr != nil || numbersErr != nil {
+			return nil, fmt.Errorf("the position's sale %.80q cannot be read, so give it as the last watch printed it", part)
+		}
+		sold = append(sold, sale{index, numbers})
+	}
+	return sold, nil
+}
+
+// soldBefore returns, in order, the sales below an entry of numbers that the holder does not have there.
+func (h *holdings) soldBefore(index uint64) (sold []sale) {
+	var last spans.Map[uint64]
+	for _, s := range h.sold {
+		last.Set(s.numbers, s.index)
+	}
+	for i := 0; i < len(h.transfers) && h.transfers[i].Index < index; i++ {
+		e := &h.transfers[i]
+		if op := h.transferIn(e); op.To != h.holder && signedAway(e) {
+			for _, r := range applied(e, op) {
+				last.Set(r, e.Index)
+			}
+		}
+	}
+	for _, r := range h.heldBefore(index) {
+		last.Remove(r)
+	}
+	for _, family := range number.Families {
+		for span := range last.Overlapping(number.Prefix(family, number.Number{}, 0)) {
+			sold = append(sold, sale{span.Value, span.Range})
+		}
+	}
+	slices.SortStableFunc(sold, func(a, b sale) int { return cmp.Compare(a.index, b.index) })
+	return sold
+}
+
+// takeBackSales counts as the holder's the numbers of the position's sales that were given up, or are to be read again.
+func (w *watcher) takeBackSales() {
+	h := w.holdings
+	var back []number.Range
+	h.sold = slices.DeleteFunc(h.sold, func(s sale) bool {
+		hole, lost := w.chain.HoleFrom(s.index)
+		gone := s.index >= w.next || lost && hole.First <= s.index
+		if gone {
+			back = append(back, s.numbers)
+		}
+		return gone
+	})
+	w.subject = &subject{id: w.subject.id, numbers: number.Union(slices.Concat(w.subject.numbers, back)...)}
+	h.carried = number.Union(slices.Concat(h.carried, back)...)
+	h.replay()
+}
+
+// hiddenSales returns the numbers of the position's sales that the holder's history left out.
+func (h *holdings) hiddenSales(history []Event) (numbers []number.Range) {
+	shown := map[uint64]bool{}
+	for _, e := range history {
+		shown[e.Index] = true
+	}
+	for _, s := range h.sold {
+		if !shown[s.index] {
+			numbers = append(numbers, s.numbers)
+		}
+	}
+	return numbers
+}
