@@ -19,6 +19,8 @@ type rivals struct {
 	// read are those that the watch has read, in order, and earlier finds those before its start.
 	read    []Event
 	earlier search
+	// withdrawals are those that were not forged, and that this run or an earlier one has read.
+	withdrawals []sale
 }
 
 func newRivals(holder entry.HolderID, start uint64) rivals {
@@ -44,6 +46,9 @@ func (w *watcher) markDeadSales(ctx context.Context, events []Event) {
 				failure = err
 				cancel() // the rest would wait as long
 			}
+		}
+		if op, ok := e.change.Op.(*entry.Withdraw); ok && (!e.Foreign || e.unsure || e.order) {
+			w.rivals.withdrawals = append(w.rivals.withdrawals, sale{index: e.Index, withdrawn: op.Transfer})
 		}
 		if w.rivals.earlier.keep(e) {
 			w.rivals.read = append(w.rivals.read, *e)
@@ -85,6 +90,10 @@ func (w *watcher) checkSale(ctx context.Context, sale *Event) error {
 	if sale.order { // neither a stamp nor a contact's withdrawal need stop it
 		return nil
 	}
+	if why := w.endedEarlier(sale); why != "" {
+		sale.Foreign, sale.Dead = true, why
+		return nil
+	}
 	seen := sale.change.Stamp.Seen
 	err := w.rivals.earlier.runDownTo(ctx, w.client, nil, seen)
 	since, _ := slices.BinarySearchFunc(w.rivals.read, Event{Index: seen}, byIndex)
@@ -96,6 +105,22 @@ func (w *watcher) checkSale(ctx context.Context, sale *Event) error {
 	}
 	sale.unchecked = err != nil
 	return err
+}
+
+// endedEarlier says how the position shows that a sale has ended, whatever the replicas hide.
+func (w *watcher) endedEarlier(e *Event) string {
+	for _, s := range w.rivals.withdrawals {
+		if s.withdrawn == e.ID && s.index < e.Index {
+			return fmt.Sprintf("entry %d withdrew it", s.index)
+		}
+	}
+	numbers, _ := entry.Addresses(e.change.Op)
+	for _, s := range w.holdings.sold {
+		if s.numbers.Overlaps(numbers) && e.change.Stamp.Seen <= s.index {
+			return fmt.Sprintf("it is older than entry %d, by which the holder sold the numbers", s.index)
+		}
+	}
+	return ""
 }
 
 // ends says how a purchase or a withdrawal keeps a sale from applying, if it does.

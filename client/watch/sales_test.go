@@ -87,6 +87,23 @@ func TestAWatchWithNoListSeesAForgeryOnNumbersThatWereSoldAfterIt(t *testing.T) 
 	w.wantFlagged(forged.ID())
 }
 
+func TestADeadSaleIsFlaggedThoughTheReplicaHidesWhatAnEarlierRunRead(t *testing.T) {
+	for _, name := range []string{"bought back", "withdrawn"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, alice, thief, _ := aliceAndThief(t)
+			earlier, op := newResumer(t, r), &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
+			sale := deadSales[name](nil, r, op)
+			earlier.wantFlagged()
+			earlier.wantFlagged()
+			w := newResumer(t, r, uint64(r.View().Tree.N)-2) // the last change, before its seal
+			w.position = earlier.position
+			r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
+			w.wantFlagged(sale.ID())
+		})
+	}
+}
+
 func TestKnownIssueAHiddenWithdrawalPassesADeadSale(t *testing.T) {
 	r, alice, thief, _ := aliceAndThief(t)
 	op := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}

@@ -7,27 +7,39 @@ import (
 	"strconv"
 	"strings"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 )
 
 // A recovery may undo a sale that an earlier run read. The replicas can then hide both the sale and that its
-// numbers came back, and no copy has the sale if it was given up. So a position keeps the holder's sales.
+// numbers came back, and no copy has the sale if it was given up. They can also hide what ended a sale that an
+// intruder logs later. So a position keeps the holder's sales, and its withdrawals.
 
 // maxSold is the most sales that a position shows.
 const maxSold = 64
 
-// A sale is numbers that the holder signed away, and the entry that last did so.
+// A sale is numbers that the holder signed away, and the entry that last did so. Or else it is the withdrawal of a transfer.
 type sale struct {
-	index   uint64
-	numbers number.Range
+	index     uint64
+	numbers   number.Range
+	withdrawn entry.ID
+}
+
+func (s sale) isWithdrawal() bool { return !s.numbers.Valid() }
+
+func (s sale) String() string {
+	if s.isWithdrawal() {
+		return fmt.Sprintf("%d:-%s", s.index, s.withdrawn)
+	}
+	return fmt.Sprintf("%d:%s", s.index, s.numbers)
 }
 
 // withSold returns p with sales, which are in order, as its Sold. It is of use even with an error.
 func (p Position) withSold(o overflow, sold []sale) (_ Position, err error) {
 	var texts []string
 	for _, s := range sold {
-		texts = append(texts, fmt.Sprintf("%d:%s", s.index, s.numbers))
+		texts = append(texts, s.String())
 	}
 	p.Sold, err = o.keep(strings.Join(texts[max(len(texts)-maxSold, 0):], ","), strings.Join(texts, ","))
 	return p, err
@@ -35,19 +47,28 @@ func (p Position) withSold(o overflow, sold []sale) (_ Position, err error) {
 
 func parseSold(text string) (sold []sale, err error) {
 	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
-		indexText, numbersText, _ := strings.Cut(part, ":")
-		index, indexErr := strconv.ParseUint(indexText, 10, 64)
-		numbers, numbersErr := number.Parse(numbersText)
-		if indexErr != nil || numbersErr != nil {
+		var s sale
+		indexText, what, _ := strings.Cut(part, ":")
+		if id, withdrawn := strings.CutPrefix(what, "-"); withdrawn {
+			err = s.withdrawn.UnmarshalText([]byte(id))
+		} else {
+			s.numbers, err = number.Parse(what)
+		}
+		if err == nil {
+			s.index, err = strconv.ParseUint(indexText, 10, 64)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("the position's sale %.80q cannot be read, so give it as the last watch printed it", part)
 		}
-		sold = append(sold, sale{index, numbers})
+		sold = append(sold, s)
 	}
 	return sold, nil
 }
 
-// soldBefore returns, in order, the sales below an entry of numbers that the holder does not have there.
-func (h *holdings) soldBefore(index uint64) (sold []sale) {
+// soldBefore returns, in order, the sales and withdrawals below an entry.
+func (w *watcher) soldBefore(index uint64) []sale {
+	sold := slices.DeleteFunc(slices.Clone(w.rivals.withdrawals), func(s sale) bool { return s.index >= index })
+	h := w.holdings
 	var last spans.Map[uint64]
 	for _, s := range h.sold {
 		last.Set(s.numbers, s.index)
@@ -60,16 +81,25 @@ func (h *holdings) soldBefore(index uint64) (sold []sale) {
 			}
 		}
 	}
-	for _, r := range h.heldBefore(index) {
-		last.Remove(r)
-	}
 	for _, family := range number.Families {
 		for span := range last.Overlapping(number.Prefix(family, number.Number{}, 0)) {
-			sold = append(sold, sale{span.Value, span.Range})
+			sold = append(sold, sale{index: span.Value, numbers: span.Range})
 		}
 	}
 	slices.SortStableFunc(sold, func(a, b sale) int { return cmp.Compare(a.index, b.index) })
 	return sold
+}
+
+// carrySales starts from the sales and withdrawals of a position.
+func (w *watcher) carrySales(sold []sale) {
+	for _, s := range sold {
+		if !s.isWithdrawal() {
+			w.holdings.sold = append(w.holdings.sold, s)
+		} else if s.index < w.next {
+			w.rivals.withdrawals = append(w.rivals.withdrawals, s)
+		}
+	}
+	w.takeBackSales()
 }
 
 // takeBackSales counts as the holder's the numbers of the position's sales that were given up, or are to be read again.

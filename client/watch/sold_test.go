@@ -66,6 +66,7 @@ func TestAPositionWithVeryManySalesFitsAndLosesNone(t *testing.T) {
 	for i := range uint64(10 * maxSold) {
 		sold = append(sold, sale{index: i + 1, numbers: servertest.Range("2001:db8::/48")})
 	}
+	sold = append(sold, sale{index: 9000, withdrawn: entry.ID{1}})
 	o := overflow{t.TempDir()}
 	p, err := Position{Epoch: 1, Next: 9999}.withSold(o, sold)
 	if err != nil || len(p.String()) > 100*maxSold {

@@ -55,7 +55,7 @@ type Options struct {
 	Held string
 	// Keys is that of the same Position. Without it, the holder's history is searched for the removal of each key, and for who may transfer.
 	Keys string
-	// Sold is that of the same Position. Without it, an intruder can hide that a recovery undid a sale.
+	// Sold is that of the same Position. Without it, an intruder can hide that a recovery undid a sale, or that one has ended.
 	Sold string
 	// Once stops the watch when it reaches the present. It fails if it cannot
 	// show that it has, or cannot learn what a recovery undid.
@@ -174,7 +174,7 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 		options.Trouble(fmt.Errorf("the list of verdicts that the position names is not in %s, so a later ruling may have old ones printed again", overflowOf(c).dir))
 	}
 	if carried.missingSold {
-		options.Trouble(fmt.Errorf("the list of sales that the position names is not in %s, so the replicas could hide that a recovery undid an old one", overflowOf(c).dir))
+		options.Trouble(fmt.Errorf("the list of sales that the position names is not in %s, so the replicas could hide what became of an old one", overflowOf(c).dir))
 	}
 	holder, err := findHolder(ctx, c, name, options)
 	if err != nil {
@@ -208,8 +208,8 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
 	w.rivals = newRivals(holder.ID, w.next)
 	w.listing = listing{answer: listed, first: w.next}
-	w.holdings.stolen, w.holdings.carried, w.holdings.sold = carried.stolen, carried.held, carried.sold
-	w.takeBackSales()
+	w.holdings.stolen, w.holdings.carried = carried.stolen, carried.held
+	w.carrySales(carried.sold)
 	w.warnOfFence()
 	return w, nil
 }
@@ -265,7 +265,7 @@ func (w *watcher) at(next uint64) Position {
 		return w.options.position()
 	}
 	p := Position{Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Keys: w.contacts.fingerprints(next)}
-	p, soldErr := p.withSold(overflowOf(w.client), w.holdings.soldBefore(next))
+	p, soldErr := p.withSold(overflowOf(w.client), w.soldBefore(next))
 	p, listsErr := p.withLists(overflowOf(w.client), w.holdings.stolenBefore(next), w.holdings.heldBefore(next), w.told)
 	if err := cmp.Or(soldErr, listsErr); err != nil {
 		w.options.Trouble(err)
