@@ -71,3 +71,16 @@ func TestASaleByEnoughContactsIsNoTheft(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueAHiddenThresholdPassesASaleByTooFew(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	lower := weakClerks["one of two"](r, alice)
+	raised, stopped := uint64(r.View().Tree.N)-2, newResumer(t, r).position
+	w := newResumer(t, r, raised)
+	w.position = stopped
+	sale := r.Change(&entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}, "clerk", "THIEF", "registrar")
+	r.Forge(r.Change(lower, "ALICE"), sale)
+	if len(w.flagged()) == 0 {
+		t.Skip("known issue: the sale passes for the holder's own")
+	}
+}

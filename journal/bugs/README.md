@@ -474,7 +474,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [watch-drops-a-block-bought-back](watch-drops-a-block-bought-back.md) | A watch missed the theft of a block that was sold and bought back, once a recovery undid both |
 | [watch-drops-numbers-before-their-theft-is-logged](watch-drops-numbers-before-their-theft-is-logged.md) | A watch dropped numbers after a recovery, and missed their theft when it was logged later |
 | [watch-excuses-a-replayed-sale](watch-excuses-a-replayed-sale.md) | A watch took an old or withdrawn sale, logged by an intruder, for the holder's own (partly open) |
-| [watch-excuses-a-sale-by-too-few](watch-excuses-a-sale-by-too-few.md) | A watch took a sale by a key with only the edit role for the holder's own |
+| [watch-excuses-a-sale-by-too-few](watch-excuses-a-sale-by-too-few.md) | A watch took a sale by a key with only the edit role for the holder's own (partly open) |
 | [watch-excuses-theft-of-a-rebought-block](watch-excuses-theft-of-a-rebought-block.md) | A resumed watch excused a theft, if any earlier purchase of the block was set aside |
 | [watch-excuses-theft-of-returned-import](watch-excuses-theft-of-returned-import.md) | A watch excused a theft of imported numbers that had once been stolen and given back |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |

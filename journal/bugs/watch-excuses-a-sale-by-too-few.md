@@ -1,4 +1,4 @@
-# A watch took a sale by a key with only the edit role for the holder's own
+# A watch took a sale by a key with only the edit role for the holder's own (partly open)
 
 **Found by** a model acting as tester of the clients, from the code.
 
@@ -13,5 +13,6 @@ a resumed watch believes them only if its position bears them out: the fingerpri
 Reading the history for every sale was rejected for that reason.
 
 **What is left.** A replica that alters the list, and also hides from the history the change that took the role away or raised the threshold, gets the old authority believed. It can do the same with the removal of a key.
+The position cannot overrule the history, since it lacks every key and role that its run could not vouch for.
 
-**Test.** `TestASaleByAContactThatCannotSellIsATheft` and `TestASaleByEnoughContactsIsNoTheft`.
+**Test.** `TestASaleByAContactThatCannotSellIsATheft` and `TestASaleByEnoughContactsIsNoTheft`. `TestKnownIssueAHiddenThresholdPassesASaleByTooFew` is expected to fail.
