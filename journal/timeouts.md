@@ -35,8 +35,8 @@ An audit's 15 s for a tile was the one most likely to be met, and [now grows](bu
 | A peer's tile * | 15 s, doubling to 20 min | A later try gets it. |
 | A tile from the replica that made an offer | 15 s | Other copies are asked, and then it again, while bytes arrive. |
 | `tiles.WhileArriving` | 15 s of silence | **Never**. No byte has come for any of 16 requests, and the caller tries again or fails. |
-| A tile for an audit, recovery or export | 15 s, doubling to 4 min for a reply that has begun | Every source is asked within one limit before the next. **Never** past 4 min: the source is reported unread. |
-| A tile for a backup's opening, or for `--scan` | 15 s of silence for a backup, and 15 s for `--scan` | A backup goes on while bytes arrive. **Never** for `--scan`: the source is reported unread. |
+| A tile for an audit, its `--scan`, a recovery or an export | 15 s, doubling to 4 min for a reply that has begun | Every source is asked within one limit before the next. **Never** past 4 min: the source is reported unread. |
+| A tile for a backup's opening | 15 s of silence | It goes on while bytes arrive. |
 | `stored`: `nodeDrags`, `diskDrags`, `hintsWait` | 1 s, 5 s, 25 ms | Another source is asked too, or no hints are used. |
 | `stored.requestTime` | 10 s for a chunk | It comes by tiles. |
 | `document.Finder` window | 1 s, doubling to 8 | It goes to the back of the queue. |

@@ -81,3 +81,27 @@ func TestTileThatAlwaysTakesLongIsReadThoughALiarTrickles(t *testing.T) {
 		})
 	}
 }
+
+func TestScanReadsATileThatAlwaysTakesLong(t *testing.T) {
+	t.Parallel()
+	entries := logtest.Tiny(0, 0, 256)
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	must(t, err)
+	defer a.Close()
+	must(t, a.Log.Append(entries))
+	for delay, want := range map[time.Duration]stitch.Outcome{100 * time.Second: stitch.True, 1000 * time.Hour: stitch.Unread} {
+		synctest.Test(t, func(t *testing.T) {
+			var sources []stitch.Source
+			for _, delay := range []time.Duration{0, delay} {
+				log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{a.Handler(nil), delay}})
+				must(t, err)
+				sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
+			}
+			began := time.Now()
+			tree := stitch.NewPool(t.Context(), sources...).Prove(256, merkle.RootOf(entries, 0, nil), stitch.Exhaustive)
+			if got, took := tree.NewReader().Scan(1, 0), time.Since(began); got != want || took > 3*longestTile {
+				t.Errorf("with a delay of %v: outcome %v, after %v", delay, got, took)
+			}
+		})
+	}
+}

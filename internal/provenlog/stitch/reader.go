@@ -282,7 +282,19 @@ func (r *Reader) Scan(source int, n uint64) Outcome {
 	outcome := r.Check(source, n)
 	s := r.tree.ChunkSpan(n)
 	if want, proven := r.tree.Node(s); proven && outcome == Unread {
-		r.patiently(func(patient *Reader) { _, _, outcome = patient.wholeFrom(source, s, want) })
+		outcome = r.scanPatiently(source, s, want)
 	}
+	return outcome
+}
+
+// scanPatiently reads with ever less haste, for as long as it is haste that cuts the source short.
+func (r *Reader) scanPatiently(source int, s Span, want Hash) Outcome {
+	outcome := Unread
+	r.patiently(func(patient *Reader) {
+		_, _, outcome = patient.wholeFrom(source, s, want)
+		if outcome == Unread && gaveUp(patient.tree.pool.sources[source]) {
+			outcome = patient.scanPatiently(source, s, want)
+		}
+	})
 	return outcome
 }
