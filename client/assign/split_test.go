@@ -153,3 +153,20 @@ func TestBothEndsOfARecordArePrunedAroundAPartInsideAnother(t *testing.T) {
 	}
 	s.match(Options{Prune: true}, kept...)
 }
+
+func TestKnownIssuePruningIsRefusedAmongRecordsThatCrossAlready(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	const first, second = "10.1.0.0-10.1.0.9", "10.1.0.4-10.1.0.15"
+	s.create(first)
+	name := entry.Name{Kind: entry.KindAssignment, Range: must(number.Parse(second))}
+	s.r.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.holder, Name: name, Addresses: name.Range}, "trustee-1", "trustee-2", "trustee-3")
+	s.split(first, "10.1.0.2-10.1.0.5")
+	s.split(second, "10.1.0.8-10.1.0.12")
+	plan := s.plan(rowsOf("10.1.0.2-10.1.0.5", "10.1.0.8-10.1.0.12"), Options{Prune: true})
+	for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
+		if plan.Steps[i].Failed(result) {
+			t.Skipf("known issue: %v", result.Err)
+		}
+	}
+}

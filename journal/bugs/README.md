@@ -313,7 +313,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
 | [power-loss-hides-open-round-from-recovery](power-loss-hides-open-round-from-recovery.md) | After a loss of power, the replicas' disks did not give a recovery their open round |
 | [proxy-body-limit-stops-all-writes](proxy-body-limit-stops-all-writes.md) | Behind nginx's defaults, one document over 1 MiB stopped all writes |
-| [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another |
+| [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another (partly open) |
 | [pusher-reads-documents-past-its-deadline](pusher-reads-documents-past-its-deadline.md) | A push to a mirror read documents past its caller's deadline |
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [really-full-witness-passes-the-fence-check](really-full-witness-passes-the-fence-check.md) | A cosigner on a full disk still passed `/healthz`, and the check before a fence |
