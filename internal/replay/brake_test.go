@@ -63,6 +63,24 @@ func TestWorkThatNoOutcomeShowsIsCounted(t *testing.T) {
 	}
 }
 
+// The new records fill each shard's table at other times, while the large ones wait for their cuts.
+func TestWideChangesCostTheSameInAnyShards(t *testing.T) {
+	lines := wholeBlock + "registrar+a transfer pool alpha 10.1.0.0/16\n"
+	for i := range 8 {
+		lines += fmt.Sprintf("a create alpha 10.0.0.0-10.0.255.%d%s\n", i, largeFields)
+	}
+	lines += eachAddress("a+b transfer alpha beta", 40, 2) + strings.ReplaceAll(eachAddress("a create alpha", 2000, 1), " 10.0.", " 10.1.")
+	s := parseScript(t, twoHolders+lines+"a edit alpha 10.0.0.0-10.0.255.0 descr=x\na+b transfer alpha beta 10.0.0.0/24 keep\na+b transfer beta alpha 10.0.0.0/24 keep")
+	costs := map[Cost]bool{}
+	job := s.job(s.size())
+	for _, job.Shards = range []int{1, 2, 7} {
+		costs[must(RunWithin(t.Context(), job, ample)).cost] = true
+	}
+	if len(costs) != 1 || costs[Cost{}] {
+		t.Errorf("it counts %v", costs)
+	}
+}
+
 func TestNarrowChangesSpendNoAllowance(t *testing.T) {
 	s := scatteredThen(t, "times 100 a+b transfer alpha beta 10.0.0.0/30\ntimes 100 a create alpha 10.0.1.0/32"+largeFields)
 	if r, err := RunWithin(t.Context(), s.job(s.size()), Cost{}); err != nil || r.State == nil {

@@ -8,4 +8,4 @@
 
 **Fix.** It has a [counted allowance](../counted-allowance.md), and nothing else. The time limit and the watch on the heap are gone.
 
-**Test.** `TestASlowLinkDoesNotEndTheReplayWithoutTheRuling` in `internal/audit`. `TestEveryMachineCountsTheSameCost` and `TestWorkThatNoOutcomeShowsIsCounted` in `internal/replay`. `TestSavedProgressDoesNotChangeWhatIsRevived` in `internal/recovery`.
+**Test.** `TestASlowLinkDoesNotEndTheReplayWithoutTheRuling` in `internal/audit`. `TestWideChangesCostTheSameInAnyShards`, `TestEveryMachineCountsTheSameCost` and `TestWorkThatNoOutcomeShowsIsCounted` in `internal/replay`. `TestSavedProgressDoesNotChangeWhatIsRevived` in `internal/recovery`.
