@@ -35,8 +35,10 @@ SLOWEST := ./internal/drill/rehearsal ./internal/drill/faults ./internal/recover
 # than 16 cores they run alone.
 ALONE    = $(shell [ $$(nproc) -ge 16 ] || echo ./internal/drill/faults)
 PACKAGES = $(or $(patsubst meridian.example/cadastre/%,./%,$(shell $(GO) list ./...)),$(error go list found no packages))
+# The timeout only ends a package that hangs. The largest takes 45 minutes of processor time.
+TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 30m || echo 3h)
 # Results are not cached, since the cache cannot see the programs that tests build. Lint runs vet.
-TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout 30m
+TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout $(TIMEOUT)
 
 # The whole suite runs on the build that is released. Tests hold both ends of every link,
 # and Go raises the soft limit on files by itself.
