@@ -44,6 +44,16 @@ func TestAVoidedWideChangeCostsNoMoreOverMoreHoldings(t *testing.T) {
 	}
 }
 
+// This test is expected to fail, and is skipped when it does. See journal/bugs/replay-ruling-does-not-spare-wide-transfers.md.
+func TestKnownIssueVoidedWideChangesAreTriedUpToTheAllowance(t *testing.T) {
+	const sales = 200
+	s := voidedOver(t, stage.MostTried, "a+b transfer alpha beta 0.0.0.0/0")
+	unruled := s.job(s.epochs[1].Index)
+	if reads := must(RunWithin(t.Context(), unruled, ample)).cost.Reads; reads > sales*stage.MostTried/8 {
+		t.Skipf("known issue: the replay without the ruling reads %d holdings for %d sales that the ruling voids", reads, sales)
+	}
+}
+
 func TestALinkDoesNotReadTheChangesBesideItsCause(t *testing.T) {
 	const causes, bulky = 64, 56 << 10
 	l, index := newLedger(t.TempDir()), uint64(0)

@@ -382,7 +382,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [replay-passing-errors-called-missing](replay-passing-errors-called-missing.md) | A few passing errors from an honest mirror ended in "damaged", or in an offer to give entries up |
 | [replay-proven-chunk-unreadable-once-copied](replay-proven-chunk-unreadable-once-copied.md) | A chunk that was proven as stored could not be read once copied |
 | [replay-resumed-recovery-keeps-given-up-entries](replay-resumed-recovery-keeps-given-up-entries.md) | A resumed recovery gave entries up, and certified a state that still had them |
-| [replay-ruling-does-not-spare-wide-transfers](replay-ruling-does-not-spare-wide-transfers.md) | A ruling did not spare a recovery the cost of the wide changes that it voided |
+| [replay-ruling-does-not-spare-wide-transfers](replay-ruling-does-not-spare-wide-transfers.md) | A ruling did not spare a recovery the cost of the wide changes that it voided (partly open) |
 | [replay-scan-calls-large-chunk-damaged](replay-scan-calls-large-chunk-damaged.md) | `audit --scan` called a flawless copy damaged once a chunk had over 128 MiB |
 | [replay-tail-damage-called-rewrite](replay-tail-damage-called-rewrite.md) | A flipped bit in a tail was reported as a rewrite |
 | [replay-tail-json-hides-a-source](replay-tail-json-hides-a-source.md) | A file named `tail.json` hid a whole source from the audit, or hung it |
