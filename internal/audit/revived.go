@@ -55,7 +55,8 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 		f.markProven(unruled)
 		ruled := r.Replay.Ledger.Finder()
 		for line := range unruled.Lines(0) {
-			if takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
+			isLost := r.Replay.Gaps.Cover(replay.Gap{First: line.Index, End: line.Index + 1}) // so it has no verdict, and no effect
+			if !isLost && takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
 				list.add(line.Index, false, func() Change { return describeLine(line) })
 			}
 		}
