@@ -239,6 +239,10 @@ func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (f
 		return 0, 0, fmt.Errorf("%s cannot be turned into an index: that takes the timestamps of %d witnesses, and %d replied; bring more online, or give \"from\"",
 			since.Format(time.RFC3339), t.enough(), replied)
 	}
+	// Only witnesses that were there from the founding can show that the time precedes the log.
+	if !known && next.Number.Epoch > 1 {
+		return 0, 0, fmt.Errorf("%s cannot be turned into an index, since too few of the witnesses that replied were cosigning then: give \"from\"", since.Format(time.RFC3339))
+	}
 	from, until = 0, size
 	if known {
 		from = min(last.Tree.Size, size)

@@ -79,7 +79,7 @@ func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.C
 			members[i].URL = cmp.Or(moved[c.Name], c.URL)
 		}
 		poll := cosigners.Ask(ctx, members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
-			status, err := client.Status(ctx, c, j.Chain)
+			status, err := cosigners.StatusBeforeFence(ctx, client, j.Chain, c)
 			if err == nil && group == &next.Mirrors {
 				err = checkIsMirror(ctx, c)
 			}

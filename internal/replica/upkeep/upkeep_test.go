@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -163,6 +164,23 @@ func TestWitnessThatMovedIsFencedAtItsNewURL(t *testing.T) {
 		if got := reached.Addresses().Cosigners[w.Name]; got != w.URL {
 			t.Errorf("%s would be fenced at %q, and is at %s", w.Name, got, w.URL)
 		}
+	}
+}
+
+func TestCosignersWhoseDisksTakeNoWriteDoNotPassTheRollCall(t *testing.T) {
+	job, witnesses := keyRotation(t, rules.Version, operator.Report{})
+	for _, w := range witnesses[:2] {
+		dir := w.Dir
+		// No file can be made below it.
+		if err := errors.Join(os.Rename(dir, filepath.Join(t.TempDir(), "away")), os.WriteFile(dir, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	next := job.Chain.Current().Config.Clone()
+	client := cosign.NewClient(nil)
+	defer client.Close()
+	if _, err := job.rollCall(t.Context(), client, &next); err == nil || !strings.Contains(err.Error(), "takes no write") {
+		t.Errorf("with 3 of the 4 that it needs, got %v", err)
 	}
 }
 
