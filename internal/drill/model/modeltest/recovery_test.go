@@ -153,7 +153,7 @@ func (s *site) options(a audit.Auditor, ledgers string) recovery.Options {
 }
 
 func (s *site) recover(o recovery.Options) *certificate.Certificate {
-	unruled, listed := s.unruled(), s.runReviving(o)
+	unruled, afterLoss, listed := s.unruled(), s.afterLoss(), s.runReviving(o)
 	c := must(certificate.Parse(must(os.ReadFile(filepath.Join(o.Dir, recovery.CertificateFile)))))
 	v := must(c.Verify(s.chain))
 	if v.Record.Head.Size != s.Size {
@@ -164,7 +164,7 @@ func (s *site) recover(o recovery.Options) *certificate.Certificate {
 
 	want, q := s.expected()
 	s.same("the certificate", modelVerdictFacts(q), verdictFacts(c.Quarantine))
-	s.checkRevived(listed, want.Atoms, unruled, q)
+	s.checkRevived(listed, afterLoss, want.Atoms, unruled, q)
 	file := must(os.Open(archive.StatePath(filepath.Join(o.Dir, audit.SeedDir))))
 	defer file.Close()
 	got := must(state.ReadSnapshot(file))
