@@ -30,8 +30,9 @@ type Heard struct {
 // Up lists the members of a group that were heard from just now.
 func (h Heard) Up(g trust.Group) []trust.Cosigner {
 	return slices.DeleteFunc(slices.Clone(g.Members), func(c trust.Cosigner) bool {
+		// Last lacks a reply to a fence that came too late for the record.
 		_, answered := h.Last[c.Name]
-		return !answered || h.Silent[c.Name] != nil
+		return !answered && !h.Fenced || h.Silent[c.Name] != nil
 	})
 }
 
@@ -154,7 +155,8 @@ func (f *Fencing) awaitRest() {
 	}
 }
 
-func (f *Fencing) quorum() bool { return Quorum(f.epoch, f.have, f.poll.Replies) }
+// quorum leaves out earlier answers. They settle the head, but do not show who is up.
+func (f *Fencing) quorum() bool { return Quorum(f.epoch, f.poll.Replies) }
 
 // decided reports whether a quorum of witnesses gave one and the same tree. Every other
 // quorum includes one of them, so the shortest history that holds a quorum's answers is
@@ -177,7 +179,7 @@ func (f *Fencing) decided() bool {
 		}
 		votes[answer.Tree]++
 		if votes[answer.Tree] == config.Witnesses.Quorum {
-			return true
+			return f.quorum()
 		}
 	}
 	return false

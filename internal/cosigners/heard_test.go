@@ -57,3 +57,50 @@ func TestAFenceIsWaitedForOnlyWhileAnAnswerCouldMoveTheHead(t *testing.T) {
 		})
 	}
 }
+
+// A run that goes on with saved answers has its head at once. It still needs the
+// witnesses, to date changes, and the mirrors, to read them.
+func TestSavedAnswersDoNotMakeSlowCosignersCountAsDown(t *testing.T) {
+	epoch := trusttest.Found(t, trusttest.Founding(5, 4, 1)).Current()
+	all := trust.Group{Members: epoch.Config.Cosigners()}
+	answer := func(c trust.Cosigner) trust.Answer {
+		return trust.Answer{Cosigner: c.Name, Tree: checkpoint.Tree{Size: 7}}
+	}
+	for name, c := range map[string]struct {
+		hear         func(*Fencing) Heard
+		closed       bool
+		mirrorsDelay time.Duration
+	}{
+		"for the head":        {(*Fencing).HearHead, false, 4 * Grace},
+		"with a quick mirror": {(*Fencing).HearHead, false, 0},
+		"with a record":       {(*Fencing).HearHead, true, 4 * Grace},
+		"for a quorum":        {func(f *Fencing) Heard { return f.Hear(false) }, false, 4 * Grace},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := &Fencing{Closed: c.closed, epoch: epoch, have: map[string]trust.Answer{}}
+				for _, w := range epoch.Config.Witnesses.Members[:4] {
+					f.have[w.Name] = answer(w)
+				}
+				f.poll = Ask(t.Context(), all.Members, func(ctx context.Context, w trust.Cosigner) (trust.Answer, error) {
+					switch w.Name {
+					case "witness-0":
+						sleep.For(ctx, time.Hour)
+					case "mirror-0":
+						sleep.For(ctx, c.mirrorsDelay)
+					default:
+						sleep.For(ctx, 3*Grace)
+					}
+					return answer(w), ctx.Err()
+				})
+				heard := c.hear(f)
+				if up := heard.Up(all); len(up) != 5 {
+					t.Errorf("%d of the 5 that replied count as up; silent: %v", len(up), heard.Silent)
+				}
+				if answers := len(f.Answers()); c.closed && answers != 4 {
+					t.Errorf("a record with 4 answers now has %d", answers)
+				}
+			})
+		})
+	}
+}
