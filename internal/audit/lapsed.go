@@ -55,6 +55,8 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64, s
 		when, seen Period
 		since      = uint64(math.MaxUint64)
 		unanswered bool
+		// waitedInVain keeps a silent witness from costing more than one wait.
+		waitedInVain bool
 	)
 	for ; count > 0; count-- {
 		e := transfers.Get(count - 1)
@@ -64,6 +66,14 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64, s
 		}
 		if e.index < since {
 			b := t.around(ctx, e.index)
+			// The quickest witnesses may all have missed that round, and nobody should be refused for haste.
+			settled := func(b brackets) bool {
+				return timingOf(op, b.period()) != notDated || !t.wentUnanswered(b) && b.period().After.IsZero()
+			}
+			if !waitedInVain && !settled(b) {
+				b = t.aroundPatiently(ctx, e.index, settled)
+				waitedInVain = !settled(b)
+			}
 			when, since, unanswered = b.period(), 0, t.wentUnanswered(b)
 			if !when.After.IsZero() || !when.Before.IsZero() { // or else nothing earlier is dated either
 				before, _ := b.vouched(b.last)

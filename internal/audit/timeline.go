@@ -99,8 +99,12 @@ func (t *timeline) inHead(p cosign.Retained) bool {
 }
 
 func (t *timeline) poll(ctx context.Context, ask func(context.Context, trust.Cosigner) (bracket, error)) brackets {
+	return t.merge(askEnough(ctx, t, ask))
+}
+
+func (t *timeline) merge(replies []bracket) brackets {
 	all := brackets{credible: t.credible()}
-	for _, b := range askEnough(ctx, t, ask) {
+	for _, b := range replies {
 		all.rounds = max(all.rounds, b.rounds)
 		if !b.cut {
 			all.answered++
@@ -119,7 +123,19 @@ func (t *timeline) poll(ctx context.Context, ask func(context.Context, trust.Cos
 
 // around brackets the entry at index, in one round trip.
 func (t *timeline) around(ctx context.Context, index uint64) brackets {
-	return t.poll(ctx, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
+	return t.poll(ctx, t.askAround(index))
+}
+
+// aroundPatiently is around, but asks every witness, and waits until the replies will do or all have come.
+func (t *timeline) aroundPatiently(ctx context.Context, index uint64, willDo func(brackets) bool) brackets {
+	poll := cosigners.Ask(ctx, t.chain.Current().Config.Witnesses.Members, t.askAround(index))
+	heard := func() brackets { return t.merge(slices.Collect(maps.Values(poll.Replies))) }
+	poll.Wait(func() bool { return len(poll.Replies) >= t.enough() && willDo(heard()) }, cosigners.Grace)
+	return heard()
+}
+
+func (t *timeline) askAround(index uint64) func(context.Context, trust.Cosigner) (bracket, error) {
+	return func(ctx context.Context, w trust.Cosigner) (bracket, error) {
 		b := bracket{rounds: 1}
 		var wg sync.WaitGroup
 		wg.Go(func() {
@@ -135,7 +151,7 @@ func (t *timeline) around(ctx context.Context, index uint64) brackets {
 		}
 		wg.Wait()
 		return b, err
-	})
+	}
 }
 
 // search bisects each witness's checkpoints for where holds stops being true.

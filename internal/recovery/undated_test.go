@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/rules"
 )
@@ -64,4 +65,32 @@ func TestARecoveryDoesNotCertifyASaleAfterWhichTooFewWitnessesShowACheckpoint(t 
 	}
 	s.options.Irregular = audit.Keep
 	s.recover()
+}
+
+func TestASaleIsDatedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T) {
+	s, in, _ := breakIn(t)
+	sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix()) + 2}
+	for !rules.HasLapsed(sale, time.Now()) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
+	s.save(in)
+	credible := s.chain.Current().Config.Witnesses.Credible()
+	for i, w := range s.witnesses {
+		honest := *w.handler.Load()
+		w.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/retained") && r.URL.Query().Get("low") == strconv.FormatUint(index+1, 10) {
+				if i >= credible { // it missed the last round
+					_, _ = w.Write([]byte("[]"))
+					return
+				}
+				time.Sleep(4 * cosigners.Grace)
+			}
+			honest.ServeHTTP(w, r)
+		}))
+	}
+	s.options = s.attempt("second")
+	if _, f := s.refused(audit.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
+		t.Errorf("the irregular changes are %+v", f.Irregulars)
+	}
 }

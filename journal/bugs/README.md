@@ -444,6 +444,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link made a trustee's check refuse a right record |
 | [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |
 | [slow-witness-clock-ages-answers-under-load](slow-witness-clock-ages-answers-under-load.md) | One quick witness with a slow clock made every answer look old under load |
+| [slow-witnesses-leave-sales-undated](slow-witnesses-leave-sales-undated.md) | A recovery was refused for undated sales that slower witnesses could date |
 | [small-edit-blocks-recovery](small-edit-blocks-recovery.md) | One small edit of a large record ran a recovery out of memory |
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
