@@ -53,6 +53,8 @@ type Event struct {
 	record *trust.Record
 	// unsure says that Foreign was set for want of the holder's history.
 	unsure bool
+	// doubted says that the change bears on contacts, and that for want of that history nobody can tell if it applied.
+	doubted bool
 	// tooFew says that a contact signed the transfer, and that Foreign was set for want of others with the transfer role.
 	tooFew bool
 	// unchecked says that the change is a sale which, for want of that history, may yet turn out to be dead.

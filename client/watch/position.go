@@ -35,7 +35,8 @@ type Position struct {
 	Held string
 	// Keys are the fingerprints of keys that were its contacts, with commas between.
 	Keys string
-	// Sold are the sales that the watch and its earlier runs have read, each as ENTRY:NUMBERS or, for a withdrawal, ENTRY:-ID, with commas between.
+	// Sold are the sales that the watch and its earlier runs have read, with commas between. Each is
+	// ENTRY.SEEN.SEQ:NUMBERS, with its stamp, or for a withdrawal ENTRY:-ID. An order has an o before it.
 	Sold string
 }
 

@@ -90,12 +90,12 @@ func (w *watcher) rejudge(ctx context.Context) {
 	}
 }
 
-// settleDoubts gives a watch that is to stop the time to read a long history for transfers that a contact
-// signed. Otherwise every run would stop before them. If it fails, the watch has warned already.
+// settleDoubts gives a watch that is to stop the time to read a long history for what a contact may have
+// signed. Otherwise every run would stop before a sale, or lack a new key. If it fails, the watch has warned already.
 func (w *watcher) settleDoubts(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, onceRevisesFor)
 	defer cancel()
-	if slices.ContainsFunc(w.holdings.transfers, func(e Event) bool { return e.unsure && e.tooFew }) {
+	if w.contacts.wanted {
 		w.rejudge(ctx)
 	}
 	_ = w.recheckSales(ctx)

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 // intruder can log one that was withdrawn, or whose numbers the holder has bought back. Whatever
 // ended it lies between its stamp and its place in the log.
 
-// rivals are the holder's purchases and withdrawals since the last recovery.
+// rivals are the holder's transfers and withdrawals since the last recovery.
 type rivals struct {
 	// read are those that the watch has read, in order, and earlier finds those before its start.
 	read    []Event
@@ -25,8 +26,7 @@ type rivals struct {
 
 func newRivals(holder entry.HolderID, start uint64) rivals {
 	return rivals{earlier: search{about: history.Subject{Holder: holder}, before: start, keep: func(e *Event) bool {
-		op, isTransfer := e.change.Op.(*entry.Transfer)
-		return isTransfer && op.To == holder || e.change.Op.Code() == entry.CodeWithdraw
+		return e.change.Op.Code() == entry.CodeTransfer || e.change.Op.Code() == entry.CodeWithdraw
 	}}}
 }
 
@@ -47,10 +47,12 @@ func (w *watcher) markDeadSales(ctx context.Context, events []Event) {
 				cancel() // the rest would wait as long
 			}
 		}
-		if op, ok := e.change.Op.(*entry.Withdraw); ok && (!e.Foreign || e.unsure || e.order) {
-			w.rivals.withdrawals = append(w.rivals.withdrawals, sale{index: e.Index, withdrawn: op.Transfer})
+		rightful := !e.Foreign || e.unsure || e.order
+		op, isWithdrawal := e.change.Op.(*entry.Withdraw)
+		if isWithdrawal && rightful {
+			w.rivals.withdrawals = append(w.rivals.withdrawals, sale{index: e.Index, order: e.order, withdrawn: op.Transfer})
 		}
-		if w.rivals.earlier.keep(e) {
+		if op := w.holdings.transferIn(e); isWithdrawal || op != nil && (op.To == w.subject.id || rightful) {
 			w.rivals.read = append(w.rivals.read, *e)
 		}
 	}
@@ -87,56 +89,52 @@ func (w *watcher) checkSale(ctx context.Context, sale *Event) error {
 		sale.Foreign, sale.Dead = true, "a recovery came between the signing and this entry"
 		return nil
 	}
-	if sale.order { // neither a stamp nor a contact's withdrawal need stop it
-		return nil
+	// What the position has counts whatever the replicas hide, and saves asking them.
+	why := w.whyDead(sale)
+	var err error
+	if seen := sale.change.Stamp.Seen; why == "" && seen < w.rivals.earlier.before {
+		err = w.rivals.earlier.runDownTo(ctx, w.client, nil, seen)
+		why = w.whyDead(sale)
 	}
-	if why := w.endedEarlier(sale); why != "" {
+	if why != "" {
 		sale.Foreign, sale.Dead = true, why
 		return nil
-	}
-	seen := sale.change.Stamp.Seen
-	err := w.rivals.earlier.runDownTo(ctx, w.client, nil, seen)
-	since, _ := slices.BinarySearchFunc(w.rivals.read, Event{Index: seen}, byIndex)
-	for _, rival := range slices.Concat(w.rivals.earlier.found, w.rivals.read[since:]) {
-		if why := ends(&rival, sale); why != "" && rival.Index < sale.Index {
-			sale.Foreign, sale.Dead = true, why
-			return nil
-		}
 	}
 	sale.unchecked = err != nil
 	return err
 }
 
-// endedEarlier says how the position shows that a sale has ended, whatever the replicas hide.
-func (w *watcher) endedEarlier(e *Event) string {
-	for _, s := range w.rivals.withdrawals {
-		if s.withdrawn == e.ID && s.index < e.Index {
-			return fmt.Sprintf("entry %d withdrew it", s.index)
+// whyDead says what, of all that the watch knows, keeps a sale from applying, if anything does.
+func (w *watcher) whyDead(e *Event) string {
+	seen := e.change.Stamp.Seen
+	since, _ := slices.BinarySearchFunc(w.rivals.read, Event{Index: seen}, byIndex)
+	var deals []deal
+	for _, rival := range slices.Concat(w.rivals.earlier.found, w.rivals.read[since:]) {
+		if rival.Index >= seen && rival.Verdict == nil {
+			deals = append(deals, w.dealOf(&rival))
 		}
 	}
-	numbers, _ := entry.Addresses(e.change.Op)
-	for _, s := range w.holdings.sold {
-		if s.numbers.Overlaps(numbers) && e.change.Stamp.Seen <= s.index {
-			return fmt.Sprintf("it is older than entry %d, by which the holder sold the numbers", s.index)
+	for _, s := range slices.Concat(w.rivals.withdrawals, w.holdings.sold) {
+		if s.index >= seen || s.isWithdrawal() {
+			deals = append(deals, deal{sale: s, id: sha256.Sum256([]byte(s.String()))})
 		}
 	}
-	return ""
-}
-
-// ends says how a purchase or a withdrawal keeps a sale from applying, if it does.
-func ends(rival, sale *Event) string {
-	if rival.Verdict != nil {
+	own := w.dealOf(e)
+	deals = slices.DeleteFunc(deals, func(d deal) bool { return !d.bearsOn(own) })
+	if len(deals) == 0 {
 		return ""
 	}
-	switch op := rival.change.Op.(type) {
+	return tryAfter(deals, own, w.chain.Effects(), w.contacts.lastResort())
+}
+
+// dealOf returns a transfer or a withdrawal of the holder's as a deal.
+func (w *watcher) dealOf(e *Event) deal {
+	d := deal{id: e.ID, sale: sale{index: e.Index, stamp: e.change.Stamp, order: signers.Quorum(signers.EpochAt(w.chain, e.Index), e.Signers)}}
+	switch op := e.change.Op.(type) {
 	case *entry.Withdraw:
-		if op.Transfer == sale.ID {
-			return fmt.Sprintf("entry %d withdrew it", rival.Index)
-		}
+		d.withdrawn = op.Transfer
 	case *entry.Transfer:
-		if sold, _ := entry.Addresses(sale.change.Op); op.Range.Overlaps(sold) && !rival.change.Stamp.Less(sale.change.Stamp) {
-			return fmt.Sprintf("it is older than entry %d, by which the holder got the numbers", rival.Index)
-		}
+		d.numbers, d.bought = op.Range, op.To == w.subject.id
 	}
-	return ""
+	return d
 }

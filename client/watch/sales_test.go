@@ -9,6 +9,9 @@ import (
 	"meridian.example/cadastre/internal/trusttest"
 )
 
+// ordered are the signers of an order that ALICE signs too.
+var ordered = []string{"ALICE", "trustee-0", "trustee-1", "trustee-2"}
+
 // deadSales return a sale of the block that ALICE signed, and that the rules no longer take.
 var deadSales = map[string]func(*resumer, *servertest.Registry, *entry.Transfer) *entry.Change{
 	"bought back": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
@@ -20,6 +23,25 @@ var deadSales = map[string]func(*resumer, *servertest.Registry, *entry.Transfer)
 	"withdrawn": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
 		sale := r.Change(op, "ALICE", "THIEF", "registrar")
 		r.Do(&entry.Withdraw{Holder: op.From, Transfer: sale.ID()}, "ALICE")
+		return sale
+	},
+	"an order, bought back": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
+		sale := r.Change(op, ordered...)
+		r.Forge(sale, sale)
+		r.Do(&entry.Transfer{From: op.To, To: op.From, Range: op.Range}, "ALICE", "THIEF", "registrar")
+		return sale
+	},
+	"an order, withdrawn by an order": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
+		sale := r.Change(op, ordered...)
+		r.Do(&entry.Withdraw{Holder: op.From, Transfer: sale.ID()}, ordered...)
+		return sale
+	},
+	"bought back by an older order": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
+		back := r.Change(&entry.Transfer{From: op.To, To: op.From, Range: op.Range}, ordered...)
+		r.Do(&entry.SetFields{Holder: op.From, Fields: entry.Fields{}.With("name", "Alice")}, "ALICE")
+		sale := r.Change(op, "ALICE", "THIEF", "registrar")
+		r.Forge(sale, sale)
+		r.Forge(back, back)
 		return sale
 	},
 	"signed before a recovery": func(w *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
@@ -77,6 +99,43 @@ func TestASaleThatWasSignedBeforeItsPurchaseWasSavedIsNoTheft(t *testing.T) {
 	}
 }
 
+func TestSalesThatWereDraftedTogetherAreNoTheft(t *testing.T) {
+	r, alice, buyer, _ := aliceAndThief(t)
+	w := newResumer(t, r)
+	var deal []*entry.Change
+	for i, op := range []*entry.Transfer{
+		{From: alice, To: buyer, Range: servertest.Range("10.1.0.0/22")},
+		{From: buyer, To: alice, Range: servertest.Range("10.1.1.0/24")},
+		{From: alice, To: buyer, Range: servertest.Range("10.1.1.0/25")},
+	} {
+		change := r.Change(op)
+		change.Stamp.Seq += uint64(i)
+		for _, name := range []string{"ALICE", "THIEF", "registrar"} {
+			change.Sign(trusttest.Key(name))
+		}
+		deal = append(deal, change)
+	}
+	for _, change := range deal {
+		r.Forge(change, change)
+		w.wantFlagged()
+	}
+}
+
+func TestAnOrderThatPrevailsIsNoTheft(t *testing.T) {
+	r, alice, buyer, _ := aliceAndThief(t)
+	w, op := newResumer(t, r), &entry.Transfer{From: alice, To: buyer, Range: servertest.Range("10.1.5.0/24")}
+	order := r.Change(op, ordered...)
+	r.Do(&entry.Withdraw{Holder: alice, Transfer: order.ID()}, "ALICE")
+	r.Do(op, "ALICE", "THIEF", "registrar")
+	r.Do(&entry.Transfer{From: buyer, To: alice, Range: op.Range}, "ALICE", "THIEF", "registrar")
+	w.wantFlagged()
+	r.Forge(order, order)
+	w.wantFlagged()
+	if w.position.Stolen != "" {
+		t.Errorf("it stopped at %s", w.position)
+	}
+}
+
 func TestAWatchWithNoListSeesAForgeryOnNumbersThatWereSoldAfterIt(t *testing.T) {
 	r, alice, thief, _ := aliceAndThief(t)
 	w, block := newResumer(t, r), servertest.Range("10.1.5.0/24")
@@ -88,7 +147,7 @@ func TestAWatchWithNoListSeesAForgeryOnNumbersThatWereSoldAfterIt(t *testing.T) 
 }
 
 func TestADeadSaleIsFlaggedThoughTheReplicaHidesWhatAnEarlierRunRead(t *testing.T) {
-	for _, name := range []string{"bought back", "withdrawn"} {
+	for _, name := range []string{"bought back", "withdrawn", "an order, bought back", "an order, withdrawn by an order"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r, alice, thief, _ := aliceAndThief(t)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -29,42 +30,48 @@ type contacts struct {
 	listed   *state.Holder
 	believed bool
 	earlier  *search
+	// first is the list that a watch which starts now begins with. A history can leave out a removal, so it adds nothing to that.
+	first *state.Holder
+	// wanted says that a key in the registry's list, or a change to contacts, has been judged without the history.
+	wanted bool
+	// present is that list.
+	present *state.Holder
 	// steps are the changes that bear on contacts, and now is what they lead to.
 	steps []Event
 	now   *keyring.Ring
 }
 
-// newContacts takes the registry's word for a watch that starts now. For one that
-// catches up, it takes only the keys whose last write shows that no intruder added them,
-// and that were not removed since. They have the transfer role only if carried, which is the
-// position's Keys, bears out that role and its threshold.
+// newContacts takes the registry's word for a watch that starts now. For one that catches up, it takes only the
+// keys that carried, which is the position's Keys, names, and those that the enrolment or an order added and that
+// were not removed since. They have the transfer role only if carried bears out that role and its threshold.
 func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, start uint64, catchingUp bool, carried string) *contacts {
+	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, believed: !catchingUp, present: holder}
+	if catchingUp && start <= 1 { // only the founding record is earlier
+		return k
+	}
 	listed := *holder
-	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, listed: &listed, believed: !catchingUp}
-	k.earlier = &search{about: history.Subject{Holder: holder.ID}, before: start, keep: bearsOnContacts}
-	if catchingUp {
-		ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
-		defer cancel()
-		listed.Contacts = nil
-		known := strings.Split(carried, ",")
-		// The oldest come first, since they may have added the others.
-		byIndex := func(a, b state.Contact) int { return cmp.Compare(a.Index, b.Index) }
-		for _, contact := range slices.SortedFunc(slices.Values(holder.Contacts), byIndex) {
-			if !slices.Contains(known, fingerprint(contact, holder)) {
-				contact.Roles &^= entry.RoleTransfer
-			}
-			if contact.Index < start && k.vouchedFor(ctx, c, contact) &&
-				(slices.Contains(known, fingerprint(contact, holder)) || k.neverRemoved(ctx, c, contact)) {
-				listed.Contacts = append(listed.Contacts, contact)
-			}
+	k.listed, k.earlier = &listed, &search{about: history.Subject{Holder: holder.ID}, before: start, keep: bearsOnContacts}
+	if !catchingUp {
+		k.first = holder
+		return k
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
+	defer cancel()
+	listed.Contacts = nil
+	known := strings.Split(carried, ",")
+	for _, contact := range holder.Contacts {
+		if !slices.Contains(known, fingerprint(contact, holder)) {
+			contact.Roles &^= entry.RoleTransfer
+		}
+		if contact.Index < start && (slices.Contains(known, fingerprint(contact, holder)) || k.vouchedFor(ctx, c, contact) && k.neverRemoved(ctx, c, contact)) {
+			listed.Contacts = append(listed.Contacts, contact)
 		}
 	}
-	k.now = k.keyringAt(start)
 	return k
 }
 
-// vouchedFor reports whether a contact came with the enrolment, or from an order or enough
-// known managers, and that change was not in the log before.
+// vouchedFor reports whether a contact came with the enrolment, or from an order, and that change was not in the
+// log before. Managers vouch for nothing, since an intruder can lower their threshold in the registry's list.
 func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact state.Contact) bool {
 	about := history.Subject{Holder: k.holder}
 	h, err := page(ctx, c, about, contact.Index+1, 1)
@@ -72,13 +79,7 @@ func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact sta
 		return false
 	}
 	item := h.Items[0]
-	managers := 0
-	for _, known := range k.listed.Contacts {
-		if known.Roles&entry.RoleManage != 0 && slices.Contains(item.Signers, known.Key) {
-			managers++
-		}
-	}
-	rightful := item.ID == k.holder || item.Trustees && k.listed.LastResort || managers >= max(k.listed.ManageThreshold, 1)
+	rightful := item.ID == k.holder || item.Trustees && k.listed.LastResort
 	if !rightful || item.Verdict != nil || !slices.Contains(history.KeysGiven(item.Change, k.holder), contact.Key) {
 		return false
 	}
@@ -136,8 +137,12 @@ func fingerprint(contact state.Contact, holder *state.Holder) string {
 func bearsOnContacts(e *Event) bool { return keyring.BearsOn(e.change.Op) }
 
 // take has the ring follow an event, and reports whether a contact signed it.
-func take(ring *keyring.Ring, e *Event) (own bool) {
-	own = ring.Take(&keyring.Step{Index: e.Index, ID: e.ID, Change: e.change, Signers: e.Signers, SetAside: e.Verdict != nil})
+func (k *contacts) take(ring *keyring.Ring, e *Event) (own bool) {
+	follow := ring.Take
+	if e.doubted && k.listed != nil {
+		follow = ring.Doubt
+	}
+	own = follow(&keyring.Step{Index: e.Index, ID: e.ID, Change: e.change, Signers: e.Signers, SetAside: e.Verdict != nil})
 	e.order = e.order && ring.LastResort()
 	return own
 }
@@ -163,16 +168,38 @@ func (k *contacts) keyringAt(index uint64) *keyring.Ring {
 	if k.listed != nil {
 		ring = keyring.Listed(k.listed, k.epochs, k.start)
 	}
-	for i := 0; i < len(k.steps) && k.steps[i].Index < index; i++ {
-		ring.Open(k.epochs, k.steps[i].Index)
-		take(ring, &k.steps[i])
+	rest := k.steps
+	takeBefore := func(end uint64) {
+		for ; len(rest) > 0 && rest[0].Index < end; rest = rest[1:] {
+			ring.Open(k.epochs, rest[0].Index)
+			k.take(ring, &rest[0])
+		}
+		ring.Open(k.epochs, end)
 	}
-	ring.Open(k.epochs, index)
+	if k.first != nil && k.listed == nil && index >= k.start && !k.firstIsUndone() {
+		takeBefore(k.start)
+		ring.Limit(k.first)
+	}
+	takeBefore(index)
 	return ring
 }
 
+// firstIsUndone reports whether a recovery since the start may have undone what led to the first list.
+func (k *contacts) firstIsUndone() bool {
+	return slices.ContainsFunc(k.epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index >= k.start }) &&
+		slices.ContainsFunc(k.steps, func(step Event) bool { return step.Index < k.start && step.Verdict != nil })
+}
+
+// lastResort reports whether the trustees may act for the holder, which never changes.
+func (k *contacts) lastResort() bool {
+	if k.now == nil {
+		return k.keyringAt(math.MaxUint64).LastResort()
+	}
+	return k.now.LastResort()
+}
+
 // complete puts the holder's history in place of the list. That can be long, so it waits until
-// a signer is not known, and goes on where it last stopped. A failure only marks more as foreign.
+// a signer is not known, and goes on where it last stopped.
 func (k *contacts) complete(ctx context.Context, c *client.Client) error {
 	if k.listed == nil {
 		return nil
@@ -193,6 +220,9 @@ func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chai
 		e := &events[i]
 		if e.record != nil { // later steps are of a branch that was given up
 			k.steps, k.now = slices.DeleteFunc(k.steps, func(step Event) bool { return step.Index >= e.Index }), nil
+			if e.Index < k.start {
+				k.first = nil
+			}
 		}
 		if err == nil && !k.knows(e) {
 			err = k.complete(ctx, c)
@@ -202,10 +232,15 @@ func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chai
 			continue
 		}
 		ring := k.before(e)
-		signed := take(ring, e)
+		if bearsOnContacts(e) && !k.knows(e) {
+			e.doubted, k.believed = true, false
+		}
+		signed := k.take(ring, e)
 		e.tooFew = signed && k.tooFewSigned(ring, e)
 		e.Foreign = !signed || e.tooFew
 		e.unsure = e.Foreign && err != nil
+		isSigner := func(c state.Contact) bool { return slices.Contains(e.Signers, c.Key) }
+		k.wanted = k.wanted || e.doubted || e.unsure && (signed || slices.ContainsFunc(k.present.Contacts, isSigner))
 		if bearsOnContacts(e) {
 			k.steps = append(k.steps, *e)
 		}

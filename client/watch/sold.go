@@ -21,18 +21,28 @@ const maxSold = 64
 
 // A sale is numbers that the holder signed away, and the entry that last did so. Or else it is the withdrawal of a transfer.
 type sale struct {
-	index     uint64
+	index uint64
+	stamp entry.Stamp
+	// order says that the trustees signed it.
+	order     bool
 	numbers   number.Range
 	withdrawn entry.ID
 }
 
 func (s sale) isWithdrawal() bool { return !s.numbers.Valid() }
 
+// orderMark comes before an order.
+const orderMark = "o"
+
 func (s sale) String() string {
+	text := fmt.Sprintf("%d.%d.%d:%s", s.index, s.stamp.Seen, s.stamp.Seq, s.numbers)
 	if s.isWithdrawal() {
-		return fmt.Sprintf("%d:-%s", s.index, s.withdrawn)
+		text = fmt.Sprintf("%d:-%s", s.index, s.withdrawn)
 	}
-	return fmt.Sprintf("%d:%s", s.index, s.numbers)
+	if s.order {
+		return orderMark + text
+	}
+	return text
 }
 
 // withSold returns p with sales, which are in order, as its Sold. It is of use even with an error.
@@ -48,14 +58,13 @@ func (p Position) withSold(o overflow, sold []sale) (_ Position, err error) {
 func parseSold(text string) (sold []sale, err error) {
 	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
 		var s sale
-		indexText, what, _ := strings.Cut(part, ":")
+		place, what, _ := strings.Cut(part, ":")
+		place, s.order = strings.CutPrefix(place, orderMark)
 		if id, withdrawn := strings.CutPrefix(what, "-"); withdrawn {
-			err = s.withdrawn.UnmarshalText([]byte(id))
-		} else {
-			s.numbers, err = number.Parse(what)
-		}
-		if err == nil {
-			s.index, err = strconv.ParseUint(indexText, 10, 64)
+			s.index, err = strconv.ParseUint(place, 10, 64)
+			err = cmp.Or(err, s.withdrawn.UnmarshalText([]byte(id)))
+		} else if s.numbers, err = number.Parse(what); err == nil {
+			_, err = fmt.Sscanf(place+"\n", "%d.%d.%d\n", &s.index, &s.stamp.Seen, &s.stamp.Seq)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the position's sale %.80q cannot be read, so give it as the last watch printed it", part)
@@ -69,21 +78,26 @@ func parseSold(text string) (sold []sale, err error) {
 func (w *watcher) soldBefore(index uint64) []sale {
 	sold := slices.DeleteFunc(slices.Clone(w.rivals.withdrawals), func(s sale) bool { return s.index >= index })
 	h := w.holdings
-	var last spans.Map[uint64]
+	// Orders are kept apart, since only an order ends an order, whatever sale comes later.
+	last := map[bool]*spans.Map[sale]{false: {}, true: {}}
 	for _, s := range h.sold {
-		last.Set(s.numbers, s.index)
+		last[s.order].Set(s.numbers, s)
 	}
 	for i := 0; i < len(h.transfers) && h.transfers[i].Index < index; i++ {
 		e := &h.transfers[i]
 		if op := h.transferIn(e); op.To != h.holder && signedAway(e) {
 			for _, r := range applied(e, op) {
-				last.Set(r, e.Index)
+				last[e.order].Set(r, sale{index: e.Index, stamp: e.change.Stamp, order: e.order})
 			}
 		}
 	}
-	for _, family := range number.Families {
-		for span := range last.Overlapping(number.Prefix(family, number.Number{}, 0)) {
-			sold = append(sold, sale{index: span.Value, numbers: span.Range})
+	for _, sales := range last {
+		for _, family := range number.Families {
+			for span := range sales.Overlapping(number.Prefix(family, number.Number{}, 0)) {
+				s := span.Value
+				s.numbers = span.Range
+				sold = append(sold, s)
+			}
 		}
 	}
 	slices.SortStableFunc(sold, func(a, b sale) int { return cmp.Compare(a.index, b.index) })

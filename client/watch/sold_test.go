@@ -64,7 +64,7 @@ func TestATheftIsFlaggedAfterTheBranchOfAnEarlierRunsSaleWasGivenUp(t *testing.T
 func TestAPositionWithVeryManySalesFitsAndLosesNone(t *testing.T) {
 	var sold []sale
 	for i := range uint64(10 * maxSold) {
-		sold = append(sold, sale{index: i + 1, numbers: servertest.Range("2001:db8::/48")})
+		sold = append(sold, sale{index: i + 1, stamp: entry.Stamp{Seen: i, Seq: 7}, order: i%2 == 0, numbers: servertest.Range("2001:db8::/48")})
 	}
 	sold = append(sold, sale{index: 9000, withdrawn: entry.ID{1}})
 	o := overflow{t.TempDir()}

@@ -53,7 +53,7 @@ type Options struct {
 	Told string
 	// Held is that of the same Position. Without it, a forgery that takes numbers and does not name the holder is missed.
 	Held string
-	// Keys is that of the same Position. Without it, the holder's history is searched for the removal of each key, and for who may transfer.
+	// Keys is that of the same Position. Without it, the holder's history is searched for who its contacts were.
 	Keys string
 	// Sold is that of the same Position. Without it, an intruder can hide that a recovery undid a sale, or that one has ended.
 	Sold string

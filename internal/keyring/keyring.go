@@ -141,6 +141,68 @@ func (k *Ring) Take(s *Step) (own bool) {
 	return own
 }
 
+// Doubt is Take for a ring that may have the wrong managers, and so cannot tell whether a change
+// applies. The ring loses whatever the change could take away, and gains nothing.
+func (k *Ring) Doubt(s *Step) (own bool) {
+	if s.SetAside || s.Change.Op.Code() == entry.CodeEnrol {
+		return k.Take(s)
+	}
+	own = k.Has(s.Signers)
+	switch op := s.Change.Op.(type) {
+	case *entry.RemoveContact:
+		k.remove(op.Key)
+	case *entry.AddContact:
+		k.keepRoles(op.Contact.Key, op.Contact.Roles)
+	case *entry.SetRole:
+		if !op.Grant {
+			k.keepRoles(op.Key, ^op.Role)
+		}
+	case *entry.SetThreshold:
+		k.raise(op.Role, op.Need)
+	case *entry.BindKeys:
+		if slices.ContainsFunc(op.Bindings, func(b entry.Binding) bool { return b.Holder == k.holder && b.Replaces() }) {
+			k.Limit(&state.Holder{})
+		}
+	}
+	return own
+}
+
+// Limit takes from the ring every key and power that a list does not give.
+func (k *Ring) Limit(listed *state.Holder) {
+	for key := range maps.Collect(k.state.Contacts(k.holder)) {
+		if i := slices.IndexFunc(listed.Contacts, func(c state.Contact) bool { return c.Key == key }); i >= 0 {
+			k.keepRoles(key, listed.Contacts[i].Roles)
+		} else {
+			k.remove(key)
+		}
+	}
+	k.raise(entry.RoleTransfer, uint8(listed.TransferThreshold))
+	k.raise(entry.RoleManage, uint8(listed.ManageThreshold))
+}
+
+func (k *Ring) remove(key sig.PublicKey) {
+	if contact := k.state.Contact(k.holder, key); contact.Live {
+		k.state.PutContact(k.holder, key, rules.Contact{Floor: contact.Floor})
+	}
+}
+
+func (k *Ring) keepRoles(key sig.PublicKey, roles entry.Roles) {
+	if contact := k.state.Contact(k.holder, key); contact.Live {
+		contact.Roles &= roles
+		k.state.PutContact(k.holder, key, contact)
+	}
+}
+
+func (k *Ring) raise(role entry.Roles, need uint8) {
+	holder, _ := k.state.Holder(k.holder)
+	threshold := &holder.Manage
+	if role == entry.RoleTransfer {
+		threshold = &holder.Transfer
+	}
+	threshold.Need = max(threshold.Need, need)
+	k.state.PutHolder(k.holder, holder)
+}
+
 func (k *Ring) apply(s *Step, op entry.Op) {
 	rules.ApplyUpper(k.state, &rules.Act{Index: s.Index, ID: s.ID, Context: s.Change.Context, Stamp: s.Change.Stamp, Op: op, Signers: s.Signers})
 }
