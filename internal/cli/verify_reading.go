@@ -47,7 +47,7 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 		var all []judged
 		var fates []fate
 		for _, a := range answers {
-			f := known.fateOfAnswers(a.Epoch, a.Answers...)
+			f := known.fateOfAnswers(a.Epoch, false, a.Answers...)
 			all, fates = append(all, judged{a, f}), append(fates, f)
 		}
 		result := map[string]any{"valid": true, "kind": kind, "answers": all}

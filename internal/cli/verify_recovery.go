@@ -146,7 +146,7 @@ func (h knownHistory) outcome(fates ...fate) error {
 // fateOf judges a receipt's change, or its answer.
 func (h knownHistory) fateOf(p *receipt.Proven) (f fate) {
 	if p.Answer != nil {
-		return h.fateOfAnswers(p.Checkpoint.Epoch, p.Answer)
+		return h.fateOfAnswers(p.Checkpoint.Epoch, true, p.Answer)
 	}
 	f.Standing, f.Verdict = h.standing(p.Checkpoint.Epoch, p.Index, p.ID)
 	return f
@@ -155,12 +155,16 @@ func (h knownHistory) fateOf(p *receipt.Proven) (f fate) {
 // fateOfAnswers judges the changes that answers of an epoch name as their origins. An answer names
 // only the last change to each of its parts, and none for what is absent, and its state may never have
 // followed from the log. So a certificate can show that it was undone, and never that it stands.
-func (h knownHistory) fateOfAnswers(epoch uint64, answers ...*state.Answer) (f fate) {
+// Their documents count only if showsDocuments is set, since a WHOIS or RDAP text shows none.
+func (h knownHistory) fateOfAnswers(epoch uint64, showsDocuments bool, answers ...*state.Answer) (f fate) {
 	if h.recovery == nil || epoch >= h.recovery.Epoch {
 		return f
 	}
 	for _, answer := range answers {
 		for _, part := range partsOf(answer) {
+			if part.document && !showsDocuments {
+				continue
+			}
 			f.Standing, f.Verdict = h.standing(epoch, part.index, entry.ID{})
 			spared := f.Standing == history.Partly && part.numbers.Valid() && !slices.ContainsFunc(f.Verdict.Skipped, part.numbers.Overlaps)
 			if f.undone() && !spared {
@@ -173,8 +177,9 @@ func (h knownHistory) fateOfAnswers(epoch uint64, answers ...*state.Answer) (f f
 
 // An answerPart is the entry that last wrote something, and its numbers if it has any.
 type answerPart struct {
-	index   uint64
-	numbers number.Range
+	index    uint64
+	numbers  number.Range
+	document bool
 }
 
 func partsOf(a *state.Answer) (parts []answerPart) {
@@ -183,20 +188,20 @@ func partsOf(a *state.Answer) (parts []answerPart) {
 		holdings = []state.Holding{*a.Holding}
 	}
 	for _, holding := range holdings {
-		parts = append(parts, answerPart{holding.Index, holding.Range})
+		parts = append(parts, answerPart{index: holding.Index, numbers: holding.Range})
 		for _, document := range holding.Evidence { // adding one leaves the holding's own index alone
-			parts = append(parts, answerPart{document.Index, holding.Range})
+			parts = append(parts, answerPart{index: document.Index, numbers: holding.Range, document: true})
 		}
 	}
 	for _, record := range a.Records {
-		parts = append(parts, answerPart{record.Index, record.Range})
+		parts = append(parts, answerPart{index: record.Index, numbers: record.Range})
 	}
 	if a.Holder != nil {
 		parts = append(parts, answerPart{index: a.Holder.Index})
 		for _, contact := range a.Holder.Contacts {
 			parts = append(parts, answerPart{index: contact.Index})
 			if contact.Details != (rules.DocumentRef{}) {
-				parts = append(parts, answerPart{index: contact.Details.Index})
+				parts = append(parts, answerPart{index: contact.Details.Index, document: true})
 			}
 		}
 	}

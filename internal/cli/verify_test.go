@@ -1,12 +1,18 @@
 package cli
 
 import (
+	"errors"
+	"io"
 	"testing"
+
+	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -38,8 +44,16 @@ func TestAnAnswerIsUndoneWithADocumentThatItShows(t *testing.T) {
 		"evidence in a list": {Holdings: []state.Holding{holding}},
 		"a contact's":        {Holder: &state.Holder{Contacts: []state.Contact{{Details: document}}}},
 	} {
-		if f := known.fateOfAnswers(1, answer); !f.undone() {
+		if f := known.fateOf(&receipt.Proven{Checkpoint: checkpoint.Number{Epoch: 1}, Answer: answer}); !f.undone() {
 			t.Errorf("%s: the answer is %q", name, f.Standing)
+		}
+		text := func(*trust.Chain, []byte) ([]reading.Proven, error) {
+			return []reading.Proven{{Epoch: 1, Answers: []*state.Answer{answer}}}, nil
+		}
+		cmd := new(cobra.Command)
+		cmd.SetOut(io.Discard)
+		if err := verifyReading("whois", text)(cmd, known, nil); !errors.As(err, new(undecidedError)) {
+			t.Errorf("%s: a text that shows no documents gives %v", name, err)
 		}
 	}
 }
