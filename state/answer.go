@@ -95,10 +95,21 @@ type Record struct {
 
 	// extent is the unbroken run of live pieces that this one belongs to.
 	extent number.Range
+	// whole is the stored record. It aliases the state or the proof.
+	whole []byte
 }
 
 // Extent is the unbroken run of live pieces that r belongs to.
 func (r Record) Extent() number.Range { return r.extent }
+
+// Pieces returns the pieces of r's extent that overlap numbers. The proof of one piece shows them
+// all, and must not have been overwritten.
+func (r Record) Pieces(numbers number.Range) []Record {
+	if !r.extent.Overlaps(numbers) {
+		return nil
+	}
+	return appendPieces(nil, item{r.Name, r.whole}, r.extent, numbers)
+}
 
 // Meta is the registry's own facts.
 type Meta struct {
@@ -140,6 +151,7 @@ func appendPieces(list []Record, it item, extent, r number.Range) []Record {
 				Fields: c.Fields.Map(),
 				Origin: originOf(c.Last, c.Imported, c.Floor),
 				extent: extent,
+				whole:  it.body,
 			})
 		}
 	}

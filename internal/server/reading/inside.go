@@ -31,20 +31,16 @@ func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next 
 
 // edgePieces returns the pieces inside a range whose extents are not. The state's list goes by extents, and so lacks them.
 func (r *Reading) edgePieces(within number.Range) (pieces []state.Record) {
-	var shared []number.Range // what each such extent has of the range
-	for _, end := range []number.Number{within.First, within.Last} {
-		for _, piece := range r.Ask(state.Query{Kind: state.QueryNumbers, Range: number.Single(within.Family, end)}).Records {
-			part, _ := piece.Extent().Intersect(within)
-			mayHaveOne := isInside(piece.Range, within) || !piece.Range.Contains(part)
-			if mayHaveOne && !isInside(piece.Extent(), within) && !slices.Contains(shared, part) {
-				shared = append(shared, part)
+	for i, end := range []number.Number{within.First, within.Last} {
+		for _, record := range r.Ask(state.Query{Kind: state.QueryNumbers, Range: number.Single(within.Family, end)}).Records {
+			taken := i > 0 && record.Extent().Contains(within) // at the first end
+			if taken || isInside(record.Extent(), within) {
+				continue
 			}
-		}
-	}
-	for _, part := range shared {
-		for _, piece := range r.Ask(state.Query{Kind: state.QueryNumbers, Range: part, Limit: 1}).Records {
-			if own, _ := piece.Extent().Intersect(within); own == part && !isInside(piece.Extent(), within) && isInside(piece.Range, within) {
-				pieces = append(pieces, piece)
+			for _, piece := range record.Pieces(within) {
+				if isInside(piece.Range, within) {
+					pieces = append(pieces, piece)
+				}
 			}
 		}
 	}

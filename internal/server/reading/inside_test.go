@@ -190,3 +190,25 @@ func TestListsUnderAHugeRecordComeToAnEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestManyLargeSplitRecordsAcrossAnEdgeLeaveRoomForAnAnswer(t *testing.T) {
+	r := servertest.Sample(t)
+	note := strings.Repeat("x", 7000)
+	const records = 28
+	for i := range records {
+		last := fmt.Sprint("10.2.1.", 200-i)
+		r.Describe("BETA", entry.KindAssignment, "10.2.0.0-"+last, "a", note, "b", note, "c", note, "d", note)
+		r.Do(&entry.RecordOp{
+			Action:    entry.CodeEditRecord,
+			Holder:    r.View().State.HoldersByHandle("BETA")[0],
+			Name:      entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.0.0-" + last)},
+			Addresses: servertest.Range(last),
+			Fields:    entry.Fields{}.With("netname", "END"),
+		}, "BETA")
+	}
+	for _, outermost := range []bool{false, true} {
+		if got := allInside(t, r.View().State, servertest.Range("10.2.1.0/24"), 0, outermost); len(got) != records {
+			t.Errorf("outermost %v: got %d objects", outermost, len(got))
+		}
+	}
+}
