@@ -10,7 +10,6 @@ package exporter
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -208,16 +207,8 @@ func (t *table) findAssigned(s *state.State) {
 
 // registryName is the name that most rows were imported with, if any was.
 func registryName(rows []row, otherwise string) string {
-	counts := map[string]int{}
-	for _, r := range rows {
-		if name := r.registryValue(rpsl.FieldRegistry); rpsl.IsRegistryName(name) {
-			counts[name]++
-		}
-	}
-	if len(counts) == 0 {
-		return rpsl.RegistryName(otherwise)
-	}
-	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
+	name := rpsl.CommonRegistry(rows, func(r row) string { return r.registryValue(rpsl.FieldRegistry) })
+	return cmp.Or(name, rpsl.RegistryName(otherwise))
 }
 
 // nameHolders lets each holder have the names that it chose, if they fit both

@@ -87,3 +87,11 @@ func TestARowOfASNumbersWithNoObjectsGainsNoAssignmentsFromItsExport(t *testing.
 		}
 	}
 }
+
+func TestAnAutNumKeepsASourceOfItsOwn(t *testing.T) {
+	files := saved(t, strings.Replace(twoRows, "ipv4|10.0.0.0|256", "asn|64500|4", 1),
+		"aut-num: AS64501\norg: 310248\nstatus: allocated\ncountry: BR\nsource: OTHER\n")
+	if exported := newRegistry(t, files...).export("rpsl", everything); strings.Count(exported, "OTHER") != 1 {
+		t.Errorf("it exported:\n%s", exported)
+	}
+}

@@ -183,6 +183,7 @@ func (l *loader) ownFields(h *holding) entry.Fields {
 // placeObjects sets each holding's own object, and returns the assignments.
 func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 	counts := &l.report.Objects
+	source := strings.ToUpper(rpsl.CommonRegistry(holdings, func(h holding) string { return get(h.row, rpsl.FieldRegistry) }))
 	var open []*object // the assignments that reach the current object
 	for group := range runs(l.objects, sameRange) {
 		over := spans.Overlapping(holdings, group[0].Range)
@@ -194,7 +195,7 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 			continue
 		}
 		group = l.distinct(group)
-		if len(group) == 1 && l.repeatsRow(&group[0], &over[0]) {
+		if len(group) == 1 && l.repeatsRow(&group[0], &over[0], source) {
 			counts.Duplicates++
 			continue
 		}
@@ -227,13 +228,15 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 }
 
 // repeatsRow reports whether o is an aut-num that says only what its row of several AS numbers does.
-// An export writes one for each number of such a row, since RPSL has no object for them all.
-func (l *loader) repeatsRow(o *object, h *holding) bool {
+// An export writes one for each number of such a row, since RPSL has no object for them all, and gives it this source.
+func (l *loader) repeatsRow(o *object, h *holding, source string) bool {
 	if !rpsl.AutNums(h.Range) || h.Range == o.Range || h.own != nil || h.holder == nil {
 		return false
 	}
 	said, known := o.fields.Map(), l.ownFields(h).Map()
-	delete(said, "source")
+	if said["source"] == source {
+		delete(said, "source")
+	}
 	maps.DeleteFunc(known, func(name, _ string) bool { return rpsl.RowField(name) })
 	return maps.Equal(said, known)
 }

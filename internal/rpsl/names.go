@@ -64,6 +64,22 @@ func RegistryName(text string) string {
 // IsRegistryName reports whether text fits that column as it is.
 func IsRegistryName(text string) bool { return text != "" && RegistryName(text) == text }
 
+// CommonRegistry returns the registry that most rows name, if any names one. An export gives it to objects with no source.
+func CommonRegistry[Row any](rows []Row, registry func(Row) string) (common string) {
+	counts := map[string]int{}
+	for _, r := range rows {
+		if name := registry(r); IsRegistryName(name) {
+			counts[name]++
+		}
+	}
+	for name, count := range counts {
+		if count > counts[common] || count == counts[common] && name < common {
+			common = name
+		}
+	}
+	return common
+}
+
 // NoDate is the date of a row whose date is not known.
 const NoDate = "00000000"
 
