@@ -9,7 +9,7 @@
 **Fix.** A sale is flagged, with the reason under `dead`, if its context has ended, or if a withdrawal or a purchase that outranks it lies between its stamp and its place. The watch goes by what it has read, and by the holder's history
 for what came before its position. If it gets no history, the numbers stay the holder's and the position stays before the sale.
 
-The position also keeps the withdrawals and sales that the watch has read, so that a replica cannot hide those: a sale is dead if it was stamped before an earlier sale of its numbers was logged.
+The position also keeps the withdrawals and sales that the watch has read, so that a replica cannot hide those: they are judged [like the rest](watch-excuses-a-replayed-order.md).
 
 **Cost.** A sale that was drafted before the position takes the holder's history back to its stamp. While the replicas give none, the buyer's changes are flagged.
 

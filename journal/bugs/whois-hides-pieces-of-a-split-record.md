@@ -6,7 +6,7 @@
 
 **Cause.** Objects are pieces, but the state lists a record inside a range only if a whole extent is.
 
-**Fix.** In wording 4, a list also asks what covers the range's two ends, and takes the pieces of those records that lie inside. That costs two more proofs a page, and one for each such split record.
+**Fix.** In wording 4, a list also asks what covers the range's two ends, and takes the pieces of those records that lie inside. That costs two more proofs a page.
 
 **A fix that failed.** Under a record of 1 MiB those proofs filled a page of `-m` before its first step, so its pages never ended. A page now always takes a step, and ends between two names once it is full.
 
