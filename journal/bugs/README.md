@@ -186,6 +186,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
 | [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
+| [import-drops-an-aut-nums-source](import-drops-an-aut-nums-source.md) | An import lost a bare `aut-num`'s own `source` |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
@@ -432,6 +433,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ruling-new-witnesses-make-honest-sales-lapsed](ruling-new-witnesses-make-honest-sales-lapsed.md) | After most witnesses were replaced, honest sales were listed as lapsed |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
+| [running-watch-unlearns-a-removal](running-watch-unlearns-a-removal.md) | A running watch gave up its true list of keys for a history that hid a removal (partly open) |
 | [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
 | [scan-held-by-several-junk-streams](scan-held-by-several-junk-streams.md) | Replicas that streamed junk took nearly all of a call that read the log |
 | [scan-stuck-on-large-tiles](scan-stuck-on-large-tiles.md) | On a slow link, a scan of the log gained nothing over large tiles |
@@ -476,13 +478,18 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [verify-misses-undone-evidence](verify-misses-undone-evidence.md) | `verify --certificate` did not see that an answer's evidence was undone |
+| [verify-undoes-unshown-evidence](verify-undoes-unshown-evidence.md) | `verify --certificate` called a right WHOIS or RDAP answer quarantined |
+| [watch-calls-an-honest-sale-dead](watch-calls-an-honest-sale-dead.md) | A resumed watch called an honest sale a theft |
+| [watch-counts-an-intruders-key](watch-counts-an-intruders-key.md) | A resumed watch counted a key that an intruder added, if a page of history failed |
 | [watch-drops-a-block-bought-back](watch-drops-a-block-bought-back.md) | A watch missed the theft of a block that was sold and bought back, once a recovery undid both |
 | [watch-drops-numbers-before-their-theft-is-logged](watch-drops-numbers-before-their-theft-is-logged.md) | A watch dropped numbers after a recovery, and missed their theft when it was logged later |
+| [watch-excuses-a-replayed-order](watch-excuses-a-replayed-order.md) | A watch excused a replayed or withdrawn sale if the trustees had signed it too |
 | [watch-excuses-a-replayed-sale](watch-excuses-a-replayed-sale.md) | A watch took an old or withdrawn sale, logged by an intruder, for the holder's own (partly open) |
 | [watch-excuses-a-sale-by-too-few](watch-excuses-a-sale-by-too-few.md) | A watch took a sale by a key with only the edit role for the holder's own (partly open) |
 | [watch-excuses-theft-of-a-rebought-block](watch-excuses-theft-of-a-rebought-block.md) | A resumed watch excused a theft, if any earlier purchase of the block was set aside |
 | [watch-excuses-theft-of-returned-import](watch-excuses-theft-of-returned-import.md) | A watch excused a theft of imported numbers that had once been stolen and given back |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |
+| [watch-from-0-counts-a-removed-key](watch-from-0-counts-a-removed-key.md) | `watch --from 0` counted a removed key, if the replicas gave no history |
 | [watch-from-0-skips-forgeries-before-a-sale](watch-from-0-skips-forgeries-before-a-sale.md) | `watch --from 0` left out a forgery on imported numbers that were sold afterwards |
 | [watch-hidden-earlier-title](watch-hidden-earlier-title.md) | A watch excused a theft, if a replica hid the holder's earlier title |
 | [watch-misses-a-theft-behind-a-hidden-sale](watch-misses-a-theft-behind-a-hidden-sale.md) | A resumed watch misses a theft of numbers whose undone sale a replica hides (partly open) |
@@ -491,6 +498,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [watch-resumed-drops-stolen-numbers](watch-resumed-drops-stolen-numbers.md) | A resumed watch stopped following stolen numbers |
 | [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
 | [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
+| [whois-M-too-long-at-split-records](whois-M-too-long-at-split-records.md) | WHOIS had no list of a range whose edge many large split records crossed |
 | [whois-cuts-one-holders-record](whois-cuts-one-holders-record.md) | RDAP and WHOIS cut a record that was all one holder's |
 | [whois-hides-pieces-of-a-split-record](whois-hides-pieces-of-a-split-record.md) | WHOIS said "no entries found" for a range that had a piece of a record in it |
 | [whois-m-skips-a-piece-beyond-a-gap](whois-m-skips-a-piece-beyond-a-gap.md) | WHOIS `-m` left out pieces of split records, and listed objects that lie in others |
