@@ -34,9 +34,10 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	}
 	var unruled *replay.Ledger
 	var doubts *replay.Doubts
-	from := lost
 	if withLost != nil {
 		unruled = withLost.Ledger
+		// What fails only with both the ruling and the lost entries stands in both of these replays.
+		lost = min(lost, max(a.untriedFrom(f, r.Replay.Gaps), firstEffect(f.Ruling, unruled)))
 	} else if f.Ruling.Reach() < f.Head.Size {
 		var err error
 		unruled, doubts, err = a.withoutRuling(ctx, r)
@@ -44,6 +45,7 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 			return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
 		}
 	}
+	from := lost
 	if doubts != nil {
 		from = min(lost, f.Ruling.Reach())
 	}

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"slices"
 
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
 )
 
 // An entry that is given up may have kept a forgery out too. It names nobody, and whoever forged could
@@ -17,6 +20,16 @@ import (
 // lost one, or an index beyond any. What the latest recovery quarantined stays so, whatever is lost.
 func (a *Auditor) untriedFrom(f *Findings, gaps replay.Gaps) uint64 {
 	return max(firstNewGap(gaps, f.Lost), latestRecoverySize(a.Chain))
+}
+
+// firstEffect returns the first entry whose effect a ruling may change, given the verdicts without
+// it. To void a change that falls anyway changes nothing.
+func firstEffect(ruling rules.Ruling, unruled *replay.Ledger) uint64 {
+	ruling.Void = slices.DeleteFunc(slices.Clone(ruling.Void), func(void rules.Void) bool {
+		v := unruled.Finder().Find(void.Index)
+		return v != nil && v.Class == verdict.Unauthorized && !v.Partly()
+	})
+	return ruling.Reach()
 }
 
 // withLostEntries replays the head without the ruling, from progress that had entries which r lacks.

@@ -139,3 +139,12 @@ func TestKeysAtHandDoNotSignALossThatAnEarlierReleaseDrafted(t *testing.T) {
 	l.options.Signatures.AtHand = trustees
 	l.wantBothUntried()
 }
+
+// The replay with the lost entries has no ruling, and the one with the ruling lacks them.
+func TestProgressFromBeforeALossClearsNoChangeAfterAStolenKey(t *testing.T) {
+	l := plantLostRemoval(t)
+	must(l.audit(t.Context()))
+	l.lose()
+	l.options.Ruling.Stolen = []audit.DraftTheft{{Key: l.Key("any").Public(), From: &l.forged, Unused: true}}
+	l.wantBothUntried()
+}

@@ -429,6 +429,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [rules-second-signer-never-settles](rules-second-signer-never-settles.md) | A saved change with one more signature stayed unknown for ever |
 | [rules-split-record-has-no-limit](rules-split-record-has-no-limit.md) | One member's edits of single addresses made a record of any size |
 | [rules-wide-changes-hold-the-leader](rules-wide-changes-hold-the-leader.md) | One anonymous request stopped all writes for minutes |
+| [ruling-and-loss-together-hide-a-forgery](ruling-and-loss-together-hide-a-forgery.md) | A forgery that needed both a ruling and lost entries was certified unlisted |
 | [ruling-innocent-purchase-listed-as-forged](ruling-innocent-purchase-listed-as-forged.md) | A change that rested on a false seal was still listed as forged |
 | [ruling-new-witnesses-make-honest-sales-lapsed](ruling-new-witnesses-make-honest-sales-lapsed.md) | After most witnesses were replaced, honest sales were listed as lapsed |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
