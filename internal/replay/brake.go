@@ -28,8 +28,8 @@ func RunWithin(ctx context.Context, job Job, allowance Cost) (*Result, error) {
 // OnlySignatures is a Job.From that spares a replay the checks of r's signatures, and no entry.
 func (r *Result) OnlySignatures() *Result { return r.signaturesUpTo(r.Size) }
 
-// JudgeAuthority is RunWithin, but judges no change at any number, so that none can be wide. No holder, contact or
-// withdrawal depends on numbers. So a change that fails as a whole has its true fault, and no other verdict is to be relied on.
+// JudgeAuthority is RunWithin, but judges no change at any number, so that none can be wide, and applies no edit to a holder
+// whose fields are large. No authority depends on either. So a change that fails as a whole has its true fault, and no other verdict is to be relied on.
 func JudgeAuthority(ctx context.Context, job Job, allowance Cost) (*Ledger, error) {
 	job.onlyAuthority = true
 	result, err := RunWithin(ctx, job, allowance)

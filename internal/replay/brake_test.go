@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"meridian.example/cadastre/rules"
 )
 
 // CostOf and WithRoom are for the tests on random histories.
@@ -168,5 +170,56 @@ func TestAReplayKeepsItsVerdictsAndStopsCuttingRecordsAtItsAllowance(t *testing.
 	cost := allocatedBy(func() { r = must(RunWithin(t.Context(), job, Cost{Reads: ample.Reads, Bytes: 32 << 20})) })
 	if r.State != nil || r.Ledger.Len() != 1 || cost > 256<<20 {
 		t.Errorf("it allocates %d MiB, gives %d verdicts, and has a state: %t", cost>>20, r.Ledger.Len(), r.State != nil)
+	}
+}
+
+// A full table used to drop the sold record in some shards only, and each later title then counted as a copy in the others.
+func TestADroppedRecordStopsAReplayInNoShards(t *testing.T) {
+	const sales = 600
+	record := "a create alpha 10.0.0.0/16" + strings.Repeat(" f%d="+strings.Repeat("x", 7900), 4)
+	start := twoHolders + wholeBlock + "registrar+a transfer pool alpha 10.1.0.0/16\n" + fmt.Sprintf(record, 1, 2, 3, 4) +
+		"\na+b transfer alpha beta 10.0.0.0/16\na+b transfer beta alpha 10.0.0.0/16\n" +
+		strings.ReplaceAll(eachAddress("a create alpha", 900, 1), " 10.0.", " 10.1.") + eachAddress("a+b transfer alpha beta", sales, 2)
+	for _, end := range []string{"", "a create alpha 10.0.0.0/16 descr=again"} {
+		s := parseScript(t, start+end)
+		costs := map[Cost]bool{}
+		job := s.job(s.size())
+		for _, job.Shards = range []int{1, 7} {
+			r, err := RunWithin(t.Context(), job, ample)
+			if err != nil || r.State == nil {
+				t.Fatalf("in %d shards it ends with %v, or has no state", job.Shards, err)
+			}
+			costs[r.cost] = true
+		}
+		if len(costs) != 1 {
+			t.Errorf("it counts %v", costs)
+		}
+	}
+}
+
+func TestAnExpiredRecordCostsTheSameInAnyShards(t *testing.T) {
+	s := parseScript(t, twoHolders+wholeBlock+"registrar+a transfer pool alpha 10.1.0.0/16\n"+
+		"a create alpha 10.0.0.0/16 descr=x\na delete alpha 10.0.0.0/16\n"+eachAddress("a+b transfer alpha beta", 100, 2))
+	s.log = append(s.log, make([][]byte, rules.Window+2*ChunkSize)...)
+	for line := range strings.Lines(strings.ReplaceAll(eachAddress("a create alpha", 900, 1), " 10.0.", " 10.1.")) {
+		s.step(strings.Fields(line))
+	}
+	job := s.job(s.size())
+	job.Shards = 1
+	one := must(RunWithin(t.Context(), job, ample))
+	job.Shards = 7
+	if seven := must(RunWithin(t.Context(), job, ample)); seven.cost != one.cost {
+		t.Errorf("it counts %+v in one shard, and %+v in seven", one.cost, seven.cost)
+	}
+}
+
+func TestEditsOfALargeHolderDoNotStopTheJudgingOfAuthority(t *testing.T) {
+	lines := twoHolders
+	for i := range 8 {
+		lines += fmt.Sprintf("a set alpha f%d=%s\n", i, strings.Repeat("x", 8000))
+	}
+	s := parseScript(t, lines+"times 100 a set alpha name=x\nb set alpha name=forged")
+	if ledger, err := JudgeAuthority(t.Context(), s.job(s.size()), Cost{}); err != nil || ledger.Len() != 1 {
+		t.Errorf("it ends with %v, or has not just the forgery's verdict", err)
 	}
 }

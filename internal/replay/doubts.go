@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -35,6 +36,8 @@ type Doubts struct {
 type doubtedHolder struct {
 	everywhere bool
 	numbers    spans.Map[struct{}]
+	// edited is the highest stamp that a fallen edit may have left on its fields without the ruling.
+	edited entry.Stamp
 }
 
 // mostDoubts bounds the memory that a flood takes.
@@ -73,6 +76,9 @@ func (d *Doubts) Change(index uint64, c *entry.Change, fell *verdict.Verdict) bo
 	}
 	without := d.authority.Find(index)
 	d.begun = d.begun || without != nil
+	if op, ok := c.Op.(*entry.SetFields); ok {
+		return !failsWholly(without) && d.edit(index, c, op.Holder, fell)
+	}
 	if _, byNumber := entry.Addresses(c.Op); !byNumber {
 		return false
 	}
@@ -87,6 +93,36 @@ func (d *Doubts) Change(index uint64, c *entry.Change, fell *verdict.Verdict) bo
 		return true
 	}
 	return false
+}
+
+// edit takes an edit of a holder that has authority without the ruling, and reports whether a fallen
+// one may supersede it. JudgeAuthority cannot tell that if the holder's fields are large.
+func (d *Doubts) edit(index uint64, c *entry.Change, id entry.HolderID, fell *verdict.Verdict) bool {
+	lowest, highest := c.Stamp, c.Stamp
+	if slices.ContainsFunc(c.Signatures, d.isTrustees) { // an order ranks otherwise
+		lowest, highest = entry.Stamp{}, entry.Stamp{Seen: index, Seq: math.MaxUint64}
+	}
+	if fell == nil {
+		h := d.holders[id]
+		return h != nil && h.edited != entry.Stamp{} && !h.edited.Less(lowest)
+	}
+	if h := d.holder(id); h != nil {
+		h.edited = h.edited.Max(highest)
+	}
+	return false
+}
+
+func (d *Doubts) isTrustees(s entry.Signature) bool {
+	_, ok := d.trustees[s.Key]
+	return ok
+}
+
+// holder is nil for one that never exists. It has no change that stands, and a flood can name any number of those.
+func (d *Doubts) holder(id entry.HolderID) *doubtedHolder {
+	if _, exists := d.ruled.Holder(id); exists && d.holders[id] == nil {
+		d.holders[id] = new(doubtedHolder)
+	}
+	return d.holders[id]
 }
 
 func failsWholly(v *verdict.Verdict) bool { return v != nil && !v.Partly() }
@@ -127,14 +163,9 @@ func (d *Doubts) spread(c *entry.Change) {
 		return
 	}
 	for _, id := range c.Parties() {
-		// A holder that never exists has no change that stands, and a flood can name any number of those.
-		if _, exists := d.ruled.Holder(id); !exists {
-			continue
-		}
-		h := d.holders[id]
+		h := d.holder(id)
 		if h == nil {
-			h = new(doubtedHolder)
-			d.holders[id] = h
+			continue
 		}
 		if d.room == 0 {
 			h.everywhere = true

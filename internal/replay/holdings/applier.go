@@ -70,9 +70,15 @@ func (ap *applier) judge(a *rules.Act) (why stage.Reasons, out rules.Outcome) {
 	if r, byNumber := entry.Addresses(a.Op); byNumber && ap.plan.OnlyAuthority {
 		return why, ap.tryAuthority(*a, r)
 	}
+	if op, ok := a.Op.(*entry.SetFields); ok && ap.plan.OnlyAuthority {
+		// Each edit copies the holder's fields, and no authority depends on them.
+		if h, _ := ap.state.Holder(op.Holder); len(h.Fields) > rules.MaxTable {
+			return why, rules.Try(withoutFields{ap.state}, a)
+		}
+	}
 	why = examine(ap.plan, ap.state, a)
 	out = ap.state.Apply(a)
-	if ap.plan.Brake.Counts(a.Index) {
+	if ap.plan.Brake.Counts(a.Index) && !ap.plan.OnlyAuthority {
 		ap.plan.Brake.Spend(ap.view.costOf(a, out))
 	}
 	return why, out
@@ -100,6 +106,15 @@ func (ap *applier) tryAuthority(a rules.Act, r number.Range) rules.Outcome {
 type withoutHoldings struct{ rules.Reader }
 
 func (withoutHoldings) Holdings(_ number.Range, dst []rules.Holding) []rules.Holding { return dst }
+
+// withoutFields is a state for an edit of a holder that no earlier edit of the same field supersedes.
+type withoutFields struct{ rules.Reader }
+
+func (r withoutFields) Holder(id entry.HolderID) (rules.Holder, bool) {
+	h, exists := r.Reader.Holder(id)
+	h.Fields = nil
+	return h, exists
+}
 
 // quickAlone is quickContact or quickTransfer, for a view of all the tables.
 func (ap *applier) quickAlone(c *stage.Chunk, r *stage.Routine) bool {

@@ -3,6 +3,7 @@ package records
 import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
@@ -62,12 +63,23 @@ func (s *Shard) costOf(name *entry.Name, r *record, is rules.Record, out *rules.
 	return cost
 }
 
-// mayTidy reports whether a full table may bring r up to date. When that happens depends on
-// the shard, so under an allowance it must make and remove no copies.
+// mayTidy reports whether a full table may bring r up to date. When that happens depends on the shard,
+// so under an allowance it drops no live piece: what such a piece costs later depends on the titles then.
 func (s *Shard) mayTidy(name *entry.Name, r *record) bool {
-	if !s.plan.Brake.HasAllowance() {
-		return true
+	return !s.plan.Brake.HasAllowance() || s.isDead(name, r)
+}
+
+// isDead reports whether r has only tombstones.
+func (s *Shard) isDead(name *entry.Name, r *record) bool {
+	return !r.whole && s.storedBulk(name, r).pieces == 0
+}
+
+// runsIn counts the stretches that ascending ranges make up.
+func runsIn(ranges []number.Range) (runs int64) {
+	for i := range ranges {
+		if i == 0 || !ranges[i-1].Abuts(ranges[i]) {
+			runs++
+		}
 	}
-	pieces := s.storedBulk(name, r).pieces
-	return pieces == 0 || pieces == 1 && !s.upper.titles.Exceeds(name.Range, 1)
+	return runs
 }

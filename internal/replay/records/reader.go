@@ -57,7 +57,8 @@ func (d *reader) current(r *record, name *entry.Name, addresses *number.Range) r
 			}
 		}
 	}
-	if len(d.moved) == 0 || !s.plan.Brake.Allows(int64(len(d.moved))*bulkOf(name, value).largest) {
+	// Each stretch that is dropped may cut a piece in two.
+	if len(d.moved) == 0 || !s.plan.Brake.Allows(runsIn(d.moved)*bulkOf(name, value).largest) {
 		return value
 	}
 	return d.keep(d.editor.Drop(*name, value, d.moved, latest))
@@ -86,7 +87,13 @@ func (d *reader) liveRuns(r *record, name *entry.Name, value rules.Record) []liv
 
 // final is r's value as the state has it after the change at index.
 func (d *reader) final(r *record, name *entry.Name, index uint64) rules.Record {
-	value := d.current(r, name, &name.Range)
+	var value rules.Record
+	if s := d.shard; s.plan.Brake.HasAllowance() && r.size > 0 && s.isDead(name, r) {
+		// Its titles are not read, and so not counted: in another shard it would be gone by now.
+		value, d.near = s.arena.bytes(r.packed, int(r.size)), d.near[:0]
+	} else {
+		value = d.current(r, name, &name.Range)
+	}
 	if period, ok := value.Expiry(*name); ok && period <= rules.Period(index) {
 		return d.editor.Prune(*name, value, index)
 	}
