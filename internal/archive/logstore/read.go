@@ -246,15 +246,11 @@ func (v view) prove(level int, first uint64, entries [][]byte, limit int) (borro
 	}
 	v.l.report(first / segment.ChunkSize)
 	from, count := bad[0], (bad[len(bad)-1]+1-bad[0])*width
-	cause := ErrUnavailable
 	for theirs := range askCopies(v, 1+count/segment.TileSize, func(src Source) borrowing {
 		buf := &segment.Buffer{Limit: limit}
 		entries, err := src.Read(first+uint64(from*width), count, buf) // they are checked
 		return borrowing{entries, buf.Full() || limit > 0 && errors.Is(err, segment.ErrLimit)}
 	}) {
-		if theirs.tooLarge {
-			cause = segment.ErrLimit
-		}
 		bad = slices.DeleteFunc(bad, func(i int) bool {
 			group := theirs.entries[(i-from)*width:][:width]
 			if !good(group, i) {
@@ -266,8 +262,12 @@ func (v view) prove(level int, first uint64, entries [][]byte, limit int) (borro
 		if len(bad) == 0 {
 			return borrowed, nil
 		}
+		// If that copy is true, no other fits either. Reading by blocks is right whether it is or not.
+		if theirs.tooLarge {
+			return borrowed, fmt.Errorf("entry %d: %w", first+uint64(bad[0]*width), segment.ErrLimit)
+		}
 	}
-	return borrowed, fmt.Errorf("entry %d: %w", first+uint64(bad[0]*width), cause)
+	return borrowed, fmt.Errorf("entry %d: %w", first+uint64(bad[0]*width), ErrUnavailable)
 }
 
 // A borrowing is what another copy gave.

@@ -10,6 +10,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,6 +95,29 @@ func TestANodeNeverHoldsAHugeChunkWhole(t *testing.T) {
 	around := slices.Clone(entries[:cut])
 	clear(around[4096:8192])
 	holds(t, holed, around, cutRoot)
+}
+
+// It is not parallel, since it sets maxHeld.
+func TestTheRepairOfAHugeChunkWaitsForNoPeerThatItDoesNotNeed(t *testing.T) {
+	defer func(was int) { maxHeld = was }(maxHeld)
+	maxHeld = 1 << 18
+	entries := logtest.Tiny(0, 0, chunk+5)
+	whole := filled(t, entries)
+	must(t, open(t, whole).Seal())
+	l := open(t, clone(t, whole), whole)
+	var asked atomic.Int32
+	l.opts.Peers = func() []Peer {
+		return []Peer{func(context.Context) Source {
+			asked.Add(1)
+			return openCopy(t, whole)
+		}}
+	}
+	must(t, os.Remove(filepath.Join(l.dir, segment.Name(0))))
+	must(t, l.Check(t.Context(), 0, nil))
+	holds(t, openCopy(t, l.dir), entries, logtest.Root(entries))
+	if asked.Load() > 0 {
+		t.Errorf("a peer was asked %d times for what a copy on the disk holds", asked.Load())
+	}
 }
 
 // A closing source gives nothing once its context has ended, as a peer does.
