@@ -115,6 +115,9 @@ func (t *timeline) merge(replies []bracket) brackets {
 		if b.next != nil {
 			all.next = append(all.next, *b.next)
 		}
+		if b.last == nil && b.next != nil && b.next.Number.Epoch == 1 {
+			all.allLater++
+		}
 	}
 	slices.SortFunc(all.last, func(a, b cosign.Retained) int { return cmp.Compare(b.Tree.Size, a.Tree.Size) })
 	slices.SortFunc(all.next, func(a, b cosign.Retained) int { return cmp.Compare(a.Tree.Size, b.Tree.Size) })
@@ -221,6 +224,8 @@ type brackets struct {
 	rounds, credible int
 	// answered counts the witnesses that answered in full.
 	answered int
+	// allLater counts those that have no last, and whose next is of the first epoch.
+	allLater int
 }
 
 // vouched returns the first checkpoint that an honest witness must match or outdo.
@@ -256,7 +261,8 @@ func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (f
 			since.Format(time.RFC3339), t.enough(), replied)
 	}
 	// Only witnesses that were there from the founding can show that the time precedes the log.
-	if !known && next.Number.Epoch > 1 {
+	// One that has a new disk looks like them, so it takes a credible number.
+	if !known && b.allLater < b.credible {
 		return 0, 0, fmt.Errorf("%s cannot be turned into an index, since too few of the witnesses that replied were cosigning then: give \"from\"", since.Format(time.RFC3339))
 	}
 	from, until = 0, size
