@@ -123,8 +123,8 @@ func (c *Collector) Close() {
 }
 
 // Collect asks every cosigner to cosign s, and returns s with exactly a quorum of
-// verified cosignatures as soon as there is one, or a moment later if some have
-// old times that others may better. Asking goes on, even after ctx
+// verified cosignatures as soon as there is one, or up to refreshPatience later if some have
+// old times that others may better. ctx limits only the wait for the quorum. Asking goes on, even after ctx
 // ends, until the next checkpoint. So a second call for a checkpoint that lacks
 // its quorum waits on the same round, and a call for one that has it gets fresh
 // timestamps.
@@ -138,7 +138,7 @@ func (c *Collector) Collect(ctx context.Context, s *checkpoint.Signed) (*checkpo
 	defer time.AfterFunc(impatience, func() { c.hurry(r, false) }).Stop()
 	select {
 	case <-r.full:
-		r.awaitTimely(ctx)
+		r.awaitTimely()
 	case <-c.fenced:
 		err = ErrFenced
 	case <-r.superseded:

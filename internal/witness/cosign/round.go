@@ -145,7 +145,8 @@ func (r *Round) isTimely() bool {
 }
 
 // awaitTimely gives the other witnesses a little time to replace late lines.
-func (r *Round) awaitTimely(ctx context.Context) {
+// It takes no context, since a caller's limit is on the wait for a quorum, and may be shorter than this one.
+func (r *Round) awaitTimely() {
 	patience := impatience
 	if r.refresh || r.mayBeTimely {
 		patience = refreshPatience
@@ -157,7 +158,6 @@ func (r *Round) awaitTimely(ctx context.Context) {
 	case <-r.allTried:
 	case <-r.superseded:
 	case <-timer.C:
-	case <-ctx.Done():
 	}
 }
 

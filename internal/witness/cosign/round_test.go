@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,8 +60,13 @@ func TestOneQuickWitnessWithASlowClockDoesNotAgeEveryRoundUnderLoad(t *testing.T
 				cosign(1, r.began)
 				cosign(2, r.began)
 				time.AfterFunc(fourthTakes, func() { cosign(3, r.began) })
-				r.awaitTimely(t.Context())
-				note, _, _ := r.result()
+				// A replica waits for a quorum in short turns.
+				turn, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+				note, err := c.Collect(turn, signed)
+				cancel()
+				if err != nil {
+					t.Fatal(err)
+				}
 				if age := r.began.Sub(e.ClaimedTime(note)); helps && size > 1 && age > clockSlack {
 					t.Errorf("round %d looks %v old", size, age)
 				}
