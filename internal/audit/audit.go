@@ -229,7 +229,7 @@ func (f *Findings) noteStanding(e *trust.Epoch, s *Standing) {
 // Survey only bisects the sources. It is what can still be said after a refusal.
 func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
 	r, t := a.begin(s)
-	r.Findings.Sources = bisect(s.Copies, t.head)
+	r.Findings.Sources = bisect(s.Copies, t.head, a.Scan)
 	dateDepartures(ctx, s.Copies, t, t.head, false, r.Findings.Sources)
 	r.Findings.Sources = append(r.Findings.Sources, unusable(s.Copies)...)
 	return r

@@ -13,7 +13,8 @@ import (
 
 // bisect finds the entry at which each source parts from the true tree, which
 // may be nil. It asks nobody: the tree's hashes are already proven.
-func bisect(c *Copies, tree *stitch.Tree) []SourceFinding {
+// For a scan it reads without haste where it must, since the scan goes only as far as a source agrees.
+func bisect(c *Copies, tree *stitch.Tree, scan bool) []SourceFinding {
 	found := make([]SourceFinding, len(c.Opened))
 	var wg sync.WaitGroup
 	for i, src := range c.Opened {
@@ -23,7 +24,11 @@ func bisect(c *Copies, tree *stitch.Tree) []SourceFinding {
 			continue
 		}
 		wg.Go(func() {
-			d := tree.Departure(i)
+			departure, unread := tree.Departure, src.EverUnread
+			if scan { // which has itself made again each read that failed in haste
+				departure, unread = tree.PatientDeparture, src.Unread
+			}
+			d := departure(i)
 			f.Agreed = d.Agreed
 			f.Exact = d.Exact
 			f.Probes = d.Probes
@@ -31,7 +36,7 @@ func bisect(c *Copies, tree *stitch.Tree) []SourceFinding {
 			f.Rewritten = d.Rewritten
 			f.Foreign = d.Rewritten && d.Agreed == 0 && c.IsForeign(src)
 			f.Unchecked = f.Agreed > 0
-			excuseUnread(src, f)
+			excuseUnread(src, f, unread)
 		})
 	}
 	wg.Wait()
@@ -48,8 +53,8 @@ func unusable(c *Copies) (found []SourceFinding) {
 
 // excuseUnread takes out of a bisection's finding what rests on a read that failed. A
 // later read of the same entries may succeed, but the bisection is not made again.
-func excuseUnread(s *provenlog.Source, f *SourceFinding) {
-	unread, reason := s.EverUnread()
+func excuseUnread(s *provenlog.Source, f *SourceFinding, failed func() ([]stitch.Span, string)) {
+	unread, reason := failed()
 	if !f.Exact {
 		f.Unread = reason
 	}

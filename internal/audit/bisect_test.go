@@ -118,7 +118,7 @@ func bisectFirst(t testing.TB, witnesses *timeline, head checkpoint.Tree, logs .
 	}
 	c.Pool = stitch.NewPool(t.Context(), sources...)
 	tree := c.Pool.Prove(head.Size, head.Root, stitch.Quick)
-	found := bisect(c, tree)
+	found := bisect(c, tree, false)
 	dateDepartures(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses, head: tree}, tree, true, found)
 	return found[0]
 }

@@ -70,7 +70,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	beside.Go(func() { seenBy <- t.seenBy(ctx) })
 	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
 	agreed := sync.OnceValue(func() (agreed []uint64) {
-		f.Sources = bisect(s.Copies, tree)
+		f.Sources = bisect(s.Copies, tree, a.Scan)
 		for _, src := range f.Sources {
 			agreed = append(agreed, src.Agreed)
 			a.Log.Printf("source %s", src.Describe())

@@ -1,8 +1,10 @@
 package provenlog
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -198,5 +200,30 @@ func TestAHugeCopyThatChangesLeavesAnErrorAndNoHole(t *testing.T) {
 	honest = 0
 	if got, err := read(t.Context(), stitch.RunSize, 5000-stitch.RunSize); err == nil {
 		t.Errorf("it gave %d entries and no error", len(got))
+	}
+}
+
+func TestAScanBisectsACopyWhoseLastChunkIsHuge(t *testing.T) {
+	t.Parallel()
+	const count, size, at = 6000, 1000, 4500
+	entries := junk(0, count, size)
+	whole := logOf(t, entries, nil)
+	flipped := spoil(t, whole, "0000000.tail", func(b []byte) { b[bytes.Index(b, entries[at])] ^= 1 })
+	forged := logOf(t, slices.Concat(entries[:at], junk(1, count-at, size)), nil)
+	copies := openAsHuge(t, count*size/4, nil, whole, flipped, forged)
+	tree := copies.Prove(headOf(entries), nil).Tree
+	for source, want := range []stitch.Departure{
+		{Agreed: count, Exact: true},
+		{Agreed: count, Exact: true, Damaged: []stitch.Span{{End: count}}},
+		{Agreed: at, Exact: true, Rewritten: true},
+	} {
+		got := tree.PatientDeparture(source)
+		got.Probes = 0
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("source %d: got %+v, want %+v", source, got, want)
+		}
+	}
+	if unread := copies.Unread(); len(unread) > 0 {
+		t.Errorf("unread: %v", unread)
 	}
 }

@@ -209,6 +209,9 @@ func (v patientView) GaveUp() bool { return v.unfinished.Load() && v.tileTime < 
 // Patient implements stitch.Hasty.
 func (v patientView) Patient() stitch.Source { return patientView{v.of.view(false, 2*v.tileTime)} }
 
+// KnowsDamaged is as for the source itself.
+func (v patientView) KnowsDamaged(index uint64) bool { return v.of.KnowsDamaged(index) }
+
 // ReadOrHash returns some entries of one chunk or, if they are huge, only their leaf hashes.
 func (v patientView) ReadOrHash(first uint64, n int) (entries [][]byte, leaves []stitch.Hash, unread bool) {
 	req := request{"entries", stitch.Span{First: first, End: first + uint64(n)}}

@@ -50,6 +50,15 @@ func (t *Tree) Departure(source int) Departure {
 	return b.Departure
 }
 
+// PatientDeparture is Departure, but bisects again without haste if that may have cut it short.
+func (t *Tree) PatientDeparture(source int) Departure {
+	d := t.Departure(source)
+	if !d.Exact || gaveUp(t.pool.sources[source]) {
+		t.NewReader().patiently(func(patient *Reader) { d = patient.tree.PatientDeparture(source) })
+	}
+	return d
+}
+
 // agreesUnread makes the first probe without fetching the entries of a last, partial
 // chunk, if the source can hash them where they are. Most sources need no other probe.
 func (t *Tree) agreesUnread(source int, size uint64) bool {

@@ -65,7 +65,7 @@ func (r *Reader) patiently(read func(*Reader)) bool {
 	}
 	t.pool.patience.turns <- struct{}{}
 	defer func() { <-t.pool.patience.turns }()
-	same := &Tree{pool: pool, size: t.size, root: t.root, splits: map[Span]func() [2]Hash{}}
+	same := newTree(pool, t.size, t.root)
 	// The right edge stays proven, even if the sources now fail to send it.
 	t.mu.Lock()
 	for node := (Span{0, t.size}); t.splits[node] != nil; _, node = node.children() {

@@ -26,12 +26,17 @@ type Tree struct {
 // maxSize keeps index arithmetic within what package tlog can count.
 const maxSize = 1 << 61
 
-// Prove searches the sources for the right edge of the tree with this size and
-// root: the hashes that it takes to append to it. It returns nil if it finds none.
-func (p *Pool) Prove(size uint64, root Hash, effort Effort) *Tree {
+func newTree(p *Pool, size uint64, root Hash) *Tree {
 	t := &Tree{pool: p, size: size, root: root, splits: map[Span]func() [2]Hash{}}
 	// Dating an incident looks into a score of tiles at once.
 	t.chunks.limit, t.tiles.limit = 3, 24
+	return t
+}
+
+// Prove searches the sources for the right edge of the tree with this size and
+// root: the hashes that it takes to append to it. It returns nil if it finds none.
+func (p *Pool) Prove(size uint64, root Hash, effort Effort) *Tree {
+	t := newTree(p, size, root)
 	if size == 0 && root == emptyRoot {
 		return t
 	}
