@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -25,6 +27,9 @@ func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault ru
 	}
 	if seal := f.FirstFalseSeal(since); seal != 0 && seal < index {
 		return seal, true
+	}
+	if slices.ContainsFunc(f.Seals.TooCostly, func(s rules.Stretch) bool { return s.Contains(index) }) {
+		return 0, true
 	}
 	return 0, (f.WrongSeal || f.LastSealSkipped) && !recoveredLater && index > f.Seals.Checked.Size
 }

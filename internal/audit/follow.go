@@ -117,6 +117,7 @@ func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
 		a.Log.Printf(wouldBeRefused, refusal.Reason)
 		verdict = ""
 	}
+	r.Findings.Seals.logTooCostly(a.Log)
 	if checked := r.Findings.Seals.Checked.Size; checked < edge.Size() {
 		a.Log.Printf("following from entry %d, while the seals from entry %d on are checked", edge.Size(), checked)
 		a.sealsBehind.Store(true)
@@ -264,6 +265,7 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 			a.sealsBehind.CompareAndSwap(false, behind) // so that the next turn tries again
 			sleep.For(ctx, staleAfter)
 		} else if behind && err == nil {
+			r.Findings.Seals.logTooCostly(log)
 			log.Printf("seals are checked up to entry %d: all is well", r.Findings.Seals.Checked.Size)
 		}
 	}

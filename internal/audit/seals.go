@@ -32,8 +32,11 @@ type Seals struct {
 	Checked checkpoint.Tree `json:"checked"`
 	// False has one item for each stretch between recoveries that holds any.
 	False []replay.FalseSeals `json:"false,omitempty"`
-	// Unknowable counts the entries in Checked whose states depended on entries now lost.
+	// Unknowable counts the entries in Checked whose seals were not compared: their states
+	// depended on entries now lost, or they are in TooCostly.
 	Unknowable uint64 `json:"unknowable,omitempty"`
+	// TooCostly has the ends of closed epochs whose states depended on voided changes that cost too much to apply.
+	TooCostly []rules.Stretch `json:"too_costly,omitempty"`
 }
 
 // savedSeals is the content of SealsFile.
@@ -102,21 +105,36 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 		if statesKnowable(lost, since, job.Size, len(job.Epochs) < len(r.job.Epochs)) {
 			done := next - f.Seals.Checked.Size
 			job.Progress = func(more uint64) { meter.Set(done + more) }
-			found, err := replay.CheckSeals(ctx, job, next, r.job.From)
+			ruling, isCertified := r.rulingAfter(job)
+			found, end, err := a.checkStretch(ctx, r, job, since, next, ruling)
 			if err != nil {
 				return fmt.Errorf("checking the seals from entry %d: %w", next, err)
 			}
 			f.Seals.add(since, found)
+			if end < job.Size && !isCertified {
+				next = end // the draft may never be signed, so the rest is left to a later audit
+				break
+			}
+			if end < job.Size {
+				f.Seals.Unknowable += job.Size - end
+				f.Seals.TooCostly = append(f.Seals.TooCostly, rules.Stretch{First: end, End: job.Size})
+			}
 		} else {
 			f.Seals.Unknowable += job.Size - next
 		}
 		next = job.Size
 	}
-	f.Seals.Checked = f.Head
+	if next == f.Head.Size {
+		f.Seals.Checked = f.Head
+	} else if root, known := r.Head.Tree.RootAt(next); known {
+		f.Seals.Checked = checkpoint.Tree{Size: next, Root: root}
+	} else {
+		return errSourceChanged
+	}
 	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(latestRecoverySize(a.Chain)) != 0
 	return updateJSON(a.Dir, SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
-		if saved.Version != sealsVersion || saved.Checked.Size <= f.Head.Size || !a.allSeals {
+		if saved.Version != sealsVersion || saved.Checked.Size <= next || !a.allSeals {
 			*saved = savedSeals{sealsVersion, f.Seals}
 		}
 	})
@@ -160,15 +178,31 @@ func (s *Seals) add(since uint64, found replay.FalseSeals) {
 	}
 }
 
+// afterLosses is the part of Unknowable that is not in TooCostly.
+func (s *Seals) afterLosses() uint64 {
+	count := s.Unknowable
+	for _, stretch := range s.TooCostly {
+		count -= stretch.End - stretch.First
+	}
+	return count
+}
+
 func (f *Findings) writeSeals(w io.Writer) {
 	fmt.Fprintf(w, "Seals:       checked up to entry %d", f.Seals.Checked.Size)
 	if rest := f.Head.Size - f.Seals.Checked.Size; rest > 0 {
-		fmt.Fprintf(w, "; those of the other %d are NOT checked (audit --scan and the monitor check them)", rest)
+		fmt.Fprintf(w, "; those of the other %d are NOT checked (audit --scan and the monitor check them", rest)
+		if f.Ruling.Reach() < f.Head.Size {
+			fmt.Fprint(w, ", unless what the ruling voids costs too much to apply")
+		}
+		fmt.Fprint(w, ")")
 	}
-	if f.Seals.Unknowable > 0 {
-		fmt.Fprintf(w, "; those of %d entries cannot be, since entries before them are lost", f.Seals.Unknowable)
+	if lost := f.Seals.afterLosses(); lost > 0 {
+		fmt.Fprintf(w, "; those of %d entries cannot be, since entries before them are lost", lost)
 	}
 	fmt.Fprintln(w)
+	for _, stretch := range f.Seals.TooCostly {
+		fmt.Fprintf(w, "             %s\n", describeTooCostly(stretch))
+	}
 	var dealtWith uint64
 	if chain := f.Chain(); chain != nil {
 		dealtWith = latestRecoverySize(chain.UpTo(f.Audited))

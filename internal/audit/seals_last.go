@@ -33,5 +33,5 @@ func (a *Auditor) checkLastSeal(r *Result) {
 
 // sealsAreSettled reports whether comparing the last seal would add nothing.
 func (f *Findings) sealsAreSettled() bool {
-	return f.WrongSeal || f.Seals.Checked == f.Head && f.Seals.Unknowable == 0
+	return f.WrongSeal || f.Seals.Checked == f.Head && f.Seals.afterLosses() == 0
 }

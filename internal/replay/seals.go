@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -60,6 +61,41 @@ func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (Fal
 	return checkSlices(ctx, job, first, before, count)
 }
 
+// CheckSealsWithin is CheckSeals for entries that may cost too much to apply. It returns the index up to
+// which the seals were checked, which is less than job.Size if the allowance ran out.
+//
+// The entries from job.CountFrom up to first have an allowance of their own, as in RunWithin. Those after
+// are one slice, on one core, since each further slice would take that much memory again.
+func CheckSealsWithin(ctx context.Context, job Job, first uint64, before *Result, allowance Cost) (FalseSeals, uint64, error) {
+	if job.CountFrom < first {
+		job.allowance = &allowance
+	}
+	base, err := job.stateAt(ctx, first, before)
+	if errors.Is(err, ErrTooWide) || err == nil && base.State == nil {
+		return FalseSeals{}, first, nil
+	}
+	if err != nil {
+		return FalseSeals{}, first, err
+	}
+	slice := job.sliceAfter(base, job.Size)
+	slice.allowance = &allowance
+	if job.Progress != nil {
+		slice.Progress = func(index uint64) { job.Progress(index - first) }
+	}
+	result, err := Run(ctx, slice)
+	if err != nil {
+		return FalseSeals{}, first, err
+	}
+	return result.FalseSeals, result.Size, nil
+}
+
+// sliceAfter is the job that checks the seals after base, up to end.
+func (job Job) sliceAfter(base *Result, end uint64) Job {
+	slice := job.upTo(end)
+	slice.From, slice.Workers, slice.CheckSeals, slice.onlySeals = base, 1, true, cmp.Or(job.From, base)
+	return slice
+}
+
 func checkSlices(ctx context.Context, job Job, first uint64, before *Result, count uint64) (FalseSeals, error) {
 	found := make([]FalseSeals, count)
 	group, ctx := errgroup.WithContext(ctx)
@@ -72,9 +108,8 @@ func checkSlices(ctx context.Context, job Job, first uint64, before *Result, cou
 			break
 		}
 		end := start + sliceLength(job.Size-start, count-n, time.Since(began))
-		slice, reported := job.upTo(end), start
+		slice, reported := job.sliceAfter(base, end), start
 		before, start = base, end
-		slice.From, slice.Workers, slice.CheckSeals, slice.onlySeals = base, 1, true, cmp.Or(job.From, base)
 		slice.Progress = func(index uint64) {
 			if total := done.Add(index - reported); job.Progress != nil {
 				job.Progress(total)
@@ -137,6 +172,7 @@ func (job Job) upTo(size uint64) Job {
 // stateAt replays the first size entries. It goes on from known, which may be nil, if it can.
 func (job Job) stateAt(ctx context.Context, size uint64, known *Result) (*Result, error) {
 	part := job.upTo(size)
+	part.allowance, part.CountFrom = job.allowance, job.CountFrom
 	if job.From != nil {
 		part.From = job.From.signaturesUpTo(size)
 	}

@@ -2,7 +2,9 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"math"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/holdings"
@@ -16,7 +18,14 @@ import (
 func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result, error) {
 	t := &tail{Txn: base.State.Begin(), checked: checked, bulky: buckets{}}
 	p := r.newPipeline(base, 0, func(plan *stage.Plan) *holdings.Sequence { return holdings.NewSequence(plan, t, base.Tally) })
+	if r.allowance != nil {
+		p.plan.Brake.From = math.MaxUint64 // the stages can count only in tables
+		t.meter = &meter{Store: t, brake: p.plan.Brake}
+	}
 	result, err := p.complete(p.play(ctx, base.Size))
+	if errors.Is(err, ErrTooWide) && r.onlySeals != nil {
+		return &Result{Size: t.last, FalseSeals: t.found}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -38,6 +47,9 @@ type tail struct {
 	found   FalseSeals
 	// bulky has the buckets in which it has written a bulky record.
 	bulky buckets
+	// meter, unless nil, applies each change. last is the index of the one that it was last given.
+	meter *meter
+	last  uint64
 }
 
 func (t *tail) PutRecord(name entry.Name, rec rules.Record) {
@@ -45,10 +57,20 @@ func (t *tail) PutRecord(name entry.Name, rec rules.Record) {
 	t.Txn.PutRecord(name, rec)
 }
 
-func (t *tail) OpenEpoch(e rules.Epoch)          { rules.OpenEpoch(t.Txn, e) }
-func (t *tail) Apply(a *rules.Act) rules.Outcome { return rules.Apply(t, a) }
+func (t *tail) OpenEpoch(e rules.Epoch) { rules.OpenEpoch(t.Txn, e) }
+
+func (t *tail) Apply(a *rules.Act) rules.Outcome {
+	if t.meter == nil {
+		return rules.Apply(t, a)
+	}
+	t.last = a.Index
+	return t.meter.apply(a)
+}
 
 func (t *tail) Other(index uint64, b []byte, _ *rules.UpperImport) rules.Fault {
+	if t.meter != nil && t.meter.brake.Stopped() {
+		return rules.None
+	}
 	root, seal := entry.ParseSeal(b)
 	if !seal {
 		return rules.Import(t, index, b)

@@ -484,6 +484,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [verify-misses-undone-evidence](verify-misses-undone-evidence.md) | `verify --certificate` did not see that an answer's evidence was undone |
 | [verify-undoes-unshown-evidence](verify-undoes-unshown-evidence.md) | `verify --certificate` called a right WHOIS or RDAP answer quarantined |
+| [voided-edit-kills-every-later-audit](voided-edit-kills-every-later-audit.md) | After a recovery, voided changes ran every audit and the monitor out of memory |
 | [watch-calls-an-honest-sale-dead](watch-calls-an-honest-sale-dead.md) | A resumed watch called an honest sale a theft |
 | [watch-counts-an-intruders-key](watch-counts-an-intruders-key.md) | A resumed watch counted a key that an intruder added, if a page of history failed |
 | [watch-drops-a-block-bought-back](watch-drops-a-block-bought-back.md) | A watch missed the theft of a block that was sold and bought back, once a recovery undid both |

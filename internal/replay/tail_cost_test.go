@@ -1,0 +1,71 @@
+package replay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+)
+
+// costlyOnTheTrie are lines that each take hundreds of megabytes there, or as much work.
+func costlyOnTheTrie() map[string]string {
+	const pieces = 10000
+	create := wholeBlock + "a create alpha 10.0.0.0/16" + largeFields + "\n"
+	scatter := eachAddress("a+b transfer alpha beta", pieces, 2)
+	keeping := strings.ReplaceAll(scatter, "\n", " keep\n")
+	manyRecords, crowd := wholeBlock, wholeBlock
+	for i := range 200 {
+		manyRecords += fmt.Sprintf("a create alpha 10.0.0.0/%d%s\n", 16+i%8, largeFields)
+	}
+	for i := range 2000 {
+		crowd += fmt.Sprintf("a create alpha 10.0.0.0-10.0.%d.%d descr=x\n", 128+i/256, i%256)
+	}
+	return map[string]string{
+		"an edit of a large record over many holdings": create + keeping + "a edit alpha 10.0.0.0/16 descr=x",
+		"one sale that cuts a record many times":       create + keeping + "a+b transfer beta alpha 10.0.0.0/16",
+		"a record that is cut and then dropped":        create + scatter + "a+b transfer alpha beta 10.0.0.0/16",
+		"sales that cut several records":               manyRecords + scatter,
+		"wide sales":                                   eachAddress("registrar+a transfer pool alpha", scattered, 2) + wideChanges["sales"],
+		"a crowd":                                      crowd,
+	}
+}
+
+func TestCheckingSealsStopsAtItsAllowanceAndKeepsWhatItFound(t *testing.T) {
+	for name, lines := range costlyOnTheTrie() {
+		t.Run(name, func(t *testing.T) {
+			s := parseScript(t, twoHolders+"early: registrar add 11/8\npass 1\n"+lines+"\npass 1")
+			var found FalseSeals
+			var end uint64
+			var err error
+			cost := allocatedBy(func() {
+				found, end, err = CheckSealsWithin(t.Context(), s.job(s.size()), 0, nil, Cost{Reads: 1 << 17, Bytes: 32 << 20})
+			})
+			// Both seals are false, but the state at the second is not known.
+			early := s.labels["early"] + 1
+			if err != nil || found != (FalseSeals{early, early, 1}) || end <= early || end >= s.size()-1 || cost > 256<<20 {
+				t.Errorf("it allocates %d MiB, finds %+v up to entry %d of %d, and ends with %v", cost>>20, found, end, s.size(), err)
+			}
+		})
+	}
+}
+
+func TestTheStateThatASealCheckStartsFromHasAnAllowanceToo(t *testing.T) {
+	s := parseScript(t, twoHolders+costlyOnTheTrie()["an edit of a large record over many holdings"]+"\npass 1")
+	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), s.size()-1, nil, ample)
+	if err != nil || found.Count > 0 || end != s.size()-1 {
+		t.Errorf("it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
+	}
+}
+
+func TestAnAllowanceThatLastsChangesNoSeal(t *testing.T) {
+	s := parseScript(t, twoHolders+wholeBlock+"a create alpha 10.0.0.0/16"+largeFields+"\n"+eachAddress("a+b transfer alpha beta", 50, 2)+"a edit alpha 10.0.0.0/16 descr=x")
+	s.log = append(s.log, entry.Seal(s.run(s.job(s.size())).State.Root()), entry.Seal(entry.Hash{1}))
+	last := s.size() - 1
+	for _, first := range []uint64{0, last - 10} {
+		found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), first, nil, ample)
+		if err != nil || found != (FalseSeals{last, last, 1}) || end != s.size() {
+			t.Errorf("from %d it finds %+v up to entry %d of %d, and ends with %v", first, found, end, s.size(), err)
+		}
+	}
+}
