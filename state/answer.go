@@ -95,20 +95,33 @@ type Record struct {
 
 	// extent is the unbroken run of live pieces that this one belongs to.
 	extent number.Range
-	// whole is the stored record. It aliases the state or the proof.
-	whole []byte
+	// split has every piece of the extent, if there are several. They are
+	// decoded at once, since a proof's memory is reused for the next.
+	split []Record
 }
 
 // Extent is the unbroken run of live pieces that r belongs to.
 func (r Record) Extent() number.Range { return r.extent }
 
-// Pieces returns the pieces of r's extent that overlap numbers. The proof of one piece shows them
-// all, and must not have been overwritten.
+// Pieces returns the pieces of r's extent that overlap numbers. The proof of one piece shows them all.
 func (r Record) Pieces(numbers number.Range) []Record {
-	if !r.extent.Overlaps(numbers) {
-		return nil
+	if r.split == nil {
+		return appendOverlapping(nil, []Record{r}, numbers)
 	}
-	return appendPieces(nil, item{r.Name, r.whole}, r.extent, numbers)
+	return appendOverlapping(nil, r.split, numbers)
+}
+
+// appendOverlapping appends those of an extent's pieces that overlap numbers.
+func appendOverlapping(list, pieces []Record, numbers number.Range) []Record {
+	for _, piece := range pieces {
+		if len(pieces) > 1 {
+			piece.split = pieces
+		}
+		if piece.Range.Overlaps(numbers) {
+			list = append(list, piece)
+		}
+	}
+	return list
 }
 
 // Meta is the registry's own facts.
@@ -141,21 +154,20 @@ func extents(it item) func(yield func(number.Range) bool) {
 
 // appendPieces appends the pieces of one of a record's extents that overlap r.
 func appendPieces(list []Record, it item, extent, r number.Range) []Record {
-	r, _ = r.Intersect(extent)
+	var pieces []Record
 	for p := range rules.Record(it.body).Pieces(it.Name) {
-		if p.Cell.Live() && p.Range.Overlaps(r) {
+		if p.Cell.Live() && p.Range.Overlaps(extent) {
 			c := p.Cell.Open()
-			list = append(list, Record{
+			pieces = append(pieces, Record{
 				Name:   it.Name,
 				Range:  p.Range,
 				Fields: c.Fields.Map(),
 				Origin: originOf(c.Last, c.Imported, c.Floor),
 				extent: extent,
-				whole:  it.body,
 			})
 		}
 	}
-	return list
+	return appendOverlapping(list, pieces, r)
 }
 
 // bySpecificity puts first the smallest record, then the lowest, then an

@@ -212,3 +212,37 @@ func TestManyLargeSplitRecordsAcrossAnEdgeLeaveRoomForAnAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestASplitRecordsPiecesOutliveTheNextProof(t *testing.T) {
+	r := servertest.Sample(t)
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.0.0/24")}
+	r.Describe("BETA", name.Kind, "10.2.0.0/24", "netname", "START")
+	r.Do(&entry.RecordOp{
+		Action:    entry.CodeEditRecord,
+		Holder:    r.View().State.HoldersByHandle("BETA")[0],
+		Name:      name,
+		Addresses: servertest.Range("10.2.0.128/25"),
+		Fields:    entry.Fields{}.With("netname", "END"),
+	}, "BETA")
+	s := r.View().State
+	verified := func(numbers string) (*state.Answer, []byte) {
+		q := state.Query{Kind: state.QueryNumbers, Range: servertest.Range(numbers)}
+		proof := s.AppendProof(nil, q)
+		a, err := state.Verify(s.Root(), q, proof)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a, proof
+	}
+	a, proof := verified("10.2.0.1")
+	clear(proof)
+	verified("0.0.0.0/0")
+	verified("10.0.0.1")
+	var names []string
+	for _, piece := range a.Records[0].Pieces(name.Range) {
+		names = append(names, piece.Fields["netname"])
+	}
+	if !slices.Equal(names, []string{"START", "END"}) {
+		t.Errorf("its pieces are %q", names)
+	}
+}
