@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,16 +25,15 @@ const RevivedForgeries Cause = "revived-forgeries"
 // Their verdicts without it excuse none: an intruder can make a forgery dependent with a decoy, and superseded with a twin.
 func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	f := r.Findings
-	var withLost *replay.Result
+	var unruled *replay.Ledger
 	lost := f.Head.Size
 	if covers(a.Draft.GiveUp.Entries, f.Missing) { // otherwise no recovery goes on without them
-		withLost = a.withLostEntries(ctx, r)
-		lost = min(lost, a.untriedFrom(f, cmp.Or(withLost, r.Replay).Gaps))
+		var complete uint64
+		unruled, complete = a.withLostEntries(ctx, r)
+		lost = min(lost, max(complete, a.untriedFrom(f, r.Replay.Gaps)))
 	}
-	var unruled *replay.Ledger
 	var doubts *replay.Doubts
-	if withLost != nil {
-		unruled = withLost.Ledger
+	if unruled != nil {
 		// What fails only with both the ruling and the lost entries stands in both of these replays.
 		lost = min(lost, max(a.untriedFrom(f, r.Replay.Gaps), firstEffect(f.Ruling, unruled)))
 	} else if f.Ruling.Reach() < f.Head.Size {
@@ -145,7 +143,7 @@ func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger,
 	unruled, err := a.replayUnruled(ctx, r, r.unruledJob())
 	if errors.Is(err, replay.ErrTooWide) {
 		a.Log.Printf("the replay without the ruling is given up, since %v: each later change that it could have kept out needs a decision", err)
-		authority, err := a.authorityUnruled(ctx, r)
+		authority, err := a.authorityUnruled(ctx, r, r.unruledJob())
 		return authority, replay.NewDoubts(r.job.Epochs, r.Findings.Ruling, r.Replay, authority), err
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -32,36 +33,53 @@ func firstEffect(ruling rules.Ruling, unruled *replay.Ledger) uint64 {
 	return ruling.Reach()
 }
 
-// withLostEntries replays the head without the ruling, from progress that had entries which r lacks.
-// It returns nil if there is none that a replay can go on from.
-func (a *Auditor) withLostEntries(ctx context.Context, r *Result) *replay.Result {
+// withLostEntries returns the verdicts that the head has without the ruling, from progress that had entries which r
+// lacks, or nil if there is none that a replay can go on from. From the entry at complete on, verdicts may be missing.
+func (a *Auditor) withLostEntries(ctx context.Context, r *Result) (verdicts *replay.Ledger, complete uint64) {
 	f := r.Findings
 	lost := firstNewGap(r.Replay.Gaps, f.Lost)
 	if lost == math.MaxUint64 || a.Dir == "" {
-		return nil
+		return nil, 0
 	}
 	for _, dir := range []string{ProgressBeforeLoss(a.Dir, f.Audited), a.Dir} {
 		earlier, err := readSaved(dir, ProgressFile)
 		if err == nil {
 			err = earlier.fits(a.Chain.ID(), r.Head.Tree)
 		}
-		if errors.Is(err, fs.ErrNotExist) || err == nil && min(earlier.Tree.Size, firstNewGap(earlier.replay.Gaps, f.Lost)) <= lost {
+		if errors.Is(err, fs.ErrNotExist) || err == nil && wholeUntil(earlier.replay, f) <= lost {
 			continue
 		}
-		var unruled *replay.Result
 		if err == nil {
-			job := r.unruledJob()
-			job.From, job.CountFrom = earlier.replay, 0
-			unruled, err = a.replayUnruled(ctx, r, job)
+			verdicts, complete, err = a.goOnUnruled(ctx, r, earlier.replay)
 		}
-		if err != nil {
-			a.Log.Printf("the progress in %s cannot stand in for the lost entries: %v", dir, err)
-			continue
+		if err == nil {
+			return verdicts, complete
 		}
-		// Progress that was made under a ruling is not built on, and the replay then lacks those entries too.
-		if firstNewGap(unruled.Gaps, f.Lost) > lost {
-			return unruled
-		}
+		a.Log.Printf("the progress in %s cannot stand in for the lost entries: %v", dir, err)
 	}
-	return nil
+	return nil, 0
+}
+
+// wholeUntil returns the first entry that a replay did not have, but for those that an earlier recovery gave up.
+func wholeUntil(result *replay.Result, f *Findings) uint64 {
+	return min(result.Size, firstNewGap(result.Gaps, f.Lost))
+}
+
+// goOnUnruled is withLostEntries for one progress. What that proves stays proven, however costly the later entries are.
+func (a *Auditor) goOnUnruled(ctx context.Context, r *Result, earlier *replay.Result) (verdicts *replay.Ledger, complete uint64, err error) {
+	job := r.unruledJob()
+	job.From, job.CountFrom = earlier, 0
+	if !replay.GoesOnWithin(job) {
+		return nil, 0, errors.New("a replay without the ruling cannot go on from it, as when it was saved under one")
+	}
+	unruled, err := a.replayUnruled(ctx, r, job)
+	if err == nil {
+		return unruled.Ledger, wholeUntil(unruled, r.Findings), nil
+	}
+	if !errors.Is(err, replay.ErrTooWide) {
+		return nil, 0, err
+	}
+	a.Log.Printf("the replay without the ruling is given up, since %v: each change from entry %d on needs a decision", err, earlier.Size)
+	authority, err := a.authorityUnruled(ctx, r, job)
+	return cmp.Or(authority, earlier.Ledger), wholeUntil(earlier, r.Findings), err
 }

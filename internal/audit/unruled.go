@@ -19,6 +19,9 @@ const (
 	leastBytes, bytesEach = 256 << 20, 4
 	// fallenBytes is what a change takes in a state, besides its own bytes.
 	fallenBytes = 128
+	// contactBytes is what each further contact of one change takes, in the state and in every shard of the records.
+	// A replay of authority builds no state, and has one shard.
+	contactBytes, authorityContactBytes = 1 << 10, 200
 )
 
 // allowance is what a replay without the ruling may cost.
@@ -41,18 +44,18 @@ func (r *Result) unruledJob() replay.Job {
 
 // replayUnruled runs such a job, or fails with replay.ErrTooWide. The result may have no state.
 func (a *Auditor) replayUnruled(ctx context.Context, r *Result, job replay.Job) (*replay.Result, error) {
-	left, err := a.allowanceLeft(r, func(*replay.Line) bool { return true })
+	left, err := a.allowanceLeft(r, contactBytes, func(*replay.Line) bool { return true })
 	if err != nil {
 		return nil, err
 	}
 	return replay.RunWithin(ctx, job, left)
 }
 
-// authorityUnruled is replay.JudgeAuthority without the draft ruling. It is nil if even that costs too much.
-func (a *Auditor) authorityUnruled(ctx context.Context, r *Result) (verdicts *replay.Ledger, err error) {
+// authorityUnruled is replay.JudgeAuthority for such a job. It is nil if even that costs too much.
+func (a *Auditor) authorityUnruled(ctx context.Context, r *Result, job replay.Job) (verdicts *replay.Ledger, err error) {
 	var decoder entry.Decoder
 	var change entry.Change
-	left, err := a.allowanceLeft(r, func(line *replay.Line) bool {
+	left, err := a.allowanceLeft(r, authorityContactBytes, func(line *replay.Line) bool {
 		if !line.Decode(&decoder, &change) {
 			return false
 		}
@@ -60,7 +63,7 @@ func (a *Auditor) authorityUnruled(ctx context.Context, r *Result) (verdicts *re
 		return !byNumber
 	})
 	if err == nil {
-		verdicts, err = replay.JudgeAuthority(ctx, r.unruledJob(), left)
+		verdicts, err = replay.JudgeAuthority(ctx, job, left)
 	}
 	if errors.Is(err, replay.ErrTooWide) {
 		return nil, nil
@@ -70,19 +73,36 @@ func (a *Auditor) authorityUnruled(ctx context.Context, r *Result) (verdicts *re
 
 // allowanceLeft takes from the allowance the size of the changes that fell under the ruling, and that
 // the replay may apply. However narrow each is, a flood of them would fill its memory.
-func (a *Auditor) allowanceLeft(r *Result, applies func(*replay.Line) bool) (replay.Cost, error) {
+func (a *Auditor) allowanceLeft(r *Result, eachContact int64, applies func(*replay.Line) bool) (replay.Cost, error) {
 	left := a.allowance(r.Findings.Head.Size)
 	_, first := r.Replay.Ledger.Finder().From(r.Findings.Ruling.Reach())
 	for line := range r.Replay.Ledger.Lines(first) {
 		if failsUnderAnyRuling(line.Fault) || !applies(line) {
 			continue
 		}
-		left.Bytes -= fallenBytes + int64(line.Size())
+		left.Bytes -= fallenBytes + int64(line.Size()) + eachContact*int64(furtherContacts(line))
 		if left.Bytes < 0 {
 			return left, replay.ErrTooWide
 		}
 	}
 	return left, r.Replay.Ledger.Err()
+}
+
+// furtherContacts counts the contacts that a change adds, after its first.
+func furtherContacts(line *replay.Line) int {
+	if code := line.Code(); code != entry.CodeEnrol && code != entry.CodeBindKeys {
+		return 0
+	}
+	var decoder entry.Decoder
+	var change entry.Change
+	line.Decode(&decoder, &change)
+	switch op := change.Op.(type) {
+	case *entry.Enrol:
+		return max(0, len(op.Setup.Contacts)-1)
+	case *entry.BindKeys:
+		return max(0, len(op.Bindings)-1)
+	}
+	return 0
 }
 
 func failsUnderAnyRuling(fault rules.Fault) bool {

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 )
 
@@ -22,6 +23,7 @@ type lostRemoval struct {
 	*scene
 	// whole is a copy with every entry.
 	whole                   string
+	later                   revival
 	removal, forged, honest uint64
 }
 
@@ -34,7 +36,7 @@ func plantLostRemoval(t *testing.T) lostRemoval {
 			s.check(in.Raw([]byte("junk")))
 		}
 	}
-	l := lostRemoval{scene: s, whole: replica}
+	l := lostRemoval{scene: s, whole: replica, later: r}
 	r.honestly(&entry.AddContact{Holder: s.Probe.Holder, Contact: entry.Contact{Key: r.former.Public(), Roles: entry.AllRoles}})
 	padTo(segment.TileSize)
 	l.removal = r.removeFormer()
@@ -147,4 +149,19 @@ func TestProgressFromBeforeALossClearsNoChangeAfterAStolenKey(t *testing.T) {
 	l.lose()
 	l.options.Ruling.Stolen = []audit.DraftTheft{{Key: l.Key("any").Public(), From: &l.forged, Unused: true}}
 	l.wantBothUntried()
+}
+
+func TestACostlyTailDoesNotDiscardWhatProgressProves(t *testing.T) {
+	for name, allowance := range map[string]*replay.Cost{"authority is judged": noWideChange, "nothing more is judged": {}} {
+		t.Run(name, func(t *testing.T) {
+			l := plantLostRemoval(t)
+			must(l.audit(t.Context()))
+			wide := l.later.wide()
+			l.save(l.later.in)
+			l.lose()
+			l.options.Ruling.Void = []audit.DraftVoid{{Index: &wide}}
+			l.options.Allowance, l.options.Ruling.ReviveUntried = allowance, true
+			l.wantRevived(l.forged)
+		})
+	}
 }

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -333,5 +334,20 @@ func TestASlowedReplayListsAForgeryThatRestsOnAListedChange(t *testing.T) {
 	s.options.Irregular, s.options.Allowance = audit.Keep, new(replay.Cost)
 	if _, f := s.refused(audit.RevivedForgeries); len(f.Revived) != 2 || f.Revived[1].Index != forged {
 		t.Errorf("want entries %d and %d listed, got %+v", sale, forged, f.Revived)
+	}
+}
+
+// A contact takes 35 bytes of the log, and many times that in a replay.
+func TestTheContactsOfAVoidedEnrolmentCountTowardsTheAllowance(t *testing.T) {
+	s := givenUp(t, func(r revival) uint64 {
+		setup := entry.Setup{TransferThreshold: 1, ManageThreshold: 1}
+		for i := range 1000 {
+			setup.Contacts = append(setup.Contacts, entry.Contact{Key: r.Key(fmt.Sprint("staff ", i)).Public(), Roles: entry.AllRoles})
+		}
+		return r.forge(r.signed(&entry.Enrol{Fields: entry.Fields{}.With("handle", "WIDE"), Setup: setup}, r.Key("staff 0"), r.Key("first registrar")))
+	})
+	s.options.Allowance = &replay.Cost{Bytes: 100 << 10}
+	if !must(s.audit(t.Context())).Findings.RevivedUntried {
+		t.Error("the replay without the ruling was not given up")
 	}
 }
