@@ -22,7 +22,7 @@ then came to different findings on one log, and a trustee's check called a right
 - **The changes that fell are counted beforehand**, by their size in the ruled replay's ledger. That bounds a flood of narrow ones.
 - **It starts from the first entry.** With a monitor's progress an operator would finish where a trustee gives up. A waypoint would do the same more subtly, since a shard that loads a state has other spans of holdings than one that followed the log.
   For the same reason a ruling that only voids irregular changes no longer reuses the replay before the decision: a trustee has none.
-- **A full table tidies no record that is in pieces.** When a table is full depends on the secret seed.
+- **A full table tidies no record that has a live piece.** When a table is full depends on the secret seed.
 - **The verdicts do not wait on the state.** If only the state passes the allowance, only the last seal goes uncompared.
 - **The last seal is compared from this replay.** It had one of its own, after the seed was written, which is gone.
 
@@ -31,7 +31,7 @@ The first allowance was 16 reads for each entry. A read of a holding takes half 
 ## When it is given up
 
 A second replay judges no change at any number, so none is wide. Holders, contacts and withdrawals never depend on numbers, so it gives their verdicts exactly, and
-every change's authority. Only the outcomes by number are left, and `replay.Doubts` follows which of those may differ: by holder and range, and by record.
+every change's authority. Only the outcomes by number, and [of edits to large holders](bugs/few-large-fields-unprove-a-forgery.md), are left, and `replay.Doubts` follows which of those may differ: by holder and range, and by record.
 If a flood of changes to holders passes the allowance of that replay too, every later change of a holder that the ruling touches is in doubt, as in 0.6.0.
 
 ## Cost
