@@ -45,7 +45,7 @@ func (a *Auditor) checkStretch(ctx context.Context, r *Result, job replay.Job, s
 	}
 	underRuling := &Result{Replay: r.Replay, Findings: new(Findings)}
 	underRuling.Findings.Head, underRuling.Findings.Ruling = r.Findings.Head, ruling
-	left, err := a.allowanceLeft(underRuling, func(line *replay.Line) bool { return since <= line.Index && line.Index < job.Size })
+	left, err := a.allowanceLeft(underRuling, contactBytes, func(line *replay.Line) bool { return since <= line.Index && line.Index < job.Size })
 	if errors.Is(err, replay.ErrTooWide) {
 		return found, end, nil
 	}
