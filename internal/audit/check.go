@@ -47,6 +47,7 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	}
 	r.Findings.NoteUntold(a.Chain, record)
 	r.DateCauses(ctx)
+	r.retained = a.retainedFor(ctx, record, r.heard, r.Copies)
 	return r, nil
 }
 
@@ -96,11 +97,12 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 	if err == nil && head.Describe(ev, r.Copies.Pool, r.Head.Tree).Excluded {
 		wrong("cosigners whose answers it lacks prove that the end of its head was never saved, so have it drafted again")
 	}
-	if more := head.LeftOut(ev, r.Copies.Pool, r.Head.Tree); more != nil {
-		wrong("it gives up a history of %d entries, with root %s, that a quorum of witnesses vouches for and that this machine could read", more.Size(), more.Root())
+	ev.Retained = r.retained
+	if kept := forsaken(ev, r.Copies.Pool, r.Head.Tree, record); kept != "" {
+		wrong("it gives up %s and that this machine could read: run recover again with the same sources", kept)
 	}
-	if hidden := ev.Unlinked(r.Copies.Pool, r.Head.Tree); hidden != nil && len(record.Lost) > 0 {
-		wrong("it gives up the end of a history of %d entries that a mirror may have saved, and that this machine could read, to keep later ones: delete the record, and run recover again", hidden.Size)
+	if size := r.hiddenUnderRecord(a.Chain, provenlog.SpansOf(provenlog.Lost(record))); size > 0 {
+		wrong("it gives up the end of a history of %d entries that a mirror may have saved, and that this machine could read: %s", size, findUnopenedHead)
 	}
 	for _, hole := range record.Lost {
 		span := stitch.Span{First: hole.First, End: hole.End}

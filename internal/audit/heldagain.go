@@ -29,6 +29,11 @@ func (a *Auditor) HeldAgain(ctx context.Context, record *trust.Record, ruling Dr
 	if len(record.Abandoned) > 0 && s.Refusal == nil && !tree.Contains(s.Tree().Size, s.Tree().Root) {
 		return fmt.Sprintf("a witnessed history of %d entries", s.Tree().Size), nil
 	}
+	ev := a.evidence(s.heard, copies)
+	ev.Retained = a.retainedFor(ctx, record, s.heard, copies)
+	if kept := forsaken(ev, copies.Pool, tree, record); kept != "" {
+		return kept, nil
+	}
 	for _, hole := range provenlog.SpansOf(provenlog.Lost(record)) {
 		if held, _ := countHeld(tree, hole); held > 0 {
 			return fmt.Sprintf("%d of %s", held, hole), nil

@@ -50,18 +50,29 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 	return a.findHead(ctx, s, true, stitch.Exhaustive)
 }
 
-// fillOpenRound asks the replicas for missing entries after the last saved one, and reports whether s
-// has them now. One mirror can prove a head by its last entries, and withhold others of the round.
+// fillOpenRound asks the replicas for missing entries, and reports whether s has some of them now.
+// One mirror can prove a head by its last entries, and withhold others.
 func (a *Auditor) fillOpenRound(ctx context.Context, s *Standing, missing []stitch.Span) (bool, error) {
+	if !s.heard.Fenced || len(missing) == 0 {
+		return false, nil
+	}
+	if filled, err := a.fillFrom(ctx, s, missing[0].First); filled || err != nil {
+		return filled, err
+	}
+	// The replicas may lack old entries too, or those may be too far back to keep. They can still have the open round.
 	saved := s.SavedPrefix(a.Chain)
 	if record := a.Chain.Current().Record; record.Kind != trust.Upkeep { // whose head may end in an open round
 		saved = max(saved, record.Head.Size)
 	}
 	i := slices.IndexFunc(missing, func(m stitch.Span) bool { return m.End > saved })
-	if !s.heard.Fenced || i < 0 {
+	if i < 0 || missing[0].First >= saved {
 		return false, nil
 	}
-	first := max(missing[i].First, saved)
+	return a.fillFrom(ctx, s, max(missing[i].First, saved))
+}
+
+// fillFrom gives s the head's entries from first on, if the replicas and the sources have them all.
+func (a *Auditor) fillFrom(ctx context.Context, s *Standing, first uint64) (bool, error) {
 	want := s.Tree()
 	fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
 		return c.Pool.Prove(want.Size, want.Root, stitch.Quick)

@@ -170,7 +170,7 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 	case len(given.Branches) > 0:
 		r.WayOn += " The ruling that was given does not name enough of them, or names the history that would be kept."
 	}
-	if len(choices) > 1 {
+	if len(choices) > 1 || choices[0].Doubt != nil {
 		r.Choices = choices
 		r.WayOn += describeChoices(choices)
 	}
@@ -234,6 +234,11 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	}
 	if len(a.Draft.GiveUp.Entries) > 0 {
 		refusal.WayOn += " The ruling that was given does not name them all."
+	}
+	if size := r.hiddenUnderRecord(a.Chain, missing); size > 0 {
+		refusal.GiveUp = nil
+		refusal.WayOn = fmt.Sprintf(`Give nothing up yet: the sources hold a history of %d entries that may have been saved, and lack the hashes that join it to the latest record. `+
+			`For those, %s. Only if all are gone, the trustees may put "missing" from %s in their ruling, as the "entries" of "give_up".`, size, findUnopenedHead, FindingsFile)
 	}
 	return refusal
 }

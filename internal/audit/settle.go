@@ -29,6 +29,8 @@ type Standing struct {
 	heard Heard
 	// asked, if set, has put the replay's question to the witnesses already.
 	asked *timeline
+	// retained is as in head.Evidence. Only ExamineRecord sets it.
+	retained []head.Answer
 }
 
 func (a *Auditor) timeline(heard Heard) *timeline {
@@ -104,7 +106,7 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 		return a.settled(ctx, s)
 	}
 	ev := a.evidence(s.heard, s.Copies)
-	ev.Retained = a.timeline(s.heard).lastHeld(ctx, s.Copies.Pool)
+	ev.Retained = a.timeline(s.heard).lastHeld(ctx, ev, s.Copies.Pool)
 	if _, stuck := errors.AsType[*head.Stuck](err); stuck {
 		// What the witnesses retain shows how much a ruling must keep.
 		s.Head, err = head.Find(ev, s.Copies.Pool, stitch.Exhaustive)

@@ -190,13 +190,13 @@ func (t *timeline) bisect(ctx context.Context, w trust.Cosigner, low uint64, cou
 }
 
 // lastHeld returns each witness's last checkpoint of the current epoch that the
-// sources prove, and its next. It waits for all, since a ruling needs a quorum's word.
-func (t *timeline) lastHeld(ctx context.Context, pool *stitch.Pool) []head.Answer {
+// sources hold, as ev judges that, and its next. It waits for all, since a ruling needs a quorum's word.
+func (t *timeline) lastHeld(ctx context.Context, ev head.Evidence, pool *stitch.Pool) []head.Answer {
 	e := t.chain.Current()
 	var proofs sync.Map // checkpoint.Tree to func() bool
 	held := func(p cosign.Retained) bool {
 		prove, _ := proofs.LoadOrStore(p.Tree, sync.OnceValue(func() bool {
-			return pool.Prove(p.Tree.Size, p.Tree.Root, stitch.Exhaustive) != nil
+			return ev.Prove(pool, p.Tree, stitch.Exhaustive) != nil
 		}))
 		return prove.(func() bool)()
 	}

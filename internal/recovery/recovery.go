@@ -23,7 +23,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"runtime/debug"
 	"sync"
@@ -160,9 +159,6 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	}
 	r.Undelivered = r.sender.Finish(ctx, r.path(audit.SeedDir), r.Record.StateRoot)
 	r.shareCertificate(ctx)
-	if err := os.RemoveAll(r.path(unsavedDir)); err != nil { // a quorum of mirrors has those entries now
-		return &r.Outcome, err
-	}
 	if err := r.dismiss(ctx); err != nil {
 		return &r.Outcome, err
 	}
@@ -172,7 +168,8 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	if err := r.keepFinalSeed(); err != nil {
 		return &r.Outcome, fmt.Errorf("the seed is ready, but notices need its copy too, so run the same command again: %w", err)
 	}
-	return &r.Outcome, nil
+	// A quorum of mirrors has those entries now, but this run may have read them from there up to here.
+	return &r.Outcome, r.removeUnsaved()
 }
 
 func (r *recovery) run(ctx context.Context) error {
@@ -301,6 +298,7 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 	}
 	if r.Record != nil {
 		if err := r.approveRecord(); err != nil {
+			r.keepUnsavedOfOldDraft(ctx)
 			return nil, err
 		}
 	}

@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
@@ -20,8 +23,33 @@ import (
 // so once they have this one, losing that mirror would leave no way on. Worse, the saved entries that share
 // a chunk with those could no longer be proven. So the recovery keeps a copy before anybody signs.
 
-// unsavedDir is that copy, until the recovery is complete.
-const unsavedDir = "unsaved"
+const (
+	// unsavedDir is that copy, until the recovery is complete. Any draft may yet come back
+	// signed, so each further head has a copy of its own, with a number after this name.
+	unsavedDir = "unsaved"
+	// unsavedHeadFile, in a copy, says whose end it is.
+	unsavedHeadFile = "head"
+)
+
+// unsavedCopies lists the copies, and returns the place for one more.
+func (r *recovery) unsavedCopies() (dirs []string, next string) {
+	for next = r.path(unsavedDir); ; next = r.path(fmt.Sprint(unsavedDir, "-", len(dirs)+1)) {
+		if _, err := os.Stat(next); err != nil {
+			return dirs, next
+		}
+		dirs = append(dirs, next)
+	}
+}
+
+func (r *recovery) removeUnsaved() error {
+	dirs, _ := r.unsavedCopies()
+	for _, dir := range slices.Backward(dirs) { // so that a crash leaves no gap in their numbers
+		if err := os.RemoveAll(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // unsavedSpan returns the head's entries that a node may have supplied, and no quorum of mirrors is shown to hold.
 func (r *recovery) unsavedSpan(result *audit.Result) stitch.Span {
@@ -46,12 +74,17 @@ func (r *recovery) unsavedChunks(result *audit.Result, lost merkle.Holes) (chunk
 	return chunks
 }
 
-// keepUnsaved writes unsavedDir for a record that is being drafted, if its head has such entries.
+// keepUnsaved makes the copy for a record, if its head has such entries and no copy yet.
 func (r *recovery) keepUnsaved(ctx context.Context, result *audit.Result, record *trust.Record) error {
-	if r.unsavedSpan(result).Len() == 0 {
+	head := fmt.Appendf(nil, "%d %s\n", record.Head.Size, record.Head.Root)
+	dirs, next := r.unsavedCopies()
+	isKept := slices.ContainsFunc(dirs, func(dir string) bool {
+		of, _ := os.ReadFile(filepath.Join(dir, unsavedHeadFile)) // without it, another copy is made
+		return bytes.Equal(of, head)
+	})
+	if isKept || r.unsavedSpan(result).Len() == 0 {
 		return nil
 	}
-	// An earlier draft may yet come back signed, so its copy stays until this one is whole.
 	dir, lost := r.path(unsavedDir+".partial"), provenlog.Lost(append(r.Chain.Records(0), record)...)
 	err := errors.Join(os.RemoveAll(dir), archive.Create(dir))
 	var kept *archive.Seed
@@ -60,27 +93,41 @@ func (r *recovery) keepUnsaved(ctx context.Context, result *audit.Result, record
 	}
 	if err = errors.Join(err, ctx.Err()); err == nil {
 		kept.Records = r.Chain.Files()
-		err = archive.WriteSeed(dir, *kept)
+		err = errors.Join(archive.WriteSeed(dir, *kept), durable.WriteFile(filepath.Join(dir, unsavedHeadFile), head, 0o644))
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("keeping the entries that only one mirror may have: %w", err), os.RemoveAll(dir))
 	}
-	if err := os.RemoveAll(r.path(unsavedDir)); err != nil {
-		return err
-	}
-	return durable.Rename(dir, r.path(unsavedDir))
+	return durable.Rename(dir, next)
 }
 
-// auditWithUnsaved is audit, with unsavedDir as a last resort for a record's head. That
-// is no source otherwise, since it has no documents and would be reported for lacking them.
+// keepUnsavedOfOldDraft makes the copy for a draft of a release up to 0.6.0, which made none.
+func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
+	d, _ := r.readDecided(r.Record) // one that cannot be read counts as old
+	if dirs, _ := r.unsavedCopies(); len(dirs) > 0 || d != nil && d.SearchedLoss {
+		return
+	}
+	s, err := r.Pin(ctx, audit.Heard{}, r.Record)
+	if err == nil {
+		err = r.keepUnsaved(ctx, &audit.Result{Standing: s, Log: new(provenlog.Log)}, r.Record)
+	}
+	if err != nil {
+		r.Log.Printf("WARNING: the end of the record's head could not be copied, so keep every mirror's disk: %v", err)
+	}
+}
+
+// auditWithUnsaved is audit, with the copies as a last resort. They are no sources
+// otherwise, since they have no documents and would be reported for lacking them.
 func (r *recovery) auditWithUnsaved(ctx context.Context, order *trust.Fence) (*examined, error) {
 	result, err := r.audit(ctx, order)
-	dir := r.path(unsavedDir)
-	lacksEntries := errors.Is(err, audit.ErrHeadGone) || err == nil && len(result.Findings.Missing) > 0
-	if !lacksEntries || r.Record == nil || !archive.Exists(dir) || ctx.Err() != nil {
+	refusal, _ := errors.AsType[*audit.Refusal](err)
+	lacksHead := errors.Is(err, audit.ErrHeadGone) || refusal != nil && (refusal.Cause == audit.MissingEntries || refusal.Cause == audit.Scattered)
+	lacksEntries := err == nil && len(result.Findings.Missing) > 0
+	dirs, _ := r.unsavedCopies()
+	if !lacksHead && !lacksEntries || len(dirs) == 0 || ctx.Err() != nil {
 		return result, err
 	}
-	r.Log.Printf("the sources lack entries of the record's head: adding %s", dir)
-	r.Sources.Locations = append(slices.Clip(r.Sources.Locations), dir)
+	r.Log.Printf("the sources lack entries: adding %s", strings.Join(dirs, ", "))
+	r.Sources.Locations = slices.Concat(r.Sources.Locations, dirs)
 	return r.audit(ctx, order)
 }

@@ -2,20 +2,24 @@ package recovery_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/trust"
 )
 
 // atOneMirror has a round witnessed that only the first mirror gets, and that may fill the log's chunk.
@@ -176,4 +180,137 @@ func TestASecondRecoveryKeepsNothingForTheFirstOnesOpenRound(t *testing.T) {
 	if kept := must(tail.Read(dir)); kept.First < first.Record.Head.Size {
 		t.Errorf("it kept every entry from %d on", kept.First)
 	}
+}
+
+// keepsSaved follows the refusal, and wants a record that checks, and that keeps just the saved round.
+func (s *scene) keepsSaved(saved round) {
+	s.Helper()
+	refusal, _ := s.refused(audit.MissingEntries)
+	if offer := refusal.GiveUp; offer == nil || len(offer.Entries) > 0 || offer.KeepAtLeast != saved.Size || len(refusal.Choices) > 1 {
+		s.Fatalf("%d entries were saved, and it offers %+v, of %d choices", saved.Size, offer, len(refusal.Choices))
+	}
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	setDown(false, s.mirrors...) // to open the epoch
+	if record := s.recover().Record; record.Head != saved.Tree || len(record.Lost) > 0 {
+		s.Errorf("the head has %d of %d entries, and gives up %v", record.Head.Size, saved.Size, record.Lost)
+	}
+}
+
+// withoutHonestMirrors has the mirrors that hold the saved round down and skipped.
+func (s *scene) withoutHonestMirrors() {
+	setDown(true, s.mirrors[1:]...)
+	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
+}
+
+func TestASavedRoundThatOnlyOneHonestMirrorHasIsKeptOnTheWitnessesWord(t *testing.T) {
+	s, saved, _ := hidingSavedEntries(t, false)
+	setDown(true, s.mirrors[2])
+	s.options.Sources.SkipMirrors = []string{s.mirrors[2].name}
+	if _, f := s.refused(audit.MissingEntries); f.Head != saved.Tree {
+		t.Fatalf("it goes by %d entries, and %d were saved", f.Head.Size, saved.Size)
+	}
+	s.keepsSaved(saved)
+}
+
+func TestASavedRoundThatOnlyADiskHasIsKept(t *testing.T) {
+	s, saved, _ := hidingSavedEntries(t, false)
+	s.withoutHonestMirrors()
+	s.options.Sources.Locations = append(s.options.Sources.Locations, saved.dir)
+	s.keepsSaved(saved)
+}
+
+func TestADraftThatGivesUpSavedEntriesIsDroppedOnceTheirMirrorIsBack(t *testing.T) {
+	s, saved, _ := hidingSavedEntries(t, false)
+	s.withoutHonestMirrors()
+	refusal, _ := s.refused(audit.MissingEntries)
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
+	trustees := s.options.Signatures.AtHand
+	s.draft()
+	setDown(false, s.mirrors[1:]...)
+	s.options.Sources.SkipMirrors, s.options.Signatures.AtHand = nil, trustees
+	s.keepsSaved(saved)
+}
+
+func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *testing.T) {
+	s, _, open := hidingSavedEntries(t, true)
+	approve := func(statement trust.Statement) {
+		for _, trustee := range s.options.Signatures.AtHand {
+			statement.Sign(trustee.Key)
+		}
+	}
+	order := s.chain.Current().Fence("upkeep")
+	approve(order)
+	fencing := cosigners.Fence(s.Context(), s.options.Client, s.chain, order, nil)
+	fencing.Hear(true)
+	upkeep := s.chain.Current().Draft(trust.Upkeep, open.Tree, order, fencing.Answers())
+	upkeep.Config.LogKey = s.Key("upkeep log").Public()
+	approve(upkeep)
+	s.chain = must(s.chain.Extend(upkeep))
+	s.teach(s.chain, s.witnesses...)
+	s.options = s.attempt("recovery")
+	s.options.Sources.Locations = nil
+	refusal, f := s.refused(audit.MissingEntries)
+	if refusal.GiveUp != nil {
+		t.Errorf("it offers %+v", refusal.GiveUp)
+	}
+	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{Entries: f.Missing}, ReviveUntried: true}
+	s.draft()
+	if wrong := s.faultsOf(unedited).Wrong; len(wrong) != 1 || !strings.Contains(wrong[0], "may have saved") {
+		t.Errorf("the check finds: %q", wrong)
+	}
+}
+
+func TestTheReplicasAreAskedForSavedEntriesToo(t *testing.T) {
+	s := start(t, history.Standard)
+	saved := s.planted()
+	s.options.Sources.Locations = nil
+	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
+	hidden := fmt.Sprintf("/log/tile/entries/%03d", saved.Size/segment.TileSize-2)
+	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == hidden {
+			_, _ = w.Write(bytes.Repeat([]byte("\x00\x01x"), segment.TileSize))
+		}
+		return r.URL.Path == hidden
+	}, s.mirrors[0])
+	s.withReplica(saved.dir)
+	s.wantHead(saved)
+}
+
+// draftApart has the trustees sign the fence apart, and returns the draft that follows.
+func (s *scene) draftApart() []byte {
+	s.options.Signatures.AtHand = nil
+	s.signApart(s.waiting(recovery.FenceFile, 0), 0, 1, 2)
+	return s.waiting(recovery.RecordFile, 0)
+}
+
+func TestACopyOfAHeadsEndOutlivesLaterDrafts(t *testing.T) {
+	s, open := atOneMirror(t, false)
+	trustees := s.options.Signatures.AtHand
+	s.draftApart()
+	setDown(true, s.mirrors[0])
+	s.options.Sources.SkipMirrors = []string{s.mirrors[0].name}
+	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("any").Public(), From: &open.Size, Unused: true}}}
+	s.options.Signatures.AtHand = trustees
+	s.wantHead(open)
+}
+
+func TestADraftOfAnEarlierReleaseGetsACopyOfItsHeadsEnd(t *testing.T) {
+	s, open := atOneMirror(t, false)
+	s.draftApart()
+	s.check(errors.Join(os.RemoveAll(s.file("unsaved")), os.Remove(must(filepath.Glob(s.file("drafts/*.decided")))[0])))
+	s.signApart(s.waiting(recovery.RecordFile, 0), 0, 1, 2)
+	setDown(true, s.mirrors[0])
+	s.wantHead(open)
+}
+
+func TestTheCopyOfAHeadsEndStaysUntilTheDocumentsAreChecked(t *testing.T) {
+	s, _ := atOneMirror(t, true)
+	s.signApart(s.draftApart(), 0, 1, 2)
+	setDown(true, s.mirrors[0])
+	s.onLog(func(line string) {
+		if _, err := os.Stat(s.file("unsaved")); err != nil && strings.Contains(line, "documents") {
+			t.Errorf("the copy is gone at %q", line)
+		}
+	})
+	s.recover()
 }

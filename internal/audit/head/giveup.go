@@ -29,8 +29,8 @@ type Doubt struct {
 //
 // Whatever can be shown to be saved has a quorum's word, so every option keeps the
 // longest held history that a quorum vouches for. Each checkpoint beyond it that may
-// have been saved is one more option. Length never counts: anyone with the log key
-// can make a branch long.
+// have been saved is one more option. A ruling chooses between rivals, and never stops
+// short of the one on offer. Length never counts: anyone with the log key can make a branch long.
 func (s *survey) options(pool *stitch.Pool, effort stitch.Effort) []*Option {
 	tips := s.tips()
 	supports := s.supports(tips)
@@ -49,12 +49,14 @@ func (s *survey) options(pool *stitch.Pool, effort stitch.Effort) []*Option {
 			options = append(options, &Option{Head: s.describe(tree), Doubt: doubt})
 		}
 	}
+	if len(options) == 0 {
+		return nil
+	}
+	first := options[s.offered(options)]
+	options = slices.DeleteFunc(options, func(o *Option) bool { return contains(first.Tree, treeOf(o.Tree)) })
+	options = slices.Insert(options, 0, first)
 	for _, o := range options {
 		o.GiveUp = o.leavesOut(options)
-	}
-	if i := s.offered(options); i > 0 {
-		first := options[i]
-		options = slices.Insert(slices.Delete(options, i, i+1), 0, first)
 	}
 	return options
 }
@@ -117,13 +119,10 @@ func (o *Option) leavesOut(options []*Option) []checkpoint.Tree {
 	return slices.Compact(trees)
 }
 
-// offered picks the option that a refusal puts first. A checkpoint in doubt is kept
-// if a mirror holds it and the liars alone cannot account for its support. Between
-// rivals with equal claims nothing is kept, and the trustees must choose.
+// offered picks the option that a refusal puts first. A checkpoint in doubt is kept if the
+// liars alone cannot account for its support, or if a mirror holds it and the witnesses may have
+// forgotten it. Only a rival stands in its way. Between equal claims nothing is kept, and the trustees must choose.
 func (s *survey) offered(options []*Option) int {
-	if len(options) == 0 {
-		return 0
-	}
 	// Beyond the tolerance there can be several bases, and a saved one comes first.
 	chosen := 0
 	for i, o := range options {
@@ -135,9 +134,9 @@ func (s *survey) offered(options []*Option) int {
 	for i, o := range options {
 		beaten := func(rival *Option) bool {
 			apart := !contains(o.Tree, treeOf(rival.Tree)) && !contains(rival.Tree, treeOf(o.Tree))
-			return apart && s.claim(rival.Doubt) >= s.claim(o.Doubt)
+			return apart && s.claim(rival) >= s.claim(o)
 		}
-		if s.claim(o.Doubt) > 0 && contains(o.Tree, treeOf(options[chosen].Tree)) && !slices.ContainsFunc(options, beaten) {
+		if s.claim(o) > 0 && contains(o.Tree, treeOf(options[chosen].Tree)) && !slices.ContainsFunc(options, beaten) {
 			chosen = i
 		}
 	}
@@ -146,18 +145,36 @@ func (s *survey) offered(options []*Option) int {
 
 // claim ranks a doubt by who must be honest among its supporters. Witnesses count
 // for more, since an honest mirror takes one round that no witness has seen.
-func (s *survey) claim(d *Doubt) int {
-	if d == nil || d.Mirrors == 0 {
+func (s *survey) claim(o *Option) int {
+	d := o.Doubt
+	if d == nil {
 		return 0
 	}
 	rank := 0
 	if d.Witnesses >= s.Credible {
-		rank += 2
+		rank += 4
 	}
 	if d.Mirrors >= max(s.MirrorQuorum, 2) {
+		rank += 2
+	}
+	if d.Mirrors > 0 && (rank > 0 || d.Witnesses+s.mayHaveForgotten(o.Tree.Size()) >= s.Credible) {
 		rank++
 	}
 	return rank
+}
+
+// retainedLatest is how many of its last checkpoints a witness keeps, each longer than the one before.
+const retainedLatest = 3600
+
+// mayHaveForgotten counts the witnesses that have gone so far past a size that they need not
+// retain a checkpoint there. With the log key that takes seconds.
+func (s *survey) mayHaveForgotten(size uint64) (n int) {
+	for _, a := range s.Witnesses {
+		if a.Tree.Size >= size+retainedLatest {
+			n++
+		}
+	}
+	return n
 }
 
 // Settle returns the head under a ruling that abandons the named trees, or nil
@@ -199,6 +216,19 @@ func Fallback(ev Evidence, pool *stitch.Pool) *Head {
 	ev.Witnesses, ev.Mirrors = distinct(ev.Witnesses), distinct(ev.Mirrors)
 	if options := ev.survey(pool, stitch.Exhaustive).options(pool, stitch.Exhaustive); len(options) > 0 {
 		return options[0].Head
+	}
+	return nil
+}
+
+// StopsShort returns the history that a refusal would offer, if it extends a head and the
+// sources hold the rest of it. It returns nil otherwise. No ruling may choose such a head.
+func StopsShort(ev Evidence, pool *stitch.Pool, head *stitch.Tree) *stitch.Tree {
+	offered := Fallback(ev, pool)
+	if offered == nil {
+		return nil
+	}
+	if tree := offered.Tree; tree.Size() > head.Size() && contains(tree, treeOf(head)) && canRead(tree, head.Size(), tree.Size()) {
+		return tree
 	}
 	return nil
 }

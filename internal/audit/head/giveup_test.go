@@ -64,11 +64,19 @@ func TestARulingKeepsWhatTheWitnessesVouchForAndNeverTheLongest(t *testing.T) {
 		},
 		"the liars deny a saved round": {
 			evidence().answer(16, withheld).answer(24, old).retain(names(0, 16), saved).cosign(old, names(0, 25)).mirrors(saved, old, fork), []history{saved, fork},
-			[]history{saved, old},
+			[]history{saved},
 		},
 		"a flood has flushed it from the witnesses' histories": {
 			evidence().answer(40, withheld).cosign(old, names(0, 25)).mirrors(saved, saved, fork), []history{saved, fork},
-			[]history{saved, old, fork},
+			[]history{saved, fork},
+		},
+		"a flood has flushed it, and only one mirror still has it": {
+			evidence().answer(40, saved.grow("flood", retainedLatest)).cosign(old, names(0, 25)).mirrors(old, saved, old), []history{saved},
+			[]history{saved},
+		},
+		"the liars deny it, and only the disk of a silent mirror has it": {
+			evidence().answer(16, withheld).answer(24, old).retain(names(0, 16), saved).mirrors(old, old), []history{saved},
+			[]history{saved},
 		},
 		"either of two rounds may have been saved": {
 			evidence().answer(18, saved).answer(18, rival).mirrors(saved, rival), []history{saved, rival},
@@ -114,5 +122,22 @@ func TestATailThatLiarsAloneMayClaimIsUnproven(t *testing.T) {
 		if err != nil || treeOf(h.Tree) != tail.tree() || h.Unproven != test.want {
 			t.Errorf("%s: got %+v, %v", name, h, err)
 		}
+	}
+}
+
+func TestAHeadThatStopsShortOfARoundInDoubtIsFoundOut(t *testing.T) {
+	old := founding.grow("true", 10)
+	saved, rival := old.grow("true", 5), old.grow("rival", 3)
+	ev := evidence().answer(40, saved.grow("flood", retainedLatest)).cosign(old, names(0, 25)).mirrors(old, saved, old)
+	stopsShort := func(h history) bool {
+		pool := poolOf(t, saved, rival)
+		return StopsShort(*ev, pool, pool.Prove(h.tree().Size, h.tree().Root, stitch.Quick)) != nil
+	}
+	if !stopsShort(old) || stopsShort(saved) {
+		t.Error("only the head without the round stops short")
+	}
+	ev.Mirrors[0].Tree = rival.tree()
+	if stopsShort(old) || stopsShort(saved) || stopsShort(rival) {
+		t.Error("between equal rivals the trustees are free to choose")
 	}
 }

@@ -206,10 +206,10 @@ func TestOnlyARulingThatNamesTheBranchesGetsPastScatteredWitnesses(t *testing.T)
 	// With the mirrors at odds, the ruling must choose.
 	ev.Mirrors[2].Tree = x.tree()
 	_, err = Find(*ev, poolOf(t, round, x), stitch.Exhaustive)
-	if !errors.As(err, &stuck) || len(stuck.Options) != 3 || stuck.Settle(*ev, []checkpoint.Tree{y.tree()}) != nil {
+	if !errors.As(err, &stuck) || len(stuck.Options) != 2 || stuck.Settle(*ev, []checkpoint.Tree{y.tree()}) != nil {
 		t.Fatalf("got %v", err)
 	}
-	offers(x.tree(), saved.tree(), round.tree()) // 14 witnesses and a mirror signed x
+	offers(x.tree(), round.tree()) // 14 witnesses and a mirror signed x
 	if h = stuck.Settle(*ev, []checkpoint.Tree{x.tree(), y.tree()}); h == nil || h.Tree.Root() != round.tree().Root {
 		t.Fatalf("got %+v", h)
 	}

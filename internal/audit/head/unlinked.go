@@ -14,29 +14,41 @@ import (
 // Prove returns the history with a root, or nil if the sources do not hold it, or it is Unlinked.
 func (ev *Evidence) Prove(pool *stitch.Pool, t checkpoint.Tree, effort stitch.Effort) *stitch.Tree {
 	tree := pool.Prove(t.Size, t.Root, effort)
-	if tree == nil || ev.Unlinked(pool, tree) != nil {
+	if tree == nil || ev.Unlinked(pool, tree) > 0 {
 		return nil
 	}
 	return tree
 }
 
-// Unlinked returns a mirror's answer or a cosigned checkpoint that the sources hold, and can place neither within
-// a longer history nor outside it. It returns nil if there is none. One good copy of that history would place it,
+// Unlinked returns the size of a history that the sources hold, and can place neither within a longer
+// one nor outside it. It returns 0 if there is none. One good copy of the longer history would place it,
 // so no liar can bring this about for a saved one. If it seems saved past that point, its copies are only damaged.
-func (ev *Evidence) Unlinked(pool *stitch.Pool, tree *stitch.Tree) *checkpoint.Tree {
+//
+// An honest mirror takes a round only once its last has a quorum of witnesses. So what it saved ends
+// at a cosigned checkpoint, or at its answer, or, if only its disk is at hand, where that copy does.
+func (ev *Evidence) Unlinked(pool *stitch.Pool, tree *stitch.Tree) uint64 {
+	isUnplaced := func(size uint64) bool {
+		if size <= ev.Floor.Size || size >= tree.Size() {
+			return false
+		}
+		_, known := tree.RootAt(size)
+		return !known && !ev.seemsSavedPast(pool, tree, size)
+	}
 	trees := treesOf(ev.Mirrors)
 	for _, c := range ev.Cosigned {
 		trees = append(trees, c.Note.Tree)
 	}
 	for _, t := range trees {
-		if t.Size <= ev.Floor.Size || t.Size >= tree.Size() {
-			continue
-		}
-		if _, known := tree.RootAt(t.Size); !known && !ev.seemsSavedPast(pool, tree, t.Size) && pool.Prove(t.Size, t.Root, stitch.Exhaustive) != nil {
-			return &t
+		if isUnplaced(t.Size) && pool.Prove(t.Size, t.Root, stitch.Exhaustive) != nil {
+			return t.Size
 		}
 	}
-	return nil
+	for _, src := range pool.Sources() {
+		if _, isScraps := src.(*stitch.Sparse); !isScraps && isUnplaced(src.Size()) {
+			return src.Size()
+		}
+	}
+	return 0
 }
 
 func (ev *Evidence) seemsSavedPast(pool *stitch.Pool, tree *stitch.Tree, size uint64) bool {

@@ -66,7 +66,7 @@ func TestSplitWitnessesAreNamedAsSuchAndARulingMustNameEnoughOfThem(t *testing.T
 	s.Refused(audit.Scattered, words("split", "more than 4 of their answers", short.Root.String(), long.Root.String(), "more copies will not help"), sources...)
 	one := s.Ruling(fmt.Sprintf(`{"give_up": {"branches": [%s]}}`, must(json.Marshal(short.Tree))))
 	s.Refused(audit.Scattered, words("does not name enough"), append(sources, "--ruling", one)...)
-	s.finish(s.saved, "GAVE IT UP", sources...)
+	s.finish(short.Tree, "GAVE IT UP", sources...) // which the silent mirror and a lying one may have saved
 }
 
 func TestASilentWitnessThatCouldSettleASplitIsAskedFor(t *testing.T) {
