@@ -2,6 +2,54 @@
 
 Current figures are in [figures](../docs/figures.md).
 
+## What the fixes up to 0.6.0 cost
+
+Each release ran three times, in turn, on an otherwise idle machine with 32 AMD EPYC cores and no AVX-512. Each recovered the history that its own drill writes.
+0.6.0 was at d5a21b3 for that, and at a9ffeff for the peak. 0.4.0 is caa590d.
+
+```sh
+cadastre-drill generate --dir D --changes 100000000
+cadastre-drill bench recover --dir D
+cadastre-drill bench recover --dir D --audit-first
+cadastre-drill generate --dir K --changes 10000000 --attack stolen-keys
+cadastre-drill bench recover --dir K
+```
+
+| 100 million changes, with no ruling | 0.6.0 | 0.4.0 |
+|---|---|---|
+| `recover`, cold, in seconds | 10.9, 10.7, 10.5 | 10.6, 10.1, 9.9 |
+| From then to the first lookup | 0.76, 0.71, 0.67 | 0.48, 0.48, 0.42 |
+| The audit | 12.9, 12.6, 12.8 | 11.8, 11.5, 10.7 |
+| `recover` straight after it | 3.4, 3.4, 3.5 | 0.92, 0.95, 0.96 |
+| From then to the first lookup | 1.01, 0.94, 1.09 | 0.52, 0.45, 0.48 |
+| From its start until the report on documents is final | 13.3, 12.4, 13.6 | 1.3, 1.3, 1.4 |
+| Its peak memory, in GiB | 1.9, 1.9, 2.0 | 1.0, 1.0, 1.0 |
+
+A recovery that goes on from an audit hashes the whole log again, and then checks every document again. So the time for which writes stop grows with the log.
+
+| 10 million changes, under a ruling | 0.6.0 | 0.4.0 |
+|---|---|---|
+| `recover`, cold, in seconds | 2.7, 2.8, 2.9 | 2.1, 2.1, 2.0 |
+| From then to the first lookup | 0.36, 0.38, 0.41 | 0.33, 0.33, 0.33 |
+| From its start until the report on documents is final | 3.6, 3.7, 3.9 | 2.3, 2.4, 2.3 |
+
+Under a ruling, 0.6.0 [replays once more](../docs/recovery.md#forgeries-that-a-ruling-makes-valid). The times are of the attack's first recovery. A longer log was not measured under a ruling.
+
+The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/load.md), with 12 of 40 witnesses killed and no added delay.
+Every update was saved, and no lookup failed.
+
+| At the peak, in milliseconds | 0.6.0 | 0.4.0 |
+|---|---|---|
+| Updates' p50 | 309, 305, 307 | 309, 309, 303 |
+| Updates' p99 | 557, 553, 553 | 549, 553, 545 |
+| The slowest update | 606, 586, 590 | 590, 598, 586 |
+| Lookups' p50 | 1.18, 0.99, 0.99 | 0.69, 0.73, 0.64 |
+| Lookups' p99 | 38, 36, 37 | 18, 21, 14 |
+| The slowest lookup | 72, 71, 79 | 55, 53, 47 |
+
+Lookups were slower in every run, and their p99 doubled. The cause is not known. The load took about 13 cores, against 12, and the replicas no more than before.
+Cores also waited longer for the host: 24, 11 and 15 s over a whole run, against 11, 12 and 1.
+
 ## What the fixes of 0.5.0 cost
 
 Each release ran three times, in turn, on an otherwise idle machine with 32 AMD EPYC cores. Each recovered the history that its own drill writes, with no ruling. 0.5.0 was at bdd0817 for that, and at 90e4df6 for the peak.
