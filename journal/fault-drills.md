@@ -423,3 +423,21 @@ The manual has the last runs. Earlier ones, by models acting as testers, mostly 
 
 A model that wrote neither change checked that one, and the simulation's loss of its excuse for refusals. The old and new comparisons differ in one of twelve cases: the true answer.
 The simulation now catches two planted faults that it had passed.
+
+## The check of release 0.7.0
+
+The manual has the last runs. Before them, models acting as testers made about 30 runs, on 0.6.0 and on the fixes as they came, at load averages of 40 to 130. They added TLS, loss of power,
+wrong clocks, changes of the roster and of quorums, and chunks of over 128 MiB. None lost a saved change. These had violations:
+
+| Run | What happened |
+|---|---|
+| Loss of power, 117,653 operations | A recovery did not find an open round: [a bug](bugs/power-loss-hides-open-round-from-recovery.md). One refusal took 12.5 s, which was put down to starvation. |
+| nginx with wrong clocks, 34,896 | 52 replies were nginx's own 502, and 3 came from nodes whose clocks were outside their certificate's validity. No write was saved for a minute, at a load of 130. That did not recur with right clocks. |
+| Changes of the roster, 58,124 | 5, since the harness gave returning witnesses the wrong key |
+| Proxies that answer 404 and 502, 2,894 | 18, all the proxies' own pages |
+| Down to no mirrors, 9,035 | 40 documents were not restored after a recovery, probably since no mirror kept them. No control was run. |
+| A chunk of 147 MB with damage, twice, 160,110 | Two changes that were sent again timed out at 15 s. Two backups got 503 while a node mended itself, and a `recover` passed the harness's limit of a minute. |
+| The first outside checker, 145,305 | A replica that had just been replaced exited, as it should. From reading, the recorder expects that only once `operator replace` has returned. It was not run again. |
+
+Six of the first testers' scripts give entries up, and are now refused until the changes after the loss are [decided on](bugs/ops-given-up-entry-revives-a-forgery.md). They pass with `"revive_untried": true` in their rulings:
+`cosigner-audit-calls-a-hole-damage`, `cosigner-mirror-never-takes-a-hole`, `disk-rebuilt-tree-forgets-holes`, `disk-check-misses-held-middle`, `operator-given-up-entries-called-damage` and `recovery-mirrors-never-accept-a-hole`.
