@@ -21,6 +21,11 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 
 ## Recovery and audit
 
+- A draft whose check of seals stops in a closed epoch may also leave the open epoch's seals unchecked.
+- For a certified stretch, `allowanceLeft` may count verdicts that only the draft causes.
+- `Doubts.edit` may miss an edit that is an order only without the ruling, on a holder over 32 KiB.
+- One early void puts the check of the rest of its epoch's seals on one core, with no progress saved.
+- `export --since` replays without later rulings, and has no allowance.
 
 ## Recovery: tried, and not a bug
 
