@@ -38,6 +38,10 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 
 - The search for `swells-answers` does not count work on holdings. With 100 wide changes over 2,000 and then 8,000 holdings, a replay took at most five times as long with the search as without, at either size. So it repeats what the first pass has paid for, and a ruling that voids the changes spares both.
 
+## Clients
+
+- A key that is added between a watch's `findHolder` and its `c.Head()` may stay foreign for the rest of that run, because of `Limit(first)`. This comes from reading, and was not run.
+
 ## Clients: tried, and not a bug
 
 - **`change withdraw` and an unproven history.** [It reads the log](bugs/client-withdraw-believes-a-history.md) once none of the buyer's holdings dates from the sale. The lead was older than that fix, and `lost/hidden` of `TestMembersDoTheirDailyWork` covers it.

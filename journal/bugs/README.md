@@ -502,6 +502,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [verify-misses-undone-evidence](verify-misses-undone-evidence.md) | `verify --certificate` did not see that an answer's evidence was undone |
 | [verify-undoes-unshown-evidence](verify-undoes-unshown-evidence.md) | `verify --certificate` called a right WHOIS or RDAP answer quarantined |
 | [voided-edit-kills-every-later-audit](voided-edit-kills-every-later-audit.md) | After a recovery, voided changes ran every audit and the monitor out of memory |
+| [watch-calls-a-sale-after-an-order-dead](watch-calls-a-sale-after-an-order-dead.md) | `watch` calls an honest resale dead, if trustees signed a purchase from a seller without last resort |
 | [watch-calls-an-honest-sale-dead](watch-calls-an-honest-sale-dead.md) | A resumed watch called an honest sale a theft |
 | [watch-counts-an-intruders-key](watch-counts-an-intruders-key.md) | A resumed watch counted a key that an intruder added, if a page of history failed |
 | [watch-drops-a-block-bought-back](watch-drops-a-block-bought-back.md) | A watch missed the theft of a block that was sold and bought back, once a recovery undid both |
@@ -512,15 +513,18 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [watch-excuses-theft-of-a-rebought-block](watch-excuses-theft-of-a-rebought-block.md) | A resumed watch excused a theft, if any earlier purchase of the block was set aside |
 | [watch-excuses-theft-of-returned-import](watch-excuses-theft-of-returned-import.md) | A watch excused a theft of imported numbers that had once been stolen and given back |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |
+| [watch-flags-a-new-key-of-a-large-holder](watch-flags-a-new-key-of-a-large-holder.md) | A resumed `watch` flags the changes of a large holder's newly added key |
 | [watch-from-0-counts-a-removed-key](watch-from-0-counts-a-removed-key.md) | `watch --from 0` counted a removed key, if the replicas gave no history |
 | [watch-from-0-skips-forgeries-before-a-sale](watch-from-0-skips-forgeries-before-a-sale.md) | `watch --from 0` left out a forgery on imported numbers that were sold afterwards |
 | [watch-hidden-earlier-title](watch-hidden-earlier-title.md) | A watch excused a theft, if a replica hid the holder's earlier title |
 | [watch-misses-a-theft-behind-a-hidden-sale](watch-misses-a-theft-behind-a-hidden-sale.md) | A resumed watch misses a theft of numbers whose undone sale a replica hides (partly open) |
 | [watch-misses-numbers-taken-again](watch-misses-numbers-taken-again.md) | A watch missed numbers that a recovery gave back, if they were stolen again before it asked |
+| [watch-never-passes-an-order-of-a-large-holder](watch-never-passes-an-order-of-a-large-holder.md) | `watch --once` of a large holder never moves past an order that took a block |
 | [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
 | [watch-resumed-drops-stolen-numbers](watch-resumed-drops-stolen-numbers.md) | A resumed watch stopped following stolen numbers |
 | [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
 | [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
+| [watch-stalls-on-a-batch-of-sales](watch-stalls-on-a-batch-of-sales.md) | `watch` takes quadratic time over sales that were drafted together |
 | [whois-M-too-long-at-split-records](whois-M-too-long-at-split-records.md) | WHOIS had no list of a range whose edge many large split records crossed |
 | [whois-cuts-one-holders-record](whois-cuts-one-holders-record.md) | RDAP and WHOIS cut a record that was all one holder's |
 | [whois-hides-pieces-of-a-split-record](whois-hides-pieces-of-a-split-record.md) | WHOIS said "no entries found" for a range that had a piece of a record in it |
