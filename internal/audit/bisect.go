@@ -29,6 +29,10 @@ func bisect(c *Copies, tree *stitch.Tree, scan bool) []SourceFinding {
 				departure, unread = tree.PatientDeparture, src.Unread
 			}
 			d := departure(i)
+			// To a patient bisection, entries that it could not read look different.
+			if failed, _ := src.EverUnread(); scan && d.Rewritten && len(failed) > 0 {
+				d, unread = tree.Departure(i), src.EverUnread
+			}
 			f.Agreed = d.Agreed
 			f.Exact = d.Exact
 			f.Probes = d.Probes

@@ -55,8 +55,8 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64, s
 		when, seen Period
 		since      = uint64(math.MaxUint64)
 		unanswered bool
-		// waitedInVain keeps a silent witness from costing more than one wait.
-		waitedInVain bool
+		// waitedInVain keeps a silent witness from costing more than one wait for each timing.
+		waitedInVain = map[timing]bool{}
 	)
 	for ; count > 0; count-- {
 		e := transfers.Get(count - 1)
@@ -68,11 +68,11 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64, s
 			b := t.around(ctx, e.index)
 			// The quickest witnesses may all have missed that round, and nobody should be refused for haste.
 			settled := func(b brackets) bool {
-				return timingOf(op, b.period()) != notDated || !t.wentUnanswered(b) && b.period().After.IsZero()
+				return timingOf(op, b.period()) == inTime || !t.wentUnanswered(b) && b.period().After.IsZero()
 			}
-			if !waitedInVain && !settled(b) {
+			if quick := timingOf(op, b.period()); !waitedInVain[quick] && !settled(b) {
 				b = t.aroundPatiently(ctx, e.index, settled)
-				waitedInVain = !settled(b)
+				waitedInVain[quick] = !settled(b) && (quick == notDated || b.answered < len(t.chain.Current().Config.Witnesses.Members))
 			}
 			when, since, unanswered = b.period(), 0, t.wentUnanswered(b)
 			if !when.After.IsZero() || !when.Before.IsZero() { // or else nothing earlier is dated either

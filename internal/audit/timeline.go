@@ -251,9 +251,12 @@ func (b brackets) period() Period {
 func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (from, until uint64, err error) {
 	// A timestamp is cut to the second, so one of that same second may be later.
 	before := func(p cosign.Retained) bool { return p.Time.Before(since.Truncate(time.Second)) }
-	b := t.poll(ctx, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
+	poll := cosigners.Ask(ctx, t.up(), func(ctx context.Context, w trust.Cosigner) (bracket, error) {
 		return t.bisect(ctx, w, 0, t.inHead, before)
 	})
+	// All are heard, since the quickest may be those that were away at that time.
+	poll.Wait(func() bool { return false }, 0)
+	b := t.merge(slices.Collect(maps.Values(poll.Replies)))
 	last, known := b.vouched(b.last)
 	next, later := b.vouched(b.next)
 	if replied := max(len(b.last), len(b.next)); replied < t.enough() {
