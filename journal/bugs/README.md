@@ -328,6 +328,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [proxy-body-limit-stops-all-writes](proxy-body-limit-stops-all-writes.md) | Behind nginx's defaults, one document over 1 MiB stops all writes |
 | [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another (partly open) |
 | [pusher-reads-documents-past-its-deadline](pusher-reads-documents-past-its-deadline.md) | A push to a mirror read documents past its caller's deadline |
+| [quick-witnesses-call-a-sale-lapsed](quick-witnesses-call-a-sale-lapsed.md) | Quick witnesses that missed a round had an honest sale called lapsed |
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [really-full-witness-passes-the-fence-check](really-full-witness-passes-the-fence-check.md) | A cosigner on a full disk still passed `/healthz`, and the check before a fence |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
@@ -449,6 +450,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
 | [running-watch-unlearns-a-removal](running-watch-unlearns-a-removal.md) | A running watch gave up its true list of keys for a history that hid a removal (partly open) |
 | [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
+| [scan-calls-an-unread-mirror-rewritten](scan-calls-an-unread-mirror-rewritten.md) | `--scan` called a mirror that it could not read rewritten |
 | [scan-cannot-read-a-huge-tail](scan-cannot-read-a-huge-tail.md) | `audit --scan` passed a damaged copy whose last chunk was huge |
 | [scan-held-by-several-junk-streams](scan-held-by-several-junk-streams.md) | Replicas that streamed junk took nearly all of a call that read the log |
 | [scan-never-settles-a-doubt](scan-never-settles-a-doubt.md) | In a `too_costly` stretch a proven forger becomes "may be honest", and `explain` sends the operator to a scan that never settles it |
@@ -459,6 +461,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [signed-record-loses-its-head](signed-record-loses-its-head.md) | No recovery could finish once the one mirror with the open round was lost |
 | [silent-mirrors-hide-a-rival-opening](silent-mirrors-hide-a-rival-opening.md) | A record drafted while the mirrors of a rival opening were silent could never open |
 | [since-after-new-witnesses-voids-all](since-after-new-witnesses-voids-all.md) | After most witnesses were replaced, a ruling's `since` silently became entry 0 |
+| [since-hears-only-the-quickest](since-hears-only-the-quickest.md) | A ruling's `since` went by the quickest witnesses |
 | [since-with-one-new-disk-voids-all](since-with-one-new-disk-voids-all.md) | One witness with a new disk still let a ruling's `since` become entry 0 |
 | [slow-clock-dates-every-checkpoint](slow-clock-dates-every-checkpoint.md) | A replica never waited the documented 500 ms for a timely witness |
 | [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link made a trustee's check refuse a right record |
