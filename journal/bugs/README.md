@@ -502,6 +502,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [upkeep-keeps-superseded-addresses](upkeep-keeps-superseded-addresses.md) | An upkeep kept an address that an earlier upkeep had replaced |
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
+| [verify-misses-a-voided-piece](verify-misses-a-voided-piece.md) | `verify --certificate` misses a voided piece that WHOIS `-M` shows |
 | [verify-misses-undone-evidence](verify-misses-undone-evidence.md) | `verify --certificate` did not see that an answer's evidence was undone |
 | [verify-undoes-unshown-evidence](verify-undoes-unshown-evidence.md) | `verify --certificate` called a right WHOIS or RDAP answer quarantined |
 | [voided-edit-kills-every-later-audit](voided-edit-kills-every-later-audit.md) | After a recovery, voided changes ran every audit and the monitor out of memory |
@@ -531,5 +532,6 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [whois-M-too-long-at-split-records](whois-M-too-long-at-split-records.md) | WHOIS had no list of a range whose edge many large split records crossed |
 | [whois-cuts-one-holders-record](whois-cuts-one-holders-record.md) | RDAP and WHOIS cut a record that was all one holder's |
 | [whois-hides-pieces-of-a-split-record](whois-hides-pieces-of-a-split-record.md) | WHOIS said "no entries found" for a range that had a piece of a record in it |
+| [whois-m-many-pieces](whois-m-many-pieces.md) | WHOIS `-m` fails on one record with 360 edited parts, even with `limit=1` |
 | [whois-m-skips-a-piece-beyond-a-gap](whois-m-skips-a-piece-beyond-a-gap.md) | WHOIS `-m` left out pieces of split records, and listed objects that lie in others |
 | [wide-enrolments-block-recovery](wide-enrolments-block-recovery.md) | Voided enrolments with many contacts ran a recovery out of memory |
