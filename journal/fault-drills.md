@@ -406,7 +406,18 @@ The outside checker is the testers' own, and is not in the repository. It shares
 
 ## The check of release 0.6.0
 
-The manual has the last runs. Earlier ones, by models acting as testers, mostly had 4 witnesses and a loaded machine. None lost a saved change or gave a wrong answer. These broke a limit on time:
+**On one machine**, release 0.6.0 at commit d5a21b3, with 40 witnesses, at load averages of 11 to 67. A model that had written none of the code made each run once.
+The outside checker is the testers' own, and is not in the repository. It shares the same parts with the product as the drill's, and also reads history, RDAP and WHOIS.
+
+| Run | Operations | Saved | Refused | Unknown | Violations |
+|---|---|---|---|---|---|
+| The drill, seed 806, with 21 faults | 29,458 | 5,581 | 5,886 | 876 | 0 |
+| The outside checker: all 26 episodes, with 6 upkeeps or recoveries | 151,982 | 75,095 | 12,231 | 1,716 | 0 |
+| The same: 42 random episodes, with 15 upkeeps or recoveries | 387,734 | 274,835 | 24,448 | 6,712 | 0 |
+| The same: upgraded from 0.4.0 amid faults, with 3 upkeeps and a recovery | 45,693 | 9,234 | 4,351 | 226 | 0 |
+| The same from 0.5.0 | 47,268 | 9,198 | 5,090 | 140 | 0 |
+
+Earlier runs, by models acting as testers, mostly had 4 witnesses and a loaded machine. None lost a saved change or gave a wrong answer. These broke a limit on time:
 
 | Run | What happened |
 |---|---|
