@@ -1,9 +1,13 @@
 # Leads that nobody has followed
 
-Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each comes from reading, or was seen once. None is a reproduced bug: those are in [bugs](bugs/README.md).
+Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each comes from reading, or was seen once. None is a reproduced bug: those are in [bugs](bugs/README.md).
 
 ## Nodes
 
+- On a slow disk, `keepPersisting` can leave an open round unsynced for 10 s. A fence order that is signed in place skips `AskBeforeFence`.
+- A sealed huge chunk is slow to serve: a backup took 20 s against 14, and changes that were sent again timed out beside one.
+- `FindQuarantine` raises its limit for as long as two nodes send endless lists and no true one answers. `logstore.inside` reads huge entries whole under a false mark of a hole.
+- Behind a load balancer, `/v1/head?at=` gives 404 at a replica that is slightly behind: 11 of 120,000 lookups failed. The manual promises no load balancer.
 - One run with the leader on a thin link saved no write for 160 s. Its logs were lost, and eight repeats did not show it. It was before followers sampled each other's links.
 - A shaper that allows bursts could fool that sample into toppling leaders.
 - With stock witnesses, a survey may hear too few to cover every saved update.
@@ -21,6 +25,11 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 
 ## Recovery and audit
 
+- A mirror that takes one byte of verdicts every 29 s may keep a `recover` without a quorum from ever refusing. `Hold` tries all 32 blocks after its source has frozen.
+- `unsaved/` may bring back a tail that `--skip-mirror` was meant to drop, and keeps no document that only the lost mirror had. Not tried: a crash between removing and renaming it, and workers with it.
+- A liar may show a round only to the trustees, or only after one has signed. An old backup may end inside a real hole.
+- `replicasWait`, 10 s, once seemed to end a read of a large open round on a loaded machine.
+- Edits to tables just under 32 KiB count nothing towards the replay's allowance: 60,000 took 14 s. A kept decoy may use up the search for swollen paths in fresh audits, and not in resumed ones.
 - A draft whose check of seals stops in a closed epoch may also leave the open epoch's seals unchecked.
 - For a certified stretch, `allowanceLeft` may count verdicts that only the draft causes.
 - `Doubts.edit` may miss an edit that is an order only without the ruling, on a holder over 32 KiB.
@@ -40,6 +49,10 @@ Models acting as testers or fixers of releases 0.5.0 and 0.6.0 left these. Each 
 
 ## Clients
 
+- A draft that only the seller signed, and the buyer withdrew, passes `watch` if an intruder logs it. A live watch may not take back a sale inside a lost chunk.
+- A lying replica can go on serving wording 3, whose false "no entries found" for WHOIS `-M` still verifies.
+- A forged transfer of 0.0.0.0/0 may make `watch --from 0` hold every IPv4 change in memory.
+- From half of a scan's time on, all replicas share a slow link.
 - A key that is added between a watch's `findHolder` and its `c.Head()` may stay foreign for the rest of that run, because of `Limit(first)`. This comes from reading, and was not run.
 
 ## Clients: tried, and not a bug
