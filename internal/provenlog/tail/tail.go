@@ -5,6 +5,7 @@ package tail
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	maxEntries = 1 << 20
 	// maxBytes bounds the file that is read.
 	maxBytes = 256 << 20
+	// maxFraming bounds what the file holds besides its entries.
+	maxFraming = 128
 )
 
 // A Tail is consecutive entries of the log.
@@ -41,15 +44,15 @@ func Of(tree *stitch.Tree, first uint64) (*Tail, error) {
 		return nil, fmt.Errorf("the witnesses are at size %d, and no source shows a fully cosigned checkpoint beyond size %d", tree.Size(), first)
 	}
 	t := &Tail{Version: version, First: first}
-	reader, size := tree.NewReader(), 0
+	reader, size := tree.NewReader(), maxFraming
 	for index := first; index < tree.Size(); index++ {
 		entry := reader.Entry(index)
 		if entry == nil {
 			return nil, fmt.Errorf("entry %d was witnessed, and is in no source", index)
 		}
-		size += len(entry)
+		size += base64.StdEncoding.EncodedLen(len(entry)) + len(`"",`)
 		if size > maxBytes {
-			return nil, fmt.Errorf("the entries from %d on take over %d MiB, far more than a leader leaves unsaved: run an audit", first, maxBytes>>20)
+			return nil, fmt.Errorf("the entries from %d on take over %d MiB in a file, far more than a leader leaves unsaved: run an audit", first, maxBytes>>20)
 		}
 		t.Entries = append(t.Entries, entry)
 	}

@@ -21,3 +21,13 @@ func TestHugeEntriesAreNotAllTakenForAnOpenRound(t *testing.T) {
 		t.Errorf("the last few: %v", err)
 	}
 }
+
+func TestEntriesThatOverflowTheFileOnceEncodedAreNotTaken(t *testing.T) {
+	entries := slices.Repeat([][]byte{make([]byte, segment.MaxEntry)}, maxBytes*3/4/segment.MaxEntry+1)
+	source := stitch.NewSparse("large")
+	source.AddEntries(0, entries...)
+	tree := stitch.NewPool(t.Context(), source).Prove(uint64(len(entries)), merkle.RootOf(entries, 0, nil), stitch.Exhaustive)
+	if _, err := Of(tree, 0); err == nil {
+		t.Error("it holds more than can be read back")
+	}
+}
