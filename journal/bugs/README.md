@@ -261,12 +261,14 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
 | [offered-ruling-drops-a-saved-sale](offered-ruling-drops-a-saved-sale.md) | One lying mirror got a ruling offered that dropped a saved sale |
+| [offered-ruling-drops-a-weakly-shown-round](offered-ruling-drops-a-weakly-shown-round.md) | The ruling on offer can drop a saved round that is weakly shown |
 | [offered-ruling-still-drops-a-saved-sale](offered-ruling-still-drops-a-saved-sale.md) | The ruling on offer still dropped a saved sale |
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [old-draft-keeps-no-unsaved-end](old-draft-keeps-no-unsaved-end.md) | A draft of 0.6.0 never got a copy of its head's end |
 | [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
+| [one-lost-tile-discards-the-replicas-entries](one-lost-tile-discards-the-replicas-entries.md) | One tile that the replicas lack discards the saved entries that they serve |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
 | [open-round-documents-fetched-once](open-round-documents-fetched-once.md) | A recovery that was interrupted never fetched the open round's documents |
@@ -415,6 +417,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [replica-one-replica-blocks-four](replica-one-replica-blocks-four.md) | One replica that answered surveys and could not lead blocked the other four |
 | [replica-returning-replicas-ack-what-they-lack](replica-returning-replicas-ack-what-they-lack.md) | Returning replicas acknowledged Raft entries that they never stored |
 | [replica-slow-disks-never-elect](replica-slow-disks-never-elect.md) | On slow disks, replicas that were behind started over before any election could end |
+| [replicas-entries-overflow-the-tail](replicas-entries-overflow-the-tail.md) | A recovery was refused on a file of its own that it could not read back |
 | [replicas-not-asked-for-saved-entries](replicas-not-asked-for-saved-entries.md) | The replicas were not asked for saved entries |
 | [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
 | [rerun-takes-slow-witnesses-for-down](rerun-takes-slow-witnesses-for-down.md) | A recovery that went on from saved answers took slow witnesses for down |
