@@ -4,6 +4,7 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Nodes
 
+- After a lull, a write may wait twice for a witness that backdates, for the refresh and the round, and so take over 2 s.
 - On a slow disk, `keepPersisting` can leave an open round unsynced for 10 s. A fence order that is signed in place skips `AskBeforeFence`.
 - A sealed huge chunk is slow to serve: a backup took 20 s against 14, and changes that were sent again timed out beside one.
 - `FindQuarantine` raises its limit for as long as two nodes send endless lists and no true one answers. `logstore.inside` reads huge entries whole under a false mark of a hole.
@@ -25,6 +26,9 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Recovery and audit
 
+- In one run, a mirror that dripped its tiles held `audit --scan` of 3,000 entries for 475 s, where 0.6.0 took 10 s. The patient bisection doubles its limit for as long as that source's reads are cut short.
+- A `since` may still resolve early if ten witnesses have nothing from before it, and fewer than ten of those that are up do.
+- Once one sale stays late while a witness is silent, earlier sales are dated by the quickest replies again. The monitor dates transfers in the same way, and was not run with slow witnesses.
 - A mirror that takes one byte of verdicts every 29 s may keep a `recover` without a quorum from ever refusing. `Hold` tries all 32 blocks after its source has frozen.
 - `unsaved/` may bring back a tail that `--skip-mirror` was meant to drop, and keeps no document that only the lost mirror had. Not tried: a crash between removing and renaming it, and workers with it.
 - A liar may show a round only to the trustees, or only after one has signed. An old backup may end inside a real hole.
