@@ -6,6 +6,8 @@
 
 **Cause.** The witnesses no longer retained that round, and one mirror's word was too little for the offer.
 
-**Fix.** A witness whose answer is 3,600 entries or more past a round may have forgotten it, and counts for it if a mirror holds it. The offer then [keeps that round](offered-ruling-still-drops-a-saved-sale.md), unless it has a rival.
+**A fix that failed.** A witness whose answer was 3,600 entries past a round counted for it, if a mirror held it. One mirror could then [force an unwitnessed round](one-mirror-forces-an-unwitnessed-sale.md), so that was taken back.
 
-**Test.** `TestARulingKeepsWhatTheWitnessesVouchForAndNeverTheLongest` and `TestAHeadThatStopsShortOfARoundInDoubtIsFoundOut` in `internal/audit/head`.
+**Open.** The round is one of the refusal's choices, but not the first. Idea: count only witnesses that retain nothing so old, and never let such a claim remove the shorter choice.
+
+**Test.** `TestKnownIssueManyCheckpointsPushASavedRoundOutOfTheOffer` in `internal/audit/head`, and `TestKnownIssueARulingGivesUpARoundThatTheWitnessesMayHaveForgotten` in `internal/recovery`.

@@ -14,4 +14,4 @@
 
 **Cost.** Under a ruling, a round that was never saved can stay where it could be dropped before. It is named as in doubt, and its changes can be voided. A check of a record that gives up a branch asks the witnesses once more.
 
-**Test.** `TestASavedRoundThatOnlyOneHonestMirrorHasIsKeptOnTheWitnessesWord` and `TestNoRulingGivesUpARoundThatTheWitnessesMayHaveForgotten` in `internal/recovery`.
+**Test.** `TestASavedRoundThatOnlyOneHonestMirrorHasIsKeptOnTheWitnessesWord` in `internal/recovery`.

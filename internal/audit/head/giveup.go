@@ -120,8 +120,8 @@ func (o *Option) leavesOut(options []*Option) []checkpoint.Tree {
 }
 
 // offered picks the option that a refusal puts first. A checkpoint in doubt is kept if the
-// liars alone cannot account for its support, or if a mirror holds it and the witnesses may have
-// forgotten it. Only a rival stands in its way. Between equal claims nothing is kept, and the trustees must choose.
+// liars alone cannot account for its support. Only a rival stands in its way.
+// Between equal claims nothing is kept, and the trustees must choose.
 func (s *survey) offered(options []*Option) int {
 	// Beyond the tolerance there can be several bases, and a saved one comes first.
 	chosen := 0
@@ -157,24 +157,10 @@ func (s *survey) claim(o *Option) int {
 	if d.Mirrors >= max(s.MirrorQuorum, 2) {
 		rank += 2
 	}
-	if d.Mirrors > 0 && (rank > 0 || d.Witnesses+s.mayHaveForgotten(o.Tree.Size()) >= s.Credible) {
+	if d.Mirrors > 0 && rank > 0 {
 		rank++
 	}
 	return rank
-}
-
-// retainedLatest is how many of its last checkpoints a witness keeps, each longer than the one before.
-const retainedLatest = 3600
-
-// mayHaveForgotten counts the witnesses that have gone so far past a size that they need not
-// retain a checkpoint there. With the log key that takes seconds.
-func (s *survey) mayHaveForgotten(size uint64) (n int) {
-	for _, a := range s.Witnesses {
-		if a.Tree.Size >= size+retainedLatest {
-			n++
-		}
-	}
-	return n
 }
 
 // Settle returns the head under a ruling that abandons the named trees, or nil
