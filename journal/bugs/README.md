@@ -145,6 +145,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [cut-records-block-recovery](cut-records-block-recovery.md) | Large records that were cut many times ran a recovery out of memory |
 | [dead-sources-silence-the-monitor](dead-sources-silence-the-monitor.md) | Two dead `--source` replicas kept the monitor from raising `withheld` |
 | [deliver-calls-a-serving-replica-undelivered](deliver-calls-a-serving-replica-undelivered.md) | A second `recover --deliver` listed serving replicas as undelivered |
+| [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
 | [disk-cached-words-hide-bit-rot](disk-cached-words-hide-bit-rot.md) | A node's check did not read the dictionary from the disk |
 | [disk-check-misses-held-middle](disk-check-misses-held-middle.md) | `trustee check` missed entries in the middle of a hole |
@@ -219,6 +220,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [known-withheld-silent-with-a-mirror-down](known-withheld-silent-with-a-mirror-down.md) | With one mirror down, the monitor never raised `withheld` |
 | [large-tile-blocks-the-log-scan](large-tile-blocks-the-log-scan.md) | One tile over 8 MiB stopped every client's reading of the log |
 | [last-replica-two-rounds-behind-refuses-reads](last-replica-two-rounds-behind-refuses-reads.md) | A restarted replica that cannot catch up answers no read |
+| [last-resort-fails-every-check](last-resort-fails-every-check.md) | The last resort that a refusal names is WRONG at every check |
 | [last-seal-replay-has-no-memory-bound](last-seal-replay-has-no-memory-bound.md) | The replay without the ruling ran out of memory |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [later-flood-unchecks-earlier-seals](later-flood-unchecks-earlier-seals.md) | A flood at the end of an epoch leaves unchecked the false seals before it |
@@ -270,6 +272,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-lost-tile-discards-the-replicas-entries](one-lost-tile-discards-the-replicas-entries.md) | One tile that the replicas lack discards the saved entries that they serve |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
+| [one-mirror-forces-an-unwitnessed-sale](one-mirror-forces-an-unwitnessed-sale.md) | One mirror and the log key force an unwitnessed round into the recovered state |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
 | [open-round-documents-fetched-once](open-round-documents-fetched-once.md) | A recovery that was interrupted never fetched the open round's documents |
 | [operator-backup-restores-no-replica](operator-backup-restores-no-replica.md) | A backup that passed its check could not start a replica |
@@ -460,6 +463,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [scan-stuck-on-large-tiles](scan-stuck-on-large-tiles.md) | On a slow link, a scan of the log gained nothing over large tiles |
 | [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
+| [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
 | [signed-record-loses-its-head](signed-record-loses-its-head.md) | No recovery could finish once the one mirror with the open round was lost |
 | [silent-mirrors-hide-a-rival-opening](silent-mirrors-hide-a-rival-opening.md) | A record drafted while the mirrors of a rival opening were silent could never open |
@@ -494,8 +498,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
 | [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
 | [unchecked-seal-accuses-the-innocent](unchecked-seal-accuses-the-innocent.md) | If the check of seals stops under a draft, a member misled by a false seal is called a proven forger |
+| [unfenced-mirror-fails-every-check](unfenced-mirror-fails-every-check.md) | A mirror that ignores the fence makes every record fail `trustee check` |
 | [unopened-upkeep-lets-a-liar-drop-a-sale](unopened-upkeep-lets-a-liar-drop-a-sale.md) | After an upkeep that never opened, one lying mirror got a saved sale given up |
 | [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |
+| [unreadable-extension-hides-a-saved-round](unreadable-extension-hides-a-saved-round.md) | A liar's unreadable extension hides a saved round from the check and from HeldAgain |
 | [unsaved-deleted-before-documents](unsaved-deleted-before-documents.md) | A recovery deleted its copy of the head's end while it still read it |
 | [untried-list-misses-a-revived-change](untried-list-misses-a-revived-change.md) | Agreeing to a listed sale certified a forgery that was in no list |
 | [upgrade-old-replicas-seal-false-states-under-version-4](upgrade-old-replicas-seal-false-states-under-version-4.md) | Replicas of 0.4.0 served an epoch of version 4 by the rules of version 3 |
