@@ -63,7 +63,7 @@ test-interop:
 
 # These scripts show bugs that are still open, and are expected to fail. Each runs a cluster.
 known-issues: build
-	$(GO) test -tags known -count=1 -v -parallel $(PACKAGES_AT_ONCE) -timeout 30m ./internal/e2e/known
+	$(GO) test -tags known -count=1 -v -parallel $$((2 * $(PACKAGES_AT_ONCE))) -timeout 30m ./internal/e2e/known
 
 # The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
 lint:

@@ -8,4 +8,4 @@
 
 **How bad.** The only record that is possible must be signed against a WRONG, with `trustee sign`. It takes the loss of the upkeep's directory and of the trustees' copies.
 
-**Open.** It was found too late for a safe fix, and has no test yet. Idea: let a trustee agree to this loss, as to others.
+**Open.** It was found too late for a safe fix. Its script in `internal/e2e/known` is expected to fail. Idea: let a trustee agree to this loss, as to others.

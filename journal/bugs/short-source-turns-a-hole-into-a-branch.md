@@ -9,4 +9,4 @@ A variant needs no backup: mirror0 answers with the junk. The offer then drops t
 
 **How bad.** The loss has no bound, and the refusal does not name the source that causes it. It takes the log key, one lying mirror and one damaged block at the other holder.
 
-**Open.** It was found too late for a safe fix, and has no test yet. Idea: count in `Unlinked` only sizes that a mirror or a quorum signed, and name the source in the refusal.
+**Open.** It was found too late for a safe fix. Its script in `internal/e2e/known` is expected to fail. Idea: count in `Unlinked` only sizes that a mirror or a quorum signed, and name the source in the refusal.

@@ -8,4 +8,4 @@
 
 **How bad.** An acknowledged change is lost while an honest mirror serves it to every checker.
 
-**Open.** It was found too late for a safe fix, and has no test yet. Idea: have `StopsShort` try each prefix, as `LeftOut` does. `mayHaveForgotten` has since been taken back, which may narrow it.
+**Open.** It was found too late for a safe fix. Its script in `internal/e2e/known` is expected to fail. Idea: have `StopsShort` try each prefix, as `LeftOut` does. `mayHaveForgotten` has since been taken back, which may narrow it.
