@@ -8,4 +8,7 @@
 
 **How bad.** An acknowledged change is lost while an honest mirror serves it to every checker.
 
-**Open.** It was found too late for a safe fix. Its script in `internal/e2e/known` is expected to fail. Idea: have `StopsShort` try each prefix, as `LeftOut` does. `mayHaveForgotten` has since been taken back, which may narrow it.
+**Fix.** None of its own. Its script passes since `mayHaveForgotten` was [taken back](one-mirror-forces-an-unwitnessed-sale.md), so one liar's extension is no longer the offer.
+`StopsShort` still tests only the longest offer, so an extension with more support may do the same. That was not tried. Idea: have it try each prefix, as `LeftOut` does.
+
+**Test.** None beside that fix's.
