@@ -131,6 +131,10 @@ func (in *Intruder) Seal() (*checkpoint.Signed, error) {
 	}
 	in.entries, in.documents = nil, nil
 	a.Log.Sync()
+	// Left to the background, this would move files under whoever copies or damages the directory next.
+	if err := a.Log.Seal(); err != nil {
+		return nil, err
+	}
 	if err := durable.Stream(archive.StatePath(a.Dir), 0o644, s.WriteSnapshot); err != nil {
 		return nil, err
 	}
