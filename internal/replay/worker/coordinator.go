@@ -92,8 +92,10 @@ type coordinator struct {
 	// nodes has each member's, or nil. starting counts those that have yet to open or fail once.
 	nodes    []*node
 	starting int
-	cuts     []cut
-	shards   []*shard
+	// firstOpened is when the wait for those began.
+	firstOpened time.Time
+	cuts        []cut
+	shards      []*shard
 	// freshCount is how many spans have not been handed out.
 	freshCount int
 	homes      []*home

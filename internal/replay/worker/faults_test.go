@@ -56,6 +56,18 @@ func TestKilledWorkerCostsOnlyItsOwnWork(t *testing.T) {
 	}
 }
 
+func TestFirstOfSeveralSlowWorkersDoesNotGetEveryShard(t *testing.T) {
+	s := newScene(t)
+	s.before = func(m *machine, r *http.Request) {
+		if is(r, "open") && is(r, "replay") {
+			time.Sleep(3*time.Second + time.Duration(m.number)*100*time.Millisecond)
+		}
+	}
+	s.locations = []string{shared.Copy("mirror0")}
+	s.add(2, s.locations...)
+	s.expectRight("replaying on 2 workers")
+}
+
 func TestShardLostAtTheEndIsRebuiltFromKeptBatches(t *testing.T) {
 	s := newScene(t)
 	var before, its atomic.Int32

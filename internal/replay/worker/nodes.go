@@ -136,7 +136,10 @@ func (c *coordinator) usable() []*node {
 // reviewNodes decides which are usable, and reports whether work can be handed out.
 func (c *coordinator) reviewNodes() bool {
 	open := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == nil || n.ctx.Err() != nil })
-	if c.starting > 0 && (len(open) == 0 || time.Since(c.began) < quietTime) {
+	if len(open) > 0 && c.firstOpened.IsZero() {
+		c.firstOpened = time.Now()
+	}
+	if c.starting > 0 && (len(open) == 0 || time.Since(c.firstOpened) < stragglerPatience) {
 		return false // or the first to answer would get every shard
 	}
 	if len(open) == 0 {
