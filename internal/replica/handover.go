@@ -111,7 +111,7 @@ func (r *Replica) serveReach(w http.ResponseWriter, req *http.Request) {
 	}
 	began := time.Now()
 	// Ending the slower calls would close connections that this replica is about to need.
-	if err := r.pingCosigners(context.WithoutCancel(req.Context())); err != nil {
+	if err := r.cosigners.Reach(context.WithoutCancel(req.Context()), &r.line.Load().tip().epoch().Config); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

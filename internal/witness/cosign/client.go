@@ -35,6 +35,7 @@ const (
 	transferTimeout = time.Minute // for records, which can be megabytes
 	maxReply        = 32 << 10
 	smallBundle     = 256 << 10
+	idlePerHost     = 2
 )
 
 var errOversized = errors.New("its reply is over the limit")
@@ -55,7 +56,7 @@ type Client struct {
 // NewClient returns a client. A cosigner whose URL is a key of dial, which may be
 // nil, is called at that key's value instead.
 func NewClient(dial map[string]string) *Client {
-	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true, Connect: direct.SlowestConnect})}
+	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true, Connect: direct.SlowestConnect, IdlePerHost: idlePerHost})}
 }
 
 // Close drops idle connections.

@@ -3,6 +3,7 @@ package cosign
 import (
 	"context"
 	"errors"
+	"time"
 
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -11,13 +12,44 @@ import (
 // ErrOutOfReach means that too few cosigners answered a Ping.
 var ErrOutOfReach = errors.New("too few witnesses or mirrors answer")
 
+// suspectAfter is how long Reach waits on one connection before it also tries another.
+const suspectAfter = 200 * time.Millisecond
+
 // Ping returns as soon as a quorum of witnesses and one of mirrors have said that they
 // are well, or cannot. The other calls go on until ctx ends, and leave their connections open.
 func (c *Client) Ping(ctx context.Context, config *trust.Config) error {
+	return pingQuorums(config, func(to trust.Cosigner) bool { return c.isWell(ctx, to) })
+}
+
+// Reach is Ping, but is not held up by idle connections that have died unnoticed, as when
+// a firewall forgets them. It says how a replica that has been idle would do as the leader.
+func (c *Client) Reach(ctx context.Context, config *trust.Config) error {
+	return pingQuorums(config, func(to trust.Cosigner) bool {
+		// A call that hangs holds its connection, so the last one here gets none of the old.
+		// That also keeps the dead ones from the round that follows a handover.
+		answers := make(chan bool, idlePerHost+1)
+		for range cap(answers) {
+			go func() { answers <- c.isWell(ctx, to) }()
+			select {
+			case well := <-answers:
+				return well
+			case <-time.After(suspectAfter):
+			}
+		}
+		return <-answers
+	})
+}
+
+func (c *Client) isWell(ctx context.Context, to trust.Cosigner) bool {
+	_, err := c.do(ctx, to, call{path: "/healthz"})
+	return err == nil || to.Stock && gate.StatusOf(err) != 0 // a stock witness has no such call
+}
+
+func pingQuorums(config *trust.Config, isWell func(trust.Cosigner) bool) error {
 	groups := []trust.Group{config.Witnesses, config.Mirrors}
 	reached := make(chan bool, len(groups))
 	for _, g := range groups {
-		go func() { reached <- c.pingGroup(ctx, g) }()
+		go func() { reached <- pingGroup(g, isWell) }()
 	}
 	for range groups {
 		if !<-reached {
@@ -27,13 +59,10 @@ func (c *Client) Ping(ctx context.Context, config *trust.Config) error {
 	return nil
 }
 
-func (c *Client) pingGroup(ctx context.Context, g trust.Group) bool {
+func pingGroup(g trust.Group, isWell func(trust.Cosigner) bool) bool {
 	answers := make(chan bool, len(g.Members))
 	for _, to := range g.Members {
-		go func() {
-			_, err := c.do(ctx, to, call{path: "/healthz"})
-			answers <- err == nil || to.Stock && gate.StatusOf(err) != 0 // a stock witness has no such call
-		}()
+		go func() { answers <- isWell(to) }()
 	}
 	well := 0
 	for left := len(g.Members); well < g.Quorum && well+left >= g.Quorum; left-- {
