@@ -306,7 +306,8 @@ func (p *Pusher) post(ctx context.Context, path string, body []byte) ([]byte, er
 	return reply, refusal(err)
 }
 
-func (p *Pusher) send(ctx context.Context, path string, body []byte) ([]byte, error) {
+// sendWhole makes one call.
+func (p *Pusher) sendWhole(ctx context.Context, path string, body []byte) ([]byte, error) {
 	usual := callTimeout + p.slack + time.Duration(len(body)/slowestLink)*time.Second
 	return outlast.Call(ctx, usual, func(ctx context.Context) ([]byte, error) { return p.remote.PostUnlimited(ctx, path, body) })
 }

@@ -42,6 +42,8 @@ const uploadRoom = witness.UploadRoom + 32<<20
 func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
 	inflating := make(chan struct{}, maxInflating)
+	addEntries := func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) }
+	addDocuments, addVerdicts := m.loggingFaults(m.serveAddDocuments).ServeHTTP, m.loggingFaults(m.serveAddVerdicts).ServeHTTP
 	shared := http.NewServeMux()
 	witness.Routes(shared, m.store)
 	held := m.archive.Handler(m.mayRead)
@@ -49,7 +51,7 @@ func (m *Mirror) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
 	mux.Handle("POST "+addCosignedPath, m.loggingFaults(m.serveAddCosigned))
-	mux.HandleFunc("POST "+addEntriesPath, func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) })
+	mux.HandleFunc("POST "+addEntriesPath, addEntries)
 	mux.HandleFunc("POST "+takesUntilPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
@@ -71,10 +73,14 @@ func (m *Mirror) Handler() http.Handler {
 
 	// The guard has its own room for bodies, which strangers cannot take.
 	signed := http.NewServeMux()
-	signed.Handle("POST "+addDocumentsPath, logKey.Require(m.loggingFaults(m.serveAddDocuments).ServeHTTP))
-	signed.Handle("POST "+addVerdictsPath, logKey.Require(m.loggingFaults(m.serveAddVerdicts).ServeHTTP))
+	signed.Handle("POST "+addDocumentsPath, logKey.Require(addDocuments))
+	signed.Handle("POST "+addVerdictsPath, logKey.Require(addVerdicts))
 	signed.Handle("POST "+certificates.AddPath, logKey.Require(m.loggingFaults(m.serveAddCertificate).ServeHTTP))
 	signed.Handle("POST "+rewindPath, logKey.Require(m.loggingFaults(m.serveRewind).ServeHTTP))
+	parts := newAssembler()
+	signed.Handle("POST "+partsPrefix+addEntriesPath, logKey.Require(parts.before(addEntries)))
+	signed.Handle("POST "+partsPrefix+addDocumentsPath, logKey.Require(parts.before(addDocuments)))
+	signed.Handle("POST "+partsPrefix+addVerdictsPath, logKey.Require(parts.before(addVerdicts)))
 	signed.Handle("/", witness.NewUploads(uploadRoom).Charge(boundBundles(mux)))
 	return signed
 }
@@ -156,7 +162,7 @@ func (m *Mirror) serveAddDocuments(_ http.ResponseWriter, r *http.Request) ([]by
 	if g := m.store.State(); g.Fence != nil {
 		return nil, gate.Refuse(http.StatusGone, "epoch %d is fenced", g.Fence.Epoch)
 	}
-	var docs []document.Document // the guard bounds the body
+	var docs []document.Document // the guard or the assembler bounds the body
 	add := func(k document.Key, data []byte) {
 		docs = append(docs, document.Document{Key: k, Data: slices.Clone(data)})
 	}

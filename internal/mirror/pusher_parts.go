@@ -1,0 +1,56 @@
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"meridian.example/cadastre/internal/witness/gate"
+)
+
+const (
+	// firstPart fits nginx's default limit, and leastPart is where a sender gives up.
+	firstPart = 1 << 20
+	leastPart = 16 << 10
+)
+
+// errTakesNoParts is for a mirror of release 0.6.0 or earlier, and for a call that has no form in parts.
+var errTakesNoParts = errors.New("the mirror takes no parts for this call")
+
+// send posts a body whole, or in parts if a proxy finds it too large. It remembers
+// no limit, so an upload goes whole again as soon as the proxy lets it.
+func (p *Pusher) send(ctx context.Context, path string, body []byte) ([]byte, error) {
+	reply, err := p.sendWhole(ctx, path, body)
+	for size := firstPart; hasStatus(err, http.StatusRequestEntityTooLarge) && size >= leastPart; size /= 2 {
+		if size >= len(body) {
+			continue
+		}
+		tooLarge := err
+		reply, err = p.sendParts(ctx, path, body, size)
+		if errors.Is(err, errTakesNoParts) {
+			return nil, tooLarge // which tells an operator what to change
+		}
+	}
+	return reply, err
+}
+
+// sendParts returns the reply to the last part, which is that to the whole body.
+func (p *Pusher) sendParts(ctx context.Context, path string, body []byte, size int) (reply []byte, err error) {
+	joint := "?"
+	if strings.Contains(path, "?") {
+		joint = "&"
+	}
+	path = fmt.Sprintf("%s%s%s%s=%x&%s=%d", partsPrefix, path, joint, digestParameter, sha256.Sum256(body), lengthParameter, len(body))
+	for at := 0; at < len(body) && err == nil; at += size {
+		reply, err = p.sendWhole(ctx, fmt.Sprintf("%s&%s=%d", path, offsetParameter, at), body[at:min(at+size, len(body))])
+		if at == 0 && (hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusMethodNotAllowed)) {
+			return nil, errTakesNoParts
+		}
+	}
+	return reply, err
+}
+
+func hasStatus(err error, status int) bool { return gate.StatusOf(refusal(err)) == status }
