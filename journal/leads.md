@@ -4,7 +4,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Nodes
 
-- After a lull, a write may wait twice for a witness that backdates, for the refresh and the round, and so take over 2 s.
 - On a slow disk, `keepPersisting` can leave an open round unsynced for 10 s. A fence order that is signed in place skips `AskBeforeFence`.
 - A sealed huge chunk is slow to serve: a backup took 20 s against 14, and changes that were sent again timed out beside one.
 - `FindQuarantine` raises its limit for as long as two nodes send endless lists and no true one answers. `logstore.inside` reads huge entries whole under a false mark of a hole.

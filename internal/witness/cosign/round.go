@@ -111,7 +111,8 @@ const (
 	// clockSlack is how far behind a witness's time may be and still do.
 	clockSlack = 2 * time.Second
 	// refreshPatience is how long a refresh, whose only purpose is the time, waits for replacements.
-	// So does any round while they do come. Otherwise writes would wait in vain.
+	// So does any round while they do come. Otherwise writes would wait in vain. It counts from the start
+	// of the round: a write waits for two, and where quorums are slow it has no time to spare.
 	refreshPatience = 500 * time.Millisecond
 )
 
@@ -149,7 +150,7 @@ func (r *Round) isTimely() bool {
 func (r *Round) awaitTimely() {
 	patience := impatience
 	if r.refresh || r.mayBeTimely {
-		patience = refreshPatience
+		patience = max(patience, refreshPatience-time.Since(r.began))
 	}
 	timer := time.NewTimer(patience)
 	defer timer.Stop()

@@ -78,3 +78,39 @@ func TestOneQuickWitnessWithASlowClockDoesNotAgeEveryRoundUnderLoad(t *testing.T
 		})
 	}
 }
+
+func TestAWitnessWithASlowClockCannotPushAWritePastTwoSeconds(t *testing.T) {
+	e := tt.Found(t, tt.Founding(4, 3, 0)).Current()
+	log := tt.NewLog(9, 9)
+	const quorumTakes, fourthTakes = 700 * time.Millisecond, 1150 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c := &Collector{epoch: e, round: &Round{superseded: make(chan struct{})}}
+		collect := func(size uint64) {
+			signed := tt.Sign(e, log.Tree(size))
+			r := c.begin(signed)
+			cosign := func(i int, at time.Time) {
+				name := e.Config.Witnesses.Members[i].Name
+				r.add(checkpoint.NewSigner(name, tt.Key(name)).Cosign(signed.Checkpoint, at), false)
+			}
+			time.AfterFunc(quorumTakes, func() {
+				cosign(0, r.began.Add(-time.Hour))
+				cosign(1, r.began)
+				cosign(2, r.began)
+			})
+			time.AfterFunc(fourthTakes, func() { cosign(3, r.began) })
+			if _, err := c.Collect(t.Context(), signed); err != nil {
+				t.Fatal(err)
+			}
+		}
+		collect(1)
+		time.Sleep(time.Second)
+		// After a lull, a write waits for a refresh and then for its own round. The clock is simulated.
+		began := time.Now()
+		collect(1)
+		collect(2)
+		if took := time.Since(began); took > 2*(quorumTakes+impatience) {
+			t.Errorf("the write waited %v, where two quorums take %v", took, 2*quorumTakes)
+		}
+		time.Sleep(fourthTakes)
+	})
+}
