@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +44,9 @@ func mirrorCommand() *cobra.Command {
 					return err
 				}
 			}
-			config.Logger = nodeLogger()
+			log, flush := nodeLogger(os.Stderr)
+			defer flush()
+			config.Logger = log
 			m, err := mirror.Open(config)
 			if err != nil {
 				return err

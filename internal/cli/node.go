@@ -2,15 +2,10 @@ package cli
 
 import (
 	"fmt"
-	"log/slog"
-	"os"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/trust"
 )
-
-// nodeLogger is where a server logs: one JSON object a line, on standard error.
-func nodeLogger() *slog.Logger { return slog.New(slog.NewJSONHandler(os.Stderr, nil)) }
 
 // checkSeed refuses another registry's seed before it can replace a node's data.
 func checkSeed(dir string, chain *trust.Chain) error {

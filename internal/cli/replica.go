@@ -52,7 +52,9 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 				debug.SetGCPercent(30) // the state is most of the heap, and the default would double it
 			}
 			memory.Expect(8 << 30)
-			cfg.Logger = nodeLogger()
+			log, flush := nodeLogger(os.Stderr)
+			defer flush()
+			cfg.Logger = log
 			if f.await {
 				err := f.awaitSeed(cmd.Context(), &cfg)
 				if cmd.Context().Err() != nil {

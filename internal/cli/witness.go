@@ -34,7 +34,9 @@ Paths in FILE are relative to it. A flag wins over the file.`,
 			if err != nil {
 				return err
 			}
-			config.Logger = nodeLogger()
+			log, flush := nodeLogger(os.Stderr)
+			defer flush()
+			config.Logger = log
 			w, err := witness.New(config)
 			if err != nil {
 				return err

@@ -45,7 +45,8 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 			if err != nil {
 				return err
 			}
-			log := nodeLogger()
+			log, flush := nodeLogger(os.Stderr)
+			defer flush()
 			log.Info("listening", "address", listener.Addr().String(), "key", key.Public())
 			server.Key = key
 			server.Auditors = allowed

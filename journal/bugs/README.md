@@ -192,6 +192,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
 | [honest-sales-hide-a-false-seal](honest-sales-hide-a-false-seal.md) | About 580 honest sales use up the allowance of the check of seals, so a later false seal goes unreported |
+| [hung-disk-holds-the-log-and-the-lead](hung-disk-holds-the-log-and-the-lead.md) | A leader whose log file was on its hung disk never handed over |
 | [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
 | [import-drops-an-aut-nums-source](import-drops-an-aut-nums-source.md) | An import lost a bare `aut-num`'s own `source` |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
@@ -473,6 +474,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [since-hears-only-the-quickest](since-hears-only-the-quickest.md) | A ruling's `since` went by the quickest witnesses |
 | [since-with-one-new-disk-voids-all](since-with-one-new-disk-voids-all.md) | One witness with a new disk still let a ruling's `since` become entry 0 |
 | [slow-clock-dates-every-checkpoint](slow-clock-dates-every-checkpoint.md) | A replica never waited the documented 500 ms for a timely witness |
+| [slow-clock-delays-a-write-twice](slow-clock-delays-a-write-twice.md) | One witness with a slow clock could push writes past 2 s |
 | [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link made a trustee's check refuse a right record |
 | [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |
 | [slow-witness-clock-ages-answers-under-load](slow-witness-clock-ages-answers-under-load.md) | One quick witness with a slow clock made every answer look old under load |

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A hungFile takes no write until it is thawed.
+type hungFile struct {
+	thawed chan struct{}
+	text   bytes.Buffer
+}
+
+func (f *hungFile) Write(p []byte) (int, error) {
+	<-f.thawed
+	return f.text.Write(p)
+}
+
+func TestALogOnAHungDiskDoesNotStopItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines = 3000
+		file := &hungFile{thawed: make(chan struct{})}
+		log, flush := nodeLogger(file)
+		began := time.Now()
+		for i := range lines {
+			log.Warn(strings.Repeat("x", 1000), "number", i)
+		}
+		if took := time.Since(began); took > linePatience { // the clock is simulated
+			t.Errorf("logging took %v", took)
+		}
+		flush() // a node can stop too
+		close(file.thawed)
+		flush()
+
+		written, dropped := 0, 0
+		for line := range strings.Lines(file.text.String()) {
+			var got struct{ Number, Lines int }
+			if err := json.Unmarshal([]byte(line), &got); err != nil || got.Lines == 0 && got.Number != written {
+				t.Fatalf("after %d lines: %+v, %v", written, got, err)
+			}
+			dropped += got.Lines
+			if got.Lines == 0 {
+				written++
+			}
+		}
+		if dropped == 0 || written+dropped != lines {
+			t.Errorf("of %d lines, %d were written and %d reported as dropped", lines, written, dropped)
+		}
+
+		log.Info("the last words")
+		if !strings.Contains(file.text.String(), "the last words") {
+			t.Error("a crash would lose a line, though the log is well again")
+		}
+	})
+}
