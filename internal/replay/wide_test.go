@@ -13,6 +13,7 @@ import (
 
 // allocatedBy counts the bytes that do allocates. Its callers must not run in parallel with other tests.
 func allocatedBy(do func()) uint64 {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // each core has buffers of its own
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	do()

@@ -500,6 +500,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
 | [tail-record-blocks-recovery](tail-record-blocks-recovery.md) | With a monitor's progress, one wide record ran a recovery out of memory |
 | [test-copies-a-log-while-it-is-sealed](test-copies-a-log-while-it-is-sealed.md) | A test copied an intruder's log while its chunk was being sealed |
+| [test-of-wide-changes-allocates-near-its-limit](test-of-wide-changes-allocates-near-its-limit.md) | A test's limit on allocation lay within its noise |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
 | [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
 | [unchecked-seal-accuses-the-innocent](unchecked-seal-accuses-the-innocent.md) | If the check of seals stops under a draft, a member misled by a false seal is called a proven forger |
