@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 
 	"meridian.example/cadastre/entry"
@@ -30,13 +31,18 @@ const (
 // Handler serves the archive under /log/ and /archive/. The log, the records
 // and the verdicts are public. Documents go only to signers whom accepts admits.
 func (a *Archive) Handler(accepts func(sig.PublicKey) bool) http.Handler {
+	return a.HandlerAt(accepts, a.Checkpoint)
+}
+
+// HandlerAt is Handler for a node that may have a newer checkpoint than it has stored.
+func (a *Archive) HandlerAt(accepts func(sig.PublicKey) bool, newest func() []byte) http.Handler {
 	guard := NewGuard(accepts)
 	a.mu.Lock()
 	if key := a.opts.Key; key != nil {
 		guard.At(key.Public())
 	}
 	a.mu.Unlock()
-	log := tiles.Handler(a.Log.Local(), a.Checkpoint)
+	log := tiles.Handler(a.Log.Local(), newest)
 	mux := http.NewServeMux()
 	mux.Handle(logPrefix+"/", http.StripPrefix(logPrefix, log))
 	mux.Handle(checkpointPath, http.StripPrefix("/archive", log))
@@ -58,6 +64,12 @@ func binaryReply(w http.ResponseWriter) {
 func abort(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).Flush() // The client has gone.
 	panic(http.ErrAbortHandler)
+}
+
+// HasRecord reports whether the record of an epoch is stored, and so is served.
+func (a *Archive) HasRecord(number uint64) bool {
+	_, err := os.Stat(recordPath(a.Dir, number))
+	return err == nil
 }
 
 func (a *Archive) serveRecord(w http.ResponseWriter, r *http.Request) {

@@ -41,7 +41,7 @@ func (r *Replica) keepIndex(ctx context.Context) {
 }
 
 func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
-	files := r.archiveHandler(r.serving.Load)
+	files := r.archiveHandler(r.serving.Load, r.newestCheckpoint)
 	srv.HandleDisk("/log/", files)
 	srv.HandleStored(archive.LogDir(r.archive.Dir))
 	srv.HandleDisk("/archive/", files)
@@ -49,10 +49,19 @@ func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
 	return srv.Serve(ctx, r.cfg.Public)
 }
 
+// newestCheckpoint is the checkpoint that readers are shown, which is stored only later.
+// Whoever copies the log needs its epoch's record to check it.
+func (r *Replica) newestCheckpoint() []byte {
+	if v := r.View(); v != nil && r.archive.HasRecord(v.Epoch) {
+		return v.Checkpoint
+	}
+	return r.archive.Checkpoint()
+}
+
 // archiveHandler serves the archive, but no document until current says so. Only
 // the state knows which were erased while this replica was away.
-func (r *Replica) archiveHandler(current func() bool) http.HandlerFunc {
-	files := r.archive.Handler(r.mayReadDocuments)
+func (r *Replica) archiveHandler(current func() bool, newest func() []byte) http.HandlerFunc {
+	files := r.archive.HandlerAt(r.mayReadDocuments, newest)
 	return func(w http.ResponseWriter, req *http.Request) {
 		if strings.HasPrefix(req.URL.Path, archive.DocumentsPath) && !current() {
 			http.Error(w, "this replica is still catching up: ask another, or try again", http.StatusServiceUnavailable)

@@ -52,7 +52,7 @@ func TestReturningReplicasArchiveServesNoErasedDocument(t *testing.T) {
 	r, err := openReplica(cfg)
 	check(t, err)
 	defer func() { check(t, r.close()) }()
-	public := httptest.NewServer(r.archiveHandler(r.serving.Load))
+	public := httptest.NewServer(r.archiveHandler(r.serving.Load, r.newestCheckpoint))
 	defer public.Close()
 	get := func(path string) []byte {
 		resp, err := archive.NewRemote(public.URL, operatorKey, nil).Do(t.Context(), http.MethodGet, archive.DocumentsPath+path, nil)
