@@ -4,8 +4,11 @@
 
 **How it showed.** `-m` is refused as over 16 MiB, while `-M` answers in 200 KB. With 300 edits the tester measured 22 MB for `-m`, and 500 MB to verify it, against 240 MB in 0.6.0. A single address's answer took 2.5 to 5 times as long as in 0.6.0. For a range around the record 0.6.0 fails too, and for one across its edge it wrongly found no entries.
 
-**Cause.** As the tester read it: `outermost` calls `isInner` for each piece, each with a proof of the whole record, and a page cannot end within a name. Also, `appendPieces` decodes every piece for each lookup.
+**Cause.** `outermost` calls `isInner` for each piece, each with a proof of the whole record, and a page cannot end within a name. Also, `appendPieces` decodes every piece for each lookup.
 
-**Fix.** Open, and none was tried: it was found just before the release. An idea is to decide for all of a record's pieces from one proof. That changes what an answer's proofs are, so a released wording must keep its own. Nothing in a `state.Answer` may point into a proof's memory.
+**Fix.** A page may end among the pieces of one name. Its next query then has `piece=`, the last that was dealt with. `-b` takes a proof for each piece too, and its pages end in the same way.
+No release had written wording 4. Such a record takes about 25 pages of 1 MiB, and a lookup under it still decodes every piece.
 
-**Test.** The script of this name in `internal/e2e/known` is expected to fail. With `CONTROL=1` it makes 20 edits.
+**An idea that was not built** was to decide for all of a record's pieces from one proof. Another record may contain any one piece, so that takes a list of everything under the record, which has no bound.
+
+**Test.** `TestARecordWithManyPiecesIsListedOverSeveralPages`. `TestEveryObjectInsideARangeIsListedOnce` also passed with pages of 3 and 12 KB, with and without `-b`.

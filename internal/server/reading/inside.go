@@ -11,22 +11,35 @@ import (
 
 // Pages go by the names of records. So every piece of a split record comes on the page of
 // its name, which may be well before the page of the numbers that the piece lies at.
+// Where each piece takes a proof, those of one name may fill several pages.
 
-// Inside returns a page of the objects that are more specific than q.Range, in
-// order, and the query for the next page. With outermost, it leaves out those
-// that lie within another.
-func (r *Reading) Inside(q state.Query, outermost bool) (objects []Object, next *state.Query) {
+// Inside returns the page of objects that l asks for, in order, and the list for the next page.
+func (r *Reading) Inside(l List) (objects []Object, next *List) {
 	if r.state != nil {
-		r.Version, r.proof[0] = insideVersion, insideVersion
+		r.Version, r.proof[0] = InsideVersion, InsideVersion
 	}
-	if r.Version < insideVersion {
-		return r.insideBefore4(q, outermost)
+	var more *state.Query
+	switch {
+	case r.Version < InsideVersion:
+		objects, more = r.insideBefore4(l.Query, l.Outermost)
+		next = l.at(more)
+	case l.Outermost:
+		objects, next = r.outermost(l, r.edgePieces(l.Range))
+	default:
+		objects, more = r.inside(l.Query, r.edgePieces(l.Range))
+		objects, next = slices.DeleteFunc(objects, l.isDone), l.at(more)
 	}
-	edges := r.edgePieces(q.Range)
-	if outermost {
-		return r.outermost(q, edges)
+	if l.Mailboxes {
+		objects, next = r.withMailboxes(l, objects, next)
 	}
-	return r.inside(q, edges)
+	if r.state == nil { // a piece at an edge is proven with its record, but no query has it as an answer
+		shown := &state.Answer{Query: l.Query}
+		for _, o := range objects {
+			shown.Records = append(shown.Records, o.Record)
+		}
+		r.verified = append(r.verified, shown)
+	}
+	return objects, next
 }
 
 // edgePieces returns the pieces inside a range whose extents are not. The state's list goes by extents, and so lacks them.

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/server/whois"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
@@ -66,10 +67,10 @@ func scatter(t *testing.T, random *rand.Rand) *servertest.Registry {
 
 // allInside returns the ranges on every page, sorted.
 func allInside(t *testing.T, s *state.State, within number.Range, limit int, outermost bool) (ranges []number.Range) {
-	for q, pages := (&state.Query{Kind: state.QueryInside, Range: within, Limit: limit}), 0; q != nil; pages++ {
+	for q, pages := (&reading.List{Query: state.Query{Kind: state.QueryInside, Range: within, Limit: limit}, Outermost: outermost}), 0; q != nil; pages++ {
 		r := reading.Begin(&reading.Head{}, s, "")
 		var page []reading.Object
-		page, q = r.Inside(*q, outermost)
+		page, q = r.Inside(*q)
 		if r.Err() != nil || pages > 1000 {
 			t.Fatalf("page %d of %s: %v", pages, within, r.Err())
 		}
@@ -244,5 +245,53 @@ func TestASplitRecordsPiecesOutliveTheNextProof(t *testing.T) {
 	}
 	if !slices.Equal(names, []string{"START", "END"}) {
 		t.Errorf("its pieces are %q", names)
+	}
+}
+
+// The proof of each piece has the whole record.
+func TestARecordWithManyPiecesIsListedOverSeveralPages(t *testing.T) {
+	r := servertest.Sample(t)
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.0.0/17")}
+	r.Describe("BETA", name.Kind, "10.2.0.0/17", "netname", "WHOLE")
+	const edits = 360
+	for i := range edits {
+		r.Do(&entry.RecordOp{
+			Action:    entry.CodeEditRecord,
+			Holder:    r.View().State.HoldersByHandle("BETA")[0],
+			Name:      name,
+			Addresses: servertest.Range(fmt.Sprintf("10.2.%d.%d/31", i/64, i%64*4)),
+			Fields:    entry.Fields{}.With("netname", fmt.Sprint("C", i)),
+		}, "BETA")
+	}
+	_, text := protocols(t, r)
+	want := text.listed(t, r, "-M 10.2.0.0/16")
+	if len(want) < 2*edits {
+		t.Fatalf("-M gives %d objects", len(want))
+	}
+	for _, query := range []string{"-m 10.2.0.0/16 limit=1", "-b -M 10.2.0.0/16"} {
+		if got := text.listed(t, r, query); !slices.Equal(got, want) {
+			t.Errorf("%s gives %d objects, want %d", query, len(got), len(want))
+		}
+	}
+}
+
+// A recovery's certificate is checked against these answers.
+func TestAPieceAtAnEdgeIsAmongWhatAnAnswerRestsOn(t *testing.T) {
+	r := servertest.Sample(t)
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.0.0-10.2.1.127")}
+	piece := servertest.Range("10.2.1.16/28")
+	r.Describe("BETA", name.Kind, "10.2.0.0-10.2.1.127", "netname", "GOOD")
+	beta := r.View().State.HoldersByHandle("BETA")[0]
+	r.Do(&entry.RecordOp{Action: entry.CodeEditRecord, Holder: beta, Name: name, Addresses: piece, Fields: entry.Fields{}.With("netname", "FORGED")}, "BETA")
+	_, text := protocols(t, r)
+	proven, err := whois.Verify(r.View().Chain, []byte(text.proven(t, r, "-M 10.2.1.0/24")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	hasPiece := func(a *state.Answer) bool {
+		return slices.ContainsFunc(a.Records, func(record state.Record) bool { return record.Range == piece })
+	}
+	if !slices.ContainsFunc(proven[0].Answers, hasPiece) {
+		t.Errorf("no answer has %s", piece)
 	}
 }

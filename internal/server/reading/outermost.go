@@ -10,32 +10,36 @@ import (
 )
 
 // outermost reads short pages, and after each skips what a listed object contains.
-func (r *Reading) outermost(q state.Query, edges []state.Record) (objects []Object, next *state.Query) {
+func (r *Reading) outermost(l List, edges []state.Record) (objects []Object, next *List) {
 	const step = 16
-	limit := q.Limit
-	q.Limit = step
+	limit := l.Limit
+	l.Limit = step
 	for {
-		var page []Object
-		page, next = r.inside(q, edges)
-		slices.SortStableFunc(page, func(a, b Object) int { return a.Name.Compare(b.Name) })
+		page, more := r.inside(l.Query, edges)
+		page, next = slices.DeleteFunc(page, l.isDone), l.at(more)
+		slices.SortStableFunc(page, byPiece)
+		endsInName := false
 		for i, o := range page {
-			// Each object may take a proof, so a full answer ends with the name that it has reached.
-			if i > 0 && o.Name != page[i-1].Name && r.full() {
-				next = continued(q, page[i-1].Name)
+			// Each object may take a proof, so a full answer ends with the piece that it has reached.
+			if i > 0 && r.full() {
+				next, endsInName = l.from(page, i), o.Name == page[i-1].Name
 				break
 			}
-			if !r.isInner(o, objects, q) {
+			if !r.isInner(o, objects, l.Query) {
 				objects = append(objects, o)
 			}
 		}
 		if next == nil {
 			break
 		}
-		q = *continued(q, r.skip(cursor(next.After), objects, q.Range, edges))
+		if !endsInName {
+			next = next.at(continued(next.Query, r.skip(cursor(next.After), objects, l.Range, edges)))
+		}
 		if len(objects) >= cmp.Or(limit, state.DefaultLimit) || r.full() {
-			q.Limit, next = limit, &q
+			next.Limit = limit
 			break
 		}
+		l = *next
 	}
 	slices.SortStableFunc(objects, byRange)
 	return objects, next

@@ -29,9 +29,9 @@ import (
 // too, since a verifier must write it again. Every version from 1 on can be verified.
 const Version = 3
 
-// insideVersion differs from Version only in which objects are inside a range.
+// InsideVersion differs from Version only in which objects are inside a range.
 // Only a list of those has it, so that older programs can verify every other answer.
-const insideVersion = 4
+const InsideVersion = 4
 
 // headVersion is the first byte of a packed [Head].
 const headVersion = 1
@@ -90,7 +90,7 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 		return nil, err
 	}
 	var b []byte
-	r.Version, b, err = decode(proof, insideVersion)
+	r.Version, b, err = decode(proof, InsideVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -77,12 +77,12 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 		if inherit {
 			q.Limit = min(cmp.Or(q.Limit, briefPage), briefPage)
 		}
-		objects, next := r.Inside(q, p.scope == 'm')
-		for i := 0; inherit && i < len(objects); i++ {
-			objects[i].Fields = map[string]string{abuseField: r.MailboxOf(objects[i])}
-		}
+		objects, next := r.Inside(reading.List{Query: q, Outermost: p.scope == 'm', Mailboxes: inherit, Done: p.done})
 		p.list(objects, nil)
-		return next
+		if next != nil {
+			p.done = next.Done
+			return &next.Query
+		}
 	case state.QueryHoldings:
 		objects, a := r.Held(q)
 		p.ambiguous(a)
@@ -159,5 +159,8 @@ func (p *printer) more(next state.Query) {
 		flags += " -T " + strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ",")
 	}
 	_, key, _ := strings.Cut(next.String(), ":")
+	if p.done != (reading.Piece{}) {
+		key += " " + pieceOption + p.done.String()
+	}
 	p.raw("% There is more. Next query: ", flags, " ", key, "\n\n")
 }

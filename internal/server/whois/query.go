@@ -19,12 +19,16 @@ type query struct {
 	// scope is 0, or one of the flags x, l, L, m and M.
 	scope   byte
 	classes []string
+	// done is where the page before ended, if that was among the pieces of one record.
+	done reading.Piece
 }
 
 // A fault is an error with its RIPE code, and what to do about it.
 type fault struct{ code, advice string }
 
 var errNoKey = fault{"106: no search key specified", `Give an address, a prefix, a range, an AS number or a holder. For more, ask for "help".`}
+
+const pieceOption = "piece="
 
 var longFlags = map[string]byte{
 	"no-referenced":         'r',
@@ -51,7 +55,7 @@ var classNames = map[string]string{
 	"route": "", "route6": "", "domain": "", "person": "", "role": "", "mntner": "", "irt": "", "as-set": "", "route-set": "",
 }
 
-func parse(line string) query { return parseAs(reading.Version, line) }
+func parse(line string) query { return parseAs(reading.InsideVersion, line) }
 
 // parseAs reads a line as that version of the wording does.
 func parseAs(version byte, line string) (q query) {
@@ -85,12 +89,28 @@ func parseAs(version byte, line string) (q query) {
 			q.set(flag, strings.ToLower(value))
 		}
 	}
+	if resumed, ok := q.withPiece(key); ok && version >= reading.InsideVersion {
+		return resumed
+	}
 	q.key = strings.Join(key, " ")
 	if q.inverse && version >= 3 {
 		q.key = state.HolderName(q.key)
 	}
 	q.readKey()
 	return q
+}
+
+// withPiece reads a key that has a piece in it, and reports whether that makes a good query for a list.
+// A bad one is answered in an older wording, which knows no pieces and must give the same error.
+func (q query) withPiece(key []string) (_ query, ok bool) {
+	i := slices.IndexFunc(key, func(word string) bool { return strings.HasPrefix(word, pieceOption) })
+	if i < 0 {
+		return q, false
+	}
+	q.done, ok = reading.ParsePiece(key[i][len(pieceOption):])
+	q.key = strings.Join(slices.Concat(key[:i], key[i+1:]), " ")
+	q.readKey()
+	return q, ok && q.fault.code == "" && q.Kind == state.QueryInside
 }
 
 func (q *query) fail(code, format string, args ...any) {
