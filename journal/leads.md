@@ -74,5 +74,4 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Export
 
-- Two testers each saw, once, `cadastre export` straight after `cadastre-drill up` fail with "no copy shows a fully cosigned checkpoint". The cause is not known. If `up` returns too early, tests can flake on it.
 - With rows from several registries, `CommonRegistry` may differ between an export and its re-import. This was not run.
