@@ -14,9 +14,11 @@
 package upkeep
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/ceremony"
@@ -51,6 +53,7 @@ type Job struct {
 // The files in a job's directory.
 const (
 	fenceFile  = "fence"
+	sentFile   = "fence-sent"
 	recordFile = "record"
 	// TrustFile is for the trustees while they sign, and holds the new epoch at the end.
 	TrustFile = "trust"
@@ -198,7 +201,9 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 		order = epoch.Fence(cmp.Or(j.Reason, "upkeep"))
 	}
 	order = j.Trustees.WithReason(epoch, order, j.Reason, j.Log)
-	if epoch.CheckFence(order) != nil {
+	// An order that has its signatures may still be unsent, if the trustees signed the file itself.
+	sent, _ := os.ReadFile(j.path(sentFile)) // without it, the cosigners are only asked once more
+	if !bytes.Equal(sent, order.Marshal()) {
 		if _, _, err := findHead(ctx, auditor, cosigners.AskBeforeFence(ctx, client, reached).Hear); err != nil {
 			return nil, fmt.Errorf("nothing was fenced, since no record could follow: %w", err)
 		}
@@ -207,6 +212,9 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 		return nil, err
 	}
 	if err := j.gather(order, fenceFile); err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(j.path(sentFile), order.Marshal(), 0o644); err != nil {
 		return nil, err
 	}
 	record, err := j.continueFrom(ctx, auditor, order)

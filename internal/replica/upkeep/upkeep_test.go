@@ -224,3 +224,35 @@ func TestAnotherReasonReplacesAnUpkeepsUnsignedFence(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderThatWasSignedInPlaceIsNotSentIfNoRecordCouldFollow(t *testing.T) {
+	job, witnesses := keyRotation(t, rules.Version, operator.Report{Rules: rules.Version, LogKeys: []sig.PublicKey{oldLogKey, newLogKey}})
+	// The next epoch drops two witnesses, so its roll call passes without them.
+	job.Edit = func(c *trust.Config) { c.Witnesses.Members, c.Witnesses.Quorum = c.Witnesses.Members[:3], 3 }
+	order := job.Chain.Current().Fence("upkeep")
+	for _, trustee := range job.Trustees.AtHand {
+		order.Sign(trustee.Key)
+	}
+	job.Trustees.AtHand = nil
+	if err := os.WriteFile(job.path(fenceFile), trust.MarshalDraft(order), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	fails := func(want string) {
+		t.Helper()
+		if _, err := Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), want) {
+			t.Fatalf("got %v, want an error about %q", err, want)
+		}
+	}
+	witnesses[3].Mute(true)
+	witnesses[4].Mute(true)
+	fails("nothing was fenced")
+	if witnesses[0].Witness.Store().State().Fence != nil {
+		t.Fatal("a witness was fenced")
+	}
+
+	// Once the order is out, no run may say otherwise. This replica's log is never the witnesses'.
+	witnesses[3].Mute(false)
+	fails("is fenced")
+	witnesses[3].Mute(true)
+	fails("is fenced")
+}
