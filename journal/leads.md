@@ -4,13 +4,13 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Nodes
 
-- On a slow disk, `keepPersisting` can leave an open round unsynced for 10 s. A fence order that is signed in place skips `AskBeforeFence`.
+- On a slow disk, `keepPersisting` can leave an open round unsynced for 10 s.
 - A sealed huge chunk is slow to serve: a backup took 20 s against 14, and changes that were sent again timed out beside one.
 - `FindQuarantine` raises its limit for as long as two nodes send endless lists and no true one answers. `logstore.inside` reads huge entries whole under a false mark of a hole.
 - Behind a load balancer, `/v1/head?at=` gives 404 at a replica that is slightly behind: 11 of 120,000 lookups failed. The manual promises no load balancer.
 - One run with the leader on a thin link saved no write for 160 s. Its logs were lost, and eight repeats did not show it. It was before followers sampled each other's links.
 - A shaper that allows bursts could fool that sample into toppling leaders.
-- With stock witnesses, a survey may hear too few to cover every saved update.
+- With stock witnesses, a survey may hear too few to cover every saved update: 19 of 40, of which only 4 need have signed it. From reading, replicas on old disks could then join and serve old reads, with their true age, if those 4 lie and the mirrors are silent. They could save no rival, since its quorum needs an honest witness that signed the update.
 - A feed to a lagging mirror showed no progress for its first 30 s.
 - The fix for pages that stay cached after a failed fsync has no test that causes the fault.
 - Repairing a lost round needs a quorum of witnesses that are not stock.
