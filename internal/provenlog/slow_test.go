@@ -105,3 +105,25 @@ func TestScanReadsATileThatAlwaysTakesLong(t *testing.T) {
 		})
 	}
 }
+
+func TestAScansBisectionGivesACopyThatTricklesOneMoreTry(t *testing.T) {
+	t.Parallel()
+	entries := logtest.Tiny(0, 0, 3000)
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	must(t, err)
+	defer a.Close()
+	must(t, a.Log.Append(entries))
+	synctest.Test(t, func(t *testing.T) {
+		var sources []stitch.Source
+		for _, delay := range []time.Duration{0, 1000 * time.Hour} {
+			log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{a.Handler(nil), delay}})
+			must(t, err)
+			sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
+		}
+		began := time.Now() // on the bubble's clock
+		got := stitch.NewPool(t.Context(), sources...).Prove(3000, merkle.RootOf(entries, 0, nil), stitch.Exhaustive).PatientDeparture(1)
+		if took := time.Since(began); got.Exact || got.Rewritten || took > stallTime+tiles.RequestTimeout {
+			t.Errorf("it found %+v after %v", got, took)
+		}
+	})
+}
