@@ -28,10 +28,17 @@ func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault ru
 	if seal := f.FirstFalseSeal(since); seal != 0 && seal < index {
 		return seal, true
 	}
-	if slices.ContainsFunc(f.Seals.TooCostly, func(s rules.Stretch) bool { return s.Contains(index) }) {
+	// An intruder can choose where the check stops, so a true last seal says nothing of those after that.
+	if f.SealsTooLargeAt(index) || f.Seals.Stopped != "" && index > f.Seals.Checked.Size {
 		return 0, true
 	}
 	return 0, (f.WrongSeal || f.LastSealSkipped) && !recoveredLater && index > f.Seals.Checked.Size
+}
+
+// SealsTooLargeAt reports whether the seals just before index were left unchecked for want of memory.
+func (f *Findings) SealsTooLargeAt(index uint64) bool {
+	return f.Seals.Stopped == SealsTooLarge && index > f.Seals.Checked.Size ||
+		slices.ContainsFunc(f.Seals.TooCostly, func(s rules.Stretch) bool { return s.Contains(index) })
 }
 
 // lacksState reports whether a fault is the want of something that a seal can show.

@@ -35,8 +35,10 @@ type Seals struct {
 	// Unknowable counts the entries in Checked whose seals were not compared: their states
 	// depended on entries now lost, or they are in TooCostly.
 	Unknowable uint64 `json:"unknowable,omitempty"`
-	// TooCostly has the ends of closed epochs whose states depended on voided changes that cost too much to apply.
+	// TooCostly has the ends of closed epochs whose states voided changes made too large for the machine.
 	TooCostly []rules.Stretch `json:"too_costly,omitempty"`
+	// Stopped is SealsLeft or SealsTooLarge if the last check ended at Checked, after voided changes.
+	Stopped string `json:"stopped,omitempty"`
 }
 
 // savedSeals is the content of SealsFile.
@@ -94,11 +96,12 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	// Each record in a crowd makes the trie copy all the others, so a flood of them takes minutes.
 	crowding := f.Irregulars.Kinds[rules.Crowded] + f.Irregulars.Kinds[rules.PartOfName]
 	slow := f.Head.Size-next > quickSeals || crowding > quickCrowding
-	if next == f.Head.Size || slow && !a.Scan && !a.allSeals || len(r.Holes) > 0 {
+	if next == f.Head.Size || slow && !a.checksAllSeals() || len(r.Holes) > 0 {
 		return nil
 	}
 	meter := a.Log.Meter("seals", f.Head.Size-next)
 	defer meter.Stop()
+	f.Seals.Stopped = ""
 	lost := provenlog.Lost(a.Chain.Records(0)...)
 	for next < f.Head.Size {
 		job, since := r.stretchAt(next)
@@ -111,8 +114,12 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 				return fmt.Errorf("checking the seals from entry %d: %w", next, err)
 			}
 			f.Seals.add(since, found)
+			if end < job.Size && !a.checksAllSeals() {
+				next, f.Seals.Stopped = end, SealsLeft
+				break
+			}
 			if end < job.Size && !isCertified {
-				next = end // the draft may never be signed, so the rest is left to a later audit
+				next, f.Seals.Stopped = end, SealsTooLarge // the draft may never be signed, so the rest is left to a later audit
 				break
 			}
 			if end < job.Size {
@@ -190,11 +197,11 @@ func (s *Seals) afterLosses() uint64 {
 func (f *Findings) writeSeals(w io.Writer) {
 	fmt.Fprintf(w, "Seals:       checked up to entry %d", f.Seals.Checked.Size)
 	if rest := f.Head.Size - f.Seals.Checked.Size; rest > 0 {
-		fmt.Fprintf(w, "; those of the other %d are NOT checked (audit --scan and the monitor check them", rest)
-		if f.Ruling.Reach() < f.Head.Size {
-			fmt.Fprint(w, ", unless what the ruling voids costs too much to apply")
+		why := "audit --scan and the monitor check them"
+		if f.Seals.Stopped == SealsTooLarge {
+			why = "what the ruling voids makes their states too large for this machine"
 		}
-		fmt.Fprint(w, ")")
+		fmt.Fprintf(w, "; those of the other %d are NOT checked (%s)", rest, why)
 	}
 	if lost := f.Seals.afterLosses(); lost > 0 {
 		fmt.Fprintf(w, "; those of %d entries cannot be, since entries before them are lost", lost)

@@ -2,18 +2,52 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"math"
 	"slices"
 
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 )
 
 // Seals are judged as replicas then saw the log, so their check applies what later rulings void. An intruder
-// can make that as costly as it likes. So from the first such change, the check of a stretch has the
-// allowance of a replay without the ruling. The next stretch starts from the recovery's state, and owes it nothing.
+// can make that state larger than any machine. So from the first such change, the check of a stretch counts
+// the memory that it takes. The next stretch starts from the recovery's state, and owes it nothing.
+
+// Why a check of seals ended before the head.
+const (
+	// SealsLeft is for a plain audit, which leaves long or large work to a scan or the monitor.
+	SealsLeft = "left_to_scan"
+	// SealsTooLarge is for a state that the changes which a draft voids make too large for the machine.
+	SealsTooLarge = "too_large"
+)
+
+const (
+	// quickReads is the work on wide changes that a plain audit does: up to a quarter of a minute.
+	quickReads = 1 << 25
+	// A record that grows is held several times over, and the audit has its own state too.
+	memoryShare = 8
+)
+
+// checksAllSeals reports whether the check goes on however long it takes.
+func (a *Auditor) checksAllSeals() bool { return a.Scan || a.allSeals }
+
+// sealsAllowance may depend on the machine, unlike that of a replay without the ruling, since no record depends on it.
+func (a *Auditor) sealsAllowance(size uint64) replay.Cost {
+	most := a.allowance(size)
+	if a.Allowance == nil {
+		most.Reads = quickReads
+	}
+	if a.checksAllSeals() {
+		most.Reads = math.MaxInt64
+	}
+	if a.checksAllSeals() && a.Allowance == nil {
+		most.Bytes = max(most.Bytes, int64(memory.Allowed()/memoryShare))
+	}
+	return most
+}
 
 // rulingAfter returns, of the recoveries' rulings that the stretch's replicas did not know, the one that
 // reaches furthest back. If none reaches into the stretch, it returns the draft.
@@ -35,28 +69,45 @@ func (a *Auditor) checkStretch(ctx context.Context, r *Result, job replay.Job, s
 	job.CountFrom = r.firstFallen(max(since, ruling.Reach()), job.Size)
 	end = max(first, job.CountFrom)
 	if first < end {
-		before := job
-		before.Size = end
-		before.Epochs = slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > end })
-		found, err = replay.CheckSeals(ctx, before, first, r.job.From)
+		found, err = replay.CheckSeals(ctx, endingAt(job, end), first, r.job.From)
 	}
 	if err != nil || end == job.Size {
 		return found, end, err
 	}
-	underRuling := &Result{Replay: r.Replay, Findings: new(Findings)}
-	underRuling.Findings.Head, underRuling.Findings.Ruling = r.Findings.Head, ruling
-	left, err := a.allowanceLeft(underRuling, contactBytes, func(line *replay.Line) bool { return since <= line.Index && line.Index < job.Size })
-	if errors.Is(err, replay.ErrTooWide) {
-		return found, end, nil
-	}
-	if err != nil {
+	allowance := a.sealsAllowance(r.Findings.Head.Size)
+	flooded, err := r.floodedAt(job.CountFrom, job.Size, allowance.Bytes)
+	if err != nil || flooded <= end {
 		return found, end, err
 	}
 	report, done := job.Progress, end-first
 	job.Progress = func(more uint64) { report(done + more) }
-	later, end, err := replay.CheckSealsWithin(ctx, job, end, r.job.From, left)
+	later, end, err := replay.CheckSealsWithin(ctx, endingAt(job, flooded), end, r.job.From, allowance)
 	found.Join(later)
 	return found, end, err
+}
+
+func endingAt(job replay.Job, size uint64) replay.Job {
+	job.Size = size
+	job.Epochs = slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > size })
+	return job
+}
+
+// floodedAt is the index at which the changes that fell, from one index on, take more than so many
+// bytes, or else end. The trie counts only wide changes, and a flood of narrow ones fills memory too.
+func (r *Result) floodedAt(from, end uint64, bytes int64) (uint64, error) {
+	_, first := r.Replay.Ledger.Finder().From(from)
+	for line := range r.Replay.Ledger.Lines(first) {
+		if line.Index >= end {
+			break
+		}
+		if !failsUnderAnyRuling(line.Fault) {
+			bytes -= fallenSize(line, contactBytes)
+		}
+		if bytes < 0 {
+			return line.Index, nil
+		}
+	}
+	return end, r.Replay.Ledger.Err()
 }
 
 // firstFallen is the index of the first verdict from one index up to end, or else end. Until then the rulings change nothing.
@@ -71,7 +122,7 @@ func (r *Result) firstFallen(from, end uint64) uint64 {
 }
 
 func describeTooCostly(s rules.Stretch) string {
-	return fmt.Sprintf("the seals from entry %d to entry %d are NOT checked: they follow changes that a recovery voided, and that cost too much to apply", s.First, s.End-1)
+	return fmt.Sprintf("the seals from entry %d to entry %d are NOT checked: changes that a recovery voided make their states too large for this machine; audit --scan in a new directory, with more memory, may check them", s.First, s.End-1)
 }
 
 // logTooCostly keeps a monitor's "all is well" from seeming to cover them.

@@ -80,12 +80,17 @@ func (a *Auditor) allowanceLeft(r *Result, eachContact int64, applies func(*repl
 		if failsUnderAnyRuling(line.Fault) || !applies(line) {
 			continue
 		}
-		left.Bytes -= fallenBytes + int64(line.Size()) + eachContact*int64(furtherContacts(line))
+		left.Bytes -= fallenSize(line, eachContact)
 		if left.Bytes < 0 {
 			return left, replay.ErrTooWide
 		}
 	}
 	return left, r.Replay.Ledger.Err()
+}
+
+// fallenSize is about what a change that fell takes in a state that has it.
+func fallenSize(line *replay.Line, eachContact int64) int64 {
+	return fallenBytes + int64(line.Size()) + eachContact*int64(furtherContacts(line))
 }
 
 // furtherContacts counts the contacts that a change adds, after its first.

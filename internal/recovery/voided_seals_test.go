@@ -1,12 +1,19 @@
 package recovery_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 // voidingAWideChange has a draft that voids a change for which the allowance is too small.
@@ -17,6 +24,94 @@ func voidingAWideChange(t *testing.T) (s *scene, wide uint64) {
 	})
 	s.options.Allowance, s.options.Ruling.ReviveUntried = noWideChange, true
 	return s, wide
+}
+
+// afterAFalseSeal has a draft that voids one change, and then a false seal, a change that may rest on it, and a true seal.
+// before and after log more around the false seal.
+func afterAFalseSeal(t *testing.T, before, after func(revival)) (s *scene, seal, misled uint64) {
+	s = givenUp(t, func(r revival) uint64 {
+		voided := r.honestly(r.rename("voided"))
+		before(r)
+		r.check(r.in.Raw(entry.Seal(entry.Hash{1})))
+		seal = r.in.Size() - 1
+		block := must(number.Parse("203.0.113.0/24"))
+		misled = r.forge(r.signed(&entry.RecordOp{
+			Action: entry.CodeCreateRecord, Holder: r.Probe.Holder, Name: entry.Name{Kind: entry.KindAssignment, Range: block}, Addresses: block,
+		}, r.Key(history.VictimKey)))
+		after(r)
+		return voided
+	})
+	return s, seal, misled
+}
+
+// honestlyWide logs changes that stand, to a record so large that they take more work than usual ones.
+func honestlyWide(r revival) {
+	r.create(r.Probe.Stolen, "honest")
+	for _, name := range strings.Fields("a b c d e f") {
+		r.honestly(&entry.RecordOp{
+			Action: entry.CodeEditRecord, Holder: r.Probe.Holder, Addresses: r.Probe.Stolen, Fields: entry.Fields{}.With(name, strings.Repeat("x", 7000)),
+			Name: entry.Name{Kind: entry.KindAssignment, Range: r.Probe.Stolen},
+		})
+	}
+}
+
+func doubtOf(f *audit.Findings, index uint64) *explain.Doubt {
+	at := slices.IndexFunc(f.Quarantine, func(c audit.Change) bool { return c.Index == index })
+	return explain.NewCase(f).Doubt(&f.Quarantine[at])
+}
+
+func TestWorkAfterAVoidedChangeHidesNoFalseSealFromAScan(t *testing.T) {
+	s, seal, misled := afterAFalseSeal(t, honestlyWide, func(revival) {})
+	s.options.Allowance = noWideChange
+	f := must(s.audit(t.Context())).Findings
+	if d := doubtOf(f, misled); f.Seals.Stopped != audit.SealsLeft || f.Seals.Checked.Size > seal || d == nil || *d != (explain.Doubt{}) {
+		t.Fatalf("a plain audit stops (%q) with the seals %+v, and the doubt is %v", f.Seals.Stopped, f.Seals, d)
+	}
+	// A recovery checks no seal, but knows from its directory where the check stopped.
+	s.options.NoSeals = true
+	if f := must(s.audit(t.Context())).Findings; f.Seals.Stopped != audit.SealsLeft {
+		t.Errorf("the next run recalls %+v", f.Seals)
+	}
+	s.options.NoSeals, s.options.Scan = false, true
+	f = must(s.audit(t.Context())).Findings
+	if d := doubtOf(f, misled); f.Seals.Stopped != "" || f.Seals.Checked != f.Head || f.Seals.Unknowable > 0 || d == nil || d.Seal != seal {
+		t.Errorf("entry %d is a false seal; a scan stops (%q) with the seals %+v, and the doubt is %v", seal, f.Seals.Stopped, f.Seals, d)
+	}
+}
+
+func TestNobodyIsAccusedAfterTheCheckOfSealsHasStopped(t *testing.T) {
+	f := new(audit.Findings)
+	f.Seals.Stopped, f.Seals.Checked.Size = audit.SealsLeft, 10
+	for index, want := range map[uint64]bool{10: false, 11: true} {
+		if _, inDoubt := f.MayRestOnFalseSeal(nil, index, rules.NotHeld); inDoubt != want {
+			t.Errorf("the last seal is true, and entry %d is in doubt: %t", index, inDoubt)
+		}
+	}
+}
+
+// flood logs changes that fall, and take more than floodAllowance in all.
+func flood(r revival) {
+	for i := range 20 {
+		r.forge(r.signed(r.rename(strings.Repeat("x", 100+i)), r.Key("thief")))
+	}
+}
+
+var floodAllowance = &replay.Cost{Reads: 1 << 20, Bytes: 4 << 10}
+
+func TestALaterFloodLeavesNoEarlierSealUnchecked(t *testing.T) {
+	s, seal, _ := afterAFalseSeal(t, func(revival) {}, flood)
+	s.options.Allowance, s.options.Scan = floodAllowance, true
+	if f := must(s.audit(t.Context())).Findings; f.FirstFalseSeal(seal) != seal || f.Seals.Stopped != audit.SealsTooLarge {
+		t.Errorf("entry %d is a false seal; the scan stops (%q) with the seals %+v", seal, f.Seals.Stopped, f.Seals)
+	}
+}
+
+func TestNoScanIsAdvisedForSealsThatAScanCouldNotCheck(t *testing.T) {
+	s, _, misled := afterAFalseSeal(t, flood, func(revival) {})
+	s.options.Allowance, s.options.Scan = floodAllowance, true
+	if d := doubtOf(must(s.audit(t.Context())).Findings, misled); d == nil || strings.Contains(d.String(), "--scan") {
+		t.Errorf("the doubt is %v", d)
+	}
 }
 
 func TestSealsThatADraftMakesTooCostlyAreLeftToALaterAudit(t *testing.T) {
@@ -48,7 +143,11 @@ func TestCostlyVoidedChangesLeaveOnlyTheSealsOfTheirOwnEpochUnchecked(t *testing
 	s.save(in)
 
 	s.options = s.attempt("third")
-	s.options.Allowance = noWideChange
+	s.options.Allowance = new(replay.Cost) // too small for the voided change
+	if f := must(s.audit(t.Context())).Findings; f.Seals.Checked.Size != wide || f.Seals.Unknowable > 0 || !f.WrongSeal {
+		t.Errorf("a plain audit is to leave the seals from %d on to a scan, and they are %+v; wrong_seal is %t", wide, f.Seals, f.WrongSeal)
+	}
+	s.options.Scan = true
 	closed := outcome.Record.Head.Size
 	for _, how := range []string{"afresh", "again"} {
 		f := must(s.audit(t.Context())).Findings

@@ -119,6 +119,8 @@ type Job struct {
 	onlySeals *Result
 	// allowance is that of RunWithin, or nil.
 	allowance *Cost
+	// sealsFrom, if it is past From, is the first index at which CheckSeals compares.
+	sealsFrom uint64
 	// onlyAuthority is as in stage.Plan.
 	onlyAuthority bool
 }
@@ -191,7 +193,7 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	base, checked := r.base(), cmp.Or(r.From, nothingYet()).Size
+	base, checked := r.base(), max(cmp.Or(r.From, nothingYet()).Size, r.sealsFrom)
 	if r.From != nil && !r.From.knowsBad() {
 		r.startOver()
 	}

@@ -24,6 +24,8 @@ const (
 	shortestSlice = 1 << 17
 	// sealTime is about what an entry takes in a slice.
 	sealTime = 15 * time.Microsecond
+	// mostTableBytes keeps neighbouring records within the 4 GiB that a trie can be built from.
+	mostTableBytes = 2 << 30
 )
 
 // FalseSeals are the seals, between two recoveries, that hold another state than
@@ -65,28 +67,30 @@ func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (Fal
 // which the seals were checked, which is less than job.Size if the allowance ran out.
 //
 // The entries from job.CountFrom up to first have an allowance of their own, as in RunWithin. Those after
-// are one slice, on one core, since each further slice would take that much memory again.
+// are one slice, on one core, since each further slice would take that much memory again. job.CountFrom is at most first.
 func CheckSealsWithin(ctx context.Context, job Job, first uint64, before *Result, allowance Cost) (FalseSeals, uint64, error) {
 	if job.CountFrom < first {
-		job.allowance = &allowance
+		job.allowance = &Cost{Reads: allowance.Reads, Bytes: min(allowance.Bytes, mostTableBytes)}
 	}
 	base, err := job.stateAt(ctx, first, before)
 	if errors.Is(err, ErrTooWide) || err == nil && base.State == nil {
-		return FalseSeals{}, first, nil
+		// The tables refuse a large step whatever the allowance, so the trie has the last word.
+		job.allowance = nil
+		base, err = job.stateAt(ctx, job.CountFrom, before)
 	}
 	if err != nil {
 		return FalseSeals{}, first, err
 	}
 	slice := job.sliceAfter(base, job.Size)
-	slice.allowance = &allowance
+	slice.allowance, slice.sealsFrom = &allowance, first
 	if job.Progress != nil {
-		slice.Progress = func(index uint64) { job.Progress(index - first) }
+		slice.Progress = func(index uint64) { job.Progress(max(index, first) - first) }
 	}
 	result, err := Run(ctx, slice)
 	if err != nil {
 		return FalseSeals{}, first, err
 	}
-	return result.FalseSeals, result.Size, nil
+	return result.FalseSeals, max(result.Size, first), nil
 }
 
 // sliceAfter is the job that checks the seals after base, up to end.

@@ -28,6 +28,9 @@ type meter struct {
 // These are about what the trie takes for a piece of a holding's evidence, and for a contact.
 const documentBytes, contactBytes = 40, 256
 
+// stepCopies is how many times over what one step adds to a record is held while it is built.
+const stepCopies = 4
+
 func (m *meter) apply(a *rules.Act) rules.Outcome {
 	*m = meter{Store: m.Store, brake: m.brake}
 	if op, ok := a.Op.(*entry.RecordOp); ok {
@@ -41,7 +44,11 @@ func (m *meter) apply(a *rules.Act) rules.Outcome {
 
 // mayGrow reports whether the record in hand may be cut, or written, at each of the holdings.
 func (m *meter) mayGrow() bool {
-	return m.brake.Allows(m.holdings*(m.largest+m.fields)+m.pieces*m.fields) && !m.brake.Stopped()
+	need := stepCopies * (m.holdings*(m.largest+m.fields) + m.pieces*m.fields)
+	if need > m.brake.Allowance.Bytes-m.brake.Spent().Bytes {
+		m.brake.Spend(stage.Cost{Bytes: need}) // beforehand, since nothing can stop that step halfway
+	}
+	return !m.brake.Stopped()
 }
 
 func (m *meter) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {

@@ -50,9 +50,21 @@ func TestCheckingSealsStopsAtItsAllowanceAndKeepsWhatItFound(t *testing.T) {
 	}
 }
 
+func TestAStepThatTheTablesRefuseLeavesNoSealUncheckedIfMemorySuffices(t *testing.T) {
+	keeping := strings.ReplaceAll(eachAddress("a+b transfer alpha beta", 2500, 2), "\n", " keep\n")
+	s := parseScript(t, twoHolders+"pass 1\n"+wholeBlock+"a create alpha 10.0.0.0/16"+largeFields+"\n"+keeping+"a edit alpha 10.0.0.0/16 descr=x")
+	s.log = append(s.log, entry.Seal(s.run(s.job(s.size())).State.Root()), entry.Seal(entry.Hash{1}))
+	last := s.size() - 1
+	// An earlier audit has counted the first false seal.
+	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), last-1, nil, Cost{Reads: 1 << 40, Bytes: 1 << 30})
+	if err != nil || found != (FalseSeals{last, last, 1}) || end != s.size() {
+		t.Errorf("it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
+	}
+}
+
 func TestTheStateThatASealCheckStartsFromHasAnAllowanceToo(t *testing.T) {
 	s := parseScript(t, twoHolders+costlyOnTheTrie()["an edit of a large record over many holdings"]+"\npass 1")
-	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), s.size()-1, nil, ample)
+	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), s.size()-1, nil, Cost{Reads: ample.Reads, Bytes: 32 << 20})
 	if err != nil || found.Count > 0 || end != s.size()-1 {
 		t.Errorf("it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
 	}

@@ -13,9 +13,14 @@ import (
 type Doubt struct {
 	// Seal is the first false seal before the change, or 0 if the seals there were not checked.
 	Seal uint64 `json:"seal,omitempty"`
+	// TooLarge says that a scan left those seals unchecked, for want of memory.
+	TooLarge bool `json:"too_large,omitempty"`
 }
 
 func (d *Doubt) String() string {
+	if d.TooLarge {
+		return "the seals before this change are not checked, since voided changes make their states too large for the audit's memory"
+	}
 	if d.Seal == 0 {
 		return "replicas may have served a false state, and audit --scan tells whether they did so before this change"
 	}
@@ -29,7 +34,7 @@ func (c Case) Doubt(change *audit.Change) *Doubt {
 		return nil
 	}
 	if seal, may := c.MayRestOnFalseSeal(c.chain(), change.Index, change.Fault); may {
-		return &Doubt{Seal: seal}
+		return &Doubt{Seal: seal, TooLarge: seal == 0 && c.SealsTooLargeAt(change.Index)}
 	}
 	return nil
 }
