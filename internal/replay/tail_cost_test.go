@@ -51,7 +51,7 @@ func TestCheckingSealsStopsAtItsAllowanceAndKeepsWhatItFound(t *testing.T) {
 }
 
 func TestAStepThatTheTablesRefuseLeavesNoSealUncheckedIfMemorySuffices(t *testing.T) {
-	keeping := strings.ReplaceAll(eachAddress("a+b transfer alpha beta", 2500, 2), "\n", " keep\n")
+	keeping := strings.ReplaceAll(eachAddress("a+b transfer alpha beta", 4500, 2), "\n", " keep\n")
 	s := parseScript(t, twoHolders+"pass 1\n"+wholeBlock+"a create alpha 10.0.0.0/16"+largeFields+"\n"+keeping+"a edit alpha 10.0.0.0/16 descr=x")
 	s.log = append(s.log, entry.Seal(s.run(s.job(s.size())).State.Root()), entry.Seal(entry.Hash{1}))
 	last := s.size() - 1
