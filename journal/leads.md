@@ -25,7 +25,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Recovery and audit
 
-- In one run, a mirror that dripped its tiles held `audit --scan` of 3,000 entries for 475 s, where 0.6.0 took 10 s. The patient bisection doubles its limit for as long as that source's reads are cut short.
 - A `since` may still resolve early if ten witnesses have nothing from before it, and fewer than ten of those that are up do.
 - Once one sale stays late while a witness is silent, earlier sales are dated by the quickest replies again. The monitor dates transfers in the same way, and was not run with slow witnesses.
 - A mirror that takes one byte of verdicts every 29 s may keep a `recover` without a quorum from ever refusing. `Hold` tries all 32 blocks after its source has frozen.
@@ -34,7 +33,7 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - `replicasWait`, 10 s, once seemed to end a read of a large open round on a loaded machine.
 - Edits to tables just under 32 KiB count nothing towards the replay's allowance: 60,000 took 14 s. A kept decoy may use up the search for swollen paths in fresh audits, and not in resumed ones.
 - A draft whose check of seals stops in a closed epoch may also leave the open epoch's seals unchecked.
-- For a certified stretch, `allowanceLeft` may count verdicts that only the draft causes.
+- For a certified stretch, `floodedAt` may count verdicts that only the draft causes.
 - `Doubts.edit` may miss an edit that is an order only without the ruling, on a holder over 32 KiB.
 - One early void puts the check of the rest of its epoch's seals on one core, with no progress saved.
 - `export --since` replays without later rulings, and has no allowance.

@@ -21,7 +21,7 @@ entries sent the monitor into an audit that skipped seals. A draft ruling also t
   alarm at once, and the progress is a gigabyte.
 - **Seals are judged as replicas then saw the log.** A later ruling changes the legitimate state, but does not make an
   honest seal false. So each stretch between recoveries is replayed without the rulings that came after it.
-- **What those rulings void has an allowance**, since [it could be made to abort every audit](bugs/voided-edit-kills-every-later-audit.md).
+- **What those rulings void is bounded by memory**, since [it could be made to abort every audit](bugs/voided-edit-kills-every-later-audit.md). A bound on work [hid false seals](bugs/honest-sales-hide-a-false-seal.md), so only a plain audit has one, and it leaves the rest to a scan.
 - **A false seal before the latest recovery is listed, and raises no alarm.** Otherwise a monitor could never be restarted.
 - **The monitor checks old seals beside following**, in an audit that outlives each follower. We first put it inside the
   follower, where every new burst would have cancelled it.

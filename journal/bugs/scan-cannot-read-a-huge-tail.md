@@ -6,7 +6,7 @@
 
 **Cause.** A scan goes as far as a source agrees with the head. The bisection that finds that place read only in haste, so it stopped short of the last chunk's end.
 
-**Fix.** For a scan, a bisection that haste may have cut short is made again without it. Two things were missing on that path: the patient tree had no room in its caches, and a patient source did not pass on what its checksums show, without which damage looks like a rewrite.
+**Fix.** For a scan, a bisection that haste may have cut short is made again without it, [once](dripping-mirror-holds-a-scan.md). Two things were missing on that path: the patient tree had no room in its caches, and a patient source did not pass on what its checksums show, without which damage looks like a rewrite.
 
 A plain audit still bisects in haste, so that a hostile copy costs it little. It reports such a source as unread, and its end as tainted with `exact: false`.
 

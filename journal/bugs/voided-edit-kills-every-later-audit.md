@@ -14,6 +14,8 @@ The first plan was to try the stretch with `RunWithin`, and check it if that pas
 
 **Cost.** The seals between a theft and its recovery are checked on one core. An intruder can leave those unchecked with costly changes, but no others, and a recovery has by then replaced their state. No record depends on this count.
 
+That allowance [hid false seals](honest-sales-hide-a-false-seal.md). A scan and the monitor are now bounded by the machine's memory alone.
+
 **Elsewhere**, by reading. `explain`, a certificate's recomputation, a replica's rebuild and a lost quarantine's recomputation replay only under the rulings, and `tryUnruled` reads at most `stage.MostTried` holdings. A backup's check replays nothing.
 `export --since` replays to the given checkpoint without later rulings and with no allowance. That is the checkpoint that the last export printed, and so a replay which that export finished. It was left alone.
 Costly changes that no ruling voids have no allowance, in this check or any other replay.
