@@ -62,7 +62,7 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 		if slices.Contains(before, extent) {
 			continue
 		}
-		if err := m.nests(op.Name, extent); err != nil {
+		if err := m.nests(op.Name, extent, before); err != nil {
 			return err
 		}
 	}
@@ -70,9 +70,15 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 }
 
 // nests refuses a new extent of a record that overlaps another record of its kind,
-// unless both are assignments and one contains the other.
-func (m admission) nests(own entry.Name, extent number.Range) error {
+// unless both are assignments and one contains the other. An order or the import may leave two that
+// overlap. Either may then be cut down, since often no single cut parts them.
+func (m admission) nests(own entry.Name, extent number.Range, before []number.Range) error {
 	assignment := own.Kind == entry.KindAssignment
+	clash := func(a, b number.Range) bool {
+		nested := assignment && (a.Contains(b) || b.Contains(a))
+		return a.Overlaps(b) && !nested
+	}
+	cutFrom := slices.IndexFunc(before, func(was number.Range) bool { return was.Contains(extent) })
 	others := m.d.Records(extent)
 	if assignment {
 		others = recordsAtEnds(m.d, extent)
@@ -82,8 +88,7 @@ func (m admission) nests(own entry.Name, extent number.Range) error {
 			continue
 		}
 		for _, run := range liveRuns(name, rec) {
-			nested := assignment && (run.Contains(extent) || extent.Contains(run))
-			if run.Overlaps(extent) && !nested {
+			if clash(run, extent) && (cutFrom < 0 || !clash(run, before[cutFrom])) {
 				return refuse(RefusedOverlap, "%s would overlap %s at %s", own, name, run)
 			}
 		}

@@ -1,7 +1,9 @@
 package assign
 
 import (
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +22,12 @@ func (s *syncer) change(action entry.Code, name, at string, fields entry.Fields)
 }
 
 func (s *syncer) create(name string) { s.change(entry.CodeCreateRecord, name, name, nil) }
+
+// order has the trustees create a record, which need not nest.
+func (s *syncer) order(name string) {
+	record := entry.Name{Kind: entry.KindAssignment, Range: must(number.Parse(name))}
+	s.r.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.holder, Name: record, Addresses: record.Range}, "trustee-1", "trustee-2", "trustee-3")
+}
 
 func (s *syncer) split(name, at string) {
 	s.change(entry.CodeEditRecord, name, at, entry.Fields{}.With("remarks", "part"))
@@ -154,19 +162,57 @@ func TestBothEndsOfARecordArePrunedAroundAPartInsideAnother(t *testing.T) {
 	s.match(Options{Prune: true}, kept...)
 }
 
-func TestKnownIssuePruningIsRefusedAmongRecordsThatCrossAlready(t *testing.T) {
+func TestRecordsThatCrossAlreadyArePruned(t *testing.T) {
 	t.Parallel()
 	s := newSyncer(t)
 	const first, second = "10.1.0.0-10.1.0.9", "10.1.0.4-10.1.0.15"
 	s.create(first)
-	name := entry.Name{Kind: entry.KindAssignment, Range: must(number.Parse(second))}
-	s.r.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.holder, Name: name, Addresses: name.Range}, "trustee-1", "trustee-2", "trustee-3")
+	s.order(second)
 	s.split(first, "10.1.0.2-10.1.0.5")
 	s.split(second, "10.1.0.8-10.1.0.12")
-	plan := s.plan(rowsOf("10.1.0.2-10.1.0.5", "10.1.0.8-10.1.0.12"), Options{Prune: true})
-	for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
-		if plan.Steps[i].Failed(result) {
-			t.Skipf("known issue: %v", result.Err)
+	s.match(Options{Prune: true}, "10.1.0.2-10.1.0.5", "10.1.0.8-10.1.0.12")
+}
+
+func TestAPruningFileThatPassesItsDryRunIsSavedAmongRecordsThatCross(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		s, random := newSyncer(t), rand.New(rand.NewPCG(seed, 0))
+		within := func(low, high int) (first, last int, text string) {
+			first = low + random.IntN(high-low+1)
+			last = first + random.IntN(high-first+1)
+			return first, last, fmt.Sprintf("10.1.0.%d-10.1.0.%d", first, last)
+		}
+		made := map[string]bool{}
+		for range 5 {
+			first, last, name := within(0, 23)
+			if made[name] {
+				continue
+			}
+			made[name] = true
+			s.order(name)
+			_, _, part := within(first, last)
+			s.split(name, part)
+		}
+		var rows []string
+		for _, piece := range must(s.c.Assignments(t.Context(), must(number.Parse(whole)))) {
+			row := piece.Range.String()
+			if random.IntN(3) == 0 || slices.Contains(rows, row) {
+				continue
+			}
+			if _, err := s.compare(rowsOf(slices.Concat(rows, []string{row})...), Options{Prune: true}); err == nil {
+				rows = append(rows, row)
+			}
+		}
+		if len(rows) == 0 {
+			continue
+		}
+		before := s.records()
+		plan := s.plan(rowsOf(rows...), Options{Prune: true})
+		for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
+			if plan.Steps[i].Failed(result) {
+				t.Errorf("seed %d: syncing %q to %q: %s: %v", seed, before, rows, plan.Steps[i].Op, result.Err)
+				break
+			}
 		}
 	}
 }
