@@ -78,18 +78,7 @@ func (t *trial) PutRecord(name entry.Name, rec Record) {
 		return
 	}
 	t.record = slices.Clone(rec)
-	if len(rec) > MaxTable && !isMarker(op, rec) && recordOutgrows(op, t.Record(name), rec) {
+	if len(rec) > MaxTable && recordOutgrows(op, t.Record(name), rec) {
 		t.outgrown = TooLarge
 	}
-}
-
-// isMarker reports whether op only removes a field, and leaves the record hardly past the limit.
-func isMarker(op *entry.RecordOp, is Record) bool {
-	fields := op.Fields.Map()
-	for _, value := range fields {
-		if value != "" {
-			return false
-		}
-	}
-	return op.Action == entry.CodeEditRecord && len(fields) == 1 && len(is) <= MaxTable+256
 }

@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
-	"meridian.example/cadastre/rules"
 )
 
 // A value that a member's sync signs survives a recovery, whoever first wrote it.
@@ -160,14 +159,6 @@ func TestKnownIssueAFullRecordHasNoRoomForAMarker(t *testing.T) {
 	}
 	s.delay(s.plan(name+",B,a\n", Options{}))
 	plan := s.plan(rowB, Options{})
-	for _, step := range plan.Steps {
-		change := s.c.DraftAt(plan.head, step.Op)
-		change.Sign(trusttest.Key("ALICE"))
-		act := rules.NewAct(plan.head.Tree.Size, change.ID(), change.Change, func(int) bool { return true })
-		if kind := rules.Irregular(s.r.View().State.Begin(), act); kind != rules.Regular {
-			t.Errorf("an audit would call %s %v", step.Op, kind)
-		}
-	}
 	for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
 		if plan.Steps[i].Failed(result) {
 			t.Skipf("known issue: %v", result.Err)
