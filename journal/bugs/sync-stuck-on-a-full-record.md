@@ -13,4 +13,7 @@ A sync whose file gives that record's fields ends it. Guarding was kept, since t
 An edit of no field is malformed. A removal was saved, so a late edit can still land there. Every edit that keeps the values grows the table, and a creation signs all that was only read. So no client can guard such a record, and a file that gives its fields ends the issue only if their stamps fit.
 The leader could keep room for a marker, but only by refusing records that the documented limit allows. To let a marker pass the limit takes a new version of the rules, since the audit would call it irregular.
 
+**A third attempt** built that: "Try letting a sync's marker pass a record's limit", which was reverted. The sync then succeeded, but `rules.Irregular` called each marker `too-large`.
+The monitor would raise an alarm over an honest member's sync, and each released verifier would agree with it. So no fix is possible under version 4 of the rules.
+
 **Test.** `TestKnownIssueAFullRecordHasNoRoomForAMarker`, which is expected to fail.
