@@ -77,6 +77,8 @@ type Item struct {
 
 	// Change is nil for an import.
 	Change *entry.Change `json:"-"`
+	// KeptBelow is the first entry that any recovery set aside, if the proof of this one's standing shows that. Otherwise it is 0.
+	KeptBelow uint64 `json:"-"`
 }
 
 // LatestRecovery returns the last recovery up to an epoch, or nil. Its
@@ -137,6 +139,9 @@ func (item *Item) judge(n *Neighbours, root entry.Hash) (err error) {
 		return nil
 	}
 	item.Verdict, err = n.Find(root, item.Index)
+	if n.From == 0 && len(n.Verdicts) > 0 {
+		item.KeptBelow = n.Verdicts[0].Index
+	}
 	switch {
 	case item.Verdict == nil:
 		item.Standing = Kept

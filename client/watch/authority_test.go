@@ -72,15 +72,26 @@ func TestASaleByEnoughContactsIsNoTheft(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAHiddenThresholdPassesASaleByTooFew(t *testing.T) {
+func TestAHiddenThresholdDoesNotPassASaleByTooFew(t *testing.T) {
 	r, alice, thief, _ := aliceAndThief(t)
 	lower := weakClerks["one of two"](r, alice)
 	raised, stopped := uint64(r.View().Tree.N)-2, newResumer(t, r).position
 	w := newResumer(t, r, raised)
-	w.position = stopped
 	sale := r.Change(&entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}, "clerk", "THIEF", "registrar")
 	r.Forge(r.Change(lower, "ALICE"), sale)
-	if len(w.flagged()) == 0 {
-		t.Skip("known issue: the sale passes for the holder's own")
+	for _, keys := range []string{stopped.Keys, withoutRoster(stopped.Keys), ""} {
+		w.position = stopped
+		w.position.Keys = keys
+		w.wantFlagged(sale.ID())
 	}
+}
+
+func TestAKeyDoesNotComeBackWhenItsHiddenAdditionIsLoggedAgain(t *testing.T) {
+	r, alice, thief, now := aliceAndThief(t)
+	addition := r.Change(addKey(alice, "clerk"), "ALICE")
+	r.Forge(addition, addition)
+	r.Do(&entry.RemoveContact{Holder: alice, Key: trusttest.Key("clerk").Public()}, "ALICE")
+	w := newResumer(t, r, entriesFrom(r, now.Next)...)
+	r.Forge(r.Change(addKey(alice, "clerk"), "ALICE"), addition)
+	w.wantFlagged(r.Do(&entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}, "clerk", "THIEF", "registrar"))
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,8 +92,9 @@ func TestADraggingMirrorDoesNotHoldAWatch(t *testing.T) {
 		return true
 	})
 	// The honest mirror must be read while the first still holds its request.
+	var asked atomic.Bool
 	beside := proxy(t, honest, func(_ http.ResponseWriter, request *http.Request) bool {
-		if len(abandoned) > 0 && strings.HasSuffix(request.URL.Path, "/extent") {
+		if strings.HasSuffix(request.URL.Path, "/extent") && !asked.Swap(true) && len(abandoned) > 0 {
 			t.Error("the watch waited for the dragging mirror to time out")
 		}
 		return false

@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -81,6 +82,46 @@ func (w *resumer) run() (ids []entry.ID, err error) {
 	return ids, err
 }
 
+// withoutRoster returns a position's Keys with the fingerprints alone.
+func withoutRoster(keys string) string {
+	fingerprints, _, _ := strings.Cut(keys, ","+rosterMark)
+	return fingerprints
+}
+
+// A polled watch has read up to the present, and has yet to judge the events.
+type polled struct {
+	*watcher
+	events []Event
+}
+
+func (w *resumer) poll() polled {
+	options := Options{Mirrors: []string{w.mirror}, Once: true, Trouble: func(err error) { w.warnings = append(w.warnings, err.Error()) }}
+	options.Resume(w.position)
+	x, err := newWatcher(w.t.Context(), w.client, "ALICE", options)
+	logtest.Must(w.t, err)
+	w.t.Cleanup(x.http.CloseIdleConnections)
+	events, err := x.poll(w.t.Context())
+	logtest.Must(w.t, err)
+	return polled{x, x.inOrder(events)}
+}
+
+// withNoPast is poll, after which the mirror has nothing more.
+func (w *resumer) withNoPast() polled {
+	x, empty := w.poll(), httptest.NewServer(http.NotFoundHandler())
+	w.t.Cleanup(empty.Close)
+	x.options.Mirrors = []string{empty.URL}
+	return x
+}
+
+func (x polled) flagged(t *testing.T) (ids []entry.ID) {
+	for _, e := range x.annotate(t.Context(), x.events) {
+		if e.Foreign {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
 func TestAResumedWatchSeesATheftThatDoesNotNameTheHolder(t *testing.T) {
 	r, alice, thief, _ := aliceAndThief(t)
 	fence := r.Member("FENCE", "10.3.0.0/16")
@@ -110,9 +151,10 @@ func TestASaleThatCouldNotBeJudgedIsNotCarriedAsStolen(t *testing.T) {
 	block := servertest.Range("10.1.5.0/24")
 	r.Do(&entry.Transfer{From: alice, To: buyer, Range: block}, "ALICE", "THIEF", "registrar")
 	replaceAlicesKey(r, alice)
-	w.noHistories.Store(true)
-	w.flagged()
-	w.noHistories.Store(false)
+	w.position.Keys = ""
+	x := w.withNoPast()
+	x.annotate(t.Context(), x.events)
+	w.position = x.at(x.next)
 	r.Do(&entry.Transfer{From: buyer, To: next, Range: block}, "THIEF", "NEXT", "registrar")
 	if got := w.flagged(); len(got) > 0 || w.position.Stolen != "" || w.position.Next != uint64(r.View().Tree.N) {
 		t.Errorf("flagged %v, and stopped at %s", got, w.position)
@@ -126,7 +168,7 @@ func TestARemovedKeyThatIsListedAgainDoesNotCount(t *testing.T) {
 	logtest.Must(t, err)
 	replaceAlicesKey(r, alice)
 	w.flagged()
-	for _, keys := range []string{w.position.Keys, ""} {
+	for _, keys := range []string{w.position.Keys, withoutRoster(w.position.Keys), ""} {
 		k := newContacts(t.Context(), w.client, listed, w.position.Next, true, keys)
 		if slices.ContainsFunc(k.listed.Contacts, func(c state.Contact) bool { return c.Key == trusttest.Key("ALICE").Public() }) {
 			t.Errorf("with the keys %q in the position, the removed key counts", keys)

@@ -61,7 +61,7 @@ func TestWholeChunksShowWhatTilesDoAndCannotHideAChange(t *testing.T) {
 		client, err := tiles.Dial(t.Context(), mirror.URL+"/log", mirror.Client())
 		logtest.Must(t, err)
 		w := &reader{http: mirror.Client(), subject: &subject{id: holder}, chain: trusttest.Found(t, trusttest.Founding(4, 3, 1))}
-		events, err := w.advance(t.Context(), mirror.URL, client, tree)
+		events, err := w.advance(t.Context(), mirror.URL, client, tree.Size, tree)
 		for _, event := range events {
 			seen = append(seen, event.Index)
 		}

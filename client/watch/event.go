@@ -51,13 +51,15 @@ type Event struct {
 	change *entry.Change
 	order  bool
 	record *trust.Record
-	// unsure says that Foreign was set for want of the holder's history.
+	// unsure says that Foreign was set for want of the holder's past.
 	unsure bool
-	// doubted says that the change bears on contacts, and that for want of that history nobody can tell if it applied.
+	// doubted says that the change bears on contacts, and that for want of that past nobody can tell if it applied.
 	doubted bool
+	// unrivalled says that the change bears on contacts, and that nothing between its signing and the watch's start outranks it.
+	unrivalled bool
 	// tooFew says that a contact signed the transfer, and that Foreign was set for want of others with the transfer role.
 	tooFew bool
-	// unchecked says that the change is a sale which, for want of that history, may yet turn out to be dead.
+	// unchecked says that the change is a sale which, for want of that past, may yet turn out to be dead.
 	unchecked bool
 }
 
@@ -96,6 +98,8 @@ type subject struct {
 	// numbers only ever grow, so that stolen ones are followed as they are resold.
 	// The slice is replaced, never changed, so a subject can be copied.
 	numbers []number.Range
+	// only, if set, picks among the changes that name the holder, and no numbers are followed.
+	only func(entry.Op) bool
 }
 
 // see returns the event for a log entry, if it concerns the subject.
@@ -107,12 +111,15 @@ func (s *subject) see(chain *trust.Chain, index uint64, logged []byte) (Event, b
 	if err != nil {
 		return Event{}, false
 	}
+	if s.only != nil && !s.only(change.Op) {
+		return Event{}, false
+	}
 	r, hasNumbers := entry.Addresses(change.Op)
 	named := slices.Contains(change.Parties(), s.id)
 	if !named && (!hasNumbers || len(spans.Overlapping(s.numbers, r)) == 0) {
 		return Event{}, false
 	}
-	if named && change.Op.Code() == entry.CodeTransfer {
+	if named && s.only == nil && change.Op.Code() == entry.CodeTransfer {
 		s.numbers = number.Union(append(slices.Clone(s.numbers), r)...)
 	}
 	change, _ = entry.ParseChange(slices.Clone(logged)) // the event outlives the read's buffer

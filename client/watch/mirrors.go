@@ -194,13 +194,25 @@ type reading struct {
 	err    error
 }
 
-// readQuickest reads up to tree through whichever mirror gets there first. A slow one is
-// left running, since it may be the only one that has the entries. Meanwhile those that
-// failed are tried again, since they may only have been behind.
+// readQuickest reads up to tree through whichever mirror gets there first.
 func (w *watcher) readQuickest(ctx context.Context, tree checkpoint.Tree) ([]Event, error) {
 	if w.reached(tree) {
 		return nil, nil
 	}
+	r, err := w.race(ctx, w.reader, tree.Size, func(ctx context.Context, r *reader, mirror string) ([]Event, error) {
+		return r.read(ctx, mirror, tree)
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.reader = r.reader
+	return r.events, nil
+}
+
+// race has copies of a reader read up to an entry, and returns the first that succeeds. A slow
+// mirror is left running, since it may be the only one that has the entries. Meanwhile those that
+// failed are tried again, since they may only have been behind.
+func (w *watcher) race(ctx context.Context, from reader, end uint64, read func(context.Context, *reader, string) ([]Event, error)) (*reading, error) {
 	reads, cancel := context.WithCancel(ctx)
 	defer cancel()
 	idle := w.mirrors()
@@ -210,10 +222,10 @@ func (w *watcher) readQuickest(ctx context.Context, tree checkpoint.Tree) ([]Eve
 	mirrors := len(idle)
 	results := make(chan reading, mirrors)
 	startNext := func() {
-		r := reading{mirror: idle[0], reader: w.reader}
+		r := reading{mirror: idle[0], reader: from}
 		idle = idle[1:]
 		go func() {
-			r.events, r.err = r.reader.read(reads, r.mirror, tree)
+			r.events, r.err = read(reads, &r.reader, r.mirror)
 			results <- r
 		}()
 	}
@@ -223,8 +235,8 @@ func (w *watcher) readQuickest(ctx context.Context, tree checkpoint.Tree) ([]Eve
 		select {
 		case r := <-results:
 			if r.err == nil {
-				w.reader, w.quickest = r.reader, r.mirror
-				return r.events, nil
+				w.quickest = r.mirror
+				return &r, nil
 			}
 			idle = append(idle, r.mirror)
 			failures = append(failures[max(0, len(failures)+1-mirrors):], fmt.Errorf("mirror %s: %w", r.mirror, r.err))
@@ -237,7 +249,7 @@ func (w *watcher) readQuickest(ctx context.Context, tree checkpoint.Tree) ([]Eve
 			if len(idle) > 0 {
 				startNext()
 			}
-			w.warnIfBlind(errors.Join(append(failures, fmt.Errorf("no mirror has yet supplied the entries up to %d", tree.Size))...))
+			w.warnIfBlind(errors.Join(append(failures, fmt.Errorf("no mirror has yet supplied the entries up to %d", end))...))
 			w.askForHeads(ctx)
 		case o := <-w.heads.answers:
 			w.heads.take(o)

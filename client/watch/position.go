@@ -33,7 +33,7 @@ type Position struct {
 	// Held are the numbers that the holder had, in the form of Stolen. An intruder decides what the registry shows later.
 	// A range with a minus before it is left out, wherever else the list has it.
 	Held string
-	// Keys are the fingerprints of keys that were its contacts, with commas between.
+	// Keys are the fingerprints of keys that were its contacts, with commas between, and then the whole list if that is known.
 	Keys string
 	// Sold are the sales that the watch and its earlier runs have read, with commas between. Each is
 	// ENTRY.SEEN.SEQ:NUMBERS, with its stamp, or for a withdrawal ENTRY:-ID. An order has an o before it.

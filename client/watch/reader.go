@@ -33,27 +33,34 @@ type reader struct {
 // reached reports whether the reader has read up to tree, and no further.
 func (r *reader) reached(tree checkpoint.Tree) bool { return r.edge != nil && r.target == tree }
 
-// read advances to tree through one mirror.
-func (r *reader) read(ctx context.Context, mirror string, tree checkpoint.Tree) ([]Event, error) {
+func (r *reader) dial(ctx context.Context, mirror string) (*tiles.Client, error) {
 	log, err := tiles.Dial(ctx, mirror+"/log", r.http)
 	if err != nil {
 		return nil, err
 	}
-	log = log.WhileArriving() // one that trickles holds up no other mirror
+	return log.WhileArriving(), nil // one that trickles holds up no other mirror
+}
+
+// read advances to tree through one mirror.
+func (r *reader) read(ctx context.Context, mirror string, tree checkpoint.Tree) ([]Event, error) {
+	log, err := r.dial(ctx, mirror)
+	if err != nil {
+		return nil, err
+	}
 	before := *r
-	events, err := r.advance(ctx, mirror, log, tree)
+	events, err := r.advance(ctx, mirror, log, tree.Size, tree)
 	if err != nil || before.edge != nil || slices.Equal(r.subject.numbers, before.subject.numbers) {
 		return events, err
 	}
 	// A watch that catches up learns only from a sale that it should have followed those numbers from the start.
 	before.subject = r.subject
 	*r = before
-	return r.advance(ctx, mirror, log, tree)
+	return r.advance(ctx, mirror, log, tree.Size, tree)
 }
 
-// advance reads the entries up to tree, and returns their events only if they
-// hash to its root.
-func (r *reader) advance(ctx context.Context, mirror string, log *tiles.Client, tree checkpoint.Tree) (events []Event, err error) {
+// advance reads the entries below stop, passes over the rest of tree, and returns
+// the events only if all that hashes to its root.
+func (r *reader) advance(ctx context.Context, mirror string, log *tiles.Client, stop uint64, tree checkpoint.Tree) (events []Event, err error) {
 	ctx, cancel := context.WithCancel(ctx) // which ends any reading ahead
 	defer cancel()
 	var edge merkle.Edge
@@ -73,18 +80,18 @@ func (r *reader) advance(ctx context.Context, mirror string, log *tiles.Client, 
 			events = append(events, event)
 		}
 	}
-	chunks := r.newChunkReader(mirror, log, tree.Size)
+	chunks := r.newChunkReader(mirror, log, stop)
 	var buffer segment.Buffer
-	for edge.Size() < tree.Size {
+	for edge.Size() < stop {
 		first := edge.Size()
-		end := min(tree.Size, (edge.Size()/readAtOnce+1)*readAtOnce)
+		end := min(stop, (edge.Size()/readAtOnce+1)*readAtOnce)
 		if hole, lost := r.chain.HoleFrom(first); lost && hole.First == first {
 			edge.AppendSubtree(bits.TrailingZeros64(hole.End-hole.First), hole.Hash)
 			continue
 		} else if lost {
 			end = min(end, hole.First)
 		}
-		if first%segment.ChunkSize == 0 && first+segment.ChunkSize <= tree.Size {
+		if first%segment.ChunkSize == 0 && first+segment.ChunkSize <= stop {
 			if c := chunks.get(ctx, first/segment.ChunkSize); c != nil {
 				edge.AppendSubtree(segment.ChunkLevel, c.hash)
 				c.each(&subject, first, see)
@@ -99,6 +106,14 @@ func (r *reader) advance(ctx context.Context, mirror string, log *tiles.Client, 
 			edge.Append(merkle.Leaf(logged))
 			see(first+uint64(i), logged)
 		}
+	}
+	for edge.Size() < tree.Size {
+		level := min(bits.TrailingZeros64(edge.Size()), bits.Len64(tree.Size-edge.Size())-1)
+		hash, err := log.Hash(level, edge.Size()>>level)
+		if err != nil {
+			return nil, err
+		}
+		edge.AppendSubtree(level, hash)
 	}
 	if edge.Root() != tree.Root {
 		return nil, fmt.Errorf("its entries do not hash to the cosigned checkpoint of size %d", tree.Size)

@@ -60,15 +60,15 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	judging, cancel := context.WithTimeout(ctx, holdEventsFor)
 	defer cancel()
 	_ = w.judge(judging, fresh)
-	marking, cancel := context.WithTimeout(ctx, holdEventsFor)
-	defer cancel()
-	err := w.contacts.mark(marking, w.client, w.chain, fresh)
+	err := w.markSigners(ctx, fresh)
 	if err != nil {
 		w.options.Trouble(fmt.Errorf("the holder's history could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
 	}
 	unsure := slices.ContainsFunc(w.holdings.transfers, func(e Event) bool { return e.unsure })
-	if unsure && err == nil {
-		w.rejudge(marking)
+	if unsure && (err == nil || w.contacts.listed == nil) {
+		rejudging, cancel := context.WithTimeout(ctx, holdEventsFor)
+		defer cancel()
+		w.rejudge(rejudging)
 	}
 	w.markDeadSales(ctx, fresh)
 	w.markHeld(ctx, fresh)
@@ -85,16 +85,14 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 
 // rejudge settles the transfers that were flagged for want of the holder's history, if that can be read now.
 func (w *watcher) rejudge(ctx context.Context) {
-	if w.contacts.complete(ctx, w.client) == nil {
+	if w.lookAtUndone(ctx) == nil && w.completeContacts(ctx) == nil {
 		w.holdings.rejudge(func(e *Event) bool { return w.contacts.owns(w.contacts.keyringAt(e.Index), e) })
 	}
 }
 
-// settleDoubts gives a watch that is to stop the time to read a long history for what a contact may have
-// signed. Otherwise every run would stop before a sale, or lack a new key. If it fails, the watch has warned already.
+// settleDoubts gives a watch that is to stop the time to read a long log for what it could not judge.
+// Otherwise every run would stop before a transfer, or lack a new key. If it fails, the watch has warned already.
 func (w *watcher) settleDoubts(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, onceRevisesFor)
-	defer cancel()
 	if w.contacts.wanted {
 		w.rejudge(ctx)
 	}
@@ -170,8 +168,13 @@ func (w *watcher) revise(ctx context.Context) ([]Event, error) {
 		w.listing.noteRevised(w.holdings, &revised[i])
 	}
 	w.addCauses(ctx, revised)
-	recoveries, keysErr := w.reviseLostKeys(asking, owed)
-	err := errors.Join(pastErr, rememberedErr, keysErr)
+	reading := asking
+	if w.options.Once { // the next run would have to begin again
+		reading = ctx
+	}
+	undoneErr := w.lookAtUndone(reading)
+	recoveries, keysErr := w.reviseLostKeys(reading, owed)
+	err := errors.Join(pastErr, rememberedErr, undoneErr, keysErr)
 	if err != nil {
 		err = fmt.Errorf("what the recovery made of earlier changes is not known yet: %w", err)
 		if owed.failed.IsZero() && !w.options.Once {
@@ -240,7 +243,7 @@ func (w *watcher) reviseLostKeys(ctx context.Context, owed *debt) (recoveries []
 	if len(owed.keysUnknown) == 0 {
 		return nil, nil
 	}
-	if err := w.contacts.complete(ctx, w.client); err != nil {
+	if err := w.completeContacts(ctx); err != nil {
 		return nil, err
 	}
 	for _, e := range owed.keysUnknown {

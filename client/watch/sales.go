@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/state"
 )
 
 // A signature shows that the holder once agreed to a sale, and not that the sale can still apply. An
@@ -17,17 +19,14 @@ import (
 
 // rivals are the holder's transfers and withdrawals since the last recovery.
 type rivals struct {
-	// read are those that the watch has read, in order, and earlier finds those before its start.
-	read    []Event
-	earlier search
+	// read are those that the watch has read since its start, in order.
+	read []Event
 	// withdrawals are those that were not forged, and that this run or an earlier one has read.
 	withdrawals []sale
-}
-
-func newRivals(holder entry.HolderID, start uint64) rivals {
-	return rivals{earlier: search{about: history.Subject{Holder: holder}, before: start, keep: func(e *Event) bool {
-		return e.change.Op.Code() == entry.CodeTransfer || e.change.Op.Code() == entry.CodeWithdraw
-	}}}
+	// trial is kept from one sale to the next, and is nil before the first.
+	trial *trial
+	// lastResort says of some sellers whether the trustees may act for them.
+	lastResort map[entry.HolderID]bool
 }
 
 // markDeadSales checks the holder's sales among events, which are the next in order, and any that could not be checked before.
@@ -38,7 +37,7 @@ func (w *watcher) markDeadSales(ctx context.Context, events []Event) {
 	for i := range events {
 		e := &events[i]
 		if e.record != nil { // it ends every sale that was signed before it
-			w.rivals = newRivals(w.subject.id, 0)
+			w.rivals = rivals{}
 			continue
 		}
 		if op := w.holdings.transferIn(e); op != nil && op.From == w.subject.id && (!e.Foreign || e.unsure) {
@@ -61,8 +60,12 @@ func (w *watcher) markDeadSales(ctx context.Context, events []Event) {
 	}
 }
 
-// recheckSales checks the sales that were reported without the holder's history.
+// recheckSales checks the sales that were reported without the holder's past.
 func (w *watcher) recheckSales(ctx context.Context) error {
+	if !slices.ContainsFunc(w.holdings.transfers, func(e Event) bool { return e.unchecked }) {
+		return nil
+	}
+	defer w.holdings.replay()
 	for i := range w.holdings.transfers {
 		e := &w.holdings.transfers[i]
 		if !e.unchecked {
@@ -74,7 +77,6 @@ func (w *watcher) recheckSales(ctx context.Context) error {
 		if e.Dead != "" {
 			w.options.Trouble(fmt.Errorf("entry %d is a theft: the holder signed it, but %s", e.Index, e.Dead))
 		}
-		w.holdings.replay()
 	}
 	return nil
 }
@@ -82,49 +84,104 @@ func (w *watcher) recheckSales(ctx context.Context) error {
 // checkSale flags a sale of the holder's that the rules do not take. After an error it is unchecked.
 func (w *watcher) checkSale(ctx context.Context, sale *Event) error {
 	sale.unchecked = false
-	if recovery := w.latestRecovery(); recovery != nil && sale.Index < recovery.Head.Size {
+	if sale.Index < w.recoveredAt() {
 		return nil // its verdict says more
 	}
 	if sale.change.Context != signers.EpochAt(w.chain, sale.Index).Context {
 		sale.Foreign, sale.Dead = true, "a recovery came between the signing and this entry"
 		return nil
 	}
-	// What the position has counts whatever the replicas hide, and saves asking them.
-	why := w.whyDead(sale)
-	var err error
-	if seen := sale.change.Stamp.Seen; why == "" && seen < w.rivals.earlier.before {
-		err = w.rivals.earlier.runDownTo(ctx, w.client, nil, seen)
-		why = w.whyDead(sale)
-	}
+	readErr := w.readBack(ctx, max(sale.change.Stamp.Seen, w.recoveredAt()))
+	// What the position has counts even if the log cannot be read.
+	why, err := w.whyDead(ctx, sale)
 	if why != "" {
 		sale.Foreign, sale.Dead = true, why
 		return nil
 	}
+	err = cmp.Or(readErr, err)
 	sale.unchecked = err != nil
 	return err
 }
 
+// recoveredAt returns the entry of the latest recovery, or 0.
+func (w *watcher) recoveredAt() uint64 {
+	if recovery := w.latestRecovery(); recovery != nil {
+		return recovery.Head.Size
+	}
+	return 0
+}
+
 // whyDead says what, of all that the watch knows, keeps a sale from applying, if anything does.
-func (w *watcher) whyDead(e *Event) string {
-	seen := e.change.Stamp.Seen
-	since, _ := slices.BinarySearchFunc(w.rivals.read, Event{Index: seen}, byIndex)
-	var deals []deal
-	for _, rival := range slices.Concat(w.rivals.earlier.found, w.rivals.read[since:]) {
-		if rival.Index >= seen && rival.Verdict == nil {
-			deals = append(deals, w.dealOf(&rival))
+// Each deal is applied once, as long as the sales come in order.
+func (w *watcher) whyDead(ctx context.Context, e *Event) (string, error) {
+	t := w.rivals.trial
+	if t == nil || t.next > e.Index || t.found != len(w.earlier.found) || t.lastResort != w.contacts.lastResort() {
+		t = newTrial(w.contacts.lastResort())
+		t.waiting, t.found = w.dealsBeforeStart(), len(w.earlier.found)
+		w.rivals.trial = t
+	}
+	t.epochs = w.chain.Effects()
+	for ; t.read < len(w.rivals.read) && w.rivals.read[t.read].Index < e.Index; t.read++ {
+		if rival := &w.rivals.read[t.read]; rival.Index >= t.next && rival.Verdict == nil {
+			t.waiting = append(t.waiting, w.dealOf(rival))
+		}
+	}
+	for ; len(t.waiting) > 0 && t.waiting[0].index < e.Index; t.waiting = t.waiting[1:] {
+		d := t.waiting[0]
+		if d.bought && d.order {
+			var err error
+			d.sellerRefuses, err = w.refusesOrders(ctx, d.seller, d.index)
+			if err != nil {
+				return "", err
+			}
+		}
+		t.apply(d)
+	}
+	return t.try(w.dealOf(e)), nil
+}
+
+// dealsBeforeStart returns, in order, those that were read back from the log, and those of the position.
+func (w *watcher) dealsBeforeStart() (deals []deal) {
+	for i := range w.earlier.found {
+		if e := &w.earlier.found[i]; e.Index >= w.recoveredAt() && !bearsOnContacts(e) {
+			deals = append(deals, w.dealOf(e))
 		}
 	}
 	for _, s := range slices.Concat(w.rivals.withdrawals, w.holdings.sold) {
-		if s.index >= seen || s.isWithdrawal() {
+		if s.index < w.contacts.start {
 			deals = append(deals, deal{sale: s, id: sha256.Sum256([]byte(s.String()))})
 		}
 	}
-	own := w.dealOf(e)
-	deals = slices.DeleteFunc(deals, func(d deal) bool { return !d.bearsOn(own) })
-	if len(deals) == 0 {
-		return ""
+	slices.SortStableFunc(deals, func(a, b deal) int { return cmp.Compare(a.index, b.index) })
+	return deals
+}
+
+// refusesOrders reports whether a holder is proven to have enrolled, before an entry, without last resort.
+// An order ends more sales than a plain purchase does, so the registry's word is not enough. A holder's id is its enrolment's.
+func (w *watcher) refusesOrders(ctx context.Context, holder entry.HolderID, before uint64) (bool, error) {
+	if has, known := w.rivals.lastResort[holder]; known || holder == entry.Pool {
+		return known && !has, nil
 	}
-	return tryAfter(deals, own, w.chain.Effects(), w.contacts.lastResort())
+	answer, err := w.client.Lookup(ctx, state.Query{Kind: state.QueryHolder, Holder: holder, Limit: 1})
+	if err != nil {
+		return false, err
+	}
+	has := true
+	if answer.Holder != nil && !answer.Holder.LastResort {
+		first, err := oldest(ctx, w.client, history.Subject{Holder: holder}, before)
+		if err != nil {
+			return false, err
+		}
+		if first != nil && first.ID == holder {
+			enrolment, ok := first.Change.Op.(*entry.Enrol)
+			has = !ok || enrolment.LastResort
+		}
+	}
+	if w.rivals.lastResort == nil {
+		w.rivals.lastResort = map[entry.HolderID]bool{}
+	}
+	w.rivals.lastResort[holder] = has
+	return !has, nil
 }
 
 // dealOf returns a transfer or a withdrawal of the holder's as a deal.
@@ -134,7 +191,7 @@ func (w *watcher) dealOf(e *Event) deal {
 	case *entry.Withdraw:
 		d.withdrawn = op.Transfer
 	case *entry.Transfer:
-		d.numbers, d.bought = op.Range, op.To == w.subject.id
+		d.numbers, d.seller, d.bought = op.Range, op.From, op.To == w.subject.id
 	}
 	return d
 }

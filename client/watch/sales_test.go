@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -53,7 +54,7 @@ var deadSales = map[string]func(*resumer, *servertest.Registry, *entry.Transfer)
 
 func TestASaleThatCanNoLongerApplyIsATheft(t *testing.T) {
 	for name, kill := range deadSales {
-		for _, when := range []string{"read", "before the position", "before the position, with no histories"} {
+		for _, when := range []string{"read", "before the position", "before the position, with no past"} {
 			t.Run(name+"/"+when, func(t *testing.T) {
 				t.Parallel()
 				r, alice, thief, _ := aliceAndThief(t)
@@ -65,16 +66,14 @@ func TestASaleThatCanNoLongerApplyIsATheft(t *testing.T) {
 				}
 				r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
 				resale := r.Do(&entry.Transfer{From: thief, To: fence, Range: op.Range}, "THIEF", "FENCE", "registrar")
-				if when == "before the position, with no histories" {
-					w.noHistories.Store(true)
-					if !slices.Contains(w.flagged(), resale) {
+				if when == "before the position, with no past" {
+					if !slices.Contains(w.withNoPast().flagged(t), resale) {
 						t.Error("the resale is excused")
 					}
-					w.noHistories.Store(false)
 				}
 				if flagged := w.flagged(); w.position.Stolen != op.Range.String() {
 					t.Errorf("it flagged %v, and stopped at %s", flagged, w.position)
-				} else if when != "before the position, with no histories" && !slices.Equal(flagged, []entry.ID{sale.ID(), resale}) {
+				} else if when != "before the position, with no past" && !slices.Equal(flagged, []entry.ID{sale.ID(), resale}) {
 					t.Errorf("it flagged %v", flagged)
 				}
 			})
@@ -163,14 +162,71 @@ func TestADeadSaleIsFlaggedThoughTheReplicaHidesWhatAnEarlierRunRead(t *testing.
 	}
 }
 
-func TestKnownIssueAHiddenWithdrawalPassesADeadSale(t *testing.T) {
-	r, alice, thief, _ := aliceAndThief(t)
-	op := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
-	withdrawal := uint64(r.View().Tree.N)
-	sale := deadSales["withdrawn"](nil, r, op)
-	w := newResumer(t, r, withdrawal)
-	r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
-	if len(w.flagged()) == 0 {
-		t.Skip("known issue: the sale passes for the holder's own")
+func TestADeadSaleIsFlaggedThoughTheReplicaHidesWhatCameBeforeTheFirstRun(t *testing.T) {
+	for _, name := range []string{"bought back", "withdrawn", "an order, bought back", "an order, withdrawn by an order", "bought back by an older order"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, alice, thief, now := aliceAndThief(t)
+			op := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
+			sale := deadSales[name](nil, r, op)
+			w := newResumer(t, r, entriesFrom(r, now.Next)...)
+			r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
+			w.wantFlagged(sale.ID())
+		})
+	}
+}
+
+func entriesFrom(r *servertest.Registry, first uint64) (indexes []uint64) {
+	for ; first < uint64(r.View().Tree.N); first++ {
+		indexes = append(indexes, first)
+	}
+	return indexes
+}
+
+func TestAResaleAfterAnOrderIsDeadOnlyIfItsSellerHadLastResort(t *testing.T) {
+	for _, lastResort := range []bool{false, true} {
+		r, alice, _, _ := aliceAndThief(t)
+		setup := entry.Setup{Contacts: []entry.Contact{addKey(entry.Pool, "BOB").Contact}, TransferThreshold: 1, ManageThreshold: 1}
+		bob := r.Do(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, "BOB"), Setup: setup, LastResort: lastResort}, "BOB", "registrar")
+		r.Do(&entry.Transfer{From: entry.Pool, To: bob, Range: servertest.Range("10.3.0.0/16")}, "BOB", "registrar")
+		w := newResumer(t, r)
+		purchase := r.Change(&entry.Transfer{From: bob, To: alice, Range: servertest.Range("10.3.0.0/24")}, append([]string{"BOB"}, ordered...)...)
+		sale := r.Change(&entry.Transfer{From: alice, To: bob, Range: servertest.Range("10.3.0.0/25")})
+		sale.Stamp.Seq++
+		for _, name := range []string{"ALICE", "BOB", "registrar"} {
+			sale.Sign(trusttest.Key(name))
+		}
+		r.Forge(purchase, purchase)
+		r.Forge(sale, sale)
+		if flagged := w.flagged(); len(flagged) > 0 != lastResort {
+			t.Errorf("with last resort %t it flagged %v", lastResort, flagged)
+		}
+	}
+}
+
+func TestSalesThatWereDraftedTogetherAreEachTriedOnce(t *testing.T) {
+	const sales = 100
+	for _, signers := range [][]string{{"ALICE", "THIEF", "registrar"}, ordered} {
+		r, alice, buyer, _ := aliceAndThief(t)
+		w := newResumer(t, r)
+		var batch []*entry.Change
+		for i := range sales {
+			batch = append(batch, r.Change(&entry.Transfer{From: alice, To: buyer, Range: servertest.Range(fmt.Sprintf("10.1.%d.0/24", i))}, signers...))
+		}
+		for _, sale := range batch {
+			r.Forge(sale, sale)
+		}
+		x := w.poll()
+		rest := x.events[1:]
+		x.events = x.events[:1]
+		flagged := x.flagged(t)
+		first := x.rivals.trial
+		x.events = rest
+		if flagged = append(flagged, x.flagged(t)...); len(flagged) > 0 {
+			t.Errorf("it flagged %v", flagged)
+		}
+		if x.rivals.trial != first || first.applied != sales {
+			t.Errorf("the first trial applied %d deals, and the last %d", first.applied, x.rivals.trial.applied)
+		}
 	}
 }

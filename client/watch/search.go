@@ -26,6 +26,23 @@ func page(ctx context.Context, c *client.Client, s history.Subject, before uint6
 	return c.History(ctx, s, before, limit)
 }
 
+// oldest returns the first entry below before that the replicas show in a history, or nil.
+func oldest(ctx context.Context, c *client.Client, s history.Subject, before uint64) (first *history.Item, err error) {
+	for low, high := uint64(0), before; low < high; {
+		middle := low + (high-low+1)/2
+		h, err := page(ctx, c, s, middle, 1)
+		if err != nil {
+			return nil, err
+		}
+		if len(h.Items) == 0 {
+			low = middle
+		} else {
+			first, high = &h.Items[0], h.Items[0].Index
+		}
+	}
+	return first, nil
+}
+
 // A search reads a history backwards, from below entry before down to entry first.
 // After a failure it goes on where it stopped.
 type search struct {
@@ -40,12 +57,7 @@ type search struct {
 
 // run reads the rest. If a recovery is given, every change must come with its word.
 func (s *search) run(ctx context.Context, c *client.Client, recovery *trust.Record) error {
-	return s.runDownTo(ctx, c, recovery, s.first)
-}
-
-// runDownTo is run, but may stop once it has read entry least.
-func (s *search) runDownTo(ctx context.Context, c *client.Client, recovery *trust.Record, least uint64) error {
-	for s.before > least {
+	for s.before > s.first {
 		s.limit = min(max(4*s.limit, history.DefaultLimit), history.MaxLimit)
 		h, err := page(ctx, c, s.about, s.before, s.limit)
 		if err != nil {

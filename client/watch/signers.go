@@ -24,15 +24,14 @@ import (
 type contacts struct {
 	holder entry.HolderID
 	epochs []rules.Epoch
-	// start is the watch's first entry. listed has keys that are known to be contacts there, until
-	// earlier has found every step before it. believed says that listed lacks none.
+	// start is the watch's first entry. listed has keys that are known to be contacts there, and
+	// is nil once steps has every step before it. believed says that listed lacks nothing.
 	start    uint64
 	listed   *state.Holder
 	believed bool
-	earlier  *search
-	// first is the list that a watch which starts now begins with. A history can leave out a removal, so it adds nothing to that.
-	first *state.Holder
-	// wanted says that a key in the registry's list, or a change to contacts, has been judged without the history.
+	// recovered is an entry from which on a recovery may have undone steps before the start, until those have been looked at.
+	recovered *uint64
+	// wanted says that a transfer, a key in the registry's list or a change to contacts has been judged without the holder's past.
 	wanted bool
 	// present is that list.
 	present *state.Holder
@@ -41,20 +40,24 @@ type contacts struct {
 	now   *keyring.Ring
 }
 
-// newContacts takes the registry's word for a watch that starts now. For one that catches up, it takes only the
-// keys that carried, which is the position's Keys, names, and those that the enrolment or an order added and that
-// were not removed since. They have the transfer role only if carried bears out that role and its threshold.
+// newContacts takes the registry's word for a watch that starts now, and otherwise the list in carried, which is the
+// position's Keys. If that has none, it takes only the keys that carried names, and those that the enrolment or an order
+// added and that were not removed since. They have the transfer role only if carried bears out that role and its threshold.
 func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, start uint64, catchingUp bool, carried string) *contacts {
-	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, believed: !catchingUp, present: holder}
+	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, present: holder}
 	if catchingUp && start <= 1 { // only the founding record is earlier
 		return k
 	}
-	listed := *holder
-	k.listed, k.earlier = &listed, &search{about: history.Subject{Holder: holder.ID}, before: start, keep: bearsOnContacts}
-	if !catchingUp {
-		k.first = holder
+	k.listed = holder
+	if catchingUp {
+		k.listed = parseRoster(overflowOf(c), holder.ID, carried)
+	}
+	if k.listed != nil {
+		k.believed = true
 		return k
 	}
+	listed := *holder
+	k.listed = &listed
 	ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
 	defer cancel()
 	listed.Contacts = nil
@@ -110,10 +113,10 @@ func (k *contacts) neverRemoved(ctx context.Context, c *client.Client, contact s
 	return removals.run(ctx, c, nil) == nil && len(removals.found) == 0
 }
 
-// fingerprints names the keys that are known to be contacts just before an entry.
-func (k *contacts) fingerprints(index uint64) string {
+// keys returns a position's Keys: what is known of the contacts just before an entry. It is of use even with an error.
+func (k *contacts) keys(o overflow, index uint64) (_ string, err error) {
 	if index < k.start {
-		return ""
+		return "", nil
 	}
 	var texts []string
 	holder := k.keyringAt(index).Holder()
@@ -121,7 +124,12 @@ func (k *contacts) fingerprints(index uint64) string {
 		texts = append(texts, fingerprint(contact, holder))
 	}
 	slices.Sort(texts)
-	return strings.Join(texts, ",")
+	if k.listed == nil || k.believed {
+		var roster string
+		roster, err = formatRoster(o, holder)
+		texts = append(texts, roster)
+	}
+	return strings.Join(texts, ","), err
 }
 
 // fingerprint stands for a contact's key and, if it has the transfer role, for the holder's threshold too.
@@ -142,7 +150,7 @@ func (k *contacts) take(ring *keyring.Ring, e *Event) (own bool) {
 	if e.doubted && k.listed != nil {
 		follow = ring.Doubt
 	}
-	own = follow(&keyring.Step{Index: e.Index, ID: e.ID, Change: e.change, Signers: e.Signers, SetAside: e.Verdict != nil})
+	own = follow(&keyring.Step{Index: e.Index, ID: e.ID, Change: e.change, Signers: e.Signers, SetAside: e.Verdict != nil, Unrivalled: e.unrivalled})
 	e.order = e.order && ring.LastResort()
 	return own
 }
@@ -168,26 +176,12 @@ func (k *contacts) keyringAt(index uint64) *keyring.Ring {
 	if k.listed != nil {
 		ring = keyring.Listed(k.listed, k.epochs, k.start)
 	}
-	rest := k.steps
-	takeBefore := func(end uint64) {
-		for ; len(rest) > 0 && rest[0].Index < end; rest = rest[1:] {
-			ring.Open(k.epochs, rest[0].Index)
-			k.take(ring, &rest[0])
-		}
-		ring.Open(k.epochs, end)
+	for i := 0; i < len(k.steps) && k.steps[i].Index < index; i++ {
+		ring.Open(k.epochs, k.steps[i].Index)
+		k.take(ring, &k.steps[i])
 	}
-	if k.first != nil && k.listed == nil && index >= k.start && !k.firstIsUndone() {
-		takeBefore(k.start)
-		ring.Limit(k.first)
-	}
-	takeBefore(index)
+	ring.Open(k.epochs, index)
 	return ring
-}
-
-// firstIsUndone reports whether a recovery since the start may have undone what led to the first list.
-func (k *contacts) firstIsUndone() bool {
-	return slices.ContainsFunc(k.epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index >= k.start }) &&
-		slices.ContainsFunc(k.steps, func(step Event) bool { return step.Index < k.start && step.Verdict != nil })
 }
 
 // lastResort reports whether the trustees may act for the holder, which never changes.
@@ -198,37 +192,32 @@ func (k *contacts) lastResort() bool {
 	return k.now.LastResort()
 }
 
-// complete puts the holder's history in place of the list. That can be long, so it waits until
-// a signer is not known, and goes on where it last stopped.
-func (k *contacts) complete(ctx context.Context, c *client.Client) error {
-	if k.listed == nil {
-		return nil
-	}
-	if err := k.earlier.run(ctx, c, nil); err != nil {
-		return err
-	}
-	slices.SortFunc(k.earlier.found, byIndex)
-	k.steps = append(k.earlier.found, k.steps...)
-	k.listed, k.earlier, k.now = nil, nil, nil
-	return nil
-}
-
-// mark sets Foreign and LostKeys on events, which are the next in order.
-func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chain, events []Event) (err error) {
-	k.epochs = chain.Effects()
+// markSigners sets Foreign and LostKeys on events, which are the next in order.
+func (w *watcher) markSigners(ctx context.Context, events []Event) (failure error) {
+	k := w.contacts
+	k.epochs = w.chain.Effects()
+	briefly, cancel := context.WithTimeout(ctx, holdEventsFor)
+	defer cancel()
+	keysChange := slices.ContainsFunc(events, func(e Event) bool { return e.change != nil && bearsOnContacts(&e) })
+	var err error
+	waited := false
 	for i := range events {
 		e := &events[i]
-		if e.record != nil { // later steps are of a branch that was given up
-			k.steps, k.now = slices.DeleteFunc(k.steps, func(step Event) bool { return step.Index >= e.Index }), nil
-			if e.Index < k.start {
-				k.first = nil
-			}
+		if e.record != nil {
+			w.passBranch(e.record)
 		}
-		if err == nil && !k.knows(e) {
-			err = k.complete(ctx, c)
+		// A stranger's change is flagged soon. One that may be the holder's own waits for the log, however long that is.
+		switch {
+		case err != nil && waited || k.knows(e):
+		case keysChange || k.isPresent(e.Signers):
+			err, waited = w.learnContacts(ctx, e), true
+		case err == nil:
+			err, waited = w.learnContacts(briefly, e), false
 		}
+		failure = cmp.Or(failure, err)
 		if e.record != nil {
 			e.LostKeys = k.lostTo(e.record)
+			w.passRecovery(e.record)
 			continue
 		}
 		ring := k.before(e)
@@ -237,15 +226,20 @@ func (k *contacts) mark(ctx context.Context, c *client.Client, chain *trust.Chai
 		}
 		signed := k.take(ring, e)
 		e.tooFew = signed && k.tooFewSigned(ring, e)
-		e.Foreign = !signed || e.tooFew
+		// Until it is known whether a recovery undid a key's addition, the key must be listed, and moves nothing.
+		suspect := k.recovered != nil && (w.holdings.transferIn(e) != nil || !k.isPresent(e.Signers))
+		e.Foreign = !signed || e.tooFew || suspect
 		e.unsure = e.Foreign && err != nil
-		isSigner := func(c state.Contact) bool { return slices.Contains(e.Signers, c.Key) }
-		k.wanted = k.wanted || e.doubted || e.unsure && (signed || slices.ContainsFunc(k.present.Contacts, isSigner))
+		k.wanted = k.wanted || e.doubted || e.unsure && (signed || k.isPresent(e.Signers) || w.holdings.transferIn(e) != nil)
 		if bearsOnContacts(e) {
 			k.steps = append(k.steps, *e)
 		}
 	}
-	return err
+	return failure
+}
+
+func (k *contacts) isPresent(keys []sig.PublicKey) bool {
+	return slices.ContainsFunc(k.present.Contacts, func(c state.Contact) bool { return slices.Contains(keys, c.Key) })
 }
 
 // before returns the keyring just before the next event.
@@ -257,18 +251,26 @@ func (k *contacts) before(e *Event) *keyring.Ring {
 	return k.now
 }
 
-// knows reports whether the holder's history could not change what is said of e.
+// knows reports whether the holder's past could not change what is said of e.
 func (k *contacts) knows(e *Event) bool {
 	switch {
+	case e.record != nil:
+		return k.listed == nil || k.believed || len(e.record.Ruling.Stolen) == 0
+	case k.recovered != nil:
+		return false
 	case k.listed == nil:
 		return true
-	case e.record != nil:
-		return k.believed || len(e.record.Ruling.Stolen) == 0
-	case bearsOnContacts(e):
-		// Only the history shows the threshold of that day, and whether an old change is a copy.
-		return k.believed && e.change.Stamp.Seen >= k.start
+	case !bearsOnContacts(e):
+		return k.believed || k.owns(k.before(e), e)
+	case !k.believed: // only the past shows the managers of that day
+		return false
+	case e.unrivalled || e.change.Stamp.Seen >= k.start:
+		return true
+	case e.change.Op.Code() == entry.CodeEnrol: // it is a copy, if there are contacts
+		return len(k.listed.Contacts) > 0
 	}
-	return k.believed || k.owns(k.before(e), e)
+	// A list has no stamps, but a stranger's change does nothing whatever they are.
+	return !e.order && !k.before(e).Has(e.Signers)
 }
 
 func (k *contacts) lostTo(recovery *trust.Record) (lost []sig.PublicKey) {

@@ -5,10 +5,9 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -33,50 +32,36 @@ func forgeKey(r *servertest.Registry, alice entry.HolderID) {
 	}
 }
 
-// marked reports whether k flags each change, as the next entries of r's log.
-func marked(t *testing.T, w *resumer, r *servertest.Registry, k *contacts, changes ...*entry.Change) (foreign []bool) {
-	var events []Event
-	for i, change := range changes {
-		e, _ := (&subject{id: k.holder}).see(r.View().Chain, uint64(r.View().Tree.N)+uint64(i), change.Bytes())
-		events = append(events, e)
-	}
-	_ = k.mark(t.Context(), w.client, r.View().Chain, events)
-	for _, e := range events {
-		foreign = append(foreign, e.Foreign)
-	}
-	return foreign
-}
-
-func TestAKeyThatAnIntruderAddsDoesNotCountWhenTheHistoryFails(t *testing.T) {
+func TestAKeyThatAnIntruderAddsDoesNotCountWhenThePastCannotBeRead(t *testing.T) {
 	r := servertest.New(t)
 	alice, thief := enrolPair(r), r.Member("THIEF", "10.2.0.0/16")
 	w := newResumer(t, r)
-	listed, err := w.client.Holder(t.Context(), "ALICE")
-	logtest.Must(t, err)
-	listed.ManageThreshold = 1
-	k := newContacts(t.Context(), w.client, listed, w.position.Next, true, w.position.Keys)
-	w.noHistories.Store(true)
-	sale := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
-	got := marked(t, w, r, k, r.Change(addKey(alice, "intruder"), "clerk"), r.Change(sale, "clerk", "intruder"), r.Change(sale, "ALICE", "clerk"))
-	if !got[1] || got[2] {
-		t.Errorf("of the addition, the theft and the sale it flagged %v", got)
+	w.position.Keys = withoutRoster(w.position.Keys)
+	r.Forge(r.Change(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 1}, "ALICE", "clerk"), r.Change(rename(thief), "THIEF"))
+	r.Do(addKey(alice, "intruder"), "clerk")
+	theft := r.Do(&entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}, "clerk", "intruder", "THIEF", "registrar")
+	r.Do(&entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.6.0/24")}, "ALICE", "clerk", "THIEF", "registrar")
+	if got := w.withNoPast().flagged(t); !slices.Equal(got, []entry.ID{theft}) {
+		t.Errorf("it flagged %v, want the theft", got)
 	}
 }
 
-func TestARemovedKeyDoesNotCountWhenTheHistoryFails(t *testing.T) {
+func rename(holder entry.HolderID) entry.Op {
+	return &entry.SetFields{Holder: holder, Fields: entry.Fields{}.With("name", "New")}
+}
+
+func TestARemovedKeyDoesNotCountWhenThePastCannotBeRead(t *testing.T) {
 	r, alice, thief, _ := aliceAndThief(t)
 	addClerk(r, alice, entry.AllRoles)
 	w := newResumer(t, r)
-	listed, err := w.client.Holder(t.Context(), "ALICE")
-	logtest.Must(t, err)
-	k := newContacts(t.Context(), w.client, listed, w.position.Next, true, w.position.Keys)
-	k.listed.ManageThreshold = 2 // as it is by the time of the watch
-	k.now = nil
-	w.noHistories.Store(true)
-	sale := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
-	removal := &entry.RemoveContact{Holder: alice, Key: trusttest.Key("clerk").Public()}
-	if got := marked(t, w, r, k, r.Change(removal, "ALICE"), r.Change(sale, "clerk"), r.Change(sale, "ALICE")); !got[1] || got[2] {
-		t.Errorf("of the removal, the theft and the sale it flagged %v", got)
+	w.position.Keys = withoutRoster(w.position.Keys)
+	// The list keeps the key, and shows a threshold that its removal does not meet.
+	r.Forge(r.Change(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 2}, "ALICE"),
+		r.Change(&entry.RemoveContact{Holder: alice, Key: trusttest.Key("clerk").Public()}, "ALICE"))
+	theft := r.Do(&entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}, "clerk", "THIEF", "registrar")
+	r.Do(&entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.6.0/24")}, "ALICE", "THIEF", "registrar")
+	if got := w.withNoPast().flagged(t); !slices.Equal(got, []entry.ID{theft}) {
+		t.Errorf("it flagged %v, want the theft", got)
 	}
 }
 
@@ -108,20 +93,37 @@ func TestAHistoryDoesNotGiveBackAKeyThatTheBelievedListLacks(t *testing.T) {
 	old := r.Change(addKey(alice, "spare"), "ALICE")
 	r.Forge(old, old)
 	w := newResumer(t, r, removal)
-	listed, err := w.client.Holder(t.Context(), "ALICE")
-	logtest.Must(t, err)
-	k := newContacts(t.Context(), w.client, listed, w.position.Next, false, "")
+	r.Forge(r.Change(rename(thief), "THIEF"), old)
 	sale := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
-	if got := marked(t, w, r, k, old, r.Change(sale, "clerk"), r.Change(sale, "spare")); !got[1] || got[2] {
-		t.Errorf("of the old change, the theft and the sale it flagged %v", got)
-	}
+	theft := r.Change(sale, "clerk", "THIEF", "registrar")
+	r.Forge(theft, theft)
+	r.Do(sale, "spare", "THIEF", "registrar")
+	w.wantFlagged(theft.ID())
+}
 
-	// The key is the holder's again if a recovery undoes its removal.
-	k.steps = append(k.steps, Event{Index: removal, Verdict: new(verdict.Verdict), change: old})
-	slices.SortFunc(k.steps, byIndex)
-	r.Recover(nil)
-	k.epochs = r.View().Chain.Effects()
-	if !k.keyringAt(uint64(r.View().Tree.N)).Has([]sig.PublicKey{trusttest.Key("clerk").Public()}) {
-		t.Error("the list outlasts the recovery")
+func TestAPositionsKeysDoNotOutlastARecoveryThatUndoesThem(t *testing.T) {
+	for _, hidden := range []bool{false, true} {
+		r, alice, thief, _ := aliceAndThief(t)
+		addClerk(r, alice, entry.AllRoles)
+		var verdicts []verdict.Verdict
+		for _, op := range []entry.Op{addKey(alice, "intruder"), &entry.RemoveContact{Holder: alice, Key: trusttest.Key("clerk").Public()}} {
+			index := uint64(r.View().Tree.N)
+			verdicts = append(verdicts, verdict.Verdict{Index: index, ID: r.Do(op, "ALICE"), Class: verdict.Voided, Fault: rules.Voided})
+		}
+		w := newResumer(t, r)
+		if hidden {
+			w = newResumer(t, r, verdicts[0].Index)
+		}
+		w.recover(r, verdicts...)
+		theft := r.Do(&entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}, "intruder", "THIEF", "registrar")
+		if hidden {
+			if flagged, _ := w.run(); !slices.Contains(flagged, theft) {
+				t.Errorf("with the addition hidden it flagged %v", flagged)
+			}
+			continue
+		}
+		edit := r.Change(rename(alice), "clerk")
+		r.Forge(edit, edit)
+		w.wantFlagged(theft)
 	}
 }

@@ -1,9 +1,7 @@
 package watch
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
@@ -22,53 +20,55 @@ type deal struct {
 	sale
 	id     entry.ID
 	bought bool
+	seller entry.HolderID
+	// sellerRefuses says that the trustees cannot act for the seller of a purchase.
+	sellerRefuses bool
 }
 
-// bearsOn reports whether d can end a sale.
-func (d deal) bearsOn(sale deal) bool {
-	switch {
-	case d.index >= sale.index:
-		return false
-	case d.isWithdrawal():
-		return d.withdrawn == sale.id
-	}
-	return d.numbers.Overlaps(sale.numbers) || d.order && sale.order
+// A trial is the state that some deals lead to.
+type trial struct {
+	*state.Txn
+	lastResort bool
+	// opened is how many of the epochs it has entered.
+	epochs []rules.Epoch
+	opened int
+	// next is the entry after the last that was applied, and applied is how many were.
+	next    uint64
+	applied int
+	// withdrawals are the entries that withdrew each transfer.
+	withdrawals map[entry.ID]uint64
+	// waiting are the next deals. found and read say how many of the watch's events before and since its start it has taken.
+	waiting     []deal
+	found, read int
 }
 
-// tryAfter says why the rules do not take a sale after some deals, or nothing if they do.
-func tryAfter(deals []deal, sale deal, epochs []rules.Epoch, lastResort bool) string {
-	slices.SortStableFunc(deals, func(a, b deal) int { return cmp.Compare(a.index, b.index) })
-	t := trial{Txn: state.Empty().Begin(), epochs: epochs}
+func newTrial(lastResort bool) *trial {
+	t := &trial{Txn: state.Empty().Begin(), lastResort: lastResort, withdrawals: map[entry.ID]uint64{}}
 	t.PutHolder(self, rules.Holder{LastResort: lastResort})
-	t.PutHolder(others, rules.Holder{LastResort: true}) // the watch cannot tell, and an order ends more
 	t.PutContact(self, sig.PublicKey{}, rules.Contact{Live: true, Roles: entry.AllRoles})
 	t.PutContact(others, sig.PublicKey{}, rules.Contact{Live: true, Roles: entry.AllRoles})
-	var withdrawal uint64
-	for _, d := range deals {
-		if outcome := t.apply(d); outcome.Effect && d.isWithdrawal() {
-			withdrawal = d.index
-		}
-	}
+	return t
+}
+
+// try applies a sale, and says why the rules do not take it, or nothing if they do.
+func (t *trial) try(sale deal) string {
 	outcome := t.apply(sale)
 	switch {
 	case outcome.Fault == rules.Withdrawn:
-		return fmt.Sprintf("entry %d withdrew it", withdrawal)
+		return fmt.Sprintf("entry %d withdrew it", t.withdrawals[sale.id])
 	case len(outcome.Misses) > 0:
 		return fmt.Sprintf("it is older than entry %d, which moved the numbers", t.Holdings(outcome.Misses[0].Range, nil)[0].Since.Index)
 	}
 	return ""
 }
 
-type trial struct {
-	*state.Txn
-	// epochs are those that are yet to be opened.
-	epochs []rules.Epoch
-}
-
 func (t *trial) apply(d deal) rules.Outcome {
-	for ; len(t.epochs) > 0 && t.epochs[0].Index < d.index; t.epochs = t.epochs[1:] {
-		rules.OpenEpoch(t.Txn, t.epochs[0])
+	for ; t.opened < len(t.epochs) && t.epochs[t.opened].Index < d.index; t.opened++ {
+		rules.OpenEpoch(t.Txn, t.epochs[t.opened])
 	}
+	t.next = d.index + 1
+	t.applied++
+	t.PutHolder(others, rules.Holder{LastResort: !d.sellerRefuses})
 	act := &rules.Act{Index: d.index, ID: d.id, Context: t.Meta().Context, Stamp: d.stamp, Signers: []sig.PublicKey{{}}}
 	if d.order {
 		act.Signers = append(act.Signers, t.Meta().Trustees.Keys...)
@@ -83,15 +83,21 @@ func (t *trial) apply(d deal) rules.Outcome {
 		t.give(self, d.numbers)
 		act.Op = &entry.Transfer{From: self, To: others, Range: d.numbers}
 	}
-	return rules.ApplyUpper(t.Txn, act)
+	outcome := rules.ApplyUpper(t.Txn, act)
+	if outcome.Effect && d.isWithdrawal() {
+		t.withdrawals[d.withdrawn] = d.index
+	}
+	return outcome
 }
 
 // give makes sure that a seller holds the numbers, and leaves their stamps.
 func (t *trial) give(seller entry.HolderID, numbers number.Range) {
 	var held []number.Range
 	for _, h := range t.Holdings(numbers, nil) {
-		h.Holder = seller
-		t.PutHolding(h)
+		if h.Holder != seller {
+			h.Holder = seller
+			t.PutHolding(h)
+		}
 		held = append(held, h.Range)
 	}
 	for _, r := range numbers.Without(held) {

@@ -216,7 +216,7 @@ func mustList(t *testing.T, w *resumer, holder entry.HolderID) []state.Holding {
 	return answer.Holdings
 }
 
-func TestKnownIssueAHiddenSaleThatWasUndoneHidesTheNextTheft(t *testing.T) {
+func TestAHiddenSaleThatWasUndoneDoesNotHideTheNextTheft(t *testing.T) {
 	r, alice, thief, _ := aliceAndThief(t)
 	stopped, undone := voidedTransfer(t, r, &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")})
 	w := newResumer(t, r, undone.Index)
@@ -228,6 +228,6 @@ func TestKnownIssueAHiddenSaleThatWasUndoneHidesTheNextTheft(t *testing.T) {
 	}
 	w.position = stopped.position
 	if len(w.flagged()) == 0 && !w.warned("10.1.5.0/24") {
-		t.Skip("known issue: the resumed watch says nothing of the block")
+		t.Error("the resumed watch says nothing of the block")
 	}
 }

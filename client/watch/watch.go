@@ -53,7 +53,7 @@ type Options struct {
 	Told string
 	// Held is that of the same Position. Without it, a forgery that takes numbers and does not name the holder is missed.
 	Held string
-	// Keys is that of the same Position. Without it, the holder's history is searched for who its contacts were.
+	// Keys is that of the same Position. Without it, the whole log may have to be read for who its contacts were.
 	Keys string
 	// Sold is that of the same Position. Without it, an intruder can hide that a recovery undid a sale, or that one has ended.
 	Sold string
@@ -93,6 +93,7 @@ type watcher struct {
 	contacts *contacts
 	holdings *holdings
 	rivals   rivals
+	earlier  earlier
 	listing  listing
 	reported reported
 	told     told
@@ -108,7 +109,7 @@ func Run(ctx context.Context, c *client.Client, holder string, options Options, 
 
 // Follow reports events in log order until ctx ends or report fails, and returns
 // the position to resume from. Events come from the mirrors. The replicas are asked
-// only for the holder's past, and for what a recovery made of a change.
+// only for the holder's numbers, and for what a recovery made of a change.
 func Follow(ctx context.Context, c *client.Client, holder string, options Options, report func(Event) error) (Position, error) {
 	if options.Trouble == nil {
 		options.Trouble = func(error) {}
@@ -180,6 +181,14 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	if err != nil {
 		return nil, err
 	}
+	var now *client.Answer
+	if options.From == 0 { // it starts just where the list of contacts was true
+		now, err = c.LookupAll(ctx, state.Query{Kind: state.QueryHolder, Holder: holder.ID})
+		if err != nil {
+			return nil, err
+		}
+		holder = cmp.Or(now.Holder, holder)
+	}
 	listed, err := listHoldings(ctx, c, holder.ID)
 	if err != nil {
 		return nil, err
@@ -200,13 +209,15 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 		w.next = min(from.start(w.chain), w.next)
 		w.recoveries = from.recoveries(w.chain.Records(1), w.next)
 		w.reported.before = w.next
+	} else if now.Head.Number.Epoch == head.Number.Epoch {
+		w.next = min(now.Head.Tree.Size, w.next)
 	}
 	if w.next != options.From { // the keys are those of another entry
 		options.Keys = ""
 	}
 	w.contacts = newContacts(ctx, c, holder, w.next, options.From > 0, options.Keys)
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
-	w.rivals = newRivals(holder.ID, w.next)
+	w.earlier = earlier{first: w.next}
 	w.listing = listing{answer: listed, first: w.next}
 	w.holdings.stolen, w.holdings.carried = carried.stolen, carried.held
 	w.carrySales(carried.sold)
@@ -264,10 +275,11 @@ func (w *watcher) at(next uint64) Position {
 	if w.missingHeld != "" { // the next watch must check it
 		return w.options.position()
 	}
-	p := Position{Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Keys: w.contacts.fingerprints(next)}
+	keys, keysErr := w.contacts.keys(overflowOf(w.client), next)
+	p := Position{Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Keys: keys}
 	p, soldErr := p.withSold(overflowOf(w.client), w.soldBefore(next))
 	p, listsErr := p.withLists(overflowOf(w.client), w.holdings.stolenBefore(next), w.holdings.heldBefore(next), w.told)
-	if err := cmp.Or(soldErr, listsErr); err != nil {
+	if err := cmp.Or(keysErr, soldErr, listsErr); err != nil {
 		w.options.Trouble(err)
 	}
 	return p

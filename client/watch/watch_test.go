@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -34,6 +35,9 @@ func (m *mirror) Size() uint64        { return uint64(m.registry.View().Tree.N) 
 func (m *mirror) Holes() merkle.Holes { return nil }
 
 func (m *mirror) Hash(level int, n uint64) (merkle.Hash, error) {
+	if (n+1)<<level > m.Size() {
+		return merkle.Hash{}, fs.ErrNotExist
+	}
 	hashes, err := m.registry.ReadHashes([]int64{tlog.StoredHashIndex(level, int64(n))})
 	return hashes[0], err
 }

@@ -22,6 +22,8 @@ type Step struct {
 	Signers []sig.PublicKey
 	// SetAside says that a recovery has undone it.
 	SetAside bool
+	// Unrivalled says that it is no copy, and that nothing before the ring's list outranks it.
+	Unrivalled bool
 }
 
 // BearsOn reports whether op can change a holder's contacts or thresholds.
@@ -135,7 +137,7 @@ func (k *Ring) Take(s *Step) (own bool) {
 		k.enrol(s, op)
 	}
 	own = k.Has(s.Signers)
-	if op := k.partOf(s.Change); op != nil && !s.SetAside {
+	if op := k.partOf(s); op != nil && !s.SetAside {
 		k.apply(s, op)
 	}
 	return own
@@ -211,7 +213,7 @@ func (k *Ring) apply(s *Step, op entry.Op) {
 // nobody else can have written it, and it counts even if a recovery has set it aside.
 func (k *Ring) enrol(s *Step, op *entry.Enrol) {
 	holder, _ := k.state.Holder(k.holder)
-	if s.ID != k.holder || holder.Last.Index != 0 || s.Change.Stamp.Seen < k.listedAt {
+	if s.ID != k.holder || holder.Last.Index != 0 || k.mayBeCopy(s) {
 		return
 	}
 	stamp := s.Change.Stamp
@@ -224,11 +226,13 @@ func (k *Ring) enrol(s *Step, op *entry.Enrol) {
 	}
 }
 
+func (k *Ring) mayBeCopy(s *Step) bool { return s.Change.Stamp.Seen < k.listedAt && !s.Unrivalled }
+
 // partOf returns what a change does to the holder's contacts, or nil. A list has no
 // stamps, so a change that was signed before it, and may be a copy, can only take away.
-func (k *Ring) partOf(c *entry.Change) entry.Op {
-	mayBeCopy := c.Stamp.Seen < k.listedAt
-	switch op := c.Op.(type) {
+func (k *Ring) partOf(s *Step) entry.Op {
+	mayBeCopy := k.mayBeCopy(s)
+	switch op := s.Change.Op.(type) {
 	case *entry.RemoveContact:
 		return op
 	case *entry.SetRole:
