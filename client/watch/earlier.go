@@ -3,7 +3,9 @@ package watch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
@@ -45,9 +47,13 @@ func (l *earlier) since(index uint64) []Event {
 // readBack reads at least down to an entry. After a failure it goes on where it stopped.
 func (w *watcher) readBack(ctx context.Context, least uint64) error {
 	l := &w.earlier
-	for l.first > least {
+	for told := time.Now(); l.first > least; {
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if time.Since(told) > quietAfter {
+			told = time.Now()
+			w.options.Trouble(fmt.Errorf("new changes wait while the log is read for the holder's past: %d entries are left", l.first-least))
 		}
 		end, tree := l.first, w.target
 		if end > tree.Size {

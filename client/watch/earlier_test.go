@@ -2,10 +2,15 @@ package watch
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
@@ -119,4 +124,23 @@ func TestAPositionWithVeryManyKeysNeedsNoPast(t *testing.T) {
 	if flagged := w.withNoPast().flagged(t); len(flagged) > 0 || len(w.warnings) > 0 {
 		t.Errorf("it flagged %v, and warned %q", flagged, w.warnings)
 	}
+}
+
+func TestAKeyThatIsAddedWhileAWatchStartsCounts(t *testing.T) {
+	r, alice, _, _ := aliceAndThief(t)
+	addition := r.Change(addKey(alice, "clerk"), "ALICE")
+	var add sync.Once
+	replica := proxy(t, r.URL(), func(_ http.ResponseWriter, request *http.Request) bool {
+		if strings.Contains(request.URL.RawQuery, "holdings") {
+			add.Do(func() { r.Forge(addition, addition) })
+		}
+		return false
+	})
+	c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{replica}})
+	logtest.Must(t, err)
+	t.Cleanup(c.Close)
+	w := &resumer{t: t, client: c, mirror: new(mirror).serve(t, r)}
+	w.wantFlagged()
+	r.Do(rename(alice), "clerk")
+	w.wantFlagged()
 }

@@ -154,7 +154,7 @@ func (h *holdings) inDoubt(e Event) bool {
 	return h.transferIn(&e).To != h.holder && (e.unsure || e.unchecked || !e.Foreign && e.Standing == history.Unknown)
 }
 
-// rejudge settles the transfers that were flagged for want of the holder's history.
+// rejudge settles the transfers that were flagged for want of the holder's past.
 func (h *holdings) rejudge(own func(*Event) bool) {
 	for i := range h.transfers {
 		if e := &h.transfers[i]; e.unsure {

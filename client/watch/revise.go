@@ -34,7 +34,7 @@ type reported struct {
 type debt struct {
 	// since is the entry of the first of the recoveries. A watch that starts there owes the same.
 	since uint64
-	// keysUnknown are those that were reported without the holder's history, and may lack lost keys.
+	// keysUnknown are those that were reported without the holder's past, and may lack lost keys.
 	keysUnknown []Event
 	// judged are the events that were remembered at the first try, with the standings learnt so far.
 	judged []Event
@@ -62,7 +62,7 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	_ = w.judge(judging, fresh)
 	err := w.markSigners(ctx, fresh)
 	if err != nil {
-		w.options.Trouble(fmt.Errorf("the holder's history could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
+		w.options.Trouble(fmt.Errorf("the holder's past could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
 	}
 	unsure := slices.ContainsFunc(w.holdings.transfers, func(e Event) bool { return e.unsure })
 	if unsure && (err == nil || w.contacts.listed == nil) {
@@ -83,7 +83,7 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	return events
 }
 
-// rejudge settles the transfers that were flagged for want of the holder's history, if that can be read now.
+// rejudge settles the transfers that were flagged for want of the holder's past, if that can be read now.
 func (w *watcher) rejudge(ctx context.Context) {
 	if w.lookAtUndone(ctx) == nil && w.completeContacts(ctx) == nil {
 		w.holdings.rejudge(func(e *Event) bool { return w.contacts.owns(w.contacts.keyringAt(e.Index), e) })

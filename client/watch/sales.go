@@ -56,7 +56,7 @@ func (w *watcher) markDeadSales(ctx context.Context, events []Event) {
 		}
 	}
 	if failure != nil {
-		w.options.Trouble(fmt.Errorf("the holder's history could not be read, so numbers that it has sold still count as its own: %w", failure))
+		w.options.Trouble(fmt.Errorf("the holder's past could not be read, so numbers that it has sold still count as its own: %w", failure))
 	}
 }
 
