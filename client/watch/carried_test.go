@@ -169,7 +169,7 @@ func TestARemovedKeyThatIsListedAgainDoesNotCount(t *testing.T) {
 	replaceAlicesKey(r, alice)
 	w.flagged()
 	for _, keys := range []string{w.position.Keys, withoutRoster(w.position.Keys), ""} {
-		k := newContacts(t.Context(), w.client, listed, w.position.Next, true, keys)
+		k := newContacts(w.client, listed, w.position.Next, true, keys)
 		if slices.ContainsFunc(k.listed.Contacts, func(c state.Contact) bool { return c.Key == trusttest.Key("ALICE").Public() }) {
 			t.Errorf("with the keys %q in the position, the removed key counts", keys)
 		}

@@ -144,3 +144,23 @@ func TestAKeyThatIsAddedWhileAWatchStartsCounts(t *testing.T) {
 	r.Do(rename(alice), "clerk")
 	w.wantFlagged()
 }
+
+func TestAWatchThatResumesFromItsIndexAloneNeedsNoPast(t *testing.T) {
+	r, alice, _, _ := aliceAndThief(t)
+	w := newResumer(t, r)
+	w.position = Position{Next: w.position.Next}
+	addClerk(r, alice, entry.RoleEdit)
+	r.Do(rename(alice), "clerk")
+	if flagged := w.withNoPast().flagged(t); len(flagged) > 0 || len(w.warnings) > 0 {
+		t.Errorf("it flagged %v, and warned %q", flagged, w.warnings)
+	}
+}
+
+func TestAnEnrolledKeyDoesNotCountThoughItsRemovalIsHidden(t *testing.T) {
+	r, alice, _, now := aliceAndThief(t)
+	r.Do(addKey(alice, "new"), "ALICE")
+	r.Forge(r.Change(rename(alice), "new"), r.Change(&entry.RemoveContact{Holder: alice, Key: trusttest.Key("ALICE").Public()}, "new"))
+	w := newResumer(t, r, entriesFrom(r, now.Next)...)
+	w.position.Keys = ""
+	w.wantFlagged(r.Do(rename(alice), "ALICE"))
+}

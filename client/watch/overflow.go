@@ -30,14 +30,18 @@ func (o overflow) keep(short, whole string) (string, error) {
 		return whole, nil
 	}
 	digest := digestOf(whole)
-	err := durable.Reporting.MkdirAll(o.dir, 0o700)
-	if err == nil {
-		err = durable.Reporting.WriteFile(filepath.Join(o.dir, digest), []byte(whole), 0o600)
-	}
+	err := o.write(digest, whole)
 	if err != nil {
 		err = fmt.Errorf("a list that is too long for the position could not be stored: %w", err)
 	}
 	return short + "#" + digest, err
+}
+
+func (o overflow) write(name, text string) error {
+	if err := durable.Reporting.MkdirAll(o.dir, 0o700); err != nil {
+		return err
+	}
+	return durable.Reporting.WriteFile(filepath.Join(o.dir, name), []byte(text), 0o600)
 }
 
 // restore returns the whole list. If its file is gone or damaged, it returns the short form, and the digest of what is missing.

@@ -2,12 +2,15 @@ package watch
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 // A roster is all of a holder's contacts, with their roles and the thresholds. With it a resumed watch needs
@@ -58,4 +61,25 @@ func parseRoster(o overflow, id entry.HolderID, keys string) *state.Holder {
 		holder.Contacts = append(holder.Contacts, state.Contact{Key: key, Roles: entry.Roles(roles)})
 	}
 	return holder
+}
+
+// keepLastKeys stores the keys of a position, which spares a watch that resumes from its index alone the whole log.
+func (o overflow) keepLastKeys(p Position) error {
+	text := Position{Epoch: p.Epoch, Next: p.Next, Holder: p.Holder, Keys: p.Keys}.String()
+	err := o.write("keys-"+p.Holder, text+"\n"+digestOf(text))
+	if err != nil {
+		return fmt.Errorf("the holder's keys could not be stored, so give the next watch the whole position: %w", err)
+	}
+	return nil
+}
+
+// lastKeys returns the stored keys, if they are those of an entry of the chain's history.
+func (o overflow) lastKeys(holder entry.HolderID, chain *trust.Chain, index uint64) string {
+	file, _ := os.ReadFile(filepath.Join(o.dir, "keys-"+holder.String())) // the log has the same
+	text, digest, _ := strings.Cut(string(file), "\n")
+	p, err := ParsePosition(text)
+	if err != nil || digest != digestOf(text) || p.Next != index || p.start(chain) != index {
+		return ""
+	}
+	return p.Keys
 }

@@ -12,7 +12,6 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -41,9 +40,9 @@ type contacts struct {
 }
 
 // newContacts takes the registry's word for a watch that starts now, and otherwise the list in carried, which is the
-// position's Keys. If that has none, it takes only the keys that carried names, and those that the enrolment or an order
-// added and that were not removed since. They have the transfer role only if carried bears out that role and its threshold.
-func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, start uint64, catchingUp bool, carried string) *contacts {
+// position's Keys. If that has none, it takes only the keys that carried names. They have the transfer role only if
+// carried bears out that role and its threshold.
+func newContacts(c *client.Client, holder *state.Holder, start uint64, catchingUp bool, carried string) *contacts {
 	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, present: holder}
 	if catchingUp && start <= 1 { // only the founding record is earlier
 		return k
@@ -58,59 +57,17 @@ func newContacts(ctx context.Context, c *client.Client, holder *state.Holder, st
 	}
 	listed := *holder
 	k.listed = &listed
-	ctx, cancel := context.WithTimeout(ctx, holdEventsFor)
-	defer cancel()
 	listed.Contacts = nil
 	known := strings.Split(carried, ",")
 	for _, contact := range holder.Contacts {
 		if !slices.Contains(known, fingerprint(contact, holder)) {
 			contact.Roles &^= entry.RoleTransfer
 		}
-		if contact.Index < start && (slices.Contains(known, fingerprint(contact, holder)) || k.vouchedFor(ctx, c, contact) && k.neverRemoved(ctx, c, contact)) {
+		if contact.Index < start && slices.Contains(known, fingerprint(contact, holder)) {
 			listed.Contacts = append(listed.Contacts, contact)
 		}
 	}
 	return k
-}
-
-// vouchedFor reports whether a contact came with the enrolment, or from an order, and that change was not in the
-// log before. Managers vouch for nothing, since an intruder can lower their threshold in the registry's list.
-func (k *contacts) vouchedFor(ctx context.Context, c *client.Client, contact state.Contact) bool {
-	about := history.Subject{Holder: k.holder}
-	h, err := page(ctx, c, about, contact.Index+1, 1)
-	if err != nil || len(h.Items) == 0 || h.Items[0].Change == nil {
-		return false
-	}
-	item := h.Items[0]
-	rightful := item.ID == k.holder || item.Trustees && k.listed.LastResort
-	if !rightful || item.Verdict != nil || !slices.Contains(history.KeysGiven(item.Change, k.holder), contact.Key) {
-		return false
-	}
-	// A first copy, or a removal that outranks it, would lie between its stamp and its place.
-	rivals := search{about: about, first: item.Change.Stamp.Seen, before: item.Index, keep: bearsOnContacts}
-	return rivals.run(ctx, c, nil) == nil && len(rivals.found) == 0
-}
-
-// neverRemoved reports whether nothing between a contact's last write and the start can have removed it.
-func (k *contacts) neverRemoved(ctx context.Context, c *client.Client, contact state.Contact) bool {
-	for _, record := range c.Chain().Records(1) {
-		for _, theft := range record.Ruling.Stolen {
-			if theft.Key == contact.Key {
-				return false
-			}
-		}
-	}
-	removes := func(e *Event) bool {
-		switch op := e.change.Op.(type) {
-		case *entry.RemoveContact:
-			return op.Key == contact.Key
-		case *entry.BindKeys:
-			return slices.ContainsFunc(op.Bindings, func(b entry.Binding) bool { return b.Holder == k.holder && b.Replaces() })
-		}
-		return false
-	}
-	removals := search{about: history.Subject{Holder: k.holder}, first: contact.Index + 1, before: k.start, keep: removes}
-	return removals.run(ctx, c, nil) == nil && len(removals.found) == 0
 }
 
 // keys returns a position's Keys: what is known of the contacts just before an entry. It is of use even with an error.

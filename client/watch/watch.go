@@ -212,10 +212,13 @@ func newWatcher(ctx context.Context, c *client.Client, name string, options Opti
 	} else if now.Head.Number.Epoch == head.Number.Epoch {
 		w.next = min(now.Head.Tree.Size, w.next)
 	}
+	if options.Holder == "" && options.Keys == "" {
+		options.Keys = overflowOf(c).lastKeys(holder.ID, w.chain, options.From)
+	}
 	if w.next != options.From { // the keys are those of another entry
 		options.Keys = ""
 	}
-	w.contacts = newContacts(ctx, c, holder, w.next, options.From > 0, options.Keys)
+	w.contacts = newContacts(c, holder, w.next, options.From > 0, options.Keys)
 	w.holdings = newHoldings(holder.ID, numbers, head.Tree.Size)
 	w.earlier = earlier{first: w.next}
 	w.listing = listing{answer: listed, first: w.next}
@@ -279,6 +282,9 @@ func (w *watcher) at(next uint64) Position {
 	p := Position{Epoch: w.chain.Current().Number, Next: next, Holder: w.subject.id.String(), Keys: keys}
 	p, soldErr := p.withSold(overflowOf(w.client), w.soldBefore(next))
 	p, listsErr := p.withLists(overflowOf(w.client), w.holdings.stolenBefore(next), w.holdings.heldBefore(next), w.told)
+	if w.options.Holder == "" { // the caller may keep the index alone
+		keysErr = cmp.Or(keysErr, overflowOf(w.client).keepLastKeys(p))
+	}
 	if err := cmp.Or(keysErr, soldErr, listsErr); err != nil {
 		w.options.Trouble(err)
 	}
