@@ -8,6 +8,6 @@
 
 **Cause.** client/watch/trial.go `tryAfter` gives `others` LastResort true (a comment says so), and the purchase gets the highest stamp. The docs do not mention it.
 
-**Open.** It was found too close to the release for a safe fix, and none was tried. An idea: learn the seller's last resort from its history, and give it to the trial.
+**Fix.** The trial has the seller's last resort. The registry's word alone would let an intruder pass a dead sale, so a seller counts as having none only if its history shows the enrolment, whose ID is the seller's.
 
-**Test.** The script [`watch-calls-a-sale-after-an-order-dead`](../../internal/e2e/known/testdata/watch-calls-a-sale-after-an-order-dead/run).
+**Test.** `TestAResaleAfterAnOrderIsDeadOnlyIfItsSellerHadLastResort`.

@@ -8,6 +8,6 @@
 
 **Fix.** Without the history, a change to contacts takes away whatever it could, whoever signed it, and gives nothing. Managers no longer vouch for a key at the start: the position, the enrolment or an order must, or else the history is read.
 
-**Cost.** A key that a manager added, and that the position does not name, takes the holder's whole history when it first signs. A watch with `--once` reads on for up to 15 minutes in that case, so that its position names the key.
+**Cost.** A key that a manager added, and that the position does not name, takes the holder's whole history when it first signs. A watch with `--once` reads on for up to 15 minutes in that case, so that its position names the key. The past now comes [from the log](../watch-past.md).
 
-**Test.** `TestAKeyThatAnIntruderAddsDoesNotCountWhenTheHistoryFails` and `TestAKeyThatAnIntruderAddedDoesNotCountInTheNextRun`.
+**Test.** `TestAKeyThatAnIntruderAddsDoesNotCountWhenThePastCannotBeRead` and `TestAKeyThatAnIntruderAddedDoesNotCountInTheNextRun`.

@@ -10,6 +10,6 @@ history could not be read, and is never taken back, though the run then reads th
 **Cause.** signers.go `mark`: `complete` gets 10 s, the add-contact is then `doubted`, and `Ring.Doubt` gains nothing. `settleDoubts` reads the rest only after the events are printed, and rejudges only transfers.
 The position has no manage threshold, so every change to contacts needs the whole history. The documented "while the replicas give no history" thus holds for every large holder. The size needed depends on the machine (this one was loaded): raise ROUNDS.
 
-**Open.** It was found too close to the release for a safe fix, and none was tried. An idea: keep the manage threshold in the position, or read on while the history makes progress. Counting the key on a guess would bring back [an earlier bug](watch-counts-an-intruders-key.md).
+**Fix.** The position has the contacts, roles and both thresholds, so a change to them needs no history. Without those they are learnt [from the log](../watch-past.md), and the events wait for that.
 
-**Test.** The script [`watch-flags-a-new-key-of-a-large-holder`](../../internal/e2e/known/testdata/watch-flags-a-new-key-of-a-large-holder/run).
+**Test.** `TestANewKeyCountsWithoutTheHoldersHistory`.

@@ -8,4 +8,4 @@
 
 **Fix.** A watch of the whole log starts from no keys and asks nothing. From any other start, a removal that cannot be judged [takes the key away](watch-counts-an-intruders-key.md).
 
-**Test.** `TestAWatchOfTheWholeLogNeedsNoHistoryForItsKeys` and `TestARemovedKeyDoesNotCountWhenTheHistoryFails`.
+**Test.** `TestAWatchOfTheWholeLogNeedsNoHistoryForItsKeys` and `TestARemovedKeyDoesNotCountWhenThePastCannotBeRead`.

@@ -8,6 +8,6 @@
 
 **Cause.** the order is `unsure`, so `at` stays before it (`inDoubt`). signers.go `mark` sets `wanted` only if a contact signed, so `settleDoubts` never reads on, and each run starts the history afresh.
 
-**Open.** It was found too close to the release for a safe fix, and none was tried. An idea: set `wanted` whenever a transfer is left unsure.
+**Fix.** With the contacts in the position, the order is judged at once. Without them, any transfer that is left unsure makes the run learn them [from the log](../watch-past.md) before it stops.
 
-**Test.** The script [`watch-never-passes-an-order-of-a-large-holder`](../../internal/e2e/known/testdata/watch-never-passes-an-order-of-a-large-holder/run).
+**Test.** `TestAPositionPassesAnOrderWithoutTheHoldersHistory` and `TestARunReadsOnForAnOrderThatItCouldNotJudgeInTime`.

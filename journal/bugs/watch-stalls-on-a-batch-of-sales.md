@@ -11,6 +11,7 @@
 `tryAfter` then builds a new state and applies all that bear on the sale (for an order, every earlier order), for each sale anew. Nothing bounds it or looks at ctx.
 An intruder on the replicas needs no member's key: 3,000 unsigned gifts and 3,000 copies of an old sale delay the report of a theft by 76 s (0.6.0: 0.8 s; control: 7.8 s). One run.
 
-**Open.** It was found too close to the release for a safe fix, and none was tried. An idea: filter the rivals before copying them, and keep each one's deal. Orders also need a trial state that is kept between sales.
+**Fix.** One trial state is kept from sale to sale, so each deal is applied once. It is built again only if an earlier sale must be judged, or more of the past has been read.
+The 10,000 sales now take 6.5 s (0.6.0, which does not check them: 2.7 s), and the 3,000 orders 2.8 s (1.4 s). One run each, on a busy machine.
 
-**Test.** The script [`watch-stalls-on-a-batch-of-sales`](../../internal/e2e/known/testdata/watch-stalls-on-a-batch-of-sales/run).
+**Test.** `TestSalesThatWereDraftedTogetherAreEachTriedOnce` counts the deals that are applied.

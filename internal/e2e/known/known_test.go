@@ -46,19 +46,12 @@ func TestKnownIssuesStillShow(t *testing.T) {
 					passed++
 				}
 			}
-			if passed == tries && !needsASlowMachine[name] {
+			if passed == tries {
 				t.Fatalf("it passes, so give the fix a test of its own, and remove this script and its known issue: %s", said)
 			}
 			t.Skipf("it could not set its case up here, and so shows nothing: %s", said)
 		})
 	}
-}
-
-// needsASlowMachine names the scripts whose bug shows only if a step takes long enough. A pass proves nothing of those.
-var needsASlowMachine = map[string]bool{
-	"watch-flags-a-new-key-of-a-large-holder":       true,
-	"watch-never-passes-an-order-of-a-large-holder": true,
-	"watch-stalls-on-a-batch-of-sales":              true,
 }
 
 // run returns a script's exit status, and the last line that it printed.
