@@ -55,7 +55,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - A lying replica can go on serving wording 3, whose false "no entries found" for WHOIS `-M` still verifies.
 - A forged transfer of 0.0.0.0/0 may make `watch --from 0` hold every IPv4 change in memory.
 - From half of a scan's time on, all replicas share a slow link.
-- A key that is added between a watch's `findHolder` and its `c.Head()` may stay foreign for the rest of that run, because of `Limit(first)`. This comes from reading, and was not run.
 
 ## Clients: tried, and not a bug
 

@@ -459,7 +459,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ruling-new-witnesses-make-honest-sales-lapsed](ruling-new-witnesses-make-honest-sales-lapsed.md) | After most witnesses were replaced, honest sales were listed as lapsed |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
-| [running-watch-unlearns-a-removal](running-watch-unlearns-a-removal.md) | A running watch gave up its true list of keys for a history that hid a removal (partly open) |
+| [running-watch-unlearns-a-removal](running-watch-unlearns-a-removal.md) | A running watch gave up its true list of keys for a history that hid a removal |
 | [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
 | [scan-calls-an-unread-mirror-rewritten](scan-calls-an-unread-mirror-rewritten.md) | `--scan` called a mirror that it could not read rewritten |
 | [scan-cannot-read-a-huge-tail](scan-cannot-read-a-huge-tail.md) | `audit --scan` passed a damaged copy whose last chunk was huge |
@@ -530,8 +530,8 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [watch-drops-a-block-bought-back](watch-drops-a-block-bought-back.md) | A watch missed the theft of a block that was sold and bought back, once a recovery undid both |
 | [watch-drops-numbers-before-their-theft-is-logged](watch-drops-numbers-before-their-theft-is-logged.md) | A watch dropped numbers after a recovery, and missed their theft when it was logged later |
 | [watch-excuses-a-replayed-order](watch-excuses-a-replayed-order.md) | A watch excused a replayed or withdrawn sale if the trustees had signed it too |
-| [watch-excuses-a-replayed-sale](watch-excuses-a-replayed-sale.md) | A watch took an old or withdrawn sale, logged by an intruder, for the holder's own (partly open) |
-| [watch-excuses-a-sale-by-too-few](watch-excuses-a-sale-by-too-few.md) | A watch took a sale by a key with only the edit role for the holder's own (partly open) |
+| [watch-excuses-a-replayed-sale](watch-excuses-a-replayed-sale.md) | A watch took an old or withdrawn sale, logged by an intruder, for the holder's own |
+| [watch-excuses-a-sale-by-too-few](watch-excuses-a-sale-by-too-few.md) | A watch took a sale by a key with only the edit role for the holder's own |
 | [watch-excuses-theft-of-a-rebought-block](watch-excuses-theft-of-a-rebought-block.md) | A resumed watch excused a theft, if any earlier purchase of the block was set aside |
 | [watch-excuses-theft-of-returned-import](watch-excuses-theft-of-returned-import.md) | A watch excused a theft of imported numbers that had once been stolen and given back |
 | [watch-flags-a-key-that-a-replacement-spared](watch-flags-a-key-that-a-replacement-spared.md) | `watch` flagged the changes of a contact that a replacement had spared |
@@ -539,7 +539,8 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [watch-from-0-counts-a-removed-key](watch-from-0-counts-a-removed-key.md) | `watch --from 0` counted a removed key, if the replicas gave no history |
 | [watch-from-0-skips-forgeries-before-a-sale](watch-from-0-skips-forgeries-before-a-sale.md) | `watch --from 0` left out a forgery on imported numbers that were sold afterwards |
 | [watch-hidden-earlier-title](watch-hidden-earlier-title.md) | A watch excused a theft, if a replica hid the holder's earlier title |
-| [watch-misses-a-theft-behind-a-hidden-sale](watch-misses-a-theft-behind-a-hidden-sale.md) | A resumed watch misses a theft of numbers whose undone sale a replica hides (partly open) |
+| [watch-misses-a-key-added-as-it-starts](watch-misses-a-key-added-as-it-starts.md) | A watch flagged a key that was added just as it started |
+| [watch-misses-a-theft-behind-a-hidden-sale](watch-misses-a-theft-behind-a-hidden-sale.md) | A resumed watch misses a theft of numbers whose undone sale a replica hides |
 | [watch-misses-numbers-taken-again](watch-misses-numbers-taken-again.md) | A watch missed numbers that a recovery gave back, if they were stolen again before it asked |
 | [watch-never-passes-an-order-of-a-large-holder](watch-never-passes-an-order-of-a-large-holder.md) | `watch --once` of a large holder never moves past an order that took a block |
 | [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
