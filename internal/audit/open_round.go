@@ -38,8 +38,14 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 		return a.awaitMirrors(ctx, s, stuck)
 	}
 	fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
-		h, err := head.Find(a.evidence(s.heard, c), c.Pool, stitch.Quick)
-		if err != nil {
+		ev := a.evidence(s.heard, c)
+		if h, err := head.Find(ev, c.Pool, stitch.Quick); err == nil {
+			return h.Tree
+		}
+		// A ruling must give up what the replicas lack too, but not what they have.
+		ev.Retained = a.timeline(s.heard).lastHeld(ctx, ev, c.Pool)
+		h := head.Fallback(ev, c.Pool)
+		if h == nil || s.Copies.Pool.Prove(h.Tree.Size(), h.Tree.Root(), stitch.Exhaustive) != nil {
 			return nil
 		}
 		return h.Tree
@@ -56,26 +62,32 @@ func (a *Auditor) fillOpenRound(ctx context.Context, s *Standing, missing []stit
 	if !s.heard.Fenced || len(missing) == 0 {
 		return false, nil
 	}
-	if filled, err := a.fillFrom(ctx, s, missing[0].First); filled || err != nil {
-		return filled, err
+	filled, err := a.fillFrom(ctx, s, missing[0].First, missing)
+	if err != nil {
+		return false, err
 	}
-	// The replicas may lack old entries too, or those may be too far back to keep. They can still have the open round.
+	// Old entries may be too far back to keep, or to read in time. The replicas can still have the open round.
 	saved := s.SavedPrefix(a.Chain)
 	if record := a.Chain.Current().Record; record.Kind != trust.Upkeep { // whose head may end in an open round
 		saved = max(saved, record.Head.Size)
 	}
 	i := slices.IndexFunc(missing, func(m stitch.Span) bool { return m.End > saved })
 	if i < 0 || missing[0].First >= saved {
-		return false, nil
+		return filled, nil
 	}
-	return a.fillFrom(ctx, s, max(missing[i].First, saved))
+	more, err := a.fillFrom(ctx, s, max(missing[i].First, saved), missing[i:])
+	return (filled || more) && err == nil, err
 }
 
-// fillFrom gives s the head's entries from first on, if the replicas and the sources have them all.
-func (a *Auditor) fillFrom(ctx context.Context, s *Standing, first uint64) (bool, error) {
+// fillFrom gives s the head's entries from first on, if the replicas have any of the missing ones.
+func (a *Auditor) fillFrom(ctx context.Context, s *Standing, first uint64, missing []stitch.Span) (bool, error) {
 	want := s.Tree()
 	fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
-		return c.Pool.Prove(want.Size, want.Root, stitch.Quick)
+		wider := c.Pool.Prove(want.Size, want.Root, stitch.Exhaustive)
+		if wider == nil || !readsMore(wider, s.Head.Tree, first, missing) {
+			return nil
+		}
+		return wider
 	}, func(*stitch.Tree) uint64 { return first })
 	if !fetched {
 		return false, err
@@ -87,6 +99,19 @@ func (a *Auditor) fillFrom(ctx context.Context, s *Standing, first uint64) (bool
 	}
 	s.Copies, s.Head.Tree = copies, tree
 	return true, nil
+}
+
+// readsMore reports whether wider has one of the missing entries from first on that own lacks.
+func readsMore(wider, own *stitch.Tree, first uint64, missing []stitch.Span) bool {
+	theirs, ours := wider.NewReader(), own.NewReader()
+	for _, span := range missing {
+		for index := max(span.First, first); index < span.End; index++ {
+			if theirs.Entry(index) != nil && ours.Entry(index) == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // awaitMirrors gives a round in flight the time to reach the sources.
@@ -128,12 +153,13 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(
 	if tree == nil {
 		return false, nil
 	}
-	dir, from := filepath.Join(a.Dir, OpenRoundDir), first(tree)
+	dir := filepath.Join(a.Dir, OpenRoundDir)
 	// What is there is about to be replaced. It is an earlier incident's if the latest recovery has it all.
-	if kept, _ := tail.Read(dir); kept != nil && kept.First+uint64(len(kept.Entries)) > latestRecoverySize(a.Chain) {
-		from = min(from, kept.First)
+	kept, _ := tail.Read(dir)
+	if kept != nil && kept.End() <= latestRecoverySize(a.Chain) {
+		kept = nil
 	}
-	last, err := tail.Of(tree, from)
+	last, err := tail.Held(tree, first(tree), kept)
 	if err != nil {
 		a.Log.Printf("going on without the replicas' entries: %v", err)
 		return false, nil
@@ -144,7 +170,7 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", errOpenRoundUnkept, err)
 	}
-	a.Log.Printf("the replicas had entries %d to %d, which are now in %s", last.First, tree.Size()-1, dir)
+	a.Log.Printf("the replicas had entries %d to %d, or some of them, which are now in %s", last.First, tree.Size()-1, dir)
 	err = a.KeepOpenRoundDocuments(ctx)
 	return err == nil, err
 }

@@ -185,7 +185,7 @@ func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, th
 	}
 	if tree == nil {
 		fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
-			return c.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Quick)
+			return c.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
 		}, func(tree *stitch.Tree) uint64 { return a.heldOf(tree, s) })
 		if err != nil {
 			return nil, err
