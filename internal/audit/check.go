@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit/head"
@@ -25,13 +26,13 @@ func Recovered(atHead *state.State, record *trust.Record) *state.State {
 
 // ExamineRecord audits the head of a recovery's record under that record's ruling.
 // It fences nobody and writes nothing. Chain must end with the epoch that the record closes.
-// Of the Draft only Revive and ReviveUntried are kept, since a record does not say what its trustees agreed to.
+// Of the Draft only Revive, ReviveUntried and GiveUp.InDoubt are kept, since a record does not say what its trustees agreed to.
 func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Result, error) {
 	a.Prepare()
 	agreed := a.Draft
 	a.Draft = DraftOf(record.Ruling)
 	a.Draft.Revive, a.Draft.ReviveUntried = agreed.Revive, agreed.ReviveUntried
-	a.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(record))
+	a.Draft.GiveUp = GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record)), InDoubt: agreed.GiveUp.InDoubt}
 	// A head in doubt is worth waiting for every cosigner that could exclude it.
 	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
 	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(weight.Standing != trust.Vouched), record), record, record.GivesUp())
@@ -47,7 +48,7 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	}
 	r.Findings.NoteUntold(a.Chain, record)
 	r.DateCauses(ctx)
-	r.retained = a.retainedFor(ctx, record, r.heard, r.Copies)
+	r.retained, r.atRisk = a.retainedFor(ctx, record, r.heard, r.Copies)
 	return r, nil
 }
 
@@ -98,11 +99,19 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		wrong("cosigners whose answers it lacks prove that the end of its head was never saved, so have it drafted again")
 	}
 	ev.Retained = r.retained
-	if kept := forsaken(ev, r.Copies.Pool, r.Head.Tree, record); kept != "" {
+	if kept, inDoubt := forsaken(ev, r.atRisk, r.Copies.Pool, r.Head.Tree, record); len(inDoubt) > 0 {
+		wrong("it gives up %s and that this machine could read: run recover again with the same sources, and with the members' receipts. If those do not settle it, %s", kept, howToAgree(inDoubt))
+	} else if kept != "" {
 		wrong("it gives up %s and that this machine could read: run recover again with the same sources", kept)
 	}
-	if size := r.hiddenUnderRecord(a.Chain, provenlog.SpansOf(provenlog.Lost(record))); size > 0 {
-		wrong("it gives up the end of a history of %d entries that a mirror may have saved, and that this machine could read: %s", size, findUnopenedHead)
+	hidden := r.hiddenUnderRecord(a.Chain, provenlog.SpansOf(provenlog.Lost(record)))
+	hidden = slices.DeleteFunc(hidden, func(size uint64) bool { return slices.Contains(ev.GivenUp, size) })
+	if len(hidden) > 0 {
+		wrong("it gives up the end of a history of %d entries that a mirror may have saved, and that this machine could read: %s. Only if all are gone, %s",
+			slices.Max(hidden), findUnopenedHead, howToAgree(hidden))
+	}
+	if len(ev.GivenUp) > 0 {
+		faults.Warnings = append(faults.Warnings, "you have agreed that it may give up "+describeAtRisk(ev.GivenUp))
 	}
 	for _, hole := range record.Lost {
 		span := stitch.Span{First: hole.First, End: hole.End}

@@ -60,6 +60,8 @@ type GiveUp struct {
 	// KeepAtLeast is the size of the head that the ruling was drafted for. It stops
 	// a later run that hears fewer witnesses from keeping less.
 	KeepAtLeast uint64 `json:"keep_at_least,omitempty"`
+	// InDoubt has the sizes of histories that may be lost, though the sources hold them and they may have been saved.
+	InDoubt []uint64 `json:"in_doubt,omitempty"`
 }
 
 // ParseDraft reads a ruling's file.

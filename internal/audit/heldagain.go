@@ -29,9 +29,10 @@ func (a *Auditor) HeldAgain(ctx context.Context, record *trust.Record, ruling Dr
 	if len(record.Abandoned) > 0 && s.Refusal == nil && !tree.Contains(s.Tree().Size, s.Tree().Root) {
 		return fmt.Sprintf("a witnessed history of %d entries", s.Tree().Size), nil
 	}
-	ev := a.evidence(s.heard, copies)
-	ev.Retained = a.retainedFor(ctx, record, s.heard, copies)
-	if kept := forsaken(ev, copies.Pool, tree, record); kept != "" {
+	ev := settling.evidence(s.heard, copies)
+	retained, risk := settling.retainedFor(ctx, record, s.heard, copies)
+	ev.Retained = retained
+	if kept, _ := forsaken(ev, risk, copies.Pool, tree, record); kept != "" {
 		return kept, nil
 	}
 	for _, hole := range provenlog.SpansOf(provenlog.Lost(record)) {

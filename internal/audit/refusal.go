@@ -36,7 +36,7 @@ type Refusal struct {
 	// GiveUp is what a ruling would have to name.
 	GiveUp *GiveUp `json:"give_up,omitempty"`
 	// Choices are all the heads that a ruling may keep, if something is in doubt.
-	// The first is GiveUp's.
+	// The first is GiveUp's. There is no GiveUp if the first may lose what was saved, and another would not.
 	Choices []Choice `json:"choices,omitempty"`
 	// Conflict is the evidence against the witnesses that signed two histories.
 	Conflict *head.Conflict `json:"conflict,omitempty"`
@@ -98,9 +98,6 @@ func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 		a.explainStuck(r, stuck, s)
 		a.excuseMirrors(s)
 		withholdGiveUp(r, s.Copies)
-		if r.GiveUp == nil {
-			r.Choices = nil
-		}
 	}
 	return r
 }
@@ -139,8 +136,8 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 		r.WayOn += "No ruling helps without those hashes."
 		return
 	}
-	choices := choicesOf(stuck)
-	r.GiveUp = &choices[0].GiveUp
+	given := a.Draft.GiveUp
+	choices := choicesOf(stuck, s.atRisk, given.InDoubt)
 	var branches []string
 	for _, b := range stuck.Branches {
 		branches = append(branches, describeBranch(b))
@@ -162,25 +159,38 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 	if r.Cause == Scattered && stuck.Most < stuck.Quorum && stuck.Most+len(silent) >= stuck.Quorum {
 		r.WayOn = fmt.Sprintf("Bring online the witnesses that did not answer, who may settle it: %s. ", firstFew(silent)) + r.WayOn
 	}
-	r.WayOn += orRule
-	given := a.Draft.GiveUp
+	if lost := s.atRisk.lostBy(stuck.Options[0].Tree, given.InDoubt); len(lost) > 0 {
+		r.WayOn += fmt.Sprintf(`No ruling is offered, since that one would give up %s. As a last resort, the trustees put the "give_up" of one of the "choices" `+
+			`from %s in their ruling, and run again with --ruling.`, describeAtRisk(lost), FindingsFile)
+	} else {
+		r.GiveUp = &choices[0].GiveUp
+		r.WayOn += orRule
+	}
 	switch {
 	case given.KeepAtLeast > choices[0].Head.Size:
 		r.WayOn += fmt.Sprintf(" The ruling that was given keeps at least %d entries: bring back the witnesses and sources that it was drafted with.", given.KeepAtLeast)
 	case len(given.Branches) > 0:
 		r.WayOn += " The ruling that was given does not name enough of them, or names the history that would be kept."
 	}
-	if len(choices) > 1 || choices[0].Doubt != nil {
+	if len(choices) > 1 || choices[0].Doubt != nil || r.GiveUp == nil {
 		r.Choices = choices
 		r.WayOn += describeChoices(choices)
 	}
+	if longer := s.atRisk.longer; longer != nil {
+		r.WayOn += fmt.Sprintf(" The history of %d entries has a hole, in which a copy of %d entries ends. To keep it loses that hole, and to keep the shorter copy loses all that follows.",
+			longer.Tree.Size(), slices.Max(s.atRisk.shorter))
+	}
 }
 
-func choicesOf(stuck *head.Stuck) []Choice {
+// choicesOf carries on the losses that a ruling has agreed to already, since the options rest on them.
+func choicesOf(stuck *head.Stuck, risk atRisk, agreed []uint64) []Choice {
 	var choices []Choice
 	for _, o := range stuck.Options {
-		tree := checkpoint.Tree{Size: o.Tree.Size(), Root: o.Tree.Root()}
-		choices = append(choices, Choice{tree, o.Doubt, GiveUp{Branches: o.GiveUp, KeepAtLeast: tree.Size}})
+		inDoubt := slices.Concat(agreed, risk.lostBy(o.Tree, agreed))
+		choices = append(choices, Choice{treeOfOption(o), o.Doubt, GiveUp{Branches: o.GiveUp, KeepAtLeast: o.Tree.Size(), InDoubt: inDoubt}})
+	}
+	if o := risk.longer; o != nil { // the next run says what else it takes
+		choices = append(choices, Choice{treeOfOption(o), o.Doubt, GiveUp{InDoubt: slices.Concat(agreed, risk.shorter)}})
 	}
 	return choices
 }
@@ -235,10 +245,11 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	if len(a.Draft.GiveUp.Entries) > 0 {
 		refusal.WayOn += " The ruling that was given does not name them all."
 	}
-	if size := r.hiddenUnderRecord(a.Chain, missing); size > 0 {
+	if hidden := r.hiddenUnderRecord(a.Chain, missing); len(hidden) > 0 {
 		refusal.GiveUp = nil
 		refusal.WayOn = fmt.Sprintf(`Give nothing up yet: the sources hold a history of %d entries that may have been saved, and lack the hashes that join it to the latest record. `+
-			`For those, %s. Only if all are gone, the trustees may put "missing" from %s in their ruling, as the "entries" of "give_up".`, size, findUnopenedHead, FindingsFile)
+			`For those, %s. Only if all are gone, the trustees may put "missing" from %s in their ruling, as the "entries" of "give_up", and in their checks %s.`,
+			slices.Max(hidden), findUnopenedHead, FindingsFile, howToAgree(hidden))
 	}
 	return refusal
 }

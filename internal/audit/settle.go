@@ -31,6 +31,8 @@ type Standing struct {
 	asked *timeline
 	// retained is as in head.Evidence. Only ExamineRecord sets it.
 	retained []head.Answer
+	// atRisk is set where a ruling gives up a branch, or would have to.
+	atRisk atRisk
 }
 
 func (a *Auditor) timeline(heard Heard) *timeline {
@@ -40,7 +42,7 @@ func (a *Auditor) timeline(heard Heard) *timeline {
 func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
 	e := a.Chain.Current()
 	ev := head.EvidenceOf(&e.Config, e.Record.Head)
-	ev.KeepOpenRound = a.Upkeep
+	ev.KeepOpenRound, ev.GivenUp = a.Upkeep, a.Draft.GiveUp.InDoubt
 	for _, c := range e.Config.Cosigners() {
 		tree, answered := heard.Last[c.Name]
 		if !answered {
@@ -106,7 +108,8 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 		return a.settled(ctx, s)
 	}
 	ev := a.evidence(s.heard, s.Copies)
-	ev.Retained = a.timeline(s.heard).lastHeld(ctx, ev, s.Copies.Pool)
+	retaining := a.timeline(s.heard)
+	ev.Retained = retaining.lastHeld(ctx, ev, s.Copies.Pool)
 	if _, stuck := errors.AsType[*head.Stuck](err); stuck {
 		// What the witnesses retain shows how much a ruling must keep.
 		s.Head, err = head.Find(ev, s.Copies.Pool, stitch.Exhaustive)
@@ -115,8 +118,8 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 		return a.settled(ctx, s)
 	}
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
-		s.Head = stuck.Settle(ev, a.Draft.GiveUp.Branches)
-		if s.Head != nil && a.keepsEnough(s) {
+		s.Head, s.atRisk = stuck.Settle(ev, a.Draft.GiveUp.Branches), retaining.atRisk(ctx, ev, s.Copies)
+		if s.Head != nil && a.keepsEnough(s) && len(s.atRisk.lostBy(s.Head.Tree, ev.GivenUp)) == 0 {
 			s.Basis = Ruled
 			s.Head = head.Describe(ev, s.Copies.Pool, s.Head.Tree)
 			return s, ctx.Err()

@@ -14,8 +14,8 @@ import (
 
 // withholdGiveUp takes the offer of a ruling out of a refusal while a source is unread.
 func withholdGiveUp(r *Refusal, c *Copies) {
-	if unread := c.Unread(); len(unread) > 0 && r.GiveUp != nil {
-		r.GiveUp, r.WayOn = nil, readFirst(unread)
+	if unread := c.Unread(); len(unread) > 0 && (r.GiveUp != nil || r.Choices != nil) {
+		r.GiveUp, r.Choices, r.WayOn = nil, nil, readFirst(unread)
 	}
 }
 

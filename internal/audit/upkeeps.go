@@ -46,6 +46,6 @@ func (a *Auditor) checkUpkeeps(log *stitch.Tree, drafted *trust.Record) *Refusal
 		Reason: fmt.Sprintf("%v; the log lacks what the others had cosigned: %s", bad, firstFew(branches)),
 		WayOn: "The log has gone on from that head, so no copy can put those entries back: members must send their changes again, and the mirrors' dead branches show which. " +
 			`To go on, the trustees say so in public: put the "give_up" object from ` + FindingsFile + ` in their ruling, and run again with --ruling.`,
-		GiveUp: &GiveUp{Entries: a.Draft.GiveUp.Entries, Branches: slices.Concat(givingUp, unnamed)},
+		GiveUp: &GiveUp{Entries: a.Draft.GiveUp.Entries, Branches: slices.Concat(givingUp, unnamed), InDoubt: a.Draft.GiveUp.InDoubt},
 	}
 }

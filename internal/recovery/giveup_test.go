@@ -166,31 +166,6 @@ func TestARoundInDoubtIsOfferedBothWays(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARulingGivesUpARoundThatTheWitnessesMayHaveForgotten(t *testing.T) {
-	s := start(t, history.Standard)
-	base := s.planted()
-	claimed := s.grow(base, "claimed", 5)
-	s.grow(base, "withheld", 4000, s.witnesses...)
-	s.claim(claimed, s.mirrors[2])
-	s.options.Sources.SkipMirrors = []string{s.mirrors[2].name}
-	blind, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *blind.GiveUp}
-	trustees := s.options.Signatures.AtHand
-	s.draft()
-	if wrong := s.faultsOf(unedited, claimed.dir).Wrong; len(wrong) != 1 || !strings.Contains(wrong[0], "may have been saved") {
-		t.Skipf("known issue: the check finds: %q", wrong)
-	}
-	s.options.Sources.Locations, s.options.Signatures.AtHand = []string{claimed.dir}, trustees
-	refusal, _ := s.refused(audit.MissingEntries)
-	if c := refusal.Choices; len(c) != 1 || c[0].Head != claimed.Tree || c[0].Doubt.Mirrors != 1 {
-		t.Fatalf("the choices are %+v", c)
-	}
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
-	if head := s.recover().Record.Head; head != claimed.Tree {
-		t.Fatalf("the trustees chose %v, and got %v", claimed.Tree, head)
-	}
-}
-
 func TestADeadBranchDatesNoTheft(t *testing.T) {
 	s := start(t, history.Standard)
 	base := s.planted()

@@ -133,10 +133,17 @@ func TestAHeadShorterThanTheRulingKeepsIsRefused(t *testing.T) {
 // faultsOf checks the record in the recovery's directory as a trustee would, with these sources.
 func (s *scene) faultsOf(edit func(*trust.Record), sources ...string) audit.RecordFaults {
 	s.Helper()
+	return s.faultsAgreeing(nil, edit, sources...)
+}
+
+// faultsAgreeing is faultsOf for a trustee who agrees to the loss of the histories of some sizes.
+func (s *scene) faultsAgreeing(inDoubt []uint64, edit func(*trust.Record), sources ...string) audit.RecordFaults {
+	s.Helper()
 	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.RecordFile)))))
 	edit(record)
 	a := s.attempt("trustee", sources...).Auditor
 	a.Draft.ReviveUntried = s.options.Ruling != nil && s.options.Ruling.ReviveUntried
+	a.Draft.GiveUp.InDoubt = inDoubt
 	return a.FaultsOf(must(a.ExamineRecord(s.Context(), record)), record)
 }
 

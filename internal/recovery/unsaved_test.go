@@ -232,7 +232,7 @@ func TestADraftThatGivesUpSavedEntriesIsDroppedOnceTheirMirrorIsBack(t *testing.
 }
 
 func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *testing.T) {
-	s, _, open := hidingSavedEntries(t, true)
+	s, saved, open := hidingSavedEntries(t, true)
 	approve := func(statement trust.Statement) {
 		for _, trustee := range s.options.Signatures.AtHand {
 			statement.Sign(trustee.Key)
@@ -257,6 +257,12 @@ func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *tes
 	s.draft()
 	if wrong := s.faultsOf(unedited).Wrong; len(wrong) != 1 || !strings.Contains(wrong[0], "may have saved") {
 		t.Errorf("the check finds: %q", wrong)
+	}
+	if advice := fmt.Sprint("--give-up ", saved.Size); !strings.Contains(refusal.WayOn, advice) {
+		t.Errorf("it does not advise %s: %s", advice, refusal.WayOn)
+	}
+	if wrong := s.faultsAgreeing([]uint64{saved.Size}, unedited).Wrong; len(wrong) > 0 {
+		t.Errorf("no trustee can agree to the last resort: %q", wrong)
 	}
 }
 

@@ -13,6 +13,8 @@ type Option struct {
 	*Head
 	// Doubt is nil for the longest held history that a quorum of witnesses vouches for.
 	Doubt *Doubt
+	// For and Against name the witnesses that signed a head in doubt, and that signed what excludes it.
+	For, Against []string
 	// GiveUp is the branches that a ruling names in order to choose this head.
 	GiveUp []checkpoint.Tree
 }
@@ -46,7 +48,9 @@ func (s *survey) options(pool *stitch.Pool, effort stitch.Effort) []*Option {
 			continue
 		}
 		if doubt := s.doubt(supports[i], t.Size); doubt != nil {
-			options = append(options, &Option{Head: s.describe(tree), Doubt: doubt})
+			o := &Option{Head: s.describe(tree), Doubt: doubt}
+			o.For, o.Against = supports[i].sides(t.Size)
+			options = append(options, o)
 		}
 	}
 	if len(options) == 0 {
@@ -196,25 +200,36 @@ func (e *Stuck) accounted(ev Evidence, h *Head, abandoned []checkpoint.Tree) boo
 	return count >= e.Quorum
 }
 
+// Options returns the heads that a ruling could choose, as a Stuck has them.
+func Options(ev Evidence, pool *stitch.Pool) []*Option {
+	ev.Witnesses, ev.Mirrors = distinct(ev.Witnesses), distinct(ev.Mirrors)
+	return ev.survey(pool, stitch.Exhaustive).options(pool, stitch.Exhaustive)
+}
+
 // Fallback returns the best history that the sources prove when the answers
 // settle nothing, or nil. It is fit to report on, but not to recover from.
 func Fallback(ev Evidence, pool *stitch.Pool) *Head {
-	ev.Witnesses, ev.Mirrors = distinct(ev.Witnesses), distinct(ev.Mirrors)
-	if options := ev.survey(pool, stitch.Exhaustive).options(pool, stitch.Exhaustive); len(options) > 0 {
+	if options := Options(ev, pool); len(options) > 0 {
 		return options[0].Head
 	}
 	return nil
 }
 
-// StopsShort returns the history that a refusal would offer, if it extends a head and the
+// StopsShort returns a history within the one that a refusal would offer, if it extends a head and the
 // sources hold the rest of it. It returns nil otherwise. No ruling may choose such a head.
 func StopsShort(ev Evidence, pool *stitch.Pool, head *stitch.Tree) *stitch.Tree {
-	offered := Fallback(ev, pool)
-	if offered == nil {
+	ev.Witnesses, ev.Mirrors = distinct(ev.Witnesses), distinct(ev.Mirrors)
+	s := ev.survey(pool, stitch.Exhaustive)
+	options := s.options(pool, stitch.Exhaustive)
+	if len(options) == 0 || !contains(options[0].Tree, treeOf(head)) {
 		return nil
 	}
-	if tree := offered.Tree; tree.Size() > head.Size() && contains(tree, treeOf(head)) && canRead(tree, head.Size(), tree.Size()) {
-		return tree
+	// A liar may have extended a saved round by one that cannot be read, so each round is tried.
+	offered := options[0].Tree
+	for _, t := range append(slices.Clip(s.reported), treeOf(offered)) {
+		if t.Size > head.Size() && contains(offered, t) && canRead(offered, head.Size(), t.Size) {
+			return cmp.Or(s.held[t], offered)
+		}
 	}
 	return nil
 }
@@ -228,7 +243,7 @@ func LeftOut(ev Evidence, pool *stitch.Pool, head *stitch.Tree) *stitch.Tree {
 		// One mirror can prove a tree by its right edge and withhold the rest, and no recovery could keep that.
 		for _, t := range append(slices.Clip(s.reported), treeOf(tree)) {
 			isSaved := slices.ContainsFunc(ev.Cosigned, func(c Cosigned) bool { return c.Full && c.Note.Tree == t })
-			if !contains(head, t) && contains(tree, t) && (isSaved || canRead(tree, head.Size(), t.Size)) {
+			if !contains(head, t) && !ev.isGivenUpIn(head, t.Size) && contains(tree, t) && (isSaved || canRead(tree, head.Size(), t.Size)) {
 				return cmp.Or(s.held[t], tree)
 			}
 		}

@@ -151,11 +151,48 @@ func TestOneMirrorAndALongBranchForceNoUnwitnessedRound(t *testing.T) {
 	}
 }
 
-func TestKnownIssueManyCheckpointsPushASavedRoundOutOfTheOffer(t *testing.T) {
+func TestAnExtensionThatCannotBeReadHidesNoSavedRound(t *testing.T) {
 	old := founding.grow("true", 10)
 	saved := old.grow("true", 5)
-	ev := evidence().answer(40, saved.grow("flood", 3600)).cosign(old, names(0, 25)).mirrors(old, saved, old)
-	if h := Fallback(*ev, poolOf(t, saved)); h == nil || h.Tree.Size() != saved.tree().Size {
-		t.Skip("known issue: the offer gives up a saved round that the witnesses have forgotten")
+	extension := saved.grow("liar", 46)
+	ev := evidence().answer(40, extension.grow("withheld", 9)).retain(names(0, 12), extension).cosign(old, names(0, 25)).mirrors(extension, saved, old)
+	whole, holed := stitch.NewSparse("honest"), stitch.NewSparse("liar")
+	whole.AddEntries(0, saved...)
+	holed.AddEntries(0, extension[:32]...)
+	holed.AddHash(stitch.Span{First: 32, End: 48}, extension[32:48].tree().Root)
+	holed.AddEntries(48, extension[48:]...)
+	pool := stitch.NewPool(t.Context(), whole, holed)
+	if h := Fallback(*ev, pool); h == nil || treeOf(h.Tree) != extension.tree() {
+		t.Fatalf("the offer is %+v", h)
+	}
+	if more := StopsShort(*ev, pool, pool.Prove(old.tree().Size, old.tree().Root, stitch.Quick)); more == nil || treeOf(more) != saved.tree() {
+		t.Error("a head without the saved round does not stop short of it")
+	}
+}
+
+// An archived is a copy that claims to hold all up to its size, as a disk does.
+type archived struct{ *stitch.Sparse }
+
+func TestACopyOfAnotherBranchDoesNotTurnAHoleIntoALostBranch(t *testing.T) {
+	saved := founding.grow("true", 1021)
+	disk := stitch.NewSparse("disk")
+	disk.AddEntries(0, saved[:512]...)
+	disk.AddHash(stitch.Span{First: 512, End: 768}, saved[512:768].tree().Root)
+	disk.AddEntries(768, saved[768:]...)
+	junk := founding.grow("junk", 600)
+	for name, test := range map[string]struct {
+		short, answer history
+		isHeld        bool
+	}{
+		"a backup has junk":         {junk, founding, true},
+		"a mirror answers with it":  {junk, junk, true},
+		"a backup has the same log": {saved[:603], founding, false},
+	} {
+		short := stitch.NewSparse("short")
+		short.AddEntries(0, test.short...)
+		pool := stitch.NewPool(t.Context(), archived{disk}, archived{short})
+		if tree := evidence().answer(40, saved).mirrors(test.answer, founding).Prove(pool, saved.tree(), stitch.Exhaustive); (tree != nil) != test.isHeld {
+			t.Errorf("%s: the longer history is held: %v", name, tree != nil)
+		}
 	}
 }

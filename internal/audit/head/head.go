@@ -53,6 +53,8 @@ type Evidence struct {
 	Retained []Answer
 	// Floor is the head in the trustees' latest record. Every head extends it.
 	Floor checkpoint.Tree
+	// GivenUp are the sizes of histories that the trustees give up, though they may have been saved.
+	GivenUp []uint64
 	// KeepOpenRound is for an upkeep, whose head must contain a quorum's answers. Its
 	// epoch cosigns the round that the fence cut short, so no mirror can exclude that.
 	KeepOpenRound bool

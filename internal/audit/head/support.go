@@ -85,6 +85,8 @@ const never = math.MaxUint64
 type support struct {
 	quorum             int
 	witnesses, mirrors []stance
+	// names are those of the witnesses.
+	names []string
 }
 
 func (s *survey) supports(tips []*stitch.Tree) []support {
@@ -119,11 +121,13 @@ func (s *survey) support(tree *stitch.Tree) support {
 	answered := map[string]bool{}
 	for _, a := range s.Witnesses {
 		sup.witnesses = append(sup.witnesses, weigh(&a.Tree, s.signed[a.Name]))
+		sup.names = append(sup.names, a.Name)
 		answered[a.Name] = true
 	}
 	for name, trees := range s.signed {
 		if !answered[name] {
 			sup.witnesses = append(sup.witnesses, weigh(nil, trees))
+			sup.names = append(sup.names, name)
 		}
 	}
 	for _, a := range s.Mirrors {
@@ -187,6 +191,18 @@ func tally(stances []stance, size uint64) (vouch, exclude int) {
 		}
 		if s.excludes <= size {
 			exclude++
+		}
+	}
+	return vouch, exclude
+}
+
+// sides names the witnesses that vouch for the prefix of a size, and the others that exclude it.
+func (s support) sides(size uint64) (vouch, exclude []string) {
+	for i, w := range s.witnesses {
+		if w.vouches >= size {
+			vouch = append(vouch, s.names[i])
+		} else if w.excludes <= size {
+			exclude = append(exclude, s.names[i])
 		}
 	}
 	return vouch, exclude

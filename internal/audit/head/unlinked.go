@@ -1,6 +1,7 @@
 package head
 
 import (
+	"bytes"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
@@ -14,41 +15,91 @@ import (
 // Prove returns the history with a root, or nil if the sources do not hold it, or it is Unlinked.
 func (ev *Evidence) Prove(pool *stitch.Pool, t checkpoint.Tree, effort stitch.Effort) *stitch.Tree {
 	tree := pool.Prove(t.Size, t.Root, effort)
-	if tree == nil || ev.Unlinked(pool, tree) > 0 {
+	if tree == nil || len(ev.Unlinked(pool, tree)) > 0 {
 		return nil
 	}
 	return tree
 }
 
-// Unlinked returns the size of a history that the sources hold, and can place neither within a longer
-// one nor outside it. It returns 0 if there is none. One good copy of the longer history would place it,
+// Unlinked returns the sizes of the histories that the sources hold, and can place neither within a longer
+// one nor outside it, but for those that are GivenUp. One good copy of the longer history would place them,
 // so no liar can bring this about for a saved one. If it seems saved past that point, its copies are only damaged.
 //
 // An honest mirror takes a round only once its last has a quorum of witnesses. So what it saved ends
 // at a cosigned checkpoint, or at its answer, or, if only its disk is at hand, where that copy does.
-func (ev *Evidence) Unlinked(pool *stitch.Pool, tree *stitch.Tree) uint64 {
+func (ev *Evidence) Unlinked(pool *stitch.Pool, tree *stitch.Tree) (sizes []uint64) {
 	isUnplaced := func(size uint64) bool {
-		if size <= ev.Floor.Size || size >= tree.Size() {
+		if size <= ev.Floor.Size || size >= tree.Size() || slices.Contains(ev.GivenUp, size) || slices.Contains(sizes, size) {
 			return false
 		}
 		_, known := tree.RootAt(size)
 		return !known && !ev.seemsSavedPast(pool, tree, size)
 	}
+	for _, t := range ev.signedEnds() {
+		if !isUnplaced(t.Size) {
+			continue
+		}
+		if held := pool.Prove(t.Size, t.Root, stitch.Exhaustive); held != nil && compare(tree, t, held).excludes > t.Size {
+			sizes = append(sizes, t.Size)
+		}
+	}
+	for _, src := range pool.Sources() {
+		if _, isScraps := src.(*stitch.Sparse); !isScraps && isUnplaced(src.Size()) && !ev.Departs(src, tree, src.Size()) {
+			sizes = append(sizes, src.Size())
+		}
+	}
+	slices.Sort(sizes)
+	return sizes
+}
+
+func (ev *Evidence) signedEnds() []checkpoint.Tree {
 	trees := treesOf(ev.Mirrors)
 	for _, c := range ev.Cosigned {
 		trees = append(trees, c.Note.Tree)
 	}
-	for _, t := range trees {
-		if isUnplaced(t.Size) && pool.Prove(t.Size, t.Root, stitch.Exhaustive) != nil {
-			return t.Size
-		}
+	return trees
+}
+
+// Ends lists every size that Unlinked may return.
+func (ev *Evidence) Ends(pool *stitch.Pool) (sizes []uint64) {
+	for _, t := range ev.signedEnds() {
+		sizes = append(sizes, t.Size)
 	}
 	for _, src := range pool.Sources() {
-		if _, isScraps := src.(*stitch.Sparse); !isScraps && isUnplaced(src.Size()) {
-			return src.Size()
-		}
+		sizes = append(sizes, src.Size())
 	}
-	return 0
+	return sizes
+}
+
+// Departs reports whether a source is on another branch than a tree, going by an entry
+// shortly before end, or before the hole in which end lies.
+func (ev *Evidence) Departs(src stitch.Source, tree *stitch.Tree, end uint64) bool {
+	const tileLevel = 8
+	reader := tree.NewReader()
+	for ; end > ev.Floor.Size; end = (end - 1) >> tileLevel << tileLevel {
+		want := reader.Entry(end - 1)
+		if want == nil {
+			continue
+		}
+		// A copy that is only damaged there lacks the entry, or has the true hash of its tile.
+		tile := (end - 1) >> tileLevel
+		stored, isStored := src.Hash(tileLevel, tile)
+		if hash, err := tree.Hash(tileLevel, tile); err == nil && isStored && hash == stored {
+			return false
+		}
+		got, _ := src.NewReader()(end-1, 1)
+		return len(got) == 1 && got[0] != nil && !bytes.Equal(got[0], want)
+	}
+	return false
+}
+
+// isGivenUpIn reports whether a size lies in a hole of a tree, at or before one that is GivenUp there.
+func (ev *Evidence) isGivenUpIn(tree *stitch.Tree, size uint64) bool {
+	if !slices.ContainsFunc(ev.GivenUp, func(given uint64) bool { return size <= given && given < tree.Size() }) {
+		return false
+	}
+	_, known := tree.RootAt(size)
+	return !known
 }
 
 func (ev *Evidence) seemsSavedPast(pool *stitch.Pool, tree *stitch.Tree, size uint64) bool {

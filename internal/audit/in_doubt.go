@@ -1,0 +1,149 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit/head"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+// The same evidence can fit a saved history and one that the intruder made up. No offer and no
+// check decides that: a ruling gives such a history up only by naming its size, and so does each trustee.
+
+// atRisk holds the histories that the sources prove, and that may have been saved for all that is known.
+type atRisk struct {
+	rounds []checkpoint.Tree
+	// longer, if set, is head.Evidence.Unlinked from histories of the sizes in shorter. To keep
+	// it loses their ends, and to keep one of them loses all that follows.
+	longer  *head.Option
+	shorter []uint64
+}
+
+// lostBy returns the sizes of those that a head lacks, except for some that were agreed to.
+func (r atRisk) lostBy(tree *stitch.Tree, agreed []uint64) (sizes []uint64) {
+	trees := r.rounds
+	if r.longer != nil {
+		trees = append(slices.Clip(trees), treeOfOption(r.longer))
+	}
+	for _, t := range trees {
+		if !tree.Contains(t.Size, t.Root) && !slices.Contains(agreed, t.Size) {
+			sizes = append(sizes, t.Size)
+		}
+	}
+	slices.Sort(sizes)
+	return slices.Compact(sizes)
+}
+
+// atRisk weighs all that a ruling may leave out. ev must have what the witnesses retain.
+func (t *timeline) atRisk(ctx context.Context, ev head.Evidence, copies *Copies) (r atRisk) {
+	options := head.Options(ev, copies.Pool)
+	if len(options) == 0 {
+		return r
+	}
+	for _, o := range t.undenied(ctx, options, ev.Quorum) {
+		r.rounds = append(r.rounds, treeOfOption(o))
+	}
+	shortest := slices.MinFunc(options, func(a, b *head.Option) int { return cmp.Compare(a.Tree.Size(), b.Tree.Size()) })
+	r.longer, r.shorter = t.unlinkedCopy(ctx, ev, copies, shortest.Tree.Size())
+	return r
+}
+
+// undenied leaves out the options that a quorum of witnesses never cosigned. Two quorums
+// share an honest witness, so no other quorum did.
+func (t *timeline) undenied(ctx context.Context, options []*head.Option, quorum int) []*head.Option {
+	ctx, cancel := context.WithTimeout(ctx, lastWitnessesWait)
+	defer cancel()
+	poll := cosigners.Ask(ctx, t.up(), func(ctx context.Context, w trust.Cosigner) ([]*head.Option, error) {
+		return t.deniedBy(ctx, w, options), nil
+	})
+	isDenied := func(o *head.Option) bool {
+		deniers := len(o.Against)
+		for _, denied := range poll.Replies {
+			if slices.Contains(denied, o) {
+				deniers++
+			}
+		}
+		return deniers >= quorum
+	}
+	poll.Wait(func() bool {
+		return !slices.ContainsFunc(options, func(o *head.Option) bool { return o.Doubt != nil && !isDenied(o) })
+	}, 0)
+	return slices.DeleteFunc(slices.Clone(options), isDenied)
+}
+
+// deniedBy returns the options in doubt that a witness shows it never cosigned, beyond those that it is Against.
+func (t *timeline) deniedBy(ctx context.Context, w trust.Cosigner, options []*head.Option) (denied []*head.Option) {
+	for _, o := range options {
+		if o.Doubt == nil || slices.Contains(o.For, w.Name) || slices.Contains(o.Against, w.Name) {
+			continue
+		}
+		later, err := t.client.Retained(ctx, w, t.chain, o.Tree.Size(), checkpoint.MaxSize, cosign.MaxRetained)
+		if err != nil {
+			break
+		}
+		// A witness forgets a checkpoint only after many more than one reply holds.
+		signed := slices.ContainsFunc(later, func(p cosign.Retained) bool { return p.Tree.Root == o.Tree.Root() })
+		if !signed && len(later) < cosign.MaxRetained {
+			denied = append(denied, o)
+		}
+	}
+	return denied
+}
+
+// unlinkedCopy returns the history that a ruling would keep if it were not Unlinked, and the sizes that make
+// it so. A mirror that alone has such a history, and cannot serve it, is the one faulty mirror, and then no
+// quorum saved it. But a copy that the operators brought may be the damaged disk of an honest one.
+func (t *timeline) unlinkedCopy(ctx context.Context, ev head.Evidence, copies *Copies, kept uint64) (*head.Option, []uint64) {
+	brought := slices.DeleteFunc(slices.Clone(copies.Opened), func(src *provenlog.Source) bool {
+		isMirror := slices.ContainsFunc(t.chain.Current().Config.Mirrors.Members, func(m trust.Cosigner) bool { return m.URL == src.Name() })
+		return isMirror || src.Size() <= kept
+	})
+	if len(brought) == 0 {
+		return nil, nil
+	}
+	linked := ev
+	linked.GivenUp = ev.Ends(copies.Pool)
+	linked.Retained = t.lastHeld(ctx, linked, copies.Pool)
+	for _, o := range head.Options(linked, copies.Pool) {
+		shorter := ev.Unlinked(copies.Pool, o.Tree)
+		goesPast := func(src *provenlog.Source) bool {
+			end := min(src.Size(), o.Tree.Size())
+			return end > slices.Max(shorter) && !ev.Departs(src, o.Tree, end)
+		}
+		if len(shorter) > 0 && slices.ContainsFunc(brought, goesPast) {
+			return o, shorter
+		}
+	}
+	return nil, nil
+}
+
+func treeOfOption(o *head.Option) checkpoint.Tree {
+	return checkpoint.Tree{Size: o.Tree.Size(), Root: o.Tree.Root()}
+}
+
+// describeAtRisk names the histories of some sizes.
+func describeAtRisk(sizes []uint64) string {
+	return fmt.Sprintf("a history of %s entries that may have been saved", joinSizes(sizes, " entries, and one of "))
+}
+
+// howToAgree tells a trustee how to accept the loss of the histories of some sizes.
+func howToAgree(sizes []uint64) string {
+	return "agree to the loss with --give-up " + joinSizes(sizes, ",")
+}
+
+func joinSizes(sizes []uint64, separator string) string {
+	var all []string
+	for _, size := range sizes {
+		all = append(all, fmt.Sprint(size))
+	}
+	return strings.Join(all, separator)
+}
