@@ -42,7 +42,7 @@ func (a *Auditor) retainedFor(ctx context.Context, record *trust.Record, heard H
 	}
 	t, ev := a.timeline(heard), a.evidence(heard, copies)
 	ev.Retained = t.lastHeld(ctx, ev, copies.Pool)
-	return ev.Retained, t.atRisk(ctx, ev, copies)
+	return ev.Retained, a.weighRisk(ctx, t, ev, copies)
 }
 
 // findUnopenedHead says where the hashes are that hiddenUnderRecord lacks.

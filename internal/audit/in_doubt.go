@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -22,6 +23,8 @@ import (
 // atRisk holds the histories that the sources prove, and that may have been saved for all that is known.
 type atRisk struct {
 	rounds []checkpoint.Tree
+	// copied are those of them at which a copy ends.
+	copied []checkpoint.Tree
 	// longer, if set, is head.Evidence.Unlinked from histories of the sizes in shorter. To keep
 	// it loses their ends, and to keep one of them loses all that follows.
 	longer  *head.Option
@@ -43,18 +46,52 @@ func (r atRisk) lostBy(tree *stitch.Tree, agreed []uint64) (sizes []uint64) {
 	return slices.Compact(sizes)
 }
 
-// atRisk weighs all that a ruling may leave out. ev must have what the witnesses retain.
-func (t *timeline) atRisk(ctx context.Context, ev head.Evidence, copies *Copies) (r atRisk) {
+// UnsavedDir begins the names of the copies, in its own directory, that a recovery makes of its drafts' last entries.
+const UnsavedDir = "unsaved"
+
+// weighRisk weighs all that a ruling may leave out. ev must have what the witnesses retain.
+func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, copies *Copies) (r atRisk) {
 	options := head.Options(ev, copies.Pool)
 	if len(options) == 0 {
 		return r
 	}
-	for _, o := range t.undenied(ctx, options, ev.Quorum) {
-		r.rounds = append(r.rounds, treeOfOption(o))
-	}
 	shortest := slices.MinFunc(options, func(a, b *head.Option) int { return cmp.Compare(a.Tree.Size(), b.Tree.Size()) })
-	r.longer, r.shorter = t.unlinkedCopy(ctx, ev, copies, shortest.Tree.Size())
+	brought := a.broughtPast(copies, shortest.Tree.Size())
+	// A mirror's disk has no note for its last round, and the witnesses may have forgotten that.
+	withEnds := ev
+	for _, src := range brought {
+		if root, known := stitch.OwnRoot(src); known {
+			withEnds.Copied = append(withEnds.Copied, checkpoint.Tree{Size: src.Size(), Root: root})
+		}
+	}
+	if len(withEnds.Copied) > 0 {
+		for _, o := range head.Options(withEnds, copies.Pool) {
+			tree := treeOfOption(o)
+			if slices.Contains(withEnds.Copied, tree) && !slices.ContainsFunc(options, func(o *head.Option) bool { return treeOfOption(o) == tree }) {
+				options = append(options, o)
+			}
+		}
+	}
+	for _, o := range t.undenied(ctx, options, ev.Quorum) {
+		tree := treeOfOption(o)
+		r.rounds = append(r.rounds, tree)
+		if slices.Contains(withEnds.Copied, tree) {
+			r.copied = append(r.copied, tree)
+		}
+	}
+	if len(brought) > 0 {
+		r.longer, r.shorter = t.unlinkedCopy(ctx, ev, copies, brought)
+	}
 	return r
+}
+
+// broughtPast returns the copies of more than size entries that the operators brought.
+func (a *Auditor) broughtPast(copies *Copies, size uint64) []*provenlog.Source {
+	return slices.DeleteFunc(slices.Clone(copies.Opened), func(src *provenlog.Source) bool {
+		isMirror := slices.ContainsFunc(a.Chain.Current().Config.Mirrors.Members, func(m trust.Cosigner) bool { return m.URL == src.Name() })
+		isOwn := a.Dir != "" && strings.HasPrefix(src.Name(), filepath.Join(a.Dir, UnsavedDir))
+		return isMirror || isOwn || src.Size() <= size
+	})
 }
 
 // undenied leaves out the options that a quorum of witnesses never cosigned. Two quorums
@@ -102,14 +139,7 @@ func (t *timeline) deniedBy(ctx context.Context, w trust.Cosigner, options []*he
 // unlinkedCopy returns the history that a ruling would keep if it were not Unlinked, and the sizes that make
 // it so. A mirror that alone has such a history, and cannot serve it, is the one faulty mirror, and then no
 // quorum saved it. But a copy that the operators brought may be the damaged disk of an honest one.
-func (t *timeline) unlinkedCopy(ctx context.Context, ev head.Evidence, copies *Copies, kept uint64) (*head.Option, []uint64) {
-	brought := slices.DeleteFunc(slices.Clone(copies.Opened), func(src *provenlog.Source) bool {
-		isMirror := slices.ContainsFunc(t.chain.Current().Config.Mirrors.Members, func(m trust.Cosigner) bool { return m.URL == src.Name() })
-		return isMirror || src.Size() <= kept
-	})
-	if len(brought) == 0 {
-		return nil, nil
-	}
+func (t *timeline) unlinkedCopy(ctx context.Context, ev head.Evidence, copies *Copies, brought []*provenlog.Source) (*head.Option, []uint64) {
 	linked := ev
 	linked.GivenUp = ev.Ends(copies.Pool)
 	linked.Retained = t.lastHeld(ctx, linked, copies.Pool)

@@ -111,14 +111,16 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 	retaining := a.timeline(s.heard)
 	ev.Retained = retaining.lastHeld(ctx, ev, s.Copies.Pool)
 	if _, stuck := errors.AsType[*head.Stuck](err); stuck {
-		// What the witnesses retain shows how much a ruling must keep.
+		// What the witnesses retain shows how much a ruling must keep, and what it may.
+		s.atRisk = a.weighRisk(ctx, retaining, ev, s.Copies)
+		ev.Copied = s.atRisk.copied
 		s.Head, err = head.Find(ev, s.Copies.Pool, stitch.Exhaustive)
 	}
 	if err == nil {
 		return a.settled(ctx, s)
 	}
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
-		s.Head, s.atRisk = stuck.Settle(ev, a.Draft.GiveUp.Branches), retaining.atRisk(ctx, ev, s.Copies)
+		s.Head = stuck.Settle(ev, a.Draft.GiveUp.Branches)
 		if s.Head != nil && a.keepsEnough(s) && len(s.atRisk.lostBy(s.Head.Tree, ev.GivenUp)) == 0 {
 			s.Basis = Ruled
 			s.Head = head.Describe(ev, s.Copies.Pool, s.Head.Tree)

@@ -169,3 +169,18 @@ func TestACopyThatEndsInAnothersHoleLeavesTheChoiceToTheTrustees(t *testing.T) {
 		t.Errorf("the head has %d of %d entries, and gives up %v", record.Head.Size, long.Size, record.Lost)
 	}
 }
+
+func TestARoundThatOnlyADiskHasAndTheWitnessesMayHaveForgottenCanBeKept(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	saved := s.grow(base, "saved", 5)
+	s.flood(saved, s.witnesses[:16]...)
+	s.grow(base, "withheld", 9, s.witnesses[16:]...)
+	setDown(true, s.mirrors[2])
+	s.options.Sources.SkipMirrors = []string{s.mirrors[2].name}
+	s.options.Sources.Locations = []string{saved.dir}
+	s.options.Ruling = s.choose(audit.Scattered, saved.Tree)
+	if head := s.recover().Record.Head; head != saved.Tree {
+		t.Errorf("the trustees chose %v, and got %v", saved.Tree, head)
+	}
+}

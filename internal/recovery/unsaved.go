@@ -26,7 +26,7 @@ import (
 const (
 	// unsavedDir is that copy, until the recovery is complete. Any draft may yet come back
 	// signed, so each further head has a copy of its own, with a number after this name.
-	unsavedDir = "unsaved"
+	unsavedDir = audit.UnsavedDir
 	// unsavedHeadFile, in a copy, says whose end it is.
 	unsavedHeadFile = "head"
 )

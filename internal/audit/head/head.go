@@ -51,10 +51,13 @@ type Evidence struct {
 	// Retained are checkpoints of the current epoch that witnesses cosigned before
 	// their last. They bear only on what a ruling keeps.
 	Retained []Answer
-	// Floor is the head in the trustees' latest record. Every head extends it.
-	Floor checkpoint.Tree
+	// Copied are the ends of copies that nobody is shown to have signed, but that may have been saved.
+	// They too bear only on what a ruling keeps.
+	Copied []checkpoint.Tree
 	// GivenUp are the sizes of histories that the trustees give up, though they may have been saved.
 	GivenUp []uint64
+	// Floor is the head in the trustees' latest record. Every head extends it.
+	Floor checkpoint.Tree
 	// KeepOpenRound is for an upkeep, whose head must contain a quorum's answers. Its
 	// epoch cosigns the round that the fence cut short, so no mirror can exclude that.
 	KeepOpenRound bool

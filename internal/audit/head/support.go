@@ -12,7 +12,7 @@ import (
 // A survey is the trees in the evidence, as far as the sources prove them.
 type survey struct {
 	*Evidence
-	// reported lists, shortest first, the floor and each tree that somebody signed.
+	// reported lists, shortest first, the floor, each tree that somebody signed, and those Copied.
 	reported []checkpoint.Tree
 	// held has those of them that the sources prove.
 	held map[checkpoint.Tree]*stitch.Tree
@@ -34,6 +34,9 @@ func (ev *Evidence) survey(pool *stitch.Pool, effort stitch.Effort) *survey {
 	}
 	for _, a := range slices.Concat(ev.Witnesses, ev.Mirrors, ev.Retained) {
 		report(a.Tree)
+	}
+	for _, t := range ev.Copied {
+		report(t)
 	}
 	for _, a := range ev.Retained {
 		s.signed[a.Name] = append(s.signed[a.Name], a.Tree)

@@ -19,7 +19,7 @@ func (ev *Evidence) withoutUnsaved(withQuorum *Head, pool *stitch.Pool, effort s
 	}
 	shown := *ev
 	if withQuorum != nil {
-		shown.Retained = nil // no record shows them, so a trustee would refuse a head that rests on them
+		shown.Retained, shown.Copied = nil, nil // no record shows them, so a trustee would refuse a head that rests on them
 	}
 	s := shown.survey(pool, effort)
 	tips := s.tips()
