@@ -74,6 +74,9 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 	}
 	for _, o := range t.undenied(ctx, options, ev.Quorum) {
 		tree := treeOfOption(o)
+		if o.Doubt == nil && !slices.ContainsFunc(options, func(other *head.Option) bool { return !other.Tree.Contains(tree.Size, tree.Root) }) {
+			continue // every choice keeps it, and head.LeftOut holds a record to that
+		}
 		r.rounds = append(r.rounds, tree)
 		if slices.Contains(withEnds.Copied, tree) {
 			r.copied = append(r.copied, tree)

@@ -2,6 +2,7 @@ package head
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
@@ -15,7 +16,7 @@ import (
 // Prove returns the history with a root, or nil if the sources do not hold it, or it is Unlinked.
 func (ev *Evidence) Prove(pool *stitch.Pool, t checkpoint.Tree, effort stitch.Effort) *stitch.Tree {
 	tree := pool.Prove(t.Size, t.Root, effort)
-	if tree == nil || len(ev.Unlinked(pool, tree)) > 0 {
+	if tree == nil || ev.isUnlinked(pool, tree) {
 		return nil
 	}
 	return tree
@@ -27,29 +28,43 @@ func (ev *Evidence) Prove(pool *stitch.Pool, t checkpoint.Tree, effort stitch.Ef
 //
 // An honest mirror takes a round only once its last has a quorum of witnesses. So what it saved ends
 // at a cosigned checkpoint, or at its answer, or, if only its disk is at hand, where that copy does.
-func (ev *Evidence) Unlinked(pool *stitch.Pool, tree *stitch.Tree) (sizes []uint64) {
+func (ev *Evidence) Unlinked(pool *stitch.Pool, tree *stitch.Tree) []uint64 {
+	return slices.Compact(slices.Sorted(ev.unlinked(pool, tree)))
+}
+
+// isUnlinked stops at the first such history, since to place a copy reads entries.
+func (ev *Evidence) isUnlinked(pool *stitch.Pool, tree *stitch.Tree) bool {
+	for range ev.unlinked(pool, tree) {
+		return true
+	}
+	return false
+}
+
+func (ev *Evidence) unlinked(pool *stitch.Pool, tree *stitch.Tree) iter.Seq[uint64] {
 	isUnplaced := func(size uint64) bool {
-		if size <= ev.Floor.Size || size >= tree.Size() || slices.Contains(ev.GivenUp, size) || slices.Contains(sizes, size) {
+		if size <= ev.Floor.Size || size >= tree.Size() || slices.Contains(ev.GivenUp, size) {
 			return false
 		}
 		_, known := tree.RootAt(size)
 		return !known && !ev.seemsSavedPast(pool, tree, size)
 	}
-	for _, t := range ev.signedEnds() {
-		if !isUnplaced(t.Size) {
-			continue
+	return func(yield func(uint64) bool) {
+		for _, t := range ev.signedEnds() {
+			if !isUnplaced(t.Size) {
+				continue
+			}
+			held := pool.Prove(t.Size, t.Root, stitch.Exhaustive)
+			if held != nil && compare(tree, t, held).excludes > t.Size && !yield(t.Size) {
+				return
+			}
 		}
-		if held := pool.Prove(t.Size, t.Root, stitch.Exhaustive); held != nil && compare(tree, t, held).excludes > t.Size {
-			sizes = append(sizes, t.Size)
+		for _, src := range pool.Sources() {
+			_, isScraps := src.(*stitch.Sparse)
+			if !isScraps && isUnplaced(src.Size()) && !ev.Departs(src, tree, src.Size()) && !yield(src.Size()) {
+				return
+			}
 		}
 	}
-	for _, src := range pool.Sources() {
-		if _, isScraps := src.(*stitch.Sparse); !isScraps && isUnplaced(src.Size()) && !ev.Departs(src, tree, src.Size()) {
-			sizes = append(sizes, src.Size())
-		}
-	}
-	slices.Sort(sizes)
-	return sizes
 }
 
 func (ev *Evidence) signedEnds() []checkpoint.Tree {
