@@ -27,6 +27,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [An upkeep's head](upkeep.md)
 - [What a give-up keeps](give-up.md)
 - [The round that the fence cuts short](open-round.md)
+- [Giving up what may have been saved](giving-up-in-doubt.md)
 - [The signed records decide an archive's epoch and holes](records-decide-holes.md)
 - [The saved log decides erasures](erasures.md)
 - [Unread is not absent](unread.md)

@@ -8,4 +8,6 @@
 
 **How bad.** An acknowledged change is lost, and the trustees cannot even choose to keep it. It takes the log key, one mirror rolled back, one a round behind and one down.
 
-**Open**, with [the same flood](many-checkpoints-push-out-a-saved-sale.md), whose tests stand for it. `mayHaveForgotten` has since been taken back.
+**Fix.** As for [the same flood](many-checkpoints-push-out-a-saved-sale.md). The end of each copy that the operators bring is one more choice, unless a quorum of witnesses shows that it never signed it.
+
+**Test.** `TestARoundThatOnlyADiskHasAndTheWitnessesMayHaveForgottenCanBeKept` in `internal/recovery`.

@@ -8,4 +8,6 @@
 
 **How bad.** The only record that is possible must be signed against a WRONG, with `trustee sign`. It takes the loss of the upkeep's directory and of the trustees' copies.
 
-**Open.** It was found too late for a safe fix. Its script in `internal/e2e/known` is expected to fail. Idea: let a trustee agree to this loss, as to others.
+**Fix.** A trustee agrees to this loss with `trustee check --give-up SIZE`, which the refusal and the check both name. Without it the check still says WRONG, since it cannot know that the directories are gone. See [why](../giving-up-in-doubt.md).
+
+**Test.** `TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened` in `internal/recovery`.

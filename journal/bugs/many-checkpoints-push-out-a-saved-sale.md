@@ -8,6 +8,6 @@
 
 **A fix that failed.** A witness whose answer was 3,600 entries past a round counted for it, if a mirror held it. One mirror could then [force an unwitnessed round](one-mirror-forces-an-unwitnessed-sale.md), so that was taken back.
 
-**Open.** The round is one of the refusal's choices, but not the first. Idea: count only witnesses that retain nothing so old, and never let such a claim remove the shorter choice.
+**Fix.** Each witness is asked for all that it retains from the round on. Unless a quorum so shows that it never signed the round, the refusal and the check [leave the choice to the trustees](../giving-up-in-doubt.md). The shorter head stays a choice, so no mirror forces the round.
 
-**Test.** `TestKnownIssueManyCheckpointsPushASavedRoundOutOfTheOffer` in `internal/audit/head`, and `TestKnownIssueARulingGivesUpARoundThatTheWitnessesMayHaveForgotten` in `internal/recovery`.
+**Test.** `TestARoundThatMayHaveBeenSavedIsNeitherDroppedNorForcedUnasked` in `internal/recovery`. The two earlier tests wanted the round on offer after one long checkpoint, which is the fix that failed.

@@ -6,6 +6,6 @@
 
 **Cause.** The evidence is the same as if the rival had been saved, or the liars had made the round up. Only a receipt or more answers can tell.
 
-**Still open.** The fix left to try: offer no `give_up` when there are several choices, so that the trustees must choose.
+**Fix.** Unless a quorum of witnesses shows that it never signed the round, the refusal and the check [leave the choice to the trustees](../giving-up-in-doubt.md).
 
-**Test.** `TestKnownIssueTheOfferedRulingCanDropAWeaklyShownRound` in `internal/audit/head`. It covers the offer, not the check.
+**Test.** `TestARoundThatMayHaveBeenSavedIsNeitherDroppedNorForcedUnasked` in `internal/recovery`. The earlier test wanted the saved round first among the choices, which no rule can do: the same evidence fits its rival.

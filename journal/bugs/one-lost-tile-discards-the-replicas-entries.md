@@ -6,6 +6,8 @@
 
 **Cause.** `fillFrom` (`internal/audit/open_round.go`) keeps one unbroken run up to the head's end, or nothing: `tail.Of` fails at any later hole.
 
-**Still open.** No fix was tried. One to try: keep the run up to the first hole, and further runs in folders of their own. Until then, give a replica as a `--source` before signing a ruling.
+Two more causes showed in the tests. The search beside the replicas was only a quick one, which a mirror's false tiles could defeat. And if nobody held the last round, `seekOpenRound` found no head, and kept nothing of the saved rounds that only the replicas served.
 
-**Test.** The script `one-lost-tile-discards-the-replicas-entries` in `internal/e2e/known/testdata`, an expected failure.
+**Fix.** `tail.Held` keeps all that can be read, with `null` for the rest, and nothing that the file had is dropped for a gap. The search is exhaustive, within the same 10 seconds. With no head, the history that a ruling would keep is fetched.
+
+**Tests.** `TestATileThatTheReplicasLackDoesNotDiscardThoseThatTheyServe` and `TestARoundThatNobodyHoldsDoesNotDiscardTheSavedOneThatTheReplicasServe` in `internal/recovery`.

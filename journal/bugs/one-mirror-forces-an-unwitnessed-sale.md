@@ -9,6 +9,6 @@ A control run (3,000 entries) and release 0.6.0 keep only what was witnessed.
 
 **How bad.** The intruder chooses a tail that no witness or monitor of witnesses ever saw. Its changes still need their holders' signatures (stolen keys, or a signed sale that was never submitted).
 
-**Fix.** `mayHaveForgotten` is taken back, so one mirror's word alone puts no round first. That reopens [an older bug](many-checkpoints-push-out-a-saved-sale.md).
+**Fix.** `mayHaveForgotten` is taken back, so one mirror's word alone puts no round first. That reopened [an older bug](many-checkpoints-push-out-a-saved-sale.md), which has another fix now.
 
 **Test.** `TestOneMirrorAndALongBranchForceNoUnwitnessedRound` in `internal/audit/head`.

@@ -9,4 +9,10 @@ A variant needs no backup: mirror0 answers with the junk. The offer then drops t
 
 **How bad.** The loss has no bound, and the refusal does not name the source that causes it. It takes the log key, one lying mirror and one damaged block at the other holder.
 
-**Open.** It was found too late for a safe fix. Its script in `internal/e2e/known` is expected to fail. Idea: count in `Unlinked` only sizes that a mirror or a quorum signed, and name the source in the refusal.
+**Fix.** A copy, or a mirror's answer, that is on another branch before the hole is placed: outside. It no longer counts. A copy that agrees up to the hole, such as an old backup, cannot be placed. If a `--source` has the longer history too, the refusal and the check [leave the choice to the trustees](../giving-up-in-doubt.md): the hole, or all that follows it.
+
+**A wrong guess.** To count only signed sizes. The variant's junk is signed by a mirror, and the disk of [an earlier bug](mirror-disk-holds-the-sale-given-up.md) is signed by nobody.
+
+**What stays.** If only a live mirror has the longer history, and cannot serve it, the offer is still the shorter one. That mirror is then faulty, and the longer history can have been saved only with a second faulty one, or one that the operators skip.
+
+**Tests.** `TestACopyOfAnotherBranchDoesNotTurnAHoleIntoALostBranch` in `internal/audit/head`, and `TestACopyThatEndsInAnothersHoleLeavesTheChoiceToTheTrustees` in `internal/recovery`.

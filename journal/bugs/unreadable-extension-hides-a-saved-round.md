@@ -8,7 +8,6 @@
 
 **How bad.** An acknowledged change is lost while an honest mirror serves it to every checker.
 
-**Fix.** None of its own. Its script passes since `mayHaveForgotten` was [taken back](one-mirror-forces-an-unwitnessed-sale.md), so one liar's extension is no longer the offer.
-`StopsShort` still tests only the longest offer, so an extension with more support may do the same. That was not tried. Idea: have it try each prefix, as `LeftOut` does.
+**Fix.** Its script passed once `mayHaveForgotten` was [taken back](one-mirror-forces-an-unwitnessed-sale.md). But an extension that 10 witnesses had signed still did the same. `StopsShort` now tries each round within the offer, as `LeftOut` does.
 
-**Test.** None beside that fix's.
+**Test.** `TestAnExtensionThatCannotBeReadHidesNoSavedRound` in `internal/audit/head`.
