@@ -72,11 +72,11 @@ func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
 			low = sample[older].Tree.Size
 		}
 	})
-	return newCalendar(replies, t.credible(), t.head.Size())
+	return newCalendar(replies, t.chain.Current().Config.Witnesses, t.head.Size())
 }
 
 // newCalendar dates size entries from each witness's checkpoints, oldest first.
-func newCalendar(witnesses [][]cosign.Retained, credible int, size uint64) (c Calendar) {
+func newCalendar(witnesses [][]cosign.Retained, group trust.Group, size uint64) (c Calendar) {
 	ends := map[uint64]bool{size: true}
 	for _, checkpoints := range witnesses {
 		for _, p := range checkpoints {
@@ -84,7 +84,7 @@ func newCalendar(witnesses [][]cosign.Retained, credible int, size uint64) (c Ca
 		}
 	}
 	for _, end := range slices.Sorted(maps.Keys(ends)) {
-		b := brackets{credible: credible}
+		b := brackets{group: group}
 		for _, checkpoints := range witnesses {
 			i := sort.Search(len(checkpoints), func(i int) bool { return checkpoints[i].Tree.Size >= end })
 			// A liar's checkpoints may be in any order.
@@ -95,7 +95,7 @@ func newCalendar(witnesses [][]cosign.Retained, credible int, size uint64) (c Ca
 				b.next = append(b.next, checkpoints[i])
 			}
 		}
-		period := b.period()
+		period := b.surePeriod()
 		if n := len(c); n > 0 && c[n-1].Period == period {
 			c = c[:n-1]
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
@@ -122,19 +124,37 @@ func DraftOf(r rules.Ruling) Draft {
 	return d
 }
 
+// dates turns each time into an index. They wait for slow witnesses together.
+func (d *Draft) dates(ctx context.Context, t *timeline, size uint64) (dates []Date, err error) {
+	for _, theft := range d.Stolen {
+		if theft.From == nil {
+			dates = append(dates, Date{Key: theft.Key, Since: *theft.Since})
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(mostAsked)
+	for i := range dates {
+		date := &dates[i]
+		group.Go(func() (err error) {
+			date.From, date.Until, err = t.resolve(ctx, date.Since, size)
+			return err
+		})
+	}
+	return dates, group.Wait()
+}
+
 // resolve turns times into indexes, and looks up the changes to void.
 func (d *Draft) resolve(ctx context.Context, t *timeline, tree *stitch.Tree) (r rules.Ruling, dates []Date, err error) {
+	if dates, err = d.dates(ctx, t, tree.Size()); err != nil {
+		return r, nil, err
+	}
+	next := dates
 	for _, theft := range d.Stolen {
 		resolved := rules.Theft{Key: theft.Key, Except: theft.Except}
 		if theft.From != nil {
 			resolved.From = *theft.From
 		} else {
-			date := Date{Key: theft.Key, Since: *theft.Since}
-			if date.From, date.Until, err = t.resolve(ctx, date.Since, tree.Size()); err != nil {
-				return r, nil, err
-			}
-			resolved.From = date.From
-			dates = append(dates, date)
+			resolved.From, next = next[0].From, next[1:]
 		}
 		r.Stolen = append(r.Stolen, resolved)
 	}

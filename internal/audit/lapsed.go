@@ -11,6 +11,9 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
+// mostWaited is how long one audit waits, in all, for the slow witnesses that could yet clear a transfer.
+const mostWaited = 30 * time.Second
+
 // An expiry is a transfer that had to be logged by some time.
 type expiry struct {
 	index, expires uint64
@@ -51,12 +54,10 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64, s
 	// that expire later still. Transfers logged well before they lapse cost few questions.
 	lapsed = spill.NewArray[bool](scratch)
 	var (
-		// when dates the entries from index since on, and seen is the earliest end of any such period.
-		when, seen Period
+		// b brackets the entries from index since on, and seen is the earliest end of any period so far.
+		b          brackets
 		since      = uint64(math.MaxUint64)
-		unanswered bool
-		// waitedInVain keeps a silent witness from costing more than one wait for each timing.
-		waitedInVain = map[timing]bool{}
+		when, seen Period
 	)
 	for ; count > 0; count-- {
 		e := transfers.Get(count - 1)
@@ -64,17 +65,20 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64, s
 		if timingOf(op, seen) == inTime {
 			continue
 		}
-		if e.index < since {
-			b := t.around(ctx, e.index)
-			// The quickest witnesses may all have missed that round, and nobody should be refused for haste.
-			settled := func(b brackets) bool {
-				return timingOf(op, b.period()) == inTime || !t.wentUnanswered(b) && b.period().After.IsZero()
+		// The quickest witnesses may all have missed that round, and nobody should be refused for haste.
+		settled := func(b brackets) bool { return t.settles(b, e.index, op) }
+		if patient, fresh := t.waited < mostWaited, e.index < since; fresh || patient && !settled(b) {
+			began, waited := time.Now(), time.Duration(0)
+			if patient {
+				b, waited = t.aroundPatiently(ctx, e.index, settled)
+			} else {
+				b = t.around(ctx, e.index)
 			}
-			if quick := timingOf(op, b.period()); !waitedInVain[quick] && !settled(b) {
-				b = t.aroundPatiently(ctx, e.index, settled)
-				waitedInVain[quick] = !settled(b) && (quick == notDated || b.answered < len(t.chain.Current().Config.Witnesses.Members))
+			if !fresh { // liars could cause that for every transfer of a flood
+				waited = time.Since(began)
 			}
-			when, since, unanswered = b.period(), 0, t.wentUnanswered(b)
+			t.waited += waited
+			when, since = b.period(), 0
 			if !when.After.IsZero() || !when.Before.IsZero() { // or else nothing earlier is dated either
 				before, _ := b.vouched(b.last)
 				since = before.Tree.Size
@@ -90,10 +94,34 @@ func (t *timeline) lapsed(ctx context.Context, r *replay.Result, first uint64, s
 		case notDated:
 			// Witnesses that saw the log before the transfer did not join since. If too few show
 			// it after, some are silent or lie, however many have answered.
-			left.add(unanswered || !when.After.IsZero())
+			left.add(t.wentUnanswered(b) || !when.After.IsZero())
 		}
 	}
 	return lapsed, left
+}
+
+// settles reports whether no further reply can change the timing of the transfer at index.
+// b may bracket a later entry.
+func (t *timeline) settles(b brackets, index uint64, op *entry.Transfer) bool {
+	mayClear, nearer := b.outstanding, 0
+	for _, w := range b.each {
+		switch {
+		case w.last != nil && w.last.Tree.Size > index:
+			nearer++
+		case w.next != nil && !rules.HasLapsed(op, w.next.Time):
+			mayClear++
+		}
+	}
+	switch when := b.period(); {
+	case timingOf(op, when) == inTime:
+		return true
+	case mayClear+nearer >= t.credible():
+		return false
+	case timingOf(op, when) == perhapsLate || b.outstanding == 0:
+		return true
+	default: // They all joined since.
+		return !t.wentUnanswered(b) && len(b.last)+b.outstanding < t.credible()
+	}
 }
 
 // A timing is what the witnesses' checkpoints show of a transfer and its expiry.

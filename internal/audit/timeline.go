@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/cosigners"
@@ -24,6 +26,8 @@ const (
 	fanOut = 24
 	// maxRounds ends the search of a witness that invents ever more checkpoints.
 	maxRounds = 8
+	// mostAsked is how many times, or entries, one witness is asked about at once.
+	mostAsked = 16
 )
 
 // A timeline is the checkpoints that the witnesses retain. No one witness is
@@ -35,21 +39,14 @@ type timeline struct {
 	witnesses []trust.Cosigner // those known to be up so far
 	head      *stitch.Tree     // if known; only checkpoints inside it date anything
 	asked     sync.Map         // question to func() ([]cosign.Retained, error)
+	turns     sync.Map         // witness to *semaphore.Weighted
+	waited    time.Duration    // for slow witnesses, by lapsed
 }
 
 type question struct {
 	witness   string
 	low, high uint64
 	limit     int
-}
-
-// A bracket is one witness's last checkpoint on one side of something, and its
-// first on the other. Either may be nil.
-type bracket struct {
-	last, next *cosign.Retained
-	rounds     int
-	// cut says that the witness did not answer about one side.
-	cut bool
 }
 
 // retained asks each question once, since sources tend to part at the same place.
@@ -73,16 +70,19 @@ func (t *timeline) credible() int { return t.chain.Current().Config.Witnesses.Cr
 // enough is how many replies hold a credible number of honest ones, however the liars answer.
 func (t *timeline) enough() int { return 2*t.credible() - 1 }
 
-// wentUnanswered reports whether asking again, with more witnesses up, may tell more than b does.
-// A stock witness retains nothing, however often it is asked.
-func (t *timeline) wentUnanswered(b brackets) bool {
-	retaining := 0
+// retaining counts the witnesses that are not stock. Those retain nothing, however often they are asked.
+func (t *timeline) retaining() (count int) {
 	for _, w := range t.chain.Current().Config.Witnesses.Members {
 		if !w.Stock {
-			retaining++
+			count++
 		}
 	}
-	return b.answered < min(t.enough(), retaining)
+	return count
+}
+
+// wentUnanswered reports whether asking again, with more witnesses up, may tell more than b does.
+func (t *timeline) wentUnanswered(b brackets) bool {
+	return b.answered < min(t.enough(), t.retaining())
 }
 
 // askEnough asks every witness, and waits for enough replies and a moment more.
@@ -95,6 +95,9 @@ func askEnough[T any](ctx context.Context, t *timeline, ask func(context.Context
 // inHead reports whether a checkpoint can date entries of the head. The times on a
 // dead branch say nothing about the entries that have the same indexes in the head.
 func (t *timeline) inHead(p cosign.Retained) bool {
+	if next := t.chain.Epoch(p.Number.Epoch + 1); next != nil && p.Tree.Size > next.Record.Head.Size {
+		return false
+	}
 	return t.head == nil || t.head.Contains(p.Tree.Size, p.Tree.Root)
 }
 
@@ -103,7 +106,7 @@ func (t *timeline) poll(ctx context.Context, ask func(context.Context, trust.Cos
 }
 
 func (t *timeline) merge(replies []bracket) brackets {
-	all := brackets{credible: t.credible()}
+	all := brackets{group: t.chain.Current().Config.Witnesses, each: replies, outstanding: t.retaining() - len(replies)}
 	for _, b := range replies {
 		all.rounds = max(all.rounds, b.rounds)
 		if !b.cut {
@@ -130,30 +133,63 @@ func (t *timeline) around(ctx context.Context, index uint64) brackets {
 }
 
 // aroundPatiently is around, but asks every witness, and waits until the replies will do or all have come.
-func (t *timeline) aroundPatiently(ctx context.Context, index uint64, willDo func(brackets) bool) brackets {
-	poll := cosigners.Ask(ctx, t.chain.Current().Config.Witnesses.Members, t.askAround(index))
-	heard := func() brackets { return t.merge(slices.Collect(maps.Values(poll.Replies))) }
-	poll.Wait(func() bool { return len(poll.Replies) >= t.enough() && willDo(heard()) }, cosigners.Grace)
-	return heard()
+// It also returns how long it waited once it had enough.
+func (t *timeline) aroundPatiently(ctx context.Context, index uint64, willDo func(brackets) bool) (brackets, time.Duration) {
+	// Questions outlive the wait, and a flood would leave a silent witness with one for each entry.
+	wanted, done := context.WithCancel(ctx)
+	defer done()
+	poll := cosigners.Ask(ctx, t.chain.Current().Config.Witnesses.Members, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
+		stored, _ := t.turns.LoadOrStore(w.Name, semaphore.NewWeighted(mostAsked))
+		turns := stored.(*semaphore.Weighted)
+		if err := turns.Acquire(wanted, 1); err != nil {
+			return bracket{}, err
+		}
+		defer turns.Release(1)
+		return t.askAround(index)(ctx, w)
+	})
+	heard := func() brackets {
+		b := t.merge(slices.Collect(maps.Values(poll.Replies)))
+		b.outstanding -= len(poll.Errors)
+		return b
+	}
+	since := time.Now()
+	poll.Wait(func() bool { return len(poll.Replies) >= t.enough() }, 0)
+	if len(poll.Replies) >= t.enough() {
+		since = time.Now()
+	}
+	poll.Wait(func() bool { return willDo(heard()) }, 0)
+	return heard(), time.Since(since)
 }
 
 func (t *timeline) askAround(index uint64) func(context.Context, trust.Cosigner) (bracket, error) {
 	return func(ctx context.Context, w trust.Cosigner) (bracket, error) {
 		b := bracket{rounds: 1}
+		var later []cosign.Retained
 		var wg sync.WaitGroup
 		wg.Go(func() {
-			later, err := t.retained(ctx, w, index+1, checkpoint.MaxSize, 2)
+			var err error
+			later, err = t.retained(ctx, w, index+1, checkpoint.MaxSize, 2)
 			b.cut = err != nil
-			if len(later) > 0 && t.inHead(later[0]) {
-				b.next = &later[0]
-			}
 		})
 		earlier, err := t.retained(ctx, w, 0, index, 1)
+		wg.Wait()
+		if err != nil {
+			return b, err
+		}
+		// A branch that a recovery gave up comes before the later epochs, at the same sizes.
+		givenUp := func(sample []cosign.Retained) bool {
+			return len(sample) > 0 && sample[0].Number.Epoch < t.chain.Current().Number && !t.inHead(sample[0])
+		}
+		if givenUp(earlier) || givenUp(later) {
+			return t.bisect(ctx, w, 0, t.inHead, func(p cosign.Retained) bool { return p.Tree.Size <= index })
+		}
+		if len(later) > 0 && t.inHead(later[0]) {
+			b.next = &later[0]
+		}
 		if len(earlier) > 0 && t.inHead(earlier[0]) {
 			b.last = &earlier[0]
 		}
-		wg.Wait()
-		return b, err
+		return b, nil
 	}
 }
 
@@ -218,34 +254,6 @@ func (t *timeline) lastHeld(ctx context.Context, ev head.Evidence, pool *stitch.
 	return all
 }
 
-// brackets are many witnesses' brackets, the tightest first.
-type brackets struct {
-	last, next       []cosign.Retained
-	rounds, credible int
-	// answered counts the witnesses that answered in full.
-	answered int
-	// allLater counts those that have no last, and whose next is of the first epoch.
-	allLater int
-}
-
-// vouched returns the first checkpoint that an honest witness must match or outdo.
-func (b brackets) vouched(checkpoints []cosign.Retained) (cosign.Retained, bool) {
-	if len(checkpoints) < b.credible {
-		return cosign.Retained{}, false
-	}
-	return checkpoints[b.credible-1], true
-}
-
-func (b brackets) period() Period {
-	byTime := func(x, y cosign.Retained) int { return x.Time.Compare(y.Time) }
-	last, next := slices.Clone(b.last), slices.Clone(b.next)
-	slices.SortFunc(last, func(x, y cosign.Retained) int { return byTime(y, x) })
-	slices.SortFunc(next, byTime)
-	after, _ := b.vouched(last)
-	before, _ := b.vouched(next)
-	return Period{after.Time.UTC(), before.Time.UTC()}
-}
-
 // resolve turns a time into the index from which every later change is covered.
 // It errs early, by as much as the witnesses have thinned their history.
 func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (from, until uint64, err error) {
@@ -265,7 +273,7 @@ func (t *timeline) resolve(ctx context.Context, since time.Time, size uint64) (f
 	}
 	// Only witnesses that were there from the founding can show that the time precedes the log.
 	// One that has a new disk looks like them, so it takes a credible number.
-	if !known && b.allLater < b.credible {
+	if !known && b.allLater < t.credible() {
 		return 0, 0, fmt.Errorf("%s cannot be turned into an index, since too few of the witnesses that replied were cosigning then: give \"from\"", since.Format(time.RFC3339))
 	}
 	from, until = 0, size

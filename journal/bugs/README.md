@@ -143,6 +143,8 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [costly-tail-discards-the-monitors-proof](costly-tail-discards-the-monitors-proof.md) | Costly changes made a recovery discard the progress that proved a forgery |
 | [current-disk-called-old-after-upkeep](current-disk-called-old-after-upkeep.md) | Replicas with current disks refused reads after an upkeep whose head was an open round |
 | [cut-records-block-recovery](cut-records-block-recovery.md) | Large records that were cut many times ran a recovery out of memory |
+| [dead-branch-blinds-the-monitor](dead-branch-blinds-the-monitor.md) | The monitor dated a lapsed sale by a branch that was given up |
+| [dead-branch-undates-later-sales](dead-branch-undates-later-sales.md) | A branch that was given up kept later sales from being dated |
 | [dead-connections-delay-the-handover](dead-connections-delay-the-handover.md) | Dead connections kept a leader that was cut off from handing over for 5 s |
 | [dead-sources-silence-the-monitor](dead-sources-silence-the-monitor.md) | Two dead `--source` replicas kept the monitor from raising `withheld` |
 | [deliver-calls-a-serving-replica-undelivered](deliver-calls-a-serving-replica-undelivered.md) | A second `recover --deliver` listed serving replicas as undelivered |
@@ -229,6 +231,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [last-seal-replay-has-no-memory-bound](last-seal-replay-has-no-memory-bound.md) | The replay without the ruling ran out of memory |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [later-flood-unchecks-earlier-seals](later-flood-unchecks-earlier-seals.md) | A flood at the end of an epoch leaves unchecked the false seals before it |
+| [later-sale-lends-its-hasty-date](later-sale-lends-its-hasty-date.md) | A later sale's hasty date had an honest sale called lapsed |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
 | [lead-enrolment-above-its-contacts](lead-enrolment-above-its-contacts.md) | The leader saved an enrolment whose threshold nobody could meet |
 | [lead-history-misses-a-fork](lead-history-misses-a-fork.md) | `history` took a fork of the same size for a bad proof |
@@ -274,11 +277,14 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [old-draft-keeps-no-unsaved-end](old-draft-keeps-no-unsaved-end.md) | A draft of 0.6.0 never got a copy of its head's end |
 | [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
+| [one-503-hides-a-mirrors-tail](one-503-hides-a-mirrors-tail.md) | One 503 made `audit --scan` call a rewritten mirror true to its end |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-lost-tile-discards-the-replicas-entries](one-lost-tile-discards-the-replicas-entries.md) | One tile that the replicas lack discards the saved entries that they serve |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [one-mirror-forces-an-unwitnessed-sale](one-mirror-forces-an-unwitnessed-sale.md) | One mirror and the log key force an unwitnessed round into the recovered state |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
+| [one-slow-witness-holds-each-lapsed-sale](one-slow-witness-holds-each-lapsed-sale.md) | One slow witness was waited for at every lapsed sale |
+| [one-slow-witness-holds-each-since](one-slow-witness-holds-each-since.md) | One slow witness was waited for at every `since` of a ruling |
 | [open-round-documents-fetched-once](open-round-documents-fetched-once.md) | A recovery that was interrupted never fetched the open round's documents |
 | [operator-backup-restores-no-replica](operator-backup-restores-no-replica.md) | A backup that passed its check could not start a replica |
 | [operator-check-accepts-stolen-registrar](operator-check-accepts-stolen-registrar.md) | `backup check` accepted a registrar's key that a recovery had ruled stolen |
@@ -486,6 +492,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
+| [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
 | [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |

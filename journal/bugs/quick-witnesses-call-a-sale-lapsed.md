@@ -8,4 +8,4 @@
 
 **Fix.** A late date waits for all witnesses too. That costs one more wait if one is silent. Once a sale has stayed late while some witness did not answer, earlier ones go by the quickest again, so that a silent witness cannot cost a wait for each.
 
-**Test.** The tester's script, on real processes. There is no test in Go yet.
+**Test.** The tester's script, on real processes, and since a [later fix](later-sale-lends-its-hasty-date.md) `TestQuickWitnessesThatMissedASaleDoNotMakeItLapse`.

@@ -41,6 +41,9 @@ const (
 // errRefused marks a server that answered, so that its other tiles are worth asking for.
 var errRefused = errors.New("the server answered")
 
+// errAbsent is the errRefused of a server that has no such file.
+var errAbsent = fmt.Errorf("%w", errRefused)
+
 // ErrNoLog means that a server answered in full, with something that is no log.
 var ErrNoLog = errors.New("it serves no log")
 
@@ -96,7 +99,7 @@ func NewClient(ctx context.Context, prefix string, client *http.Client) *Client 
 func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, error) {
 	c := NewClient(ctx, prefix, client)
 	b, err := c.get(ctx, "extent", 1<<20)
-	if errors.Is(err, errRefused) { // Any tiled log has a checkpoint.
+	if errors.Is(err, errAbsent) { // Any tiled log has a checkpoint.
 		note, err := c.Checkpoint()
 		if err != nil {
 			return nil, err
@@ -161,6 +164,8 @@ func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, err
 		return nil, fmt.Errorf("%s: %w (over %v)", req.URL, ErrUnfinished, c.limit)
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", req.URL, err)
+	case resp.StatusCode == http.StatusNotFound || resp.StatusCode == http.StatusForbidden: // as stores of objects say it
+		return nil, fmt.Errorf("%s: %w %d", req.URL, errAbsent, resp.StatusCode)
 	case resp.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("%s: %w %d", req.URL, errRefused, resp.StatusCode)
 	case int64(len(body)) > limit:

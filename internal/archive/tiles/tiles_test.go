@@ -129,3 +129,19 @@ func FuzzHostileServer(f *testing.F) {
 		}
 	})
 }
+
+func TestAPassingErrorDoesNotHideALogsTail(t *testing.T) {
+	whole := serve(t, logtest.Mixed(2, 300), nil)
+	for status, isPlainLog := range map[int]bool{404: true, 403: true, 503: false, 502: false, 429: false} {
+		c, err := Dial(t.Context(), listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/extent" {
+				w.WriteHeader(status)
+				return
+			}
+			whole.ServeHTTP(w, r)
+		})), http.DefaultClient)
+		if (err == nil) != isPlainLog || isPlainLog && c.Size() != 256 {
+			t.Errorf("with %d for its extent, a log of 300 entries gives: %v", status, err)
+		}
+	}
+}
