@@ -13,6 +13,10 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - With stock witnesses, a survey may hear too few to cover every saved update: 19 of 40, of which only 4 need have signed it. From reading, replicas on old disks could then join and serve old reads, with their true age, if those 4 lie and the mirrors are silent. They could save no rival, since its quorum needs an honest witness that signed the update.
 - A feed to a lagging mirror showed no progress for its first 30 s.
 - The fix for pages that stay cached after a failed fsync has no test that causes the fault.
+- A fenced leader never resigns. If it alone lacks the new log key, an upkeep may stay stuck, since the check before the fence asks only `--replica`.
+- `Documents.Get` shares a lock with `Put`'s fsync, so a hung disk could hang reads of documents.
+- With two replicas down, a stranded witness's longer lost round may keep a restarted third from joining (`machine.Witnessed`).
+- Pings to mirrors use the HTTP proxy setting, and uploads seem not to.
 - Repairing a lost round needs a quorum of witnesses that are not stock.
 - Not tried: a forked `--seed`, `?until=` across holes and rewinds, hand-overs from the archive's timer, `--tls-proxy`, and replicas' clocks on real processes.
 
@@ -26,7 +30,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 ## Recovery and audit
 
 - A `since` may still resolve early if ten witnesses have nothing from before it, and fewer than ten of those that are up do.
-- Once one sale stays late while a witness is silent, earlier sales are dated by the quickest replies again. The monitor dates transfers in the same way, and was not run with slow witnesses.
 - A mirror that takes one byte of verdicts every 29 s may keep a `recover` without a quorum from ever refusing. `Hold` tries all 32 blocks after its source has frozen.
 - `unsaved/` may bring back a tail that `--skip-mirror` was meant to drop, and keeps no document that only the lost mirror had. Not tried: a crash between removing and renaming it, and workers with it.
 - A liar may show a round only to the trustees, or only after one has signed. An old backup may end inside a real hole.
