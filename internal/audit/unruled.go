@@ -14,7 +14,7 @@ import (
 // trustee must come to the same findings, on any machine and over any link.
 const (
 	// A read takes up to half a microsecond, on one core.
-	leastReads, readsEach = 1 << 60, 1
+	leastReads, readsEach = 1 << 19, 1
 	// The usual registry takes about as many bytes for each entry.
 	leastBytes, bytesEach = 256 << 20, 4
 	// fallenBytes is what a change takes in a state, besides its own bytes.
