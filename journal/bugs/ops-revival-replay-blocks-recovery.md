@@ -20,5 +20,9 @@ Changes to holders are no longer listed untried, junk in a holder's name adds no
 Leaving out only the wide changes, and replaying the rest exactly, lost on paper: which to leave out must not depend on the shards, and a limit for each change would catch honest ones.
 A voided flood of about a million changes to holders still brings back the longer list.
 
+**A third attempt** lifted the limit on reads, as was done for [the check of seals](honest-sales-hide-a-false-seal.md) ("Try a replay without the ruling that only memory bounds", reverted).
+On real processes it cleared an honest record after 600 voided sales across 1,000 holdings, which is listed now. After 2,000 across 4,000 the count of bytes ended it, and the record was listed all the same.
+That count cannot grow with the machine, since trustees must agree. And nothing would bound [sales that read much and give few ranges](replay-ruling-does-not-spare-wide-transfers.md), for which a recovery waits after its fence.
+
 **Test.** `TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen`, `TestAnIntruderWhoSlowsTheReplayCannotBlockARecovery`, `TestAgreeingToUntriedChangesRevivesNoProvenForgery`, `TestASlowedReplayStillProvesAForgeryThatLackedAuthority` and `TestASlowedReplayListsNoChangeThatTheVoidedOnesCannotHaveKeptOut` in `internal/recovery`,
 and `TestNoChangeFaresOtherwiseUnlessItIsSettledOrInDoubt` in `internal/replay`. `TestKnownIssueSlowedReplayListsHonestChangesWithTheForgeries` is expected to fail. It had an honest change of name, which is no longer listed, and now has an honest write to the thief's record.

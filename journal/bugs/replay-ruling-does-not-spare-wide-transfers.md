@@ -17,3 +17,6 @@ The [allowance](../counted-allowance.md) now counts the holdings that are read, 
 **What remains.** The script still fails more often than not: on a busy machine its recovery took about 4.1 s, against 3.2 s for its audit. It allows 1 ms for each sale, and one sale takes about 25 ms to apply.
 What the sales would have done decides which later changes are revived, and whether the last seal is true, so they cannot go untried without giving those up. An allowance small enough for the script would give up on honest wide changes too.
 The added time is bounded by the allowance: about five minutes of one core at full size, by arithmetic. `TestKnownIssueVoidedWideChangesAreTriedUpToTheAllowance` in `internal/replay` is expected to fail.
+
+**An attempt** cut the allowance to 1,024 reads ("Try giving up on voided wide changes almost at once", reverted). On real processes, a ruling that voided just two sales across 1,000 holdings then had its replay given up.
+An honest record was listed as revived, and the audit said that a recovery would be refused. With the present allowance it lists nothing. So the time is saved only by making [the other known issue](ops-revival-replay-blocks-recovery.md) common.
