@@ -17,6 +17,7 @@ const (
 
 // nodeLogger returns a server's logger, which writes one JSON object a line to out. Call flush before exiting.
 func nodeLogger(out io.Writer) (log *slog.Logger, flush func()) {
+	surviveClosedOutput() // or a log shipper that restarts would take the node with it
 	q := &logQueue{out: out}
 	return slog.New(slog.NewJSONHandler(q, nil)), q.flush
 }

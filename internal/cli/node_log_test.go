@@ -3,6 +3,8 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -56,4 +58,25 @@ func TestALogOnAHungDiskDoesNotStopItsNode(t *testing.T) {
 			t.Error("a crash would lose a line, though the log is well again")
 		}
 	})
+}
+
+func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
+	const asNode = "CADASTRE_TEST_AS_NODE"
+	if os.Getenv(asNode) != "" {
+		log, flush := nodeLogger(os.Stderr)
+		log.Info("nobody reads this")
+		flush()
+		return
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	_ = reader.Close()
+	node := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	node.Env, node.Stderr = append(os.Environ(), asNode+"=1"), writer
+	if err := node.Run(); err != nil {
+		t.Errorf("the node ended with %v", err)
+	}
 }
