@@ -40,14 +40,15 @@ var (
 // A registry is replicas, four witnesses with a quorum of three, and a mirror,
 // all in this process and on real sockets and disks.
 type registry struct {
-	t       *testing.T
-	dir     string
-	chain   *trust.Chain
-	keys    []*sig.PrivateKey
-	peers   []peer.Member
-	public  []string
-	logKeys atomic.Pointer[[]*sig.PrivateKey]
-	seq     atomic.Uint64
+	t         *testing.T
+	dir       string
+	chain     *trust.Chain
+	keys      []*sig.PrivateKey
+	peers     []peer.Member
+	public    []string
+	logKeys   atomic.Pointer[[]*sig.PrivateKey]
+	onKeyRead atomic.Pointer[func()]
+	seq       atomic.Uint64
 	// intercept, if set, sees each call to a cosigner, and reports whether to let it through.
 	intercept atomic.Pointer[func(cosigner string, r *http.Request) bool]
 	// onLog, if set, sees each message that a replica logs, and holds up the goroutine that logs it.
@@ -213,7 +214,7 @@ func (g *registry) startAmong(i int, seed string, peers []peer.Member) {
 	cfg := Config{
 		Trust: g.chain, Dir: g.data(i), Seed: seed, Key: g.keys[i], Peers: peers, Logger: g.logger(),
 		Operators: []sig.PublicKey{operatorKey.Public()},
-		LogKeys:   func() ([]*sig.PrivateKey, error) { return *g.logKeys.Load(), nil },
+		LogKeys:   g.readLogKeys,
 	}
 	cfg.Public, cfg.Private = g.listenAt(g.public[i]), g.listenAt(g.peers[i].Addr)
 	r := &running{done: make(chan struct{})}

@@ -127,6 +127,9 @@ type Replica struct {
 	// archiveDisk times the storing of rounds, since the archive may be slow while Raft's log is not.
 	archiveDisk consensus.DiskTimer
 
+	// lastLogKey is the one that logKey last found.
+	lastLogKey atomic.Pointer[sig.PrivateKey]
+
 	meeting sync.Mutex
 	// keyless is the chain of the last meetPeers, if that found no log key. It is guarded by meeting.
 	keyless *trust.Chain
@@ -275,9 +278,14 @@ func (r *Replica) close() error {
 
 // logKey returns the key that signs checkpoints under config.
 func (r *Replica) logKey(config *trust.Config) (*sig.PrivateKey, error) {
+	// A leader that waited for a mount that hangs would go on sending heartbeats, and stop all writes.
+	if key := r.lastLogKey.Load(); key != nil && key.Public() == config.LogKey {
+		return key, nil
+	}
 	keys, err := r.cfg.LogKeys()
 	for _, key := range keys {
 		if key.Public() == config.LogKey {
+			r.lastLogKey.Store(key)
 			return key, nil
 		}
 	}
