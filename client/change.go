@@ -28,6 +28,8 @@ type Change struct {
 	InDoubt bool
 	// Assignments is how many the drafter counted in a transfer's range. It is not signed.
 	Assignments *int
+	// Keeps says that the drafter meant a creation or a new contact to take nothing from one that exists. It is not signed.
+	Keeps bool
 	// Handles name imported parties. A Review uses only one that hashes to a
 	// party's id, so they need not be believed.
 	Handles []string
@@ -179,6 +181,7 @@ type changeFile struct {
 	Documents   []entry.Document   `json:"documents,omitempty"`
 	InDoubt     bool               `json:"in_doubt,omitempty"`
 	Assignments *int               `json:"assignments,omitempty"`
+	Keeps       bool               `json:"keeps,omitempty"`
 	Handles     []string           `json:"handles,omitempty"`
 	Checkpoint  *checkpoint.Signed `json:"checkpoint,omitempty"`
 }
@@ -191,6 +194,7 @@ func (c *Change) Marshal() []byte {
 		Documents:   c.Documents,
 		InDoubt:     c.InDoubt,
 		Assignments: c.Assignments,
+		Keeps:       c.Keeps,
 		Handles:     c.Handles,
 		Checkpoint:  c.Checkpoint,
 	}, "", "  ")
@@ -213,7 +217,10 @@ func ParseChange(file []byte) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Change{Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt, Assignments: f.Assignments, Handles: f.Handles, Checkpoint: f.Checkpoint}
+	c := &Change{
+		Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt,
+		Assignments: f.Assignments, Keeps: f.Keeps, Handles: f.Handles, Checkpoint: f.Checkpoint,
+	}
 	if err := c.Check(); err != nil {
 		return nil, err
 	}

@@ -44,9 +44,9 @@ func (a *Answer) Receipt() *receipt.Receipt {
 }
 
 // Find is Lookup for a query as people type it: an address, a prefix, a range,
-// an AS number, a holder, or anything else that state.ParseQuery reads.
+// an AS number, a holder, or anything else that state.ParseTyped reads.
 func (c *Client) Find(ctx context.Context, query string) (*Answer, error) {
-	q, err := state.ParseQuery(query)
+	q, err := state.ParseTyped(query)
 	if err != nil {
 		return nil, err
 	}

@@ -145,3 +145,25 @@ func TestAddingAContactTakesNoRolesThatItsSignerHadNotSeen(t *testing.T) {
 		t.Errorf("the later stamp took the roles away: %v", err)
 	}
 }
+
+func TestAChangeThatWasSentFirstEndsNoNote(t *testing.T) {
+	r := servertest.New(t)
+	alice := r.Member("ALICE", "10.1.0.0/16")
+	dir, request := t.TempDir(), entry.Hash{1}
+	other := open(t, r.Trust, dir, r.URL())
+	head := must(other.Refresh(t.Context()))
+	first, second := other.DraftAt(head, assignment(alice, "10.1.0.0/28")), other.DraftAt(head, assignment(alice, "10.1.0.0/24"))
+	first.Sign(trusttest.Key("ALICE"))
+	c := open(t, r.Trust, dir, proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		if req.URL.Path == api.PathSubmit {
+			if err := other.Pending().Keep(request, second); err != nil {
+				t.Error(err)
+			}
+		}
+		return forward()
+	}))
+	must(c.Submit(t.Context(), first))
+	if must(c.Pending().Find(request)) == nil {
+		t.Error("the note of a command that began meanwhile is gone")
+	}
+}

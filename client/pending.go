@@ -57,8 +57,15 @@ func (p Pending) Settle(change *Change, saved bool) error {
 }
 
 // forgetOvertaken forgets the changes that the saved ones among changes have overtaken.
-func (p Pending) forgetOvertaken(changes []*Change, results []Result) error {
+// Only those count that were noted before changes were sent: the others were asked for later.
+func (p Pending) forgetOvertaken(before []note, changes []*Change, results []Result) error {
+	if len(before) == 0 {
+		return nil
+	}
 	return p.forget(func(n note) bool {
+		if !slices.ContainsFunc(before, func(old note) bool { return old.id == n.id }) {
+			return false
+		}
 		for i, change := range changes {
 			if results[i].Err != nil {
 				continue

@@ -133,6 +133,7 @@ func (c *Client) Submit(ctx context.Context, change *Change) (*receipt.Receipt, 
 // request. Each is saved or refused by itself. Those that are saved end the notes
 // in Pending of the changes that they overtake.
 func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
+	noted, _ := c.Pending().notes() // as for forgetOvertaken below
 	results := make([]Result, len(changes))
 	var batch []*write
 	var size int
@@ -153,7 +154,7 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 		size += change.size()
 	}
 	c.send(ctx, batch)
-	_ = c.Pending().forgetOvertaken(changes, results) // the outcomes stand, and Settle reports such a failure
+	_ = c.Pending().forgetOvertaken(noted, changes, results) // the outcomes stand, and Settle reports such a failure
 	return results
 }
 

@@ -28,7 +28,7 @@ type Subject struct {
 
 // ParseSubject reads numbers as people write them, a holder's id, or a handle.
 func ParseSubject(text string) (Subject, error) {
-	q, err := state.ParseQuery(text)
+	q, err := state.ParseTyped(text)
 	if err != nil {
 		return Subject{}, err
 	}

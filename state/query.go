@@ -109,6 +109,15 @@ func ParseQuery(s string) (Query, error) {
 	return q, q.Check()
 }
 
+// ParseTyped is ParseQuery for what a user gives a client. It takes the pool's id, whose digits are
+// all zeros, for the pool. ParseQuery must go on reading that as AS0, since saved answers quote their queries.
+func ParseTyped(s string) (Query, error) {
+	if words := strings.Fields(s); len(words) > 0 && words[0] == entry.Pool.String() {
+		s = "holder:" + s
+	}
+	return ParseQuery(s)
+}
+
 // HolderName returns the handle or id in text, which may have "holder:" before it.
 func HolderName(text string) string {
 	const prefix = "holder:"

@@ -216,6 +216,14 @@ func checkStillWanted(cmd *cobra.Command, c *client.Client, change *client.Chang
 		return checkDropped(cmd, c, change, op, drop)
 	case *entry.BindKeys:
 		return checkFirstKeys(cmd.Context(), c, op)
+	case *entry.RecordOp:
+		if change.Keeps {
+			return checkFieldsKept(cmd.Context(), c, op)
+		}
+	case *entry.AddContact:
+		if change.Keeps {
+			return checkContactKept(cmd.Context(), c, op.Holder, op.Contact)
+		}
 	}
 	return nil
 }

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/sig"
@@ -33,25 +35,26 @@ func contactAddCommand() *cobra.Command {
 		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.roles(roles), Details: d.document(details)}
 		holder := d.holder(d.args[0])
 		if d.err == nil && !replace {
-			d.checkContactKept(holder, contact)
+			d.keeps = true
+			d.fail(checkContactKept(d.ctx, d.client, holder, contact))
 		}
 		return &entry.AddContact{Holder: holder, Contact: contact}
 	})
 }
 
 // checkContactKept fails if adding next would take something from a present contact.
-func (d *drafting) checkContactKept(id entry.HolderID, next entry.Contact) {
-	holder, err := d.client.Holder(d.ctx, id.String())
+func checkContactKept(ctx context.Context, c *client.Client, id entry.HolderID, next entry.Contact) error {
+	holder, err := c.Holder(ctx, id.String())
 	if err != nil {
-		d.fail(err)
-		return
+		return err
 	}
 	for _, was := range holder.Contacts {
 		losesDetails := !was.Details.Hash.IsZero() && next.Details.IsZero()
 		if was.Key == next.Key && (was.Roles&^next.Roles != 0 || losesDetails) {
-			d.fail(fmt.Errorf("%s is a contact already (%s), and would lose roles or details: use \"contact grant\" or \"contact details\", or add --replace", was.Key, was.Roles))
+			return fmt.Errorf("%s is a contact already (%s), and would lose roles or details: use \"contact grant\" or \"contact details\", or add --replace to \"contact add\"", was.Key, was.Roles)
 		}
 	}
+	return nil
 }
 
 func contactRemoveCommand() *cobra.Command {

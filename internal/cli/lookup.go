@@ -71,7 +71,7 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 		if prefix != "" {
 			text = prefix + state.HolderName(text)
 		}
-		query, err := state.ParseQuery(text)
+		query, err := state.ParseTyped(text)
 		if err != nil {
 			return err
 		}

@@ -49,7 +49,14 @@ func (s *sending) run(objection error) error {
 		return err
 	}
 	surviveClosedOutput()
-	return s.report(s.client.Submit(s.cmd.Context(), s.change))
+	r, err := s.client.Submit(s.cmd.Context(), s.change)
+	if client.OutcomeOf(err) == api.Unknown {
+		// A command that ran beside this one may have ended the note, and a rerun needs it.
+		if unkept := s.client.Pending().Keep(s.request, s.change); unkept != nil {
+			fmt.Fprintln(s.cmd.ErrOrStderr(), "Warning: the change could not be noted again, so settle it from its file:", unkept)
+		}
+	}
+	return s.report(r, err)
 }
 
 // isDecided reports whether sending the change can only tell its outcome: it is in the

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 )
@@ -47,25 +49,28 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		}
 		op.Holder = d.holderOf(op.Addresses, holder)
 		if d.err == nil && action == entry.CodeCreateRecord && !replace {
-			d.checkFieldsKept(op)
+			d.keeps = true
+			d.fail(checkFieldsKept(d.ctx, d.client, op))
 		}
 		return op
 	})
 }
 
 // checkFieldsKept fails if creating a record would wipe fields of one that exists.
-func (d *drafting) checkFieldsKept(op *entry.RecordOp) {
+func checkFieldsKept(ctx context.Context, c *client.Client, op *entry.RecordOp) error {
 	given := op.Fields.Map()
-	records, err := d.client.Records(d.ctx, op.Addresses)
-	d.fail(err)
+	records, err := c.Records(ctx, op.Addresses)
+	if err != nil {
+		return err
+	}
 	for _, record := range records {
 		if record.Name != op.Name {
 			continue
 		}
 		lost := slices.DeleteFunc(slices.Sorted(maps.Keys(record.Fields)), func(name string) bool { return given[name] != "" })
 		if len(lost) > 0 {
-			d.fail(fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace", op.Name, lost))
-			return
+			return fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace to \"record create\"", op.Name, lost)
 		}
 	}
+	return nil
 }

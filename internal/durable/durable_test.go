@@ -63,7 +63,7 @@ func TestUnfinishedWriteLeavesTheOldFile(t *testing.T) {
 func TestOneFileOfManyCannotFailUnnoticed(t *testing.T) {
 	dir, text := t.TempDir(), func() []byte { return []byte("new") }
 	must(t, os.MkdirAll(filepath.Join(dir, "b", "in the way"), 0o700))
-	err := WriteFiles(dir, map[string]func() []byte{"a": text, "b": text, "c": text}, 0o600)
+	err := Reporting.WriteFiles(dir, map[string]func() []byte{"a": text, "b": text, "c": text}, 0o600)
 	if files, _ := os.ReadDir(dir); err == nil || len(files) != 3 || content(t, filepath.Join(dir, "c")) != "new" {
 		t.Fatalf("got %v, and %d files", err, len(files))
 	}

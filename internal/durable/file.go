@@ -62,7 +62,7 @@ func (f *File) rename(flush Policy) error {
 
 // WriteFiles is WriteFile for many files of one directory, and their contents by
 // name. They are written side by side, so that the disk flushes many at a time.
-func WriteFiles(dir string, files map[string]func() []byte, perm fs.FileMode) error {
+func (flush Policy) WriteFiles(dir string, files map[string]func() []byte, perm fs.FileMode) error {
 	var writers errgroup.Group
 	writers.SetLimit(32)
 	for name, content := range files {
@@ -75,10 +75,10 @@ func WriteFiles(dir string, files map[string]func() []byte, perm fs.FileMode) er
 			if _, err := f.Write(content()); err != nil {
 				return err
 			}
-			return f.rename(fatal)
+			return f.rename(flush)
 		})
 	}
-	return cmp.Or(writers.Wait(), SyncDir(dir))
+	return cmp.Or(writers.Wait(), flush.SyncDir(dir))
 }
 
 // Abort discards the file. It does nothing after Commit.

@@ -12,7 +12,12 @@ import (
 
 // Stream replaces the file at path with what write produces, or leaves it as it was.
 func Stream(path string, perm fs.FileMode, write func(io.Writer) error) error {
-	return replace(path, perm, func(f *os.File) error {
+	return fatal.Stream(path, perm, write)
+}
+
+// Stream is the function [Stream] under this policy.
+func (flush Policy) Stream(path string, perm fs.FileMode, write func(io.Writer) error) error {
+	return flush.replace(path, perm, func(f *os.File) error {
 		w := bufio.NewWriterSize(&eagerWriter{file: f}, 1<<20)
 		if err := write(w); err != nil {
 			return err
@@ -23,10 +28,10 @@ func Stream(path string, perm fs.FileMode, write func(io.Writer) error) error {
 
 // StreamUncached is Stream for a long file that this machine will not read soon.
 func StreamUncached(path string, perm fs.FileMode, write func(io.Writer) error) error {
-	return replace(path, perm, func(f *os.File) error { return uncached.Write(f, write) })
+	return fatal.replace(path, perm, func(f *os.File) error { return uncached.Write(f, write) })
 }
 
-func replace(path string, perm fs.FileMode, fill func(*os.File) error) error {
+func (flush Policy) replace(path string, perm fs.FileMode, fill func(*os.File) error) error {
 	f, err := Create(path, perm)
 	if err != nil {
 		return err
@@ -35,7 +40,7 @@ func replace(path string, perm fs.FileMode, fill func(*os.File) error) error {
 	if err := fill(f.File); err != nil {
 		return err
 	}
-	return f.Commit()
+	return f.commit(flush)
 }
 
 // An eagerWriter keeps the disk busy while a long file is written, so that

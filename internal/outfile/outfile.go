@@ -2,7 +2,8 @@
 //
 // A plain file is replaced whole or not at all. A link is followed, and a pipe
 // or a terminal is written to, so the name stays what it was. A file that cannot
-// be made again, such as a private key, is never replaced.
+// be made again, such as a private key, is never replaced. Each is written afresh,
+// so a failed fsync is only an error: the command may still have an outcome to tell.
 package outfile
 
 import (
@@ -77,7 +78,7 @@ func WriteFiles(dir string, files map[string]func() []byte, perm fs.FileMode) er
 			failed = errors.Join(failed, Write(path, content(), perm))
 		}
 	}
-	return errors.Join(failed, durable.WriteFiles(dir, fresh, perm))
+	return errors.Join(failed, durable.Reporting.WriteFiles(dir, fresh, perm))
 }
 
 func all(data []byte) func(io.Writer) error {
@@ -93,7 +94,7 @@ func stream(path string, rewriting bool, perm fs.FileMode, write func(io.Writer)
 		return err
 	}
 	if !t.through {
-		return durable.Stream(t.path, perm, write)
+		return durable.Reporting.Stream(t.path, perm, write)
 	}
 	f := t.standard
 	if f == nil {

@@ -1,12 +1,14 @@
 package outfile_test
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/sig"
 )
@@ -103,4 +105,19 @@ func TestNoOutputReplacesAKeyThatAnEditorSaved(t *testing.T) {
 	}
 	must(t, os.WriteFile("notes", []byte("A key starts with cadastre-private-key.\n"), 0o600))
 	must(t, outfile.Write("notes", nil, 0o644))
+}
+
+// A command that has saved a change must live to say so.
+func TestAFailedFlushIsAnErrorForTheCommandToReport(t *testing.T) {
+	t.Chdir(t.TempDir())
+	was := durable.Reporting
+	defer func() { durable.Reporting = was }()
+	durable.Reporting = func(*os.File) error { return syscall.ENOSPC }
+	if err := outfile.Write("receipt", nil, 0o644); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("Write returns %v", err)
+	}
+	files := map[string]func() []byte{"another": func() []byte { return nil }}
+	if err := outfile.WriteFiles(".", files, 0o644); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("WriteFiles returns %v", err)
+	}
 }
