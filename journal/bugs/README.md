@@ -168,6 +168,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [drill-misses-slow-nodes-and-skips-faults](drill-misses-slow-nodes-and-skips-faults.md) | The fault drill had no narrow link or slow cosigner, and could skip faults unnoticed |
 | [drills-run-out-of-descriptors](drills-run-out-of-descriptors.md) | The fault tests ran out of file descriptors on a busy machine |
 | [dripping-mirror-holds-a-scan](dripping-mirror-holds-a-scan.md) | A mirror that dripped its tiles held a scan for eight minutes, and was then called rewritten |
+| [earlier-change-drops-a-running-note](earlier-change-drops-a-running-note.md) | An earlier change ended the note of a command that was still running |
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
 | [explain-empty-selection-moves-a-theft](explain-empty-selection-moves-a-theft.md) | A second `--rule stolen` that selected nothing moved the theft to the head |
 | [explain-forgets-kept-entries](explain-forgets-kept-entries.md) | `explain` could not read a log whose end was in `open-round` or an upkeep's directory |
@@ -181,6 +182,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [export-org-dangles-after-organisation-edit](export-org-dangles-after-organisation-edit.md) | Objects named an organisation that the export no longer had |
 | [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |
 | [export-right-after-a-start-finds-no-checkpoint](export-right-after-a-start-finds-no-checkpoint.md) | An export or backup could end before a saved change, or find no checkpoint |
+| [failed-flush-hides-a-saved-change](failed-flush-hides-a-saved-change.md) | A failed fsync of a receipt hid that the change was saved |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [feeding-mirrors-outlasts-recover](feeding-mirrors-outlasts-recover.md) | Feeding a flood to empty mirrors took several runs of `recover` |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
@@ -342,6 +344,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
 | [pieces-read-from-a-reused-proof](pieces-read-from-a-reused-proof.md) | A split record's pieces were read from memory that the next proof reuses |
+| [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
 | [power-loss-hides-open-round-from-recovery](power-loss-hides-open-round-from-recovery.md) | After a loss of power, the replicas' disks did not give a recovery their open round |
 | [proxy-body-limit-stops-all-writes](proxy-body-limit-stops-all-writes.md) | Behind nginx's defaults, one document over 1 MiB stopped all writes |
 | [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another |
@@ -475,6 +478,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [scan-never-settles-a-doubt](scan-never-settles-a-doubt.md) | In a `too_costly` stretch a proven forger becomes "may be honest", and `explain` sends the operator to a scan that never settles it |
 | [scan-stuck-on-large-tiles](scan-stuck-on-large-tiles.md) | On a slow link, a scan of the log gained nothing over large tiles |
 | [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
+| [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
