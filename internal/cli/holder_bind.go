@@ -56,8 +56,8 @@ func bindPairs(args []string) (pairs []string) {
 	return pairs
 }
 
-// checkFirstKeys refuses to bind a key to a holder that has others. A holder that
-// has this very key passes, so that an order can be sent twice.
+// checkFirstKeys refuses to bind a key to a holder that has others. A holder that is
+// still as that binding left it passes, since binding it again undoes nothing.
 func checkFirstKeys(ctx context.Context, c *client.Client, op *entry.BindKeys) error {
 	replaced := map[entry.HolderID]bool{}
 	for _, binding := range op.Bindings {
@@ -71,8 +71,10 @@ func checkFirstKeys(ctx context.Context, c *client.Client, op *entry.BindKeys) e
 		if err != nil {
 			return err
 		}
-		isBound := func(c state.Contact) bool { return c.Key == binding.Key }
-		if len(holder.Contacts) > 0 && !slices.ContainsFunc(holder.Contacts, isBound) {
+		differs := func(c state.Contact) bool {
+			return c.Key != binding.Key || c.Roles != entry.AllRoles || !c.Details.Hash.IsZero()
+		}
+		if slices.ContainsFunc(holder.Contacts, differs) {
 			return fmt.Errorf("%s already has %d key(s), so this would not be its first: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"",
 				printable(holder.Handle), len(holder.Contacts))
 		}
