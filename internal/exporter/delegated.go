@@ -23,11 +23,8 @@ func writeDelegated(w io.Writer, v View) (int, error) {
 	start := ""
 	end := v.Time.UTC().Format("20060102")
 	for _, r := range t.rows {
-		registry := r.registryValue(rpsl.FieldRegistry)
+		registry := cmp.Or(r.registry, t.registry)
 		day := date(r)
-		if !rpsl.IsRegistryName(registry) {
-			registry = t.registry
-		}
 		if day > "1" && (start == "" || day < start) {
 			start = day
 		}

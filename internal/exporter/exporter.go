@@ -46,6 +46,8 @@ type row struct {
 	named number.Range
 	// assigned is the parts of a row of AS numbers that assignments describe.
 	assigned []number.Range
+	// registry is the first column of the row, or "" for the table's.
+	registry string
 }
 
 // A source is an object's fields, and the means to tell who wrote each.
@@ -180,7 +182,7 @@ func newTable(v View) *table {
 		}
 	}
 	t.findAssigned(v.State)
-	t.registry = registryName(t.rows, v.Registry)
+	t.nameRegistries(v.Registry)
 	t.nameHolders(v.State)
 	return t
 }
@@ -205,10 +207,27 @@ func (t *table) findAssigned(s *state.State) {
 	}
 }
 
-// registryName is the name that most rows were imported with, if any was.
-func registryName(rows []row, otherwise string) string {
-	name := rpsl.CommonRegistry(rows, func(r row) string { return r.registryValue(rpsl.FieldRegistry) })
-	return cmp.Or(name, rpsl.RegistryName(otherwise))
+// nameRegistries gives each row the registry that it was imported with, or else its holder's, since
+// an import lets no two registries use one id. The rest get the name that most lines of a file of rows
+// have, which is the one that an import of that file takes for the export's own.
+func (t *table) nameRegistries(otherwise string) {
+	ofHolder := map[entry.HolderID]string{}
+	for i, r := range t.rows {
+		if name := r.registryValue(rpsl.FieldRegistry); rpsl.IsRegistryName(name) {
+			t.rows[i].registry, ofHolder[r.holder] = name, name
+		}
+	}
+	var lines []string
+	for i := range t.rows {
+		r := &t.rows[i]
+		if r.registry == "" && r.holder != entry.Pool {
+			r.registry = ofHolder[r.holder]
+		}
+		for range blocks(r.Range) {
+			lines = append(lines, r.registry)
+		}
+	}
+	t.registry = cmp.Or(rpsl.CommonRegistry(lines, func(name string) string { return name }), rpsl.RegistryName(otherwise))
 }
 
 // nameHolders lets each holder have the names that it chose, if they fit both

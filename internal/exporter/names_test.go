@@ -95,3 +95,26 @@ func TestAnAutNumKeepsASourceOfItsOwn(t *testing.T) {
 		t.Errorf("it exported:\n%s", exported)
 	}
 }
+
+// A sale leaves a row that names no registry, and one of IPv6 addresses that takes many lines.
+func TestAnExportOfSeveralRegistriesRowsImportsAfterASale(t *testing.T) {
+	files := saved(t, `2|example|1|4|20100101|20260101|+0000
+example|PE|asn|64500|4|20010203|allocated|F36B9F4B
+example|PE|ipv4|10.1.0.0|256|20010203|allocated|F36B9F4B
+example|PE|ipv4|10.2.0.0|256|20010203|allocated|F36B9F4B
+other|BR|ipv6|2001:db8::|32|20010203|allocated|310248
+`)
+	for _, sale := range []*entry.Transfer{
+		{From: alice, To: bob, Range: parse("2001:db8::/48")},
+		{From: bob, To: alice, Range: parse("10.1.0.0/25")},
+	} {
+		r := newRegistry(t, files...)
+		r.do(sale, "alice", "bob")
+		exported := saved(t, r.export("delegated", everything), r.export("rpsl", everything))
+		if _, err := importer.Load(exported...); err != nil {
+			t.Errorf("after the sale of %s: %v", sale.Range, err)
+		} else if again := newRegistry(t, exported...).export("jsonl", everything); strings.Contains(again, "assignment") {
+			t.Errorf("after the sale of %s, the import has made assignments", sale.Range)
+		}
+	}
+}
