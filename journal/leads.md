@@ -72,7 +72,3 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - Checking seals under large records costs the same for each sale, however many there are. Under 60 records of 32 KB, a sale that cuts them all allocated 11.8 MB among 300 and 11.7 MB among 900,
   in a heap of about 100 MiB, and took 26 to 42 ms on a very busy machine. That is slow, but in proportion, and a recovery does not wait for it. Wide changes were not tried there.
 - Workers' lists of bad signatures are bounded, by reading: the coordinator keeps at most 4,096 for a span and 4,194,304 for a replay, and past that checks them again.
-
-## Export
-
-- With rows from several registries, `CommonRegistry` may differ between an export and its re-import. This was not run.

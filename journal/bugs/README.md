@@ -180,6 +180,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [export-holds-every-undone-change](export-holds-every-undone-change.md) | `export --since` held every undone change in memory |
 | [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
 | [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
+| [export-of-several-registries-does-not-import](export-of-several-registries-does-not-import.md) | After a sale, an export of several registries' rows did not import as it was |
 | [export-org-dangles-after-organisation-edit](export-org-dangles-after-organisation-edit.md) | Objects named an organisation that the export no longer had |
 | [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |
 | [export-right-after-a-start-finds-no-checkpoint](export-right-after-a-start-finds-no-checkpoint.md) | An export or backup could end before a saved change, or find no checkpoint |
