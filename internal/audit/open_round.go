@@ -42,8 +42,8 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 		if h, err := head.Find(ev, c.Pool, stitch.Quick); err == nil {
 			return h.Tree
 		}
-		// A ruling must give up what the replicas lack too, but not what they have.
-		ev.Retained = a.timeline(s.heard).lastHeld(ctx, ev, c.Pool)
+		// A ruling must give up what the replicas lack too, but not what they have. Their own notes
+		// show what was saved. To ask the witnesses here would let a slow one use up the replicas' time.
 		h := head.Fallback(ev, c.Pool)
 		if h == nil || s.Copies.Pool.Prove(h.Tree.Size(), h.Tree.Root(), stitch.Exhaustive) != nil {
 			return nil

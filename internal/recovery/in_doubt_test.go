@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -53,6 +54,8 @@ func TestARoundThatNobodyHoldsDoesNotDiscardTheSavedOneThatTheReplicasServe(t *t
 	s := start(t, history.Standard)
 	saved := s.grow(s.planted(), "saved", 7, s.witnesses...)
 	s.grow(saved, "withheld", 9, s.witnesses...)
+	replica := must(archive.Open(saved.dir, archive.Options{}))
+	s.check(errors.Join(replica.PutCheckpoint(saved.Bytes()), replica.Close()))
 	s.withReplica(saved.dir)
 	s.giveUp(audit.MissingEntries, saved)
 }

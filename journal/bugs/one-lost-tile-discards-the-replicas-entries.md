@@ -10,4 +10,6 @@ Two more causes showed in the tests. The search beside the replicas was only a q
 
 **Fix.** `tail.Held` keeps all that can be read, with `null` for the rest, and nothing that the file had is dropped for a gap. The search is exhaustive, within the same 10 seconds. With no head, the history that a ruling would keep is fetched.
 
+**A fix that failed.** That last search at first asked the witnesses what they retain, inside the replicas' 10 seconds. On a starved machine its test then failed, and one slow witness could have done the same. It now goes by the replicas' own notes.
+
 **Tests.** `TestATileThatTheReplicasLackDoesNotDiscardThoseThatTheyServe` and `TestARoundThatNobodyHoldsDoesNotDiscardTheSavedOneThatTheReplicasServe` in `internal/recovery`.
