@@ -72,6 +72,8 @@ type Auditor struct {
 	NoSeals bool
 	// Allowance, unless nil, replaces that of a replay without the ruling.
 	Allowance *replay.Cost
+	// ReplicasWait, unless 0, replaces the time that the replicas get for what no source has.
+	ReplicasWait time.Duration
 
 	// allSeals has Run check seals however many there are. sealsBehind asks a
 	// monitor's other auditor to do that.

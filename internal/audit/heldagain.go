@@ -12,7 +12,7 @@ import (
 // HeldAgain says what the sources have now of all that a record, drafted under this ruling,
 // goes without. It returns "" if there is nothing. It fences nobody and replays nothing.
 func (a *Auditor) HeldAgain(ctx context.Context, record *trust.Record, ruling Draft) (string, error) {
-	settling := Auditor{Chain: a.Chain, Sources: a.Sources, Draft: ruling, Dir: a.Dir, Client: a.Client, Log: a.Log}
+	settling := Auditor{Chain: a.Chain, Sources: a.Sources, Draft: ruling, Dir: a.Dir, Client: a.Client, Log: a.Log, ReplicasWait: a.ReplicasWait}
 	hear := a.askLive(ctx)
 	s, err := settling.Settle(ctx, func(all bool) Heard { return withAnswers(hear(all), record) })
 	if err != nil {

@@ -145,7 +145,7 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(
 		return false, nil
 	}
 	a.Log.Printf("witnesses answered with entries that are in no source: asking the replicas")
-	limited, cancel := context.WithTimeout(ctx, replicasWait)
+	limited, cancel := context.WithTimeout(ctx, cmp.Or(a.ReplicasWait, replicasWait))
 	defer cancel()
 	wider := *a
 	wider.Sources = a.withReplicas()
@@ -189,7 +189,7 @@ func (a *Auditor) KeepOpenRoundDocuments(ctx context.Context) error {
 	if last == nil || len(provenlog.UnkeptTailDocuments(last, dir)) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, replicasWait)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.ReplicasWait, replicasWait))
 	defer cancel()
 	lacking, err := a.withReplicas().Open(ctx, a.Chain).KeepTailDocuments(ctx, last, dir)
 	if err != nil {

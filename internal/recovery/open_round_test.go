@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -79,6 +80,7 @@ func (s *scene) withReplica(dir string) {
 	addresses := s.chain.Addresses()
 	addresses.Replicas = []string{gone.URL, server.URL}
 	s.options.Chain = s.chain.WithAddresses(addresses)
+	s.options.ReplicasWait = 5 * time.Minute // so that a starved machine gives the same result
 }
 
 func TestAWitnessedRoundThatOnlyTheReplicasHoldIsKept(t *testing.T) {
