@@ -119,7 +119,7 @@ func (s *subject) see(chain *trust.Chain, index uint64, logged []byte) (Event, b
 	if !named && (!hasNumbers || len(spans.Overlapping(s.numbers, r)) == 0) {
 		return Event{}, false
 	}
-	if named && s.only == nil && change.Op.Code() == entry.CodeTransfer {
+	if named && s.only == nil && (change.Op.Code() == entry.CodeTransfer || addsNumbers(change)) {
 		s.numbers = number.Union(append(slices.Clone(s.numbers), r)...)
 	}
 	change, _ = entry.ParseChange(slices.Clone(logged)) // the event outlives the read's buffer

@@ -87,6 +87,7 @@ func (h *holdings) workBack(held []number.Range, size uint64, events []Event) []
 		case op == nil || e.Index >= size:
 		case op.From == h.holder:
 			then.set(applied(&e, op), true)
+		case addsNumbers(e.change): // an old one that is logged again must excuse nothing before it
 		case !e.Foreign || e.order:
 			// Otherwise a forged gift of the holder's own numbers would excuse all that came before it.
 			then.set(applied(&e, op), false)
@@ -178,9 +179,13 @@ func rangesOf(m *spans.Map[bool]) (ranges []number.Range) {
 }
 
 // transferIn returns the event's transfer, if that is to or from the holder.
+// Numbers that are added to the pool count as a transfer to it from nobody.
 func (h *holdings) transferIn(e *Event) *entry.Transfer {
 	if e.change == nil {
 		return nil
+	}
+	if add, ok := e.change.Op.(*entry.AddNumbers); ok && h.holder == entry.Pool {
+		return &entry.Transfer{From: nobody, To: entry.Pool, Range: add.Range}
 	}
 	op, ok := e.change.Op.(*entry.Transfer)
 	if !ok || op.From != h.holder && op.To != h.holder {
@@ -188,6 +193,11 @@ func (h *holdings) transferIn(e *Event) *entry.Transfer {
 	}
 	return op
 }
+
+// nobody is an id that is not the pool's, which is zero.
+var nobody = entry.HolderID{1}
+
+func addsNumbers(c *entry.Change) bool { return c.Op.Code() == entry.CodeAddNumbers }
 
 // take follows one transfer. Numbers that the holder did not itself sign away
 // still count as its own, so that a thief's changes to them stay foreign.

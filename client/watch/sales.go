@@ -51,7 +51,7 @@ func (w *watcher) markDeadSales(ctx context.Context, events []Event) {
 		if isWithdrawal && rightful {
 			w.rivals.withdrawals = append(w.rivals.withdrawals, sale{index: e.Index, order: e.order, withdrawn: op.Transfer})
 		}
-		if op := w.holdings.transferIn(e); isWithdrawal || op != nil && (op.To == w.subject.id || rightful) {
+		if op := w.holdings.transferIn(e); isWithdrawal || op != nil && !addsNumbers(e.change) && (op.To == w.subject.id || rightful) {
 			w.rivals.read = append(w.rivals.read, *e)
 		}
 	}
