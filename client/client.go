@@ -89,6 +89,7 @@ type Client struct {
 	throttled atomic.Bool  // a call is waiting out the replicas' limits
 	sequence  atomic.Uint64
 	doubtful  sync.Map // the IDs of changes whose outcome was unknown
+	underWay  underWay
 
 	mu        sync.Mutex
 	endpoints map[string]*endpoint

@@ -34,7 +34,7 @@ func (e *RefusedError) Error() string { return "refused: " + e.Reason }
 // Submitting the same change again is safe.
 type UnknownError struct {
 	Cause error
-	// Change is the one to submit again.
+	// Change is the one to submit again. It has InDoubt set, so another client may.
 	Change *Change
 }
 
@@ -142,15 +142,11 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 			results[i].Err = &RefusedError{Reason: err.Error()}
 			continue
 		}
-		w := newWrite(change, &results[i])
-		if _, doubtful := c.doubtful.Load(w.id); doubtful {
-			w.doubt = true
-		}
 		if len(batch) == api.MaxBulkChanges || size+change.size() > maxSubmission {
 			c.send(ctx, batch)
 			batch, size = nil, 0
 		}
-		batch = append(batch, w)
+		batch = append(batch, newWrite(change, &results[i]))
 		size += change.size()
 	}
 	c.send(ctx, batch)
@@ -167,6 +163,11 @@ type write struct {
 	last   error // why the latest attempt did not settle it
 	result *Result
 	copy   *loggedCopy
+	// earlier is the same change in a call that had not ended when this one began.
+	earlier *write
+	// Other calls may read refused once ended is closed.
+	ended   <-chan struct{}
+	refused bool
 }
 
 func newWrite(change *Change, result *Result) *write {
@@ -182,6 +183,13 @@ func (w *write) settled() bool { return *w.result != Result{} }
 
 // send gives every write a result.
 func (c *Client) send(ctx context.Context, writes []*write) {
+	end := c.underWay.begin(writes)
+	defer end()
+	for _, w := range writes { // after begin, so that no call ends unnoticed between the two
+		if _, doubtful := c.doubtful.Load(w.id); doubtful {
+			w.doubt = true
+		}
+	}
 	t := failover{client: c, began: time.Now()}
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
@@ -218,11 +226,14 @@ func (c *Client) send(ctx context.Context, writes []*write) {
 	for _, w := range open {
 		c.giveUp(w, cmp.Or(w.last, t.err(ctx)), !t.allPlain())
 	}
-	// This can take all the time that is left, so it comes last.
+	// These can take all the time that is left, so they come last.
 	for _, w := range writes {
 		if w.copy != nil {
 			c.judgeCopy(ctx, w)
 		}
+	}
+	for _, w := range writes {
+		c.awaitEarlier(ctx, w)
 	}
 }
 
@@ -233,7 +244,9 @@ func (c *Client) giveUp(w *write, cause error, temporary bool) {
 		return
 	}
 	c.doubtful.Store(w.id, true)
-	w.result.Err = &UnknownError{cause, w.change}
+	sent := *w.change // other calls may be reading the caller's
+	sent.InDoubt = true
+	w.result.Err = &UnknownError{cause, &sent}
 }
 
 // settle checks a replica's claim that w is saved, and ends w if it is proven.

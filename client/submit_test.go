@@ -147,3 +147,64 @@ func TestOneBadChangeDoesNotSpoilItsBatch(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestTheChangeOfAnUnknownOutcomeStaysInDoubtAfterARestart(t *testing.T) {
+	r, change := aliceWrites(t)
+	c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), says(api.Result{Outcome: api.Refused, Reason: "no"})))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	first := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		status, body := forward()
+		if req.URL.Path == api.PathSubmit {
+			cancel()
+			panic(http.ErrAbortHandler)
+		}
+		return status, body
+	}))
+	_, err := first.Submit(ctx, change)
+	unknown, ok := errors.AsType[*client.UnknownError](err)
+	if !ok {
+		t.Fatalf("got %v", err)
+	}
+	if _, err := c.Submit(t.Context(), must(client.ParseChange(unknown.Change.Marshal()))); client.OutcomeOf(err) != api.Unknown {
+		t.Errorf("a saved change ends with: %v", err)
+	}
+}
+
+func TestARefusalWaitsForAnEarlierCallWithTheSameChange(t *testing.T) {
+	for earlier, want := range map[api.Outcome]api.Outcome{api.Saved: api.Unknown, api.Refused: api.Refused} {
+		r, change := aliceWrites(t)
+		refuses := says(api.Result{Outcome: api.Refused, Reason: "no"})
+		arrived, overtaken := make(chan struct{}), make(chan struct{})
+		var sent atomic.Int32
+		c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+			if req.URL.Path != api.PathSubmit {
+				return forward()
+			}
+			switch sent.Add(1) {
+			case 1:
+				close(arrived)
+				<-overtaken
+				if earlier == api.Saved {
+					return forward()
+				}
+			case 2:
+				close(overtaken)
+			}
+			return refuses(req, forward)
+		}))
+		ended := make(chan error)
+		go func() {
+			_, err := c.Submit(t.Context(), change)
+			ended <- err
+		}()
+		<-arrived
+		_, err := c.Submit(t.Context(), change)
+		if client.OutcomeOf(<-ended) == api.Unknown { // its request ran out of time
+			want = api.Unknown
+		}
+		if client.OutcomeOf(err) != want {
+			t.Errorf("beside a call that is %s, got %v", earlier, err)
+		}
+	}
+}
