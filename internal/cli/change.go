@@ -233,7 +233,8 @@ func changeWithdrawCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdraw FILE",
 		Short: "Cancel a transfer that is signed but not yet submitted",
-		Long: `Cancel a transfer for good, whoever holds copies of it. One contact of either party is enough.
+		Long: `Cancel a transfer for good, whoever holds copies of it. One contact of either party is enough,
+but only an order withdraws an order.
 
 Whichever reaches the log first wins, so look the numbers up afterwards.`,
 		Args: cobra.ExactArgs(1),
@@ -256,14 +257,17 @@ Whichever reaches the log first wins, so look the numbers up afterwards.`,
 		if d.err != nil {
 			return nil
 		}
-		if holder != "" {
-			id := d.holder(holder)
-			if !slices.Contains(change.Parties(), id) { // the log would take it, and it would stop nothing
-				d.fail(fmt.Errorf("%s is neither the seller nor the buyer in %s; name one of them with --holder", holder, d.args[0]))
-			}
-			return &entry.Withdraw{Holder: id, Transfer: change.ID()}
+		var party entry.HolderID
+		if holder == "" {
+			party = d.signingParty(change.Parties())
+		} else {
+			party = d.holder(holder)
 		}
-		return &entry.Withdraw{Holder: d.signingParty(change.Parties()), Transfer: change.ID()}
+		if d.err == nil && !slices.Contains(change.Parties(), party) { // the log would take it, and it would stop nothing
+			d.fail(fmt.Errorf("%s is neither the seller nor the buyer in %s; name one of them with --holder", holder, d.args[0]))
+		}
+		d.warnOfOrder(change, party)
+		return &entry.Withdraw{Holder: party, Transfer: change.ID()}
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -26,6 +28,26 @@ func (d *drafting) checkNotSaved(change *client.Change, op *entry.Transfer) {
 		d.fail(fmt.Errorf("learning whether the transfer is already saved: %w", err))
 	} else if saved {
 		d.fail(fmt.Errorf("it is too late: the transfer is entry %d, and only a new transfer can bring %s back", index, op.Range))
+	}
+}
+
+// warnOfOrder says if the transfer is an order for a party, and the keys at hand cannot withdraw one.
+// Their withdrawal is still of use: it stops any copy that lacks the trustees' signatures.
+func (d *drafting) warnOfOrder(transfer *client.Change, party entry.HolderID) {
+	var keys []sig.PublicKey
+	for _, key := range d.keys {
+		keys = append(keys, key.Public())
+	}
+	epoch := d.client.Chain().Current()
+	effect := epoch.Record.Effect()
+	stands := effect.IsRanked() && transfer.Context == epoch.Context && signers.Quorum(epoch, signers.Of(transfer.Change))
+	if d.err != nil || !stands || signers.Quorum(epoch, keys) {
+		return
+	}
+	holder, err := d.client.Holder(d.ctx, party.String())
+	d.fail(err)
+	if err == nil && holder.LastResort {
+		fmt.Fprintf(d.stderr, "Warning: %s is an order, and still stands unless %d trustees sign a withdrawal of it.\n", d.args[0], epoch.Config.TrusteeQuorum)
 	}
 }
 
