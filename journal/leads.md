@@ -39,7 +39,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - For a certified stretch, `floodedAt` may count verdicts that only the draft causes.
 - `Doubts.edit` may miss an edit that is an order only without the ruling, on a holder over 32 KiB.
 - One early void puts the check of the rest of its epoch's seals on one core, with no progress saved.
-- `export --since` replays without later rulings, and has no allowance.
 
 ## Recovery: tried, and not a bug
 
@@ -50,6 +49,9 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Recovery and audit: tried, and not a bug
 
+- **`export --since` has no allowance.** The cost is real, but only for a checkpoint at which the flood stood. In a Go test a stolen key made n sales and n changes across them, and a ruling voided all.
+  A full export, and one since a checkpoint before the flood or after the recovery, took under 0.2 s. Since the flood's own checkpoint it took 4 s and a heap of 167 MiB for n = 500, and 27 s and 439 MiB for 1,000; 2,000 was stopped unfinished.
+  So a large enough flood would use up the memory. But that is the replay which the export that printed this checkpoint had finished, and the differences need that state. No allowance was tried: it could only end in a refusal, and a full export works. The guide now says so.
 - The search for `swells-answers` does not count work on holdings. With 100 wide changes over 2,000 and then 8,000 holdings, a replay took at most five times as long with the search as without, at either size. So it repeats what the first pass has paid for, and a ruling that voids the changes spares both.
 
 ## Clients
@@ -61,6 +63,8 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Clients: tried, and not a bug
 
+- **A noted change that meets a lasting conflict stays at status 3.** It does: on real processes a sale and a record's creation were lost on the way, another memory gave the numbers back, and a rerun of each exited 3 with the rule's reason. `--afresh` went ahead.
+  Only `saved` or `final` may end a doubt: a plain refusal speaks for one submission, and a history can leave an entry out. To end it sooner would take a proof that the change is not in the log and never can be. The guide said that a rerun settles it, and now says when it does not.
 - **`change withdraw` and an unproven history.** [It reads the log](bugs/client-withdraw-believes-a-history.md) once none of the buyer's holdings dates from the sale. The lead was older than that fix, and `lost/hidden` of `TestMembersDoTheirDailyWork` covers it.
 - **`record sync` over a write that the same key makes at that moment.** After an unknown step, an edit or a creation was sent before and after the sync's request, drafted before and after its plan, with and without `--prune`.
   Each time one of the two was refused, or the registry was as if one had run after the other. A sync that goes second writes its columns, and prunes what its file lacks, as it is asked to.

@@ -522,6 +522,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
 | [unchecked-seal-accuses-the-innocent](unchecked-seal-accuses-the-innocent.md) | If the check of seals stops under a draft, a member misled by a false seal is called a proven forger |
 | [unfenced-mirror-fails-every-check](unfenced-mirror-fails-every-check.md) | A mirror that ignores the fence makes every record fail `trustee check` |
+| [unknown-change-refused-after-a-restart](unknown-change-refused-after-a-restart.md) | The Go client called a saved change refused, after a restart or beside another call |
 | [unopened-upkeep-lets-a-liar-drop-a-sale](unopened-upkeep-lets-a-liar-drop-a-sale.md) | After an upkeep that never opened, one lying mirror got a saved sale given up |
 | [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |
 | [unreadable-extension-hides-a-saved-round](unreadable-extension-hides-a-saved-round.md) | A liar's unreadable extension hides a saved round from the check and from HeldAgain |
@@ -558,6 +559,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [watch-misses-a-theft-behind-a-hidden-sale](watch-misses-a-theft-behind-a-hidden-sale.md) | A resumed watch misses a theft of numbers whose undone sale a replica hides |
 | [watch-misses-numbers-taken-again](watch-misses-numbers-taken-again.md) | A watch missed numbers that a recovery gave back, if they were stolen again before it asked |
 | [watch-never-passes-an-order-of-a-large-holder](watch-never-passes-an-order-of-a-large-holder.md) | `watch --once` of a large holder never moves past an order that took a block |
+| [watch-of-the-pool-misses-added-numbers](watch-of-the-pool-misses-added-numbers.md) | A running `watch POOL` did not follow numbers that `pool add` brought |
 | [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
 | [watch-resumed-drops-stolen-numbers](watch-resumed-drops-stolen-numbers.md) | A resumed watch stopped following stolen numbers |
 | [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
@@ -569,3 +571,4 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [whois-m-many-pieces](whois-m-many-pieces.md) | WHOIS `-m` fails on one record with 360 edited parts, even with `limit=1` |
 | [whois-m-skips-a-piece-beyond-a-gap](whois-m-skips-a-piece-beyond-a-gap.md) | WHOIS `-m` left out pieces of split records, and listed objects that lie in others |
 | [wide-enrolments-block-recovery](wide-enrolments-block-recovery.md) | Voided enrolments with many contacts ran a recovery out of memory |
+| [withdrawal-of-an-order-says-nothing](withdrawal-of-an-order-says-nothing.md) | A contact's `change withdraw` of an order did not say that the order still stood |
