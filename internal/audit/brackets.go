@@ -55,8 +55,8 @@ func (b brackets) surePeriod() (p Period) {
 	slices.Reverse(next)
 	before, _ := b.vouched(next)
 	p.Before = before.Time.UTC()
-	if last := latestFirst(b.last); len(last) >= b.group.Credible() {
-		p.After = last[min(len(last), b.group.Quorum)-1].Time.UTC()
+	if last := latestFirst(b.last); len(last) >= b.group.Quorum {
+		p.After = last[b.group.Quorum-1].Time.UTC()
 	}
 	return p
 }

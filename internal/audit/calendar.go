@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
@@ -56,8 +57,9 @@ const zoom = 8
 // calendar asks each witness for a sample of its checkpoints, and then up to closeUps
 // times for more of the newest, where an incident most likely is. Of a long log,
 // seenBy has asked the first question already.
-func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
-	replies := askEnough(ctx, t, func(ctx context.Context, w trust.Cosigner) (checkpoints []cosign.Retained, err error) {
+func (t *timeline) calendar(ctx context.Context, closeUps int, size uint64) Calendar {
+	group := t.chain.Current().Config.Witnesses
+	poll := cosigners.Ask(ctx, group.Members, func(ctx context.Context, w trust.Cosigner) (checkpoints []cosign.Retained, err error) {
 		low := uint64(1)
 		for asked := 0; ; asked++ {
 			sample, err := t.retained(ctx, w, low, checkpoint.MaxSize, cosign.MaxRetained)
@@ -72,7 +74,9 @@ func (t *timeline) calendar(ctx context.Context, closeUps int) Calendar {
 			low = sample[older].Tree.Size
 		}
 	})
-	return newCalendar(replies, t.chain.Current().Config.Witnesses, t.head.Size())
+	// A period's start takes a quorum's word.
+	poll.Wait(func() bool { return len(poll.Replies) >= min(group.Quorum, len(t.up())) }, cosigners.Grace)
+	return newCalendar(slices.Collect(maps.Values(poll.Replies)), group, size)
 }
 
 // newCalendar dates size entries from each witness's checkpoints, oldest first.
@@ -117,7 +121,7 @@ func (r *Result) DateCauses(ctx context.Context) {
 		closeUps = 0
 	}
 	var wg sync.WaitGroup
-	wg.Go(func() { r.Findings.Calendar = r.timeline.calendar(ctx, closeUps) })
+	wg.Go(func() { r.Findings.Calendar = r.timeline.calendar(ctx, closeUps, r.Head.Tree.Size()) })
 	r.Findings.Trust = string(r.timeline.chain.Marshal())
 	r.Findings.addPeople(r.timeline.chain, r.Replay.State, r.certified)
 	r.Findings.addHarms(r.Replay, r.certified, latestRecoverySize(r.timeline.chain), r.Head.Tree.NewReader().Entry)

@@ -126,7 +126,7 @@ func (t *timeline) deniedBy(ctx context.Context, w trust.Cosigner, options []*he
 		if o.Doubt == nil || slices.Contains(o.For, w.Name) || slices.Contains(o.Against, w.Name) {
 			continue
 		}
-		later, err := t.client.Retained(ctx, w, t.chain, o.Tree.Size(), checkpoint.MaxSize, cosign.MaxRetained)
+		later, err := t.client.Kept(ctx, w, t.chain, o.Tree.Size(), checkpoint.MaxSize, cosign.MaxRetained)
 		if err != nil {
 			break
 		}

@@ -23,7 +23,7 @@ func (t *timeline) landmarks(ctx context.Context) []stitch.Landmark {
 		ranges := [][2]uint64{{1, checkpoint.MaxSize}}
 		for asked := 0; asked < min(len(ranges), maxQuestions); asked++ {
 			low, high := ranges[asked][0], ranges[asked][1]
-			checkpoints, err := t.client.Retained(ctx, w, t.chain, low, high, cosign.MaxRetained)
+			checkpoints, err := t.client.Kept(ctx, w, t.chain, low, high, cosign.MaxRetained)
 			if err != nil {
 				return nil, err
 			}

@@ -12,7 +12,7 @@ import (
 )
 
 // mostWaited is how long one audit waits, in all, for the slow witnesses that could yet clear a transfer.
-const mostWaited = 30 * time.Second
+const mostWaited = 5 * time.Minute
 
 // An expiry is a transfer that had to be logged by some time.
 type expiry struct {

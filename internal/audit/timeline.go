@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,6 +41,7 @@ type timeline struct {
 	head      *stitch.Tree     // if known; only checkpoints inside it date anything
 	asked     sync.Map         // question to func() ([]cosign.Retained, error)
 	turns     sync.Map         // witness to *semaphore.Weighted
+	hung      sync.Map         // witnesses that let a question time out, and are not waited for again
 	waited    time.Duration    // for slow witnesses, by lapsed
 }
 
@@ -52,7 +54,7 @@ type question struct {
 // retained asks each question once, since sources tend to part at the same place.
 func (t *timeline) retained(ctx context.Context, w trust.Cosigner, low, high uint64, limit int) ([]cosign.Retained, error) {
 	ask, _ := t.asked.LoadOrStore(question{witness: w.Name, low: low, high: high, limit: limit}, sync.OnceValues(func() ([]cosign.Retained, error) {
-		return t.client.Retained(ctx, w, t.chain, low, high, limit)
+		return t.client.Kept(ctx, w, t.chain, low, high, limit)
 	}))
 	return ask.(func() ([]cosign.Retained, error))()
 }
@@ -85,24 +87,17 @@ func (t *timeline) wentUnanswered(b brackets) bool {
 	return b.answered < min(t.enough(), t.retaining())
 }
 
-// askEnough asks every witness, and waits for enough replies and a moment more.
-func askEnough[T any](ctx context.Context, t *timeline, ask func(context.Context, trust.Cosigner) (T, error)) []T {
-	poll := cosigners.Ask(ctx, t.up(), ask)
-	poll.Wait(func() bool { return len(poll.Replies) >= t.enough() }, cosigners.Grace)
-	return slices.Collect(maps.Values(poll.Replies))
-}
-
 // inHead reports whether a checkpoint can date entries of the head. The times on a
 // dead branch say nothing about the entries that have the same indexes in the head.
 func (t *timeline) inHead(p cosign.Retained) bool {
-	if next := t.chain.Epoch(p.Number.Epoch + 1); next != nil && p.Tree.Size > next.Record.Head.Size {
-		return false
-	}
-	return t.head == nil || t.head.Contains(p.Tree.Size, p.Tree.Root)
+	return !cosign.CutOff(t.chain, p.Number) && (t.head == nil || t.head.Contains(p.Tree.Size, p.Tree.Root))
 }
 
+// poll asks every witness, and waits for enough replies and a moment more.
 func (t *timeline) poll(ctx context.Context, ask func(context.Context, trust.Cosigner) (bracket, error)) brackets {
-	return t.merge(askEnough(ctx, t, ask))
+	poll := cosigners.Ask(ctx, t.up(), ask)
+	poll.Wait(func() bool { return len(poll.Replies) >= t.enough() }, cosigners.Grace)
+	return t.merge(slices.Collect(maps.Values(poll.Replies)))
 }
 
 func (t *timeline) merge(replies []bracket) brackets {
@@ -138,18 +133,28 @@ func (t *timeline) aroundPatiently(ctx context.Context, index uint64, willDo fun
 	// Questions outlive the wait, and a flood would leave a silent witness with one for each entry.
 	wanted, done := context.WithCancel(ctx)
 	defer done()
-	poll := cosigners.Ask(ctx, t.chain.Current().Config.Witnesses.Members, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
+	members := t.chain.Current().Config.Witnesses.Members
+	poll := cosigners.Ask(ctx, members, func(ctx context.Context, w trust.Cosigner) (bracket, error) {
 		stored, _ := t.turns.LoadOrStore(w.Name, semaphore.NewWeighted(mostAsked))
 		turns := stored.(*semaphore.Weighted)
 		if err := turns.Acquire(wanted, 1); err != nil {
 			return bracket{}, err
 		}
 		defer turns.Release(1)
-		return t.askAround(index)(ctx, w)
+		b, err := t.askAround(index)(ctx, w)
+		if errors.Is(err, context.DeadlineExceeded) {
+			t.hung.Store(w.Name, true)
+		}
+		return b, err
 	})
 	heard := func() brackets {
 		b := t.merge(slices.Collect(maps.Values(poll.Replies)))
-		b.outstanding -= len(poll.Errors)
+		for _, w := range members {
+			_, replied := poll.Replies[w.Name]
+			if _, hung := t.hung.Load(w.Name); !replied && (hung || poll.Errors[w.Name] != nil) {
+				b.outstanding--
+			}
+		}
 		return b
 	}
 	since := time.Now()
@@ -176,7 +181,7 @@ func (t *timeline) askAround(index uint64) func(context.Context, trust.Cosigner)
 		if err != nil {
 			return b, err
 		}
-		// A branch that a recovery gave up comes before the later epochs, at the same sizes.
+		// A rival branch, or any that a witness before 0.7.0 shows, may hide later epochs' checkpoints of the same sizes.
 		givenUp := func(sample []cosign.Retained) bool {
 			return len(sample) > 0 && sample[0].Number.Epoch < t.chain.Current().Number && !t.inHead(sample[0])
 		}

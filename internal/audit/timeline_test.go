@@ -15,7 +15,9 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -148,6 +150,25 @@ func TestAnOldCheckpointThatIsShownLateDoesNotPostdateATheft(t *testing.T) {
 	}
 }
 
+func TestWitnessesThatHangAreWaitedForOnce(t *testing.T) {
+	t.Parallel()
+	const sales, hung = 3, 3
+	var waitedAgain atomic.Bool
+	r, first := salesExpiring(t, slices.Repeat([]uint64{5}, sales)...)
+	seen := []sighting{{1, first, 0}, {1, first + 1, 10}, {1, first + 2, 20}, {1, first + 3, 30}}
+	witnesses := retaining(t, trusttest.Found(t, trusttest.Founding(10, 6, 0)), func(int) []sighting { return seen }, func(witness int, r *http.Request) {
+		if witness < hung {
+			<-r.Context().Done()
+			if r.FormValue("low") == strconv.FormatUint(first+sales-1, 10) { // about the last sale but one
+				waitedAgain.Store(true)
+			}
+		}
+	})
+	if lapsed, _ := witnesses.lapsed(t.Context(), r, 0, t.TempDir()); !lapsed.Get(first) || waitedAgain.Load() {
+		t.Errorf("a late sale passed, or they were waited for again: %t", waitedAgain.Load())
+	}
+}
+
 func TestASilentWitnessIsNotAskedAboutEverySaleOfAFlood(t *testing.T) {
 	const sales = 8 * mostAsked
 	r, first := salesExpiring(t, slices.Repeat([]uint64{5}, sales)...)
@@ -203,5 +224,52 @@ func TestARulingsDatesWaitForASlowWitnessTogether(t *testing.T) {
 	dates, err := d.dates(t.Context(), witnesses, keys*every)
 	if err != nil || inTurn.Load() || dates[1].From != every+5 {
 		t.Errorf("they waited in turn: %t; the dates are %+v, %v", inTurn.Load(), dates, err)
+	}
+}
+
+func TestADenseBranchThatWasGivenUpCrowdsOutNoCheckpoint(t *testing.T) {
+	const dead, live, apart = 40 * fanOut, 2 * maxRounds, 50
+	founding := trusttest.Found(t, trusttest.Founding(1, 1, 0))
+	branch, log := trusttest.NewLog(dead, 1), trusttest.NewLog(dead, dead)
+	store, err := witness.OpenSimulated(t.TempDir(), trusttest.Key("witness-0"), founding)
+	check(t, err)
+	defer store.Close()
+	grow := func(e *trust.Epoch, l trusttest.Log, old, size uint64) {
+		_, err := store.Add(gate.Request{Old: old, Proof: l.Proof(old, size), Signed: trusttest.Sign(e, l.Tree(size))}, dawn)
+		check(t, err)
+	}
+	for size := range uint64(dead) {
+		grow(founding.Current(), branch, size, size+1)
+	}
+	chain := trusttest.Extend(t, founding, trusttest.Recovery(founding.Current(), log.Tree(1)))
+	check(t, store.Learn(trust.Bundle{Records: chain.Records(1)}))
+	for n := range uint64(live) {
+		grow(chain.Current(), log, 1+n*apart, 1+(n+1)*apart)
+	}
+	mux := http.NewServeMux()
+	witness.Routes(mux, store)
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	a := Auditor{Client: cosign.NewClient(nil), Chain: chain.WithAddresses(trust.Addresses{Cosigners: map[string]string{"witness-0": server.URL}})}
+	defer a.Client.Close()
+	if b := a.witnessed().around(t.Context(), 2*apart); len(b.next) != 1 || b.next[0].Tree.Size != 1+2*apart {
+		t.Errorf("the next checkpoint after entry %d is among %v", 2*apart, b.next)
+	}
+}
+
+func TestTheQuickestWitnessesDoNotPostdateATheft(t *testing.T) {
+	const theft, quick = 10, 19
+	witnesses := retaining(t, trusttest.Found(t, trusttest.Founding(40, 25, 0)), func(witness int) []sighting {
+		if witness < quick {
+			return []sighting{{1, theft, 500}, {1, theft + 1, 1000}}
+		}
+		return []sighting{{1, theft, 95}, {1, theft + 1, 100}}
+	}, func(witness int, _ *http.Request) {
+		if witness >= quick {
+			time.Sleep(1500 * time.Millisecond)
+		}
+	})
+	if got := witnesses.calendar(t.Context(), 0, theft+1).When(theft); got.After.Sub(dawn) != 95*time.Second {
+		t.Errorf("it was saved %v", got)
 	}
 }

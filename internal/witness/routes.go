@@ -247,7 +247,11 @@ func (h *routes) retained(w http.ResponseWriter, r *http.Request) ([]byte, error
 		return nil, err
 	}
 	defer done()
-	notes, err := h.store.Retained(low, high, epoch, int(limit))
+	list := h.store.Retained
+	if r.URL.Query().Has(cosign.KeptParameter) {
+		list = h.store.Kept
+	}
+	notes, err := list(low, high, epoch, int(limit))
 	if err != nil {
 		return nil, err
 	}

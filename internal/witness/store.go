@@ -23,6 +23,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -254,9 +255,19 @@ func (s *Store) Status(nonce trust.Hash) gate.Status {
 // high] and epochs up to maxEpoch, oldest first, each with the cosignature that
 // it was first given.
 func (s *Store) Retained(low, high, maxEpoch uint64, limit int) ([]*checkpoint.Signed, error) {
-	checkpoints, err := s.history.sample(func(n checkpoint.Number) bool {
-		return low <= n.Size && n.Size <= high && n.Epoch <= maxEpoch
-	}, limit)
+	return s.notes(limit, func(n checkpoint.Number) bool { return low <= n.Size && n.Size <= high && n.Epoch <= maxEpoch })
+}
+
+// Kept is Retained without the checkpoints that a recovery up to maxEpoch cut off.
+func (s *Store) Kept(low, high, maxEpoch uint64, limit int) ([]*checkpoint.Signed, error) {
+	chain := s.Chain()
+	return s.notes(limit, func(n checkpoint.Number) bool {
+		return low <= n.Size && n.Size <= high && (n.Epoch == maxEpoch || n.Epoch < maxEpoch && !cosign.CutOff(chain, n))
+	})
+}
+
+func (s *Store) notes(limit int, match func(checkpoint.Number) bool) ([]*checkpoint.Signed, error) {
+	checkpoints, err := s.history.sample(match, limit)
 	notes := make([]*checkpoint.Signed, 0, len(checkpoints))
 	for _, p := range checkpoints {
 		if note := s.note(p); note != nil {

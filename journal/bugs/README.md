@@ -149,6 +149,9 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [dead-connections-delay-the-handover](dead-connections-delay-the-handover.md) | Dead connections kept a leader that was cut off from handing over for 5 s |
 | [dead-sources-silence-the-monitor](dead-sources-silence-the-monitor.md) | Two dead `--source` replicas kept the monitor from raising `withheld` |
 | [deliver-calls-a-serving-replica-undelivered](deliver-calls-a-serving-replica-undelivered.md) | A second `recover --deliver` listed serving replicas as undelivered |
+| [dense-dead-branch-drops-a-saved-round](dense-dead-branch-drops-a-saved-round.md) | An earlier epoch's dead branch made the ruling on offer drop a saved round |
+| [dense-dead-branch-makes-since-early](dense-dead-branch-makes-since-early.md) | After a dense dead branch a ruling's `since` fell into the epoch before |
+| [dense-dead-branch-misdates-sales](dense-dead-branch-misdates-sales.md) | After a dense dead branch an honest sale was called lapsed |
 | [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
 | [disk-cached-words-hide-bit-rot](disk-cached-words-hide-bit-rot.md) | A node's check did not read the dictionary from the disk |
@@ -352,6 +355,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another |
 | [pusher-reads-documents-past-its-deadline](pusher-reads-documents-past-its-deadline.md) | A push to a mirror read documents past its caller's deadline |
 | [quick-witnesses-call-a-sale-lapsed](quick-witnesses-call-a-sale-lapsed.md) | Quick witnesses that missed a round had an honest sale called lapsed |
+| [quick-witnesses-still-postdate-a-theft](quick-witnesses-still-postdate-a-theft.md) | The 19 quickest witnesses could still postdate a theft |
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [really-full-witness-passes-the-fence-check](really-full-witness-passes-the-fence-check.md) | A cosigner on a full disk still passed `/healthz`, and the check before a fence |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
@@ -500,6 +504,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
+| [spent-patience-calls-honest-sales-lapsed](spent-patience-calls-honest-sales-lapsed.md) | Once an audit had waited 30 s, honest sales were called lapsed |
 | [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
 | [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
@@ -519,6 +524,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [test-copies-a-log-while-it-is-sealed](test-copies-a-log-while-it-is-sealed.md) | A test copied an intruder's log while its chunk was being sealed |
 | [test-of-wide-changes-allocates-near-its-limit](test-of-wide-changes-allocates-near-its-limit.md) | A test's limit on allocation lay within its noise |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
+| [twelve-hung-witnesses-cost-forty-seconds](twelve-hung-witnesses-cost-forty-seconds.md) | Witnesses that hung were waited for again at the next lapsed sale |
 | [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
 | [unchecked-seal-accuses-the-innocent](unchecked-seal-accuses-the-innocent.md) | If the check of seals stops under a draft, a member misled by a false seal is called a proven forger |
 | [unfenced-mirror-fails-every-check](unfenced-mirror-fails-every-check.md) | A mirror that ignores the fence makes every record fail `trustee check` |

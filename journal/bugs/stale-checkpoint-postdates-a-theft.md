@@ -8,6 +8,6 @@
 
 **Fix.** The calendar, which selects changes, begins a period at the time that a whole quorum had not yet seen the entry: the 15 that a round can leave out and 9 liars are one too few. Other dates keep the closer time unless it contradicts the period's end.
 
-**Cost.** The calendar's periods are wider when few witnesses answer, since then the earliest of their times is used.
+**Cost.** The calendar's periods are wider when few witnesses answer. [A second fix](quick-witnesses-still-postdate-a-theft.md) followed.
 
 **Test.** `TestAnOldCheckpointThatIsShownLateDoesNotPostdateATheft`, seen failing. The tester's script passes.

@@ -30,9 +30,28 @@ type Retained struct {
 // [low, high], from every epoch in chain, oldest first. If it holds more, they
 // are evenly spread and include the first and the last. A limit of 1 gives the last.
 func (c *Client) Retained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int) ([]Retained, error) {
+	return c.retained(ctx, from, chain, low, high, limit, "")
+}
+
+// KeptParameter asks for no checkpoint that is CutOff. Releases before 0.7.0 pass over it.
+const KeptParameter = "kept"
+
+// CutOff reports whether a checkpoint is longer than the head on which the next epoch opened.
+func CutOff(chain *trust.Chain, n checkpoint.Number) bool {
+	next := chain.Epoch(n.Epoch + 1)
+	return next != nil && n.Size > next.Record.Head.Size
+}
+
+// Kept is Retained, but asks for none that is CutOff. Those share their sizes with
+// later epochs', and the log key can make enough of them to fill any sample.
+func (c *Client) Kept(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int) ([]Retained, error) {
+	return c.retained(ctx, from, chain, low, high, limit, "&"+KeptParameter)
+}
+
+func (c *Client) retained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int, more string) ([]Retained, error) {
 	limit = min(limit, MaxRetained)
 	path := fmt.Sprintf("/retained?low=%d&high=%d&limit=%d&epoch=%d", low, min(high, checkpoint.MaxSize), limit, chain.Current().Number)
-	reply, err := c.do(ctx, from, call{path: path, limit: MaxRetained << 11})
+	reply, err := c.do(ctx, from, call{path: path + more, limit: MaxRetained << 11})
 	if err != nil {
 		return nil, err
 	}
