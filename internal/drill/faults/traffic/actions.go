@@ -135,8 +135,9 @@ func (l *Load) sell(ctx context.Context, random *rand.Rand) {
 func (l *Load) race(ctx context.Context, random *rand.Rand, changes ...*client.Change) {
 	var wg sync.WaitGroup
 	first := random.IntN(len(l.pinned))
+	began := l.recorder.Now() // one date, or Calm could take the later copy of a change for a new one
 	for i, change := range changes {
-		wg.Go(func() { l.submit(ctx, l.pinned[(first+i)%len(l.pinned)], change) })
+		wg.Go(func() { l.submitDated(ctx, l.pinned[(first+i)%len(l.pinned)], began, change) })
 	}
 	wg.Wait()
 }

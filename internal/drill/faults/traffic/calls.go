@@ -46,9 +46,14 @@ type sent struct {
 
 // submit sends new changes in one call.
 func (l *Load) submit(ctx context.Context, u *user, changes ...*client.Change) []api.Result {
+	return l.submitDated(ctx, u, l.recorder.Now(), changes...)
+}
+
+// submitDated is submit for changes that nobody sent before the time first.
+func (l *Load) submitDated(ctx context.Context, u *user, first int64, changes ...*client.Change) []api.Result {
 	var batch []*sent
 	for _, change := range changes {
-		batch = append(batch, &sent{*change, l.recorder.Now()})
+		batch = append(batch, &sent{*change, first})
 	}
 	l.mu.Lock()
 	l.sent = append(l.sent, batch...)
