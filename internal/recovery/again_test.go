@@ -41,7 +41,7 @@ func breakInAfter(t *testing.T, changes uint64) (s *scene, in *intruder.Intruder
 	return s, in, replica
 }
 
-func (s *scene) save(in *intruder.Intruder) { must(in.Cosign(s.Context(), must(in.Seal()))) }
+func (s *scene) save(in *intruder.Intruder) { must(in.CosignEverywhere(s.Context(), must(in.Seal()))) }
 
 // cosignWithout offers a checkpoint that is not going to be fully cosigned.
 func (s *scene) cosignWithout(in *intruder.Intruder, absent []*node) {

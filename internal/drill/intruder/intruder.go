@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -151,6 +152,15 @@ func (in *Intruder) Seal() (*checkpoint.Signed, error) {
 
 // Cosign gets the real witnesses and mirrors to cosign. They see only that the log grew.
 func (in *Intruder) Cosign(ctx context.Context, signed *checkpoint.Signed) (*trust.Verified, error) {
+	return in.cosign(ctx, signed, 0)
+}
+
+// CosignEverywhere is Cosign, but gives those beyond the quorum their turn too. Otherwise chance decides who has the round.
+func (in *Intruder) CosignEverywhere(ctx context.Context, signed *checkpoint.Signed) (*trust.Verified, error) {
+	return in.cosign(ctx, signed, 10*time.Second)
+}
+
+func (in *Intruder) cosign(ctx context.Context, signed *checkpoint.Signed, patience time.Duration) (*trust.Verified, error) {
 	a := in.archive
 	collector := cosign.NewCollector(in.chain, cosign.Options{
 		Prove: a.Log.ProveConsistency,
@@ -164,6 +174,9 @@ func (in *Intruder) Cosign(ctx context.Context, signed *checkpoint.Signed) (*tru
 	if err != nil {
 		return nil, err
 	}
+	rest, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	collector.AwaitTries(rest)
 	if err := a.PutCheckpoint(cosigned.Bytes()); err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func TestTheOfferedRulingKeepsTheSavedRound(t *testing.T) {
 	served := s.Clone(s.Disk)
 	in := site.Must(intruder.Break(served, s.Founding, s.LogKey))
 	site.Must(in.Log(&entry.Transfer{From: entry.Pool, To: acme, Range: site.Block("10.200.0.0/24")}, site.Keys{acmeKey, s.Registrar()}))
-	saved := site.Must(in.Cosign(t.Context(), site.Must(in.Seal())))
+	saved := site.Must(in.CosignEverywhere(t.Context(), site.Must(in.Seal())))
 	s.Check(in.Close())
 	t.Logf("saved and acknowledged: %s, root %s, by %d witnesses and mirrors %v", saved.Number, saved.Tree.Root, len(saved.Witnesses), saved.Mirrors)
 

@@ -131,7 +131,7 @@ func TestASaleThatLapsedLongBeforeTheAuditIsListed(t *testing.T) {
 	late := s.forge(sale, s.acmeKey, s.buyerKey, s.Registrar())
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
 		for range 260 { // more than a witness shows in one reply
-			site.Must(in.Cosign(t.Context(), site.Must(in.Seal())))
+			site.Must(in.CosignEverywhere(t.Context(), site.Must(in.Seal())))
 		}
 	})
 	s.says(audit.FoundStatus, "IRREGULAR:   1", s.auditArgs()...)

@@ -53,7 +53,7 @@ func forgeIn(s *site.Site, chain *trust.Chain) {
 	in := site.Must(intruder.Break(s.Disk, chain, s.LogKey))
 	defer func() { s.Check(in.Close()) }()
 	in.AddMole(entry.Pool, sig.GenerateKey().Public(), []*sig.PrivateKey{sig.GenerateKey()})
-	site.Must(in.Cosign(s.Context(), site.Must(in.Seal())))
+	site.Must(in.CosignEverywhere(s.Context(), site.Must(in.Seal())))
 }
 
 func TestTheMonitorFollowsAnUpkeepOfAllTheWitnesses(t *testing.T) {

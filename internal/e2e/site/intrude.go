@@ -18,7 +18,7 @@ func (s *Site) Forge(dir string, cosign bool, batch func(*intruder.Intruder)) *c
 	batch(in)
 	signed := Must(in.Seal())
 	if cosign {
-		Must(in.Cosign(s.Context(), signed))
+		Must(in.CosignEverywhere(s.Context(), signed))
 	}
 	return signed
 }

@@ -46,7 +46,7 @@ func TestAuditFindsAnEarlierUpkeepThatDroppedSavedUpdates(t *testing.T) {
 	s.Check(archive.PutRecord(rewritten, record.Epoch, record.Marshal()))
 	in := site.Must(intruder.Break(rewritten, site.Must(s.Founding.Extend(record)), next))
 	s.Check(in.Raw(entry.EpochParts(record.Marshal())...))
-	site.Must(in.Cosign(t.Context(), site.Must(in.Seal())))
+	site.Must(in.CosignEverywhere(t.Context(), site.Must(in.Seal())))
 	s.Check(in.Close())
 
 	s.Refused(audit.BadUpkeep, []string{"the upkeep that opened epoch 2"}, "--source", rewritten)
