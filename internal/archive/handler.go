@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strconv"
 
 	"meridian.example/cadastre/entry"
@@ -14,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 // The paths that Handler serves, and Remote asks for.
@@ -31,23 +31,32 @@ const (
 // Handler serves the archive under /log/ and /archive/. The log, the records
 // and the verdicts are public. Documents go only to signers whom accepts admits.
 func (a *Archive) Handler(accepts func(sig.PublicKey) bool) http.Handler {
-	return a.HandlerAt(accepts, a.Checkpoint)
+	return a.HandlerAt(accepts, a.Stored)
 }
 
+// A Newest returns the checkpoint to serve. If its records may not be stored yet, it also returns their chain.
+type Newest func() ([]byte, *trust.Chain)
+
+// Stored is the Newest of a node that shows only what it has stored.
+func (a *Archive) Stored() ([]byte, *trust.Chain) { return a.Checkpoint(), nil }
+
 // HandlerAt is Handler for a node that may have a newer checkpoint than it has stored.
-func (a *Archive) HandlerAt(accepts func(sig.PublicKey) bool, newest func() []byte) http.Handler {
+func (a *Archive) HandlerAt(accepts func(sig.PublicKey) bool, newest Newest) http.Handler {
 	guard := NewGuard(accepts)
 	a.mu.Lock()
 	if key := a.opts.Key; key != nil {
 		guard.At(key.Public())
 	}
 	a.mu.Unlock()
-	log := tiles.Handler(a.Log.Local(), newest)
+	log := tiles.Handler(a.Log.Local(), func() []byte {
+		note, _ := newest()
+		return note
+	})
 	mux := http.NewServeMux()
 	mux.Handle(logPrefix+"/", http.StripPrefix(logPrefix, log))
 	mux.Handle(checkpointPath, http.StripPrefix("/archive", log))
 	mux.Handle("GET "+stored.Path, stored.Handler(LogDir(a.Dir)))
-	mux.HandleFunc("GET "+recordsPath+"{number}", a.serveRecord)
+	mux.HandleFunc("GET "+recordsPath+"{number}", func(w http.ResponseWriter, r *http.Request) { a.serveRecord(w, r, newest) })
 	mux.HandleFunc("GET "+quarantinePath+"{root}", a.serveQuarantine)
 	mux.HandleFunc("GET "+DocumentsPath, guard.Require(a.serveDocuments))
 	mux.HandleFunc("GET "+DocumentsPath+"/{index}/{hash}", guard.Require(a.serveDocument))
@@ -66,18 +75,18 @@ func abort(w http.ResponseWriter) {
 	panic(http.ErrAbortHandler)
 }
 
-// HasRecord reports whether the record of an epoch is stored, and so is served.
-func (a *Archive) HasRecord(number uint64) bool {
-	_, err := os.Stat(recordPath(a.Dir, number))
-	return err == nil
-}
-
-func (a *Archive) serveRecord(w http.ResponseWriter, r *http.Request) {
+func (a *Archive) serveRecord(w http.ResponseWriter, r *http.Request, newest Newest) {
 	number, _ := strconv.ParseUint(r.PathValue("number"), 10, 64)
 	// A record can take megabytes, so it is not held in memory for a slow reader.
 	f, info, err := segment.OpenRegular(recordPath(a.Dir, number))
 	if err != nil {
-		http.Error(w, "no such epoch", http.StatusNotFound)
+		_, chain := newest()
+		if chain == nil || chain.Epoch(number) == nil {
+			http.Error(w, "no such epoch", http.StatusNotFound)
+			return
+		}
+		binaryReply(w)
+		_, _ = w.Write(chain.Epoch(number).Record.Marshal()) // The client has gone.
 		return
 	}
 	defer f.Close()

@@ -50,17 +50,17 @@ func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
 }
 
 // newestCheckpoint is the checkpoint that readers are shown, which is stored only later.
-// Whoever copies the log needs its epoch's record to check it.
-func (r *Replica) newestCheckpoint() []byte {
-	if v := r.View(); v != nil && r.archive.HasRecord(v.Epoch) {
-		return v.Checkpoint
+// Whoever copies the log needs its chain to check it.
+func (r *Replica) newestCheckpoint() ([]byte, *trust.Chain) {
+	if v := r.View(); v != nil {
+		return v.Checkpoint, v.Chain
 	}
-	return r.archive.Checkpoint()
+	return r.archive.Stored()
 }
 
 // archiveHandler serves the archive, but no document until current says so. Only
 // the state knows which were erased while this replica was away.
-func (r *Replica) archiveHandler(current func() bool, newest func() []byte) http.HandlerFunc {
+func (r *Replica) archiveHandler(current func() bool, newest archive.Newest) http.HandlerFunc {
 	files := r.archive.HandlerAt(r.mayReadDocuments, newest)
 	return func(w http.ResponseWriter, req *http.Request) {
 		if strings.HasPrefix(req.URL.Path, archive.DocumentsPath) && !current() {
