@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +43,7 @@ func mirrorCommand() *cobra.Command {
 					return err
 				}
 			}
-			log, flush := nodeLogger(os.Stderr)
+			log, flush := nodeLogger(cmd)
 			defer flush()
 			config.Logger = log
 			m, err := mirror.Open(config)

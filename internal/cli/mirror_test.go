@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -34,7 +35,7 @@ func TestMirrorThatOthersWouldCallInPlainHTTPDoesNotStart(t *testing.T) {
 		}
 		cmd := mirrorCommand()
 		cmd.SetOut(t.Output())
-		cmd.SetErr(t.Output())
+		cmd.SetErr(io.Discard)
 		cmd.SilenceUsage = true
 		cmd.SetArgs(append(c.flags, "--trust", trustFile, "--key", keyFile, "--dir", data))
 		// The port is no number, so a mirror that passes the check makes its directory, and stops there.

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/spf13/cobra"
 )
 
 const (
@@ -15,17 +17,27 @@ const (
 	logRoom = 1 << 20
 )
 
-// nodeLogger returns a server's logger, which writes one JSON object a line to out. Call flush before exiting.
-func nodeLogger(out io.Writer) (log *slog.Logger, flush func()) {
+// nodeLogger returns a server's logger, which writes one JSON object a line to cmd's standard error. Call flush before exiting.
+func nodeLogger(cmd *cobra.Command) (log *slog.Logger, flush func()) {
 	surviveClosedOutput() // or a log shipper that restarts would take the node with it
-	q := &logQueue{out: out}
+	q := &logQueue{out: cmd.ErrOrStderr()}
+	cmd.SetErr(lastWords{q})
 	return slog.New(slog.NewJSONHandler(q, nil)), q.flush
+}
+
+// lastWords takes the error that ends a node. The node must exit even if nobody reads that.
+type lastWords struct{ queue *logQueue }
+
+func (w lastWords) Write(line []byte) (int, error) {
+	w.queue.add(line)
+	w.queue.flush()
+	return len(line), nil
 }
 
 // A logQueue keeps a log that hangs from stopping its node. The log may be on the very disk
 // for which a leader must hand over, or be a pipe that nobody reads.
 //
-// While out keeps up, each line is written before its call returns, so a crash loses none.
+// A call waits for its line only if no other is being written, so a crash can lose the last few.
 type logQueue struct {
 	out io.Writer
 

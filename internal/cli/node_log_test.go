@@ -2,13 +2,19 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/command"
 )
 
 // A hungFile takes no write until it is thawed.
@@ -26,7 +32,9 @@ func TestALogOnAHungDiskDoesNotStopItsNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lines = 3000
 		file := &hungFile{thawed: make(chan struct{})}
-		log, flush := nodeLogger(file)
+		cmd := new(cobra.Command)
+		cmd.SetErr(file)
+		log, flush := nodeLogger(cmd)
 		began := time.Now()
 		for i := range lines {
 			log.Warn(strings.Repeat("x", 1000), "number", i)
@@ -63,7 +71,7 @@ func TestALogOnAHungDiskDoesNotStopItsNode(t *testing.T) {
 func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 	const asNode = "CADASTRE_TEST_AS_NODE"
 	if os.Getenv(asNode) != "" {
-		log, flush := nodeLogger(os.Stderr)
+		log, flush := nodeLogger(new(cobra.Command))
 		log.Info("nobody reads this")
 		flush()
 		return
@@ -77,6 +85,34 @@ func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 	node := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	node.Env, node.Stderr = append(os.Environ(), asNode+"=1"), writer
 	if err := node.Run(); err != nil {
+		t.Errorf("the node ended with %v", err)
+	}
+}
+
+func TestANodeThatFailsExitsThoughNobodyReadsItsLog(t *testing.T) {
+	const asNode = "CADASTRE_TEST_AS_NODE"
+	if os.Getenv(asNode) != "" {
+		failing := command.Program{Name: "test"}
+		failing.Register(func() *cobra.Command {
+			return &cobra.Command{Use: "node", RunE: func(cmd *cobra.Command, _ []string) error {
+				nodeLogger(cmd)
+				return errors.New(strings.Repeat("more than a pipe holds ", 100_000))
+			}}
+		})
+		os.Args = []string{"test", "node"}
+		os.Exit(failing.Main())
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	defer writer.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	node := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")
+	node.Env, node.Stderr = append(os.Environ(), asNode+"=1"), writer
+	if err := node.Run(); node.ProcessState.ExitCode() != 1 {
 		t.Errorf("the node ended with %v", err)
 	}
 }

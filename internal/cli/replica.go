@@ -52,7 +52,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 				debug.SetGCPercent(30) // the state is most of the heap, and the default would double it
 			}
 			memory.Expect(8 << 30)
-			log, flush := nodeLogger(os.Stderr)
+			log, flush := nodeLogger(cmd)
 			defer flush()
 			cfg.Logger = log
 			if f.await {

@@ -34,7 +34,7 @@ Paths in FILE are relative to it. A flag wins over the file.`,
 			if err != nil {
 				return err
 			}
-			log, flush := nodeLogger(os.Stderr)
+			log, flush := nodeLogger(cmd)
 			defer flush()
 			config.Logger = log
 			w, err := witness.New(config)

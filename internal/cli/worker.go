@@ -45,7 +45,7 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 			if err != nil {
 				return err
 			}
-			log, flush := nodeLogger(os.Stderr)
+			log, flush := nodeLogger(cmd)
 			defer flush()
 			log.Info("listening", "address", listener.Addr().String(), "key", key.Public())
 			server.Key = key

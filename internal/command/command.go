@@ -70,7 +70,7 @@ func (p *Program) Main() int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(os.Stderr, "%s: %v\n", p.Name, err)
+	fmt.Fprintf(cmd.ErrOrStderr(), "%s: %v\n", p.Name, err)
 	if !p.printed {
 		// A bad flag or command stops the parsing before it reaches --json.
 		if slices.Contains(os.Args[1:], "--json") {

@@ -15,11 +15,19 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // ExitStatus is the status of a process ended by a failed fsync (EX_IOERR).
 const ExitStatus = 74
+
+// logPatience is how long a failed fsync waits to be logged. Standard error may be a pipe that nobody reads.
+const logPatience = 2 * time.Second
+
+// ending is locked for good once an fsync has failed, so that no other passes for sound during that wait.
+var ending sync.RWMutex
 
 var syncs atomic.Uint64
 
@@ -32,10 +40,14 @@ func Sync(f *os.File) {
 	if err := f.Sync(); err != nil {
 		// The pages that failed may stay cached as if written, and the next process would take them for stored.
 		dropCached(f)
+		ending.Lock()
+		time.AfterFunc(logPatience, func() { os.Exit(ExitStatus) })
 		slog.Error("fsync failed, so written data may be lost; check the disk, then restart",
 			"file", f.Name(), "error", err)
 		os.Exit(ExitStatus)
 	}
+	ending.RLock()
+	defer ending.RUnlock()
 }
 
 // A Policy flushes a file, and decides what a failure means.

@@ -2,7 +2,9 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +34,22 @@ func TestFailedFsyncIsNeverSurvived(t *testing.T) {
 		return
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), "DURABLE_TEST_CHILD=1")
+	if exit, ok := errors.AsType[*exec.ExitError](child.Run()); !ok || exit.ExitCode() != ExitStatus {
+		t.Fatalf("the process ended with %v, want status %d", child.ProcessState, ExitStatus)
+	}
+}
+
+func TestAStalledLogDoesNotKeepAProcessAliveAfterAFailedFsync(t *testing.T) {
+	if os.Getenv("DURABLE_TEST_CHILD") != "" {
+		_, pipe, err := os.Pipe()
+		must(t, err)
+		_, unread := io.Pipe()
+		log.SetOutput(unread) // which slog's default logger writes to
+		Sync(pipe)
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
 	child.Env = append(os.Environ(), "DURABLE_TEST_CHILD=1")
 	if exit, ok := errors.AsType[*exec.ExitError](child.Run()); !ok || exit.ExitCode() != ExitStatus {
 		t.Fatalf("the process ended with %v, want status %d", child.ProcessState, ExitStatus)
