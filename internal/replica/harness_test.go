@@ -47,7 +47,7 @@ type registry struct {
 	peers     []peer.Member
 	public    []string
 	logKeys   atomic.Pointer[[]*sig.PrivateKey]
-	onKeyRead atomic.Pointer[func()]
+	onKeyRead atomic.Pointer[func(replica int)]
 	seq       atomic.Uint64
 	// intercept, if set, sees each call to a cosigner, and reports whether to let it through.
 	intercept atomic.Pointer[func(cosigner string, r *http.Request) bool]
@@ -214,7 +214,7 @@ func (g *registry) startAmong(i int, seed string, peers []peer.Member) {
 	cfg := Config{
 		Trust: g.chain, Dir: g.data(i), Seed: seed, Key: g.keys[i], Peers: peers, Logger: g.logger(),
 		Operators: []sig.PublicKey{operatorKey.Public()},
-		LogKeys:   g.readLogKeys,
+		LogKeys:   func() ([]*sig.PrivateKey, error) { return g.readLogKeys(i) },
 	}
 	cfg.Public, cfg.Private = g.listenAt(g.public[i]), g.listenAt(g.peers[i].Addr)
 	r := &running{done: make(chan struct{})}

@@ -4,7 +4,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 func TestAKeyFileThatHangsDoesNotStopANewLeader(t *testing.T) {
@@ -14,7 +16,7 @@ func TestAKeyFileThatHangsDoesNotStopANewLeader(t *testing.T) {
 	}
 	// A read that hangs would also hang the test's end, so reads are only counted.
 	var reads atomic.Int64
-	g.onKeyRead.Store(new(func() { reads.Add(1) }))
+	g.onKeyRead.Store(new(func(int) { reads.Add(1) }))
 	old := g.leading()
 	g.kill(old)
 	g.save((old+1)%3, g.fresh())
@@ -23,9 +25,29 @@ func TestAKeyFileThatHangsDoesNotStopANewLeader(t *testing.T) {
 	}
 }
 
-func (g *registry) readLogKeys() ([]*sig.PrivateKey, error) {
+func TestALeadersKeyFileThatHangsDoesNotStopARotation(t *testing.T) {
+	g := newRegistry(t, 3)
+	for i := range 3 { // so that each has started
+		g.hold(g.save(i, g.fresh()))
+	}
+	next := testKey("next log key")
+	g.logKeys.Store(&[]*sig.PrivateKey{logKey, next})
+	hung := g.leading()
+	rotate := g.upkeepJob(func(c *trust.Config) { c.LogKey = next.Public() })
+	rotate.Replica = g.operator((hung+1)%3, operatorKey)
+	g.onKeyRead.Store(new(func(replica int) {
+		if replica == hung {
+			<-t.Context().Done()
+		}
+	}))
+	_, err := upkeep.Run(t.Context(), rotate)
+	check(t, err)
+	g.save(hung, g.fresh()) // it follows into the new epoch
+}
+
+func (g *registry) readLogKeys(replica int) ([]*sig.PrivateKey, error) {
 	if note := g.onKeyRead.Load(); note != nil {
-		(*note)()
+		(*note)(replica)
 	}
 	return *g.logKeys.Load(), nil
 }

@@ -18,7 +18,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -29,6 +28,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
@@ -129,6 +129,8 @@ type Replica struct {
 
 	// lastLogKey is the one that logKey last found.
 	lastLogKey atomic.Pointer[sig.PrivateKey]
+	// keyReads keeps a mount that hangs from holding one more thread for each call of logKey.
+	keyReads singleflight.Group
 
 	meeting sync.Mutex
 	// keyless is the chain of the last meetPeers, if that found no log key. It is guarded by meeting.
@@ -274,20 +276,4 @@ func (r *Replica) close() error {
 	r.web.CloseIdleConnections()
 	r.cosigners.Close()
 	return r.archive.Close()
-}
-
-// logKey returns the key that signs checkpoints under config.
-func (r *Replica) logKey(config *trust.Config) (*sig.PrivateKey, error) {
-	// A leader that waited for a mount that hangs would go on sending heartbeats, and stop all writes.
-	if key := r.lastLogKey.Load(); key != nil && key.Public() == config.LogKey {
-		return key, nil
-	}
-	keys, err := r.cfg.LogKeys()
-	for _, key := range keys {
-		if key.Public() == config.LogKey {
-			r.lastLogKey.Store(key)
-			return key, nil
-		}
-	}
-	return nil, errors.Join(fmt.Errorf("replica %d lacks the log key %s: put it in a file named by --log-key", r.group.Self(), config.LogKey), err)
 }

@@ -39,7 +39,7 @@ func (l *leader) submitUpkeep(ctx context.Context, record *trust.Record) error {
 func (l *leader) openEpoch(u upkeepRequest) error {
 	p, err := l.stateAfterUpkeep(u.record)
 	if p != nil {
-		_, err = l.logKey(&u.record.Config)
+		err = l.resignUnlessKeyed(&u.record.Config)
 	}
 	if p == nil || err != nil {
 		u.done <- err
@@ -56,6 +56,21 @@ func (l *leader) openEpoch(u upkeepRequest) error {
 	defer l.mu.Unlock()
 	l.restart(p, l.problem)
 	return nil
+}
+
+// resignUnlessKeyed lets another replica open an epoch whose log key this one cannot read.
+// Nothing else makes the leader of a fenced epoch resign.
+func (l *leader) resignUnlessKeyed(config *trust.Config) error {
+	_, err := l.logKey(config)
+	if err == nil {
+		return nil
+	}
+	l.log.Warn("resigning, so that another replica may open the epoch", "cause", err)
+	l.raft.Resign()
+	if errors.Is(err, errKeyFileHangs) {
+		return errNotLeading // so the request is made again. A missing key is for the operator to hear of.
+	}
+	return err
 }
 
 // stateAfterUpkeep returns the sealed state that record leads to, or nil if it is already on the line.
