@@ -70,6 +70,7 @@ func (a *assembler) before(next http.HandlerFunc) http.HandlerFunc {
 			return
 		}
 		if end < length {
+			_, _ = fmt.Fprintln(w, len(body)) // so that the next leader can resume
 			return
 		}
 		defer a.forget(digest) // Not sooner: while next is slow, the sender repeats the last part.

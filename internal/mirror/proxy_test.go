@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -60,6 +62,60 @@ func TestAProxysBodyLimitDoesNotKeepALargeRoundFromAMirror(t *testing.T) {
 	f.save(entries...)
 }
 
+func TestALeaderResumesThePartsOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	const turn = 6 // parts that each leader gets through, of 17
+	f := setUp(t)
+	mirror := f.mirror.Handler()
+	var offsets atomic.Pointer[sync.Map] // a slow call is made twice, so calls are not counted
+	var left atomic.Int64
+	f.behindProxy(leastPart, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, again := offsets.Load().LoadOrStore(r.URL.Query().Get(offsetParameter), true); !again && left.Add(-1) < 0 {
+			_, _ = io.Copy(io.Discard, r.Body)
+			http.Error(w, "this leader's turn is over", http.StatusServiceUnavailable)
+			return
+		}
+		mirror.ServeHTTP(w, r)
+	}))
+	large := documentOf(16 * leastPart)
+	for leaders := 0; !f.holds(large.Key); leaders++ {
+		if leaders == 17 {
+			t.Fatal("each leader sent the same parts")
+		}
+		offsets.Store(new(sync.Map))
+		left.Store(turn)
+		_ = f.pusher.addDocuments(t.Context(), []document.Document{large}) // It remembers nothing of parts.
+	}
+}
+
+func TestPartsCountAsProgressButNotForEver(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	mirror := f.mirror.Handler()
+	f.behindProxy(1<<20, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, partsPrefix) { // It takes every part, and keeps none.
+			_, _ = io.Copy(io.Discard, r.Body)
+			return
+		}
+		mirror.ServeHTTP(w, r)
+	}))
+	for i := range 200 {
+		must(t, f.leader.Log.Append([][]byte{bytes.Repeat([]byte{byte(i)}, 20_000)}))
+	}
+	round, fed := f.round(), 0
+	round.Fed = func() { fed++ }
+	for pushes, before := 0, -1; fed > before; pushes++ {
+		if pushes == 40 {
+			t.Fatal("a mirror that gets nowhere is waited for without end")
+		}
+		before = fed
+		_, _ = f.pusher.Push(t.Context(), round)
+	}
+	if fed == 0 {
+		t.Error("no part counted as progress")
+	}
+}
+
 func TestAMirrorThatTakesNoPartsIsReportedByItsProxysRefusal(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
@@ -96,9 +152,9 @@ func TestPartsMakeOnlyTheBodyThatTheyName(t *testing.T) {
 			t.Errorf("%q at %d of %q: %d, %q", part, offset, whole, w.Code, w.Body)
 		}
 	}
-	send("abcdef", 0, "abc", http.StatusOK, "")
-	send("uvwxyz", 0, "uvw", http.StatusOK, "")
-	send("abcdef", 0, "ab", http.StatusOK, "")
+	send("abcdef", 0, "abc", http.StatusOK, "3\n")
+	send("uvwxyz", 0, "uvw", http.StatusOK, "3\n")
+	send("abcdef", 0, "ab", http.StatusOK, "3\n")
 	send("abcdef", 2, "cdef", http.StatusOK, "abcdef")
 	send("uvwxyz", 3, "???", http.StatusBadRequest, "")
 	send("uvwxyz", 3, "xyz", http.StatusRequestedRangeNotSatisfiable, "")
@@ -107,7 +163,7 @@ func TestPartsMakeOnlyTheBodyThatTheyName(t *testing.T) {
 		t.Errorf("%d finished bodies are kept", len(a.bodies))
 	}
 	for i := range 2 * maxAssemblies {
-		send(fmt.Sprint("x", i), 0, "x", http.StatusOK, "")
+		send(fmt.Sprint("x", i), 0, "x", http.StatusOK, "1\n")
 	}
 	if len(a.bodies) != maxAssemblies {
 		t.Errorf("%d unfinished bodies are kept", len(a.bodies))

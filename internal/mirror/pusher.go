@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,7 +62,8 @@ type Round struct {
 	Verdicts string
 	// Slack is added to each call's time limit, as in cosign.Client.
 	Slack time.Duration
-	// Fed, if set, is called whenever the mirror has taken more entries or verdicts than ever before.
+	// Fed, if set, is called whenever the mirror has taken more entries or verdicts than ever before,
+	// or a part on the way to them.
 	Fed func()
 }
 
@@ -70,11 +72,14 @@ type Pusher struct {
 	remote *archive.Remote
 	buf    segment.Buffer
 	slack  time.Duration // the present round's
+	onFed  func()        // likewise
 	// stepKeys is how many documents are likely to fit in a step, or 0 if all have so far.
 	stepKeys int
 
 	// mostEntries and mostVerdicts are how far the mirror has got at best. One that goes back gains no time by it.
 	mostEntries, mostVerdicts uint64
+	// inParts counts the bytes that have gone in parts since either of those grew.
+	inParts atomic.Int64
 
 	// What the mirror last said.
 	origin  string
@@ -100,7 +105,7 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.slack = r.Slack
+	p.slack, p.onFed = r.Slack, r.Fed
 	if s.Origin != p.origin {
 		p.origin, p.pending, p.aligned = s.Origin, 0, false
 		if size, ok := r.likelySize(s); ok {
@@ -173,7 +178,7 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 				return nil, errors.Join(fmt.Errorf("%s did not take the entries up to %d", p.remote.URL, end), err)
 			}
 			p.next = at.next
-			r.reached(&p.mostEntries, end)
+			p.reached(&p.mostEntries, end)
 			continue
 		}
 		err = refusal(err)
@@ -196,11 +201,18 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 }
 
 // reached notes how far an upload has got.
-func (r Round) reached(most *uint64, now uint64) {
-	if now > *most && r.Fed != nil {
-		r.Fed()
+func (p *Pusher) reached(most *uint64, now uint64) {
+	if now > *most {
+		*most = now
+		p.inParts.Store(0)
+		p.fed()
 	}
-	*most = max(*most, now)
+}
+
+func (p *Pusher) fed() {
+	if p.onFed != nil {
+		p.onFed()
+	}
 }
 
 // pack returns one add-entries body, where its entries end, and the documents

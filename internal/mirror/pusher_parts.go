@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
@@ -38,19 +39,33 @@ func (p *Pusher) send(ctx context.Context, path string, body []byte) ([]byte, er
 }
 
 // sendParts returns the reply to the last part, which is that to the whole body.
-func (p *Pusher) sendParts(ctx context.Context, path string, body []byte, size int) (reply []byte, err error) {
+func (p *Pusher) sendParts(ctx context.Context, path string, body []byte, size int) ([]byte, error) {
 	joint := "?"
 	if strings.Contains(path, "?") {
 		joint = "&"
 	}
 	path = fmt.Sprintf("%s%s%s%s=%x&%s=%d", partsPrefix, path, joint, digestParameter, sha256.Sum256(body), lengthParameter, len(body))
-	for at := 0; at < len(body) && err == nil; at += size {
-		reply, err = p.sendWhole(ctx, fmt.Sprintf("%s&%s=%d", path, offsetParameter, at), body[at:min(at+size, len(body))])
+	for at := 0; ; {
+		end := min(at+size, len(body))
+		reply, err := p.sendWhole(ctx, fmt.Sprintf("%s&%s=%d", path, offsetParameter, at), body[at:end])
 		if at == 0 && (hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusMethodNotAllowed)) {
 			return nil, errTakesNoParts
 		}
+		if err != nil || end == len(body) {
+			return reply, err
+		}
+		p.tookPart(end - at)
+		// An earlier leader may have sent more, or all. Only a last part makes the call, so one is always left.
+		held, _ := checkpoint.ParseSize(strings.TrimSpace(string(reply))) // without it, nothing is passed over
+		at = max(end, int(min(held, uint64(len(body)-1))))
 	}
-	return reply, err
+}
+
+// tookPart counts a part as progress, unless more have gone than could lead to the next entries or verdicts.
+func (p *Pusher) tookPart(size int) {
+	if p.inParts.Add(int64(size)) <= maxStep+2*maxAssembled {
+		p.fed()
+	}
 }
 
 func hasStatus(err error, status int) bool { return gate.StatusOf(refusal(err)) == status }

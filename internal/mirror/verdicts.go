@@ -179,7 +179,7 @@ func (p *Pusher) addVerdicts(ctx context.Context, r Round) error {
 		if err != nil || held <= at {
 			return errors.Join(fmt.Errorf("%s did not take the verdicts from byte %d on", p.remote.URL, at), err)
 		}
-		r.reached(&p.mostVerdicts, min(held, at+uint64(len(part))))
+		p.reached(&p.mostVerdicts, min(held, at+uint64(len(part))))
 		at = held
 	}
 	return nil
