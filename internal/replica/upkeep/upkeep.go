@@ -14,11 +14,9 @@
 package upkeep
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/ceremony"
@@ -202,8 +200,8 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 	}
 	order = j.Trustees.WithReason(epoch, order, j.Reason, j.Log)
 	// An order that has its signatures may still be unsent, if the trustees signed the file itself.
-	sent, _ := os.ReadFile(j.path(sentFile)) // without it, the cosigners are only asked once more
-	if !bytes.Equal(sent, order.Marshal()) {
+	sent, _ := durable.Load(j.path(sentFile), trust.ParseFence) // without it, the cosigners are only asked once more
+	if sent == nil || sent.Digest() != order.Digest() {
 		if _, _, err := findHead(ctx, auditor, cosigners.AskBeforeFence(ctx, client, reached).Hear); err != nil {
 			return nil, fmt.Errorf("nothing was fenced, since no record could follow: %w", err)
 		}

@@ -230,7 +230,8 @@ func TestAnOrderThatWasSignedInPlaceIsNotSentIfNoRecordCouldFollow(t *testing.T)
 	// The next epoch drops two witnesses, so its roll call passes without them.
 	job.Edit = func(c *trust.Config) { c.Witnesses.Members, c.Witnesses.Quorum = c.Witnesses.Members[:3], 3 }
 	order := job.Chain.Current().Fence("upkeep")
-	for _, trustee := range job.Trustees.AtHand {
+	late := job.Trustees.AtHand[0].Key
+	for _, trustee := range job.Trustees.AtHand[1:] {
 		order.Sign(trustee.Key)
 	}
 	job.Trustees.AtHand = nil
@@ -254,5 +255,12 @@ func TestAnOrderThatWasSignedInPlaceIsNotSentIfNoRecordCouldFollow(t *testing.T)
 	witnesses[3].Mute(false)
 	fails("is fenced")
 	witnesses[3].Mute(true)
+	fails("is fenced")
+
+	// Nor does one more signature make it another order.
+	order.Sign(late)
+	if err := os.WriteFile(job.path(fenceFile), trust.MarshalDraft(order), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	fails("is fenced")
 }
