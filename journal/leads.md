@@ -13,7 +13,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - With stock witnesses, a survey may hear too few to cover every saved update: 19 of 40, of which only 4 need have signed it. From reading, replicas on old disks could then join and serve old reads, with their true age, if those 4 lie and the mirrors are silent. They could save no rival, since its quorum needs an honest witness that signed the update.
 - A feed to a lagging mirror showed no progress for its first 30 s.
 - The fix for pages that stay cached after a failed fsync has no test that causes the fault.
-- A fenced leader never resigns. If it alone lacks the new log key, an upkeep may stay stuck, since the check before the fence asks only `--replica`.
 - `Documents.Get` shares a lock with `Put`'s fsync, so a hung disk could hang reads of documents.
 - With two replicas down, a stranded witness's longer lost round may keep a restarted third from joining (`machine.Witnessed`).
 - Pings to mirrors use the HTTP proxy setting, and uploads seem not to.

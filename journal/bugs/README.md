@@ -179,6 +179,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [explain-forgets-kept-entries](explain-forgets-kept-entries.md) | `explain` could not read a log whose end was in `open-round` or an upkeep's directory |
 | [explain-holds-a-whole-chain-of-title](explain-holds-a-whole-chain-of-title.md) | `explain` of a resource took memory for each forged transfer of it |
 | [explain-id-misses-review-file](explain-id-misses-review-file.md) | `explain ID` denied that a change in `review.jsonl` was under review |
+| [export-after-an-upkeep-goes-back](export-after-an-upkeep-goes-back.md) | After an upkeep, a replica's public log could go back |
 | [export-gives-sold-as-numbers-to-the-seller](export-gives-sold-as-numbers-to-the-seller.md) | The RPSL export gave sold AS numbers to their seller |
 | [export-gives-the-state-before-a-recovery](export-gives-the-state-before-a-recovery.md) | An export gave the state that a recovery had undone |
 | [export-holds-every-undone-change](export-holds-every-undone-change.md) | `export --since` held every undone change in memory |
@@ -206,6 +207,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [honest-sales-hide-a-false-seal](honest-sales-hide-a-false-seal.md) | About 580 honest sales use up the allowance of the check of seals, so a later false seal goes unreported |
 | [hung-disk-holds-the-log-and-the-lead](hung-disk-holds-the-log-and-the-lead.md) | A leader whose log file was on its hung disk never handed over |
 | [hung-key-file-holds-the-lead](hung-key-file-holds-the-lead.md) | A replica whose log key's file hung won an election, and then stopped all writes |
+| [hung-key-file-stops-a-rotation](hung-key-file-stops-a-rotation.md) | A leader whose key file hung stopped all writes at a rotation of the log key |
 | [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
 | [import-drops-an-aut-nums-source](import-drops-an-aut-nums-source.md) | An import lost a bare `aut-num`'s own `source` |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
@@ -239,6 +241,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [last-resort-fails-every-check](last-resort-fails-every-check.md) | The last resort that a refusal names is WRONG at every check |
 | [last-seal-replay-has-no-memory-bound](last-seal-replay-has-no-memory-bound.md) | The replay without the ruling ran out of memory |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
+| [late-signature-says-nothing-was-fenced](late-signature-says-nothing-was-fenced.md) | After one more signature on a sent order, `upkeep` could say that nothing was fenced |
 | [later-flood-unchecks-earlier-seals](later-flood-unchecks-earlier-seals.md) | A flood at the end of an epoch leaves unchecked the false seals before it |
 | [later-sale-lends-its-hasty-date](later-sale-lends-its-hasty-date.md) | A later sale's hasty date had an honest sale called lapsed |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
@@ -348,6 +351,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [ops-second-replay-undoes-a-rulings-relief](ops-second-replay-undoes-a-rulings-relief.md) | One forged sale made a recovery replay the costly changes that its ruling voids |
 | [ops-superseded-twin-outlives-a-void](ops-superseded-twin-outlives-a-void.md) | The twin of a voided theft took effect, and the recovery certified it |
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
+| [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
 | [pieces-read-from-a-reused-proof](pieces-read-from-a-reused-proof.md) | A split record's pieces were read from memory that the next proof reuses |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
@@ -508,6 +512,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [spent-patience-calls-honest-sales-lapsed](spent-patience-calls-honest-sales-lapsed.md) | Once an audit had waited 30 s, honest sales were called lapsed |
 | [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
 | [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |
+| [stalled-log-keeps-a-failed-node-alive](stalled-log-keeps-a-failed-node-alive.md) | With a stalled log, a node did not exit after a failed fsync |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |

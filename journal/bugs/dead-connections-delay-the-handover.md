@@ -12,4 +12,4 @@ The leader's own ping is unchanged on purpose. If its connections are dead, so i
 
 **Cost.** Up to two more calls from each follower to each cosigner that takes over 200 ms, only while a round is late.
 
-**Test.** `TestDeadConnectionsDoNotHideThatTheCosignersAreInReach`.
+**Test.** `TestDeadConnectionsDoNotHideThatTheCosignersAreInReach`, and `TestAFollowerThatShowsItsReachTriesBeyondThePoolsConnections` for the replica's use of it.

@@ -6,7 +6,7 @@
 
 **Cause.** Each log call wrote to standard error itself, under one lock. The leader logged that it would hand over, and hung there. Heartbeats need no disk, so nobody stood for election. Other lines are logged under the locks that submissions and the status need, so to move that one would not have done.
 
-**Fix.** One goroutine writes a node's log. A call waits up to 100 ms for its line, and not at all while earlier lines are late. So a sound log still has each line before its call returns, and a crash loses none. Replicas, mirrors, witnesses and workers share this, and it covers a pipe that nobody reads.
+**Fix.** One goroutine writes a node's log. A call waits up to 100 ms for its line, and not at all while earlier lines are late. A call that finds another line being written does not wait either, so a crash can lose the last few. Replicas, mirrors, witnesses and workers share this, and it covers a pipe that nobody reads.
 
 **Cost.** While the log hangs, lines beyond 1 MiB are dropped, and a later line counts them. A node that stops waits up to 2 s for the rest. One that is killed then loses them.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A replica keeps the log key that it last found. It reads the files as it starts and when an epoch has another key, so an election reads none.
 
-**Cost.** Removing the file no longer takes the key from a running replica. A rotation still reads the new key's file, with no time limit.
+**Cost.** Removing the file no longer takes the key from a running replica. A rotation still reads the new key's file, which [needed its own fix](hung-key-file-stops-a-rotation.md).
 
 **Test.** `TestAKeyFileThatHangsDoesNotStopANewLeader`.
