@@ -49,6 +49,7 @@ func (e *Editor) writePermitted(a *Act, op *entry.RecordOp, old Record, out *Out
 	}
 	var one [1]number.Range
 	return e.rewrite(op.Name, old, a.addresses(op.Addresses, one[:0]), a.Index, func(p Piece) {
+		used := len(e.cells)
 		cell, fresh := e.written(a, op, p.Cell, out.Order)
 		for part, held := range partition(p.Range, e.held) {
 			switch {
@@ -59,12 +60,14 @@ func (e *Editor) writePermitted(a *Act, op *entry.RecordOp, old Record, out *Out
 			case cell == nil:
 				out.miss(part, NoRecord)
 			default:
-				out.Effect = true
+				out.Effect, used = true, len(e.cells)
 				e.keep(Piece{part, cell})
 				continue
 			}
 			e.keep(Piece{part, p.Cell})
 		}
+		// Any holder can name a record with many pieces, so a cell that none of them takes is let go.
+		e.cells = e.cells[:used]
 	})
 }
 

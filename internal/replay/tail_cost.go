@@ -2,6 +2,7 @@ package replay
 
 import (
 	"iter"
+	"sort"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -19,10 +20,14 @@ type meter struct {
 	rules.Store
 	brake *stage.Brake
 	cost  stage.Cost
-	// fields is the size of the change's own, if it is to a record, and holdings the most that it has read at once.
-	fields, holdings int64
-	// size, pieces and largest are of the record that it read last.
-	size, pieces, largest int64
+	op    entry.Op
+	// fields is the size of the change's own, if it is to a record.
+	fields int64
+	// runs are the ascending ranges at which the change may write or cut a record.
+	runs []number.Range
+	// name and rec are the record that it read last.
+	name entry.Name
+	rec  rules.Record
 }
 
 // These are about what the trie takes for a piece of a holding's evidence, and for a contact.
@@ -32,7 +37,7 @@ const documentBytes, contactBytes = 40, 256
 const stepCopies = 4
 
 func (m *meter) apply(a *rules.Act) rules.Outcome {
-	*m = meter{Store: m.Store, brake: m.brake}
+	*m = meter{Store: m.Store, brake: m.brake, op: a.Op, runs: m.runs[:0]}
 	if op, ok := a.Op.(*entry.RecordOp); ok {
 		m.fields = int64(len(op.Fields))
 	}
@@ -42,39 +47,69 @@ func (m *meter) apply(a *rules.Act) rules.Outcome {
 	return out
 }
 
-// mayGrow reports whether the record in hand may be cut, or written, at each of the holdings.
-func (m *meter) mayGrow() bool {
-	need := stepCopies * (m.holdings*(m.largest+m.fields) + m.pieces*m.fields)
-	if need > m.brake.Allowance.Bytes-m.brake.Spent().Bytes {
-		m.brake.Spend(stage.Cost{Bytes: need}) // beforehand, since nothing can stop that step halfway
+// mayTake reports whether so many more bytes are allowed. If not, it spends them.
+func (m *meter) mayTake(bytes int64) bool {
+	if bytes > m.brake.Allowance.Bytes-m.brake.Spent().Bytes {
+		m.brake.Spend(stage.Cost{Bytes: bytes})
 	}
 	return !m.brake.Stopped()
 }
 
+// mayGrow reports whether the record in hand may be cut, or written, at each of the runs. It asks
+// beforehand, since nothing can stop that step halfway. added is what it takes besides its pieces' copies.
+func (m *meter) mayGrow(added int64) bool {
+	for p := range m.rec.Pieces(m.name) {
+		first := sort.Search(len(m.runs), func(i int) bool { return !m.runs[i].Last.Less(p.Range.First) })
+		end := sort.Search(len(m.runs), func(i int) bool { return p.Range.Last.Less(m.runs[i].First) })
+		added += int64(end-first) * (int64(len(p.Cell)) + m.fields)
+		// The new cell is worked out even for a piece that does not take it.
+		m.cost.Reads += m.fields / stage.BytesPerRead
+	}
+	return m.mayTake(stepCopies * added)
+}
+
+// Holdings finds the runs. The rules ask only once the signers have authority, and touch only their own holder's numbers.
 func (m *meter) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 	all := m.Store.Holdings(r, dst)
-	found := int64(len(all) - len(dst))
-	m.cost.Reads += found
-	m.holdings = max(m.holdings, found)
-	if !m.mayGrow() {
+	found := all[len(dst):]
+	m.cost.Reads += int64(len(found))
+	switch op := m.op.(type) {
+	case *entry.Transfer:
+		// These are not joined, since any of them may be superseded and stay.
+		for _, h := range found {
+			if part, ok := h.Range.Intersect(r); ok && h.Holder == op.From {
+				m.runs = append(m.runs, part)
+			}
+		}
+	case *entry.RecordOp:
+		for _, h := range found {
+			if part, ok := h.Range.Intersect(r); ok && h.Holder == op.Holder {
+				m.runs = number.Extend(m.runs, part)
+			}
+		}
+		var created int64
+		if op.Action == entry.CodeCreateRecord {
+			created = int64(len(m.runs)) * m.fields
+		}
+		m.mayGrow(created)
+	}
+	if m.brake.Stopped() {
 		return dst
 	}
 	return all
 }
 
+// Record comes before Holdings for a change to a record, and after it for a sale.
 func (m *meter) Record(name entry.Name) rules.Record {
-	rec := m.Store.Record(name)
-	m.size, m.pieces, m.largest = int64(len(rec)), 0, 0
-	for p := range rec.Pieces(name) {
-		m.pieces++
-		m.largest = max(m.largest, int64(len(p.Cell)))
+	m.name, m.rec = name, m.Store.Record(name)
+	for range m.rec.Pieces(name) {
+		m.cost.Reads++
 	}
-	m.cost.Reads += m.pieces
-	m.noteLarge(len(rec))
-	if !m.mayGrow() {
+	m.noteLarge(len(m.rec))
+	if m.brake.Stopped() || len(m.runs) > 0 && !m.mayGrow(0) {
 		return nil
 	}
-	return rec
+	return m.rec
 }
 
 func (m *meter) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
@@ -88,10 +123,11 @@ func (m *meter) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
 	}
 }
 
-// PutRecord spends at once, since one sale may cut any number of records. The rules read each just before they write it.
+// PutRecord adds up the change's records, since one sale may cut any number, each by too little to be counted.
+// The rules read each just before they write it.
 func (m *meter) PutRecord(name entry.Name, rec rules.Record) {
-	m.brake.Spend(stage.Cost{Bytes: int64(len(rec)) - m.size - m.fields})
-	if !m.brake.Stopped() {
+	m.cost.Bytes += max(0, int64(len(rec)-len(m.rec))-m.fields)
+	if m.mayTake(m.cost.Bytes) {
 		m.Store.PutRecord(name, rec)
 		m.spendOnCrowd(name)
 	}
@@ -110,8 +146,8 @@ func (m *meter) spendOnCrowd(name entry.Name) {
 		}
 	}
 	m.noteLarge(size)
-	m.brake.Spend(m.cost)
-	m.cost = stage.Cost{}
+	m.brake.Spend(stage.Cost{Reads: m.cost.Reads})
+	m.cost.Reads = 0
 }
 
 func (m *meter) PutHolder(id entry.HolderID, h rules.Holder) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
 )
 
 // costlyOnTheTrie are lines that each take hundreds of megabytes there, or as much work.
@@ -47,6 +48,53 @@ func TestCheckingSealsStopsAtItsAllowanceAndKeepsWhatItFound(t *testing.T) {
 				t.Errorf("it allocates %d MiB, finds %+v up to entry %d of %d, and ends with %v", cost>>20, found, end, s.size(), err)
 			}
 		})
+	}
+}
+
+func TestAChangeOverOthersHoldingsHidesNoFalseSeal(t *testing.T) {
+	const whole, one = " 10.0.0.0/16", " 10.0.255.255/32"
+	cut := wholeBlock + "a create alpha" + whole + " descr=x\n" + eachAddress("a+b transfer alpha beta", 2000, 2) + "c enrol gamma c\n"
+	buy := "a+c transfer alpha gamma" + one + "\n"
+	for name, lines := range map[string]string{
+		"by one who holds nothing":    "c create gamma 10.0.0.0/15" + largeFields,
+		"by a key without authority":  "c edit alpha" + whole + largeFields,
+		"by one who holds one number": buy + "c create gamma" + whole + largeFields,
+		"a sale of that one number":   buy + "c create gamma 10.0.0.0/15" + largeFields + "\nc+a transfer gamma alpha" + whole,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := parseScript(t, twoHolders+cut+lines+"\npass 1")
+			last := s.size() - 1
+			job := s.job(s.size())
+			job.CountFrom = last - 3
+			found, end, err := CheckSealsWithin(t.Context(), job, job.CountFrom, nil, Cost{Reads: ample.Reads, Bytes: 8 << 20})
+			if err != nil || found != (FalseSeals{last, last, 1}) || end != s.size() {
+				t.Errorf("it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
+			}
+		})
+	}
+}
+
+func TestAWriteTakesNoMemoryForThePiecesThatItMisses(t *testing.T) {
+	cut := wholeBlock + "a create alpha 10.0.0.0/16 descr=x\n" + eachAddress("a+b transfer alpha beta", 4000, 2) + "c enrol gamma c\n"
+	s := parseScript(t, twoHolders+cut+"c create gamma 10.0.0.0/16"+largeFields)
+	txn := s.run(s.job(s.size() - 1)).State.Begin()
+	c := must(entry.ParseChange(s.log[s.size()-1]))
+	act := rules.NewAct(s.size()-1, c.ID(), c, func(int) bool { return true })
+	// A copy of the fields for each piece takes 300 MiB, as the buffer grows.
+	if cost := allocatedBy(func() { rules.Apply(txn, act) }); cost > 64<<20 {
+		t.Errorf("it allocates %d MiB", cost>>20)
+	}
+}
+
+func TestManySmallCutsByOneSaleAreCounted(t *testing.T) {
+	lines := wholeBlock
+	for bits := 9; bits <= 24; bits++ {
+		lines += fmt.Sprintf("a create alpha 10.0.0.0/%d remarks=%s\n", bits, strings.Repeat("x", 900))
+	}
+	s := parseScript(t, twoHolders+lines+eachAddress("a+b transfer alpha beta", 100, 2)+"pass 1")
+	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), 0, nil, Cost{Reads: ample.Reads, Bytes: 512 << 10})
+	if err != nil || found.Count > 0 || end >= s.size()-1 {
+		t.Errorf("the records grow by 1.5 MB, and it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
 	}
 }
 
