@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -91,7 +92,13 @@ func dateDepartures(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tr
 			case f.Exact && (f.Rewritten || final):
 				dateExactly(t.around(ctx, f.Agreed), tree, f)
 			default:
+				departs := f.Exact || f.Rewritten
 				dateByWitnesses(ctx, c, t, final, i, f)
+				// A hash that did not come looks like one that differs.
+				if _, reason := c.Opened[i].EverUnread(); reason != "" && !departs {
+					f.Unread, f.When = cmp.Or(f.Unread, reason), Period{}
+					return
+				}
 			}
 			if f.Agreed < f.Size {
 				f.Tainted = &stitch.Span{First: f.Agreed, End: f.Size}

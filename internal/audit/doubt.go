@@ -29,7 +29,8 @@ func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault ru
 		return seal, true
 	}
 	// An intruder can choose where the check stops, so a true last seal says nothing of those after that.
-	if f.SealsTooLargeAt(index) || f.Seals.Stopped != "" && index > f.Seals.Checked.Size {
+	isLeft := slices.ContainsFunc(f.Seals.Left, func(s rules.Stretch) bool { return s.Contains(index) })
+	if isLeft || f.SealsTooLargeAt(index) || f.Seals.Stopped != "" && index > f.Seals.Checked.Size {
 		return 0, true
 	}
 	return 0, (f.WrongSeal || f.LastSealSkipped) && !recoveredLater && index > f.Seals.Checked.Size

@@ -29,7 +29,7 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	r, err := a.examineSources(ctx, s, drafted, keepWaypoints)
 	if err != nil {
-		return r, err
+		return r, missingOrUnread(s.Copies, err)
 	}
 	if filled, err := a.fillOpenRound(ctx, s, r.Findings.Missing); !filled {
 		return r, err

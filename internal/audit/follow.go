@@ -118,7 +118,11 @@ func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
 		verdict = ""
 	}
 	r.Findings.Seals.logTooCostly(a.Log)
-	if checked := r.Findings.Seals.Checked.Size; checked < edge.Size() {
+	checked := r.Findings.Seals.Checked.Size
+	for _, stretch := range r.Findings.Seals.Left {
+		checked = min(checked, stretch.First)
+	}
+	if checked < edge.Size() {
 		a.Log.Printf("following from entry %d, while the seals from entry %d on are checked", edge.Size(), checked)
 		a.sealsBehind.Store(true)
 	} else {

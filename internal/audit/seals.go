@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/merkle"
@@ -33,10 +34,12 @@ type Seals struct {
 	// False has one item for each stretch between recoveries that holds any.
 	False []replay.FalseSeals `json:"false,omitempty"`
 	// Unknowable counts the entries in Checked whose seals were not compared: their states
-	// depended on entries now lost, or they are in TooCostly.
+	// depended on entries now lost, or they are in TooCostly or Left.
 	Unknowable uint64 `json:"unknowable,omitempty"`
 	// TooCostly has the ends of closed epochs whose states voided changes made too large for the machine.
 	TooCostly []rules.Stretch `json:"too_costly,omitempty"`
+	// Left has the ends of closed epochs that are left to a scan or the monitor.
+	Left []rules.Stretch `json:"left,omitempty"`
 	// Stopped is SealsLeft or SealsTooLarge if the last check ended at Checked, after voided changes.
 	Stopped string `json:"stopped,omitempty"`
 }
@@ -96,40 +99,34 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	// Each record in a crowd makes the trie copy all the others, so a flood of them takes minutes.
 	crowding := f.Irregulars.Kinds[rules.Crowded] + f.Irregulars.Kinds[rules.PartOfName]
 	slow := f.Head.Size-next > quickSeals || crowding > quickCrowding
-	if next == f.Head.Size || slow && !a.checksAllSeals() || len(r.Holes) > 0 {
+	var left []rules.Stretch
+	if a.checksAllSeals() {
+		left = slices.Clone(f.Seals.Left)
+	}
+	todo := f.Head.Size - next + entriesIn(left)
+	if todo == 0 || slow && !a.checksAllSeals() || len(r.Holes) > 0 {
 		return nil
 	}
-	meter := a.Log.Meter("seals", f.Head.Size-next)
+	meter := a.Log.Meter("seals", todo)
 	defer meter.Stop()
-	f.Seals.Stopped = ""
-	lost := provenlog.Lost(a.Chain.Records(0)...)
-	for next < f.Head.Size {
-		job, since := r.stretchAt(next)
-		if statesKnowable(lost, since, job.Size, len(job.Epochs) < len(r.job.Epochs)) {
-			done := next - f.Seals.Checked.Size
-			job.Progress = func(more uint64) { meter.Set(done + more) }
-			ruling, isCertified := r.rulingAfter(job)
-			found, end, err := a.checkStretch(ctx, r, job, since, next, ruling)
-			if err != nil {
-				return fmt.Errorf("checking the seals from entry %d: %w", next, err)
-			}
-			f.Seals.add(since, found)
-			if end < job.Size && !a.checksAllSeals() {
-				next, f.Seals.Stopped = end, SealsLeft
-				break
-			}
-			if end < job.Size && !isCertified {
-				next, f.Seals.Stopped = end, SealsTooLarge // the draft may never be signed, so the rest is left to a later audit
-				break
-			}
-			if end < job.Size {
-				f.Seals.Unknowable += job.Size - end
-				f.Seals.TooCostly = append(f.Seals.TooCostly, rules.Stretch{First: end, End: job.Size})
-			}
-		} else {
-			f.Seals.Unknowable += job.Size - next
+	var done uint64
+	report := func(more uint64) { meter.Set(done + more) }
+	for _, stretch := range left {
+		if _, err := a.checkToRecovery(ctx, r, stretch.First, report); err != nil {
+			return err
 		}
-		next = job.Size
+		// What is still left of it has been put last.
+		f.Seals.Left = f.Seals.Left[1:]
+		f.Seals.Unknowable -= stretch.End - stretch.First
+		done += stretch.End - stretch.First
+	}
+	f.Seals.Stopped = ""
+	for next < f.Head.Size && f.Seals.Stopped == "" {
+		end, err := a.checkToRecovery(ctx, r, next, report)
+		if err != nil {
+			return err
+		}
+		next, done = end, done+end-next
 	}
 	if next == f.Head.Size {
 		f.Seals.Checked = f.Head
@@ -141,10 +138,48 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(latestRecoverySize(a.Chain)) != 0
 	return updateJSON(a.Dir, SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
-		if saved.Version != sealsVersion || saved.Checked.Size <= next || !a.allSeals {
+		if saved.Version != sealsVersion || saved.Checked.Size <= next || len(saved.Left) > len(f.Seals.Left) || !a.allSeals {
 			*saved = savedSeals{sealsVersion, f.Seals}
 		}
 	})
+}
+
+// checkToRecovery checks the seals from entry first up to the next recovery, or the head, and adds
+// the outcome to the findings. It returns the entry from which to go on.
+func (a *Auditor) checkToRecovery(ctx context.Context, r *Result, first uint64, report func(uint64)) (uint64, error) {
+	seals := &r.Findings.Seals
+	job, since := r.stretchAt(first)
+	isClosed := len(job.Epochs) < len(r.job.Epochs)
+	if !statesKnowable(provenlog.Lost(a.Chain.Records(0)...), since, job.Size, isClosed) {
+		seals.Unknowable += job.Size - first
+		return job.Size, nil
+	}
+	job.Progress = report
+	ruling, isCertified := r.rulingAfter(job)
+	found, end, err := a.checkStretch(ctx, r, job, since, first, ruling)
+	if err != nil {
+		for i, src := range r.Copies.Opened {
+			noteUnread(src, &r.Findings.Sources[i])
+		}
+		return first, fmt.Errorf("checking the seals from entry %d: %w", first, missingOrUnread(r.Copies, err))
+	}
+	seals.add(rules.Stretch{First: since, End: job.Size}, found)
+	rest := rules.Stretch{First: end, End: job.Size}
+	switch {
+	case end == job.Size:
+	case a.checksAllSeals() && isCertified:
+		seals.TooCostly = append(seals.TooCostly, rest)
+	case isClosed: // the seals after the recovery owe these nothing
+		seals.Left = append(seals.Left, rest)
+	case a.checksAllSeals():
+		seals.Stopped = SealsTooLarge // the draft may never be signed, so the rest is left to a later audit
+		return end, nil
+	default:
+		seals.Stopped = SealsLeft
+		return end, nil
+	}
+	seals.Unknowable += job.Size - end
+	return job.Size, nil
 }
 
 // stretchAt returns the replay that ends at the first recovery after index, as
@@ -177,19 +212,24 @@ func statesKnowable(lost merkle.Holes, since, end uint64, recoveredAgain bool) b
 	})
 }
 
-func (s *Seals) add(since uint64, found replay.FalseSeals) {
-	if n := len(s.False) - 1; n >= 0 && s.False[n].First >= since {
-		s.False[n].Join(found)
+// add takes false seals of a stretch between recoveries, which come after any that are known of it.
+func (s *Seals) add(in rules.Stretch, found replay.FalseSeals) {
+	at := sort.Search(len(s.False), func(i int) bool { return s.False[i].First >= in.First })
+	if at < len(s.False) && s.False[at].First < in.End {
+		s.False[at].Join(found)
 	} else if found.Count > 0 {
-		s.False = append(s.False, found)
+		s.False = slices.Insert(s.False, at, found)
 	}
 }
 
-// afterLosses is the part of Unknowable that is not in TooCostly.
+// afterLosses is the part of Unknowable that is in neither TooCostly nor Left.
 func (s *Seals) afterLosses() uint64 {
-	count := s.Unknowable
-	for _, stretch := range s.TooCostly {
-		count -= stretch.End - stretch.First
+	return s.Unknowable - entriesIn(s.TooCostly) - entriesIn(s.Left)
+}
+
+func entriesIn(stretches []rules.Stretch) (count uint64) {
+	for _, stretch := range stretches {
+		count += stretch.End - stretch.First
 	}
 	return count
 }
@@ -209,6 +249,9 @@ func (f *Findings) writeSeals(w io.Writer) {
 	fmt.Fprintln(w)
 	for _, stretch := range f.Seals.TooCostly {
 		fmt.Fprintf(w, "             %s\n", describeTooCostly(stretch))
+	}
+	for _, stretch := range f.Seals.Left {
+		fmt.Fprintf(w, "             the seals from entry %d to entry %d are NOT checked (audit --scan and the monitor check them)\n", stretch.First, stretch.End-1)
 	}
 	var dealtWith uint64
 	if chain := f.Chain(); chain != nil {

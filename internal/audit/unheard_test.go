@@ -6,15 +6,20 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
 )
 
 func TestATimeIsResolvedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T) {
@@ -62,5 +67,51 @@ func TestAScanDoesNotCallAnUnreadCopyRewritten(t *testing.T) {
 	tree := c.Pool.Prove(size, truth.head().Root, stitch.Quick)
 	if f := bisect(c, tree, true)[1]; f.Rewritten || f.Unread == "" {
 		t.Errorf("the dead copy: %+v", f)
+	}
+}
+
+func TestAnUnreadCopyIsNotTainted(t *testing.T) {
+	t.Parallel()
+	const size = 2*segment.ChunkSize + 100
+	truth := newSketch(size, size, segment.ChunkSize)
+	witnesses := slowWitnesses(t, truth, 0)
+	for _, proven := range []bool{true, false} {
+		c := &Copies{Opened: []*provenlog.Source{
+			provenlog.NewSource(t.Context(), &archive.Copy{Name: "whole", Log: truth}),
+			provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://dead.example", Log: deadCopy{truth}}),
+		}}
+		c.Pool = stitch.NewPool(t.Context(), c.Opened[0], c.Opened[1])
+		var tree *stitch.Tree
+		if proven {
+			tree = c.Pool.Prove(size, truth.head().Root, stitch.Quick)
+		}
+		found := bisect(c, tree, false)
+		dateDepartures(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses, head: tree}, tree, proven, found)
+		if f := found[1]; f.Tainted != nil || f.When != (Period{}) || f.Unread == "" {
+			t.Errorf("with the head proven (%t), the dead copy: %+v", proven, f)
+		}
+	}
+}
+
+func TestACopyThatDiesBeforeTheCheckOfSealsIsCalledUnread(t *testing.T) {
+	t.Parallel()
+	const size = 2*segment.ChunkSize + 100
+	truth := newSketch(size, size, segment.ChunkSize)
+	mortal := &struct{ logstore.Source }{truth}
+	c := &Copies{Opened: []*provenlog.Source{provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://mortal.example", Log: mortal})}}
+	c.Pool = stitch.NewPool(t.Context(), c.Opened[0])
+	r := &Result{Standing: &Standing{Copies: c}, Findings: &Findings{}}
+	r.Log = provenlog.NewLog(c.Pool.Prove(size, truth.head().Root, stitch.Quick), nil)
+	r.Findings.Head, r.Findings.Sources = truth.head(), make([]SourceFinding, 1)
+	r.job = replay.Job{Size: size, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: r.Log.NewReader}
+	var err error
+	r.Replay, err = replay.Run(t.Context(), r.job)
+	check(t, err)
+
+	mortal.Source = deadCopy{truth}
+	a := &Auditor{Chain: trusttest.Found(t, trusttest.Founding(4, 3, 0))}
+	err = a.checkSeals(t.Context(), r)
+	if err == nil || !strings.Contains(err.Error(), "was not read") || r.Findings.Sources[0].Unread == "" {
+		t.Errorf("the check ends with %v, and the source is %+v", err, r.Findings.Sources[0])
 	}
 }

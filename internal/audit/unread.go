@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,14 @@ func readFirst(unread []provenlog.Failure) string {
 	}
 	return fmt.Sprintf("Give nothing up yet, since these sources were not read and may hold it: %s. "+
 		"Run again once they can be read. If one is gone for good, leave out its --source, or name the mirror with --skip-mirror.", firstFew(all))
+}
+
+// missingOrUnread names the unread sources in the error of a second reading that could not get an entry.
+func missingOrUnread(c *Copies, err error) error {
+	if _, missing := errors.AsType[*provenlog.MissingEntry](err); missing {
+		return c.OrUnread(err)
+	}
+	return err
 }
 
 // openCopies opens the sources, with the mirrors as the last of them. It comes

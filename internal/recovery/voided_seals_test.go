@@ -1,9 +1,11 @@
 package recovery_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -144,11 +146,17 @@ func TestCostlyVoidedChangesLeaveOnlyTheSealsOfTheirOwnEpochUnchecked(t *testing
 
 	s.options = s.attempt("third")
 	s.options.Allowance = new(replay.Cost) // too small for the voided change
-	if f := must(s.audit(t.Context())).Findings; f.Seals.Checked.Size != wide || f.Seals.Unknowable > 0 || !f.WrongSeal {
-		t.Errorf("a plain audit is to leave the seals from %d on to a scan, and they are %+v; wrong_seal is %t", wide, f.Seals, f.WrongSeal)
+	closed := outcome.Record.Head.Size
+	for _, how := range []string{"a plain audit", "the same again"} {
+		f := must(s.audit(t.Context())).Findings
+		if f.Seals.Checked != f.Head || f.Seals.Unknowable != closed-wide || len(f.Seals.TooCostly) > 0 || f.FirstFalseSeal(wide) != f.Head.Size-1 {
+			t.Errorf("%s is to leave only the seals from %d up to %d to a scan, and they are %+v", how, wide, closed, f.Seals)
+		}
+		if _, inDoubt := f.MayRestOnFalseSeal(chain, closed-1, rules.NotHeld); !inDoubt || f.SealsTooLargeAt(closed-1) {
+			t.Errorf("%s: a change among those is to be in doubt until a scan", how)
+		}
 	}
 	s.options.Scan = true
-	closed := outcome.Record.Head.Size
 	for _, how := range []string{"afresh", "again"} {
 		f := must(s.audit(t.Context())).Findings
 		if costly := f.Seals.TooCostly; len(costly) != 1 || costly[0].First != wide || costly[0].End != closed || f.Seals.Unknowable != closed-wide {
@@ -160,5 +168,39 @@ func TestCostlyVoidedChangesLeaveOnlyTheSealsOfTheirOwnEpochUnchecked(t *testing
 	}
 	if f := must(audit.ReadFindings(s.options.Dir)); len(f.Seals.TooCostly) != 1 {
 		t.Errorf("the written findings have %+v", f.Seals)
+	}
+}
+
+func TestSealsThatAPlainAuditLeftInAClosedEpochAreCheckedLater(t *testing.T) {
+	for _, by := range []string{"a scan", "the monitor"} {
+		t.Run(by, func(t *testing.T) {
+			s, seal, _ := afterAFalseSeal(t, honestlyWide, func(revival) {})
+			s.options.Allowance = nil
+			s.recover()
+			s.options = s.attempt("third")
+			s.options.Allowance = noWideChange
+			if f := must(s.audit(t.Context())).Findings; f.Seals.Unknowable == 0 || f.FirstFalseSeal(seal) != 0 {
+				t.Fatalf("a plain audit is to leave entry %d, and the seals are %+v", seal, f.Seals)
+			}
+			if by == "a scan" {
+				s.options.Scan = true
+				must(s.audit(t.Context()))
+				s.options.Scan = false
+			} else {
+				ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
+				s.onLog(func(line string) {
+					if strings.Contains(line, "all is well") {
+						stop()
+					}
+				})
+				if err := s.options.Follow(ctx); ctx.Err() == nil {
+					t.Fatalf("the monitor stopped: %v", err)
+				}
+				stop()
+			}
+			if f := must(s.audit(t.Context())).Findings; f.Seals.Unknowable > 0 || f.FirstFalseSeal(seal) != seal {
+				t.Errorf("entry %d is a false seal, and the seals are %+v", seal, f.Seals)
+			}
+		})
 	}
 }
