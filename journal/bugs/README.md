@@ -289,6 +289,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [old-draft-keeps-no-unsaved-end](old-draft-keeps-no-unsaved-end.md) | A draft of 0.6.0 never got a copy of its head's end |
+| [old-epoch-blinds-plain-audits](old-epoch-blinds-plain-audits.md) | One change voided in a closed epoch kept plain audits from all later seals |
 | [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
 | [one-503-hides-a-mirrors-tail](one-503-hides-a-mirrors-tail.md) | One 503 made `audit --scan` call a rewritten mirror true to its end |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
@@ -417,6 +418,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [recovery-verify-takes-mirror-for-witness](recovery-verify-takes-mirror-for-witness.md) | `verify` took one mirror's answer as proof that a head was witnessed |
 | [recovery-waits-for-a-silent-witness](recovery-waits-for-a-silent-witness.md) | One silent witness held a signed recovery three times over |
 | [redraft-deletes-the-signed-head](redraft-deletes-the-signed-head.md) | A second draft deleted the only copy of the first one's head |
+| [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
 | [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
 | [reimport-turns-an-as-row-into-assignments](reimport-turns-an-as-row-into-assignments.md) | Importing an export gave a row of AS numbers an assignment for each number |
 | [replay-filled-hole-applies-a-forgery](replay-filled-hole-applies-a-forgery.md) | A resumed recovery applied a transfer whose signatures were never checked |
@@ -505,6 +507,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [slow-witness-clock-ages-answers-under-load](slow-witness-clock-ages-answers-under-load.md) | One quick witness with a slow clock made every answer look old under load |
 | [slow-witnesses-leave-sales-undated](slow-witnesses-leave-sales-undated.md) | A recovery was refused for undated sales that slower witnesses could date |
 | [slowest-peer-holds-a-huge-repair](slowest-peer-holds-a-huge-repair.md) | The slowest peer held up the repair of a huge chunk |
+| [small-cuts-kill-scan-and-monitor](small-cuts-kill-scan-and-monitor.md) | Voided sales that cut many small records made every scan and monitor run out of memory |
 | [small-edit-blocks-recovery](small-edit-blocks-recovery.md) | One small edit of a large record ran a recovery out of memory |
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
@@ -538,6 +541,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [unknown-change-refused-after-a-restart](unknown-change-refused-after-a-restart.md) | The Go client called a saved change refused, after a restart or beside another call |
 | [unopened-upkeep-lets-a-liar-drop-a-sale](unopened-upkeep-lets-a-liar-drop-a-sale.md) | After an upkeep that never opened, one lying mirror got a saved sale given up |
 | [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |
+| [unread-honest-mirror-is-tainted](unread-honest-mirror-is-tainted.md) | An honest mirror that was only unread had a `tainted` range |
 | [unreadable-extension-hides-a-saved-round](unreadable-extension-hides-a-saved-round.md) | A liar's unreadable extension hides a saved round from the check and from HeldAgain |
 | [unsaved-deleted-before-documents](unsaved-deleted-before-documents.md) | A recovery deleted its copy of the head's end while it still read it |
 | [untried-list-misses-a-revived-change](untried-list-misses-a-revived-change.md) | Agreeing to a listed sale certified a forgery that was in no list |
@@ -585,3 +589,4 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [whois-m-skips-a-piece-beyond-a-gap](whois-m-skips-a-piece-beyond-a-gap.md) | WHOIS `-m` left out pieces of split records, and listed objects that lie in others |
 | [wide-enrolments-block-recovery](wide-enrolments-block-recovery.md) | Voided enrolments with many contacts ran a recovery out of memory |
 | [withdrawal-of-an-order-says-nothing](withdrawal-of-an-order-says-nothing.md) | A contact's `change withdraw` of an order did not say that the order still stood |
+| [worker-death-in-seals-says-no-copy](worker-death-in-seals-says-no-copy.md) | A worker that died in the check of seals gave only "no copy holds entry 0" |
