@@ -28,10 +28,12 @@ const longestPiece = 16 * segment.ChunkSize
 // earlier is what the log has from entry first up to the watch's start.
 type earlier struct {
 	first uint64
-	// found are the holder's transfers, withdrawals and changes to contacts, in order. They have no standings.
+	// found are the holder's transfers, withdrawals and changes to contacts, in order. They have standings only where those were needed.
 	found []Event
 	// piece is the size of the last read. Those start small, and again after one has failed.
 	piece uint64
+	// salesFrom is an entry from which on a recovery may have undone sales, until those have been looked at.
+	salesFrom *uint64
 }
 
 func bearsOnLater(op entry.Op) bool {
@@ -136,28 +138,32 @@ func (w *watcher) completeContacts(ctx context.Context) error {
 	if err := w.readBack(ctx, 0); err != nil {
 		return err
 	}
-	steps := slices.DeleteFunc(slices.Clone(w.earlier.found), func(e Event) bool { return !bearsOnContacts(&e) })
-	if err := w.judgeInTime(ctx, steps); err != nil {
+	if err := w.judgeInTime(ctx, pick(w.earlier.found, bearsOnContacts)); err != nil {
 		return err
 	}
+	steps := slices.DeleteFunc(slices.Clone(w.earlier.found), func(e Event) bool { return !bearsOnContacts(&e) })
 	k.steps, k.listed, k.now = append(steps, k.steps...), nil, nil
 	return nil
 }
 
 // judgeInTime is judge for a caller that waits for the mirrors without limit, and must not so wait for the replicas.
-func (w *watcher) judgeInTime(ctx context.Context, events []Event) error {
+func (w *watcher) judgeInTime(ctx context.Context, events []*Event) error {
 	ctx, cancel := context.WithTimeout(ctx, w.patience())
 	defer cancel()
-	return w.judge(ctx, events)
+	return w.judgeEach(ctx, events)
 }
 
 // passBranch drops what was learnt from entries that a recovery gave up.
 func (w *watcher) passBranch(recovery *trust.Record) {
 	k := w.contacts
-	k.steps, k.now = slices.DeleteFunc(k.steps, func(step Event) bool { return step.Index >= recovery.Head.Size }), nil
+	givenUp := func(step Event) bool {
+		return step.Index >= recovery.Head.Size ||
+			slices.ContainsFunc(recovery.Lost, func(hole trust.Hole) bool { return hole.First <= step.Index && step.Index < hole.End })
+	}
+	k.steps, k.now = slices.DeleteFunc(k.steps, givenUp), nil
 	if recovery.Head.Size < k.start || slices.ContainsFunc(recovery.Lost, func(hole trust.Hole) bool { return max(hole.First, 1) < k.start }) {
 		k.start = min(k.start, recovery.Head.Size)
-		w.earlier = earlier{first: k.start}
+		w.earlier = earlier{first: k.start, salesFrom: w.earlier.salesFrom}
 		k.forgetList()
 	}
 }
@@ -166,10 +172,13 @@ func (w *watcher) passBranch(recovery *trust.Record) {
 func (k *contacts) forgetList() {
 	k.listed = &state.Holder{ID: k.holder, LastResort: k.lastResort()}
 	k.steps = slices.DeleteFunc(k.steps, func(step Event) bool { return step.Index < k.start })
+	for i := range k.steps { // without the list, a key that one added would count at the lowest threshold
+		k.steps[i].doubted = true
+	}
 	k.believed, k.now = false, nil
 }
 
-// passRecovery notes that a recovery may have undone changes before the start.
+// passRecovery notes that a recovery may have undone changes before the start, or steps since.
 func (w *watcher) passRecovery(recovery *trust.Record) {
 	k := w.contacts
 	var from uint64
@@ -179,48 +188,80 @@ func (w *watcher) passRecovery(recovery *trust.Record) {
 	if k.recovered != nil {
 		from = min(from, *k.recovered)
 	}
-	if max(from, 1) < k.start && !setsNothingAside(recovery) {
+	if setsNothingAside(recovery) {
+		return
+	}
+	unjudged := func(step Event) bool { return step.Index >= from && step.judgedBy < recovery.Epoch }
+	if max(from, 1) < k.start || slices.ContainsFunc(k.steps, unjudged) {
 		k.recovered = &from
 	}
 }
 
-// lookAtUndone finds the sales and the changes to contacts, from before the start, that a recovery has set aside.
+// lookAtUndone finds the changes to contacts that a recovery has set aside.
 func (w *watcher) lookAtUndone(ctx context.Context) error {
 	k := w.contacts
 	if k.recovered == nil {
 		return nil
 	}
-	from, err := w.firstSetAside(ctx)
-	if err != nil {
+	from := *k.recovered
+	if max(from, 1) < k.start {
+		first, err := w.firstSetAside(ctx)
+		if err != nil {
+			return err
+		}
+		from = max(from, first)
+		if err := w.lookBeforeStart(ctx, from); err != nil {
+			return err
+		}
+	}
+	k.now = nil
+	if err := w.judgeInTime(ctx, pick(k.steps, func(step *Event) bool { return step.Index >= from })); err != nil {
 		return err
 	}
-	from = max(from, *k.recovered)
+	k.recovered = nil
+	return nil
+}
+
+// lookBeforeStart forgets the list if it rests on a change, from an entry on, that a recovery has set aside.
+func (w *watcher) lookBeforeStart(ctx context.Context, from uint64) error {
 	if err := w.readBack(ctx, from); err != nil {
 		return err
 	}
-	var steps, sales []Event
-	for _, e := range w.earlier.since(from) {
-		if bearsOnContacts(&e) {
-			steps = append(steps, e)
-		} else if op := w.holdings.transferIn(&e); op != nil && op.From == k.holder {
-			sales = append(sales, e)
-		}
+	if owed := w.earlier.salesFrom; owed == nil || from < *owed {
+		w.earlier.salesFrom = &from
 	}
+	if w.contacts.listed == nil {
+		return nil
+	}
+	steps := pick(w.earlier.since(from), bearsOnContacts)
 	if err := w.judgeInTime(ctx, steps); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(steps, func(step *Event) bool { return step.Verdict != nil }) {
+		w.contacts.forgetList()
+	}
+	return nil
+}
+
+// lookAtUndoneSales finds the sales, from before the start, that a recovery has set aside. They may be many, so no event waits for this.
+func (w *watcher) lookAtUndoneSales(ctx context.Context) error {
+	from := w.earlier.salesFrom
+	if from == nil {
+		return nil
+	}
+	if err := w.readBack(ctx, *from); err != nil {
+		return err
+	}
+	sales := pick(w.earlier.since(*from), func(e *Event) bool {
+		op := w.holdings.transferIn(e)
+		return op != nil && op.From == w.subject.id
+	})
 	// The replicas have shown the first verdict, so one that they lack now is hidden.
 	if err := w.judgeInTime(ctx, sales); err != nil && !errors.Is(err, errNoVerdicts) {
 		return err
 	}
-	for i := range steps {
-		k.undo(&steps[i])
-		if steps[i].Verdict != nil && k.listed != nil {
-			k.forgetList()
-		}
-	}
 	w.listing.unsold = append(w.listing.unsold, unsoldBy(sales)...)
-	k.recovered = nil
+	w.earlier.salesFrom = nil
 	return nil
 }
 
@@ -245,10 +286,9 @@ func (w *watcher) firstSetAside(ctx context.Context) (uint64, error) {
 }
 
 // unsoldBy returns the numbers whose last sale, among some that are in order, is not shown to stand.
-func unsoldBy(sales []Event) []number.Range {
+func unsoldBy(sales []*Event) []number.Range {
 	var unsold spans.Map[bool]
-	for i := range sales {
-		e := &sales[i]
+	for _, e := range sales {
 		op, _ := e.change.Op.(*entry.Transfer)
 		unsold.Set(op.Range, true)
 		if e.Standing != history.Unknown {

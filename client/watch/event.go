@@ -51,6 +51,8 @@ type Event struct {
 	change *entry.Change
 	order  bool
 	record *trust.Record
+	// judgedBy is the epoch of the recovery whose word Standing is, or 0.
+	judgedBy uint64
 	// unsure says that Foreign was set for want of the holder's past.
 	unsure bool
 	// doubted says that the change bears on contacts, and that for want of that past nobody can tell if it applied.

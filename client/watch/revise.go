@@ -50,7 +50,7 @@ func (r *reported) owe(index uint64) {
 	r.owed = &debt{since: min(index, r.owed.since), keysUnknown: r.owed.keysUnknown}
 }
 
-// annotate returns a poll's events as they are to be reported.
+// annotate returns a poll's events as they are to be reported, or none if ctx ended before their signers were known.
 func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) {
 	if len(fresh) == 0 {
 		w.relist(ctx, nil)
@@ -61,6 +61,9 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	defer cancel()
 	_ = w.judge(judging, fresh)
 	err := w.markSigners(ctx, fresh)
+	if err != nil && ctx.Err() != nil {
+		return nil
+	}
 	if err != nil {
 		w.options.Trouble(fmt.Errorf("the holder's past could not be read, so a change by one of its own keys may be marked as foreign: %w", err))
 	}
@@ -173,6 +176,9 @@ func (w *watcher) revise(ctx context.Context) ([]Event, error) {
 		reading = ctx
 	}
 	undoneErr := w.lookAtUndone(reading)
+	if undoneErr == nil {
+		undoneErr = w.lookAtUndoneSales(reading)
+	}
 	recoveries, keysErr := w.reviseLostKeys(reading, owed)
 	err := errors.Join(pastErr, rememberedErr, undoneErr, keysErr)
 	if err != nil {

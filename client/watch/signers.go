@@ -28,7 +28,7 @@ type contacts struct {
 	start    uint64
 	listed   *state.Holder
 	believed bool
-	// recovered is an entry from which on a recovery may have undone steps before the start, until those have been looked at.
+	// recovered is an entry from which on a recovery may have undone changes to contacts, until those have been looked at.
 	recovered *uint64
 	// wanted says that a transfer, a key in the registry's list or a change to contacts has been judged without the holder's past.
 	wanted bool
@@ -242,7 +242,7 @@ func (k *contacts) lostTo(recovery *trust.Record) (lost []sig.PublicKey) {
 
 // undo takes back a step that a recovery has since set aside.
 func (k *contacts) undo(e *Event) {
-	if i := slices.IndexFunc(k.steps, func(step Event) bool { return step.Index == e.Index && step.ID == e.ID }); i >= 0 {
+	if i, found := slices.BinarySearchFunc(k.steps, *e, byIndex); found && k.steps[i].ID == e.ID {
 		k.steps[i].Verdict, k.now = e.Verdict, nil
 	}
 }

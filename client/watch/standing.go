@@ -23,7 +23,22 @@ func setsNothingAside(recovery *trust.Record) bool {
 // judge marks each event that came before the latest recovery with what that made
 // of it. Replicas supply the verdicts, proven against the root that the trustees
 // signed. If they do not show one, it is marked as unknown, and judge fails.
-func (w *watcher) judge(ctx context.Context, events []Event) (failure error) {
+func (w *watcher) judge(ctx context.Context, events []Event) error {
+	return w.judgeEach(ctx, pick(events, func(*Event) bool { return true }))
+}
+
+// pick points to some of the events, so that they are judged where they are kept.
+func pick(events []Event, wanted func(*Event) bool) (picked []*Event) {
+	for i := range events {
+		if wanted(&events[i]) {
+			picked = append(picked, &events[i])
+		}
+	}
+	return picked
+}
+
+// judgeEach is judge. After a failure it goes on where it stopped.
+func (w *watcher) judgeEach(ctx context.Context, events []*Event) (failure error) {
 	recovery := w.latestRecovery()
 	if recovery == nil {
 		return nil
@@ -31,9 +46,8 @@ func (w *watcher) judge(ctx context.Context, events []Event) (failure error) {
 	// A page runs backwards from an entry, so going backwards finds most events in one already fetched.
 	shown := map[uint64]history.Item{}
 	answering := true
-	for i := range slices.Backward(events) {
-		e := &events[i]
-		if e.Recovery || e.Index >= recovery.Head.Size {
+	for i, e := range slices.Backward(events) {
+		if e.Recovery || e.Index >= recovery.Head.Size || e.judgedBy == recovery.Epoch {
 			continue
 		}
 		if hole, lost := w.chain.HoleFrom(e.Index); lost && hole.First <= e.Index {
@@ -60,7 +74,7 @@ func (w *watcher) judge(ctx context.Context, events []Event) (failure error) {
 		case item.ID != e.ID:
 			e.Standing, e.Verdict = history.LeftOut, nil
 		default:
-			e.Standing, e.Verdict = item.Standing, item.Verdict
+			e.Standing, e.Verdict, e.judgedBy = item.Standing, item.Verdict, recovery.Epoch
 		}
 	}
 	return failure

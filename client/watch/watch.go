@@ -125,9 +125,20 @@ func Follow(ctx context.Context, c *client.Client, holder string, options Option
 		if len(w.mirrors()) == 0 {
 			return w.at(w.next), errors.New("the registry has no mirror to watch through; name a copy of its log")
 		}
-		events, readErr := w.poll(ctx)
+		epoch, next := w.chain.Current().Number, w.next
+		fresh, readErr := w.poll(ctx)
 		w.warnOfFence()
-		for _, event := range w.annotate(ctx, w.inOrder(events)) {
+		fresh = w.inOrder(fresh)
+		events := w.annotate(ctx, fresh)
+		if len(events) < len(fresh) { // it was stopped, so the next watch takes this turn again
+			if turn == 1 && options.From > 0 {
+				return options.position(), ctx.Err()
+			}
+			p := w.at(next)
+			p.Epoch = epoch
+			return p, ctx.Err()
+		}
+		for _, event := range events {
 			if err := report(event); err != nil {
 				return w.at(min(event.Index, w.next)), err
 			}
