@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 )
@@ -228,5 +229,32 @@ func TestSalesThatWereDraftedTogetherAreEachTriedOnce(t *testing.T) {
 		if x.rivals.trial != first || first.applied != sales {
 			t.Errorf("the first trial applied %d deals, and the last %d", first.applied, x.rivals.trial.applied)
 		}
+	}
+}
+
+func TestAnHonestSaleNeedsNoOldEntries(t *testing.T) {
+	r, alice, buyer, _ := aliceAndThief(t)
+	w, block := newResumer(t, r), servertest.Range("10.1.5.0/24")
+	r.Do(&entry.Transfer{From: alice, To: buyer, Range: block}, "ALICE", "THIEF", "registrar")
+	r.Do(&entry.Transfer{From: buyer, To: entry.Pool, Range: block}, "THIEF", "registrar")
+	if flagged := w.withNoPast().flagged(t); len(flagged) > 0 || len(w.warnings) > 0 {
+		t.Errorf("it flagged %v, and warned %q", flagged, w.warnings)
+	}
+}
+
+func TestKnownIssuePostdatedSaleEscapesAWithdrawalBeforeTheFirstWatch(t *testing.T) {
+	r, alice, thief, _ := aliceAndThief(t)
+	op := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
+	sale := r.Change(op)
+	sale.Stamp.Seen += 5 * segment.TileSize
+	for _, name := range []string{"ALICE", "THIEF", "registrar"} {
+		sale.Sign(trusttest.Key(name))
+	}
+	r.Do(&entry.Withdraw{Holder: alice, Transfer: sale.ID()}, "ALICE")
+	lengthen(t, r, thief)
+	w := newResumer(t, r)
+	r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
+	if !slices.Contains(w.flagged(), sale.ID()) {
+		t.Skip("known issue: the withdrawn sale passes for the holder's own")
 	}
 }
