@@ -91,7 +91,7 @@ func (w *watcher) checkSale(ctx context.Context, sale *Event) error {
 		sale.Foreign, sale.Dead = true, "a recovery came between the signing and this entry"
 		return nil
 	}
-	readErr := w.readBack(ctx, w.recoveredAt())
+	readErr := w.readBack(ctx, max(sale.change.Stamp.Seen, w.recoveredAt()))
 	// What the position has counts even if the log cannot be read.
 	why, err := w.whyDead(ctx, sale)
 	if why != "" {
