@@ -26,6 +26,6 @@ The result goes into the next position. For a caller that keeps only the index, 
 - A holder with 196,000 changes, on three busy cores, resumed over a new key, an edit and a sale in 0.06 s. From a position of 0.6.0 it took 1.1 s, for the whole log. One run each. Nothing was measured at full size.
 - A read of the whole log holds up the events that came with the doubt, with a warning every 30 s. A bare `--from ENTRY` costs one. So can an intruder who logs an old change to contacts again.
   A time limit would flag the holder's own keys, which was [a bug](bugs/watch-flags-a-new-key-of-a-large-holder.md).
-- After a recovery, each watch reads again from the first verdict to its start.
+- After a recovery, each watch reads again from the first verdict to its start. Later events wait for the verdicts on its changes to contacts.
 - While no replica shows a recovery's verdicts, the holder's transfers after it are flagged, with a warning.
 - A position grows by 67 bytes for each of up to 8 contacts. More go in a file.
