@@ -26,10 +26,16 @@ func forsaken(ev head.Evidence, risk atRisk, pool *stitch.Pool, tree *stitch.Tre
 	if len(record.Abandoned) == 0 { // its answers prove that nothing was saved past its head
 		return "", nil
 	}
+	ev.Denied = risk.denied
 	if more := head.StopsShort(ev, pool, tree); more != nil {
 		return fmt.Sprintf("a history of %d entries, with root %s, that may have been saved", more.Size(), more.Root()), nil
 	}
-	if sizes := risk.lostBy(tree, ev.GivenUp); len(sizes) > 0 {
+	for _, t := range risk.rounds {
+		if !tree.Contains(t.Size, t.Root) && isMistakenFor(t, record.Abandoned) {
+			return fmt.Sprintf("a history of %d entries, with root %s, that may have been saved, that is not the one of that size which it names,", t.Size, t.Root), nil
+		}
+	}
+	if sizes := risk.lostBy(tree, ev.GivenUp, record.Abandoned); len(sizes) > 0 {
 		return describeAtRisk(sizes), sizes
 	}
 	return "", nil

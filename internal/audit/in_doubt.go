@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -25,25 +24,32 @@ type atRisk struct {
 	rounds []checkpoint.Tree
 	// copied are those of them at which a copy ends.
 	copied []checkpoint.Tree
+	// denied are those of them that are head.Evidence.Denied.
+	denied []checkpoint.Tree
 	// longer, if set, is head.Evidence.Unlinked from histories of the sizes in shorter. To keep
 	// it loses their ends, and to keep one of them loses all that follows.
 	longer  *head.Option
 	shorter []uint64
 }
 
-// lostBy returns the sizes of those that a head lacks, except for some that were agreed to.
-func (r atRisk) lostBy(tree *stitch.Tree, agreed []uint64) (sizes []uint64) {
-	trees := r.rounds
-	if r.longer != nil {
-		trees = append(slices.Clip(trees), treeOfOption(r.longer))
-	}
-	for _, t := range trees {
-		if !tree.Contains(t.Size, t.Root) && !slices.Contains(agreed, t.Size) {
+// lostBy returns the sizes of those that a head lacks, except for some that were agreed to along with the named branches.
+func (r atRisk) lostBy(tree *stitch.Tree, agreed []uint64, named []checkpoint.Tree) (sizes []uint64) {
+	for _, t := range r.rounds {
+		if !tree.Contains(t.Size, t.Root) && (!slices.Contains(agreed, t.Size) || isMistakenFor(t, named)) {
 			sizes = append(sizes, t.Size)
 		}
 	}
+	// No ruling names the longer history, which counts as one that no source holds.
+	if o := r.longer; o != nil && !tree.Contains(o.Tree.Size(), o.Tree.Root()) && !slices.Contains(agreed, o.Tree.Size()) {
+		sizes = append(sizes, o.Tree.Size())
+	}
 	slices.Sort(sizes)
 	return slices.Compact(sizes)
+}
+
+// isMistakenFor reports whether a history's size stands for another among the named. The intruder chooses sizes.
+func isMistakenFor(t checkpoint.Tree, named []checkpoint.Tree) bool {
+	return !slices.Contains(named, t) && slices.ContainsFunc(named, func(other checkpoint.Tree) bool { return other.Size == t.Size })
 }
 
 // UnsavedDir begins the names of the copies, in its own directory, that a recovery makes of its drafts' last entries.
@@ -55,10 +61,20 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 	if len(options) == 0 {
 		return r
 	}
-	shortest := slices.MinFunc(options, func(a, b *head.Option) int { return cmp.Compare(a.Tree.Size(), b.Tree.Size()) })
-	brought := a.broughtPast(copies, shortest.Tree.Size())
+	// A round that was never witnessed must not push the other choices aside. It stays at
+	// risk, since it may be all that is left of a longer one that was saved.
+	for options[0].Doubt != nil && !slices.Contains(r.denied, treeOfOption(options[0])) && len(t.undenied(ctx, options[:1], ev.Quorum)) == 0 {
+		r.denied = append(r.denied, treeOfOption(options[0]))
+		ev.Denied = r.denied
+		if options = head.Options(ev, copies.Pool); len(options) == 0 {
+			return atRisk{} // a source has stopped serving
+		}
+	}
+	r.rounds = slices.Clone(r.denied)
+	brought := a.broughtPast(copies, options[0].Base)
 	// A mirror's disk has no note for its last round, and the witnesses may have forgotten that.
 	withEnds := ev
+	withEnds.Copied = slices.DeleteFunc(slices.Clone(ev.OnDisks), func(t checkpoint.Tree) bool { return t.Size <= options[0].Base })
 	for _, src := range brought {
 		if root, known := stitch.OwnRoot(src); known {
 			withEnds.Copied = append(withEnds.Copied, checkpoint.Tree{Size: src.Size(), Root: root})
@@ -82,6 +98,10 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 			r.copied = append(r.copied, tree)
 		}
 	}
+	// A mirror that gave no answer may have saved what one other has.
+	if len(ev.Mirrors) < ev.AllMirrors {
+		brought = append(brought, slices.DeleteFunc(slices.Clone(copies.Opened), func(src *provenlog.Source) bool { return !a.isMirror(src) })...)
+	}
 	if len(brought) > 0 {
 		r.longer, r.shorter = t.unlinkedCopy(ctx, ev, copies, brought)
 	}
@@ -91,10 +111,13 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 // broughtPast returns the copies of more than size entries that the operators brought.
 func (a *Auditor) broughtPast(copies *Copies, size uint64) []*provenlog.Source {
 	return slices.DeleteFunc(slices.Clone(copies.Opened), func(src *provenlog.Source) bool {
-		isMirror := slices.ContainsFunc(a.Chain.Current().Config.Mirrors.Members, func(m trust.Cosigner) bool { return m.URL == src.Name() })
 		isOwn := a.Dir != "" && strings.HasPrefix(src.Name(), filepath.Join(a.Dir, UnsavedDir))
-		return isMirror || isOwn || src.Size() <= size
+		return a.isMirror(src) || isOwn || src.Size() <= size
 	})
+}
+
+func (a *Auditor) isMirror(src *provenlog.Source) bool {
+	return slices.ContainsFunc(a.Chain.Current().Config.Mirrors.Members, func(m trust.Cosigner) bool { return m.URL == src.Name() })
 }
 
 // undenied leaves out the options that a quorum of witnesses never cosigned. Two quorums
@@ -140,8 +163,8 @@ func (t *timeline) deniedBy(ctx context.Context, w trust.Cosigner, options []*he
 }
 
 // unlinkedCopy returns the history that a ruling would keep if it were not Unlinked, and the sizes that make
-// it so. A mirror that alone has such a history, and cannot serve it, is the one faulty mirror, and then no
-// quorum saved it. But a copy that the operators brought may be the damaged disk of an honest one.
+// it so. A mirror that alone has such a history, and cannot serve it, is the one faulty mirror, and then no quorum
+// saved it if the others answer with less. But a copy that the operators brought may be the damaged disk of an honest one.
 func (t *timeline) unlinkedCopy(ctx context.Context, ev head.Evidence, copies *Copies, brought []*provenlog.Source) (*head.Option, []uint64) {
 	linked := ev
 	linked.GivenUp = ev.Ends(copies.Pool)

@@ -26,8 +26,10 @@ import (
 const OpenRoundDir = "open-round"
 
 const (
-	// replicasWait is all the time that replicas get. The intruder may run them.
+	// replicasWait is the time that replicas get. The intruder may run them.
 	replicasWait = 10 * time.Second
+	// lastReplicasWait is what they get after that, if they were slow and a loss would be offered.
+	lastReplicasWait = time.Minute
 	// firstPause is how soon the sources are opened again. Each pause is twice the last.
 	firstPause = 100 * time.Millisecond
 )
@@ -37,7 +39,7 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 	if !s.heard.Fenced {
 		return a.awaitMirrors(ctx, s, stuck)
 	}
-	fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
+	fetched, err := a.fetchFromReplicas(ctx, s, len(a.Draft.GiveUp.Branches) == 0, func(c *Copies) *stitch.Tree {
 		ev := a.evidence(s.heard, c)
 		if h, err := head.Find(ev, c.Pool, stitch.Quick); err == nil {
 			return h.Tree
@@ -45,7 +47,7 @@ func (a *Auditor) seekOpenRound(ctx context.Context, s *Standing, stuck error) e
 		// A ruling must give up what the replicas lack too, but not what they have. Their own notes
 		// show what was saved. To ask the witnesses here would let a slow one use up the replicas' time.
 		h := head.Fallback(ev, c.Pool)
-		if h == nil || s.Copies.Pool.Prove(h.Tree.Size(), h.Tree.Root(), stitch.Exhaustive) != nil {
+		if h == nil || s.Copies.Pool.Prove(h.Tree.Size(), h.Tree.Root(), stitch.Exhaustive) != nil && !a.lacksNote(s, h.Note) {
 			return nil
 		}
 		return h.Tree
@@ -82,7 +84,7 @@ func (a *Auditor) fillOpenRound(ctx context.Context, s *Standing, missing []stit
 // fillFrom gives s the head's entries from first on, if the replicas have any of the missing ones.
 func (a *Auditor) fillFrom(ctx context.Context, s *Standing, first uint64, missing []stitch.Span) (bool, error) {
 	want := s.Tree()
-	fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
+	fetched, err := a.fetchFromReplicas(ctx, s, len(a.Draft.GiveUp.Entries) == 0, func(c *Copies) *stitch.Tree {
 		wider := c.Pool.Prove(want.Size, want.Root, stitch.Exhaustive)
 		if wider == nil || !readsMore(wider, s.Head.Tree, first, missing) {
 			return nil
@@ -140,29 +142,60 @@ var errOpenRoundUnkept = errors.New("keeping what only the replicas hold")
 // fetchFromReplicas reads the replicas' URLs beside the other sources, and reports whether find
 // then gives a head. Its entries from first on are kept in OpenRoundDir. They are no sources
 // themselves: they are about to be shut down, and a dead one must not hold up a ruling.
-func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(*Copies) *stitch.Tree, first func(*stitch.Tree) uint64) (bool, error) {
+// So a slow one gets a second try only if isLastChance: no ruling gives up what is sought yet.
+func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, isLastChance bool, find func(*Copies) *stitch.Tree, first func(*stitch.Tree) uint64) (bool, error) {
 	if a.Dir == "" || len(a.Chain.Current().Config.Replicas) == 0 {
 		return false, nil
 	}
 	a.Log.Printf("witnesses answered with entries that are in no source: asking the replicas")
-	limited, cancel := context.WithTimeout(ctx, cmp.Or(a.ReplicasWait, replicasWait))
-	defer cancel()
 	wider := *a
 	wider.Sources = a.withReplicas()
-	tree := find(wider.openCopies(limited, s.heard, false))
-	if tree == nil {
-		return false, nil
+	try := func(wait time.Duration) (fetched, wasSlow bool, err error) {
+		limited, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		copies := wider.openCopies(limited, s.heard, wait > replicasWait)
+		if tree := find(copies); tree != nil {
+			fetched, err = a.keepOpenRound(s, head.Describe(a.evidence(s.heard, copies), copies.Pool, tree), first(tree))
+		}
+		isLate := func(replica string) bool { return slices.Contains(copies.Late, replica) }
+		return fetched, limited.Err() != nil || !fetched && slices.ContainsFunc(a.Chain.Current().Config.Replicas, isLate), err
 	}
+	fetched, wasSlow, err := try(cmp.Or(a.ReplicasWait, replicasWait))
+	if wasSlow && isLastChance && err == nil && ctx.Err() == nil {
+		a.Log.Printf("a replica was too slow: asking again, for at most %v", lastReplicasWait)
+		var more bool
+		more, _, err = try(lastReplicasWait)
+		fetched = fetched || more
+	}
+	if fetched && err == nil {
+		err = a.KeepOpenRoundDocuments(ctx)
+	}
+	return fetched && err == nil, err
+}
+
+// lacksNote reports whether a cosigned checkpoint, which may be nil, is in none of the copies in s.
+func (a *Auditor) lacksNote(s *Standing, note *checkpoint.Signed) bool {
+	return note != nil && !slices.ContainsFunc(cosignedIn(a.Chain.Current(), s.Copies.Notes...), func(c head.Cosigned) bool { return c.Note.Tree == note.Tree })
+}
+
+// keepOpenRound puts a head's entries from first on in OpenRoundDir, with the notes that show them saved.
+func (a *Auditor) keepOpenRound(s *Standing, h *head.Head, first uint64) (bool, error) {
 	dir := filepath.Join(a.Dir, OpenRoundDir)
 	// What is there is about to be replaced. It is an earlier incident's if the latest recovery has it all.
 	kept, _ := tail.Read(dir)
 	if kept != nil && kept.End() <= latestRecoverySize(a.Chain) {
 		kept = nil
 	}
-	last, err := tail.Held(tree, first(tree), kept)
+	last, err := tail.Held(h.Tree, first, kept)
 	if err != nil {
 		a.Log.Printf("going on without the replicas' entries: %v", err)
 		return false, nil
+	}
+	if a.lacksNote(s, h.Note) {
+		last.Witnessed = string(h.Note.Bytes())
+	}
+	if a.lacksNote(s, h.SavedNote) {
+		last.Saved = string(h.SavedNote.Bytes())
 	}
 	if err = durable.MkdirAll(dir, 0o755); err == nil {
 		err = last.Write(dir)
@@ -170,9 +203,10 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, find func(
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", errOpenRoundUnkept, err)
 	}
-	a.Log.Printf("the replicas had entries %d to %d, or some of them, which are now in %s", last.First, tree.Size()-1, dir)
-	err = a.KeepOpenRoundDocuments(ctx)
-	return err == nil, err
+	if last.First < h.Tree.Size() {
+		a.Log.Printf("the replicas had entries %d to %d, or some of them, which are now in %s", last.First, h.Tree.Size()-1, dir)
+	}
+	return true, nil
 }
 
 func (a *Auditor) withReplicas() Sources {
@@ -191,7 +225,9 @@ func (a *Auditor) KeepOpenRoundDocuments(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.ReplicasWait, replicasWait))
 	defer cancel()
-	lacking, err := a.withReplicas().Open(ctx, a.Chain).KeepTailDocuments(ctx, last, dir)
+	sources := a.withReplicas()
+	sources.Patient = a.ReplicasWait > replicasWait
+	lacking, err := sources.Open(ctx, a.Chain).KeepTailDocuments(ctx, last, dir)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errOpenRoundUnkept, err)
 	}

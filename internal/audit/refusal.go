@@ -97,6 +97,7 @@ func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
 		a.explainStuck(r, stuck, s)
 		a.excuseMirrors(s)
+		a.noteCutShort(s)
 		withholdGiveUp(r, s.Copies)
 	}
 	return r
@@ -111,6 +112,20 @@ func (a *Auditor) excuseMirrors(s *Standing) {
 			s.Copies.Unopened = slices.DeleteFunc(s.Copies.Unopened, func(u provenlog.Failure) bool {
 				return u.Name == m.Name+" at "+m.URL
 			})
+		}
+	}
+}
+
+// noteCutShort counts a mirror as unread if it answered with more than it is known to serve, and no source has that.
+func (a *Auditor) noteCutShort(s *Standing) {
+	for _, m := range a.Chain.Current().Config.Mirrors.Members {
+		last := s.heard.Last[m.Name]
+		isCutShort := func(src *provenlog.Source) bool {
+			return src.Name() == m.URL && src.MayBeLonger() && src.Size() < last.Size
+		}
+		if slices.ContainsFunc(s.Copies.Opened, isCutShort) && s.Copies.Pool.Prove(last.Size, last.Root, stitch.Exhaustive) == nil {
+			reason := fmt.Sprintf("it answered with %d entries, and does not serve /log/extent", last.Size)
+			s.Copies.Unopened = append(s.Copies.Unopened, provenlog.Failure{Name: m.Name + " at " + m.URL, Reason: reason})
 		}
 	}
 }
@@ -159,7 +174,7 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 	if r.Cause == Scattered && stuck.Most < stuck.Quorum && stuck.Most+len(silent) >= stuck.Quorum {
 		r.WayOn = fmt.Sprintf("Bring online the witnesses that did not answer, who may settle it: %s. ", firstFew(silent)) + r.WayOn
 	}
-	if lost := s.atRisk.lostBy(stuck.Options[0].Tree, given.InDoubt); len(lost) > 0 {
+	if lost := s.atRisk.lostBy(stuck.Options[0].Tree, given.InDoubt, given.Branches); len(lost) > 0 {
 		r.WayOn += fmt.Sprintf(`No ruling is offered, since that one would give up %s. As a last resort, the trustees put the "give_up" of one of the "choices" `+
 			`from %s in their ruling, and run again with --ruling.`, describeAtRisk(lost), FindingsFile)
 	} else {
@@ -186,7 +201,7 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 func choicesOf(stuck *head.Stuck, risk atRisk, agreed []uint64) []Choice {
 	var choices []Choice
 	for _, o := range stuck.Options {
-		inDoubt := slices.Concat(agreed, risk.lostBy(o.Tree, agreed))
+		inDoubt := slices.Concat(agreed, risk.lostBy(o.Tree, agreed, nil))
 		choices = append(choices, Choice{treeOfOption(o), o.Doubt, GiveUp{Branches: o.GiveUp, KeepAtLeast: o.Tree.Size(), InDoubt: inDoubt}})
 	}
 	if o := risk.longer; o != nil { // the next run says what else it takes

@@ -55,7 +55,7 @@ func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
 			ev.Mirrors = append(ev.Mirrors, answer)
 		}
 	}
-	ev.Cosigned = cosignedIn(e, copies.Notes...)
+	ev.Cosigned, ev.OnDisks = cosignedIn(e, copies.Notes...), copies.OnDisks
 	return ev
 }
 
@@ -113,7 +113,7 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 	if _, stuck := errors.AsType[*head.Stuck](err); stuck {
 		// What the witnesses retain shows how much a ruling must keep, and what it may.
 		s.atRisk = a.weighRisk(ctx, retaining, ev, s.Copies)
-		ev.Copied = s.atRisk.copied
+		ev.Copied, ev.Denied = s.atRisk.copied, s.atRisk.denied
 		s.Head, err = head.Find(ev, s.Copies.Pool, stitch.Exhaustive)
 	}
 	if err == nil {
@@ -121,7 +121,7 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 	}
 	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
 		s.Head = stuck.Settle(ev, a.Draft.GiveUp.Branches)
-		if s.Head != nil && a.keepsEnough(s) && len(s.atRisk.lostBy(s.Head.Tree, ev.GivenUp)) == 0 {
+		if s.Head != nil && a.keepsEnough(s) && a.hasChosen(stuck, s.Head) && len(s.atRisk.lostBy(s.Head.Tree, ev.GivenUp, a.Draft.GiveUp.Branches)) == 0 {
 			s.Basis = Ruled
 			s.Head = head.Describe(ev, s.Copies.Pool, s.Head.Tree)
 			return s, ctx.Err()
@@ -150,6 +150,13 @@ func (a *Auditor) needsNoMoreAnswers(s *Standing) bool {
 
 func (a *Auditor) keepsEnough(s *Standing) bool {
 	return s.Head.Tree.Size() >= a.Draft.GiveUp.KeepAtLeast
+}
+
+// hasChosen reports false for a head that a ruling fits only by not naming its end, which may have come
+// since. A ruling that is drafted for a head keeps at least that much.
+func (a *Auditor) hasChosen(stuck *head.Stuck, h *head.Head) bool {
+	isWithin := func(o *head.Option) bool { return o.Head != h && h.Tree.Contains(o.Tree.Size(), o.Tree.Root()) }
+	return h.Tree.Size() == a.Draft.GiveUp.KeepAtLeast || !slices.ContainsFunc(stuck.Options, isWithin)
 }
 
 // settled returns s, whose answers have settled a head, or the refusal of a ruling that keeps more.
@@ -189,7 +196,7 @@ func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, th
 		tree = prove(true)
 	}
 	if tree == nil {
-		fetched, err := a.fetchFromReplicas(ctx, s, func(c *Copies) *stitch.Tree {
+		fetched, err := a.fetchFromReplicas(ctx, s, true, func(c *Copies) *stitch.Tree {
 			return c.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
 		}, func(tree *stitch.Tree) uint64 { return a.heldOf(tree, s) })
 		if err != nil {
@@ -247,6 +254,11 @@ func (a *Auditor) askLive(ctx context.Context) func(bool) Heard {
 func (s *Standing) hasHistory() bool {
 	conflicting := s.Refusal != nil && s.Refusal.Cause == TooManyLiars
 	return s.Head != nil && s.Head.Tree.Size() > 0 && !conflicting
+}
+
+// AtRisk returns the histories that may have been saved and that the head lacks, for a ruling's record to name.
+func (s *Standing) AtRisk() []checkpoint.Tree {
+	return slices.DeleteFunc(slices.Clone(s.atRisk.rounds), func(t checkpoint.Tree) bool { return s.Head.Tree.Contains(t.Size, t.Root) })
 }
 
 // Tree returns the head's size and root.

@@ -43,7 +43,6 @@ import (
 
 // What a mirror's directory holds besides an archive.
 const (
-	cosignerDir  = "cosigner" // a witness.Store
 	branchesDir  = "branches" // archives that were set aside
 	fetchingFile = "fetching" // exists until all that a seed lacked has arrived
 )
@@ -107,7 +106,7 @@ func Open(config Config) (*Mirror, error) {
 	if m.archive, err = archive.Open(config.Dir, opts); err != nil {
 		return nil, err
 	}
-	if m.store, err = witness.Open(filepath.Join(config.Dir, cosignerDir), config.Key, config.Chain, config.Logger); err != nil {
+	if m.store, err = witness.Open(filepath.Join(config.Dir, witness.MirrorStoreDir), config.Key, config.Chain, config.Logger); err != nil {
 		return nil, errors.Join(err, m.archive.Close())
 	}
 	m.learnRecords()

@@ -72,6 +72,12 @@ func (s *Source) view(hasty bool, tileTime time.Duration) sourceView {
 	return v
 }
 
+// MayBeLonger reports whether a node gave only its checkpoint's size.
+func (s *Source) MayBeLonger() bool {
+	node, isNode := s.Log.(*tiles.Client)
+	return isNode && node.MayBeLonger()
+}
+
 // Name is the directory or URL.
 func (s *Source) Name() string { return s.Copy.Name }
 

@@ -3,6 +3,7 @@ package provenlog
 import (
 	"errors"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
@@ -24,6 +25,11 @@ func (c *Copies) readTails() (tails []stitch.Source, archives []string) {
 			source := stitch.NewSparse(location)
 			source.AddEntries(kept.First, kept.Entries...)
 			tails = append(tails, source)
+			for _, note := range []string{kept.Witnessed, kept.Saved} {
+				if signed, err := checkpoint.Parse([]byte(note)); err == nil {
+					c.Notes = append(c.Notes, signed)
+				}
+			}
 		}
 		if documents := TailDocumentsDir(location); kept != nil && archive.Exists(documents) {
 			archives = append(archives, documents)

@@ -2,7 +2,6 @@ package recovery_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -54,9 +53,7 @@ func TestARoundThatNobodyHoldsDoesNotDiscardTheSavedOneThatTheReplicasServe(t *t
 	s := start(t, history.Standard)
 	saved := s.grow(s.planted(), "saved", 7, s.witnesses...)
 	s.grow(saved, "withheld", 9, s.witnesses...)
-	replica := must(archive.Open(saved.dir, archive.Options{}))
-	s.check(errors.Join(replica.PutCheckpoint(saved.Bytes()), replica.Close()))
-	s.withReplica(saved.dir)
+	s.withReplica(s.withNote(saved))
 	s.giveUp(audit.MissingEntries, saved)
 }
 
@@ -113,8 +110,7 @@ func (s *scene) passesOnlyWith(size uint64, sources ...string) {
 func TestARoundThatMayHaveBeenSavedIsNeitherDroppedNorForcedUnasked(t *testing.T) {
 	for name, hide := range map[string]func(s *scene, base, claimed round){
 		"the witnesses may have forgotten it": func(s *scene, base, claimed round) {
-			s.flood(claimed, s.witnesses[:16]...)
-			s.grow(base, "withheld", 9, s.witnesses[16:]...)
+			s.hideByFlood(base, claimed)
 		},
 		"nine show it, and its other signers are silent": func(s *scene, base, claimed round) {
 			s.grow(s.grow(base, "claimed", 5, s.witnesses[:9]...), "withheld", 9, s.witnesses[:9]...)
@@ -177,10 +173,8 @@ func TestARoundThatOnlyADiskHasAndTheWitnessesMayHaveForgottenCanBeKept(t *testi
 	s := start(t, history.Standard)
 	base := s.planted()
 	saved := s.grow(base, "saved", 5)
-	s.flood(saved, s.witnesses[:16]...)
-	s.grow(base, "withheld", 9, s.witnesses[16:]...)
-	setDown(true, s.mirrors[2])
-	s.options.Sources.SkipMirrors = []string{s.mirrors[2].name}
+	s.hideByFlood(base, saved)
+	s.lose(s.mirrors[2])
 	s.options.Sources.Locations = []string{saved.dir}
 	s.options.Ruling = s.choose(audit.Scattered, saved.Tree)
 	if head := s.recover().Record.Head; head != saved.Tree {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
@@ -121,7 +122,9 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
 	}
+	var atRisk []checkpoint.Tree
 	if result.Basis == audit.Ruled {
+		atRisk = result.AtRisk()
 		for _, b := range result.Head.Outside {
 			if slices.Contains(r.Draft.GiveUp.Branches, b.Tree) {
 				record.Abandoned = append(record.Abandoned, b.Tree)
@@ -130,7 +133,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	} else {
 		record.Unsaved = result.Head.Unsaved(r.Chain.Current().Config.Witnesses.Quorum)
 	}
-	for _, branch := range slices.Concat(audit.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads) {
+	for _, branch := range slices.Concat(audit.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads, atRisk) {
 		if slices.Contains(r.Draft.GiveUp.Branches, branch) && !slices.Contains(record.Abandoned, branch) {
 			record.Abandoned = append(record.Abandoned, branch)
 		}

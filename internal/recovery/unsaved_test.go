@@ -189,7 +189,13 @@ func (s *scene) keepsSaved(saved round) {
 	if offer := refusal.GiveUp; offer == nil || len(offer.Entries) > 0 || offer.KeepAtLeast != saved.Size || len(refusal.Choices) > 1 {
 		s.Fatalf("%d entries were saved, and it offers %+v, of %d choices", saved.Size, offer, len(refusal.Choices))
 	}
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.keepsUnder(&audit.Draft{GiveUp: *refusal.GiveUp}, saved)
+}
+
+// keepsUnder wants a ruling to keep just the saved round, and all of it.
+func (s *scene) keepsUnder(ruling *audit.Draft, saved round) {
+	s.Helper()
+	s.options.Ruling = ruling
 	setDown(false, s.mirrors...) // to open the epoch
 	if record := s.recover().Record; record.Head != saved.Tree || len(record.Lost) > 0 {
 		s.Errorf("the head has %d of %d entries, and gives up %v", record.Head.Size, saved.Size, record.Lost)
@@ -209,14 +215,15 @@ func TestASavedRoundThatOnlyOneHonestMirrorHasIsKeptOnTheWitnessesWord(t *testin
 	if _, f := s.refused(audit.MissingEntries); f.Head != saved.Tree {
 		t.Fatalf("it goes by %d entries, and %d were saved", f.Head.Size, saved.Size)
 	}
-	s.keepsSaved(saved)
+	// For all that is known, the silent mirror saved the longer round.
+	s.keepsUnder(s.choose(audit.MissingEntries, saved.Tree), saved)
 }
 
 func TestASavedRoundThatOnlyADiskHasIsKept(t *testing.T) {
 	s, saved, _ := hidingSavedEntries(t, false)
 	s.withoutHonestMirrors()
 	s.options.Sources.Locations = append(s.options.Sources.Locations, saved.dir)
-	s.keepsSaved(saved)
+	s.keepsUnder(s.choose(audit.MissingEntries, saved.Tree), saved)
 }
 
 func TestADraftThatGivesUpSavedEntriesIsDroppedOnceTheirMirrorIsBack(t *testing.T) {

@@ -13,6 +13,6 @@ A variant needs no backup: mirror0 answers with the junk. The offer then drops t
 
 **A wrong guess.** To count only signed sizes. The variant's junk is signed by a mirror, and the disk of [an earlier bug](mirror-disk-holds-the-sale-given-up.md) is signed by nobody.
 
-**What stays.** If only a live mirror has the longer history, and cannot serve it, the offer is still the shorter one. That mirror is then faulty, and the longer history can have been saved only with a second faulty one, or one that the operators skip.
+**What stays.** If only a live mirror has the longer history and cannot serve it, and every mirror has answered, the offer is still the shorter one. The longer can then have been saved only with two faulty mirrors. While a mirror has not answered, the trustees choose. The first fix missed that case. So a liar's round beside a silent mirror, which looks the same, now takes a choice too.
 
-**Tests.** `TestACopyOfAnotherBranchDoesNotTurnAHoleIntoALostBranch` in `internal/audit/head`, and `TestACopyThatEndsInAnothersHoleLeavesTheChoiceToTheTrustees` in `internal/recovery`.
+**Tests.** `TestACopyOfAnotherBranchDoesNotTurnAHoleIntoALostBranch` in `internal/audit/head`, and `TestACopyThatEndsInAnothersHoleLeavesTheChoiceToTheTrustees` and `TestALiveMirrorsHoleCostsNoLongHistoryUnaskedWhileAnotherMirrorIsSilent` in `internal/recovery`.

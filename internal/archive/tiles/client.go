@@ -55,6 +55,8 @@ type Client struct {
 	size   uint64
 	holes  merkle.Holes
 	cache  *hashTiles
+	// noExtent says that size is only that of the checkpoint.
+	noExtent bool
 	// arrived, if set, counts the bytes of all replies, and replaces RequestTimeout. See WhileArriving.
 	arrived *byteCount
 	// learned, if set, replaces RequestTimeout. See Learning.
@@ -108,7 +110,7 @@ func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, err
 		if err != nil {
 			return nil, fmt.Errorf("%scheckpoint: %w", c.prefix, err)
 		}
-		c.size = min(signed.Size, logstore.MaxSize)
+		c.size, c.noExtent = min(signed.Size, logstore.MaxSize), true
 		return c, nil
 	}
 	if err != nil {
@@ -124,6 +126,9 @@ func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, err
 	}
 	return c, nil
 }
+
+// MayBeLonger reports whether the server did not say how many entries it has past its checkpoint.
+func (c *Client) MayBeLonger() bool { return c.noExtent }
 
 // Until returns a client of the same log that works until ctx ends. The two share the hashes that they fetch.
 func (c *Client) Until(ctx context.Context) *Client {

@@ -15,6 +15,8 @@ type Option struct {
 	Doubt *Doubt
 	// For and Against name the witnesses that signed a head in doubt, and that signed what excludes it.
 	For, Against []string
+	// Base is the size of the history that every option keeps.
+	Base uint64
 	// GiveUp is the branches that a ruling names in order to choose this head.
 	GiveUp []checkpoint.Tree
 }
@@ -60,7 +62,7 @@ func (s *survey) options(pool *stitch.Pool, effort stitch.Effort) []*Option {
 	options = slices.DeleteFunc(options, func(o *Option) bool { return contains(first.Tree, treeOf(o.Tree)) })
 	options = slices.Insert(options, 0, first)
 	for _, o := range options {
-		o.GiveUp = o.leavesOut(options)
+		o.GiveUp, o.Base = o.leavesOut(options), bases[len(bases)-1].Size()
 	}
 	return options
 }
@@ -151,7 +153,7 @@ func (s *survey) offered(options []*Option) int {
 // for more, since an honest mirror takes one round that no witness has seen.
 func (s *survey) claim(o *Option) int {
 	d := o.Doubt
-	if d == nil {
+	if d == nil || slices.Contains(s.Denied, treeOf(o.Tree)) {
 		return 0
 	}
 	rank := 0

@@ -54,6 +54,10 @@ type Evidence struct {
 	// Copied are the ends of copies that nobody is shown to have signed, but that may have been saved.
 	// They too bear only on what a ruling keeps.
 	Copied []checkpoint.Tree
+	// OnDisks are what mirrors' disks give as their last checkpoints. A disk may have more entries, which its mirror refused.
+	OnDisks []checkpoint.Tree
+	// Denied are rounds that a quorum of witnesses shows it never signed. A ruling need not keep them.
+	Denied []checkpoint.Tree
 	// GivenUp are the sizes of histories that the trustees give up, though they may have been saved.
 	GivenUp []uint64
 	// Floor is the head in the trustees' latest record. Every head extends it.

@@ -27,7 +27,7 @@ func (ev *Evidence) Prove(pool *stitch.Pool, t checkpoint.Tree, effort stitch.Ef
 // so no liar can bring this about for a saved one. If it seems saved past that point, its copies are only damaged.
 //
 // An honest mirror takes a round only once its last has a quorum of witnesses. So what it saved ends
-// at a cosigned checkpoint, or at its answer, or, if only its disk is at hand, where that copy does.
+// at a cosigned checkpoint, or at its answer, or at the answer on its disk. A copy that lacks that may end there.
 func (ev *Evidence) Unlinked(pool *stitch.Pool, tree *stitch.Tree) []uint64 {
 	return slices.Compact(slices.Sorted(ev.unlinked(pool, tree)))
 }
@@ -68,7 +68,7 @@ func (ev *Evidence) unlinked(pool *stitch.Pool, tree *stitch.Tree) iter.Seq[uint
 }
 
 func (ev *Evidence) signedEnds() []checkpoint.Tree {
-	trees := treesOf(ev.Mirrors)
+	trees := append(treesOf(ev.Mirrors), ev.OnDisks...)
 	for _, c := range ev.Cosigned {
 		trees = append(trees, c.Note.Tree)
 	}

@@ -27,7 +27,7 @@ const (
 	// maxBytes bounds the file that is read.
 	maxBytes = 256 << 20
 	// maxFraming bounds what the file holds besides its entries.
-	maxFraming = 128
+	maxFraming = 1 << 18
 )
 
 // A Tail is consecutive entries of the log. Only Held leaves any of them nil.
@@ -35,6 +35,10 @@ type Tail struct {
 	Version int      `json:"version"`
 	First   uint64   `json:"first"`
 	Entries [][]byte `json:"entries"`
+	// Witnessed and Saved, if set, are the newest checkpoints that came with the entries: one with
+	// a quorum of witnesses, and one fully cosigned. The witnesses may have forgotten them.
+	Witnessed string `json:"witnessed,omitempty"`
+	Saved     string `json:"saved,omitempty"`
 }
 
 // Of reads the entries of a tree from index first on. It fails if any is in no source,
@@ -57,13 +61,17 @@ func Held(tree *stitch.Tree, first uint64, earlier *Tail) (*Tail, error) {
 	if earlier != nil {
 		first, end = min(first, earlier.First), max(end, earlier.End())
 	}
-	return collect(first, end, func(index uint64) ([]byte, error) {
+	t, err := collect(first, end, func(index uint64) ([]byte, error) {
 		entry := reader.Entry(index)
 		if entry == nil && earlier != nil && earlier.First <= index && index < earlier.End() {
 			entry = earlier.Entries[index-earlier.First]
 		}
 		return entry, nil
 	})
+	if err == nil && earlier != nil {
+		t.Witnessed, t.Saved = earlier.Witnessed, earlier.Saved
+	}
+	return t, err
 }
 
 func collect(first, end uint64, read func(index uint64) ([]byte, error)) (*Tail, error) {
@@ -120,7 +128,7 @@ func Read(dir string) (*Tail, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	// An empty entry takes three bytes here, and many times that once it is decoded.
-	if bytes.Count(data, []byte(",")) > maxEntries+1 {
+	if bytes.Count(data, []byte(",")) > maxEntries+3 {
 		return nil, fmt.Errorf("%s has more than the %d entries that an upkeep keeps", path, maxEntries)
 	}
 	t := new(Tail)
