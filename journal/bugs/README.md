@@ -5,6 +5,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 
 | Entry | What went wrong |
 |---|---|
+| [absent-extent-gets-a-give-up](absent-extent-gets-a-give-up.md) | A proxy's 404 for one path got a saved round offered for giving up |
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
 | [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
 | [audit-passes-a-closed-epoch](audit-passes-a-closed-epoch.md) | An audit of a closed epoch exited 0, though the next one held a forgery |
@@ -149,6 +150,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [dead-connections-delay-the-handover](dead-connections-delay-the-handover.md) | Dead connections kept a leader that was cut off from handing over for 5 s |
 | [dead-sources-silence-the-monitor](dead-sources-silence-the-monitor.md) | Two dead `--source` replicas kept the monitor from raising `withheld` |
 | [deliver-calls-a-serving-replica-undelivered](deliver-calls-a-serving-replica-undelivered.md) | A second `recover --deliver` listed serving replicas as undelivered |
+| [denied-round-is-forced](denied-round-is-forced.md) | A round that the witnesses showed they never signed was the only choice |
 | [dense-dead-branch-drops-a-saved-round](dense-dead-branch-drops-a-saved-round.md) | An earlier epoch's dead branch made the ruling on offer drop a saved round |
 | [dense-dead-branch-makes-since-early](dense-dead-branch-makes-since-early.md) | After a dense dead branch a ruling's `since` fell into the epoch before |
 | [dense-dead-branch-misdates-sales](dense-dead-branch-misdates-sales.md) | After a dense dead branch an honest sale was called lapsed |
@@ -266,6 +268,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
 | [long-list-of-verdicts-is-never-fetched](long-list-of-verdicts-is-never-fetched.md) | A true list of verdicts could be too long to fetch, and a false one was held in memory |
 | [long-position-ignores-the-remedy](long-position-ignores-the-remedy.md) | A watch put back numbers that were taken out of a shortened position |
+| [longer-rival-hides-a-disks-sale](longer-rival-hides-a-disks-sale.md) | A longer rival round hid the saved sale on a mirror's disk |
 | [lost-log-reader-kills-replicas](lost-log-reader-kills-replicas.md) | Replicas whose log's reader had gone all died at the next election |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
 | [make-test-times-out-on-two-cores](make-test-times-out-on-two-cores.md) | `make test` failed on two cores |
@@ -292,12 +295,14 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [old-draft-keeps-no-unsaved-end](old-draft-keeps-no-unsaved-end.md) | A draft of 0.6.0 never got a copy of its head's end |
 | [old-epoch-blinds-plain-audits](old-epoch-blinds-plain-audits.md) | One change voided in a closed epoch kept plain audits from all later seals |
 | [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
+| [old-ruling-adopts-a-backups-tail](old-ruling-adopts-a-backups-tail.md) | A ruling for the witnessed head adopted the end of a backup that came later |
 | [one-503-hides-a-mirrors-tail](one-503-hides-a-mirrors-tail.md) | One 503 made `audit --scan` call a rewritten mirror true to its end |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-lost-tile-discards-the-replicas-entries](one-lost-tile-discards-the-replicas-entries.md) | One tile that the replicas lack discards the saved entries that they serve |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [one-mirror-forces-an-unwitnessed-sale](one-mirror-forces-an-unwitnessed-sale.md) | One mirror and the log key force an unwitnessed round into the recovered state |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
+| [one-size-names-two-histories](one-size-names-two-histories.md) | Agreeing to lose one history lost any other of its size |
 | [one-slow-witness-holds-each-lapsed-sale](one-slow-witness-holds-each-lapsed-sale.md) | One slow witness was waited for at every lapsed sale |
 | [one-slow-witness-holds-each-since](one-slow-witness-holds-each-since.md) | One slow witness was waited for at every `since` of a ruling |
 | [open-round-documents-fetched-once](open-round-documents-fetched-once.md) | A recovery that was interrupted never fetched the open round's documents |
@@ -422,6 +427,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [redraft-deletes-the-signed-head](redraft-deletes-the-signed-head.md) | A second draft deleted the only copy of the first one's head |
 | [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
 | [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
+| [refused-upload-hides-a-disks-sale](refused-upload-hides-a-disks-sale.md) | An upload that a mirror refused hid the saved sale on its disk |
 | [reimport-turns-an-as-row-into-assignments](reimport-turns-an-as-row-into-assignments.md) | Importing an export gave a row of AS numbers an assignment for each number |
 | [replay-filled-hole-applies-a-forgery](replay-filled-hole-applies-a-forgery.md) | A resumed recovery applied a transfer whose signatures were never checked |
 | [replay-junk-blocks-stall-the-mender](replay-junk-blocks-stall-the-mender.md) | Junk blocks cost a recovery over a minute for each chunk |
@@ -453,6 +459,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [replica-slow-disks-never-elect](replica-slow-disks-never-elect.md) | On slow disks, replicas that were behind started over before any election could end |
 | [replicas-entries-overflow-the-tail](replicas-entries-overflow-the-tail.md) | A recovery was refused on a file of its own that it could not read back |
 | [replicas-not-asked-for-saved-entries](replicas-not-asked-for-saved-entries.md) | The replicas were not asked for saved entries |
+| [replicas-note-is-forgotten](replicas-note-is-forgotten.md) | A sale that a replica proved saved was fetched, and then given up |
 | [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
 | [rerun-takes-slow-witnesses-for-down](rerun-takes-slow-witnesses-for-down.md) | A recovery that went on from saved answers took slow witnesses for down |
 | [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
@@ -508,6 +515,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [slow-clock-dates-every-checkpoint](slow-clock-dates-every-checkpoint.md) | A replica never waited the documented 500 ms for a timely witness |
 | [slow-clock-delays-a-write-twice](slow-clock-delays-a-write-twice.md) | One witness with a slow clock could push writes past 2 s |
 | [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link made a trustee's check refuse a right record |
+| [slow-replica-costs-a-saved-round](slow-replica-costs-a-saved-round.md) | A replica that was slow once cost a round that only it held |
 | [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |
 | [slow-witness-clock-ages-answers-under-load](slow-witness-clock-ages-answers-under-load.md) | One quick witness with a slow clock made every answer look old under load |
 | [slow-witnesses-leave-sales-undated](slow-witnesses-leave-sales-undated.md) | A recovery was refused for undated sales that slower witnesses could date |
