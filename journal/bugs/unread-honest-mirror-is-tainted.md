@@ -6,6 +6,6 @@
 
 **Cause.** `dateDepartures` took every source that was not proven to its end for one that departs.
 
-**Fix.** A source whose reads failed has neither key, unless it is proven to depart. It is marked `unread` also where no head was proven, which it was not before.
+**Fix.** A source whose reads failed has neither key, unless it is proven to depart. It is marked `unread` also where no head was proven, which it was not before. The HTML report no longer draws its rest in red.
 
-**Test.** `TestAnUnreadCopyIsNotTainted` in `internal/audit`.
+**Test.** `TestAnUnreadCopyIsNotTainted` in `internal/audit`, and `TestAnUnreadSourceIsNotDrawnAsTainted` in `internal/audit/report`.

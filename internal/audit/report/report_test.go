@@ -58,3 +58,13 @@ func TestARefusalShowsTheWayOnAndClaimsNoCleanLog(t *testing.T) {
 		t.Errorf("the page of a refused audit is:\n%s", html)
 	}
 }
+
+func TestAnUnreadSourceIsNotDrawnAsTainted(t *testing.T) {
+	for unread, want := range map[string]bool{"": true, "the server answered 503": false} {
+		f := new(audit.Findings)
+		f.Sources = []audit.SourceFinding{{Name: "mirror", Size: 600, Unread: unread}}
+		if drawn := strings.Contains(render(t, f), `<rect class="tainted"`); drawn != want {
+			t.Errorf("with unread %q, it is drawn as tainted: %t", unread, drawn)
+		}
+	}
+}
