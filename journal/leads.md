@@ -34,7 +34,7 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - A liar may show a round only to the trustees, or only after one has signed. An old backup may end inside a real hole.
 - `replicasWait`, 10 s, once seemed to end a read of a large open round on a loaded machine.
 - Edits to tables just under 32 KiB count nothing towards the replay's allowance: 60,000 took 14 s. A kept decoy may use up the search for swollen paths in fresh audits, and not in resumed ones.
-- A draft whose check of seals stops in a closed epoch may also leave the open epoch's seals unchecked.
+- Under a draft, a plain audit may replace a scan's `too_large` with `left_to_scan`, and `too_large` may outlive its draft until seals are next checked.
 - For a certified stretch, `floodedAt` may count verdicts that only the draft causes.
 - `Doubts.edit` may miss an edit that is an order only without the ruling, on a holder over 32 KiB.
 - One early void puts the check of the rest of its epoch's seals on one core, with no progress saved.

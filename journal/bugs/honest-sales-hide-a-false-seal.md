@@ -27,7 +27,7 @@ The first idea was to charge only the changes that fall. It is unsound: a voided
 A check that needs no bound was not found. A seal hashes whole records, and 9 MB of log can make one of 50 GB.
 Allowing one step all that was left lost too: a record of 125 MB, made at once, peaked at 1.5 GiB. A step now gets a quarter.
 
-**Cost.** As in 0.6.0, costly voided changes can hold a scan for long: 3,000 sales that cut a record of 64 KB took over a minute. The monitor follows meanwhile. A plain audit checks no later seal until one of them has passed that place.
+**Cost.** As in 0.6.0, costly voided changes can hold a scan for long: 3,000 sales that cut a record of 64 KB took over a minute. The monitor follows meanwhile. A plain audit checks no later seal of that epoch until one of them has passed that place. At first it [skipped later epochs too](old-epoch-blinds-plain-audits.md).
 With 4 GiB of addresses, the earlier bug's log takes at most 250 MiB, and one that grows a record by degrees 1.8 GiB.
 
 **Test.** `TestWorkAfterAVoidedChangeHidesNoFalseSealFromAScan` in `internal/recovery`, and `TestAStepThatTheTablesRefuseLeavesNoSealUncheckedIfMemorySuffices` in `internal/replay`.

@@ -8,6 +8,6 @@
 
 **Fix.** For a scan, a bisection that haste may have cut short is made again without it, [once](dripping-mirror-holds-a-scan.md). Two things were missing on that path: the patient tree had no room in its caches, and a patient source did not pass on what its checksums show, without which damage looks like a rewrite.
 
-A plain audit still bisects in haste, so that a hostile copy costs it little. It reports such a source as unread, and its end as tainted with `exact: false`.
+A plain audit still bisects in haste, so that a hostile copy costs it little. It reports such a source as unread, with `exact: false`.
 
 **Test.** `TestAScanBisectsACopyWhoseLastChunkIsHuge`. With entries of 100 bytes the intact copy passed before the fix too, since a tail is read a mebibyte at a time.
