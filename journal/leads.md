@@ -32,7 +32,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - A mirror that takes one byte of verdicts every 29 s may keep a `recover` without a quorum from ever refusing. `Hold` tries all 32 blocks after its source has frozen.
 - `unsaved/` may bring back a tail that `--skip-mirror` was meant to drop, and keeps no document that only the lost mirror had. Not tried: a crash between removing and renaming it, and workers with it.
 - A liar may show a round only to the trustees, or only after one has signed. An old backup may end inside a real hole.
-- `replicasWait`, 10 s, once seemed to end a read of a large open round on a loaded machine.
 - Edits to tables just under 32 KiB count nothing towards the replay's allowance: 60,000 took 14 s. A kept decoy may use up the search for swollen paths in fresh audits, and not in resumed ones.
 - Under a draft, a plain audit may replace a scan's `too_large` with `left_to_scan`, and `too_large` may outlive its draft until seals are next checked.
 - For a certified stretch, `floodedAt` may count verdicts that only the draft causes.
