@@ -156,6 +156,7 @@ func (c *Change) Merge(other *Change) error {
 		return fmt.Errorf("it is change %s, not a copy of %s", other.ID().Short(), id.Short())
 	}
 	c.InDoubt = c.InDoubt || other.InDoubt
+	c.Keeps = c.Keeps || other.Keeps // an earlier release drops the note from a copy that it signs
 	for _, s := range other.Signatures {
 		if sig.Verify(s.Key, id, s.Value) {
 			c.Signatures = append(slices.DeleteFunc(c.Signatures, func(old entry.Signature) bool { return old.Key == s.Key }), s)

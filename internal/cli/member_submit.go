@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
@@ -39,7 +40,7 @@ func (s *sending) run(objection error) error {
 	if err := checkReceipt(s.receipt); err != nil {
 		return err
 	}
-	if objection != nil && !s.isDecided() {
+	if objection = s.unlessDecided(objection); objection != nil {
 		if !s.change.InDoubt {
 			return objection
 		}
@@ -59,15 +60,53 @@ func (s *sending) run(objection error) error {
 	return s.report(r, err)
 }
 
-// isDecided reports whether sending the change can only tell its outcome: it is in the
-// log already, or a recovery has voided it.
-func (s *sending) isDecided() bool {
-	item, _ := findLogged(s.cmd.Context(), s.client, s.change) // without an answer the objection stands
+// unlessDecided returns the objection, or nil if sending the change can only tell its
+// outcome: it is in the log already, or a recovery has voided it.
+func (s *sending) unlessDecided(objection error) error {
+	if objection == nil {
+		return nil
+	}
+	item, failed := findLogged(s.cmd.Context(), s.client, s.change)
 	chain := s.client.Chain()
 	ended := func(e *trust.Epoch) bool {
 		return e.Context == s.change.Context && e.Context != chain.Current().Context
 	}
-	return item != nil || slices.ContainsFunc(chain.Epochs(), ended)
+	if item != nil || slices.ContainsFunc(chain.Epochs(), ended) {
+		return nil
+	}
+	_, offline := errors.AsType[*client.UnavailableError](objection)
+	if failed == nil || offline || s.client.Head() == nil {
+		return objection
+	}
+	logged, err := s.isInLog()
+	switch {
+	case err != nil: // the objection's advice would be wrong for a change that is saved
+		return fmt.Errorf("the change is not sent, since it no longer fits the registry. It may be saved already, but the log could not be searched, so try again: %w", err)
+	case logged:
+		return nil
+	}
+	return objection
+}
+
+// isInLog reads the log itself, for when no replica gives a history.
+func (s *sending) isInLog() (bool, error) {
+	ctx, head := s.cmd.Context(), s.client.Head()
+	indexes, err := s.client.SearchLog(ctx, head, s.change.Change, head.Tree.Size)
+	if err != nil {
+		return false, err
+	}
+	for _, index := range indexes {
+		logged, err := s.client.Entry(ctx, index)
+		if err != nil {
+			return false, err
+		}
+		// An order can still be logged after a copy that the trustees did not sign.
+		earlier, err := entry.ParseChange(logged.Entry)
+		if err == nil && !signers.AddsOrder(s.client.Chain(), s.change.Context, signers.Of(s.change.Change), signers.Of(earlier)) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // findLogged looks for a change in the history of its numbers or its holder. Nil proves nothing.

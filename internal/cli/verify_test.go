@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"io"
+	"log/slog"
+	"net"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -10,7 +12,10 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/reading"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/server/whois"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/rules"
@@ -55,5 +60,37 @@ func TestAnAnswerIsUndoneWithADocumentThatItShows(t *testing.T) {
 		if err := verifyReading("whois", text)(cmd, known, nil); !errors.As(err, new(undecidedError)) {
 			t.Errorf("%s: a text that shows no documents gives %v", name, err)
 		}
+	}
+}
+
+func TestAListThatShowsAVoidedPieceAtItsEdgeIsUndone(t *testing.T) {
+	r := servertest.Sample(t)
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.0.0-10.2.1.127")}
+	r.Describe("BETA", name.Kind, "10.2.0.0-10.2.1.127", "netname", "GOOD")
+	forged := uint64(r.View().Tree.N)
+	r.Do(&entry.RecordOp{
+		Action: entry.CodeEditRecord, Holder: r.View().State.HoldersByHandle("BETA")[0], Name: name,
+		Addresses: servertest.Range("10.2.1.16/28"), Fields: entry.Fields{}.With("netname", "FORGED"),
+	}, "BETA")
+	conn, err := net.Dial("tcp", servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend { return whois.Frontend(ln, slog.Default()) }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, "-M 10.2.1.0/24\r\n")
+	answer, err := io.ReadAll(conn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	known := knownHistory{
+		chain:    r.Trust,
+		recovery: &trust.Record{Epoch: 2, Head: checkpoint.Tree{Size: uint64(r.View().Tree.N)}},
+		verdicts: verdict.List{{Index: forged, Class: verdict.Voided, Fault: rules.Voided}}.Store(),
+	}
+	cmd := new(cobra.Command)
+	cmd.SetOut(io.Discard)
+	err = verifierOf(answer)(cmd, known, answer)
+	if undone, ok := errors.AsType[undoneError](err); !ok || undone.ExitCode() != 4 {
+		t.Errorf("it ends with: %v", err)
 	}
 }

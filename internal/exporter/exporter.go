@@ -208,8 +208,7 @@ func (t *table) findAssigned(s *state.State) {
 }
 
 // nameRegistries gives each row the registry that it was imported with, or else its holder's, since
-// an import lets no two registries use one id. The rest get the name that most lines of a file of rows
-// have, which is the one that an import of that file takes for the export's own.
+// an import lets no two registries use one id. The rest get the name that most rows were imported with.
 func (t *table) nameRegistries(otherwise string) {
 	ofHolder := map[entry.HolderID]string{}
 	for i, r := range t.rows {
@@ -217,17 +216,13 @@ func (t *table) nameRegistries(otherwise string) {
 			t.rows[i].registry, ofHolder[r.holder] = name, name
 		}
 	}
-	var lines []string
+	t.registry = cmp.Or(rpsl.CommonRegistry(t.rows, func(r row) string { return r.registry }), rpsl.RegistryName(otherwise))
 	for i := range t.rows {
 		r := &t.rows[i]
 		if r.registry == "" && r.holder != entry.Pool {
 			r.registry = ofHolder[r.holder]
 		}
-		for range blocks(r.Range) {
-			lines = append(lines, r.registry)
-		}
 	}
-	t.registry = cmp.Or(rpsl.CommonRegistry(lines, func(name string) string { return name }), rpsl.RegistryName(otherwise))
 }
 
 // nameHolders lets each holder have the names that it chose, if they fit both

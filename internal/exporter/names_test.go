@@ -118,3 +118,19 @@ other|BR|ipv6|2001:db8::|32|20010203|allocated|310248
 		}
 	}
 }
+
+func TestASaleThatMakesManyLinesDoesNotRenameTheExport(t *testing.T) {
+	r := newRegistry(t, saved(t, `2|example|1|4|20100101|20260101|+0000
+example|PE|ipv4|10.0.0.0|256|20010203|allocated|F36B9F4B
+example|PE|ipv4|10.1.0.0|256|20010203|allocated|F36B9F4B
+example|PE|ipv4|10.2.0.0|256|20010203|allocated|F36B9F4B
+other|BR|ipv6|2001:db8::|32|20010203|allocated|310248
+`)...)
+	r.do(&entry.Transfer{From: alice, To: bob, Range: parse("2001:db8::/48")}, "alice", "bob")
+	if file := r.export("delegated", everything); !strings.HasPrefix(file, "2|example|") {
+		t.Errorf("it exported:\n%s", file)
+	}
+	if dump := r.export("rpsl", everything); strings.Contains(dump, "OTHER") {
+		t.Errorf("it exported:\n%s", dump)
+	}
+}

@@ -67,7 +67,7 @@ func (l *loader) readDelegated(in *lines) error {
 		if len(cols) > colType && cols[colType] != "" {
 			counts[strings.ToLower(cols[colType])]++
 		}
-		if err := l.addRow(cols, in); errors.Is(err, errNotExtended) {
+		if err := l.addRow(cols, header[1], in); errors.Is(err, errNotExtended) {
 			return fmt.Errorf("%s: %w", in.at, err)
 		} else if err != nil {
 			l.report.add(in.at, Conflict, "%v", err)
@@ -94,7 +94,7 @@ var (
 	errCut = errors.New("the file ends in the middle of this row, so it is truncated; download it again, or end the line if it is whole")
 )
 
-func (l *loader) addRow(cols []string, in *lines) error {
+func (l *loader) addRow(cols []string, issuer string, in *lines) error {
 	if len(cols) <= colStatus {
 		if in.unended {
 			return errCut
@@ -108,7 +108,7 @@ func (l *loader) addRow(cols []string, in *lines) error {
 	if err := checkColumns(cols); err != nil {
 		return err
 	}
-	h := holding{Range: r, at: in.at}
+	h := holding{Range: r, at: in.at, issuer: issuer}
 	status := strings.ToLower(cols[colStatus])
 	tail := ""
 	switch status {

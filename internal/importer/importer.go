@@ -90,6 +90,8 @@ type holding struct {
 	at     Place
 	row    entry.Fields // nil if an object made the holding
 	own    *object
+	// issuer is the registry in the header of the row's file.
+	issuer string
 }
 
 func newLoader(o Options) *loader {

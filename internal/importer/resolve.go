@@ -228,13 +228,14 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 }
 
 // repeatsRow reports whether o is an aut-num that says only what its row of several AS numbers does.
-// An export writes one for each number of such a row, since RPSL has no object for them all, and gives it this source.
+// An export writes one for each number of such a row, since RPSL has no object for them all, and gives it the name
+// in its header as a source. That is the commonest of its rows, but not always of its lines.
 func (l *loader) repeatsRow(o *object, h *holding, source string) bool {
 	if !rpsl.AutNums(h.Range) || h.Range == o.Range || h.own != nil || h.holder == nil {
 		return false
 	}
 	said, known := o.fields.Map(), l.ownFields(h).Map()
-	if said["source"] == source {
+	if said["source"] == source || said["source"] == strings.ToUpper(h.issuer) {
 		delete(said, "source")
 	}
 	maps.DeleteFunc(known, func(name, _ string) bool { return rpsl.RowField(name) })

@@ -290,3 +290,31 @@ func FuzzVerifyAcceptsNoOtherHolder(f *testing.F) {
 		}
 	})
 }
+
+func TestAMalformedPieceIsAnErrorThatVerifies(t *testing.T) {
+	s := serve(t, server.Limits{})
+	piece := func(name, part string) string {
+		n := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range(name)}
+		return fmt.Sprintf("%x", servertest.Range(part).Append(n.Append(nil)))
+	}
+	good := piece("10.1.0.0/20", "10.1.0.0/24")
+	if reply := s.ask("-M 10.1.0.0/16 piece=" + good); strings.Contains(reply, "%ERROR") {
+		t.Errorf("a good piece gets:\n%s", reply)
+	}
+	bad := []string{
+		"zz", good + "00", strings.ToUpper(good), good + " piece=" + good,
+		piece("10.1.0.0/20", "10.1.32.0/24"), piece("10.1.0.0/20", "2001:db8::/32"),
+	}
+	for n := range len(good) {
+		bad = append(bad, good[:n])
+	}
+	queries := []string{"10.1.0.0/16 piece=" + good, "-i org ALPHA piece=" + good} // which are no lists of records
+	for _, text := range bad {
+		queries = append(queries, "-M 10.1.0.0/16 piece="+text)
+	}
+	for _, query := range queries {
+		if reply := s.ask(query); !strings.Contains(reply, "%ERROR:") {
+			t.Errorf("%q gets:\n%s", query, reply)
+		}
+	}
+}
