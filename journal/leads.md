@@ -47,9 +47,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Recovery and audit: tried, and not a bug
 
-- **`export --since` has no allowance.** The cost is real, but only for a checkpoint at which the flood stood. In a Go test a stolen key made n sales and n changes across them, and a ruling voided all.
-  A full export, and one since a checkpoint before the flood or after the recovery, took under 0.2 s. Since the flood's own checkpoint it took 4 s and a heap of 167 MiB for n = 500, and 27 s and 439 MiB for 1,000; 2,000 was stopped unfinished.
-  So a large enough flood would use up the memory. But that is the replay which the export that printed this checkpoint had finished, and the differences need that state. No allowance was tried: it could only end in a refusal, and a full export works. The guide now says so.
 - The search for `swells-answers` does not count work on holdings. With 100 wide changes over 2,000 and then 8,000 holdings, a replay took at most five times as long with the search as without, at either size. So it repeats what the first pass has paid for, and a ruling that voids the changes spares both.
 
 ## Clients

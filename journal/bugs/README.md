@@ -14,6 +14,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
 | [backup-check-takes-an-editor-for-a-registrar](backup-check-takes-an-editor-for-a-registrar.md) | `backup check` took any contact of the pool for a registrar |
 | [bind-restores-a-demoted-key](bind-restores-a-demoted-key.md) | Binding a list again gave a demoted key every role |
+| [bind-restores-a-removed-key](bind-restores-a-removed-key.md) | Binding a list again gave a removed key every role |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
 | [catch-up-starts-over-when-a-connection-breaks](catch-up-starts-over-when-a-connection-breaks.md) | A catch-up never ended on a link that broke once in every chunk |
 | [certificate-vouches-for-a-rival-opening](certificate-vouches-for-a-rival-opening.md) | After a `rival-opening` ruling, `verify` says that every saved update is in the head |
@@ -296,11 +297,13 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [old-epoch-blinds-plain-audits](old-epoch-blinds-plain-audits.md) | One change voided in a closed epoch kept plain audits from all later seals |
 | [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
 | [old-ruling-adopts-a-backups-tail](old-ruling-adopts-a-backups-tail.md) | A ruling for the witnessed head adopted the end of a backup that came later |
+| [old-signer-strips-keeps](old-signer-strips-keeps.md) | A copy that 0.6.0 had signed turned `keeps` off |
 | [one-503-hides-a-mirrors-tail](one-503-hides-a-mirrors-tail.md) | One 503 made `audit --scan` call a rewritten mirror true to its end |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-lost-tile-discards-the-replicas-entries](one-lost-tile-discards-the-replicas-entries.md) | One tile that the replicas lack discards the saved entries that they serve |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [one-mirror-forces-an-unwitnessed-sale](one-mirror-forces-an-unwitnessed-sale.md) | One mirror and the log key force an unwitnessed round into the recovered state |
+| [one-sale-renames-the-export](one-sale-renames-the-export.md) | One member's IPv6 sale renamed the whole export |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
 | [one-size-names-two-histories](one-size-names-two-histories.md) | Agreeing to lose one history lost any other of its size |
 | [one-slow-witness-holds-each-lapsed-sale](one-slow-witness-holds-each-lapsed-sale.md) | One slow witness was waited for at every lapsed sale |
@@ -497,6 +500,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [running-watch-never-gets-past-a-recovery](running-watch-never-gets-past-a-recovery.md) | A running `watch` of a holder with many sales never gets past a recovery |
 | [running-watch-unlearns-a-removal](running-watch-unlearns-a-removal.md) | A running watch gave up its true list of keys for a history that hid a removal |
 | [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
+| [saved-draft-is-called-a-wipe](saved-draft-is-called-a-wipe.md) | A saved draft was called a wipe when histories failed |
 | [scan-calls-an-unread-mirror-rewritten](scan-calls-an-unread-mirror-rewritten.md) | `--scan` called a mirror that it could not read rewritten |
 | [scan-cannot-read-a-huge-tail](scan-cannot-read-a-huge-tail.md) | `audit --scan` passed a damaged copy whose last chunk was huge |
 | [scan-held-by-several-junk-streams](scan-held-by-several-junk-streams.md) | Replicas that streamed junk took nearly all of a call that read the log |

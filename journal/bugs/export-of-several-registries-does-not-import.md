@@ -7,6 +7,6 @@ After a sale from a block of IPv6 addresses, the import made an assignment of ea
 
 **Cause.** A bought row names no registry, and got the commonest. Also, the export counted rows to find that one, while the import counts lines, of which a cut IPv6 row has many.
 
-**Fix.** Such a row gets its holder's registry, and the export counts lines. Data of one registry is exported as before.
+**Fix.** Such a row gets its holder's registry, and the import also takes the name in the file's header. To count lines in the export [made a new bug](one-sale-renames-the-export.md). Data of one registry is exported as before.
 
 **Test.** `TestAnExportOfSeveralRegistriesRowsImportsAfterASale`.

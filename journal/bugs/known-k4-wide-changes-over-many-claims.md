@@ -24,4 +24,9 @@ first gap would not do, since an intruder can forge adjacent transfers.
 
 Each chunk's skipped ranges are also in memory together, and so are all of them if there are at most 262,144 verdicts.
 
+**`export --since` has it too,** from a checkpoint at which such changes stood, though a later ruling voided them. It replays the log to that checkpoint, without the ruling.
+In a Go test with n sales and n changes across them, that took 4 s and a heap of 167 MiB for n = 500, and 27 s and 439 MiB for 1,000; 2,000 was stopped unfinished. So a large flood uses up the memory.
+For n = 200 and 400, that replay's verdicts had exactly n × n ranges, and it kept 12 and 72 MiB. A full export, and one since a checkpoint before the flood or after the recovery, took under 0.2 s.
+No fix was tried for the export alone. It needs that replay's state and verdicts to tell what was undone, and an allowance could only end in a refusal.
+
 **Test.** `TestAWideChangeCostsNoMoreOverMoreForgedTransfers`, `TestClaimsAgreeWithOneIndexForEachNumber`.
