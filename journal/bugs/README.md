@@ -549,6 +549,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
 | [tail-record-blocks-recovery](tail-record-blocks-recovery.md) | With a monitor's progress, one wide record ran a recovery out of memory |
 | [test-copies-a-log-while-it-is-sealed](test-copies-a-log-while-it-is-sealed.md) | A test copied an intruder's log while its chunk was being sealed |
+| [test-group-leaps-at-its-first-start](test-group-leaps-at-its-first-start.md) | Two tests of consensus failed when their group's first start was slow |
 | [test-of-wide-changes-allocates-near-its-limit](test-of-wide-changes-allocates-near-its-limit.md) | A test's limit on allocation lay within its noise |
 | [test-rounds-reach-a-chance-quorum](test-rounds-reach-a-chance-quorum.md) | A test's round reached only a quorum that chance picked |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |

@@ -113,6 +113,9 @@ func newTestGroup(t *testing.T, size int) *testGroup {
 		g.keys = append(g.keys, sig.KeyFromSeed([32]byte{byte(i)}))
 		g.members = append(g.members, peer.Member{Key: g.keys[i].Public(), Addr: freeAddr(t)})
 	}
+	// Otherwise a slow start makes the first term leap, and not only those that a test means to.
+	g.witnessesDown.Store(true)
+	defer g.witnessesDown.Store(false)
 	for i := range size {
 		g.start(i)
 	}
@@ -121,6 +124,17 @@ func newTestGroup(t *testing.T, size int) *testGroup {
 			g.stop(i)
 		}
 	})
+	for _, n := range g.nodes {
+		g.eventually("the survey is over", func() bool {
+			s := n.current.Load()
+			if s == nil {
+				return false
+			}
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.raft != nil
+		})
+	}
 	return g
 }
 
