@@ -151,7 +151,7 @@ func (c *coordinator) update(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change()
-	if c.ctx.Err() == nil && c.reviewNodes() {
+	if c.ctx.Err() == nil && c.lastStep.count < len(c.shards) && c.reviewNodes() {
 		c.assignShards()
 		c.assignSpans()
 	}
@@ -261,8 +261,15 @@ func (c *coordinator) Finish(ctx context.Context, lastChange uint64, into stage.
 	t := &c.traffic
 	c.pool.log.Printf("bytes sent for each entry: %.1f between workers, %.1f of ordered entries, %.1f of effects, %.1f of final records",
 		each(&t.batches), each(&t.ordered), each(&t.effects), each(&t.final))
-	return context.Cause(c.ctx)
+	// This settles the cause. Giving up later would have Close drop the log's tallies of a replay that stands.
+	c.fail(errFinished)
+	if cause := context.Cause(c.ctx); !errors.Is(cause, errFinished) {
+		return cause
+	}
+	return nil
 }
+
+var errFinished = errors.New("the replay has finished")
 
 // Close implements replay.Coordinator.
 func (c *coordinator) Close() {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,16 +22,6 @@ const spans = 9
 // moments are the calls at which a fault can begin. A shard's "apply" comes before any span is scanned.
 var moments = []string{"open", "scan", "batches", "apply", "effects", "mid-apply", "values", "finish", "mid-finish"}
 
-// at returns a hook that runs fault once, at the first such call to the worker with this number.
-func at(number int, moment string, fault func(*machine)) func(*machine, *http.Request) {
-	var once sync.Once
-	return func(m *machine, r *http.Request) {
-		if m.number == number && is(r, moment) {
-			once.Do(func() { fault(m) })
-		}
-	}
-}
-
 func TestAnyNumberOfWorkersGivesTheSameRoots(t *testing.T) {
 	for _, count := range []int{1, 3, 16, 64} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
@@ -47,11 +36,12 @@ func TestAnyNumberOfWorkersGivesTheSameRoots(t *testing.T) {
 func TestKilledWorkerCostsOnlyItsOwnWork(t *testing.T) {
 	for _, moment := range moments {
 		t.Run(moment, func(t *testing.T) {
-			s := newScene(t)
-			s.before = at(0, moment, func(m *machine) { m.stop() })
-			s.locations = []string{shared.Copy("mirror0")}
-			s.add(4, s.locations...)
-			s.expectRight(s.machines[0].Addr + " failed")
+			withFault(t, func(s *scene) {
+				s.before = s.at(moment, func(m *machine) { m.stop() })
+				s.locations = []string{shared.Copy("mirror0")}
+				s.add(4, s.locations...)
+				s.expectRight(s.machines[0].Addr + " failed")
+			})
 		})
 	}
 }
@@ -69,72 +59,80 @@ func TestFirstOfSeveralSlowWorkersDoesNotGetEveryShard(t *testing.T) {
 }
 
 func TestShardLostAtTheEndIsRebuiltFromKeptBatches(t *testing.T) {
-	s := newScene(t)
-	var before, its atomic.Int32
-	kill := at(0, "finish", func(m *machine) {
-		before.Store(s.scans.Load())
-		m.stop()
-	})
-	s.before = func(m *machine, r *http.Request) {
-		if m.number == 0 && is(r, "scan") {
-			its.Add(1)
+	withFault(t, func(s *scene) {
+		var before, its atomic.Int32
+		kill := s.at("finish", func(m *machine) {
+			before.Store(s.scans.Load())
+			m.stop()
+		})
+		s.before = func(m *machine, r *http.Request) {
+			if m.number == 0 && is(r, "scan") {
+				its.Add(1)
+			}
+			kill(m, r)
 		}
-		kill(m, r)
-	}
-	s.locations = []string{shared.Copy("mirror0")}
-	s.add(4, s.locations...)
-	s.expectRight("rebuilding shard")
-	// Each of its spans may be tried by all three others, if they seem slow.
-	if again := s.scans.Load() - before.Load(); again == 0 || again > 3*its.Load() || its.Load() >= spans {
-		t.Errorf("%d spans were scanned again, and the lost worker had %d of %d", again, its.Load(), spans)
-	}
+		s.locations = []string{shared.Copy("mirror0")}
+		s.add(4, s.locations...)
+		s.expectRight("rebuilding shard")
+		// Each of its spans may be tried by all three others, if they seem slow.
+		if again := s.scans.Load() - before.Load(); again == 0 || again > 3*its.Load() || its.Load() >= spans {
+			s.needsEvenShares()
+			s.Errorf("%d spans were scanned again, and the lost worker had %d of %d", again, its.Load(), spans)
+		}
+	})
 }
 
 func TestFrozenWorkerIsPassedOverAndUsedAgainWhenItWakes(t *testing.T) {
 	for _, moment := range moments[1:] {
 		t.Run(moment, func(t *testing.T) {
-			s := newScene(t)
-			var frozen atomic.Bool
-			wake := make(chan struct{})
-			freeze := at(0, moment, func(*machine) { frozen.Store(true) })
-			s.before = func(m *machine, r *http.Request) {
-				freeze(m, r)
-				if m.number == 0 && frozen.Load() {
-					hang(r, wake)
+			withFault(t, func(s *scene) {
+				var frozen atomic.Bool
+				wake := make(chan struct{})
+				isBack := func() bool { // one that was only late for the start is called back too
+					_, since, _ := strings.Cut(s.text(), "stopped answering")
+					return strings.Contains(since, "is back")
 				}
-				// The replay must last until the worker has been missed, and has come back.
-				ending := is(r, "finish") || is(r, "mid-finish")
-				for ending && frozen.Load() && !strings.Contains(s.text(), "is back") && r.Context().Err() == nil {
-					time.Sleep(10 * time.Millisecond)
+				freeze := s.at(moment, func(*machine) { frozen.Store(true) })
+				s.before = func(m *machine, r *http.Request) {
+					freeze(m, r)
+					if m.number == 0 && frozen.Load() {
+						hang(r, wake)
+					}
+					// The replay must last until the worker has been missed, and has come back.
+					ending := is(r, "finish") || is(r, "mid-finish")
+					for ending && frozen.Load() && !isBack() && r.Context().Err() == nil {
+						time.Sleep(10 * time.Millisecond)
+					}
 				}
-			}
-			go func() {
-				defer close(wake)
-				for !strings.Contains(s.text(), "stopped answering") && t.Context().Err() == nil {
-					time.Sleep(10 * time.Millisecond)
-				}
-			}()
-			s.locations = []string{shared.Copy("mirror0")}
-			s.add(3, s.locations...)
-			s.expectRight("stopped answering", "is back")
+				go func() {
+					defer close(wake)
+					for !strings.Contains(s.text(), "stopped answering") && s.Context().Err() == nil {
+						time.Sleep(10 * time.Millisecond)
+					}
+				}()
+				s.locations = []string{shared.Copy("mirror0")}
+				s.add(3, s.locations...)
+				s.expectRight("stopped answering", "is back")
+			})
 		})
 	}
 }
 
 // With no other worker's answer to measure its silence against, it is dropped without first being passed over.
 func TestFrozenWorkerThatIsDroppedIsSaidToHaveStoppedAnswering(t *testing.T) {
-	s := newScene(t)
-	var frozen atomic.Bool
-	freeze := at(0, "scan", func(*machine) { frozen.Store(true) })
-	s.before = func(m *machine, r *http.Request) {
-		freeze(m, r)
-		if frozen.Load() {
-			hang(r, nil)
+	withFault(t, func(s *scene) {
+		var frozen atomic.Bool
+		freeze := s.at("scan", func(*machine) { frozen.Store(true) })
+		s.before = func(m *machine, r *http.Request) {
+			freeze(m, r)
+			if frozen.Load() {
+				hang(r, nil)
+			}
 		}
-	}
-	s.locations = []string{shared.Copy("mirror0")}
-	s.add(1, s.locations...)
-	s.expectRight("stopped answering", "alone")
+		s.locations = []string{shared.Copy("mirror0")}
+		s.add(1, s.locations...)
+		s.expectRight("stopped answering", "alone")
+	})
 }
 
 func TestAHugeChunkIsLeftToTheCoordinator(t *testing.T) {
@@ -171,35 +169,37 @@ func TestWorkerThatAnswersButNeverFinishesHasItsWorkDuplicated(t *testing.T) {
 }
 
 func TestBusyWorkerIsNotTakenForDead(t *testing.T) {
-	s := newScene(t)
-	s.before = at(0, "scan", func(*machine) { time.Sleep(4 * time.Second) })
-	s.locations = []string{shared.Copy("mirror0")}
-	s.add(1, s.locations...)
-	s.expectRight()
-	if strings.Contains(s.text(), "failed") {
-		t.Error(s.text())
-	}
+	withFault(t, func(s *scene) {
+		s.before = s.at("scan", func(*machine) { time.Sleep(4 * time.Second) })
+		s.locations = []string{shared.Copy("mirror0")}
+		s.add(1, s.locations...)
+		s.expectRight()
+		if strings.Contains(s.text(), "failed") {
+			s.Error(s.text())
+		}
+	})
 }
 
 func TestWorkerRestartedEmptyJoinsAgain(t *testing.T) {
-	s := newScene(t)
-	var opened atomic.Int32
-	restart := at(0, "mid-apply", func(m *machine) {
-		m.stop()
-		s.start(m)
+	withFault(t, func(s *scene) {
+		var opened atomic.Int32
+		restart := s.at("mid-apply", func(m *machine) {
+			m.stop()
+			s.start(m)
+		})
+		s.before = func(m *machine, r *http.Request) {
+			if m.number == 0 && is(r, "open") && is(r, "replay") {
+				opened.Add(1)
+			}
+			restart(m, r)
+			for is(r, "finish") && s.struck.Load() && opened.Load() < 2 && r.Context().Err() == nil {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		s.locations = []string{shared.Copy("mirror0")}
+		s.add(3, s.locations...)
+		s.expectRight(s.machines[0].Addr + " failed")
 	})
-	s.before = func(m *machine, r *http.Request) {
-		if m.number == 0 && is(r, "open") && is(r, "replay") {
-			opened.Add(1)
-		}
-		restart(m, r)
-		for is(r, "finish") && opened.Load() < 2 && r.Context().Err() == nil {
-			time.Sleep(10 * time.Millisecond)
-		}
-	}
-	s.locations = []string{shared.Copy("mirror0")}
-	s.add(3, s.locations...)
-	s.expectRight(s.machines[0].Addr + " failed")
 }
 
 func TestWorkerCutOffFromItsFellowsOneWayIsSetAside(t *testing.T) {
@@ -221,32 +221,50 @@ func TestWorkerCutOffFromItsFellowsOneWayIsSetAside(t *testing.T) {
 func TestReplayFinishesAloneWhenNoWorkerIsLeft(t *testing.T) {
 	for _, moment := range []string{"scan", "apply", "mid-apply", "finish", "mid-finish"} {
 		t.Run(moment, func(t *testing.T) {
-			s := newScene(t)
-			s.before = at(0, moment, func(*machine) {
-				s.machines[1].stop()
-				s.machines[0].stop()
+			withFault(t, func(s *scene) {
+				s.before = s.at(moment, func(*machine) {
+					s.machines[1].stop()
+					s.machines[0].stop()
+				})
+				s.locations = []string{shared.Copy("mirror0")}
+				s.add(2)
+				s.expectRight("alone: no worker is left")
 			})
-			s.locations = []string{shared.Copy("mirror0")}
-			s.add(2)
-			s.expectRight("alone: no worker is left")
 		})
 	}
 }
 
-func TestWorkersServeACoordinatorThatStartsAgain(t *testing.T) {
+// The log's tallies and holes are dropped only for a replay that is made again.
+func TestWorkersLostAfterTheirLastRecordsCostNoTally(t *testing.T) {
 	s := newScene(t)
-	ctx, cut := context.WithCancel(t.Context())
-	stop := at(0, "mid-apply", func(*machine) { cut() })
-	s.before = func(m *machine, r *http.Request) {
-		if stop(m, r); is(r, "close") { // one that loses power says no goodbye
-			panic(http.ErrAbortHandler)
+	s.finished = func() {
+		s.machines[0].stop()
+		time.Sleep(time.Second) // a coordinator that still listened would miss it by now
+	}
+	s.locations = []string{shared.Copy("mirror0")}
+	s.add(1, s.locations...)
+	if used := s.expectRight().log.Used(0); used == 0 {
+		t.Error("no entry counts as read")
+	}
+}
+
+func TestWorkersServeACoordinatorThatStartsAgain(t *testing.T) {
+	withFault(t, func(s *scene) {
+		ctx, cut := context.WithCancel(s.Context())
+		stop := s.at("mid-apply", func(*machine) { cut() })
+		s.before = func(m *machine, r *http.Request) {
+			if stop(m, r); is(r, "close") { // one that loses power says no goodbye
+				panic(http.ErrAbortHandler)
+			}
 		}
-	}
-	s.add(3, shared.Copy("mirror0"))
-	if _, err := s.replay(ctx); err == nil {
-		t.Fatal("the first replay was not cut short")
-	}
-	s.expectRight()
+		s.add(3, shared.Copy("mirror0"))
+		_, err := s.replay(ctx)
+		s.needsFault()
+		if err == nil {
+			s.Fatal("the first replay was not cut short")
+		}
+		s.expectRight()
+	})
 }
 
 // spoil replaces the first segment of a private copy with one whose bytes are wrong throughout.
@@ -266,41 +284,45 @@ func TestSourceThatDiesOrChangesBetweenReadsChangesNoVerdict(t *testing.T) {
 		"changes": spoil,
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScene(t)
-			dir := s.copyOf("mirror0")
-			// The loss of a worker has its spans read a second time.
-			s.before = at(0, "finish", func(m *machine) {
-				fault(dir)
-				m.stop()
+			withFault(t, func(s *scene) {
+				dir := s.copyOf("mirror0")
+				// The loss of a worker has its spans read a second time.
+				s.before = s.at("finish", func(m *machine) {
+					fault(dir)
+					m.stop()
+				})
+				s.locations = []string{shared.Copy("mirror1")}
+				s.add(3, dir)
+				s.expectRight("rebuilding shard")
 			})
-			s.locations = []string{shared.Copy("mirror1")}
-			s.add(3, dir)
-			s.expectRight("rebuilding shard")
 		})
 	}
 }
 
 func TestOnlyCopyThatChangesBetweenReadsIsNeverMixed(t *testing.T) {
-	s := newScene(t)
-	s.locations = []string{s.copyOf("mirror0")}
-	s.before = at(0, "finish", func(m *machine) {
-		spoil(s.locations[0])
-		m.stop()
+	withFault(t, func(s *scene) {
+		s.locations = []string{s.copyOf("mirror0")}
+		s.before = s.at("finish", func(m *machine) {
+			spoil(s.locations[0])
+			m.stop()
+		})
+		s.add(2, s.locations...)
+		got := must(s.replay(s.Context()))
+		s.needsFault()
+		s.machines = nil
+		want := must(s.replay(s.Context()))
+		if len(want.log.NewHoles()) == 0 || !strings.Contains(s.text(), "changed between two reads") {
+			s.needsEvenShares()
+			s.Fatalf("the damage went unseen:\n%s", s.text())
+		}
+		if got.State.Root() != want.State.Root() || got.Ledger.Root() != want.Ledger.Root() || len(got.log.NewHoles()) != len(want.log.NewHoles()) {
+			s.Error("the result is not that of the copy as it is now")
+		}
 	})
-	s.add(2, s.locations...)
-	got := must(s.replay(t.Context()))
-	s.machines = nil
-	want := must(s.replay(t.Context()))
-	if len(want.log.NewHoles()) == 0 || !strings.Contains(s.text(), "changed between two reads") {
-		t.Fatalf("the damage went unseen:\n%s", s.text())
-	}
-	if got.State.Root() != want.State.Root() || got.Ledger.Root() != want.Ledger.Root() || len(got.log.NewHoles()) != len(want.log.NewHoles()) {
-		t.Error("the result is not that of the copy as it is now")
-	}
 }
 
 func TestCoordinatorNeedsNoCopyOfItsOwn(t *testing.T) {
-	s := newScene(t)
+	s := emptyScene(t) // not beside others: a worker that is slow to greet has its disks left unread
 	// One disk has only the segment, which is damaged, one only the tail, and one a good segment.
 	without := func(dir, pattern string) string {
 		for _, path := range must(filepath.Glob(filepath.Join(dir, pattern))) {

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
@@ -62,8 +63,13 @@ type scene struct {
 	// before, if set, sees each call to a worker first.
 	before func(to *machine, r *http.Request)
 	scans  atomic.Int32
+	// moment is when a fault is to strike the first worker. held says that others have fetched a span from that worker.
+	moment       string
+	struck, held atomic.Bool
 	// readAs, if set, stands between the replay and each reader.
 	readAs func(replay.Reader) replay.Reader
+	// finished, if set, runs once the workers have delivered their last records.
+	finished func()
 
 	mu   sync.Mutex
 	said strings.Builder
@@ -78,8 +84,21 @@ type machine struct {
 	stop    func()
 }
 
-func newScene(t *testing.T) *scene {
+// stages bounds how many scenes run at once. Dozens starve each other for longer than a worker is waited for.
+var stages = make(chan struct{}, 8)
+
+func awaitStage(t *testing.T) {
 	t.Parallel()
+	stages <- struct{}{}
+	t.Cleanup(func() { <-stages })
+}
+
+func newScene(t *testing.T) *scene {
+	awaitStage(t)
+	return emptyScene(t)
+}
+
+func emptyScene(t *testing.T) *scene {
 	return &scene{T: t, expected: must(generate()), chain: must(trust.Parse(must(os.ReadFile(shared.Trust()))))}
 }
 
@@ -105,7 +124,7 @@ func (s *scene) add(count int, sources ...string) {
 
 func (s *scene) start(m *machine) {
 	key := trusttest.Key(fmt.Sprint("worker-", m.number))
-	l := must(net.Listen("tcp", m.Addr))
+	l := &keepingListener{Listener: must(net.Listen("tcp", m.Addr))}
 	if m.Key != key.Public() {
 		m.Member = peer.Member{Key: key.Public(), Addr: l.Addr().String()}
 	}
@@ -118,6 +137,10 @@ func (s *scene) start(m *machine) {
 	m.stop = func() {
 		cancel()
 		<-stopped
+		// The server returns before it has closed them, and a reply could still get out.
+		for _, conn := range l.accepted {
+			_ = conn.Close()
+		}
 	}
 	go func() {
 		defer close(stopped)
@@ -125,11 +148,27 @@ func (s *scene) start(m *machine) {
 			if is(r, "scan") {
 				s.scans.Add(1)
 			}
+			if m.number == 0 && is(r, "batches") {
+				s.held.Store(true)
+			}
 			if s.before != nil {
 				s.before(m, r)
 			}
 		})
 	}()
+}
+
+type keepingListener struct {
+	net.Listener
+	accepted []net.Conn
+}
+
+func (l *keepingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		l.accepted = append(l.accepted, conn)
+	}
+	return conn, err
 }
 
 // is reports whether r is a call of this kind.
@@ -182,12 +221,35 @@ func (s *scene) replay(ctx context.Context) (*outcome, error) {
 	if s.readAs != nil {
 		newReader = func() replay.Reader { return s.readAs(o.log.NewReader()) }
 	}
+	fleet := pool.For(o.log)
+	if s.finished != nil {
+		fleet = hookedFleet{fleet, s.finished}
+	}
 	var err error
 	o.Result, err = replay.Run(ctx, replay.Job{
-		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Stored: o.log.Stored(), NewReader: newReader, Fleet: pool.For(o.log),
+		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Stored: o.log.Stored(), NewReader: newReader, Fleet: fleet,
 		Documents: func(_ uint64, named []replay.Document) { o.documents.Add(int64(len(named))) },
 	})
 	return o, err
+}
+
+type hookedFleet struct {
+	replay.Fleet
+	finished func()
+}
+
+func (f hookedFleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
+	return hookedCoordinator{f.Fleet.Start(ctx, task), f.finished}
+}
+
+type hookedCoordinator struct {
+	replay.Coordinator
+	finished func()
+}
+
+func (c hookedCoordinator) Finish(ctx context.Context, lastChange uint64, into stage.Final) error {
+	defer c.finished()
+	return c.Coordinator.Finish(ctx, lastChange, into)
 }
 
 // alone is the replay with no workers.
@@ -210,6 +272,7 @@ func (s *scene) expectRight(words ...string) *outcome {
 	if got.documents.Load() != want.documents.Load() || len(got.log.NewHoles()) > 0 {
 		s.Errorf("%d documents were named, for %d; holes: %v", got.documents.Load(), want.documents.Load(), got.log.NewHoles())
 	}
+	s.needsFault()
 	text := s.text()
 	for _, word := range words {
 		if !strings.Contains(text, word) {
