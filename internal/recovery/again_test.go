@@ -47,9 +47,15 @@ func (s *scene) save(in *intruder.Intruder) { must(in.CosignEverywhere(s.Context
 func (s *scene) cosignWithout(in *intruder.Intruder, absent []*node) {
 	setDown(true, absent...)
 	defer setDown(false, absent...)
-	ctx, cancel := context.WithTimeout(s.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := in.Cosign(ctx, must(in.Seal())); err == nil {
+	var witnesses, mirrors int
+	for _, signer := range in.Offer(s.Context(), must(in.Seal())) {
+		if signer.Signing && signer.Mirror {
+			mirrors++
+		} else if signer.Signing {
+			witnesses++
+		}
+	}
+	if c := s.chain.Current().Config; witnesses >= c.Witnesses.Quorum && mirrors >= c.Mirrors.Quorum {
 		s.Fatal("it was fully cosigned")
 	}
 }

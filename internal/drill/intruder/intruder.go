@@ -160,15 +160,30 @@ func (in *Intruder) CosignEverywhere(ctx context.Context, signed *checkpoint.Sig
 	return in.cosign(ctx, signed, 10*time.Second)
 }
 
-func (in *Intruder) cosign(ctx context.Context, signed *checkpoint.Signed, patience time.Duration) (*trust.Verified, error) {
+// Offer gives every witness and mirror one try at a checkpoint that needs no quorum, and says how each ended.
+func (in *Intruder) Offer(ctx context.Context, signed *checkpoint.Signed) []cosign.Signer {
+	collector := in.newCollector()
+	defer collector.Close()
+	ended, end := context.WithCancel(ctx)
+	end()
+	_, _ = collector.Collect(ended, signed) // it only begins the round
+	collector.AwaitTries(ctx)
+	return collector.Signers()
+}
+
+func (in *Intruder) newCollector() *cosign.Collector {
 	a := in.archive
-	collector := cosign.NewCollector(in.chain, cosign.Options{
+	return cosign.NewCollector(in.chain, cosign.Options{
 		Prove: a.Log.ProveConsistency,
 		Term:  1, LogKey: in.logKey, // it goes on with whatever term a cosigner demands
 		Push: mirror.Feed(in.logKey, nil, func() mirror.Round {
 			return mirror.Round{Log: a.Log, Documents: a.DocumentUntil, Records: a.Records(), Previous: a.Checkpoint()}
 		}),
 	})
+}
+
+func (in *Intruder) cosign(ctx context.Context, signed *checkpoint.Signed, patience time.Duration) (*trust.Verified, error) {
+	collector := in.newCollector()
 	defer collector.Close()
 	cosigned, err := collector.Collect(ctx, signed)
 	if err != nil {
@@ -177,7 +192,7 @@ func (in *Intruder) cosign(ctx context.Context, signed *checkpoint.Signed, patie
 	rest, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	collector.AwaitTries(rest)
-	if err := a.PutCheckpoint(cosigned.Bytes()); err != nil {
+	if err := in.archive.PutCheckpoint(cosigned.Bytes()); err != nil {
 		return nil, err
 	}
 	return in.chain.Verify(cosigned)
