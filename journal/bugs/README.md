@@ -549,8 +549,10 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
 | [tail-record-blocks-recovery](tail-record-blocks-recovery.md) | With a monitor's progress, one wide record ran a recovery out of memory |
 | [test-copies-a-log-while-it-is-sealed](test-copies-a-log-while-it-is-sealed.md) | A test copied an intruder's log while its chunk was being sealed |
+| [test-faults-miss-the-first-worker](test-faults-miss-the-first-worker.md) | The workers' tests failed when their fault missed |
 | [test-group-leaps-at-its-first-start](test-group-leaps-at-its-first-start.md) | Two tests of consensus failed when their group's first start was slow |
 | [test-of-wide-changes-allocates-near-its-limit](test-of-wide-changes-allocates-near-its-limit.md) | A test's limit on allocation lay within its noise |
+| [test-offer-ends-before-it-is-sealed](test-offer-ends-before-it-is-sealed.md) | A test's two seconds for a round ran while it was being sealed |
 | [test-rounds-reach-a-chance-quorum](test-rounds-reach-a-chance-quorum.md) | A test's round reached only a quorum that chance picked |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
 | [twelve-hung-witnesses-cost-forty-seconds](twelve-hung-witnesses-cost-forty-seconds.md) | Witnesses that hung were waited for again at the next lapsed sale |
@@ -609,3 +611,4 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [wide-enrolments-block-recovery](wide-enrolments-block-recovery.md) | Voided enrolments with many contacts ran a recovery out of memory |
 | [withdrawal-of-an-order-says-nothing](withdrawal-of-an-order-says-nothing.md) | A contact's `change withdraw` of an order did not say that the order still stood |
 | [worker-death-in-seals-says-no-copy](worker-death-in-seals-says-no-copy.md) | A worker that died in the check of seals gave only "no copy holds entry 0" |
+| [workers-lost-after-the-replay-erase-its-holes](workers-lost-after-the-replay-erase-its-holes.md) | Workers that were lost after a replay had finished erased its record of missing entries |
