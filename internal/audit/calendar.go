@@ -74,8 +74,12 @@ func (t *timeline) calendar(ctx context.Context, closeUps int, size uint64) Cale
 			low = sample[older].Tree.Size
 		}
 	})
-	// A period's start takes a quorum's word.
-	poll.Wait(func() bool { return len(poll.Replies) >= min(group.Quorum, len(t.up())) }, cosigners.Grace)
+	// A period's start takes a quorum's word. While writes are stopped, it is not worth a wait.
+	wanted := min(group.Quorum, len(t.up()))
+	if t.heard.Fenced {
+		wanted = min(wanted, t.enough())
+	}
+	poll.Wait(func() bool { return len(poll.Replies) >= wanted }, cosigners.Grace)
 	return newCalendar(slices.Collect(maps.Values(poll.Replies)), group, size)
 }
 

@@ -273,3 +273,19 @@ func TestTheQuickestWitnessesDoNotPostdateATheft(t *testing.T) {
 		t.Errorf("it was saved %v", got)
 	}
 }
+
+func TestAFencedRecoveryDoesNotWaitOutWitnessesForItsCalendar(t *testing.T) {
+	const hung = 16
+	var calls atomic.Int32
+	witnesses := retaining(t, trusttest.Found(t, trusttest.Founding(40, 25, 0)), func(int) []sighting { return []sighting{{1, 1, 0}} }, func(witness int, r *http.Request) {
+		if witness < hung {
+			calls.Add(1)
+			<-r.Context().Done()
+		}
+	})
+	witnesses.heard.Fenced = true
+	// A call is made four times before it times out.
+	if witnesses.calendar(t.Context(), 0, 1); calls.Load() > 3*hung {
+		t.Error("it waited until those that hang had timed out")
+	}
+}

@@ -84,7 +84,8 @@ func checkFirstKeys(ctx context.Context, c *client.Client, op *entry.BindKeys) e
 		}
 		had, err := hasHad(ctx, c, binding)
 		if err != nil {
-			return fmt.Errorf("learning whether %s has had this key before: %w", printable(holder.Handle), err)
+			// It is not wrapped, since lookups work, and the caller must not take the registry for unreachable.
+			return fmt.Errorf("learning whether %s has had this key before: %s", printable(holder.Handle), err.Error())
 		}
 		if had {
 			return fmt.Errorf("%s has had this key, and it was removed: leave it out, bind a new key, or have the trustees sign \"contact add\"", printable(holder.Handle))

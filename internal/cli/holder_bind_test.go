@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
@@ -39,5 +41,19 @@ func TestBindingAKeyAgainUndoesNothing(t *testing.T) {
 		if (err == nil) != (c.stop == "") || err != nil && !strings.Contains(err.Error(), c.stop) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestASavedBindingIsStillSavedWhenHistoriesFail(t *testing.T) {
+	r := servertest.New(t)
+	alice, trustees := r.Member("ALICE", "10.1.0.0/16"), []string{"trustee-0", "trustee-1", "trustee-2", "trustee-3"}
+	key := trusttest.Key("bound").Public()
+	bind := &entry.BindKeys{Bindings: []entry.Binding{{Holder: alice, Key: key}}}
+	r.Do(&entry.RemoveContact{Holder: alice, Key: trusttest.Key("ALICE").Public()}, trustees...)
+	saved := &client.Change{Change: r.Change(bind, trustees...)}
+	r.Do(bind, trustees...)
+	r.Do(&entry.RemoveContact{Holder: alice, Key: key}, trustees...)
+	if err := submitDraft(t, lacking(t, r, api.PathHistory), saved); err != nil {
+		t.Error(err)
 	}
 }

@@ -19,8 +19,8 @@ var errKeyFileHangs = errors.New("a file named by --log-key is not read yet: che
 // A leader that waited for a mount that hangs would go on sending heartbeats, and stop all writes.
 func (r *Replica) logKey(config *trust.Config) (*sig.PrivateKey, error) {
 	want := config.LogKey
-	if key := r.lastLogKey.Load(); key != nil && key.Public() == want {
-		return key, nil
+	if key, read := r.logKeys.Load(want); read {
+		return key.(*sig.PrivateKey), nil
 	}
 	select {
 	case read := <-r.keyReads.DoChan(want.String(), func() (any, error) { return r.findLogKey(want) }):
@@ -35,7 +35,7 @@ func (r *Replica) findLogKey(want sig.PublicKey) (*sig.PrivateKey, error) {
 	keys, err := r.cfg.LogKeys()
 	for _, key := range keys {
 		if key.Public() == want {
-			r.lastLogKey.Store(key)
+			r.logKeys.Store(want, key)
 			return key, nil
 		}
 	}

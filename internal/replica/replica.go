@@ -127,8 +127,8 @@ type Replica struct {
 	// archiveDisk times the storing of rounds, since the archive may be slow while Raft's log is not.
 	archiveDisk consensus.DiskTimer
 
-	// lastLogKey is the one that logKey last found.
-	lastLogKey atomic.Pointer[sig.PrivateKey]
+	// logKeys has those that logKey has found, by public key. A rotation needs two at once.
+	logKeys sync.Map
 	// keyReads keeps a mount that hangs from holding one more thread for each call of logKey.
 	keyReads singleflight.Group
 

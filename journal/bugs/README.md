@@ -201,6 +201,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
+| [four-hung-liars-cost-twenty-seconds](four-hung-liars-cost-twenty-seconds.md) | Four witnesses that hung added 20 s to a fenced recovery |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [frozen-worker-test-hangs](frozen-worker-test-hangs.md) | A frozen worker was not always reported as having stopped answering |
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
@@ -500,6 +501,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [running-watch-never-gets-past-a-recovery](running-watch-never-gets-past-a-recovery.md) | A running `watch` of a holder with many sales never gets past a recovery |
 | [running-watch-unlearns-a-removal](running-watch-unlearns-a-removal.md) | A running watch gave up its true list of keys for a history that hid a removal |
 | [save-overwrites-an-edited-key](save-overwrites-an-edited-key.md) | `--save` replaced a private key that an editor had saved |
+| [saved-binding-fails-without-histories](saved-binding-fails-without-histories.md) | While histories failed, a saved binding that was submitted again exited 1 |
 | [saved-draft-is-called-a-wipe](saved-draft-is-called-a-wipe.md) | A saved draft was called a wipe when histories failed |
 | [scan-calls-an-unread-mirror-rewritten](scan-calls-an-unread-mirror-rewritten.md) | `--scan` called a mirror that it could not read rewritten |
 | [scan-cannot-read-a-huge-tail](scan-cannot-read-a-huge-tail.md) | `audit --scan` passed a damaged copy whose last chunk was huge |
@@ -518,6 +520,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [since-with-one-new-disk-voids-all](since-with-one-new-disk-voids-all.md) | One witness with a new disk still let a ruling's `since` become entry 0 |
 | [slow-clock-dates-every-checkpoint](slow-clock-dates-every-checkpoint.md) | A replica never waited the documented 500 ms for a timely witness |
 | [slow-clock-delays-a-write-twice](slow-clock-delays-a-write-twice.md) | One witness with a slow clock could push writes past 2 s |
+| [slow-key-files-livelock-a-rotation](slow-key-files-livelock-a-rotation.md) | With slow key files, a rotation of the log key never ended |
 | [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link made a trustee's check refuse a right record |
 | [slow-replica-costs-a-saved-round](slow-replica-costs-a-saved-round.md) | A replica that was slow once cost a round that only it held |
 | [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |
