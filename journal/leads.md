@@ -16,6 +16,9 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - `Documents.Get` shares a lock with `Put`'s fsync, so a hung disk could hang reads of documents.
 - With two replicas down, a stranded witness's longer lost round may keep a restarted third from joining (`machine.Witnessed`).
 - Pings to mirrors use the HTTP proxy setting, and uploads seem not to.
+- If one read of a key file hangs for good, later reads of that key wait behind it until a restart, even after a remount.
+- An `upkeep` through a follower with a slow disk once exited 1 after its fence. The next run completed.
+- A proxy that resets the connection, or answers 400 or 403 for a large body, never makes a leader send it in parts.
 - Repairing a lost round needs a quorum of witnesses that are not stock.
 - Not tried: a forked `--seed`, `?until=` across holes and rewinds, hand-overs from the archive's timer, `--tls-proxy`, and replicas' clocks on real processes.
 
