@@ -30,10 +30,10 @@ demo: build
 # Many tests run whole clusters, so one package keeps eight cores busy. Two run at least,
 # so that one computes while the other waits. The slowest start first, and none ends alone.
 PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
-SLOWEST := ./internal/drill/rehearsal ./internal/drill/faults ./internal/recovery ./internal/drill/model/modeltest ./internal/replay/worker
-# The fault tests limit how long a cluster may stall, so they must not be starved. On fewer
-# than 16 cores they run alone.
-ALONE    = $(shell [ $$(nproc) -ge 16 ] || echo ./internal/drill/faults)
+SLOWEST := ./internal/drill/rehearsal ./internal/recovery ./internal/drill/model/modeltest ./internal/replay/worker
+# The fault tests limit how long a cluster may stall, and bring their own load. They run alone,
+# so that the other packages cannot starve them.
+ALONE    = ./internal/drill/faults
 PACKAGES = $(or $(patsubst meridian.example/cadastre/%,./%,$(shell $(GO) list ./...)),$(error go list found no packages))
 # The timeout only ends a package that hangs. The largest takes 45 minutes of processor time.
 TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 30m || echo 3h)
@@ -45,7 +45,7 @@ TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout $(TIMEOUT)
 test:
 	@n=$$(ulimit -Hn); [ $$n = unlimited ] || [ $$n -ge 4096 ] || \
 		{ echo "The tests run whole clusters, and need 4096 open files. Your hard limit (ulimit -Hn) is $$n: raise nofile in /etc/security/limits.conf, or with a container's --ulimit." >&2; exit 1; }
-	$(if $(ALONE),$(GO) $(TEST) $(ALONE))
+	$(GO) $(TEST) $(ALONE)
 	@$(GO) $(TEST) $(filter-out $(ALONE),$(SLOWEST) $(PACKAGES))
 	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) test-race test-portable test-interop
 

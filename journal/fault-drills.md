@@ -452,3 +452,7 @@ wrong clocks, changes of the roster and of quorums, and chunks of over 128 MiB. 
 
 Six of the first testers' scripts give entries up, and are now refused until the changes after the loss are [decided on](bugs/ops-given-up-entry-revives-a-forgery.md). They pass with `"revive_untried": true` in their rulings:
 `cosigner-audit-calls-a-hole-damage`, `cosigner-mirror-never-takes-a-hole`, `disk-rebuilt-tree-forgets-holes`, `disk-check-misses-held-middle`, `operator-given-up-entries-called-damage` and `recovery-mirrors-never-accept-a-hole`.
+
+`TestLimpingLeaderHandsOver` failed once more, at 9f52ed6, with a p99 of 2.011 s against its limit of 2 s. The machine's load average was about 150, from the other packages and from testers' clusters.
+To tell a regression from starvation, it then ran three times at that commit's successor and three times at e693b70, side by side, at a load of 35. The p99s were 547, 533 and 850 ms against 508, 564 and 790.
+So starvation is the likely cause, and nothing in the product or the test was changed. `make test` now runs the fault tests alone on every machine, as it did on small ones.
