@@ -62,6 +62,8 @@ type GiveUp struct {
 	// KeepAtLeast is the size of the head that the ruling was drafted for. It stops
 	// a later run that hears fewer witnesses from keeping less.
 	KeepAtLeast uint64 `json:"keep_at_least,omitempty"`
+	// KeepRoot is that head's root, if it is in doubt. The intruder can make another of its size.
+	KeepRoot checkpoint.Hash `json:"keep_root,omitzero"`
 	// InDoubt has the sizes of histories that may be lost, though the sources hold them and they may have been saved.
 	InDoubt []uint64 `json:"in_doubt,omitempty"`
 }

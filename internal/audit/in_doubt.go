@@ -71,7 +71,7 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 		}
 	}
 	r.rounds = slices.Clone(r.denied)
-	brought := a.broughtPast(copies, options[0].Base)
+	brought := a.broughtPast(ev, copies, options[0].Base)
 	// A mirror's disk has no note for its last round, and the witnesses may have forgotten that.
 	withEnds := ev
 	withEnds.Copied = slices.DeleteFunc(slices.Clone(ev.OnDisks), func(t checkpoint.Tree) bool { return t.Size <= options[0].Base })
@@ -88,7 +88,7 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 			}
 		}
 	}
-	for _, o := range t.undenied(ctx, options, ev.Quorum) {
+	for _, o := range slices.Concat(options[:1], t.undenied(ctx, options[1:], ev.Quorum)) { // the first was asked about above
 		tree := treeOfOption(o)
 		if o.Doubt == nil && !slices.ContainsFunc(options, func(other *head.Option) bool { return !other.Tree.Contains(tree.Size, tree.Root) }) {
 			continue // every choice keeps it, and head.LeftOut holds a record to that
@@ -108,11 +108,18 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 	return r
 }
 
-// broughtPast returns the copies of more than size entries that the operators brought.
-func (a *Auditor) broughtPast(copies *Copies, size uint64) []*provenlog.Source {
+// broughtPast returns the copies of more than size entries for which no answer stands:
+// those that the operators brought, and those that silent mirrors serve.
+func (a *Auditor) broughtPast(ev head.Evidence, copies *Copies, size uint64) []*provenlog.Source {
+	var answered []string
+	for _, m := range a.Chain.Current().Config.Mirrors.Members {
+		if slices.ContainsFunc(ev.Mirrors, func(answer head.Answer) bool { return answer.Name == m.Name }) {
+			answered = append(answered, m.URL)
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(copies.Opened), func(src *provenlog.Source) bool {
 		isOwn := a.Dir != "" && strings.HasPrefix(src.Name(), filepath.Join(a.Dir, UnsavedDir))
-		return a.isMirror(src) || isOwn || src.Size() <= size
+		return slices.Contains(answered, src.Name()) || isOwn || src.Size() <= size
 	})
 }
 

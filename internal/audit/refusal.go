@@ -185,7 +185,7 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 	case given.KeepAtLeast > choices[0].Head.Size:
 		r.WayOn += fmt.Sprintf(" The ruling that was given keeps at least %d entries: bring back the witnesses and sources that it was drafted with.", given.KeepAtLeast)
 	case len(given.Branches) > 0:
-		r.WayOn += " The ruling that was given does not name enough of them, or names the history that would be kept."
+		r.WayOn += " The ruling that was given does not name enough of them, names the history that would be kept, or was drafted for another."
 	}
 	if len(choices) > 1 || choices[0].Doubt != nil || r.GiveUp == nil {
 		r.Choices = choices
@@ -202,7 +202,11 @@ func choicesOf(stuck *head.Stuck, risk atRisk, agreed []uint64) []Choice {
 	var choices []Choice
 	for _, o := range stuck.Options {
 		inDoubt := slices.Concat(agreed, risk.lostBy(o.Tree, agreed, nil))
-		choices = append(choices, Choice{treeOfOption(o), o.Doubt, GiveUp{Branches: o.GiveUp, KeepAtLeast: o.Tree.Size(), InDoubt: inDoubt}})
+		giveUp := GiveUp{Branches: o.GiveUp, KeepAtLeast: o.Tree.Size(), InDoubt: inDoubt}
+		if o.Doubt != nil {
+			giveUp.KeepRoot = o.Tree.Root()
+		}
+		choices = append(choices, Choice{treeOfOption(o), o.Doubt, giveUp})
 	}
 	if o := risk.longer; o != nil { // the next run says what else it takes
 		choices = append(choices, Choice{treeOfOption(o), o.Doubt, GiveUp{InDoubt: slices.Concat(agreed, risk.shorter)}})

@@ -153,8 +153,11 @@ func (a *Auditor) keepsEnough(s *Standing) bool {
 }
 
 // hasChosen reports false for a head that a ruling fits only by not naming its end, which may have come
-// since. A ruling that is drafted for a head keeps at least that much.
+// since. A ruling that is drafted for a head keeps at least that much, and no other round in its place.
 func (a *Auditor) hasChosen(stuck *head.Stuck, h *head.Head) bool {
+	if given := a.Draft.GiveUp; given.KeepAtLeast > 0 && given.KeepRoot != (checkpoint.Hash{}) && !h.Tree.Contains(given.KeepAtLeast, given.KeepRoot) {
+		return false
+	}
 	isWithin := func(o *head.Option) bool { return o.Head != h && h.Tree.Contains(o.Tree.Size(), o.Tree.Root()) }
 	return h.Tree.Size() == a.Draft.GiveUp.KeepAtLeast || !slices.ContainsFunc(stuck.Options, isWithin)
 }

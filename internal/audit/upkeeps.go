@@ -41,11 +41,13 @@ func (a *Auditor) checkUpkeeps(log *stitch.Tree, drafted *trust.Record) *Refusal
 	for _, t := range bad.Branches {
 		branches = append(branches, fmt.Sprintf("size %d with root %s", t.Size, t.Root))
 	}
+	giveUp := a.Draft.GiveUp // which may have chosen the head
+	giveUp.Branches = slices.Concat(givingUp, unnamed)
 	return &Refusal{
 		Cause:  BadUpkeep,
 		Reason: fmt.Sprintf("%v; the log lacks what the others had cosigned: %s", bad, firstFew(branches)),
 		WayOn: "The log has gone on from that head, so no copy can put those entries back: members must send their changes again, and the mirrors' dead branches show which. " +
 			`To go on, the trustees say so in public: put the "give_up" object from ` + FindingsFile + ` in their ruling, and run again with --ruling.`,
-		GiveUp: &GiveUp{Entries: a.Draft.GiveUp.Entries, Branches: slices.Concat(givingUp, unnamed), InDoubt: a.Draft.GiveUp.InDoubt},
+		GiveUp: &giveUp,
 	}
 }

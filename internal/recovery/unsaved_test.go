@@ -86,10 +86,14 @@ func TestTheReplicasSupplyTheHeadOfARecordThatNeverOpened(t *testing.T) {
 // only the first mirror has. That mirror falsifies the tile in which the saved one ends, and its hashes.
 func hidingSavedEntries(t *testing.T, withNote bool) (s *scene, saved, open round) {
 	s = start(t, history.Standard)
+	saved, open = s.hideSavedEntries(s.planted(), withNote)
+	return s, saved, open
+}
+
+func (s *scene) hideSavedEntries(base round, withNote bool) (saved, open round) {
 	bare := func(r round) round {
 		return round{r.dir, must(s.chain.Current().Signer(s.Key("log"))).Sign(r.Tree)}
 	}
-	base := s.planted()
 	saved = s.grow(base, "saved", int(segment.TileSize-base.Size%segment.TileSize)+16, s.witnesses...)
 	if withNote {
 		s.feed(saved, s.mirrors[1:]...)
@@ -108,7 +112,7 @@ func hidingSavedEntries(t *testing.T, withNote bool) (s *scene, saved, open roun
 		}
 		return lie != nil
 	}, s.mirrors[0])
-	return s, saved, open
+	return saved, open
 }
 
 func TestAMirrorThatHidesWhereTheSavedLogEndsCostsNoSavedEntry(t *testing.T) {

@@ -174,3 +174,54 @@ func TestAMirrorWhoseExtentIsAbsentIsUnreadPastItsCheckpoint(t *testing.T) {
 		t.Errorf("it offers %+v: %v", refusal.GiveUp, refusal)
 	}
 }
+
+func TestTheRoundThatASilentMirrorServesIsNotGivenUpUnasked(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	saved := s.grow(base, "saved", 5)
+	s.feed(saved, s.mirrors[2])
+	s.hideByFlood(base, saved)
+	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
+		isLog := strings.HasPrefix(r.URL.Path, "/log/")
+		if !isLog {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		return !isLog
+	}, s.mirrors[2])
+	s.choose(audit.Scattered, saved.Tree)
+	s.options.Ruling = s.choose(audit.Scattered, base.Tree)
+	s.draft()
+	s.passesOnlyWith(saved.Size)
+}
+
+func TestAFloodForcesNoRoundThatOnlyMirrorsSigned(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	unwitnessed := s.grow(base, "unwitnessed", 5)
+	s.feed(unwitnessed, s.mirrors[:2]...)
+	s.hideByFlood(base, s.grow(base, "other", 5))
+	refusal, _ := s.refused(audit.Scattered)
+	if c := refusal.Choices; len(c) != 2 || c[0].Head != unwitnessed.Tree || c[1].Head != base.Tree {
+		t.Fatalf("the choices are %+v", c)
+	}
+	s.options.Ruling = &audit.Draft{GiveUp: refusal.Choices[1].GiveUp}
+	trustees := s.options.Signatures.AtHand
+	s.draft()
+	s.passesOnlyWith(unwitnessed.Size)
+	s.options.Signatures.AtHand = trustees
+	if head := s.recover().Record.Head; head != base.Tree {
+		t.Errorf("the trustees chose %v, and got %v", base.Tree, head)
+	}
+}
+
+func TestChoosingOneRoundAdoptsNoOtherOfItsSize(t *testing.T) {
+	s := start(t, history.Standard)
+	base := s.planted()
+	saved, swapped := s.grow(base, "saved", 5), s.grow(base, "swapped", 5)
+	s.hideByFlood(base, saved)
+	s.lose(s.mirrors[2])
+	s.options.Sources.Locations = []string{saved.dir}
+	s.options.Ruling = s.choose(audit.Scattered, saved.Tree)
+	s.options.Sources.Locations = []string{swapped.dir}
+	s.choose(audit.Scattered, swapped.Tree)
+}

@@ -19,6 +19,9 @@ type Option struct {
 	Base uint64
 	// GiveUp is the branches that a ruling names in order to choose this head.
 	GiveUp []checkpoint.Tree
+
+	// least is the part of the first option that no ruling may stop short of.
+	least *stitch.Tree
 }
 
 // A Doubt describes a checkpoint that a quorum neither vouches for nor excludes.
@@ -33,8 +36,8 @@ type Doubt struct {
 //
 // Whatever can be shown to be saved has a quorum's word, so every option keeps the
 // longest held history that a quorum vouches for. Each checkpoint beyond it that may
-// have been saved is one more option. A ruling chooses between rivals, and never stops
-// short of the one on offer. Length never counts: anyone with the log key can make a branch long.
+// have been saved is one more option. A ruling chooses between rivals, and never stops short of
+// what honest witnesses signed of the one on offer. Length never counts: anyone with the log key can make a branch long.
 func (s *survey) options(pool *stitch.Pool, effort stitch.Effort) []*Option {
 	tips := s.tips()
 	supports := s.supports(tips)
@@ -59,7 +62,15 @@ func (s *survey) options(pool *stitch.Pool, effort stitch.Effort) []*Option {
 		return nil
 	}
 	first := options[s.offered(options)]
-	options = slices.DeleteFunc(options, func(o *Option) bool { return contains(first.Tree, treeOf(o.Tree)) })
+	// The log key alone gets a round to every mirror, so their word must leave the trustees a choice.
+	for _, o := range options {
+		if contains(first.Tree, treeOf(o.Tree)) && (o.Doubt == nil || o.Doubt.Witnesses >= s.Credible) {
+			first.least = o.Tree
+		}
+	}
+	options = slices.DeleteFunc(options, func(o *Option) bool {
+		return o == first || o.Tree != first.least && contains(first.least, treeOf(o.Tree))
+	})
 	options = slices.Insert(options, 0, first)
 	for _, o := range options {
 		o.GiveUp, o.Base = o.leavesOut(options), bases[len(bases)-1].Size()
@@ -217,17 +228,17 @@ func Fallback(ev Evidence, pool *stitch.Pool) *Head {
 	return nil
 }
 
-// StopsShort returns a history within the one that a refusal would offer, if it extends a head and the
+// StopsShort returns a witnessed history within the one that a refusal would offer, if it extends a head and the
 // sources hold the rest of it. It returns nil otherwise. No ruling may choose such a head.
 func StopsShort(ev Evidence, pool *stitch.Pool, head *stitch.Tree) *stitch.Tree {
 	ev.Witnesses, ev.Mirrors = distinct(ev.Witnesses), distinct(ev.Mirrors)
 	s := ev.survey(pool, stitch.Exhaustive)
 	options := s.options(pool, stitch.Exhaustive)
-	if len(options) == 0 || !contains(options[0].Tree, treeOf(head)) {
+	if len(options) == 0 || !contains(options[0].least, treeOf(head)) {
 		return nil
 	}
 	// A liar may have extended a saved round by one that cannot be read, so each round is tried.
-	offered := options[0].Tree
+	offered := options[0].least
 	for _, t := range append(slices.Clip(s.reported), treeOf(offered)) {
 		if t.Size > head.Size() && contains(offered, t) && canRead(offered, head.Size(), t.Size) {
 			return cmp.Or(s.held[t], offered)

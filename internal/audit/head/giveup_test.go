@@ -68,7 +68,7 @@ func TestARulingKeepsWhatTheWitnessesVouchForAndNeverTheLongest(t *testing.T) {
 		},
 		"a flood has flushed it from the witnesses' histories": {
 			evidence().answer(40, withheld).cosign(old, names(0, 25)).mirrors(saved, saved, fork), []history{saved, fork},
-			[]history{saved, fork},
+			[]history{saved, old, fork},
 		},
 		"the liars deny it, and only the disk of a silent mirror has it": {
 			evidence().answer(16, withheld).answer(24, old).retain(names(0, 16), saved).mirrors(old, old), []history{saved},
@@ -129,6 +129,10 @@ func TestAHeadThatStopsShortOfARoundInDoubtIsFoundOut(t *testing.T) {
 		pool := poolOf(t, saved, rival)
 		return StopsShort(*ev, pool, pool.Prove(h.tree().Size, h.tree().Root, stitch.Quick)) != nil
 	}
+	if stopsShort(old) || stopsShort(saved) {
+		t.Error("on the mirrors' word alone the trustees are free to choose")
+	}
+	ev.retain(names(0, 10), saved)
 	if !stopsShort(old) || stopsShort(saved) {
 		t.Error("only the head without the round stops short")
 	}

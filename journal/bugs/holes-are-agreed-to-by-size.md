@@ -1,0 +1,13 @@
+# Agreeing to lose a copy that ends in a hole loses any other of its size (open)
+
+**Found by** a model that fixed [the same bug for whole rounds](one-size-names-two-histories.md), by reading. A Go test shows it; it was not run on separate processes.
+
+**How it shows.** The longest history has a hole, and a junk copy ends in it. The trustees keep the longer history, and agree to lose the copy. A saved copy of the same size then turns up, and `trustee check --give-up SIZE` passes its loss too. The record does name the hole as lost.
+
+**Cause.** Neither the ruling nor the record has the root of a copy that ends in a hole, and a damaged copy may have none. From reading, the longer history too is given up by its size alone.
+
+**No fix was attempted**, for want of time, and none is shown to be impossible.
+
+**What helps.** Run `recover` without `in_doubt` whenever the sources change, and choose again.
+
+**Test.** `TestKnownIssueACopyThatEndsInAHoleIsAgreedToBySizeAlone` is expected to fail.
