@@ -31,7 +31,7 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 
 ## Recovery and audit
 
-- After a flood, a mirror that gave the fence no answer could show fresh junk to each check, as long as a branch that the record names. No `--give-up` covers that, so the trustees would have to leave that mirror out.
+- After a flood, a mirror that gave the fence no answer could show fresh junk to each check, as long as a branch that the record names. No `--give-up` covers that, and `trustee check` has no `--skip-mirror`, so the trustees would have to block that mirror in their own networks.
 - The witnesses' denial of a round may show in one run and not in the next, so that a ruling is asked for again.
 - A `since` may still resolve early if ten witnesses have nothing from before it, and fewer than ten of those that are up do.
 - A mirror that takes one byte of verdicts every 29 s may keep a `recover` without a quorum from ever refusing. `Hold` tries all 32 blocks after its source has frozen.
