@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -191,10 +192,21 @@ func (w *watcher) passRecovery(recovery *trust.Record) {
 	if setsNothingAside(recovery) {
 		return
 	}
+	named := func(step Event) bool { return rulesOn(recovery.Ruling, &step) }
+	k.ruledOn = k.ruledOn && k.recovered != nil || slices.ContainsFunc(k.steps, named)
 	unjudged := func(step Event) bool { return step.Index >= from && step.judgedBy < recovery.Epoch }
 	if max(from, 1) < k.start || slices.ContainsFunc(k.steps, unjudged) {
 		k.recovered = &from
 	}
+}
+
+// rulesOn reports whether a ruling may take e itself, or one of its signatures.
+func rulesOn(ruling rules.Ruling, e *Event) bool {
+	if stretch := ruling.VoidIrregular; stretch != nil && stretch.First <= e.Index && e.Index < stretch.End {
+		return true
+	}
+	return slices.ContainsFunc(ruling.Void, func(void rules.Void) bool { return void.ID == e.ID }) ||
+		slices.ContainsFunc(ruling.Stolen, func(theft rules.Theft) bool { return theft.From <= e.Index && slices.Contains(e.Signers, theft.Key) })
 }
 
 // lookAtUndone finds the changes to contacts that a recovery has set aside.

@@ -34,7 +34,7 @@ type reported struct {
 type debt struct {
 	// since is the entry of the first of the recoveries. A watch that starts there owes the same.
 	since uint64
-	// keysUnknown are those that were reported without the holder's past, and may lack lost keys.
+	// keysUnknown are those that name stolen keys. Which the holder lost is known only with its past and their verdicts.
 	keysUnknown []Event
 	// judged are the events that were remembered at the first try, with the standings learnt so far.
 	judged []Event
@@ -78,7 +78,7 @@ func (w *watcher) annotate(ctx context.Context, fresh []Event) (events []Event) 
 	for _, e := range fresh {
 		events = append(events, e)
 		events = append(events, w.reported.note(e)...)
-		if err != nil && e.Recovery && len(e.record.Ruling.Stolen) > 0 {
+		if e.Recovery && len(e.record.Ruling.Stolen) > 0 {
 			w.reported.owed.keysUnknown = append(w.reported.owed.keysUnknown, e)
 		}
 	}
@@ -246,11 +246,13 @@ func differs(e, was Event) bool {
 
 // reviseLostKeys returns again the recoveries that took more of the holder's keys than was said.
 func (w *watcher) reviseLostKeys(ctx context.Context, owed *debt) (recoveries []Event, err error) {
-	if len(owed.keysUnknown) == 0 {
+	if len(owed.keysUnknown) == 0 || w.contacts.recovered != nil { // then lookAtUndone has failed, and the debt stays
 		return nil, nil
 	}
-	if err := w.completeContacts(ctx); err != nil {
-		return nil, err
+	if !w.contacts.believed {
+		if err := w.completeContacts(ctx); err != nil {
+			return nil, err
+		}
 	}
 	for _, e := range owed.keysUnknown {
 		if lost := w.contacts.lostTo(e.record); !slices.Equal(lost, e.LostKeys) {

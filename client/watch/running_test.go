@@ -171,3 +171,94 @@ func TestAWatchThatIsStoppedWhileItReadsBackFlagsNothing(t *testing.T) {
 		t.Errorf("it stopped at %s: %v", stopped, err)
 	}
 }
+
+func TestAStolenKeyThatTheThiefRemovedIsListedAsLost(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		r, alice, _, _ := aliceAndThief(t)
+		w := newResumer(t, r)
+		stolen := trusttest.Key("ALICE").Public()
+		verdicts := verdict.List{doVoided(r, addKey(alice, "intruder"), "ALICE"), doVoided(r, &entry.RemoveContact{Holder: alice, Key: stolen}, "intruder")}
+		if !running {
+			w.flagged()
+		}
+		x := w.poll()
+		x.flagged(t)
+		r.Recover(func(record *trust.Record) {
+			record.QuarantineRoot, record.Ruling.Stolen = verdicts.Root(), []rules.Theft{{Key: stolen, From: verdicts[0].Index}}
+		})
+		x.turn(t, r)
+		if _, err := x.revise(t.Context()); err == nil {
+			t.Fatal("it needed no verdicts")
+		}
+		logtest.Must(t, w.index.PutVerdicts(verdicts.Store()))
+		events, err := x.revise(t.Context())
+		logtest.Must(t, err)
+		if !slices.ContainsFunc(events, func(e Event) bool { return slices.Contains(e.LostKeys, stolen) }) {
+			t.Errorf("running %t: it reported %v", running, events)
+		}
+	}
+}
+
+func TestAKeyAddedSinceTheStartCountsWhileVerdictsAreLateUnlessTheRulingNamesItsSource(t *testing.T) {
+	for _, ruling := range []string{"another's change", "a voided addition", "a stolen key"} {
+		r, alice, other, _ := aliceAndThief(t)
+		w := newResumer(t, r)
+		w.position = Position{}
+		x := w.poll()
+		undone := doVoided(r, rename(other), "THIEF")
+		added := doVoided(r, addKey(alice, "first"), "ALICE")
+		r.Do(addKey(alice, "second"), "first")
+		x.turn(t, r)
+		r.Recover(func(record *trust.Record) {
+			record.QuarantineRoot = verdict.List{undone}.Root()
+			record.Ruling.Void = []rules.Void{{Index: undone.Index, ID: undone.ID}}
+			switch ruling {
+			case "a voided addition":
+				record.Ruling.Void = []rules.Void{{Index: added.Index, ID: added.ID}}
+			case "a stolen key":
+				record.Ruling.Stolen = []rules.Theft{{Key: trusttest.Key("ALICE").Public(), From: added.Index}}
+			}
+		})
+		w.noHistories.Store(true)
+		r.Do(rename(alice), "second")
+		if flagged := x.turn(t, r); (len(flagged) == 0) != (ruling == "another's change") {
+			t.Errorf("after a ruling on %s it flagged %v", ruling, flagged)
+		}
+	}
+}
+
+func TestAChangeByAKeyAddedSinceTheStartWaitsForTheWholeLog(t *testing.T) {
+	r, alice, _, _ := aliceAndThief(t)
+	undone := doVoided(r, addKey(alice, "undone"), "ALICE")
+	w := newResumer(t, r)
+	x := w.poll()
+	r.Do(addKey(alice, "new"), "ALICE")
+	x.turn(t, r)
+	w.recover(r, undone)
+	x.turn(t, r)
+	_, err := x.revise(t.Context()) // which forgets the list
+	logtest.Must(t, err)
+	r.Do(rename(alice), "new")
+	events, err := x.poll(t.Context())
+	logtest.Must(t, err)
+	x.earlier = earlier{first: x.contacts.start}
+	var limited atomic.Bool
+	x.http = &http.Client{Transport: deadlineSpy{x.http.Transport, &limited}}
+	logtest.Must(t, x.markSigners(t.Context(), events))
+	if limited.Load() || events[0].Foreign {
+		t.Errorf("time limit %t: %v", limited.Load(), events)
+	}
+}
+
+// A deadlineSpy notes whether a request has a time limit.
+type deadlineSpy struct {
+	http.RoundTripper
+	limited *atomic.Bool
+}
+
+func (s deadlineSpy) RoundTrip(q *http.Request) (*http.Response, error) {
+	if _, ok := q.Context().Deadline(); ok && strings.Contains(q.URL.Path, "/entries/") {
+		s.limited.Store(true)
+	}
+	return s.RoundTripper.RoundTrip(q)
+}

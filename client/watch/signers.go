@@ -32,8 +32,12 @@ type contacts struct {
 	recovered *uint64
 	// wanted says that a transfer, a key in the registry's list or a change to contacts has been judged without the holder's past.
 	wanted bool
-	// present is that list.
-	present *state.Holder
+	// present is that list, as of entry presentAt. renewed is what later steps have made of the contacts.
+	present   *state.Holder
+	presentAt uint64
+	renewed   []state.Contact
+	// ruledOn says that a ruling, whose verdicts have yet to be looked at, names a step or one of its signers.
+	ruledOn bool
 	// steps are the changes that bear on contacts, and now is what they lead to.
 	steps []Event
 	now   *keyring.Ring
@@ -43,7 +47,10 @@ type contacts struct {
 // position's Keys. If that has none, it takes only the keys that carried names. They have the transfer role only if
 // carried bears out that role and its threshold.
 func newContacts(c *client.Client, holder *state.Holder, start uint64, catchingUp bool, carried string) *contacts {
-	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, present: holder}
+	k := &contacts{holder: holder.ID, epochs: c.Chain().Effects(), start: start, present: holder, presentAt: start}
+	if catchingUp {
+		k.presentAt = c.Head().Tree.Size
+	}
 	if catchingUp && start <= 1 { // only the founding record is earlier
 		return k
 	}
@@ -166,7 +173,7 @@ func (w *watcher) markSigners(ctx context.Context, events []Event) (failure erro
 		// A stranger's change is flagged soon. One that may be the holder's own waits for the log, however long that is.
 		switch {
 		case err != nil && waited || k.knows(e):
-		case keysChange || k.isPresent(e.Signers):
+		case keysChange || k.isPresent(e.Signers) || hasKey(k.renewed, e.Signers):
 			err, waited = w.learnContacts(ctx, e), true
 		case err == nil:
 			err, waited = w.learnContacts(briefly, e), false
@@ -184,19 +191,25 @@ func (w *watcher) markSigners(ctx context.Context, events []Event) (failure erro
 		signed := k.take(ring, e)
 		e.tooFew = signed && k.tooFewSigned(ring, e)
 		// Until it is known whether a recovery undid a key's addition, the key must be listed, and moves nothing.
-		suspect := k.recovered != nil && (w.holdings.transferIn(e) != nil || !k.isPresent(e.Signers))
+		listed := k.isPresent(e.Signers) || !k.ruledOn && hasKey(k.renewed, e.Signers)
+		suspect := k.recovered != nil && (w.holdings.transferIn(e) != nil || !listed)
 		e.Foreign = !signed || e.tooFew || suspect
 		e.unsure = e.Foreign && err != nil
 		k.wanted = k.wanted || e.doubted || e.unsure && (signed || k.isPresent(e.Signers) || w.holdings.transferIn(e) != nil)
 		if bearsOnContacts(e) {
 			k.steps = append(k.steps, *e)
+			if k.recovered == nil && e.Index >= k.presentAt {
+				k.renewed = ring.Holder().Contacts
+			}
 		}
 	}
 	return failure
 }
 
-func (k *contacts) isPresent(keys []sig.PublicKey) bool {
-	return slices.ContainsFunc(k.present.Contacts, func(c state.Contact) bool { return slices.Contains(keys, c.Key) })
+func (k *contacts) isPresent(keys []sig.PublicKey) bool { return hasKey(k.present.Contacts, keys) }
+
+func hasKey(contacts []state.Contact, keys []sig.PublicKey) bool {
+	return slices.ContainsFunc(contacts, func(c state.Contact) bool { return slices.Contains(keys, c.Key) })
 }
 
 // before returns the keyring just before the next event.
