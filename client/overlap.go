@@ -51,10 +51,14 @@ func (c *Client) awaitEarlier(ctx context.Context, w *write) {
 	}
 	select {
 	case <-w.earlier.ended:
+	case <-ctx.Done():
+	}
+	select { // both may have been ready
+	case <-w.earlier.ended:
 		if w.earlier.refused {
 			return
 		}
-	case <-ctx.Done():
+	default:
 	}
 	w.doubt = true
 	c.giveUp(w, refusal.cause, refusal.Temporary)
