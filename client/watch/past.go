@@ -49,7 +49,8 @@ func (p *past) find(ctx context.Context, c *client.Client, recovery *trust.Recor
 	return slices.CompactFunc(found, func(a, b Event) bool { return a.Index == b.Index }), nil
 }
 
-// searchesOfNumbers covers each number from the entry at which it first became the holder's.
+// searchesOfNumbers covers each number's whole past, since a watch that catches up prints what came before a purchase.
+// Numbers that only a forged gift brought are covered from that gift on.
 func (p *past) searchesOfNumbers() (searches []search) {
 	var since spans.Map[uint64]
 	for _, r := range p.subject.numbers {
@@ -59,10 +60,8 @@ func (p *past) searchesOfNumbers() (searches []search) {
 		op, ok := e.change.Op.(*entry.Transfer)
 		switch {
 		case !ok:
-		case op.From == p.subject.id:
+		case op.From == p.subject.id || e.Verdict == nil:
 			since.Set(op.Range, 0)
-		case e.Verdict == nil:
-			since.Set(op.Range, e.Index)
 		default: // a forged gift must not hide what came before it to numbers that the holder has
 			for _, r := range op.Range.Without(spans.Overlapping(p.subject.numbers, op.Range)) {
 				since.Set(r, e.Index)

@@ -143,3 +143,30 @@ func TestAResumedWatchNamesTheEntriesOfABranchThatWasGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAResumedWatchRevisesARecordFromBeforeAPurchase(t *testing.T) {
+	r, alice, seller, _ := aliceAndThief(t)
+	w := newResumer(t, r)
+	block := servertest.Range("10.2.5.0/24")
+	record := doVoided(r, &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: seller, Name: entry.Name{Kind: entry.KindAssignment, Range: block}, Addresses: block,
+		Fields: entry.Fields{}.With("netname", "OLD")}, "THIEF")
+	r.Do(&entry.Transfer{From: seller, To: alice, Range: block}, "ALICE", "THIEF", "registrar")
+	printsRecord := func() (printed bool) {
+		options := Options{Mirrors: []string{w.mirror}, Once: true}
+		options.Resume(w.position)
+		next, err := Follow(t.Context(), w.client, "ALICE", options, func(e Event) error {
+			printed = printed || e.ID == record.ID
+			return nil
+		})
+		logtest.Must(t, err)
+		w.position = next
+		return printed
+	}
+	if !printsRecord() {
+		t.Fatal("the seller's record was not printed")
+	}
+	w.recover(r, record)
+	if !printsRecord() {
+		t.Error("the record that was printed is not revised")
+	}
+}
