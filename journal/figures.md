@@ -50,6 +50,20 @@ Every update was saved, and no lookup failed.
 Lookups were slower in every run, and their p99 doubled. The cause is not known. The load took about 13 cores, against 12, and the replicas no more than before.
 Cores also waited longer for the host: 24, 11 and 15 s over a whole run, against 11, 12 and 1.
 
+## An earlier build of 0.7.0
+
+These are of d317735, by the method in the manual.
+
+| 100 million changes, with no ruling | 0.7.0 | 0.4.0 |
+|---|---|---|
+| `recover`, cold, in seconds | 11.9, 13.3, 12.3 | 11.3, 11.6, 13.4 |
+| From then to the first lookup | 0.70, 0.79, 0.78 | 0.48, 0.54, 0.55 |
+| The audit | 14.2, 16.0, 14.4 | 11.9, 13.5, 14.6 |
+| `recover` straight after it | 3.7, 3.9, 3.7 | 0.87, 1.17, 1.14 |
+| From then to the first lookup | 1.12, 1.17, 1.07 | 0.49, 0.54, 0.60 |
+| From its start until the report on documents is final | 14.6, 15.4, 15.3 | 1.3, 1.6, 1.6 |
+| Its peak memory, in GiB | 1.9, 1.6, 1.6 | 1.0, 1.0, 1.0 |
+
 ## What the fixes of 0.5.0 cost
 
 Each release ran three times, in turn, on an otherwise idle machine with 32 AMD EPYC cores. Each recovered the history that its own drill writes, with no ruling. 0.5.0 was at bdd0817 for that, and at 90e4df6 for the peak.

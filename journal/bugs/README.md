@@ -568,6 +568,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [test-rounds-reach-a-chance-quorum](test-rounds-reach-a-chance-quorum.md) | A test's round reached only a quorum that chance picked |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
 | [twelve-hung-witnesses-cost-forty-seconds](twelve-hung-witnesses-cost-forty-seconds.md) | Witnesses that hung were waited for again at the next lapsed sale |
+| [twelve-slow-witnesses-cost-minutes](twelve-slow-witnesses-cost-minutes.md) | Twelve slow witnesses and many lapsed sales slow a fenced recovery |
 | [two-refused-calls-end-unknown](two-refused-calls-end-unknown.md) | Of two overlapping calls that are both refused, the later may end as unknown |
 | [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
 | [unchecked-seal-accuses-the-innocent](unchecked-seal-accuses-the-innocent.md) | If the check of seals stops under a draft, a member misled by a false seal is called a proven forger |
