@@ -94,10 +94,9 @@ func dateDepartures(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tr
 			default:
 				departs := f.Exact || f.Rewritten
 				dateByWitnesses(ctx, c, t, final, i, f)
-				// A hash that did not come looks like one that differs.
+				// A hash that did not come looks like one that differs. The rest is tainted all the same, or one failed read would clear a forgery.
 				if _, reason := c.Opened[i].EverUnread(); reason != "" && !departs {
-					f.Unread, f.When = cmp.Or(f.Unread, reason), Period{}
-					return
+					f.Unread = cmp.Or(f.Unread, reason)
 				}
 			}
 			if f.Agreed < f.Size {

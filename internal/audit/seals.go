@@ -53,6 +53,16 @@ type savedSeals struct {
 // sealsVersion is absent from the files of releases up to 0.4.0, whose check could apply forgeries.
 const sealsVersion = 2
 
+// version is one higher if stretches were passed over, since 0.6.0 would take them for checked.
+func (s Seals) version() int {
+	if len(s.Left)+len(s.TooCostly) > 0 {
+		return sealsVersion + 1
+	}
+	return sealsVersion
+}
+
+func (s savedSeals) isTrusted() bool { return s.Version == sealsVersion || s.Version == sealsVersion+1 }
+
 // recallSeals gives the findings what earlier runs found. It checks nothing, so
 // that a recovery never waits for it.
 func (a *Auditor) recallSeals(r *Result) {
@@ -60,7 +70,7 @@ func (a *Auditor) recallSeals(r *Result) {
 	var known savedSeals
 	if err := readJSON(a.Dir, SealsFile, &known); err != nil {
 		a.Log.Printf("the seals will be checked afresh: %v", err)
-	} else if known.Checked.Size > 0 && known.Version != sealsVersion {
+	} else if known.Checked.Size > 0 && !known.isTrusted() {
 		a.Log.Printf("the seals will be checked afresh, since another release checked them")
 		a.allSeals = a.allSeals || len(known.False) > 0 // an accusation is settled, and not just dropped
 	} else if known.Checked.Size > 0 && r.Head.Tree.Contains(known.Checked.Size, known.Checked.Root) {
@@ -138,8 +148,8 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(latestRecoverySize(a.Chain)) != 0
 	return updateJSON(a.Dir, SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
-		if saved.Version != sealsVersion || saved.Checked.Size <= next || len(saved.Left) > len(f.Seals.Left) || !a.allSeals {
-			*saved = savedSeals{sealsVersion, f.Seals}
+		if !saved.isTrusted() || saved.Checked.Size <= next || len(saved.Left) > len(f.Seals.Left) || !a.allSeals {
+			*saved = savedSeals{f.Seals.version(), f.Seals}
 		}
 	})
 }
