@@ -201,6 +201,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
+| [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts can make a scan run out of memory |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
@@ -297,6 +298,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [offered-ruling-drops-a-saved-sale](offered-ruling-drops-a-saved-sale.md) | One lying mirror got a ruling offered that dropped a saved sale |
 | [offered-ruling-drops-a-weakly-shown-round](offered-ruling-drops-a-weakly-shown-round.md) | The ruling on offer can drop a saved round that is weakly shown |
 | [offered-ruling-still-drops-a-saved-sale](offered-ruling-still-drops-a-saved-sale.md) | The ruling on offer still dropped a saved sale |
+| [old-audit-turns-left-seals-into-lost](old-audit-turns-left-seals-into-lost.md) | An audit by 0.6.0 turned `left` seals into lost ones |
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [old-draft-keeps-no-unsaved-end](old-draft-keeps-no-unsaved-end.md) | A draft of 0.6.0 never got a copy of its head's end |
@@ -306,6 +308,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [old-signer-strips-keeps](old-signer-strips-keeps.md) | A copy that 0.6.0 had signed turned `keeps` off |
 | [one-503-hides-a-mirrors-tail](one-503-hides-a-mirrors-tail.md) | One 503 made `audit --scan` call a rewritten mirror true to its end |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
+| [one-failed-tile-untaints-a-forged-mirror](one-failed-tile-untaints-a-forged-mirror.md) | One failed tile took `tainted` from a forged mirror |
 | [one-lost-tile-discards-the-replicas-entries](one-lost-tile-discards-the-replicas-entries.md) | One tile that the replicas lack discards the saved entries that they serve |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [one-mirror-forces-an-unwitnessed-sale](one-mirror-forces-an-unwitnessed-sale.md) | One mirror and the log key force an unwitnessed round into the recovered state |
@@ -576,7 +579,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [unknown-change-refused-after-a-restart](unknown-change-refused-after-a-restart.md) | The Go client called a saved change refused, after a restart or beside another call |
 | [unopened-upkeep-lets-a-liar-drop-a-sale](unopened-upkeep-lets-a-liar-drop-a-sale.md) | After an upkeep that never opened, one lying mirror got a saved sale given up |
 | [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |
-| [unread-honest-mirror-is-tainted](unread-honest-mirror-is-tainted.md) | An honest mirror that was only unread had a `tainted` range |
+| [unread-honest-mirror-is-tainted](unread-honest-mirror-is-tainted.md) | An honest mirror that is only unread has a `tainted` range |
 | [unreadable-extension-hides-a-saved-round](unreadable-extension-hides-a-saved-round.md) | A liar's unreadable extension hides a saved round from the check and from HeldAgain |
 | [unsaved-deleted-before-documents](unsaved-deleted-before-documents.md) | A recovery deleted its copy of the head's end while it still read it |
 | [untried-list-misses-a-revived-change](untried-list-misses-a-revived-change.md) | Agreeing to a listed sale certified a forgery that was in no list |
