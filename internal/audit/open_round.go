@@ -157,6 +157,7 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, isLastChan
 		if tree := find(copies); tree != nil {
 			fetched, err = a.keepOpenRound(s, head.Describe(a.evidence(s.heard, copies), copies.Pool, tree), first(tree))
 		}
+		s.unreadReplicas = a.unreadReplicas(copies)
 		isLate := func(replica string) bool { return slices.Contains(copies.Late, replica) }
 		return fetched, limited.Err() != nil || !fetched && slices.ContainsFunc(a.Chain.Current().Config.Replicas, isLate), err
 	}
@@ -171,6 +172,24 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, isLastChan
 		err = a.KeepOpenRoundDocuments(ctx)
 	}
 	return fetched && err == nil, err
+}
+
+// unreadReplicas returns the replicas that are not among the copies, or that failed while they were read.
+func (a *Auditor) unreadReplicas(c *Copies) []string {
+	return slices.DeleteFunc(slices.Clone(a.Chain.Current().Config.Replicas), func(replica string) bool {
+		return slices.ContainsFunc(c.Opened, func(src *provenlog.Source) bool {
+			_, reason := src.Unread()
+			return src.Name() == replica && reason == ""
+		})
+	})
+}
+
+// adviceOnReplicas names the replicas that may hold what a refusal lacks. It withholds no offer, since the intruder may run them.
+func (s *Standing) adviceOnReplicas() string {
+	if len(s.unreadReplicas) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("These replicas could not be read, and may hold what is missing, so try their disks or URLs as --source: %s. ", firstFew(s.unreadReplicas))
 }
 
 // lacksNote reports whether a cosigned checkpoint, which may be nil, is in none of the copies in s.

@@ -131,7 +131,7 @@ func (a *Auditor) noteCutShort(s *Standing) {
 }
 
 func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
-	r.Cause, r.WayOn = Scattered, findCopies
+	r.Cause, r.WayOn = Scattered, findCopies+s.adviceOnReplicas()
 	epoch := a.Chain.Current()
 	wanted := stuck.Missing
 	if len(stuck.Options) == 0 {
@@ -247,7 +247,7 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	missing := r.Findings.Missing
 	refusal := &Refusal{
 		Cause: MissingEntries, Reason: "these were witnessed, but are in no source: " + firstFewSpans(missing),
-		WayOn: findCopies + orRule, GiveUp: new(a.Draft.GiveUp),
+		WayOn: findCopies + r.adviceOnReplicas() + orRule, GiveUp: new(a.Draft.GiveUp),
 	}
 	refusal.GiveUp.Entries = missing
 	var crowded []stitch.Span

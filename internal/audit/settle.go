@@ -33,6 +33,8 @@ type Standing struct {
 	retained []head.Answer
 	// atRisk is set where a ruling gives up a branch, or would have to.
 	atRisk atRisk
+	// unreadReplicas were asked for what the sources lack, and could not be read.
+	unreadReplicas []string
 }
 
 func (a *Auditor) timeline(heard Heard) *timeline {

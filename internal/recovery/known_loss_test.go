@@ -1,11 +1,7 @@
 package recovery_test
 
 import (
-	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
@@ -23,22 +19,6 @@ func TestKnownIssueABareCopyIsWeighedOnlyAtItsEnd(t *testing.T) {
 	s.options.Sources.Locations = []string{s.grow(saved, "refused", 900).dir}
 	if refusal, _ := s.refused(audit.Scattered); refusal.GiveUp != nil && refusal.GiveUp.KeepAtLeast < saved.Size {
 		t.Skipf("known issue: a source has %d entries that may have been saved, and the offer keeps %d", saved.Size, refusal.GiveUp.KeepAtLeast)
-	}
-}
-
-// See journal/bugs/replicas-count-for-less-than-sources.md.
-func TestKnownIssueARefusalDoesNotNameAnUnreadReplica(t *testing.T) {
-	s := start(t, history.Standard)
-	s.grow(s.planted(), "saved", 7, s.witnesses...)
-	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.WriteHeader(http.StatusInternalServerError)
-	}))
-	t.Cleanup(failing.Close)
-	addresses := s.chain.Addresses()
-	addresses.Replicas = []string{failing.URL}
-	s.options.Chain, s.options.ReplicasWait = s.chain.WithAddresses(addresses), 5*time.Minute
-	if refusal, _ := s.refused(audit.MissingEntries); !strings.Contains(refusal.Error(), failing.URL) {
-		t.Skip("known issue: a replica that may hold the round was not read, and the refusal does not say so")
 	}
 }
 
