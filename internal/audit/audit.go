@@ -97,6 +97,8 @@ type Result struct {
 	// Log is what the replay read.
 	Log *provenlog.Log
 
+	// atReplicas are the sizes of the witnessed histories that a record gives up and only replicas serve.
+	atReplicas []uint64
 	// job is what gave Replay.
 	job       replay.Job
 	saved     *saved

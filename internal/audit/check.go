@@ -49,6 +49,7 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	r.Findings.NoteUntold(a.Chain, record)
 	r.DateCauses(ctx)
 	r.retained, r.atRisk = a.retainedFor(ctx, record, r.heard, r.Copies)
+	r.atReplicas = a.givenUpAtReplicas(ctx, r.Standing, record)
 	return r, nil
 }
 
@@ -103,6 +104,9 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		wrong("it gives up %s and that this machine could read: run recover again with the same sources, and with the members' receipts. If those do not settle it, %s", kept, howToAgree(inDoubt))
 	} else if kept != "" {
 		wrong("it gives up %s and that this machine could read: run recover again with the same sources", kept)
+	} else if len(r.atReplicas) > 0 {
+		wrong("it gives up %s and that a replica serves: run recover again with that replica's URL or disk as a --source. If that does not keep it, %s",
+			describeAtRisk(r.atReplicas), howToAgree(r.atReplicas))
 	}
 	hidden := r.hiddenUnderRecord(a.Chain, provenlog.SpansOf(provenlog.Lost(record)))
 	hidden = slices.DeleteFunc(hidden, func(size uint64) bool { return slices.Contains(ev.GivenUp, size) })

@@ -174,6 +174,36 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, isLastChan
 	return fetched && err == nil, err
 }
 
+// givenUpAtReplicas returns the sizes of the histories that a record gives up, that a quorum of witnesses vouches for,
+// and that only replicas serve. The intruder may run them, and serve those to trustees alone. So only a branch
+// that the record names counts, and a trustee can agree to its loss.
+func (a *Auditor) givenUpAtReplicas(ctx context.Context, s *Standing, record *trust.Record) []uint64 {
+	sought := slices.DeleteFunc(slices.Clone(record.Abandoned), func(t checkpoint.Tree) bool {
+		return slices.Contains(a.Draft.GiveUp.InDoubt, t.Size) || s.Copies.Pool.Prove(t.Size, t.Root, stitch.Exhaustive) != nil
+	})
+	if len(sought) == 0 || len(a.Chain.Current().Config.Replicas) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.ReplicasWait, replicasWait))
+	defer cancel()
+	wider := *a
+	wider.Sources = a.withReplicas()
+	copies := wider.openCopies(ctx, s.heard, a.ReplicasWait > replicasWait)
+	ev := a.evidence(s.heard, copies)
+	ev.Retained = s.retained
+	more := head.LeftOut(ev, copies.Pool, s.Head.Tree)
+	if more == nil {
+		return nil
+	}
+	var sizes []uint64
+	for _, t := range sought {
+		if more.Contains(t.Size, t.Root) {
+			sizes = append(sizes, t.Size)
+		}
+	}
+	return sizes
+}
+
 // unreadReplicas returns the replicas that are not among the copies, or that failed while they were read.
 func (a *Auditor) unreadReplicas(c *Copies) []string {
 	return slices.DeleteFunc(slices.Clone(a.Chain.Current().Config.Replicas), func(replica string) bool {

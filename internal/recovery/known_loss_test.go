@@ -22,20 +22,6 @@ func TestKnownIssueABareCopyIsWeighedOnlyAtItsEnd(t *testing.T) {
 	}
 }
 
-// See journal/bugs/replicas-count-for-less-than-sources.md.
-func TestKnownIssueACheckDoesNotAskTheReplicasForARoundThatIsGivenUp(t *testing.T) {
-	s := start(t, history.Standard)
-	saved := s.grow(s.planted(), "saved", 7, s.witnesses...)
-	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
-	s.draft()
-	s.withReplica(s.withNote(saved))
-	s.chain = s.options.Chain
-	if len(s.faultsOf(unedited).Wrong) == 0 {
-		t.Skip("known issue: a replica serves the round, and the check passes its loss")
-	}
-}
-
 // See journal/bugs/holes-are-agreed-to-by-size.md.
 func TestKnownIssueACopyThatEndsInAHoleIsAgreedToBySizeAlone(t *testing.T) {
 	s := start(t, history.Standard)

@@ -26,3 +26,20 @@ func TestARefusalNamesAnUnreadReplica(t *testing.T) {
 		t.Error("a replica that may hold the round was not read, and the refusal does not say so")
 	}
 }
+
+// See journal/bugs/replicas-count-for-less-than-sources.md.
+func TestACheckAsksTheReplicasForARoundThatIsGivenUp(t *testing.T) {
+	s := start(t, history.Standard)
+	saved := s.grow(s.planted(), "saved", 7, s.witnesses...)
+	refusal, _ := s.refused(audit.MissingEntries)
+	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.draft()
+	s.withReplica(s.withNote(saved))
+	s.chain = s.options.Chain
+	if len(s.faultsOf(unedited).Wrong) == 0 {
+		t.Error("a replica serves the round, and the check passes its loss")
+	}
+	if wrong := s.faultsAgreeing([]uint64{saved.Size}, unedited).Wrong; len(wrong) > 0 {
+		t.Errorf("the trustee agreed to the loss, and a replica still blocks the check: %q", wrong)
+	}
+}
