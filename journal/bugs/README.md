@@ -471,7 +471,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [replica-one-replica-blocks-four](replica-one-replica-blocks-four.md) | One replica that answered surveys and could not lead blocked the other four |
 | [replica-returning-replicas-ack-what-they-lack](replica-returning-replicas-ack-what-they-lack.md) | Returning replicas acknowledged Raft entries that they never stored |
 | [replica-slow-disks-never-elect](replica-slow-disks-never-elect.md) | On slow disks, replicas that were behind started over before any election could end |
-| [replicas-count-for-less-than-sources](replicas-count-for-less-than-sources.md) | A round that only a live replica serves can be given up with no word of that replica (open) |
+| [replicas-count-for-less-than-sources](replicas-count-for-less-than-sources.md) | A round that only a live replica serves was given up with no word of that replica |
 | [replicas-entries-overflow-the-tail](replicas-entries-overflow-the-tail.md) | A recovery was refused on a file of its own that it could not read back |
 | [replicas-not-asked-for-saved-entries](replicas-not-asked-for-saved-entries.md) | The replicas were not asked for saved entries |
 | [replicas-note-is-forgotten](replicas-note-is-forgotten.md) | A sale that a replica proved saved was fetched, and then given up |
