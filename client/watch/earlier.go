@@ -193,7 +193,9 @@ func (w *watcher) passRecovery(recovery *trust.Record) {
 		return
 	}
 	named := func(step Event) bool { return rulesOn(recovery.Ruling, &step) }
-	k.ruledOn = k.ruledOn && k.recovered != nil || slices.ContainsFunc(k.steps, named)
+	// A step's signer may have been added by a stolen key before the start.
+	earlier := func(theft rules.Theft) bool { return theft.From < k.start && k.isPresent([]sig.PublicKey{theft.Key}) }
+	k.ruledOn = k.ruledOn && k.recovered != nil || slices.ContainsFunc(k.steps, named) || slices.ContainsFunc(recovery.Ruling.Stolen, earlier)
 	unjudged := func(step Event) bool { return step.Index >= from && step.judgedBy < recovery.Epoch }
 	if max(from, 1) < k.start || slices.ContainsFunc(k.steps, unjudged) {
 		k.recovered = &from

@@ -262,3 +262,22 @@ func (s deadlineSpy) RoundTrip(q *http.Request) (*http.Response, error) {
 	}
 	return s.RoundTripper.RoundTrip(q)
 }
+
+func TestAKeyThatStemsFromAStolenOneDoesNotCountWhileVerdictsAreLate(t *testing.T) {
+	r, alice, _, _ := aliceAndThief(t)
+	added := doVoided(r, addKey(alice, "first"), "ALICE")
+	w := newResumer(t, r)
+	w.position = Position{}
+	x := w.poll()
+	r.Do(addKey(alice, "second"), "first")
+	x.turn(t, r)
+	r.Recover(func(record *trust.Record) {
+		record.QuarantineRoot = verdict.List{added}.Root()
+		record.Ruling.Stolen = []rules.Theft{{Key: trusttest.Key("ALICE").Public(), From: added.Index}}
+	})
+	w.noHistories.Store(true)
+	r.Do(rename(alice), "second")
+	if len(x.turn(t, r)) == 0 {
+		t.Error("it flagged nothing")
+	}
+}

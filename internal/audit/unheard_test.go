@@ -131,3 +131,26 @@ func TestSealsThatWerePassedOverAreSavedInAVersionThatOldReleasesDistrust(t *tes
 		}
 	}
 }
+
+// A fickleCopy serves its hashes, and no entries.
+type fickleCopy struct{ *sketch }
+
+func (fickleCopy) Read(uint64, int, *segment.Buffer) ([][]byte, error) { return nil, errDead }
+
+func TestAFailedReadDoesNotClearAForgedCopy(t *testing.T) {
+	t.Parallel()
+	const size, at = 2*segment.ChunkSize + 100, segment.ChunkSize + 5
+	truth := newSketch(size, size, at)
+	witnesses := slowWitnesses(t, truth, 0)
+	c := &Copies{Opened: []*provenlog.Source{
+		provenlog.NewSource(t.Context(), &archive.Copy{Name: "whole", Log: truth}),
+		provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://forged.example", Log: fickleCopy{newSketch(size, at, at)}}),
+	}}
+	c.Pool = stitch.NewPool(t.Context(), c.Opened[0], c.Opened[1])
+	tree := c.Pool.Prove(size, truth.head().Root, stitch.Quick)
+	found := bisect(c, tree, false)
+	dateDepartures(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses, head: tree}, tree, true, found)
+	if f := found[1]; f.Tainted == nil || f.Tainted.First > at {
+		t.Errorf("the forged copy: %+v", f)
+	}
+}

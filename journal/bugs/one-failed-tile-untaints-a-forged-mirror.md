@@ -8,4 +8,4 @@
 
 **Fix.** The excuse is taken back, which reopens [the bug that it fixed](unread-honest-mirror-is-tainted.md). Excusing only the failures that a departure rests on was not tried.
 
-**Test.** No Go test has a forged mirror with a failed tile.
+**Test.** `TestAFailedReadDoesNotClearAForgedCopy`, and the tester's script.
