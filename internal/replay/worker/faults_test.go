@@ -312,6 +312,9 @@ func TestOnlyCopyThatChangesBetweenReadsIsNeverMixed(t *testing.T) {
 		s.machines = nil
 		want := must(s.replay(s.Context()))
 		if len(want.log.NewHoles()) == 0 || !strings.Contains(s.text(), "changed between two reads") {
+			if intact := alone(); got.State.Root() != intact.State.Root() || got.Ledger.Root() != intact.Ledger.Root() {
+				s.Error("the result is not that of the copy as it was")
+			}
 			s.needsEvenShares()
 			s.Fatalf("the damage went unseen:\n%s", s.text())
 		}
