@@ -34,7 +34,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - A sale of many adjacent holdings under one large record is charged 4 × holdings × cell size, though it leaves only a tombstone. Not run.
 - A scan under a draft that stops in a closed epoch tells the user to run `--scan`. Not run.
 - Creates that stand, with deletes that a voided sale defeats, grow the state uncounted. Not run.
-- After a flood, a mirror that gave the fence no answer could show fresh junk to each check, as long as a branch that the record names. No `--give-up` covers that, and `trustee check` has no `--skip-mirror`, so the trustees would have to block that mirror in their own networks.
 - The witnesses' denial of a round may show in one run and not in the next, so that a ruling is asked for again.
 - A `since` may still resolve early if ten witnesses have nothing from before it, and fewer than ten of those that are up do.
 - A mirror that takes one byte of verdicts every 29 s may keep a `recover` without a quorum from ever refusing. `Hold` tries all 32 blocks after its source has frozen.

@@ -31,7 +31,7 @@ func (f *auditFlags) add(cmd *cobra.Command) {
 	trustFlag(cmd, &f.trust)
 	flags.StringVar(&f.dir, "dir", "", "`directory` for progress and results, on a clean machine")
 	flags.StringArrayVar(&f.sources, "source", nil, "a copy of the log: the `directory` of a replica, mirror, backup or seed, or a node's URL (repeatable; mirrors that answer are added)")
-	flags.StringArrayVar(&f.skipMirrors, "skip-mirror", nil, "do not read the copy of the mirror with this `name`; its answer still counts (repeatable)")
+	skipMirrorFlag(cmd, &f.skipMirrors)
 	flags.StringArrayVar(&f.receipts, "receipt", nil, "a member's receipt `file`, as evidence of what was saved (repeatable)")
 	flags.StringVar(&f.ruling, "ruling", "", "JSON `file` naming stolen keys, changes to void and anything to give up")
 	flags.StringVar(&f.irregular, "irregular", "", "`keep|void` the valid changes that the leader should have refused; void takes only those that no honest leader could have logged")
@@ -66,10 +66,8 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 	if len(f.skipMirrors) > 0 {
 		newest.Learn(cmd.Context())
 	}
-	for _, name := range f.skipMirrors {
-		if !hasMirror(newest.Chain, name) {
-			return nil, nil, fmt.Errorf("--skip-mirror: no epoch has a mirror named %q", name)
-		}
+	if err := checkSkipped(newest.Chain, f.skipMirrors); err != nil {
+		return nil, nil, err
 	}
 	for _, path := range f.receipts {
 		r, err := readText(path, maxEvidence, receipt.Parse)
@@ -98,6 +96,19 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 	}
 	a.Draft, err = readText(f.ruling, maxEvidence, audit.ParseDraft)
 	return a, &a.Draft, err
+}
+
+func skipMirrorFlag(cmd *cobra.Command, names *[]string) {
+	cmd.Flags().StringArrayVar(names, "skip-mirror", nil, "do not read the copy of the mirror with this `name`; its answer still counts (repeatable)")
+}
+
+func checkSkipped(chain *trust.Chain, names []string) error {
+	for _, name := range names {
+		if !hasMirror(chain, name) {
+			return fmt.Errorf("--skip-mirror: no epoch has a mirror named %q", name)
+		}
+	}
+	return nil
 }
 
 // hasMirror looks in every epoch, since a recovery that is run again may have dropped the mirror by then.

@@ -96,6 +96,7 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	cmd.Flags().StringSliceVar(&revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable; @FILE has one index a line)")
 	cmd.Flags().BoolVar(&a.Draft.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
 	cmd.Flags().StringSliceVar(&giveUp, "give-up", nil, "agree to the loss of the history of this `size`, which may have been saved, where the evidence cannot tell (repeatable)")
+	skipMirrorFlag(cmd, &a.Sources.SkipMirrors)
 	earlier.add(cmd)
 	signing.add(cmd)
 	return cmd
@@ -143,6 +144,9 @@ func reviewOnline(cmd *cobra.Command, a *audit.Auditor, path string) (*ceremony.
 	a.Client = cosign.NewClient(nil)
 	a.Log = progress.New(cmd.ErrOrStderr())
 	a.Learn(cmd.Context())
+	if err := checkSkipped(a.Chain, a.Sources.SkipMirrors); err != nil {
+		return nil, err
+	}
 	review, err := ceremony.NewReview(record, a.Chain)
 	if errors.Is(err, trust.ErrExcluded) {
 		return nil, wrongRecord{[]string{err.Error()}}
@@ -205,6 +209,9 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 
 	if err := audit.CheckNewKeys(result.Replay, record.Config.LogKey, record.Pool); err != nil {
 		faults.Wrong = append(faults.Wrong, err.Error())
+	}
+	for _, name := range a.Sources.SkipMirrors {
+		faults.Warnings = append(faults.Warnings, "you left out the copy of "+name+", so this check cannot tell whether the record gives up saved entries that only that mirror holds")
 	}
 
 	var text strings.Builder

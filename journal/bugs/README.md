@@ -209,6 +209,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
 | [four-hung-liars-cost-twenty-seconds](four-hung-liars-cost-twenty-seconds.md) | Four witnesses that hung added 20 s to a fenced recovery |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
+| [fresh-junk-fails-every-check](fresh-junk-fails-every-check.md) | After a flood, a mirror that showed fresh junk failed every `trustee check` |
 | [frozen-worker-test-hangs](frozen-worker-test-hangs.md) | A frozen worker was not always reported as having stopped answering |
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
 | [full-newcomers-pass-the-roll-call](full-newcomers-pass-the-roll-call.md) | An upkeep's roll call counted new cosigners whose disks took no write |

@@ -170,6 +170,16 @@ func TestATrusteeIsToldWhatARulingVoidsByNameAndWhatItLeavesStanding(t *testing.
 		fmt.Sprintf("stolen key approved:\n  entry %d: transfer 100.64.1.0/24 from \"ALICE\" to \"SHELL\"", s.sale))
 }
 
+func TestATrusteeCanLeaveOutAMirrorAndIsToldSo(t *testing.T) {
+	s := newTheft(t)
+	commands := s.next(3, "recover", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.rule(), "--new-keys", s.TempDir())
+	s.relay(commands[0])
+	s.next(3, commands[1]...)
+	check := []string{"trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust, "--source", s.Disk, "--skip-mirror"}
+	s.says(0, append(check, s.Mirrors[0].Name), "RECOMPUTED", "WARNING: you left out the copy of "+s.Mirrors[0].Name)
+	s.says(1, append(check, "nobody"), `no epoch has a mirror named "nobody"`)
+}
+
 func TestThePrintedCommandsLeadFromARulingToAMembersNewKey(t *testing.T) {
 	s := newTheft(t)
 	keys, newKey := filepath.Join(s.TempDir(), "keys"), sig.GenerateKey()
