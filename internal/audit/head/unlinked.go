@@ -42,7 +42,7 @@ func (ev *Evidence) isUnlinked(pool *stitch.Pool, tree *stitch.Tree) bool {
 
 func (ev *Evidence) unlinked(pool *stitch.Pool, tree *stitch.Tree) iter.Seq[uint64] {
 	isUnplaced := func(size uint64) bool {
-		if size <= ev.Floor.Size || size >= tree.Size() || slices.Contains(ev.GivenUp, size) && !isAmbiguous(pool, size) {
+		if size <= ev.Floor.Size || size >= tree.Size() || slices.Contains(ev.GivenUp, size) {
 			return false
 		}
 		_, known := tree.RootAt(size)
@@ -136,18 +136,4 @@ func (ev *Evidence) seemsSavedPast(pool *stitch.Pool, tree *stitch.Tree, size ui
 		}
 	}
 	return mirrors >= ev.MirrorQuorum
-}
-
-// isAmbiguous reports whether copies of two histories end at a size, which then names neither.
-func isAmbiguous(pool *stitch.Pool, size uint64) bool {
-	roots := map[checkpoint.Hash]bool{}
-	for _, src := range pool.Sources() {
-		if src.Size() != size {
-			continue
-		}
-		if root, known := stitch.OwnRoot(src); known {
-			roots[root] = true
-		}
-	}
-	return len(roots) > 1
 }
