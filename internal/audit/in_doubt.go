@@ -98,12 +98,6 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 			r.copied = append(r.copied, tree)
 		}
 	}
-	// To deny the end of a copy says nothing of the rounds before it, so the copy stays at risk.
-	for _, o := range options {
-		if tree := treeOfOption(o); o.Doubt != nil && slices.Contains(withEnds.Copied, tree) && !slices.Contains(r.rounds, tree) {
-			r.rounds = append(r.rounds, tree)
-		}
-	}
 	// A mirror that gave no answer may have saved what one other has.
 	if len(ev.Mirrors) < ev.AllMirrors {
 		brought = append(brought, slices.DeleteFunc(slices.Clone(copies.Opened), func(src *provenlog.Source) bool { return !a.isMirror(src) })...)
