@@ -98,11 +98,6 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 			r.copied = append(r.copied, tree)
 		}
 	}
-	for _, end := range withEnds.Copied {
-		if !slices.Contains(r.rounds, end) && t.mayBeginSaved(ctx, ev, copies.Pool, end, options[0].Base) {
-			r.rounds = append(r.rounds, end)
-		}
-	}
 	// A mirror that gave no answer may have saved what one other has.
 	if len(ev.Mirrors) < ev.AllMirrors {
 		brought = append(brought, slices.DeleteFunc(slices.Clone(copies.Opened), func(src *provenlog.Source) bool { return !a.isMirror(src) })...)
@@ -111,23 +106,6 @@ func (a *Auditor) weighRisk(ctx context.Context, t *timeline, ev head.Evidence, 
 		r.longer, r.shorter = t.unlinkedCopy(ctx, ev, copies, brought)
 	}
 	return r
-}
-
-// mayBeginSaved reports whether the witnesses cannot rule out a copy's first entry past base.
-// To rule out its end says nothing of the rounds before that, and a copy need not show where they end.
-func (t *timeline) mayBeginSaved(ctx context.Context, ev head.Evidence, pool *stitch.Pool, end checkpoint.Tree, base uint64) bool {
-	tree := pool.Prove(end.Size, end.Root, stitch.Exhaustive)
-	if tree == nil {
-		return false
-	}
-	root, known := tree.RootAt(base + 1)
-	if !known {
-		return false
-	}
-	first := checkpoint.Tree{Size: base + 1, Root: root}
-	ev.Copied = []checkpoint.Tree{first}
-	options := slices.DeleteFunc(head.Options(ev, pool), func(o *head.Option) bool { return treeOfOption(o) != first })
-	return len(options) > 0 && len(t.undenied(ctx, options, ev.Quorum)) > 0
 }
 
 // broughtPast returns the copies of more than size entries for which no answer stands:
