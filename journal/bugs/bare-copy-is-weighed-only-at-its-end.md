@@ -6,7 +6,10 @@
 
 **Cause.** Such a copy does not say where its last cosigned round ends, so only its very end is weighed. The witnesses can rule that out, which says nothing of the entries before it.
 
-**No fix was attempted**, for want of time, and none is shown to be impossible. One would weigh each prefix that the witnesses cannot rule out, and must then say which of them the trustees may keep.
+**Fixes that failed.** Both were committed and reverted, in the last minutes of the work. No fix is shown to be impossible.
+
+- "Keep a copy at risk though its end is denied" kept every copy's end that is in doubt among the losses that a ruling must name. The test still showed the bug, probably because the witnesses' answers exclude that end before it counts as in doubt.
+- "Weigh a copy at its first entry past the base too" withheld the offer unless the witnesses rule out that entry. The test below then passed. But `TestARoundThatMayHaveBeenSavedIsNeitherDroppedNorForcedUnasked` failed, where it expects an offer from a run that skips the only mirror with the round. The cause was not found. The attempt also gave the trustees no way to keep the saved prefix. It is the one to start from.
 
 **What helps.** A member's `--receipt` settles it, as does the mirror's whole directory as a `--source`.
 

@@ -6,7 +6,9 @@
 
 **Cause.** Neither the ruling nor the record has the root of a copy that ends in a hole, and a damaged copy may have none. From reading, the longer history too is given up by its size alone.
 
-**No fix was attempted**, for want of time, and none is shown to be impossible.
+**A fix that failed.** "Let no size stand for two copies that end in a hole" was committed and reverted. It held an agreed size void where copies with different roots end at it. The test still showed the bug, since a check that reads only the saved copy sees one root. Worse, with two junk copies of one size the check failed though the trustee had agreed to that size, so junk could block a recovery.
+
+The agreement itself would have to name the copy's root, which changes the ruling and `--give-up`. That was not tried, and no fix is shown to be impossible.
 
 **What helps.** Run `recover` without `in_doubt` whenever the sources change, and choose again.
 
