@@ -11,6 +11,8 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replica/lead"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 )
 
 func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
@@ -107,5 +109,33 @@ func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
 	check(t, r.apply(t.Context(), cosignedCommand(note)))
 	if term := r.savedIn.Load().Term; term != 0 || r.line.Load().base().tree != first.tree {
 		t.Fatalf("the round of term 0 counts as saved in term %d", term)
+	}
+}
+
+func TestReplicasThatLostTheirDisksLeapPastTheTermOfTheAbsent(t *testing.T) {
+	const old = 1 << 50 // out of reach of leaps from 0
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	next, client, e := g.fresh(), cosign.NewClient(nil), g.chain.Current()
+	defer client.Close()
+	for i := range 3 {
+		g.stop(i)
+	}
+	// A witness notes a leader's term, whatever it makes of the checkpoint.
+	head := checkpoint.NewSigner(e.Origin, logKey).Sign(e.Record.Head)
+	for _, w := range e.Config.Witnesses.Members {
+		g.eventually("a witness hears the term", func() bool {
+			_, _ = client.AddCheckpoint(t.Context(), w, gate.Request{Signed: head, Term: gate.NewTerm(old, e.Origin, w.Key, logKey)})
+			_, err := client.AddCheckpoint(t.Context(), w, gate.Request{Signed: head, Term: gate.NewTerm(old-1, e.Origin, w.Key, logKey)})
+			return gate.StatusOf(err) == http.StatusPreconditionFailed
+		})
+	}
+	for i := range 2 {
+		g.wipe(i)
+		g.start(i)
+	}
+	g.hold(g.save(0, next))
+	if term := g.at(g.leading()).Status().Term; !lead.Leapt(old, term) {
+		t.Fatalf("they went on in term %d, so a log of term %d would win on its return", term, old)
 	}
 }

@@ -36,7 +36,9 @@ type shown struct {
 	// witnessed is the newest tree of that epoch that an honest witness has signed, or the zero Tree.
 	witnessed checkpoint.Tree
 	// saved is a size that the witnesses' answers prove saved, or 0.
-	saved  uint64
+	saved uint64
+	// term is one that an honest witness has heard, or 0.
+	term   uint64
 	fenced bool
 }
 
@@ -99,6 +101,7 @@ func (r *Replica) completeSurvey(ctx context.Context, found witnessSurvey, also 
 	epoch := s.chain.Current()
 	s.witnessed = heard.Floor(epoch)
 	s.floor = s.witnessed.Size
+	s.term = heard.Term(epoch)
 	s.fenced = found.Fence != nil
 	if epoch.Number != own.Current().Number {
 		r.meetPeers(s.chain)
@@ -156,10 +159,11 @@ func lastTree(epoch *trust.Epoch, status gate.Status) (checkpoint.Tree, bool) {
 
 // Witnessed returns the largest size that cosigners have seen and that no copy
 // within reach can give back. A quorum's answers cover every saved update.
-func (m machine) Witnessed(ctx context.Context) (uint64, error) {
+// It also returns the term that the witnesses have reached.
+func (m machine) Witnessed(ctx context.Context) (size, term uint64, err error) {
 	s, err := m.surveyCosigners(ctx)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	held := m.Held()
 	trees, largest := s.beyond(held), held
@@ -171,5 +175,5 @@ func (m machine) Witnessed(ctx context.Context) (uint64, error) {
 			largest = max(largest, tree.Size)
 		}
 	}
-	return largest, nil
+	return largest, s.term, nil
 }

@@ -245,6 +245,7 @@ func (s *Store) Status(nonce trust.Hash) gate.Status {
 		Ready:        g.Ready(),
 		Recent:       recent,
 		LogSignature: g.LogSignature,
+		Term:         g.Term(),
 	}
 	status.Lines = trust.Lines
 	status.Signature = s.key.Sign(status.Digest(g.Chain.ID(), nonce))

@@ -96,3 +96,34 @@ func TestNodesWithLongerOldLogsRejoinThoseThatWentOnWithoutThem(t *testing.T) {
 	g.save(1)
 	g.agree()
 }
+
+func TestOldLogsOfALeaptTermGiveWayToThoseThatWentOnFromEmptyDisks(t *testing.T) {
+	g := newTestGroup(t, 5)
+	g.save(1)
+	g.stop(0, 1, 2, 3, 4)
+	g.publicTerm.Store(1 << 50) // as after many leaps
+	for i := range 3 {
+		g.start(i)
+	}
+	g.save(1)
+	g.start(3)
+	g.start(4)
+	g.save(1)
+	g.agree()
+
+	old := g.publicTerm.Load()
+	g.stop(0, 1, 2, 3, 4)
+	g.saved = nil
+	g.public.Store(0)
+	for i := range 3 {
+		g.wipe(i)
+		g.start(i)
+	}
+	g.save(1)
+	if term := g.publicTerm.Load(); term <= max(old, 1<<50) {
+		t.Fatalf("after term %d, they went on in term %d", old, term)
+	}
+	g.start(3)
+	g.start(4)
+	g.agree()
+}

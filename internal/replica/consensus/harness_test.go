@@ -72,11 +72,11 @@ func (l *list) Lead(ctx context.Context, lead *Leadership) {
 
 func (*list) Held() uint64 { return 0 }
 
-func (l *list) Witnessed(context.Context) (uint64, error) {
+func (l *list) Witnessed(context.Context) (mark, term uint64, err error) {
 	if l.group.witnessesDown.Load() {
-		return 0, errors.New("no witness quorum")
+		return 0, 0, errors.New("no witness quorum")
 	}
-	return l.group.public.Load(), nil
+	return l.group.public.Load(), l.group.publicTerm.Load(), nil
 }
 
 func (l *list) contents() []string {
@@ -100,6 +100,7 @@ type testGroup struct {
 	nodes         []*testNode
 	saved         []string
 	public        atomic.Uint64
+	publicTerm    atomic.Uint64
 	witnessesDown atomic.Bool
 	compactEvery  time.Duration
 	// beforeSnapshot, if set, can hold a snapshot up or fail it.
@@ -222,13 +223,14 @@ func (g *testGroup) save(n int) (leader int) {
 	for range n {
 		it := item{At: len(g.saved), Text: fmt.Sprint("item ", len(g.saved), " ", time.Now().UnixNano())}
 		command, _ := json.Marshal(it)
+		var lead *Leadership
 		g.eventually("an item is committed", func() bool {
-			var lead *Leadership
 			leader, lead = g.leader()
 			return lead != nil && lead.Propose(uint64(it.At+1), command) == nil
 		})
 		g.saved = append(g.saved, it.Text)
 		g.public.Store(uint64(len(g.saved)))
+		g.publicTerm.Store(lead.Term())
 	}
 	return leader
 }

@@ -49,9 +49,9 @@ type Machine interface {
 	// Held returns the highest mark (see Propose) that the machine has stored.
 	Held() uint64
 	// Witnessed asks parties outside the group for the highest mark that may
-	// have been made public, and that they cannot give back. It decides when too
-	// few replicas can be asked.
-	Witnessed(ctx context.Context) (uint64, error)
+	// have been made public, and that they cannot give back, and for the latest
+	// term whose leader they have heard. It decides when too few replicas can be asked.
+	Witnessed(ctx context.Context) (mark, term uint64, err error)
 }
 
 // Config describes one node.

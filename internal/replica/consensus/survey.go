@@ -73,6 +73,7 @@ func majority(size int) int { return size/2 + 1 }
 // majority with this one, the witnesses decide: it is safe to go on if those
 // replicas hold all that was made public. The term then leaps, so that whatever
 // the absent replicas decided in private loses to what is decided from now on.
+// Replicas that lost their disks know no term, so it leaps from the witnesses' if that is higher.
 func (s *session) survey() (term uint64, floor position, err error) {
 	began, complained := time.Now(), time.Now()
 	for size := s.Group.Size(); ; {
@@ -100,10 +101,11 @@ func (s *session) survey() (term uint64, floor position, err error) {
 		// and the calls made under it. It also lets replicas that start together meet.
 		waited := time.Since(began) > 2*s.lease()
 		if len(reports)+1 >= majority(size) && waited {
-			why = s.askWitnesses(max(best.Last.Mark, best.Held))
+			var heard uint64
+			heard, why = s.askWitnesses(max(best.Last.Mark, best.Held))
 			if why == nil {
 				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports))
-				return leap(best.Term, rand.Uint64()), best.Last, nil
+				return leap(max(best.Term, heard), rand.Uint64()), best.Last, nil
 			}
 		}
 		if time.Since(complained) > 5*time.Second {
@@ -120,12 +122,13 @@ func (s *session) survey() (term uint64, floor position, err error) {
 // old term land whole TermLeaps apart, and [lead.Leapt] sees the higher one's as new.
 func leap(term, random uint64) uint64 { return term + lead.TermLeap*(1+random%leapChoices) }
 
-func (s *session) askWitnesses(held uint64) error {
-	public, err := s.Machine.Witnessed(s.ctx) // it limits its own waits
+// askWitnesses returns the term that they have heard, unless they have seen more than is held.
+func (s *session) askWitnesses(held uint64) (uint64, error) {
+	public, term, err := s.Machine.Witnessed(s.ctx) // it limits its own waits
 	if err == nil && public > held {
-		return fmt.Errorf("witnesses have seen %d entries, but the replicas that answer hold %d", public, held)
+		return 0, fmt.Errorf("witnesses have seen %d entries, but the replicas that answer hold %d", public, held)
 	}
-	return err
+	return term, err
 }
 
 // askPeers returns as soon as the reports are conclusive, or else all that came in time.

@@ -35,6 +35,9 @@ type Status struct {
 	// DiskFails says that the cosigner can store nothing new. Like Lines it is not
 	// signed, and a false one does no more than silence would.
 	DiskFails bool `json:"disk_fails,omitempty"`
+	// Term is the latest that the cosigner has heard in that epoch. It is not signed
+	// either, and only tells replicas where to leap from. See [Survey.Term].
+	Term uint64 `json:"term,omitempty"`
 }
 
 // Digest is what the cosigner signs.
@@ -95,6 +98,17 @@ func (s Survey) Short(e *trust.Epoch) int {
 // the zero Tree.
 func (s Survey) Floor(e *trust.Epoch) checkpoint.Tree {
 	return s.largestHeldBy(e, e.Config.Witnesses.Credible())
+}
+
+// Term returns the highest term that more of e's witnesses have reached than may lie.
+// The log key can push them all to the last one, so it leaves room to go on from.
+func (s Survey) Term(e *trust.Epoch) uint64 {
+	var terms []uint64
+	for _, w := range e.Config.Witnesses.Members {
+		terms = append(terms, s[w.Key].Term)
+	}
+	slices.Sort(terms)
+	return min(terms[len(terms)-e.Config.Witnesses.Credible()], checkpoint.MaxSize/2)
 }
 
 // under returns the statuses of the witnesses that have cosigned under e's record. A status gives

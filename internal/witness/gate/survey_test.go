@@ -57,3 +57,24 @@ func TestAnotherRecordsOpeningIsNoFloor(t *testing.T) {
 		t.Errorf("the floor is %v", floor)
 	}
 }
+
+func TestLiarsAndTheLogKeyCannotUseUpTheTerms(t *testing.T) {
+	e := tt.Found(t, tt.Founding(8, 5, 0)).Current() // one may lie
+	for name, c := range map[string]struct {
+		terms []uint64
+		want  uint64
+	}{
+		"one too high":            {[]uint64{1 << 60, 7, 7, 7, 7}, 7},
+		"most are behind":         {[]uint64{0, 9, 3, 9, 3}, 9},
+		"earlier releases":        {[]uint64{0, 0, 0, 0, 0}, 0},
+		"all at the highest term": {[]uint64{1 << 62, 1 << 62, 1 << 62, 1 << 62, 1 << 62}, 1 << 61},
+	} {
+		survey := gate.Survey{sig.PublicKey{1}: {Term: 1 << 60}} // as a mirror's, which does not count
+		for i, term := range c.terms {
+			survey[e.Config.Witnesses.Members[i].Key] = gate.Status{Term: term}
+		}
+		if got := survey.Term(e); got != c.want {
+			t.Errorf("%s: the term is %d, not %d", name, got, c.want)
+		}
+	}
+}
