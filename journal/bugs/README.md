@@ -272,6 +272,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [lead-watch-revives-removed-key](lead-watch-revives-removed-key.md) | An old order or grant, logged again, made a theft look like the holder's own change |
 | [leader-on-thin-link-keeps-the-lead](leader-on-thin-link-keeps-the-lead.md) | A leader whose links alone were thin kept the lead, and stopped all writes |
 | [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
+| [leap-after-lost-disks-lands-too-low](leap-after-lost-disks-lands-too-low.md) | A confirmed pause was lost when two replicas returned to three that had lost their disks |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [lone-mirror-costs-a-saved-chunk](lone-mirror-costs-a-saved-chunk.md) | One mirror made a recovery lose a chunk of saved entries |
