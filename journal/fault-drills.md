@@ -456,3 +456,9 @@ Six of the first testers' scripts give entries up, and are now refused until the
 `TestLimpingLeaderHandsOver` failed once more, at 9f52ed6, with a p99 of 2.011 s against its limit of 2 s. The machine's load average was about 150, from the other packages and from testers' clusters.
 To tell a regression from starvation, it then ran three times at that commit's successor and three times at e693b70, side by side, at a load of 35. The p99s were 547, 533 and 850 ms against 508, 564 and 790.
 So starvation is the likely cause, and nothing in the product or the test was changed. `make test` now runs the fault tests alone on every machine, as it did on small ones.
+
+`TestSlowWitnessesOnlySlowWrites` and `TestSlowMirrorsOnlySlowWrites` failed once, with [the fix to the leap](bugs/leap-after-lost-disks-lands-too-low.md): sales were refused, and saved at their second or third try.
+The drill shared six cores with other tests, at a load near 100. It was then run again, unchanged and alone on those cores, and passed. Starvation is likely and not proven. The fix acts only where replicas start on the witnesses' word.
+
+Further runs of the outside checkers were made on the later fixes, and none lost a saved change or gave a wrong answer. Besides those that showed a bug of [the index](bugs/README.md), two had violations.
+In one, 40 outcomes were late while a replica was denied file descriptors. In the other, of 174,962 operations, a replaced replica again exited before `operator replace` had returned.

@@ -38,6 +38,9 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 - A `since` may still resolve early if ten witnesses have nothing from before it, and fewer than ten of those that are up do.
 - A mirror that takes one byte of verdicts every 29 s may keep a `recover` without a quorum from ever refusing. `Hold` tries all 32 blocks after its source has frozen.
 - `unsaved/` may bring back a tail that `--skip-mirror` was meant to drop, and keeps no document that only the lost mirror had. Not tried: a crash between removing and renaming it, and workers with it.
+- In one of six runs after a flood, on a very busy machine, `recover`'s offer did not name a silent mirror's round.
+- `keep_root` is checked only when the answers settle nothing. `settled` checks the size alone.
+- A replica that `trustee check` cannot read in time is passed over without a word, and no replica is asked about a round that the record does not name.
 - A liar may show a round only to the trustees, or only after one has signed. An old backup may end inside a real hole.
 - Edits to tables just under 32 KiB count nothing towards the replay's allowance: 60,000 took 14 s. A kept decoy may use up the search for swollen paths in fresh audits, and not in resumed ones.
 - Under a draft, a plain audit may replace a scan's `too_large` with `left_to_scan`, and `too_large` may outlive its draft until seals are next checked.
@@ -55,6 +58,11 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 ## Recovery and audit: tried, and not a bug
 
 - The search for `swells-answers` does not count work on holdings. With 100 wide changes over 2,000 and then 8,000 holdings, a replay took at most five times as long with the search as without, at either size. So it repeats what the first pass has paid for, and a ruling that voids the changes spares both.
+
+## Tests
+
+- `TestOneBadChangeDoesNotSpoilItsBatch`, `TestALeadersKeyFileThatHangsDoesNotStopARotation` and `TestCoordinatorNeedsNoCopyOfItsOwn` can fail if their whole process is stopped for 3 s. None has failed otherwise since its last change.
+- Without `-count=1`, `go test` keeps a log of opened files, which a test that limits file sizes once broke in `logstore`. `make test` gives that flag.
 
 ## Clients
 
