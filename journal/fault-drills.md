@@ -462,3 +462,10 @@ The drill shared six cores with other tests, at a load near 100. It was then run
 
 Further runs of the outside checkers were made on the later fixes, and none lost a saved change or gave a wrong answer. Besides those that showed a bug of [the index](bugs/README.md), two had violations.
 In one, 40 outcomes were late while a replica was denied file descriptors. In the other, of 174,962 operations, a replaced replica again exited before `operator replace` had returned.
+
+These runs were of d317735, with 40 witnesses. The one violation is that same exit of a replaced replica.
+
+| Run of the outside checker | Operations | Saved | Refused | Unknown | Violations |
+|---|---|---|---|---|---|
+| Upgraded from 0.4.0 amid faults, with 3 upkeeps and a recovery | 50,964 | 9,651 | 5,487 | 206 | 1 |
+| The same from 0.6.0 | 51,196 | 10,350 | 4,969 | 172 | 0 |

@@ -221,11 +221,13 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [hung-disk-holds-the-log-and-the-lead](hung-disk-holds-the-log-and-the-lead.md) | A leader whose log file was on its hung disk never handed over |
 | [hung-key-file-holds-the-lead](hung-key-file-holds-the-lead.md) | A replica whose log key's file hung won an election, and then stopped all writes |
 | [hung-key-file-stops-a-rotation](hung-key-file-stops-a-rotation.md) | A leader whose key file hung stopped all writes at a rotation of the log key |
+| [hung-replica-hides-anothers-round](hung-replica-hides-anothers-round.md) | One replica that hangs hides from a check the round that another serves (open) |
 | [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
 | [import-drops-an-aut-nums-source](import-drops-an-aut-nums-source.md) | An import lost a bare `aut-num`'s own `source` |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
+| [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory (open) |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |

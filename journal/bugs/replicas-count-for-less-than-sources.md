@@ -8,10 +8,10 @@
 
 **Fix.** A refusal names the replicas that it asked and could not read, and still makes its offer. A check asks the replicas for the branches that the record gives up and its sources lack. If they serve one that a quorum of witnesses vouches for, the check fails until the record keeps it, or the trustee agrees with `--give-up SIZE`.
 
-**Why a replica cannot block a check.** Only branches that the record names count, so a replica cannot come up with a new one at each run. A dead replica counts for nothing.
+**Why a replica cannot fail a check for good.** Only branches that the record names count, so a replica cannot come up with a new one at each run. A dead replica counts for nothing.
 
 **Cost.** Such a check waits for replicas that hang, for up to 10 seconds. A hostile replica that hides a witnessed round from `recover` and serves it to a trustee makes that trustee run the check again.
 
-**What stays.** A replica that the check cannot read in that time counts as gone, without a word. Replicas are asked only for the branches that the record names: not for a round that no answer ends in, or one in doubt. A replica's disk or URL as a `--source` is waited for, and weighed in full.
+**What stays.** [Junk can take much memory](junk-replicas-exhaust-a-check.md), and [one hung replica hides the others](hung-replica-hides-anothers-round.md). A replica that the check cannot read in that time counts as gone, without a word. Replicas are asked only for the branches that the record names: not for a round that no answer ends in, or one in doubt. A replica's disk or URL as a `--source` is waited for, and weighed in full.
 
 **Test.** `TestARefusalNamesAnUnreadReplica` and `TestACheckAsksTheReplicasForARoundThatIsGivenUp`, which were known issues before. In the first the replica fails at once, which stands for one that is too slow twice.
