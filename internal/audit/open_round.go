@@ -158,8 +158,11 @@ func (a *Auditor) fetchFromReplicas(ctx context.Context, s *Standing, isLastChan
 			fetched, err = a.keepOpenRound(s, head.Describe(a.evidence(s.heard, copies), copies.Pool, tree), first(tree))
 		}
 		s.unreadReplicas = a.unreadReplicas(copies)
-		isLate := func(replica string) bool { return slices.Contains(copies.Late, replica) }
-		return fetched, limited.Err() != nil || !fetched && slices.ContainsFunc(a.Chain.Current().Config.Replicas, isLate), err
+		replicas := a.Chain.Current().Config.Replicas
+		isLate := slices.ContainsFunc(replicas, func(replica string) bool { return slices.Contains(copies.Late, replica) })
+		// If none is up, it was a mirror that used up the time.
+		isUp := isLate || slices.ContainsFunc(copies.Opened, func(src *provenlog.Source) bool { return slices.Contains(replicas, src.Name()) })
+		return fetched, isUp && limited.Err() != nil || !fetched && isLate, err
 	}
 	fetched, wasSlow, err := try(cmp.Or(a.ReplicasWait, replicasWait))
 	if wasSlow && isLastChance && err == nil && ctx.Err() == nil {

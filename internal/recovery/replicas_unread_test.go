@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/sleep"
 )
 
 // See journal/bugs/replicas-count-for-less-than-sources.md.
@@ -41,5 +43,36 @@ func TestACheckAsksTheReplicasForARoundThatIsGivenUp(t *testing.T) {
 	}
 	if wrong := s.faultsAgreeing([]uint64{saved.Size}, unedited).Wrong; len(wrong) > 0 {
 		t.Errorf("the trustee agreed to the loss, and a replica still blocks the check: %q", wrong)
+	}
+}
+
+// The replicas are asked together with the mirrors, so a mirror can use up their time.
+func TestADeadReplicaGetsNoSecondTryBecauseAMirrorDrags(t *testing.T) {
+	s := generate(t, "takeover", history.MinChanges)
+	s.startWitnesses()
+	s.witnessJunk("mirror0", junk(1000, 0))
+	s.startMirrors()
+	gone := httptest.NewServer(new(node))
+	t.Cleanup(gone.Close)
+	addresses := s.chain.Addresses()
+	addresses.Replicas = []string{gone.URL}
+	s.options.Chain = s.options.Chain.WithAddresses(addresses)
+	var asking, again atomic.Bool
+	s.onLog(func(line string) {
+		asking.CompareAndSwap(false, strings.Contains(line, "asking the replicas"))
+		again.CompareAndSwap(false, strings.Contains(line, "asking again"))
+	})
+	s.lie(func(w http.ResponseWriter, r *http.Request, path string) bool {
+		if !strings.HasPrefix(path, "tile/entries/") {
+			return false
+		}
+		if asking.Load() && !again.Load() {
+			sleep.For(r.Context(), 11*time.Second)
+		}
+		w.WriteHeader(http.StatusNotFound)
+		return true
+	})
+	if _, _ = s.refused(audit.MissingEntries); !asking.Load() || again.Load() {
+		t.Errorf("it asked the replicas: %t; and again: %t", asking.Load(), again.Load())
 	}
 }

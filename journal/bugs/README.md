@@ -177,6 +177,7 @@ An entry is named after the script that first showed its bug. Scripts are kept o
 | [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
 | [document-erased-in-the-new-epoch-called-missing](document-erased-in-the-new-epoch-called-missing.md) | A document erased in the new epoch was reported missing, and honest mirrors were blamed |
 | [draft-leaves-seals-for-good](draft-leaves-seals-for-good.md) | A draft that is tried once leaves a closed epoch's seals to a scan |
+| [dragging-mirror-gets-the-replicas-second-try](dragging-mirror-gets-the-replicas-second-try.md) | A mirror that dragged got the second try that is meant for slow replicas |
 | [drill-misses-slow-nodes-and-skips-faults](drill-misses-slow-nodes-and-skips-faults.md) | The fault drill had no narrow link or slow cosigner, and could skip faults unnoticed |
 | [drill-takes-a-second-copy-for-a-new-change](drill-takes-a-second-copy-for-a-new-change.md) | The fault drill could end a calm before any new change was saved |
 | [drills-run-out-of-descriptors](drills-run-out-of-descriptors.md) | The fault tests ran out of file descriptors on a busy machine |
