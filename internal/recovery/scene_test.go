@@ -103,7 +103,7 @@ func generate(t *testing.T, attack string, changes uint64) *scene {
 		}
 		return nodes
 	}
-	s.witnesses, s.mirrors = listen("witness", history.Witnesses), listen("mirror", history.Mirrors)
+	s.witnesses, s.mirrors = listen("witness", s.WitnessCount()), listen("mirror", history.Mirrors)
 	s.chain = must(trust.Parse(must(os.ReadFile(s.history.Trust())))).WithAddresses(addresses)
 	var copies []string
 	for _, source := range s.Sources {

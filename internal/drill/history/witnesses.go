@@ -124,22 +124,25 @@ func (s *scene) cosigned(size uint64, at time.Time) (*checkpoint.Signed, error) 
 	return signed, err
 }
 
-// castWitnesses picks who is down and who lies. Nine liars leave 31 honest
+// castWitnesses picks who is down and who lies. Of 40, nine liars leave 31 honest
 // witnesses, so at most 6 can be down or ahead of the rest. Those that are ahead
 // are shown the tail, which log holds.
 func (s *scene) castWitnesses(log *logstore.Log) error {
-	order := make([]int, Witnesses)
+	group := s.chain.Current().Config.Witnesses
+	order := make([]int, len(group.Members))
 	for i := range order {
 		order[i] = i
 	}
 	s.dice.shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	if s.Attack != LyingWitnesses {
-		s.expected.Down = order[:12]
+		s.expected.Down = order[:len(order)*3/10]
 		return nil
 	}
-	ahead := s.dice.between(2, 4)
-	s.expected.Liars, s.expected.Down = order[:9], order[9+ahead:15]
-	for _, n := range order[9 : 9+ahead] {
+	spare := len(order) - group.Quorum
+	liars := min(group.Liars(), spare-1)
+	ahead := min(s.dice.between(2, 4), spare-liars)
+	s.expected.Liars, s.expected.Down = order[:liars], order[liars+ahead:spare]
+	for _, n := range order[liars : liars+ahead] {
 		seen := s.end.size + 2*uint64(s.dice.between(1, len(s.plot.tail)))
 		request, err := s.request(s.logSigner(), log, s.end.size, seen)
 		if err == nil {

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/fastsign"
+	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -26,7 +27,12 @@ type Options struct {
 	Rules uint32 `json:"rules,omitempty"`
 	// DocumentSize is the least that a document takes, in bytes.
 	DocumentSize int `json:"document_size,omitempty"`
+	// Witnesses is how many there are, or 0 for 40. Five eighths of them are a quorum.
+	Witnesses int `json:"witnesses,omitempty"`
 }
+
+// WitnessCount returns how many witnesses the history has.
+func (o Options) WitnessCount() int { return cmp.Or(o.Witnesses, 40) }
 
 // The limits of Options.Changes.
 const (
@@ -34,13 +40,14 @@ const (
 	MaxChanges = 2_000_000_000
 )
 
+// minWitnesses leaves room for a liar and for a witness that is ahead.
+const minWitnesses = 7
+
 // Who runs the simulated registry.
 const (
 	Replicas      = 5
 	Backups       = 2
 	Mirrors       = 3
-	Witnesses     = 40
-	WitnessQuorum = 25
 	Trustees      = 5
 	TrusteeQuorum = 3
 )
@@ -101,6 +108,9 @@ func newWorld(o Options) (*world, error) {
 	}
 	if o.DocumentSize < 0 || o.DocumentSize > entry.MaxDocument {
 		return nil, fmt.Errorf("a document cannot have %d bytes: ask for at most %d", o.DocumentSize, entry.MaxDocument)
+	}
+	if most := trust.MaxCosigners - Mirrors; o.WitnessCount() < minWitnesses || o.WitnessCount() > most {
+		return nil, fmt.Errorf("a history cannot have %d witnesses: ask for %d to %d", o.Witnesses, minWitnesses, most)
 	}
 	if o.Rules > rules.Version {
 		return nil, fmt.Errorf("there is no version %d of the rules: ask for 1 to %d", o.Rules, rules.Version)
@@ -168,7 +178,8 @@ func pickSpoiled(o Options) []uint64 {
 func (w *world) found() error {
 	config := trust.Config{
 		Rules: cmp.Or(w.Rules, rules.Version), LogKey: w.Key(LogKey).Public(), TrusteeQuorum: TrusteeQuorum,
-		Witnesses: w.group("witness", Witnesses, WitnessQuorum), Mirrors: w.group("mirror", Mirrors, Mirrors-1),
+		Witnesses: w.group("witness", w.WitnessCount(), found.DefaultQuorum(w.WitnessCount())),
+		Mirrors:   w.group("mirror", Mirrors, Mirrors-1),
 	}
 	for i := range Trustees {
 		config.Trustees = append(config.Trustees, trust.Trustee{Name: Name("trustee", i), Key: w.Key(Name("trustee", i)).Public()})

@@ -109,8 +109,8 @@ func (r *run) freshDisks() (e cluster.Existing, err error) {
 		}
 		return keys
 	}
-	e.Trustees, e.Witnesses, e.Mirrors = keys("trustee", history.Trustees), keys("witness", history.Witnesses), keys("mirror", history.Mirrors)
-	for i := range history.Witnesses {
+	e.Trustees, e.Witnesses, e.Mirrors = keys("trustee", history.Trustees), keys("witness", r.expected.WitnessCount()), keys("mirror", history.Mirrors)
+	for i := range r.expected.WitnessCount() {
 		name := history.Name("witness", i)
 		e.WitnessDirs = append(e.WitnessDirs, r.scratch("data", name))
 		err = errors.Join(err, os.CopyFS(e.WitnessDirs[i], os.DirFS(r.Dir.Disk(name))))
