@@ -1,16 +1,19 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/faults"
 	"meridian.example/cadastre/internal/drill/load"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/progress"
@@ -21,6 +24,8 @@ type serveFlags struct {
 	dir, trust, writeTo   string
 	replicas, trusteeKeys []string
 	noPipelining          bool
+	roundTrips            faults.RoundTrips
+	leaderFault           string
 }
 
 func benchServeCommand() *cobra.Command {
@@ -68,28 +73,71 @@ and delete assignments. So with --trust, a registry that was not founded from
 	f.StringArrayVar(&s.trusteeKeys, "trustee-key", nil, "with --trust, a trustee's key `file`; updates need a quorum of them (repeatable)")
 	f.StringVar(&s.writeTo, "write-to", "", "with --trust, send updates to the registry of this `name`, although its holders may be real")
 	f.TimeVar(&s.Start, "start", time.Time{}, []string{time.RFC3339}, "begin at this `time`, such as 2027-01-05T12:00:00Z, together with other machines")
+	addRoundTripFlags(cmd, &s.roundTrips)
+	f.StringVar(&s.leaderFault, "leader-fault", "", "`kill` or freeze the leader during the run; it is brought back afterwards")
+	f.DurationVar(&s.FaultAfter, "fault-after", 5*time.Second, "how long after the start the leader's fault comes")
+	for _, local := range []string{"witness-distance", "mirror-distance", "leader-fault"} {
+		cmd.MarkFlagsMutuallyExclusive(local, "trust")
+	}
 	cmd.MarkFlagsOneRequired("dir", "trust")
 	cmd.MarkFlagsMutuallyExclusive("dir", "trust")
 	cmd.MarkFlagsMutuallyExclusive("dir", "trustee-key")
 	return cmd
 }
 
-func (s *serveFlags) run(cmd *cobra.Command) (_ *load.Result, err error) {
-	if s.dir != "" {
-		local, err := cluster.Load(cluster.Options{Dir: s.dir})
-		if err != nil {
-			return nil, err
-		}
-		s.trust, s.trusteeKeys = local.Trust, local.Keys.Trustees
-		for _, n := range local.Nodes() {
-			if local.Running(n) {
-				s.Processes = append(s.Processes, load.Process{Name: n.Name, Role: string(n.Role), PID: n.PID})
-			}
-		}
-		if len(s.Processes) == 0 {
-			return nil, fmt.Errorf("the cluster is down: start it with cadastre-drill up --dir %s", s.dir)
+func (s *serveFlags) run(cmd *cobra.Command) (result *load.Result, err error) {
+	if s.dir == "" {
+		return s.send(cmd)
+	}
+	if s.leaderFault != "" && s.leaderFault != "kill" && s.leaderFault != "freeze" {
+		return nil, fmt.Errorf("the leader's fault cannot be %.40q: use kill or freeze", s.leaderFault)
+	}
+	options := cluster.Options{Dir: s.dir}
+	local, err := cluster.Load(options)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(local.Nodes(), local.Running) {
+		return nil, fmt.Errorf("the cluster is down: start it with cadastre-drill up --dir %s", s.dir)
+	}
+	measure := func(local *cluster.Cluster) (err error) {
+		s.describe(local)
+		result, err = s.send(cmd)
+		return err
+	}
+	if s.roundTrips == (faults.RoundTrips{}) && s.leaderFault == "" {
+		err = measure(local)
+	} else {
+		err = faults.Afar(cmd.Context(), options, s.roundTrips, measure)
+	}
+	return result, err
+}
+
+// describe fills in the options that follow from a cluster on this machine.
+func (s *serveFlags) describe(local *cluster.Cluster) {
+	s.trust, s.trusteeKeys = local.Trust, local.Keys.Trustees
+	for _, n := range local.Nodes() {
+		if local.Running(n) {
+			s.Processes = append(s.Processes, load.Process{Name: n.Name, Role: string(n.Role), PID: n.PID})
 		}
 	}
+	if s.leaderFault == "" {
+		return
+	}
+	s.Fault = func(ctx context.Context) error {
+		leader, _, err := local.Leader(ctx)
+		if err != nil {
+			return err
+		}
+		s.Log.Printf("fault: %s %s", s.leaderFault, leader.Name)
+		if s.leaderFault == "kill" {
+			return local.Kill(leader)
+		}
+		return local.Pause(leader)
+	}
+}
+
+func (s *serveFlags) send(cmd *cobra.Command) (_ *load.Result, err error) {
 	if s.Trustees, err = cluster.ReadKeys(s.trusteeKeys...); err != nil {
 		return nil, err
 	}

@@ -46,8 +46,14 @@ The kinds of fault are:
 	f.IntVar(&o.Rate, "rate", 100, "the load's actions a second")
 	f.IntVar(&o.Cluster.Witnesses, "witnesses", 0, "how many witnesses a new cluster has (default 40)")
 	f.StringVar(&o.UpgradeFrom, "upgrade-from", "", "an earlier release's cadastre `program`, which the nodes run until the drill upgrades them one by one")
+	addRoundTripFlags(cmd, &o.RoundTrips)
 	command.Require(cmd, "dir")
 	return cmd
+}
+
+func addRoundTripFlags(cmd *cobra.Command, trips *faults.RoundTrips) {
+	cmd.Flags().DurationVar(&trips.Witnesses, "witness-distance", 0, "the round trip that proxies add between each replica and each witness")
+	cmd.Flags().DurationVar(&trips.Mirrors, "mirror-distance", 0, "the same, for each mirror")
 }
 
 // printVerdict fails if a promise was broken.

@@ -13,7 +13,7 @@ import (
 func (n *network) distance(w way) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.distances[w]
+	return n.distances[w] + n.roundTrips.oneWay(w)
 }
 
 func (n *network) lag(node *cluster.Node) time.Duration {

@@ -41,6 +41,8 @@ type Options struct {
 	// once, however long that takes.
 	Kinds []string
 	Rate  int
+	// RoundTrips put the cosigners at a distance, on top of any fault.
+	RoundTrips RoundTrips
 	// UpgradeFrom, if given, is the cadastre program that every node starts with.
 	// The run then begins with a rolling upgrade, and the move to the newest rules.
 	UpgradeFrom string
@@ -99,6 +101,7 @@ func Run(ctx context.Context, o Options) (report *promises.Report, err error) {
 	}
 	r.network = newNetwork(r.recorder)
 	defer r.network.close()
+	r.network.roundTrips = o.RoundTrips
 	o.Cluster.Link = r.network.link
 	o.Cluster.Prepare = r.prepare
 	o.Cluster.Detach = false
@@ -115,11 +118,11 @@ func Run(ctx context.Context, o Options) (report *promises.Report, err error) {
 
 // setAside stops a running cluster, whose links have no proxies.
 func setAside(o cluster.Options) (restore func(context.Context) error, _ error) {
-	var running []string
+	var running []*cluster.Node
 	if c, err := cluster.Load(o); err == nil {
 		for _, n := range c.Nodes() {
 			if c.Running(n) {
-				running = append(running, n.Name)
+				running = append(running, n)
 			}
 		}
 		if err := c.Down(); err != nil {
@@ -132,16 +135,7 @@ func setAside(o cluster.Options) (restore func(context.Context) error, _ error) 
 		if len(running) == 0 {
 			return nil
 		}
-		o.Detach = true
-		c, err := cluster.Load(o)
-		if err != nil {
-			return err
-		}
-		nodes := slices.DeleteFunc(c.Nodes(), func(n *cluster.Node) bool { return !slices.Contains(running, n.Name) })
-		if err := c.Start(ctx, nodes...); err != nil || len(nodes) < len(c.Nodes()) {
-			return err // A part of the cluster may be too few to serve.
-		}
-		return errors.Join(c.Wait(ctx, nodes...), c.WaitServing(ctx))
+		return startAgain(ctx, o, running)
 	}, nil
 }
 

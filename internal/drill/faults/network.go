@@ -40,7 +40,8 @@ type network struct {
 	pipes      map[*pipe]bool
 	killSwitch *killSwitch
 	// distances are described at [network.distance].
-	distances map[way]time.Duration
+	distances  map[way]time.Duration
+	roundTrips RoundTrips
 	// lags are how late all that a slow node sends is, for each round in turn. Unlike a distance, a lag spares the handshake.
 	lags map[*cluster.Node][]time.Duration
 	// rounds counts the times that asked has grown.
@@ -90,18 +91,22 @@ func (n *network) err() error {
 
 // link is the cluster's Options.Link.
 func (n *network) link(from, to *cluster.Node, address string) string {
+	open := n.openPipe
+	if from.Role == cluster.Replica && to.Role != cluster.Replica {
+		open = n.openCalls
+	}
+	return n.proxy(route{way{from, to}, address}, open)
+}
+
+// proxy returns the address of a route's proxy, which it opens the first time.
+func (n *network) proxy(r route, open func(route) (address string, stop func() error, err error)) string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	r := route{way{from, to}, address}
 	if n.proxies[r] == "" {
-		open := n.openPipe
-		if from.Role == cluster.Replica && to.Role != cluster.Replica {
-			open = n.openCalls
-		}
 		proxy, stop, err := open(r)
 		if err != nil {
 			n.failure = errors.Join(n.failure, err)
-			return address
+			return r.address
 		}
 		n.proxies[r] = proxy
 		context.AfterFunc(n.ctx, func() { _ = stop() })

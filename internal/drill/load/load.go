@@ -47,6 +47,9 @@ type Options struct {
 	Trustees []*sig.PrivateKey
 	// OnlyPopulated refuses to update a registry with any holder that populate did not invent.
 	OnlyPopulated bool
+	// Fault, if set, is called FaultAfter the start. A run whose fault fails has measured nothing.
+	Fault      func(context.Context) error
+	FaultAfter time.Duration
 	// Processes are the servers on this machine whose use of it is reported.
 	Processes []Process
 	Log       *progress.Log
@@ -72,6 +75,8 @@ func (o *Options) check() error {
 		return fmt.Errorf("a request holds 1 to %d lookups, or 1 to %d updates", api.MaxBulkLookups, api.MaxBulkChanges)
 	case o.Senders < 1 || o.Senders > maxWriters:
 		return fmt.Errorf("there must be 1 to %d senders", maxWriters)
+	case o.Fault != nil && (o.FaultAfter < 0 || o.FaultAfter >= o.Duration):
+		return fmt.Errorf("a fault after %s is outside a run of %s: choose an earlier one", o.FaultAfter, o.Duration)
 	case o.Updates > 0 && len(o.Trustees) == 0:
 		return errors.New("updates need the trustees' keys, to give the holders theirs: name the keys, or send no updates")
 	}
@@ -128,6 +133,13 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Result, error
 	var wg sync.WaitGroup
 	wg.Go(func() { reads.drive(ctx, r.Senders, r.newReader) })
 	wg.Go(func() { writes.drive(ctx, min(maxWriters, writes.within(r.Timeout)), r.newWriter) })
+	var faultErr error
+	if r.Fault != nil {
+		wg.Go(func() {
+			sleepUntil(ctx, start.Add(r.FaultAfter))
+			faultErr = r.Fault(ctx)
+		})
+	}
 	sleepUntil(ctx, start)
 	meter := startMeter(r.Processes)
 	sleepUntil(ctx, start.Add(r.Duration))
@@ -135,6 +147,9 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Result, error
 	wg.Wait()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
+	}
+	if faultErr != nil {
+		return nil, fmt.Errorf("the fault did not strike: %w", faultErr)
 	}
 	return r.result(reads, writes, usage), nil
 }
