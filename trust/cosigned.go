@@ -138,6 +138,10 @@ func (e *Epoch) claimed(s *checkpoint.Signed) []checkpoint.Signature {
 }
 
 func (e *Epoch) verifyLines(c checkpoint.Checkpoint, lines []checkpoint.Signature) []bool {
+	return verifyEach(lines, func(line checkpoint.Signature) bool { return e.members[line.Name].NoteKey().Verify(c, line) })
+}
+
+func verifyEach(lines []checkpoint.Signature, verify func(checkpoint.Signature) bool) []bool {
 	const perWorker = 8 // a client's lookups wait for this check
 	good := make([]bool, len(lines))
 	workers := min(runtime.GOMAXPROCS(0), 1+len(lines)/perWorker)
@@ -145,7 +149,7 @@ func (e *Epoch) verifyLines(c checkpoint.Checkpoint, lines []checkpoint.Signatur
 	for w := range workers {
 		wg.Go(func() {
 			for i := w; i < len(lines); i += workers {
-				good[i] = e.members[lines[i].Name].NoteKey().Verify(c, lines[i])
+				good[i] = verify(lines[i])
 			}
 		})
 	}

@@ -30,6 +30,9 @@ func (r *Record) Describe() string {
 	case Upkeep:
 		t.line("Signing this hands the log, after its first %d entries, to the keys below. It says nothing about the state.", r.Head.Size)
 	}
+	if r.V2 {
+		t.line("The record is of version 2: only programs of release 0.8.0 or later can follow the registry from here.")
+	}
 	t.line("Never sign two different records for one epoch.\n")
 	for _, theft := range r.Ruling.Stolen {
 		t.line("RULES that key %s was stolen. It is removed, and its signatures count for nothing from entry %d on.", theft.Key, theft.From)

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -137,13 +138,15 @@ func (e *Epoch) CheckNext(r *Record) error {
 		err = fmt.Errorf("it does not follow %s, so it is of another registry: check the trust file", e.Origin)
 	case r.Epoch != e.Number+1 || r.Previous != e.Digest:
 		err = fmt.Errorf("it does not follow %s", e.Origin)
+	case old.V2 && !r.V2:
+		err = fmt.Errorf("it is of version 1, and that of epoch %d is of version 2", e.Number)
 	case r.Head.Size < old.Head.Size || r.Head.Size == old.Head.Size && r.Head != old.Head:
 		err = fmt.Errorf("its head does not extend that of epoch %d, at size %d", e.Number, old.Head.Size)
 	case r.Kind == Recovery && r.Config.LogKey == old.Config.LogKey:
 		err = errors.New("a recovery needs a new log key")
 	default:
 		if err = e.CheckFence(r.Fence); err == nil {
-			err = e.checkAnswers(r)
+			err = cmp.Or(e.checkAnswers(r), e.checkEscrowedHead(r))
 		}
 	}
 	if err != nil {
@@ -166,7 +169,13 @@ func (e *Epoch) checkAnswers(r *Record) error {
 		}
 	}
 	possible := e.answersIn(r, func(t checkpoint.Tree) bool {
-		return t.Size < r.Head.Size || t == r.Head || r.GivesUp() || slices.Contains(r.Unsaved, t)
+		if t.Size < r.Head.Size || t == r.Head {
+			return true
+		}
+		if e.Escrows() { // no round is in doubt, so only a cut that names an answer leaves it out
+			return slices.Contains(r.Abandoned, t)
+		}
+		return r.GivesUp() || slices.Contains(r.Unsaved, t)
 	})
 	if need := e.Config.Witnesses.Quorum; len(possible.Witnesses) < need {
 		return fmt.Errorf("%d witnesses answered the fence within its head, and %d must", len(possible.Witnesses), need)

@@ -105,7 +105,14 @@ type Answer struct {
 	Tree         checkpoint.Tree
 	LogSignature sig.Signature
 	Signature    sig.Signature
+	// Escrow is Tree's escrowed note, from a witness of an epoch that escrows. It speaks for
+	// itself, so the answer's signature does not cover it, and a record's answers omit it.
+	// An answer without it counts all the same. Epoch.EscrowOf checks it.
+	Escrow *checkpoint.Signed `json:",omitempty"`
 }
+
+// escrowMark starts the comments that carry an answer's escrowed note.
+const escrowMark = "#escrow "
 
 // Sign signs a as the answer to f.
 func (a *Answer) Sign(f *Fence, key *sig.PrivateKey) { a.Signature = key.Sign(a.digest(f.Digest())) }
@@ -126,6 +133,13 @@ func readAnswer(l *line) Answer {
 
 // Marshal returns the file form.
 func (a *Answer) Marshal() []byte {
+	if a.Escrow == nil {
+		return a.body()
+	}
+	return appendPieces(a.body(), escrowMark, a.Escrow.Bytes())
+}
+
+func (a *Answer) body() []byte {
 	var t text
 	t.line(answerHeader)
 	a.write(&t)
@@ -142,7 +156,8 @@ func ParseAnswer(file []byte) (Answer, error) {
 	if err := s.each(func(_ string, l *line) { a = readAnswer(l) }); err != nil {
 		return Answer{}, err
 	}
-	return a, s.matches(a.Marshal())
+	a.Escrow, _ = checkpoint.Parse(readPieces(file, escrowMark)) // a garbled one is only a comment
+	return a, s.matches(a.body())
 }
 
 // CheckAnswer checks that a is the answer of one of e's cosigners to f, and

@@ -140,6 +140,9 @@ func (e *Epoch) CheckDraft(r *Record) (Weight, error) {
 	if err != nil {
 		return Weight{}, err
 	}
+	if e.Escrows() { // CheckNext saw the head escrowed, and liars' answers could exclude the only such head
+		return w, nil
+	}
 	if len(r.Unsaved) > 0 && !w.Complete {
 		return Weight{}, errors.New("the branches that it leaves out as unsaved are not proven to be so, and it could drop saved updates")
 	}

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,12 +27,21 @@ const (
 
 // Lines numbers the kinds of line that this release reads in a record. A cosigner
 // refuses a record with a line that it does not know, so it reports this number.
-// Release 0.3.0 reports none. 1 adds void-irregular, kept-irregular and adopted-quarantine.
-const Lines = 1
+// Release 0.3.0 reports none.
+const Lines = LinesV2
+
+// What a cosigner's number of Lines says that it reads.
+const (
+	LinesIrregular = 1 // void-irregular, kept-irregular and adopted-quarantine
+	LinesV2        = 2 // records of version 2, and so the calls of an epoch that escrows
+)
 
 // A Record opens an epoch. Epoch.Draft starts one; fill it in, then sign it.
 // Once in a Chain it must not be changed.
 type Record struct {
+	// V2 says that the record is of version 2, as every later one then is. With
+	// mirrors, its epoch saves rounds in three steps: see [Record.Escrows].
+	V2       bool
 	Registry string
 	Epoch    uint64
 	Kind     Kind
@@ -64,6 +74,9 @@ type Record struct {
 	// witnesses' and mirrors' answers to it.
 	Fence   *Fence
 	Answers []Answer
+	// Escrow is the head's escrowed note, as CheckEscrow returns it, if the epoch before
+	// escrows. A head that is still that epoch's own has none, and a cut needs none.
+	Escrow *checkpoint.Signed
 
 	Signatures Approvals
 
@@ -89,7 +102,7 @@ type Hole struct {
 // Draft starts the record that follows e, with e's config.
 func (e *Epoch) Draft(kind Kind, head checkpoint.Tree, fence *Fence, answers []Answer) *Record {
 	return &Record{
-		Registry: e.Record.Registry, Epoch: e.Number + 1, Kind: kind, Previous: e.Digest,
+		V2: e.Record.V2, Registry: e.Record.Registry, Epoch: e.Number + 1, Kind: kind, Previous: e.Digest,
 		Head: head, Config: e.Config.Clone(), Fence: fence, Answers: slices.Clone(answers),
 	}
 }
@@ -108,7 +121,11 @@ func (r *Record) Context() Hash {
 
 func (r *Record) body() *text {
 	t := new(text)
-	t.line(recordHeader)
+	if r.V2 {
+		t.line(recordHeaderV2)
+	} else {
+		t.line(recordHeader)
+	}
 	t.line("registry %s", r.Registry)
 	t.line("epoch %d", r.Epoch)
 	t.line("kind %s", r.Kind)
@@ -119,6 +136,9 @@ func (r *Record) body() *text {
 	}
 	optional("previous", r.Previous)
 	t.line("head %d %s", r.Head.Size, r.Head.Root)
+	if r.Escrow != nil {
+		t.line("escrow %s", base64.StdEncoding.EncodeToString(r.Escrow.Bytes()))
+	}
 	r.Config.write(t)
 	if len(r.Pool.Contacts) > 0 {
 		t.json("pool", r.Pool)
@@ -206,7 +226,7 @@ func ParseRecord(file []byte) (*Record, error) {
 }
 
 func readRecord(s section) (*Record, error) {
-	r, config := new(Record), newConfigReader()
+	r, config := &Record{V2: s[0].text == recordHeaderV2}, newConfigReader()
 	if err := s.each(func(keyword string, l *line) { r.read(keyword, l, config) }); err != nil {
 		return nil, err
 	}
@@ -232,6 +252,8 @@ func (r *Record) read(keyword string, l *line, config *configReader) {
 		r.Previous = l.hash()
 	case "head":
 		r.Head = l.tree()
+	case "escrow":
+		r.Escrow = l.note()
 	case "pool":
 		l.json(&r.Pool)
 	case "import":
@@ -293,6 +315,8 @@ func (r *Record) checkKind() error {
 		return errors.New("a later epoch needs a fence order, and cannot import")
 	case (r.Kind == Upkeep) != (r.StateRoot == zero):
 		return errors.New("a founding or a recovery holds a state root, and upkeep holds none")
+	case r.Escrow != nil && (founding || !r.V2):
+		return errors.New("only a record of version 2 that follows an epoch holds an escrowed note")
 	case r.Kind == Upkeep && len(r.Pool.Contacts) > 0:
 		return errors.New("upkeep cannot set the pool's contacts")
 	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.Adopted != zero || r.GivesUp() || len(r.Unsaved) > 0 || !r.Ruling.IsEmpty() || r.KeptIrregular > 0):

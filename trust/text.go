@@ -2,6 +2,7 @@ package trust
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ const (
 // A file is a run of sections. Each starts with one of these lines.
 const (
 	recordHeader    = "cadastre record v1"
+	recordHeaderV2  = "cadastre record v2"
 	fenceHeader     = "cadastre fence v1"
 	answerHeader    = "cadastre answer v1"
 	addressesHeader = "cadastre addresses v1"
@@ -70,7 +72,7 @@ func rawLines(file []byte) iter.Seq[rawLine] {
 // isHeader reports whether l starts a section, as the first line of a file must.
 func (l rawLine) isHeader(first bool) (bool, error) {
 	switch string(l.text) {
-	case recordHeader, fenceHeader, answerHeader, addressesHeader:
+	case recordHeader, recordHeaderV2, fenceHeader, answerHeader, addressesHeader:
 		return true, nil
 	}
 	if bytes.HasPrefix(l.text, []byte("cadastre ")) {
@@ -126,7 +128,15 @@ func onlySection(file []byte, header string) (section, error) {
 	return all[0], nil
 }
 
-func (s section) header() string { return s[0].text }
+func (s section) header() string { return kindOf(s[0].text) }
+
+// kindOf returns one header for all versions of a kind of section.
+func kindOf(header string) string {
+	if header == recordHeaderV2 {
+		return recordHeader
+	}
+	return header
+}
 
 // each passes every line after the header to read, with its first word.
 func (s section) each(read func(keyword string, l *line)) error {
@@ -192,6 +202,13 @@ func (l *line) tree() checkpoint.Tree { return checkpoint.Tree{Size: l.uint(), R
 func (l *line) signature() (s sig.Signature) {
 	l.fail(s.UnmarshalText([]byte(l.word())))
 	return s
+}
+
+// note reads a signed note in base64.
+func (l *line) note() *checkpoint.Signed {
+	note, err := checkpoint.Parse(take(l, base64.StdEncoding.DecodeString))
+	l.fail(err)
+	return note
 }
 
 func (l *line) quoted() string {

@@ -64,7 +64,7 @@ func scanStatement(file []byte) (unparsed, error) {
 			break
 		}
 		if header {
-			s.header = string(raw.text)
+			s.header = kindOf(string(raw.text))
 		}
 		keyword, rest, _ := bytes.Cut(raw.text, []byte(" "))
 		var l line

@@ -53,7 +53,7 @@ func (r *recovery) checkCosignersKnowLines(ctx context.Context) error {
 	knowing := func(g trust.Group) (count int, old []string) {
 		for _, m := range g.Members {
 			status, answered := poll.Replies[m.Name]
-			if answered && status.Lines < trust.Lines {
+			if answered && status.Lines < trust.LinesIrregular {
 				old = append(old, m.Name)
 			} else if answered || m.Stock { // a stock witness reads no record
 				count++

@@ -82,6 +82,20 @@ func Cosign(s *checkpoint.Signed, at time.Time, members ...trust.Cosigner) *chec
 	return s.With(lines...)
 }
 
+// Vote adds the votes of members to s.
+func Vote(s *checkpoint.Signed, members ...trust.Cosigner) *checkpoint.Signed {
+	var lines []checkpoint.Signature
+	for _, m := range members {
+		lines = append(lines, trust.SignVote(s.Checkpoint, m.Name, Key(m.Name)))
+	}
+	return s.With(lines...)
+}
+
+// Escrow returns the escrowed note of tree, cosigned by the first of e's mirrors.
+func Escrow(e *trust.Epoch, tree checkpoint.Tree) *checkpoint.Signed {
+	return Cosign(Sign(e, tree), time.Unix(1, 0), e.Config.Mirrors.Members[:e.Config.Mirrors.Quorum]...)
+}
+
 // Recovery returns the unsigned record that follows e. A bare quorum of e's
 // witnesses answered the fence with head.
 func Recovery(e *trust.Epoch, head checkpoint.Tree) *trust.Record {
@@ -97,6 +111,9 @@ func Recovery(e *trust.Epoch, head checkpoint.Tree) *trust.Record {
 	}
 	r := e.Draft(trust.Recovery, head, order, answers)
 	r.Config.LogKey = Key(fmt.Sprintf("log-%d", r.Epoch)).Public()
+	if e.Escrows() && head != e.Record.Head {
+		r.Escrow = Escrow(e, head)
+	}
 	r.Pool = e.Record.Pool
 	r.StateRoot = trust.Hash{2}
 	return r

@@ -141,6 +141,20 @@ func (c *Client) AddCheckpoint(ctx context.Context, to trust.Cosigner, req gate.
 	return verifyReply(to, req.Signed.Checkpoint, reply)
 }
 
+// Advance makes one advance call, in an epoch that escrows, and returns the verified
+// reply. It waits for a silent witness until ctx ends.
+func (c *Client) Advance(ctx context.Context, to trust.Cosigner, e *trust.Epoch, req gate.AdvanceRequest) (gate.Progress, error) {
+	body, err := c.do(ctx, to, call{path: "/advance", body: req.Marshal(), patient: true})
+	if err != nil {
+		return gate.Progress{}, err
+	}
+	var reply gate.AdvanceReply
+	if err := json.Unmarshal(body, &reply); err != nil {
+		return gate.Progress{}, fmt.Errorf("its reply is garbage: %w", err)
+	}
+	return reply.Verify(e, to, req)
+}
+
 func verifyReply(from trust.Cosigner, c checkpoint.Checkpoint, reply []byte) (checkpoint.Signature, error) {
 	lines, err := checkpoint.ParseSignatures(reply)
 	if err != nil {
@@ -180,6 +194,7 @@ func (c *Client) Fence(ctx context.Context, to trust.Cosigner, chain *trust.Chai
 	if err := e.CheckAnswer(order, a); err != nil {
 		return trust.Answer{}, err
 	}
+	a.Escrow = e.EscrowOf(a.Tree, a.Escrow)
 	return a, nil
 }
 

@@ -32,6 +32,12 @@ type Gate struct {
 	Last         checkpoint.Tree
 	LogSignature sig.Signature
 
+	// Only a witness uses these, in an epoch that escrows. Escrow is Last's escrowed note, or
+	// nil. Voted is the last tree voted for, with the log's signature, and is never smaller than Last.
+	Escrow         *checkpoint.Signed
+	Voted          checkpoint.Tree
+	VotedSignature sig.Signature
+
 	ready bool
 	term  Term            // the latest heard in this epoch; one that was recalled has no signature
 	floor checkpoint.Tree // must be extended too, if its size is not 0
@@ -44,7 +50,8 @@ type Gate struct {
 // New returns the shut gate of a node that has cosigned nothing in chain's
 // newest epoch. A node that has sets Last and LogSignature from its disk.
 func New(key sig.PublicKey, chain *trust.Chain) Gate {
-	return Gate{Key: key, Chain: chain, Last: chain.Current().Record.Head}
+	head := chain.Current().Record.Head
+	return Gate{Key: key, Chain: chain, Last: head, Voted: head}
 }
 
 // Ready reports whether the gate has been opened since the node started.
@@ -125,7 +132,7 @@ func (g *Gate) Answer(f *trust.Fence) (trust.Answer, error) {
 		return trust.Answer{}, Refuse(http.StatusGone, "the order is for epoch %d, and the record of epoch %d is already accepted", f.Epoch, e.Number)
 	}
 	self, err := g.self()
-	return trust.Answer{Cosigner: self.Name, Tree: g.Last, LogSignature: g.LogSignature}, err
+	return trust.Answer{Cosigner: self.Name, Tree: g.Last, LogSignature: g.LogSignature, Escrow: g.Escrow}, err
 }
 
 func (g *Gate) self() (trust.Cosigner, error) {
@@ -146,7 +153,8 @@ type Approval struct {
 	Signed       *checkpoint.Signed // with the log's signature only
 	LogSignature sig.Signature
 
-	extends []checkpoint.Tree // what it was proven to extend, oldest first
+	escrow  *checkpoint.Signed // for a witness of an epoch that escrows
+	extends []checkpoint.Tree  // what it was proven to extend, oldest first
 	term    uint64
 }
 
@@ -162,17 +170,17 @@ func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 		return nil, err
 	}
 	logSignature, err := e.CheckLog(req.Signed)
-	if errors.Is(err, trust.ErrLogSignature) {
-		return nil, Refuse(http.StatusForbidden, "%v", err)
-	}
 	if err != nil {
-		return nil, Refuse(http.StatusUnprocessableEntity, "%v", err)
+		return nil, refuseNote(err)
 	}
 	tree := req.Signed.Tree
-	if err := g.checkTermless(req.Term.Number, tree); err != nil {
+	a := &Approval{Signed: e.Signed(tree, logSignature), LogSignature: logSignature, term: req.Term.Number}
+	if g.Votes() {
+		a.escrow = e.EscrowOf(tree, req.Signed)
+	}
+	if err := g.checkSender(a); err != nil {
 		return nil, err
 	}
-	a := &Approval{Signed: e.Signed(tree, logSignature), LogSignature: logSignature, term: req.Term.Number}
 	if pending != nil && pending.Signed.Origin == e.Origin && g.checkTerm(pending.term) == nil && slices.Contains(pending.extends, g.Last) {
 		a.extends = slices.Clone(pending.extends[slices.Index(pending.extends, g.Last):])
 		err = req.Extends(pending.Signed.Tree)
@@ -188,6 +196,26 @@ func (g *Gate) Check(req Request, pending *Approval) (*Approval, error) {
 		a.extends = slices.Delete(a.extends, 1, 2)
 	}
 	return a, nil
+}
+
+// checkSender refuses a checkpoint that its sender has no standing to move the gate to.
+// Anyone may relay an escrowed note, and a witness that votes moves on nothing else.
+func (g *Gate) checkSender(a *Approval) error {
+	switch {
+	case !g.Votes():
+		return g.checkTermless(a.term, a.Signed.Tree)
+	case a.escrow == nil && a.Signed.Tree != g.Last:
+		return Refuse(http.StatusPreconditionRequired, "in this epoch a witness cosigns only a note that a quorum of mirrors has cosigned")
+	}
+	return nil
+}
+
+// refuseNote returns the refusal of a note that failed one of its epoch's checks.
+func refuseNote(err error) error {
+	if errors.Is(err, trust.ErrLogSignature) || errors.Is(err, trust.ErrNotEscrowed) {
+		return Refuse(http.StatusForbidden, "%v", err)
+	}
+	return Refuse(http.StatusUnprocessableEntity, "%v", err)
 }
 
 // checkLastAndFloor needs two proofs from a protocol that carries one. So it
@@ -222,7 +250,7 @@ func (g *Gate) Advance(a *Approval) (name string, err error) {
 	}
 	self, err := g.self()
 	if err == nil {
-		err = cmp.Or(g.checkTerm(a.term), g.checkTermless(a.term, a.Signed.Tree))
+		err = cmp.Or(g.checkTerm(a.term), g.checkSender(a))
 	}
 	if err != nil {
 		return "", err
@@ -230,10 +258,19 @@ func (g *Gate) Advance(a *Approval) (name string, err error) {
 	if !slices.Contains(a.extends, g.Last) {
 		return "", conflict(g.Last.Size)
 	}
-	g.Last, g.LogSignature = a.Signed.Tree, a.LogSignature
+	g.moveLast(a.Signed.Tree, a.LogSignature, a.escrow)
+	return self.Name, nil
+}
+
+// moveLast takes a tree that is proven to extend Last and the floor.
+func (g *Gate) moveLast(tree checkpoint.Tree, logSignature sig.Signature, escrow *checkpoint.Signed) {
+	if tree != g.Last || g.Escrow == nil { // a second note for one tree is not worth a write
+		g.Escrow = escrow
+	}
+	g.Last, g.LogSignature = tree, logSignature
 	g.floor = checkpoint.Tree{}
 	g.leaderHalfway, g.otherHalfway = checkpoint.Tree{}, checkpoint.Tree{}
-	return self.Name, nil
+	g.Release()
 }
 
 func (g *Gate) cosigningEpoch(origin string) (*trust.Epoch, error) {

@@ -38,6 +38,12 @@ type Status struct {
 	// Term is the latest that the cosigner has heard in that epoch. It is not signed
 	// either, and only tells replicas where to leap from. See [Survey.Term].
 	Term uint64 `json:"term,omitempty"`
+
+	// A witness gives these in an epoch that escrows. Voted is the last round that it voted for,
+	// with the log's signature, so that it cannot invent a lost round. Escrow is the
+	// escrowed note of the last of Recent, which speaks for itself: see Epoch.EscrowOf.
+	Voted  *checkpoint.Signed `json:"voted,omitempty"`
+	Escrow *checkpoint.Signed `json:"escrow,omitempty"`
 }
 
 // Digest is what the cosigner signs.
@@ -45,6 +51,9 @@ func (s *Status) Digest(registry, nonce trust.Hash) trust.Hash {
 	b := fmt.Appendf(nil, "cadastre status v1\n%s\n%s\n%d\n%t\n%t\n%x\n", registry, nonce, s.Epoch, s.Fenced, s.Ready, s.LogSignature[:])
 	for _, t := range s.Recent {
 		b = fmt.Appendf(b, "%d %s\n", t.Size, t.Root)
+	}
+	if s.Voted != nil {
+		b = fmt.Appendf(b, "voted %d %s\n", s.Voted.Size, s.Voted.Root)
 	}
 	return sha256.Sum256(b)
 }
@@ -64,6 +73,18 @@ func (s *Status) Last(e *trust.Epoch) (checkpoint.Tree, error) {
 		return checkpoint.Tree{}, fmt.Errorf("it claims %w", err)
 	}
 	return last, nil
+}
+
+// Tip is Last for the last round that the cosigner has signed in any way. In an epoch that
+// escrows, a round that the replicas lost shows only here.
+func (s *Status) Tip(e *trust.Epoch) (checkpoint.Tree, error) {
+	if s.Voted == nil || s.Epoch != e.Number {
+		return s.Last(e)
+	}
+	if _, err := e.CheckLog(s.Voted); err != nil {
+		return checkpoint.Tree{}, fmt.Errorf("it claims a vote for %w", err)
+	}
+	return s.Voted.Tree, nil
 }
 
 // Covers reports whether g has every statement that s claims to have. A reply

@@ -18,10 +18,10 @@ import (
 //
 // The zero Term names no leader. See [Gate.checkTermless] for when it is refused.
 type Term struct {
-	Number uint64
+	Number uint64 `json:"number"`
 	// Signature is the log's. It names one cosigner, so that a liar who has
 	// talked the leader into a huge number cannot pass that on.
-	Signature sig.Signature
+	Signature sig.Signature `json:"signature"`
 }
 
 // LeaptTerm is above every term that elections alone reach. Replicas leap past
@@ -35,6 +35,16 @@ func NewTerm(number uint64, origin string, to sig.PublicKey, logKey *sig.Private
 
 func termDigest(number uint64, origin string, to sig.PublicKey) entry.Hash {
 	return entry.Sum("cadastre term v1\n", fmt.Appendf(nil, "%s\n%x\n%d\n", origin, to[:], number))
+}
+
+// NewVoteTerm signs a term for asking the witness with key to for its vote on c. It covers
+// c, so whoever overhears a term cannot pass a lost round on under it.
+func NewVoteTerm(number uint64, c checkpoint.Checkpoint, to sig.PublicKey, logKey *sig.PrivateKey) Term {
+	return Term{number, logKey.Sign(voteTermDigest(number, c, to))}
+}
+
+func voteTermDigest(number uint64, c checkpoint.Checkpoint, to sig.PublicKey) entry.Hash {
+	return entry.Sum("cadastre vote term v1\n", fmt.Appendf(nil, "%s%x\n%d\n", c.Text(), to[:], number))
 }
 
 // Query returns what to add to the path of an add-checkpoint call.
@@ -93,6 +103,26 @@ func (g *Gate) checkTermless(number uint64, tree checkpoint.Tree) error {
 		return nil
 	}
 	return &Refusal{Status: http.StatusPreconditionFailed, Reason: fmt.Sprintf("the request has no term, and the leader of term %d has asked", latest), At: latest}
+}
+
+// heedVote is heed for a request to vote for c. A vote without a term could strand the witness
+// on a lost round, so it is given only where it moves nothing, or where a recovery opens the epoch.
+func (g *Gate) heedVote(t Term, c checkpoint.Checkpoint) error {
+	e := g.Chain.Current()
+	if t.Number == 0 {
+		if c.Tree == g.Voted || g.Last == e.Record.Head {
+			return nil
+		}
+		return &Refusal{Status: http.StatusPreconditionFailed, Reason: "a request for a vote needs a term", At: g.term.Number}
+	}
+	if err := g.checkTerm(t.Number); err != nil {
+		return err
+	}
+	if !sig.Verify(e.Config.LogKey, voteTermDigest(t.Number, c, g.Key), t.Signature) {
+		return Refuse(http.StatusForbidden, "term %d is not signed by the log for this witness and checkpoint", t.Number)
+	}
+	g.Recall(t.Number)
+	return nil
 }
 
 // Term returns the latest term that the gate has heard in its epoch.
