@@ -63,6 +63,19 @@ func (s *Signed) With(more ...Signature) *Signed {
 	return &Signed{s.Checkpoint, append(kept, more...)}
 }
 
+// CheckDistinct refuses a note that has two lines from one key, which tlog-checkpoint forbids.
+// Parse lets them pass, so that a repeated line cannot hide a stored note from an audit.
+func (s *Signed) CheckDistinct() error {
+	seen := make(map[KeyRef]bool, len(s.Signatures))
+	for _, line := range s.Signatures {
+		if seen[line.Ref()] {
+			return fmt.Errorf("malformed checkpoint: it has two signature lines from one key of %.80q", line.Name)
+		}
+		seen[line.Ref()] = true
+	}
+	return nil
+}
+
 // MarshalText implements encoding.TextMarshaler.
 func (s *Signed) MarshalText() ([]byte, error) { return s.Bytes(), nil }
 

@@ -95,7 +95,7 @@ func parseExtra(line string) (x extra, err error) {
 	if !ok {
 		return x, errors.New("there is no extra line, so the proof does not say what it proves")
 	}
-	data, err := base64.StdEncoding.DecodeString(text)
+	data, err := base64.StdEncoding.Strict().DecodeString(text) // tlog-proof: it must be canonical
 	if err != nil {
 		return x, err
 	}

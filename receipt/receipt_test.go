@@ -97,6 +97,34 @@ func TestAlteredReceiptIsRejected(t *testing.T) {
 	}
 }
 
+func TestAReceiptThatTheSpecsForbidIsRejected(t *testing.T) {
+	r, change, _ := samples(t)
+	signatures := must(receipt.Parse(change)).Checkpoint.Signatures
+	forged := signatures[1]
+	forged.Data = make([]byte, len(forged.Data))
+
+	// With two padding characters, the digit before them has four spare bits, which must be zero.
+	line := strings.Split(string(change), "\n")[1]
+	extra := must(base64.StdEncoding.DecodeString(strings.TrimPrefix(line, "extra ")))
+	for len(extra)%3 != 1 {
+		extra = append(extra, ' ')
+	}
+	padded := []byte("extra " + base64.StdEncoding.EncodeToString(extra))
+	must(verify(r.Trust, bytes.Replace(change, []byte(line), padded, 1)))
+	padded[len(padded)-3]++
+
+	for name, file := range map[string][]byte{
+		"the log's line twice":    slices.Concat(change, signatures[0].Line()),
+		"a witness's line twice":  slices.Concat(change, signatures[1].Line()),
+		"a false second line":     slices.Concat(change, forged.Line()),
+		"base64 with a spare bit": bytes.Replace(change, []byte(line), padded, 1),
+	} {
+		if _, err := verify(r.Trust, file); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
 func TestAnOutsideLibraryAcceptsTheProof(t *testing.T) {
 	r, change, _ := samples(t)
 	epoch := r.View().Chain.Current()

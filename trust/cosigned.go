@@ -74,6 +74,9 @@ func (e *Epoch) Tally(s *checkpoint.Signed) (*Tally, error) {
 // Verify checks that s is signed by e's log key and fully cosigned: by a quorum
 // of witnesses and a quorum of mirrors.
 func (e *Epoch) Verify(s *checkpoint.Signed) (*Verified, error) {
+	if err := s.CheckDistinct(); err != nil {
+		return nil, err
+	}
 	t, err := e.Tally(s)
 	if err != nil {
 		return nil, err
