@@ -69,7 +69,7 @@ func (s *Signed) CheckDistinct() error {
 	seen := make(map[KeyRef]bool, len(s.Signatures))
 	for _, line := range s.Signatures {
 		if seen[line.Ref()] {
-			return fmt.Errorf("malformed checkpoint: it has two signature lines from one key of %.80q", line.Name)
+			return fmt.Errorf("it has two signature lines from one key of %.80q", line.Name)
 		}
 		seen[line.Ref()] = true
 	}

@@ -75,7 +75,7 @@ func (e *Epoch) Tally(s *checkpoint.Signed) (*Tally, error) {
 // of witnesses and a quorum of mirrors.
 func (e *Epoch) Verify(s *checkpoint.Signed) (*Verified, error) {
 	if err := s.CheckDistinct(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the checkpoint is %w: %w", ErrNotCosigned, err)
 	}
 	t, err := e.Tally(s)
 	if err != nil {
