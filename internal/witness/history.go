@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
 	"math"
 	"os"
 	"path/filepath"
@@ -166,6 +167,14 @@ func (h *history) newest() retained {
 	return slices.MaxFunc(h.rings[:], func(a, b ring) int { return a.last.number().Compare(b.last.number()) }).last
 }
 
+// newestOf returns the newest checkpoint if it is of an epoch, or else the zero one.
+func (h *history) newestOf(epoch uint64) retained {
+	if p := h.newest(); p.epoch == epoch {
+		return p
+	}
+	return retained{}
+}
+
 // recent returns up to n of the last trees of an epoch, oldest first.
 func (h *history) recent(epoch uint64, n int64) []checkpoint.Tree {
 	r := &h.rings[0]
@@ -181,15 +190,38 @@ func (h *history) recent(epoch uint64, n int64) []checkpoint.Tree {
 // add stores p durably as the newest checkpoint.
 func (h *history) add(p retained) error { return h.write(&h.rings[0], p) }
 
-// thin copies a checkpoint that add has stored to each tier in which it starts a new
-// period. Periods are compared for equality, so a clock that jumps ahead and
-// back does not stop the history.
-func (h *history) thin(p retained) error {
-	var err error
-	for i := 1; i < len(h.rings); i++ {
-		if r := &h.rings[i]; p.epoch != r.last.epoch || p.time/r.period != r.last.time/r.period {
-			err = errors.Join(err, h.write(r, p))
+// thin copies a checkpoint that add has stored to each tier in which it starts a new period.
+func (h *history) thin(p retained) (err error) {
+	for r := range h.startedBy(p) {
+		err = errors.Join(err, h.write(r, p))
+	}
+	return err
+}
+
+// startedBy yields the tiers in which p starts a new period. Periods are compared for
+// equality, so a clock that jumps ahead and back does not stop the history.
+func (h *history) startedBy(p retained) iter.Seq[*ring] {
+	return func(yield func(*ring) bool) {
+		for i := 1; i < len(h.rings); i++ {
+			r := &h.rings[i]
+			if (p.epoch != r.last.epoch || p.time/r.period != r.last.time/r.period) && !yield(r) {
+				return
+			}
 		}
+	}
+}
+
+// follow is add and thin for a checkpoint that is durable elsewhere, so it waits for nothing.
+// It keeps only the last of each second, so that quick rounds do not shorten the first tier's hour.
+func (h *history) follow(p retained) error {
+	r := &h.rings[0]
+	slot := r.next
+	if p.epoch == r.last.epoch && p.time == r.last.time {
+		slot = (r.next + r.slots - 1) % r.slots
+	}
+	err := r.put(slot, p)
+	for r := range h.startedBy(p) {
+		err = errors.Join(err, r.put(r.next, p))
 	}
 	return err
 }
@@ -200,17 +232,29 @@ func (h *history) keepNewest() error {
 	if p := h.newest(); p != r.last {
 		return h.write(r, p)
 	}
+	h.sync(r) // follow may have put it there
 	return nil
 }
 
 func (h *history) write(r *ring, p retained) error {
-	if _, err := r.file.WriteAt(p.encode(), r.next*slotSize); err != nil {
-		return fmt.Errorf("storing checkpoint %s: %w", p.number(), err)
+	if err := r.put(r.next, p); err != nil {
+		return err
 	}
+	h.sync(r)
+	return nil
+}
+
+func (h *history) sync(r *ring) {
 	if !h.simulated {
 		durable.Sync(r.file)
 	}
-	r.last, r.next = p, (r.next+1)%r.slots
+}
+
+func (r *ring) put(slot int64, p retained) error {
+	if _, err := r.file.WriteAt(p.encode(), slot*slotSize); err != nil {
+		return fmt.Errorf("storing checkpoint %s: %w", p.number(), err)
+	}
+	r.last, r.next = p, (slot+1)%r.slots
 	return nil
 }
 

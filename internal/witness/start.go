@@ -35,17 +35,40 @@ func (s *Store) load(chain *trust.Chain, simulated bool) (err error) {
 	if s.history, err = openHistory(s.dir, simulated); err != nil {
 		return err
 	}
+	if s.standings, err = openStandings(s.dir, simulated); err != nil {
+		return err
+	}
+	// The history is not waited for where a standing is, so a power cut can leave it behind.
+	if p := s.standings.current.last; s.history.newest().number().Less(p.number()) {
+		s.noteHistory(s.history.follow(p))
+	}
 	s.restore(&s.gate)
 	return nil
 }
 
-// restore moves g to the last checkpoint on disk, if that is of g's epoch.
+// restore moves g to what the disk holds of g's epoch.
 func (s *Store) restore(g *gate.Gate) {
-	epoch := g.Chain.Current().Number
-	if p := s.history.newest(); p.epoch == epoch {
-		g.Last, g.LogSignature = p.tree, p.logSignature
+	e := g.Chain.Current()
+	last, st := s.history.newestOf(e.Number), s.standings.current
+	if st.record == e.Digest {
+		g.Voted, g.VotedSignature = st.voted, st.votedSignature
+		g.Recall(st.term)
+		if last.number().Less(st.last.number()) {
+			last = st.last
+		}
 	}
-	s.recent = s.history.recent(epoch, gate.MaxRecent)
+	s.recent = s.history.recent(e.Number, gate.MaxRecent)
+	if last.epoch == 0 {
+		return
+	}
+	g.Last, g.LogSignature = last.tree, last.logSignature
+	g.Release()
+	if note, err := checkpoint.Parse([]byte(st.escrow)); err == nil {
+		g.Escrow = e.EscrowOf(g.Last, note)
+	}
+	if g.Votes() && !slices.Contains(s.recent, g.Last) {
+		s.recent = append(s.recent, g.Last)
+	}
 }
 
 // checkFormat makes sure that the directory is of this version and this registry.

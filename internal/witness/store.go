@@ -31,12 +31,13 @@ import (
 
 // A Store is one cosigner's memory of one registry. It is safe for concurrent use.
 type Store struct {
-	dir     string
-	key     *sig.PrivateKey
-	lock    io.Closer
-	history *history
-	log     *slog.Logger
-	refused atomic.Bool // a checkpoint, since ReviewFloor last looked
+	dir       string
+	key       *sig.PrivateKey
+	lock      io.Closer
+	history   *history
+	standings *standings
+	log       *slog.Logger
+	refused   atomic.Bool // a checkpoint, since ReviewFloor last looked
 
 	mu      sync.Mutex
 	closed  bool
@@ -93,6 +94,9 @@ func (s *Store) Close() error {
 	if s.history != nil {
 		err = s.history.close()
 	}
+	if s.standings != nil {
+		err = errors.Join(err, s.standings.close())
+	}
 	return errors.Join(err, s.lock.Close())
 }
 
@@ -143,28 +147,73 @@ func (s *Store) Commit(a *gate.Approval, now time.Time) (checkpoint.Signature, e
 	next := s.gate
 	name, err := next.Advance(a)
 	if err == nil {
-		err = s.checkDisk()
+		err = s.keep(next, now)
 	}
 	if err != nil {
 		return checkpoint.Signature{}, err
 	}
-	if err := s.saveTerm(); err != nil {
-		s.failing = true
-		return checkpoint.Signature{}, err
-	}
-	p := retained{epoch: next.Chain.Current().Number, tree: next.Last, time: now.Unix(), logSignature: next.LogSignature}
-	if next.Last != s.gate.Last { // an idle log's checkpoint is signed again with no write
-		if err := s.history.add(p); err != nil {
-			s.failing = true
-			return checkpoint.Signature{}, err
-		}
-		if err := s.history.thin(p); err != nil {
-			s.log.Error("cannot extend the long history; trying again with the next checkpoint", "error", err)
-		}
-		s.recent = append(s.recent[max(0, len(s.recent)+1-gate.MaxRecent):], p.tree)
-	}
-	s.gate, s.latest = next, p
 	return s.signer(name).Cosign(a.Signed.Checkpoint, now), nil
+}
+
+// keep makes a decision of the gate durable, and then takes it as the store's. It needs s.mu.
+func (s *Store) keep(next gate.Gate, now time.Time) error {
+	if err := s.checkDisk(); err != nil {
+		return err
+	}
+	e := next.Chain.Current()
+	p := retained{epoch: e.Number, tree: next.Last, time: now.Unix(), logSignature: next.LogSignature}
+	moved := next.Last != s.gate.Last // an idle log's checkpoint is signed again with no write
+	write := s.writeCosigned
+	if next.Votes() {
+		write = s.writeStanding
+	}
+	if err := write(&next, p, moved); err != nil {
+		s.failing = true
+		return err
+	}
+	if moved {
+		s.recent = append(s.recent[max(0, len(s.recent)+1-gate.RecentIn(e)):], p.tree)
+	}
+	s.gate = next
+	if !next.HasFloor() { // it cosigns Last
+		s.latest = p
+	}
+	return nil
+}
+
+// writeCosigned is the write of a cosigner that casts no votes. Its history is its memory.
+func (s *Store) writeCosigned(g *gate.Gate, p retained, moved bool) error {
+	if err := s.saveTerm(g); err != nil || !moved {
+		return err
+	}
+	if err := s.history.add(p); err != nil {
+		return err
+	}
+	s.noteHistory(s.history.thin(p))
+	return nil
+}
+
+// writeStanding is the write of a witness that votes. The standing goes first and is the only
+// thing waited for, so the history never shows a checkpoint whose escrowed note was not stored.
+func (s *Store) writeStanding(g *gate.Gate, p retained, moved bool) error {
+	first := p // with the time of its first cosignature
+	if !moved {
+		first = s.standings.current.last
+	}
+	if first.epoch != p.epoch || first.tree != p.tree {
+		first = s.history.newestOf(p.epoch)
+	}
+	if err := s.standings.save(standingOf(g, first)); err != nil || !moved {
+		return err
+	}
+	s.noteHistory(s.history.follow(p))
+	return nil
+}
+
+func (s *Store) noteHistory(err error) {
+	if err != nil {
+		s.log.Error("cannot extend the history; trying again with the next checkpoint", "error", err)
+	}
 }
 
 // signer needs s.mu.
@@ -246,6 +295,8 @@ func (s *Store) Status(nonce trust.Hash) gate.Status {
 		Recent:       recent,
 		LogSignature: g.LogSignature,
 		Term:         g.Term(),
+		Voted:        g.VotedNote(),
+		Escrow:       g.Escrow,
 	}
 	status.Lines = trust.Lines
 	status.Signature = s.key.Sign(status.Digest(g.Chain.ID(), nonce))

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/witness/gate"
 )
 
 // A leader counts on each cosigner that has answered it to refuse earlier
@@ -33,8 +34,8 @@ func (s *Store) recallTerm() {
 }
 
 // saveTerm stores the gate's term if that is new, which happens once for each leader. It needs s.mu.
-func (s *Store) saveTerm() error {
-	t := heardTerm{s.gate.Chain.Current().Number, s.gate.Term()}
+func (s *Store) saveTerm(g *gate.Gate) error {
+	t := heardTerm{g.Chain.Current().Number, g.Term()}
 	if t.number == 0 || t == s.term {
 		return nil
 	}

@@ -141,6 +141,7 @@ func (w *Witness) Handler() http.Handler {
 	mux.Handle("GET /{origin}/checkpoint", Handler(w.latest))
 	mux.Handle("GET /metrics", w.metrics.handler())
 	if w.store != nil {
+		mux.Handle("POST /advance", Handler(w.advance))
 		Routes(mux, w.store)
 	} else {
 		mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
@@ -175,7 +176,7 @@ func (w *Witness) StartRelearning(ctx context.Context) (stop func()) {
 }
 
 func (w *Witness) addCheckpoint(rw http.ResponseWriter, r *http.Request) (reply []byte, err error) {
-	defer func(start time.Time) { w.metrics.observe(start, err) }(time.Now())
+	defer func(start time.Time) { observe(w.metrics.calls, start, err) }(time.Now())
 	req, err := ReadRequest(rw, r)
 	if err != nil {
 		return nil, err

@@ -262,7 +262,7 @@ func (c *Client) status(ctx context.Context, from trust.Cosigner, chain *trust.C
 		return gate.Status{}, err
 	}
 	var s gate.Status
-	if json.Unmarshal(reply, &s) != nil || len(s.Recent) > gate.MaxRecent || !sig.Verify(from.Key, s.Digest(chain.ID(), nonce), s.Signature) {
+	if json.Unmarshal(reply, &s) != nil || len(s.Recent) > gate.MaxRecentEscrowed || !sig.Verify(from.Key, s.Digest(chain.ID(), nonce), s.Signature) {
 		return gate.Status{}, errors.New("its status is not signed by its key for this registry and this request")
 	}
 	return s, nil

@@ -18,6 +18,18 @@ import (
 // moments, so under load the newest alone would seldom agree.
 const MaxRecent = 8
 
+// MaxRecentEscrowed is MaxRecent in an epoch that escrows, whose rounds may come
+// twenty times a second. Release 0.7.0 refuses so long a list, but is in no such epoch.
+const MaxRecentEscrowed = 64
+
+// RecentIn returns how many checkpoints a Status lists in e.
+func RecentIn(e *trust.Epoch) int {
+	if e.Escrows() {
+		return MaxRecentEscrowed
+	}
+	return MaxRecent
+}
+
 // A Status is what a cosigner holds now. It is signed over the asker's nonce, so
 // an old one cannot be replayed. A shut gate gives it too, or no cluster could
 // ever start.
