@@ -67,7 +67,6 @@ Models acting as testers or fixers of releases 0.5.0 to 0.7.0 left these. Each c
 ## Clients
 
 - A draft that only the seller signed, and the buyer withdrew, passes `watch` if an intruder logs it. A live watch may not take back a sale inside a lost chunk.
-- A lying replica can go on serving wording 3, whose false "no entries found" for WHOIS `-M` still verifies.
 - A forged transfer of 0.0.0.0/0 may make `watch --from 0` hold every IPv4 change in memory.
 - If a replica's head is behind a `watch`'s position, the watch discards the position's contacts, which costs a read of the whole log.
 - An altered list of contacts that a `watch` believed at its first run outlasts the recovery that repairs it.

@@ -51,6 +51,16 @@ func (t Table) Map() map[string]string {
 	return m
 }
 
+// Outdated reports whether another field was written or removed after the one of that name.
+func (t Table) Outdated(name string) bool {
+	for f := range t.Rows() {
+		if string(f.Name) == name {
+			return f.Stamp.Less(t.highest(entry.Stamp{}))
+		}
+	}
+	return false
+}
+
 // highest is the highest of floor and the rows' stamps.
 func (t Table) highest(floor entry.Stamp) entry.Stamp {
 	for f := range t.Rows() {

@@ -55,6 +55,14 @@ func originOf(last rules.Write, imported bool, floor entry.Stamp) Origin {
 	return Origin{Index: last.Index, Imported: imported, Edited: imported && last.Index > floor.Seen, Order: last.Order}
 }
 
+// StaleDates says which of the fields that date a change have been left behind by a later edit.
+type StaleDates struct{ LastModified, Changed bool }
+
+func staleDatesOf(t rules.Table, fields map[string]string) StaleDates {
+	isStale := func(name string) bool { return fields[name] != "" && t.Outdated(name) }
+	return StaleDates{LastModified: isStale("last-modified"), Changed: isStale("changed")}
+}
+
 // A Holding is a run of numbers and its holder.
 type Holding struct {
 	Range  number.Range   `json:"range"`
@@ -70,6 +78,7 @@ type Holder struct {
 	Handle string            `json:"handle"`
 	Fields map[string]string `json:"fields"`
 	Origin
+	StaleDates        `json:"-"`
 	TransferThreshold int  `json:"transfer_threshold"`
 	ManageThreshold   int  `json:"manage_threshold"`
 	LastResort        bool `json:"last_resort"`
@@ -92,6 +101,7 @@ type Record struct {
 	Range  number.Range      `json:"range"`
 	Fields map[string]string `json:"fields"`
 	Origin
+	StaleDates `json:"-"`
 
 	// extent is the unbroken run of live pieces that this one belongs to.
 	extent number.Range
@@ -158,12 +168,14 @@ func appendPieces(list []Record, it item, extent, r number.Range) []Record {
 	for p := range rules.Record(it.body).Pieces(it.Name) {
 		if p.Cell.Live() && p.Range.Overlaps(extent) {
 			c := p.Cell.Open()
+			fields := c.Fields.Map()
 			pieces = append(pieces, Record{
-				Name:   it.Name,
-				Range:  p.Range,
-				Fields: c.Fields.Map(),
-				Origin: originOf(c.Last, c.Imported, c.Floor),
-				extent: extent,
+				Name:       it.Name,
+				Range:      p.Range,
+				Fields:     fields,
+				StaleDates: staleDatesOf(c.Fields, fields),
+				Origin:     originOf(c.Last, c.Imported, c.Floor),
+				extent:     extent,
 			})
 		}
 	}
@@ -206,8 +218,9 @@ func (w *walker) newHolding(it item, handle string) Holding {
 }
 
 func showHolder(id entry.HolderID, h rules.Holder) *Holder {
+	fields := h.Fields.Map()
 	return &Holder{
-		ID: id, Handle: h.Handle(), Fields: h.Fields.Map(), Origin: originOf(h.Last, h.Imported, h.Floor),
+		ID: id, Handle: h.Handle(), Fields: fields, StaleDates: staleDatesOf(h.Fields, fields), Origin: originOf(h.Last, h.Imported, h.Floor),
 		TransferThreshold: int(h.Transfer.Need), ManageThreshold: int(h.Manage.Need), LastResort: h.LastResort,
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -27,6 +28,7 @@ func init() { register(replicaCommand) }
 type replicaFlags struct {
 	trust, dir, seed, key                    string
 	listen, peerListen, metrics, rdap, whois string
+	rdapPath                                 string
 	tlsCert, tlsKey                          string
 	logKeys, peers, operators, proxies       []string
 	dial, limits                             map[string]string
@@ -94,6 +96,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	// reaches it can read the metrics. Turn it on at an address that only the monitoring can reach.
 	flags.StringVar(&f.metrics, "metrics-listen", "", "`address` at which to serve Prometheus metrics without authentication")
 	flags.StringVar(&f.rdap, "rdap", "", "`address` of the RDAP service")
+	flags.StringVar(&f.rdapPath, "rdap-path", "", "the `path` under which RDAP is published, such as /registry")
 	flags.StringVar(&f.whois, "whois", "", "`address` of the WHOIS service")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "PEM certificate `file` for the public API and RDAP")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")
@@ -105,6 +108,11 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 
 func (f *replicaFlags) config() (cfg replica.Config, err error) {
 	cfg = replica.Config{Dir: f.dir, Seed: f.seed, Dial: f.dial, LogKeys: f.readLogKeys}
+	if f.rdapPath = strings.TrimSuffix(f.rdapPath, "/"); f.rdapPath != "" {
+		if err := rdap.CheckRoot(f.rdapPath); err != nil {
+			return cfg, fmt.Errorf("--rdap-path: %w", err)
+		}
+	}
 	if cfg.Limits, err = parseLimits(f.limits); err != nil {
 		return cfg, err
 	}
@@ -166,7 +174,7 @@ func (f *replicaFlags) listenAll(cfg *replica.Config) (faults error) {
 	cfg.Public, cfg.Private = listen("listen", f.listen), listen("peer-listen", f.peerListen)
 	cfg.Metrics = listen("metrics-listen", f.metrics)
 	if ln := listen("rdap", f.rdap); ln != nil {
-		cfg.Frontends = append(cfg.Frontends, rdap.Frontend(ln))
+		cfg.Frontends = append(cfg.Frontends, rdap.FrontendUnder(ln, f.rdapPath))
 	}
 	if ln := listen("whois", f.whois); ln != nil {
 		cfg.Frontends = append(cfg.Frontends, whois.Frontend(ln, cfg.Logger))

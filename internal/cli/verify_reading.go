@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -46,16 +47,21 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 		}
 		var all []judged
 		var fates []fate
+		isPartial := slices.ContainsFunc(answers, func(a reading.Proven) bool { return a.Unproven != "" })
 		for _, a := range answers {
 			f := known.fateOfAnswers(a.Epoch, false, a.Answers...)
 			all, fates = append(all, judged{a, f}), append(fates, f)
 		}
-		result := map[string]any{"valid": true, "kind": kind, "answers": all}
+		result := map[string]any{"valid": !isPartial, "kind": kind, "answers": all}
 		err = output(cmd, result, func(w io.Writer) {
 			for _, a := range all {
 				fmt.Fprint(w, known.describe(a.fate, true))
-				fmt.Fprintf(w, "Proven: this was the whole answer to %q at checkpoint %s of %s, cosigned as of %s.\n",
-					a.Request, a.Checkpoint, a.Registry, a.Cosigned)
+				at := fmt.Sprintf("checkpoint %s of %s, cosigned as of %s", a.Checkpoint, a.Registry, a.Cosigned)
+				if a.Unproven == "" {
+					fmt.Fprintf(w, "Proven: this was the whole answer to %q at %s.\n", a.Request, at)
+				} else {
+					fmt.Fprintf(w, "UNDECIDED: this answer to %q is unaltered, and is from %s.\nIt is in an old wording, and does not prove %s.\n", a.Request, at, a.Unproven)
+				}
 				if a.Warning != "" {
 					fmt.Fprintln(w, "WARNING:", a.Warning)
 				}
@@ -68,9 +74,20 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 		if err != nil {
 			return err
 		}
-		return known.outcome(fates...)
+		if err := known.outcome(fates...); err != nil || !isPartial {
+			return err
+		}
+		return oldWordingError{}
 	}
 }
+
+type oldWordingError struct{}
+
+func (oldWordingError) Error() string {
+	return "the answer is in an old wording, and says more than it proves: ask an up-to-date replica again"
+}
+
+func (oldWordingError) ExitCode() int { return statusUndecided }
 
 // hasLaterWord reports whether the certificate knows more of an item than its history, of an epoch, proves.
 func (h knownHistory) hasLaterWord(epoch uint64, item *history.Item) bool {

@@ -121,7 +121,7 @@ func (f fate) undone() bool {
 	return slices.Contains([]history.Standing{history.SetAside, history.Partly, history.LeftOut, givenUp}, f.Standing)
 }
 
-// statusUndecided is the exit status when a certificate cannot tell whether a proof's content stands.
+// statusUndecided is the exit status when a proof is genuine, but does not settle whether what it shows is right.
 const statusUndecided = 3
 
 type undecidedError struct{ epoch uint64 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -92,5 +94,26 @@ func TestAListThatShowsAVoidedPieceAtItsEdgeIsUndone(t *testing.T) {
 	err = verifierOf(answer)(cmd, known, answer)
 	if undone, ok := errors.AsType[undoneError](err); !ok || undone.ExitCode() != 4 {
 		t.Errorf("it ends with: %v", err)
+	}
+}
+
+// A replica can write any wording. Wording 3 can leave objects out of a list, under a true proof.
+func TestAListInAnOldWordingIsNotCalledComplete(t *testing.T) {
+	const saved = "../server/reading/testdata/saved-v3/"
+	answer, err := os.ReadFile(saved + "outermost.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, _ := os.ReadFile(saved + "trust")
+	chain, err := trust.Parse(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var out strings.Builder
+	cmd := new(cobra.Command)
+	cmd.SetOut(&out)
+	err = verifierOf(answer)(cmd, knownHistory{chain: chain}, answer)
+	if old, ok := errors.AsType[oldWordingError](err); !ok || old.ExitCode() != 3 || strings.Contains(out.String(), "whole answer") {
+		t.Errorf("it ends with %v, after:\n%s", err, &out)
 	}
 }

@@ -22,10 +22,10 @@ type Frontend func(ctx context.Context, s *Server) error
 // Limits returns the limits in force.
 func (s *Server) Limits() Limits { return s.limits }
 
-// Answer runs write on a reading of the newest view, and charges c for the work.
+// Answer runs write on a reading of the newest view, in that version of the wording, and charges c for the work.
 // A long answer waits its address's turn, as does one that proves to be long.
 // An error is fit to show to the client.
-func (s *Server) Answer(c net.Conn, request string, long bool, write func(*reading.Reading)) error {
+func (s *Server) Answer(c net.Conn, version byte, request string, long bool, write func(*reading.Reading)) error {
 	if !Spend(c, costLookup) {
 		return errRate
 	}
@@ -49,7 +49,7 @@ func (s *Server) Answer(c net.Conn, request string, long bool, write func(*readi
 	if err != nil {
 		return s.public(request, err)
 	}
-	r := reading.Begin(v.head(), v.State, request)
+	r := reading.Begin(v.head(), v.State, version, request)
 	defer r.Free()
 	if !long {
 		r.AwaitTurn = awaitTurn

@@ -92,7 +92,7 @@ func (w *writer) holdings(name string, list []state.Holding) {
 		w.raw("{")
 		o := reading.Bare(h)
 		p := place{handle: o.Range.String()}
-		if !w.version1 {
+		if w.version > 1 {
 			p.query = queryFor(o) // an assignment may fill the holding
 		}
 		w.object([]reading.Object{o}, 0, p)
@@ -135,6 +135,10 @@ func (w *writer) abuseOf(r *reading.Reading, key string) (int, string) {
 	objects, _ := r.Covering(numbers)
 	i := w.chosen(objects)
 	if i < 0 || objects[i].Range != numbers || objects[i].Fields[abuseField] == "" {
+		hasMailbox := func(o reading.Object) bool { return o.Range == numbers && o.Fields[abuseField] != "" }
+		if w.version == 1 && slices.ContainsFunc(objects, hasMailbox) { // version 1 could not name a hidden record
+			r.Disclaim("that there is no such abuse contact")
+		}
 		return http.StatusNotFound, fmt.Sprintf("No record for exactly %s has an abuse mailbox of its own.", numbers)
 	}
 	w.abuse(objects, i)
@@ -171,7 +175,7 @@ func (w *writer) entity(h *state.Holder, abuse bool, next *state.Query) {
 	}
 	w.raw("]")
 	w.card(w.meaning().name(cmp.Or(h.Fields["org-name"], h.Fields["name"], name)), "org", h.Fields)
-	w.events(h.Fields)
+	w.events(h.Fields, h.StaleDates)
 	w.remarks(h.Origin, h.Fields)
 }
 

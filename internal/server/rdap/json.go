@@ -10,9 +10,9 @@ import (
 // encoding/json's structures would.
 type writer struct {
 	b    []byte
-	base string // scheme and host, with nothing that needs escaping
+	base string // scheme, host and root, with nothing that needs escaping
 
-	version1  bool   // the wording is that of a saved response of version 1
+	version   byte   // of the wording: an older one is that of a saved response
 	record    string // the value of recordParameter
 	truncated bool   // the object is one page of several
 }

@@ -63,11 +63,16 @@ func (w *writer) object(objects []reading.Object, i int, p place) {
 		up = w.placeOf(objects, parent)
 		w.link("up", self, pathOf(objects[parent].Range)+up.query)
 	}
+	if feed := read.geofeed(fields); feed != "" && r.Family != number.ASN { // RFC 9877, 2.2
+		w.raw(`,{"value":"`, w.base, self, `","rel":"geofeed","type":"application/geofeed+csv"`)
+		w.member("href", feed)
+		w.raw("}")
+	}
 	w.raw("]")
 	if r.Family != number.ASN {
 		w.member("parentHandle", up.handle)
 	}
-	w.events(fields)
+	w.events(fields, o.StaleDates)
 	w.remarks(o.Origin, fields)
 }
 
@@ -95,7 +100,7 @@ func (w *writer) addresses(r number.Range) {
 }
 
 // events come from fields, because the log holds no clock.
-func (w *writer) events(fields map[string]string) {
+func (w *writer) events(fields map[string]string, stale state.StaleDates) {
 	opened := false
 	event := func(action string, date time.Time) {
 		if date.IsZero() {
@@ -109,7 +114,7 @@ func (w *writer) events(fields map[string]string) {
 		w.raw(`{"eventAction":"`, action, `","eventDate":"`)
 		w.b = append(date.AppendFormat(w.b, time.RFC3339), `"}`...)
 	}
-	registered, changed := w.meaning().dates(fields)
+	registered, changed := w.meaning().dates(fields, stale)
 	event("registration", registered)
 	event("last changed", changed)
 	if opened {

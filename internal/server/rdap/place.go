@@ -29,7 +29,7 @@ func queryFor(o reading.Object) string { return "?" + recordParameter + "=" + re
 func (w *writer) placeOf(objects []reading.Object, i int) place {
 	o := objects[i]
 	p := place{handle: o.Range.String()}
-	if w.version1 {
+	if w.version == 1 {
 		return p
 	}
 	// The holding is not among the objects where a record describes a part of it.
@@ -58,7 +58,7 @@ func (w *writer) chosen(objects []reading.Object) int {
 // parentOf returns the index of the next object that contains objects[i], or -1.
 func (w *writer) parentOf(objects []reading.Object, i int) int {
 	for j := i + 1; j < len(objects); j++ {
-		if objects[j].Range.Contains(objects[i].Range) && (!w.version1 || objects[j].Range != objects[i].Range) {
+		if objects[j].Range.Contains(objects[i].Range) && (w.version > 1 || objects[j].Range != objects[i].Range) {
 			return j
 		}
 	}

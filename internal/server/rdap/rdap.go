@@ -24,9 +24,12 @@ import (
 const methods = "GET, HEAD, OPTIONS"
 
 // Frontend serves RDAP on ln.
-func Frontend(ln net.Listener) server.Frontend {
+func Frontend(ln net.Listener) server.Frontend { return FrontendUnder(ln, "") }
+
+// FrontendUnder serves RDAP on ln, under a path that is empty or has passed [CheckRoot].
+func FrontendUnder(ln net.Listener, root string) server.Frontend {
 	return func(ctx context.Context, s *server.Server) error {
-		f := &frontend{server: s}
+		f := &frontend{server: s, root: root}
 		f.head.Store(new(reading.Head))
 		return s.ServeOn(ctx, ln, f.handle)
 	}
@@ -34,6 +37,7 @@ func Frontend(ln net.Listener) server.Frontend {
 
 type frontend struct {
 	server *server.Server
+	root   string
 	head   atomic.Pointer[reading.Head] // the last answer's, for a refusal's notices
 }
 
@@ -54,7 +58,9 @@ func (f *frontend) handle(ctx *fasthttp.RequestCtx) {
 		return
 	}
 	reply, status := server.NewReply(), 0
-	err := f.server.Answer(ctx.Conn(), f.requestURL(ctx), strings.HasPrefix(string(ctx.URI().Path()), "/entity/"), func(r *reading.Reading) {
+	path := string(ctx.URI().Path())
+	isLong := strings.HasPrefix(path, "/entity/") || strings.HasPrefix(path, f.root+"/entity/")
+	err := f.server.Answer(ctx.Conn(), reading.RDAPVersion, f.requestURL(ctx), isLong, func(r *reading.Reading) {
 		if f.head.Load() != r.Head {
 			f.head.Store(r.Head)
 		}
@@ -82,7 +88,7 @@ func (f *frontend) requestURL(ctx *fasthttp.RequestCtx) string {
 	if f.server.OverTLS(ctx) {
 		scheme = "https://"
 	}
-	request := scheme + string(uri.Host()) + string(uri.PathOriginal())
+	request := scheme + string(uri.Host()) + underRoot(f.root, string(uri.PathOriginal()))
 	if query := uri.QueryString(); len(query) > 0 {
 		request += "?" + string(query)
 	}

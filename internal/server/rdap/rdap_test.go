@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -106,6 +108,93 @@ func TestEveryResponseIsRightAndProven(t *testing.T) {
 	}
 }
 
+func TestLinksKeepThePathThatRDAPIsPublishedUnder(t *testing.T) {
+	r := servertest.Sample(t)
+	s := service{r, t, "http://" + servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend { return FrontendUnder(ln, "/our/rdap") })}
+	for _, c := range responses {
+		body := s.get("/our/rdap"+c.path, c.status)
+		if all, kept := bytes.Count(body, []byte(s.base)), bytes.Count(body, []byte(s.base+"/our/rdap/")); all == 0 || kept != all {
+			t.Errorf("%s: %d of %d links keep the path", c.path, kept, all)
+		}
+		if stripped := s.get(c.path, c.status); !bytes.Equal(stripped, body) {
+			t.Errorf("%s: a proxy that strips the path gets another answer", c.path)
+		}
+		if proven, _ := Verify(r.Trust, body); proven[0].Request != s.base+"/our/rdap"+c.path {
+			t.Errorf("%s is proven as %q", c.path, proven[0].Request)
+		}
+	}
+	s.get("/our/rdapip/10.1.1.5", 400)
+	for _, root := range []string{"registry", "/ip", "/help/x", "/a b", `/a"`, "/a//b", "/..", "/a?b"} {
+		if CheckRoot(root) == nil {
+			t.Errorf("%q is taken for a path", root)
+		}
+	}
+}
+
+func TestANetworkLinksToItsGeofeed(t *testing.T) {
+	s := serve(t, server.Limits{})
+	for i, c := range []struct{ field, remarks, want string }{
+		{"https://a.example/feed.csv", "", "https://a.example/feed.csv"},
+		{"", "our feed:\nGeofeed https://b.example/feed.csv", "https://b.example/feed.csv"},
+		{"https://a.example/feed.csv", "Geofeed https://b.example/feed.csv", "https://a.example/feed.csv"},
+		{"http://a.example/feed.csv", "", ""},
+		{"", `Geofeed https://b.example/"`, ""},
+	} {
+		numbers := fmt.Sprintf("10.2.%d.0/24", i)
+		s.Describe("BETA", entry.KindAssignment, numbers, "netname", "N", "geofeed", c.field, "remarks", c.remarks)
+		var network struct {
+			Links []struct{ Rel, Href, Type string }
+		}
+		if err := json.Unmarshal(s.get("/ip/"+numbers, 200), &network); err != nil {
+			t.Fatal(err)
+		}
+		got := ""
+		for _, link := range network.Links {
+			if link.Rel == "geofeed" && link.Type == "application/geofeed+csv" {
+				got += link.Href
+			}
+		}
+		if got != c.want {
+			t.Errorf("%+v: links to %q", c, got)
+		}
+	}
+}
+
+func TestLastChangedIsNeverFromBeforeAnEdit(t *testing.T) {
+	s := serve(t, server.Limits{})
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.0.0/24")}
+	s.Describe("BETA", name.Kind, "10.2.0.0/24", "netname", "OLD", "descr", "shop", "last-modified", "2021-05-06")
+	beta := s.View().State.HoldersByHandle("BETA")[0]
+	lastChanged := regexp.MustCompile(`"last changed","eventDate":"(.{10})`)
+	expect := func(path, want string) {
+		t.Helper()
+		got := ""
+		if match := lastChanged.FindSubmatch(s.get(path, 200)); match != nil {
+			got = string(match[1])
+		}
+		if got != want {
+			t.Errorf("%s was last changed %q, want %q", path, got, want)
+		}
+	}
+	expect("/ip/10.2.0.1", "2021-05-06")
+	for _, step := range []struct {
+		fields map[string]string
+		want   string
+	}{
+		{map[string]string{"netname": "NEW"}, ""},
+		{map[string]string{"netname": "NEWER", "last-modified": "2022-01-02"}, "2022-01-02"},
+		{map[string]string{"descr": ""}, ""},
+		{map[string]string{"changed": "20230304"}, "2023-03-04"},
+	} {
+		s.Do(&entry.RecordOp{Action: entry.CodeEditRecord, Holder: beta, Name: name, Addresses: name.Range, Fields: entry.NewFields(step.fields)}, "BETA")
+		expect("/ip/10.2.0.1", step.want)
+	}
+	s.Do(&entry.SetFields{Holder: beta, Fields: entry.Fields{}.With("last-modified", "2024-05-06")}, "BETA")
+	expect("/entity/beta", "2024-05-06")
+	s.Do(&entry.SetFields{Holder: beta, Fields: entry.Fields{}.With("descr", "moved")}, "BETA")
+	expect("/entity/beta", "")
+}
+
 func TestEntityPagesListEveryHoldingOnce(t *testing.T) {
 	for _, autnums := range []int{0, 1, 99, 100, 101, 200} {
 		s := serve(t, server.Limits{MemoryPerAddress: 200 << 10}) // too little, if a reply's share leaked
@@ -195,7 +284,7 @@ func TestAlteredResponseIsRefused(t *testing.T) {
 	}
 	for _, edit := range [][2]string{
 		{`"ALPHA"`, `"BETA"`}, {`"length":29`, `"length":28`}, {`"name":"SHOP",`, ``}, {`{"rdap`, `{"port43":null,"rdap`}, {`{"rdap`, `{"name":"X","rdap`},
-		{`{"rdap`, `{"NAME":"X","rdap`}, {`_checkpoint":"2`, `_checkpoint":"3`}, {`"head":"`, `"x":"","head":"`}, {`"answer":"A`, `"answer":"B`}, {"}}\n", "}}{}"},
+		{`{"rdap`, `{"NAME":"X","rdap`}, {`_checkpoint":"2`, `_checkpoint":"3`}, {`"head":"`, `"x":"","head":"`}, {`"answer":"B`, `"answer":"A`}, {"}}\n", "}}{}"},
 	} {
 		if _, err := Verify(s.Trust, bytes.Replace(body, []byte(edit[0]), []byte(edit[1]), 1)); err == nil {
 			t.Errorf("accepted %s in place of %s", edit[1], edit[0])
@@ -220,9 +309,11 @@ func FuzzRequestGetsWellFormedJSON(f *testing.F) {
 		f.Add("http://rdap.example" + c.path)
 	}
 	f.Add(`http://a"b/ip/10.1.1.1`)
+	f.Add("http://rdap.example/registry\n/ip/10.1.1.1")
+	f.Add("http://rdap.example/\"\n/ip/10.1.1.1")
 	f.Add("http") // a proof can claim any request
 	f.Fuzz(func(t *testing.T, url string) {
-		r := reading.Begin(new(reading.Head), s, url)
+		r := reading.Begin(new(reading.Head), s, reading.RDAPVersion, url)
 		defer r.Free()
 		if body, _ := appendResponse(nil, r); r.Err() != nil || !json.Valid(body) || !json.Valid(appendRefusal(nil, url, r.Service, 429, url)) {
 			t.Errorf("%q: %v\n%s", url, r.Err(), body)

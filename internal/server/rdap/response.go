@@ -27,7 +27,7 @@ var poolPath = entityPath(entry.Pool)
 
 // appendResponse appends the response to r's request, a URL, and returns its status.
 func appendResponse(b []byte, r *reading.Reading) (_ []byte, status int) {
-	w := writer{b: b, version1: r.Version == 1}
+	w := writer{b: b, version: r.Version}
 	w.raw(`{"rdapConformance":[`, conformance, `]`)
 	status, why := w.answer(r)
 	if status != http.StatusOK {
@@ -57,7 +57,7 @@ func appendResponse(b []byte, r *reading.Reading) (_ []byte, status int) {
 
 // appendRefusal appends a response that declines to read the registry, and so has no proof.
 func appendRefusal(b []byte, request string, service reading.Service, status int, why string) []byte {
-	w := writer{b: b}
+	w := writer{b: b, version: reading.RDAPVersion}
 	w.locate(request)
 	w.raw(`{"rdapConformance":[`, conformance, `]`)
 	w.failure(status, why)
@@ -83,6 +83,13 @@ func (w *writer) locate(request string) (rest string, ok bool) {
 		return "", false
 	}
 	w.base = request[:len(scheme)+len("://")+len(host)]
+	if root, below, ok := strings.Cut(rest, rootEnd); ok && w.version >= 5 {
+		if CheckRoot("/"+root) != nil {
+			return "", false
+		}
+		w.base += "/" + root
+		rest = strings.TrimPrefix(below, "/")
+	}
 	return rest, true
 }
 
@@ -99,10 +106,10 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 		return http.StatusBadRequest, "The Host header is not a host name."
 	}
 	path, query, _ := strings.Cut(rest, "?")
-	if !w.version1 {
+	if w.version > 1 {
 		path = strings.TrimLeft(path, "/") // a client's base URL may end in a slash of its own
 	}
-	if !w.version1 && query != "" {
+	if w.version > 1 && query != "" {
 		arguments, _ := url.ParseQuery(query) // RFC 7480, 4.3: unknown parameters are ignored
 		w.record = arguments.Get(recordParameter)
 	}
@@ -113,7 +120,7 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 	}
 	switch kind {
 	case "", "help":
-		if key == "" || w.version1 {
+		if key == "" || w.version == 1 {
 			return http.StatusOK, help
 		}
 	case "ip", "autnum":

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/server/reading"
@@ -41,5 +42,9 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 			return nil, fmt.Errorf("the RDAP response was altered: its member %.60q is not what the proof gives", name)
 		}
 	}
-	return []reading.Proven{r.Proven(chain)}, nil
+	proven := r.Proven(chain)
+	if r.Version >= 5 {
+		proven.Request = strings.Replace(proven.Request, rootEnd, "", 1)
+	}
+	return []reading.Proven{proven}, nil
 }

@@ -10,12 +10,14 @@ const AbuseField = "abuse-mailbox"
 // them. With -1, only the holder's mailbox is left.
 func (r *Reading) AbuseContact(objects []Object, i int) int {
 	for j := i; j < len(objects); j++ {
-		if objects[j].Fields[AbuseField] != "" && objects[j].Range.Contains(objects[i].Range) {
-			return j
+		if objects[j].Fields[AbuseField] == "" || !objects[j].Range.Contains(objects[i].Range) {
+			continue
 		}
-		if r.Version == 1 { // which looked no further
+		if r.Version == 1 && j > i { // version 1 looked only at the object itself
+			r.Disclaim("its abuse contact, since it passes over a nearer one")
 			break
 		}
+		return j
 	}
 	return -1
 }

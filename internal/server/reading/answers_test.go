@@ -73,7 +73,7 @@ func TestWordingChangesOnlyWithTheVersion(t *testing.T) {
 	})}, "registrar")
 	ask(web, "/help")
 
-	path := fmt.Sprintf("testdata/wording-v%d.txt", reading.Version)
+	path := fmt.Sprintf("testdata/wording-v%d.txt", reading.RDAPVersion)
 	want, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("wrote %s, for a new version: read it and commit it (%v)", path, os.WriteFile(path, []byte(got.String()), 0o600))
@@ -81,7 +81,7 @@ func TestWordingChangesOnlyWithTheVersion(t *testing.T) {
 	lines, wanted := strings.Split(got.String()+"end", "\n"), strings.Split(string(want)+"end", "\n")
 	for i := range min(len(lines), len(wanted)) {
 		if lines[i] != wanted[i] {
-			t.Fatalf("%s, line %d: saved answers would no longer verify. Undo the change, or raise reading.Version.\n got: %s\nwant: %s", path, i+1, lines[i], wanted[i])
+			t.Fatalf("%s, line %d: saved answers would no longer verify. Undo the change, or raise the wording's version.\n got: %s\nwant: %s", path, i+1, lines[i], wanted[i])
 		}
 	}
 }
@@ -125,6 +125,24 @@ func TestAnswersSavedInVersion2StillVerify(t *testing.T) { verifySaved(t, "testd
 
 // The file is what release 0.6.0 answered where version 4 answers otherwise.
 func TestAnswersSavedInVersion3StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v3") }
+
+// The files are what release 0.7.0 answered: RDAP where version 5 answers otherwise, and WHOIS in versions 3 and 4.
+func TestAnswersSavedBeforeVersion5StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v4") }
+
+func TestAnOldWordingIsNotVouchedForBeyondItsProof(t *testing.T) {
+	want := map[string]string{
+		"saved-v1/abuse.json": "abuse contact", "saved-v1/abuse.txt": "abuse contact", "saved-v1/nested.json": "abuse contact",
+		"saved-v2/across.json": "holder", "saved-v2/lists.txt": "holder", "saved-v3/outermost.txt": "complete",
+		"saved-v1/entity.json": "", "saved-v4/edited.json": "", "saved-v4/lists.txt": "",
+	}
+	for file, unproven := range want {
+		answer, _ := os.ReadFile("testdata/" + file)
+		got, ok := verifySaved(t, "testdata/"+filepath.Dir(file))[string(answer)]
+		if !ok || !strings.Contains(got.Unproven, unproven) || unproven == "" && got.Unproven != "" {
+			t.Errorf("%s leaves unproven %q, want %q", file, got.Unproven, unproven)
+		}
+	}
+}
 
 // The files are from release 0.3.0, at a checkpoint whose cosignatures differ in their second.
 func TestTheDateThatVersion1ShowsIsNoAlterationAndIsNotBelieved(t *testing.T) {

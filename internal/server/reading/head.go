@@ -149,6 +149,9 @@ type Proven struct {
 	LaterRecovery uint64 `json:"later_recovery,omitempty"`
 	// Warning is set if the answer proves that its epoch was fenced.
 	Warning string `json:"warning,omitempty"`
+	// Unproven is set if the answer is in an old wording, and says more than its proof shows.
+	// The replica chooses the wording, so a lying one can choose an old one.
+	Unproven string `json:"unproven,omitempty"`
 	// Epoch is Checkpoint's, and Answers are what the answer was written from.
 	Epoch   uint64          `json:"-"`
 	Answers []*state.Answer `json:"-"`
@@ -158,7 +161,7 @@ type Proven struct {
 func (r *Reading) Proven(chain *trust.Chain) Proven {
 	p := Proven{Registry: r.Registry, Checkpoint: r.Checkpoint, Cosigned: r.provenTime, Request: r.Request, Warning: r.Warning}
 	n, _ := checkpoint.ParseNumber(r.Checkpoint) // newHead wrote it
-	p.Epoch, p.Answers = n.Epoch, r.verified
+	p.Epoch, p.Answers, p.Unproven = n.Epoch, r.verified, r.unproven
 	for _, record := range chain.Records(n.Epoch) {
 		if record.Kind == trust.Recovery {
 			p.LaterRecovery = record.Epoch

@@ -158,7 +158,7 @@ func TestAnOldWordingIsRefusedWhereNoOldReleaseCanServe(t *testing.T) {
 	for _, match := range regexp.MustCompile(`(?m)^% proof-head: *(.*)`).FindAllStringSubmatch(text.ask("10.1.1.5"), -1) {
 		head += match[1]
 	}
-	for version := byte(1); version <= reading.Version; version++ {
+	for version := byte(1); version <= reading.RDAPVersion; version++ {
 		_, err := reading.Open(r.Trust, head, base64.StdEncoding.EncodeToString([]byte{version, 0}))
 		if (err == nil) != (version >= 3) {
 			t.Errorf("wording %d: %v", version, err)

@@ -15,12 +15,10 @@ import (
 
 // Inside returns the page of objects that l asks for, in order, and the list for the next page.
 func (r *Reading) Inside(l List) (objects []Object, next *List) {
-	if r.state != nil {
-		r.Version, r.proof[0] = InsideVersion, InsideVersion
-	}
 	var more *state.Query
 	switch {
-	case r.Version < InsideVersion:
+	case r.Version < insideVersion:
+		r.Disclaim("that the list is complete, or with -m that its objects are the outermost")
 		objects, more = r.insideBefore4(l.Query, l.Outermost)
 		next = l.at(more)
 	case l.Outermost:

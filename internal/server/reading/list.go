@@ -77,7 +77,7 @@ func (l List) from(objects []Object, i int) *List {
 
 // withMailboxes applies l.Mailboxes to a page. Each object may take a proof, so the page may end sooner.
 func (r *Reading) withMailboxes(l List, objects []Object, next *List) ([]Object, *List) {
-	canEnd := r.Version >= InsideVersion
+	canEnd := r.Version >= insideVersion
 	if canEnd {
 		slices.SortStableFunc(objects, byPiece)
 	}

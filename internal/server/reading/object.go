@@ -62,6 +62,10 @@ func AppendOrigin(b []byte, o state.Origin) []byte {
 func (r *Reading) Covering(numbers number.Range) ([]Object, *state.Holder) {
 	objects, a := r.covering(numbers)
 	holdings := holdingsIn(a)
+	reachesOut := func(o Object) bool { return a.Holding == nil || !a.Holding.Range.Contains(o.Range) }
+	if r.Version < 3 && a.Holder != nil && slices.ContainsFunc(objects, reachesOut) {
+		r.Disclaim("that the holder which it names has all of each object")
+	}
 	if r.Version < 3 || len(objects) == 0 || len(holdings) == 0 {
 		return objects, a.Holder
 	}

@@ -25,13 +25,16 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// Version is the first byte of an answer's proof. It names the wording of the answer
-// too, since a verifier must write it again. Every version from 1 on can be verified.
-const Version = 3
+// The first byte of an answer's proof names the version of its wording, since a verifier
+// must write the answer again. Every version from 1 on can be verified. Version 5 changed
+// only RDAP.
+const (
+	WhoisVersion = 4
+	RDAPVersion  = 5
+)
 
-// InsideVersion differs from Version only in which objects are inside a range.
-// Only a list of those has it, so that older programs can verify every other answer.
-const InsideVersion = 4
+// insideVersion is the first wording that lists the objects inside a range rightly.
+const insideVersion = 4
 
 // headVersion is the first byte of a packed [Head].
 const headVersion = 1
@@ -64,15 +67,17 @@ type Reading struct {
 	err    error
 	// verified are the answers that a verifier has had.
 	verified []*state.Answer
+	// unproven is what an old wording said in this answer without proof, if anything.
+	unproven string
 }
 
 var readings = sync.Pool{New: func() any { return new(Reading) }}
 
 // Begin starts a replica's reading of s, the state at head. Call Free afterwards.
-func Begin(head *Head, s *state.State, request string) *Reading {
+func Begin(head *Head, s *state.State, version byte, request string) *Reading {
 	r := readings.Get().(*Reading)
-	*r = Reading{Head: head, Request: request, Version: Version, state: s, proof: r.proof[:0]}
-	r.proof = codec.AppendBytes(append(r.proof, Version), request)
+	*r = Reading{Head: head, Request: request, Version: version, state: s, proof: r.proof[:0]}
+	r.proof = codec.AppendBytes(append(r.proof, version), request)
 	return r
 }
 
@@ -90,7 +95,7 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 		return nil, err
 	}
 	var b []byte
-	r.Version, b, err = decode(proof, InsideVersion)
+	r.Version, b, err = decode(proof, RDAPVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +152,9 @@ func (r *Reading) Ask(q state.Query) *state.Answer {
 	}
 	return answer
 }
+
+// Disclaim notes that an old wording says something here that the proof does not show.
+func (r *Reading) Disclaim(what string) { r.unproven = cmp.Or(r.unproven, what) }
 
 // Err reports why the answer must not be sent, or believed.
 func (r *Reading) Err() error { return cmp.Or(r.err, r.unread.Finish()) }

@@ -55,7 +55,7 @@ var classNames = map[string]string{
 	"route": "", "route6": "", "domain": "", "person": "", "role": "", "mntner": "", "irt": "", "as-set": "", "route-set": "",
 }
 
-func parse(line string) query { return parseAs(reading.InsideVersion, line) }
+func parse(line string) query { return parseAs(reading.WhoisVersion, line) }
 
 // parseAs reads a line as that version of the wording does.
 func parseAs(version byte, line string) (q query) {
@@ -89,7 +89,7 @@ func parseAs(version byte, line string) (q query) {
 			q.set(flag, strings.ToLower(value))
 		}
 	}
-	if resumed, ok := q.withPiece(key); ok && version >= reading.InsideVersion {
+	if resumed, ok := q.withPiece(key); ok && version >= 4 {
 		return resumed
 	}
 	q.key = strings.Join(key, " ")

@@ -83,7 +83,7 @@ func converse(s *server.Server, c net.Conn) {
 func answer(s *server.Server, c net.Conn, text string, q query) (sent bool) {
 	reply := server.NewReply()
 	defer reply.Close()
-	err := s.Answer(c, text, q.long(), func(r *reading.Reading) { reply.Bytes = appendAnswer(reply.Bytes, r, q) })
+	err := s.Answer(c, reading.WhoisVersion, text, q.long(), func(r *reading.Reading) { reply.Bytes = appendAnswer(reply.Bytes, r, q) })
 	if err == nil {
 		err = reply.Hold(c)
 	}
