@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // stalled is a replica that has had no checkpoint lately. Unless it is only slow, its leader refuses all changes.
@@ -35,6 +36,7 @@ func (s stalled) Submit(ctx context.Context, batch []server.Submission) []server
 }
 
 func TestRefusalInAnOutageIsFirmThoughAReplicaFreezesAfterItsKnock(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, change := aliceWrites(t)
 	url := servertest.Serve(t, stalled{Registry: r}, server.Config{})

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // withReplicas returns a client of n replicas that has heard from each. From
@@ -81,6 +82,7 @@ func TestReplicasThatAreAllSlowAnswerEveryLookupWithoutMuchMoreLoad(t *testing.T
 }
 
 func TestSlowReplicaIsAskedAgainWhenTheOthersAreWorse(t *testing.T) {
+	testenv.Slow(t)
 	r, _ := aliceWrites(t)
 	c := withReplicas(t, r, 2, func(replica int, req *http.Request) {
 		if replica == 0 {

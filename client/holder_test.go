@@ -6,10 +6,12 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/state"
 )
 
 func TestHolderOfMoreThanAPageOfHoldingsIsFound(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	alice := r.Member("ALICE", "10.1.0.0/16")
 	c := open(t, r.Trust, t.TempDir(), r.URL())

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -52,6 +53,7 @@ func TestNoWriteGoesToAURLThatDroppedTheKnock(t *testing.T) {
 }
 
 func TestReplicaThatFreezesInAnOutageIsNotGivenTheChange(t *testing.T) {
+	testenv.Slow(t)
 	r, change := aliceWrites(t)
 	stalled := says(api.Result{Outcome: api.Refused, Reason: "no quorum", Retry: true})
 	answer := func(req *http.Request, forward func() (int, []byte)) (int, []byte) {

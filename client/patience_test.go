@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
 
@@ -127,6 +128,7 @@ func TestHeadThatKeepsMovingDoesNotHoldACall(t *testing.T) {
 }
 
 func TestReplicaThatIsSlowAtEachStepGetsOneTurn(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, _ := aliceWrites(t)
 	// The replica that is asked first takes 1.5 s for each step, and the second step ends only once the other is asked.
@@ -163,6 +165,7 @@ func TestReplicaThatIsSlowAtEachStepGetsOneTurn(t *testing.T) {
 }
 
 func TestReplyThatTakesLongerThanATurnStillCounts(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, _ := aliceWrites(t)
 	if holder := holderAt(t, patient(t, r.Trust, delayed(t, r.URL(), api.PathLookup, 2500*time.Millisecond)), "10.1.0.1"); holder != "ALICE" {
@@ -171,6 +174,7 @@ func TestReplyThatTakesLongerThanATurnStillCounts(t *testing.T) {
 }
 
 func TestWriteThatTakesLongerThanATurnIsSaved(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r := servertest.New(t)
 	alice := r.Member("ALICE", "10.1.0.0/16")
@@ -181,6 +185,7 @@ func TestWriteThatTakesLongerThanATurnIsSaved(t *testing.T) {
 }
 
 func TestFarClientFindsMovedReplicas(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r := servertest.New(t)
 	r.Member("BOB", "10.2.0.0/16")
@@ -197,6 +202,7 @@ func TestFarClientFindsMovedReplicas(t *testing.T) {
 }
 
 func TestStoppedProcessOnTheSameMemoryHoldsNoCallPastItsTimeout(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, _ := aliceWrites(t)
 	dir := t.TempDir()

@@ -14,10 +14,12 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // The first tile takes longer than a replica is usually waited for. Whatever else is asked for meanwhile would share its link.
 func TestALargeTileThatIsArrivingHasTheLinkToItself(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice := twoManagers(t)
 	change := r.Change(assignment(alice, "10.1.0.0/24"), "ALICE")
@@ -116,6 +118,7 @@ func TestOldSearchesDoNotPileUpInTheMemory(t *testing.T) {
 }
 
 func TestAReplicaThatSendsATileWithoutEndDoesNotHoldASearch(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice := twoManagers(t)
 	change := r.Change(assignment(alice, "10.1.0.0/24"), "ALICE")

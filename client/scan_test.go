@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestSearchLogFindsAChangeFromAnyStamp(t *testing.T) {
@@ -47,6 +48,7 @@ func TestTilesOfTheLargestEntriesDoNotStopASearchOfTheLog(t *testing.T) {
 }
 
 func TestASearchOfTheLogKeepsWhatItReadBeforeATileThatTookTooLong(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice := twoManagers(t)
 	change := r.Change(assignment(alice, "10.1.0.0/24"), "ALICE")

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -117,6 +118,7 @@ func TestLeaderThatAltersTheLogClearsNoCopy(t *testing.T) {
 }
 
 func TestSecondClerkOfALargeRegistryIsToldTheTruth(t *testing.T) {
+	testenv.Slow(t)
 	r, alice := twoManagers(t)
 	r.Pad(1 << 20)
 	sound := r.Change(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 2}, "ALICE")
@@ -158,6 +160,7 @@ func (s partOfLog) Entries(first int64, n int) ([][]byte, error) {
 }
 
 func TestReadingTheLogForACopyGoesOnWhereItStopped(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice := twoManagers(t)
 	r.Pad(6000)

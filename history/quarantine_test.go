@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"testing"
 
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -18,6 +19,7 @@ func someVerdicts(n int) (list verdict.List) {
 
 // Every proof is offered for every index, under every size and place.
 func TestNoProofHidesOrInventsAVerdict(t *testing.T) {
+	testenv.Slow(t)
 	for size := range 8 {
 		list := someVerdicts(size)
 		q, root, end := NewQuarantine(list), list.Root(), uint64(3*size+3)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -19,6 +20,7 @@ func liveBytes() int {
 }
 
 func TestMoreForgeriesTakeNoMoreMemoryAndStillExplain(t *testing.T) {
+	testenv.Slow(t)
 	t.Setenv("TMPDIR", t.TempDir())
 	const forgeries, allowed = 450_000, 8
 	idOf := func(n uint64) (id entry.Hash) {

@@ -21,6 +21,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
@@ -180,6 +181,7 @@ func TestTileThatAlwaysTakesLongIsReadInTheEnd(t *testing.T) {
 }
 
 func TestCopyBehindASlowHandshakeIsReached(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	// The handshake fails either way, since the certificate is unknown. That shows that it was waited for.
 	server := httptest.NewUnstartedServer(nil)

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -147,6 +148,7 @@ func TestWithNoTrueHashesTheWitnessesStillPlaceARewrite(t *testing.T) {
 
 // Ten witnesses include an honest one, but honest witnesses cosign rounds that are never saved.
 func TestASourceOnADeadBranchThatTenWitnessesRetainIsNotTrue(t *testing.T) {
+	testenv.Slow(t)
 	const size, at = 40*segment.ChunkSize + 100, 20*segment.ChunkSize + 7
 	// The true entries around the fork are unreadable, so hashes alone cannot place it exactly.
 	truth, dead := newSketch(size, size, segment.ChunkSize), newSketch(size-100, at, segment.ChunkSize)

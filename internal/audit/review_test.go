@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -66,6 +67,7 @@ func findingsOf(result *replay.Result) *Findings {
 }
 
 func TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview(t *testing.T) {
+	testenv.Slow(t)
 	const room = 32 << 20
 	thief, block := sig.KeyFromSeed([32]byte{2}), number.Single(number.ASN, number.From64(64500))
 	var l testLog

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
 func TestASlowLinkDoesNotEndTheReplayWithoutTheRuling(t *testing.T) {
+	testenv.Slow(t)
 	// These entries cost nothing but the wait for them, on a simulated clock.
 	read := func(ctx context.Context, _, count uint64) ([][]byte, error) {
 		select {

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 )
 
 func TestASourceThatIsAlwaysSlowStillShowsItsCheckpoint(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	a := &Auditor{Chain: tt.Found(t, tt.Founding(4, 3, 1))}
 	e, cosigned := a.Chain.Current(), time.Now().Truncate(time.Second)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -110,6 +111,7 @@ func TestNoLapsedSaleWaitsForAWitnessThatCannotClearIt(t *testing.T) {
 
 // The quick witnesses were away for both sales, and came back between the two expiries.
 func TestQuickWitnessesThatMissedASaleDoNotMakeItLapse(t *testing.T) {
+	testenv.Slow(t)
 	const away, quick = 12, 19
 	for name, expiries := range map[string][]uint64{"alone": {50}, "before a later one": {50, 500}} {
 		r, first := salesExpiring(t, expiries...)
@@ -151,6 +153,7 @@ func TestAnOldCheckpointThatIsShownLateDoesNotPostdateATheft(t *testing.T) {
 }
 
 func TestWitnessesThatHangAreWaitedForOnce(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const sales, hung = 3, 3
 	var waitedAgain atomic.Bool

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -33,6 +34,7 @@ func (l invented) Read(first uint64, count int, _ *segment.Buffer) ([][]byte, er
 }
 
 func TestAMovedChangeIsNotCalledUnwitnessedWhenTooManyMovedToRemember(t *testing.T) {
+	testenv.Slow(t)
 	const size = maxMoved + segment.ChunkSize
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
 	change := func(n uint64) []byte {

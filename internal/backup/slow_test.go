@@ -9,10 +9,12 @@ import (
 
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
 func TestABackupReadsATileThatKeepsArriving(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	a, chain := live(t)
 	files := a.Handler(func(sig.PublicKey) bool { return true })

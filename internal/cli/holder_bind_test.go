@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -45,6 +46,7 @@ func TestBindingAKeyAgainUndoesNothing(t *testing.T) {
 }
 
 func TestASavedBindingIsStillSavedWhenHistoriesFail(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	alice, trustees := r.Member("ALICE", "10.1.0.0/16"), []string{"trustee-0", "trustee-1", "trustee-2", "trustee-3"}
 	key := trusttest.Key("bound").Public()

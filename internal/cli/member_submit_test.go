@@ -21,6 +21,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -105,6 +106,7 @@ func submitDraft(t *testing.T, c *client.Client, change *client.Change) error {
 }
 
 func TestASavedDraftIsNotCalledAWipeWhenHistoriesFail(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	alice := r.Member("ALICE", "10.1.0.0/16")
 	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.1.0.0/24")}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
@@ -19,6 +20,7 @@ func liveHeap() int {
 
 // It is not parallel, since it measures the heap.
 func TestMoreUndoneChangesTakeNoMoreMemoryToExport(t *testing.T) {
+	testenv.Slow(t)
 	const forgeries, size = 4500, 8000
 	held := func(count int) int {
 		r := newRegistry(t, samples...)

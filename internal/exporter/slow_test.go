@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
 
 func TestAnExportWaitsForNodesThatAreAllSlow(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r := newRegistry(t, samples...)
 	handler := r.archive.Handler(nil)
@@ -25,6 +27,7 @@ func TestAnExportWaitsForNodesThatAreAllSlow(t *testing.T) {
 }
 
 func TestAnExportWaitsForTheOnlyNodeThatHasTheEntries(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r := newRegistry(t, samples...)
 	handler := r.archive.Handler(nil)

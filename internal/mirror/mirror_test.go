@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -93,6 +94,7 @@ func TestMonitorsShareOneCacheOfBlocks(t *testing.T) {
 }
 
 func TestLongFeedWaitsForSealingButNotForEver(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	obstacle := filepath.Join(archive.LogDir(f.config.Dir), segment.Name(0))

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/cosign"
 )
 
 func TestCallsThatOverrunTheUsualLimitSucceedWithSlack(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	// starved returns a way to the mirror on which the first call outlasts the usual limit.

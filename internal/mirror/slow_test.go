@@ -9,11 +9,13 @@ import (
 
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
 // The leader is quick, so nothing that it measures of its peers warns it.
 func TestMirrorWhoseEveryUploadOverrunsTheUsualLimitCosigns(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

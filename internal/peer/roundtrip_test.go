@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
@@ -63,6 +64,7 @@ func (l *starvedListener) Accept() (net.Conn, error) {
 }
 
 func TestRoundTripIsMeasuredThoughItOutlastsAConnectionsUsualSilence(t *testing.T) {
+	testenv.Slow(t)
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

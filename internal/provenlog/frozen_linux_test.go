@@ -14,12 +14,14 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // The test runs itself again, as the process that is frozen while it reads from this URL.
 const frozenReads = "CADASTRE_TEST_FROZEN_READS"
 
 func TestANodeIsNotBlamedForTimeInWhichThisProcessStoodStill(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	if url := os.Getenv(frozenReads); url != "" {
 		copies := Sources{Locations: []string{url}, Patient: true}.OpenAround(t.Context(), nil)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
@@ -142,6 +143,7 @@ const wholeBlock = "registrar+a transfer pool alpha 10.0.0.0/16\n"
 
 // Each piece of a record has its own copy of the fields.
 func TestOneRecordOfManyLargePiecesStopsAReplayBeforeItIsMade(t *testing.T) {
+	testenv.Slow(t)
 	const pieces = 10000
 	create, edit := "a create alpha 10.0.0.0/16", "a edit alpha 10.0.0.0/16"
 	for name, lines := range map[string]string{

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
@@ -41,6 +42,7 @@ func scenario(t *testing.T, name string) *script {
 }
 
 func TestScenariosGiveOneResultHoweverTheyAreReplayed(t *testing.T) {
+	testenv.Slow(t)
 	for _, path := range must(filepath.Glob("testdata/*.txt")) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			s := scenario(t, filepath.Base(path))
@@ -77,6 +79,7 @@ func TestScenariosGiveOneResultHoweverTheyAreReplayed(t *testing.T) {
 }
 
 func TestScenariosGiveOneResultWhenTheHoldersAreSplit(t *testing.T) {
+	testenv.Slow(t)
 	for _, path := range must(filepath.Glob("testdata/*.txt")) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			s := parseSpaced(t, string(must(os.ReadFile(path))), true)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
@@ -37,6 +38,7 @@ func swelling(label string, first, end int) map[string]string {
 
 // The leader refuses the 130th of these allocations, as TestSparseAllocationsCannotGrowRecordsWithoutBound shows.
 func TestTransfersThatSplitARecordPastItsLimitAreIrregular(t *testing.T) {
+	testenv.Slow(t)
 	for _, record := range []string{"own:10.128/9", "10.128/9"} {
 		cutting(t, record, 129).checkEveryWay(rules.Ruling{}, nil)
 		s := cutting(t, record, 200)
@@ -122,6 +124,7 @@ func asVersion4(t *testing.T, saved []byte) []byte {
 }
 
 func TestASwollenStateIsNotKeptAsAWaypoint(t *testing.T) {
+	testenv.Slow(t)
 	for records, want := range map[int]bool{10: true, 90: false} {
 		s := parseScript(t, fmt.Sprintf("%stimes %d a set alpha name=x\n", heavyPath(records), 9*ChunkSize/8))
 		job, kept := s.job(s.size()), false

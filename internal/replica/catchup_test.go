@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A slowLink answers from a handler, and takes an hour over each reply.
@@ -123,6 +124,7 @@ func TestOldDiskCatchesUpFromANewerSeed(t *testing.T) {
 }
 
 func TestArchiveIsNotCompleteAfterAFailedCatchUp(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	g.hold(g.save(0, g.fresh()))
 	var newer *offer

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 )
 
@@ -108,6 +109,7 @@ func TestNewLeaderJudgesNoTransferByItsOwnClock(t *testing.T) {
 }
 
 func TestTimeThatARoundWaitedForTheMirrorCounts(t *testing.T) {
+	testenv.Slow(t)
 	const ahead, wait = 48 * time.Hour, 3 * time.Second
 	g := newRegistry(t, 1)
 	g.ahead.Store(&map[string]time.Duration{"w1": ahead, "w2": ahead, "w3": ahead, "w4": ahead})

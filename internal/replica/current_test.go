@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 )
@@ -73,6 +74,7 @@ func TestOldDisksAnswerNoReadWhileTheMirrorIsDown(t *testing.T) {
 }
 
 func TestOneOpenRoundDoesNotStopReadsAfterARestart(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	saved := g.save(0, g.fresh())
 	g.hold(saved)
@@ -133,6 +135,7 @@ func (g *registry) rollBack(rounds func()) {
 }
 
 func TestOldDiskThatGetsOneRoundShortStillAnswersNoRead(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	g.hold(g.save(0, g.fresh()))
 	var between *offer
@@ -164,6 +167,7 @@ func TestOldDiskThatGetsOneRoundShortStillAnswersNoRead(t *testing.T) {
 }
 
 func TestFenceEndsTheWaitForRoundsThatNoMirrorSigned(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	saved := g.save(0, g.fresh())
 	g.hold(saved)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestDamagedDiskIsRepairedFromPeers(t *testing.T) {
@@ -133,6 +134,7 @@ func TestAmnesiacMajorityDoesNotForkTheWitnesses(t *testing.T) {
 }
 
 func TestLosingEveryReplicasDiskIsRepairedFromTheMirror(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	details := entry.NewDocument([]byte("details"))
 	saved := g.save(0, g.enrol("ACME", details))
@@ -186,6 +188,7 @@ func TestRaftSnapshotCarriesSavedHistoryAndTheOpenRound(t *testing.T) {
 }
 
 func TestArchivesOfAnIdleRegistryShowFreshCosignatures(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	g.hold(g.save(0, g.fresh()))
 	idleSince, epoch := time.Now(), g.at(0).line.Load().base().epoch()

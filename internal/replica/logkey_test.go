@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -26,6 +27,7 @@ func TestAKeyFileThatHangsDoesNotStopANewLeader(t *testing.T) {
 }
 
 func TestALeadersKeyFileThatHangsDoesNotStopARotation(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	for i := range 3 { // so that each has started
 		g.hold(g.save(i, g.fresh()))

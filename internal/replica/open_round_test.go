@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
 
@@ -22,6 +23,7 @@ func (g *registry) leaveRoundOpen() checkpoint.Tree {
 
 // A recovery reads a replica's archive, and not its Raft log.
 func TestAnOpenRoundOutlastsALossOfPowerInTheArchive(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.leaveRoundOpen()
 	for i := range 3 {
@@ -30,6 +32,7 @@ func TestAnOpenRoundOutlastsALossOfPowerInTheArchive(t *testing.T) {
 }
 
 func TestADiskThatHoldsAnUpkeepsHeadAsAnOpenRoundIsNotCalledOld(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	head := g.leaveRoundOpen()
 	for i := range 3 {

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -67,6 +68,7 @@ func (g *registry) upkeepJob(edit func(*trust.Config)) upkeep.Job {
 }
 
 func TestLogKeyAndWitnessesChangeUnderLoad(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	before := g.save(0, g.fresh())
 	g.hold(before)

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // backdate makes r's last checkpoint so old, unless another comes meanwhile.
@@ -56,6 +57,7 @@ func TestChangeThatWaitsForALeadersFirstQuorumIsSaved(t *testing.T) {
 }
 
 func TestLeaderThatHangsInAnOutageDoesNotHoldARefusalUp(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	change := g.fresh()
@@ -80,6 +82,7 @@ func TestLeaderThatHangsInAnOutageDoesNotHoldARefusalUp(t *testing.T) {
 
 // No replica has had a checkpoint yet, so none has one to count the outage from.
 func TestFirstRoundOfAllEndsThoughItOutlastsALeadersUsualTurn(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.intercept.Store(new(func(_ string, r *http.Request) bool {
 		if r.URL.Path == "/add-entries" {
@@ -91,6 +94,7 @@ func TestFirstRoundOfAllEndsThoughItOutlastsALeadersUsualTurn(t *testing.T) {
 }
 
 func TestEnquiryIsAnsweredAsASubmissionAndLogsNothing(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	saved, fresh := g.fresh(), g.fresh()
 	g.hold(g.save(0, saved))

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -82,6 +83,7 @@ func loseRound(g *registry, s server.Submission, d *delay) (leader int) {
 }
 
 func TestRoundThatReachesWitnessesAfterTheRestWentOnIsTakenBack(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	d := &delay{release: make(chan struct{})}
 	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
@@ -283,6 +285,7 @@ func TestLostDisksFollowUpkeepThatOnlyCosignersRemember(t *testing.T) {
 }
 
 func TestRoundThatOnlyTheMirrorHeardOfDoesNotBarTheNext(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	g.save(0, g.fresh())
 	lost, next := g.fresh(), g.fresh()

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -126,6 +127,7 @@ func (g lessee) stall(s server.Submission) (release func() server.Result) {
 }
 
 func TestStoppingLeaderWaitsForASlowRoundAsLongAsItsWriters(t *testing.T) {
+	testenv.Slow(t)
 	g := newLessee(t)
 	release := g.stall(g.get())
 	r, began := g.at(0), time.Now()

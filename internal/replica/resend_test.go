@@ -25,6 +25,7 @@ import (
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/internal/server/logindex"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -70,6 +71,7 @@ func (g *registry) resend(replica string, c savedChange) (index uint64, err erro
 }
 
 func TestSenderOfAChangeThatARecoverySetAsideIsToldSo(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	kept, voided := g.save(0, g.fresh()), g.save(0, g.enrol("ACME", entry.NewDocument(nil)))
 	unsent := savedChange{Submission: g.fresh()}

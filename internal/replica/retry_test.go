@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/direct/directtest"
 	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -61,6 +62,7 @@ func TestDamagedReplicasThatStartBeforeTheMirrorAreRepairedFromIt(t *testing.T) 
 }
 
 func TestReplicaThatReachesNoPeerCatchesUpFromTheMirror(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	r := g.detach(2)
@@ -149,6 +151,7 @@ func TestDroppedRoundThatIsAppliedAgainAfterAnUpkeepRaisesNoAlarm(t *testing.T) 
 }
 
 func TestLeaderWhoseCommandIsNotCommittedRefusesWrites(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	g.hold(g.save(0, g.fresh()))
 	r := g.at(g.leading())

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -37,6 +38,7 @@ func withStandIn(t *testing.T, mux *http.ServeMux) *registry {
 }
 
 func TestSlowReplicaIsHeardOnWhetherItKnowsTheRules(t *testing.T) {
+	testenv.Slow(t)
 	mux := http.NewServeMux()
 	mux.HandleFunc(operator.PathReport, func(w http.ResponseWriter, r *http.Request) {
 		sleep.For(r.Context(), surveyTimeout+time.Second)
@@ -107,6 +109,7 @@ func holderOf(t *testing.T, r *Replica, rd *round) http.Handler {
 }
 
 func TestMirrorBehindASlowHandshakeIsReached(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	// The handshake fails either way, since the certificate is unknown. That shows that it was waited for.
 	mirror := httptest.NewUnstartedServer(nil)

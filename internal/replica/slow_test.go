@@ -10,10 +10,12 @@ import (
 
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
 
 func TestSlowCosignersAreHeardAtALaterTry(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	g.hold(g.save(0, g.fresh()))
 	g.hold(g.save(0, g.fresh()))
@@ -37,6 +39,7 @@ func TestSlowCosignersAreHeardAtALaterTry(t *testing.T) {
 }
 
 func TestQuorumThatReturnsEndsTheLookForALostRound(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	g.hold(g.save(0, g.fresh()))
 	r := g.at(0)

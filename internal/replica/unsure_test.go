@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -37,6 +38,7 @@ func (g *registry) rollBackTwoRounds() (first savedChange) {
 }
 
 func TestOldDiskGoesByTheMirrorWhenNoWitnessAnswers(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	saved := g.rollBackTwoRounds()
 	// The mirror shows its checkpoint, and is slow to give the entries.
@@ -49,6 +51,7 @@ func TestOldDiskGoesByTheMirrorWhenNoWitnessAnswers(t *testing.T) {
 }
 
 func TestOldDiskGoesByFewerWitnessesThanAQuorum(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	saved := g.rollBackTwoRounds()
 	g.silence("w1", "w2", "mirror")
@@ -60,6 +63,7 @@ func TestOldDiskGoesByFewerWitnessesThanAQuorum(t *testing.T) {
 // A replica that reaches nobody has no way to tell an old disk from a current one, and reads must go on.
 // It dates its answers by the old checkpoint, and does not keep a peer from finding out.
 func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	saved := g.rollBackTwoRounds()
 	stored := archive.ReadCheckpoint(g.data(0))
@@ -79,6 +83,7 @@ func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
 }
 
 func TestOldDiskGoesByTheHeadOfAnUpkeep(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	next := testKey("next log key")
 	g.logKeys.Store(&[]*sig.PrivateKey{logKey, next})

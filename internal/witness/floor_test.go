@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness/gate"
 	wt "meridian.example/cadastre/internal/witness/witnesstest"
 )
 
 func TestFloorFromStrandedWitnessesDoesNotStrandAnother(t *testing.T) {
+	testenv.Slow(t)
 	chain, nodes := running(t)
 	restarted := nodes[7]
 	restarted.Stop()

@@ -13,9 +13,11 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestLogWithAbsentSegmentsGrowsAndIsFilledIn(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	entries := logtest.Tiny(0, 0, segment.Size+3*chunk+50)
 	head := len(entries) - chunk

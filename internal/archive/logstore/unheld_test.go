@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // peakOf returns the most that the live heap grew by while work ran. It may count some garbage.
@@ -48,6 +49,7 @@ func peakOf(work func()) (peak int) {
 
 // It is not parallel, since it measures the heap and sets maxHeld.
 func TestANodeNeverHoldsAHugeChunkWhole(t *testing.T) {
+	testenv.Slow(t)
 	defer func(was int) { maxHeld = was }(maxHeld)
 	maxHeld = 1 << 20
 	const size, cut = 3000, chunk - 300

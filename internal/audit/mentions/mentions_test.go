@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -107,6 +108,7 @@ func checkNote(t *testing.T, note Note, entries [][]byte) {
 }
 
 func TestADamagedNoteOrOneOfAnotherChunkRulesNothingOut(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	log, job := generated(t, "standard")
 	dir := noted(t, log, job)

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -44,6 +45,7 @@ func sliceWriterAt(t *testing.T, w *world, index uint64) *sliceWriter {
 }
 
 func TestBytesDoNotDependOnWhereASliceStarts(t *testing.T) {
+	testenv.Slow(t)
 	for seed, attack := range Attacks() {
 		w := testWorld(t, Options{Changes: 9000, Attack: attack, Seed: uint64(seed), RecordFactor: 1 + seed%10})
 		whole := sliceWriterAt(t, w, 0)

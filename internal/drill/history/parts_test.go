@@ -12,9 +12,11 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestPartsJoinIntoOneHistoryWithoutSharingSegments(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	// This shape reaches a second segment with the fewest changes.
 	o, log := Options{Changes: 560_000, Attack: "imported", Seed: 5}, progress.New(io.Discard)

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/populate"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
@@ -61,6 +62,7 @@ func TestQuickFailuresCountAsSlow(t *testing.T) {
 }
 
 func TestOnRealNodes(t *testing.T) {
+	testenv.Slow(t)
 	dir := t.TempDir()
 	manifest, err := populate.Manifest(1500, 60, 1)
 	must(t, err)

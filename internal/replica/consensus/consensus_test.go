@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
@@ -108,6 +109,7 @@ func amnesiacMajority(g *testGroup, public bool) {
 }
 
 func TestAmnesiacMajorityCannotDropAPublicItem(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	amnesiacMajority(g, true)
 	g.staysLeaderless()

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // startMute starts nodes that can be called, and cannot call out.
@@ -141,6 +143,7 @@ func TestCopyLeavesOutWhatBothLogsHave(t *testing.T) {
 }
 
 func TestCopyThatKeepsArrivingIsNotStartedAgain(t *testing.T) {
+	testenv.Slow(t)
 	const missing = 6 * thinRate // it takes longer than the first patience
 	g := newTestGroup(t, 3)
 	g.leaveLastBehind(missing)
@@ -154,6 +157,7 @@ func TestCopyThatKeepsArrivingIsNotStartedAgain(t *testing.T) {
 }
 
 func TestSlowCopyGivesWayToAnotherHolder(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 3)
 	g.leaveLastBehind(100 * thinRate)
 	g.startMute(0, 1)
@@ -168,6 +172,7 @@ func TestSlowCopyGivesWayToAnotherHolder(t *testing.T) {
 }
 
 func TestSlowCopyGivesWayToANodeThatHasItsCopy(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 3)
 	g.leaveLastBehind(100 * thinRate)
 	g.wipe(1)

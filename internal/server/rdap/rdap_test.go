@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 type service struct {
@@ -196,6 +197,7 @@ func TestLastChangedIsNeverFromBeforeAnEdit(t *testing.T) {
 }
 
 func TestEntityPagesListEveryHoldingOnce(t *testing.T) {
+	testenv.Slow(t)
 	for _, autnums := range []int{0, 1, 99, 100, 101, 200} {
 		s := serve(t, server.Limits{MemoryPerAddress: 200 << 10}) // too little, if a reply's share leaked
 		id := s.Member("MANY", "10.5.255.0/24")

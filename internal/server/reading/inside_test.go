@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/server/whois"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
@@ -110,6 +111,7 @@ func objectsInside(t *testing.T, s *state.State, within number.Range) (ranges []
 }
 
 func TestEveryObjectInsideARangeIsListedOnce(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		s := scatter(t, rand.New(rand.NewPCG(seed, 0))).View().State
@@ -250,6 +252,7 @@ func TestASplitRecordsPiecesOutliveTheNextProof(t *testing.T) {
 
 // The proof of each piece has the whole record.
 func TestARecordWithManyPiecesIsListedOverSeveralPages(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.Sample(t)
 	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.0.0/17")}
 	r.Describe("BETA", name.Kind, "10.2.0.0/17", "netname", "WHOLE")

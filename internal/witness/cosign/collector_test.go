@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -220,6 +221,7 @@ func TestLeaderWhoseTermsStartedAgainIsNotShutOut(t *testing.T) {
 }
 
 func TestWitnessesWhoseEveryReplyOverrunsTheUsualLimitMakeAQuorum(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 2, 0)))
 	for _, n := range nodes {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -50,6 +51,7 @@ func TestFarWitnessCatchesUpThoughRoundsNeverPause(t *testing.T) {
 }
 
 func TestWitnessesThatOverrunTheUsualLimitAnswerASurveyAndAPoll(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 2, 0)))
 	var slow atomic.Bool
@@ -75,6 +77,7 @@ func TestWitnessesThatOverrunTheUsualLimitAnswerASurveyAndAPoll(t *testing.T) {
 }
 
 func TestHandshakeWithAFrozenWitnessDoesNotStayOpenForEver(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	frozen, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
