@@ -16,7 +16,7 @@ SOURCE  := README.md CHANGELOG.md LICENSE Makefile go.mod go.sum .ci .gitattribu
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
-.PHONY: build install demo test test-portable test-race test-interop known-issues lint dist
+.PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop enough-files lint dist
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -27,27 +27,44 @@ install:
 demo: build
 	bin/cadastre-drill demo
 
-# Many tests run whole clusters, so one package keeps eight cores busy. Two run at least,
-# so that one computes while the other waits. The slowest start first, and none ends alone.
-PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
-SLOWEST := ./internal/drill/rehearsal ./internal/recovery ./internal/drill/model/modeltest ./internal/replay/worker
+PACKAGES = $(or $(patsubst meridian.example/cadastre/%,./%,$(shell $(GO) list ./...)),$(error go list found no packages))
+# Nearly every test of these packages runs a whole cluster, or a whole recovery. The slowest
+# come first, so that none ends alone. Elsewhere, testenv.Slow marks single tests.
+SLOW    := ./internal/drill/rehearsal ./internal/recovery ./internal/drill/model/modeltest ./internal/replay/worker \
+	./internal/drill/promises ./internal/drill/simulation
+E2E      = $(filter-out ./internal/e2e/formats ./internal/e2e/manual,$(filter ./internal/e2e/%,$(PACKAGES)))
 # The fault tests limit how long a cluster may stall, and bring their own load. They run alone,
 # so that the other packages cannot starve them.
-ALONE    = ./internal/drill/faults
-PACKAGES = $(or $(patsubst meridian.example/cadastre/%,./%,$(shell $(GO) list ./...)),$(error go list found no packages))
-# The timeout only ends a package that hangs. The largest takes 45 minutes of processor time.
+FAULTS  := ./internal/drill/faults
+
+# A slow package keeps eight cores busy. Two run at least, so that one computes while the other waits.
+PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
+# The timeout only ends a package that hangs.
 TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 30m || echo 3h)
 # Results are not cached, since the cache cannot see the programs that tests build. Lint runs vet.
 TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout $(TIMEOUT)
 
-# The whole suite runs on the build that is released. Tests hold both ends of every link,
-# and Go raises the soft limit on files by itself.
-test:
+# The quick tier. It includes the demo, which robs and recovers a registry of real processes.
+test: enough-files
+	@$(GO) $(TEST) -short $(filter-out $(SLOW) $(E2E) $(FAULTS),$(PACKAGES))
+
+# Every test, on the build that is released, and some again on other builds.
+test-all: enough-files
+	@$(MAKE) --no-print-directory test-faults
+	@$(MAKE) --no-print-directory test-slow
+	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) test-race test-portable test-interop
+
+test-faults: enough-files
+	$(GO) $(TEST) $(FAULTS)
+
+# All but the fault tests, at full size.
+test-slow: enough-files
+	@$(GO) $(TEST) $(SLOW) $(filter-out $(SLOW) $(FAULTS),$(PACKAGES))
+
+# Tests hold both ends of every link, and Go raises the soft limit on files by itself.
+enough-files:
 	@n=$$(ulimit -Hn); [ $$n = unlimited ] || [ $$n -ge 4096 ] || \
 		{ echo "The tests run whole clusters, and need 4096 open files. Your hard limit (ulimit -Hn) is $$n: raise nofile in /etc/security/limits.conf, or with a container's --ulimit." >&2; exit 1; }
-	$(GO) $(TEST) $(ALONE)
-	@$(GO) $(TEST) $(filter-out $(ALONE),$(SLOWEST) $(PACKAGES))
-	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) test-race test-portable test-interop
 
 # The packages that have vector code, or lean on it, run again without it.
 test-portable:
@@ -60,10 +77,6 @@ test-race:
 
 test-interop:
 	cd interop && $(GO) $(TEST) ./...
-
-# These scripts show bugs that are still open, and are expected to fail. Each runs a cluster.
-known-issues: build
-	$(GO) test -tags known -count=1 -v -parallel $$((2 * $(PACKAGES_AT_ONCE))) -timeout 30m ./internal/e2e/known
 
 # The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
 lint:

@@ -16,7 +16,15 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-var histories = flag.Uint64("histories", 24, "how many random histories to replay")
+var histories = flag.Uint64("histories", 24, "how many random histories to replay; at most 3 with -short")
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if testing.Short() {
+		*histories = min(*histories, 3)
+	}
+	m.Run()
+}
 
 func TestTheFastReplayAgreesWithThePlainRules(t *testing.T) {
 	for seed := range *histories {

@@ -40,4 +40,6 @@ A leader of 0.5.0 or 0.6.0 takes the challenge for a failing mirror, resigns bef
 Its only new requests, `/takes-until` and `?until=`, need over 9 MiB of documents, which a cosigner cannot call for. So each exchange with 0.5.0 is also one with 0.4.0 on a network that loses or delays replies, and a cosigner that must pass the first passes the second.
 Only a version of the rules that 0.5.0 and 0.6.0 do not know lets cosigners demand more.
 
-**Test.** `TestAReleaseThatLacksTheRulesCannotOpenAReplicasDirectory`, `TestPeersRefuseAReplicaThatLacksTheEpochsRules`. The script of this name in `internal/e2e/known` shows the part that is open, and is expected to fail. It builds 0.4.0 from the repository's history.
+**Test.** `TestAReleaseThatLacksTheRulesCannotOpenAReplicasDirectory`, `TestPeersRefuseAReplicaThatLacksTheEpochsRules`.
+
+**Since 0.8.0.** Release 0.4.0 cannot read the record of an epoch whose rounds are escrowed, so it cannot lead one. In an older epoch the case stands, but no node may run a release before 0.7.0 any more. The script that built 0.4.0 to show it is in commit 9f1ea945, under `internal/e2e/known`.
