@@ -22,6 +22,9 @@ const (
 	unfinishedBranch = ".new"
 )
 
+var errTooManyBranches = gate.Refuse(http.StatusInsufficientStorage,
+	"this epoch has left %d dead branches here, which is the limit: the mirror's operator must move them away", maxBranches)
+
 // setAside clones the archive into a new directory under branches, and returns that.
 func (m *Mirror) setAside() (string, error) {
 	dir := filepath.Join(m.config.Dir, branchesDir)
@@ -34,9 +37,9 @@ func (m *Mirror) setAside() (string, error) {
 	}
 	if inEpoch >= maxBranches {
 		m.complain.Do(func() {
-			m.config.Logger.Error("refusing to leave another dead branch in this epoch: audit those that are kept, and move them elsewhere", "dir", dir)
+			m.config.Logger.Error("cannot keep another dead branch in this epoch: audit those that are kept, and move them elsewhere", "dir", dir)
 		})
-		return "", gate.Refuse(http.StatusInsufficientStorage, "this epoch has left %d dead branches here, which is the limit: the mirror's operator must move them away", inEpoch)
+		return "", errTooManyBranches
 	}
 	branch := filepath.Join(dir, fmt.Sprintf(branchFormat, last+1, m.epoch.Number))
 	unfinished := filepath.Join(dir, unfinishedBranch)
@@ -77,8 +80,11 @@ func (m *Mirror) cloneLog(to string) error {
 	return os.RemoveAll(archive.DocumentDir(to))
 }
 
-// discardBranch removes what setAside has just made. A crash leaves no part of it under its name.
+// discardBranch removes what setAside has just made, if anything. A crash leaves no part of it under its name.
 func discardBranch(branch string) error {
+	if branch == "" {
+		return nil
+	}
 	unfinished := filepath.Join(filepath.Dir(branch), unfinishedBranch)
 	if err := durable.Rename(branch, unfinished); err != nil {
 		return err

@@ -39,7 +39,12 @@ func (m *Mirror) addCheckpoint(req gate.Request) error {
 		return err
 	}
 	earlier := m.pending.of(req)
-	a, err := m.store.Check(req, earlier.binding())
+	binding := earlier.binding()
+	// A new leader cannot know whether the last one had its tip cosigned here, and a 409 would cost it a trip.
+	if g := m.store.State(); req.Term.Number != 0 && req.Signed.Tree == g.Last && !g.HasFloor() {
+		req.Old, req.Proof, binding = g.Last.Size, nil, nil
+	}
+	a, err := m.store.Check(req, binding)
 	if err != nil {
 		return err
 	}
@@ -163,7 +168,7 @@ func (m *Mirror) addPackage(target *gate.Approval, p *entryPackage, until uint64
 	if p.start > log.Size() {
 		return m.conflict()
 	}
-	if err := m.leaveDeadBranch(p); err != nil {
+	if err := m.leaveDeadBranch(target.Signed.Tree, p); err != nil {
 		return err
 	}
 	size := log.Size()
@@ -217,9 +222,8 @@ func (m *Mirror) checkDocuments(keys []document.Key) error {
 		case err == nil || m.archive.Documents.Erased(k):
 		case !errors.Is(err, document.ErrNotHeld):
 			return err
-		case k.Index < m.notes.Claimed():
+		case m.notes.Spare(k.Index):
 			m.lacking = true
-			m.spared = max(m.spared, k.Index+1)
 		default:
 			return gate.Refuse(statusNeedsDocument, "%v; send it to %s first", err, addDocumentsPath)
 		}
@@ -235,22 +239,27 @@ func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 	if err := m.writable(target.Signed.Origin); err != nil {
 		return none, err
 	}
-	if err := m.ready(); err != nil {
-		return none, err
-	}
 	switch {
 	case m.archive.Log.Size() < target.Signed.Size:
 		return none, m.conflict()
 	case !m.holds(target.Signed.Tree):
 		return none, gate.Refuse(http.StatusUnprocessableEntity, "the entries held are of another branch; call %s", rewindPath)
 	}
+	return m.cosignHeld(target)
+}
+
+// cosignHeld is cosign for a checkpoint of the open epoch that the log holds. It needs m.mu.
+func (m *Mirror) cosignHeld(target *gate.Approval) (checkpoint.Signature, error) {
+	var none checkpoint.Signature
+	if err := m.ready(); err != nil {
+		return none, err
+	}
+	// The cosignature promises that the entries survive a crash. A round that gets none
+	// needs that too: if the replicas lose it, it may have too many votes to be replaced.
+	m.archive.Log.Sync()
 	if err := m.checkProof(m.store.State().Last, target.Signed.Tree); err != nil {
 		return none, err
 	}
-	if err := m.checkVerdicts(target.Signed.Tree); err != nil {
-		return none, err
-	}
-	m.archive.Log.Sync() // the cosignature promises that the entries survive a crash
 	if m.lacking {
 		m.lacking = false
 		m.archive.Recheck()

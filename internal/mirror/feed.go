@@ -25,7 +25,7 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 		r.Checkpoint = round.Signed.Bytes()
 		r.Term = term
 		lines, err := p.Push(ctx, r)
-		if !errors.Is(err, ErrNeedsPrevious) {
+		if !errors.Is(err, ErrNeedsPrevious) || r.Votes != nil { // Witnesses that vote cosign only after the mirrors.
 			return lines, err
 		}
 		witnessed, err := round.Witnessed(ctx)

@@ -34,13 +34,20 @@ type fixture struct {
 	leader   *archive.Archive
 	pusher   *Pusher
 	previous []byte
+
+	witnesses []*witnesstest.Node
 }
 
 func setUp(t testing.TB) *fixture {
 	t.Helper()
-	chain, witnesses := witnesstest.New(t, trusttest.Found(t, trusttest.Founding(1, 1, 1)))
+	return setUpFrom(t, trusttest.Founding(1, 1, 1))
+}
+
+func setUpFrom(t testing.TB, founding *trust.Record) *fixture {
+	t.Helper()
+	chain, witnesses := witnesstest.New(t, trusttest.Found(t, founding))
 	witnesstest.Start(witnesses...)
-	f := &fixture{t: t, chain: chain, stop: func() {}}
+	f := &fixture{t: t, chain: chain, witnesses: witnesses, stop: func() {}}
 	f.config = Config{Dir: t.TempDir(), Key: trusttest.Key("mirror-0"), Chain: chain, Logger: slog.New(slog.DiscardHandler)}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*f.handler.Load()).ServeHTTP(w, r) }))
 	var err error
@@ -81,7 +88,16 @@ func (f *fixture) signed() *checkpoint.Signed {
 }
 
 func (f *fixture) round() Round {
-	return Round{Log: f.leader.Log, Documents: f.leader.DocumentUntil, Records: f.chain.Files(), Checkpoint: f.signed().Bytes(), Previous: f.previous}
+	r := Round{Log: f.leader.Log, Documents: f.leader.DocumentUntil, Records: f.chain.Files(), Checkpoint: f.signed().Bytes(), Previous: f.previous}
+	if e := f.chain.Current(); e.Escrows() {
+		r.Votes = given(trusttest.Vote(f.signed(), e.Config.Witnesses.Members[:e.Config.Witnesses.Quorum]...))
+	}
+	return r
+}
+
+// given returns a Round.Votes whose votes are in.
+func given(votes *checkpoint.Signed) func(context.Context) ([]byte, error) {
+	return func(context.Context) ([]byte, error) { return votes.Bytes(), nil }
 }
 
 // try appends entries at the leader, and pushes them.
@@ -97,7 +113,7 @@ func (f *fixture) save(entries ...[]byte) {
 	must(f.t, err)
 	lines, err := checkpoint.ParseSignatures(reply)
 	must(f.t, err)
-	full := f.witnessed().With(lines...)
+	full := trusttest.Cosign(f.witnessed().With(lines...), time.Now(), f.chain.Current().Config.Mirrors.Members[1:]...)
 	_, err = f.chain.Verify(full)
 	must(f.t, err)
 	f.previous = full.Bytes()

@@ -4,13 +4,14 @@
 //
 // The server is c2sp.org/tlog-mirror over an archive. It cosigns through a
 // witness's store, so fences, epochs and relearning are a witness's. It demands
-// two more things before it cosigns: the documents that new entries name, and
-// the witnesses' cosignatures for the round that it cosigned before. So a saved
-// update survives here with its evidence and with the proof that it was saved.
+// two more things before it cosigns: the documents that new entries name, and a
+// quorum of witnesses' votes for the round. So the mirrors' cosignatures tell a
+// witness that the round has no rival, and that its entries survive. In an epoch of
+// the old kind it wants the witnesses' cosignatures for its previous round instead.
 //
-// A mirror never destroys entries. When a recovery leaves its branch behind, it
-// sets that branch aside as an archive of its own. docs/mirror.md describes the
-// calls.
+// A mirror never destroys entries that may have been saved. When a recovery or a rival
+// round leaves its branch behind, it sets that branch aside as an archive of its own.
+// docs/mirror.md describes the calls.
 package mirror
 
 import (
@@ -83,7 +84,6 @@ type Mirror struct {
 	notes      proof.Notes
 	unnamed    unnamed
 	rewindFrom *uint64 // from where an upload may replace entries, or nil
-	spared     uint64  // the end of the entries that were taken without their documents
 	lacking    bool    // documents of saved entries did not come with them
 	// refilled, if set, lets the archive be complete again once the log has all that was cosigned.
 	refilled func()

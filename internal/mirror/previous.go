@@ -41,7 +41,7 @@ func (m *Mirror) loadNotes(chain *trust.Chain) {
 			m.notes = proof.New(r.Head)
 		}
 	}
-	m.spared = 0
+	m.notes.Escrows = m.epoch.Escrows()
 	var saved uint64
 	for _, file := range [][]byte{m.archive.Checkpoint(), archive.ReadWitnessed(m.config.Dir)} {
 		e, n, ok := readNote(chain, file)
@@ -125,19 +125,24 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	return nil
 }
 
-// checkProof refuses to go more than one round beyond the witnesses, or without
-// documents that were spared on the word of another branch's checkpoint.
+// checkProof refuses to cosign next until the mirror has been shown a recovery's verdicts, and all that package proof wants.
 func (m *Mirror) checkProof(last, next checkpoint.Tree) error {
 	if err := m.notes.Review(m.holds, m.keep); err != nil {
 		return err
 	}
-	if !m.notes.Allow(last, next, m.holds) {
+	if err := m.checkVerdicts(next); err != nil { // before the votes, since they may take long to send
+		return err
+	}
+	switch m.notes.ToCosign(last, next, m.holds) {
+	case proof.Previous:
 		return gate.Refuse(statusNeedsPrevious, "send the witnesses' cosignatures for size %d or later to %s first", last.Size, addCosignedPath)
+	case proof.Saved:
+		return gate.Refuse(statusNeedsPrevious, "some entries came without their documents: send a fully cosigned checkpoint that holds them to %s first", addCosignedPath)
+	case proof.Votes:
+		return needsVotes(next)
+	default:
+		return nil
 	}
-	if m.spared > m.notes.Full.Size {
-		return gate.Refuse(statusNeedsPrevious, "documents up to entry %d did not come: send a fully cosigned checkpoint that holds it to %s first", m.spared-1, addCosignedPath)
-	}
-	return nil
 }
 
 // freshen shows s if it is the stored checkpoint, fully cosigned at a later time.

@@ -58,6 +58,9 @@ type Round struct {
 	// Previous is the newest note that a quorum of witnesses cosigned, with the
 	// mirrors' cosignatures too if it has them, or nil.
 	Previous []byte
+	// Votes waits for a quorum of witnesses' votes, and returns the checkpoint with them. It is nil in an
+	// epoch of the old kind. It may be called several times, and must return when its context ends.
+	Votes func(context.Context) ([]byte, error)
 	// Verdicts is the path of the epoch's quarantine, for a recovery's first checkpoint.
 	Verdicts string
 	// Slack is added to each call's time limit, as in cosign.Client.
@@ -89,7 +92,7 @@ type Pusher struct {
 }
 
 // patientClient leaves a reply's time limit to each call. A dial outlives its call, so it has its own.
-var patientClient = direct.New(direct.Options{Connect: time.Minute, IdlePerHost: 4})
+var patientClient = direct.New(direct.Options{Connect: time.Minute, IdlePerHost: 6})
 
 // NewPusher returns a pusher for the mirror at url. The client may be nil.
 func NewPusher(url string, logKey *sig.PrivateKey, client *http.Client) *Pusher {
@@ -144,9 +147,32 @@ func (r Round) likelySize(s *checkpoint.Signed) (size uint64, ok bool) {
 	return saved.Size, true
 }
 
-// push takes two round trips for an ordinary round.
-func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byte, error) {
+// push takes two round trips for an ordinary round, or one after the votes are in if that is later.
+func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines []byte, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	p.aligned = false
+	for range maxVoteCalls {
+		votes := p.sendVotes(ctx, r)
+		if lines, err = p.upload(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
+			break
+		}
+		var again bool
+		if lines, again, err = votes.wait(ctx); !again {
+			break
+		}
+	}
+	if err == nil || gate.StatusOf(err) == statusNeedsPrevious {
+		p.next, p.aligned = max(p.next, s.Size), true
+	}
+	if gate.StatusOf(err) == statusNeedsPrevious {
+		return nil, ErrNeedsPrevious
+	}
+	return lines, err
+}
+
+// upload sends the checkpoint, the documents and the entries, and returns the mirror's answer to the last of them.
+func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]byte, error) {
 	var before errgroup.Group
 	before.Go(func() error { return p.addCheckpoint(ctx, r, s) })
 	if r.Previous != nil {
@@ -187,14 +213,7 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) ([]byt
 				return nil, err
 			}
 			p.next, r.Verdicts = end, ""
-			return p.push(ctx, r, s) // from the start, since a long upload outlasts the pending checkpoint
-		}
-		if err == nil || gate.StatusOf(err) == statusNeedsPrevious {
-			p.next = max(p.next, s.Size)
-			p.aligned = true
-		}
-		if gate.StatusOf(err) == statusNeedsPrevious {
-			return nil, ErrNeedsPrevious
+			return p.upload(ctx, r, s) // from the start, since a long upload outlasts the pending checkpoint
 		}
 		return lines, err
 	}
@@ -318,9 +337,14 @@ func (p *Pusher) post(ctx context.Context, path string, body []byte) ([]byte, er
 	return reply, refusal(err)
 }
 
-// sendWhole makes one call.
+// sendWhole makes one call of the present round.
 func (p *Pusher) sendWhole(ctx context.Context, path string, body []byte) ([]byte, error) {
-	usual := callTimeout + p.slack + time.Duration(len(body)/slowestLink)*time.Second
+	return p.call(ctx, path, body, p.slack)
+}
+
+// call makes one call. It is safe beside a later push.
+func (p *Pusher) call(ctx context.Context, path string, body []byte, slack time.Duration) ([]byte, error) {
+	usual := callTimeout + slack + time.Duration(len(body)/slowestLink)*time.Second
 	return outlast.Call(ctx, usual, func(ctx context.Context) ([]byte, error) { return p.remote.PostUnlimited(ctx, path, body) })
 }
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"net/http"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -42,7 +44,7 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 	_, _, err := logstore.Hold(log, chunkStart, int(tileEnd-chunkStart))
 	if errors.Is(err, logstore.ErrUnavailable) && m.mayDropDamaged(chunkStart) {
 		m.config.Logger.Warn("rewinding further, to the start of a damaged chunk", "error", err)
-		return chunkStart, m.cut(chunkStart)
+		return chunkStart, m.cut(chunkStart, false)
 	}
 	if err != nil {
 		return 0, err
@@ -79,8 +81,8 @@ func (m *Mirror) mayDropDamaged(chunkStart uint64) bool {
 	return joining || m.checkCut(chunkStart) == nil
 }
 
-// leaveDeadBranch cuts the log where a proven package differs from it, if a rewind allows that.
-func (m *Mirror) leaveDeadBranch(p *entryPackage) error {
+// leaveDeadBranch cuts the log where a proven package of rival differs from it, if a rewind allows that.
+func (m *Mirror) leaveDeadBranch(rival checkpoint.Tree, p *entryPackage) error {
 	if m.rewindFrom == nil || p.end <= *m.rewindFrom {
 		return nil
 	}
@@ -91,7 +93,10 @@ func (m *Mirror) leaveDeadBranch(p *entryPackage) error {
 	if err := m.checkCut(at); err != nil {
 		return err
 	}
-	return m.cut(at)
+	if m.notes.ToReplace(m.store.State().Last, rival) == proof.Votes {
+		return needsVotes(rival)
+	}
+	return m.cut(at, m.notes.Escrows)
 }
 
 // firstDifference finds the first entry of the log that cannot stay if p is true.
@@ -130,11 +135,15 @@ func (m *Mirror) hasSubtree(s merkle.Subtree) (bool, error) {
 	return hash == s.Hash, err
 }
 
-// cut sets the log aside as a dead branch, and goes on from its first size entries.
-func (m *Mirror) cut(size uint64) error {
+// cut sets the log aside as a dead branch, and goes on from its first size entries. Entries
+// that were outvoted can never be saved, so they go even if there is no room for another branch.
+func (m *Mirror) cut(size uint64, outvoted bool) error {
 	log := m.archive.Log
 	before := log.Size()
 	branch, err := m.setAside()
+	if outvoted && errors.Is(err, errTooManyBranches) {
+		err = nil
+	}
 	if err != nil {
 		return err
 	}
@@ -143,9 +152,9 @@ func (m *Mirror) cut(size uint64) error {
 		// The log still has all that the copy has, and each new try would leave another.
 		return errors.Join(err, discardBranch(branch))
 	}
-	m.config.Logger.Warn("left a dead branch, which is kept as evidence", "from", before, "to", log.Size(), "branch", branch)
+	m.config.Logger.Warn("left a dead branch", "from", before, "to", log.Size(), "kept_in", branch)
 	m.rewindFrom = nil
-	m.spared = min(m.spared, log.Size())
+	m.notes.Cut(log.Size())
 	m.saved.Store(min(m.saved.Load(), log.Size()))
 	return err
 }

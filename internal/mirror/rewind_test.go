@@ -97,7 +97,7 @@ func TestFailedRewindLeavesWhatWasCosigned(t *testing.T) {
 	}
 	// A cut that fails, as it does on a full disk, must not fill the disk further.
 	f.mirror.mu.Lock()
-	err := f.mirror.cut(600)
+	err := f.mirror.cut(600, false)
 	f.mirror.mu.Unlock()
 	if size := f.mirror.archive.Log.Size(); err == nil || size != 70_600 || f.branches() > 0 {
 		t.Fatalf("the mirror holds %d entries and %d branches after: %v", size, f.branches(), err)

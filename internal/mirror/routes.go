@@ -51,6 +51,7 @@ func (m *Mirror) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
 	mux.Handle("POST "+addCosignedPath, m.loggingFaults(m.serveAddCosigned))
+	mux.Handle("POST "+addVotesPath, m.loggingFaults(m.serveAddVotes))
 	mux.HandleFunc("POST "+addEntriesPath, addEntries)
 	mux.HandleFunc("POST "+takesUntilPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
@@ -145,6 +146,26 @@ func (m *Mirror) serveAddCheckpoint(w http.ResponseWriter, r *http.Request) ([]b
 }
 
 func (m *Mirror) serveAddCosigned(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	s, err := readNoteBody(w, r)
+	if err != nil {
+		return nil, err
+	}
+	return nil, m.addCosigned(s)
+}
+
+func (m *Mirror) serveAddVotes(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	s, err := readNoteBody(w, r)
+	if err != nil {
+		return nil, err
+	}
+	line, err := m.addVotes(s)
+	if err == nil {
+		m.unstored.forget()
+	}
+	return line.Line(), err
+}
+
+func readNoteBody(w http.ResponseWriter, r *http.Request) (*checkpoint.Signed, error) {
 	note, err := witness.ReadBody(w, r, checkpoint.MaxNoteBytes)
 	if err != nil {
 		return nil, err
@@ -153,7 +174,7 @@ func (m *Mirror) serveAddCosigned(w http.ResponseWriter, r *http.Request) ([]byt
 	if err != nil {
 		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}
-	return nil, m.addCosigned(s)
+	return s, nil
 }
 
 // serveAddDocuments stores documents before anything shows that an entry names them.

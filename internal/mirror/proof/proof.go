@@ -1,7 +1,8 @@
 // Package proof decides which cosigned checkpoints a mirror keeps, and how far
 // they let it go. It has no disk, socket or clock, and checks no signature.
 //
-// A mirror may cosign one round beyond the witnesses' word for its own branch.
+// In an epoch that escrows, a mirror cosigns only a tree that a quorum of witnesses voted for.
+// In one of the old kind, it may cosign one round beyond the witnesses' word for its own branch.
 // A size proves nothing, so a checkpoint counts only once the mirror's log holds
 // it. Until then it waits in memory, and displaces nothing.
 package proof
@@ -17,6 +18,8 @@ type Note struct {
 
 // Notes are a mirror's proofs in one epoch.
 type Notes struct {
+	// Escrows says that the epoch's witnesses vote before the mirrors cosign.
+	Escrows bool
 	// Witnessed is the newest note kept, and Full the newest that is Full.
 	// Until there is one, Witnessed is the epoch's head, and Full is the head
 	// of the latest recovery, or the empty tree.
@@ -24,6 +27,9 @@ type Notes struct {
 
 	// The longest note of each kind that is yet to be found in the log.
 	nextFull, nextWitnessed Note
+
+	voted  []checkpoint.Tree // the latest that were shown with a quorum of witnesses, oldest first
+	spared uint64            // the end of the entries that were taken without their documents
 }
 
 // New returns the proofs of a mirror that has been shown none since a recovery's head.
@@ -31,7 +37,9 @@ func New(head checkpoint.Tree) Notes { return Notes{Witnessed: head, Full: head}
 
 // Upkeep moves on to an upkeep's head. That needs only the witnesses' answers, so
 // it may end in rounds that no mirror cosigned, and Full stays where it is.
-func (p *Notes) Upkeep(head checkpoint.Tree) { p.Witnessed = head }
+func (p *Notes) Upkeep(head checkpoint.Tree) {
+	p.Witnessed, p.voted, p.spared = head, nil, 0
+}
 
 // Show keeps a note if the log holds it, and otherwise lets it wait for its entries.
 // keep makes a note durable, and is called only for news.
@@ -43,6 +51,7 @@ func (p *Notes) Show(n Note, holds func(checkpoint.Tree) bool, keep func(Note) e
 	if n.Size <= newest.Size {
 		return nil
 	}
+	p.Vote(n.Tree)
 	if !holds(n.Tree) {
 		if next.Signed == nil || n.Size > next.Size {
 			*next = n
@@ -72,18 +81,4 @@ func (p *Notes) Review(holds func(checkpoint.Tree) bool, keep func(Note) error) 
 		}
 	}
 	return nil
-}
-
-// Allow reports whether a mirror that cosigned last may cosign next. Its log must
-// hold next, which extends last.
-func (p *Notes) Allow(last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) bool {
-	return next.Size <= last.Size || p.Witnessed == last || p.Witnessed.Size > last.Size && holds(p.Witnessed)
-}
-
-// Claimed returns the size of the longest Full note, whether or not the log holds it yet.
-func (p *Notes) Claimed() uint64 {
-	if p.nextFull.Signed == nil {
-		return p.Full.Size
-	}
-	return max(p.Full.Size, p.nextFull.Size)
 }

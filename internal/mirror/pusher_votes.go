@@ -1,0 +1,67 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"meridian.example/cadastre/internal/witness/gate"
+)
+
+// The votes go in a call of their own, the moment that they are in, beside whatever else is on its
+// way. The mirror gives its cosignature to the later of the votes and the entries. So neither waits
+// for the other, and add-entries keeps the form that tlog-mirror gives it.
+
+const (
+	// maxVoteCalls allows for one call that came before the mirror knew the epoch, and one more that came
+	// after an upload which needed it to replace another round.
+	maxVoteCalls = 3
+	// voteCallGrace is how long a call stays open once its answer is not needed. Ending it would close a
+	// connection that the next round wants.
+	voteCallGrace = time.Second
+)
+
+// ErrNeedsVotes means that the mirror wants the round's votes, and the Round has none to give. It
+// holds the entries and their documents, unless it would have to replace another round's for them.
+var ErrNeedsVotes = errors.New("the mirror wants a quorum of witnesses' votes for the round")
+
+// A voteCall waits for a round's votes, and sends them to the mirror.
+type voteCall struct {
+	done  chan struct{}
+	lines []byte
+	err   error
+}
+
+// sendVotes starts a call, which lasts until ctx ends.
+func (p *Pusher) sendVotes(ctx context.Context, r Round) *voteCall {
+	c := &voteCall{done: make(chan struct{}), err: ErrNeedsVotes}
+	if r.Votes == nil {
+		close(c.done)
+		return c
+	}
+	go func() {
+		defer close(c.done)
+		var votes []byte
+		if votes, c.err = r.Votes(ctx); c.err != nil {
+			return
+		}
+		lingering, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(voteCallGrace, stop) })()
+		lines, err := p.call(lingering, addVotesPath, votes, r.Slack)
+		c.lines, c.err = lines, refusal(err)
+	}()
+	return c
+}
+
+// wait returns the mirror's signature lines. With again, it has not cosigned, but may if all is sent again.
+func (c *voteCall) wait(ctx context.Context) (lines []byte, again bool, err error) {
+	select {
+	case <-c.done:
+		status := gate.StatusOf(c.err)
+		return c.lines, status == http.StatusAccepted || status == http.StatusNotFound, c.err
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
+	}
+}
