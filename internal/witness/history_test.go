@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"flag"
 	"os"
 	"path/filepath"
@@ -130,6 +131,25 @@ func TestDamageLosesOnlyItsOwnSlot(t *testing.T) {
 	if got := len(everything(t, h)); got != 10 {
 		t.Errorf("%d points, want all 11 but the flipped one", got)
 	}
+}
+
+func TestSixYearsFitInEightMiB(t *testing.T) {
+	total := int64(len(standingFiles) * standingRoom)
+	for _, tier := range tiers {
+		total += slotSize * min(tier.slots, 6*year/max(tier.period, 1))
+	}
+	if total > 8<<20 {
+		t.Errorf("%d bytes", total)
+	}
+}
+
+func FuzzDecodeStanding(f *testing.F) {
+	f.Add(standing{term: 3, last: retained{epoch: 1}, escrow: "note"}.encode(1))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if st, sequence := decodeStanding(file); sequence > 0 && !bytes.HasPrefix(file, st.encode(sequence)) {
+			t.Fatalf("%+v has two spellings", st)
+		}
+	})
 }
 
 func TestYearsOfOneCheckpointASecond(t *testing.T) {
