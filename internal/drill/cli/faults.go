@@ -46,6 +46,7 @@ The kinds of fault are:
 	f.IntVar(&o.Rate, "rate", 100, "the load's actions a second")
 	f.IntVar(&o.Cluster.Witnesses, "witnesses", 0, "how many witnesses a new cluster has (default 40)")
 	f.StringVar(&o.UpgradeFrom, "upgrade-from", "", "an earlier release's cadastre `program`, which the nodes run until the drill upgrades them one by one")
+	addOldKindFlag(cmd, &o.Cluster.OldKind)
 	addRoundTripFlags(cmd, &o.RoundTrips)
 	command.Require(cmd, "dir")
 	return cmd

@@ -70,6 +70,7 @@ func generateCommand() *cobra.Command {
 	flags.IntVar(&options.RecordFactor, "record-factor", 1, "multiply the number of records, by up to 10")
 	flags.Uint32Var(&options.Rules, "rules", 0, "the version of the rules, if not the newest; release 0.3.0 can recover version 2")
 	flags.IntVar(&options.Witnesses, "witnesses", 0, "how many witnesses (default 40)")
+	addOldKindFlag(cmd, &options.OldKind)
 	flags.IntVar(&options.DocumentSize, "document-size", 0, "pad each document to this many bytes")
 	flags.StringVar(&part, "part", "", "write only part `K/N` of the log, counting from 1, so that N machines share the work")
 	flags.BoolVar(&join, "join", false, "finish the part in D, once D/parts has the summary of every part")

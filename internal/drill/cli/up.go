@@ -44,10 +44,15 @@ func upCommand() *cobra.Command {
 	f.IntVar(&options.Witnesses, "witnesses", 0, "how many witnesses (default 40)")
 	f.IntVar(&options.Quorum, "quorum", 0, "how many witnesses must cosign (default five eighths: 25 of 40)")
 	f.IntVar(&options.Mirrors, "mirrors", 0, "how many mirrors (default 3)")
+	addOldKindFlag(cmd, &options.OldKind)
 	options.ImportOptions.AddFlags(f)
 	f.StringArrayVar(&options.Imports, "import", nil, "found the registry from this delegated-extended or RPSL `file` (repeatable)")
 	command.Require(cmd, "dir")
 	return cmd
+}
+
+func addOldKindFlag(cmd *cobra.Command, oldKind *bool) {
+	cmd.Flags().BoolVar(oldKind, "old-kind", false, "found the registry as release 0.7.0 did: its witnesses cosign at first sight, with no votes and no escrow")
 }
 
 func downCommand() *cobra.Command {

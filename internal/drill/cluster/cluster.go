@@ -42,6 +42,8 @@ type Options struct {
 	ImportOptions                        importer.Options
 	// Rules is the version of the rules that a new cluster is founded with. Zero means the newest.
 	Rules uint32
+	// OldKind founds a new cluster as release 0.7.0 did, with no votes and no escrow.
+	OldKind bool
 
 	// Spread lets other machines take part.
 	Spread Spread

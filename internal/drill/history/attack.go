@@ -12,7 +12,11 @@ type attack struct {
 	script      func(*plot)
 	shape       func(*random) shape
 	tamper      func(context.Context, *scene) error
-	// needsWholeLog is set if tamper cannot work on one part.
+	// ending, if set, says what the witnesses and mirrors have of the last rounds.
+	ending func(*ending) error
+	// needsEscrow is set if the old kind of epoch has no such step to stop at.
+	needsEscrow bool
+	// needsWholeLog is set if tamper or ending cannot work on one part.
 	needsWholeLog bool
 }
 
@@ -70,6 +74,13 @@ func attacks() []attack {
 		}},
 		{name: SecondRecovery, about: "slow: a second recovery, after one with a dependent verdict in 150 changes", script: shorterChains},
 		{name: everyChunkDamaged, about: "slow: no copy has any chunk whole", tamper: damageEveryChunk},
+		{name: "fence-in-vote", about: "the tail is at every mirror, and one vote short", ending: fenceInVote, needsEscrow: true},
+		{name: "fence-in-escrow", about: "the tail has every vote, and one mirror's cosignature", ending: fenceInEscrow, needsEscrow: true},
+		{name: "fence-in-cosign", about: "the last round is escrowed, and 16 witnesses have cosigned it", ending: fenceInCosign, needsEscrow: true},
+		{name: "hidden-note", about: "9 liars deny the last saved round, and no copy has its note", ending: hiddenNote},
+		{name: "split-votes", about: "the witnesses are led down two branches that nobody holds", ending: splitVotes},
+		{name: "checkpoint-flood", about: "each witness is left at another of many checkpoints that nobody holds", ending: checkpointFlood},
+		{name: "lying-mirror", about: "one of the two mirrors that saved the last round answers with a rival", ending: lyingMirror},
 	}
 }
 
@@ -80,6 +91,12 @@ func Attacks() []string {
 		names = append(names, a.name)
 	}
 	return names
+}
+
+// NeedsEscrow reports whether an attack cannot be made on an epoch of the old kind.
+func NeedsEscrow(name string) bool {
+	a, _ := findAttack(name) // an unknown attack needs nothing
+	return a.needsEscrow
 }
 
 // DescribeAttacks returns a line about each attack.
@@ -102,7 +119,7 @@ func findAttack(name string) (attack, error) {
 		if a.shape == nil {
 			a.shape = func(*random) shape { return shape{} }
 		}
-		a.needsWholeLog = a.tamper != nil
+		a.needsWholeLog = a.tamper != nil || a.ending != nil
 		if a.tamper == nil {
 			a.tamper = rewriteAndDamage
 		}

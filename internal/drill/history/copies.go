@@ -29,16 +29,31 @@ func (s *scene) distribute(ctx context.Context) (err error) {
 		return err
 	}
 	s.log.Printf("showing the witnesses their checkpoints")
-	if err := s.writeWitnesses(ctx, s.retained()); err != nil {
+	shown := s.end
+	if s.attack.ending != nil {
+		shown = s.beforeLastRound()
+	}
+	if err := s.writeWitnesses(ctx, s.retainedUpTo(shown)); err != nil {
 		return err
 	}
 	s.log.Printf("making the copies")
-	for _, makeCopies := range []func() error{s.copyToReplicas, s.copyToBackups, s.copyToMirrors, s.alterEvidence} {
+	for _, makeCopies := range []func() error{s.copyToReplicas, s.copyToBackups, s.copyToMirrors, s.playEnding, s.alterEvidence} {
 		if err := makeCopies(); err != nil {
 			return err
 		}
 	}
 	return s.attack.tamper(ctx, s)
+}
+
+func (s *scene) playEnding() error {
+	if s.attack.ending == nil {
+		return nil
+	}
+	return s.attack.ending(s.newEnding())
+}
+
+func (s *scene) appendTail(a *archive.Archive) error {
+	return errors.Join(a.Documents.Put(s.tail.Documents...), a.Log.Append(s.tail.Entries))
 }
 
 func (s *scene) addCopy(from, name string, agreed uint64) error {
@@ -65,7 +80,7 @@ func (s *scene) copyToReplicas() error {
 	err := s.addCopy(s.dir.master(), first, s.end.size)
 	if err == nil {
 		err = s.change(first, func(a *archive.Archive) error {
-			if err := errors.Join(a.Documents.Put(s.tail.Documents...), a.Log.Append(s.tail.Entries)); err != nil {
+			if err := s.appendTail(a); err != nil || s.attack.ending != nil {
 				return err
 			}
 			return s.castWitnesses(a.Log)

@@ -18,7 +18,8 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-const expectedVersion = 1
+// Version 1 is that of release 0.7.0 and before, whose histories are all of the old kind.
+const expectedVersion = 2
 
 // Expected is what was planted in a history, and so what a recovery must find.
 type Expected struct {
@@ -26,6 +27,8 @@ type Expected struct {
 	Options
 	Census Census          `json:"census"`
 	Head   checkpoint.Tree `json:"head"`
+	// NeedsCut says that a recovery must refuse, and mark Head as the cut that keeps every saved update.
+	NeedsCut bool `json:"needs_cut,omitempty"`
 
 	// Verdicts is the quarantine once Ruling is made. Without the ruling, those
 	// in Ruled stand, and those in Review must be listed for review.
@@ -35,6 +38,8 @@ type Expected struct {
 	Review   []uint64     `json:"review,omitempty"`
 	// Unwitnessed are the changes that only the copies hold.
 	Unwitnessed []entry.ID `json:"unwitnessed"`
+	// Mirrored are those of them that the mirrors hold too.
+	Mirrored []entry.ID `json:"unwitnessed_at_mirrors,omitempty"`
 	// Holdings are the rightful holders of the numbers that the plot disputes.
 	Holdings []Holding `json:"holdings"`
 	Probe    Probe     `json:"probe"`
@@ -45,6 +50,8 @@ type Expected struct {
 	// Down and Liars are witnesses, by number.
 	Down  []int `json:"witnesses_down"`
 	Liars []int `json:"witnesses_lying,omitempty"`
+	// LyingMirror is the one whose key the liars have.
+	LyingMirror int `json:"mirror_lying,omitempty"`
 }
 
 // A Holding is some numbers and their rightful holder.
@@ -105,11 +112,10 @@ func (e *Expected) addVerdicts(more verdict.List) {
 // RecoversTwice reports whether a second intrusion and recovery follow the first.
 func (e *Expected) RecoversTwice() bool { return e.Attack == StolenKeys || e.Attack == SecondRecovery }
 
-// KeepMirrors narrows the expectations to a recovery that has only the mirrors,
-// which hold nothing unwitnessed.
+// KeepMirrors narrows the expectations to a recovery that has only the mirrors.
 func (e *Expected) KeepMirrors() {
 	e.Sources = slices.DeleteFunc(e.Sources, func(s Source) bool { return !s.IsMirror() })
-	e.Unwitnessed, e.Altered = nil, nil
+	e.Unwitnessed, e.Altered = e.Mirrored, nil
 }
 
 func (e *Expected) save(dir Dir) error {
@@ -123,9 +129,10 @@ func (d Dir) Expected() (*Expected, error) {
 		return nil, fmt.Errorf("%s holds no finished history (%w): make one with cadastre-drill generate", d, err)
 	}
 	e := new(Expected)
-	if err := json.Unmarshal(b, e); err != nil || e.Version != expectedVersion {
+	if err := json.Unmarshal(b, e); err != nil || e.Version < 1 || e.Version > expectedVersion {
 		return nil, fmt.Errorf("%s is damaged or of another version: generate the history again", d.expectations())
 	}
+	e.OldKind = e.OldKind || e.Version == 1
 	return e, nil
 }
 

@@ -45,7 +45,7 @@ func GeneratePart(ctx context.Context, dir Dir, o Options, part Part, log *progr
 		return "", fmt.Errorf("there is no part %d of %d: count from 1, and cut this history into at most %d", part.N, part.Of, most)
 	}
 	if w.attack.needsWholeLog {
-		return "", fmt.Errorf("the %s attack cannot be written in parts, since it rewrites whole copies", w.Attack)
+		return "", fmt.Errorf("the %s attack cannot be written in parts, since it needs whole copies", w.Attack)
 	}
 	if err := dir.prepare(w.diskNeeded(part.Of)); err != nil {
 		return "", err

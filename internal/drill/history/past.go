@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
@@ -13,7 +12,7 @@ import (
 
 // WritePast writes into an empty directory the witnesses, the mirrors and the first
 // replica as they were so many changes before the end. The copies share their whole
-// segments with the history's. The witnesses have thinned their checkpoints as at the end.
+// segments with the history's.
 func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo uint64) (err error) {
 	if changesAgo >= e.Changes {
 		return fmt.Errorf("the history has only %d changes, so there is nothing to audit %d changes before its end: name fewer", e.Changes, changesAgo)
@@ -25,7 +24,6 @@ func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo ui
 	clock := w.start
 	clock.seek(e.Changes - changesAgo)
 	clock.finishBatch()
-	last := shownCheckpoint{size: clock.size, at: w.sealTime(clock.batches)}
 
 	s := newScene(w, into, nil)
 	if err := archive.Clone(d.Copy(Name("mirror", 0)), into.master()); err != nil {
@@ -36,8 +34,7 @@ func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo ui
 		return err
 	}
 	defer func() { err = errors.Join(err, s.master.Close(), os.RemoveAll(into.master())) }()
-	earlier := slices.DeleteFunc(w.retained(), func(c shownCheckpoint) bool { return c.size >= last.size })
-	if err := s.writeWitnesses(ctx, append(earlier, last)); err != nil {
+	if err := s.writeWitnesses(ctx, w.retainedUpTo(clock)); err != nil {
 		return err
 	}
 	for _, name := range []string{Name("replica", 0), Name("mirror", 0)} {

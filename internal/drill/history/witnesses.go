@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
 )
 
 // The simulated clock runs at a little over three changes a second, which makes
@@ -59,7 +61,13 @@ func (w *world) retainedSizes() (sizes []uint64) {
 	return sizes
 }
 
-// request makes the log's request that a witness at old cosign size.
+// retainedUpTo is retained for a log that ends at the clock. The witnesses have thinned their checkpoints as at the end.
+func (w *world) retainedUpTo(clock cadence) []shownCheckpoint {
+	earlier := slices.DeleteFunc(w.retained(), func(c shownCheckpoint) bool { return c.size >= clock.size })
+	return append(earlier, shownCheckpoint{size: clock.size, at: w.sealTime(clock.batches)})
+}
+
+// request makes the log's request that a witness at old sign size.
 func (w *world) request(signer *checkpoint.Signer, log merkle.Tree, old, size uint64) (gate.Request, error) {
 	root, err := merkle.Root(log, size)
 	if err != nil {
@@ -69,24 +77,106 @@ func (w *world) request(signer *checkpoint.Signer, log merkle.Tree, old, size ui
 	return gate.Request{Old: old, Proof: proof, Signed: signer.Sign(checkpoint.Tree{Size: size, Root: root})}, err
 }
 
-// show puts checkpoints before the real store on one witness's disk.
-func (s *scene) show(name string, list []shownCheckpoint) error {
+// escrowSigners returns the mirrors whose cosignatures a witness needs first. The old kind of epoch has none.
+func (w *world) escrowSigners() (signers []*checkpoint.Signer) {
+	if e := w.chain.Current(); e.Escrows() {
+		for _, m := range e.Config.Mirrors.Members[:e.Config.Mirrors.Quorum] {
+			signers = append(signers, checkpoint.NewSigner(m.Name, w.Key(m.Name)))
+		}
+	}
+	return signers
+}
+
+func withCosignatures(note *checkpoint.Signed, at time.Time, signers []*checkpoint.Signer) *checkpoint.Signed {
+	for _, signer := range signers {
+		note = note.With(signer.Cosign(note.Checkpoint, at))
+	}
+	return note
+}
+
+// atStore opens the real store on one witness's or mirror's disk.
+func (s *scene) atStore(name string, do func(*witness.Store) error) error {
 	store, err := witness.OpenSimulated(s.dir.Disk(name), s.Key(name), s.chain)
 	if err != nil {
 		return err
 	}
-	for _, c := range list {
-		if _, err := store.Add(c.request, c.at); err != nil {
-			return errors.Join(fmt.Errorf("%s refused the checkpoint of size %d: %w", name, c.size, err), store.Close())
-		}
+	if err := errors.Join(do(store), store.Close()); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
 	}
-	return store.Close()
+	return nil
 }
 
-// writeWitnesses fills one disk and copies it, since a disk holds nothing that
-// depends on its witness's key.
+// show has one witness or mirror cosign checkpoints.
+func (s *scene) show(name string, list []shownCheckpoint) error {
+	return s.atStore(name, func(store *witness.Store) error {
+		for _, c := range list {
+			approval, err := store.Check(c.request, nil)
+			if err == nil {
+				_, err = store.Commit(approval, c.at)
+			}
+			if err != nil {
+				return fmt.Errorf("refused the checkpoint of size %d: %w", c.size, err)
+			}
+		}
+		return nil
+	})
+}
+
+// cosign has witnesses and mirrors that are at old cosign size, at the end of the history.
+func (s *scene) cosign(names []string, log merkle.Tree, old, size uint64) error {
+	request, err := s.request(s.logSigner(), log, old, size)
+	if err != nil {
+		return err
+	}
+	request.Signed = withCosignatures(request.Signed, endOfHistory, s.escrowSigners())
+	for _, name := range names {
+		err = errors.Join(err, s.show(name, []shownCheckpoint{{size, endOfHistory, request}}))
+	}
+	return err
+}
+
+// propose takes witnesses from the first of the sizes through the others, as far as the log key
+// alone can: they vote for each, or in an epoch of the old kind cosign it.
+func (s *scene) propose(witnesses []int, log merkle.Tree, sizes ...uint64) (err error) {
+	var requests []gate.Request
+	for i, size := range sizes[1:] {
+		request, err := s.request(s.logSigner(), log, sizes[i], size)
+		if err != nil {
+			return err
+		}
+		requests = append(requests, request)
+	}
+	for _, name := range names("witness", witnesses) {
+		err = errors.Join(err, s.atStore(name, func(store *witness.Store) (err error) {
+			for _, request := range requests {
+				err = errors.Join(err, s.proposeTo(store, request))
+			}
+			return err
+		}))
+	}
+	return err
+}
+
+func (s *scene) proposeTo(store *witness.Store, r gate.Request) error {
+	at := endOfHistory.Add(time.Minute)
+	if s.OldKind {
+		_, err := store.Add(r, at)
+		return err
+	}
+	reply, err := store.Advance(gate.AdvanceRequest{
+		Vote: &gate.Step{Note: r.Signed, Proofs: []gate.Proof{{From: r.Old, Hashes: r.Proof}}},
+		Term: gate.NewVoteTerm(1, r.Signed.Checkpoint, store.State().Key, s.Key(LogKey)),
+	}, at)
+	if err == nil && (reply.Voted == nil || reply.Voted.Tree != r.Signed.Tree) {
+		err = fmt.Errorf("did not vote for size %d: %s", r.Signed.Size, reply.Refused)
+	}
+	return err
+}
+
+// writeWitnesses fills one witness's disk and one mirror's, and copies them, since
+// a disk holds nothing that depends on its owner's key.
 func (s *scene) writeWitnesses(ctx context.Context, list []shownCheckpoint) error {
-	signer := s.logSigner()
+	signer, mirrors := s.logSigner(), s.escrowSigners()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range list {
@@ -98,18 +188,24 @@ func (s *scene) writeWitnesses(ctx context.Context, list []shownCheckpoint) erro
 			if err = ctx.Err(); err == nil {
 				list[i].request, err = s.request(signer, s, old, list[i].size)
 			}
+			if err == nil {
+				list[i].request.Signed = withCosignatures(list[i].request.Signed, list[i].at, mirrors)
+			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	cosigners := s.chain.Current().Config.Cosigners()
-	if err := s.show(cosigners[0].Name, list); err != nil {
-		return err
-	}
-	for _, c := range cosigners[1:] {
-		group.Go(func() error { return os.CopyFS(s.dir.Disk(c.Name), os.DirFS(s.dir.Disk(cosigners[0].Name))) })
+	config := s.chain.Current().Config
+	for _, alike := range [][]trust.Cosigner{config.Witnesses.Members, config.Mirrors.Members} {
+		group.Go(func() error {
+			err := s.show(alike[0].Name, list)
+			for i := 1; i < len(alike) && err == nil; i++ {
+				err = os.CopyFS(s.dir.Disk(alike[i].Name), os.DirFS(s.dir.Disk(alike[0].Name)))
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }
@@ -129,13 +225,9 @@ func (s *scene) cosigned(size uint64, at time.Time) (*checkpoint.Signed, error) 
 // are shown the tail, which log holds.
 func (s *scene) castWitnesses(log *logstore.Log) error {
 	group := s.chain.Current().Config.Witnesses
-	order := make([]int, len(group.Members))
-	for i := range order {
-		order[i] = i
-	}
-	s.dice.shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	order := s.shuffled(len(group.Members))
 	if s.Attack != LyingWitnesses {
-		s.expected.Down = order[:len(order)*3/10]
+		s.expected.Down = order[:usuallyDown(len(order))]
 		return nil
 	}
 	spare := len(order) - group.Quorum
@@ -144,13 +236,21 @@ func (s *scene) castWitnesses(log *logstore.Log) error {
 	s.expected.Liars, s.expected.Down = order[:liars], order[liars+ahead:spare]
 	for _, n := range order[liars : liars+ahead] {
 		seen := s.end.size + 2*uint64(s.dice.between(1, len(s.plot.tail)))
-		request, err := s.request(s.logSigner(), log, s.end.size, seen)
-		if err == nil {
-			err = s.show(Name("witness", n), []shownCheckpoint{{seen, endOfHistory.Add(time.Minute), request}})
-		}
-		if err != nil {
+		if err := s.propose([]int{n}, log, s.end.size, seen); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// usuallyDown is 12 of 40.
+func usuallyDown(witnesses int) int { return witnesses * 3 / 10 }
+
+func (s *scene) shuffled(n int) []int {
+	order := make([]int, n)
+	for i := range order {
+		order[i] = i
+	}
+	s.dice.shuffle(n, func(i, j int) { order[i], order[j] = order[j], order[i] })
+	return order
 }

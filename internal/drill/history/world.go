@@ -29,6 +29,10 @@ type Options struct {
 	DocumentSize int `json:"document_size,omitempty"`
 	// Witnesses is how many there are, or 0 for 40. Five eighths of them are a quorum.
 	Witnesses int `json:"witnesses,omitempty"`
+	// OldKind founds the registry as release 0.7.0 did, with no votes and no escrow. Earlier Rules imply it.
+	OldKind bool `json:"old_kind,omitempty"`
+	// NewKind is needed for the other kind, until a founding is of that kind.
+	NewKind bool `json:"new_kind,omitempty"`
 }
 
 // WitnessCount returns how many witnesses the history has.
@@ -119,6 +123,10 @@ func newWorld(o Options) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.OldKind = o.OldKind || o.Rules != 0 && o.Rules < rules.Version || !o.NewKind && !attack.needsEscrow
+	if o.OldKind && attack.needsEscrow {
+		return nil, fmt.Errorf("the %s attack stops at a step that the old kind of epoch lacks: leave out --old-kind and --rules", o.Attack)
+	}
 	dice := newRandom(o.Seed, streamShape, 0)
 	w := &world{Options: o, attack: attack, shape: attack.shape(&dice)}
 	w.words = newVocabulary(o.Seed)
@@ -185,6 +193,7 @@ func (w *world) found() error {
 		config.Trustees = append(config.Trustees, trust.Trustee{Name: Name("trustee", i), Key: w.Key(Name("trustee", i)).Public()})
 	}
 	record := &trust.Record{Registry: "drill.example", Epoch: 1, Kind: trust.Founding, Head: checkpoint.EmptyTree(), Config: config}
+	record.V2 = !w.OldKind
 	record.Pool = entry.Setup{TransferThreshold: 1, ManageThreshold: 1}
 	for i := range w.registrars {
 		w.registrars[i] = w.fastKey(Name("registrar", i))

@@ -26,6 +26,7 @@ func (l *liar) falseHistory(mux *http.ServeMux) {
 	}
 	mux.Handle("/", l.honest)
 	mux.Handle("POST /add-checkpoint", witness.Handler(l.cosignAnything))
+	mux.Handle("POST /advance", witness.Handler(l.voteForAnything))
 	mux.Handle("POST /fence", witness.Handler(l.answer))
 	mux.Handle("GET /status", witness.Handler(l.status))
 	mux.Handle("GET /retained", witness.Handler(l.retained))
@@ -126,6 +127,7 @@ func (l *liar) answer(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
 		return nil, err
 	}
 	a.Tree, a.LogSignature, err = l.last()
+	a.Escrow = l.falseEscrow(l.store.Chain().Current().Signed(a.Tree, a.LogSignature))
 	a.Sign(b.Fence, l.Key)
 	return a.Marshal(), err
 }
@@ -143,6 +145,11 @@ func (l *liar) status(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
 	status := l.store.Status(nonce(r))
 	status.Fenced, status.LogSignature = false, logSignature
 	status.Recent = slices.Repeat([]checkpoint.Tree{tree}, gate.MaxRecent) // hoping to count more than once
+	end := l.store.Chain().Current().Signed(tree, logSignature)
+	status.Escrow = l.falseEscrow(end)
+	if status.Voted != nil {
+		status.Voted = end
+	}
 	return l.signStatus(status, r)
 }
 

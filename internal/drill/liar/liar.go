@@ -21,8 +21,8 @@ import (
 // Mode is a kind of misbehaviour.
 type Mode string
 
-// The first three cosign any checkpoint at all, fenced or not, and report a false
-// history in their status, their retained checkpoints and their fence answers.
+// The first three vote for and cosign any checkpoint at all, fenced or not, and report a false
+// history in their status, their retained checkpoints and their fence answers, with a false escrowed note.
 const (
 	Stale   Mode = "stale"   // its history ends early
 	Phantom Mode = "phantom" // it goes on past the true end
@@ -48,6 +48,8 @@ type Config struct {
 	// LogKey is the stolen log key. Without it, invented checkpoints carry a log
 	// signature that does not verify.
 	LogKey *sig.PrivateKey
+	// MirrorKey, if given, is a lying mirror's. It signs the escrowed notes that the liar forges.
+	MirrorKey *sig.PrivateKey
 	// After is the size beyond which Stale and Forked leave the truth. If it is 0,
 	// they leave it at nine tenths of the last size.
 	After uint64
@@ -62,6 +64,7 @@ type liar struct {
 	Config
 	store  *witness.Store
 	honest http.Handler
+	ownKey *sig.PrivateKey // Key, unless the lie is to sign with another
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -80,6 +83,7 @@ func Handler(w *witness.Witness, config Config) (http.Handler, error) {
 		Config:  config,
 		store:   w.Store(),
 		honest:  w.Handler(),
+		ownKey:  config.Key,
 		random:  rand.New(rand.NewPCG(config.Seed, 0)),
 		replies: map[string][]byte{},
 	}

@@ -46,6 +46,7 @@ func (r *run) startLiars(ctx context.Context) error {
 		}
 		handler, err := liar.Handler(w, liar.Config{
 			Mode: modes[i%len(modes)], Key: key, LogKey: r.expected.Key(history.LogKey), Seed: r.expected.Seed,
+			MirrorKey: r.expected.Key(history.Name("mirror", r.expected.LyingMirror)),
 		})
 		addresses := []*cluster.Node{node}
 		switch i {
