@@ -23,6 +23,8 @@ const (
 	replicating moment = iota
 	// asking: it shows a cosigner a larger log than any before.
 	asking
+	// cosigning: it shows a witness an escrowed note of a larger log than any before.
+	cosigning
 	// acknowledging: a receipt is on its way to a client.
 	acknowledging
 
@@ -31,7 +33,7 @@ const (
 )
 
 // A step is how far a round gets: from a moment on, the leader reaches only so
-// many nodes of each role, and then it dies.
+// many nodes of each role, and then it dies. Where witnesses vote, the steps that begin with asking stop at their votes.
 type step struct {
 	name                          string
 	from                          moment
@@ -58,7 +60,7 @@ func (r *run) steps() []step {
 // A killSwitch waits for the leader to reach a step. A nil one lets everything pass.
 type killSwitch struct {
 	step
-	leader       *cluster.Node
+	leader       *cluster.Node // or nil, to hold back every replica
 	sprung, over chan struct{}
 	spring       func()
 
@@ -67,15 +69,19 @@ type killSwitch struct {
 	left    map[cluster.Role]int
 }
 
+func (a *killSwitch) watches(n *cluster.Node) bool {
+	return a != nil && (n == a.leader || a.leader == nil && n.Role == cluster.Replica)
+}
+
 func (a *killSwitch) on(m moment, n *cluster.Node) {
-	if a != nil && m == a.from && n == a.leader {
+	if a.watches(n) && m == a.from {
 		a.spring()
 	}
 }
 
 // lets reports whether traffic passes. If not, it returns once the leader is dead.
 func (a *killSwitch) lets(w way, size int) bool {
-	if a == nil || w.from != a.leader {
+	if !a.watches(w.from) {
 		return true
 	}
 	if w.to.Role == cluster.Replica && size > largerThanHeartbeat {
@@ -109,21 +115,28 @@ func (a *killSwitch) loseReceipts(call *relay.Call, honest func(*relay.Call) *re
 	return nil
 }
 
+func (r *run) arm(s step, leader *cluster.Node) (a *killSwitch, disarm func()) {
+	a = &killSwitch{
+		step: s, leader: leader, sprung: make(chan struct{}), over: make(chan struct{}), reached: map[*cluster.Node]bool{},
+		left: map[cluster.Role]int{cluster.Replica: s.followers, cluster.Witness: s.witnesses, cluster.Mirror: s.mirrors},
+	}
+	a.spring = sync.OnceFunc(func() { close(a.sprung) })
+	r.network.alter(func() { r.network.killSwitch = a })
+	return a, func() {
+		r.network.alter(func() {
+			r.network.killSwitch = nil
+			close(a.over)
+		})
+	}
+}
+
 func (r *run) killLeaderAt(s step) (activeFault, error) {
 	leader := r.take(r.leader(), 1)
 	if leader == nil {
 		return activeFault{}, noVictim
 	}
-	a := &killSwitch{
-		step: s, leader: leader[0], sprung: make(chan struct{}), over: make(chan struct{}), reached: map[*cluster.Node]bool{},
-		left: map[cluster.Role]int{cluster.Replica: s.followers, cluster.Witness: s.witnesses, cluster.Mirror: s.mirrors},
-	}
-	a.spring = sync.OnceFunc(func() { close(a.sprung) })
-	r.network.alter(func() { r.network.killSwitch = a })
-	defer r.network.alter(func() {
-		r.network.killSwitch = nil
-		close(a.over)
-	})
+	a, disarm := r.arm(s, leader[0])
+	defer disarm()
 	if s.from == acknowledging {
 		tap := r.tapOf(a.leader)
 		tap.Meddle(a.loseReceipts)
@@ -145,9 +158,11 @@ func (r *run) leaderDies() (activeFault, error) {
 	return r.killLeaderAt(steps[r.random.IntN(len(steps))])
 }
 
-// leaderDiesEachStep leaves each dead leader's round to the others, if they are enough.
-func (r *run) leaderDiesEachStep() (activeFault, error) {
-	for _, s := range r.steps() {
+func (r *run) leaderDiesEachStep() (activeFault, error) { return r.killLeaderAtEach(r.steps()) }
+
+// killLeaderAtEach leaves each dead leader's round to the others, if they are enough.
+func (r *run) killLeaderAtEach(steps []step) (activeFault, error) {
+	for _, s := range steps {
 		began := r.recorder.Now()
 		b, err := r.insistOnKillingAt(s)
 		if reason, ok := errors.AsType[skipped](err); ok {

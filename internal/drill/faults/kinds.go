@@ -75,6 +75,13 @@ var kinds = []kind{
 	{name: "slow-witnesses", strike: (*run).slowWitnesses, alone: true},
 	{name: "slow-mirrors", strike: (*run).slowMirrors, alone: true},
 	{name: "restart-among-slow-witnesses", strike: (*run).restartAmongSlowWitnesses, alone: true},
+	{name: "leader-dies-escrowed", strike: withEscrow((*run).leaderDiesEscrowed), alone: true},
+	{name: "fence-in-vote", strike: withEscrow((*run).fenceInVote), alone: true},
+	{name: "fence-in-escrow", strike: withEscrow((*run).fenceInEscrow), alone: true},
+	{name: "fence-in-cosign", strike: withEscrow((*run).fenceInCosign), alone: true},
+	{name: "recovery-split-votes", strike: withEscrow((*run).recoverySplitVotes), alone: true},
+	{name: "upkeep-split-votes", strike: withEscrow((*run).upkeepSplitVotes), alone: true},
+	{name: "recovery-lying-mirror", strike: withEscrow((*run).recoveryLyingMirror), alone: true},
 }
 
 // Kinds lists the kinds of fault.

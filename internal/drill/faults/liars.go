@@ -79,6 +79,13 @@ func (r *run) serveAs(n *cluster.Node, q misbehaviour) (stop func() error, _ err
 	if err := errors.Join(errTrust, errKey); err != nil {
 		return nil, err
 	}
+	var mirrorKey *sig.PrivateKey
+	if mirrors := without(r.suspects, r.cluster.Witnesses); len(mirrors) > 0 {
+		var err error
+		if mirrorKey, err = sig.ReadKeyFile(mirrors[0].Key); err != nil {
+			return nil, err
+		}
+	}
 	w, err := witness.New(witness.Config{Dir: n.Dir, Key: keys[0], Chain: chain, Now: func() time.Time { return time.Now().Add(q.clock) }})
 	if err != nil {
 		return nil, err
@@ -86,11 +93,12 @@ func (r *run) serveAs(n *cluster.Node, q misbehaviour) (stop func() error, _ err
 	handler := w.Handler()
 	if q.lie != "" {
 		handler, err = liar.Handler(w, liar.Config{
-			Mode:   q.lie,
-			Key:    keys[0],
-			LogKey: q.logKey,
-			Delay:  r.upTo(3 * time.Second),
-			Seed:   r.Seed,
+			Mode:      q.lie,
+			Key:       keys[0],
+			LogKey:    q.logKey,
+			MirrorKey: mirrorKey,
+			Delay:     r.upTo(3 * time.Second),
+			Seed:      r.Seed,
 		})
 	}
 	if err != nil {

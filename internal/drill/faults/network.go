@@ -4,16 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/drill/faults/relay"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/witness/gate"
-	"meridian.example/cadastre/trust"
 )
 
 // A way is one direction between two nodes, whichever of them connected.
@@ -50,9 +45,9 @@ type network struct {
 	narrow map[way]time.Time
 	// asker is the replica that last showed a cosigner a checkpoint.
 	asker *cluster.Node
-	// asked is the largest log that a replica has asked to have cosigned.
-	asked uint64
-	shown map[promises.SeenCheckpoint]bool
+	// asked is the largest log that a replica has asked to have signed, and escrowed the largest whose escrowed note it has shown.
+	asked, escrowed uint64
+	shown           map[promises.SeenCheckpoint]bool
 	// muted is a leader that is cut off from the witnesses. What it first asks for
 	// meanwhile is tentative, and need last only once a witness has signed it.
 	muted     *cluster.Node
@@ -200,78 +195,5 @@ func (n *network) pump(p *pipe, w way, from, to net.Conn) []byte {
 		if err := wire.write(buffer[:size], n.distance(w)+n.lag(w.from)); err != nil {
 			return nil
 		}
-	}
-}
-
-// openCalls proxies a replica's calls to a cosigner, in which it can see a round.
-func (n *network) openCalls(r route) (address string, stop func() error, err error) {
-	var pending atomic.Uint64 // the size that a mirror signs in reply to add-entries
-	return relay.Serve(func(call *relay.Call) *relay.Reply {
-		var point promises.SeenCheckpoint
-		if call.URL.Path == "/add-checkpoint" {
-			point = n.noteRound(r.from, call.Body)
-			pending.Store(point.Tree.Size)
-		}
-		var signs uint64
-		if r.to.Role == cluster.Witness {
-			signs = point.Tree.Size
-		} else if call.URL.Path == "/add-entries" {
-			signs = pending.Load()
-		}
-		time.Sleep(n.distance(r.way))
-		if !n.cross(r.way, len(call.Body)) {
-			return nil
-		}
-		ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
-		defer cancel()
-		reply, err := call.Forward(ctx, "http://"+r.address)
-		if err != nil {
-			return nil
-		}
-		n.mu.Lock()
-		since, diskless := n.diskless[r.to]
-		if point.Tree.Size > 0 && reply.Status == http.StatusOK && r.to.Role == cluster.Witness {
-			n.mustLast(point)
-		}
-		n.mu.Unlock()
-		if diskless && signs > since && reply.Status == http.StatusOK {
-			n.recorder.Saw(promises.P1, "%s cosigned size %d, which its disk could not store", r.to.Name, signs)
-		}
-		time.Sleep(n.distance(way{r.to, r.from}) + n.lag(r.to))
-		if !n.cross(way{r.to, r.from}, len(reply.Body)) {
-			return nil
-		}
-		return reply
-	})
-}
-
-// noteRound reads the checkpoint that a replica wants cosigned.
-func (n *network) noteRound(from *cluster.Node, body []byte) (point promises.SeenCheckpoint) {
-	request, err := gate.ParseRequest(body)
-	if err != nil {
-		return point
-	}
-	point = promises.SeenCheckpoint{Node: from.Name, Epoch: trust.NumberOf(request.Signed.Checkpoint).Epoch, Tree: request.Signed.Tree}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.asker = from
-	if from == n.muted {
-		n.tentative[point] = true
-	} else if !n.tentative[point] {
-		n.mustLast(point)
-	}
-	if point.Tree.Size > n.asked {
-		n.asked = point.Tree.Size
-		n.rounds++
-		n.killSwitch.on(asking, from)
-	}
-	return point
-}
-
-// mustLast records a checkpoint that has to be on the final log. It needs n.mu.
-func (n *network) mustLast(point promises.SeenCheckpoint) {
-	if !n.shown[point] {
-		n.shown[point] = true
-		n.recorder.With(func(r *promises.Record) { r.Points = append(r.Points, point) })
 	}
 }
