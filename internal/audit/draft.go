@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func ParseDraft(file []byte) (Draft, error) {
 	if e, ok := errors.AsType[*time.ParseError](err); ok {
 		err = fmt.Errorf("%.40q is not a time with its zone, such as 2026-03-01T00:00:00Z or 2026-03-01T02:00:00+02:00", e.Value)
 	} else if err == nil {
-		err = d.check()
+		err = cmp.Or(codec.RefuseNull(file), refuseOpenRanges(file), d.check())
 	}
 	if err != nil {
 		return Draft{}, fmt.Errorf("bad ruling: %w (docs/recovery.md shows the form)", err)

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +15,22 @@ import (
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
+
+// refuseOpenRanges refuses a well-formed ruling in which a range lacks "first", which would read as entry 0.
+func refuseOpenRanges(file []byte) error {
+	type start struct{ First *uint64 }
+	var given struct {
+		VoidIrregular *start                    `json:"void_irregular"`
+		GiveUp        struct{ Entries []start } `json:"give_up"`
+	}
+	if err := json.Unmarshal(file[max(0, bytes.IndexByte(file, '{')):], &given); err != nil {
+		return err
+	}
+	if given.VoidIrregular != nil && given.VoidIrregular.First == nil || slices.Contains(given.GiveUp.Entries, start{}) {
+		return errors.New(`a range of entries needs both "first" and "end"`)
+	}
+	return nil
+}
 
 // checkIndexes refuses an index that cannot be what the ruling's author meant.
 func (d *Draft) checkIndexes(tree *stitch.Tree) error {

@@ -49,6 +49,32 @@ func TestASlipInARulingIsRefusedAndNotIgnored(t *testing.T) {
 	}
 }
 
+func TestNoMissingValueInARulingReadsAsEntryZero(t *testing.T) {
+	theft := `{"stolen": [{"key": "` + draftKey + `", `
+	for file, want := range map[string]string{
+		`null`:                                          "line 1: null",
+		`[]`:                                            "cannot be this array",
+		"{\"keep\": [3,\nnull]}":                        "line 2: null",
+		`{"revive": [null]}`:                            "null",
+		`{"revive": [-1]}`:                              "cannot take this number",
+		`{"revive": [1.5]}`:                             "cannot take this number",
+		`{"stolen": null}`:                              "null",
+		`{"void": [{"index": 3, "id": null}]}`:          "null",
+		`{"void": [{"index": 3, "Index": 4}]}`:          "twice",
+		`{"void": [{"index": 3, "entry": 4}]}`:          `"entry"`,
+		theft + `"from": 0, "except": [null]}]}`:        "null",
+		`{"void_irregular": {"first": null, "end": 9}}`: "null",
+		`{"void_irregular": {"first": 0, "end": 9, "except": [null]}}`: "null",
+		`{"void_irregular": {"end": 9}}`:                               `needs both "first" and "end"`,
+		`{"give_up": {"entries": [{"first": null, "end": 9}]}}`:        "null",
+		`{"give_up": {"entries": [{"end": 9}]}}`:                       `needs both "first" and "end"`,
+	} {
+		if _, err := ParseDraft([]byte(file)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: want an error with %s, got %v", file, want, err)
+		}
+	}
+}
+
 func FuzzParseDraft(f *testing.F) {
 	f.Add([]byte(sampleDraft))
 	f.Fuzz(func(t *testing.T, file []byte) {

@@ -10,11 +10,13 @@ import (
 	"strings"
 )
 
+var byteOrderMark = []byte("\uFEFF")
+
 // StrictJSON is json.Unmarshal for files that people read as well as programs.
 // It refuses unknown and repeated keys and trailing data, with which a file could
 // show a reader one thing and the program another. It allows a byte order mark.
 func StrictJSON(file []byte, v any) error {
-	file = bytes.TrimPrefix(file, []byte("\uFEFF"))
+	file = bytes.TrimPrefix(file, byteOrderMark)
 	d := json.NewDecoder(bytes.NewReader(file))
 	d.DisallowUnknownFields()
 	if err := d.Decode(v); err != nil {
@@ -30,16 +32,20 @@ func StrictJSON(file []byte, v any) error {
 
 // locate gives a decoding error its line, and the file's terms in place of Go's.
 func locate(file []byte, err error) error {
-	line := func(offset int64) int {
-		return 1 + bytes.Count(file[:min(max(offset-1, 0), int64(len(file)))], []byte("\n"))
-	}
 	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: %w", line(e.Offset), err)
+		return fmt.Errorf("line %d: %w", lineAt(file, e.Offset), err)
 	}
 	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && e.Field != "" {
-		return fmt.Errorf("line %d: %q cannot take this %.60s", line(e.Offset), e.Field, e.Value)
+		return fmt.Errorf("line %d: %q cannot take this %.60s", lineAt(file, e.Offset), e.Field, e.Value)
+	} else if ok {
+		return fmt.Errorf("line %d: it cannot be this %.60s", lineAt(file, e.Offset), e.Value)
 	}
 	return err
+}
+
+// lineAt is the number of the line that has the byte before offset.
+func lineAt(file []byte, offset int64) int {
+	return 1 + bytes.Count(file[:min(max(offset-1, 0), int64(len(file)))], []byte("\n"))
 }
 
 // distinctKeys consumes one value of well-formed JSON.
