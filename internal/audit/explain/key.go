@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -224,14 +223,19 @@ func (c Case) wasContact(contact rules.Contact) bool {
 
 // keysAtHead returns a holder's contacts at the audited head.
 func (c Case) keysAtHead(s *state.State, id entry.HolderID) (keys []sig.PublicKey) {
-	for _, contacts := range []iter.Seq2[sig.PublicKey, rules.Contact]{s.Contacts(id), s.Tombstones(id)} {
-		for key, contact := range contacts {
-			if c.wasContact(contact) {
-				keys = append(keys, key)
-			}
+	for key, contact := range everyContact(s, id) {
+		if c.wasContact(contact) {
+			keys = append(keys, key)
 		}
 	}
 	return keys
+}
+
+// everyContact returns a holder's contacts, with those that were removed.
+func everyContact(s *state.State, id entry.HolderID) map[sig.PublicKey]rules.Contact {
+	all := maps.Collect(s.Contacts(id))
+	maps.Insert(all, s.Tombstones(id))
+	return all
 }
 
 // A NamedKey is a key that a question can name.
@@ -329,13 +333,30 @@ func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
 	return sig.PublicKey{}, fmt.Errorf("%.80q has %d keys, so choose one, by its first %d digits or more:\n  %s", name, len(choices), shortestID, strings.Join(choices, "\n  "))
 }
 
+// knownKeys has each key that ever had a role, was ruled stolen, or signed a listed change, whatever became
+// of it. If one were left out, its digits would name no key, or another that begins with the same digits.
 func (c Case) knownKeys(s *state.State) map[sig.PublicKey]bool {
 	known := map[sig.PublicKey]bool{}
 	for _, k := range c.Keys() {
 		known[k.Key] = true
 	}
+	for i := range c.Quarantine {
+		for _, key := range c.Quarantine[i].Signers {
+			known[key] = true
+		}
+	}
+	if chain := c.chain(); chain != nil {
+		for _, e := range chain.Epochs() {
+			for _, theft := range e.Record.Ruling.Stolen {
+				known[theft.Key] = true
+			}
+			for _, key := range e.Effect().Trustees.Keys {
+				known[key] = true
+			}
+		}
+	}
 	for id := range s.Holders() {
-		for _, key := range c.keysAtHead(s, id) {
+		for key := range everyContact(s, id) {
 			known[key] = true
 		}
 	}
