@@ -21,6 +21,8 @@ type meter struct {
 	brake *stage.Brake
 	cost  stage.Cost
 	op    entry.Op
+	// copied is the part of cost.Bytes by which records that existed have grown.
+	copied int64
 	// fields is the size of the change's own, if it is to a record.
 	fields int64
 	// runs are the ascending ranges at which the change may write or cut a record.
@@ -43,7 +45,7 @@ func (m *meter) apply(a *rules.Act) rules.Outcome {
 	}
 	out := rules.Apply(m, a)
 	m.cost.Bytes += stage.BytesPerRange * int64(len(out.Misses)+len(out.Moved))
-	m.brake.Spend(m.cost)
+	m.brake.SpendWithCopies(m.cost, m.copied)
 	return out
 }
 
@@ -126,7 +128,11 @@ func (m *meter) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
 // PutRecord adds up the change's records, since one sale may cut any number, each by too little to be counted.
 // The rules read each just before they write it.
 func (m *meter) PutRecord(name entry.Name, rec rules.Record) {
-	m.cost.Bytes += max(0, int64(len(rec)-len(m.rec))-m.fields)
+	grown := max(0, int64(len(rec)-len(m.rec))-m.fields)
+	m.cost.Bytes += grown
+	if len(m.rec) > 0 {
+		m.copied += grown
+	}
 	if m.mayTake(m.cost.Bytes) {
 		m.Store.PutRecord(name, rec)
 		m.spendOnCrowd(name)

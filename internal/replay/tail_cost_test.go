@@ -98,6 +98,15 @@ func TestManySmallCutsByOneSaleAreCounted(t *testing.T) {
 	}
 }
 
+func TestAFloodOfSmallCutsIsCounted(t *testing.T) {
+	record := "a create alpha 10.0.0.0/16 remarks=" + strings.Repeat("x", 700) + "\n"
+	s := parseScript(t, twoHolders+wholeBlock+record+eachAddress("a+b transfer alpha beta", 400, 2)+"pass 1")
+	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), 0, nil, Cost{Reads: ample.Reads, Bytes: 128 << 10})
+	if err != nil || found.Count > 0 || end >= s.size()-1 {
+		t.Errorf("the record grows by 300 kB, and it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
+	}
+}
+
 func TestAStepThatTheTablesRefuseLeavesNoSealUncheckedIfMemorySuffices(t *testing.T) {
 	keeping := strings.ReplaceAll(eachAddress("a+b transfer alpha beta", 4500, 2), "\n", " keep\n")
 	s := parseScript(t, twoHolders+"pass 1\n"+wholeBlock+"a create alpha 10.0.0.0/16"+largeFields+"\n"+keeping+"a edit alpha 10.0.0.0/16 descr=x")

@@ -60,11 +60,18 @@ func (b *Brake) Stopped() bool {
 }
 
 // Spend counts what one change took, against an allowance that there must be.
-func (b *Brake) Spend(c Cost) {
+func (b *Brake) Spend(c Cost) { b.SpendWithCopies(c, 0) }
+
+// SpendWithCopies is Spend for a change that copied so many of its bytes within records. Those count however
+// few they are: they outlast the change, and a flood of small cuts would otherwise fill any memory.
+func (b *Brake) SpendWithCopies(c Cost, copied int64) {
+	if c.Bytes <= usual.Bytes {
+		c.Bytes = copied
+	}
 	if c.Reads > usual.Reads && b.reads.Add(c.Reads) > b.Allowance.Reads {
 		b.spent.Store(true)
 	}
-	if c.Bytes > usual.Bytes && b.bytes.Add(c.Bytes) > b.Allowance.Bytes {
+	if c.Bytes > 0 && b.bytes.Add(c.Bytes) > b.Allowance.Bytes {
 		b.spent.Store(true)
 	}
 }
