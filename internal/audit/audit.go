@@ -199,6 +199,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 		Witnesses: Witnesses{Quorum: e.Config.Witnesses.Quorum},
 	}}
 	f.noteStanding(e, s)
+	f.Inputs = a.inputs()
 	f.Locations, f.Tails = s.Copies.Locations(), tailsAmong(s.Copies.Given.Locations)
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)

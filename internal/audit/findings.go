@@ -71,6 +71,8 @@ type Findings struct {
 	Lost      []trust.Hole `json:"lost,omitempty"`
 	// Tails are the directories with last entries that an upkeep or a recovery kept. They are no archives.
 	Tails []string `json:"tails,omitempty"`
+	// Inputs are the rest of what the audit was given.
+	Inputs Inputs `json:"inputs,omitzero"`
 
 	// ledger is every verdict, to be written, and lines is the same to be read. They
 	// are set only if the verdicts are many.

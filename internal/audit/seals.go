@@ -109,9 +109,10 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	// Each record in a crowd makes the trie copy all the others, so a flood of them takes minutes.
 	crowding := f.Irregulars.Kinds[rules.Crowded] + f.Irregulars.Kinds[rules.PartOfName]
 	slow := f.Head.Size-next > quickSeals || crowding > quickCrowding
-	var left []rules.Stretch
-	if a.checksAllSeals() {
-		left = slices.Clone(f.Seals.Left)
+	left := slices.Clone(f.Seals.Left)
+	if !a.checksAllSeals() {
+		// A draft that has since been withdrawn may be all that held an earlier audit up.
+		left = slices.DeleteFunc(left, func(s rules.Stretch) bool { return r.isRuledOn(s) || s.End-s.First > quickSeals })
 	}
 	todo := f.Head.Size - next + entriesIn(left)
 	if todo == 0 || slow && !a.checksAllSeals() || len(r.Holes) > 0 {
@@ -126,7 +127,8 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 			return err
 		}
 		// What is still left of it has been put last.
-		f.Seals.Left = f.Seals.Left[1:]
+		at := slices.IndexFunc(f.Seals.Left, func(s rules.Stretch) bool { return s.First == stretch.First })
+		f.Seals.Left = slices.Delete(f.Seals.Left, at, at+1)
 		f.Seals.Unknowable -= stretch.End - stretch.First
 		done += stretch.End - stretch.First
 	}
@@ -242,6 +244,11 @@ func entriesIn(stretches []rules.Stretch) (count uint64) {
 		count += stretch.End - stretch.First
 	}
 	return count
+}
+
+// UncheckedSeals counts the entries whose seals a later audit has yet to check.
+func (f *Findings) UncheckedSeals() uint64 {
+	return f.Head.Size - f.Seals.Checked.Size + entriesIn(f.Seals.Left)
 }
 
 func (f *Findings) writeSeals(w io.Writer) {

@@ -63,6 +63,13 @@ func (r *Result) rulingAfter(stretch replay.Job) (ruling rules.Ruling, isCertifi
 	return r.Findings.Ruling, false
 }
 
+// isRuledOn reports whether a later recovery's ruling, or the draft, reaches into a stretch between recoveries.
+func (r *Result) isRuledOn(s rules.Stretch) bool {
+	job, _ := r.stretchAt(s.First)
+	ruling, _ := r.rulingAfter(job)
+	return ruling.Reach() < s.End
+}
+
 // checkStretch checks the seals from entry first on, in the stretch that began at since. It returns the index
 // up to which it did, which is less than job.Size if what the ruling voids costs too much.
 func (a *Auditor) checkStretch(ctx context.Context, r *Result, job replay.Job, since, first uint64, ruling rules.Ruling) (found replay.FalseSeals, end uint64, err error) {

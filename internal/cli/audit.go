@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/audit/report"
+	"meridian.example/cadastre/internal/command"
 )
 
 func init() { register(auditCommand) }
@@ -29,7 +30,8 @@ An audit only reads, so it can run while the registry is live. It keeps its prog
 in DIR: a later audit, or a recovery with the same --dir and ruling, pays only for
 new entries. The exit status is 2 if a recovery would be refused, and otherwise 4 if
 it found a forgery, an irregular change or a false seal that no recovery has dealt with, or a damaged source.
-It is 1 if it found nothing in an epoch that is fenced, since a later one may have opened.`,
+It is 1 if it found nothing in an epoch that is fenced, since a later one may have opened.
+It is 6 if it found nothing, and left some seals unchecked: --scan checks them.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			start := time.Now()
 			a, _, err := f.auditor(cmd)
@@ -48,7 +50,7 @@ It is 1 if it found nothing in an epoch that is fenced, since a later one may ha
 			if err != nil {
 				return err
 			}
-			return cmp.Or(printAudit(cmd, f.dir, findings, time.Since(start)), findings.Found(a.Chain))
+			return cmp.Or(printAudit(cmd, f.dir, findings, time.Since(start)), findings.Found(a.Chain), sealsUnchecked(findings))
 		},
 	}
 	f.add(cmd)
@@ -57,6 +59,19 @@ It is 1 if it found nothing in an epoch that is fenced, since a later one may ha
 	cmd.MarkFlagsMutuallyExclusive("follow", "irregular")
 	cmd.MarkFlagsMutuallyExclusive("follow", "scan")
 	return cmd
+}
+
+// sealsUnchecked keeps an audit from passing for clean, since one false seal proves any lookup.
+func sealsUnchecked(f *audit.Findings) error {
+	count := f.UncheckedSeals()
+	if count == 0 {
+		return nil
+	}
+	how := "run it again with --scan, or run the monitor"
+	if f.Seals.Stopped == audit.SealsTooLarge {
+		how = "run it with --scan on a machine with more memory"
+	}
+	return command.Unfinished(fmt.Sprintf("it found nothing wrong, but the seals of %d entries are unchecked: %s", count, how))
 }
 
 func writeFindings(w io.Writer, dir string, f *audit.Findings) {

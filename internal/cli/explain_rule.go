@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -52,16 +53,14 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if err != nil {
 		return err
 	}
-	a := f.auditorFor(cmd, c, ruling)
 	// The file is written last, so that it never holds a ruling that the audit refuses.
-	findings, err := auditInDir(cmd.Context(), a, a.Run)
+	findings, err := f.auditAgain(cmd, c, ruling)
 	if err != nil {
 		return err
 	}
 	if spared := drafter.SpareCopies(c, explain.NewCase(findings)); spared > 0 {
 		did = fmt.Sprintf("The ruling voids %d change(s) by name. It leaves out %d that fall anyway, since a copy of each stands on other signatures.", len(ruling.Void), spared)
-		a = f.auditorFor(cmd, c, ruling)
-		findings, err = auditInDir(cmd.Context(), a, a.Run)
+		findings, err = f.auditAgain(cmd, c, ruling)
 		if err != nil {
 			return err
 		}
@@ -104,21 +103,21 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	})
 }
 
-// auditorFor repeats the audit of c under a draft ruling, from the same sources and any new ones.
-func (f *explainFlags) auditorFor(cmd *cobra.Command, c explain.Case, ruling audit.Draft) *audit.Auditor {
-	a := &audit.Auditor{
-		Chain:   c.Chain(),
-		Dir:     f.dir,
-		Draft:   ruling,
-		NoSeals: true,
-		Client:  cosign.NewClient(nil),
-		Log:     progress.New(cmd.ErrOrStderr()),
+// auditAgain repeats the audit of c under a draft ruling, on the same evidence and any new sources.
+func (f *explainFlags) auditAgain(cmd *cobra.Command, c explain.Case, ruling audit.Draft) (*audit.Findings, error) {
+	a, err := c.Again(ruling, f.sources...)
+	if err != nil {
+		return nil, err
 	}
-	a.Sources.Locations = f.sources
-	for _, location := range slices.Concat(c.Locations, c.Tails) {
-		if (audit.Sources{Locations: []string{location}}).Check() == nil { // or else it has moved
-			a.Sources.Locations = append(a.Sources.Locations, location)
-		}
+	a.Dir, a.NoSeals = f.dir, true
+	a.Client, a.Log = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr())
+	// A certificate that has moved changes no verdict: an audit that needs it is refused, and says so.
+	certificates := slices.DeleteFunc(slices.Clone(c.Inputs.Certificates), func(path string) bool {
+		_, err := os.Stat(path)
+		return err != nil
+	})
+	if err := certificateFlag(certificates).read(&a.Sources); err != nil {
+		return nil, err
 	}
-	return a
+	return auditInDir(cmd.Context(), a, a.Run)
 }

@@ -2,7 +2,7 @@ package recovery_test
 
 import "testing"
 
-func TestKnownIssueADraftLeavesAClosedEpochsSealsToAScan(t *testing.T) {
+func TestAWithdrawnDraftLeavesNoClosedEpochsSealsToAScan(t *testing.T) {
 	s, seal, _ := afterAFalseSeal(t, honestlyWide, func(revival) {})
 	draft := s.options.Ruling
 	s.options.Ruling, s.options.Allowance = nil, nil
@@ -12,7 +12,7 @@ func TestKnownIssueADraftLeavesAClosedEpochsSealsToAScan(t *testing.T) {
 	must(s.audit(t.Context()))
 	s.options.Ruling = nil
 	if f := must(s.audit(t.Context())).Findings; len(f.Seals.Left) > 0 {
-		t.Skipf("known issue: without the draft the seals are still %+v", f.Seals)
+		t.Errorf("without the draft the seals are still %+v", f.Seals)
 	} else if f.FirstFalseSeal(seal) != seal {
 		t.Errorf("entry %d is a false seal, and the seals are %+v", seal, f.Seals)
 	}

@@ -8,6 +8,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [256-checkpoints-still-force-a-round](256-checkpoints-still-force-a-round.md) | After 256 checkpoints, a round that no witness signed was again the only choice |
 | [absent-extent-gets-a-give-up](absent-extent-gets-a-give-up.md) | A proxy's 404 for one path got a saved round offered for giving up |
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
+| [audit-exits-0-with-seals-unchecked](audit-exits-0-with-seals-unchecked.md) | A plain `audit` exited 0 with seals unchecked |
 | [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
 | [audit-passes-a-closed-epoch](audit-passes-a-closed-epoch.md) | An audit of a closed epoch exited 0, though the next one held a forgery |
 | [audit-stays-in-epoch-of-replaced-witnesses](audit-stays-in-epoch-of-replaced-witnesses.md) | An audit stayed in a closed epoch, and exited 0 over a forgery |
@@ -176,7 +177,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disk-state-file-shared-with-seed](disk-state-file-shared-with-seed.md) | A replica's state file was a hard link to the seed's, so one flipped bit spoiled both |
 | [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
 | [document-erased-in-the-new-epoch-called-missing](document-erased-in-the-new-epoch-called-missing.md) | A document erased in the new epoch was reported missing, and honest mirrors were blamed |
-| [draft-leaves-seals-for-good](draft-leaves-seals-for-good.md) | A draft that is tried once leaves a closed epoch's seals to a scan |
+| [draft-leaves-seals-for-good](draft-leaves-seals-for-good.md) | A draft that was tried once left a closed epoch's seals to a scan |
 | [dragging-mirror-gets-the-replicas-second-try](dragging-mirror-gets-the-replicas-second-try.md) | A mirror that dragged got the second try that is meant for slow replicas |
 | [drill-misses-slow-nodes-and-skips-faults](drill-misses-slow-nodes-and-skips-faults.md) | The fault drill had no narrow link or slow cosigner, and could skip faults unnoticed |
 | [drill-takes-a-second-copy-for-a-new-change](drill-takes-a-second-copy-for-a-new-change.md) | The fault drill could end a calm before any new change was saved |
@@ -184,6 +185,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dripping-mirror-holds-a-scan](dripping-mirror-holds-a-scan.md) | A mirror that dripped its tiles held a scan for eight minutes, and was then called rewritten |
 | [earlier-change-drops-a-running-note](earlier-change-drops-a-running-note.md) | An earlier change ended the note of a command that was still running |
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
+| [explain-audits-on-other-evidence](explain-audits-on-other-evidence.md) | `explain --rule` showed a ruling's effect on other evidence than the audit's |
+| [explain-denies-a-key-ruled-stolen](explain-denies-a-key-ruled-stolen.md) | `explain key:DIGITS` denied a key that had been ruled stolen |
 | [explain-empty-selection-moves-a-theft](explain-empty-selection-moves-a-theft.md) | A second `--rule stolen` that selected nothing moved the theft to the head |
 | [explain-forgets-kept-entries](explain-forgets-kept-entries.md) | `explain` could not read a log whose end was in `open-round` or an upkeep's directory |
 | [explain-holds-a-whole-chain-of-title](explain-holds-a-whole-chain-of-title.md) | `explain` of a resource took memory for each forged transfer of it |
@@ -204,7 +207,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
-| [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts can make a scan run out of memory |
+| [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts could make a scan run out of memory |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
@@ -516,6 +519,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ruling-and-loss-together-hide-a-forgery](ruling-and-loss-together-hide-a-forgery.md) | A forgery that needed both a ruling and lost entries was certified unlisted |
 | [ruling-innocent-purchase-listed-as-forged](ruling-innocent-purchase-listed-as-forged.md) | A change that rested on a false seal was still listed as forged |
 | [ruling-new-witnesses-make-honest-sales-lapsed](ruling-new-witnesses-make-honest-sales-lapsed.md) | After most witnesses were replaced, honest sales were listed as lapsed |
+| [ruling-reads-null-as-entry-0](ruling-reads-null-as-entry-0.md) | A ruling read `null`, or a missing `first`, as entry 0 |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
 | [running-watch-counts-an-undone-key](running-watch-counts-an-undone-key.md) | A running `watch` judges what follows a recovery with keys that it undid |

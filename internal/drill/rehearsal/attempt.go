@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/audit"
+	exit "meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/sleep"
@@ -212,8 +213,8 @@ func (r *run) cadastre(ctx context.Context, command string, flags ...string) (*o
 	output := &relay{prefix: command, log: r.Log}
 	cmd := exec.CommandContext(ctx, binary, append([]string{command}, flags...)...)
 	cmd.Stderr = output
-	// An audit of these histories finds their intrusion, and says so by its status.
-	if err := cmd.Run(); err != nil && (command != "audit" || cmd.ProcessState.ExitCode() != audit.FoundStatus) {
+	// An audit of these histories finds their intrusion, and says so by its status. One from before it leaves seals unchecked.
+	if err := cmd.Run(); err != nil && (command != "audit" || cmd.ProcessState.ExitCode() != audit.FoundStatus && cmd.ProcessState.ExitCode() != exit.UnfinishedStatus) {
 		return cmd.ProcessState, fmt.Errorf("cadastre %s: %w: %s", command, err, output.last)
 	}
 	return cmd.ProcessState, nil

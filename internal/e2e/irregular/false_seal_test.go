@@ -3,12 +3,15 @@ package irregular
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestAMemberWhoReliedOnAFalseSealStillGetsItsDrafts(t *testing.T) {
@@ -33,4 +36,17 @@ func TestAMemberWhoReliedOnAFalseSealStillGetsItsDrafts(t *testing.T) {
 			t.Errorf("%s gets %d drafts, want %d", handle, len(drafts), want)
 		}
 	}
+}
+
+func TestAnAuditThatLeavesSealsUncheckedDoesNotPassForClean(t *testing.T) {
+	testenv.Slow(t)
+	s := found(t)
+	s.StopReplicas()
+	s.says(0, "Replayed:", s.auditArgs()...)
+	// These are more than a plain audit checks, and the last seal, which it always compares, is true.
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		s.Check(in.Raw(slices.Repeat([][]byte{entry.Seal(entry.Hash{1})}, 1<<18)...))
+	})
+	s.says(command.UnfinishedStatus, "--scan", s.auditArgs()...)
+	s.says(audit.FoundStatus, "FALSE SEALS", s.auditArgs("--scan")...)
 }

@@ -194,3 +194,42 @@ func TestVoidingAFailedCopyLeavesTheChangeThatItsPartiesSigned(t *testing.T) {
 		t.Errorf("%d changes fall, by a ruling that voids %d", n, len(ruling.Void))
 	}
 }
+
+func TestDigitsNameAKeyThatIsNoLongerAContact(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	removed, added := sig.GenerateKey(), sig.GenerateKey()
+	addContact := func(key *sig.PrivateKey) uint64 {
+		return s.forge(&entry.AddContact{Holder: s.acme, Contact: entry.Contact{Key: key.Public(), Roles: entry.AllRoles}}, s.acmeKey)
+	}
+	addContact(removed)
+	s.forge(&entry.RemoveContact{Holder: s.acme, Key: removed.Public()}, s.acmeKey)
+	stolenFrom := addContact(added)
+	s.forge(s.rename("By the thief's own key"), added)
+	s.Recover(0, "--ruling", s.Ruling(theft(s.acmeKey.Public(), fmt.Sprintf(`"from": %d`, stolenFrom))))
+	s.Serve()
+	s.says(0, "Replayed:", s.auditArgs()...)
+	for _, key := range []*sig.PrivateKey{s.acmeKey, removed, added} {
+		digits := key.Public().String()
+		s.says(0, digits, s.explainArgs("key:"+digits[:8], "--json")...)
+	}
+}
+
+func TestARulingIsTriedOnTheEvidenceOfTheAudit(t *testing.T) {
+	s := found(t)
+	receiptFile := filepath.Join(t.TempDir(), "receipt")
+	s.Check(os.WriteFile(receiptFile, s.Allocate(s.Client(), s.buyer, s.buyerKey, "10.201.0.0/24").Marshal(), 0o644))
+	s.StopReplicas()
+	unapproved := s.forge(s.sale("10.200.1.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey)
+	renamed := s.forge(s.rename("Stolen"), s.acmeKey)
+	skipped := s.Founding.Current().Config.Mirrors.Members[0]
+	s.Text(s.auditArgs("--skip-mirror", skipped.Name, "--receipt", receiptFile, "--irregular", "void")...)
+	s.Check(os.Remove(receiptFile))
+	for range 2 { // the second step goes by the findings of the first
+		s.rule(filepath.Join(t.TempDir(), "ruling.json"), "void", fmt.Sprint(renamed))
+		f := s.findings()
+		if slices.Contains(f.Locations, skipped.URL) || len(f.Inputs.Receipts) != 1 || f.Skipped(unapproved) == nil {
+			t.Fatalf("it read %v with %d receipts, and the irregular sale's verdict is %+v", f.Locations, len(f.Inputs.Receipts), f.Skipped(unapproved))
+		}
+	}
+}
