@@ -13,7 +13,7 @@ import (
 )
 
 // Feed returns a cosign.Options.Push that keeps a Pusher for each mirror. It
-// calls supply for each push, and fills in Checkpoint and Term itself. Dial is
+// calls supply for each push, and fills in Checkpoint, Term and Votes itself. Dial is
 // as for cosign.NewClient.
 func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) func(context.Context, trust.Cosigner, gate.Term, *cosign.Round) ([]byte, error) {
 	var pushers sync.Map

@@ -53,7 +53,8 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 		return round
 	})
 	push := func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
-		if l.outlook.Order(l.savedSize()) == lead.MirrorsLast {
+		// In an epoch that escrows, the mirrors wait for the votes by themselves.
+		if !round.Escrows() && l.outlook.Order(l.savedSize()) == lead.MirrorsLast {
 			if _, err := round.Witnessed(ctx); err != nil {
 				return nil, err
 			}
@@ -62,7 +63,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	}
 	options := cosign.Options{
 		Prove: l.archive.Log.ProveConsistency, Push: push, Client: l.cosigners,
-		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key,
+		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key, Saved: l.known.Load().note,
 		StockLast: true, // unless push has the mirrors wait
 	}
 	a := &asker{epoch.Number, signer, cosign.NewCollector(chain, options)}

@@ -175,10 +175,10 @@ func (r *Replica) forgotRound(ctx context.Context, s *shown, held uint64) bool {
 	return err != nil
 }
 
-// quorumWithin reports whether a quorum of witnesses has signed nothing beyond size.
+// quorumWithin reports whether a quorum of witnesses has cosigned nothing beyond size.
 func (s *shown) quorumWithin(size uint64) bool {
 	within := 0
-	for tree, witnesses := range s.witnesses {
+	for tree, witnesses := range s.cosigned {
 		if tree.Size <= size {
 			within += witnesses
 		}

@@ -28,9 +28,11 @@ const (
 type shown struct {
 	// chain goes through any upkeep that this replica has missed.
 	chain *trust.Chain
-	// witnesses counts those that are at each log-signed tree of chain's last
-	// epoch. A tree that only mirrors are at counts 0.
+	// witnesses counts those that last voted for or cosigned each log-signed tree of chain's
+	// last epoch. A lost round may have only votes. A tree that only mirrors are at counts 0.
 	witnesses map[checkpoint.Tree]int
+	// cosigned counts only those that last cosigned it. Votes save nothing.
+	cosigned map[checkpoint.Tree]int
 	// floor is a size that an honest witness, or a quorum of mirrors, has reached in that epoch.
 	floor uint64
 	// witnessed is the newest tree of that epoch that an honest witness has signed, or the zero Tree.
@@ -92,7 +94,7 @@ func (r *Replica) surveyWitnesses(ctx context.Context) (found witnessSurvey, err
 // completeSurvey asks the mirrors and the cosigners in also, and draws the conclusions.
 func (r *Replica) completeSurvey(ctx context.Context, found witnessSurvey, also []trust.Cosigner) *shown {
 	own, heard := r.line.Load().tip().chain, found.heard
-	s := &shown{chain: found.Chain, witnesses: map[checkpoint.Tree]int{}}
+	s := &shown{chain: found.Chain, witnesses: map[checkpoint.Tree]int{}, cosigned: map[checkpoint.Tree]int{}}
 	for _, record := range slices.Backward(found.Chain.Records(own.Current().Number)) {
 		if record.Kind != trust.Upkeep { // only a seed takes a replica across a recovery
 			s.chain = s.chain.UpTo(record.Epoch - 1)
@@ -133,8 +135,14 @@ func (r *Replica) poll(ctx context.Context, chain *trust.Chain, whom []trust.Cos
 func (s *shown) count(heard gate.Survey) {
 	epoch := s.chain.Current()
 	for _, w := range epoch.Config.Witnesses.Members {
-		if tree, ok := lastTree(epoch, heard[w.Key]); ok {
-			s.witnesses[tree]++
+		status := heard[w.Key]
+		last, ok := lastTree(epoch, status)
+		if ok {
+			s.witnesses[last]++
+			s.cosigned[last]++
+		}
+		if voted, err := status.Tip(epoch); err == nil && voted != last && voted != epoch.Record.Head {
+			s.witnesses[voted]++
 		}
 	}
 	mirrors := epoch.Config.Mirrors

@@ -3,11 +3,12 @@ package cosign
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/witness/cosign/tally"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -24,6 +25,16 @@ const (
 
 var errAhead = errors.New("it claims a checkpoint beyond ours")
 
+// A lane is a run of calls to one cosigner, one at a time. A witness that votes has two,
+// so that a vote which is still on its way does not hold up the escrowed note.
+type lane int
+
+const (
+	voting lane = iota
+	cosigning
+	lanes
+)
+
 // An asker keeps one cosigner up to date.
 type asker struct {
 	collector *Collector
@@ -31,22 +42,44 @@ type asker struct {
 	index     int
 	mirror    bool
 
-	size         uint64 // where the witness last said it was
-	term         gate.Term
-	tried        *Round
+	size uint64 // where a witness that does not vote last said it was
+
+	mu           sync.Mutex
+	whereabouts  *tally.Whereabouts // of a witness that votes
+	term         uint64             // that requests name, or 0
 	fenceChecked time.Time
 }
 
-func (a *asker) run(ctx context.Context) {
+func (c *Collector) newAsker(to trust.Cosigner, index int, mirror bool) *asker {
+	guess := c.epoch.Record.Head.Size
+	if c.escrow != nil {
+		guess = c.escrow.Size
+	}
+	a := &asker{collector: c, to: to, index: index, mirror: mirror, whereabouts: tally.NewWhereabouts(guess, gate.MaxProofs)}
+	if !to.Stock { // those know of no terms
+		a.term = c.options.Term
+	}
+	return a
+}
+
+func (a *asker) votes() bool { return a.collector.plan.Escrows && !a.mirror && !a.to.Stock }
+
+func (a *asker) lanes() []lane {
+	if a.votes() {
+		return []lane{voting, cosigning}
+	}
+	return []lane{cosigning}
+}
+
+func (a *asker) run(ctx context.Context, l lane) {
 	pause := firstRetry
-	a.enter(a.collector.options.Term)
 	for ctx.Err() == nil {
 		r := a.collector.current()
 		var retry <-chan time.Time
 		switch {
 		case r.Signed == nil: // there has been no round yet
-		case a.goesAfterMirrors(r) && !r.awaitMirrors(ctx): // the next round came first
-		case a.try(ctx, r):
+		case !a.awaitTurn(ctx, r, l):
+		case a.try(ctx, r, l):
 			pause = firstRetry
 		case r.delivered():
 			retry = time.After(2 * time.Second) // nobody is waiting for it
@@ -62,119 +95,149 @@ func (a *asker) run(ctx context.Context) {
 	}
 }
 
-// goesAfterMirrors reports whether this is a stock witness that must not be the first to see r.
-func (a *asker) goesAfterMirrors(r *Round) bool {
-	return a.to.Stock && !a.mirror && a.collector.options.StockLast && !r.refresh
+// awaitTurn reports whether the lane has something to ask for in r, once it may.
+func (a *asker) awaitTurn(ctx context.Context, r *Round, l lane) bool {
+	switch {
+	case a.mirror: // at once, or a lost round would have no copy
+		return true
+	case a.to.Stock:
+		return r.await(ctx, tally.StockAsked)
+	case l == voting: // from the escrow on, the other lane asks for the vote too
+		return !r.has(tally.Escrowed)
+	}
+	return r.await(ctx, tally.Escrowed) && a.wants(r) != tally.Wants{}
 }
 
-// enter signs the term that requests name from now on. Stock witnesses know of none.
-func (a *asker) enter(term uint64) {
-	if c := a.collector; c.options.Term != 0 && !a.to.Stock {
-		a.term = gate.NewTerm(term, c.epoch.Origin, a.to.Key, c.options.LogKey)
-	}
+func (a *asker) wants(r *Round) tally.Wants {
+	return read(r, func(t *tally.Tally) tally.Wants { return t.Wants(a.to.Name) })
 }
 
-func (a *asker) try(ctx context.Context, r *Round) bool {
-	c, start := a.collector, time.Now()
-	ctx, abandon := context.WithCancel(ctx)
-	defer abandon()
-	c.update(a.index, func(s *Signer) { s.busySince, s.round, s.abandon = start, r, abandon })
-	ask := a.askWitness
-	if a.mirror {
-		ask = a.askMirror
-	}
-	line, err := ask(ctx, r)
-	if latest, ok := gate.AtOf(err, http.StatusPreconditionFailed); ok {
-		// Terms start again if every replica loses its disk. A leader that has
-		// really been replaced gains nothing, since it is no longer Allowed.
-		a.enter(min(latest+1, checkpoint.MaxSize))
-		line, err = ask(ctx, r)
-	}
-	c.update(a.index, func(s *Signer) {
-		s.busySince, s.round = time.Time{}, nil
-		s.answered, s.abandoned = false, err != nil && ctx.Err() != nil
-		s.failed, s.Error = nil, ""
-		s.Signing = err == nil
-		if err != nil {
-			s.failed, s.Error = r, err.Error()
-		} else {
-			s.Size = r.Signed.Size
-			s.Latency = time.Since(start)
-			s.timestamp = timestamp{given: line.Time(), asked: start, answered: time.Now()}
+// try reports whether the cosigner gave all that it was asked for.
+func (a *asker) try(ctx context.Context, r *Round, l lane) bool {
+	err := a.watched(ctx, r, l)
+	if errors.Is(err, errAwaitsVotes) {
+		r.note(func(t *tally.Tally) { t.Paused(a.to.Name) })
+		if !r.awaitVotes(ctx) {
+			return true
 		}
-	})
-	if err == nil {
-		r.add(line, a.mirror)
-	} else if gate.StatusOf(err) == http.StatusGone {
+		err = a.watched(ctx, r, l)
+	}
+	if gate.StatusOf(err) == http.StatusGone {
 		a.checkFence(ctx)
 	}
 	if errors.Is(err, errAhead) {
 		r.noteAhead(a.to)
 	}
-	if a.tried != r {
-		a.tried = r
-		r.noteTried()
-	}
+	r.note(func(t *tally.Tally) {
+		if l == voting && !t.Cosigned(a.to.Name) {
+			t.Paused(a.to.Name)
+		} else {
+			t.Tried(a.to.Name, a.mirror)
+		}
+	})
 	return err == nil
 }
 
-func (a *asker) askMirror(ctx context.Context, r *Round) (checkpoint.Signature, error) {
-	reply, err := a.collector.options.Push(ctx, a.to, a.term, r)
-	if err != nil {
-		return checkpoint.Signature{}, err
+// watched is ask, with the cosigner's health kept up to date.
+func (a *asker) watched(ctx context.Context, r *Round, l lane) error {
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	health := &a.collector.health
+	health.update(a.index, func(s *Signer) {
+		s.tries[l] = openTry{round: r, began: time.Now(), abandon: abandon, abandoned: s.tries[l].abandoned}
+	})
+	err := a.ask(ctx, r, l)
+	if latest, ok := gate.AtOf(err, http.StatusPreconditionFailed); ok && a.passTerm(latest) {
+		err = a.ask(ctx, r, l)
 	}
-	return verifyReply(a.to, r.Signed.Checkpoint, reply)
+	health.update(a.index, func(s *Signer) {
+		s.tries[l] = openTry{abandoned: err != nil && ctx.Err() != nil}
+		s.Signing, s.failed, s.Error = true, nil, ""
+		if err != nil && !errors.Is(err, errAwaitsVotes) {
+			s.Signing, s.failed, s.Error = false, r, err.Error()
+		}
+	})
+	return err
 }
 
-func (a *asker) askWitness(ctx context.Context, r *Round) (checkpoint.Signature, error) {
-	c := a.collector
-	var none checkpoint.Signature
-	opened := false
-	if a.size == 0 || a.size > r.Signed.Size {
-		// A new leader starts with a checkpoint that most witnesses already have.
-		a.size = r.Signed.Size
+// passTerm goes on above a term that the cosigner has heard. Terms start again if every replica
+// loses its disk. A leader that has really been replaced gains nothing, since it is no longer Allowed.
+func (a *asker) passTerm(latest uint64) (passed bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.term != 0 && a.term <= latest { // or else the other lane has passed it
+		a.term = min(latest+1, checkpoint.MaxSize)
 	}
-	for range maxCalls {
-		proof, err := r.proof(a.size, c.options.Prove)
-		if err != nil {
-			old := a.size
-			a.size = 0
-			return none, fmt.Errorf("cannot prove consistency from its size, %d: %w", old, err)
-		}
-		line, err := c.options.Client.AddCheckpoint(ctx, a.to, gate.Request{Old: a.size, Proof: proof, Signed: r.Signed, Term: a.term})
-		at, conflict := gate.AtOf(err, http.StatusConflict)
-		switch {
-		case err == nil:
-			a.size = r.Signed.Size
-			return line, nil
-		case ctx.Err() != nil:
-			a.size = r.Signed.Size // it has most likely stored it; a wrong guess costs one 409
-			return none, errors.New("it is slow")
-		case conflict && at > r.Signed.Size:
-			return none, fmt.Errorf("%w, of size %d: it lies, the replicas have lost a round, or someone else has the log key", errAhead, at)
-		case conflict:
-			a.size = at
-			c.update(a.index, func(s *Signer) { s.answered = true })
-		case gate.StatusOf(err) == http.StatusNotFound && !opened && !a.to.Stock:
-			if err := c.options.Client.OpenEpoch(ctx, a.to, c.chain); err != nil {
-				return none, fmt.Errorf("opening epoch %d: %w", c.epoch.Number, err)
-			}
-			a.size, opened = c.epoch.Record.Head.Size, true
-		default:
-			return none, err
-		}
+	return a.term != 0
+}
+
+func (a *asker) termNumber() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.term
+}
+
+// signedTerm returns the term for an add-checkpoint call.
+func (a *asker) signedTerm() gate.Term {
+	if number := a.termNumber(); number != 0 {
+		return gate.NewTerm(number, a.collector.epoch.Origin, a.to.Key, a.collector.options.LogKey)
 	}
-	return none, fmt.Errorf("it named a different size on each of %d calls", maxCalls)
+	return gate.Term{}
+}
+
+func (a *asker) ask(ctx context.Context, r *Round, l lane) error {
+	switch {
+	case a.mirror:
+		return a.askMirror(ctx, r)
+	case a.votes():
+		return a.askVoter(ctx, r, l)
+	}
+	return a.askWitness(ctx, r)
+}
+
+// take adds a verified cosignature to the round. It was asked for at a time.
+func (a *asker) take(r *Round, line checkpoint.Signature, asked time.Time) {
+	// First the health, so that whoever gets the note finds the signer's time and size.
+	a.collector.health.update(a.index, func(s *Signer) {
+		s.Size, s.Latency = r.Signed.Size, time.Since(asked)
+		s.Signing, s.Error = true, ""
+		s.timestamp = timestamp{given: line.Time(), asked: asked, answered: time.Now()}
+	})
+	r.note(func(t *tally.Tally) {
+		if a.mirror {
+			t.Mirror(line)
+		} else {
+			t.Cosign(line, a.to.Stock)
+		}
+	})
+}
+
+func (a *asker) askMirror(ctx context.Context, r *Round) error {
+	asked := time.Now()
+	reply, err := a.collector.options.Push(ctx, a.to, a.signedTerm(), r)
+	if err != nil {
+		return err
+	}
+	line, err := verifyReply(a.to, r.Signed.Checkpoint, reply)
+	if err == nil {
+		a.take(r, line, asked)
+	}
+	return err
 }
 
 // checkFence believes a cosigner that says "fenced" only if it shows the order,
 // by itself or inside the next record.
 func (a *asker) checkFence(ctx context.Context) {
 	c := a.collector
-	if c.Fence() != nil || time.Since(a.fenceChecked) < fenceCheckEvery {
+	a.mu.Lock()
+	due := time.Since(a.fenceChecked) >= fenceCheckEvery
+	if due {
+		a.fenceChecked = time.Now()
+	}
+	a.mu.Unlock()
+	if !due || c.Fence() != nil {
 		return
 	}
-	a.fenceChecked = time.Now()
 	b, err := c.options.Client.Statements(ctx, a.to, c.chain)
 	if order := b.FenceOf(c.epoch); err == nil && order != nil {
 		c.setFence(order)

@@ -14,10 +14,10 @@ type timestamp struct{ given, asked, answered time.Time }
 // checkpoint from Collect. This machine's clock only measures how long ago each was asked and
 // answered. A round's own length would not do, since it may have waited minutes for someone else.
 func (c *Collector) Time(note *checkpoint.Signed, now time.Time) (earliest, latest time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.health.mu.Lock()
+	defer c.health.mu.Unlock()
 	var lower, upper []time.Time
-	for _, s := range c.signers {
+	for _, s := range c.health.signers {
 		if s.Mirror || !slices.ContainsFunc(note.Signatures, func(line checkpoint.Signature) bool { return line.Name == s.Name }) {
 			continue
 		}

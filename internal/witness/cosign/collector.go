@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/witness/cosign/tally"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -32,7 +34,7 @@ type Options struct {
 	// Push brings a mirror up to the round's checkpoint, and returns its
 	// signature lines. It is called again after a failure, never twice at once
 	// for one mirror, and must get past a lost connection by itself. If it is nil, Collect waits
-	// for witnesses only.
+	// for witnesses only, who in an epoch that escrows cosign only a note that is escrowed already.
 	Push func(ctx context.Context, mirror trust.Cosigner, term gate.Term, round *Round) ([]byte, error)
 	// Client makes the calls to witnesses. It may be nil.
 	Client *Client
@@ -40,50 +42,36 @@ type Options struct {
 	// block. If it says no, the request is not sent.
 	Allowed func() bool
 	// StockLast holds each new checkpoint back from stock witnesses until a quorum
-	// of mirrors has cosigned it, or Push waits for [Round.Witnessed].
+	// of mirrors has cosigned it, or Push waits for [Round.Witnessed]. An epoch that escrows has its own order.
 	StockLast bool
+	// Saved is the newest fully cosigned checkpoint, or nil. Most witnesses are at its size, and
+	// it brings the others there.
+	Saved *checkpoint.Signed
 	// Term, unless it is 0, is signed with LogKey and sent with each request. A
 	// cosigner that has had one refuses those of earlier terms.
 	Term   uint64
 	LogKey *sig.PrivateKey
 }
 
-// A Collector gets the checkpoints of one epoch cosigned. Each cosigner has its
+// A Collector gets the checkpoints of one epoch cosigned. Each call to a cosigner has its
 // own goroutine, which always works on the newest round. So nobody waits for a
 // slow one, and it skips ahead when it comes back.
 type Collector struct {
 	chain   *trust.Chain
 	epoch   *trust.Epoch
 	options Options
+	open    context.Context // ends with Close
 	stop    context.CancelFunc
 	askers  sync.WaitGroup
 	fenced  chan struct{}
 
-	mu      sync.Mutex
-	round   *Round
-	order   *trust.Fence
-	signers []Signer
-}
+	plan   tally.Plan // of each round, but for its time
+	health health
 
-// A Signer is how one cosigner has been doing.
-type Signer struct {
-	Name    string        `json:"name"`
-	Mirror  bool          `json:"mirror"`
-	Signing bool          `json:"signing"` // its last try worked, and it is not hanging
-	Size    uint64        `json:"size"`    // of the last checkpoint that it cosigned
-	Latency time.Duration `json:"latency_ns"`
-	Error   string        `json:"error,omitempty"`
-
-	// The open call, if there is one.
-	busySince time.Time
-	round     *Round
-	abandon   context.CancelFunc
-	// answered is set once the open try has had a reply, and abandoned if the try before it was given up.
-	answered, abandoned bool
-	// failed is the round that its last finished call failed on.
-	failed *Round
-	// timestamp is from its last cosignature.
-	timestamp timestamp
+	mu     sync.Mutex
+	round  *Round
+	escrow *checkpoint.Signed // the newest escrowed note from before the present round, or nil
+	order  *trust.Fence
 }
 
 // NewCollector starts a collector for the chain's newest epoch. Close it.
@@ -100,19 +88,36 @@ func NewCollector(chain *trust.Chain, options Options) *Collector {
 			}
 		}})
 	}
-	c := &Collector{chain: chain, epoch: chain.Current(), options: options, stop: stop, fenced: make(chan struct{})}
+	c := &Collector{chain: chain, epoch: chain.Current(), options: options, open: ctx, stop: stop, fenced: make(chan struct{})}
 	c.round = &Round{superseded: make(chan struct{})}
-	cosigners := c.epoch.Config.Witnesses.Members
-	if options.Push != nil {
-		cosigners = c.epoch.Config.Cosigners()
+	witnesses, mirrors := c.epoch.Config.Witnesses, c.epoch.Config.Mirrors
+	if options.Push == nil {
+		mirrors = trust.Group{}
 	}
-	c.signers = make([]Signer, len(cosigners))
-	for i, to := range cosigners {
-		c.signers[i] = Signer{Name: to.Name, Mirror: i >= len(c.epoch.Config.Witnesses.Members)}
-		a := &asker{collector: c, to: to, index: i, mirror: c.signers[i].Mirror}
-		c.askers.Go(func() { a.run(ctx) })
+	c.plan = tally.Plan{
+		Escrows:   c.epoch.Escrows(),
+		Witnesses: tally.Group{Members: len(witnesses.Members), Quorum: witnesses.Quorum},
+		Mirrors:   tally.Group{Members: len(mirrors.Members), Quorum: mirrors.Quorum},
+	}
+	c.escrow = c.escrowIn(options.Saved)
+	c.health.signers = make([]Signer, len(witnesses.Members)+len(mirrors.Members))
+	for i, to := range slices.Concat(witnesses.Members, mirrors.Members) {
+		a := c.newAsker(to, i, i >= len(witnesses.Members))
+		c.health.signers[i] = Signer{Name: to.Name, Mirror: a.mirror}
+		for _, l := range a.lanes() {
+			c.askers.Go(func() { a.run(ctx, l) })
+		}
 	}
 	return c
+}
+
+// escrowIn returns the escrowed note of this epoch that s contains, or nil.
+func (c *Collector) escrowIn(s *checkpoint.Signed) *checkpoint.Signed {
+	if s == nil || !c.plan.Escrows || len(s.Signatures) == 1 {
+		return nil
+	}
+	note, _ := c.epoch.CheckEscrow(s) // without one, the round makes its own
+	return note
 }
 
 // Close stops all calls and waits for them.
@@ -122,7 +127,7 @@ func (c *Collector) Close() {
 	c.options.Client.Close()
 }
 
-// Collect asks every cosigner to cosign s, and returns s with exactly a quorum of
+// Collect takes s through every step of a round, in either kind of epoch. It returns s with exactly a quorum of
 // verified cosignatures as soon as there is one, or up to refreshPatience later if some have
 // old times that others may better. ctx limits only the wait for the quorum. Asking goes on, even after ctx
 // ends, until the next checkpoint. So a second call for a checkpoint that lacks
@@ -134,10 +139,9 @@ func (c *Collector) Collect(ctx context.Context, s *checkpoint.Signed) (*checkpo
 		return nil, err
 	}
 	// Stock witnesses cap a request at 10 KiB, so send the log's signature only.
-	r := c.begin(c.epoch.Signed(s.Tree, logSignature))
-	defer time.AfterFunc(impatience, func() { c.hurry(r, false) }).Stop()
+	r := c.begin(c.epoch.Signed(s.Tree, logSignature), c.escrowIn(s))
 	select {
-	case <-r.full:
+	case <-r.reached[tally.Saved]:
 		r.awaitTimely()
 	case <-c.fenced:
 		err = ErrFenced
@@ -146,61 +150,66 @@ func (c *Collector) Collect(ctx context.Context, s *checkpoint.Signed) (*checkpo
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	}
-	full, witnesses, mirrors := r.result()
-	if full != nil {
+	if full := r.result(); full != nil {
 		return full, nil
 	}
-	return nil, fmt.Errorf("%w: checkpoint %d:%d has %d of the %d witnesses and %d of the %d mirrors that it needs: %w",
-		ErrNoQuorum, c.epoch.Number, s.Size, witnesses, r.needWitnesses, mirrors, r.needMirrors, err)
+	return nil, fmt.Errorf("%w: checkpoint %d:%d has %s: %w", ErrNoQuorum, c.epoch.Number, s.Size, read(r, (*tally.Tally).Shortfall), err)
 }
 
-func (c *Collector) begin(s *checkpoint.Signed) *Round {
+// begin returns the round for s, whose escrowed note may be nil.
+func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	last := c.round
-	if last.Signed != nil && last.Signed.Tree == s.Tree && !last.delivered() {
+	refresh := last.Signed != nil && last.Signed.Tree == s.Tree
+	if refresh && !last.delivered() {
+		last.note(func(t *tally.Tally) { t.Escrow(escrow) })
 		return last
 	}
-	mirrors := 0
-	if c.options.Push != nil {
-		mirrors = c.epoch.Config.Mirrors.Quorum
+	if escrow == nil && last.Signed != nil {
+		escrow = read(last, (*tally.Tally).EscrowedNote)
 	}
-	c.round = newRound(s, c.epoch.Config.Witnesses.Quorum, mirrors, len(c.signers))
-	c.round.refresh = last.Signed != nil && last.Signed.Tree == s.Tree
-	select {
-	case <-last.timely:
-		c.round.mayBeTimely = true
-	default:
+	c.escrow = cmp.Or(escrow, c.escrow)
+	plan := c.plan
+	plan.StockLast, plan.Began = c.options.StockLast && !refresh, time.Now()
+	r := newRound(s, plan)
+	r.refresh, r.mayBeTimely = refresh, last.has(tally.Timely)
+	r.note(func(t *tally.Tally) { t.Escrow(c.escrow) })
+	if c.escrow != nil && c.escrow.Size < s.Size {
+		r.earlier = c.escrow
 	}
+	c.round = r
 	close(last.superseded)
-	r := c.round
-	time.AfterFunc(lastImpatience, func() { c.hurry(r, true) })
+	time.AfterFunc(tally.StockPatience, func() { r.note(func(t *tally.Tally) { t.Elapsed(time.Since(plan.Began)) }) })
+	go c.hurry(r, voting, tally.Voted)
+	go c.hurry(r, cosigning, tally.Witnessed)
 	return r
 }
 
-// impatience is how long a round does without the witnesses that are still busy
-// with an earlier one. After lastImpatience, it also stops sparing those it gave up last time.
+// impatience is how long a step does without the witnesses that are still busy with an earlier
+// round. After lastImpatience, it also stops sparing those it gave up last time.
 const impatience, lastImpatience = 50 * time.Millisecond, 500 * time.Millisecond
 
-// hurry abandons calls about earlier rounds, if r still lacks witnesses. Those
-// that were slow a second ago may be the quick ones now. Calls about r itself are
+// hurry abandons one lane's calls about earlier rounds, while that step of r lacks its quorum.
+// Those that were slow a second ago may be the quick ones now. Calls about r itself are
 // never abandoned, so a slow witness that the quorum needs gets its time.
-//
-// Abandoning a call closes its connection, so a far witness that met this in every round would never
-// finish one. So one that has answered within its try is spared, and unless the
-// need is pressing, so is one whose last try was abandoned.
-func (c *Collector) hurry(r *Round, pressing bool) {
-	select {
-	case <-r.witnessed:
+func (c *Collector) hurry(r *Round, l lane, quorum tally.Milestone) {
+	if l == cosigning && !r.await(c.open, tally.Escrowed) {
 		return
-	default:
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, s := range c.signers {
-		if c.round == r && !s.Mirror && s.round != nil && s.round != r && !s.answered && (pressing || !s.abandoned) {
-			s.abandon()
+	for _, wait := range []time.Duration{impatience, lastImpatience - impatience} {
+		select {
+		case <-r.reached[quorum]:
+			return
+		case <-r.superseded:
+			return
+		case <-time.After(wait):
 		}
+		c.mu.Lock() // or the next round's calls could be taken for earlier ones
+		if c.round == r {
+			c.health.abandonBefore(r, l, wait != impatience)
+		}
+		c.mu.Unlock()
 	}
 }
 
@@ -209,7 +218,7 @@ func (c *Collector) hurry(r *Round, pressing bool) {
 func (c *Collector) AwaitTries(ctx context.Context) (ahead []trust.Cosigner) {
 	r := c.current()
 	select {
-	case <-r.allTried:
+	case <-r.reached[tally.AllTried]:
 	case <-ctx.Done():
 	}
 	r.mu.Lock()
@@ -238,41 +247,4 @@ func (c *Collector) setFence(order *trust.Fence) {
 		c.order = order
 		close(c.fenced)
 	}
-}
-
-// hangingAfter is how long a call may be open before its cosigner stops counting
-// as signing.
-const hangingAfter = 2 * time.Second
-
-// Signers reports on each witness, then each mirror.
-func (c *Collector) Signers() []Signer {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	report := append([]Signer(nil), c.signers...)
-	for i, s := range report {
-		if s.Error == "" && !s.busySince.IsZero() && time.Since(s.busySince) > hangingAfter {
-			report[i].Signing, report[i].Error = false, "it is not answering"
-		}
-	}
-	return report
-}
-
-// Failing reports whether so many cosigners have failed on the present round
-// that the rest are no quorum. Those that only hang are not counted.
-func (c *Collector) Failing() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	left := map[bool]int{}
-	for _, s := range c.signers {
-		if s.failed != c.round {
-			left[s.Mirror]++
-		}
-	}
-	return left[false] < c.round.needWitnesses || left[true] < c.round.needMirrors
-}
-
-func (c *Collector) update(index int, change func(*Signer)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	change(&c.signers[index])
 }

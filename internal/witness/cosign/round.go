@@ -2,173 +2,145 @@ package cosign
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/witness/cosign/tally"
 	"meridian.example/cadastre/trust"
 )
 
-// A Round is the gathering of one checkpoint's cosignatures.
+// A Round is the gathering of one checkpoint's cosignatures. Its decisions are a
+// [tally.Tally], whose milestones it turns into channels for the askers to wait on.
 type Round struct {
 	Signed *checkpoint.Signed // with the log's signature only
 
-	needWitnesses, needMirrors            int
-	witnessed, full, allTried, superseded chan struct{}
-	// timely is closed once a quorum of witnesses has given times that are not behind.
-	timely chan struct{}
-	// forStock is closed once stock witnesses need wait no longer. See [Options.StockLast].
-	forStock     chan struct{}
-	releaseStock func()
+	plan       tally.Plan
+	reached    [tally.Milestones]chan struct{}
+	superseded chan struct{}
+	// earlier is the escrowed note of the round before, or nil. It releases a witness that missed it.
+	earlier *checkpoint.Signed
 	// refresh says that the round before had this checkpoint fully cosigned.
 	refresh bool
 	// mayBeTimely says that the round before became timely, if only after it was returned.
 	mayBeTimely bool
-	began       time.Time
-	proofs      sync.Map // by old size; most witnesses want the same one
+	proofs      sync.Map // by span; most witnesses want the same one
 
-	mu                 sync.Mutex
-	witnesses, mirrors []checkpoint.Signature
-	returned           bool
-	untried            int
-	ahead              []trust.Cosigner
+	mu       sync.Mutex
+	tally    *tally.Tally
+	returned bool
+	ahead    []trust.Cosigner
 }
 
-func newRound(s *checkpoint.Signed, witnesses, mirrors, cosigners int) *Round {
-	r := &Round{
-		Signed: s, needWitnesses: witnesses, needMirrors: mirrors, untried: cosigners,
-		witnessed: make(chan struct{}), full: make(chan struct{}), allTried: make(chan struct{}), superseded: make(chan struct{}),
-		timely: make(chan struct{}), began: time.Now(), forStock: make(chan struct{}),
+func newRound(s *checkpoint.Signed, plan tally.Plan) *Round {
+	r := &Round{Signed: s, plan: plan, tally: tally.New(s, plan), superseded: make(chan struct{})}
+	for m := range r.reached {
+		r.reached[m] = make(chan struct{})
 	}
-	r.releaseStock = sync.OnceFunc(func() { close(r.forStock) })
-	if mirrors == 0 {
-		r.releaseStock()
-	}
+	r.note(func(*tally.Tally) {})
 	return r
 }
 
-// awaitMirrors reports whether stock witnesses got their turn before the next round came.
-func (r *Round) awaitMirrors(ctx context.Context) bool {
-	select {
-	case <-r.forStock:
-		return true
-	case <-r.superseded:
-	case <-ctx.Done():
-	}
-	return false
-}
-
-// Witnessed waits for the round's quorum of witnesses, and returns the checkpoint
-// with their cosignatures. It is for a mirror that wants them before its own.
-func (r *Round) Witnessed(ctx context.Context) (*checkpoint.Signed, error) {
-	r.releaseStock() // or each would wait for the other
-	select {
-	case <-r.witnessed:
-	case <-r.superseded:
-	case <-ctx.Done():
-	}
+// note reports something to the tally, and wakes whoever waits for what follows from it.
+func (r *Round) note(event func(*tally.Tally)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.witnesses) < r.needWitnesses {
+	event(r.tally)
+	for m := range tally.Milestones {
+		if !r.has(m) && r.tally.Reached(m) {
+			close(r.reached[m])
+		}
+	}
+}
+
+// read asks the round's tally a question.
+func read[T any](r *Round, question func(*tally.Tally) T) T {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return question(r.tally)
+}
+
+func (r *Round) has(m tally.Milestone) bool {
+	select {
+	case <-r.reached[m]:
+		return true
+	default:
+		return false
+	}
+}
+
+// await reports whether the round reached m before the next one came.
+func (r *Round) await(ctx context.Context, m tally.Milestone) bool {
+	select {
+	case <-r.reached[m]:
+	case <-r.superseded:
+	case <-ctx.Done():
+	}
+	return r.has(m)
+}
+
+// votePatience is how long a push stays open for the votes. After that it ends, so
+// that a mirror which has the entries is not reported as hanging when witnesses are.
+const votePatience = time.Second
+
+var errAwaitsVotes = errors.New("too few witnesses have voted yet")
+
+// Escrows reports whether a mirror needs [Round.Votes] before it cosigns.
+func (r *Round) Escrows() bool { return r.plan.Escrows }
+
+// Votes waits a while for a quorum of votes, and returns a note that shows it.
+// If Push fails with its error, Push is called again once the votes are in.
+func (r *Round) Votes(ctx context.Context) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, votePatience)
+	defer cancel()
+	if !r.awaitVotes(ctx) {
+		return nil, errAwaitsVotes
+	}
+	return read(r, (*tally.Tally).Votes).Bytes(), nil
+}
+
+func (r *Round) awaitVotes(ctx context.Context) bool {
+	select {
+	case <-r.reached[tally.Voted]:
+	case <-r.reached[tally.Escrowed]:
+	case <-r.superseded:
+	case <-ctx.Done():
+	}
+	return r.has(tally.Voted) || r.has(tally.Escrowed)
+}
+
+// Witnessed waits for the round's quorum of witnesses, and returns the checkpoint with their
+// cosignatures. It is for a mirror that wants them before its own, in an epoch that does not escrow.
+func (r *Round) Witnessed(ctx context.Context) (*checkpoint.Signed, error) {
+	r.note((*tally.Tally).MirrorAwaitsWitnesses)
+	if !r.await(ctx, tally.Witnessed) {
 		return nil, ErrNoQuorum
 	}
-	return r.Signed.With(r.witnesses...), nil
+	return read(r, (*tally.Tally).WitnessedNote), nil
 }
 
-// add takes one verified cosignature from a cosigner that has given none yet.
-// Only a quorum is kept, since clients would pay to check more.
-func (r *Round) add(line checkpoint.Signature, mirror bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch {
-	case mirror && len(r.mirrors) < r.needMirrors:
-		r.mirrors = append(r.mirrors, line)
-		if len(r.mirrors) == r.needMirrors {
-			r.releaseStock()
-		}
-	case !mirror && len(r.witnesses) < r.needWitnesses:
-		r.witnesses = append(r.witnesses, line)
-		if len(r.witnesses) == r.needWitnesses {
-			close(r.witnessed)
-			r.noteTimely()
-		}
-	case !mirror:
-		r.replaceLate(line)
-		return
-	default:
-		return
-	}
-	if r.isFull() {
-		close(r.full)
-	}
-}
-
-// A checkpoint is as old as the oldest line of its quorum. So one quick witness
-// with a slow or lying clock would make every checkpoint look old, if it were
-// not replaced by the next that answers.
-const (
-	// clockSlack is how far behind a witness's time may be and still do.
-	clockSlack = 2 * time.Second
-	// refreshPatience is how long a refresh, whose only purpose is the time, waits for replacements.
-	// So does any round while they do come. Otherwise writes would wait in vain. It counts from the start
-	// of the round: a write waits for two, and where quorums are slow it has no time to spare.
-	refreshPatience = 500 * time.Millisecond
-)
-
-func byTime(a, b checkpoint.Signature) int { return a.Time().Compare(b.Time()) }
-
-// replaceLate gives the place of the oldest line to a newer one, until the quorum is timely.
-func (r *Round) replaceLate(line checkpoint.Signature) {
-	oldest := slices.MinFunc(r.witnesses, byTime)
-	if r.isTimely() || byTime(line, oldest) <= 0 {
-		return
-	}
-	i := slices.IndexFunc(r.witnesses, func(s checkpoint.Signature) bool { return s.Name == oldest.Name })
-	r.witnesses[i] = line
-	r.noteTimely()
-}
-
-func (r *Round) noteTimely() {
-	if r.isTimely() {
-		close(r.timely)
-	}
-}
-
-// isTimely reports whether no line of the quorum is behind our own clock. If all
-// are, it is our clock that is off, and the newest line stands in for it.
-func (r *Round) isTimely() bool {
-	now := r.began
-	if newest := slices.MaxFunc(r.witnesses, byTime).Time(); newest.Before(now) {
-		now = newest
-	}
-	return now.Sub(slices.MinFunc(r.witnesses, byTime).Time()) <= clockSlack
-}
+// refreshPatience is how long a refresh, whose only purpose is the time, waits for lines that are not behind.
+// So does any round while they do come. Otherwise writes would wait in vain. It counts from the start
+// of the round: a write waits for two, and where quorums are slow it has no time to spare.
+const refreshPatience = 500 * time.Millisecond
 
 // awaitTimely gives the other witnesses a little time to replace late lines.
 // It takes no context, since a caller's limit is on the wait for a quorum, and may be shorter than this one.
 func (r *Round) awaitTimely() {
 	patience := impatience
 	if r.refresh || r.mayBeTimely {
-		patience = max(patience, refreshPatience-time.Since(r.began))
+		patience = max(patience, refreshPatience-time.Since(r.plan.Began))
 	}
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	select {
-	case <-r.timely:
-	case <-r.allTried:
+	case <-r.reached[tally.Timely]:
+	case <-r.reached[tally.AllTried]:
 	case <-r.superseded:
 	case <-timer.C:
-	}
-}
-
-// noteTried counts a cosigner whose first try has ended, well or not.
-func (r *Round) noteTried() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.untried--
-	if r.untried == 0 {
-		close(r.allTried)
 	}
 }
 
@@ -180,19 +152,13 @@ func (r *Round) noteAhead(witness trust.Cosigner) {
 	}
 }
 
-func (r *Round) isFull() bool {
-	return len(r.witnesses) == r.needWitnesses && len(r.mirrors) == r.needMirrors
-}
-
-// result returns the fully cosigned checkpoint, or nil, and the counts so far.
-func (r *Round) result() (full *checkpoint.Signed, witnesses, mirrors int) {
+// result returns the fully cosigned checkpoint, or nil.
+func (r *Round) result() *checkpoint.Signed {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.isFull() {
-		full = r.Signed.With(slices.Concat(r.witnesses, r.mirrors)...)
-		r.returned = true
-	}
-	return full, len(r.witnesses), len(r.mirrors)
+	full := r.tally.SavedNote()
+	r.returned = full != nil
+	return full
 }
 
 func (r *Round) delivered() bool {
@@ -201,14 +167,17 @@ func (r *Round) delivered() bool {
 	return r.returned
 }
 
-func (r *Round) proof(old uint64, prove func(old, size uint64) ([]checkpoint.Hash, error)) ([]checkpoint.Hash, error) {
-	if old == 0 || old == r.Signed.Size {
+// proof returns the consistency proof between two sizes.
+func (r *Round) proof(old, size uint64, prove func(old, size uint64) ([]checkpoint.Hash, error)) ([]checkpoint.Hash, error) {
+	if old == 0 || old == size {
 		return nil, nil
 	}
-	once, _ := r.proofs.LoadOrStore(old, sync.OnceValues(func() ([]checkpoint.Hash, error) { return prove(old, r.Signed.Size) }))
+	span := [2]uint64{old, size}
+	once, _ := r.proofs.LoadOrStore(span, sync.OnceValues(func() ([]checkpoint.Hash, error) { return prove(old, size) }))
 	proof, err := once.(func() ([]checkpoint.Hash, error))()
 	if err != nil {
-		r.proofs.Delete(old)
+		r.proofs.Delete(span)
+		return nil, fmt.Errorf("cannot prove consistency from its size, %d: %w", old, err)
 	}
-	return proof, err
+	return proof, nil
 }

@@ -8,7 +8,19 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	tt "meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness/cosign/tally"
+	"meridian.example/cadastre/trust"
 )
+
+// silentCollector asks nobody, so that a test can play the witnesses.
+func silentCollector(t *testing.T, e *trust.Epoch) *Collector {
+	witnesses := tally.Group{Members: len(e.Config.Witnesses.Members), Quorum: e.Config.Witnesses.Quorum}
+	return &Collector{epoch: e, open: t.Context(), plan: tally.Plan{Witnesses: witnesses}, round: &Round{superseded: make(chan struct{})}}
+}
+
+func cosigns(r *Round, line checkpoint.Signature) {
+	r.note(func(t *tally.Tally) { t.Cosign(line, false) })
+}
 
 func TestQuickLiarsCannotMakeACheckpointLookOld(t *testing.T) {
 	e := tt.Found(t, tt.Founding(40, 25, 0)).Current()
@@ -21,22 +33,22 @@ func TestQuickLiarsCannotMakeACheckpointLookOld(t *testing.T) {
 		"liars are ahead":   {time.Hour, 0, 25},
 		"our clock is fast": {-time.Hour, -time.Hour, 25},
 	} {
-		r := newRound(signed, 25, 0, 40)
+		r := newRound(signed, tally.Plan{Witnesses: tally.Group{Members: 40, Quorum: 25}, Began: time.Now()})
 		for i, w := range e.Config.Witnesses.Members[:c.answers] {
-			at := r.began.Add(c.honest)
+			at := r.plan.Began.Add(c.honest)
 			if i < 9 {
-				at = r.began.Add(c.liars)
+				at = r.plan.Began.Add(c.liars)
 			}
-			r.add(checkpoint.NewSigner(w.Name, tt.Key(w.Name)).Cosign(signed.Checkpoint, at), false)
+			cosigns(r, checkpoint.NewSigner(w.Name, tt.Key(w.Name)).Cosign(signed.Checkpoint, at))
 		}
 		select {
-		case <-r.timely:
+		case <-r.reached[tally.Timely]:
 		default:
 			t.Errorf("%s: the round still waits after %d answers", name, c.answers)
 		}
-		note, _, _ := r.result()
+		note := r.result()
 		v, err := e.Verify(note)
-		if err != nil || len(v.Witnesses) != 25 || v.Time.Unix() != r.began.Add(c.honest).Unix() {
+		if err != nil || len(v.Witnesses) != 25 || v.Time.Unix() != r.plan.Began.Add(c.honest).Unix() {
 			t.Errorf("%s: %+v, %v", name, v, err)
 		}
 	}
@@ -48,18 +60,18 @@ func TestOneQuickWitnessWithASlowClockDoesNotAgeEveryRoundUnderLoad(t *testing.T
 	// The fourth witness could take the place of the first, whose clock is an hour behind.
 	for fourthTakes, helps := range map[time.Duration]bool{200 * time.Millisecond: true, time.Minute: false} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &Collector{epoch: e, round: &Round{superseded: make(chan struct{})}}
+			c := silentCollector(t, e)
 			for size := uint64(1); size <= 3; size++ {
 				signed := tt.Sign(e, log.Tree(size))
-				r := c.begin(signed)
+				r := c.begin(signed, nil)
 				cosign := func(i int, at time.Time) {
 					name := e.Config.Witnesses.Members[i].Name
-					r.add(checkpoint.NewSigner(name, tt.Key(name)).Cosign(signed.Checkpoint, at), false)
+					cosigns(r, checkpoint.NewSigner(name, tt.Key(name)).Cosign(signed.Checkpoint, at))
 				}
-				cosign(0, r.began.Add(-time.Hour))
-				cosign(1, r.began)
-				cosign(2, r.began)
-				time.AfterFunc(fourthTakes, func() { cosign(3, r.began) })
+				cosign(0, r.plan.Began.Add(-time.Hour))
+				cosign(1, r.plan.Began)
+				cosign(2, r.plan.Began)
+				time.AfterFunc(fourthTakes, func() { cosign(3, r.plan.Began) })
 				// A replica waits for a quorum in short turns.
 				turn, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 				note, err := c.Collect(turn, signed)
@@ -67,10 +79,10 @@ func TestOneQuickWitnessWithASlowClockDoesNotAgeEveryRoundUnderLoad(t *testing.T
 				if err != nil {
 					t.Fatal(err)
 				}
-				if age := r.began.Sub(e.ClaimedTime(note)); helps && size > 1 && age > clockSlack {
+				if age := r.plan.Began.Sub(e.ClaimedTime(note)); helps && size > 1 && age > tally.ClockSlack {
 					t.Errorf("round %d looks %v old", size, age)
 				}
-				if took := time.Since(r.began); !helps && took > impatience {
+				if took := time.Since(r.plan.Began); !helps && took > impatience {
 					t.Errorf("round %d waited %v in vain", size, took)
 				}
 				time.Sleep(refreshPatience)
@@ -84,20 +96,20 @@ func TestAWitnessWithASlowClockCannotPushAWritePastTwoSeconds(t *testing.T) {
 	log := tt.NewLog(9, 9)
 	const quorumTakes, fourthTakes = 700 * time.Millisecond, 1150 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		c := &Collector{epoch: e, round: &Round{superseded: make(chan struct{})}}
+		c := silentCollector(t, e)
 		collect := func(size uint64) {
 			signed := tt.Sign(e, log.Tree(size))
-			r := c.begin(signed)
+			r := c.begin(signed, nil)
 			cosign := func(i int, at time.Time) {
 				name := e.Config.Witnesses.Members[i].Name
-				r.add(checkpoint.NewSigner(name, tt.Key(name)).Cosign(signed.Checkpoint, at), false)
+				cosigns(r, checkpoint.NewSigner(name, tt.Key(name)).Cosign(signed.Checkpoint, at))
 			}
 			time.AfterFunc(quorumTakes, func() {
-				cosign(0, r.began.Add(-time.Hour))
-				cosign(1, r.began)
-				cosign(2, r.began)
+				cosign(0, r.plan.Began.Add(-time.Hour))
+				cosign(1, r.plan.Began)
+				cosign(2, r.plan.Began)
 			})
-			time.AfterFunc(fourthTakes, func() { cosign(3, r.began) })
+			time.AfterFunc(fourthTakes, func() { cosign(3, r.plan.Began) })
 			if _, err := c.Collect(t.Context(), signed); err != nil {
 				t.Fatal(err)
 			}

@@ -1,0 +1,94 @@
+package cosign
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Signer is how one cosigner has been doing.
+type Signer struct {
+	Name    string        `json:"name"`
+	Mirror  bool          `json:"mirror"`
+	Signing bool          `json:"signing"` // its last try worked, and it is not hanging
+	Size    uint64        `json:"size"`    // of the last checkpoint that it cosigned
+	Latency time.Duration `json:"latency_ns"`
+	Error   string        `json:"error,omitempty"`
+
+	tries [lanes]openTry
+	// failed is the round that its last finished try failed on.
+	failed *Round
+	// timestamp is from its last cosignature.
+	timestamp timestamp
+}
+
+// An openTry is what one lane is doing. It has no round while the lane is idle.
+type openTry struct {
+	round   *Round
+	began   time.Time
+	abandon context.CancelFunc
+	// answered is set once this try has had a reply, and abandoned if the try before it was given up.
+	answered, abandoned bool
+}
+
+// health has a Signer for each witness, then each mirror.
+type health struct {
+	mu      sync.Mutex
+	signers []Signer
+}
+
+func (h *health) update(index int, change func(*Signer)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	change(&h.signers[index])
+}
+
+// abandonBefore ends the witnesses' tries in one lane that are about rounds before r.
+//
+// That closes a call's connection, so a far witness that met this in every round would never
+// finish one. So one that has answered within its try is spared, and unless the
+// need is pressing, so is one whose last try was abandoned.
+func (h *health) abandonBefore(r *Round, l lane, pressing bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for i := range h.signers {
+		try := h.signers[i].tries[l]
+		if !h.signers[i].Mirror && try.round != nil && try.round != r && !try.answered && (pressing || !try.abandoned) {
+			try.abandon()
+		}
+	}
+}
+
+// hangingAfter is how long a call may be open before its cosigner stops counting
+// as signing.
+const hangingAfter = 2 * time.Second
+
+// Signers reports on each witness, then each mirror.
+func (c *Collector) Signers() []Signer {
+	c.health.mu.Lock()
+	defer c.health.mu.Unlock()
+	report := slices.Clone(c.health.signers)
+	hangs := func(try openTry) bool { return try.round != nil && time.Since(try.began) > hangingAfter }
+	for i, s := range report {
+		if s.Error == "" && slices.ContainsFunc(s.tries[:], hangs) {
+			report[i].Signing, report[i].Error = false, "it is not answering"
+		}
+	}
+	return report
+}
+
+// Failing reports whether so many cosigners have failed on the present round
+// that the rest are no quorum. Those that only hang are not counted.
+func (c *Collector) Failing() bool {
+	r := c.current()
+	c.health.mu.Lock()
+	defer c.health.mu.Unlock()
+	left := map[bool]int{}
+	for _, s := range c.health.signers {
+		if s.failed != r {
+			left[s.Mirror]++
+		}
+	}
+	return left[false] < c.plan.Witnesses.Quorum || left[true] < c.plan.Mirrors.Quorum
+}

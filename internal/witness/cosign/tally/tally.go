@@ -1,0 +1,238 @@
+// Package tally holds a leader's decisions within one round: what to ask each
+// cosigner for next, and when the checkpoint is saved. docs/consensus.md explains the round.
+//
+// It has no clock, disk or socket, and checks no signature. Its owner reports the
+// verified replies and the time that has passed. The scenarios are in testdata.
+package tally
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+)
+
+const (
+	// StockPatience is how long the other witnesses get to make a quorum of votes by themselves.
+	StockPatience = 300 * time.Millisecond
+	// ClockSlack is how far behind a witness's time may be and still do.
+	ClockSlack = 2 * time.Second
+)
+
+// A Plan is what a round needs. It never changes.
+type Plan struct {
+	// Escrows means that the round has three steps: votes, mirrors, cosignatures.
+	// Otherwise witnesses and mirrors all cosign at once.
+	Escrows bool
+	// Witnesses and Mirrors are those that are asked.
+	Witnesses, Mirrors Group
+	// StockLast holds stock witnesses back until the mirrors have cosigned. A round that escrows always does.
+	StockLast bool
+	// Began is the leader's time at the start.
+	Began time.Time
+}
+
+// A Group is how many cosigners of one role there are, and how many must sign.
+type Group struct{ Members, Quorum int }
+
+// A Milestone is something that becomes true of a round, and stays so.
+type Milestone int
+
+// The milestones. A round that does not escrow starts as Voted and Escrowed.
+const (
+	// Voted means that a quorum of witnesses has voted in reply to this round's calls.
+	Voted Milestone = iota
+	// Escrowed means that there is a note which witnesses will cosign.
+	Escrowed
+	// StockAsked means that stock witnesses need wait no longer.
+	StockAsked
+	// Witnessed means that a quorum of witnesses has cosigned.
+	Witnessed
+	// Timely means that none of that quorum's times is behind.
+	Timely
+	// Saved means that the round has all that it needs. No earlier milestone may be published or acknowledged.
+	Saved
+	// AllTried means that every cosigner has had a try at the last step that the round can take.
+	AllTried
+
+	// Milestones is how many there are.
+	Milestones
+)
+
+// Wants is what a witness has yet to give, and can be asked for now.
+type Wants struct{ Vote, Cosignature bool }
+
+// A Tally is one round so far.
+type Tally struct {
+	plan   Plan
+	signed *checkpoint.Signed // with the log's signature only
+	escrow *checkpoint.Signed
+
+	// Only a quorum of each is kept, since mirrors and clients would pay to check more.
+	votes, witnesses, mirrors []checkpoint.Signature
+	voted, cosigned           map[string]bool
+	stockReleased             bool
+	tries                     tries
+}
+
+// New starts the round for a checkpoint that bears the log's signature only.
+func New(signed *checkpoint.Signed, plan Plan) *Tally {
+	return &Tally{plan: plan, signed: signed, voted: map[string]bool{}, cosigned: map[string]bool{}, tries: newTries()}
+}
+
+// Reached reports whether the round has got as far as m.
+func (t *Tally) Reached(m Milestone) bool {
+	switch m {
+	case Voted:
+		return !t.plan.Escrows || len(t.votes) == t.plan.Witnesses.Quorum
+	case Escrowed:
+		return !t.plan.Escrows || t.escrow != nil
+	case StockAsked:
+		// A stock witness knows no terms, and is never released from a lost round. But no later
+		// leader gets the mirrors' quorum without taking back a round that they have cosigned.
+		if t.plan.Escrows {
+			return t.stockReleased || t.escrow != nil
+		}
+		return t.stockReleased || !t.plan.StockLast || t.mirrored()
+	case Witnessed:
+		return len(t.witnesses) == t.plan.Witnesses.Quorum
+	case Timely:
+		return t.Reached(Witnessed) && t.isTimely()
+	case Saved:
+		// Witnesses cosign an escrowed note for anyone, so only their votes show that they have shut earlier
+		// leaders out, and hold no lost round. An old escrow does not show that the mirrors are alive.
+		return t.Reached(Voted) && t.Reached(Witnessed) && t.mirrored()
+	case AllTried:
+		return t.allTried()
+	}
+	return false
+}
+
+func (t *Tally) mirrored() bool { return len(t.mirrors) == t.plan.Mirrors.Quorum }
+
+// Wants says what to ask a witness for, unless it is a stock one. The cosignature does
+// not wait for the witness's own vote, which may be late or refused.
+func (t *Tally) Wants(witness string) Wants {
+	return Wants{Vote: t.plan.Escrows && !t.voted[witness], Cosignature: t.Reached(Escrowed) && !t.cosigned[witness]}
+}
+
+// Cosigned reports whether a witness or mirror has given its cosignature.
+func (t *Tally) Cosigned(name string) bool { return t.cosigned[name] }
+
+// Vote takes a witness's vote.
+func (t *Tally) Vote(line checkpoint.Signature) {
+	if !t.voted[line.Name] && len(t.votes) < t.plan.Witnesses.Quorum {
+		t.votes = append(t.votes, line)
+	}
+	t.voted[line.Name] = true
+}
+
+// Cosign takes a witness's cosignature. That of a stock witness is its vote too.
+func (t *Tally) Cosign(line checkpoint.Signature, stock bool) {
+	if stock {
+		t.Vote(line)
+	}
+	switch {
+	case t.cosigned[line.Name]:
+	case !t.Reached(Witnessed):
+		t.witnesses = append(t.witnesses, line)
+	default:
+		t.replaceLate(line)
+	}
+	t.cosigned[line.Name] = true
+}
+
+// Mirror takes a mirror's cosignature.
+func (t *Tally) Mirror(line checkpoint.Signature) {
+	if t.cosigned[line.Name] || t.mirrored() {
+		return
+	}
+	t.cosigned[line.Name] = true
+	if t.mirrors = append(t.mirrors, line); t.mirrored() {
+		t.Escrow(t.signed.With(t.mirrors...))
+	}
+}
+
+// Escrow takes an escrowed note from any source, such as an earlier leader's that a
+// witness has kept. It ignores one for another tree.
+func (t *Tally) Escrow(note *checkpoint.Signed) {
+	if t.plan.Escrows && t.escrow == nil && note != nil && note.Tree == t.signed.Tree {
+		t.escrow = note
+	}
+}
+
+// Elapsed tells the tally how long the round has lasted.
+func (t *Tally) Elapsed(d time.Duration) {
+	if d >= StockPatience && !t.Reached(Voted) {
+		t.stockReleased = true
+	}
+}
+
+// MirrorAwaitsWitnesses notes that a mirror will not cosign before the witnesses have. Stock witnesses
+// then go first, or each would wait for the other.
+func (t *Tally) MirrorAwaitsWitnesses() { t.stockReleased = true }
+
+// Votes returns a note on which a mirror will cosign, or nil. The escrowed note is the shortest that does.
+func (t *Tally) Votes() *checkpoint.Signed {
+	if t.escrow == nil && t.Reached(Voted) {
+		return t.signed.With(t.votes...)
+	}
+	return t.escrow
+}
+
+// EscrowedNote returns the note on which a witness will cosign, or nil.
+func (t *Tally) EscrowedNote() *checkpoint.Signed { return t.escrow }
+
+// WitnessedNote returns the checkpoint with a quorum of witnesses' cosignatures, or nil.
+func (t *Tally) WitnessedNote() *checkpoint.Signed {
+	if !t.Reached(Witnessed) {
+		return nil
+	}
+	return t.signed.With(t.witnesses...)
+}
+
+// SavedNote returns the fully cosigned checkpoint, or nil.
+func (t *Tally) SavedNote() *checkpoint.Signed {
+	if !t.Reached(Saved) {
+		return nil
+	}
+	return t.signed.With(slices.Concat(t.witnesses, t.mirrors)...)
+}
+
+// Shortfall says how far the round is from being saved. It names the first step that lacks
+// its quorum, since those after it are only waiting.
+func (t *Tally) Shortfall() string {
+	witnesses, mirrors := t.plan.Witnesses.Quorum, t.plan.Mirrors.Quorum
+	switch {
+	case !t.Reached(Voted):
+		return fmt.Sprintf("the votes of %d of the %d witnesses that it needs", len(t.votes), witnesses)
+	case !t.Reached(Escrowed):
+		return fmt.Sprintf("its votes, and %d of the %d mirrors that it needs", len(t.mirrors), mirrors)
+	}
+	return fmt.Sprintf("%d of the %d witnesses and %d of the %d mirrors that it needs", len(t.witnesses), witnesses, len(t.mirrors), mirrors)
+}
+
+// A checkpoint is as old as the oldest line of its quorum. So one quick witness
+// with a slow or lying clock would make every checkpoint look old, if it were
+// not replaced by the next that answers.
+
+func byTime(a, b checkpoint.Signature) int { return a.Time().Compare(b.Time()) }
+
+// replaceLate gives the place of the oldest line to a newer one, until the quorum is timely.
+func (t *Tally) replaceLate(line checkpoint.Signature) {
+	oldest := slices.MinFunc(t.witnesses, byTime)
+	if !t.isTimely() && byTime(line, oldest) > 0 {
+		t.witnesses[slices.IndexFunc(t.witnesses, func(s checkpoint.Signature) bool { return s.Name == oldest.Name })] = line
+	}
+}
+
+// isTimely reports whether no line of the quorum is behind our own clock. If all
+// are, it is our clock that is off, and the newest line stands in for it.
+func (t *Tally) isTimely() bool {
+	now := t.plan.Began
+	if newest := slices.MaxFunc(t.witnesses, byTime).Time(); newest.Before(now) {
+		now = newest
+	}
+	return now.Sub(slices.MinFunc(t.witnesses, byTime).Time()) <= ClockSlack
+}
