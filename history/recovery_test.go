@@ -65,7 +65,7 @@ func relay(t *testing.T, answer func(request *http.Request, get func(base string
 // rename saves a change of ALICE's, and returns a verdict that voids it.
 func rename(r *servertest.Registry, alice entry.HolderID, name string) verdict.Verdict {
 	index := uint64(r.View().Tree.N)
-	id := r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", name)}, "ALICE")
+	id := r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("descr", name)}, "ALICE")
 	return verdict.Verdict{Index: index, ID: id, Class: verdict.Voided, Fault: rules.Voided}
 }
 

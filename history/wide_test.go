@@ -21,7 +21,7 @@ import (
 func betweenWideVerdicts(t *testing.T, r *servertest.Registry, ranges int) (*entry.Change, history.Subject, string) {
 	alice, bob := r.Member("ALICE", "10.1.0.0/16"), r.Member("BOB", "10.2.0.0/16")
 	verdicts := verdict.List{rename(r, alice, "before")}
-	op := &entry.SetFields{Holder: bob, Fields: entry.Fields{}.With("name", "Bob")}
+	op := &entry.SetFields{Holder: bob, Fields: entry.Fields{}.With("descr", "Bob")}
 	change := r.Change(op, "BOB")
 	r.Do(op, "BOB")
 	verdicts = append(verdicts, rename(r, alice, "after"))

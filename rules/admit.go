@@ -93,6 +93,9 @@ func admit(d *meter, a *Act, now time.Time) error {
 		return ErrTooWide
 	}
 	err := admitValid(d, trial, out, now)
+	if err == nil {
+		err = admitFields(d, a, out.Order, trial.record)
+	}
 	if d.exhausted() {
 		return ErrTooWide
 	}

@@ -91,7 +91,7 @@ func TestRemovedFieldsDoNotFillAHolderForGood(t *testing.T) {
 		junk[fmt.Sprintf("%s%03d", strings.Repeat("f", 57), i)] = ""
 	}
 	l.want("", l.draft(l.set(junk), anna))
-	mailbox := map[string]string{"abuse-mailbox": strings.Repeat("x", 1000)}
+	mailbox := map[string]string{"abuse-mailbox": strings.Repeat("x", 988) + "@example.net"}
 	l.want(rules.RefusedLimit, l.draft(l.set(mailbox), alice))
 	l.want("", l.draft(l.set(map[string]string{"any": ""}), alice))
 	l.want("", l.draft(l.set(mailbox), alice))

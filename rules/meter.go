@@ -13,6 +13,8 @@ type Registry interface {
 	Directory
 	// EachHolding yields, in ascending order, the holdings that overlap r.
 	EachHolding(r number.Range) iter.Seq[Holding]
+	// EachHeld yields the range of each of a holder's holdings.
+	EachHeld(id entry.HolderID) iter.Seq[number.Range]
 }
 
 // FewReads is several times what an everyday change reads. One read is a holding

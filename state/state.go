@@ -141,6 +141,17 @@ func (v *view) HoldersByHandle(handle string) (holders []entry.HolderID) {
 	return holders
 }
 
+// EachHeld implements rules.Registry.
+func (v *view) EachHeld(id entry.HolderID) iter.Seq[number.Range] {
+	return func(yield func(number.Range) bool) {
+		var prefix keyBuffer
+		v.reader.Scan(prefix.join(spaceHeld, id[:], nil), trie.Key{}, func(k trie.Key, _ []byte) bool {
+			r, n := number.Decode(k.Bytes[1+len(id):])
+			return n == 0 || yield(r)
+		})
+	}
+}
+
 // Contact implements rules.Reader.
 func (v *view) Contact(id entry.HolderID, public sig.PublicKey) rules.Contact {
 	var key keyBuffer

@@ -82,7 +82,7 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 	c := must(client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}}))
 	defer c.Close()
 	plan := func(file string, prune bool) (*Plan, error) {
-		return Compare(t.Context(), c, "alice", must(Parse([]byte(file))), Options{Prune: prune, EmptyCells: RemoveFields})
+		return Compare(t.Context(), c, "alice", must(Parse([]byte(file))), Options{Prune: prune, EmptyCells: RemoveFields, Publish: []string{"a", "b"}})
 	}
 	sync := func(file string, prune bool, want ...string) {
 		t.Helper()

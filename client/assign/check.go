@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/number"
 )
 
@@ -15,14 +15,14 @@ import (
 const mostProblems = 20
 
 // A PublicField is a field that a plan writes to the public, permanent log.
-type PublicField = rpsl.PublicField
+type PublicField = fields.PublicField
 
 // checkEdits stops a plan that would write a value which readers cannot use, or
 // that would remove or publish something without having been told to. It looks
 // only at what the rows change, so what the registry already holds stops nothing.
 func checkEdits(edits []Row, options Options) ([]PublicField, error) {
 	var problems []error
-	var disclosure rpsl.Disclosure
+	var disclosure fields.Disclosure
 	var removals []string
 	names := map[string]bool{}
 	for _, edit := range edits {
@@ -32,14 +32,14 @@ func checkEdits(edits []Row, options Options) ([]PublicField, error) {
 				removals = append(removals, fmt.Sprintf("%q on line %d", name, edit.Line))
 				continue
 			}
-			disclosure.Add(name, value)
+			disclosure.Add(fields.Numbers, name, value)
 			if !names[name] {
 				names[name] = true
-				if err := rpsl.CheckName(name); err != nil {
+				if err := fields.CheckName(name); err != nil {
 					problems = append(problems, fmt.Errorf("column %q: %w", name, err))
 				}
 			}
-			if err := rpsl.CheckValue(name, value); err != nil && len(problems) < mostProblems {
+			if err := fields.CheckTyped(name, value); err != nil && len(problems) < mostProblems {
 				problems = append(problems, fmt.Errorf("line %d: %w", edit.Line, err))
 			}
 		}
@@ -49,7 +49,7 @@ func checkEdits(edits []Row, options Options) ([]PublicField, error) {
 			len(removals), removals[0]))
 	}
 	if personal := strings.Join(disclosure.Unaccepted(options.Publish), ","); personal != "" {
-		problems = append(problems, fmt.Errorf("the log is public and nothing in it can be erased, and these columns look like personal data: leave them out with --omit %s, or accept that with --publish %[1]s", personal))
+		problems = append(problems, fmt.Errorf("the log is public and nothing in it can be erased, and these columns are not known as public fields, or hold personal data: leave them out with --omit %s, or publish them with --publish %[1]s", personal))
 	}
 	return disclosure.Fields(), errors.Join(problems...)
 }

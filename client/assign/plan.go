@@ -83,7 +83,7 @@ type Options struct {
 	Prune      bool
 	EmptyCells EmptyCells
 	// Omit names columns to leave out, and Publish those to publish although they
-	// look like personal data.
+	// are not known as public fields, or hold personal data.
 	Omit, Publish []string
 }
 

@@ -38,7 +38,7 @@ func TestASaleByAContactThatCannotSellIsATheft(t *testing.T) {
 					w.wantFlagged()
 				}
 				if when == "before the position, and the list is altered" {
-					r.Forge(r.Change(strengthen, "ALICE"), r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("name", "nothing")}, "THIEF"))
+					r.Forge(r.Change(strengthen, "ALICE"), r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("descr", "nothing")}, "THIEF"))
 					w.wantFlagged() // which must not pass the altered list on
 				}
 				sale := r.Change(op, "clerk", "THIEF", "registrar")

@@ -23,7 +23,7 @@ func TestARunningWatchFollowsNumbersThatARecoveryGivesBack(t *testing.T) {
 	r, alice, thief, _ := aliceAndThief(t)
 	block := servertest.Range("10.1.5.0/24")
 	edit := func(r *servertest.Registry, value string) *entry.Change {
-		return r.Change(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", value)}, "ALICE")
+		return r.Change(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("descr", value)}, "ALICE")
 	}
 	branch := r.Clone()
 	branch.Do(&entry.Transfer{From: alice, To: thief, Range: block}, "ALICE", "THIEF", "registrar")

@@ -52,7 +52,7 @@ func TestAResumedWatchDoesNotRepeatAnEarlierRecoverysRevisions(t *testing.T) {
 	alice, err := open(t, r.Registry).Holder(t.Context(), "ALICE")
 	logtest.Must(t, err)
 	index := uint64(r.View().Tree.N)
-	id := r.Do(&entry.SetFields{Holder: alice.ID, Fields: entry.Fields{}.With("name", "Bad")}, "ALICE")
+	id := r.Do(&entry.SetFields{Holder: alice.ID, Fields: entry.Fields{}.With("descr", "Bad")}, "ALICE")
 	stopped := Position{Epoch: 2, Next: uint64(r.View().Tree.N)}
 	r.verdicts = append(r.verdicts, verdict.Verdict{Index: index, ID: id, Class: verdict.Voided, Fault: rules.Voided})
 	r.recover()

@@ -111,7 +111,7 @@ func TestManySalesDoNotKeepAWatchBeforeARecovery(t *testing.T) {
 	for i := range sales {
 		r.Do(&entry.Transfer{From: alice, To: buyer, Range: servertest.Range(fmt.Sprintf("10.1.%d.0/24", 100+i))}, "ALICE", "THIEF", "registrar")
 		for j := range sales { // so that a page has one sale
-			r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", fmt.Sprint(i, j))}, "ALICE")
+			r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("descr", fmt.Sprint(i, j))}, "ALICE")
 		}
 	}
 	w := newResumer(t, r)

@@ -40,7 +40,7 @@ var deadSales = map[string]func(*resumer, *servertest.Registry, *entry.Transfer)
 	},
 	"bought back by an older order": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
 		back := r.Change(&entry.Transfer{From: op.To, To: op.From, Range: op.Range}, ordered...)
-		r.Do(&entry.SetFields{Holder: op.From, Fields: entry.Fields{}.With("name", "Alice")}, "ALICE")
+		r.Do(&entry.SetFields{Holder: op.From, Fields: entry.Fields{}.With("descr", "Alice")}, "ALICE")
 		sale := r.Change(op, "ALICE", "THIEF", "registrar")
 		r.Forge(sale, sale)
 		r.Forge(back, back)

@@ -47,7 +47,7 @@ func TestAKeyThatAnIntruderAddsDoesNotCountWhenThePastCannotBeRead(t *testing.T)
 }
 
 func rename(holder entry.HolderID) entry.Op {
-	return &entry.SetFields{Holder: holder, Fields: entry.Fields{}.With("name", "New")}
+	return &entry.SetFields{Holder: holder, Fields: entry.Fields{}.With("descr", "New")}
 }
 
 func TestARemovedKeyDoesNotCountWhenThePastCannotBeRead(t *testing.T) {
@@ -82,7 +82,7 @@ func TestAKeyThatAnIntruderAddedDoesNotCountInTheNextRun(t *testing.T) {
 	w := newResumer(t, r)
 	forgeKey(r, alice)
 	w.flagged()
-	w.wantFlagged(r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", "Bad")}, "intruder"))
+	w.wantFlagged(r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("descr", "Bad")}, "intruder"))
 }
 
 func TestAHistoryDoesNotGiveBackAKeyThatTheBelievedListLacks(t *testing.T) {

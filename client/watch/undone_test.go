@@ -61,7 +61,7 @@ func TestAnUndonePurchaseDoesNotExcuseATheftOfNumbersThatTheHolderKept(t *testin
 				index, logged := uint64(r.View().Tree.N), r.Change(op, signers...)
 				applied := logged
 				if m.undone != 0 {
-					applied = r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("name", "nothing")}, "THIEF")
+					applied = r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("descr", "nothing")}, "THIEF")
 					v := verdict.Verdict{Index: index, ID: logged.ID(), Class: m.undone, Fault: rules.Voided}
 					if m.undone == verdict.Dependent {
 						v.ReliedOn = []uint64{verdicts[0].Index}

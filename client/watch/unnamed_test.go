@@ -99,7 +99,7 @@ func TestAResumedWatchFlagsATheftThatFollowsARecovery(t *testing.T) {
 func TestAWatchThatRanThroughARecoveryStillListsItsNumbers(t *testing.T) {
 	r, alice, thief, _ := aliceAndThief(t)
 	w := newResumer(t, r)
-	trigger := r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", "Alice")}, "ALICE")
+	trigger := r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("descr", "Alice")}, "ALICE")
 	options := Options{Mirrors: []string{w.mirror}}
 	options.Resume(w.position)
 	var err error
@@ -109,7 +109,7 @@ func TestAWatchThatRanThroughARecoveryStillListsItsNumbers(t *testing.T) {
 		case e.ID == trigger:
 			w.recover(r)
 		case e.Recovery:
-			r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", "Last")}, "ALICE")
+			r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("descr", "Last")}, "ALICE")
 		default:
 			return stop
 		}
@@ -177,13 +177,13 @@ func TestATheftThatIsLoggedOnlyAfterARecoverysListLackedTheNumbersIsFlagged(t *t
 	w.recover(r)
 	// The state loses the block, while the log shows nothing that touches it or ALICE.
 	r.Forge(r.Change(&entry.Transfer{From: alice, To: thief, Range: block}, "ALICE", "THIEF"),
-		r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("name", "nothing")}, "THIEF"))
+		r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("descr", "nothing")}, "THIEF"))
 	w.wantFlagged()
 	if !w.warned("does not list 10.1.5.0/24") {
 		t.Errorf("it warned %q", w.warnings)
 	}
 	w.wantFlagged()
 	forged := r.Change(&entry.Transfer{From: entry.Pool, To: thief, Range: block}, "THIEF", "registrar")
-	r.Forge(r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("name", "still nothing")}, "THIEF"), forged)
+	r.Forge(r.Change(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With("descr", "still nothing")}, "THIEF"), forged)
 	w.wantFlagged(forged.ID())
 }

@@ -142,7 +142,7 @@ func TestResumingAfterABranchWasGivenUpMissesNothing(t *testing.T) {
 	r := servertest.New(t)
 	alice := r.Member("ALICE", "10.1.0.0/16")
 	rename := func(r *servertest.Registry, name string) {
-		r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", name)}, "ALICE")
+		r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("descr", name)}, "ALICE")
 	}
 	follow := func(r *servertest.Registry, from Position) (said []string, next Position) {
 		options := Options{Mirrors: []string{new(mirror).serve(t, r)}, Epoch: from.Epoch, From: from.Next, Once: true}
@@ -167,7 +167,7 @@ func TestResumingAfterABranchWasGivenUpMissesNothing(t *testing.T) {
 	rename(r, "new")
 	for _, from := range []Position{stopped, {Next: stopped.Next}} {
 		said, next := follow(r, from)
-		if len(said) != 2 || said[1] != `name="new"` {
+		if len(said) != 2 || said[1] != `descr="new"` {
 			t.Errorf("from %s: reported %q, want the recovery and the change after it", from, said)
 		}
 		if again, _ := follow(r, next); len(again) > 0 {

@@ -13,7 +13,7 @@ const module = "meridian.example/cadastre/"
 // may import its own layer and those below. Each name includes the folders in it.
 var layers = []struct{ name, packages string }{
 	{"plumbing", "internal/bounded internal/direct internal/durable internal/memory internal/merkle internal/multihash internal/outfile internal/outlast internal/packing internal/progress internal/sleep internal/spill internal/uncached internal/wordfile"},
-	{"formats", "entry number rules sig state trie verdict internal/codec internal/rpsl internal/spans"},
+	{"formats", "entry number rules sig state trie verdict internal/codec internal/fields internal/rpsl internal/spans"},
 	{"verifiers", "api certificate checkpoint history notice receipt trust internal/batch internal/keyring internal/signers"},
 	{"client", "client"},
 	{"storage", "internal/archive internal/backup"},

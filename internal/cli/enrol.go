@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 )
 
 func init() { register(enrolCommand) }
@@ -32,8 +33,9 @@ The registrar must sign too, so write the change with --out and send it to them.
 	cmd.Flags().Uint8Var(&op.Setup.TransferThreshold, "transfer-threshold", 1, "how many contacts must sign a transfer")
 	cmd.Flags().Uint8Var(&op.Setup.ManageThreshold, "manage-threshold", 1, "how many contacts must sign a change of contacts")
 	cmd.Flags().BoolVar(&op.LastResort, "last-resort", true, "let the trustees act for this holder; with =false, lost keys are lost for good")
+	publish := publishFlag(cmd)
 	return changeCommand(cmd, func(d *drafting) entry.Op {
-		op.Fields = d.fields(append(slices.Clone(d.args[1:]), entry.FieldHandle+"="+d.args[0]))
+		op.Fields = d.fields(fields.Self, append(slices.Clone(d.args[1:]), entry.FieldHandle+"="+d.args[0]), *publish)
 		for _, text := range contacts {
 			key, roles, limited := strings.Cut(text, ":")
 			contact := entry.Contact{Key: d.publicKey(key), Roles: entry.AllRoles}

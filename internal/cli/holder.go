@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/fields"
 )
 
 func init() {
@@ -18,10 +19,10 @@ func init() {
 }
 
 func holderSetCommand() *cobra.Command {
-	return changeCommand(&cobra.Command{
-		Use: "set HOLDER NAME=VALUE...", Short: "Write public fields; NAME= removes one", Args: cobra.MinimumNArgs(2),
-	}, func(d *drafting) entry.Op {
-		return &entry.SetFields{Fields: d.fields(d.args[1:]), Holder: d.holder(d.args[0])}
+	cmd := &cobra.Command{Use: "set HOLDER NAME=VALUE...", Short: "Write public fields; NAME= removes one", Args: cobra.MinimumNArgs(2)}
+	publish := publishFlag(cmd)
+	return changeCommand(cmd, func(d *drafting) entry.Op {
+		return &entry.SetFields{Fields: d.fields(fields.Self, d.args[1:], *publish), Holder: d.holder(d.args[0])}
 	})
 }
 

@@ -21,7 +21,7 @@ func init() {
 			Long: `Read delegated-extended files and RPSL dumps, plain or gzipped, check them against
 each other, and write one manifest for "cadastre init --import". Data is imported
 only at the founding. If anything conflicts, nothing is written. The same goes for
-data that would be lost, and for fields that look personal, until a flag names them.`,
+data that would be lost, and for fields that are not known to be public, until a flag names them.`,
 			Example: "  cadastre import --dry-run delegated-extended.gz registry.db.gz\n  cadastre import --out import.manifest delegated-extended.gz registry.db.gz",
 			Args:    cobra.MinimumNArgs(1),
 			RunE:    func(cmd *cobra.Command, files []string) error { return runImport(cmd, files, options, out, dryRun) },

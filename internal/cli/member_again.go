@@ -13,7 +13,7 @@ import (
 )
 
 // incidental are the flags that say how to send a change, and not which.
-var incidental = []string{"afresh", "json", "key", "memory", "receipt", "replica", "timeout", "trust"}
+var incidental = []string{"afresh", "json", "key", "memory", "publish", "receipt", "replica", "timeout", "trust"}
 
 // requestOf identifies what a command line asks for, and who signs it.
 func requestOf(cmd *cobra.Command, args []string, keys []*sig.PrivateKey) entry.Hash {

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/bounded"
-	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -90,8 +92,14 @@ func (d *drafting) publicKey(text string) sig.PublicKey {
 	return key
 }
 
+// publishFlag gives a command the flag whose names it passes to fields.
+func publishFlag(cmd *cobra.Command) *[]string {
+	// --publish is empty because nothing in the log can be erased. Name a field that is meant for everyone.
+	return cmd.Flags().StringSlice("publish", nil, "publish these `fields`, although they may hold personal data")
+}
+
 // fields reads NAME=VALUE pairs. A repeated name gives a value of several lines.
-func (d *drafting) fields(pairs []string) entry.Fields {
+func (d *drafting) fields(about fields.Subject, pairs, publish []string) entry.Fields {
 	values := map[string]string{}
 	for _, pair := range pairs {
 		name, value, ok := strings.Cut(pair, "=")
@@ -104,14 +112,20 @@ func (d *drafting) fields(pairs []string) entry.Fields {
 		}
 		values[name] = value
 	}
-	fields := entry.NewFields(values)
-	d.fail(fields.Check())
+	written := entry.NewFields(values)
+	d.fail(written.Check())
+	var disclosure fields.Disclosure
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if values[name] != "" { // a field with any name may be removed
-			d.fail(cmp.Or(rpsl.CheckName(name), rpsl.CheckValue(name, values[name])))
+			d.fail(cmp.Or(fields.CheckName(name), fields.CheckTyped(name, values[name])))
+			disclosure.Add(about, name, values[name])
 		}
 	}
-	return fields
+	accepted := strings.Split(strings.ToLower(strings.Join(publish, ",")), ",")
+	if names := strings.Join(disclosure.Unaccepted(accepted), ","); names != "" {
+		d.fail(fmt.Errorf("the log is public and nothing in it can be erased, and these are not known as public fields, or hold personal data: leave them out, or publish them with --publish %s", names))
+	}
+	return written
 }
 
 // document attaches a file to the change. No file gives the zero hash.

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/fields"
 )
 
 func init() {
@@ -34,11 +35,15 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		// --replace is off because a create in place of an edit would silently wipe fields.
 		cmd.Flags().BoolVar(&replace, "replace", false, "if the record exists, it loses any fields not given here")
 	}
+	publish := new([]string)
+	if action != entry.CodeDeleteRecord {
+		publish = publishFlag(cmd)
+	}
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		op := &entry.RecordOp{
 			Action: action,
 			Name:   entry.Name{Kind: entry.KindAssignment, Range: d.numbers(d.args[0])},
-			Fields: d.fields(d.args[1:]),
+			Fields: d.fields(fields.Numbers, d.args[1:], *publish),
 		}
 		if holding {
 			op.Name.Kind = entry.KindHolding

@@ -64,7 +64,7 @@ Running it again is safe: only what still differs is sent.`,
 	cmd.Flags().BoolVar(&s.allowed.Prune, "prune", false, "delete the assignments that the file does not list")
 	cmd.Flags().StringVar((*string)(&s.allowed.EmptyCells), "empty-cells", "", "`keep|remove` a field that has a value and an empty cell (default: stop)")
 	cmd.Flags().StringSliceVar(&s.allowed.Omit, "omit", nil, "leave out these `columns`")
-	cmd.Flags().StringSliceVar(&s.allowed.Publish, "publish", nil, "publish these `columns`, although they look like personal data")
+	cmd.Flags().StringSliceVar(&s.allowed.Publish, "publish", nil, "publish these `columns`, although they may hold personal data")
 	return cmd
 }
 

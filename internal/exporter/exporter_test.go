@@ -72,7 +72,7 @@ func TestTransferredNumbersAreExportedUnderTheirNewHolder(t *testing.T) {
 			t.Errorf("the export lacks %q", want)
 		}
 	}
-	must(importer.Load(saved(t, rows, dump)...))
+	must(importer.Options{Publish: sampleLosses.Publish}.Load(saved(t, rows, dump)...))
 }
 
 func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
@@ -92,7 +92,7 @@ func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
 	if strings.Contains(dump, "\ninetnum:        203.0.113") || strings.Contains(dump, object[1:]) || !strings.Contains(dump, owned) {
 		t.Errorf("got objects\n%s", dump)
 	}
-	must(importer.Load(saved(t, rows, dump)...))
+	must(importer.Options{Publish: sampleLosses.Publish}.Load(saved(t, rows, dump)...))
 }
 
 func TestAHoldersFieldIsNeverTheRegistrysWord(t *testing.T) {
@@ -110,7 +110,7 @@ func TestAHoldersFieldIsNeverTheRegistrysWord(t *testing.T) {
 	if strings.Contains(dump, "\u2028") || strings.Contains(dump, "\nsource:         billing") || strings.Contains(dump, "\norg:            310248") || !strings.Contains(dump, "remarks:        source: billing\n") {
 		t.Errorf("got objects\n%s", dump)
 	}
-	must(importer.Load(saved(t, rows, dump)...))
+	must(importer.Options{Publish: sampleLosses.Publish}.Load(saved(t, rows, dump)...))
 	must(sampleLosses.Load(saved(t, dump)...)) // alone, it has no row for the pool's assignment
 }
 

@@ -32,7 +32,7 @@ func TestARowOfSeveralASNumbersIsExportedAsTheObjectsThatCameIn(t *testing.T) {
 		"aut-num: AS64500\nas-name: A\nsource: EXAMPLE\n\naut-num: AS64501\nas-name: B\nsource: EXAMPLE\n\ninetnum: 10.1.0.0/24\nsource: EXAMPLE\n")
 	r := newRegistry(t, files...)
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
-	if must(importer.Load(saved(t, rows, dump)...)).Report.Manifest != must(importer.Load(files...)).Report.Manifest {
+	if must(importer.Options{Publish: sampleLosses.Publish}.Load(saved(t, rows, dump)...)).Report.Manifest != must(importer.Load(files...)).Report.Manifest {
 		t.Errorf("the export imports as another registry:\n%s", dump)
 	}
 }

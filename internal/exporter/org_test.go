@@ -64,7 +64,7 @@ func TestSoldNumbersAreNotExportedAsTheSellers(t *testing.T) {
 	if !strings.Contains(dump, "SOLD") || strings.Count(dump, "remarks:        org: ORG-A\n") != 2 {
 		t.Errorf("the sold objects have lost something:\n%s", dump)
 	}
-	must(importer.Load(saved(t, rows, dump)...))
+	must(importer.Options{Publish: sampleLosses.Publish}.Load(saved(t, rows, dump)...))
 }
 
 func TestAHoldersOwnAutNumNamesItsHolder(t *testing.T) {

@@ -27,7 +27,7 @@ import (
 
 var (
 	samples      = []string{"../importer/testdata/delegated", "../importer/testdata/dump.db"}
-	sampleLosses = importer.Options{AcceptLoss: []string{importer.LossOrphans, importer.LossOtherHolder}}
+	sampleLosses = importer.Options{AcceptLoss: []string{importer.LossOrphans, importer.LossOtherHolder}, Publish: []string{"address"}}
 	alice, bob   = entry.ImportedHolder("310248"), entry.ImportedHolder("F36B9F4B")
 )
 

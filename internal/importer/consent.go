@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/rpsl"
 )
 
@@ -27,9 +28,9 @@ var losses = map[string]string{
 }
 
 // Options are the operator's decisions. An import cannot be repeated or taken back,
-// so without them it loses nothing and publishes nothing that looks personal.
+// so without them it loses nothing and publishes only what is known to be public.
 type Options struct {
-	// Publish names the fields that may enter the log although they look personal.
+	// Publish names the fields that may enter the log although they are not known to be public.
 	Publish []string
 	// Omit names the fields to leave out.
 	Omit []string
@@ -44,7 +45,7 @@ type FlagSet interface {
 
 // AddFlags gives a command that imports the flags that the findings name.
 func (o *Options) AddFlags(f FlagSet) {
-	f.StringSliceVar(&o.Publish, "publish", nil, "import these `fields` into the public log although they look like personal data")
+	f.StringSliceVar(&o.Publish, "publish", nil, "import these `fields` into the public log although they may hold personal data")
 	f.StringSliceVar(&o.Omit, "omit", nil, "leave these `fields` out of the import")
 	f.StringSliceVar(&o.AcceptLoss, "accept-loss", nil, "import despite these `losses`: "+lossNames())
 }
@@ -83,11 +84,18 @@ func (l *loader) lose(loss string, at Place, kind, format string, args ...any) {
 	l.report.Findings[len(l.report.Findings)-1].Loss = loss
 }
 
+func subjectOf(item entry.Imported) fields.Subject {
+	if item.What == entry.ImportHolder {
+		return fields.Holder
+	}
+	return fields.Numbers
+}
+
 // disclose counts fields that will be public.
-func (l *loader) disclose(fields entry.Fields, at Place) {
-	for name, value := range fields.All() {
+func (l *loader) disclose(about fields.Subject, written entry.Fields, at Place) {
+	for name, value := range written.All() {
 		// The objects inside that field are counted under their own attributes' names.
-		if name != rpsl.FieldDuplicates && l.public.Add(name, value) {
+		if name != rpsl.FieldDuplicates && l.public.Add(about, name, value) {
 			l.personal[name] = append(l.personal[name], at)
 		}
 	}
@@ -116,12 +124,12 @@ func (l *loader) checkConsent() {
 		places := l.personal[field.Name]
 		switch {
 		case len(places) == 0 || slices.Contains(l.options.Publish, field.Name):
-		case field.Personal*strayShare < field.Values:
+		case field.Personal*strayShare < field.Values && fields.Numbers.Known(field.Name):
 			for _, at := range places {
-				l.report.add(at, Note, "this object's %s has an e-mail address, which becomes public", field.Name)
+				l.report.add(at, Note, "this object's %s has an e-mail address or a name, which becomes public", field.Name)
 			}
 		default:
-			l.report.add(places[0], Conflict, "%[1]s looks like personal data in %[2]d of %[3]d values, and the log is public and permanent; pass --omit %[1]s or --publish %[1]s",
+			l.report.add(places[0], Conflict, "%[1]s is not known as a public field, or holds personal data, in %[2]d of %[3]d values, and the log is public and permanent; pass --omit %[1]s or --publish %[1]s",
 				field.Name, field.Personal, field.Values)
 		}
 	}

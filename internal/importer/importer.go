@@ -20,7 +20,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/number"
 )
 
@@ -72,7 +72,7 @@ type loader struct {
 
 	options  Options
 	omitted  map[string]bool // the names in options.Omit that were met
-	public   rpsl.Disclosure
+	public   fields.Disclosure
 	personal map[string][]Place // by field name
 }
 
@@ -96,7 +96,7 @@ type holding struct {
 
 func newLoader(o Options) *loader {
 	return &loader{
-		report:  &Report{Findings: []Finding{}, Public: []rpsl.PublicField{}, NotImported: map[string]int{}},
+		report:  &Report{Findings: []Finding{}, Public: []fields.PublicField{}, NotImported: map[string]int{}},
 		holders: map[string]*holder{},
 		options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}

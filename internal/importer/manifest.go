@@ -8,8 +8,8 @@ import (
 	"os"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/rpsl"
 )
 
 // A saved manifest is a line with its version, the hash of its first chunk,
@@ -59,7 +59,7 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 		entry.ImportRecord:  &report.Records,
 	}
 	result := &Result{First: first, Report: report}
-	var public rpsl.Disclosure
+	var public fields.Disclosure
 	for want := first; !want.IsZero(); {
 		var size uint16
 		if binary.Read(in, binary.BigEndian, &size) != nil {
@@ -76,7 +76,7 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 		for _, item := range items {
 			*counts[item.What]++
 			for name, value := range item.Fields.All() {
-				public.Add(name, value)
+				public.Add(subjectOf(item), name, value)
 			}
 		}
 		want = next

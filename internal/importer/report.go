@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/fields"
 )
 
 // The kinds of finding.
@@ -65,7 +65,7 @@ type Report struct {
 	// NotImported counts the objects of other classes, by class.
 	NotImported map[string]int `json:"not_imported,omitempty"`
 	// Public lists the fields that enter the log.
-	Public []rpsl.PublicField `json:"public_fields"`
+	Public []fields.PublicField `json:"public_fields"`
 }
 
 func (r *Report) add(at Place, kind, format string, args ...any) {
@@ -118,16 +118,16 @@ func (r *Report) Print(w io.Writer, limit int) {
 }
 
 func (r *Report) printPublic(w io.Writer) {
-	var fields []string
+	var list []string
 	for _, f := range r.Public {
 		if f.Personal > 0 {
-			fields = append(fields, fmt.Sprintf("%s (%d, %d personal)", f.Name, f.Values, f.Personal))
+			list = append(list, fmt.Sprintf("%s (%d, %d personal)", f.Name, f.Values, f.Personal))
 		} else {
-			fields = append(fields, fmt.Sprintf("%s (%d)", f.Name, f.Values))
+			list = append(list, fmt.Sprintf("%s (%d)", f.Name, f.Values))
 		}
 	}
-	if len(fields) > 0 {
-		fmt.Fprintf(w, "Public for good: %s\n", strings.Join(fields, ", "))
+	if len(list) > 0 {
+		fmt.Fprintf(w, "Public for good: %s\n", strings.Join(list, ", "))
 	}
 }
 

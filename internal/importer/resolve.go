@@ -59,7 +59,7 @@ func (l *loader) resolve(m *entry.Manifest) {
 
 	add := func(at Place, count *int, item entry.Imported) {
 		*count++
-		l.disclose(item.Fields, at)
+		l.disclose(subjectOf(item), item.Fields, at)
 		if err := m.Add(item); err != nil {
 			l.report.add(at, Conflict, "it cannot be stored: %v", err)
 		}
@@ -291,7 +291,7 @@ func (l *loader) fold(group []object) *object {
 	for _, o := range group[:len(group)-1] {
 		l.report.add(o.at, Duplicate, "%s is also at %s, and is kept in that record's %s field", o.Range, last.at, rpsl.FieldDuplicates)
 		l.report.Objects.Duplicates++
-		l.disclose(o.fields, o.at)
+		l.disclose(subjectOf(entry.Imported{What: entry.ImportRecord}), o.fields, o.at)
 		var text []string
 		for name, value := range o.fields.All() {
 			for line := range strings.SplitSeq(value, "\n") {

@@ -20,7 +20,7 @@ func asOrder(s server.Submission) server.Submission {
 }
 
 func (g lessee) rename(name string) server.Submission {
-	return g.sign(&entry.SetFields{Holder: g.id, Fields: entry.Fields{}.With("name", name)}, testKey("ACME"))
+	return g.sign(&entry.SetFields{Holder: g.id, Fields: entry.Fields{}.With("descr", name)}, testKey("ACME"))
 }
 
 // outcome sends a change until it is saved, or refused for its own fault.
@@ -122,8 +122,8 @@ func orderAfterCopy(t *testing.T, forgotten bool) {
 	}
 	saved := g.outcome(0, order)
 	holder, _ := g.at(0).line.Load().base().state.Holder(g.id)
-	if saved.Outcome != api.Saved || holder.Fields.Map()["name"] != "Rightful" {
-		t.Fatalf("the order is %s, and the name %q: %s", saved.Outcome, holder.Fields.Map()["name"], saved.Reason)
+	if saved.Outcome != api.Saved || holder.Fields.Map()["descr"] != "Rightful" {
+		t.Fatalf("the order is %s, and the name %q: %s", saved.Outcome, holder.Fields.Map()["descr"], saved.Reason)
 	}
 	// Each of the two is logged once, and comes back at its own index.
 	for range 2 {

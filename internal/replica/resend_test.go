@@ -75,7 +75,7 @@ func TestSenderOfAChangeThatARecoverySetAsideIsToldSo(t *testing.T) {
 	g := newRegistry(t, 3)
 	kept, voided := g.save(0, g.fresh()), g.save(0, g.enrol("ACME", entry.NewDocument(nil)))
 	unsent := savedChange{Submission: g.fresh()}
-	dependent := g.save(0, g.sign(&entry.SetFields{Holder: voided.Change.ID(), Fields: entry.Fields{}.With("name", "Acme")}, testKey("ACME")))
+	dependent := g.save(0, g.sign(&entry.SetFields{Holder: voided.Change.ID(), Fields: entry.Fields{}.With("descr", "Acme")}, testKey("ACME")))
 	g.hold(dependent)
 	seed := g.recoverWithout(voided)
 	for i, seed := range []string{seed, seed, ""} { // the last must get the verdicts from a peer

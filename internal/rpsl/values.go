@@ -1,9 +1,6 @@
 package rpsl
 
 import (
-	"fmt"
-	"net/mail"
-	"regexp"
 	"strings"
 	"time"
 )
@@ -100,64 +97,8 @@ func Interpreted(name string) bool {
 	return false
 }
 
-// knownNames lists the fields that RDAP, WHOIS or an export reads.
-var knownNames = []string{
-	"netname", "as-name", "org-name", "name", "status", "country", "created", "changed", "last-modified",
-	"abuse-mailbox", "e-mail", "phone", "fax-no", "address",
-}
-
-// CheckName reports a field name that readers ignore although it was surely meant as
-// one that they interpret, such as net-name.
-func CheckName(name string) error {
-	squeeze := func(s string) string { return strings.ReplaceAll(s, "-", "") }
-	for _, known := range knownNames {
-		if name != known && squeeze(name) == squeeze(known) {
-			return fmt.Errorf("RDAP and WHOIS clients do not know a field %q; name it %q", name, known)
-		}
-	}
-	return nil
-}
-
 // RegistryField reports whether only the registry fills in an attribute of this name.
 // Readers show a holder's own value as a remark, or not at all.
 func RegistryField(name string) bool {
 	return name == "org" || name == "source" || name == "as-block" || Reserved(name)
-}
-
-var spreadsheetError = regexp.MustCompile(`^#(N/A|REF!|VALUE!|NAME\?|DIV/0!|NUM!|NULL!|SPILL!|#+)$`)
-
-// CheckValue reports why readers could not use a field's value. An empty value, which
-// removes the field, is fine.
-func CheckValue(name, value string) error {
-	if value == "" {
-		return nil
-	}
-	if value[0] == '#' && spreadsheetError.MatchString(value) {
-		return fmt.Errorf("%s is %q, a spreadsheet's error; correct it or leave it empty", name, value)
-	}
-	switch name {
-	case "country":
-		if Country(value) == "" {
-			return fmt.Errorf("country is %.40q, which RDAP and exports cannot use; write a two-letter code such as KE", value)
-		}
-	case "created", "changed", "last-modified":
-		if _, latest := Dates(value); latest.IsZero() {
-			return fmt.Errorf("%s is %.40q, which RDAP cannot use; write the date as 2024-01-31", name, value)
-		}
-	case "terms-of-service", "inaccuracy-report":
-		if Link(value) == "" {
-			return fmt.Errorf("%s is %.40q, which RDAP cannot link to; write an https, http or mailto URL of up to 512 ASCII characters", name, value)
-		}
-	case "port43":
-		if Host(value) == "" {
-			return fmt.Errorf("port43 is %.40q; write the WHOIS server's host name or address, without a port", value)
-		}
-	case "abuse-mailbox", "e-mail":
-		for line := range strings.Lines(value) {
-			if _, err := mail.ParseAddress(Name(line)); err != nil {
-				return fmt.Errorf("%s has %.40q, which is not an e-mail address; write one on each line", name, strings.TrimSpace(line))
-			}
-		}
-	}
-	return nil
 }

@@ -89,7 +89,7 @@ func TestWritesResumeAfterAnErasureInAdvanceAndAnOutage(t *testing.T) {
 
 	other := s.Client()
 	within(t, "a new change is saved", func() bool {
-		_, err := other.Do(t.Context(), &entry.SetFields{Holder: holder, Fields: entry.Fields{}.With("name", "Alpha")}, site.Keys{key})
+		_, err := other.Do(t.Context(), &entry.SetFields{Holder: holder, Fields: entry.Fields{}.With("descr", "Alpha")}, site.Keys{key})
 		return err == nil
 	})
 	within(t, "the details are erased", func() bool { return errors.Is(held(), document.ErrNotHeld) })

@@ -14,7 +14,7 @@ import (
 
 func testTrusteeSignsNoPostdatedOrder(t *testing.T, c *cluster.Cluster, binary string) {
 	m := newMember(t, c, binary, "CLAIMED", "100.74.0.0/24")
-	m.run(0, "holder", "set", "CLAIMED", "name=Claimant", "--out", "true.change")
+	m.run(0, "holder", "set", "CLAIMED", "descr=Claimant", "--out", "true.change")
 	file, err := os.ReadFile(filepath.Join(m.dir, "true.change"))
 	m.check(err)
 	order, err := client.ParseChange(file)

@@ -121,7 +121,7 @@ func TestAPauseHoldsBackOnlyTransfersAndOnlyInItsEpoch(t *testing.T) {
 	r.operator(follower, "pause", "--reason", "an alarm")
 	wantPaused("at once")
 	r.says(0, []string{"status"}, "paused transfers")
-	r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("name", "Victim")}, r.victim.key)
+	r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("descr", "Victim")}, r.victim.key)
 	r.Check(sell(r.Trustees()...))
 
 	r.Check(r.Kill(leader))

@@ -28,8 +28,8 @@ func TestACertificatePassesNoAnswerThatItsRecoveryUndid(t *testing.T) {
 	t.Parallel()
 	r := newScene(site.FoundSmall(t))
 	r.rob()
-	forged := r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("name", "forged")}, r.buyer.key)
-	r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("country", "AQ")}, r.buyer.key)
+	forged := r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("descr", "forged")}, r.buyer.key)
+	r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("remarks", "later")}, r.buyer.key)
 	covered := r.file("answer", site.Must(r.c.Find(t.Context(), "holder:BUYER")).Receipt().Marshal())
 	var stolen [][]byte
 	r.eventually("the replica shows the theft", func() bool {
@@ -48,7 +48,7 @@ func TestAnEarlierRecoveryNeitherUnmarksAHistoryNorIsToldAgain(t *testing.T) {
 	t.Parallel()
 	r := newScene(site.FoundSmall(t))
 	r.rob()
-	forged := r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("name", "forged")}, r.buyer.key)
+	forged := r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("descr", "forged")}, r.buyer.key)
 	r.recover()
 	first := r.file("certificate", site.Must(os.ReadFile(filepath.Join(r.AuditDir, "certificate"))))
 	registrar := site.Must(sig.ReadKeyFile(r.NewPoolKey)).Public()

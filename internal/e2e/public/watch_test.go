@@ -31,7 +31,7 @@ func TestAWatchTrustsOnlyTheKeysThatTheHolderAdded(t *testing.T) {
 	t.Parallel()
 	r := newScene(site.FoundSmall(t))
 	rename := func(name string, key *sig.PrivateKey) uint64 {
-		return r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("name", name)}, key)
+		return r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("descr", name)}, key)
 	}
 	clerk, second := sig.GenerateKey(), sig.GenerateKey()
 	r.do(&entry.AddContact{Holder: r.victim.id, Contact: entry.Contact{Key: clerk.Public(), Roles: entry.RoleEdit}}, r.victim.key)
@@ -65,8 +65,8 @@ func TestAWatchDoesNotTrustAKeyThatTooFewManagersAdded(t *testing.T) {
 		planted = in.AddMole(r.victim.id, r.mole.Public(), site.Keys{partner}).Index
 	})
 	r.StartReplicas()
-	byMole := r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("name", "mole")}, r.mole)
-	byClerk := r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("name", "clerk")}, clerk)
+	byMole := r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("descr", "mole")}, r.mole)
+	byClerk := r.do(&entry.SetFields{Holder: r.victim.id, Fields: entry.Fields{}.With("descr", "clerk")}, clerk)
 	for _, from := range []uint64{0, planted, byMole} {
 		if events := r.catchUp("VICTIM", from); !events[byMole].Foreign || events[byClerk].Foreign {
 			t.Errorf("from %d, the mole's edit is %v\nand the clerk's is %v", from, events[byMole], events[byClerk])
@@ -101,10 +101,10 @@ func TestAWatchTakesBackWhatARecoveryUndid(t *testing.T) {
 		})
 	})
 	// Had it started after the purchase, the watch would rightly report the theft of that block too.
-	r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("name", "First")}, r.buyer.key)
+	r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("descr", "First")}, r.buyer.key)
 	r.eventually("the watch has started", func() bool { _, ok := find(func(watch.Event) bool { return true }); return ok })
 	bought := r.do(&entry.Transfer{From: r.thief.id, To: r.buyer.id, Range: site.Block("100.71.0.0/17")}, r.thief.key, r.buyer.key, r.Registrar())
-	kept := r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("name", "Buyer")}, r.buyer.key)
+	kept := r.do(&entry.SetFields{Holder: r.buyer.id, Fields: entry.Fields{}.With("descr", "Buyer")}, r.buyer.key)
 	r.eventually("the changes are reported", func() bool { _, ok := find(func(e watch.Event) bool { return e.Index == kept }); return ok })
 	r.recover("--ruling", r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, r.buyer.key.Public(), kept+1)))
 

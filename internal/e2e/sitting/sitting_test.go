@@ -44,7 +44,7 @@ func newTheft(t *testing.T) *theft {
 	s.since = time.Now()
 	s.sale = site.Must(c.Do(s.Context(), &entry.Transfer{From: s.alice, To: shell, Range: site.Block("100.64.1.0/24")}, site.Keys{s.key, shellKey, s.Registrar()})).Index
 	site.Must(c.Do(s.Context(), &entry.Transfer{From: shell, To: buyer, Range: site.Block("100.64.1.0/25")}, site.Keys{shellKey, buyerKey, s.Registrar()}))
-	edit := &entry.SetFields{Holder: s.alice, Fields: entry.NewFields(map[string]string{"name": "Alice Ltd"})}
+	edit := &entry.SetFields{Holder: s.alice, Fields: entry.NewFields(map[string]string{"descr": "Alice Ltd"})}
 	s.genuine = site.Must(c.Do(s.Context(), edit, site.Keys{s.key})).Index
 	s.JSON(0, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
 	return s
@@ -166,7 +166,7 @@ func TestATrusteeIsToldWhatARulingVoidsByNameAndWhatItLeavesStanding(t *testing.
 		t.Errorf("the trustees are also told to sign without checking:\n%s", out)
 	}
 	s.says(0, []string{"trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust},
-		fmt.Sprintf("by name:\n  entry %d: set name=\"Alice Ltd\" on \"ALICE\"", s.genuine),
+		fmt.Sprintf("by name:\n  entry %d: set descr=\"Alice Ltd\" on \"ALICE\"", s.genuine),
 		fmt.Sprintf("stolen key approved:\n  entry %d: transfer 100.64.1.0/24 from \"ALICE\" to \"SHELL\"", s.sale))
 }
 
@@ -220,7 +220,7 @@ func TestThePrintedCommandsLeadFromARulingToAMembersNewKey(t *testing.T) {
 	commands = s.next(0, commands[1]...)
 	s.says(0, commands[slices.IndexFunc(commands, func(words []string) bool { return words[0] == "notices" })], "ALICE-")
 	s.JSON(0, commands[slices.IndexFunc(commands, func(words []string) bool { return words[0] == "change" })]...)
-	edit := &entry.SetFields{Holder: s.alice, Fields: entry.NewFields(map[string]string{"name": "Alice again"})}
+	edit := &entry.SetFields{Holder: s.alice, Fields: entry.NewFields(map[string]string{"descr": "Alice again"})}
 	site.Must(s.Client().Do(s.Context(), edit, site.Keys{newKey}))
 
 	// A signed record checks too, after the registry has moved on, and an outsider's audit tells of it.

@@ -133,7 +133,8 @@ func TestRegistrysOwnLinksAreProven(t *testing.T) {
 	s := serve(t, server.Limits{})
 	set := func(terms, report, port43 string) (object, []byte) {
 		fields := map[string]string{entry.FieldHandle: "POOL", "terms-of-service": terms, "inaccuracy-report": report, "port43": port43}
-		s.Do(&entry.SetFields{Holder: entry.Pool, Fields: entry.NewFields(fields)}, "registrar")
+		op := &entry.SetFields{Holder: entry.Pool, Fields: entry.NewFields(fields)}
+		s.Store(op, op.Fields, "registrar")
 		body := s.get("/ip/10.1.1.5", 200)
 		return checkProfile(t, terms, body), body
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/server"
 )
 
@@ -32,18 +33,37 @@ func Front(t testing.TB, backend server.Backend, limits server.Limits, frontend 
 // Describe creates a record for a member, from pairs of names and values.
 func (r *Registry) Describe(handle string, kind entry.Kind, numbers string, pairs ...string) {
 	r.t.Helper()
-	fields := map[string]string{}
+	values := map[string]string{}
 	for i := 0; i < len(pairs); i += 2 {
-		fields[pairs[i]] = pairs[i+1]
+		values[pairs[i]] = pairs[i+1]
 	}
 	name := entry.Name{Kind: kind, Range: Range(numbers)}
-	r.Do(&entry.RecordOp{
+	signers := []string{handle}
+	if kind == entry.KindHolding { // which may have the registry's facts
+		signers = append(signers, "registrar")
+	}
+	op := &entry.RecordOp{
 		Action:    entry.CodeCreateRecord,
 		Holder:    r.View().State.HoldersByHandle(handle)[0],
 		Name:      name,
 		Addresses: name.Range,
-		Fields:    entry.NewFields(fields),
-	}, handle)
+		Fields:    entry.NewFields(values),
+	}
+	r.Store(op, op.Fields, signers...)
+}
+
+// Store is Do for an op that writes the given fields. If one breaks its standard,
+// it logs op unchecked, as a leader of an earlier release did.
+func (r *Registry) Store(op entry.Op, written entry.Fields, signers ...string) {
+	r.t.Helper()
+	for name, value := range written.All() {
+		if !fields.Valid(name, value) {
+			change := r.Change(op, signers...)
+			r.Forge(change, change)
+			return
+		}
+	}
+	r.Do(op, signers...)
 }
 
 // Sample returns a registry with something of everything that readers show.
@@ -61,7 +81,7 @@ func Sample(t testing.TB) *Registry {
 		"abuse-mailbox": "abuse@alpha.example",
 		"e-mail":        "noc@alpha.example",
 		"address":       "1 Rua São João\nLisboa",
-	})}, "ALPHA")
+	})}, "ALPHA", "registrar")
 	r.Describe("ALPHA", entry.KindHolding, "10.1.0.0/16", "netname", "ALPHA-NET", "country", "pt", "created", "2020-02-03")
 	r.Describe("ALPHA", entry.KindAssignment, "10.1.0.0/20", "netname", "REGION")
 	r.Describe("ALPHA", entry.KindAssignment, "10.1.1.0/24", "netname", "TOWN")

@@ -1,0 +1,102 @@
+package rules_test
+
+import (
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+)
+
+func (l *leader) write(action entry.Code, kind entry.Kind, name string, values map[string]string) *entry.RecordOp {
+	op := l.record(action, name, "")
+	op.Name.Kind, op.Fields = kind, entry.NewFields(values)
+	return op
+}
+
+// logUnchecked applies a change as a leader of an earlier release did.
+func (l *leader) logUnchecked(a *rules.Act) {
+	l.t.Helper()
+	a.Index = l.size
+	if kind := rules.Irregular(l.txn, a); kind != rules.Regular {
+		l.t.Errorf("%s is %s, though honest leaders logged the like", a.Op, kind)
+	}
+	if out := rules.Apply(l.txn, a); !out.Clean() {
+		l.t.Fatal(out.Err())
+	}
+	l.size++
+}
+
+func TestAValueThatBreaksItsStandardIsRefusedUnlessItIsStored(t *testing.T) {
+	l := newLeader(t)
+	bad := map[string]string{"country": "XX"}
+	edit := l.write(entry.CodeEditRecord, entry.KindAssignment, "10.0.0/23", bad)
+	set := &entry.SetFields{Holder: l.b, Fields: entry.NewFields(bad)}
+	newcomer := enrol("GAMMA", bob)
+	newcomer.Fields = newcomer.Fields.With("abuse-mailbox", "none")
+	l.want(rules.RefusedValue, l.draft(edit, alice))
+	l.want(rules.RefusedValue, l.draft(edit, trustee))
+	l.want(rules.RefusedValue, l.draft(set, bob))
+	l.want(rules.RefusedValue, l.draft(newcomer, bob, registrar))
+
+	l.logUnchecked(l.draft(edit, alice))
+	l.want("", l.draft(l.write(entry.CodeCreateRecord, entry.KindAssignment, "10.0.0/23", bad), alice))
+	l.want(rules.RefusedValue, l.draft(l.write(entry.CodeCreateRecord, entry.KindAssignment, "10.0.0/24", bad), alice))
+}
+
+func TestAHoldingsFactsNeedTheRegistrarAndTheHolder(t *testing.T) {
+	for name, value := range map[string]string{
+		"status": "LEGACY", "country": "US", "created": "1985-01-01", "delegated-country": "US", "delegated-date": "19850101", "delegated-status": "assigned",
+	} {
+		l := newLeader(t)
+		own := func(action entry.Code, values map[string]string) *entry.RecordOp {
+			return l.write(action, entry.KindHolding, "10.0/16", values)
+		}
+		l.want(rules.RefusedApproval, l.draft(own(entry.CodeCreateRecord, map[string]string{name: value}), alice))
+		l.want("", l.draft(own(entry.CodeCreateRecord, map[string]string{"netname": "OURS"}), alice))
+		edit := own(entry.CodeEditRecord, map[string]string{name: value})
+		l.want(rules.RefusedApproval, l.draft(edit, alice))
+		l.want("no-authority", l.draft(edit, registrar))
+		l.want("", l.draft(edit, alice, registrar))
+
+		l.want("", l.draft(own(entry.CodeCreateRecord, map[string]string{name: value, "netname": "SAME-FACTS"}), alice))
+		part := own(entry.CodeDeleteRecord, nil)
+		part.Addresses = block("10.0.9/24")
+		for _, removal := range []*entry.RecordOp{
+			part, own(entry.CodeDeleteRecord, nil), own(entry.CodeCreateRecord, nil), own(entry.CodeEditRecord, map[string]string{name: ""}),
+		} {
+			l.want(rules.RefusedApproval, l.draft(removal, alice))
+		}
+		l.want("", l.draft(part, trustee))
+		l.logUnchecked(l.draft(own(entry.CodeDeleteRecord, nil), alice))
+	}
+}
+
+func TestAnAssignmentCannotClaimThatTheRegistryGaveItOut(t *testing.T) {
+	l := newLeader(t)
+	assign := func(numbers, status string) *rules.Act {
+		return l.draft(l.write(entry.CodeCreateRecord, entry.KindAssignment, numbers, map[string]string{"status": status, "country": "US"}), alice)
+	}
+	l.want(rules.RefusedApproval, assign("10.0/16", "LEGACY"))
+	l.want("", assign("10.0.8/24", "ASSIGNED PA"))
+	l.want("", assign("10.0.9/24", "ASSIGNED"))
+	l.want("", l.draft(l.write(entry.CodeCreateRecord, entry.KindHolding, "10.0/16", map[string]string{"status": "LEGACY"}), alice, registrar))
+	l.want("", assign("10.0.10/24", "legacy"))
+	l.want(rules.RefusedApproval, assign("10.0.11/24", "ASSIGNED PI"))
+}
+
+func TestAHoldersNameAndTheCountryOfItsAllocationsNeedTheRegistrar(t *testing.T) {
+	l := newLeader(t)
+	set := func(id entry.HolderID, name, value string) *entry.SetFields {
+		return &entry.SetFields{Holder: id, Fields: entry.Fields{}.With(name, value)}
+	}
+	for _, name := range []string{"name", "org-name"} {
+		l.want(rules.RefusedApproval, l.draft(set(l.b, name, "A Central Bank"), bob))
+		l.want("", l.draft(set(l.b, name, "Beta"), bob, registrar))
+		l.want("", l.draft(set(l.b, name, "Beta"), bob))
+		l.want(rules.RefusedApproval, l.draft(set(l.b, name, ""), bob))
+	}
+	l.want("", l.draft(set(l.b, "country", "KE"), bob))
+	l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.b, Range: block("10.1/16")}, registrar, bob))
+	l.want(rules.RefusedApproval, l.draft(set(l.b, "country", "US"), bob))
+	l.want("", l.draft(set(l.b, "country", "UG"), bob, registrar))
+}
