@@ -24,10 +24,6 @@ type Term struct {
 	Signature sig.Signature `json:"signature"`
 }
 
-// LeaptTerm is above every term that elections alone reach. Replicas leap past
-// it when they go on without hearing enough others, and so may have lost a round.
-const LeaptTerm = 1 << 19
-
 // NewTerm signs a term for the cosigner with key to.
 func NewTerm(number uint64, origin string, to sig.PublicKey, logKey *sig.PrivateKey) Term {
 	return Term{number, logKey.Sign(termDigest(number, origin, to))}
@@ -95,11 +91,11 @@ func (g *Gate) checkTerm(number uint64) error {
 }
 
 // checkTermless refuses to let a request with no term move a cosigner that has heard
-// a leapt one. Anyone who was shown a lost round could pass it on that way. A recovery
+// one. Anyone who was shown a lost round could pass it on that way. A recovery
 // opens an epoch with no term, so a cosigner that has signed nothing in it is exempt.
 func (g *Gate) checkTermless(number uint64, tree checkpoint.Tree) error {
 	latest := g.term.Number
-	if number != 0 || latest < LeaptTerm || tree == g.Last || g.Last == g.Chain.Current().Record.Head {
+	if number != 0 || latest == 0 || tree == g.Last || g.Last == g.Chain.Current().Record.Head {
 		return nil
 	}
 	return &Refusal{Status: http.StatusPreconditionFailed, Reason: fmt.Sprintf("the request has no term, and the leader of term %d has asked", latest), At: latest}

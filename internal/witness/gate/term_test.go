@@ -33,7 +33,7 @@ func TestRequestOfAnEarlierLeaderIsRefused(t *testing.T) {
 	if _, err := g.Check(inTerm(g, 6, request(g, log, 12, 30)), approved); err != nil {
 		t.Fatalf("the earlier leader's pending checkpoint bars the next: %v", err)
 	}
-	if err := push(g, log, 30); err != nil {
+	if err := push(g, log, 30); gate.StatusOf(err) != http.StatusPreconditionFailed {
 		t.Fatalf("a plain tlog-witness request: %v", err)
 	}
 }

@@ -8,20 +8,14 @@ import (
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
-// This test is expected to fail, and is skipped when it does. See journal/bugs/cosigner-takes-a-round-with-no-term.md.
-func TestKnownIssueLostRoundWithNoTermPassesUnlessTheTermLeapt(t *testing.T) {
-	g := at(t, log, 12)
+func TestLostRoundThatIsPassedOnWithNoTermMovesNobody(t *testing.T) {
 	// The term does not leap if every replica answers, though the round's holders lost their disks.
-	if err := add(g, inTerm(g, 1001, request(g, log, 12, 12))); err != nil {
-		t.Fatal(err)
-	}
-	if err := add(g, request(g, fork, 12, 20)); gate.StatusOf(err) != http.StatusPreconditionFailed {
-		t.Skipf("known issue: the lost round, with no term, gets: %v", err)
+	for _, term := range []uint64{1001, 2 + lead.TermLeap} {
+		passOnLostRound(t, term)
 	}
 }
 
-func TestLostRoundThatIsPassedOnWithNoTermMovesNobody(t *testing.T) {
-	const term = 2 + lead.TermLeap
+func passOnLostRound(t *testing.T, term uint64) {
 	g := at(t, log, 12)
 	lost := request(g, fork, 12, 20)
 	approved, err := g.Check(lost, nil)
