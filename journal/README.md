@@ -95,3 +95,4 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The history generator](generator.md)
 - [What the fault drills found](fault-drills.md)
 - [Figures of earlier builds](figures.md)
+- [Vote, escrow, cosign](vote-escrow-cosign.md)

@@ -29,6 +29,9 @@ func (c *Chain) CheckNextConfig(next *Config, pool entry.Setup, ruling rules.Rul
 		return err
 	}
 	now := &c.Current().Record.Config
+	if err := next.CheckMargin(now); err != nil {
+		return err
+	}
 	had := now.urls()
 	for _, u := range next.urls() {
 		if slices.Contains(had, u) {

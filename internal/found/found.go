@@ -54,6 +54,9 @@ func Draft(roster *Roster, chunks [][]byte) (*Founding, error) {
 	if err := r.Check(); err != nil {
 		return nil, err
 	}
+	if err := r.Config.CheckMargin(nil); err != nil {
+		return nil, err
+	}
 	if err := r.Pool.CheckStaffed(); err != nil {
 		return nil, fmt.Errorf("too few registrars: %w; add registrar lines to the roster, or lower registrar-quorum", err)
 	}

@@ -31,7 +31,7 @@ func rosterText(witnesses int) string {
 		text += fmt.Sprintf("trustee %s %s\n", m.Name, m.Key)
 	}
 	for _, m := range tt.Group("witness", witnesses, 0).Members {
-		text += fmt.Sprintf("witness %s %s http://127.0.0.1:2\n", m.Name, m.NoteKey())
+		text += fmt.Sprintf("witness %s %s http://127.0.0.1:2/%[1]s\n", m.Name, m.NoteKey())
 	}
 	return text + fmt.Sprintf("mirror m %s http://127.0.0.1:3\n", tt.Key("m").Public())
 }

@@ -19,13 +19,15 @@ import (
 // tlog-witness: no epochs, no history, and no peers to relearn from. Its one
 // file is the last checkpoint, as a signed note.
 type foreignLog struct {
-	key    checkpoint.Key
+	keys   []checkpoint.Key // more than one while the log changes its key
 	signer *checkpoint.Signer
 	path   string
 
 	mu   sync.Mutex
 	last *checkpoint.Signed // or nil
 }
+
+const maxOriginBytes = 255
 
 // OriginHash is how tlog-witness names a log in a URL.
 func OriginHash(origin string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(origin))) }
@@ -49,10 +51,27 @@ func (l *foreignLog) load() error {
 	return err
 }
 
+// logSignatures returns the lines of the log's keys. tlog-witness asks for a 403
+// if there is none, or if any line in the name of one of them is bad.
+func (l *foreignLog) logSignatures(s *checkpoint.Signed) (lines []checkpoint.Signature, _ error) {
+	for _, key := range l.keys {
+		line, ok := key.Find(s.Checkpoint, s.Signatures)
+		if ok {
+			lines = append(lines, line)
+		} else if line.Ref() == key.Ref() {
+			return nil, gate.Refuse(http.StatusForbidden, "a signature by the log's key %s is bad", key)
+		}
+	}
+	if len(lines) == 0 {
+		return nil, gate.Refuse(http.StatusForbidden, "no good signature by the log's key")
+	}
+	return lines, nil
+}
+
 func (l *foreignLog) add(req gate.Request, now time.Time) (checkpoint.Signature, error) {
-	logSignature, ok := l.key.Find(req.Signed.Checkpoint, req.Signed.Signatures)
-	if !ok {
-		return checkpoint.Signature{}, &gate.Refusal{Status: http.StatusForbidden, Reason: "no good signature by the log's key"}
+	logSignatures, err := l.logSignatures(req.Signed)
+	if err != nil {
+		return checkpoint.Signature{}, err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -67,7 +86,7 @@ func (l *foreignLog) add(req gate.Request, now time.Time) (checkpoint.Signature,
 		return checkpoint.Signature{}, err
 	}
 	line := l.signer.Cosign(req.Signed.Checkpoint, now)
-	next := &checkpoint.Signed{Checkpoint: req.Signed.Checkpoint, Signatures: []checkpoint.Signature{logSignature, line}}
+	next := &checkpoint.Signed{Checkpoint: req.Signed.Checkpoint, Signatures: append(logSignatures, line)}
 	if err := durable.WriteFile(l.path, next.Bytes(), 0o644); err != nil {
 		return checkpoint.Signature{}, err
 	}

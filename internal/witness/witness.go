@@ -29,8 +29,8 @@ type Config struct {
 	Chain *trust.Chain // the registry; may be nil if there are Logs
 
 	// Logs are other transparency logs to cosign for, under Name. Each key's name
-	// is its log's origin, unless Origins gives another. For a registry, the name
-	// is in the trust file.
+	// is its log's origin, unless Origins gives another. A log may have several keys.
+	// For a registry, the name is in the trust file.
 	Logs    []checkpoint.Key
 	Origins map[checkpoint.Key]string
 	Name    string
@@ -83,6 +83,9 @@ func (w *Witness) open() (err error) {
 			c.Logger.Warn("this key is not a witness of the registry; waiting for an epoch that lists it", "key", c.Key.Public())
 		case c.Name == "":
 			c.Name = self.Name
+		case c.Name != self.Name && len(c.Logs) > 0: // tlog-cosignature gives each cosigner its own key
+			return fmt.Errorf("this key is the witness %s, and a cosignature covers no name, so it cannot be %.200q too: "+
+				"leave the name out, or run a second witness with a key of its own for the other logs", self.Name, c.Name)
 		}
 	}
 	if len(c.Logs) == 0 {
@@ -110,10 +113,17 @@ func (w *Witness) openForeignLogs(signer *checkpoint.Signer) error {
 		if w.store != nil && w.store.Chain().Claims(origin) {
 			return fmt.Errorf("%s is an origin of the registry, and cannot be listed as another log", origin)
 		}
-		if w.foreign[OriginHash(origin)] != nil {
-			return fmt.Errorf("the log %s is listed twice", origin)
+		if len(origin) > maxOriginBytes {
+			return fmt.Errorf("the origin %.40q... has %d bytes, and tlog-cosignature allows %d", origin, len(origin), maxOriginBytes)
 		}
-		l := &foreignLog{key: key, signer: signer, path: filepath.Join(dir, OriginHash(origin))}
+		if l := w.foreign[OriginHash(origin)]; l != nil {
+			if slices.Contains(l.keys, key) {
+				return fmt.Errorf("the key %s is listed twice", key)
+			}
+			l.keys = append(l.keys, key)
+			continue
+		}
+		l := &foreignLog{keys: []checkpoint.Key{key}, signer: signer, path: filepath.Join(dir, OriginHash(origin))}
 		w.foreign[OriginHash(origin)] = l
 		if err := l.load(); err != nil {
 			w.config.Logger.Error("cannot cosign for one log: restore the file of its last checkpoint, or remove it to trust the log afresh",

@@ -1,0 +1,75 @@
+package trust
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+
+	"filippo.io/edwards25519"
+
+	"meridian.example/cadastre/sig"
+)
+
+// CheckMargin refuses a config in which two members are really one, so that fewer may
+// fail or lie than its quorums say. It is for those who draft or sign a record: signed records
+// need not pass it. Pairs that now has already are let through, and now is nil at a founding.
+func (c *Config) CheckMargin(now *Config) error {
+	had := map[seat]bool{}
+	if now != nil {
+		for _, s := range now.seats() {
+			had[s] = true
+		}
+	}
+	taken := map[string]seat{}
+	for _, s := range c.seats() {
+		other, shared := taken[s.identity]
+		if shared && (!had[s] || !had[other]) {
+			return fmt.Errorf("%s and %s have %s, so they would fail or lie together: each needs its own", other.member, s.member, s.what)
+		}
+		taken[s.identity] = s
+	}
+	return nil
+}
+
+// A seat is one thing that only one member may have.
+type seat struct{ member, what, identity string }
+
+func (c *Config) seats() (all []seat) {
+	addKey := func(member string, key sig.PublicKey) {
+		all = append(all, seat{member, "keys that one secret signs for", "key " + secretOf(key)})
+	}
+	addKey("the log", c.LogKey)
+	for _, t := range c.Trustees {
+		addKey(t.Name, t.Key)
+	}
+	for _, m := range c.Cosigners() {
+		addKey(m.Name, m.Key)
+		if m.URL != "" {
+			all = append(all, seat{m.Name, "one URL, at which one key answers", "server " + serverOf(m.URL)})
+		}
+	}
+	return all
+}
+
+// secretOf is the same for a key, its negative, and their sums with points of
+// small order. Whoever can sign for one of those can sign for all.
+func secretOf(key sig.PublicKey) string {
+	p, err := new(edwards25519.Point).SetBytes(key[:])
+	if err != nil {
+		return key.String()
+	}
+	return string(p.MultByCofactor(p).BytesMontgomery())
+}
+
+// serverOf is the same for the spellings of a base URL.
+func serverOf(text string) string {
+	u, err := url.Parse(text)
+	if err != nil {
+		return text
+	}
+	port := strings.TrimLeft(u.Port(), "0")
+	if port == "" {
+		port = map[string]string{"http": "80", "https": "443"}[u.Scheme]
+	}
+	return strings.Join([]string{strings.TrimSuffix(strings.ToLower(u.Hostname()), "."), port, u.Path}, " ")
+}
