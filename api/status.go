@@ -46,7 +46,7 @@ type Cosigner struct {
 	Error string `json:"error,omitempty"`
 }
 
-// A Pause is the operators' hold on transfers. It ends with its epoch at the latest.
+// A Pause is the operators' hold on transfers. It lasts until they resume, or until a recovery.
 type Pause struct {
 	Epoch  uint64    `json:"epoch"`
 	Since  time.Time `json:"since"`

@@ -19,7 +19,7 @@ func init() { register(mirrorCommand) }
 func mirrorCommand() *cobra.Command {
 	var config mirror.Config
 	var trustFile, keyFile, listen, tlsCert, tlsKey string
-	var operators, proxies []string
+	var grants, proxies []string
 	cmd := &cobra.Command{
 		Use: "mirror", Short: "Run a mirror, which keeps the log and its documents in escrow", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -32,7 +32,7 @@ func mirrorCommand() *cobra.Command {
 			if config.Key, err = sig.ReadKeyFile(keyFile); err != nil {
 				return err
 			}
-			if config.Operators, err = parsePublicKeys("operator", operators); err != nil {
+			if config.Operators, err = parseOperators(grants); err != nil {
 				return err
 			}
 			if config.Proxies, err = parseProxies(proxies); err != nil {
@@ -65,7 +65,7 @@ func mirrorCommand() *cobra.Command {
 	f.StringVar(&config.Dir, "dir", "", "its data `directory`")
 	f.StringVar(&listen, "listen", "", "the `host:port` to serve on")
 	f.StringVar(&config.Seed, "seed", "", "a seed or backup `directory` from which to start an empty data directory")
-	f.StringArrayVar(&operators, "operator", nil, "a public `key` that may read documents, besides the trustees' (repeatable)")
+	f.StringArrayVar(&grants, "operator", nil, "a public key that may read documents until the next recovery, as `KEY` or KEY@EPOCH (repeatable)")
 	f.StringToStringVar(&config.Dial, "dial", nil, "reach a node at another address, as `URL=OTHER` (repeatable)")
 	f.StringVar(&tlsCert, "tls-cert", "", "PEM certificate `file`, to serve HTTPS")
 	f.StringVar(&tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/operators"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/sig"
@@ -124,4 +125,13 @@ Writes go on meanwhile. Then start the new replica on an empty directory.`,
 			fmt.Fprintf(w, "Replaced. In every replica's --peer list, put\n  %s\nin the place of %s, and start the new replica.\n", r.New, r.Old)
 		})
 	})
+}
+
+// parseOperators reads the values of a node's --operator.
+func parseOperators(texts []string) ([]operators.Grant, error) {
+	grants, err := each(texts, operators.Parse)
+	if err != nil {
+		return nil, fmt.Errorf("--operator: %w", err)
+	}
+	return grants, nil
 }

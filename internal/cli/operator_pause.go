@@ -14,14 +14,14 @@ func pauseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "pause", Short: "Refuse transfers and allocations at once, while you investigate", Args: cobra.NoArgs,
 		Long: `Have the leader refuse every transfer and allocation that is not an order of the trustees.
-Lookups and other changes go on. The pause ends with "operator resume", or with the epoch.
+Lookups and other changes go on. The pause ends with "operator resume", or with a recovery.
 
 It does not stop an intruder who has the log key. Only a fence does.`,
 	}
 	reason := cmd.Flags().String("reason", "", "public `text` for those whose transfers are refused")
 	return withOperator(cmd, func(ctx context.Context, c *operator.Client, _ []string) error {
 		return setPause(ctx, cmd, c, operator.Pausing{Paused: true, Reason: *reason},
-			"Transfers are paused, until \"cadastre operator resume\" or the end of this epoch. The trustees' orders still pass.")
+			"Transfers are paused, until \"cadastre operator resume\" or a recovery. The trustees' orders still pass.")
 	})
 }
 

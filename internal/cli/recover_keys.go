@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/operators"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -131,7 +132,7 @@ func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Address
 	}
 	urls := moved.ReplicasOf(&record.Config)
 	urls = urls[:min(len(urls), max(len(moved.Replicas), len(record.Config.Replicas)))] // clients try them all
-	shared := []string{"--operator", operator.String()}
+	shared := []string{"--operator", operators.Grant{Key: operator, Epoch: record.Epoch}.String()}
 	own := make([][]string, len(urls))
 	onHost := map[string]int{}
 	for i, text := range urls {

@@ -87,7 +87,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	flags.StringArrayVar(&f.logKeys, "log-key", nil, "a `file` that holds a log key, now or by the next epoch (repeatable)")
 	flags.StringVar(&f.key, "key", "", "the `file` with this replica's own key")
 	flags.StringArrayVar(&f.peers, "peer", nil, "a replica, as `KEY@HOST:PORT` (repeatable)")
-	flags.StringArrayVar(&f.operators, "operator", nil, "an operator's public `key` (repeatable)")
+	flags.StringArrayVar(&f.operators, "operator", nil, "an operator's public key, which counts until the next recovery, as `KEY` or KEY@EPOCH (repeatable)")
 	flags.StringToStringVar(&f.dial, "dial", nil, "reach a witness or mirror at another address, as `URL=URL` (repeatable)")
 	flags.StringVar(&f.listen, "listen", "", "`address` of the public API")
 	flags.StringToStringVar(&f.limits, "limit", nil, "change one of the public API's limits, as `NAME=VALUE` (repeatable; see docs/api.md)")
@@ -132,7 +132,7 @@ func (f *replicaFlags) config() (cfg replica.Config, err error) {
 	if cfg.Peers, err = each(f.peers, peer.ParseMember); err != nil {
 		return cfg, err
 	}
-	if cfg.Operators, err = parsePublicKeys("operator", f.operators); err != nil {
+	if cfg.Operators, err = parseOperators(f.operators); err != nil {
 		return cfg, err
 	}
 	if cfg.Proxies, err = parseProxies(f.proxies); err != nil {

@@ -34,6 +34,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/mirror/proof"
+	"meridian.example/cadastre/internal/operators"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -56,7 +57,7 @@ type Config struct {
 	// Seed is an optional archive from which to start an empty directory.
 	Seed string
 	// Operators may read documents, as the trustees, the log and the mirrors may.
-	Operators []sig.PublicKey
+	Operators []operators.Grant
 	Dial      map[string]string // see cosign.NewClient
 	Proxies   direct.Proxies    // that end TLS in front of the mirror
 	Logger    *slog.Logger
@@ -64,13 +65,14 @@ type Config struct {
 
 // A Mirror is safe for concurrent use.
 type Mirror struct {
-	config   Config
-	archive  *archive.Archive
-	store    *witness.Store
-	fetching atomic.Bool
-	complain rate.Sometimes
-	unstored shortfall
-	origins  sync.Map // see tiled
+	config    Config
+	archive   *archive.Archive
+	store     *witness.Store
+	operators operators.Set
+	fetching  atomic.Bool
+	complain  rate.Sometimes
+	unstored  shortfall
+	origins   sync.Map // see tiled
 	// saved is the size up to which the log is known to be fully cosigned, in any
 	// epoch, or is a recovery's head. An upkeep's head does not count.
 	saved atomic.Uint64
@@ -110,6 +112,8 @@ func Open(config Config) (*Mirror, error) {
 		return nil, errors.Join(err, m.archive.Close())
 	}
 	m.learnRecords()
+	// A mirror outlives recoveries, and so do its flags. With no memory of a key, it takes it for the founding's.
+	m.operators = operators.Open(config.Dir, config.Operators, m.store.Chain(), 1, config.Logger)
 	if err := m.followEpoch(); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}

@@ -113,9 +113,10 @@ func (m *Mirror) tiled(origin string) http.Handler {
 
 // mayRead reports whether a key may read documents.
 func (m *Mirror) mayRead(key sig.PublicKey) bool {
-	e := m.store.Chain().Current()
+	chain := m.store.Chain()
+	e := chain.Current()
 	_, role := e.CosignerByKey(key)
-	return role == trust.Mirror || key == e.Config.LogKey || slices.Contains(m.config.Operators, key) ||
+	return role == trust.Mirror || key == e.Config.LogKey || m.operators.Has(chain, key) ||
 		signers.Trustees(&e.Config, key) > 0
 }
 

@@ -45,10 +45,10 @@ func (m Member) String() string { return m.Key.String() + "@" + m.Addr }
 
 // A Group is one replica's view of all the replicas. It is safe for concurrent use.
 type Group struct {
-	self      uint64
-	key       *sig.PrivateKey
-	cert      tls.Certificate
-	operators []sig.PublicKey
+	self     uint64
+	key      *sig.PrivateKey
+	cert     tls.Certificate
+	operator func(sig.PublicKey) bool
 	// Guest, if set before Serve, lets more keys connect. ForReplicas and ForOperators keep them out.
 	Guest func(sig.PublicKey) bool
 	// Rules, if set before Serve, returns the version of the rules that ForReplicas asks a caller to know.
@@ -60,13 +60,13 @@ type Group struct {
 	clients []*Client // by number - 1
 }
 
-// NewGroup returns the group as seen by the member that holds key.
-func NewGroup(key *sig.PrivateKey, members []Member, operators []sig.PublicKey) (*Group, error) {
+// NewGroup returns the group as seen by the member that holds key. isOperator may be nil, and is asked at each call.
+func NewGroup(key *sig.PrivateKey, members []Member, isOperator func(sig.PublicKey) bool) (*Group, error) {
 	cert, err := certificate(key, rulesName)
 	if err != nil {
 		return nil, err
 	}
-	g := &Group{key: key, cert: cert, operators: operators}
+	g := &Group{key: key, cert: cert, operator: isOperator}
 	for _, m := range members {
 		if g.Number(m.Key) != 0 {
 			return nil, fmt.Errorf("key %s is listed for two replicas: give each its own", m.Key)

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"meridian.example/cadastre/internal/coalesce"
@@ -61,7 +60,7 @@ func pinned(cert tls.Certificate, known func(*tls.ConnectionState) bool) *tls.Co
 func (g *Group) Serve(ctx context.Context, l net.Listener, h http.Handler, log *slog.Logger) error {
 	known := func(state *tls.ConnectionState) bool {
 		key := remoteKey(state)
-		return g.Number(key) != 0 || slices.Contains(g.operators, key) || g.Guest != nil && g.Guest(key) || g.hasGoodPapers(state)
+		return g.Number(key) != 0 || g.isOperator(key) || g.Guest != nil && g.Guest(key) || g.hasGoodPapers(state)
 	}
 	return serve(ctx, l, g.cert, known, h, log)
 }
@@ -112,11 +111,13 @@ func (g *Group) ForReplicas(h http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
+func (g *Group) isOperator(key sig.PublicKey) bool { return g.operator != nil && g.operator(key) }
+
 // ForOperators lets only operators and replicas reach h.
 func (g *Group) ForOperators(h http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if g.Caller(r) == 0 && !slices.Contains(g.operators, remoteKey(r.TLS)) {
-			http.Error(w, "only operators may call this: start the replica with --operator KEY", http.StatusForbidden)
+		if g.Caller(r) == 0 && !g.isOperator(remoteKey(r.TLS)) {
+			http.Error(w, "only operators may call this: start the replica with --operator KEY@EPOCH", http.StatusForbidden)
 			return
 		}
 		h(w, r)

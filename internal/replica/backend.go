@@ -74,7 +74,7 @@ func (r *Replica) archiveHandler(current func() bool, newest archive.Newest) htt
 // mayReadDocuments admits the other replicas, the mirrors, the trustees and the operators to all documents.
 func (r *Replica) mayReadDocuments(key sig.PublicKey) bool {
 	config := &r.known.Load().chain.Current().Config
-	return key == config.LogKey || slices.Contains(r.cfg.Operators, key) ||
+	return key == config.LogKey || r.isOperator(key) ||
 		slices.ContainsFunc(config.Mirrors.Members, func(m trust.Cosigner) bool { return m.Key == key }) ||
 		signers.Trustees(config, key) > 0
 }

@@ -42,6 +42,7 @@ func (r *Replica) openArchive() (err error) {
 	r.index = logindex.New(r.cfg.Dir, r.archive.Log.Local())
 	r.meetPeers(chain)
 	r.known.Store(storedCheckpoint(chain, r.archive))
+	r.openOperators(chain)
 	return nil
 }
 

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/mirror"
+	"meridian.example/cadastre/internal/operators"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/rules"
@@ -213,7 +214,7 @@ func (g *registry) startFrom(i int, seed string) { g.startAmong(i, seed, g.peers
 func (g *registry) startAmong(i int, seed string, peers []peer.Member) {
 	cfg := Config{
 		Trust: g.chain, Dir: g.data(i), Seed: seed, Key: g.keys[i], Peers: peers, Logger: g.logger(),
-		Operators: []sig.PublicKey{operatorKey.Public()},
+		Operators: []operators.Grant{{Key: operatorKey.Public()}},
 		LogKeys:   func() ([]*sig.PrivateKey, error) { return g.readLogKeys(i) },
 	}
 	cfg.Public, cfg.Private = g.listenAt(g.public[i]), g.listenAt(g.peers[i].Addr)

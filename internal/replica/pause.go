@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replica/operator"
@@ -19,27 +17,44 @@ import (
 
 // A pause is the operators' word that the leader admit no transfer. The intruder may
 // hold their key too, so it lives only in Raft: the log, the state and the verdicts
-// know nothing of it, it holds back no order, and it names the one epoch that it is for.
+// know nothing of it, and it holds back no order. An upkeep keeps the Raft log, and so
+// the pause. A recovery starts another.
 
-// pauseSurvey bounds the wait for a replica that may be down.
-const pauseSurvey = time.Second
+// A storedPause is a pause as Raft has it.
+type storedPause struct {
+	api.Pause
+	// Lasting is unset in a pause of release 0.7.0, which ended with its epoch. A Raft log may still hold one.
+	Lasting bool `json:"lasting,omitempty"`
+}
 
 // paused returns the pause that is in force in an epoch, or nil.
 func (r *Replica) paused(epoch uint64) *api.Pause {
-	if p := r.pause.Load(); p != nil && p.Epoch == epoch {
-		return p
+	if p := r.pause.Load(); p != nil && (p.Epoch == epoch || p.Lasting) {
+		return &api.Pause{Epoch: epoch, Since: p.Since, Reason: p.Reason}
 	}
 	return nil
 }
 
 // pauseCommand replaces the pause with p, which is nil to resume.
 func pauseCommand(p *api.Pause) []byte {
-	body, _ := json.Marshal(p) // its fields always encode
+	var stored *storedPause
+	if p != nil {
+		stored = &storedPause{*p, true}
+	}
+	body, _ := json.Marshal(stored) // its fields always encode
 	return append([]byte{commandPause}, body...)
 }
 
+// prolongPause makes a pause of release 0.7.0 outlast the upkeep that is about to be committed.
+func (l *leader) prolongPause() error {
+	if p := l.pause.Load(); p != nil && !p.Lasting && p.Epoch == l.line.Load().tip().epoch().Number {
+		return l.raft.Propose(0, pauseCommand(&p.Pause))
+	}
+	return nil
+}
+
 func (r *Replica) applyPause(body []byte) error {
-	var p *api.Pause
+	var p *storedPause
 	if err := json.Unmarshal(body, &p); err != nil {
 		return errors.Join(err, ErrInvalid)
 	}
@@ -73,9 +88,6 @@ func (l *leader) setPause(ctx context.Context, request operator.Pausing) error {
 	if old := l.paused(epoch); old != nil && p != nil {
 		p.Since = old.Since
 	}
-	if err := l.checkPeersKnowPause(ctx); err != nil {
-		return err
-	}
 	if err := l.raft.Propose(0, pauseCommand(p)); err != nil {
 		return err
 	}
@@ -102,22 +114,4 @@ func (l *leader) hasUnsavedTransfer() bool {
 		}
 	}
 	return slices.ContainsFunc(l.next.entries, isTransfer)
-}
-
-// checkPeersKnowPause keeps the command from a replica of release 0.3.0, which would
-// stop at it. One that does not answer cannot be waited for in an incident.
-func (l *leader) checkPeersKnowPause(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, l.group.Patience(pauseSurvey))
-	defer cancel()
-	var group errgroup.Group
-	for _, id := range l.group.Others() {
-		group.Go(func() error {
-			other := operator.Client{Client: l.group.Client(id)}
-			if report, err := other.Report(ctx); err == nil && report.Rules == 0 {
-				return fmt.Errorf("the replica at %s has a release without pauses: upgrade or stop it first", other.Addr)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

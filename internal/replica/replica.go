@@ -30,10 +30,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/operators"
 	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
@@ -62,7 +62,7 @@ type Config struct {
 	// Key is this replica's own, and one of the Peers'.
 	Key       *sig.PrivateKey
 	Peers     []peer.Member
-	Operators []sig.PublicKey
+	Operators []operators.Grant
 	// Dial maps a cosigner's URL to the one at which this replica reaches it.
 	Dial map[string]string
 
@@ -97,6 +97,9 @@ type Replica struct {
 	searches   *searches
 	index      *logindex.Index
 	started    time.Time
+	operators  operators.Set
+	// newestChain is the longest that the replica has heard of. See isOperator.
+	newestChain atomic.Pointer[trust.Chain]
 
 	// advancing is held by whoever appends to the archive or stores a new line.
 	advancing sync.Mutex
@@ -112,7 +115,7 @@ type Replica struct {
 	ended     atomic.Bool                 // it has left Raft, and only answers the requests that are under way
 	trouble   atomic.Pointer[string]      // why the line cannot advance, if it cannot
 	fence     atomic.Pointer[trust.Fence] // see fenceOf
-	pause     atomic.Pointer[api.Pause]   // see paused
+	pause     atomic.Pointer[storedPause] // see paused
 
 	node   atomic.Pointer[consensus.Node]
 	leader atomic.Pointer[leader]
@@ -202,11 +205,12 @@ func (r *Replica) run(ctx context.Context) (err error) {
 }
 
 func openReplica(cfg Config) (*Replica, error) {
-	group, err := peer.NewGroup(cfg.Key, cfg.Peers, cfg.Operators)
+	var r *Replica
+	group, err := peer.NewGroup(cfg.Key, cfg.Peers, func(key sig.PublicKey) bool { return r.isOperator(key) })
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{
+	r = &Replica{
 		cfg: cfg, log: cfg.Logger.With("replica", group.Self()), group: group, started: time.Now(), sender: rand.Uint64(),
 		cosigners: cosign.NewClient(cfg.Dial), recent: &recentChanges{}, searches: newSearches(), stored: make(chan struct{}, 1),
 	}

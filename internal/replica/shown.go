@@ -93,6 +93,7 @@ func (r *Replica) surveyWitnesses(ctx context.Context) (found witnessSurvey, err
 
 // completeSurvey asks the mirrors and the cosigners in also, and draws the conclusions.
 func (r *Replica) completeSurvey(ctx context.Context, found witnessSurvey, also []trust.Cosigner) *shown {
+	r.hearOfEpochs(found.Chain)
 	own, heard := r.line.Load().tip().chain, found.heard
 	s := &shown{chain: found.Chain, witnesses: map[checkpoint.Tree]int{}, cosigned: map[checkpoint.Tree]int{}}
 	for _, record := range slices.Backward(found.Chain.Records(own.Current().Number)) {

@@ -17,6 +17,9 @@ type upkeepRequest struct {
 
 // submitUpkeep returns once the epoch that record opens has a saved checkpoint.
 func (l *leader) submitUpkeep(ctx context.Context, record *trust.Record) error {
+	if err := l.prolongPause(); err != nil {
+		return err
+	}
 	u := upkeepRequest{record, make(chan error, 1)}
 	select {
 	case l.upkeeps <- u:

@@ -647,3 +647,5 @@ An entry is named after the script that first showed its bug. The README lists t
 | [workers-lost-after-the-replay-erase-its-holes](workers-lost-after-the-replay-erase-its-holes.md) | Workers that were lost after a replay had finished erased its record of missing entries |
 | [witness-refuses-two-keys-for-one-log](witness-refuses-two-keys-for-one-log.md) | A witness refused two keys for one log, and took settings that the specs forbid |
 | [roster-counts-one-member-twice](roster-counts-one-member-twice.md) | A roster could count one key or one server as two members |
+| [old-operator-key-outlives-a-recovery](old-operator-key-outlives-a-recovery.md) | The old operator's key still read personal data after a recovery |
+| [upkeep-ends-a-pause](upkeep-ends-a-pause.md) | An upkeep ended a pause of transfers without a word |

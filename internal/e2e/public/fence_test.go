@@ -143,7 +143,7 @@ func TestAPauseHoldsBackOnlyTransfersAndOnlyInItsEpoch(t *testing.T) {
 	r.Check(sell(r.victim.key, r.buyer.key))
 }
 
-func TestAnUpkeepEndsAPauseAndARestartKeepsItsFence(t *testing.T) {
+func TestAPauseOutlastsAnUpkeepAndARestartKeepsItsFence(t *testing.T) {
 	t.Parallel()
 	r := newScene(site.FoundSmall(t))
 	replica := r.Replicas[0]
@@ -172,6 +172,16 @@ func TestAnUpkeepEndsAPauseAndARestartKeepsItsFence(t *testing.T) {
 		upkeep = append(upkeep, "--trustee-key", key)
 	}
 	r.operator(replica, upkeep...)
+	for range 2 {
+		_, err := r.Client().Do(t.Context(), &entry.Transfer{From: entry.Pool, To: r.buyer.id, Range: site.Block("100.73.0.0/16")}, site.Keys{r.Registrar(), r.buyer.key})
+		if err == nil || !strings.Contains(err.Error(), "paused transfers") {
+			t.Fatalf("after the upkeep, an allocation gave: %v", err)
+		}
+		r.says(0, []string{"status"}, "paused transfers")
+		r.StopReplicas()
+		r.StartReplicas()
+	}
+	r.operator(replica, "resume")
 	r.c = r.Client()
 	r.Allocate(r.c, r.buyer.id, r.buyer.key, "100.73.0.0/16")
 	if r.warnings(replica) != 0 {

@@ -1,0 +1,132 @@
+// Package operators decides which of the keys that a node was given with --operator still count.
+//
+// A recovery assumes that the operators' keys were stolen, and nobody may have to visit a node to
+// take them away. So each key belongs to an epoch, and counts from then until the next recovery.
+// KEY@EPOCH names that epoch. For a bare KEY the node notes it in its directory, at first sight.
+package operators
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// File, in a node's directory, has a line KEY@EPOCH for each key that the node was ever given.
+const File = "operators"
+
+var stamp = durable.Stamp("cadastre operators v1")
+
+// A Grant gives a key an operator's powers.
+type Grant struct {
+	Key sig.PublicKey
+	// Epoch is the one from which the key counts, or 0 if that is left to the node.
+	Epoch uint64
+}
+
+// Parse reads KEY or KEY@EPOCH.
+func Parse(text string) (g Grant, err error) {
+	key, epoch, dated := strings.Cut(text, "@")
+	if g.Key, err = sig.ParsePublicKey(key); err != nil || !dated {
+		return g, err
+	}
+	if g.Epoch, err = checkpoint.ParseSize(epoch); err != nil || g.Epoch == 0 {
+		return g, fmt.Errorf("%.20q is no epoch: write KEY@EPOCH, with the number that cadastre status shows before the colon", epoch)
+	}
+	return g, nil
+}
+
+func (g Grant) String() string {
+	if g.Epoch == 0 {
+		return g.Key.String()
+	}
+	return fmt.Sprintf("%s@%d", g.Key, g.Epoch)
+}
+
+// A Set has the epoch of each of a node's operators.
+type Set map[sig.PublicKey]uint64
+
+// Has reports whether key is an operator's, given the newest records that the node knows.
+func (s Set) Has(chain *trust.Chain, key sig.PublicKey) bool {
+	epoch, given := s[key]
+	return given && epoch <= chain.Current().Number && !recoveredSince(chain, epoch)
+}
+
+func recoveredSince(chain *trust.Chain, epoch uint64) bool {
+	return epoch < chain.Current().Number && slices.ContainsFunc(chain.Records(epoch), func(r *trust.Record) bool { return r.Kind == trust.Recovery })
+}
+
+// Open dates the grants of a node that starts in dir and knows chain. A bare key keeps the epoch that
+// dir has for it, and one that is new there takes chain's. If dir has no such memory, as on an empty
+// disk, a bare key may be from any time, and takes the epoch unremembered.
+func Open(dir string, grants []Grant, chain *trust.Chain, unremembered uint64, log *slog.Logger) Set {
+	path, now := filepath.Join(dir, File), chain.Current().Number
+	before, err := read(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("cannot read when the operators' keys were given", "file", path, "error", err)
+	}
+	known, newcomers := Set{}, now
+	maps.Copy(known, before)
+	if before == nil {
+		newcomers = unremembered
+	}
+	for _, g := range grants {
+		if g.Epoch != 0 {
+			known[g.Key] = g.Epoch
+		} else if known[g.Key] == 0 {
+			known[g.Key] = newcomers
+		}
+	}
+	var unwritten error
+	if before == nil || !maps.Equal(before, known) {
+		unwritten = durable.WriteFile(path, known.marshal(), 0o644)
+	}
+	if unwritten != nil {
+		log.Warn("cannot note when the operators' keys were given", "file", path, "error", unwritten)
+	}
+	s := Set{}
+	for _, g := range grants {
+		s[g.Key] = known[g.Key]
+		if recoveredSince(chain, s[g.Key]) {
+			log.Warn(fmt.Sprintf("an operator's key counts for nothing, since it may be from before a recovery: if it was made since, give it as KEY@%d", now), "key", g.Key)
+		}
+	}
+	return s
+}
+
+func (s Set) marshal() []byte {
+	var lines []string
+	for key, epoch := range s {
+		lines = append(lines, Grant{key, epoch}.String()+"\n")
+	}
+	slices.Sort(lines)
+	// A key whose line was lost would pass for a new one, so the file ends with a checksum.
+	return []byte(stamp + durable.Stamp(strings.Join(lines, "")+"end"))
+}
+
+func read(path string) (Set, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s := Set{}
+	for line := range strings.Lines(string(file)) {
+		if g, err := Parse(strings.TrimSpace(line)); err == nil {
+			s[g.Key] = g.Epoch
+		}
+	}
+	if string(s.marshal()) != string(file) {
+		return nil, errors.New("it is damaged, or of a later release")
+	}
+	return s, nil
+}
