@@ -73,6 +73,7 @@ func (r *Record) Describe() string {
 	hash("Import:", r.Import)
 	hash("State root:", r.StateRoot)
 	hash("Quarantine root:", r.QuarantineRoot)
+	hash("Verdict index:", r.VerdictIndex)
 	if r.Adopted != (Hash{}) {
 		t.line("ADOPTS:          verdicts with root %s, in place of the lost ones of the recovery before; an old forgery may stand again", r.Adopted)
 	}

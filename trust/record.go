@@ -59,6 +59,9 @@ type Record struct {
 	// Recovery only.
 	Ruling         rules.Ruling // this recovery's own; earlier ones stay in force
 	QuarantineRoot Hash
+	// VerdictIndex, unless zero, commits to the verdicts by holder and by range: see
+	// package verdictindex. Only a record of version 2 can have one.
+	VerdictIndex Hash
 	// KeptIrregular counts the irregular changes that the trustees let stand. It changes no state.
 	KeptIrregular uint64
 	// Adopted, unless zero, is the root of the verdicts that stood in for those of the
@@ -146,6 +149,7 @@ func (r *Record) body() *text {
 	optional("import", r.Import)
 	optional("state-root", r.StateRoot)
 	optional("quarantine-root", r.QuarantineRoot)
+	optional("verdict-index", r.VerdictIndex)
 	optional("adopted-quarantine", r.Adopted)
 	for _, theft := range r.Ruling.Stolen {
 		t.json("stolen", theft)
@@ -262,6 +266,8 @@ func (r *Record) read(keyword string, l *line, config *configReader) {
 		r.StateRoot = l.hash()
 	case "quarantine-root":
 		r.QuarantineRoot = l.hash()
+	case "verdict-index":
+		r.VerdictIndex = l.hash()
 	case "adopted-quarantine":
 		r.Adopted = l.hash()
 	case "stolen":
@@ -317,6 +323,8 @@ func (r *Record) checkKind() error {
 		return errors.New("a founding or a recovery holds a state root, and upkeep holds none")
 	case r.Escrow != nil && (founding || !r.V2):
 		return errors.New("only a record of version 2 that follows an epoch holds an escrowed note")
+	case r.VerdictIndex != zero && (r.Kind != Recovery || !r.V2):
+		return errors.New("only a recovery's record of version 2 can index verdicts")
 	case r.Kind == Upkeep && len(r.Pool.Contacts) > 0:
 		return errors.New("upkeep cannot set the pool's contacts")
 	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.Adopted != zero || r.GivesUp() || len(r.Unsaved) > 0 || !r.Ruling.IsEmpty() || r.KeptIrregular > 0):

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/setaside"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/sig"
@@ -58,6 +59,7 @@ func (a *Archive) HandlerAt(accepts func(sig.PublicKey) bool, newest Newest) htt
 	mux.Handle("GET "+stored.Path, stored.Handler(LogDir(a.Dir)))
 	mux.HandleFunc("GET "+recordsPath+"{number}", func(w http.ResponseWriter, r *http.Request) { a.serveRecord(w, r, newest) })
 	mux.HandleFunc("GET "+quarantinePath+"{root}", a.serveQuarantine)
+	mux.Handle("GET "+setaside.Path, setaside.Handler(setaside.Node{Chain: a.Chain, Log: a.Log.Local(), Verdicts: a.verdictsOf, Scratch: a.Dir}))
 	mux.HandleFunc("GET "+DocumentsPath, guard.Require(a.serveDocuments))
 	mux.HandleFunc("GET "+DocumentsPath+"/{index}/{hash}", guard.Require(a.serveDocument))
 	return mux

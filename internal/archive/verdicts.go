@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -40,6 +41,12 @@ func KeepQuarantine(dir string, list *verdict.Store) error {
 // KeepsQuarantine reports whether dir keeps the verdicts with this root, intact.
 func KeepsQuarantine(dir string, root entry.Hash) bool {
 	return HasRoot(KeptQuarantinePath(dir, root), root)
+}
+
+// verdictsOf returns a recovery's verdicts, or nil if the archive lacks them.
+func (a *Archive) verdictsOf(recovery *trust.Record) *verdict.Store {
+	list, _ := FindQuarantine(context.Background(), []string{a.Dir}, recovery.QuarantineRoot, 0, a.Dir)
+	return list
 }
 
 // serveQuarantine sends the list that was asked for, or else the latest, whose

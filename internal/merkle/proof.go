@@ -35,6 +35,19 @@ func EdgeOf(t Tree, first, end uint64) (Edge, error) {
 	return e, nil
 }
 
+// Skip extends the edge to a size by the fewest of t's nodes. They are only t's word, until a root bears them out.
+func (e *Edge) Skip(t Tree, size uint64) error {
+	for e.size < size {
+		level := min(bits.TrailingZeros64(e.size), bits.Len64(size-e.size)-1)
+		h, err := t.Hash(level, e.size>>level)
+		if err != nil {
+			return err
+		}
+		e.AppendSubtree(level, h)
+	}
+	return nil
+}
+
 // ProveInclusion returns the RFC 6962 audit path of an entry in a tree of that size.
 func ProveInclusion(t Tree, index, size uint64) ([]Hash, error) {
 	return ProveSubtree(t, index, index+1, size)
