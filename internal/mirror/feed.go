@@ -24,6 +24,9 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 		p, r := stored.(*Pusher), supply()
 		r.Checkpoint = round.Signed.Bytes()
 		r.Term = term
+		if round.Escrows() {
+			r.Votes = round.Votes
+		}
 		lines, err := p.Push(ctx, r)
 		if !errors.Is(err, ErrNeedsPrevious) || r.Votes != nil { // Witnesses that vote cosign only after the mirrors.
 			return lines, err
