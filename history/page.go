@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -75,10 +76,20 @@ type Item struct {
 	// see FindCauses.
 	Causes []Item `json:"causes,omitempty"`
 
+	// Logged is when the entry was saved, by the witnesses' clocks. No page or saved history
+	// proves it, and only the history command sets it.
+	Logged Period `json:"logged,omitzero"`
+
 	// Change is nil for an import.
 	Change *entry.Change `json:"-"`
 	// KeptBelow is the first entry that any recovery set aside, if the proof of this one's standing shows that. Otherwise it is 0.
 	KeptBelow uint64 `json:"-"`
+}
+
+// A Period is bounded by witnesses' timestamps. Either end may be unknown.
+type Period struct {
+	After  time.Time `json:"after,omitzero"`
+	Before time.Time `json:"before,omitzero"`
 }
 
 // LatestRecovery returns the last recovery up to an epoch, or nil. Its

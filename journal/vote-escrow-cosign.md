@@ -20,7 +20,7 @@ the votes, and a witness checks three signatures whatever the roster's size. The
 
 ## What the first draft got wrong
 
-Each is now a scenario in `internal/witness/gate/testdata/scenarios`, or a test.
+Each is now a scenario in `internal/witness/gate/testdata`, or a test.
 
 | Draft | What went wrong | Now | Test |
 |---|---|---|---|

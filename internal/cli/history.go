@@ -13,7 +13,9 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/state"
 )
 
@@ -31,7 +33,7 @@ func historyCommand() *cobra.Command {
 		Long: `List the log entries that name any of these numbers, or this holder, newest first.
 
 Each entry is proven to be in the log, and so is what a recovery made of it.
-That none was left out is not proven.`,
+That none was left out is not proven. The dates are asked of the witnesses.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !cmd.Flags().Changed("before") {
@@ -66,6 +68,7 @@ That none was left out is not proven.`,
 			if err != nil {
 				return err
 			}
+			addDates(cmd.Context(), c, h)
 			return output(cmd, h, func(w io.Writer) { printHistory(w, h) })
 		},
 	}
@@ -101,6 +104,7 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 	items := []history.Item{}
 	tracer := c.NewTracer()
 	var epoch uint64
+	dated := true
 	for listed := 0; ; {
 		h, err := c.History(cmd.Context(), subject, before, min(limit-listed, history.MaxLimit))
 		if err != nil {
@@ -111,6 +115,7 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 		}
 		epoch = h.Checkpoint.Epoch
 		addCauses(cmd, tracer, h)
+		dated = dated && addDates(cmd.Context(), c, h) // silent witnesses are waited for once
 		first := listed == 0
 		before, listed = h.Next, listed+len(h.Items)
 		last := before == 0 || listed >= limit
@@ -129,6 +134,21 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 			return err
 		}
 	}
+}
+
+// addDates reports whether enough witnesses answered about every entry.
+func addDates(ctx context.Context, c *client.Client, h *history.History) bool {
+	indexes := make([]uint64, len(h.Items))
+	for i, item := range h.Items {
+		indexes[i] = item.Index
+	}
+	witnesses := cosign.NewClient(nil)
+	defer witnesses.Close()
+	periods := snapshots.Periods(ctx, witnesses, c.Chain(), indexes)
+	for i, period := range periods {
+		h.Items[i].Logged = period
+	}
+	return len(periods) == len(indexes)
 }
 
 // addCauses follows each change that relied on others back to its root causes.

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/explain"
 )
 
 func printHistory(w io.Writer, h *history.History) { printHistoryPart(w, h, true, true) }
@@ -36,6 +38,9 @@ func printItem(w io.Writer, item history.Item) {
 	fmt.Fprintf(w, "entry %d%s\n", item.Index, historyMarks(item))
 	for line := range strings.SplitSeq(item.Says, "\n") {
 		fmt.Fprintf(w, "  %s\n", printable(line))
+	}
+	if when := explain.During(audit.Period(item.Logged)); when != "" {
+		fmt.Fprintf(w, "  logged %s, by the witnesses' clocks\n", when)
 	}
 	for _, key := range item.Signers {
 		fmt.Fprintf(w, "  signed by %s\n", key)

@@ -226,6 +226,17 @@ func (h *history) follow(p retained) error {
 	return err
 }
 
+// followAfterGap is follow where checkpoints before p may have been lost. It leaves
+// an empty slot, so that p is not taken to be adjacent to the one before it.
+func (h *history) followAfterGap(p retained) error {
+	r := &h.rings[0]
+	if _, err := r.file.WriteAt(make([]byte, slotSize), r.next*slotSize); err != nil {
+		return err
+	}
+	r.last.time, r.next = 0, (r.next+1)%r.slots
+	return h.follow(p)
+}
+
 // keepNewest keeps the newest checkpoint for ever. It is called as its epoch ends.
 func (h *history) keepNewest() error {
 	r := &h.rings[len(h.rings)-1]

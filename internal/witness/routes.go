@@ -25,7 +25,7 @@ const smallBundle = 128 << 10
 const UploadRoom = 3 * trust.MaxFileBytes
 
 // Routes adds the calls that witnesses and mirrors share: fence, epochs, status,
-// retained and healthz. Serve them through Uploads.Charge.
+// retained, clock and healthz. Serve them through Uploads.Charge.
 func Routes(mux *http.ServeMux, s *Store) {
 	h := &routes{store: s, parses: make(chan struct{}, 2), scans: make(chan struct{}, 1)}
 	mux.Handle("POST /fence", Handler(h.fence))
@@ -33,6 +33,7 @@ func Routes(mux *http.ServeMux, s *Store) {
 	mux.Handle("GET /epochs", Handler(h.epochs))
 	mux.Handle("GET /status", Handler(h.status))
 	mux.Handle("GET /retained", Handler(h.retained))
+	mux.Handle("GET /clock", Handler(h.clock))
 	mux.Handle("GET /healthz", Handler(h.health))
 }
 

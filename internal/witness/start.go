@@ -40,7 +40,7 @@ func (s *Store) load(chain *trust.Chain, simulated bool) (err error) {
 	}
 	// The history is not waited for where a standing is, so a power cut can leave it behind.
 	if p := s.standings.current.last; s.history.newest().number().Less(p.number()) {
-		s.noteHistory(s.history.follow(p))
+		s.noteHistory(s.history.followAfterGap(p))
 	}
 	s.restore(&s.gate)
 	return nil

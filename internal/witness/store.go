@@ -312,13 +312,20 @@ func (s *Store) Retained(low, high, maxEpoch uint64, limit int) ([]*checkpoint.S
 
 // Kept is Retained without the checkpoints that a recovery up to maxEpoch cut off.
 func (s *Store) Kept(low, high, maxEpoch uint64, limit int) ([]*checkpoint.Signed, error) {
-	chain := s.Chain()
-	return s.notes(limit, func(n checkpoint.Number) bool {
-		return low <= n.Size && n.Size <= high && (n.Epoch == maxEpoch || n.Epoch < maxEpoch && !cosign.CutOff(chain, n))
-	})
+	kept := keptUpTo(s.Chain(), maxEpoch)
+	return s.notes(limit, func(n checkpoint.Number) bool { return low <= n.Size && n.Size <= high && kept(n) })
 }
 
-func (s *Store) notes(limit int, match func(checkpoint.Number) bool) ([]*checkpoint.Signed, error) {
+// A matcher selects among the retained checkpoints.
+type matcher = func(checkpoint.Number) bool
+
+func keptUpTo(chain *trust.Chain, maxEpoch uint64) matcher {
+	return func(n checkpoint.Number) bool {
+		return n.Epoch == maxEpoch || n.Epoch < maxEpoch && !cosign.CutOff(chain, n)
+	}
+}
+
+func (s *Store) notes(limit int, match matcher) ([]*checkpoint.Signed, error) {
 	checkpoints, err := s.history.sample(match, limit)
 	notes := make([]*checkpoint.Signed, 0, len(checkpoints))
 	for _, p := range checkpoints {

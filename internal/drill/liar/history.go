@@ -29,6 +29,7 @@ func (l *liar) falseHistory(mux *http.ServeMux) {
 	mux.Handle("POST /advance", witness.Handler(l.voteForAnything))
 	mux.Handle("POST /fence", witness.Handler(l.answer))
 	mux.Handle("GET /status", witness.Handler(l.status))
+	mux.Handle("GET /clock", http.NotFoundHandler()) // so that an audit takes the false story, page by page
 	mux.Handle("GET /retained", witness.Handler(l.retained))
 }
 

@@ -8,9 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
@@ -55,10 +57,18 @@ func TestRecoveredRegistryIsReadWithProofs(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 
+	for deadline := time.Now().Add(2 * time.Minute); !strings.Contains(must(cadastre("history", stolen.String())), "UTC, by the witnesses' clocks"); {
+		if time.Now().After(deadline) { // on a busy machine the witnesses may miss the command's limit
+			t.Fatal("the history shows no date")
+		}
+	}
+
 	// Without --save, a long history is taken a page at a time.
+	dates := regexp.MustCompile(`\n  logged .*|,"logged":\{[^}]*\}`) // they depend on which witnesses answer
+	undated := func(args ...string) string { return dates.ReplaceAllString(must(cadastre("history", args...)), "") }
 	for _, format := range []string{"--json=false", "--json"} {
 		long := []string{format, "--limit", "2100", "0.0.0.0/0"}
-		if paged, whole := must(cadastre("history", long...)), must(cadastre("history", append(long, "--save", saved)...)); paged != whole || strings.Count(paged, "set-aside")+strings.Count(paged, "SET ASIDE") <= history.MaxLimit {
+		if paged, whole := undated(long...), undated(append(long, "--save", saved)...); paged != whole || strings.Count(paged, "set-aside")+strings.Count(paged, "SET ASIDE") <= history.MaxLimit {
 			t.Errorf("with %s, the history has %d bytes in pages and %d whole, or is short", format, len(paged), len(whole))
 		}
 	}

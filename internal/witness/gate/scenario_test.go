@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,13 +11,14 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/testenv/scenario"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
-// TestScenarios plays each file of testdata/scenarios on the gates of 7 witnesses with a quorum
-// of 5, in an epoch that escrows. A command is followed by its expected output, indented.
+// TestScenarios plays each file of testdata on the gates of 7 witnesses with a quorum
+// of 5, in an epoch that escrows.
 //
 // A tree is a letter and a size. The logs a and b share their first 12 entries.
 //
@@ -31,30 +30,7 @@ import (
 //
 // WITNESSES is a digit for each. A note's KIND is bare, one-mirror, escrowed (the default) or full.
 func TestScenarios(t *testing.T) {
-	paths, err := filepath.Glob("testdata/scenarios/*.txt")
-	if err != nil || len(paths) == 0 {
-		t.Fatal("no scenarios: ", err)
-	}
-	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
-			file, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			s := newScene(t)
-			lines := strings.Split(string(file), "\n")
-			for i := 0; i < len(lines); {
-				command, number := lines[i], i+1
-				var want []string
-				for i++; i < len(lines) && strings.HasPrefix(lines[i], "  "); i++ {
-					want = append(want, strings.TrimSpace(lines[i]))
-				}
-				if got := s.run(command); !slices.Equal(got, want) {
-					t.Fatalf("%s:%d: %s\n got %q\nwant %q", path, number, command, got, want)
-				}
-			}
-		})
-	}
+	scenario.Run(t, func(t *testing.T) scenario.Player { return newScene(t).play })
 }
 
 type scene struct {
@@ -84,36 +60,32 @@ func newScene(t *testing.T) *scene {
 
 type arguments map[string]string
 
-// run returns one line for each different outcome, with the witnesses that had it.
-func (s *scene) run(command string) (output []string) {
-	words := strings.Fields(command)
-	if len(words) == 0 || words[0] == "#" {
-		return nil
-	}
-	if words[0] == "votes" {
-		_, tree := s.tree(words[1])
+// play returns each different outcome, with the witnesses that had it.
+func (s *scene) play(command string, a scenario.Arguments) string {
+	if command == "votes" {
+		_, tree := s.tree(a.Words[0])
 		quorum := s.epoch.CheckVotes(tt.Sign(s.epoch, tree).With(s.votes[tree]...)) == nil
-		return []string{map[bool]string{true: "quorum", false: "no quorum"}[quorum]}
+		return map[bool]string{true: "quorum", false: "no quorum"}[quorum]
 	}
 	args := arguments{}
-	for _, word := range words[2:] {
+	for _, word := range a.Words[1:] {
 		key, value, _ := strings.Cut(word, "=")
 		args[key] = value
 	}
-	do := map[string]func(int, arguments) string{"advance": s.advance, "add": s.add, "restart": s.restart, "fence": s.fence}[words[0]]
+	do := map[string]func(int, arguments) string{"advance": s.advance, "add": s.add, "restart": s.restart, "fence": s.fence}[command]
 	var outcomes []string
 	who := map[string]string{}
-	for _, digit := range words[1] {
+	for _, digit := range a.Words[0] {
 		outcome := do(int(digit-'0'), args)
 		if who[outcome] == "" && outcome != "" {
 			outcomes = append(outcomes, outcome)
 		}
 		who[outcome] += string(digit)
 	}
-	for _, outcome := range outcomes {
-		output = append(output, who[outcome]+": "+outcome)
+	for i, outcome := range outcomes {
+		outcomes[i] = who[outcome] + ": " + outcome
 	}
-	return output
+	return strings.Join(outcomes, " | ")
 }
 
 func (s *scene) number(text string) uint64 {

@@ -1,0 +1,271 @@
+// Package snapshots fetches what each witness retains, once, and keeps it in a directory.
+// A later run asks a witness only for what it has cosigned since. Package dating does the rest.
+package snapshots
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/witness/clock"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	// patience is how long the slow witnesses get, in all, once enough others have answered.
+	// If those took longer, the link is slow, and the rest get as long again.
+	patience = 20 * time.Second
+	// fetchLimit ends the fetch from a witness that drips. What it has given is kept.
+	fetchLimit = 3 * time.Minute
+)
+
+// A Head is the history that is being dated.
+type Head interface {
+	Size() uint64
+	Contains(size uint64, root checkpoint.Hash) bool
+}
+
+// Options say which snapshots to take.
+type Options struct {
+	Client *cosign.Client
+	Chain  *trust.Chain
+	// Dir keeps the snapshots. Without one they are held in memory.
+	Dir string
+	// Head, unless nil, is the history to date. Without one, every row counts that no record has cut off.
+	Head Head
+	// Up is how many witnesses are known to be up. Only [Set.All] waits for more than that.
+	Up int
+	// From is the first entry to date. With a Dir it must be 0.
+	From uint64
+}
+
+// A Set is the snapshots of the newest epoch's witnesses. It is safe for concurrent use.
+type Set struct {
+	Options
+	group trust.Group
+	load  func()
+
+	mu        sync.Mutex
+	witnesses []*snapshot
+	changed   chan struct{} // closed and replaced when a fetch ends
+	began     time.Time
+	enough    time.Time // when enough were complete, or zero
+}
+
+type snapshot struct {
+	from  trust.Cosigner
+	state state
+	marks []dating.Mark
+	rows  []clock.Row // unless they are in its file
+}
+
+type state int
+
+const (
+	unasked state = iota
+	asking
+	complete
+	failed
+)
+
+// New returns a set that has read and asked nothing yet.
+func New(o Options) *Set {
+	s := &Set{Options: o, group: o.Chain.Current().Config.Witnesses, changed: make(chan struct{})}
+	for _, w := range s.group.Members {
+		if !w.Stock { // those retain nothing
+			s.witnesses = append(s.witnesses, &snapshot{from: w})
+		}
+	}
+	s.load = sync.OnceFunc(s.loadFiles)
+	return s
+}
+
+// InHead reports whether a row can date entries of the head.
+func (s *Set) InHead(r clock.Row) bool {
+	if s.Head == nil {
+		return true
+	}
+	// Escrowed notes form one chain, so a larger one holds the head. The head's own
+	// row may be missing, since a witness keeps only the last of each second.
+	if e := s.Chain.Current(); e.Escrows() && uint64(r.Epoch) == e.Number && r.Tree.Size > s.Head.Size() {
+		return true
+	}
+	return s.Head.Contains(r.Tree.Size, r.Tree.Root)
+}
+
+func (s *Set) loadFiles() {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, w := range s.witnesses {
+		group.Go(func() error {
+			rows := s.read(w.from)
+			w.marks = dating.Marks(rows, s.InHead)
+			if s.Head != nil && len(rows) > 0 && endOf(rows) >= s.Head.Size() {
+				w.state = complete
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+}
+
+func endOf(rows []clock.Row) uint64 {
+	if len(rows) == 0 {
+		return 0
+	}
+	return rows[len(rows)-1].Tree.Size
+}
+
+// Heard is the snapshots as they stood at one moment.
+type Heard struct {
+	dating.Book
+	// Complete counts the witnesses that have shown all that they retain of the head, Outstanding
+	// those that yet may, and Retaining all that are not stock.
+	Complete, Outstanding, Retaining int
+}
+
+// Enough returns once a credible number of honest witnesses must have answered.
+func (s *Set) Enough(ctx context.Context) Heard { return s.wait(ctx, s.enoughUp(), 0) }
+
+// Most is Enough with a moment's grace for the rest.
+func (s *Set) Most(ctx context.Context) Heard { return s.wait(ctx, s.enoughUp(), cosigners.Grace) }
+
+// Quorum is Most for a quorum, which the start of a sure period takes.
+func (s *Set) Quorum(ctx context.Context) Heard {
+	return s.wait(ctx, min(s.group.Quorum, s.Up), cosigners.Grace)
+}
+
+// All waits for every witness, since the quickest may be those that were away at the time in question.
+func (s *Set) All(ctx context.Context) Heard { return s.wait(ctx, len(s.witnesses), 0) }
+
+func (s *Set) enoughUp() int { return min(dating.Enough(s.group), s.Up) }
+
+// wait asks the witnesses that it must, and returns a grace after want of them are complete.
+// Calls that it does not wait for go on until ctx ends.
+func (s *Set) wait(ctx context.Context, want int, grace time.Duration) Heard {
+	s.load()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.save()
+	var wanted time.Time // when want were complete
+	for {
+		s.ask(ctx)
+		heard := s.heard()
+		if wanted.IsZero() && heard.Complete >= want {
+			wanted = time.Now()
+		}
+		left := fetchLimit
+		if !s.enough.IsZero() {
+			left = time.Until(s.enough.Add(max(patience, s.enough.Sub(s.began))))
+		}
+		if !wanted.IsZero() {
+			left = min(left, time.Until(wanted.Add(grace)))
+		}
+		if heard.Outstanding == 0 || left <= 0 || ctx.Err() != nil {
+			return heard
+		}
+		changed := s.changed
+		s.mu.Unlock()
+		select {
+		case <-changed:
+		case <-time.After(left):
+		case <-ctx.Done():
+		}
+		s.mu.Lock()
+	}
+}
+
+// heard needs s.mu.
+func (s *Set) heard() Heard {
+	h := Heard{Book: dating.Book{Group: s.group}, Retaining: len(s.witnesses)}
+	for _, w := range s.witnesses {
+		if len(w.marks) > 0 {
+			h.Witnesses = append(h.Witnesses, w.marks)
+		}
+		if w.state == complete {
+			h.Complete++
+		} else if w.state != failed {
+			h.Outstanding++
+		}
+	}
+	if s.enough.IsZero() && h.Complete >= s.enoughUp() {
+		s.enough = time.Now()
+	}
+	return h
+}
+
+// ask starts a fetch from each witness that has had none, or only one that its caller gave up. It needs s.mu.
+func (s *Set) ask(ctx context.Context) {
+	if s.began.IsZero() {
+		s.began = time.Now()
+	}
+	for _, w := range s.witnesses {
+		if w.state == unasked && ctx.Err() == nil {
+			w.state = asking
+			go s.fetch(ctx, w)
+		}
+	}
+}
+
+func (s *Set) fetch(ctx context.Context, w *snapshot) {
+	limited, cancel := context.WithTimeout(ctx, fetchLimit)
+	defer cancel()
+	rows := s.read(w.from)
+	// A monitor adds a row a second for ever. The witness has thinned those by now.
+	from, fresh := max(s.From, endOf(rows)), len(rows) > cosign.MaxRows/2
+	if fresh {
+		from = 0
+	}
+	more, err := s.Client.Rows(limited, w.from, s.Chain, from)
+	if fresh && err == nil {
+		rows = nil
+	}
+	had := len(rows)
+	if !fresh || err == nil {
+		rows = cosign.ExtendRows(s.Chain, rows, more)
+	}
+	var marks []dating.Mark
+	if len(rows) > had && ctx.Err() == nil {
+		marks = dating.Marks(rows, s.InHead)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case ctx.Err() != nil:
+		w.state = unasked
+	case err != nil:
+		w.state = failed
+	default:
+		w.state = complete
+	}
+	if marks != nil {
+		w.marks, w.rows = marks, rows
+	}
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// Rows yields the rows of each witness that has shown any, with their roots and on every branch.
+func (s *Set) Rows() iter.Seq[[]clock.Row] {
+	return func(yield func([]clock.Row) bool) {
+		for _, w := range s.witnesses {
+			s.mu.Lock()
+			rows := w.rows
+			s.mu.Unlock()
+			if rows == nil {
+				rows = s.read(w.from)
+			}
+			if len(rows) > 0 && !yield(rows) {
+				return
+			}
+		}
+	}
+}

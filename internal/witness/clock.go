@@ -1,0 +1,89 @@
+package witness
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"meridian.example/cadastre/internal/witness/clock"
+)
+
+// Clock returns the signed page of retained checkpoints that q asks for.
+func (s *Store) Clock(q clock.Query) ([]byte, error) {
+	chain := s.Chain()
+	all, err := s.history.rows(keptUpTo(chain, q.Epoch))
+	if err != nil {
+		return nil, err
+	}
+	return q.Sign(chain.ID(), q.Select(all), s.key), nil
+}
+
+func (h *routes) clock(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	q, err := clock.ParseQuery(r.URL.Query())
+	if err != nil {
+		return nil, badRequest(err)
+	}
+	done, err := TakeTurn(r, h.scans)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	return h.store.Clock(q)
+}
+
+// rows returns the checkpoints that match, oldest first. It reads the files and nothing that add changes.
+func (h *history) rows(match matcher) ([]clock.Row, error) {
+	var all []clock.Row
+	for i := range h.rings {
+		tier, err := h.rings[i].rows(match)
+		if err != nil {
+			return nil, err
+		}
+		all = mergeRows(all, tier)
+	}
+	return all, nil
+}
+
+// rows marks as adjacent those of the first tier that follow each other in size and in the file.
+func (r *ring) rows(match matcher) ([]clock.Row, error) {
+	type placed struct {
+		clock.Row
+		slot int64
+	}
+	var found []placed
+	if info, err := r.file.Stat(); err == nil {
+		found = make([]placed, 0, info.Size()/slotSize)
+	}
+	err := r.scan(func(slot int64, p retained) {
+		if match(p.number()) {
+			found = append(found, placed{clock.Row{Tree: p.tree, Time: p.time, Epoch: uint32(p.epoch)}, slot})
+		}
+	})
+	slices.SortFunc(found, func(a, b placed) int { return cmp.Compare(a.Tree.Size, b.Tree.Size) })
+	rows := make([]clock.Row, len(found))
+	for i, p := range found {
+		rows[i] = p.Row
+		rows[i].Adjacent = r.period == 0 && i > 0 && p.slot == (found[i-1].slot+1)%r.slots
+	}
+	return rows, err
+}
+
+// mergeRows adds a coarser tier's rows to those of the finer ones, with no size twice. A row
+// that falls between two adjacent ones is of the same second as the later, and so adjacent too.
+func mergeRows(finer, coarser []clock.Row) []clock.Row {
+	all := make([]clock.Row, 0, len(finer)+len(coarser))
+	for len(finer)+len(coarser) > 0 {
+		var next clock.Row
+		if len(coarser) == 0 || len(finer) > 0 && finer[0].Tree.Size <= coarser[0].Tree.Size {
+			next, finer = finer[0], finer[1:]
+		} else {
+			next, coarser = coarser[0], coarser[1:]
+			next.Adjacent = next.Adjacent || len(finer) > 0 && finer[0].Adjacent
+		}
+		if len(all) == 0 || next.Tree.Size > all[len(all)-1].Tree.Size {
+			all = append(all, next)
+		}
+	}
+	return all
+}
