@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// A Statement is something that trustees sign: a *Record or a *Fence.
+// A Statement is something that trustees sign: a *Record, a *Fence or *Erasures.
 type Statement interface {
 	// Digest is what a trustee signs. It covers all but the signatures.
 	Digest() Hash

@@ -33,6 +33,7 @@ const (
 	fenceHeader     = "cadastre fence v1"
 	answerHeader    = "cadastre answer v1"
 	addressesHeader = "cadastre addresses v1"
+	erasuresHeader  = "cadastre erasures v1"
 )
 
 // A line is read word by word. The first failure sticks, so that a caller
@@ -72,7 +73,7 @@ func rawLines(file []byte) iter.Seq[rawLine] {
 // isHeader reports whether l starts a section, as the first line of a file must.
 func (l rawLine) isHeader(first bool) (bool, error) {
 	switch string(l.text) {
-	case recordHeader, recordHeaderV2, fenceHeader, answerHeader, addressesHeader:
+	case recordHeader, recordHeaderV2, fenceHeader, answerHeader, addressesHeader, erasuresHeader:
 		return true, nil
 	}
 	if bytes.HasPrefix(l.text, []byte("cadastre ")) {

@@ -41,6 +41,9 @@ func (a *Archive) SettleErasures() error {
 	return a.erasures.Settle()
 }
 
+// Erasures returns what carries out the archive's erasures, or nil if Options.Saved was not set.
+func (a *Archive) Erasures() *erasure.Reconciler { return a.erasures }
+
 // NoteSaved has Maintain look at newly saved entries at once. A node with no state
 // needs that, since it serves an erased document until then. It does not wait.
 func (a *Archive) NoteSaved() {

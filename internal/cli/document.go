@@ -40,7 +40,7 @@ func documentEraseCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use:   "erase HOLDER ENTRY [HASH]",
 		Short: "Erase a document that a log entry brought",
-		Long:  "Erase a document. A holder erases its own personal data. Evidence, and any copy at a mirror, takes the trustees' signatures.",
+		Long:  "Erase a document. A holder erases its own personal data. Evidence takes the trustees' signatures, and so do the mirrors' copies: see cadastre erasures.",
 		Args:  cobra.RangeArgs(2, 3),
 	}, func(d *drafting) entry.Op {
 		holder := d.holder(d.args[0])

@@ -200,11 +200,17 @@ func printSaved(cmd *cobra.Command, chain *trust.Chain, change *client.Change, r
 	if change.Op.Code() == entry.CodeEnrol {
 		result["holder_id"] = change.ID()
 	}
+	if change.Op.Code() == entry.CodeErase {
+		result["copies"] = copiesRemain(chain, change.Change)
+	}
 	saveErr := saveReceipt(r, receiptFile)
 	printErr := output(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Saved as entry %d: %s\n", r.Index, change.Op)
 		fmt.Fprintf(w, "Change %s, in checkpoint %s, cosigned by %d witnesses and %d mirrors.\n",
 			change.ID(), proven.Checkpoint, proven.Witnesses, proven.Mirrors)
+		if copies, erases := result["copies"]; erases {
+			fmt.Fprintln(w, copies)
+		}
 	})
 	return errors.Join(saveErr, printErr)
 }

@@ -2,8 +2,10 @@ package mirror
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 )
 
 // member saves an enrolment.
@@ -116,4 +119,68 @@ func TestOrderThatARecoveryVoidsIsUndone(t *testing.T) {
 	f.save([]byte("the record"))
 	f.save()
 	f.eventually("the document is fetched again", func() bool { return f.holds(key) })
+}
+
+// person saves the enrolment of a holder that refuses the trustees as its last resort, with personal data.
+func (f *fixture) person(handle string) (entry.HolderID, document.Key, entry.Document) {
+	data := entry.NewDocument([]byte("the address of " + handle))
+	k := document.Key{Index: f.leader.Log.Size(), Hash: data.Hash()}
+	must(f.t, f.leader.Documents.Put(document.Document{Key: k, Data: data}))
+	contacts := []entry.Contact{{Key: trusttest.Key(handle).Public(), Roles: entry.AllRoles, Details: k.Hash}}
+	c := entry.Change{Op: &entry.Enrol{Setup: entry.Setup{Contacts: contacts, TransferThreshold: 1, ManageThreshold: 1}}}
+	f.save(c.Bytes())
+	return c.ID(), k, data
+}
+
+// erase saves a member's own erasure.
+func (f *fixture) erase(holder entry.HolderID, k document.Key) trust.Erasure {
+	c := &entry.Change{Context: f.chain.Current().Context, Op: &entry.Erase{Holder: holder, Index: k.Index, Document: k.Hash}}
+	c.Sign(trusttest.Key("a member"))
+	f.save(c.Bytes())
+	return trust.Erasure{By: f.leader.Log.Size() - 1, Index: k.Index, Document: k.Hash}
+}
+
+func TestMirrorErasesWhatBothAMemberAndTheTrusteesAskFor(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	ann, annKey, annData := f.person("ann")
+	bob, bobKey, _ := f.person("bob")
+	_, unasked, _ := f.person("cy")
+	evidence := f.attach(ann, entry.NewDocument(nil))
+	own, later := f.erase(ann, annKey), f.erase(bob, bobKey)
+	ofEvidence, ofAnother := f.erase(ann, evidence), f.erase(ann, unasked)
+	f.save()
+	waiting := func(signed *trust.Erasures) (list []trust.Erasure) {
+		f.eventually("the log is read", func() bool {
+			s, err := AskErasures(t.Context(), f.url, signed)
+			if err == nil {
+				list = s.List
+			}
+			return err == nil
+		})
+		return list
+	}
+	if list := waiting(nil); !slices.Equal(list, []trust.Erasure{own, later}) || !f.keeps(annKey) {
+		t.Fatalf("there wait %v", list)
+	}
+	invented := trust.Erasure{By: own.By, Index: unasked.Index, Document: unasked.Hash}
+	statement := f.chain.Current().Erasures([]trust.Erasure{own, ofEvidence, ofAnother, invented})
+	statement.Sign(trusttest.Key("trustee-0"))
+	_, err := AskErasures(t.Context(), f.url, statement)
+	wantStatus(t, refusal(err), http.StatusForbidden)
+
+	if list := waiting(trusttest.Approve(statement)); !slices.Equal(list, []trust.Erasure{later}) || f.copiesOnDisk(annData) > 0 {
+		t.Fatalf("there wait %v, and the disk has %d copies", list, f.copiesOnDisk(annData))
+	}
+	f.restart(func() {})
+	must(t, f.mirror.archive.SetCopies([]string{f.leader.Dir})) // which still has it
+	f.eventually("the start's check is over", f.mirror.archive.Complete)
+	if f.keeps(annKey) || !f.mirror.archive.Documents.Erased(annKey) || !f.keeps(bobKey) || !f.keeps(evidence) || !f.keeps(unasked) {
+		t.Error("after a restart, it has not erased exactly what was passed on")
+	}
+
+	statement = trusttest.Approve(f.chain.Current().Erasures([]trust.Erasure{later}))
+	f.upkeep()
+	_, err = AskErasures(t.Context(), f.url, statement)
+	wantStatus(t, refusal(err), http.StatusGone)
 }

@@ -78,6 +78,8 @@ type Mirror struct {
 	saved atomic.Uint64
 	// arriving is held while a list of verdicts is stored or checked.
 	arriving sync.Mutex
+	// listing is full while the erasures that wait are listed.
+	listing chan struct{}
 
 	mu         sync.Mutex
 	epoch      *trust.Epoch // that the fields below are for
@@ -95,6 +97,7 @@ type Mirror struct {
 func Open(config Config) (*Mirror, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}, unnamed: unnamed{room: unnamedRoom}}
+	m.listing = make(chan struct{}, 1)
 	opts := archive.Options{Trust: config.Chain, Saved: m.savedLog, Logger: config.Logger}
 	fetching := filepath.Join(config.Dir, fetchingFile)
 	if config.Seed != "" && archive.IsNew(config.Dir) {
@@ -117,6 +120,7 @@ func Open(config Config) (*Mirror, error) {
 	if err := m.followEpoch(); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
+	m.loadErasures()
 	return m, nil
 }
 

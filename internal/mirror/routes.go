@@ -54,6 +54,8 @@ func (m *Mirror) Handler() http.Handler {
 	mux.Handle("POST "+addVotesPath, m.loggingFaults(m.serveAddVotes))
 	mux.HandleFunc("POST "+addEntriesPath, addEntries)
 	mux.HandleFunc("POST "+takesUntilPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
+	mux.Handle("GET "+erasuresPath, witness.Handler(m.serveErasures))
+	mux.Handle("POST "+erasuresPath, witness.Handler(m.serveAddErasures))
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
 	mux.HandleFunc("GET "+archive.WitnessedPath, m.archive.ServeWitnessed)

@@ -649,3 +649,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [roster-counts-one-member-twice](roster-counts-one-member-twice.md) | A roster could count one key or one server as two members |
 | [old-operator-key-outlives-a-recovery](old-operator-key-outlives-a-recovery.md) | The old operator's key still read personal data after a recovery |
 | [upkeep-ends-a-pause](upkeep-ends-a-pause.md) | An upkeep ended a pause of transfers without a word |
+| [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |

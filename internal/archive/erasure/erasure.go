@@ -2,7 +2,8 @@
 //
 // Only the saved log decides. A replica asks the saved state, which has the mark of
 // every valid erasure. A mirror has no state, and believes none that the leader shows
-// it, so it keeps a Ledger of the erasures that it has read and acts only on orders.
+// it, so it keeps a Ledger of the erasures that it has read and acts only on orders,
+// and on those members' erasures that the trustees have passed on.
 // The store's own list of erasures withholds documents until the log bears it out.
 package erasure
 

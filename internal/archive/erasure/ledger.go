@@ -26,6 +26,7 @@ type Ledger struct {
 	rulings  *rules.Rulings
 	recovery *trust.Record // the latest, or nil
 	load     Verdicts
+	passed   *passed // or nil
 
 	mu       sync.Mutex
 	requests map[document.Key][]request
@@ -103,13 +104,13 @@ func (l *Ledger) stands(r request, marks []rules.Mark) bool {
 	return slices.Contains(marks, r.mark) && !refused && !l.quarantined(r.index)
 }
 
-// ordered reports whether an order among the first size entries leaves one of the Marks
-// of k. A yes is final only once all those entries were added, the holder's enrolment among them.
+// ordered reports whether an order among the first size entries, or an erasure there that the trustees
+// passed on, leaves one of the Marks of k. A yes is final only once all those entries were added, the holder's enrolment among them.
 func (l *Ledger) ordered(k document.Key, marks []rules.Mark, size uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.ContainsFunc(l.requests[k], func(r request) bool {
-		return r.mark.Kind == rules.MarkErasedByOrder && r.index < size && l.stands(r, marks)
+		return (r.mark.Kind == rules.MarkErasedByOrder || l.passed.has(k, r)) && r.index < size && l.stands(r, marks)
 	})
 }
 

@@ -28,6 +28,7 @@ type Config struct {
 type Reconciler struct {
 	config   Config
 	hasState func() bool
+	passed   passed
 	settling sync.Mutex // taken before mu
 	mu       sync.Mutex
 	current  *reading
@@ -85,6 +86,7 @@ func (r *Reconciler) begin() (*reading, Saved) {
 		context: context, ledger: NewLedger(saved.Chain, r.config.Verdicts), listed: r.config.Documents.Erased, horizon: r.config.Log.Size(),
 		unread: map[uint64]uint64{}, open: map[document.Key]question{}, erased: map[document.Key]bool{}, hashes: map[entry.Hash]bool{},
 	}
+	g.ledger.passed = &r.passed
 	for _, k := range r.config.Documents.Listed() {
 		g.open[k] = question{}
 		g.hashes[k.Hash] = false
