@@ -72,24 +72,47 @@ func (w Cosigner) verifyVote(c checkpoint.Checkpoint, line checkpoint.Signature)
 // CheckVotes is a mirror's check before it cosigns s: the log signed s, and a quorum of
 // witnesses voted for it. A stock witness cannot vote, so a cosignature counts as a vote.
 // An escrowed note passes too, since an honest mirror has counted its votes.
-func (e *Epoch) CheckVotes(s *checkpoint.Signed) error {
+func (e *Epoch) CheckVotes(s *checkpoint.Signed) error { return e.CheckVotesWith(s, nil) }
+
+// A Batch checks many signatures at once, with the verdicts of sig.Verify.
+type Batch interface {
+	Add(key *sig.PublicKey, digest *[32]byte, s *sig.Signature)
+	// Verify returns the positions of the bad signatures, and empties the batch.
+	Verify() (bad []int)
+}
+
+// CheckVotesWith is CheckVotes, and gives the votes to batch unless that is nil.
+func (e *Epoch) CheckVotesWith(s *checkpoint.Signed, batch Batch) error {
 	if _, err := e.CheckEscrow(s); !errors.Is(err, ErrNotEscrowed) {
 		return err
 	}
 	// Each witness has one line checked, so a long note costs no more than an honest one.
 	var lines []checkpoint.Signature
-	seen := map[string]bool{}
+	seen, digest, votes := map[string]bool{}, [32]byte(voteDigest(s.Checkpoint)), 0
 	for _, line := range s.Signatures {
-		if m := e.members[line.Name]; m.role == Witness && !seen[line.Name] && (m.ref == line.Ref() || m.claimsVote(line)) {
-			seen[line.Name] = true
-			lines = append(lines, line)
+		m := e.members[line.Name]
+		if m.role != Witness || seen[line.Name] {
+			continue
 		}
+		switch isVote := m.claimsVote(line); {
+		case isVote && batch != nil && len(line.Data) == len(sig.Signature{}):
+			batch.Add(&m.Key, &digest, (*sig.Signature)(line.Data))
+			votes++
+		case isVote || m.ref == line.Ref():
+			lines = append(lines, line)
+		default:
+			continue
+		}
+		seen[line.Name] = true
+	}
+	if batch != nil {
+		votes -= len(batch.Verify())
 	}
 	good := verifyEach(lines, func(line checkpoint.Signature) bool {
 		m := e.members[line.Name]
 		return m.NoteKey().Verify(s.Checkpoint, line) || m.claimsVote(line) && m.verifyVote(s.Checkpoint, line)
 	})
-	votes := len(slices.DeleteFunc(good, func(ok bool) bool { return !ok }))
+	votes += len(slices.DeleteFunc(good, func(ok bool) bool { return !ok }))
 	if need := e.Config.Witnesses.Quorum; votes < need {
 		return fmt.Errorf("checkpoint %d:%d: %w: it has %d votes, and needs %d", e.Number, s.Size, ErrNotVoted, votes, need)
 	}

@@ -91,26 +91,21 @@ func continues(open *trust.Epoch, chain *trust.Chain, e *trust.Epoch, t checkpoi
 // addCosigned stores a checkpoint that the witnesses cosigned, if it is news. After
 // an upkeep, one of an earlier epoch tells how much of the head is saved.
 func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
+	e, err := m.epochOfNews(s)
+	if e == nil {
+		return err
+	}
+	n, err := checkWitnessed(e, s) // The next round's votes and entries must not wait for this.
+	if err != nil {
+		return err
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.followEpoch(); err != nil {
 		return err
 	}
-	chain := m.store.Chain()
-	e, err := chain.EpochOf(s.Origin)
-	if err != nil {
-		return gate.Refuse(http.StatusNotFound, "%v", err)
-	}
-	if !continues(m.epoch, chain, e, s.Tree) || s.Size < m.notes.Full.Size {
-		return nil
-	}
-	if s.Size == m.notes.Full.Size {
-		m.freshen(e, s)
-		return nil
-	}
-	n, err := checkWitnessed(e, s)
-	if err != nil {
-		return err
+	if chain := m.store.Chain(); chain.Epoch(e.Number).Digest != e.Digest || !continues(m.epoch, chain, e, s.Tree) {
+		return nil // A record came meanwhile.
 	}
 	// Whatever the mirror has not cosigned in this epoch may be a dead branch, which the
 	// leader is about to replace. A note that reaches into that waits for its entries.
@@ -123,6 +118,28 @@ func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	}
 	m.markSaved()
 	return nil
+}
+
+// epochOfNews returns the epoch of s, unless s says no more than the mirror's newest fully cosigned checkpoint.
+func (m *Mirror) epochOfNews(s *checkpoint.Signed) (*trust.Epoch, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.followEpoch(); err != nil {
+		return nil, err
+	}
+	chain := m.store.Chain()
+	e, err := chain.EpochOf(s.Origin)
+	if err != nil {
+		return nil, gate.Refuse(http.StatusNotFound, "%v", err)
+	}
+	if !continues(m.epoch, chain, e, s.Tree) || s.Size < m.notes.Full.Size {
+		return nil, nil
+	}
+	if s.Size == m.notes.Full.Size {
+		m.freshen(e, s)
+		return nil, nil
+	}
+	return e, nil
 }
 
 // checkProof refuses to cosign next until the mirror has been shown a recovery's verdicts, and all that package proof wants.

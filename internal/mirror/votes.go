@@ -3,8 +3,10 @@ package mirror
 import (
 	"errors"
 	"net/http"
+	"sync"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -17,6 +19,16 @@ const (
 // errVotesKept answers votes that came before their checkpoint or its entries.
 var errVotesKept = gate.Refuse(http.StatusAccepted, "the votes are kept: send the checkpoint and its entries")
 
+// verifiers remember the witnesses' keys from round to round.
+var verifiers = sync.Pool{New: func() any { return batch.New() }}
+
+// checkVotes is e.CheckVotes, with one sum for all the signatures.
+func checkVotes(e *trust.Epoch, s *checkpoint.Signed) error {
+	v := verifiers.Get().(*batch.Verifier)
+	defer verifiers.Put(v)
+	return e.CheckVotesWith(s, v)
+}
+
 // addVotes takes a quorum's votes, from anyone. It cosigns their checkpoint if that is pending and
 // the log holds it. Otherwise the upload of its entries will.
 func (m *Mirror) addVotes(s *checkpoint.Signed) (checkpoint.Signature, error) {
@@ -26,7 +38,7 @@ func (m *Mirror) addVotes(s *checkpoint.Signed) (checkpoint.Signature, error) {
 		return none, err
 	}
 	if !known { // Anyone can send junk, so it is checked without the lock.
-		if err := e.CheckVotes(s); err != nil {
+		if err := checkVotes(e, s); err != nil {
 			return none, gate.Refuse(http.StatusForbidden, "%v", err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -355,4 +356,58 @@ func TestMirrorSaysThatItKnowsVotesAndTakesNoneInAnOldEpoch(t *testing.T) {
 	}
 	_, err := f.pusher.post(t.Context(), addVotesPath, trusttest.Vote(f.signed(), f.voters()...).Bytes())
 	wantStatus(t, err, http.StatusBadRequest)
+}
+
+// votedBy returns an epoch with so many witnesses, and a checkpoint with a bare quorum of their votes.
+func votedBy(t testing.TB, witnesses, quorum int) (*trust.Epoch, *checkpoint.Signed) {
+	founding := trusttest.Founding(witnesses, quorum, 3)
+	founding.V2 = true
+	e := trusttest.Found(t, founding).Current()
+	return e, trusttest.Vote(trusttest.Sign(e, checkpoint.Tree{Size: 1}), e.Config.Witnesses.Members[:quorum]...)
+}
+
+func TestVotesInABatchCountAsTheyDoOneByOne(t *testing.T) {
+	t.Parallel()
+	e, bare := votedBy(t, 7, 5)
+	others := e.Config.Witnesses.Members[4:]
+	all := trusttest.Cosign(trusttest.Vote(bare, others...), time.Now(), others...).Signatures
+	random, passed := rand.New(rand.NewPCG(1, 2)), 0
+	for range 200 {
+		s := &checkpoint.Signed{Checkpoint: bare.Checkpoint, Signatures: all[:1:1]}
+		for _, i := range random.Perm(len(all) - 1) {
+			line := all[1+i]
+			switch line.Data = slices.Clone(line.Data); random.IntN(9) {
+			case 0:
+				continue
+			case 1:
+				line.Data[random.IntN(len(line.Data))] ^= 1
+			case 2:
+				line.Data = line.Data[1:]
+			}
+			s.Signatures = append(s.Signatures, line)
+		}
+		want := e.CheckVotes(s)
+		if got := checkVotes(e, s); fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Fatalf("in a batch: %v; one by one: %v", got, want)
+		}
+		if want == nil {
+			passed++
+		}
+	}
+	if passed == 0 || passed == 200 {
+		t.Fatalf("%d of 200 pass", passed)
+	}
+}
+
+func BenchmarkCheckVotes(b *testing.B) {
+	for _, size := range [][2]int{{40, 25}, {1000, 625}} {
+		e, s := votedBy(b, size[0], size[1])
+		for name, check := range map[string]func(*trust.Epoch, *checkpoint.Signed) error{"batch": checkVotes, "each": (*trust.Epoch).CheckVotes} {
+			b.Run(fmt.Sprint(size[1], "/", name), func(b *testing.B) {
+				for b.Loop() {
+					must(b, check(e, s))
+				}
+			})
+		}
+	}
 }

@@ -2,38 +2,21 @@ package proof_test
 
 import (
 	"crypto/sha256"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/mirror/proof"
+	"meridian.example/cadastre/internal/testenv/scenario"
 )
 
-// A scenario is a file of lines "COMMAND LOG => ANSWER". A log has a letter for each entry, and "-" is
-// the empty one. An entry in upper case comes without its document. See scene.do for the commands.
+// A command is "VERB LOG". A log has a letter for each entry, and "-" is the empty one.
+// An entry in upper case comes without its document. See scene.do for the verbs.
 func TestScenarios(t *testing.T) {
-	files, _ := filepath.Glob("testdata/*.txt")
-	if len(files) == 0 {
-		t.Fatal("no scenarios")
-	}
-	for _, file := range files {
-		text, err := os.ReadFile(file)
-		if err != nil {
-			t.Fatal(err)
-		}
+	scenario.Run(t, func(*testing.T) scenario.Player {
 		s := new(scene)
-		for line := range strings.Lines(string(text)) {
-			line, _, _ = strings.Cut(line, "#")
-			command, want, _ := strings.Cut(line, "=>")
-			if verb, log, ok := strings.Cut(strings.TrimSpace(command), " "); ok {
-				if got := s.do(verb, strings.Trim(log, " -")); got != strings.TrimSpace(want) {
-					t.Fatalf("%s: %s, but got %q", file, strings.TrimSpace(line), got)
-				}
-			}
-		}
-	}
+		return func(verb string, a scenario.Arguments) string { return s.do(verb, strings.Trim(a.Words[0], "-")) }
+	})
 }
 
 // A scene is a mirror. All but its notes is on its disk.
