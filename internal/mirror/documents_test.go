@@ -83,7 +83,7 @@ func TestDocumentsThatEntriesNameUseUpNoRoom(t *testing.T) {
 	}
 }
 
-// A feed of release 0.4.0 sends all of an upload's documents before its entries. A mirror
+// A sender may give all of an upload's documents before its entries. A mirror
 // does not ask again for those of saved entries, so it must keep each that it has taken.
 func TestMirrorKeepsEveryDocumentThatItTook(t *testing.T) {
 	t.Parallel()
@@ -158,41 +158,6 @@ func TestFeedKeepsWhatEachLeaderSent(t *testing.T) {
 		for i := range uint64(count) {
 			if !f.holds(document.Key{Index: i, Hash: data.Hash()}) {
 				t.Fatalf("saved %v: the document of entry %d is not stored", saved, i)
-			}
-		}
-	}
-}
-
-func TestMirrorThatTakesOnlyWholePackagesIsStillFed(t *testing.T) {
-	t.Parallel()
-	const count = 5
-	for _, saved := range []bool{false, true} { // it does not ask for the documents of saved entries
-		f := setUp(t)
-		honest := f.mirror.Handler()
-		f.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			switch r.URL.Path { // as in release 0.4.0
-			case addEntriesPath:
-				r.URL.RawQuery = ""
-			case takesUntilPath:
-				http.NotFound(w, r)
-				return
-			}
-			honest.ServeHTTP(w, r)
-		}))))
-		data := entry.NewDocument(make([]byte, entry.MaxDocument-entry.SaltSize))
-		change := (&entry.Change{Op: &entry.AddEvidence{Range: number.IPv4.All(), Document: data.Hash()}}).Bytes()
-		for i := range uint64(count) {
-			must(t, f.leader.Documents.Put(document.Document{Key: document.Key{Index: i, Hash: data.Hash()}, Data: data}))
-			must(t, f.leader.Log.Append([][]byte{change}))
-		}
-		if saved {
-			f.previous = trusttest.Cosign(f.witnessed(), time.Now(), f.chain.Current().Config.Mirrors.Members...).Bytes()
-			must(t, f.leader.Log.Append(logtest.Tiny(0, count, count+1)))
-		}
-		f.save()
-		for i := range uint64(count) {
-			if !f.holds(document.Key{Index: i, Hash: data.Hash()}) {
-				t.Errorf("saved %v: the document of entry %d is not stored", saved, i)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -109,13 +110,13 @@ func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
 		return nil, nil, err
 	}
 	g := m.store.State()
-	if len(m.pending.preferred()) == 0 && hasCosigned(g) { // After a restart, the last cosigned is the pending one.
-		a, err := m.store.Check(gate.Request{Old: g.Last.Size, Signed: m.epoch.Signed(g.Last, g.LogSignature)}, nil)
-		if err == nil {
-			m.pending.others.add(a)
+	approved := m.pending.preferred()
+	// tlog-mirror lets an upload aim at the mirror's own checkpoint too, which is all that a restart leaves.
+	if hasCosigned(g) && !slices.ContainsFunc(approved, func(a *gate.Approval) bool { return a.Signed.Size == u.end }) {
+		if a, err := m.store.Check(gate.Request{Old: g.Last.Size, Signed: m.epoch.Signed(g.Last, g.LogSignature)}, nil); err == nil {
+			approved = append(approved, a)
 		}
 	}
-	approved := m.pending.preferred()
 	if len(approved) == 0 {
 		return nil, nil, gate.Refuse(http.StatusUnprocessableEntity, "there is no pending checkpoint; send add-checkpoint first")
 	}

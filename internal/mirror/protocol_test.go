@@ -21,8 +21,6 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 )
 
-// The replies that c2sp.org/tlog-mirror prescribes, to a client that knows
-// nothing of registries.
 // postGzipped returns the status, content type and body of the reply to an add-entries call.
 func postGzipped(t *testing.T, url string, body []byte) string {
 	t.Helper()
@@ -40,6 +38,7 @@ func postGzipped(t *testing.T, url string, body []byte) string {
 	return fmt.Sprintf("%d %s %s", resp.StatusCode, resp.Header.Get("Content-Type"), reply)
 }
 
+// The replies that c2sp.org/tlog-mirror prescribes, to a client that knows nothing of registries.
 func TestAddEntriesAnswersAsSpecified(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
@@ -68,6 +67,10 @@ func TestAddEntriesAnswersAsSpecified(t *testing.T) {
 	post(body(upload{s.Origin, 300, 600}), "200 text/plain; charset=utf-8 — mirror-0 ")
 	f.restart(func() {})
 	post(body(upload{s.Origin, 600, 600}), "200")
+	f.restart(func() {})
+	must(t, f.leader.Log.Append(logtest.Tiny(0, 600, 601)))
+	must(t, f.pusher.addCheckpoint(t.Context(), f.round(), f.signed()))
+	post(body(upload{s.Origin, 600, 600}), "200") // its own checkpoint, with a later one pending
 
 	prefix := fmt.Sprintf("%s/%x", f.url, sha256.Sum256([]byte(s.Origin)))
 	log, err := tiles.Dial(t.Context(), prefix, http.DefaultClient)
@@ -78,6 +81,36 @@ func TestAddEntriesAnswersAsSpecified(t *testing.T) {
 	must(t, err)
 	if root, err := merkle.Root(log, 600); err != nil || root != s.Root || len(f.chain.Current().Cosignatures(served)) != 1 {
 		t.Fatalf("the monitoring prefix serves %q, %v", note, err)
+	}
+}
+
+func TestUploadIsReadInTheSpecsFormAndInThatOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	f.save([]byte("first"))
+	origin := f.signed().Origin
+	rest := origin + "\x00\x00\x00\x00\x00\x00\x00\x01" + "\x00\x00\x00\x00\x00\x00\x00\x01" + "\x00\x03abc" // with a ticket
+	for _, size := range [][]byte{{byte(len(origin))}, {0, byte(len(origin))}} {
+		if got := postGzipped(t, f.url, append(size, rest...)); !strings.HasPrefix(got, "200") {
+			t.Errorf("with the origin's size in %d bytes: %s", len(size), got)
+		}
+	}
+}
+
+func TestOnlyAnEpochThatEscrowsIsFedInTheSpecsForm(t *testing.T) {
+	t.Parallel()
+	for f, twoBytes := range map[*fixture]bool{setUp(t): true, setUpVoting(t): false} {
+		honest := f.mirror.Handler()
+		f.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body) // A call that is cut short fails below.
+			if r.URL.Path == addEntriesPath && bytes.HasPrefix(body, []byte{0}) != twoBytes {
+				http.Error(w, "malformed add-entries request", http.StatusBadRequest)
+				return
+			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			honest.ServeHTTP(w, r)
+		}))))
+		f.save([]byte("first"))
 	}
 }
 
@@ -107,7 +140,8 @@ func TestStalledUploadHoldsUpNobody(t *testing.T) {
 func FuzzUpload(f *testing.F) {
 	holes := merkle.Holes{{Level: 1, N: 1}}
 	p := entryPackage{start: 1, end: 5, entries: logtest.Tiny(0, 1, 5), proof: make([]merkle.Hash, 2)}
-	f.Add(p.append(upload{"origin", 1, 5}.append(nil), holes))
+	f.Add(p.append(upload{"origin", 1, 5}.append(nil, false), holes))
+	f.Add(p.append(upload{"origin", 1, 5}.append(nil, true), holes))
 	f.Add([]byte("12\n3\n\n"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = parseProgress(body)

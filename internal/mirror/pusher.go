@@ -76,6 +76,8 @@ type Pusher struct {
 	buf    segment.Buffer
 	slack  time.Duration // the present round's
 	onFed  func()        // likewise
+	// draftForm is for a round of an epoch of the old kind, whose mirror may be of release 0.7.0. See upload.append.
+	draftForm bool
 	// stepKeys is how many documents are likely to fit in a step, or 0 if all have so far.
 	stepKeys int
 
@@ -108,7 +110,7 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.slack, p.onFed = r.Slack, r.Fed
+	p.slack, p.onFed, p.draftForm = r.Slack, r.Fed, r.Votes == nil
 	if s.Origin != p.origin {
 		p.origin, p.pending, p.aligned = s.Origin, 0, false
 		if size, ok := r.likelySize(s); ok {
@@ -186,7 +188,7 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 		body, end, keys, err := p.pack(r.Log, u)
 		var unsent []document.Key
 		if err == nil {
-			unsent, err = p.addStep(ctx, r, keys)
+			unsent, err = p.addSomeDocuments(ctx, r, keys)
 		}
 		path := addEntriesPath
 		if len(unsent) > 0 {
@@ -242,7 +244,7 @@ func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, k
 
 // packUntil is pack, but starts no package at or after until.
 func (p *Pusher) packUntil(log logstore.Source, u upload, until uint64) (body []byte, end uint64, keys []document.Key, err error) {
-	body, holes := u.append(nil), log.Holes()
+	body, holes := u.append(nil, p.draftForm), log.Holes()
 	var ahead [][]byte // the entries from at on
 	for count, at := 0, u.start; ; count++ {
 		if at >= until || count >= maxPackages || len(body) > maxBody {

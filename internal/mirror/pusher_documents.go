@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/witness/gate"
 )
 
 // A leader that lacks a quorum soon resigns, and the next resumes where the mirror's log ends.
@@ -15,28 +14,6 @@ import (
 
 // maxStep bounds the documents of a step, in bytes, unless they are all of one entry.
 const maxStep = 2*maxBody + 1<<20
-
-// addStep sends the documents that must come before the next entries, and returns the rest of keys. A mirror
-// of release 0.4.0 gets them all: it would take a whole package, and never ask for the documents of saved entries.
-func (p *Pusher) addStep(ctx context.Context, r Round, keys []document.Key) (unsent []document.Key, err error) {
-	unsent, err = p.addSomeDocuments(ctx, r, keys)
-	if err != nil || len(unsent) == 0 {
-		return nil, err
-	}
-	_, err = p.post(ctx, takesUntilPath, nil)
-	if err == nil {
-		return unsent, nil
-	}
-	if gate.StatusOf(err) == 0 { // there was no reply
-		return nil, err
-	}
-	for len(unsent) > 0 {
-		if unsent, err = p.addSomeDocuments(ctx, r, unsent); err != nil {
-			return nil, err
-		}
-	}
-	return nil, nil
-}
 
 // addSomeDocuments sends the first step of keys, which are in the order of their entries. It returns the rest.
 func (p *Pusher) addSomeDocuments(ctx context.Context, r Round, keys []document.Key) (unsent []document.Key, err error) {

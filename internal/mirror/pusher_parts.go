@@ -18,7 +18,7 @@ const (
 	leastPart = 16 << 10
 )
 
-// errTakesNoParts is for a mirror of release 0.6.0 or earlier, and for a call that has no form in parts.
+// errTakesNoParts is for a call that has no form in parts.
 var errTakesNoParts = errors.New("the mirror takes no parts for this call")
 
 // send posts a body whole, or in parts if a proxy finds it too large. It remembers

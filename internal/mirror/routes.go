@@ -31,7 +31,7 @@ const (
 
 	// untilParameter stops add-entries before an entry whose documents have yet to be sent.
 	untilParameter = "until"
-	// takesUntilPath tells this mirror from one of release 0.4.0, which ignores untilParameter.
+	// takesUntilPath is asked by a leader of release 0.7.0, before it uses untilParameter.
 	takesUntilPath = "/takes-until"
 )
 

@@ -14,8 +14,7 @@ import (
 // no more, and says so. The count starts afresh at each start and each epoch, which that key cannot cause.
 
 const (
-	// unnamedRoom holds a whole package's documents twice over. A leader
-	// sends maxStep at a time, but one of release 0.4.0 sends all of an upload's.
+	// unnamedRoom holds a whole package's documents twice over. A leader sends maxStep at a time.
 	unnamedRoom = 2 << 30
 	// documentOverhead is for the file that a document may begin, and its place in the count.
 	documentOverhead = 4096
@@ -57,7 +56,7 @@ func (m *Mirror) admitDocuments(docs []document.Document) error {
 	}
 	if u.used+cost > u.room {
 		m.complain.Do(func() {
-			m.config.Logger.Error("refusing documents, since too many wait for their entries: upgrade a leader of 0.4.0, or else run cadastre audit", "bytes", u.used)
+			m.config.Logger.Error("refusing documents, since too many wait for their entries: run cadastre audit", "bytes", u.used)
 		})
 		return gate.Refuse(http.StatusInsufficientStorage, "%d bytes of documents wait for entries that name them; send those first", u.used)
 	}

@@ -55,7 +55,7 @@ func (m *Mirror) checkVerdicts(t checkpoint.Tree) error {
 	if t == m.store.State().Last || t == m.notes.Full {
 		return nil
 	}
-	return gate.Refuse(statusNeedsVerdicts, "send the recovery's verdicts to %s first, as cadastre recover does in releases after 0.3.0", addVerdictsPath)
+	return gate.Refuse(statusNeedsVerdicts, "send the recovery's verdicts to %s first", addVerdictsPath)
 }
 
 // serveAddVerdicts takes the next part of the epoch's list, and answers how many

@@ -21,15 +21,30 @@ type upload struct {
 	start, end uint64
 }
 
-func (u upload) append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(appendSized(b, []byte(u.origin)), u.start)
+// Release 0.7.0 followed a draft of tlog-mirror, in which the origin's size took two bytes. No origin
+// is empty or has over 255 bytes, so the first byte tells the two apart: only that form starts with zero.
+
+// append writes the head as tlog-mirror v0.1.0 has it, or in the form of release 0.7.0.
+func (u upload) append(b []byte, draftForm bool) []byte {
+	if draftForm {
+		b = append(b, 0)
+	}
+	b = append(append(b, byte(len(u.origin))), u.origin...)
+	b = binary.BigEndian.AppendUint64(b, u.start)
 	return appendSized(binary.BigEndian.AppendUint64(b, u.end), nil) // no ticket
 }
 
 func readUpload(r *bufio.Reader) (upload, error) {
 	var buf segment.Buffer
 	var bounds [16]byte
-	origin, err := readSized(r, &buf)
+	size, err := r.ReadByte()
+	if err == nil && size == 0 {
+		size, err = r.ReadByte()
+	}
+	origin := make([]byte, size)
+	if err == nil {
+		_, err = io.ReadFull(r, origin)
+	}
 	if err == nil {
 		_, err = io.ReadFull(r, bounds[:])
 	}

@@ -650,3 +650,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [old-operator-key-outlives-a-recovery](old-operator-key-outlives-a-recovery.md) | The old operator's key still read personal data after a recovery |
 | [upkeep-ends-a-pause](upkeep-ends-a-pause.md) | An upkeep ended a pause of transfers without a word |
 | [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |
+| [mirror-origin-size](mirror-origin-size.md) | The mirror could not read an upload in tlog-mirror v0.1.0 |

@@ -37,7 +37,7 @@ type Report struct {
 	Line []checkpoint.Tree `json:"line"`
 	// Records are those of the epochs after the first, up to the line's end.
 	Records []*trust.Record `json:"records"`
-	// Rules is the newest version of the rules that it knows. Releases up to 0.3.0 leave it out.
+	// Rules is the newest version of the rules that it knows.
 	Rules uint32 `json:"rules"`
 }
 
