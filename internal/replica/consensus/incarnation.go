@@ -80,6 +80,17 @@ func (s *session) streamBroke(id uint64) {
 	s.campaignIn((s.Group.Self()+size-id)%size, 0)
 }
 
+// heedSilence treats a leader that has gone silent like one whose stream broke. The library would
+// wait a random time, of up to twice electionTicks, and every change under way waits with it.
+// Here the first in turn stands after electionTicks, which is the least that the library draws.
+func (s *session) heedSilence(status raft.BasicStatus) {
+	if status.RaftState != raft.StateFollower || status.Lead == raft.None {
+		s.silent = 0
+	} else if s.silent++; s.silent == electionTicks-1 {
+		s.streamBroke(status.Lead)
+	}
+}
+
 // campaignIn stands for election if there is still no leader when this node's
 // turn comes. Nodes take turns, so as not to split the vote.
 func (s *session) campaignIn(turn uint64, after time.Duration) {

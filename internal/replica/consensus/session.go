@@ -21,7 +21,7 @@ const (
 	// tick is the library's unit of time among near replicas. See [session.period].
 	tick           = 25 * time.Millisecond
 	heartbeatTicks = 2
-	electionTicks  = 12 // so an election starts after 300 to 600 ms of silence, or 3 to 6 round trips
+	electionTicks  = 12 // so an election starts after 300 ms of silence, or 3 round trips
 	// A node that keeps failing, as on a full disk, pauses ever longer between incarnations.
 	firstRestart, lastRestart = 100 * time.Millisecond, 2 * time.Second
 	// patienceTicks is how long a node first waits, without a leader, for a log as long as
@@ -64,6 +64,7 @@ type session struct {
 	inbound  map[uint64]net.Conn
 	voidTerm uint64 // an election whose votes may include a forgotten one
 	agreed   uint64 // the latest term whose leader was shown to have all that is committed here
+	silent   int    // ticks since the leader was last heard
 	unsynced int    // writes handed to the disk and not yet done
 	applied  position
 	replaced appliedReplacements
@@ -243,6 +244,7 @@ func (s *session) tick() {
 		s.end(fmt.Errorf("%w: see whether replicas %v can reach the others, and write to their disks", errNoHolder, s.holders))
 	}
 	s.heedArrivals(status)
+	s.heedSilence(status)
 	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None && s.busyFor() > 2*stalled {
 		s.handOver()
 	}
@@ -313,6 +315,9 @@ func (s *session) step(m *pb.Message) {
 		}
 	}
 	_ = s.raft.Step(m) // fails only for messages that Raft may ignore
+	if s.silent > 0 && m.GetFrom() == s.raft.BasicStatus().Lead {
+		s.silent = 0
+	}
 }
 
 // persist makes some of the library's writes durable.
