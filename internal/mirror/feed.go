@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
@@ -37,5 +39,19 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 		}
 		r.Previous = witnessed.Bytes()
 		return p.Push(ctx, r)
+	}
+}
+
+// Warm opens as many connections to each mirror as a push uses at once, or keeps them open. It does not wait.
+func Warm(ctx context.Context, dial map[string]string, mirrors trust.Group) {
+	const callsAtOnce, patience = 3, 20 * time.Second
+	for _, m := range mirrors.Members {
+		for range callsAtOnce {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				_, _ = archive.NewRemote(cmp.Or(dial[m.URL], m.URL), nil, patientClient).Get(ctx, "/healthz", 1<<10) // a push reports failures
+			}()
+		}
 	}
 }

@@ -146,12 +146,14 @@ func (l *leader) reclaimUntilQuorum(a *asker, signed *checkpoint.Signed) (note *
 	return note, moved
 }
 
-// keepWarm holds connections to the witnesses open, so that after an election
+// keepWarm holds connections to the cosigners open, so that after an election
 // the first round does not start with handshakes.
 func (r *Replica) keepWarm(ctx context.Context) {
 	for pause := time.Second; sleep.For(ctx, pause); pause = warmEvery {
 		if r.leader.Load() == nil {
-			_ = r.pingCosigners(ctx) // the leader reports on cosigners that fail
+			config := &r.line.Load().tip().epoch().Config
+			r.cosigners.Warm(ctx, config.Witnesses)
+			mirror.Warm(ctx, r.cfg.Dial, config.Mirrors)
 		}
 	}
 }

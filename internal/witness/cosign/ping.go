@@ -21,6 +21,15 @@ func (c *Client) Ping(ctx context.Context, config *trust.Config) error {
 	return pingQuorums(config, func(to trust.Cosigner) bool { return c.isWell(ctx, to) })
 }
 
+// Warm opens as many connections to each witness as a round can use at once, or keeps them open. It does not wait.
+func (c *Client) Warm(ctx context.Context, witnesses trust.Group) {
+	for _, to := range witnesses.Members {
+		for range lanes {
+			go c.isWell(ctx, to) // the leader reports on those that fail
+		}
+	}
+}
+
 // Reach is Ping, but is not held up by idle connections that have died unnoticed, as when
 // a firewall forgets them. It says how a replica that has been idle would do as the leader.
 func (c *Client) Reach(ctx context.Context, config *trust.Config) error {
