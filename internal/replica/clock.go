@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/sleep"
 )
 
 // A clockReading bounds the witnesses' time at one moment of this machine's.
@@ -44,11 +45,13 @@ func (l *leader) witnessedNow() time.Time {
 }
 
 // awaitClocks holds new changes until this leader has read the witnesses' clocks, or turns
-// changes away. That delays none of them, since nothing is sealed before the first quorum.
-func (l *leader) awaitClocks(ctx context.Context, changes []logged, decisions []decision) {
+// changes away. That delays none of them, since nothing is sealed before the first quorum, and
+// then not before the caller has admitted them and called done.
+func (l *leader) awaitClocks(ctx context.Context, changes []logged, decisions []decision) (done func()) {
 	if l.clocks.Load() != nil {
-		return
+		return func() {}
 	}
+	l.held.Add(1)
 	l.mu.Lock()
 	isNew := false
 	for i, c := range changes {
@@ -63,5 +66,16 @@ func (l *leader) awaitClocks(ctx context.Context, changes []logged, decisions []
 		case <-changed:
 		case <-ctx.Done():
 		}
+	}
+	return func() { l.held.Add(-1) }
+}
+
+// heldPatience bounds the wait for held changes, since a wide one may have to wait for its turn.
+const heldPatience = 100 * time.Millisecond
+
+// awaitHeld lets the changes that waited for the first quorum into the first round. Otherwise
+// the quickest would get a round of its own, and the rest would wait for that too.
+func (l *leader) awaitHeld() {
+	for began := time.Now(); l.held.Load() > 0 && time.Since(began) < heldPatience && sleep.For(l.ctx, time.Millisecond); {
 	}
 }

@@ -121,8 +121,9 @@ func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submissio
 		prepared[i].target = l.readTarget(c)
 		decisions[i] = l.findRepeat(ctx, c)
 	}
-	l.awaitClocks(ctx, changes, decisions)
+	admitted := l.awaitClocks(ctx, changes, decisions)
 	admissions := l.admitInOrder(ctx, a, changes, prepared, decisions)
+	admitted()
 	leads := sync.OnceValue(l.raft.Confirm)
 	for i, c := range changes {
 		switch result := admissions[i]; {

@@ -37,6 +37,7 @@ type leader struct {
 	upkeeps  chan upkeepRequest
 	asking   atomic.Pointer[asker]
 	clocks   atomic.Pointer[clockReading]
+	held     atomic.Int64 // requests that came before the clocks were read, and are not yet admitted
 	stopping atomic.Bool
 	proven   atomic.Bool // it has had a quorum
 	began    time.Time
@@ -126,6 +127,7 @@ func (l *leader) nextRound() error {
 	if err := l.pace.Wait(l.ctx); err != nil {
 		return err
 	}
+	l.awaitHeld()
 	d, p, err := l.seal()
 	if d == nil {
 		return err
