@@ -10,14 +10,15 @@ import (
 	"meridian.example/cadastre/internal/sleep"
 )
 
-// A write takes half a second or more, so its silence alone says little. Once it
+// A write takes over a second where witnesses are far, so its silence alone says little. Once it
 // is late, the client compares the status of its replica with another's. If only
 // the other is well, that one stands in and is sent the write too. In an outage or
 // an overload no replica is better than another, so nothing is sent twice.
 
 const (
-	// A write is late after lateAfter, and is looked into again every lateAfter/2.
-	lateAfter = 500 * time.Millisecond
+	// A write is late after lateAfter, and is looked into again as often. One that went to a frozen
+	// replica then needs firstWait to show it, and two rounds at the stand-in: all within 2 s.
+	lateAfter = 250 * time.Millisecond
 	// comparisonLasts is how long one comparison serves all the writes at a replica.
 	comparisonLasts = 200 * time.Millisecond
 	// standInWait is enough to connect across an ocean, and ask.
@@ -77,7 +78,7 @@ func (c *Client) awaitStandIn(ctx context.Context, t *failover, e *endpoint) *en
 				return standIn
 			}
 		}
-		sleep.For(ctx, lateAfter/2)
+		sleep.For(ctx, lateAfter)
 	}
 	return nil
 }
