@@ -25,7 +25,7 @@ const (
 	submitPath = "/replica/submit"
 	closedPath = "/replica/closed"
 	// quietAfter is longer than a working registry goes between checkpoints.
-	quietAfter = lead.RefreshAfter + lead.RoundInterval
+	quietAfter = lead.RefreshAfter + lead.StaleAfter
 )
 
 // An attempt labels a request to the leader. One that lingers in the network

@@ -260,7 +260,7 @@ func TestWriteAfterALullIsRefusedNotLeftInDoubtWhenTheQuorumIsGone(t *testing.T)
 				}
 				return up
 			}))
-			time.Sleep(lead.RoundInterval + retryPause)
+			time.Sleep(lead.StaleAfter + retryPause)
 			late := g.fresh()
 			if result := g.submit(0, late); result.Outcome != api.Refused || !result.Retry || g.at(0).Status().Problem == "" {
 				t.Errorf("the write is %+v, and the status %+v", result, g.at(0).Status())

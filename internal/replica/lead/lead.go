@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// RoundInterval is how often a round starts under steady load.
-	RoundInterval = 500 * time.Millisecond
+	// RoundInterval is how often a round starts under steady load. An update waits half of it on average.
+	// Each round costs every busy client a check and a write to its disk: see journal/round.md.
+	RoundInterval = 100 * time.Millisecond
+	// StaleAfter is how long a quorum is taken to be still there.
+	StaleAfter = 500 * time.Millisecond
 	// RefreshAfter is how long an idle checkpoint goes without fresh cosignatures.
 	RefreshAfter = 2 * time.Second
 
@@ -172,5 +175,5 @@ func (w *Watch) Committed(took time.Duration) { w.commits = [2]time.Duration{w.c
 // QuorumIsStale reports whether to see that the quorum is still there before
 // sealing. A sealed change can no longer be refused.
 func (w *Watch) QuorumIsStale(now time.Duration) bool {
-	return !w.hadQuorum || now-w.quorumAt > RoundInterval
+	return !w.hadQuorum || now-w.quorumAt > StaleAfter
 }
